@@ -1,0 +1,69 @@
+"""Fixtures of the system tests. docs/testing.md describes how to write and run them."""
+
+import contextlib
+import os
+import shutil
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster
+
+SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
+MINIMUM_SHARED_MEMORY_BYTES = 8 << 30
+LOG_TAIL_LINE_COUNT = 40
+DEFAULT_CLUSTER_OPTIONS = {"volume_size": "16MiB", "splitter_buffer": "32MiB"}
+
+scratch_directory_key = pytest.StashKey[Path]()
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item):
+    """Attaches the end of every node's log to the report of a failed test."""
+    report = (yield).get_result()
+    if report.failed and scratch_directory_key in item.stash:
+        for path in sorted(item.stash[scratch_directory_key].glob("*/logs/*.log")):
+            if "etcd" not in path.name:
+                lines = path.read_text(errors="replace").splitlines()[-LOG_TAIL_LINE_COUNT:]
+                report.sections.append((str(path), "\n".join(lines)))
+
+
+def choose_scratch_root():
+    if directory := os.environ.get("TIDEMARK_TEST_DIRECTORY"):
+        return directory
+    if shutil.disk_usage(SHARED_MEMORY_DIRECTORY).free >= MINIMUM_SHARED_MEMORY_BYTES:
+        return SHARED_MEMORY_DIRECTORY
+    return tempfile.gettempdir()
+
+
+@pytest.fixture
+def scratch_directory(request):
+    """An empty directory whose path is short enough for Unix sockets."""
+    directory = Path(tempfile.mkdtemp(prefix="tidemark-test-", dir=choose_scratch_root()))
+    request.node.stash[scratch_directory_key] = directory
+    yield directory
+    if os.environ.get("TIDEMARK_KEEP_TEST_DIRECTORIES"):
+        print(f"kept directory={directory}")
+    else:
+        shutil.rmtree(directory)
+
+
+@pytest.fixture
+def start_cluster(scratch_directory):
+    """A function that takes the options of `cluster up`, such as hosts=3 or mode="sync", and returns a Cluster."""
+    with contextlib.ExitStack() as exit_stack:
+
+        def start_new_cluster(binary_path=None, **options):
+            directory = Path(tempfile.mkdtemp(prefix="cluster-", dir=scratch_directory))
+            cluster = exit_stack.enter_context(Cluster(directory, binary_path))
+            cluster.start_cluster(**(DEFAULT_CLUSTER_OPTIONS | options))
+            return cluster
+
+        yield start_new_cluster
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """One asynchronous group of 2 hosts with 2 volumes of 16 MiB each, and 2 appliances per site."""
+    return start_cluster()

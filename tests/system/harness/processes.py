@@ -1,0 +1,17 @@
+"""Process state from /proc."""
+
+import os
+from pathlib import Path
+
+
+def read_process_fields(pid: int) -> list[str]:
+    """Returns the fields of /proc/PID/stat from the state (field 3) on, or nothing if the process is gone."""
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    except (FileNotFoundError, ProcessLookupError):
+        return []
+
+
+def get_cpu_seconds(pid: int) -> float:
+    """User plus system time of all threads; 0 if the process is gone."""
+    return sum(int(ticks) for ticks in read_process_fields(pid)[11:13]) / os.sysconf("SC_CLK_TCK")

@@ -1,0 +1,28 @@
+"""Polling with a timeout."""
+
+import time
+from typing import Callable, TypeVar
+
+from .commands import CommandError
+
+Result = TypeVar("Result")
+
+
+def wait_until(
+    condition: Callable[[], Result | None],
+    description: str,
+    timeout_seconds: float = 120,
+    interval_seconds: float = 0.1,
+) -> Result:
+    """Returns the first truthy result of `condition`. A CommandError counts as a falsy result."""
+    deadline = time.monotonic() + timeout_seconds
+    while True:
+        last_error = None
+        try:
+            if result := condition():
+                return result
+        except CommandError as error:
+            last_error = error
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"timeout_seconds={timeout_seconds} expired waiting for {description}") from last_error
+        time.sleep(interval_seconds)

@@ -1,0 +1,209 @@
+"""tidemark-load and tidemark-check against nbdkit: correct images pass, and each kind of wrong image fails."""
+
+import contextlib
+import datetime
+import shutil
+import signal
+import struct
+import time
+from collections import Counter, namedtuple
+from pathlib import Path
+
+import pytest
+
+from harness import CheckError, CommandError, Load, check_image, get_binary_path, run_command, run_load
+from harness.nbdkit import NbdkitServer
+
+VOLUME_BYTES = 4 << 20
+SECTOR_BYTES = 512
+
+Record = namedtuple("Record", "issue_ns acknowledge_ns offset volume_index length dependency_id")
+
+
+@pytest.fixture
+def servers(scratch_directory):
+    with contextlib.ExitStack() as exit_stack:
+        yield [exit_stack.enter_context(NbdkitServer(scratch_directory, f"host{i}", 2, VOLUME_BYTES)) for i in range(2)]
+
+
+@pytest.fixture
+def volumes(servers):
+    return [volume for server in servers for volume in server.volumes]
+
+
+def copy_image(directory, volumes, **fields):
+    directory.mkdir()
+    return {"volumes": [{"name": v["name"], "path": shutil.copy(v["path"], directory)} for v in volumes], **fields}
+
+
+def read_records(load):
+    """Returns the history's records by write identifier."""
+    history = load.history_path.read_bytes()
+    (records_offset,) = struct.unpack_from("<Q", history, 32)
+    return {
+        write_id: Record(issue, acknowledge, address % 2**48 * SECTOR_BYTES, address >> 48, count * SECTOR_BYTES, log)
+        for write_id, (issue, acknowledge, address, count, log) in enumerate(
+            struct.iter_unpack("<qqQII", history[records_offset:])
+        )
+        if issue
+    }
+
+
+def read_range(volume, offset, length):
+    return Path(volume["path"]).read_bytes()[offset : offset + length]
+
+
+def write_range(volume, offset, data):
+    with open(volume["path"], "r+b") as file:
+        file.seek(offset)
+        file.write(data)
+
+
+def get_violation_kinds(image, loads, **options):
+    with pytest.raises(CheckError) as failure:
+        check_image(image, loads, **options)
+    return failure.value.kinds
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"rate": 5000},
+        {"rate": 5000, "threads": 2, "fua_logs": True, "read_fraction": 0.3, "compressible_percent": 0},
+        {"queue_depth": 16, "write_size": ["512:5", "8KiB:5", "1MiB:0.1"], "compressible_percent": 100},
+    ],
+)
+def test_complete_image_passes(scratch_directory, volumes, options):
+    load = run_load(scratch_directory, volumes, count=3000, **options)
+    result = check_image({"volumes": volumes}, [load], all_acknowledged=True)
+    assert result["checked_writes"] == load.wait_for_summary()["acknowledged_writes"] > 1500
+    assert result["checked_dependencies"] > 0
+    assert result["checked_bytes"] == len(volumes) * VOLUME_BYTES
+
+
+def test_load_is_skewed_and_dependencies_cross_hosts(scratch_directory, volumes):
+    records = read_records(run_load(scratch_directory, volumes, count=10000, rate=20000))
+    volume_counts = sorted(Counter(record.volume_index for record in records.values()).values())
+    assert volume_counts[-1] > 2 * volume_counts[0]
+    assert Counter(record.offset for record in records.values()).most_common(1)[0][1] > 500
+    pairs = [(records[record.dependency_id], record) for record in records.values() if record.dependency_id]
+    assert 800 < len(pairs) < 1200
+    assert all(log.acknowledge_ns <= data.issue_ns for log, data in pairs)
+    assert sum(volumes[log.volume_index]["host"] != volumes[data.volume_index]["host"] for log, data in pairs) > 700
+
+
+def test_phases_set_the_operation_count(scratch_directory, volumes):
+    load = run_load(scratch_directory, volumes, phase=["0.5:2000", "0.2:0", "0.25:8000"])
+    assert 2700 < load.get_acknowledged_count() < 3300
+
+
+def test_latency_includes_a_server_stall(scratch_directory, servers):
+    with Load(scratch_directory, servers[0].volumes, rate=2000) as load:
+        load.wait_for_writes(1)
+        servers[0].process.send_signal(signal.SIGSTOP)
+        time.sleep(1)
+        servers[0].process.send_signal(signal.SIGCONT)
+        load.wait_for_writes(2500)
+        assert load.stop_load()["write_latency"]["p99_us"] > 500_000
+
+
+def test_load_reconnects_and_records_indeterminate_writes(scratch_directory, servers):
+    server = servers[0]
+    with Load(scratch_directory, server.volumes, queue_depth=8) as load:
+        load.wait_for_writes(100)
+        server.kill_server()
+        server.start_server()
+        load.wait_for_writes(5000)
+        summary = load.stop_load()
+    assert summary["disconnections"] >= 2
+    unanswered_count = sum(record.acknowledge_ns == 0 for record in read_records(load).values())
+    assert summary["indeterminate_writes"] == unanswered_count > 0
+    check_image({"volumes": server.volumes}, [load], all_acknowledged=True)
+
+
+def test_earlier_cut_passes_until_later_writes_are_required(scratch_directory, volumes):
+    first_load = run_load(scratch_directory, volumes, count=500)
+    cut_ns = time.monotonic_ns()
+    label = datetime.datetime.utcnow()
+    image = copy_image(scratch_directory / "cut", volumes, time=f"{label.isoformat()}Z")
+    loads = [first_load, run_load(scratch_directory, volumes, count=500)]
+    result = check_image(image, loads, acknowledged_before_ns=cut_ns, time_tolerance=0.1)
+    assert result["cut_after_monotonic_ns"] < cut_ns < result["cut_before_monotonic_ns"]
+    assert get_violation_kinds(image, loads, all_acknowledged=True) == {"lost_write"}
+    assert get_violation_kinds(image, loads, acknowledged_before_ns=time.monotonic_ns()) == {"lost_write"}
+    image["time"] = f"{(label + datetime.timedelta(hours=1)).isoformat()}Z"
+    assert get_violation_kinds(image, loads, time_tolerance=0.1) == {"point_time"}
+
+
+def test_volumes_from_different_instants_fail(scratch_directory, volumes):
+    loads = [run_load(scratch_directory, volumes, count=500)]
+    stale_volumes = copy_image(scratch_directory / "stale", volumes[:2])["volumes"]
+    loads.append(run_load(scratch_directory, volumes, count=1000, rate=5000, log_fraction=0.5))
+    assert get_violation_kinds({"volumes": stale_volumes + volumes[2:]}, loads) == {"order", "dependency"}
+    assert get_violation_kinds({"volumes": stale_volumes}, loads) == {"missing_volume"}
+    check_image({"volumes": stale_volumes}, loads, partial=True)
+
+
+def test_damaged_sectors_fail(scratch_directory, volumes):
+    volume = volumes[0]
+    loads = [run_load(scratch_directory, [volume], fill=True, write_size="64KiB", queue_depth=1)]
+    first_sector = read_range(volume, 0, SECTOR_BYTES)
+    damaged_sectors = [
+        (first_sector[:-1] + b"\1", "content"),
+        (read_range(volume, SECTOR_BYTES, SECTOR_BYTES), "content"),
+        (bytes(SECTOR_BYTES), "torn_write"),
+    ]
+    for sector, kind in damaged_sectors:
+        write_range(volume, 0, sector)
+        assert kind in get_violation_kinds({"volumes": [volume]}, loads)
+    write_range(volume, 0, bytes(64 << 10))
+    assert get_violation_kinds({"volumes": [volume]}, loads) == {"order"}
+
+
+def test_interleaved_concurrent_writes_fail(scratch_directory, volumes):
+    volume = volumes[0]
+    options = {"count": 1, "working_set": "8KiB", "log_fraction": 0}
+    loads = [run_load(scratch_directory, [volume], **options)]
+    first_half = read_range(volume, 0, 4096)
+    loads.append(run_load(scratch_directory, [volume], **options))
+    # Delaying the first acknowledgement makes the two writes concurrent, so either may win.
+    (record,) = read_records(loads[0]).values()
+    history = loads[0].history_path.read_bytes()
+    times = struct.pack("<qq", record.issue_ns, record.acknowledge_ns)
+    loads[0].history_path.write_bytes(history.replace(times, struct.pack("<qq", record.issue_ns, time.monotonic_ns())))
+    check_image({"volumes": [volume]}, loads, all_acknowledged=True)
+    write_range(volume, 0, first_half)
+    assert get_violation_kinds({"volumes": [volume]}, loads) == {"interleaved_writes"}
+
+
+def test_initial_content_must_be_declared(scratch_directory, volumes):
+    write_range(volumes[0], 0, b"initial content." * (VOLUME_BYTES // 16))
+    initial = copy_image(scratch_directory / "initial", volumes)
+    loads = [run_load(scratch_directory, volumes, count=200)]
+    check_image({"volumes": volumes}, loads, initial=initial, all_acknowledged=True)
+    assert get_violation_kinds({"volumes": volumes}, loads) == {"content"}
+
+
+def test_difference_must_equal_the_listed_write(scratch_directory, volumes):
+    loads = [run_load(scratch_directory, volumes, count=200)]
+    previous = copy_image(scratch_directory / "previous", volumes, point="1.9")
+    loads.append(run_load(scratch_directory, volumes, count=1, log_fraction=0))
+    (record,) = read_records(loads[-1]).values()
+    write = {"point": "1.10", "volume": volumes[record.volume_index]["name"], "offset": record.offset, "length": 8192}
+    image = {"volumes": volumes, "point": "1.10"}
+    assert check_image(image, loads, previous=previous, writes={"writes": [write]})["listed_writes"] == 1
+    other_volume = volumes[record.volume_index - 1]["name"]
+    for writes in [
+        [],
+        [write | {"length": 4096}],
+        [write | {"point": "1.11"}],
+        [write, write | {"volume": other_volume}],
+    ]:
+        assert get_violation_kinds(image, loads, previous=previous, writes={"writes": writes}) == {"difference"}
+
+
+def test_invalid_arguments_are_usage_errors():
+    for arguments in [["--write-size", "1000"], ["--phase", "5"], ["--rate", "5", "--queue-depth", "1"]]:
+        with pytest.raises(CommandError) as failure:
+            run_command(get_binary_path("tidemark-load"), "--volumes", "unused.json", *arguments)
+        assert failure.value.exit_status == 2

@@ -1,0 +1,52 @@
+// Decides whether an image is a consistent cut of the recorded writes.
+//
+// A write is *visible* if one of its sectors holds it. It is *missing* if one of its sectors holds the initial content
+// or a write that was acknowledged before it was issued. The image is a cut at instant T exactly when every visible
+// write was issued before T and every missing write was acknowledged after T, so such a T exists when
+//
+//   latest issue time of a visible write  <=  earliest acknowledgement time of a missing write.
+#pragma once
+
+#include <vector>
+
+#include "check/volume_scan.h"
+
+namespace tools {
+
+struct CutRequirements {
+  // No write acknowledged before this time may be missing.
+  std::optional<int64_t> acknowledged_before_ns;
+  // The cut's instant must lie in this closed interval.
+  std::optional<std::pair<int64_t, int64_t>> instant_bounds_ns;
+};
+
+class CutCheck {
+ public:
+  CutCheck(const WriteIndex& index, ViolationLog& violations);
+
+  // Thread-safe for different volumes.
+  void add_volume(const std::string& name, const SectorMap& sectors);
+
+  // Checks what spans volumes, after all were added. Returns the counts and the bounds of the instant.
+  nlohmann::json finish_check(const CutRequirements& requirements);
+
+ private:
+  struct WriteState {
+    bool is_checked : 1;
+    bool is_visible : 1;
+    bool is_missing : 1;
+  };
+  // A visible write, and a write that replaced part of it.
+  using Overwrite = std::pair<WriteNumber, WriteNumber>;
+
+  void classify_write(WriteNumber number, const SectorMap& sectors, std::vector<Overwrite>& overwrites);
+  void check_overwrite_order(const std::vector<Overwrite>& overwrites);
+  void check_dependency(WriteNumber number, const Write& write);
+
+  const WriteIndex& index_;
+  ViolationLog& violations_;
+  std::vector<WriteState> states_;
+  uint64_t dependency_count_ = 0;
+};
+
+}  // namespace tools

@@ -1,0 +1,65 @@
+#include "check/difference_check.h"
+
+#include <algorithm>
+#include <sstream>
+
+namespace tools {
+namespace {
+
+std::pair<uint64_t, uint64_t> parse_point(const std::string& text) {
+  std::istringstream stream(text);
+  std::pair<uint64_t, uint64_t> point;
+  char separator = 0;
+  if (!(stream >> point.first >> separator >> point.second) || separator != '.') {
+    throw_error("point=\"{}\" is not of the form TERM.INDEX", text);
+  }
+  return point;
+}
+
+}  // namespace
+
+DifferenceCheck::DifferenceCheck(const nlohmann::json& listing, const std::string& previous_point,
+                                 const std::string& point, const WriteIndex& index, ViolationLog& violations)
+    : index_(index), violations_(violations) {
+  for (const auto& entry : listing.at("writes")) {
+    const std::string write_point = entry.at("point");
+    const auto parsed_point = parse_point(write_point);
+    if (parsed_point <= parse_point(previous_point) || parsed_point > parse_point(point)) continue;
+    const uint64_t offset = entry.at("offset");
+    const uint64_t length = entry.at("length");
+    writes_by_volume_[entry.at("volume")].push_back(
+        {write_point, offset / kSectorBytes, (offset + length + kSectorBytes - 1) / kSectorBytes});
+    ++listed_count_;
+  }
+}
+
+void DifferenceCheck::compare_volume(const std::string& name, const SectorMap& previous,
+                                     const SectorMap& current) const {
+  if (previous.size() != current.size()) throw_error("volume={} has different sizes in the two images", name);
+  std::vector<const ListedWrite*> last_writes(current.size());
+  if (const auto entry = writes_by_volume_.find(name); entry != writes_by_volume_.end()) {
+    for (const ListedWrite& listed : entry->second) {
+      if (listed.end_sector > current.size())
+        throw_error("the write at point={} exceeds volume={}", listed.point, name);
+      std::fill(last_writes.begin() + listed.first_sector, last_writes.begin() + listed.end_sector, &listed);
+    }
+  }
+  for (uint64_t sector = 0; sector < current.size(); ++sector) {
+    const ListedWrite* listed = last_writes[sector];
+    const bool has_changed = previous[sector] != current[sector];
+    if (listed == nullptr && !has_changed) continue;
+    const Write write = index_.get_write(current[sector]);
+    if (listed != nullptr && has_changed && write.first_sector == listed->first_sector &&
+        write.end_sector == listed->end_sector) {
+      continue;
+    }
+    violations_.add_violation("difference", [&] {
+      return fmt::format("the sector at offset={} of volume={} went from {} to {}, but {}", sector * kSectorBytes, name,
+                         index_.describe_write(previous[sector]), index_.describe_write(current[sector]),
+                         listed == nullptr ? "no listed write covers it"
+                                           : "the write listed at point=" + listed->point + " covers it");
+    });
+  }
+}
+
+}  // namespace tools
