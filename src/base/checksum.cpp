@@ -1,0 +1,26 @@
+#include "base/checksum.h"
+
+#include <isa-l/crc.h>
+#include <isa-l/mem_routines.h>
+#include <xxhash.h>
+
+#include <bit>
+
+namespace tidemark {
+
+uint32_t compute_crc32c(ByteSpan bytes, uint32_t previous) {
+  TIDEMARK_CHECK(bytes.size() <= INT32_MAX, "size={}", bytes.size());
+  return ~crc32_iscsi(const_cast<uint8_t*>(bytes.data()), static_cast<int>(bytes.size()), ~previous);
+}
+
+ContentHash compute_content_hash(ByteSpan bytes) {
+  XXH128_canonical_t canonical;
+  XXH128_canonicalFromHash(&canonical, XXH3_128bits(bytes.data(), bytes.size()));
+  return std::bit_cast<ContentHash>(canonical);
+}
+
+bool is_all_zeros(ByteSpan bytes) {
+  return bytes.empty() || isal_zero_detect(const_cast<uint8_t*>(bytes.data()), bytes.size()) == 0;
+}
+
+}  // namespace tidemark

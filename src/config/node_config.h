@@ -1,0 +1,62 @@
+// The settings of the daemons and the admin client. docs/configuration.md describes their TOML form.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.h"
+#include "base/units.h"
+#include "io/tls_files.h"
+
+namespace tidemark {
+
+enum class Site : uint8_t { kSource, kRecovery };
+
+constexpr std::string_view get_site_name(Site site) { return site == Site::kSource ? "source" : "recovery"; }
+
+// The node that compresses records for the link and the journal.
+enum class CompressionStage : uint8_t { kRelay, kSplitter };
+
+struct VolumeConfig {
+  std::string name;
+  std::string path;
+  std::string state_path;  // Defaults to `path` + ".tidemark"; required for a block device.
+  bool is_write_through = false;
+};
+
+struct SplitterConfig {
+  std::string name;
+  std::string data_directory;
+  std::string nbd_address;              // "unix:PATH" or "HOST:PORT". A non-loopback address requires TLS.
+  std::vector<std::string> appliances;  // Addresses of some source-site appliances; the others are discovered.
+  TlsFiles tls;
+  std::vector<VolumeConfig> volumes;
+  uint64_t buffer_bytes = 256 * kMebibyte;
+  Duration grant_timeout = 70ms;
+  CompressionStage compression_stage = CompressionStage::kRelay;
+};
+
+struct ApplianceConfig {
+  std::string name;
+  Site site = Site::kSource;
+  std::string data_directory;
+  std::string listen_address;
+  std::string address;      // How this site reaches the appliance. Defaults to `listen_address`.
+  std::string wan_address;  // How the other site reaches it. Defaults to `address`.
+  std::string api_address;
+  std::string nbd_address;  // Recovery site: serves images and failed-over volumes. As in SplitterConfig.
+  std::vector<std::string> etcd_endpoints;
+  std::vector<std::string> remote_appliances;  // WAN addresses of some appliances of the other site.
+  TlsFiles tls;
+  uint32_t wan_connection_count = 4;  // Per recovery appliance.
+  uint64_t cache_bytes = 256 * kMebibyte;
+};
+
+struct ClientConfig {
+  std::vector<std::string> source_endpoints;  // The api_address of appliances.
+  std::vector<std::string> recovery_endpoints;
+  TlsFiles tls;
+};
+
+}  // namespace tidemark

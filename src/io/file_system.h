@@ -1,0 +1,78 @@
+// The disk interface. Calls block, so they belong in a job (run_job) unless they are known to hit the page cache.
+// Every method is thread-safe. Errors are kNotFound, kNoSpace or kIoError, and name the path.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/extent.h"
+#include "base/result.h"
+
+namespace tidemark {
+
+struct FileAttributes {
+  uint64_t size_bytes = 0;  // Also for a block device.
+  uint64_t allocated_bytes = 0;
+  int64_t modification_time_ns = 0;
+  bool is_block_device = false;
+};
+
+// After a power loss, each 512-byte sector written since the last sync holds any of its versions.
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Bytes past the end of the file read as zeros.
+  virtual Status read(uint64_t offset, MutableByteSpan destination) = 0;
+  // Like read, but returns false instead of waiting for the device.
+  virtual bool try_read_cached(uint64_t offset, MutableByteSpan destination) = 0;
+  virtual Status write(uint64_t offset, ByteSpan source) = 0;
+  virtual Status write_vector(uint64_t offset, std::span<const ByteSpan> sources) = 0;
+  // Makes `extent`, which may be unaligned, read as zeros. The file size does not change.
+  virtual Status write_zeros(Extent extent, bool may_deallocate) = 0;
+  virtual Status resize(uint64_t size_bytes) = 0;
+  // fdatasync. After a failure, writes since the last successful sync may be lost even if a later sync succeeds.
+  virtual Status sync() = 0;
+  // Returns the first extent at or after `offset` that may hold data; everything before it reads as zeros.
+  virtual Result<std::optional<Extent>> find_next_data(uint64_t offset) = 0;
+  virtual Result<FileAttributes> get_attributes() = 0;
+  // Takes an advisory lock until the file is closed. kFailedPrecondition if another process holds it.
+  virtual Status lock_exclusively() = 0;
+};
+
+enum class OpenMode : uint8_t { kExisting, kCreateIfMissing, kTruncate };
+
+struct DiskSpace {
+  uint64_t total_bytes = 0;
+  uint64_t available_bytes = 0;
+};
+
+// Creation, renaming and removal are durable after sync_directory on the parent. New files have mode 0600 and new
+// directories 0700. An open file stays usable after its removal.
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+
+  virtual Result<std::shared_ptr<File>> open_file(const std::string& path, OpenMode mode) = 0;
+  // Creates missing parents too. The new directories are durable on return.
+  virtual Status create_directories(const std::string& path) = 0;
+  // Returns the entry names in ascending order.
+  virtual Result<std::vector<std::string>> list_directory(const std::string& path) = 0;
+  virtual Status rename_path(const std::string& old_path, const std::string& new_path) = 0;
+  // Removes a file or a directory tree. A missing path is no error.
+  virtual Status remove_path(const std::string& path) = 0;
+  virtual Status sync_directory(const std::string& path) = 0;
+  virtual Result<DiskSpace> get_disk_space(const std::string& path) = 0;
+};
+
+// Replaces the file at `path` atomically and durably with `content` and a checksum.
+Status write_checksummed_file(FileSystem& file_system, const std::string& path, ByteSpan content);
+// Returns the content that write_checksummed_file stored, kNotFound or kCorruption.
+Result<Buffer> read_checksummed_file(FileSystem& file_system, const std::string& path);
+
+}  // namespace tidemark

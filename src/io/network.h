@@ -1,0 +1,61 @@
+// The interface to authenticated message channels between nodes. Use it on the runtime's thread only.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/buffer.h"
+#include "base/result.h"
+#include "base/task.h"
+
+namespace tidemark {
+
+// A certificate names its role in the subject's OU ("splitter", "appliance", "admin" or "viewer") and its holder in the
+// CN.
+enum class Role : uint8_t { kSplitter, kAppliance, kAdmin, kViewer };
+
+struct PeerIdentity {
+  Role role = Role::kViewer;
+  std::string name;
+};
+
+// Chosen by the connecting side and applied at both ends.
+enum class ChannelClass : uint8_t {
+  kControl,  // Small messages. Socket I/O and TLS run on the runtime's thread, for the lowest latency.
+  kBulk,     // Payloads. Socket I/O and TLS may run on other threads.
+};
+
+inline constexpr size_t kMaximumMessageBytes = size_t{48} << 20;
+
+// A message is delivered whole or not at all. Protocols must tolerate delayed, duplicated and reordered messages.
+// Destruction closes the channel and is allowed inside a callback; no callback is called afterwards.
+class Channel {
+ public:
+  virtual ~Channel() = default;
+
+  // Callbacks are never called inline from start or send. `on_close` is the last one.
+  virtual void start(std::function<void(Buffer)> on_message, std::function<void(Error)> on_close) = 0;
+  // Queues one message. Callers bound what they queue; a channel whose peer stops reading closes at a fixed limit.
+  virtual void send(BufferChain message) = 0;
+  virtual const PeerIdentity& get_peer() const = 0;
+};
+
+// Stops accepting on destruction.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+};
+
+// An address is "HOST:PORT".
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  // Waits without limit for a silent peer; callers add a timeout.
+  virtual Task<Result<std::unique_ptr<Channel>>> connect(std::string address, ChannelClass channel_class) = 0;
+  virtual Result<std::unique_ptr<Listener>> listen(const std::string& address,
+                                                   std::function<void(std::unique_ptr<Channel>)> on_accept) = 0;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,75 @@
+// Everything that protocol code may use of the outside world: clocks, randomness, timers, worker threads, disk and
+// network. One thread runs all coroutines and callbacks of a Runtime, and only that thread may call it.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <type_traits>
+
+#include "base/synchronization.h"
+#include "base/task_scope.h"
+#include "base/time.h"
+#include "io/file_system.h"
+#include "io/network.h"
+
+namespace tidemark {
+
+using Callback = std::move_only_function<void()>;
+
+// Cancels its callback on destruction, which is allowed inside the callback.
+class Timer {
+ public:
+  virtual ~Timer() = default;
+};
+
+class Runtime {
+ public:
+  virtual ~Runtime() = default;
+
+  virtual MonotonicTime get_monotonic_time() = 0;
+  virtual WallTime get_wall_time() = 0;
+  virtual uint64_t generate_random() = 0;
+
+  // A zero `delay` runs `callback` after the I/O events that are ready now.
+  [[nodiscard]] virtual std::unique_ptr<Timer> start_timer(Duration delay, Callback callback) = 0;
+
+  // Runs `job` on a worker thread, then `on_complete` on the runtime's thread. Jobs run concurrently, in any order.
+  virtual void submit_job(Callback job, Callback on_complete) = 0;
+
+  // Outlives every job.
+  virtual FileSystem& get_file_system() = 0;
+  virtual Network& get_network() = 0;
+};
+
+Task<> sleep_for(Runtime& runtime, Duration delay);
+
+// Returns when `signal` is notified or `timeout` has elapsed.
+Task<> wait_for_signal(Runtime& runtime, Signal& signal, Duration timeout);
+
+// Waits until `predicate` holds, evaluating it after each notification. Returns false if `timeout` elapses first.
+Task<bool> wait_until(Runtime& runtime, Signal& signal, Duration timeout, std::function<bool()> predicate);
+
+// Runs `function` on a worker thread and returns its non-void result. Cancellation does not stop the job, so
+// `function` must own what it uses: capture values and shared_ptrs, never `this` or locals by reference.
+template <typename Function, typename T = std::invoke_result_t<Function&>>
+Task<T> run_job(Runtime& runtime, Function function) {
+  const Promise<T> promise;
+  auto result = std::make_shared<std::optional<T>>();
+  runtime.submit_job([function = std::move(function), result]() mutable { result->emplace(function()); },
+                     [promise, result] { promise.set_value(std::move(**result)); });
+  co_return co_await promise.wait_for_value();
+}
+
+// Cancels `task` and returns kTimeout when it takes longer than `timeout`.
+template <typename T>
+Task<Result<T>> run_with_timeout(Runtime& runtime, Duration timeout, Task<Result<T>> task) {
+  const Promise<Result<T>> promise;
+  TaskScope scope;
+  scope.spawn(detail::fulfill_promise(std::move(task), promise));
+  const auto timer = runtime.start_timer(timeout, [promise, timeout] {
+    promise.set_value(make_error(ErrorCode::kTimeout, "no result within timeout_ms={}", timeout / 1ms));
+  });
+  co_return co_await promise.wait_for_value();
+}
+
+}  // namespace tidemark

@@ -1,0 +1,102 @@
+// One copy of one stream on disk: a log of batches with its index, the replica files at the trim point, and pins.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "io/file_system.h"
+#include "protocol/batch.h"
+#include "protocol/stream.pb.h"
+
+namespace tidemark {
+
+// Shared by all journals of an appliance: bounds their cached index pages and open files.
+class JournalCache;
+std::shared_ptr<JournalCache> make_journal_cache(uint64_t capacity_bytes);
+
+// A prefix of the log that one trim can release.
+struct TrimCandidate {
+  Gsn last_gsn;
+  uint64_t bytes = 0;
+};
+
+struct JournalUsage {
+  uint64_t log_bytes = 0;  // Log and index.
+  uint64_t replica_bytes = 0;
+  uint64_t pin_bytes = 0;
+  std::vector<TrimCandidate> candidates;  // Oldest first; the bytes are not cumulative.
+};
+
+// Reads a consistent snapshot of the replica files and pins for a rebuild. The log after the snapshot is retained while
+// this object lives.
+class SnapshotReader {
+ public:
+  virtual ~SnapshotReader() = default;
+  // Returns the next chunk, of a few MiB, or an empty buffer at the end.
+  virtual Result<Buffer> read_chunk() = 0;
+};
+
+// Writes the chunks of a SnapshotReader to an empty directory. After `finish`, StreamJournal::open yields a journal
+// that ends at the snapshot's position; before it, an empty one.
+class SnapshotWriter {
+ public:
+  static Result<std::unique_ptr<SnapshotWriter>> create(FileSystem& file_system, const std::string& directory);
+  virtual ~SnapshotWriter() = default;
+  virtual Status write_chunk(const Buffer& chunk) = 0;
+  virtual Status finish() = 0;
+};
+
+// Every method blocks and is thread-safe, except that the caller runs at most one of {append, truncate} and at most one
+// of {run_maintenance, scrub_next, apply_repair} at a time. No method returns bytes that fail their checksum: it
+// returns kCorruption and records the damage. After a failed write or sync, append fails until the journal is opened
+// again.
+//
+// Volumes are sparse and unbounded: bytes that were never written read as zeros. The image at GSN `at` is readable if
+// `at` is at or above the trim point, or pinned; otherwise the error is kTrimmed.
+class StreamJournal {
+ public:
+  // Opens or creates the journal in `directory`, discarding a torn tail. What it recovers is durable on return.
+  static Result<std::shared_ptr<StreamJournal>> open(FileSystem& file_system, const std::string& directory,
+                                                     std::shared_ptr<JournalCache> cache);
+  virtual ~StreamJournal() = default;
+
+  // Durable on return. The batches must pass validate_next_batch in order.
+  virtual Status append(std::span<const Batch> batches) = 0;
+  // Durably removes the batches after `last`. kTrimmed if some of them are already in the replica.
+  virtual Status truncate(StreamPosition last) = 0;
+  // Returns the batches that follow `after`, at least one if there is any. kTrimmed if they have left the log.
+  virtual Result<std::vector<Batch>> read_batches(StreamPosition after, size_t maximum_bytes) = 0;
+
+  // These three do no I/O and may be called on the runtime's thread.
+  virtual pb::StreamSummary get_summary() = 0;
+  virtual JournalUsage get_usage() = 0;
+  // Sets the size at which a log segment is sealed, which is the granularity of trimming.
+  virtual void set_segment_bytes(uint64_t segment_bytes) = 0;
+
+  virtual Status read(VolumeId volume_id, Gsn at, uint64_t offset, MutableByteSpan destination) = 0;
+  // These three are described in stream.proto.
+  virtual Result<pb::ListChangedExtents::Reply> list_changed_extents(const pb::ListChangedExtents& request) = 0;
+  virtual Result<pb::ListWrites::Reply> list_writes(const pb::ListWrites& request) = 0;
+  virtual Result<pb::FindLabel::Reply> find_label(const pb::FindLabel& request) = 0;
+
+  // Does one bounded step of indexing, or of moving log records at or below `trim_point` into the replica while
+  // preserving the images at `pins`. Storage of other pins is released. Returns whether more work is pending.
+  virtual Result<bool> run_maintenance(Gsn trim_point, const std::set<Gsn>& pins) = 0;
+
+  // Verifies about `maximum_bytes` more of the stored data. Returns true when a full pass has ended.
+  virtual Result<bool> scrub_next(uint64_t maximum_bytes) = 0;
+  // Repair: an opaque request for the oldest recorded damage is answered by read_repair_data on another copy. If that
+  // or apply_repair fails with an error that is not retryable, the copy needs a rebuild. get_repair_request does no
+  // I/O.
+  virtual std::optional<std::string> get_repair_request() = 0;
+  virtual Result<Buffer> read_repair_data(const std::string& request) = 0;
+  virtual Status apply_repair(const std::string& request, const Buffer& data) = 0;
+
+  virtual Result<std::unique_ptr<SnapshotReader>> open_snapshot() = 0;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,45 @@
+// What the NBD server, and the simulation's clients, need from a volume or an image.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/extent.h"
+#include "base/result.h"
+#include "base/task.h"
+#include "io/network.h"
+
+namespace tidemark {
+
+inline constexpr uint32_t kMaximumPayloadBytes = uint32_t{32} << 20;
+
+// One client connection's handle on a volume; destruction means that the client has disconnected. Requests run
+// concurrently on the runtime's thread. They are non-empty and in range but may be unaligned. The caller lets each one
+// finish, except at process shutdown. A flush covers the completed writes of every handle.
+class BlockDevice {
+ public:
+  virtual ~BlockDevice() = default;
+
+  virtual uint64_t get_size() const = 0;
+  virtual Task<Result<Buffer>> read(Extent extent) = 0;
+  // `data` may be a slice of a receive buffer, which stays allocated while the slice is retained.
+  virtual Task<Status> write(uint64_t offset, Buffer data, bool force_unit_access) = 0;
+  // Serves both trim and write-zeroes. `extent.length` is below 4 GiB.
+  virtual Task<Status> write_zeros(Extent extent, bool may_deallocate, bool force_unit_access) = 0;
+  virtual Task<Status> flush() = 0;
+  // Returns the ascending parts of `extent` that may hold data; the rest reads as zeros.
+  virtual Task<Result<std::vector<Extent>>> list_data_extents(Extent extent) = 0;
+};
+
+class ExportCatalog {
+ public:
+  virtual ~ExportCatalog() = default;
+
+  virtual std::vector<std::string> list_exports() = 0;
+  // The client sees the message of a refusal.
+  virtual Task<Result<std::unique_ptr<BlockDevice>>> open_export(std::string name) = 0;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,15 @@
+// Per-record compression of batches. Thread-safe.
+#pragma once
+
+#include "protocol/batch.h"
+
+namespace tidemark {
+
+// Returns `batch` with each data record compressed where that saves space, and with kCompressionDoneFlag. Checksums of
+// the uncompressed data are preserved, so corruption before or during compression is detected when a record is decoded.
+Batch compress_batch(const Batch& batch, Codec codec);
+
+// Writes the `record.header.length` uncompressed bytes of a data record to `destination` and verifies data_checksum.
+Status decode_record(const Record& record, MutableByteSpan destination);
+
+}  // namespace tidemark

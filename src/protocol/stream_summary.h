@@ -1,0 +1,28 @@
+// The rules for extending a stream, and the summary that they maintain. Every copy applies them to the same batches and
+// so derives the same summary.
+#pragma once
+
+#include "protocol/batch.h"
+#include "protocol/stream.pb.h"
+
+namespace tidemark {
+
+// Checks that `batch` may follow the batches in `summary`: it has the next position or opens a higher epoch, its
+// records are above highest_gsn, its watermark does not move backwards, and its term has one identifier.
+// Returns kFailedPrecondition otherwise.
+Status validate_next_batch(const pb::StreamSummary& summary, const Batch& batch);
+
+// `batch` must have passed validate_next_batch.
+void apply_batch(pb::StreamSummary& summary, const Batch& batch);
+
+// Removes the ranges that end before `trim_point`, except the last.
+void trim_summary(pb::StreamSummary& summary, Gsn trim_point);
+
+// Returns the last position up to which two copies hold the same batches, or nullopt if their retained epoch histories
+// do not establish one.
+std::optional<StreamPosition> find_common_position(const pb::StreamSummary& left, const pb::StreamSummary& right);
+
+// Returns the empty batch that opens `epoch`.
+Batch make_epoch_batch(StreamId stream_id, uint64_t epoch);
+
+}  // namespace tidemark
