@@ -1,0 +1,40 @@
+// The private copy-on-write storage of one volume of a writable test image.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/file_system.h"
+
+namespace tidemark {
+
+// Every method blocks and is thread-safe, except as noted. A write is durable after the next `flush`. After a power
+// loss, each 4 KiB block holds its content at the last flush or a later one. No method returns bytes that fail their
+// checksum: it returns kCorruption. After a failed write or sync, writes and flushes fail until the overlay is opened
+// again.
+class ImageOverlay {
+ public:
+  // Reads the immutable image under the overlay. It is called concurrently, and possibly for bytes past the end of the
+  // volume, up to the next multiple of 4 KiB.
+  using BaseReader = std::function<Status(uint64_t offset, MutableByteSpan destination)>;
+
+  // Opens or creates the overlay in `directory`, which holds nothing else. To delete it, remove the directory.
+  static Result<std::shared_ptr<ImageOverlay>> open(FileSystem& file_system, const std::string& directory,
+                                                    BaseReader read_base);
+  virtual ~ImageOverlay() = default;
+
+  virtual Status read(uint64_t offset, MutableByteSpan destination) = 0;
+  virtual Status write(uint64_t offset, ByteSpan source) = 0;
+  virtual Status write_zeros(Extent extent) = 0;
+  virtual Status flush() = 0;
+
+  // Returns the first `maximum_count` extents at or after `offset` that were written or zeroed, ascending and rounded
+  // outwards to 4 KiB. An empty result means that there are no more.
+  virtual Result<std::vector<Extent>> list_written_extents(uint64_t offset, size_t maximum_count) = 0;
+  // Does no I/O and may be called on the runtime's thread.
+  virtual uint64_t get_allocated_bytes() = 0;
+};
+
+}  // namespace tidemark
