@@ -1,0 +1,17 @@
+// A ControlStore in etcd 3.4, through its JSON gateway.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "control/control_store.h"
+#include "io/system_runtime.h"
+
+namespace tidemark {
+
+// `endpoints` is a non-empty list of "https://HOST:PORT" or "HOST:PORT"; each member's certificate must name its HOST.
+// Connections open on demand.
+std::unique_ptr<ControlStore> create_etcd_store(SystemRuntime& runtime, const std::vector<std::string>& endpoints);
+
+}  // namespace tidemark

@@ -1,0 +1,20 @@
+// The FileSystem of a real process: regular files and block devices, through the page cache.
+#pragma once
+
+#include "io/file_system.h"
+
+namespace tidemark {
+
+// Stateless, and usable without a runtime.
+class PosixFileSystem final : public FileSystem {
+ public:
+  Result<std::shared_ptr<File>> open_file(const std::string& path, OpenMode mode) override;
+  Status create_directories(const std::string& path) override;
+  Result<std::vector<std::string>> list_directory(const std::string& path) override;
+  Status rename_path(const std::string& old_path, const std::string& new_path) override;
+  Status remove_path(const std::string& path) override;
+  Status sync_directory(const std::string& path) override;
+  Result<DiskSpace> get_disk_space(const std::string& path) override;
+};
+
+}  // namespace tidemark
