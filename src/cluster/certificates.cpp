@@ -1,0 +1,197 @@
+#include "cluster/certificates.h"
+
+#include <arpa/inet.h>
+#include <openssl/err.h>
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+
+#include <algorithm>
+#include <memory>
+
+#include "base/units.h"
+#include "cluster/files.h"
+
+namespace tidemark::cluster {
+namespace {
+
+constexpr const char* kAuthorityName = "authority";
+constexpr int kSerialNumberBits = 127;
+constexpr std::chrono::seconds kBackdating = std::chrono::days(1);
+
+template <auto FreeFunction>
+struct Deleter {
+  void operator()(auto* object) const { FreeFunction(object); }
+};
+using Bio = std::unique_ptr<BIO, Deleter<BIO_free>>;
+using Certificate = std::unique_ptr<X509, Deleter<X509_free>>;
+using Key = std::unique_ptr<EVP_PKEY, Deleter<EVP_PKEY_free>>;
+
+struct Credentials {
+  Certificate certificate;
+  Key key;
+};
+
+// An X.509 extension or subject field: its OpenSSL identifier and its textual value.
+using Fields = std::vector<std::pair<int, std::string>>;
+
+std::unexpected<Error> make_openssl_error(std::string_view operation) {
+  const char* reason = ERR_reason_error_string(ERR_get_error());
+  ERR_clear_error();
+  return make_error(ErrorCode::kInvalidArgument, "cannot {}: {}", operation, reason != nullptr ? reason : "no details");
+}
+
+bool set_subject(X509* certificate, const Fields& subject) {
+  return std::ranges::all_of(subject, [&](const auto& field) {
+    const auto* value = reinterpret_cast<const unsigned char*>(field.second.c_str());
+    return X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), field.first, MBSTRING_UTF8, value, -1, -1, 0);
+  });
+}
+
+bool set_random_serial_number(X509* certificate) {
+  const std::unique_ptr<BIGNUM, Deleter<BN_free>> number(BN_new());
+  return BN_rand(number.get(), kSerialNumberBits, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) == 1 &&
+         BN_to_ASN1_INTEGER(number.get(), X509_get_serialNumber(certificate)) != nullptr;
+}
+
+bool add_extensions(X509* certificate, X509* issuer, const Fields& extensions) {
+  X509V3_CTX context;
+  X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
+  return std::ranges::all_of(extensions, [&](const auto& field) {
+    const std::unique_ptr<X509_EXTENSION, Deleter<X509_EXTENSION_free>> extension(
+        X509V3_EXT_conf_nid(nullptr, &context, field.first, field.second.c_str()));
+    return extension && X509_add_ext(certificate, extension.get(), -1) == 1;
+  });
+}
+
+// Creates a key and its certificate, which is self-signed if `authority` is null.
+Result<Credentials> create_credentials(const Fields& subject, Fields extensions, Duration validity,
+                                       const Credentials* authority) {
+  if (validity < 1s) return make_error(ErrorCode::kInvalidArgument, "a certificate's validity must be at least 1s");
+  Credentials credentials{Certificate(X509_new()), Key(EVP_EC_gen("P-256"))};
+  const Credentials& issuer = authority != nullptr ? *authority : credentials;
+  X509* certificate = credentials.certificate.get();
+  extensions.insert(extensions.end(), {{NID_subject_key_identifier, "hash"}, {NID_authority_key_identifier, "keyid"}});
+  const bool is_signed =
+      credentials.key && X509_set_version(certificate, X509_VERSION_3) == 1 && set_random_serial_number(certificate) &&
+      X509_gmtime_adj(X509_getm_notBefore(certificate), -kBackdating.count()) != nullptr &&
+      X509_gmtime_adj(X509_getm_notAfter(certificate), validity / 1s) != nullptr &&
+      X509_set_pubkey(certificate, credentials.key.get()) == 1 && set_subject(certificate, subject) &&
+      X509_set_issuer_name(certificate, X509_get_subject_name(issuer.certificate.get())) == 1 &&
+      add_extensions(certificate, issuer.certificate.get(), extensions) &&
+      X509_sign(certificate, issuer.key.get(), EVP_sha256()) > 0;
+  if (!is_signed) return make_openssl_error("create the certificate");
+  return credentials;
+}
+
+// `encode` writes PEM text into a BIO and returns 1 on success.
+Status write_pem_file(const std::string& path, const auto& encode) {
+  const Bio memory(BIO_new(BIO_s_mem()));
+  if (encode(memory.get()) != 1) return make_openssl_error("encode " + path);
+  char* text = nullptr;
+  const size_t length = BIO_get_mem_data(memory.get(), &text);
+  return write_text_file(path, {text, length});
+}
+
+Status write_certificate(const std::string& path, const Certificate& certificate) {
+  return write_pem_file(path, [&](BIO* output) { return PEM_write_bio_X509(output, certificate.get()); });
+}
+
+Status write_credentials(const TlsFiles& paths, const Credentials& credentials) {
+  RETURN_IF_ERROR(write_pem_file(paths.key_path, [&](BIO* output) {
+    return PEM_write_bio_PrivateKey(output, credentials.key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  }));
+  return write_certificate(paths.certificate_path, credentials.certificate);
+}
+
+Result<Credentials> read_authority(const std::string& directory) {
+  const TlsFiles paths = get_certificate_paths(directory, kAuthorityName);
+  ASSIGN_OR_RETURN(const std::string certificate_text, read_text_file(paths.certificate_path));
+  ASSIGN_OR_RETURN(const std::string key_text, read_text_file(paths.key_path));
+  const auto open_text = [](const std::string& text) { return Bio(BIO_new_mem_buf(text.c_str(), -1)); };
+  Credentials authority{Certificate(PEM_read_bio_X509(open_text(certificate_text).get(), nullptr, nullptr, nullptr)),
+                        Key(PEM_read_bio_PrivateKey(open_text(key_text).get(), nullptr, nullptr, nullptr))};
+  if (!authority.certificate || !authority.key ||
+      X509_check_private_key(authority.certificate.get(), authority.key.get()) != 1) {
+    return make_openssl_error("load the authority in " + directory);
+  }
+  return authority;
+}
+
+Result<std::string> format_alternative_name(const std::string& host) {
+  in6_addr address{};
+  if (inet_pton(AF_INET, host.c_str(), &address) == 1 || inet_pton(AF_INET6, host.c_str(), &address) == 1) {
+    return "IP:" + host;
+  }
+  const auto is_name_character = [](unsigned char value) {
+    return std::isalnum(value) != 0 || std::string_view("._-*").contains(static_cast<char>(value));
+  };
+  if (host.empty() || !std::ranges::all_of(host, is_name_character)) {
+    return make_error(ErrorCode::kInvalidArgument, "host=\"{}\" is neither an IP address nor a DNS name", host);
+  }
+  if (host == kEtcdClientHostname || host == kEtcdPeerHostname) {
+    return make_error(ErrorCode::kInvalidArgument, "host=\"{}\" is reserved: the role decides access to etcd", host);
+  }
+  return "DNS:" + host;
+}
+
+Result<Fields> create_leaf_extensions(const CertificateRequest& request) {
+  std::vector<std::string> names;
+  for (const std::string& host : request.hosts) {
+    ASSIGN_OR_RETURN(names.emplace_back(), format_alternative_name(host));
+  }
+  if (request.role == "appliance" || request.role == "etcd")
+    names.push_back(fmt::format("DNS:{}", kEtcdClientHostname));
+  if (request.role == "etcd") names.push_back(fmt::format("DNS:{}", kEtcdPeerHostname));
+  Fields extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
+                       {NID_key_usage, "critical,digitalSignature"},
+                       {NID_ext_key_usage, "serverAuth,clientAuth"}};
+  if (!names.empty()) extensions.emplace_back(NID_subject_alt_name, fmt::format("{}", fmt::join(names, ",")));
+  return extensions;
+}
+
+}  // namespace
+
+Result<std::string> create_authority(const std::string& directory, Duration validity) {
+  const TlsFiles paths = get_certificate_paths(directory, kAuthorityName);
+  if (is_existing_path(paths.certificate_path)) {
+    return make_error(ErrorCode::kAlreadyExists, "{} already exists; choose another directory", paths.certificate_path);
+  }
+  RETURN_IF_ERROR(create_private_directory(directory));
+  const Fields extensions = {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+                             {NID_key_usage, "critical,keyCertSign,cRLSign"}};
+  ASSIGN_OR_RETURN(const Credentials authority,
+                   create_credentials({{NID_commonName, "Tidemark authority"}}, extensions, validity, nullptr));
+  RETURN_IF_ERROR(write_credentials(paths, authority));
+  return paths.certificate_path;
+}
+
+TlsFiles get_certificate_paths(const std::string& output_directory, const std::string& name) {
+  const std::string stem = Path(output_directory) / name;
+  return {.authority_path = Path(output_directory) / fmt::format("{}.crt", kAuthorityName),
+          .certificate_path = stem + ".crt",
+          .key_path = stem + ".key"};
+}
+
+Result<TlsFiles> issue_certificate(const std::string& authority_directory, const CertificateRequest& request,
+                                   const std::string& output_directory) {
+  if (std::ranges::find(kCertificateRoles, request.role) == kCertificateRoles.end()) {
+    return make_error(ErrorCode::kInvalidArgument, "role=\"{}\" is not one of {}", request.role,
+                      fmt::join(kCertificateRoles, ", "));
+  }
+  RETURN_IF_ERROR(validate_name("certificate", request.name));
+  if (request.name == kAuthorityName) {
+    return make_error(ErrorCode::kInvalidArgument, "name=\"{}\" is reserved for the authority's files", request.name);
+  }
+  ASSIGN_OR_RETURN(const Fields extensions, create_leaf_extensions(request));
+  ASSIGN_OR_RETURN(const Credentials authority, read_authority(authority_directory));
+  const Fields subject = {{NID_organizationalUnitName, request.role}, {NID_commonName, request.name}};
+  ASSIGN_OR_RETURN(const Credentials credentials,
+                   create_credentials(subject, extensions, request.validity, &authority));
+  const TlsFiles paths = get_certificate_paths(output_directory, request.name);
+  RETURN_IF_ERROR(create_private_directory(output_directory));
+  RETURN_IF_ERROR(write_certificate(paths.authority_path, authority.certificate));
+  RETURN_IF_ERROR(write_credentials(paths, credentials));
+  return paths;
+}
+
+}  // namespace tidemark::cluster

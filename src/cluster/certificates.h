@@ -1,0 +1,48 @@
+// A certificate authority in a directory, and the certificates that it issues. All keys are ECDSA P-256, and all files
+// are PEM with mode 0600.
+#pragma once
+
+#include <array>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "base/time.h"
+#include "io/tls_files.h"
+
+namespace tidemark::cluster {
+
+// The values of a certificate's OU. Tidemark itself refuses "etcd" certificates.
+inline constexpr std::array<std::string_view, 5> kCertificateRoles = {"splitter", "appliance", "admin", "viewer",
+                                                                      "etcd"};
+
+// etcd accepts every certificate of its authority unless it is told to require a name. Only appliance and etcd
+// certificates hold the first name (for --client-cert-allowed-hostname), and only etcd certificates hold the second
+// (for --peer-cert-allowed-hostname).
+inline constexpr std::string_view kEtcdClientHostname = "etcd-client.tidemark.invalid";
+inline constexpr std::string_view kEtcdPeerHostname = "etcd-peer.tidemark.invalid";
+
+inline constexpr Duration kDefaultAuthorityValidity = std::chrono::days(20 * 365);
+inline constexpr Duration kDefaultCertificateValidity = std::chrono::days(2 * 365);
+
+struct CertificateRequest {
+  std::string role;
+  std::string name;                // The CN, and the stem of the file names.
+  std::vector<std::string> hosts;  // The IP addresses and DNS names at which clients reach the holder.
+  Duration validity = kDefaultCertificateValidity;
+};
+
+// Writes authority.crt and authority.key into `directory`, which is created if it is missing. Returns the path of the
+// certificate, or kAlreadyExists rather than replace an authority.
+Result<std::string> create_authority(const std::string& directory, Duration validity = kDefaultAuthorityValidity);
+
+// The paths at which issue_certificate stores the files of `name`.
+TlsFiles get_certificate_paths(const std::string& output_directory, const std::string& name);
+
+// Writes NAME.crt, a new NAME.key and a copy of authority.crt into `output_directory`, replacing earlier ones. The
+// certificate is valid for both ends of a connection, from one day ago so that it tolerates clock skew.
+Result<TlsFiles> issue_certificate(const std::string& authority_directory, const CertificateRequest& request,
+                                   const std::string& output_directory);
+
+}  // namespace tidemark::cluster

@@ -1,0 +1,146 @@
+#include "cluster/process.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <spawn.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <iterator>
+#include <sstream>
+
+namespace tidemark::cluster {
+namespace {
+
+constexpr Duration kExitTimeout = 30s;
+constexpr uint64_t kExitingFlag = 0x4;  // PF_EXITING
+
+// The fields of /proc/PID/stat that are used here.
+struct ProcessState {
+  char state = 0;
+  uint64_t flags = 0;
+  std::string start_ticks;
+  uint64_t pending_signals = 0;
+};
+
+std::optional<ProcessState> read_process_state(int pid) {
+  const Result<std::string> text = read_text_file(fmt::format("/proc/{}/stat", pid));
+  if (!text) return std::nullopt;
+  // Field 2 is the command in parentheses, which may contain anything.
+  std::istringstream stream(text->substr(text->rfind(')') + 1));
+  const std::vector<std::string> fields(std::istream_iterator<std::string>(stream), {});
+  const auto get_field = [&](size_t number) { return fields.at(number - 3); };
+  return ProcessState{get_field(3).front(), std::stoull(get_field(9)), get_field(22), std::stoull(get_field(31))};
+}
+
+bool is_exiting(const ProcessState& state) {
+  return (state.flags & kExitingFlag) != 0 || (state.pending_signals & (uint64_t{1} << (SIGKILL - 1))) != 0;
+}
+
+std::string format_pid_file(int pid, const ProcessState& state) {
+  return fmt::format("{}\n{}\n{}", pid, state.start_ticks,
+                     read_text_file("/proc/sys/kernel/random/boot_id").value_or(""));
+}
+
+std::vector<char*> create_argument_vector(const Command& command) {
+  std::vector<char*> arguments;
+  arguments.reserve(command.size() + 1);
+  for (const std::string& argument : command) arguments.push_back(const_cast<char*>(argument.c_str()));
+  arguments.push_back(nullptr);
+  return arguments;
+}
+
+// The child inherits no descriptor but `output`, and no signal mask or disposition.
+Result<int> spawn_process(const Command& command, const Descriptor& output, short extra_flags) {
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, output.get(), STDOUT_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, output.get(), STDERR_FILENO);
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  sigset_t signals;
+  sigemptyset(&signals);
+  posix_spawnattr_setsigmask(&attributes, &signals);
+  sigfillset(&signals);
+  posix_spawnattr_setsigdefault(&attributes, &signals);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF | extra_flags);
+  pid_t pid = 0;
+  const int error_number = posix_spawnp(&pid, command.front().c_str(), &actions, &attributes,
+                                        create_argument_vector(command).data(), environ);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  errno = error_number;
+  if (error_number != 0) return make_system_error("start", command.front());
+  return pid;
+}
+
+}  // namespace
+
+Process Process::find_recorded(const Path& pid_path) {
+  Process process;
+  const std::string record = read_text_file(pid_path).value_or("0");
+  std::istringstream(record) >> process.pid_;
+  // The pidfd is opened before the identity is compared, so it cannot refer to a later process.
+  Descriptor pidfd(static_cast<int>(syscall(SYS_pidfd_open, process.pid_, 0)));
+  const std::optional<ProcessState> state = read_process_state(process.pid_);
+  if (!state || format_pid_file(process.pid_, *state) != record) return process;
+  process.pidfd_ = std::move(pidfd);
+  if (is_exiting(*state)) process.wait_for_exit(kExitTimeout);
+  return process;
+}
+
+Result<Process> Process::start_detached(const Command& command, const Path& log_path, const Path& pid_path) {
+  const Descriptor log(open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+  if (!log.is_valid()) return make_system_error("open", log_path.native());
+  ASSIGN_OR_RETURN(const int pid, spawn_process(command, log, POSIX_SPAWN_SETSID));
+  const std::string record = format_pid_file(pid, read_process_state(pid).value_or(ProcessState()));
+  if (Status status = write_text_file(pid_path, record); !status) {
+    kill(pid, SIGKILL);  // No later command could find it.
+    return std::unexpected(status.error());
+  }
+  return find_recorded(pid_path);
+}
+
+bool Process::is_suspended() const {
+  return is_running() && read_process_state(pid_).value_or(ProcessState()).state == 'T';
+}
+
+void Process::send_signal(int signal_number) const {
+  if (pidfd_.is_valid()) syscall(SYS_pidfd_send_signal, pidfd_.get(), signal_number, nullptr, 0);
+}
+
+bool Process::wait_for_exit(Duration timeout) const {
+  pollfd request{.fd = pidfd_.get(), .events = POLLIN};
+  return !pidfd_.is_valid() || poll(&request, 1, static_cast<int>(std::max(timeout, Duration()) / 1ms)) > 0;
+}
+
+Result<std::string> run_command(const Command& command) {
+  const Descriptor output(memfd_create("output", MFD_CLOEXEC));
+  if (!output.is_valid()) return make_system_error("capture the output of", command.front());
+  ASSIGN_OR_RETURN(const int pid, spawn_process(command, output, 0));
+  int wait_status = 0;
+  if (waitpid(pid, &wait_status, 0) < 0) return make_system_error("wait for", command.front());
+  ASSIGN_OR_RETURN(std::string text, read_text_file(fmt::format("/proc/self/fd/{}", output.get())));
+  if (wait_status != 0) return make_error(ErrorCode::kUnavailable, "{} failed: {}", command.front(), text);
+  return text;
+}
+
+Status execute_command(const Command& command) {
+  execvp(command.front().c_str(), create_argument_vector(command).data());
+  return make_system_error("execute", command.front());
+}
+
+void raise_open_file_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace tidemark::cluster
