@@ -5,6 +5,8 @@
 #include <optional>
 #include <vector>
 
+#include "base/result.h"
+#include "base/scope_exit.h"
 #include "base/synchronization.h"
 #include "base/task.h"
 
@@ -45,7 +47,25 @@ Task<> fulfill_promise(Task<T> task, Promise<T> promise) {
   promise.set_value(co_await std::move(task));
 }
 
+template <typename T>
+Task<> fulfill_promise_or_report_cancellation(Task<Result<T>> task, Promise<Result<T>> promise) {
+  const ScopeExit report_cancellation([&promise] {
+    if (!promise.has_value()) promise.set_value(make_error(ErrorCode::kUnavailable, "the operation was interrupted"));
+  });
+  promise.set_value(co_await std::move(task));
+}
+
 }  // namespace detail
+
+// Runs `task` in `scope` and returns its result, or kUnavailable if the scope cancels it. Cancelling the caller does
+// not cancel `task`. This is how a caller uses an object that may be destroyed during the call. Await the result at
+// once.
+template <typename T>
+Task<Result<T>> run_in_scope(TaskScope& scope, Task<Result<T>> task) {
+  const Promise<Result<T>> promise;
+  scope.spawn(detail::fulfill_promise_or_report_cancellation(std::move(task), promise));
+  return promise.wait_for_value();
+}
 
 // Runs `tasks` concurrently and returns their results in the same order.
 template <typename T>

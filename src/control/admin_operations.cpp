@@ -1,0 +1,79 @@
+#include "control/admin_operations.h"
+
+#include <algorithm>
+#include <array>
+
+namespace tidemark {
+namespace {
+
+constexpr auto kEitherSite = std::nullopt;
+constexpr auto kSource = Site::kSource;
+constexpr auto kRecovery = Site::kRecovery;
+constexpr auto kAny = OperationTarget::kAnyAppliance;
+constexpr auto kCoordinator = OperationTarget::kGroupCoordinator;
+
+constexpr auto kOperations = std::to_array<AdminOperation>({
+    {"group.list", "GET", "/v1/groups", kEitherSite, kAny, "site?", "List the groups with their status"},
+    {"group.status", "GET", "/v1/groups/{group}", kEitherSite, kCoordinator, "site?", "Show a group's status"},
+    {"group.create", "POST", "/v1/groups", kRecovery, kAny,
+     "group volumes[] mode? journal_size? retention? journal_copies? lag_limit? bandwidth_limit? compression?",
+     "Create a group; a volume is HOST:VOLUME, or HOST for all of its unprotected volumes"},
+    {"group.update", "PATCH", "/v1/groups/{group}", kRecovery, kCoordinator,
+     "journal_size? retention? journal_copies? lag_limit? bandwidth_limit? compression?", "Change a group's settings"},
+    {"group.delete", "DELETE", "/v1/groups/{group}", kRecovery, kCoordinator, "", "Delete a group and its history"},
+    {"group.pause", "POST", "/v1/groups/{group}/pause", kRecovery, kCoordinator, "", "Pause replication"},
+    {"group.resume", "POST", "/v1/groups/{group}/resume", kRecovery, kCoordinator, "", "Resume replication"},
+    {"group.set_mode", "POST", "/v1/groups/{group}/mode", kSource, kCoordinator, "mode stopped_hosts[]? timeout?",
+     "Switch between synchronous and asynchronous mode"},
+    {"volume.add", "POST", "/v1/groups/{group}/volumes", kRecovery, kCoordinator, "volumes[]",
+     "Add volumes and wait until they are protected"},
+    {"volume.grow", "POST", "/v1/groups/{group}/volumes/{volume}/grow", kRecovery, kCoordinator, "size",
+     "Grow a volume"},
+    {"volume.remove", "DELETE", "/v1/groups/{group}/volumes/{volume}", kRecovery, kCoordinator, "",
+     "Stop protecting a volume; older points keep it"},
+    {"volume.accept", "POST", "/v1/groups/{group}/volumes/{volume}/accept", kSource, kCoordinator, "keep",
+     "Resolve a refused old disk; keep is \"production\" or \"recovery\""},
+    {"point.list", "GET", "/v1/groups/{group}/points", kRecovery, kCoordinator, "exclude_hosts[]?",
+     "List the offered ranges and the gaps"},
+    {"point.writes", "GET", "/v1/groups/{group}/writes", kRecovery, kCoordinator, "after limit?",
+     "List the writes after a point"},
+    {"point.resolve", "GET", "/v1/groups/{group}/resolve", kRecovery, kCoordinator, "at exclude_hosts[]?",
+     "Resolve a time, bookmark or point to an offered point"},
+    {"bookmark.create", "POST", "/v1/groups/{group}/bookmarks", kRecovery, kCoordinator, "name hold? timeout?",
+     "Name a point that holds every acknowledged write"},
+    {"bookmark.list", "GET", "/v1/groups/{group}/bookmarks", kRecovery, kCoordinator, "", "List the bookmarks"},
+    {"bookmark.delete", "DELETE", "/v1/groups/{group}/bookmarks/{name}", kRecovery, kCoordinator, "",
+     "Delete a bookmark"},
+    {"image.open", "POST", "/v1/groups/{group}/images", kRecovery, kCoordinator, "at exclude_hosts[]?",
+     "Open a writable test image"},
+    {"image.list", "GET", "/v1/groups/{group}/images", kRecovery, kCoordinator, "", "List the open test images"},
+    {"image.close", "DELETE", "/v1/images/{image}", kRecovery, kAny, "", "Close a test image and discard its writes"},
+    {"failover", "POST", "/v1/groups/{group}/failover", kRecovery, kCoordinator, "at? exclude_hosts[]? planned?",
+     "Serve the volumes at the recovery site"},
+    {"rollback", "POST", "/v1/groups/{group}/rollback", kRecovery, kCoordinator, "at",
+     "Return the production volumes to a point"},
+    {"failback", "POST", "/v1/groups/{group}/failback", kRecovery, kCoordinator, "",
+     "Return a failed-over group to the source site"},
+    {"verify", "POST", "/v1/groups/{group}/verify", kSource, kCoordinator, "",
+     "Compare the production volumes with every copy"},
+    {"copy.declare_lost", "POST", "/v1/groups/{group}/copies/{appliance}/lost", kRecovery, kCoordinator, "",
+     "Stop waiting for an appliance's copies of a group"},
+    {"host.list", "GET", "/v1/hosts", kSource, kAny, "", "List the hosts and their volumes"},
+    {"appliance.list", "GET", "/v1/appliances", kEitherSite, kAny, "site?", "List a site's appliances"},
+    {"appliance.drain", "POST", "/v1/appliances/{appliance}/drain", kEitherSite, kAny, "site? undo?",
+     "Move all work off an appliance"},
+    {"appliance.remove", "DELETE", "/v1/appliances/{appliance}", kEitherSite, kAny, "site?",
+     "Forget a stopped appliance"},
+    {"event.list", "GET", "/v1/events", kEitherSite, kAny, "site? group? limit?", "List recent events"},
+});
+
+}  // namespace
+
+std::span<const AdminOperation> list_admin_operations() { return kOperations; }
+
+const AdminOperation* find_admin_operation(std::string_view name) {
+  const auto* operation = std::ranges::find(kOperations, name, &AdminOperation::name);
+  return operation == kOperations.end() ? nullptr : operation;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,36 @@
+// The table of admin operations. The HTTP API, its description and the admin client are derived from it.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "config/node_config.h"
+
+namespace tidemark {
+
+enum class OperationTarget : uint8_t {
+  kAnyAppliance,
+  kGroupCoordinator,  // Of the group in the `group` argument.
+};
+
+struct AdminOperation {
+  std::string_view name;
+  // GET operations change nothing and are open to viewers. The others need the admin role and are recorded as events.
+  std::string_view http_method;
+  // Each {placeholder} is an argument.
+  std::string_view http_path;
+  // nullopt: the site in the optional `site` argument, by default the one that receives the request.
+  std::optional<Site> site;
+  OperationTarget target;
+  // The other arguments, separated by spaces. "?" marks an optional one and "[]" an array. Values are strings as a user
+  // types them ("64MiB", "5m ago"); flags are "true" or "false".
+  std::string_view arguments;
+  std::string_view summary;
+};
+
+std::span<const AdminOperation> list_admin_operations();
+// Returns nullptr for an unknown name.
+const AdminOperation* find_admin_operation(std::string_view name);
+
+}  // namespace tidemark

@@ -1,0 +1,98 @@
+// A local copy of a site's control store, kept current by a watch.
+#pragma once
+
+#include <google/protobuf/message.h>
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/check.h"
+#include "control/control_store.h"
+#include "io/runtime.h"
+
+namespace tidemark {
+
+// A value as it was read. If the key is absent, it holds the default message and revision 0.
+template <typename Message>
+struct Versioned {
+  bool exists() const { return revision != 0; }
+  const Message& operator*() const { return *value; }
+  const Message* operator->() const { return value.get(); }
+  // Holds while the key is unchanged.
+  Transaction::Condition get_condition() const { return {key, revision}; }
+
+  std::string key;
+  std::shared_ptr<const Message> value;
+  int64_t revision = 0;
+};
+
+inline Transaction::Write make_put(std::string key, const google::protobuf::Message& value) {
+  return {std::move(key), value.SerializeAsString()};
+}
+inline Transaction::Write make_delete(std::string key) { return {std::move(key), std::nullopt}; }
+
+// The mirror always shows the store at one revision, which may be stale but never decreases.
+class ControlMirror {
+ public:
+  ControlMirror(Runtime& runtime, ControlStore& store);
+
+  // Until then the mirror is empty, which says nothing about the store.
+  bool is_loaded() const { return revision_ != 0; }
+  int64_t get_revision() const { return revision_; }
+  Signal& get_change_signal() { return changed_; }
+
+  template <typename Message>
+  Versioned<Message> get_value(const std::string& key) const {
+    static const auto default_value = std::make_shared<const Message>();
+    const auto entry = entries_.find(key);
+    return entry == entries_.end() ? Versioned<Message>{key, default_value} : decode_entry<Message>(key, entry->second);
+  }
+
+  template <typename Message>
+  std::vector<Versioned<Message>> list_values(const std::string& prefix) const {
+    std::vector<Versioned<Message>> values;
+    for (auto entry = entries_.lower_bound(prefix); entry != entries_.end() && entry->first.starts_with(prefix);
+         ++entry) {
+      values.push_back(decode_entry<Message>(entry->first, entry->second));
+    }
+    return values;
+  }
+
+  // On success, the mirror holds every transaction that committed before the call.
+  Task<Status> synchronize();
+  // Commits `transaction`. After success or kConflict, the mirror holds the outcome.
+  Task<Status> commit(Transaction transaction);
+
+ private:
+  struct Entry {
+    std::string bytes;
+    int64_t revision = 0;
+    mutable std::shared_ptr<const google::protobuf::Message> decoded;
+  };
+
+  template <typename Message>
+  static Versioned<Message> decode_entry(const std::string& key, const Entry& entry) {
+    auto value = std::dynamic_pointer_cast<const Message>(entry.decoded);
+    if (!value) {
+      auto parsed = std::make_shared<Message>();
+      TIDEMARK_CHECK(parsed->ParseFromString(entry.bytes), "malformed value in etcd for key={}", key);
+      entry.decoded = value = std::move(parsed);
+    }
+    return {key, std::move(value), entry.revision};
+  }
+
+  Task<> follow_changes();
+  Task<Status> reload();
+  Task<Status> wait_for_revision(int64_t revision);
+
+  Runtime& runtime_;
+  ControlStore& store_;
+  std::map<std::string, Entry> entries_;
+  int64_t revision_ = 0;
+  Signal changed_;
+  TaskScope tasks_;
+};
+
+}  // namespace tidemark

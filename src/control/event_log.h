@@ -1,0 +1,31 @@
+// A site's durable, bounded list of events.
+#pragma once
+
+#include <deque>
+#include <string>
+
+#include "config/node_config.h"
+#include "control/control_mirror.h"
+#include "control/site.pb.h"
+
+namespace tidemark {
+
+class EventLog {
+ public:
+  EventLog(Runtime& runtime, const ApplianceConfig& config, ControlMirror& mirror);
+
+  // Logs the event and stores it in etcd in the background. `kind` is a snake_case name; `group` may be empty.
+  void record_event(std::string group, std::string kind, std::string message, std::string principal = "");
+
+ private:
+  Task<> store_events();
+
+  Runtime& runtime_;
+  const ApplianceConfig& config_;
+  ControlMirror& mirror_;
+  std::deque<pb::Event> pending_events_;
+  Signal event_added_;
+  TaskScope tasks_;
+};
+
+}  // namespace tidemark

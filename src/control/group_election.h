@@ -1,0 +1,62 @@
+// Elects one coordinator per group among the appliances of a site.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "control/appliance_context.h"
+
+namespace tidemark {
+
+// A deposed coordinator may keep running for any length of time, so each of its transactions includes `guard`.
+struct Leadership {
+  std::string group;
+  uint64_t group_id = 0;
+  Transaction::Condition guard;
+};
+
+class GroupCoordinator {
+ public:
+  virtual ~GroupCoordinator() = default;
+};
+
+// Claims the groups under kGroupPrefix that have no live leader. It creates a coordinator for each group that this
+// process leads, and destroys it when the leadership or the group ends. Enter a coordinator with run_in_scope.
+class GroupElection {
+ public:
+  using Factory = std::function<std::unique_ptr<GroupCoordinator>(Leadership)>;
+
+  GroupElection(ApplianceContext& context, Factory factory);
+
+  // Returns kWrongNode unless this process leads `group`. The pointer is valid until the caller suspends.
+  template <typename Coordinator>
+  Result<Coordinator*> find_coordinator(const std::string& group) const {
+    const auto entry = coordinators_.find(group);
+    if (entry == coordinators_.end()) {
+      return make_error(ErrorCode::kWrongNode, "appliance={} does not coordinate group={}", context_.config.name,
+                        group);
+    }
+    return static_cast<Coordinator*>(entry->second.coordinator.get());
+  }
+
+ private:
+  struct Entry {
+    Leadership leadership;
+    std::unique_ptr<GroupCoordinator> coordinator;
+  };
+
+  Task<> follow_leaders();
+  Task<> claim_groups();
+  bool is_own_record(const pb::LeaderRecord& leader) const;
+  bool should_claim(const std::string& group, const pb::LeaderRecord& leader);
+
+  ApplianceContext& context_;
+  Factory factory_;
+  std::map<std::string, Entry> coordinators_;
+  std::map<std::string, MonotonicTime> vacancy_times_;
+  TaskScope tasks_;
+};
+
+}  // namespace tidemark

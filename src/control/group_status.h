@@ -1,0 +1,27 @@
+// The result of `group status`, which both sites derive from the same two reports.
+#pragma once
+
+#include <optional>
+
+#include "control/admin_service.h"
+#include "protocol/group.pb.h"
+
+namespace tidemark {
+
+struct GroupObservation {
+  Site site = Site::kSource;  // The observer.
+  std::optional<pb::SourceReport> source;
+  std::optional<pb::RecoveryReport> recovery;
+  // The time since the other site's report arrived or, without one, since this coordinator started.
+  Duration remote_silence{};
+  // Recovery site: the time since the latest offered point last advanced.
+  Duration point_age{};
+};
+
+Json build_group_status(const pb::GroupSpec& spec, const GroupObservation& observation);
+
+// Returns the hosts whose required streams have no committed sync session of `mode_revision`.
+std::vector<std::string> list_hosts_without_sync(const pb::GroupSpec& spec, const pb::RecoveryReport& recovery,
+                                                 uint32_t mode_revision);
+
+}  // namespace tidemark

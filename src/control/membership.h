@@ -1,0 +1,55 @@
+// The appliances of this site and a failure detector for them. Liveness is a hint; no promise depends on it.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "config/node_config.h"
+#include "control/control_mirror.h"
+#include "control/site.pb.h"
+#include "rpc/client.h"
+
+namespace tidemark {
+
+class Membership {
+ public:
+  // Registers this appliance and pings the others.
+  Membership(Runtime& runtime, const ApplianceConfig& config, ControlMirror& mirror, RpcDispatcher& dispatcher,
+             RpcClientPool& clients);
+
+  // Random for each process start.
+  uint64_t get_incarnation() const { return incarnation_; }
+
+  // In name order, this one included.
+  std::vector<pb::ApplianceRecord> list_appliances() const;
+  // Those that are alive and not draining.
+  std::vector<pb::ApplianceRecord> list_available_appliances() const;
+
+  // False once `name` has refused a connection or missed pings for about half a second.
+  bool is_alive(const std::string& name) const;
+  // How long `name` has not been alive; zero while it is.
+  Duration get_downtime(const std::string& name) const;
+  // Notified when is_alive changes.
+  Signal& get_change_signal() { return changed_; }
+
+ private:
+  struct Peer {
+    std::optional<MonotonicTime> failure_time;
+  };
+
+  Task<> maintain_records();
+  Task<Status> register_appliance();
+  Task<> monitor_peer(std::string name);
+
+  Runtime& runtime_;
+  const ApplianceConfig& config_;
+  ControlMirror& mirror_;
+  RpcClientPool& clients_;
+  uint64_t incarnation_;
+  std::map<std::string, Peer> peers_;
+  Signal changed_;
+  TaskScope tasks_;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,29 @@
+// Queries on a group's specification.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+
+#include "protocol/group.pb.h"
+#include "protocol/gsn.h"
+
+namespace tidemark {
+
+// Whether a writer still extends the stream.
+inline bool is_active(const pb::StreamSpec& stream) { return !stream.has_retired_after(); }
+inline bool is_active(const pb::VolumeSpec& volume) { return !volume.has_removed_after(); }
+
+// Whether the image at `point` includes the stream.
+bool is_required_at(const pb::StreamSpec& stream, Gsn point);
+
+// Returns nullopt if the volume was removed before `point`.
+std::optional<uint64_t> get_volume_size(const pb::VolumeSpec& volume, Gsn point = kMaximumGsn);
+
+// Returns nullptr if the group has no such stream.
+const pb::StreamSpec* find_stream(const pb::GroupSpec& spec, StreamId stream_id);
+
+// Returns the hosts of the active streams.
+std::set<std::string> list_active_hosts(const pb::GroupSpec& spec);
+
+}  // namespace tidemark
