@@ -1,0 +1,42 @@
+// The client of the admin API. Use it on the thread that created it.
+#pragma once
+
+#include <list>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "config/node_config.h"
+#include "control/admin_service.h"
+#include "io/http_client.h"
+
+namespace tidemark {
+
+// Runs the operations of control/admin_operations.cpp through whichever appliance answers, preferring the operation's
+// site. `arguments` holds strings and arrays of strings, path placeholders included:
+//   client->execute_blocking("group.create", {{"group", "db"}, {"volumes", Json::array({"host0"})}});
+// A request other than GET is never repeated once it may have reached an appliance; if that appliance is lost, the
+// error is kUnavailable and says that the outcome is unknown.
+class AdminClient {
+ public:
+  // Creates this thread's SystemRuntime, which starts no threads unless an endpoint is a DNS name.
+  static Result<std::unique_ptr<AdminClient>> create(const ClientConfig& config);
+
+  // Takes as long as the operation. Without a `site` argument, group.status and group.list combine both sites' answers.
+  Task<Result<Json>> execute(std::string operation, Json arguments);
+  Result<Json> execute_blocking(std::string operation, Json arguments) {
+    return runtime_->run_until_complete(execute(std::move(operation), std::move(arguments)));
+  }
+
+  // Returns a single-use URL that opens the dashboard of an appliance of `site` with this client's role.
+  Task<Result<Json>> create_dashboard_link(Site site, bool is_read_only);
+
+  SystemRuntime& get_runtime() { return *runtime_; }
+
+ private:
+  AdminClient() = default;
+
+  std::unique_ptr<SystemRuntime> runtime_;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,23 @@
+// Reads and writes the TOML form of the configurations. docs/configuration.md lists the keys.
+//
+// A loaded configuration is validated, has its defaults filled in, and has only absolute paths: relative ones resolve
+// against the file's directory. An error in the content is kInvalidArgument and names the file, line and key.
+#pragma once
+
+#include <string>
+
+#include "base/result.h"
+#include "config/node_config.h"
+
+namespace tidemark {
+
+Result<SplitterConfig> load_splitter_config(const std::string& path);
+Result<ApplianceConfig> load_appliance_config(const std::string& path);
+Result<ClientConfig> load_client_config(const std::string& path);
+
+// Return TOML text that loads as `config`. Empty optional strings are omitted.
+std::string format_splitter_config(const SplitterConfig& config);
+std::string format_appliance_config(const ApplianceConfig& config);
+std::string format_client_config(const ClientConfig& config);
+
+}  // namespace tidemark
