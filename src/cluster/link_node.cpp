@@ -44,6 +44,7 @@ Status run_link_node(const Path& config_path) {
   for (const int signal_number : {SIGHUP, SIGINT, SIGTERM}) sigaddset(&signals, signal_number);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   prctl(PR_SET_TIMERSLACK, kTimerSlackNanoseconds);
+  raise_open_file_limit();
 
   ASSIGN_OR_RETURN(LinkConfig config, read_link_config(config_path));
   ASSIGN_OR_RETURN(const auto shaper, LinkShaper::start_shaper(config.routes, get_settings(config)));

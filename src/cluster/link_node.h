@@ -18,7 +18,7 @@ struct LinkConfig {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkRoute, listen_address, target_address, is_target_at_recovery_site)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkTraffic, bytes_to_recovery, bytes_to_source)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkTraffic, to_recovery_bytes, to_source_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkConfig, routes, is_up, round_trip_us, bytes_per_second)
 
 Status validate_link_config(const LinkConfig& config);

@@ -19,8 +19,8 @@ struct LinkRoute {
 };
 
 struct LinkTraffic {
-  uint64_t bytes_to_recovery = 0;
-  uint64_t bytes_to_source = 0;
+  uint64_t to_recovery_bytes = 0;
+  uint64_t to_source_bytes = 0;
 };
 
 // Runs on its own threads from start_shaper until its destruction. All methods are thread-safe.

@@ -3,10 +3,8 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <spawn.h>
-#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -55,7 +53,7 @@ std::vector<char*> create_argument_vector(const Command& command) {
 }
 
 // The child inherits no descriptor but `output`, and no signal mask or disposition.
-Result<int> spawn_process(const Command& command, const Descriptor& output, short extra_flags) {
+Result<int> spawn_process(const Command& command, const Descriptor& output) {
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_adddup2(&actions, output.get(), STDOUT_FILENO);
@@ -69,7 +67,7 @@ Result<int> spawn_process(const Command& command, const Descriptor& output, shor
   posix_spawnattr_setsigmask(&attributes, &signals);
   sigfillset(&signals);
   posix_spawnattr_setsigdefault(&attributes, &signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF | extra_flags);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF | POSIX_SPAWN_SETSID);
   pid_t pid = 0;
   const int error_number = posix_spawnp(&pid, command.front().c_str(), &actions, &attributes,
                                         create_argument_vector(command).data(), environ);
@@ -98,7 +96,7 @@ Process Process::find_recorded(const Path& pid_path) {
 Result<Process> Process::start_detached(const Command& command, const Path& log_path, const Path& pid_path) {
   const Descriptor log(open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
   if (!log.is_valid()) return make_system_error("open", log_path.native());
-  ASSIGN_OR_RETURN(const int pid, spawn_process(command, log, POSIX_SPAWN_SETSID));
+  ASSIGN_OR_RETURN(const int pid, spawn_process(command, log));
   const std::string record = format_pid_file(pid, read_process_state(pid).value_or(ProcessState()));
   if (Status status = write_text_file(pid_path, record); !status) {
     kill(pid, SIGKILL);  // No later command could find it.
@@ -118,17 +116,6 @@ void Process::send_signal(int signal_number) const {
 bool Process::wait_for_exit(Duration timeout) const {
   pollfd request{.fd = pidfd_.get(), .events = POLLIN};
   return !pidfd_.is_valid() || poll(&request, 1, static_cast<int>(std::max(timeout, Duration()) / 1ms)) > 0;
-}
-
-Result<std::string> run_command(const Command& command) {
-  const Descriptor output(memfd_create("output", MFD_CLOEXEC));
-  if (!output.is_valid()) return make_system_error("capture the output of", command.front());
-  ASSIGN_OR_RETURN(const int pid, spawn_process(command, output, 0));
-  int wait_status = 0;
-  if (waitpid(pid, &wait_status, 0) < 0) return make_system_error("wait for", command.front());
-  ASSIGN_OR_RETURN(std::string text, read_text_file(fmt::format("/proc/self/fd/{}", output.get())));
-  if (wait_status != 0) return make_error(ErrorCode::kUnavailable, "{} failed: {}", command.front(), text);
-  return text;
 }
 
 Status execute_command(const Command& command) {

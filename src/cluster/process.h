@@ -1,7 +1,6 @@
 // Starts and tracks processes that outlive the command that started them.
 #pragma once
 
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -37,13 +36,10 @@ class Process {
   Descriptor pidfd_;
 };
 
-// Runs `command` to its end and returns its standard output and error. A nonzero exit status is kUnavailable.
-Result<std::string> run_command(const Command& command);
-
 // Replaces this process with `command`. Returns only on failure.
 Status execute_command(const Command& command);
 
-// Raises the soft limit on open files to the hard limit, for this process and the ones that it starts.
+// Raises the soft limit on open files to the hard limit.
 void raise_open_file_limit();
 
 }  // namespace tidemark::cluster

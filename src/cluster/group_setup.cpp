@@ -1,0 +1,97 @@
+#include "cluster/group_setup.h"
+
+#include <set>
+
+#include "api/admin_client.h"
+#include "cluster/node_control.h"
+#include "config/config_file.h"
+
+namespace tidemark::cluster {
+namespace {
+
+constexpr Duration kRequestTimeout = 30s;
+
+Result<Json> execute_operation(AdminClient& client, const std::string& operation, const Json& arguments) {
+  SystemRuntime& runtime = client.get_runtime();
+  return runtime.run_until_complete(run_with_timeout(runtime, kRequestTimeout, client.execute(operation, arguments)));
+}
+
+// Placement uses only the appliances that have registered.
+Status check_appliances_are_registered(AdminClient& client, const Layout& layout) {
+  for (const Site site : kSites) {
+    ASSIGN_OR_RETURN(const Json list, execute_operation(client, "appliance.list", {{"site", get_site_name(site)}}));
+    const size_t alive_count = std::ranges::count_if(list.value("appliances", Json::array()),
+                                                     [](const Json& entry) { return entry.value("alive", false); });
+    if (alive_count < layout.get_manifest().appliance_count) {
+      return make_error(ErrorCode::kUnavailable, "only {} {} appliances have registered", alive_count,
+                        get_site_name(site));
+    }
+  }
+  return {};
+}
+
+Status create_group(AdminClient& client, const Layout& layout, const std::string& group, Json arguments) {
+  std::set<std::string> hosts;
+  for (const Volume& volume : layout.get_volumes()) {
+    if (volume.group == group) hosts.insert(volume.host);
+  }
+  arguments.update({{"group", group}, {"volumes", hosts}});
+  const Result<Json> result = execute_operation(client, "group.create", arguments);
+  if (has_error_code(result, ErrorCode::kAlreadyExists)) return {};
+  RETURN_IF_ERROR(result);
+  return {};
+}
+
+// A new group must be fully healthy. An existing one may be in any state that the operator has put it in.
+bool is_group_ready(const Json& status, bool is_new) {
+  const Json state = status.value("state", Json());
+  if (status.value("latest_point", Json()).is_null()) return false;
+  if (status.value("mode", Json()) == "sync_pending" && state != "failed_over") return false;
+  return !is_new || (state == "replicating" && status.value("degraded", Json()) == false &&
+                     status.value("lagging", Json()) == false);
+}
+
+Status check_groups_are_ready(AdminClient& client, size_t new_group_count) {
+  for (const Site site : kSites) {
+    // After a failover, the source site may know nothing of a group.
+    if (site == Site::kSource && new_group_count == 0) continue;
+    ASSIGN_OR_RETURN(const Json list, execute_operation(client, "group.list", {{"site", get_site_name(site)}}));
+    const Json groups = list.value("groups", Json::array());
+    if (groups.size() < new_group_count) {
+      return make_error(ErrorCode::kUnavailable, "the {} site knows only {} groups", get_site_name(site),
+                        groups.size());
+    }
+    for (const Json& status : groups) {
+      if (is_group_ready(status, new_group_count > 0)) continue;
+      return make_error(ErrorCode::kUnavailable, "a group is not ready at the {} site: {}", get_site_name(site),
+                        serialize_json(status));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::string> set_up_groups(Layout& layout, const Json& settings,
+                                  std::chrono::steady_clock::time_point deadline) {
+  ASSIGN_OR_RETURN(const ClientConfig config, load_client_config(layout.get_client_config_path()));
+  ASSIGN_OR_RETURN(const auto client, AdminClient::create(config));
+  const auto wait_for = [&](const std::function<Status()>& check) {
+    return wait_for_check(layout, layout.get_nodes(), deadline, check);
+  };
+  const std::vector<std::string> new_groups =
+      layout.get_manifest().has_groups ? std::vector<std::string>() : layout.get_group_names();
+  if (!new_groups.empty()) {
+    RETURN_IF_ERROR(wait_for([&] { return check_appliances_are_registered(*client, layout); }));
+    for (const std::string& group : new_groups) {
+      RETURN_IF_ERROR(wait_for([&] { return create_group(*client, layout, group, settings); }));
+    }
+    RETURN_IF_ERROR(layout.record_group_creation());
+  }
+  RETURN_IF_ERROR(wait_for([&] { return check_groups_are_ready(*client, new_groups.size()); }));
+  ASSIGN_OR_RETURN(const Json link, client->get_runtime().run_until_complete(
+                                        client->create_dashboard_link(Site::kRecovery, /*is_read_only=*/false)));
+  return link.value("url", "");
+}
+
+}  // namespace tidemark::cluster

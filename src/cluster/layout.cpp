@@ -1,0 +1,124 @@
+#include "cluster/layout.h"
+
+#include <sys/un.h>
+
+#include <algorithm>
+
+#include "nbd/nbd_uri.h"
+
+namespace tidemark::cluster {
+namespace {
+
+constexpr const char* kManifestFileName = "cluster.json";
+constexpr int kEtcdMemberCount = 3;
+
+std::string format_group_name(uint32_t index) { return fmt::format("group{}", index); }
+
+}  // namespace
+
+std::string_view get_node_role_name(NodeRole role) {
+  constexpr std::array<std::string_view, 4> kNames = {"etcd", "link", "appliance", "splitter"};
+  return kNames[std::to_underlying(role)];
+}
+
+Layout::Layout(Path directory, Manifest manifest)
+    : directory_(std::move(directory)), manifest_(std::move(manifest)), next_port_(manifest_.first_port) {
+  for (uint32_t index = 0; index < manifest_.host_count; ++index) add_host(index);
+  for (const Site site : kSites) add_site(site);
+  nodes_.push_back({.name = "link", .role = NodeRole::kLink});
+}
+
+Result<Layout> Layout::load_layout(const Path& directory) {
+  const Result<Manifest> manifest = read_json_file<Manifest>(directory / kManifestFileName);
+  if (has_error_code(manifest, ErrorCode::kNotFound)) {
+    return make_error(ErrorCode::kNotFound, "{} holds no cluster; create one with `tidemark cluster up --dir {}`",
+                      directory.native(), directory.native());
+  }
+  RETURN_IF_ERROR(manifest);
+  return Layout(directory, *manifest);
+}
+
+Status Layout::save_manifest() const { return write_json_file(directory_ / kManifestFileName, manifest_); }
+
+Status Layout::record_group_creation() {
+  manifest_.has_groups = true;
+  return save_manifest();
+}
+
+void Layout::add_host(uint32_t host_index) {
+  const std::string host = fmt::format("host{}", host_index);
+  nodes_.push_back({.name = host, .role = NodeRole::kSplitter, .nbd_address = allocate_nbd_address(host)});
+  for (uint32_t index = 0; index < manifest_.volumes_per_host; ++index) {
+    const std::string name = fmt::format("{}-vol{}", host, index);
+    volumes_.push_back({.name = name,
+                        .group = format_group_name(host_index % manifest_.group_count),
+                        .host = host,
+                        .path = directory_ / "volumes" / (name + ".raw"),
+                        .nbd_uri = format_nbd_uri(nodes_.back().nbd_address, name)});
+  }
+}
+
+void Layout::add_site(Site site) {
+  for (uint32_t index = 0; index < manifest_.appliance_count; ++index) {
+    const std::string name = fmt::format("{}{}", get_site_name(site), index);
+    nodes_.push_back({.name = name,
+                      .role = NodeRole::kAppliance,
+                      .site = site,
+                      .peer_address = allocate_address(),
+                      .api_address = allocate_address(),
+                      .wan_address = allocate_address(),
+                      .nbd_address = site == Site::kRecovery ? allocate_nbd_address(name) : ""});
+  }
+  for (int index = 0; index < kEtcdMemberCount; ++index) {
+    nodes_.push_back({.name = fmt::format("{}-etcd{}", get_site_name(site), index),
+                      .role = NodeRole::kEtcd,
+                      .site = site,
+                      .peer_address = allocate_address(),
+                      .api_address = allocate_address()});
+  }
+}
+
+std::string Layout::allocate_address() { return fmt::format("{}:{}", manifest_.loopback_address, next_port_++); }
+
+// A Unix socket is faster, but its path must fit in a socket address.
+std::string Layout::allocate_nbd_address(const std::string& node_name) {
+  const std::string path = get_run_path(node_name + ".sock");
+  return path.size() < sizeof(sockaddr_un::sun_path) ? "unix:" + path : allocate_address();
+}
+
+std::vector<std::string> Layout::get_group_names() const {
+  std::vector<std::string> names;
+  while (names.size() < manifest_.group_count) names.push_back(format_group_name(names.size()));
+  return names;
+}
+
+Result<Node> Layout::find_node(const std::string& name) const {
+  const auto node = std::ranges::find(nodes_, name, &Node::name);
+  if (node != nodes_.end()) return *node;
+  return make_error(ErrorCode::kNotFound, "there is no node named \"{}\"; `tidemark cluster status` lists the nodes",
+                    name);
+}
+
+std::vector<Node> Layout::select_nodes(NodeRole role, std::optional<Site> site) const {
+  std::vector<Node> nodes;
+  std::ranges::copy_if(nodes_, std::back_inserter(nodes),
+                       [&](const Node& node) { return node.role == role && site.value_or(node.site) == node.site; });
+  return nodes;
+}
+
+std::vector<std::string> Layout::select_addresses(NodeRole role, Site site, std::string Node::* address) const {
+  std::vector<std::string> addresses;
+  std::ranges::transform(select_nodes(role, site), std::back_inserter(addresses), address);
+  return addresses;
+}
+
+std::vector<Path> Layout::get_subdirectories() const {
+  return {directory_ / "config", directory_ / "data", directory_ / "logs", directory_ / "run", directory_ / "volumes"};
+}
+
+Path Layout::get_config_path(const Node& node) const {
+  const bool is_daemon = node.role == NodeRole::kAppliance || node.role == NodeRole::kSplitter;
+  return directory_ / "config" / (node.name + (is_daemon ? ".toml" : ".json"));
+}
+
+}  // namespace tidemark::cluster

@@ -1,0 +1,164 @@
+#include "cluster/provisioning.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <random>
+
+#include "cluster/certificates.h"
+#include "cluster/etcd_member.h"
+#include "cluster/link_node.h"
+#include "config/config_file.h"
+
+namespace tidemark::cluster {
+namespace {
+
+constexpr uint32_t kMaximumHostCount = 1000;
+constexpr uint32_t kMaximumVolumesPerHost = 1000;
+constexpr uint32_t kMaximumApplianceCount = 64;
+constexpr uint64_t kSectorBytes = 512;
+constexpr int kAddressAttemptCount = 20;
+constexpr const char* kAdministratorName = "admin";
+
+// Below the ephemeral range.
+constexpr uint32_t kLowestFirstPort = 10'000;
+constexpr uint32_t kHighestFirstPort = 30'000;
+
+Status validate_count(std::string_view option, uint64_t count, uint64_t maximum) {
+  if (count >= 1 && count <= maximum) return {};
+  return make_error(ErrorCode::kInvalidArgument, "{} {} is not between 1 and {}", option, count, maximum);
+}
+
+Status check_ports_are_free(const Layout& layout) {
+  const Manifest& manifest = layout.get_manifest();
+  for (uint32_t port = manifest.first_port; port < layout.get_end_port(); ++port) {
+    RETURN_IF_ERROR(create_listener(fmt::format("{}:{}", manifest.loopback_address, port)));
+  }
+  return {};
+}
+
+Result<Layout> choose_addresses(const Path& directory, Manifest manifest) {
+  std::random_device entropy;
+  std::uniform_int_distribution<int> octet(1, 254);
+  for (int attempt = 1;; ++attempt) {
+    manifest.loopback_address = fmt::format("127.{}.{}.{}", octet(entropy), octet(entropy), octet(entropy));
+    manifest.first_port = std::uniform_int_distribution(kLowestFirstPort, kHighestFirstPort)(entropy);
+    Layout layout(directory, manifest);
+    const Status status = check_ports_are_free(layout);
+    if (status) return layout;
+    if (attempt == kAddressAttemptCount) return std::unexpected(status.error());
+  }
+}
+
+Status issue_certificates(const Layout& layout) {
+  const Path directory = layout.get_credentials_directory();
+  const auto authority = create_authority(directory);
+  if (!has_error_code(authority, ErrorCode::kAlreadyExists)) RETURN_IF_ERROR(authority);
+  // etcd checks a peer's certificate against the source address of its connection, which is 127.0.0.1.
+  const std::vector<std::string> hosts = {layout.get_manifest().loopback_address, "127.0.0.1", "localhost"};
+  for (const Node& node : layout.get_nodes()) {
+    if (node.role == NodeRole::kLink) continue;
+    RETURN_IF_ERROR(
+        issue_certificate(directory, {std::string(get_node_role_name(node.role)), node.name, hosts}, directory));
+  }
+  RETURN_IF_ERROR(issue_certificate(directory, {.role = "admin", .name = kAdministratorName}, directory));
+  return {};
+}
+
+Status create_volume_file(const Path& path, uint64_t size_bytes) {
+  const Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  if (!file.is_valid()) return make_system_error("create", path.native());
+  if (const uint64_t existing_bytes = lseek(file.get(), 0, SEEK_END); existing_bytes > size_bytes) {
+    return make_error(ErrorCode::kAlreadyExists, "{} exists with size={}, which exceeds --volume-size {}",
+                      path.native(), existing_bytes, size_bytes);
+  }
+  if (ftruncate(file.get(), static_cast<off_t>(size_bytes)) != 0) return make_system_error("resize", path.native());
+  return {};
+}
+
+SplitterConfig create_splitter_config(const Layout& layout, const Node& node, uint64_t buffer_bytes) {
+  SplitterConfig config{.name = node.name,
+                        .data_directory = layout.get_data_directory(node),
+                        .nbd_address = node.nbd_address,
+                        .appliances = layout.select_addresses(NodeRole::kAppliance, Site::kSource, &Node::peer_address),
+                        .tls = get_certificate_paths(layout.get_credentials_directory(), node.name),
+                        .buffer_bytes = buffer_bytes};
+  for (const Volume& volume : layout.get_volumes()) {
+    if (volume.host == node.name) config.volumes.push_back({.name = volume.name, .path = volume.path});
+  }
+  return config;
+}
+
+ApplianceConfig create_appliance_config(const Layout& layout, const Node& node) {
+  const Site other_site = node.site == Site::kSource ? Site::kRecovery : Site::kSource;
+  return {.name = node.name,
+          .site = node.site,
+          .data_directory = layout.get_data_directory(node),
+          .listen_address = node.peer_address,
+          .address = node.peer_address,
+          .wan_address = node.wan_address,
+          .api_address = node.api_address,
+          .nbd_address = node.nbd_address,
+          .etcd_endpoints = layout.select_addresses(NodeRole::kEtcd, node.site, &Node::api_address),
+          .remote_appliances = layout.select_addresses(NodeRole::kAppliance, other_site, &Node::wan_address),
+          .tls = get_certificate_paths(layout.get_credentials_directory(), node.name)};
+}
+
+ClientConfig create_client_config(const Layout& layout) {
+  return {.source_endpoints = layout.select_addresses(NodeRole::kAppliance, Site::kSource, &Node::api_address),
+          .recovery_endpoints = layout.select_addresses(NodeRole::kAppliance, Site::kRecovery, &Node::api_address),
+          .tls = get_certificate_paths(layout.get_credentials_directory(), kAdministratorName)};
+}
+
+LinkConfig create_link_config(const ProvisioningOptions& options, const std::vector<Node>& appliances) {
+  LinkConfig config{.round_trip_us = options.round_trip.count(), .bytes_per_second = options.link_bytes_per_second};
+  for (const Node& node : appliances) {
+    config.routes.push_back({node.wan_address, node.peer_address, node.site == Site::kRecovery});
+  }
+  return config;
+}
+
+Status write_configuration(const Layout& layout, const ProvisioningOptions& options) {
+  for (const Node& node : layout.select_nodes(NodeRole::kSplitter)) {
+    const SplitterConfig config = create_splitter_config(layout, node, options.splitter_buffer_bytes);
+    RETURN_IF_ERROR(write_text_file(layout.get_config_path(node), format_splitter_config(config)));
+  }
+  const std::vector<Node> appliances = layout.select_nodes(NodeRole::kAppliance);
+  for (const Node& node : appliances) {
+    const ApplianceConfig config = create_appliance_config(layout, node);
+    RETURN_IF_ERROR(write_text_file(layout.get_config_path(node), format_appliance_config(config)));
+  }
+  for (const Site site : kSites) RETURN_IF_ERROR(initialize_etcd_site(layout, site));
+  RETURN_IF_ERROR(
+      write_json_file(layout.get_config_path(layout.get_link_node()), create_link_config(options, appliances)));
+  return write_text_file(layout.get_client_config_path(), format_client_config(create_client_config(layout)));
+}
+
+}  // namespace
+
+Status validate_provisioning_options(const ProvisioningOptions& options) {
+  const Manifest& manifest = options.manifest;
+  RETURN_IF_ERROR(validate_count("--hosts", manifest.host_count, kMaximumHostCount));
+  RETURN_IF_ERROR(validate_count("--volumes-per-host", manifest.volumes_per_host, kMaximumVolumesPerHost));
+  RETURN_IF_ERROR(validate_count("--appliances", manifest.appliance_count, kMaximumApplianceCount));
+  RETURN_IF_ERROR(validate_count("--groups (each needs a host)", manifest.group_count, manifest.host_count));
+  if (manifest.volume_size_bytes == 0 || manifest.volume_size_bytes % kSectorBytes != 0) {
+    return make_error(ErrorCode::kInvalidArgument, "--volume-size {} is not a positive multiple of {} bytes",
+                      manifest.volume_size_bytes, kSectorBytes);
+  }
+  return validate_link_config(create_link_config(options, {}));
+}
+
+Result<Layout> provision_cluster(const Path& directory, const ProvisioningOptions& options) {
+  ASSIGN_OR_RETURN(Layout layout, choose_addresses(directory, options.manifest));
+  for (const Path& subdirectory : layout.get_subdirectories()) RETURN_IF_ERROR(create_private_directory(subdirectory));
+  for (const Volume& volume : layout.get_volumes()) {
+    RETURN_IF_ERROR(create_volume_file(volume.path, options.manifest.volume_size_bytes));
+  }
+  RETURN_IF_ERROR(issue_certificates(layout));
+  RETURN_IF_ERROR(write_configuration(layout, options));
+  RETURN_IF_ERROR(layout.save_manifest());
+  return layout;
+}
+
+}  // namespace tidemark::cluster
