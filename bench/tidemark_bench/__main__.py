@@ -1,0 +1,75 @@
+"""The command line of bench/run."""
+
+import argparse
+import json
+import os
+from pathlib import Path
+from typing import Callable
+
+from harness import Json
+
+from . import bulk, full_site, latency, peers, throughput
+from .environment import Environment
+
+SCENARIOS: dict[str, Callable[[Environment], Json]] = {
+    "headline": throughput.run_headline,
+    "fixed-length": throughput.run_fixed_length,
+    "sweep": throughput.run_sweep,
+    "peers": peers.run_peers,
+    "latency": latency.run_latency,
+    "sync": latency.run_synchronous,
+    "sizes": latency.run_sizes,
+    "peak": full_site.run_peak,
+    "burst": full_site.run_burst,
+    "incompressible-burst": full_site.run_incompressible_burst,
+    "appliance-loss": full_site.run_appliance_loss,
+    "idle": full_site.run_idle,
+    "bulk": bulk.run_bulk,
+}
+
+
+def parse_override(text: str) -> tuple[str, object]:
+    name, has_value, value = text.partition("=")
+    return name.replace("-", "_"), (int(value) if value.isdigit() else value) if has_value else True
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        prog="bench/run",
+        description="Runs one benchmark on this machine. Prints progress to standard error, then one JSON object.",
+        epilog="scenarios:\n" + "\n".join(f"  {name:22}{function.__doc__}" for name, function in SCENARIOS.items()),
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+    )
+    parser.add_argument("scenario", nargs="?", default="headline", choices=SCENARIOS, metavar="SCENARIO")
+    parser.add_argument("--data-directory", type=Path, default="/dev/shm", help="holds all files (default: /dev/shm)")
+    parser.add_argument("--journal-gb", type=float, default=4, help="journal size, so that it fills (default: 4)")
+    parser.add_argument("--duration", type=float, help="measured seconds of each trial")
+    parser.add_argument("--rate", type=int, help="writes per second, instead of the scenario's rate or search")
+    for option, help_text in [
+        ("--cluster", "an option of `cluster up`, such as appliances=8; volume-size is in bytes"),
+        ("--load", "an option of tidemark-load, such as fua-logs"),
+    ]:
+        parser.add_argument(
+            option, type=parse_override, action="append", default=[], metavar="NAME[=VALUE]", help=help_text
+        )
+    return parser.parse_args()
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    environment = Environment(
+        data_directory=arguments.data_directory.resolve(),
+        journal_size_bytes=round(arguments.journal_gb * 1e9),
+        duration_seconds=arguments.duration,
+        rate=arguments.rate,
+        cluster_overrides=dict(arguments.cluster),
+        load_overrides=dict(arguments.load),
+    )
+    # A load average well above zero means that the run shares the machine.
+    machine = {"core_count": len(os.sched_getaffinity(0)), "initial_load_average": round(os.getloadavg()[0], 1)}
+    result = SCENARIOS[arguments.scenario](environment)
+    print(json.dumps({"scenario": arguments.scenario, **machine, **result}, indent=2))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,133 @@
+"""The scenarios on the full site: 40 hosts, 600 volumes and 8 appliances per site."""
+
+import time
+
+from harness import Cluster, Json, Load, parse_time, wait_until
+
+from .environment import (
+    FULL_SITE_LAYOUT,
+    FULL_SITE_PEAK_RATE,
+    WRITE_BYTES,
+    Environment,
+    report_progress,
+    verify_restore,
+)
+from .peers import measure_nbdkit
+from .trial import WARMUP_SECONDS, read_cpu_seconds, run_trial, summarize_latency
+
+PEAK_SECONDS = 600
+UNREPLICATED_SECONDS = 30
+BURST_BYTES_PER_SECOND = 3_000_000_000
+BURST_WRITE_BYTES = 64 << 10
+BURST_SECONDS = 20
+RESUME_TIMEOUT_SECONDS = 180
+FAULT_DELAY_SECONDS = 4
+
+
+def get_peak_options(environment: Environment, **options: object) -> Json:
+    rate = environment.rate or FULL_SITE_PEAK_RATE
+    return {"rate": rate, "compressible_percent": 0} | options | environment.load_overrides
+
+
+def run_peak(environment: Environment) -> Json:
+    """The peak for 10 minutes, as one group and as 40, beside unreplicated nbdkit."""
+    duration_seconds = (environment.duration_seconds or PEAK_SECONDS) + WARMUP_SECONDS
+    options = get_peak_options(environment, duration=min(duration_seconds, UNREPLICATED_SECONDS))
+    results = {"nbdkit": measure_nbdkit(environment, FULL_SITE_LAYOUT, **options)}
+    for name, group_count in [("one_group", 1), ("forty_groups", 40)]:
+        journal_size = environment.journal_size_bytes // group_count
+        with environment.start_cluster(FULL_SITE_LAYOUT, groups=group_count, journal_size=journal_size) as cluster:
+            results[name] = run_trial(cluster, None, **get_peak_options(environment, duration=duration_seconds))
+            results[name]["restore"] = verify_restore(cluster)
+        report_progress(name, results[name])
+    return results
+
+
+def inject_burst(environment: Environment, cluster: Cluster, peak_load: Load, compressible_percent: int) -> Json:
+    """Raises the total to the burst rate, then waits for a point from after the burst while the peak continues."""
+    time.sleep(FAULT_DELAY_SECONDS)
+    extra_bytes_per_second = BURST_BYTES_PER_SECOND - (environment.rate or FULL_SITE_PEAK_RATE) * WRITE_BYTES
+    burst_load = cluster.start_load(
+        rate=extra_bytes_per_second // BURST_WRITE_BYTES,
+        duration=environment.duration_seconds or BURST_SECONDS,
+        write_size=BURST_WRITE_BYTES,
+        compressible_percent=compressible_percent,
+        seed=2,
+        threads=4,
+    )
+    result = {"burst": summarize_latency(burst_load.wait_for_summary())}
+    end_time = time.time()
+
+    def has_point_after_burst() -> bool:
+        return parse_time(cluster.list_points()["ranges"][-1]["last_time"]) > end_time
+
+    try:
+        wait_until(has_point_after_burst, "a point after the burst", RESUME_TIMEOUT_SECONDS)
+        resume_seconds = round(time.time() - end_time, 1)
+    except TimeoutError:
+        resume_seconds = None
+    time.sleep(1)  # The lag sampler sees the gap once it has ended.
+    peak_load.stop_load()
+    return result | {"seconds_until_points_resume": resume_seconds}
+
+
+def measure_burst(environment: Environment, compressible_percent: int) -> Json:
+    with environment.start_cluster(FULL_SITE_LAYOUT) as cluster:
+        result = run_trial(
+            cluster,
+            lambda load: inject_burst(environment, cluster, load, compressible_percent),
+            **get_peak_options(environment, compressible_percent=compressible_percent),
+        )
+        # These would divide the cost of both loads by the writes of one.
+        result = {name: value for name, value in result.items() if "_per_write" not in name and "cpu" not in name}
+        return result | {"restore": verify_restore(cluster)}
+
+
+def run_burst(environment: Environment) -> Json:
+    """From the peak to 3 GB/s for 20 s with 64 KiB writes, all data compressing 2:1."""
+    return measure_burst(environment, compressible_percent=50)
+
+
+def run_incompressible_burst(environment: Environment) -> Json:
+    """The same burst with incompressible data, which exceeds the link; the peak continues afterwards."""
+    return measure_burst(environment, compressible_percent=0)
+
+
+def measure_appliance_loss(environment: Environment, cluster: Cluster, name: str) -> Json:
+    def kill_appliance(load: Load) -> Json:
+        time.sleep(FAULT_DELAY_SECONDS)
+        cluster.kill_nodes(name)
+        return {"killed_node": name}
+
+    options = get_peak_options(environment, duration=FAULT_DELAY_SECONDS + (environment.duration_seconds or 10))
+    trial = run_trial(cluster, kill_appliance, **options)
+    cluster.start_nodes(name)
+    cluster.wait_for_group_status(timeout_seconds=600, state="replicating", degraded=False)
+    # The CPU time of the killed process is lost.
+    trial = {field: value for field, value in trial.items() if "cpu" not in field}
+    report_progress(name, trial)
+    return trial
+
+
+def run_appliance_loss(environment: Environment) -> Json:
+    """SIGKILL of a relay, of the sequencer's appliance and of a recovery appliance, each at the peak."""
+    with environment.start_cluster(FULL_SITE_LAYOUT) as cluster:
+        sequencer = cluster.get_group_status()["sequencer"]
+        relay = next(name for name in cluster.get_node_names(role="appliance", site="source") if name != sequencer)
+        victims = {"relay": relay, "sequencer": sequencer, "recovery_appliance": "recovery0"}
+        results = {role: measure_appliance_loss(environment, cluster, name) for role, name in victims.items()}
+        return results | {"restore": verify_restore(cluster)}
+
+
+def run_idle(environment: Environment) -> Json:
+    """The cores that the full site uses without load."""
+    duration_seconds = environment.duration_seconds or 30
+    with environment.start_cluster(FULL_SITE_LAYOUT) as cluster:
+        time.sleep(10)  # The fill is still being applied to the replicas.
+        initial_cpu_seconds = read_cpu_seconds(cluster)
+        time.sleep(duration_seconds)
+        cores = {
+            kind: round((seconds - initial_cpu_seconds[kind]) / duration_seconds, 3)
+            for kind, seconds in read_cpu_seconds(cluster).items()
+        }
+    return {"cores": round(sum(cores.values()), 3), "cores_by_role": cores}

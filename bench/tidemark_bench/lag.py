@@ -1,0 +1,77 @@
+"""Measures lag from outside: the age of the newest point that the recovery site offers."""
+
+import itertools
+import math
+import statistics
+import threading
+import time
+from dataclasses import dataclass
+
+from harness import Cluster, CommandError, Json, parse_point, parse_time
+
+SAMPLE_INTERVAL_SECONDS = 0.05
+
+
+@dataclass
+class LagSample:
+    monotonic_seconds: float
+    lag_seconds: float
+
+
+def get_quantile(values: list[float], quantile: float) -> float:
+    return sorted(values)[math.ceil(quantile * len(values)) - 1]
+
+
+class LagSampler:
+    """Polls the groups in turn, on a thread, while it is entered. Both sites share this machine's wall clock.
+
+    The clock is read after the answer arrives, so a sample overstates the lag by the answer's delay.
+    """
+
+    def __init__(self, cluster: Cluster, groups: list[str]) -> None:
+        self.samples: list[LagSample] = []
+        self.gaps: dict[tuple[str, str], str] = {}  # The reason, by group and by the point that ends the gap.
+        self._cluster = cluster
+        self._initial_points = {group: cluster.list_points(group)["ranges"][-1]["last"] for group in groups}
+        self._stop_event = threading.Event()
+        self._thread = threading.Thread(target=self._run_sampling)
+
+    def __enter__(self) -> "LagSampler":
+        self._thread.start()
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self._stop_event.set()
+        self._thread.join()
+
+    def _run_sampling(self) -> None:
+        point_times = dict.fromkeys(self._initial_points, time.time())
+        for group in itertools.cycle(self._initial_points):
+            try:
+                points = self._cluster.list_points(group)
+                point_times[group] = parse_time(points["ranges"][-1]["last_time"])
+                self._record_gaps(group, points["gaps"])
+            except CommandError:
+                pass  # The newest known point keeps ageing.
+            self.samples.append(LagSample(time.monotonic(), time.time() - point_times[group]))
+            if self._stop_event.wait(SAMPLE_INTERVAL_SECONDS):
+                return
+
+    def _record_gaps(self, group: str, gaps: list[Json]) -> None:
+        for gap in gaps:
+            if gap["before"] and parse_point(gap["before"]) > parse_point(self._initial_points[group]):
+                self.gaps[group, gap["before"]] = gap["reason"]
+
+    def summarize_lag(self, begin_seconds: float, end_seconds: float) -> Json:
+        """`lag_growth_ms` is the median of the interval's last third minus that of its first third."""
+        lags_ms = [s.lag_seconds * 1000 for s in self.samples if begin_seconds <= s.monotonic_seconds <= end_seconds]
+        lags_ms = lags_ms or [self.samples[-1].lag_seconds * 1000]
+        third = math.ceil(len(lags_ms) / 3)
+        return {
+            "lag_p50_ms": round(get_quantile(lags_ms, 0.5)),
+            "lag_p99_ms": round(get_quantile(lags_ms, 0.99)),
+            "lag_max_ms": round(max(lags_ms)),
+            "lag_growth_ms": round(statistics.median(lags_ms[-third:]) - statistics.median(lags_ms[:third])),
+            "gap_count": len(self.gaps),
+            "gap_reasons": sorted(set(self.gaps.values())),
+        }
