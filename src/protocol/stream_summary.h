@@ -2,6 +2,8 @@
 // so derives the same summary.
 #pragma once
 
+#include <optional>
+
 #include "protocol/batch.h"
 #include "protocol/stream.pb.h"
 

@@ -32,6 +32,7 @@ class RpcClient : public RpcCaller {
   bool is_connecting_ = false;
   Error connect_error_;
   MonotonicTime next_connect_time_;
+  MonotonicTime first_unanswered_call_time_;
   Signal connect_finished_;
   TaskScope tasks_;
 };

@@ -1,0 +1,34 @@
+#include "protocol/group_spec.h"
+
+#include <algorithm>
+
+namespace tidemark {
+
+bool is_required_at(const pb::StreamSpec& stream, Gsn point) {
+  return !stream.is_joining() && point > from_proto(stream.required_after()) &&
+         (is_active(stream) || point <= from_proto(stream.retired_after()));
+}
+
+std::optional<uint64_t> get_volume_size(const pb::VolumeSpec& volume, Gsn point) {
+  if (!is_active(volume) && point > from_proto(volume.removed_after())) return std::nullopt;
+  std::optional<uint64_t> size_bytes;
+  for (const pb::VolumeSpec::Size& size : volume.sizes()) {
+    if (!size_bytes || point > from_proto(size.after())) size_bytes = size.bytes();
+  }
+  return size_bytes;
+}
+
+const pb::StreamSpec* find_stream(const pb::GroupSpec& spec, StreamId stream_id) {
+  const auto stream = std::ranges::find(spec.streams(), stream_id, &pb::StreamSpec::id);
+  return stream == spec.streams().end() ? nullptr : &*stream;
+}
+
+std::set<std::string> list_active_hosts(const pb::GroupSpec& spec) {
+  std::set<std::string> hosts;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    if (is_active(stream)) hosts.insert(stream.host());
+  }
+  return hosts;
+}
+
+}  // namespace tidemark

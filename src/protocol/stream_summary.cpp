@@ -1,0 +1,163 @@
+#include "protocol/stream_summary.h"
+
+#include <algorithm>
+
+namespace tidemark {
+namespace {
+
+constexpr int kMaximumPreviousEpochs = 128;
+constexpr int kMaximumSyncSessions = 16;
+
+Point get_covered_first(const BatchHeader& header) {
+  return {{header.term, header.covered_first_index}, to_wall_time(header.covered_first_time_us)};
+}
+
+Point get_covered_last(const BatchHeader& header) {
+  return {{header.term, header.covered_last_index}, to_wall_time(header.covered_last_time_us)};
+}
+
+bool extends_last_range(const pb::StreamSummary& summary, const BatchHeader& header) {
+  return !summary.ranges().empty() &&
+         from_proto(summary.ranges().rbegin()->first().gsn()) == get_covered_first(header).gsn;
+}
+
+bool is_valid_watermark(const pb::StreamSummary& summary, const BatchHeader& header) {
+  if (header.covered_first_index == 0 || header.covered_first_index > header.covered_last_index) return false;
+  if (summary.ranges().empty()) return true;
+  const Gsn previous_last = from_proto(summary.ranges().rbegin()->last().gsn());
+  return extends_last_range(summary, header) ? get_covered_last(header).gsn >= previous_last
+                                             : get_covered_first(header).gsn > previous_last;
+}
+
+void raise_highest_gsn(pb::StreamSummary& summary, Gsn gsn, uint64_t term_id) {
+  if (gsn <= from_proto(summary.highest_gsn())) return;
+  *summary.mutable_highest_gsn() = to_proto(gsn);
+  summary.set_term_id(term_id);
+}
+
+void apply_records(pb::StreamSummary& summary, const Batch& batch) {
+  const BatchHeader& header = batch.get_header();
+  RecordHeader record;
+  for (uint32_t record_index = 0; record_index < header.record_count; ++record_index) {
+    record = batch.get_record_header(record_index);
+    if ((record.flags & kResyncFlag) != 0) {
+      if (record.type == RecordType::kData)
+        summary.set_resync_bytes_total(summary.resync_bytes_total() + record.length);
+    } else if (record.type != RecordType::kRevert) {
+      summary.set_written_bytes_total(summary.written_bytes_total() + record.length);
+      if ((record.flags & kContinuationFlag) == 0) summary.set_write_count_total(summary.write_count_total() + 1);
+    }
+  }
+  const Point last_write{{header.term, record.index}, to_wall_time(record.time_us)};
+  *summary.mutable_last_write() = to_proto(last_write);
+  raise_highest_gsn(summary, last_write.gsn, header.term_id);
+}
+
+void apply_watermark(pb::StreamSummary& summary, const BatchHeader& header) {
+  if (!extends_last_range(summary, header)) {
+    pb::CoverageRange& range = *summary.add_ranges();
+    *range.mutable_first() = to_proto(get_covered_first(header));
+    range.set_term_id(header.term_id);
+    range.set_preceding_gap_reason(static_cast<pb::GapReason>(header.gap_reason));
+  }
+  *summary.mutable_ranges()->rbegin()->mutable_last() = to_proto(get_covered_last(header));
+  raise_highest_gsn(summary, get_covered_last(header).gsn, header.term_id);
+}
+
+void apply_sync_revision(pb::StreamSummary& summary, const BatchHeader& header) {
+  auto& sessions = *summary.mutable_sync_sessions();
+  if (!sessions.empty() && sessions.rbegin()->revision() != header.sync_revision)
+    sessions.rbegin()->set_has_ended(true);
+  if (header.sync_revision == 0) return;
+  if (sessions.empty() || sessions.rbegin()->has_ended()) {
+    if (!sessions.empty() && sessions.rbegin()->revision() == header.sync_revision) sessions.RemoveLast();
+    if (sessions.size() == kMaximumSyncSessions) sessions.DeleteSubrange(0, 1);
+    pb::SyncSession& session = *sessions.Add();
+    session.set_revision(header.sync_revision);
+    session.set_epoch(header.epoch);
+  }
+  *sessions.rbegin()->mutable_end() = summary.highest_gsn();
+}
+
+// Returns the last position of each retained epoch, ascending.
+std::vector<StreamPosition> list_epoch_ends(const pb::StreamSummary& summary) {
+  std::vector<StreamPosition> ends;
+  for (const pb::StreamPosition& position : summary.previous_epochs()) ends.push_back(from_proto(position));
+  ends.push_back(from_proto(summary.position()));
+  return ends;
+}
+
+}  // namespace
+
+Status validate_next_batch(const pb::StreamSummary& summary, const Batch& batch) {
+  const BatchHeader& header = batch.get_header();
+  const StreamPosition last = from_proto(summary.position());
+  const Gsn highest_gsn = from_proto(summary.highest_gsn());
+  const auto reject = [&](std::string_view cause) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "batch position={} term={} cannot follow position={} highest_gsn={} in stream={:x}: {}",
+                      header.get_position(), header.term, last, highest_gsn, header.stream_id, cause);
+  };
+  const bool has_gsns = header.record_count != 0 || header.has_watermark();
+  if (header.sequence == 0) {
+    if (header.epoch <= last.epoch) return reject("its epoch is not higher");
+    if (has_gsns || header.sync_revision != 0) return reject("the batch that opens an epoch must be empty");
+    return {};
+  }
+  if (header.epoch != last.epoch || header.sequence != last.sequence + 1) return reject("its position is not the next");
+  if (has_gsns && header.term == highest_gsn.term && header.term_id != summary.term_id()) {
+    return reject("its term already has another identifier");
+  }
+  if (header.record_count != 0 && Gsn{header.term, batch.get_record_header(0).index} <= highest_gsn) {
+    return reject("its first record is not above highest_gsn");
+  }
+  if (header.has_watermark() && !is_valid_watermark(summary, header)) return reject("its watermark moves backwards");
+  return {};
+}
+
+void apply_batch(pb::StreamSummary& summary, const Batch& batch) {
+  const BatchHeader& header = batch.get_header();
+  if (header.sequence == 0) {
+    auto& previous_epochs = *summary.mutable_previous_epochs();
+    if (previous_epochs.size() == kMaximumPreviousEpochs) previous_epochs.DeleteSubrange(0, 1);
+    *previous_epochs.Add() = to_proto(from_proto(summary.position()));
+  }
+  *summary.mutable_position() = to_proto(header.get_position());
+  if (header.state_counter != 0) summary.set_state_counter(header.state_counter);
+  if (header.record_count != 0) apply_records(summary, batch);
+  if (header.has_watermark()) apply_watermark(summary, header);
+  apply_sync_revision(summary, header);
+}
+
+void trim_summary(pb::StreamSummary& summary, Gsn trim_point) {
+  int count = 0;
+  while (count + 1 < summary.ranges_size() && from_proto(summary.ranges(count).last().gsn()) < trim_point) ++count;
+  summary.mutable_ranges()->DeleteSubrange(0, count);
+}
+
+std::optional<StreamPosition> find_common_position(const pb::StreamSummary& left, const pb::StreamSummary& right) {
+  const std::vector<StreamPosition> left_ends = list_epoch_ends(left);
+  const std::vector<StreamPosition> right_ends = list_epoch_ends(right);
+  // The batch that opens an epoch may have been appended at different positions on the two copies. A writer sends later
+  // batches only after it has committed, so both logs are equal up to an epoch in which both have a later batch. They
+  // are also equal at the start of the stream, epoch 0.
+  for (auto anchor = left_ends.rbegin(); anchor != left_ends.rend(); ++anchor) {
+    auto right_end = std::ranges::find(right_ends, anchor->epoch, &StreamPosition::epoch);
+    if (right_end == right_ends.end()) continue;
+    if (anchor->epoch != 0 && (anchor->sequence == 0 || right_end->sequence == 0)) continue;
+    auto left_end = std::prev(anchor.base());
+    while (*left_end == *right_end && left_end + 1 != left_ends.end() && right_end + 1 != right_ends.end() &&
+           left_end[1].epoch == right_end[1].epoch) {
+      ++left_end;
+      ++right_end;
+    }
+    return std::min(*left_end, *right_end);
+  }
+  return std::nullopt;
+}
+
+Batch make_epoch_batch(StreamId stream_id, uint64_t epoch) {
+  return BatchBuilder().build({.stream_id = stream_id, .epoch = epoch});
+}
+
+}  // namespace tidemark

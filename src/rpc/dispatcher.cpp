@@ -1,0 +1,39 @@
+#include "rpc/dispatcher.h"
+
+#include "rpc/connection.h"
+
+namespace tidemark {
+
+void RpcDispatcher::add_raw_handler(MethodId method_id, Access access, RawHandler handler) {
+  const bool is_new = methods_.emplace(method_id, Method{access, std::move(handler)}).second;
+  TIDEMARK_CHECK(is_new, "method_id={:x} already has a handler", method_id);
+}
+
+void RpcDispatcher::dispatch(MethodId method_id, uint64_t call_id, Buffer body, CallContext context) {
+  tasks_.spawn(serve_request(method_id, call_id, std::move(body), std::move(context)));
+}
+
+Task<> RpcDispatcher::serve_request(MethodId method_id, uint64_t call_id, Buffer body, CallContext context) {
+  Result<Buffer> reply = co_await run_handler(method_id, std::move(body), context);
+  if (reply) {
+    context.connection->send_reply(call_id, OutgoingMessage{std::move(*reply), std::move(context.reply_payload)});
+  } else {
+    context.connection->send_reply(call_id, std::unexpected(std::move(reply).error()));
+  }
+}
+
+Task<Result<Buffer>> RpcDispatcher::run_handler(MethodId method_id, Buffer body, CallContext& context) {
+  const auto method = methods_.find(method_id);
+  if (method == methods_.end()) {
+    co_return make_error(ErrorCode::kIncompatibleVersion,
+                         "this node does not serve method_id={:x}; check its site and version", method_id);
+  }
+  const Role role = context.peer.role;
+  if (role != Role::kAppliance && (role != Role::kSplitter || method->second.access != Access::kNodes)) {
+    co_return make_error(ErrorCode::kPermissionDenied, "the certificate of name={} may not call method_id={:x}",
+                         context.peer.name, method_id);
+  }
+  co_return co_await method->second.handler(std::move(body), context);
+}
+
+}  // namespace tidemark

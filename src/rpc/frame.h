@@ -1,0 +1,32 @@
+// The encoding of one RPC request or reply in a channel message: a FrameHeader, the body, then the payload.
+#pragma once
+
+#include "rpc/message.h"
+
+namespace tidemark {
+
+enum class FrameKind : uint16_t {
+  kRequest = 1,
+  kReply = 2,
+  kError = 3,  // The body is the error message.
+};
+
+struct FrameHeader {
+  uint64_t call_id = 0;
+  MethodId method_id = 0;  // Requests only.
+  uint32_t body_bytes = 0;
+  FrameKind kind = FrameKind::kRequest;
+  uint16_t error_code = 0;
+  uint32_t reserved = 0;
+};
+static_assert(sizeof(FrameHeader) == 24);
+
+struct Frame {
+  FrameHeader header;
+  IncomingMessage message;
+};
+
+BufferChain encode_frame(FrameHeader header, OutgoingMessage message);
+Result<Frame> parse_frame(const Buffer& bytes);
+
+}  // namespace tidemark
