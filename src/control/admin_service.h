@@ -1,37 +1,17 @@
-// Validates admin operations and runs each on the appliance that is responsible for it.
+// Runs each admin operation on the appliance that is responsible for it.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
-#include <nlohmann/json.hpp>
 #include <optional>
 #include <string>
-#include <vector>
 
-#include "control/admin_operations.h"
+#include "control/admin_request.h"
 #include "control/event_log.h"
 #include "control/router.h"
 
 namespace tidemark {
-
-using Json = nlohmann::json;
-
-// Handlers receive arguments that match their row in admin_operations.cpp.
-struct AdminRequest {
-  std::optional<std::string> find_argument(const std::string& name) const;
-  // These return an empty value if the argument is absent.
-  std::string get_argument(const std::string& name) const { return find_argument(name).value_or(""); }
-  std::vector<std::string> get_list_argument(const std::string& name) const;
-  bool has_flag(const std::string& name) const { return get_argument(name) == "true"; }
-
-  std::string operation;
-  Json arguments = Json::object();
-  std::string principal;  // The caller's certificate name. The transport has checked its role.
-};
-
-// Replaces invalid UTF-8 instead of throwing.
-std::string serialize_json(const Json& value, int indent = -1);
-Result<Json> parse_json_object(std::string_view text);
 
 class AdminService {
  public:
@@ -50,11 +30,20 @@ class AdminService {
   void cancel_operations() { tasks_.cancel_all(); }
 
  private:
+  struct ForwardedRequest {
+    uint64_t request_id = 0;
+    std::optional<Result<Json>> result;
+    Signal completed;
+  };
+
   Task<Result<Json>> route_request(const AdminOperation& operation, AdminRequest request);
-  Task<Result<Json>> forward_request(const AdminOperation& operation, Site site, const AdminRequest& request);
+  Task<Result<Json>> try_route_request(const AdminOperation& operation, const AdminRequest& request);
+  Task<Result<std::string>> find_group_coordinator(const std::string& group);
+  Task<Result<Json>> forward_request(RpcCaller& route, const AdminRequest& request, bool is_routed);
+  Task<Result<Json>> fail_on_coordinator_change(std::string group, std::string coordinator);
   Task<Result<Json>> run_handler(const AdminOperation& operation, AdminRequest request);
-  Task<Status> wait_for_coordinator_change(std::string group, std::string coordinator);
-  Task<ReplyResult<pb::RunAdminOperation>> serve_forwarded_request(pb::RunAdminOperation request);
+  Task<Result<Json>> run_forwarded_request(const pb::RunAdminOperation& message);
+  Task<ReplyResult<pb::RunAdminOperation>> serve_forwarded_request(pb::RunAdminOperation message);
 
   Runtime& runtime_;
   const ApplianceConfig& config_;
@@ -62,7 +51,7 @@ class AdminService {
   Router& router_;
   EventLog& events_;
   std::map<std::string, Handler, std::less<>> handlers_;
-  std::map<uint64_t, Signal> active_requests_;
+  std::deque<std::shared_ptr<ForwardedRequest>> recent_requests_;
   TaskScope tasks_;
 };
 

@@ -33,7 +33,7 @@ inline Transaction::Write make_put(std::string key, const google::protobuf::Mess
 }
 inline Transaction::Write make_delete(std::string key) { return {std::move(key), std::nullopt}; }
 
-// The mirror always shows the store at one revision, which may be stale but never decreases.
+// The mirror always shows the store at one revision, which may be stale but decreases only if etcd is replaced.
 class ControlMirror {
  public:
   ControlMirror(Runtime& runtime, ControlStore& store);
@@ -41,6 +41,8 @@ class ControlMirror {
   // Until then the mirror is empty, which says nothing about the store.
   bool is_loaded() const { return revision_ != 0; }
   int64_t get_revision() const { return revision_; }
+  // Returns a revision since which no key under `prefix`, a first path component with its slash, has changed.
+  int64_t get_prefix_revision(const std::string& prefix) const;
   Signal& get_change_signal() { return changed_; }
 
   template <typename Message>
@@ -84,6 +86,8 @@ class ControlMirror {
   }
 
   Task<> follow_changes();
+  Task<> check_watch();
+  void apply_changes(StoreSnapshot changes);
   Task<Status> reload();
   Task<Status> wait_for_revision(int64_t revision);
 
@@ -91,7 +95,10 @@ class ControlMirror {
   ControlStore& store_;
   std::map<std::string, Entry> entries_;
   int64_t revision_ = 0;
+  int64_t reload_revision_ = 0;
+  std::map<std::string, int64_t> prefix_revisions_;
   Signal changed_;
+  TaskScope watch_tasks_;
   TaskScope tasks_;
 };
 

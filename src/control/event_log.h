@@ -17,6 +17,9 @@ class EventLog {
   // Logs the event and stores it in etcd in the background. `kind` is a snake_case name; `group` may be empty.
   void record_event(std::string group, std::string kind, std::string message, std::string principal = "");
 
+  // Returns the stored events, newest first.
+  std::vector<Versioned<pb::Event>> list_events() const;
+
  private:
   Task<> store_events();
 

@@ -50,12 +50,15 @@ class GroupElection {
   Task<> follow_leaders();
   Task<> claim_groups();
   bool is_own_record(const pb::LeaderRecord& leader) const;
+  bool needs_leader(const std::string& group, const pb::LeaderRecord& leader) const;
+  std::optional<size_t> find_candidate_rank(const std::string& group) const;
   bool should_claim(const std::string& group, const pb::LeaderRecord& leader);
 
   ApplianceContext& context_;
   Factory factory_;
   std::map<std::string, Entry> coordinators_;
   std::map<std::string, MonotonicTime> vacancy_times_;
+  std::map<std::string, MonotonicTime> deposition_times_;
   TaskScope tasks_;
 };
 

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "control/admin_service.h"
+#include "control/admin_request.h"
 #include "protocol/group.pb.h"
 
 namespace tidemark {

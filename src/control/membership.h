@@ -26,11 +26,11 @@ class Membership {
   // Those that are alive and not draining.
   std::vector<pb::ApplianceRecord> list_available_appliances() const;
 
-  // False once `name` has refused a connection or missed pings for about half a second.
+  // False if `name` is not registered, or has refused a connection or missed pings for about half a second.
   bool is_alive(const std::string& name) const;
   // How long `name` has not been alive; zero while it is.
   Duration get_downtime(const std::string& name) const;
-  // Notified when is_alive changes.
+  // Notified when is_alive or an appliance record changes.
   Signal& get_change_signal() { return changed_; }
 
  private:

@@ -6,7 +6,7 @@
 
 #include "config/node_config.h"
 #include "control/control_mirror.h"
-#include "control/membership.h"
+#include "control/site.pb.h"
 #include "protocol/gsn.h"
 #include "rpc/client.h"
 
@@ -17,12 +17,12 @@ namespace tidemark {
 // router.
 class Router {
  public:
-  Router(Runtime& runtime, const ApplianceConfig& config, ControlMirror& mirror, Membership& membership,
-         RpcDispatcher& dispatcher, RpcClientPool& clients);
+  Router(Runtime& runtime, const ApplianceConfig& config, ControlMirror& mirror, RpcDispatcher& dispatcher,
+         RpcClientPool& clients);
 
   RpcCaller& get_appliance_route(Site site, const std::string& name,
                                  ChannelClass channel_class = ChannelClass::kControl, uint32_t connection_index = 0);
-  // An appliance that answered recently.
+  // An appliance that answered recently; at this site, this one.
   RpcCaller& get_site_route(Site site);
   RpcCaller& get_coordinator_route(Site site, const std::string& group);
   RpcCaller& get_primary_route(StreamId stream_id, ChannelClass channel_class = ChannelClass::kControl);
@@ -35,18 +35,20 @@ class Router {
   Signal& get_remote_change_signal() { return remote_changed_; }
 
  private:
+  uint64_t get_directory_version() const;
   pb::GetSiteDirectory::Reply build_directory() const;
   Task<ReplyResult<pb::GetSiteDirectory>> serve_directory(pb::GetSiteDirectory request);
-  Task<> follow_remote_directory();
+  Task<> follow_remote_directory(size_t address_index);
+  void accept_remote_directory(pb::GetSiteDirectory::Reply directory);
   std::vector<std::string> list_remote_addresses() const;
 
   Runtime& runtime_;
   const ApplianceConfig& config_;
   ControlMirror& mirror_;
-  Membership& membership_;
   RpcClientPool& clients_;
   std::string remote_address_;
   pb::GetSiteDirectory::Reply remote_directory_;
+  MonotonicTime remote_confirmation_time_;
   std::map<StreamId, std::string> remote_primaries_;
   Signal remote_changed_;
   TaskScope tasks_;

@@ -1,0 +1,36 @@
+// An admin operation's arguments, and the JSON helpers for its arguments and result.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "control/admin_operations.h"
+
+namespace tidemark {
+
+using Json = nlohmann::json;
+
+// Handlers receive arguments that match their row in admin_operations.cpp.
+struct AdminRequest {
+  std::optional<std::string> find_argument(const std::string& name) const;
+  // These return an empty value if the argument is absent.
+  std::string get_argument(const std::string& name) const { return find_argument(name).value_or(""); }
+  std::vector<std::string> get_list_argument(const std::string& name) const;
+  bool has_flag(const std::string& name) const { return get_argument(name) == "true"; }
+
+  std::string operation;
+  Json arguments = Json::object();
+  std::string principal;  // The caller's certificate name. The transport has checked its role.
+};
+
+// Checks the arguments against the operation's row, and returns that row.
+Result<const AdminOperation*> validate_admin_request(const AdminRequest& request);
+
+// Replaces invalid UTF-8 instead of throwing.
+std::string serialize_json(const Json& value, int indent = -1);
+Result<Json> parse_json_object(std::string_view text);
+
+}  // namespace tidemark

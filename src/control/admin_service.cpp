@@ -1,0 +1,189 @@
+#include "control/admin_service.h"
+
+#include "control/keys.h"
+#include "protocol/group.pb.h"
+
+namespace tidemark {
+namespace {
+
+// How long a request waits for a responsible appliance, for example during an election.
+constexpr Duration kRoutingTimeout = 8s;
+constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kPingInterval = 1s;
+constexpr Duration kPingTimeout = 4s;
+constexpr Duration kOperationTimeout = 24h * 30;
+constexpr size_t kRecentRequestCount = 64;
+
+bool is_read_only(const AdminOperation& operation) { return operation.http_method == "GET"; }
+
+Site get_target_site(const AdminOperation& operation, const AdminRequest& request, Site own_site) {
+  if (operation.site) return *operation.site;
+  const std::optional<std::string> site = request.find_argument("site");
+  if (!site) return own_site;
+  return *site == get_site_name(Site::kSource) ? Site::kSource : Site::kRecovery;
+}
+
+Task<Result<Json>> call_operation(RpcCaller& route, pb::RunAdminOperation message) {
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await route.call(message, kOperationTimeout));
+  co_return parse_json_object(reply.result_json());
+}
+
+// Fails with kWrongNode: nothing has been executed, so the operation can be routed again.
+Task<Status> check_reachability(RpcCaller& route, Duration timeout) {
+  const auto reply = co_await route.call(pb::Ping(), timeout);
+  if (!reply) co_return std::unexpected(Error{ErrorCode::kWrongNode, reply.error().message});
+  co_return Status();
+}
+
+Task<Result<Json>> fail_on_silence(Runtime& runtime, RpcCaller& route) {
+  while (true) {
+    co_await sleep_for(runtime, kPingInterval);
+    CO_RETURN_IF_ERROR(co_await route.call(pb::Ping(), kPingTimeout));
+  }
+}
+
+}  // namespace
+
+AdminService::AdminService(Runtime& runtime, const ApplianceConfig& config, ControlMirror& mirror, Router& router,
+                           EventLog& events, RpcDispatcher& dispatcher)
+    : runtime_(runtime), config_(config), mirror_(mirror), router_(router), events_(events) {
+  dispatcher.add_handler<pb::RunAdminOperation>(
+      Access::kAppliances,
+      [this](pb::RunAdminOperation message, CallContext&) { return serve_forwarded_request(std::move(message)); });
+}
+
+void AdminService::add_handler(const std::string& operation, Handler handler) {
+  const bool is_new = handlers_.emplace(operation, std::move(handler)).second;
+  TIDEMARK_CHECK(is_new && find_admin_operation(operation) != nullptr, "operation={} is unknown or has a handler",
+                 operation);
+}
+
+Task<Result<Json>> AdminService::execute(AdminRequest request) {
+  CO_ASSIGN_OR_RETURN(const AdminOperation* operation, validate_admin_request(request));
+  co_return co_await run_in_scope(tasks_, route_request(*operation, std::move(request)));
+}
+
+Task<Result<Json>> AdminService::route_request(const AdminOperation& operation, AdminRequest request) {
+  const MonotonicTime deadline = runtime_.get_monotonic_time() + kRoutingTimeout;
+  while (true) {
+    Result<Json> result = co_await try_route_request(operation, request);
+    if (result) co_return result;
+    const bool may_repeat =
+        is_read_only(operation) ? is_retryable(result.error()) : result.error().code == ErrorCode::kWrongNode;
+    if (!may_repeat) co_return result;
+    if (runtime_.get_monotonic_time() >= deadline) {
+      co_return make_error(ErrorCode::kUnavailable, "the {} site cannot run operation={} now: {}",
+                           get_site_name(get_target_site(operation, request, config_.site)), operation.name,
+                           result.error().message);
+    }
+    co_await sleep_for(runtime_, kRetryDelay);
+  }
+}
+
+Task<Result<Json>> AdminService::try_route_request(const AdminOperation& operation, const AdminRequest& request) {
+  const Site site = get_target_site(operation, request, config_.site);
+  if (site != config_.site) {
+    RpcCaller& route = router_.get_site_route(site);
+    CO_RETURN_IF_ERROR(co_await check_reachability(route, kPingTimeout));
+    co_return co_await forward_request(route, request, false);
+  }
+  if (!mirror_.is_loaded()) {
+    co_return make_error(ErrorCode::kWrongNode, "appliance={} has not reached etcd yet", config_.name);
+  }
+  if (operation.target == OperationTarget::kAnyAppliance) co_return co_await run_handler(operation, request);
+  const std::string group = request.get_argument("group");
+  CO_ASSIGN_OR_RETURN(const std::string coordinator, co_await find_group_coordinator(group));
+  if (coordinator == config_.name) co_return co_await run_handler(operation, request);
+  RpcCaller& route = router_.get_appliance_route(site, coordinator);
+  CO_RETURN_IF_ERROR(co_await check_reachability(route, kPingInterval));
+  co_return co_await wait_for_first(forward_request(route, request, true),
+                                    fail_on_coordinator_change(group, coordinator));
+}
+
+Task<Result<std::string>> AdminService::find_group_coordinator(const std::string& group) {
+  const auto has_group = [&] { return mirror_.get_value<pb::GroupSpec>(kGroupPrefix + group).exists(); };
+  if (!has_group()) {
+    CO_RETURN_IF_ERROR(co_await mirror_.synchronize());
+    // The source site learns of a new group from the recovery site's directory.
+    const bool is_new =
+        config_.site == Site::kSource && std::ranges::count(router_.get_remote_directory().groups(), group,
+                                                            &pb::GetSiteDirectory::Reply::Group::name) != 0;
+    if (!has_group() && !is_new) {
+      co_return make_error(ErrorCode::kNotFound, "group={} does not exist; `tidemark group list` shows the groups",
+                           group);
+    }
+  }
+  co_return router_.find_coordinator(config_.site, group);
+}
+
+Task<Result<Json>> AdminService::forward_request(RpcCaller& route, const AdminRequest& request, bool is_routed) {
+  pb::RunAdminOperation message;
+  message.set_operation(request.operation);
+  message.set_arguments_json(serialize_json(request.arguments));
+  message.set_principal(request.principal);
+  message.set_request_id(runtime_.generate_random());
+  message.set_is_routed(is_routed);
+  co_return co_await wait_for_first(call_operation(route, std::move(message)), fail_on_silence(runtime_, route));
+}
+
+Task<Result<Json>> AdminService::fail_on_coordinator_change(std::string group, std::string coordinator) {
+  const auto has_changed = [&] {
+    const std::string current = router_.find_coordinator(config_.site, group);
+    return !current.empty() && current != coordinator;
+  };
+  while (!has_changed()) co_await mirror_.get_change_signal().wait();
+  co_return make_error(ErrorCode::kUnavailable,
+                       "appliance={} stopped coordinating group={} during the operation; check `tidemark group status` "
+                       "and repeat the command if needed",
+                       coordinator, group);
+}
+
+Task<Result<Json>> AdminService::run_handler(const AdminOperation& operation, AdminRequest request) {
+  const auto handler = handlers_.find(operation.name);
+  if (handler == handlers_.end()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "the {} site does not serve operation={}",
+                         get_site_name(config_.site), operation.name);
+  }
+  Result<Json> result = co_await handler->second(request);
+  if (!is_read_only(operation) && !has_error_code(result, ErrorCode::kWrongNode)) {
+    events_.record_event(request.get_argument("group"), request.operation,
+                         fmt::format("{} {}", serialize_json(request.arguments),
+                                     result ? "succeeded" : "failed: " + result.error().message),
+                         request.principal);
+  }
+  co_return result;
+}
+
+Task<Result<Json>> AdminService::run_forwarded_request(const pb::RunAdminOperation& message) {
+  AdminRequest request{.operation = message.operation(), .principal = message.principal()};
+  CO_ASSIGN_OR_RETURN(request.arguments, parse_json_object(message.arguments_json()));
+  CO_ASSIGN_OR_RETURN(const AdminOperation* operation, validate_admin_request(request));
+  if (message.is_routed()) co_return co_await run_handler(*operation, std::move(request));
+  if (get_target_site(*operation, request, config_.site) != config_.site) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "remote_appliances names appliance={}, which is at the {} site", config_.name,
+                         get_site_name(config_.site));
+  }
+  co_return co_await route_request(*operation, std::move(request));
+}
+
+Task<ReplyResult<pb::RunAdminOperation>> AdminService::serve_forwarded_request(pb::RunAdminOperation message) {
+  const auto recent = std::ranges::find(recent_requests_, message.request_id(), &ForwardedRequest::request_id);
+  const bool is_duplicate = recent != recent_requests_.end();
+  const auto forwarded = is_duplicate ? *recent : std::make_shared<ForwardedRequest>();
+  if (is_duplicate) {
+    while (!forwarded->result) co_await forwarded->completed.wait();
+  } else {
+    forwarded->request_id = message.request_id();
+    if (recent_requests_.size() == kRecentRequestCount) recent_requests_.pop_front();
+    recent_requests_.push_back(forwarded);
+    forwarded->result = co_await run_forwarded_request(message);
+    forwarded->completed.notify_all();
+  }
+  if (!*forwarded->result) co_return std::unexpected(forwarded->result->error());
+  pb::RunAdminOperation::Reply reply;
+  reply.set_result_json(serialize_json(**forwarded->result));
+  co_return reply;
+}
+
+}  // namespace tidemark

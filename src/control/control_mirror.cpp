@@ -1,0 +1,101 @@
+#include "control/control_mirror.h"
+
+#include "base/log.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kWatchCheckInterval = 2s;
+constexpr Duration kWatchDelayLimit = 500ms;
+// Matches no key, so reading it returns only the store's revision.
+constexpr const char* kEmptyPrefix = "none/";
+
+}  // namespace
+
+ControlMirror::ControlMirror(Runtime& runtime, ControlStore& store) : runtime_(runtime), store_(store) {
+  tasks_.spawn(check_watch());
+}
+
+int64_t ControlMirror::get_prefix_revision(const std::string& prefix) const {
+  const auto entry = prefix_revisions_.find(prefix);
+  return entry == prefix_revisions_.end() ? reload_revision_ : entry->second;
+}
+
+Task<Status> ControlMirror::synchronize() {
+  const int64_t initial_revision = revision_;
+  CO_ASSIGN_OR_RETURN(const StoreSnapshot snapshot, co_await store_.read_prefix(kEmptyPrefix));
+  if (!is_loaded() || snapshot.revision < initial_revision) co_return co_await reload();
+  co_return co_await wait_for_revision(snapshot.revision);
+}
+
+Task<Status> ControlMirror::commit(Transaction transaction) {
+  const Result<int64_t> revision = co_await store_.commit(std::move(transaction));
+  if (revision) co_return co_await wait_for_revision(*revision);
+  if (revision.error().code == ErrorCode::kConflict) CO_RETURN_IF_ERROR(co_await synchronize());
+  co_return std::unexpected(revision.error());
+}
+
+Task<Status> ControlMirror::wait_for_revision(int64_t revision) {
+  if (co_await wait_until(runtime_, changed_, kWatchDelayLimit, [&] { return revision_ >= revision; })) {
+    co_return Status();
+  }
+  TIDEMARK_PROBE("mirror_watch_stalled");
+  co_return co_await reload();
+}
+
+// Loads the mirror, and later detects a watch that has stalled without an error.
+Task<> ControlMirror::check_watch() {
+  bool was_reachable = true;
+  while (true) {
+    const Status status = co_await synchronize();
+    if (!status && was_reachable) spdlog::warn("etcd_unavailable error={:?}", status.error().message);
+    if (status && !was_reachable) spdlog::info("etcd_available");
+    was_reachable = status.has_value();
+    co_await sleep_for(runtime_, status ? kWatchCheckInterval : kRetryDelay);
+  }
+}
+
+Task<> ControlMirror::follow_changes() {
+  while (true) {
+    Result<StoreSnapshot> changes = co_await store_.wait_for_changes(revision_);
+    if (changes) {
+      apply_changes(std::move(*changes));
+    } else {
+      co_await sleep_for(runtime_, kRetryDelay);
+    }
+  }
+}
+
+void ControlMirror::apply_changes(StoreSnapshot changes) {
+  for (StoreEntry& change : changes.entries) {
+    prefix_revisions_[change.key.substr(0, change.key.find('/') + 1)] = change.revision;
+    if (change.is_deleted) {
+      entries_.erase(change.key);
+    } else {
+      entries_[change.key] = {std::move(change.value), change.revision};
+    }
+  }
+  revision_ = changes.revision;
+  changed_.notify_all();
+}
+
+// Replaces the content with a snapshot and restarts the watch from there.
+Task<Status> ControlMirror::reload() {
+  const int64_t initial_revision = revision_;
+  CO_ASSIGN_OR_RETURN(StoreSnapshot snapshot, co_await store_.read_prefix(""));
+  if (snapshot.revision < initial_revision) {
+    spdlog::warn("etcd_replaced revision={} previous_revision={}", snapshot.revision, initial_revision);
+  } else if (is_loaded() && snapshot.revision <= revision_) {
+    co_return Status();
+  }
+  watch_tasks_.cancel_all();
+  entries_.clear();
+  reload_revision_ = snapshot.revision;
+  apply_changes(std::move(snapshot));
+  prefix_revisions_.clear();
+  watch_tasks_.spawn(follow_changes());
+  co_return Status();
+}
+
+}  // namespace tidemark

@@ -1,0 +1,118 @@
+#include "control/group_election.h"
+
+#include "base/log.h"
+#include "protocol/group.pb.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Duration kIdleInterval = 250ms;
+constexpr Duration kVacancyInterval = 25ms;
+// Each candidate waits this much longer than the one ranked before it.
+constexpr Duration kRankDelay = 200ms;
+// Two appliances that reach etcd but not each other would otherwise take the leadership in turn without pause.
+constexpr Duration kReclaimDelay = 10s;
+
+}  // namespace
+
+GroupElection::GroupElection(ApplianceContext& context, Factory factory)
+    : context_(context), factory_(std::move(factory)) {
+  tasks_.spawn(follow_leaders());
+  tasks_.spawn(claim_groups());
+}
+
+bool GroupElection::is_own_record(const pb::LeaderRecord& leader) const {
+  return leader.appliance() == context_.config.name && leader.incarnation() == context_.membership.get_incarnation();
+}
+
+Task<> GroupElection::follow_leaders() {
+  ControlMirror& mirror = context_.mirror;
+  const auto get_revisions = [&] {
+    return std::pair(mirror.get_prefix_revision(kLeaderPrefix), mirror.get_prefix_revision(kGroupPrefix));
+  };
+  std::pair<int64_t, int64_t> revisions;
+  while (true) {
+    while (get_revisions() == revisions) co_await mirror.get_change_signal().wait();
+    revisions = get_revisions();
+    std::erase_if(coordinators_, [&](const auto& entry) {
+      const auto& [group, group_id, guard] = entry.second.leadership;
+      if (mirror.get_value<pb::LeaderRecord>(guard.key).revision == guard.revision &&
+          mirror.get_value<pb::GroupSpec>(kGroupPrefix + group)->id() == group_id) {
+        return false;
+      }
+      spdlog::info("coordinator_stopped group={}", group);
+      deposition_times_[group] = context_.runtime.get_monotonic_time();
+      return true;
+    });
+    for (const auto& spec : mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
+      const auto leader = mirror.get_value<pb::LeaderRecord>(kLeaderPrefix + spec->name());
+      if (!is_own_record(*leader) || coordinators_.contains(spec->name())) continue;
+      spdlog::info("coordinator_started group={}", spec->name());
+      const Leadership leadership{spec->name(), spec->id(), leader.get_condition()};
+      coordinators_.emplace(spec->name(), Entry{leadership, factory_(leadership)});
+    }
+  }
+}
+
+bool GroupElection::needs_leader(const std::string& group, const pb::LeaderRecord& leader) const {
+  if (leader.appliance() == context_.config.name) return !is_own_record(leader);
+  if (context_.membership.is_alive(leader.appliance())) {
+    const auto is_draining = [this](const std::string& name) {
+      return context_.mirror.get_value<pb::ApplianceRecord>(kAppliancePrefix + name)->is_draining();
+    };
+    return is_draining(leader.appliance()) && !is_draining(context_.config.name);
+  }
+  const auto deposition = deposition_times_.find(group);
+  if (leader.appliance().empty() || deposition == deposition_times_.end()) return true;
+  const Duration elapsed = context_.runtime.get_monotonic_time() - deposition->second;
+  return elapsed > kReclaimDelay || context_.membership.get_downtime(leader.appliance()) < elapsed;
+}
+
+// Candidates are ranked by rendezvous hashing, which spreads the groups over the appliances. Draining ones come last.
+std::optional<size_t> GroupElection::find_candidate_rank(const std::string& group) const {
+  std::vector<std::tuple<bool, ContentHash, std::string>> candidates;
+  for (const pb::ApplianceRecord& record : context_.membership.list_appliances()) {
+    if (!context_.membership.is_alive(record.name())) continue;
+    candidates.emplace_back(record.is_draining(), compute_content_hash(to_bytes(group + "/" + record.name())),
+                            record.name());
+  }
+  std::ranges::sort(candidates);
+  for (size_t rank = 0; rank < candidates.size(); ++rank) {
+    if (std::get<std::string>(candidates[rank]) == context_.config.name) return rank;
+  }
+  return std::nullopt;
+}
+
+bool GroupElection::should_claim(const std::string& group, const pb::LeaderRecord& leader) {
+  if (!needs_leader(group, leader)) {
+    vacancy_times_.erase(group);
+    return false;
+  }
+  const MonotonicTime now = context_.runtime.get_monotonic_time();
+  const Duration vacancy = now - vacancy_times_.try_emplace(group, now).first->second;
+  const std::optional<size_t> rank = find_candidate_rank(group);
+  return leader.appliance() == context_.config.name || (rank && vacancy >= kRankDelay * static_cast<int64_t>(*rank));
+}
+
+Task<> GroupElection::claim_groups() {
+  pb::LeaderRecord record;
+  record.set_appliance(context_.config.name);
+  record.set_incarnation(context_.membership.get_incarnation());
+  ControlMirror& mirror = context_.mirror;
+  while (true) {
+    std::vector<Task<Status>> claims;
+    for (const auto& spec : mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
+      const auto leader = mirror.get_value<pb::LeaderRecord>(kLeaderPrefix + spec->name());
+      if (!should_claim(spec->name(), *leader)) continue;
+      claims.push_back(mirror.commit({{leader.get_condition(), spec.get_condition()}, {make_put(leader.key, record)}}));
+    }
+    co_await wait_for_all(std::move(claims));
+    std::erase_if(vacancy_times_, [&](const auto& entry) {
+      return !mirror.get_value<pb::GroupSpec>(kGroupPrefix + entry.first).exists();
+    });
+    co_await wait_for_signal(context_.runtime, context_.membership.get_change_signal(),
+                             vacancy_times_.empty() ? kIdleInterval : kVacancyInterval);
+  }
+}
+
+}  // namespace tidemark

@@ -1,0 +1,211 @@
+#include "control/group_status.h"
+
+#include <fmt/ranges.h>
+
+#include "protocol/group_spec.h"
+
+namespace tidemark {
+namespace {
+
+// Reports normally arrive more often than this, also over a link with a round trip of 800 ms.
+constexpr Duration kSilenceThreshold = 1500ms;
+// The flag is raised early by up to this much, which covers the time that reports spend in transit.
+constexpr Duration kMaximumLagMargin = 1s;
+
+using Reasons = std::vector<std::string>;
+
+bool is_failed_over(const pb::GroupSpec& spec) { return spec.serving_site() != pb::SERVING_SITE_SOURCE; }
+
+bool has_point(const GroupObservation& observation) {
+  return observation.recovery && observation.recovery->has_latest_point();
+}
+
+bool is_joining(const pb::GroupSpec& spec, StreamId stream_id) {
+  const pb::StreamSpec* stream = find_stream(spec, stream_id);
+  return stream == nullptr || stream->is_joining();
+}
+
+std::optional<Duration> compute_lag(const pb::GroupSpec& spec, const GroupObservation& observation) {
+  const auto count_if_silent = [](Duration age) { return age > kSilenceThreshold ? age : 0us; };
+  if (!has_point(observation)) return std::nullopt;
+  if (is_failed_over(spec)) {
+    return count_if_silent(observation.site == Site::kSource ? observation.remote_silence : observation.point_age);
+  }
+  if (!observation.source) return std::nullopt;
+  const Duration source_lag(observation.source->lag_us());
+  const Duration silence = count_if_silent(observation.remote_silence);
+  if (observation.site == Site::kSource) return std::max(source_lag, silence);
+  return source_lag > 0us ? source_lag + observation.remote_silence : silence;
+}
+
+std::string_view get_state_name(const pb::GroupSpec& spec, const GroupObservation& observation) {
+  if (is_failed_over(spec)) return "failed_over";
+  if (spec.has_restore()) return "rolling_back";
+  if (spec.settings().is_paused()) return "paused";
+  if (observation.recovery && !has_point(observation)) return "initializing";
+  pb::StreamState worst_state = pb::STREAM_STATE_REPLICATING;
+  for (const auto& host : (observation.source ? *observation.source : pb::SourceReport::default_instance()).hosts()) {
+    for (const auto& stream : host.report().streams()) {
+      if (!is_joining(spec, stream.id())) worst_state = std::max(worst_state, stream.state());
+    }
+  }
+  if (worst_state >= pb::STREAM_STATE_TRACKING) return "tracking";
+  if (worst_state == pb::STREAM_STATE_INITIALIZING && !has_point(observation)) return "initializing";
+  return worst_state == pb::STREAM_STATE_REPLICATING ? "replicating" : "resyncing";
+}
+
+std::string_view get_mode_name(const pb::GroupSpec& spec, const GroupObservation& observation, Reasons& reasons) {
+  const pb::Mode mode = observation.source ? observation.source->mode() : spec.settings().initial_mode();
+  if (mode == pb::MODE_ASYNC) return "async";
+  if (is_failed_over(spec)) return "sync";
+  if (mode == pb::MODE_LEAVING_SYNC) {
+    reasons.emplace_back("leaving synchronous mode: writes wait until every host has confirmed");
+    return "sync_pending";
+  }
+  if (!observation.recovery) return "sync_pending";
+  const uint32_t revision =
+      observation.source ? observation.source->mode_revision() : observation.recovery->highest_mode_revision();
+  const std::vector<std::string> hosts = list_hosts_without_sync(spec, *observation.recovery, revision);
+  if (hosts.empty()) return "sync";
+  reasons.push_back(fmt::format("synchronous mode is not yet in force on {}", fmt::join(hosts, ", ")));
+  return "sync_pending";
+}
+
+std::string_view get_presence_name(pb::SourceReport::Presence presence) {
+  if (presence == pb::SourceReport::PRESENCE_ATTACHED) return "attached";
+  return presence == pb::SourceReport::PRESENCE_DETACHED ? "stopped" : "silent";
+}
+
+// A host's streams, added up.
+struct HostProgress {
+  explicit HostProgress(const pb::HostReport& report) {
+    for (const auto& stream : report.streams()) {
+      state = std::max(state, stream.state());
+      buffered_bytes += stream.buffered_bytes();
+      remaining_bytes += stream.resync_remaining_bytes();
+      bytes_per_second += stream.resync_bytes_per_second();
+      if (!stream.problem().empty()) problems.insert(stream.problem());
+    }
+  }
+
+  pb::StreamState state = pb::STREAM_STATE_REPLICATING;
+  uint64_t buffered_bytes = 0;
+  uint64_t remaining_bytes = 0;
+  uint64_t bytes_per_second = 0;
+  std::set<std::string> problems;
+};
+
+void add_host_reasons(const pb::SourceReport::Host& host, const HostProgress& progress, Reasons& reasons) {
+  if (host.presence() == pb::SourceReport::PRESENCE_SILENT) {
+    reasons.push_back(fmt::format("host {} has been silent for {}; newer points need --exclude-host {}", host.name(),
+                                  format_duration(Duration(host.silence_us())), host.name()));
+    return;
+  }
+  for (const std::string& problem : progress.problems)
+    reasons.push_back(fmt::format("host {}: {}", host.name(), problem));
+  if (progress.state == pb::STREAM_STATE_TRACKING) {
+    reasons.push_back(
+        fmt::format("host {} is tracking {} of dirty blocks", host.name(), format_size(progress.remaining_bytes)));
+  } else if (progress.state == pb::STREAM_STATE_RESYNCING || progress.state == pb::STREAM_STATE_INITIALIZING) {
+    std::string reason =
+        fmt::format("host {} is {}: {} left", host.name(),
+                    progress.state == pb::STREAM_STATE_RESYNCING ? "resyncing" : "making its initial copy",
+                    format_size(progress.remaining_bytes));
+    if (progress.bytes_per_second != 0) {
+      reason +=
+          ", about " + format_duration(std::chrono::seconds(progress.remaining_bytes / progress.bytes_per_second + 1));
+    }
+    reasons.push_back(std::move(reason));
+  }
+}
+
+void add_hosts(const pb::GroupSpec& spec, const pb::SourceReport& source, Json& status, Reasons& reasons) {
+  uint64_t remaining_bytes = 0;
+  for (const auto& host : source.hosts()) {
+    const HostProgress progress(host.report());
+    if (!is_failed_over(spec)) add_host_reasons(host, progress, reasons);
+    remaining_bytes += progress.remaining_bytes;
+    status["hosts"].push_back({{"name", host.name()},
+                               {"presence", get_presence_name(host.presence())},
+                               {"lag_seconds", to_seconds(Duration(host.report().lag_us()))},
+                               {"buffered_bytes", progress.buffered_bytes},
+                               {"resync_remaining_bytes", progress.remaining_bytes}});
+  }
+  status["resync_remaining_bytes"] = remaining_bytes;
+  if (!is_failed_over(spec) && !source.sequencer().empty()) status["sequencer"] = source.sequencer();
+}
+
+void add_recovery_fields(const pb::RecoveryReport& recovery, Json& status, Reasons& reasons) {
+  if (const Result<Json> details = parse_json_object(recovery.details_json())) status.update(*details);
+  if (recovery.has_latest_point()) {
+    const Point point = from_proto(recovery.latest_point());
+    status["latest_point"] = format_gsn(point.gsn);
+    status["latest_time"] = format_time(point.time);
+  } else {
+    reasons.emplace_back("no point is offered yet");
+  }
+  status["degraded"] = recovery.is_degraded();
+  status["journal_bytes"] = recovery.journal_bytes();
+  status["resync_bytes_total"] = recovery.resync_bytes_total();
+  reasons.insert(reasons.end(), recovery.reasons().begin(), recovery.reasons().end());
+}
+
+void add_lag_fields(const pb::GroupSpec& spec, const GroupObservation& observation, Json& status, Reasons& reasons) {
+  const Duration limit(spec.settings().lag_limit_us());
+  const std::optional<Duration> lag = compute_lag(spec, observation);
+  const bool is_lagging = !lag || *lag >= limit - std::min(kMaximumLagMargin, limit / 5);
+  status["lagging"] = is_lagging;
+  status["lag_seconds"] = lag ? Json(to_seconds(*lag)) : Json();
+  if (is_lagging) {
+    reasons.push_back(lag ? fmt::format("lag is {} and its limit is {}", format_duration(*lag), format_duration(limit))
+                          : "lag is unknown");
+  }
+  const bool needs_other_site = observation.site == Site::kSource || !is_failed_over(spec);
+  if (needs_other_site && observation.remote_silence > kSilenceThreshold) {
+    reasons.push_back(fmt::format("no report from the {} site for {}: the link or that site is down",
+                                  get_site_name(observation.site == Site::kSource ? Site::kRecovery : Site::kSource),
+                                  format_duration(observation.remote_silence)));
+  }
+}
+
+}  // namespace
+
+Json build_group_status(const pb::GroupSpec& spec, const GroupObservation& observation) {
+  const pb::GroupSettings& settings = spec.settings();
+  Json status = {{"group", spec.name()},
+                 {"site", get_site_name(observation.site)},
+                 {"state", get_state_name(spec, observation)},
+                 {"generation", spec.generation()},
+                 {"latest_point", nullptr},
+                 {"latest_time", nullptr},
+                 {"sequencer", nullptr},
+                 {"degraded", false},
+                 {"journal_bytes", 0},
+                 {"resync_bytes_total", 0},
+                 {"hosts", Json::array()},
+                 {"journal_size_bytes", settings.journal_size_bytes()},
+                 {"retention_seconds", to_seconds(Duration(settings.retention_us()))},
+                 {"lag_limit_seconds", to_seconds(Duration(settings.lag_limit_us()))},
+                 {"bandwidth_limit_bytes_per_second", settings.bandwidth_limit_bytes_per_second()}};
+  Reasons reasons;
+  add_lag_fields(spec, observation, status, reasons);
+  status["mode"] = get_mode_name(spec, observation, reasons);
+  if (settings.is_paused()) reasons.emplace_back("replication is paused; `tidemark group resume` continues it");
+  if (observation.source) add_hosts(spec, *observation.source, status, reasons);
+  if (observation.recovery) add_recovery_fields(*observation.recovery, status, reasons);
+  status["reasons"] = reasons;
+  return status;
+}
+
+std::vector<std::string> list_hosts_without_sync(const pb::GroupSpec& spec, const pb::RecoveryReport& recovery,
+                                                 uint32_t mode_revision) {
+  std::set<std::string> hosts;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    if (!is_required_at(stream, kMaximumGsn)) continue;
+    const auto revision = recovery.sync_revisions().find(stream.id());
+    if (revision == recovery.sync_revisions().end() || revision->second != mode_revision) hosts.insert(stream.host());
+  }
+  return {hosts.begin(), hosts.end()};
+}
+
+}  // namespace tidemark

@@ -1,0 +1,102 @@
+#include "control/membership.h"
+
+#include "base/log.h"
+#include "control/keys.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Duration kPingInterval = 125ms;
+// A peer fails after two consecutive timeouts, so that a pause of this process does not count against it.
+constexpr Duration kPingTimeout = 250ms;
+constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kUnregisteredDowntime = 24h;
+
+}  // namespace
+
+Membership::Membership(Runtime& runtime, const ApplianceConfig& config, ControlMirror& mirror,
+                       RpcDispatcher& dispatcher, RpcClientPool& clients)
+    : runtime_(runtime), config_(config), mirror_(mirror), clients_(clients), incarnation_(runtime.generate_random()) {
+  dispatcher.add_handler<pb::Ping>(
+      Access::kNodes, [](pb::Ping, CallContext&) -> Task<ReplyResult<pb::Ping>> { co_return pb::Ping::Reply(); });
+  tasks_.spawn(maintain_records());
+}
+
+std::vector<pb::ApplianceRecord> Membership::list_appliances() const {
+  std::vector<pb::ApplianceRecord> appliances;
+  for (const auto& record : mirror_.list_values<pb::ApplianceRecord>(kAppliancePrefix)) appliances.push_back(*record);
+  return appliances;
+}
+
+std::vector<pb::ApplianceRecord> Membership::list_available_appliances() const {
+  std::vector<pb::ApplianceRecord> appliances = list_appliances();
+  std::erase_if(appliances, [this](const auto& record) { return record.is_draining() || !is_alive(record.name()); });
+  return appliances;
+}
+
+bool Membership::is_alive(const std::string& name) const {
+  const auto peer = peers_.find(name);
+  if (peer != peers_.end()) return !peer->second.failure_time;
+  return name == config_.name || mirror_.get_value<pb::ApplianceRecord>(kAppliancePrefix + name).exists();
+}
+
+Duration Membership::get_downtime(const std::string& name) const {
+  if (is_alive(name)) return 0us;
+  const auto peer = peers_.find(name);
+  return peer == peers_.end() ? kUnregisteredDowntime : runtime_.get_monotonic_time() - *peer->second.failure_time;
+}
+
+Task<> Membership::maintain_records() {
+  while (!mirror_.is_loaded()) co_await mirror_.get_change_signal().wait();
+  while (true) {
+    const int64_t revision = mirror_.get_prefix_revision(kAppliancePrefix);
+    for (const pb::ApplianceRecord& record : list_appliances()) {
+      if (record.name() != config_.name && peers_.try_emplace(record.name()).second) {
+        tasks_.spawn(monitor_peer(record.name()));
+      }
+    }
+    if (!co_await register_appliance()) {
+      co_await sleep_for(runtime_, kRetryDelay);
+      continue;
+    }
+    while (mirror_.get_prefix_revision(kAppliancePrefix) == revision) co_await mirror_.get_change_signal().wait();
+    changed_.notify_all();
+  }
+}
+
+Task<Status> Membership::register_appliance() {
+  const auto stored = mirror_.get_value<pb::ApplianceRecord>(kAppliancePrefix + config_.name);
+  pb::ApplianceRecord record = *stored;
+  record.set_name(config_.name);
+  record.set_address(config_.address);
+  record.set_wan_address(config_.wan_address);
+  record.set_api_address(config_.api_address);
+  record.set_nbd_address(config_.nbd_address);
+  if (record.SerializeAsString() == stored->SerializeAsString()) co_return Status();
+  co_return co_await mirror_.commit({{stored.get_condition()}, {make_put(stored.key, record)}});
+}
+
+Task<> Membership::monitor_peer(std::string name) {
+  Peer& peer = peers_.at(name);
+  while (true) {
+    const auto record = mirror_.get_value<pb::ApplianceRecord>(kAppliancePrefix + name);
+    if (!record.exists()) break;
+    RpcClient& client = clients_.get_client(record->address(), ChannelClass::kControl);
+    auto reply = co_await client.call(pb::Ping(), kPingTimeout);
+    if (!reply) reply = co_await client.call(pb::Ping(), kPingTimeout);
+    if (reply && peer.failure_time) {
+      spdlog::info("appliance_reachable appliance={}", name);
+      peer.failure_time.reset();
+      changed_.notify_all();
+    } else if (!reply && !peer.failure_time) {
+      spdlog::warn("appliance_unreachable appliance={} error={:?}", name, reply.error().message);
+      peer.failure_time = runtime_.get_monotonic_time();
+      changed_.notify_all();
+    }
+    co_await sleep_for(runtime_, kPingInterval);
+  }
+  peers_.erase(name);
+  changed_.notify_all();
+}
+
+}  // namespace tidemark

@@ -1,0 +1,169 @@
+#include "control/router.h"
+
+#include "control/keys.h"
+#include "protocol/group.pb.h"
+
+namespace tidemark {
+namespace {
+
+// Two polls run against different appliances, so that a suspended one delays no update.
+constexpr size_t kDirectoryPollCount = 2;
+constexpr Duration kDirectoryHold = 1s;
+constexpr Duration kDirectoryTimeout = 4s;
+constexpr Duration kRetryDelay = 100ms;
+// A lower version is accepted when no appliance has confirmed the current one for this long: etcd was replaced.
+constexpr Duration kVersionLifetime = 3s;
+
+class UnknownRoute : public RpcCaller {
+ public:
+  Task<Result<IncomingMessage>> call_raw(MethodId /*method_id*/, OutgoingMessage /*request*/,
+                                         Duration /*timeout*/) override {
+    co_return make_error(ErrorCode::kUnavailable, "the responsible appliance is not known yet");
+  }
+};
+
+RpcCaller& get_unknown_route() {
+  static UnknownRoute route;
+  return route;
+}
+
+}  // namespace
+
+Router::Router(Runtime& runtime, const ApplianceConfig& config, ControlMirror& mirror, RpcDispatcher& dispatcher,
+               RpcClientPool& clients)
+    : runtime_(runtime), config_(config), mirror_(mirror), clients_(clients) {
+  dispatcher.add_handler<pb::GetSiteDirectory>(Access::kAppliances, [this](pb::GetSiteDirectory request, CallContext&) {
+    return serve_directory(std::move(request));
+  });
+  if (config_.remote_appliances.empty()) return;
+  remote_address_ = config_.remote_appliances.front();
+  const size_t first_index = runtime_.generate_random() % config_.remote_appliances.size();
+  for (size_t index = 0; index < kDirectoryPollCount; ++index) {
+    tasks_.spawn(follow_remote_directory(first_index + index));
+  }
+}
+
+RpcCaller& Router::get_appliance_route(Site site, const std::string& name, ChannelClass channel_class,
+                                       uint32_t connection_index) {
+  if (site == config_.site) {
+    const auto record = mirror_.get_value<pb::ApplianceRecord>(kAppliancePrefix + name);
+    if (!record.exists()) return get_unknown_route();
+    return clients_.get_client(record->address(), channel_class, connection_index);
+  }
+  const auto record = std::ranges::find(remote_directory_.appliances(), name, &pb::ApplianceRecord::name);
+  if (record == remote_directory_.appliances().end()) return get_unknown_route();
+  return clients_.get_client(record->wan_address(), channel_class, connection_index);
+}
+
+RpcCaller& Router::get_site_route(Site site) {
+  if (site == config_.site) return get_appliance_route(site, config_.name);
+  return remote_address_.empty() ? get_unknown_route() : clients_.get_client(remote_address_, ChannelClass::kControl);
+}
+
+RpcCaller& Router::get_coordinator_route(Site site, const std::string& group) {
+  return get_appliance_route(site, find_coordinator(site, group));
+}
+
+RpcCaller& Router::get_primary_route(StreamId stream_id, ChannelClass channel_class) {
+  return get_appliance_route(Site::kRecovery, find_primary(stream_id), channel_class);
+}
+
+std::string Router::find_coordinator(Site site, const std::string& group) const {
+  if (site == config_.site) return mirror_.get_value<pb::LeaderRecord>(kLeaderPrefix + group)->appliance();
+  const auto entry = std::ranges::find(remote_directory_.groups(), group, &pb::GetSiteDirectory::Reply::Group::name);
+  return entry == remote_directory_.groups().end() ? "" : entry->coordinator();
+}
+
+std::string Router::find_primary(StreamId stream_id) const {
+  if (config_.site == Site::kRecovery) {
+    return mirror_.get_value<pb::CopySet>(kCopySetPrefix + format_id(stream_id))->primary();
+  }
+  const auto entry = remote_primaries_.find(stream_id);
+  return entry == remote_primaries_.end() ? "" : entry->second;
+}
+
+uint64_t Router::get_directory_version() const {
+  int64_t version = 0;
+  for (const auto* prefix : {&kAppliancePrefix, &kGroupPrefix, &kLeaderPrefix, &kCopySetPrefix}) {
+    version = std::max(version, mirror_.get_prefix_revision(*prefix));
+  }
+  return version;
+}
+
+pb::GetSiteDirectory::Reply Router::build_directory() const {
+  pb::GetSiteDirectory::Reply directory;
+  for (const auto& record : mirror_.list_values<pb::ApplianceRecord>(kAppliancePrefix)) {
+    *directory.add_appliances() = *record;
+  }
+  for (const auto& spec : mirror_.list_values<pb::GroupSpec>(kGroupPrefix)) {
+    auto& group = *directory.add_groups();
+    group.set_name(spec->name());
+    group.set_id(spec->id());
+    group.set_coordinator(find_coordinator(config_.site, spec->name()));
+    if (config_.site == Site::kSource) continue;
+    for (const pb::StreamSpec& stream_spec : spec->streams()) {
+      auto& stream = *directory.add_streams();
+      stream.set_id(stream_spec.id());
+      stream.set_primary(find_primary(stream_spec.id()));
+    }
+  }
+  for (const auto& spec : mirror_.list_values<pb::GroupSpec>(kDeletedGroupPrefix)) {
+    directory.add_deleted_group_ids(spec->id());
+  }
+  return directory;
+}
+
+Task<ReplyResult<pb::GetSiteDirectory>> Router::serve_directory(pb::GetSiteDirectory request) {
+  co_await wait_until(runtime_, mirror_.get_change_signal(), std::min(Duration(request.hold_us()), kDirectoryHold),
+                      [&] { return get_directory_version() > request.known_version(); });
+  if (!mirror_.is_loaded()) {
+    co_return make_error(ErrorCode::kUnavailable, "appliance={} has not reached etcd yet", config_.name);
+  }
+  pb::GetSiteDirectory::Reply directory;
+  if (get_directory_version() != request.known_version()) directory = build_directory();
+  directory.set_version(get_directory_version());
+  co_return directory;
+}
+
+std::vector<std::string> Router::list_remote_addresses() const {
+  std::vector<std::string> addresses = config_.remote_appliances;
+  for (const pb::ApplianceRecord& record : remote_directory_.appliances()) {
+    if (std::ranges::count(addresses, record.wan_address()) == 0) addresses.push_back(record.wan_address());
+  }
+  return addresses;
+}
+
+Task<> Router::follow_remote_directory(size_t address_index) {
+  while (true) {
+    const std::vector<std::string> addresses = list_remote_addresses();
+    const std::string& address = addresses[address_index % addresses.size()];
+    pb::GetSiteDirectory request;
+    request.set_known_version(remote_directory_.version());
+    request.set_hold_us(kDirectoryHold.count());
+    auto directory = co_await clients_.get_client(address, ChannelClass::kControl).call(request, kDirectoryTimeout);
+    // The polls rotate, so that an appliance with a stale mirror cannot hide a change for long.
+    ++address_index;
+    if (!directory) {
+      co_await sleep_for(runtime_, kRetryDelay);
+      continue;
+    }
+    remote_address_ = address;
+    if (directory->version() == remote_directory_.version()) {
+      remote_confirmation_time_ = runtime_.get_monotonic_time();
+    } else if (directory->version() != request.known_version()) {
+      accept_remote_directory(std::move(*directory));
+    }
+  }
+}
+
+void Router::accept_remote_directory(pb::GetSiteDirectory::Reply directory) {
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  if (directory.version() < remote_directory_.version() && now - remote_confirmation_time_ < kVersionLifetime) return;
+  remote_confirmation_time_ = now;
+  remote_directory_ = std::move(directory);
+  remote_primaries_.clear();
+  for (const auto& stream : remote_directory_.streams()) remote_primaries_[stream.id()] = stream.primary();
+  remote_changed_.notify_all();
+}
+
+}  // namespace tidemark

@@ -1,0 +1,136 @@
+#include "control/site_operations.h"
+
+#include <charconv>
+
+#include "protocol/group.pb.h"
+
+namespace tidemark {
+namespace {
+
+constexpr size_t kDefaultEventLimit = 100;
+constexpr Duration kGroupStatusTimeout = 3s;
+
+// One group without a coordinator must not hide the others.
+Task<Json> get_status_or_placeholder(ApplianceContext& context, std::string group, std::string principal) {
+  Result<Json> status = co_await run_with_timeout(
+      context.runtime, kGroupStatusTimeout, context.admin.execute({"group.status", {{"group", group}}, principal}));
+  if (status) co_return std::move(*status);
+  co_return Json{{"group", group},
+                 {"state", "unknown"},
+                 {"lagging", true},
+                 {"lag_seconds", nullptr},
+                 {"reasons", Json::array({"status is unavailable: " + status.error().message})}};
+}
+
+Task<Result<Json>> list_groups(ApplianceContext& context, AdminRequest request) {
+  std::vector<Task<Json>> statuses;
+  for (const auto& spec : context.mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
+    statuses.push_back(get_status_or_placeholder(context, spec->name(), request.principal));
+  }
+  const std::vector<Json> groups = co_await wait_for_all(std::move(statuses));
+  co_return Json{{"groups", groups}};
+}
+
+Task<Result<Json>> list_events(ApplianceContext& context, AdminRequest request) {
+  size_t limit = kDefaultEventLimit;
+  if (const auto text = request.find_argument("limit")) {
+    const auto [end, error] = std::from_chars(text->data(), text->data() + text->size(), limit);
+    if (error != std::errc() || *end != '\0') {
+      co_return make_error(ErrorCode::kInvalidArgument, "limit={:?} is not a whole number", *text);
+    }
+  }
+  const std::optional<std::string> group = request.find_argument("group");
+  Json events = Json::array();
+  for (const auto& event : context.events.list_events()) {
+    if (events.size() == limit) break;
+    if (group && event->group() != *group) continue;
+    events.push_back({{"time", format_time(to_wall_time(event->time_us()))},
+                      {"kind", event->kind()},
+                      {"group", event->group()},
+                      {"appliance", event->appliance()},
+                      {"principal", event->principal()},
+                      {"message", event->message()}});
+  }
+  co_return Json{{"events", events}};
+}
+
+// Counts the streams whose placement or in-sync set includes `appliance`.
+size_t count_copies(const ApplianceContext& context, const std::string& appliance) {
+  if (context.config.site == Site::kSource) return 0;
+  size_t copy_count = 0;
+  for (const auto& spec : context.mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
+    copy_count += std::ranges::count_if(spec->streams(), [&](const pb::StreamSpec& stream) {
+      const auto copy_set = context.mirror.get_value<pb::CopySet>(kCopySetPrefix + format_id(stream.id()));
+      return std::ranges::count(stream.appliances(), appliance) + std::ranges::count(copy_set->in_sync(), appliance) !=
+             0;
+    });
+  }
+  return copy_count;
+}
+
+Json describe_appliance(const ApplianceContext& context, const pb::ApplianceRecord& record) {
+  const auto leaders = context.mirror.list_values<pb::LeaderRecord>(kLeaderPrefix);
+  return {{"name", record.name()},
+          {"site", get_site_name(context.config.site)},
+          {"address", record.address()},
+          {"api_address", record.api_address()},
+          {"alive", context.membership.is_alive(record.name())},
+          {"draining", record.is_draining()},
+          {"group_count",
+           std::ranges::count_if(leaders, [&](const auto& leader) { return leader->appliance() == record.name(); })},
+          {"copy_count", count_copies(context, record.name())}};
+}
+
+Task<Result<Json>> list_appliances(ApplianceContext& context, AdminRequest /*request*/) {
+  Json appliances = Json::array();
+  for (const auto& record : context.membership.list_appliances())
+    appliances.push_back(describe_appliance(context, record));
+  co_return Json{{"appliances", appliances}};
+}
+
+Task<Result<Versioned<pb::ApplianceRecord>>> read_appliance(ApplianceContext& context, std::string name) {
+  CO_RETURN_IF_ERROR(validate_name("appliance", name));
+  CO_RETURN_IF_ERROR(co_await context.mirror.synchronize());
+  auto record = context.mirror.get_value<pb::ApplianceRecord>(kAppliancePrefix + name);
+  if (!record.exists()) {
+    co_return make_error(ErrorCode::kNotFound, "the {} site has no appliance={}; check --site",
+                         get_site_name(context.config.site), name);
+  }
+  co_return record;
+}
+
+Task<Result<Json>> drain_appliance(ApplianceContext& context, AdminRequest request) {
+  CO_ASSIGN_OR_RETURN(const auto stored, co_await read_appliance(context, request.get_argument("appliance")));
+  pb::ApplianceRecord record = *stored;
+  record.set_is_draining(!request.has_flag("undo"));
+  const auto others = context.membership.list_available_appliances();
+  if (record.is_draining() &&
+      std::ranges::all_of(others, [&](const auto& other) { return other.name() == record.name(); })) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "no other appliance can take over from appliance={}; add one first", record.name());
+  }
+  CO_RETURN_IF_ERROR(co_await context.mirror.commit({{stored.get_condition()}, {make_put(stored.key, record)}}));
+  co_return describe_appliance(context, record);
+}
+
+Task<Result<Json>> remove_appliance(ApplianceContext& context, AdminRequest request) {
+  CO_ASSIGN_OR_RETURN(const auto stored, co_await read_appliance(context, request.get_argument("appliance")));
+  if (context.membership.is_alive(stored->name())) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "appliance={} is running; drain it, then stop it",
+                         stored->name());
+  }
+  CO_RETURN_IF_ERROR(co_await context.mirror.commit({{stored.get_condition()}, {make_delete(stored.key)}}));
+  co_return Json{{"name", stored->name()}};
+}
+
+}  // namespace
+
+void add_site_operations(ApplianceContext& context) {
+  context.admin.add_handler("group.list", std::bind_front(list_groups, std::ref(context)));
+  context.admin.add_handler("event.list", std::bind_front(list_events, std::ref(context)));
+  context.admin.add_handler("appliance.list", std::bind_front(list_appliances, std::ref(context)));
+  context.admin.add_handler("appliance.drain", std::bind_front(drain_appliance, std::ref(context)));
+  context.admin.add_handler("appliance.remove", std::bind_front(remove_appliance, std::ref(context)));
+}
+
+}  // namespace tidemark
