@@ -92,15 +92,12 @@ Status write_pem_file(const std::string& path, const auto& encode) {
   return write_text_file(path, {text, length});
 }
 
-Status write_certificate(const std::string& path, const Certificate& certificate) {
-  return write_pem_file(path, [&](BIO* output) { return PEM_write_bio_X509(output, certificate.get()); });
-}
-
 Status write_credentials(const TlsFiles& paths, const Credentials& credentials) {
   RETURN_IF_ERROR(write_pem_file(paths.key_path, [&](BIO* output) {
     return PEM_write_bio_PrivateKey(output, credentials.key.get(), nullptr, nullptr, 0, nullptr, nullptr);
   }));
-  return write_certificate(paths.certificate_path, credentials.certificate);
+  return write_pem_file(paths.certificate_path,
+                        [&](BIO* output) { return PEM_write_bio_X509(output, credentials.certificate.get()); });
 }
 
 Result<Credentials> read_authority(const std::string& directory) {
@@ -115,6 +112,18 @@ Result<Credentials> read_authority(const std::string& directory) {
     return make_openssl_error("load the authority in " + directory);
   }
   return authority;
+}
+
+Status copy_authority_certificate(const std::string& authority_directory, const std::string& output_directory) {
+  const TlsFiles source = get_certificate_paths(authority_directory, kAuthorityName);
+  const TlsFiles destination = get_certificate_paths(output_directory, kAuthorityName);
+  ASSIGN_OR_RETURN(const std::string text, read_text_file(source.certificate_path));
+  if (read_text_file(destination.certificate_path).value_or("") == text) return {};
+  if (is_existing_path(destination.key_path)) {
+    return make_error(ErrorCode::kAlreadyExists, "{} holds another authority; choose another output directory",
+                      output_directory);
+  }
+  return write_text_file(destination.certificate_path, text);
 }
 
 Result<std::string> format_alternative_name(const std::string& host) {
@@ -189,7 +198,7 @@ Result<TlsFiles> issue_certificate(const std::string& authority_directory, const
                    create_credentials(subject, extensions, request.validity, &authority));
   const TlsFiles paths = get_certificate_paths(output_directory, request.name);
   RETURN_IF_ERROR(create_private_directory(output_directory));
-  RETURN_IF_ERROR(write_certificate(paths.authority_path, authority.certificate));
+  RETURN_IF_ERROR(copy_authority_certificate(authority_directory, output_directory));
   RETURN_IF_ERROR(write_credentials(paths, credentials));
   return paths;
 }

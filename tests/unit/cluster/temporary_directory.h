@@ -1,0 +1,22 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "cluster/files.h"
+
+namespace tidemark::cluster {
+
+// A test with an empty directory on the real file system.
+class TemporaryDirectoryTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    std::string path = testing::TempDir() + "tidemark-cluster-XXXXXX";
+    ASSERT_NE(mkdtemp(path.data()), nullptr);
+    directory = path;
+  }
+  void TearDown() override { EXPECT_TRUE(remove_tree(directory)); }
+
+  Path directory;
+};
+
+}  // namespace tidemark::cluster
