@@ -22,7 +22,6 @@ struct ProcessState {
   char state = 0;
   uint64_t flags = 0;
   std::string start_ticks;
-  uint64_t pending_signals = 0;
 };
 
 std::optional<ProcessState> read_process_state(int pid) {
@@ -32,11 +31,16 @@ std::optional<ProcessState> read_process_state(int pid) {
   std::istringstream stream(text->substr(text->rfind(')') + 1));
   const std::vector<std::string> fields(std::istream_iterator<std::string>(stream), {});
   const auto get_field = [&](size_t number) { return fields.at(number - 3); };
-  return ProcessState{get_field(3).front(), std::stoull(get_field(9)), get_field(22), std::stoull(get_field(31))};
+  return ProcessState{get_field(3).front(), std::stoull(get_field(9)), get_field(22)};
 }
 
-bool is_exiting(const ProcessState& state) {
-  return (state.flags & kExitingFlag) != 0 || (state.pending_signals & (uint64_t{1} << (SIGKILL - 1))) != 0;
+// A SIGKILL stays in the process-wide pending set from its delivery until the process is reaped.
+bool has_received_sigkill(int pid) {
+  constexpr std::string_view kField = "\nShdPnd:";
+  const std::string status = read_text_file(fmt::format("/proc/{}/status", pid)).value_or("");
+  const size_t position = status.find(kField);
+  return position != std::string::npos &&
+         (std::stoull(status.substr(position + kField.size()), nullptr, 16) >> (SIGKILL - 1) & 1) != 0;
 }
 
 std::string format_pid_file(int pid, const ProcessState& state) {
@@ -89,7 +93,7 @@ Process Process::find_recorded(const Path& pid_path) {
   const std::optional<ProcessState> state = read_process_state(process.pid_);
   if (!state || format_pid_file(process.pid_, *state) != record) return process;
   process.pidfd_ = std::move(pidfd);
-  if (is_exiting(*state)) process.wait_for_exit(kExitTimeout);
+  if ((state->flags & kExitingFlag) != 0 || has_received_sigkill(process.pid_)) process.wait_for_exit(kExitTimeout);
   return process;
 }
 
