@@ -6,6 +6,7 @@ import json
 import socket
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Iterator
 
@@ -143,8 +144,9 @@ def start_link(exit_stack: contextlib.ExitStack, directory: Path, ports: list[in
     settings = {"is_up": True, "round_trip_us": round_trip_ms * 1000, "bytes_per_second": LINK_BYTES_PER_SECOND}
     config_path = write_json_file(directory, settings | {"routes": routes})
     exit_stack.enter_context(start_process(get_binary_path("tidemark"), "cluster", "run-link", config_path))
-    with socket.socket() as probe:
-        wait_until(lambda: probe.connect_ex(("127.0.0.1", listen_ports[-1])) == 0, "the link shaper")
+    # A probing connection would reach QEMU, so this reads the kernel's socket table instead.
+    listener = f"0100007F:{listen_ports[-1]:04X} 00000000:0000 0A"
+    wait_until(lambda: listener in Path("/proc/net/tcp").read_text(), "the link shaper")
     return listen_ports
 
 
@@ -153,8 +155,8 @@ def measure_qemu_mirror(environment: Environment, copy_mode: str, round_trip_ms:
         indexes = range(MIRROR_VOLUME_COUNT)
         sources = [QemuServer(exit_stack, directory / f"volume{i}", MIRROR_VOLUME_BYTES) for i in indexes]
         targets = [QemuServer(exit_stack, directory / f"copy{i}", MIRROR_VOLUME_BYTES, is_tcp=True) for i in indexes]
-        for server in sources + targets:
-            allocate_zeros(Path(server.volume["path"]), MIRROR_VOLUME_BYTES)
+        with ThreadPoolExecutor(len(indexes)) as executor:
+            list(executor.map(allocate_zeros, [Path(server.volume["path"]) for server in sources + targets]))
         ports = [target.port or 0 for target in targets]
         if round_trip_ms:
             ports = start_link(exit_stack, directory, ports, round_trip_ms)
@@ -177,10 +179,10 @@ def measure_qemu_mirror(environment: Environment, copy_mode: str, round_trip_ms:
         return result | {"are_copies_equal": all(filecmp.cmp(*pair, shallow=False) for pair in pairs)}
 
 
-def allocate_zeros(path: Path, size_bytes: int) -> None:
+def allocate_zeros(path: Path) -> None:
     block = bytes(WRITE_BYTES)
     with open(path, "r+b", buffering=0) as file:
-        for _ in range(size_bytes // WRITE_BYTES):
+        for _ in range(path.stat().st_size // WRITE_BYTES):
             file.write(block)
 
 

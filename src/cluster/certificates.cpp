@@ -196,7 +196,7 @@ Result<TlsFiles> issue_certificate(const std::string& authority_directory, const
   const Fields subject = {{NID_organizationalUnitName, request.role}, {NID_commonName, request.name}};
   ASSIGN_OR_RETURN(const Credentials credentials,
                    create_credentials(subject, extensions, request.validity, &authority));
-  const TlsFiles paths = get_certificate_paths(output_directory, request.name);
+  TlsFiles paths = get_certificate_paths(output_directory, request.name);
   RETURN_IF_ERROR(create_private_directory(output_directory));
   RETURN_IF_ERROR(copy_authority_certificate(authority_directory, output_directory));
   RETURN_IF_ERROR(write_credentials(paths, credentials));

@@ -109,7 +109,10 @@ class LinkShaper::Shard {
     connection.target.descriptor = connection.target_descriptor.get();
     configure_socket(connection.target_descriptor);
     const sockaddr_in& address = connection.route.target;
-    (void)connect(connection.target.descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof(address));
+    if (connect(connection.target.descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0 &&
+        errno != EINPROGRESS) {
+      mark_events(connection.target, EPOLLERR);
+    }
     watch_socket(connection.target);
   }
 
