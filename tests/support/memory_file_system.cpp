@@ -1,0 +1,454 @@
+#include "support/memory_file_system.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace tidemark {
+
+struct MemoryFileSystem::Inode {
+  using Entries = std::map<std::string, std::shared_ptr<Inode>, std::less<>>;
+
+  bool is_directory = false;
+  Entries entries;
+  Entries durable_entries;
+  FileContent content;
+  int64_t modification_time_ns = 0;
+  const File* lock_holder = nullptr;
+};
+
+namespace {
+
+using Inode = MemoryFileSystem::Inode;
+
+constexpr uint64_t kUnlimitedDiskBytes = uint64_t{1} << 50;
+
+std::vector<std::string_view> split_path(std::string_view path) {
+  std::vector<std::string_view> names;
+  for (const auto part : std::views::split(path, '/')) {
+    const std::string_view name(part);
+    if (!name.empty() && name != ".") names.push_back(name);
+  }
+  return names;
+}
+
+void set_entry(Inode::Entries& entries, const std::string& name, const std::shared_ptr<Inode>& inode) {
+  if (inode) {
+    entries[name] = inode;
+  } else {
+    entries.erase(name);
+  }
+}
+
+uint64_t sum_allocated_bytes(const Inode& inode) {
+  uint64_t bytes = inode.content.get_allocated_bytes();
+  for (const auto& [name, child] : inode.entries) bytes += sum_allocated_bytes(*child);
+  return bytes;
+}
+
+std::shared_ptr<Inode> copy_tree(const Inode& inode) {
+  auto copy = std::make_shared<Inode>(Inode{.is_directory = inode.is_directory,
+                                            .content = inode.content,
+                                            .modification_time_ns = inode.modification_time_ns});
+  copy->content.sync();
+  for (const auto& [name, child] : inode.entries) copy->entries[name] = copy_tree(*child);
+  copy->durable_entries = copy->entries;
+  return copy;
+}
+
+void visit_tree(Inode& inode, const std::function<void(Inode&)>& visit_inode) {
+  visit_inode(inode);
+  for (const auto& [name, child] : inode.entries) visit_tree(*child, visit_inode);
+}
+
+}  // namespace
+
+class MemoryFileSystem::OpenFile final : public File {
+ public:
+  OpenFile(MemoryFileSystem& owner, std::string path, std::shared_ptr<Inode> inode)
+      : owner_(owner), path_(std::move(path)), inode_(std::move(inode)), boot_count_(owner.boot_count_) {}
+  ~OpenFile() override {
+    if (holds_lock_ && inode_->lock_holder == this) inode_->lock_holder = nullptr;
+  }
+
+  Status read(uint64_t offset, MutableByteSpan destination) override {
+    const std::lock_guard lock(owner_.mutex_);
+    RETURN_IF_ERROR(check_open());
+    if (owner_.draw_fault(path_, owner_.faults_.read_error_probability)) return make_injected_error("read");
+    inode_->content.read(offset, destination);
+    return {};
+  }
+
+  bool try_read_cached(uint64_t offset, MutableByteSpan destination) override {
+    const std::lock_guard lock(owner_.mutex_);
+    return !owner_.draw_fault(path_, owner_.faults_.cache_miss_probability) && read(offset, destination);
+  }
+
+  Status write(uint64_t offset, ByteSpan source) override { return write_vector(offset, {&source, 1}); }
+
+  Status write_vector(uint64_t offset, std::span<const ByteSpan> sources) override {
+    const std::lock_guard lock(owner_.mutex_);
+    RETURN_IF_ERROR(begin_modification());
+    uint64_t length = 0;
+    for (const ByteSpan source : sources) length += source.size();
+    Status status;
+    if (owner_.draw_fault(path_, owner_.faults_.write_error_probability)) {
+      status = make_injected_error("write");
+      length = owner_.random_.draw_below(length + 1);
+    }
+    while (owner_.capacity_bytes_ && length > 0 &&
+           inode_->content.count_unallocated_bytes({offset, length}) > owner_.get_available_bytes()) {
+      status = make_error(ErrorCode::kNoSpace, "no space left for path={}", path_);
+      length /= 2;
+    }
+    for (const ByteSpan source : sources) {
+      const ByteSpan prefix = source.first(std::min<uint64_t>(source.size(), length));
+      inode_->content.write(offset, prefix);
+      offset += prefix.size();
+      length -= prefix.size();
+    }
+    return status;
+  }
+
+  Status write_zeros(Extent extent, bool /*may_deallocate*/) override {
+    const std::lock_guard lock(owner_.mutex_);
+    RETURN_IF_ERROR(begin_modification());
+    if (owner_.draw_fault(path_, owner_.faults_.write_error_probability)) return make_injected_error("write_zeros");
+    if (extent.length > 0) inode_->content.write_zeros(extent);
+    return {};
+  }
+
+  Status resize(uint64_t size_bytes) override {
+    const std::lock_guard lock(owner_.mutex_);
+    RETURN_IF_ERROR(begin_modification());
+    inode_->content.resize(size_bytes);
+    return {};
+  }
+
+  Status sync() override {
+    const std::lock_guard lock(owner_.mutex_);
+    RETURN_IF_ERROR(check_open());
+    RETURN_IF_ERROR(owner_.begin_mutation(path_));
+    if (owner_.draw_fault(path_, owner_.faults_.sync_error_probability)) {
+      inode_->content.abandon_unsynced_pages();
+      return make_injected_error("sync");
+    }
+    inode_->content.sync();
+    return {};
+  }
+
+  Result<std::optional<Extent>> find_next_data(uint64_t offset) override {
+    const std::lock_guard lock(owner_.mutex_);
+    RETURN_IF_ERROR(check_open());
+    return inode_->content.find_next_data(offset);
+  }
+
+  Result<FileAttributes> get_attributes() override {
+    const std::lock_guard lock(owner_.mutex_);
+    RETURN_IF_ERROR(check_open());
+    return FileAttributes{inode_->content.get_size(), inode_->content.get_allocated_bytes(),
+                          inode_->modification_time_ns};
+  }
+
+  Status lock_exclusively() override {
+    const std::lock_guard lock(owner_.mutex_);
+    RETURN_IF_ERROR(check_open());
+    if (inode_->lock_holder != nullptr && inode_->lock_holder != this) {
+      return make_error(ErrorCode::kFailedPrecondition, "path={} is locked", path_);
+    }
+    inode_->lock_holder = this;
+    holds_lock_ = true;
+    return {};
+  }
+
+ private:
+  Status check_open() const {
+    if (boot_count_ != owner_.boot_count_) {
+      return make_error(ErrorCode::kIoError, "path={} was opened before a crash", path_);
+    }
+    return owner_.check_running(path_);
+  }
+
+  Status begin_modification() {
+    RETURN_IF_ERROR(check_open());
+    RETURN_IF_ERROR(owner_.begin_mutation(path_));
+    inode_->modification_time_ns = static_cast<int64_t>(owner_.mutation_count_);
+    return {};
+  }
+
+  std::unexpected<Error> make_injected_error(std::string_view operation) const {
+    return make_error(ErrorCode::kIoError, "injected {} error on path={}", operation, path_);
+  }
+
+  MemoryFileSystem& owner_;
+  std::string path_;
+  std::shared_ptr<Inode> inode_;
+  uint64_t boot_count_;
+  bool holds_lock_ = false;
+};
+
+MemoryFileSystem::MemoryFileSystem(uint64_t seed)
+    : random_(seed), root_(std::make_shared<Inode>(Inode{.is_directory = true})) {}
+
+Result<std::shared_ptr<File>> MemoryFileSystem::open_file(const std::string& path, OpenMode mode) {
+  const std::lock_guard lock(mutex_);
+  RETURN_IF_ERROR(check_running(path));
+  std::shared_ptr<Inode> inode = find_inode(path);
+  if (!inode) {
+    if (mode == OpenMode::kExisting) return make_error(ErrorCode::kNotFound, "path={} does not exist", path);
+    inode = std::make_shared<Inode>();
+    ASSIGN_OR_RETURN(const EntryChange change, prepare_change(path, inode));
+    RETURN_IF_ERROR(begin_mutation(path));
+    apply_operation({change});
+  }
+  if (inode->is_directory) return make_error(ErrorCode::kIoError, "path={} is a directory", path);
+  auto file = std::make_shared<OpenFile>(*this, path, inode);
+  if (mode == OpenMode::kTruncate && inode->content.get_size() > 0) RETURN_IF_ERROR(file->resize(0));
+  return file;
+}
+
+Status MemoryFileSystem::create_directories(const std::string& path) {
+  const std::lock_guard lock(mutex_);
+  RETURN_IF_ERROR(check_running(path));
+  std::shared_ptr<Inode> directory = root_;
+  for (const std::string_view name : split_path(path)) {
+    if (!directory->entries.contains(name)) {
+      RETURN_IF_ERROR(begin_mutation(path));
+      apply_operation({{directory, std::string(name), std::make_shared<Inode>(Inode{.is_directory = true})}});
+      commit_operations(directory);
+    }
+    directory = directory->entries.find(name)->second;
+    if (!directory->is_directory) return make_error(ErrorCode::kIoError, "path={} contains a regular file", path);
+  }
+  return {};
+}
+
+Result<std::vector<std::string>> MemoryFileSystem::list_directory(const std::string& path) {
+  const std::lock_guard lock(mutex_);
+  RETURN_IF_ERROR(check_running(path));
+  ASSIGN_OR_RETURN(const auto directory, find_directory(path));
+  const auto names = std::views::keys(directory->entries);
+  return std::vector<std::string>(names.begin(), names.end());
+}
+
+Status MemoryFileSystem::rename_path(const std::string& old_path, const std::string& new_path) {
+  const std::lock_guard lock(mutex_);
+  RETURN_IF_ERROR(begin_mutation(old_path));
+  const std::shared_ptr<Inode> inode = find_inode(old_path);
+  if (!inode) return make_error(ErrorCode::kNotFound, "path={} does not exist", old_path);
+  if (const auto target = find_inode(new_path); target && !target->entries.empty()) {
+    return make_error(ErrorCode::kIoError, "path={} is a non-empty directory", new_path);
+  }
+  ASSIGN_OR_RETURN(const EntryChange removal, prepare_change(old_path, nullptr));
+  ASSIGN_OR_RETURN(const EntryChange creation, prepare_change(new_path, inode));
+  apply_operation({removal, creation});
+  return {};
+}
+
+Status MemoryFileSystem::remove_path(const std::string& path) {
+  const std::lock_guard lock(mutex_);
+  RETURN_IF_ERROR(check_running(path));
+  return find_inode(path) ? remove_tree(path) : Status();
+}
+
+Status MemoryFileSystem::sync_directory(const std::string& path) {
+  const std::lock_guard lock(mutex_);
+  RETURN_IF_ERROR(begin_mutation(path));
+  ASSIGN_OR_RETURN(const auto directory, find_directory(path));
+  if (draw_fault(path, faults_.sync_error_probability)) {
+    return make_error(ErrorCode::kIoError, "injected sync error on path={}", path);
+  }
+  commit_operations(directory);
+  return {};
+}
+
+Result<DiskSpace> MemoryFileSystem::get_disk_space(const std::string& path) {
+  const std::lock_guard lock(mutex_);
+  RETURN_IF_ERROR(check_running(path));
+  return DiskSpace{capacity_bytes_.value_or(kUnlimitedDiskBytes), get_available_bytes()};
+}
+
+void MemoryFileSystem::set_faults(Faults faults) {
+  const std::lock_guard lock(mutex_);
+  faults_ = std::move(faults);
+}
+
+void MemoryFileSystem::set_capacity(std::optional<uint64_t> capacity_bytes) {
+  const std::lock_guard lock(mutex_);
+  capacity_bytes_ = capacity_bytes;
+}
+
+void MemoryFileSystem::halt() {
+  const std::lock_guard lock(mutex_);
+  is_halted_ = true;
+}
+
+void MemoryFileSystem::halt_after(uint64_t mutation_count, std::function<void()> on_halt) {
+  const std::lock_guard lock(mutex_);
+  halt_mutation_count_ = mutation_count_ + mutation_count;
+  on_halt_ = std::move(on_halt);
+}
+
+bool MemoryFileSystem::is_halted() const {
+  const std::lock_guard lock(mutex_);
+  return is_halted_;
+}
+
+void MemoryFileSystem::restart() {
+  const std::lock_guard lock(mutex_);
+  is_halted_ = false;
+  halt_mutation_count_.reset();
+  ++boot_count_;
+  visit_tree(*root_, [](Inode& inode) { inode.lock_holder = nullptr; });
+}
+
+void MemoryFileSystem::lose_power(PowerLossMode mode) {
+  const std::lock_guard lock(mutex_);
+  unsynced_operations_.remove_if(
+      [&](const DirectoryOperation&) { return mode == PowerLossMode::kDropAll || random_.draw_boolean(); });
+  commit_operations(nullptr);
+  visit_tree(*root_, [&](Inode& inode) {
+    inode.entries = inode.durable_entries;
+    inode.content.lose_power(mode, random_);
+  });
+  restart();
+}
+
+std::vector<std::string> MemoryFileSystem::list_files(const std::string& directory) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::string> paths;
+  for (const auto& [name, child] : get_inode(directory).entries) {
+    const std::string path = fmt::format("{}{}{}", directory, directory.ends_with('/') ? "" : "/", name);
+    if (!child->is_directory) paths.push_back(path);
+    std::ranges::move(list_files(path), std::back_inserter(paths));
+  }
+  return paths;
+}
+
+FileContent MemoryFileSystem::get_content(const std::string& path) const {
+  const std::lock_guard lock(mutex_);
+  return get_inode(path).content;
+}
+
+uint64_t MemoryFileSystem::get_used_bytes(const std::string& path) const {
+  const std::lock_guard lock(mutex_);
+  return sum_allocated_bytes(get_inode(path));
+}
+
+uint64_t MemoryFileSystem::get_mutation_count() const {
+  const std::lock_guard lock(mutex_);
+  return mutation_count_;
+}
+
+void MemoryFileSystem::flip_bit(const std::string& path, uint64_t offset, unsigned bit_index) {
+  const std::lock_guard lock(mutex_);
+  FileContent& content = get_inode(path).content;
+  TIDEMARK_CHECK(offset < content.get_size(), "offset={} is past the end of path={}", offset, path);
+  content.flip_bit(offset, bit_index);
+}
+
+MemoryFileSystem::Snapshot MemoryFileSystem::take_snapshot(const std::string& path) const {
+  const std::lock_guard lock(mutex_);
+  return copy_tree(get_inode(path));
+}
+
+void MemoryFileSystem::restore_snapshot(const std::string& path, const Snapshot& snapshot) {
+  const std::lock_guard lock(mutex_);
+  const Result<EntryChange> change = prepare_change(path, copy_tree(*snapshot));
+  TIDEMARK_CHECK(change.has_value(), "{}", change.error().message);
+  apply_operation({*change});
+  commit_operations(change->directory.lock());
+}
+
+std::shared_ptr<Inode> MemoryFileSystem::find_inode(const std::string& path) const {
+  std::shared_ptr<Inode> inode = root_;
+  for (const std::string_view name : split_path(path)) {
+    const auto entry = inode->entries.find(name);
+    if (entry == inode->entries.end()) return nullptr;
+    inode = entry->second;
+  }
+  return inode;
+}
+
+Inode& MemoryFileSystem::get_inode(const std::string& path) const {
+  Inode* inode = find_inode(path).get();
+  TIDEMARK_CHECK(inode != nullptr, "path={} does not exist", path);
+  return *inode;
+}
+
+Result<std::shared_ptr<Inode>> MemoryFileSystem::find_directory(const std::string& path) const {
+  std::shared_ptr<Inode> inode = find_inode(path);
+  if (!inode || !inode->is_directory) return make_error(ErrorCode::kNotFound, "directory={} does not exist", path);
+  return inode;
+}
+
+Result<MemoryFileSystem::EntryChange> MemoryFileSystem::prepare_change(const std::string& path,
+                                                                       std::shared_ptr<Inode> inode) const {
+  const std::vector<std::string_view> names = split_path(path);
+  if (names.empty()) return make_error(ErrorCode::kIoError, "path={} is the root directory", path);
+  ASSIGN_OR_RETURN(const auto parent, find_directory(path.substr(0, names.back().data() - path.data())));
+  return EntryChange{parent, std::string(names.back()), std::move(inode)};
+}
+
+void MemoryFileSystem::apply_operation(DirectoryOperation operation) {
+  for (const EntryChange& change : operation) set_entry(change.directory.lock()->entries, change.name, change.inode);
+  unsynced_operations_.push_back(std::move(operation));
+}
+
+// Commits the operations that involve `directory`, or all of them if it is null. Iterating from the newest lets a
+// rename between directories include the older operations of both.
+void MemoryFileSystem::commit_operations(const std::shared_ptr<Inode>& directory) {
+  std::vector<std::shared_ptr<Inode>> directories = {directory, nullptr};
+  std::list<DirectoryOperation> selected;
+  for (auto next = unsynced_operations_.end(); next != unsynced_operations_.begin();) {
+    const auto operation = std::prev(next);
+    const auto is_involved = [&](const EntryChange& change) {
+      return std::ranges::count(directories, change.directory.lock()) > 0;
+    };
+    if (directory && std::ranges::none_of(*operation, is_involved)) {
+      next = operation;
+      continue;
+    }
+    for (const EntryChange& change : *operation) {
+      if (!is_involved(change)) directories.push_back(change.directory.lock());
+    }
+    selected.splice(selected.begin(), unsynced_operations_, operation);
+  }
+  for (const EntryChange& change : std::views::join(selected)) {
+    if (const auto parent = change.directory.lock()) set_entry(parent->durable_entries, change.name, change.inode);
+  }
+}
+
+Status MemoryFileSystem::remove_tree(const std::string& path) {
+  const Inode& inode = get_inode(path);
+  while (!inode.entries.empty()) RETURN_IF_ERROR(remove_tree(path + "/" + inode.entries.begin()->first));
+  RETURN_IF_ERROR(begin_mutation(path));
+  ASSIGN_OR_RETURN(const EntryChange removal, prepare_change(path, nullptr));
+  apply_operation({removal});
+  return {};
+}
+
+Status MemoryFileSystem::check_running(const std::string& path) const {
+  if (is_halted_) return make_error(ErrorCode::kIoError, "the file system of path={} is halted", path);
+  return {};
+}
+
+Status MemoryFileSystem::begin_mutation(const std::string& path) {
+  if (!is_halted_ && halt_mutation_count_ == mutation_count_) {
+    is_halted_ = true;
+    if (on_halt_) on_halt_();
+  }
+  RETURN_IF_ERROR(check_running(path));
+  ++mutation_count_;
+  return {};
+}
+
+bool MemoryFileSystem::draw_fault(const std::string& path, double probability) {
+  return path.starts_with(faults_.path_prefix) && random_.draw_boolean(probability);
+}
+
+uint64_t MemoryFileSystem::get_available_bytes() const {
+  const uint64_t total_bytes = capacity_bytes_.value_or(kUnlimitedDiskBytes);
+  return total_bytes - std::min(total_bytes, sum_allocated_bytes(*root_));
+}
+
+}  // namespace tidemark

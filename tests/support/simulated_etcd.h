@@ -1,0 +1,57 @@
+// One site's control store, with latency, outages, ambiguous commits, compaction and watch failures.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "control/control_store.h"
+#include "support/simulated_runtime.h"
+
+namespace tidemark {
+
+struct EtcdConditions {
+  Duration maximum_latency = 2ms;  // Of a request, and again of its reply.
+  // Half of the failed commits take effect, up to `maximum_commit_delay` later.
+  double request_failure_probability = 0;
+  Duration maximum_commit_delay = 5s;
+  double watch_failure_probability = 0;  // Per delivery.
+  double watch_stall_probability = 0;    // Per delivery; the stall lasts up to `maximum_commit_delay`.
+};
+
+// It is a node of the simulated network, so partitions apply to it. Must outlive its clients, and no event may run
+// after its destruction.
+class SimulatedEtcd {
+ public:
+  explicit SimulatedEtcd(SimulatedWorld& world, const std::string& site = "source")
+      : world_(world), identity_{.name = site + "-etcd", .site = site} {}
+  SimulatedEtcd(const SimulatedEtcd&) = delete;
+
+  // `runtime` must outlive the client.
+  std::unique_ptr<ControlStore> create_client(SimulatedRuntime& runtime);
+
+  const std::string& get_name() const { return identity_.name; }
+  void set_conditions(const EtcdConditions& conditions) { conditions_ = conditions; }
+  // Without a quorum, requests time out and watches are silent.
+  void set_quorum(bool has_quorum) { has_quorum_ = has_quorum; }
+  // Discards the history, so that a watch from an older revision fails.
+  void compact_history();
+
+  // These act at once and ignore faults.
+  StoreSnapshot read_prefix(const std::string& prefix) const;
+  Result<int64_t> commit(const Transaction& transaction);
+
+ private:
+  class Client;
+
+  SimulatedWorld& world_;
+  NodeIdentity identity_;
+  EtcdConditions conditions_;
+  bool has_quorum_ = true;
+  std::map<std::string, StoreEntry> entries_;
+  int64_t revision_ = 1;
+  int64_t compacted_revision_ = 0;
+  std::deque<StoreEntry> history_;
+  Signal changed_;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,55 @@
+#include "support/simulated_runtime.h"
+
+namespace tidemark {
+
+SimulatedRuntime::SimulatedRuntime(SimulatedWorld& world, MemoryFileSystem& file_system, NodeIdentity identity)
+    : scheduler_(world.scheduler),
+      file_system_(file_system),
+      identity_(std::move(identity)),
+      process_(std::make_shared<SimulatedProcess>(identity_.name)),
+      network_(world.network.attach_process(identity_, process_)),
+      monotonic_origin_(scheduler_.get_random().draw_duration(1s, 1000h)) {}
+
+SimulatedRuntime::~SimulatedRuntime() { mark_dead(); }
+
+std::unique_ptr<Timer> SimulatedRuntime::start_timer(Duration delay, Callback callback) {
+  // Time advances even for a zero delay, so that a polling loop cannot stop the clock.
+  return scheduler_.start_timer(std::max(delay, 1us), process_, std::move(callback));
+}
+
+void SimulatedRuntime::submit_job(Callback job, Callback on_complete) {
+  start_job_step([this, job = std::move(job), on_complete = std::move(on_complete)]() mutable {
+    job();
+    start_job_step(std::move(on_complete));
+  });
+}
+
+void SimulatedRuntime::suspend() {
+  if (!process_->is_dead()) process_->state = SimulatedProcess::State::kSuspended;
+}
+
+void SimulatedRuntime::kill() {
+  mark_dead();
+  file_system_.halt();
+}
+
+Duration SimulatedRuntime::draw_job_delay() {
+  SeededRandom& random = scheduler_.get_random();
+  const bool is_stalled = random.draw_boolean(job_delays_.stall_probability);
+  return random.draw_duration(1us, is_stalled ? job_delays_.maximum_stall : job_delays_.maximum_delay);
+}
+
+void SimulatedRuntime::start_job_step(Callback step) {
+  const auto timer = job_timers_.emplace(job_timers_.end());
+  *timer = start_timer(draw_job_delay(), [this, timer, step = std::move(step)]() mutable {
+    job_timers_.erase(timer);
+    step();
+  });
+}
+
+void SimulatedRuntime::mark_dead() {
+  process_->state = SimulatedProcess::State::kDead;
+  scheduler_.resume_process(process_);
+}
+
+}  // namespace tidemark

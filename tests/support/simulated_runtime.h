@@ -1,0 +1,76 @@
+// The Runtime of one simulated process. A test uses it like this:
+//
+//   SimulatedWorld world(seed);
+//   MemoryFileSystem disk;
+//   SimulatedRuntime runtime(world, disk, {.name = "node0"});
+//   const Status status = world.scheduler.run_until_complete(run_operation(runtime));
+#pragma once
+
+#include "support/memory_file_system.h"
+#include "support/scheduler.h"
+#include "support/simulated_network.h"
+
+namespace tidemark {
+
+// What all processes of one simulation share. Must outlive them.
+struct SimulatedWorld {
+  explicit SimulatedWorld(uint64_t seed = 0) : scheduler(seed) {}
+
+  Scheduler scheduler;
+  SimulatedNetwork network{scheduler};
+};
+
+// A job runs as one event, and its completion as a later one. Each waits for a random delay.
+struct JobDelays {
+  Duration maximum_delay = 200us;
+  double stall_probability = 0;
+  Duration maximum_stall = 300ms;
+};
+
+// To crash a process: call kill, destroy the objects that use the runtime and then the runtime, and call restart or
+// lose_power on the file system.
+class SimulatedRuntime final : public Runtime {
+ public:
+  // The wall time at simulated time zero, without skew: 2030-01-01T00:00:00Z.
+  static constexpr WallTime kInitialWallTime{1'893'456'000s};
+
+  SimulatedRuntime(SimulatedWorld& world, MemoryFileSystem& file_system, NodeIdentity identity = {"node"});
+  SimulatedRuntime(const SimulatedRuntime&) = delete;
+  ~SimulatedRuntime() override;
+
+  MonotonicTime get_monotonic_time() override { return monotonic_origin_ + scheduler_.get_time(); }
+  WallTime get_wall_time() override { return kInitialWallTime + scheduler_.get_time() + wall_clock_offset_; }
+  uint64_t generate_random() override { return scheduler_.get_random().draw_bits(); }
+  std::unique_ptr<Timer> start_timer(Duration delay, Callback callback) override;
+  void submit_job(Callback job, Callback on_complete) override;
+  FileSystem& get_file_system() override { return file_system_; }
+  Network& get_network() override { return *network_; }
+
+  const NodeIdentity& get_identity() const { return identity_; }
+  const ProcessPointer& get_process() const { return process_; }
+  void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
+  void set_job_delays(const JobDelays& delays) { job_delays_ = delays; }
+
+  // As SIGSTOP and SIGCONT: the clocks keep running.
+  void suspend();
+  void resume() { scheduler_.resume_process(process_); }
+  // Drops every later event and message of the process, and halts its file system.
+  void kill();
+
+ private:
+  Duration draw_job_delay();
+  void start_job_step(Callback step);
+  void mark_dead();
+
+  Scheduler& scheduler_;
+  MemoryFileSystem& file_system_;
+  NodeIdentity identity_;
+  ProcessPointer process_;
+  std::unique_ptr<Network> network_;
+  MonotonicTime monotonic_origin_;
+  Duration wall_clock_offset_{};
+  JobDelays job_delays_;
+  std::list<std::unique_ptr<Timer>> job_timers_;
+};
+
+}  // namespace tidemark
