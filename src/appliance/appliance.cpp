@@ -1,0 +1,35 @@
+#include "appliance/appliance.h"
+
+#include "control/site_operations.h"
+#include "coordinator/coordinator_service.h"
+#include "recovery/recovery_service.h"
+#include "rpc/server.h"
+#include "source/source_service.h"
+
+namespace tidemark {
+
+Result<std::unique_ptr<Appliance>> Appliance::start(Runtime& runtime, ApplianceConfig config, ControlStore& store) {
+  std::unique_ptr<Appliance> appliance(new Appliance(runtime, std::move(config), store));
+  RETURN_IF_ERROR(appliance->server_->listen(appliance->context_.config.listen_address));
+  return appliance;
+}
+
+Appliance::Appliance(Runtime& runtime, ApplianceConfig config, ControlStore& store)
+    : context_(runtime, std::move(config), store), server_(std::make_unique<RpcServer>(runtime, context_.dispatcher)) {
+  add_site_operations(context_);
+  if (context_.config.site == Site::kSource) {
+    source_ = std::make_unique<SourceService>(context_);
+  } else {
+    recovery_ = std::make_unique<RecoveryService>(context_);
+    coordinator_ = std::make_unique<CoordinatorService>(context_);
+  }
+}
+
+Appliance::~Appliance() {
+  context_.dispatcher.cancel_handlers();
+  context_.admin.cancel_operations();
+}
+
+ExportCatalog* Appliance::get_export_catalog() { return recovery_.get(); }
+
+}  // namespace tidemark

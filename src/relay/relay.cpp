@@ -1,0 +1,118 @@
+#include "relay/relay.h"
+
+#include "protocol/compression.h"
+#include "protocol/stream.pb.h"
+
+namespace tidemark {
+namespace {
+
+constexpr uint64_t kMemoryLimitBytes = kGibibyte;
+constexpr Duration kRequestTimeout = 120s;
+// A smaller batch is compressed faster than a worker thread wakes up.
+constexpr size_t kInlineCompressionBytes = 32 * kKibibyte;
+
+}  // namespace
+
+Relay::Relay(ApplianceContext& context) : context_(context), memory_(kMemoryLimitBytes) {
+  for (const MethodId method_id :
+       {get_method_id<pb::OpenEpoch>(), get_method_id<pb::AppendBatch>(), get_method_id<pb::ListChangedExtents>(),
+        get_method_id<pb::HashExtents>(), get_method_id<pb::ReadExtents>()}) {
+    context.dispatcher.add_raw_handler(method_id, Access::kNodes,
+                                       std::bind_front(&Relay::forward_request, this, method_id));
+  }
+}
+
+Result<Relay::Destination> Relay::find_destination(const Buffer& body, const PeerIdentity& peer) {
+  if (const int64_t revision = context_.mirror.get_prefix_revision(kGroupPrefix); revision != streams_revision_) {
+    streams_revision_ = revision;
+    streams_.clear();
+    for (const auto& spec : context_.mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
+      for (const pb::StreamSpec& stream : spec->streams()) streams_[stream.id()] = {spec.value, stream.host()};
+    }
+  }
+  // Every stream request has stream_id as field 1.
+  ASSIGN_OR_RETURN(const auto request, parse_message<pb::AppendBatch>(body.get_span()));
+  const auto stream = streams_.find(request.stream_id());
+  if (stream == streams_.end()) {
+    return make_error(ErrorCode::kUnavailable, "relay={} does not know stream={:x}", context_.config.name,
+                      request.stream_id());
+  }
+  if (peer.role == Role::kSplitter && peer.name != stream->second.host) {
+    return make_error(ErrorCode::kPermissionDenied, "stream={:x} does not belong to host={}", request.stream_id(),
+                      peer.name);
+  }
+  return Destination{request.stream_id(), stream->second.spec, context_.router.find_primary(request.stream_id())};
+}
+
+Task<Result<Buffer>> Relay::forward_request(MethodId method_id, Buffer body, CallContext& call) {
+  CO_ASSIGN_OR_RETURN(const Destination destination, find_destination(body, call.peer));
+  auto request = method_id == get_method_id<pb::AppendBatch>()
+                     ? send_batch(destination, std::move(body), std::move(call.payload))
+                     : send_request(destination, method_id, std::move(body));
+  CO_ASSIGN_OR_RETURN(
+      IncomingMessage reply,
+      co_await wait_for_first(std::move(request), fail_on_primary_change(destination.stream_id, destination.primary)));
+  if (!reply.payload.empty()) call.reply_payload.push_back(std::move(reply.payload));
+  co_return std::move(reply.body);
+}
+
+Task<Result<IncomingMessage>> Relay::send_request(Destination destination, MethodId method_id, Buffer body) {
+  const bool has_large_reply = method_id == get_method_id<pb::ReadExtents>();
+  RpcCaller& route = context_.router.get_appliance_route(
+      Site::kRecovery, destination.primary, has_large_reply ? ChannelClass::kBulk : ChannelClass::kControl,
+      has_large_reply ? read_count_++ % context_.config.wan_connection_count : 0);
+  return route.call_raw(method_id, {std::move(body), {}}, kRequestTimeout);
+}
+
+Task<Result<IncomingMessage>> Relay::send_batch(Destination destination, Buffer body, Buffer payload) {
+  const auto reservation = memory_.try_acquire(payload.size());
+  if (!reservation) {
+    TIDEMARK_PROBE("relay_memory_exhausted");
+    co_return make_error(ErrorCode::kUnavailable, "relay={} holds limit_bytes={} of batches", context_.config.name,
+                         kMemoryLimitBytes);
+  }
+  CO_ASSIGN_OR_RETURN(Batch batch, Batch::parse(std::move(payload)));
+  const BatchHeader header = batch.get_header();
+  if (header.stream_id != destination.stream_id) {
+    co_return make_error(ErrorCode::kInvalidArgument, "batch of stream={:x} was sent to stream={:x}", header.stream_id,
+                         destination.stream_id);
+  }
+  const Codec codec = destination.spec->settings().uses_zstd() ? Codec::kZstd : Codec::kLz4;
+  if (header.total_bytes <= kInlineCompressionBytes || (header.flags & kCompressionDoneFlag) != 0) {
+    batch = compress_batch(batch, codec);
+  } else {
+    batch =
+        co_await run_job(context_.runtime, [input = std::move(batch), codec] { return compress_batch(input, codec); });
+  }
+  co_await wait_for_bandwidth(*destination.spec, batch.get_bytes().size());
+  WanLink& link = links_
+                      .try_emplace(destination.primary, context_.runtime, context_.router, destination.primary,
+                                   context_.config.wan_connection_count)
+                      .first->second;
+  OutgoingMessage request{std::move(body), {batch.get_bytes()}};
+  co_return co_await link.send_batch(destination.spec->id(), header.sync_revision != 0, std::move(request));
+}
+
+// Splitters spread their batches evenly, so each relay enforces an equal share of the group's limit.
+Task<> Relay::wait_for_bandwidth(const pb::GroupSpec& spec, uint64_t bytes) {
+  const uint64_t limit = spec.settings().bandwidth_limit_bytes_per_second();
+  if (limit == 0) {
+    next_send_times_.erase(spec.id());
+    co_return;
+  }
+  const size_t relay_count = std::max<size_t>(context_.membership.list_available_appliances().size(), 1);
+  const MonotonicTime now = context_.runtime.get_monotonic_time();
+  MonotonicTime& next_send_time = next_send_times_[spec.id()];
+  const MonotonicTime send_time = std::max(next_send_time, now);
+  next_send_time = send_time + Duration(bytes * relay_count * Duration(1s).count() / limit);
+  if (send_time > now) co_await sleep_for(context_.runtime, send_time - now);
+}
+
+// A suspended primary never answers, but it is replaced.
+Task<Result<IncomingMessage>> Relay::fail_on_primary_change(StreamId stream_id, std::string primary) {
+  while (context_.router.find_primary(stream_id) == primary) co_await context_.router.get_remote_change_signal().wait();
+  co_return make_error(ErrorCode::kWrongNode, "appliance={} is no longer the primary of stream={:x}", primary,
+                       stream_id);
+}
+
+}  // namespace tidemark

@@ -1,0 +1,48 @@
+// Forwards splitters' stream requests to the recovery site, compressing batches on the way.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "control/appliance_context.h"
+#include "protocol/batch.h"
+#include "protocol/group.pb.h"
+#include "relay/wan_link.h"
+
+namespace tidemark {
+
+// Holds nothing that matters: a splitter keeps every batch until its commit, and resends it through another relay.
+class Relay {
+ public:
+  explicit Relay(ApplianceContext& context);
+
+ private:
+  struct StreamEntry {
+    std::shared_ptr<const pb::GroupSpec> spec;
+    std::string host;
+  };
+  struct Destination {
+    StreamId stream_id = 0;
+    std::shared_ptr<const pb::GroupSpec> spec;
+    std::string primary;
+  };
+
+  // Checks that `peer` may touch the request's stream.
+  Result<Destination> find_destination(const Buffer& body, const PeerIdentity& peer);
+  Task<Result<Buffer>> forward_request(MethodId method_id, Buffer body, CallContext& call);
+  Task<Result<IncomingMessage>> send_request(Destination destination, MethodId method_id, Buffer body);
+  Task<Result<IncomingMessage>> send_batch(Destination destination, Buffer body, Buffer payload);
+  Task<> wait_for_bandwidth(const pb::GroupSpec& spec, uint64_t bytes);
+  Task<Result<IncomingMessage>> fail_on_primary_change(StreamId stream_id, std::string primary);
+
+  ApplianceContext& context_;
+  std::map<StreamId, StreamEntry> streams_;
+  int64_t streams_revision_ = 0;
+  uint32_t read_count_ = 0;
+  std::map<uint64_t, MonotonicTime> next_send_times_;  // By group id.
+  Semaphore memory_;
+  std::map<std::string, WanLink> links_;
+};
+
+}  // namespace tidemark

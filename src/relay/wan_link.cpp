@@ -1,0 +1,108 @@
+#include "relay/wan_link.h"
+
+#include "base/units.h"
+#include "protocol/stream.pb.h"
+
+namespace tidemark {
+namespace {
+
+constexpr uint64_t kMinimumWindowBytes = 32 * kKibibyte;
+constexpr uint64_t kInitialWindowBytes = 2 * kMebibyte;
+constexpr uint64_t kMaximumWindowBytes = 48 * kMebibyte;
+// Smaller batches hold little but a watermark, and are not worth a measurement.
+constexpr uint64_t kUnscheduledBatchBytes = 2 * kKibibyte;
+constexpr Duration kTargetQueueingDelay = 100ms;
+// The minimum is measured again after this long, because the route may have changed.
+constexpr Duration kMinimumDelayLifetime = 10s;
+constexpr Duration kBatchTimeout = 120s;
+
+}  // namespace
+
+WanLink::WanLink(Runtime& runtime, Router& router, std::string appliance, uint32_t connection_count)
+    : runtime_(runtime),
+      router_(router),
+      appliance_(std::move(appliance)),
+      connections_(connection_count, {kInitialWindowBytes}) {}
+
+RpcCaller& WanLink::get_route(uint32_t connection_index) {
+  return router_.get_appliance_route(Site::kRecovery, appliance_, ChannelClass::kBulk, connection_index);
+}
+
+Task<Result<IncomingMessage>> WanLink::send_batch(uint64_t group_id, bool is_synchronous, OutgoingMessage request) {
+  const uint64_t bytes = get_total_size(request.payload);
+  const auto connection_count = static_cast<uint32_t>(connections_.size());
+  uint32_t connection_index = connection_count;
+  if (bytes >= kUnscheduledBatchBytes && is_synchronous) {
+    connection_index += synchronous_batch_count_++ % connection_count;
+  } else if (bytes >= kUnscheduledBatchBytes) {
+    connection_index = co_await wait_for_admission(group_id, bytes);
+  }
+  // The call starts first, so that the ping that measures its delivery follows it on the connection.
+  TaskScope call_scope;
+  auto reply = run_in_scope(
+      call_scope,
+      get_route(connection_index).call_raw(get_method_id<pb::AppendBatch>(), std::move(request), kBatchTimeout));
+  if (connection_index < connection_count) tasks_.spawn(measure_delivery(connection_index, bytes));
+  co_return co_await std::move(reply);
+}
+
+Task<uint32_t> WanLink::wait_for_admission(uint64_t group_id, uint64_t bytes) {
+  uint64_t& group_virtual_time = group_virtual_times_[group_id];
+  const uint64_t start_time = std::max(virtual_time_, group_virtual_time);
+  group_virtual_time = start_time + bytes;
+  QueuedBatch batch{.bytes = bytes};
+  const auto position = queue_.emplace(start_time, &batch);
+  bool is_cancelled = true;
+  const ScopeExit undo_on_cancellation([&] {
+    if (!is_cancelled) return;
+    if (batch.connection_index) {
+      connections_[*batch.connection_index].undelivered_bytes -= bytes;
+    } else {
+      queue_.erase(position);
+    }
+    admit_batches();
+  });
+  admit_batches();
+  while (!batch.connection_index) co_await batch.admitted.wait();
+  is_cancelled = false;
+  co_return *batch.connection_index;
+}
+
+void WanLink::admit_batches() {
+  while (!queue_.empty()) {
+    const auto connection = std::ranges::find_if(
+        connections_, [](const Connection& candidate) { return candidate.undelivered_bytes < candidate.window_bytes; });
+    if (connection == connections_.end()) return;
+    const auto [start_time, batch] = *queue_.begin();
+    queue_.erase(queue_.begin());
+    virtual_time_ = start_time;
+    connection->undelivered_bytes += batch->bytes;
+    batch->connection_index = connection - connections_.begin();
+    batch->admitted.notify_all();
+  }
+  group_virtual_times_.clear();
+}
+
+Task<> WanLink::measure_delivery(uint32_t connection_index, uint64_t bytes) {
+  const MonotonicTime start_time = runtime_.get_monotonic_time();
+  const auto reply = co_await get_route(connection_index).call(pb::Ping(), kBatchTimeout);
+  Connection& connection = connections_[connection_index];
+  if (reply) adjust_window(connection, bytes, runtime_.get_monotonic_time() - start_time);
+  connection.undelivered_bytes -= bytes;
+  admit_batches();
+}
+
+void WanLink::adjust_window(Connection& connection, uint64_t bytes, Duration delay) {
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  if (delay <= minimum_delay_ || now - minimum_delay_time_ > kMinimumDelayLifetime) {
+    minimum_delay_ = delay;
+    minimum_delay_time_ = now;
+  }
+  if (delay > minimum_delay_ + kTargetQueueingDelay) {
+    connection.window_bytes -= std::min(bytes / 2, connection.window_bytes - kMinimumWindowBytes);
+  } else if (!queue_.empty()) {
+    connection.window_bytes = std::min(connection.window_bytes + bytes, kMaximumWindowBytes);
+  }
+}
+
+}  // namespace tidemark

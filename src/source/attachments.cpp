@@ -1,0 +1,133 @@
+#include "source/attachments.h"
+
+#include "base/log.h"
+#include "protocol/group_spec.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Duration kIdleHold = 500ms;
+// A host measures its lag against the latest point in the reply, so that must be fresh while it has any.
+constexpr Duration kLaggingHold = 50ms;
+
+uint64_t get_assignment_version(const SourceGroupState& state) {
+  return std::max(state.get_spec().revision, state.get_ordering().revision);
+}
+
+pb::Assignment build_assignment(const SourceGroupState& state, const std::string& host) {
+  const auto ordering = state.get_ordering();
+  pb::Assignment assignment;
+  assignment.set_version(get_assignment_version(state));
+  *assignment.mutable_spec() = *state.get_spec();
+  auto& streams = *assignment.mutable_spec()->mutable_streams();
+  streams.erase(
+      std::remove_if(streams.begin(), streams.end(), [&](const auto& stream) { return stream.host() != host; }),
+      streams.end());
+  assignment.set_mode(ordering->mode());
+  assignment.set_mode_revision(ordering->mode_revision());
+  assignment.set_term(ordering->term());
+  assignment.set_term_id(ordering->term_id());
+  assignment.set_is_self_sequenced(ordering->sequencer_host() == host);
+  return assignment;
+}
+
+Status check_epoch(const SourceGroupState& state, const std::string& host, uint64_t epoch) {
+  const auto attachment = state.get_attachment(host);
+  if (attachment.exists() && attachment->epoch() == epoch && !attachment->is_detached() &&
+      (!state.is_source_serving() || get_generation(epoch) == state.get_spec()->generation())) {
+    return {};
+  }
+  return make_error(ErrorCode::kStaleEpoch, "epoch={} is not the attachment of host={}", epoch, host);
+}
+
+// While the recovery site serves, the epoch stays in an older generation, so that it fences no writer there.
+uint64_t choose_epoch(const SourceGroupState& state, uint64_t previous_epoch, uint64_t minimum_epoch) {
+  if (!state.is_source_serving()) return previous_epoch + 1;
+  const uint32_t generation = state.get_spec()->generation();
+  if (get_generation(minimum_epoch) != generation) minimum_epoch = 0;
+  return std::max({previous_epoch, minimum_epoch, get_generation_base(generation)}) + 1;
+}
+
+// Returns the ordering record that must be committed together with the attachment.
+pb::OrderingRecord update_ordering(const SourceGroupState& state, const std::string& host,
+                                   const pb::AttachHost& request) {
+  pb::OrderingRecord ordering = *state.get_ordering();
+  if (request.minimum_mode_revision() > ordering.mode_revision()) {
+    ordering.set_mode_revision(request.minimum_mode_revision() + 1);
+  }
+  if (!state.is_source_serving()) {
+    if (ordering.sequencer_host() == host) ordering.clear_sequencer_host();
+    return ordering;
+  }
+  const bool is_only_host = list_active_hosts(*state.get_spec()).size() == 1;
+  if (is_only_host || ordering.sequencer_host() == host || request.minimum_term() > ordering.term()) {
+    state.advance_term(ordering, request.minimum_term());
+    if (is_only_host) ordering.set_sequencer_host(host);
+  }
+  return ordering;
+}
+
+}  // namespace
+
+Task<ReplyResult<pb::AttachHost>> attach_host(SourceGroupState& state, std::string host, pb::AttachHost request) {
+  const auto lock = co_await state.ordering_mutex.acquire();
+  const auto spec = state.get_spec();
+  const auto ordering = state.get_ordering();
+  if (!ordering.exists() || !list_active_hosts(*spec).contains(host)) {
+    co_return make_error(ErrorCode::kUnavailable, "group={} has no volumes of host={}", request.group(), host);
+  }
+  const auto previous = state.get_attachment(host);
+  Transaction transaction{.conditions = {spec.get_condition(), ordering.get_condition(), previous.get_condition()}};
+  pb::AttachmentRecord attachment = *previous;
+  if (!previous.exists() || previous->attach_id() != request.attach_id()) {
+    attachment.Clear();
+    attachment.set_attach_id(request.attach_id());
+    attachment.set_epoch(choose_epoch(state, previous->epoch(), request.minimum_epoch()));
+    transaction.writes.push_back(make_put(previous.key, attachment));
+    const pb::OrderingRecord new_ordering = update_ordering(state, host, request);
+    if (new_ordering.SerializeAsString() != ordering->SerializeAsString()) {
+      transaction.writes.push_back(make_put(ordering.key, new_ordering));
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await state.commit(std::move(transaction)));
+  CO_RETURN_IF_ERROR(check_epoch(state, host, attachment.epoch()));
+  spdlog::info("host_attached group={} host={} epoch={}", request.group(), host, attachment.epoch());
+  pb::AttachHost::Reply reply;
+  reply.set_epoch(attachment.epoch());
+  *reply.mutable_assignment() = build_assignment(state, host);
+  co_return reply;
+}
+
+Task<ReplyResult<pb::SyncHost>> sync_host(SourceGroupState& state, std::shared_ptr<RpcConnection> connection,
+                                          pb::SyncHost request) {
+  const std::string host = connection->get_peer().name;
+  CO_RETURN_IF_ERROR(check_epoch(state, host, request.epoch()));
+  Runtime& runtime = state.context.runtime;
+  const Duration hold = std::min(Duration(request.hold_us()), request.report().lag_us() > 0 ? kLaggingHold : kIdleHold);
+  state.sessions[host] = {runtime.get_monotonic_time(), std::move(*request.mutable_report()), std::move(connection)};
+  state.reports_changed.notify_all();
+  const auto has_new_assignment = [&] { return get_assignment_version(state) != request.known_version(); };
+  co_await wait_until(runtime, state.context.mirror.get_change_signal(), hold, has_new_assignment);
+  CO_RETURN_IF_ERROR(check_epoch(state, host, request.epoch()));
+  pb::SyncHost::Reply reply;
+  if (has_new_assignment()) *reply.mutable_assignment() = build_assignment(state, host);
+  if (state.recovery_report && state.recovery_report->has_latest_point()) {
+    *reply.mutable_latest_point() = state.recovery_report->latest_point().gsn();
+  }
+  co_return reply;
+}
+
+Task<ReplyResult<pb::DetachHost>> detach_host(SourceGroupState& state, std::string host, pb::DetachHost request) {
+  const auto previous = state.get_attachment(host);
+  if (previous->is_detached() && previous->epoch() >= request.epoch()) co_return pb::DetachHost::Reply();
+  CO_RETURN_IF_ERROR(check_epoch(state, host, request.epoch()));
+  pb::AttachmentRecord attachment = *previous;
+  attachment.set_is_detached(true);
+  *attachment.mutable_highest_gsn() = request.highest_gsn();
+  CO_RETURN_IF_ERROR(co_await state.commit({{previous.get_condition()}, {make_put(previous.key, attachment)}}));
+  state.sessions.erase(host);
+  state.context.events.record_event(request.group(), "host_stopped", fmt::format("host {} stopped cleanly", host));
+  co_return pb::DetachHost::Reply();
+}
+
+}  // namespace tidemark

@@ -1,0 +1,117 @@
+#include "source/coverage_proxy.h"
+
+#include "base/log.h"
+#include "protocol/group_spec.h"
+#include "protocol/stream.pb.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Duration kCallTimeout = 3s;
+constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kRestartDelay = 500ms;
+constexpr Duration kIdleInterval = 500ms;
+constexpr Duration kBusyInterval = 20ms;
+
+template <typename Request>
+Task<ReplyResult<Request>> call_primary(ApplianceContext& context, Request request, BufferChain payload = {}) {
+  while (true) {
+    auto reply = co_await context.router.get_primary_route(request.stream_id()).call(request, kCallTimeout, payload);
+    if (reply || !is_retryable(reply.error())) co_return reply;
+    co_await sleep_for(context.runtime, kRetryDelay);
+  }
+}
+
+}  // namespace
+
+CoverageProxy::CoverageProxy(SourceGroupState& state, std::string host) : state_(state), host_(std::move(host)) {
+  tasks_.spawn(run_epochs());
+}
+
+bool CoverageProxy::is_needed(const SourceGroupState& state, const std::string& host) {
+  const auto spec = state.get_spec();
+  const auto attachment = state.get_attachment(host);
+  return attachment->is_detached() && state.is_source_serving() &&
+         get_generation(attachment->epoch()) == spec->generation() &&
+         spec->restore().phase() == pb::Restore::PHASE_PREPARE;
+}
+
+Task<> CoverageProxy::run_epochs() {
+  while (true) {
+    const Status status = co_await run_epoch();
+    spdlog::debug("proxy_epoch_ended host={} error={:?}", host_, status.error().message);
+    co_await sleep_for(state_.context.runtime, kRestartDelay);
+  }
+}
+
+// Ends only with an error.
+Task<Status> CoverageProxy::run_epoch() {
+  if (!is_needed(state_, host_)) co_return make_error(ErrorCode::kStaleEpoch, "the host is not detached");
+  const auto previous = state_.get_attachment(host_);
+  pb::AttachmentRecord attachment = *previous;
+  attachment.set_epoch(attachment.epoch() + 1);
+  CO_RETURN_IF_ERROR(co_await state_.commit({{previous.get_condition()}, {make_put(previous.key, attachment)}}));
+  const auto committed = state_.get_attachment(host_);
+  if (committed->epoch() != attachment.epoch()) co_return make_error(ErrorCode::kStaleEpoch, "the host has attached");
+  CO_RETURN_IF_ERROR(co_await open_streams(attachment));
+
+  BatchHeader header{.gap_reason = pb::GAP_REASON_HOST_STOPPED, .epoch = attachment.epoch()};
+  Point first;
+  Point last;
+  while (true) {
+    if (Sequencer* sequencer = state_.find_sequencer()) co_await sequencer->wait_for_activity(last.gsn, kIdleInterval);
+    if (Sequencer* sequencer = state_.find_sequencer()) {
+      CO_ASSIGN_OR_RETURN(const auto grant, sequencer->grant(1, false));
+      const auto ordering = state_.get_ordering();
+      const Status check = co_await state_.commit({.conditions = {committed.get_condition()}});
+      if (has_error_code(check, ErrorCode::kConflict)) co_return check;
+      if (check && from_proto(grant.first().gsn()) > from_proto(attachment.highest_gsn())) {
+        last = from_proto(grant.first());
+        if (last.gsn.term != first.gsn.term) first = last;
+        set_watermark(header, first, last);
+        header.term_id = grant.term_id();
+        header.sync_revision = ordering->mode() == pb::MODE_SYNC ? ordering->mode_revision() : 0;
+        ++header.sequence;
+        CO_RETURN_IF_ERROR(co_await append_watermark(header));
+        TIDEMARK_PROBE("proxy_watermark_committed");
+      }
+    }
+    co_await sleep_for(state_.context.runtime, kBusyInterval);
+  }
+}
+
+// Selects the streams that hold what the host committed before it stopped. Others, such as a stream that lost its
+// history, need the host for a resync.
+Task<Status> CoverageProxy::open_streams(const pb::AttachmentRecord& attachment) {
+  stream_ids_.clear();
+  const auto spec = state_.get_spec();
+  for (const pb::StreamSpec& stream : spec->streams()) {
+    if (stream.host() != host_ || !is_active(stream)) continue;
+    pb::OpenEpoch request;
+    request.set_stream_id(stream.id());
+    request.set_epoch(attachment.epoch());
+    CO_ASSIGN_OR_RETURN(const auto reply, co_await call_primary(state_.context, request));
+    const auto& ranges = reply.summary().ranges();
+    if (reply.summary().position().epoch() == attachment.epoch() && !ranges.empty() &&
+        from_proto(ranges.rbegin()->last().gsn()) >= from_proto(attachment.highest_gsn())) {
+      stream_ids_.push_back(stream.id());
+    }
+  }
+  co_return Status();
+}
+
+Task<Status> CoverageProxy::append_watermark(BatchHeader header) {
+  std::vector<Task<ReplyResult<pb::AppendBatch>>> calls;
+  for (const StreamId stream_id : stream_ids_) {
+    pb::AppendBatch request;
+    request.set_stream_id(stream_id);
+    header.stream_id = stream_id;
+    calls.push_back(call_primary(state_.context, request, BatchBuilder().encode(header)));
+  }
+  for (const auto& reply : co_await wait_for_all(std::move(calls))) {
+    if (!reply) co_return std::unexpected(reply.error());
+  }
+  co_return Status();
+}
+
+}  // namespace tidemark

@@ -1,0 +1,62 @@
+#include "source/group_discovery.h"
+
+#include "protocol/group.pb.h"
+#include "source/source.pb.h"
+#include "source/source_keys.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Duration kCheckInterval = 1s;
+constexpr Duration kRetryDelay = 100ms;
+
+pb::GroupSpec make_placeholder(const std::string& name, uint64_t id) {
+  pb::GroupSpec spec;
+  spec.set_name(name);
+  spec.set_id(id);
+  return spec;
+}
+
+// The attachments go first, in as many transactions as they need.
+Transaction make_removal_step(const ControlMirror& mirror, const Versioned<pb::GroupSpec>& spec) {
+  Transaction transaction{.conditions = {spec.get_condition()}};
+  const std::vector<Transaction::Write> final_writes = {
+      make_delete(spec.key), make_delete(kLeaderPrefix + spec->name()), make_delete(kOrderingPrefix + spec->name()),
+      make_put(kDeletedGroupPrefix + format_id(spec->id()), make_placeholder(spec->name(), spec->id()))};
+  for (const auto& attachment : mirror.list_values<pb::AttachmentRecord>(get_attachment_prefix(spec->name()))) {
+    if (transaction.writes.size() + final_writes.size() == kMaximumTransactionOperations) return transaction;
+    transaction.writes.push_back(make_delete(attachment.key));
+  }
+  transaction.writes.insert(transaction.writes.end(), final_writes.begin(), final_writes.end());
+  return transaction;
+}
+
+std::optional<Transaction> find_next_change(const ControlMirror& mirror, const pb::GetSiteDirectory::Reply& directory) {
+  for (const auto& spec : mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
+    if (std::ranges::count(directory.deleted_group_ids(), spec->id()) != 0) return make_removal_step(mirror, spec);
+  }
+  for (const auto& group : directory.groups()) {
+    const auto spec = mirror.get_value<pb::GroupSpec>(kGroupPrefix + group.name());
+    const auto tombstone = mirror.get_value<pb::GroupSpec>(kDeletedGroupPrefix + format_id(group.id()));
+    if (spec.exists() || tombstone.exists()) continue;
+    return Transaction{{spec.get_condition(), tombstone.get_condition()},
+                       {make_put(spec.key, make_placeholder(group.name(), group.id()))}};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Task<> follow_recovery_groups(ApplianceContext& context) {
+  while (!context.mirror.is_loaded()) co_await context.mirror.get_change_signal().wait();
+  while (true) {
+    std::optional<Transaction> change = find_next_change(context.mirror, context.router.get_remote_directory());
+    if (!change) {
+      co_await wait_for_signal(context.runtime, context.router.get_remote_change_signal(), kCheckInterval);
+    } else if (!co_await context.mirror.commit(std::move(*change))) {
+      co_await sleep_for(context.runtime, kRetryDelay);
+    }
+  }
+}
+
+}  // namespace tidemark

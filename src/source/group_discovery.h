@@ -1,0 +1,12 @@
+// Follows the recovery site's list of groups.
+#pragma once
+
+#include "control/appliance_context.h"
+
+namespace tidemark {
+
+// Creates a placeholder in this site's etcd for each new group, whose coordinator then fetches the specification, and
+// removes the groups that the recovery site has marked as deleted. Mere absence there removes nothing. Never returns.
+Task<> follow_recovery_groups(ApplianceContext& context);
+
+}  // namespace tidemark

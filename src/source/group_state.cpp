@@ -1,0 +1,95 @@
+#include "source/group_state.h"
+
+#include "protocol/group_spec.h"
+#include "source/source_keys.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Duration kHostSilenceLimit = 1500ms;
+
+}  // namespace
+
+SourceGroupState::SourceGroupState(ApplianceContext& context, Leadership group_leadership)
+    : context(context),
+      leadership(std::move(group_leadership)),
+      start_time(context.runtime.get_monotonic_time()),
+      recovery_report_time(start_time),
+      spec_key_(kGroupPrefix + leadership.group),
+      ordering_key_(kOrderingPrefix + leadership.group) {}
+
+Versioned<pb::GroupSpec> SourceGroupState::get_spec() const {
+  return context.mirror.get_value<pb::GroupSpec>(spec_key_);
+}
+
+Versioned<pb::OrderingRecord> SourceGroupState::get_ordering() const {
+  return context.mirror.get_value<pb::OrderingRecord>(ordering_key_);
+}
+
+Versioned<pb::AttachmentRecord> SourceGroupState::get_attachment(const std::string& host) const {
+  return context.mirror.get_value<pb::AttachmentRecord>(get_attachment_prefix(leadership.group) + host);
+}
+
+Task<Status> SourceGroupState::commit(Transaction transaction) {
+  transaction.conditions.push_back(leadership.guard);
+  return context.mirror.commit(std::move(transaction));
+}
+
+Sequencer* SourceGroupState::find_sequencer() const {
+  return sequencer && sequencer->get_term() == get_ordering()->term() ? sequencer.get() : nullptr;
+}
+
+void SourceGroupState::advance_term(pb::OrderingRecord& ordering, uint64_t minimum_term) const {
+  const uint32_t generation = get_spec()->generation();
+  uint64_t term = std::max(ordering.term(), get_generation_base(generation));
+  // Terms of a newer generation belong to the recovery site until the specification says otherwise.
+  for (const uint64_t other_term : {minimum_term, recovery_report ? recovery_report->highest_term() : 0}) {
+    if (get_generation(other_term) == generation) term = std::max(term, other_term);
+  }
+  ordering.set_term(term + 1);
+  ordering.set_term_id(context.runtime.generate_random());
+  ordering.clear_sequencer_host();
+}
+
+Duration SourceGroupState::get_silence(const std::string& host) const {
+  const auto session = sessions.find(host);
+  return context.runtime.get_monotonic_time() - (session == sessions.end() ? start_time : session->second.report_time);
+}
+
+pb::SourceReport::Presence SourceGroupState::get_presence(const std::string& host) const {
+  if (get_attachment(host)->is_detached()) return pb::SourceReport::PRESENCE_DETACHED;
+  return sessions.contains(host) && get_silence(host) <= kHostSilenceLimit ? pb::SourceReport::PRESENCE_ATTACHED
+                                                                           : pb::SourceReport::PRESENCE_SILENT;
+}
+
+pb::SourceReport SourceGroupState::build_report() const {
+  const auto ordering = get_ordering();
+  pb::SourceReport report;
+  report.set_mode(ordering->mode());
+  report.set_mode_revision(ordering->mode_revision());
+  report.set_sequencer(ordering->sequencer_host().empty() ? context.config.name : ordering->sequencer_host());
+  for (const std::string& name : list_active_hosts(*get_spec())) {
+    pb::SourceReport::Host& host = *report.add_hosts();
+    host.set_name(name);
+    host.set_presence(get_presence(name));
+    if (host.presence() == pb::SourceReport::PRESENCE_DETACHED) continue;
+    host.set_silence_us(get_silence(name).count());
+    if (const auto session = sessions.find(name); session != sessions.end()) {
+      *host.mutable_report() = session->second.report;
+    }
+    // A write that was missing at the last report has aged since, and a silent host may have written at any time.
+    if (host.report().lag_us() > 0 || host.presence() == pb::SourceReport::PRESENCE_SILENT) {
+      report.set_lag_us(std::max(report.lag_us(), host.report().lag_us() + host.silence_us()));
+    }
+  }
+  return report;
+}
+
+Result<std::shared_ptr<RpcConnection>> SourceGroupState::find_connection(const std::string& host) const {
+  if (get_presence(host) != pb::SourceReport::PRESENCE_ATTACHED) {
+    return make_error(ErrorCode::kUnavailable, "host={} is stopped or unreachable", host);
+  }
+  return sessions.at(host).connection;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,66 @@
+// What the parts of a source coordinator share: the group's records in etcd, its sequencer and the latest reports.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "control/group_election.h"
+#include "protocol/host.pb.h"
+#include "rpc/connection.h"
+#include "sequencer/sequencer.h"
+#include "source/source.pb.h"
+
+namespace tidemark {
+
+// What a host last sent to this coordinator.
+struct HostSession {
+  MonotonicTime report_time;
+  pb::HostReport report;
+  std::shared_ptr<RpcConnection> connection;
+};
+
+class SourceGroupState {
+ public:
+  SourceGroupState(ApplianceContext& context, Leadership leadership);
+
+  Versioned<pb::GroupSpec> get_spec() const;
+  // Exists once the specification has arrived from the recovery site.
+  Versioned<pb::OrderingRecord> get_ordering() const;
+  Versioned<pb::AttachmentRecord> get_attachment(const std::string& host) const;
+  bool is_source_serving() const { return get_spec()->serving_site() == pb::SERVING_SITE_SOURCE; }
+
+  // Commits only while this coordinator leads the group.
+  Task<Status> commit(Transaction transaction);
+
+  // Returns nullptr unless this coordinator sequences the committed term. Valid until the caller suspends.
+  Sequencer* find_sequencer() const;
+  // Gives `ordering` a term above `minimum_term` and every term known here, in the specification's generation.
+  void advance_term(pb::OrderingRecord& ordering, uint64_t minimum_term = 0) const;
+
+  pb::SourceReport::Presence get_presence(const std::string& host) const;
+  pb::SourceReport build_report() const;
+  // Returns the connection for reverse calls to an attached host, or an error that names it.
+  Result<std::shared_ptr<RpcConnection>> find_connection(const std::string& host) const;
+
+  ApplianceContext& context;
+  const Leadership leadership;
+  const MonotonicTime start_time;
+  // Held across a read-modify-write of the ordering record.
+  Semaphore ordering_mutex;
+  std::unique_ptr<Sequencer> sequencer;
+  std::map<std::string, HostSession> sessions;
+  std::optional<pb::RecoveryReport> recovery_report;
+  MonotonicTime recovery_report_time;
+  // Notified when a session or the recovery report changes.
+  Signal reports_changed;
+
+ private:
+  Duration get_silence(const std::string& host) const;
+
+  std::string spec_key_;
+  std::string ordering_key_;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,142 @@
+#include "source/host_registry.h"
+
+#include <cstring>
+
+#include "protocol/group_spec.h"
+#include "source/source.pb.h"
+#include "source/source_keys.h"
+
+namespace tidemark {
+namespace {
+
+constexpr int kMaximumVolumesPerHost = 4096;
+constexpr Duration kMaximumHold = 1s;
+
+Task<Status> store_inventory(ApplianceContext& context, const pb::HostInventory& inventory) {
+  const auto stored = context.mirror.get_value<pb::HostInventory>(kInventoryPrefix + inventory.host());
+  if (stored->SerializeAsString() == inventory.SerializeAsString()) co_return Status();
+  co_return co_await context.mirror.commit({.writes = {make_put(stored.key, inventory)}});
+}
+
+Status validate_inventory(const pb::HostInventory& inventory, const PeerIdentity& peer) {
+  if (inventory.host() != peer.name) {
+    return make_error(ErrorCode::kPermissionDenied, "the certificate of name={} cannot register host={:?}", peer.name,
+                      inventory.host());
+  }
+  if (inventory.volumes_size() > kMaximumVolumesPerHost) {
+    return make_error(ErrorCode::kLimitExceeded, "volume_count={} exceeds the limit of {} per host",
+                      inventory.volumes_size(), kMaximumVolumesPerHost);
+  }
+  for (const auto& volume : inventory.volumes()) RETURN_IF_ERROR(validate_name("volume", volume.name()));
+  return validate_name("host", inventory.host());
+}
+
+void add_group(const ApplianceContext& context, const pb::GroupSpec& spec, const std::string& host,
+               pb::RegisterHost::Reply& reply) {
+  const ControlMirror& mirror = context.mirror;
+  if (std::ranges::any_of(spec.streams(),
+                          [&](const auto& stream) { return stream.host() == host && is_active(stream); })) {
+    auto& group = *reply.add_groups();
+    group.set_name(spec.name());
+    group.set_id(spec.id());
+    const std::string coordinator = context.router.find_coordinator(Site::kSource, spec.name());
+    group.set_coordinator_address(mirror.get_value<pb::ApplianceRecord>(kAppliancePrefix + coordinator)->address());
+  } else if (mirror.get_value<pb::AttachmentRecord>(get_attachment_prefix(spec.name()) + host).exists()) {
+    reply.add_released_group_ids(spec.id());
+  }
+}
+
+pb::RegisterHost::Reply build_directory(const ApplianceContext& context, const std::string& host) {
+  pb::RegisterHost::Reply reply;
+  for (const auto& record : context.membership.list_available_appliances()) reply.add_relay_addresses(record.address());
+  if (reply.relay_addresses().empty()) reply.add_relay_addresses(context.config.address);
+  for (const auto& spec : context.mirror.list_values<pb::GroupSpec>(kGroupPrefix))
+    add_group(context, *spec, host, reply);
+  for (const auto& spec : context.mirror.list_values<pb::GroupSpec>(kDeletedGroupPrefix)) {
+    reply.add_released_group_ids(spec->id());
+  }
+  uint64_t version = 0;
+  std::memcpy(&version, compute_content_hash(to_bytes(reply.SerializeAsString())).data(), sizeof version);
+  reply.set_version(version);
+  return reply;
+}
+
+// Returns whether a group or its leader changed within `timeout`.
+Task<bool> wait_for_directory_change(ApplianceContext& context, Duration timeout) {
+  const auto get_revisions = [&] {
+    return std::pair(context.mirror.get_prefix_revision(kGroupPrefix),
+                     context.mirror.get_prefix_revision(kLeaderPrefix));
+  };
+  const auto revisions = get_revisions();
+  co_return co_await wait_until(context.runtime, context.mirror.get_change_signal(), timeout,
+                                [&] { return get_revisions() != revisions; });
+}
+
+Task<bool> wait_for_membership_change(ApplianceContext& context) {
+  co_await context.membership.get_change_signal().wait();
+  co_return true;
+}
+
+Task<ReplyResult<pb::RegisterHost>> register_host(ApplianceContext& context, pb::RegisterHost request,
+                                                  CallContext& call) {
+  CO_RETURN_IF_ERROR(validate_inventory(request.inventory(), call.peer));
+  if (!context.mirror.is_loaded()) {
+    co_return make_error(ErrorCode::kUnavailable, "appliance={} has not reached etcd yet", context.config.name);
+  }
+  CO_RETURN_IF_ERROR(co_await store_inventory(context, request.inventory()));
+  const MonotonicTime deadline =
+      context.runtime.get_monotonic_time() + std::min(Duration(request.hold_us()), kMaximumHold);
+  while (true) {
+    pb::RegisterHost::Reply reply = build_directory(context, call.peer.name);
+    const Duration remaining = deadline - context.runtime.get_monotonic_time();
+    if (reply.version() != request.known_version() || remaining <= 0us) co_return reply;
+    if (!co_await wait_for_first(wait_for_directory_change(context, remaining), wait_for_membership_change(context))) {
+      co_return reply;
+    }
+  }
+}
+
+Task<ReplyResult<pb::ListHostInventories>> list_inventories(ApplianceContext& context,
+                                                            pb::ListHostInventories /*request*/,
+                                                            CallContext& /*call*/) {
+  CO_RETURN_IF_ERROR(co_await context.mirror.synchronize());
+  pb::ListHostInventories::Reply reply;
+  for (const auto& inventory : context.mirror.list_values<pb::HostInventory>(kInventoryPrefix)) {
+    *reply.add_inventories() = *inventory;
+  }
+  co_return reply;
+}
+
+Task<Result<Json>> list_hosts(ApplianceContext& context, AdminRequest /*request*/) {
+  std::map<std::pair<std::string, std::string>, std::string> groups;
+  for (const auto& spec : context.mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
+    for (const pb::StreamSpec& stream : spec->streams()) {
+      for (const pb::VolumeSpec& volume : stream.volumes()) {
+        if (is_active(stream) && is_active(volume)) groups[{stream.host(), volume.name()}] = spec->name();
+      }
+    }
+  }
+  Json hosts = Json::array();
+  for (const auto& inventory : context.mirror.list_values<pb::HostInventory>(kInventoryPrefix)) {
+    Json volumes = Json::array();
+    for (const auto& volume : inventory->volumes()) {
+      const auto group = groups.find({inventory->host(), volume.name()});
+      volumes.push_back({{"name", volume.name()},
+                         {"size_bytes", volume.size_bytes()},
+                         {"group", group == groups.end() ? Json() : Json(group->second)}});
+    }
+    hosts.push_back({{"name", inventory->host()}, {"volumes", volumes}});
+  }
+  co_return Json{{"hosts", hosts}};
+}
+
+}  // namespace
+
+void add_host_registry(ApplianceContext& context) {
+  context.dispatcher.add_handler<pb::RegisterHost>(Access::kNodes, std::bind_front(register_host, std::ref(context)));
+  context.dispatcher.add_handler<pb::ListHostInventories>(Access::kAppliances,
+                                                          std::bind_front(list_inventories, std::ref(context)));
+  context.admin.add_handler("host.list", std::bind_front(list_hosts, std::ref(context)));
+}
+
+}  // namespace tidemark

@@ -1,0 +1,157 @@
+#include "source/mode_change.h"
+
+#include <fmt/ranges.h>
+
+#include "control/group_status.h"
+#include "protocol/group_spec.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Duration kDefaultTimeout = 60s;
+constexpr Duration kReachabilityTimeout = 2s;
+constexpr Duration kConfirmationTimeout = 10s;
+constexpr Duration kPollInterval = 20ms;
+
+using Hosts = std::vector<std::string>;
+
+// Returns the hosts that may be acknowledging writes and for which `is_ready` does not hold.
+template <typename Predicate>
+Hosts list_blocking_hosts(const SourceGroupState& state, const pb::OrderingRecord& ordering, Predicate is_ready) {
+  Hosts hosts;
+  for (const std::string& host : list_active_hosts(*state.get_spec())) {
+    const auto attachment = state.get_attachment(host);
+    if (attachment->is_detached() || std::ranges::count(ordering.stopped_hosts(), host) != 0) continue;
+    if (!is_ready(host)) hosts.push_back(host);
+  }
+  return hosts;
+}
+
+Hosts list_unconfirmed_hosts(const SourceGroupState& state, const pb::OrderingRecord& ordering) {
+  return list_blocking_hosts(state, ordering, [&](const std::string& host) {
+    const auto session = state.sessions.find(host);
+    return session != state.sessions.end() && session->second.report.mode_revision() == ordering.mode_revision();
+  });
+}
+
+std::unexpected<Error> make_unreachable_error(const Hosts& hosts) {
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "the group stays in synchronous mode because these hosts are unreachable: {}; if a host is stopped, "
+      "confirm that with --stopped-host",
+      fmt::join(hosts, ", "));
+}
+
+// Commits `mode` unless the mode revision has moved on from `expected_revision`.
+Task<Status> commit_mode(SourceGroupState& state, uint32_t expected_revision, pb::Mode mode, Hosts stopped_hosts = {}) {
+  const auto lock = co_await state.ordering_mutex.acquire();
+  const auto stored = state.get_ordering();
+  if (stored->mode_revision() != expected_revision) {
+    co_return make_error(ErrorCode::kConflict, "the mode was changed concurrently; repeat the command");
+  }
+  pb::OrderingRecord ordering = *stored;
+  ordering.set_mode(mode);
+  ordering.set_mode_revision(expected_revision + 1);
+  ordering.mutable_stopped_hosts()->Assign(stopped_hosts.begin(), stopped_hosts.end());
+  co_return co_await state.commit({{stored.get_condition()}, {make_put(stored.key, ordering)}});
+}
+
+Task<bool> wait_for_condition(SourceGroupState& state, Duration timeout, std::function<bool()> predicate) {
+  Runtime& runtime = state.context.runtime;
+  const MonotonicTime deadline = runtime.get_monotonic_time() + timeout;
+  while (!predicate()) {
+    if (runtime.get_monotonic_time() >= deadline) co_return false;
+    co_await sleep_for(runtime, kPollInterval);
+  }
+  co_return true;
+}
+
+Task<Status> enter_sync_mode(SourceGroupState& state, Duration timeout) {
+  if (state.get_ordering()->mode() != pb::MODE_SYNC) {
+    CO_RETURN_IF_ERROR(co_await commit_mode(state, state.get_ordering()->mode_revision(), pb::MODE_SYNC));
+  }
+  Hosts hosts;
+  const bool is_in_force = co_await wait_for_condition(state, timeout, [&] {
+    hosts = list_hosts_without_sync(*state.get_spec(), state.recovery_report.value_or(pb::RecoveryReport()),
+                                    state.get_ordering()->mode_revision());
+    return hosts.empty();
+  });
+  if (is_in_force) co_return Status();
+  co_return make_error(ErrorCode::kTimeout,
+                       "the group is sync_pending after {}: the recovery site has no sync session from {}; it keeps "
+                       "trying until the mode is set to async",
+                       format_duration(timeout), fmt::join(hosts, ", "));
+}
+
+Task<Status> leave_sync_mode(SourceGroupState& state, Hosts stopped_hosts) {
+  pb::OrderingRecord ordering = *state.get_ordering();
+  if (ordering.mode() == pb::MODE_ASYNC) co_return Status();
+  ordering.mutable_stopped_hosts()->Assign(stopped_hosts.begin(), stopped_hosts.end());
+  const MonotonicTime start_time = state.context.runtime.get_monotonic_time();
+  Hosts hosts;
+  const bool are_reachable = co_await wait_for_condition(state, kReachabilityTimeout, [&] {
+    hosts = list_blocking_hosts(state, ordering, [&](const std::string& host) {
+      return state.sessions.contains(host) && state.sessions.at(host).report_time > start_time;
+    });
+    return hosts.empty();
+  });
+  if (!are_reachable) co_return make_unreachable_error(hosts);
+  CO_RETURN_IF_ERROR(co_await commit_mode(state, ordering.mode_revision(), pb::MODE_LEAVING_SYNC, stopped_hosts));
+  co_await wait_for_condition(state, kConfirmationTimeout * 2, [&] {
+    if (state.get_ordering()->mode() != pb::MODE_LEAVING_SYNC) return true;
+    hosts = list_unconfirmed_hosts(state, *state.get_ordering());
+    return false;
+  });
+  if (state.get_ordering()->mode() != pb::MODE_ASYNC) co_return make_unreachable_error(hosts);
+  // The change is committed; this only lets the hosts resume before the command returns.
+  ordering.set_mode_revision(state.get_ordering()->mode_revision());
+  co_await wait_for_condition(state, kReachabilityTimeout,
+                              [&] { return list_unconfirmed_hosts(state, ordering).empty(); });
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Status> change_mode(SourceGroupState& state, AdminRequest request) {
+  const std::string mode = request.get_argument("mode");
+  if (mode != "sync" && mode != "async") {
+    co_return make_error(ErrorCode::kInvalidArgument, "mode={:?} is neither sync nor async", mode);
+  }
+  Duration timeout = kDefaultTimeout;
+  if (const auto text = request.find_argument("timeout")) {
+    CO_ASSIGN_OR_RETURN(timeout, parse_duration(*text));
+  }
+  if (!state.get_ordering().exists()) co_return make_error(ErrorCode::kWrongNode, "the group is still being created");
+  if (!state.is_source_serving()) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "the group is failed over; change its mode after failback");
+  }
+  const Hosts stopped_hosts = request.get_list_argument("stopped_hosts");
+  for (const std::string& host : stopped_hosts) {
+    if (!list_active_hosts(*state.get_spec()).contains(host)) {
+      co_return make_error(ErrorCode::kInvalidArgument, "host={:?} is not in the group", host);
+    }
+    if (state.get_presence(host) == pb::SourceReport::PRESENCE_ATTACHED) {
+      co_return make_error(ErrorCode::kFailedPrecondition, "host={} is not stopped: it is reporting", host);
+    }
+  }
+  if (mode == "sync") co_return co_await enter_sync_mode(state, timeout);
+  co_return co_await leave_sync_mode(state, stopped_hosts);
+}
+
+Task<> complete_mode_changes(SourceGroupState& state) {
+  while (true) {
+    while (state.get_ordering()->mode() != pb::MODE_LEAVING_SYNC)
+      co_await state.context.mirror.get_change_signal().wait();
+    const auto ordering = state.get_ordering();
+    const bool is_confirmed = co_await wait_for_condition(state, kConfirmationTimeout, [&] {
+      return state.get_ordering()->mode_revision() != ordering->mode_revision() ||
+             list_unconfirmed_hosts(state, *ordering).empty();
+    });
+    if (!is_confirmed) TIDEMARK_PROBE("leaving_sync_cancelled");
+    if (!co_await commit_mode(state, ordering->mode_revision(), is_confirmed ? pb::MODE_ASYNC : pb::MODE_SYNC)) {
+      co_await sleep_for(state.context.runtime, kPollInterval);
+    }
+  }
+}
+
+}  // namespace tidemark

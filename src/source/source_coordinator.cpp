@@ -1,0 +1,174 @@
+#include "source/source_coordinator.h"
+
+#include "control/group_status.h"
+#include "protocol/group_spec.h"
+#include "source/mode_change.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kTermCheckInterval = 1s;
+constexpr Duration kBusyExchangeInterval = 10ms;
+constexpr Duration kIdleExchangeInterval = 250ms;
+constexpr Duration kExchangeTimeout = 3s;
+// How long `group status` waits for a fresh report before it answers from the last one.
+constexpr Duration kStatusRefreshTimeout = 250ms;
+constexpr Duration kHostGrantTimeout = 1s;
+
+}  // namespace
+
+SourceCoordinator::SourceCoordinator(ApplianceContext& context, Leadership leadership)
+    : state_(context, std::move(leadership)) {
+  tasks_.spawn(maintain_term());
+  tasks_.spawn(maintain_proxies());
+  tasks_.spawn(exchange_reports());
+  tasks_.spawn(complete_mode_changes(state_));
+}
+
+ReplyResult<pb::RequestGrant> SourceCoordinator::grant_locally(const pb::RequestGrant& request) {
+  Sequencer* sequencer = state_.find_sequencer();
+  if (sequencer == nullptr) {
+    return make_error(ErrorCode::kUnavailable, "appliance={} is not sequencing group={}", state_.context.config.name,
+                      request.group());
+  }
+  return sequencer->grant(request.count(), request.is_activity());
+}
+
+Task<ReplyResult<pb::RequestGrant>> SourceCoordinator::request_grant(pb::RequestGrant request) {
+  const std::string host = state_.get_ordering()->sequencer_host();
+  if (host.empty()) co_return grant_locally(request);
+  CO_ASSIGN_OR_RETURN(const auto connection, state_.find_connection(host));
+  co_return co_await connection->call(request, kHostGrantTimeout);
+}
+
+Task<Result<Json>> SourceCoordinator::get_status() {
+  Runtime& runtime = state_.context.runtime;
+  const uint64_t exchange_count = started_exchange_count_;
+  is_exchange_requested_ = true;
+  exchange_requested_.notify_all();
+  co_await wait_until(runtime, state_.reports_changed, kStatusRefreshTimeout,
+                      [&] { return finished_exchange_count_ > exchange_count; });
+  if (!state_.get_ordering().exists()) co_return make_error(ErrorCode::kWrongNode, "the group is still being created");
+  co_return build_group_status(*state_.get_spec(),
+                               {.site = Site::kSource,
+                                .source = state_.build_report(),
+                                .recovery = state_.recovery_report,
+                                .remote_silence = runtime.get_monotonic_time() - state_.recovery_report_time});
+}
+
+Task<Result<Json>> SourceCoordinator::set_mode(AdminRequest request) {
+  CO_RETURN_IF_ERROR(co_await change_mode(state_, std::move(request)));
+  co_return co_await get_status();
+}
+
+bool SourceCoordinator::needs_new_term() const {
+  const auto spec = state_.get_spec();
+  const auto ordering = state_.get_ordering();
+  if (!ordering.exists() || !state_.is_source_serving()) return false;
+  if (get_generation(ordering->term()) != spec->generation()) return true;
+  // The recovery site has seen this term or a higher one from another sequencer: this site's etcd was replaced.
+  if (const auto& report = state_.recovery_report;
+      report && get_generation(report->highest_term()) == spec->generation()) {
+    if (report->highest_term() > ordering->term()) return true;
+    if (report->highest_term() == ordering->term() && report->highest_term_id() != ordering->term_id()) return true;
+  }
+  const std::string& host = ordering->sequencer_host();
+  if (host.empty()) return state_.find_sequencer() == nullptr;
+  return list_active_hosts(*spec) != std::set{host} || state_.get_attachment(host)->is_detached();
+}
+
+Task<Status> SourceCoordinator::commit_new_term() {
+  const auto lock = co_await state_.ordering_mutex.acquire();
+  if (!needs_new_term()) co_return Status();
+  const auto stored = state_.get_ordering();
+  pb::OrderingRecord ordering = *stored;
+  state_.advance_term(ordering);
+  CO_RETURN_IF_ERROR(co_await state_.commit(
+      {{stored.get_condition(), state_.get_spec().get_condition()}, {make_put(stored.key, ordering)}}));
+  state_.sequencer = std::make_unique<Sequencer>(state_.context.runtime, ordering.term(), ordering.term_id());
+  state_.context.events.record_event(
+      state_.leadership.group, "sequencer_started",
+      fmt::format("appliance {} sequences term {}", state_.context.config.name, ordering.term()));
+  co_return Status();
+}
+
+Task<> SourceCoordinator::maintain_term() {
+  Runtime& runtime = state_.context.runtime;
+  while (true) {
+    if (!state_.is_source_serving()) state_.sequencer.reset();
+    if (!needs_new_term()) {
+      co_await wait_for_signal(runtime, state_.context.mirror.get_change_signal(), kTermCheckInterval);
+    } else if (!co_await commit_new_term()) {
+      co_await sleep_for(runtime, kRetryDelay);
+    }
+  }
+}
+
+Task<> SourceCoordinator::maintain_proxies() {
+  while (true) {
+    const std::set<std::string> hosts = list_active_hosts(*state_.get_spec());
+    std::erase_if(proxies_, [&](const auto& entry) {
+      return !hosts.contains(entry.first) || !CoverageProxy::is_needed(state_, entry.first);
+    });
+    for (const std::string& host : hosts) {
+      if (CoverageProxy::is_needed(state_, host)) proxies_.try_emplace(host, state_, host);
+    }
+    co_await state_.context.mirror.get_change_signal().wait();
+  }
+}
+
+Task<> SourceCoordinator::exchange_reports() {
+  Runtime& runtime = state_.context.runtime;
+  while (true) {
+    is_exchange_requested_ = false;
+    const uint64_t exchange_number = ++started_exchange_count_;
+    const Status status = co_await exchange_report();
+    finished_exchange_count_ = exchange_number;
+    state_.reports_changed.notify_all();
+    co_await sleep_for(runtime, status ? kBusyExchangeInterval : kRetryDelay);
+    const auto spec = state_.get_spec();
+    const bool is_busy =
+        !state_.recovery_report || !state_.recovery_report->has_latest_point() || spec->has_restore() ||
+        spec->is_quiesced() ||
+        std::ranges::any_of(state_.sessions, [](const auto& entry) { return entry.second.report.lag_us() > 0; });
+    if (is_busy) continue;
+    co_await wait_until(runtime, exchange_requested_, kIdleExchangeInterval, [this] { return is_exchange_requested_; });
+  }
+}
+
+Task<Status> SourceCoordinator::exchange_report() {
+  pb::ExchangeGroupState request;
+  request.set_group(state_.leadership.group);
+  request.set_group_id(state_.leadership.group_id);
+  request.set_known_spec_revision(state_.get_spec()->revision());
+  if (state_.get_ordering().exists()) *request.mutable_report() = state_.build_report();
+  RpcCaller& route = state_.context.router.get_coordinator_route(Site::kRecovery, request.group());
+  CO_ASSIGN_OR_RETURN(auto reply, co_await route.call(request, kExchangeTimeout));
+  pb::RecoveryReport& report = *reply.mutable_report();
+  if (state_.recovery_report) {
+    // A new recovery coordinator reports partial sums until it has heard from every stream.
+    report.set_resync_bytes_total(std::max(report.resync_bytes_total(), state_.recovery_report->resync_bytes_total()));
+  }
+  state_.recovery_report = std::move(report);
+  state_.recovery_report_time = state_.context.runtime.get_monotonic_time();
+  if (!reply.has_spec()) co_return Status();
+  is_exchange_requested_ = true;
+  co_return co_await store_spec(std::move(*reply.mutable_spec()));
+}
+
+Task<Status> SourceCoordinator::store_spec(pb::GroupSpec spec) {
+  const auto stored = state_.get_spec();
+  if (spec.id() != stored->id() || spec.revision() <= stored->revision()) co_return Status();
+  Transaction transaction{{stored.get_condition()}, {make_put(stored.key, spec)}};
+  if (const auto ordering = state_.get_ordering(); !ordering.exists()) {
+    pb::OrderingRecord initial_ordering;
+    initial_ordering.set_mode(spec.settings().initial_mode());
+    initial_ordering.set_mode_revision(state_.recovery_report->highest_mode_revision() + 1);
+    transaction.conditions.push_back(ordering.get_condition());
+    transaction.writes.push_back(make_put(ordering.key, initial_ordering));
+  }
+  co_return co_await state_.commit(std::move(transaction));
+}
+
+}  // namespace tidemark

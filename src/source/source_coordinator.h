@@ -1,0 +1,46 @@
+// The source site's coordinator of one group: it keeps the term current, sequences, and exchanges reports with the
+// recovery site.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "source/coverage_proxy.h"
+#include "source/group_state.h"
+
+namespace tidemark {
+
+class SourceCoordinator : public GroupCoordinator {
+ public:
+  SourceCoordinator(ApplianceContext& context, Leadership leadership);
+
+  SourceGroupState& get_state() { return state_; }
+  // Tasks that use the coordinator across a suspension run in this scope.
+  TaskScope& get_scope() { return tasks_; }
+
+  // Never suspends.
+  ReplyResult<pb::RequestGrant> grant_locally(const pb::RequestGrant& request);
+  // Also reaches a self-sequenced host.
+  Task<ReplyResult<pb::RequestGrant>> request_grant(pb::RequestGrant request);
+  Task<Result<Json>> get_status();
+  Task<Result<Json>> set_mode(AdminRequest request);
+
+ private:
+  Task<> maintain_term();
+  bool needs_new_term() const;
+  Task<Status> commit_new_term();
+  Task<> maintain_proxies();
+  Task<> exchange_reports();
+  Task<Status> exchange_report();
+  Task<Status> store_spec(pb::GroupSpec spec);
+
+  SourceGroupState state_;
+  uint64_t started_exchange_count_ = 0;
+  uint64_t finished_exchange_count_ = 0;
+  bool is_exchange_requested_ = false;
+  Signal exchange_requested_;
+  std::map<std::string, CoverageProxy> proxies_;
+  TaskScope tasks_;
+};
+
+}  // namespace tidemark

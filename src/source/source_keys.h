@@ -1,0 +1,14 @@
+// The keys that only the source site's etcd holds.
+#pragma once
+
+#include <string>
+
+namespace tidemark {
+
+inline const std::string kInventoryPrefix = "hosts/";         // + host: pb::HostInventory
+inline const std::string kOrderingPrefix = "ordering/";       // + group: pb::OrderingRecord
+inline const std::string kAttachmentPrefix = "attachments/";  // + group + "/" + host: pb::AttachmentRecord
+
+inline std::string get_attachment_prefix(const std::string& group) { return kAttachmentPrefix + group + "/"; }
+
+}  // namespace tidemark

@@ -1,0 +1,94 @@
+#include "source/source_service.h"
+
+#include "source/attachments.h"
+#include "source/group_discovery.h"
+#include "source/host_operations.h"
+#include "source/host_registry.h"
+
+namespace tidemark {
+
+SourceService::SourceService(ApplianceContext& context)
+    : context_(context), relay_(context), election_(context, [&context](Leadership leadership) {
+        return std::make_unique<SourceCoordinator>(context, std::move(leadership));
+      }) {
+  add_host_registry(context);
+  add_rpc_handlers();
+  add_admin_handlers();
+  tasks_.spawn(follow_recovery_groups(context));
+}
+
+template <typename Start>
+std::invoke_result_t<Start, SourceCoordinator&> SourceService::run_on_coordinator(std::string group, Start start) {
+  CO_ASSIGN_OR_RETURN(auto* coordinator, election_.find_coordinator<SourceCoordinator>(group));
+  co_return co_await run_in_scope(coordinator->get_scope(), start(*coordinator));
+}
+
+void SourceService::add_rpc_handlers() {
+  RpcDispatcher& dispatcher = context_.dispatcher;
+  dispatcher.add_handler<pb::AttachHost>(Access::kNodes, [this](const pb::AttachHost& request, CallContext& call) {
+    return run_on_coordinator(request.group(), [request, &call](SourceCoordinator& coordinator) {
+      return attach_host(coordinator.get_state(), call.peer.name, request);
+    });
+  });
+  dispatcher.add_handler<pb::SyncHost>(Access::kNodes, [this](const pb::SyncHost& request, CallContext& call) {
+    return run_on_coordinator(request.group(), [request, &call](SourceCoordinator& coordinator) {
+      return sync_host(coordinator.get_state(), call.connection, request);
+    });
+  });
+  dispatcher.add_handler<pb::DetachHost>(Access::kNodes, [this](const pb::DetachHost& request, CallContext& call) {
+    return run_on_coordinator(request.group(), [request, &call](SourceCoordinator& coordinator) {
+      return detach_host(coordinator.get_state(), call.peer.name, request);
+    });
+  });
+  dispatcher.add_handler<pb::RequestGrant>(Access::kNodes, std::bind_front(&SourceService::serve_grant, this));
+  dispatcher.add_handler<pb::WaitForActivity>(Access::kNodes,
+                                              std::bind_front(&SourceService::serve_activity_wait, this));
+}
+
+void SourceService::add_admin_handlers() {
+  const auto add_handler = [this](const std::string& operation, auto start) {
+    context_.admin.add_handler(operation, [this, start](const AdminRequest& request) {
+      return run_on_coordinator(request.get_argument("group"), [start, request](SourceCoordinator& coordinator) {
+        return start(coordinator, request);
+      });
+    });
+  };
+  add_handler("group.status",
+              [](SourceCoordinator& coordinator, const AdminRequest&) { return coordinator.get_status(); });
+  add_handler("group.set_mode", std::mem_fn(&SourceCoordinator::set_mode));
+  add_handler("verify", [](SourceCoordinator& coordinator, const AdminRequest& request) {
+    return verify_group(coordinator.get_state(), request);
+  });
+  add_handler("volume.accept", [](SourceCoordinator& coordinator, const AdminRequest& request) {
+    return accept_volume(coordinator.get_state(), request);
+  });
+}
+
+Result<SourceCoordinator*> SourceService::find_sequencing_coordinator(const std::string& group,
+                                                                      const PeerIdentity& peer) {
+  ASSIGN_OR_RETURN(auto* coordinator, election_.find_coordinator<SourceCoordinator>(group));
+  const SourceGroupState& state = coordinator->get_state();
+  if (peer.role == Role::kSplitter && !state.sessions.contains(peer.name) &&
+      !state.get_attachment(peer.name).exists()) {
+    return make_error(ErrorCode::kPermissionDenied, "host={} is not attached to group={}", peer.name, group);
+  }
+  return coordinator;
+}
+
+Task<ReplyResult<pb::RequestGrant>> SourceService::serve_grant(pb::RequestGrant request, CallContext& call) {
+  CO_ASSIGN_OR_RETURN(auto* coordinator, find_sequencing_coordinator(request.group(), call.peer));
+  if (call.peer.role == Role::kSplitter) co_return coordinator->grant_locally(request);
+  co_return co_await run_in_scope(coordinator->get_scope(), coordinator->request_grant(std::move(request)));
+}
+
+Task<ReplyResult<pb::WaitForActivity>> SourceService::serve_activity_wait(pb::WaitForActivity request,
+                                                                          CallContext& call) {
+  CO_ASSIGN_OR_RETURN(auto* coordinator, find_sequencing_coordinator(request.group(), call.peer));
+  Sequencer* sequencer = coordinator->get_state().find_sequencer();
+  if (sequencer == nullptr)
+    co_return make_error(ErrorCode::kUnavailable, "group={} has no sequencer here", request.group());
+  co_await sequencer->wait_for_activity(from_proto(request.after()), Duration(request.hold_us()));
+  co_return pb::WaitForActivity::Reply();
+}
+
+}  // namespace tidemark

@@ -1,0 +1,32 @@
+// The roles of a source-site appliance, and the routing of requests to its group coordinators.
+#pragma once
+
+#include "control/group_election.h"
+#include "relay/relay.h"
+#include "source/source_coordinator.h"
+
+namespace tidemark {
+
+class SourceService {
+ public:
+  explicit SourceService(ApplianceContext& context);
+
+ private:
+  // Runs `start(coordinator)`, which returns a task, in the scope of the group's coordinator.
+  template <typename Start>
+  std::invoke_result_t<Start, SourceCoordinator&> run_on_coordinator(std::string group, Start start);
+
+  void add_rpc_handlers();
+  void add_admin_handlers();
+  // Also checks that a splitter belongs to the group.
+  Result<SourceCoordinator*> find_sequencing_coordinator(const std::string& group, const PeerIdentity& peer);
+  Task<ReplyResult<pb::RequestGrant>> serve_grant(pb::RequestGrant request, CallContext& call);
+  Task<ReplyResult<pb::WaitForActivity>> serve_activity_wait(pb::WaitForActivity request, CallContext& call);
+
+  ApplianceContext& context_;
+  Relay relay_;
+  GroupElection election_;
+  TaskScope tasks_;
+};
+
+}  // namespace tidemark
