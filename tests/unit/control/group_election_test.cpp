@@ -1,0 +1,133 @@
+#include "control/group_election.h"
+
+#include <gtest/gtest.h>
+
+#include "protocol/group.pb.h"
+#include "rpc/server.h"
+#include "support/simulated_etcd.h"
+
+namespace tidemark {
+namespace {
+
+struct TestCoordinator : GroupCoordinator {
+  explicit TestCoordinator(Leadership leadership) : leadership(std::move(leadership)) {}
+  Leadership leadership;
+};
+
+// An appliance whose group.status returns its own name.
+struct Node {
+  Node(SimulatedWorld& world, SimulatedEtcd& etcd, const std::string& name)
+      : runtime(world, disk, {.name = name}),
+        store(etcd.create_client(runtime)),
+        context(runtime, {.name = name, .address = name + ":1"}, *store) {
+    EXPECT_TRUE(server.listen(context.config.address));
+    context.admin.add_handler("group.status", std::bind_front(&Node::get_status, this));
+  }
+  ~Node() {
+    context.dispatcher.cancel_handlers();
+    context.admin.cancel_operations();
+  }
+
+  Result<TestCoordinator*> find_coordinator() const { return election.find_coordinator<TestCoordinator>("group"); }
+  Task<Result<Json>> get_status(AdminRequest /*request*/) const {
+    CO_RETURN_IF_ERROR(find_coordinator());
+    co_return Json{{"name", context.config.name}};
+  }
+
+  MemoryFileSystem disk;
+  SimulatedRuntime runtime;
+  std::unique_ptr<ControlStore> store;
+  ApplianceContext context;
+  RpcServer server{runtime, context.dispatcher};
+  GroupElection election{context, [](Leadership leadership) { return std::make_unique<TestCoordinator>(leadership); }};
+};
+
+class GroupElectionTest : public testing::Test {
+ protected:
+  GroupElectionTest() {
+    for (const char* name : {"a", "b", "c"}) nodes.emplace_back(world, etcd, name);
+    pb::GroupSpec spec;
+    spec.set_name("group");
+    EXPECT_TRUE(etcd.commit({.writes = {make_put(kGroupPrefix + "group", spec)}}));
+    world.scheduler.run_for(2s);
+  }
+
+  std::vector<Node*> list_leaders() {
+    std::vector<Node*> leaders;
+    for (Node& node : nodes) {
+      if (node.find_coordinator()) leaders.push_back(&node);
+    }
+    return leaders;
+  }
+  Node& get_other_node(const Node* node) { return &nodes.front() == node ? nodes.back() : nodes.front(); }
+  Result<Json> execute_status(Node& node, Json arguments = {{"group", "group"}}) {
+    return world.scheduler.run_until_complete(node.context.admin.execute({"group.status", std::move(arguments)}));
+  }
+
+  SimulatedWorld world;
+  SimulatedEtcd etcd{world};
+  std::list<Node> nodes;
+};
+
+TEST_F(GroupElectionTest, RoutesAnOperationToTheOneLeader) {
+  ASSERT_EQ(list_leaders().size(), 1);
+  for (Node& node : nodes) EXPECT_EQ(execute_status(node).value()["name"], list_leaders().front()->context.config.name);
+}
+
+TEST_F(GroupElectionTest, ReplacesASuspendedLeaderAndFencesItsTransactions) {
+  Node* old_leader = list_leaders().front();
+  const Transaction::Condition guard = old_leader->find_coordinator().value()->leadership.guard;
+  old_leader->runtime.suspend();
+  EXPECT_NE(execute_status(get_other_node(old_leader)).value()["name"], old_leader->context.config.name);
+  EXPECT_TRUE(has_error_code(etcd.commit({.conditions = {guard}}), ErrorCode::kConflict));
+  old_leader->runtime.resume();
+  world.scheduler.run_for(2s);
+  ASSERT_EQ(list_leaders().size(), 1);
+  EXPECT_NE(list_leaders().front(), old_leader);
+}
+
+TEST_F(GroupElectionTest, KeepsItsLeaderWithoutAnEtcdQuorum) {
+  const std::vector<Node*> leaders = list_leaders();
+  etcd.set_quorum(false);
+  world.scheduler.run_for(30s);
+  EXPECT_EQ(list_leaders(), leaders);
+  EXPECT_TRUE(execute_status(get_other_node(leaders.front())));
+}
+
+TEST_F(GroupElectionTest, MovesOffADrainingAppliance) {
+  Node* old_leader = list_leaders().front();
+  const auto stored =
+      old_leader->context.mirror.get_value<pb::ApplianceRecord>(kAppliancePrefix + old_leader->context.config.name);
+  pb::ApplianceRecord record = *stored;
+  record.set_is_draining(true);
+  ASSERT_TRUE(etcd.commit({.writes = {make_put(stored.key, record)}}));
+  world.scheduler.run_for(2s);
+  ASSERT_EQ(list_leaders().size(), 1);
+  EXPECT_NE(list_leaders().front(), old_leader);
+}
+
+TEST_F(GroupElectionTest, FollowsEtcdAcrossACompaction) {
+  Node* leader = list_leaders().front();
+  world.network.block_traffic("*", etcd.get_name());
+  world.network.block_traffic(etcd.get_name(), "*");
+  ASSERT_TRUE(etcd.commit({.writes = {make_delete(kGroupPrefix + "group")}}));
+  ASSERT_TRUE(etcd.commit({.writes = {make_delete(kLeaderPrefix + "group")}}));
+  etcd.compact_history();
+  world.scheduler.run_for(10s);
+  EXPECT_TRUE(leader->find_coordinator());
+  world.network.unblock_traffic("*", etcd.get_name());
+  world.network.unblock_traffic(etcd.get_name(), "*");
+  world.scheduler.run_for(10s);
+  EXPECT_TRUE(list_leaders().empty());
+}
+
+TEST_F(GroupElectionTest, RefusesInvalidArguments) {
+  EXPECT_TRUE(has_error_code(execute_status(nodes.front(), {{"group", "other"}}), ErrorCode::kNotFound));
+  for (const Json& arguments : {Json::object(), Json{{"group", "../x"}}, Json{{"group", 1}},
+                                Json{{"group", "group"}, {"site", "moon"}}, Json{{"group", "group"}, {"x", "y"}}}) {
+    EXPECT_TRUE(has_error_code(execute_status(nodes.front(), arguments), ErrorCode::kInvalidArgument)) << arguments;
+  }
+}
+
+}  // namespace
+}  // namespace tidemark

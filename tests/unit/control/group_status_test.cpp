@@ -1,0 +1,85 @@
+#include "control/group_status.h"
+
+#include <gmock/gmock.h>
+
+#include "protocol/gsn.h"
+
+namespace tidemark {
+namespace {
+
+// A healthy asynchronous group with one host and a lag limit of 30 s.
+class GroupStatusTest : public testing::Test {
+ protected:
+  GroupStatusTest() {
+    spec.mutable_settings()->set_lag_limit_us(Duration(30s).count());
+    pb::StreamSpec& stream = *spec.add_streams();
+    stream.set_id(1);
+    stream.set_host("host0");
+    host.set_name("host0");
+    host.set_presence(pb::SourceReport::PRESENCE_ATTACHED);
+    host.mutable_report()->add_streams()->set_id(1);
+    *observation.recovery->mutable_latest_point() = to_proto(Point{{1, 5}, {}});
+  }
+
+  Json get_status() const { return build_group_status(spec, observation); }
+
+  pb::GroupSpec spec;
+  GroupObservation observation{.source = pb::SourceReport(), .recovery = pb::RecoveryReport()};
+  pb::SourceReport::Host& host = *observation.source->add_hosts();
+};
+
+TEST_F(GroupStatusTest, ShowsAHealthyGroupWithoutReasons) {
+  const Json status = get_status();
+  EXPECT_EQ(status["state"], "replicating");
+  EXPECT_EQ(status["lagging"], false);
+  EXPECT_EQ(status["latest_point"], "1.5");
+  EXPECT_TRUE(status["reasons"].empty());
+}
+
+TEST_F(GroupStatusTest, CountsSilenceAsLagAtBothSites) {
+  for (const Site site : {Site::kSource, Site::kRecovery}) {
+    observation.site = site;
+    observation.remote_silence = 20s;
+    EXPECT_EQ(get_status()["lagging"], false);
+    observation.remote_silence = 29500ms;
+    EXPECT_EQ(get_status()["lagging"], true);
+  }
+}
+
+TEST_F(GroupStatusTest, AddsSilenceToTheLastReportedLag) {
+  observation.site = Site::kRecovery;
+  observation.source->set_lag_us(Duration(20s).count());
+  observation.remote_silence = 10s;
+  EXPECT_EQ(get_status()["lag_seconds"], 30.0);
+}
+
+TEST_F(GroupStatusTest, NeverShowsUnknownLagAsHealthy) {
+  observation.site = Site::kRecovery;
+  observation.source.reset();
+  EXPECT_TRUE(get_status()["lag_seconds"].is_null());
+  EXPECT_EQ(get_status()["lagging"], true);
+}
+
+TEST_F(GroupStatusTest, NamesASilentHost) {
+  host.set_presence(pb::SourceReport::PRESENCE_SILENT);
+  EXPECT_THAT(get_status()["reasons"].dump(), testing::HasSubstr("host0"));
+}
+
+TEST_F(GroupStatusTest, IgnoresTheStateOfAJoiningStream) {
+  host.mutable_report()->mutable_streams(0)->set_state(pb::STREAM_STATE_TRACKING);
+  EXPECT_EQ(get_status()["state"], "tracking");
+  spec.mutable_streams(0)->set_is_joining(true);
+  EXPECT_EQ(get_status()["state"], "replicating");
+}
+
+TEST_F(GroupStatusTest, ReportsSyncOnlyWithACommittedSessionOfTheCurrentRevision) {
+  observation.source->set_mode(pb::MODE_SYNC);
+  observation.source->set_mode_revision(4);
+  (*observation.recovery->mutable_sync_revisions())[1] = 2;
+  EXPECT_EQ(get_status()["mode"], "sync_pending");
+  (*observation.recovery->mutable_sync_revisions())[1] = 4;
+  EXPECT_EQ(get_status()["mode"], "sync");
+}
+
+}  // namespace
+}  // namespace tidemark

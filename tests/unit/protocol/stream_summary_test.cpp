@@ -1,0 +1,124 @@
+#include "protocol/stream_summary.h"
+
+#include <gtest/gtest.h>
+
+namespace tidemark {
+namespace {
+
+// Appends batches at consecutive positions.
+struct Stream {
+  Status append_batch(const Batch& batch) {
+    RETURN_IF_ERROR(validate_next_batch(summary, batch));
+    apply_batch(summary, batch);
+    return {};
+  }
+  Status open_epoch(uint64_t epoch) { return append_batch(make_epoch_batch(1, epoch)); }
+  Status append_next(BatchHeader header, const BatchBuilder& builder = {}) {
+    header.epoch = summary.position().epoch();
+    header.sequence = summary.position().sequence() + 1;
+    return append_batch(builder.build(header));
+  }
+  Status append_write(Gsn gsn, BatchHeader header = {}) {
+    BatchBuilder builder;
+    builder.add_zeros({gsn, {}}, 1, {0, 512});
+    header.term = gsn.term;
+    return append_next(header, builder);
+  }
+  Status append_watermark(Gsn first, Gsn last) {
+    BatchHeader header;
+    set_watermark(header, {first, {}}, {last, {}});
+    return append_next(header);
+  }
+
+  pb::StreamSummary summary;
+};
+
+// Each element of `ends` is an epoch and its last sequence.
+pb::StreamSummary make_summary(const std::vector<StreamPosition>& ends) {
+  Stream stream;
+  for (const StreamPosition end : ends) {
+    EXPECT_TRUE(stream.open_epoch(end.epoch));
+    for (uint64_t sequence = 0; sequence < end.sequence; ++sequence) EXPECT_TRUE(stream.append_next({}));
+  }
+  return stream.summary;
+}
+
+TEST(StreamSummary, AcceptsOnlyTheNextPositionOrAHigherEpoch) {
+  Stream stream{make_summary({{2, 1}})};
+  EXPECT_FALSE(stream.open_epoch(2));
+  EXPECT_FALSE(stream.append_batch(BatchBuilder().build({.epoch = 2, .sequence = 3})));
+  EXPECT_FALSE(stream.append_batch(BatchBuilder().build({.epoch = 3, .sequence = 1})));
+  EXPECT_TRUE(stream.open_epoch(3));
+  EXPECT_FALSE(stream.append_batch(BatchBuilder().build({.epoch = 2, .sequence = 2})));
+}
+
+TEST(StreamSummary, RefusesARecordAtOrBelowTheWatermark) {
+  Stream stream{make_summary({{1, 0}})};
+  ASSERT_TRUE(stream.append_watermark({1, 5}, {1, 9}));
+  EXPECT_FALSE(stream.append_write({1, 9}));
+  EXPECT_TRUE(stream.append_write({1, 10}));
+}
+
+TEST(StreamSummary, RefusesASecondIdentifierForATerm) {
+  Stream stream{make_summary({{1, 0}})};
+  ASSERT_TRUE(stream.append_write({1, 1}, {.term_id = 11}));
+  EXPECT_FALSE(stream.append_write({1, 2}, {.term_id = 12}));
+  EXPECT_TRUE(stream.append_write({2, 1}, {.term_id = 12}));
+}
+
+TEST(StreamSummary, ExtendsARangeOnlyFromItsFirstPoint) {
+  Stream stream{make_summary({{1, 0}})};
+  ASSERT_TRUE(stream.append_watermark({1, 1}, {1, 4}));
+  ASSERT_TRUE(stream.append_watermark({1, 1}, {1, 6}));
+  EXPECT_FALSE(stream.append_watermark({1, 1}, {1, 5}));
+  EXPECT_FALSE(stream.append_watermark({1, 6}, {1, 8}));
+  ASSERT_TRUE(stream.append_watermark({1, 8}, {1, 8}));
+  ASSERT_EQ(stream.summary.ranges_size(), 2);
+  EXPECT_EQ(stream.summary.ranges(0).last().gsn().index(), 6);
+  trim_summary(stream.summary, kMaximumGsn);
+  ASSERT_EQ(stream.summary.ranges_size(), 1);
+  EXPECT_EQ(stream.summary.ranges(0).first().gsn().index(), 8);
+}
+
+TEST(StreamSummary, EndsASyncSessionAtAnAsynchronousBatchOrANewEpoch) {
+  Stream stream{make_summary({{1, 0}})};
+  ASSERT_TRUE(stream.append_write({1, 1}, {.sync_revision = 2}));
+  ASSERT_TRUE(stream.append_write({1, 2}));
+  ASSERT_TRUE(stream.append_write({1, 3}, {.sync_revision = 5}));
+  ASSERT_TRUE(stream.open_epoch(2));
+  ASSERT_EQ(stream.summary.sync_sessions_size(), 2);
+  EXPECT_EQ(from_proto(stream.summary.sync_sessions(0).end()), (Gsn{1, 1}));
+  EXPECT_TRUE(stream.summary.sync_sessions(1).has_ended());
+  ASSERT_TRUE(stream.append_write({1, 4}, {.sync_revision = 5}));
+  ASSERT_EQ(stream.summary.sync_sessions_size(), 2);
+  EXPECT_EQ(from_proto(stream.summary.sync_sessions(1).end()), (Gsn{1, 4}));
+  EXPECT_FALSE(stream.summary.sync_sessions(1).has_ended());
+}
+
+TEST(StreamSummary, FindsTheCommonPositionOfDivergentCopies) {
+  struct Case {
+    std::vector<StreamPosition> left;
+    std::vector<StreamPosition> right;
+    StreamPosition expected;
+  };
+  for (const auto& [left, right, expected] : std::vector<Case>{
+           {{}, {{1, 3}}, {0, 0}},
+           {{{1, 5}}, {{1, 3}}, {1, 3}},
+           {{{1, 5}}, {{1, 3}, {2, 4}}, {1, 3}},
+           {{{1, 5}, {2, 0}}, {{1, 3}, {2, 4}}, {1, 3}},
+           {{{1, 3}, {2, 0}}, {{1, 3}, {2, 4}}, {2, 0}},
+           {{{1, 3}, {2, 0}}, {{1, 3}, {3, 1}}, {1, 3}},
+       }) {
+    EXPECT_EQ(find_common_position(make_summary(left), make_summary(right)), expected);
+    EXPECT_EQ(find_common_position(make_summary(right), make_summary(left)), expected);
+  }
+}
+
+TEST(StreamSummary, FindsNoCommonPositionBeyondTheRetainedEpochs) {
+  std::vector<StreamPosition> ends;
+  for (uint64_t epoch = 1; epoch <= 200; ++epoch) ends.push_back({epoch, 1});
+  EXPECT_EQ(find_common_position(make_summary({{1, 1}}), make_summary(ends)), std::nullopt);
+}
+
+}  // namespace
+}  // namespace tidemark

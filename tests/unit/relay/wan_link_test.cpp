@@ -1,0 +1,91 @@
+#include "relay/wan_link.h"
+
+#include <gtest/gtest.h>
+
+#include "control/appliance_context.h"
+#include "rpc/server.h"
+#include "support/simulated_etcd.h"
+
+namespace tidemark {
+namespace {
+
+struct Node {
+  Node(SimulatedWorld& world, Site site, const std::string& name, const std::string& remote_name)
+      : etcd(world, std::string(get_site_name(site))),
+        runtime(world, disk, {.name = name, .site = std::string(get_site_name(site))}),
+        store(etcd.create_client(runtime)),
+        context(runtime,
+                {.name = name, .site = site, .address = name, .wan_address = name, .remote_appliances = {remote_name}},
+                *store) {
+    EXPECT_TRUE(server.listen(name));
+  }
+
+  SimulatedEtcd etcd;
+  MemoryFileSystem disk;
+  SimulatedRuntime runtime;
+  std::unique_ptr<ControlStore> store;
+  ApplianceContext context;
+  RpcServer server{runtime, context.dispatcher};
+};
+
+// One connection of 10 MB/s, whose receiver acknowledges every batch at once.
+class WanLinkTest : public testing::Test {
+ protected:
+  WanLinkTest() {
+    world.network.set_wan_conditions({.latency = 20ms, .bytes_per_second = 10'000'000});
+    recovery.context.dispatcher.add_raw_handler(
+        get_method_id<pb::AppendBatch>(), Access::kAppliances,
+        [](Buffer, CallContext&) -> Task<Result<Buffer>> { co_return Buffer(); });
+    world.scheduler.run_for(2s);
+  }
+
+  Task<> send_batches(uint64_t group_id, bool is_synchronous) {
+    const OutgoingMessage request{{}, {Buffer::allocate_zeros(100'000)}};
+    while (co_await link.send_batch(group_id, is_synchronous, request)) ++batch_counts[group_id];
+  }
+
+  void start_senders(uint64_t group_id, int sender_count, bool is_synchronous = false) {
+    for (int index = 0; index < sender_count; ++index) senders.spawn(send_batches(group_id, is_synchronous));
+  }
+
+  // Lets the window settle, then counts the batches of 10 s.
+  void measure_batch_counts() {
+    world.scheduler.run_for(5s);
+    batch_counts.clear();
+    world.scheduler.run_for(10s);
+  }
+
+  SimulatedWorld world;
+  Node source{world, Site::kSource, "source0", "recovery0"};
+  Node recovery{world, Site::kRecovery, "recovery0", "source0"};
+  WanLink link{source.runtime, source.context.router, "recovery0", 1};
+  std::map<uint64_t, int> batch_counts;
+  TaskScope senders;
+};
+
+TEST_F(WanLinkTest, FillsTheLinkAndSharesItEquallyBetweenGroups) {
+  start_senders(1, 400);
+  start_senders(2, 40);
+  measure_batch_counts();
+  EXPECT_NEAR(batch_counts[1], 500, 50);
+  EXPECT_NEAR(batch_counts[2], 500, 50);
+}
+
+TEST_F(WanLinkTest, SendsSynchronousBatchesAheadOfTheQueue) {
+  start_senders(1, 400);
+  start_senders(2, 1, true);
+  measure_batch_counts();
+  EXPECT_GT(batch_counts[2], 10s / 60ms);
+}
+
+TEST_F(WanLinkTest, ReleasesTheWindowOfCancelledBatches) {
+  start_senders(1, 400);
+  world.scheduler.run_for(1s);
+  senders.cancel_all();
+  start_senders(2, 40);
+  measure_batch_counts();
+  EXPECT_NEAR(batch_counts[2], 1000, 100);
+}
+
+}  // namespace
+}  // namespace tidemark
