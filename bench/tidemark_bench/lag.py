@@ -1,15 +1,21 @@
 """Measures lag from outside: the age of the newest point that the recovery site offers."""
 
+import contextlib
+import http.client
 import itertools
+import json
 import math
+import ssl
 import statistics
 import threading
 import time
+from collections import deque
 from dataclasses import dataclass
 
-from harness import Cluster, CommandError, Json, parse_point, parse_time
+from harness import Cluster, Json, parse_point, parse_time
 
-SAMPLE_INTERVAL_SECONDS = 0.05
+SAMPLE_INTERVAL_SECONDS = 0.02
+REQUEST_TIMEOUT_SECONDS = 10
 
 
 @dataclass
@@ -22,6 +28,31 @@ def get_quantile(values: list[float], quantile: float) -> float:
     return sorted(values)[math.ceil(quantile * len(values)) - 1]
 
 
+class PointClient:
+    """Lists points over a persistent connection to the admin API, since starting the CLI would add to every sample."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        credentials = cluster.directory / "credentials"
+        context = ssl.create_default_context(cafile=credentials / "authority.crt")
+        context.load_cert_chain(credentials / "admin.crt", credentials / "admin.key")
+        self._connections = deque(
+            http.client.HTTPSConnection(node["api_address"], timeout=REQUEST_TIMEOUT_SECONDS, context=context)
+            for node in cluster.get_nodes(role="appliance", site="recovery")
+        )
+
+    def try_list_points(self, group: str) -> Json | None:
+        """Returns None after a failure, and uses the next appliance from then on."""
+        connection = self._connections[0]
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            connection.request("GET", f"/v1/groups/{group}/points")
+            points: Json = json.load(connection.getresponse())
+            if points.get("ranges"):
+                return points
+        connection.close()
+        self._connections.rotate()
+        return None
+
+
 class LagSampler:
     """Polls the groups in turn, on a thread, while it is entered. Both sites share this machine's wall clock.
 
@@ -31,7 +62,7 @@ class LagSampler:
     def __init__(self, cluster: Cluster, groups: list[str]) -> None:
         self.samples: list[LagSample] = []
         self.gaps: dict[tuple[str, str], str] = {}  # The reason, by group and by the point that ends the gap.
-        self._cluster = cluster
+        self._client = PointClient(cluster)
         self._initial_points = {group: cluster.list_points(group)["ranges"][-1]["last"] for group in groups}
         self._stop_event = threading.Event()
         self._thread = threading.Thread(target=self._run_sampling)
@@ -47,12 +78,9 @@ class LagSampler:
     def _run_sampling(self) -> None:
         point_times = dict.fromkeys(self._initial_points, time.time())
         for group in itertools.cycle(self._initial_points):
-            try:
-                points = self._cluster.list_points(group)
+            if points := self._client.try_list_points(group):  # Otherwise the newest known point keeps ageing.
                 point_times[group] = parse_time(points["ranges"][-1]["last_time"])
                 self._record_gaps(group, points["gaps"])
-            except CommandError:
-                pass  # The newest known point keeps ageing.
             self.samples.append(LagSample(time.monotonic(), time.time() - point_times[group]))
             if self._stop_event.wait(SAMPLE_INTERVAL_SECONDS):
                 return
