@@ -11,7 +11,7 @@
 namespace tidemark {
 
 // `endpoints` is a non-empty list of "https://HOST:PORT" or "HOST:PORT"; each member's certificate must name its HOST.
-// Connections open on demand.
+// Connections open on demand. Keys are stored below "/tidemark/".
 std::unique_ptr<ControlStore> create_etcd_store(SystemRuntime& runtime, const std::vector<std::string>& endpoints);
 
 }  // namespace tidemark

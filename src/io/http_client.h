@@ -14,7 +14,7 @@ namespace tidemark {
 enum class ServerVerification : uint8_t { kApplianceRole, kHostName };
 
 // One connection, for one request at a time. It is unusable after an error or a cancelled call. No call has a timeout;
-// wrap them in run_with_timeout. Errors are kUnavailable, kPermissionDenied (TLS) or kLimitExceeded.
+// wrap them in run_with_timeout. A lost connection is kUnavailable, and a TLS failure kPermissionDenied.
 class HttpConnection {
  public:
   virtual ~HttpConnection() = default;
@@ -22,7 +22,7 @@ class HttpConnection {
   virtual Task<Result<HttpResponse>> send_request(HttpRequest request) = 0;
   // Returns the response without its body, which read_body_part then delivers.
   virtual Task<Result<HttpResponse>> start_streaming_request(HttpRequest request) = 0;
-  // Returns an empty string at the end of the body.
+  // Returns an empty string at the end of the body. Unlike the other calls, it may be cancelled and repeated.
   virtual Task<Result<std::string>> read_body_part() = 0;
   // True if the last response is complete and the server has not closed the connection.
   virtual bool is_reusable() = 0;

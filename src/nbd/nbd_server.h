@@ -17,8 +17,8 @@ struct NbdServerLimits {
   uint64_t connection_bytes = 64 * kMebibyte;
   uint64_t total_bytes = 512 * kMebibyte;
   Duration negotiation_timeout = 30s;
-  // For the rest of a write payload, and for a client that does not read its replies.
-  Duration transfer_timeout = 60s;
+  // A client that takes longer to send a payload or to read its replies is disconnected if others wait for memory.
+  Duration transfer_timeout = 10s;
 };
 
 // Destruction closes every connection and cancels the requests in progress.

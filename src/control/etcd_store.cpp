@@ -1,0 +1,246 @@
+#include "control/etcd_store.h"
+
+#include "control/etcd_messages.h"
+#include "io/http_client.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Duration kCallTimeout = 4s;
+// How long a read waits for one member before it also asks the next.
+constexpr Duration kHedgeDelay = 250ms;
+constexpr Duration kRetryDelay = 100ms;
+// A member that has been silent for this long is probed, because a suspended one keeps its connections open.
+constexpr Duration kProbeInterval = 500ms;
+
+constexpr const char* kRangePath = "/v3/kv/range";
+constexpr const char* kTransactionPath = "/v3/kv/txn";
+constexpr const char* kWatchPath = "/v3/watch";
+constexpr int kHttpOk = 200;
+
+std::string get_endpoint_address(std::string_view endpoint) {
+  constexpr std::string_view kScheme = "https://";
+  if (endpoint.starts_with(kScheme)) endpoint.remove_prefix(kScheme.size());
+  if (endpoint.ends_with('/')) endpoint.remove_suffix(1);
+  return std::string(endpoint);
+}
+
+HttpRequest create_request(const char* path, std::string body) {
+  // A member without a leader refuses such requests and ends such watches, instead of leaving them unanswered.
+  return {.method = "POST", .target = path, .headers = {{"grpc-metadata-hasleader", "true"}}, .body = std::move(body)};
+}
+
+// Callers must assume that a transaction may have committed, whatever the transport's error was.
+std::unexpected<Error> make_transport_error(const Error& error) {
+  return make_error(ErrorCode::kUnavailable, "etcd is unreachable: {}", error.message);
+}
+
+Result<std::string> get_reply_body(Result<HttpResponse> response) {
+  if (!response) return make_transport_error(response.error());
+  if (response->status != kHttpOk) return std::unexpected(decode_error_reply(response->status, response->body));
+  return std::move(response->body);
+}
+
+// Reads are hedged across the members. A transaction with writes is sent only once, because a duplicate could commit
+// after the call has returned; it goes to a member that has just answered.
+class EtcdStore final : public ControlStore {
+ public:
+  EtcdStore(SystemRuntime& runtime, const std::vector<std::string>& endpoints) : runtime_(runtime) {
+    TIDEMARK_CHECK(!endpoints.empty(), "no etcd endpoints");
+    members_.reserve(endpoints.size());
+    for (const std::string& endpoint : endpoints) {
+      members_.emplace_back(runtime, get_endpoint_address(endpoint), ServerVerification::kHostName);
+    }
+    preferred_index_ = runtime.generate_random() % members_.size();
+  }
+
+  Task<Result<StoreSnapshot>> read_prefix(std::string prefix) override {
+    CO_ASSIGN_OR_RETURN(const std::string reply, co_await send_read(kRangePath, encode_range_request(prefix)));
+    co_return decode_range_reply(reply);
+  }
+
+  Task<Result<int64_t>> commit(Transaction transaction) override {
+    std::string body = encode_transaction_request(transaction);
+    CO_ASSIGN_OR_RETURN(
+        const std::string reply,
+        co_await (transaction.writes.empty() ? send_read(kTransactionPath, std::move(body))
+                                             : run_with_timeout(runtime_, kCallTimeout, send_write(std::move(body)))));
+    co_return decode_transaction_reply(reply);
+  }
+
+  Task<Result<StoreSnapshot>> wait_for_changes(int64_t after_revision) override {
+    if (watch_ && watch_->revision != after_revision) watch_.reset();
+    while (true) {
+      if (!watch_) {
+        CO_ASSIGN_OR_RETURN(watch_, co_await open_watch(after_revision));
+      }
+      Result<StoreSnapshot> changes = co_await wait_for_first(read_watch(*watch_), detect_stalled_watch(*watch_));
+      if (changes) co_return changes;
+      watch_.reset();
+      if (changes.error().code != ErrorCode::kWrongNode) co_return changes;
+    }
+  }
+
+ private:
+  struct Watch {
+    size_t member_index = 0;
+    std::unique_ptr<HttpConnection> connection;
+    int64_t revision = 0;  // Of the last modification returned.
+    std::string unparsed_text;
+  };
+
+  struct HedgedRead {
+    std::optional<Result<std::string>> reply;
+    std::vector<std::string> errors;  // By member.
+    Signal changed;
+  };
+
+  void record_reply(size_t member_index) {
+    preferred_index_ = member_index;
+    next_probe_time_ = runtime_.get_monotonic_time() + kProbeInterval;
+  }
+
+  Task<Result<std::string>> send_read(const char* path, std::string body) {
+    const MonotonicTime deadline = runtime_.get_monotonic_time() + kCallTimeout;
+    const size_t first_index = preferred_index_;
+    HedgedRead read{.errors = std::vector<std::string>(members_.size())};
+    TaskScope attempts;
+    for (size_t offset = 0; offset < members_.size() && !read.reply; ++offset) {
+      const size_t index = (first_index + offset) % members_.size();
+      attempts.spawn(retry_read(index, create_request(path, body), read));
+      co_await wait_until(runtime_, read.changed, kHedgeDelay,
+                          [&] { return read.reply || !read.errors[index].empty(); });
+    }
+    co_await wait_until(runtime_, read.changed, deadline - runtime_.get_monotonic_time(),
+                        [&] { return read.reply.has_value(); });
+    if (read.reply) co_return std::move(*read.reply);
+    std::erase(read.errors, "");
+    read.errors.insert(read.errors.begin(),
+                       fmt::format("no etcd member answered within timeout_s={}", kCallTimeout / 1s));
+    co_return make_error(ErrorCode::kUnavailable, "{}", fmt::join(read.errors, "; "));
+  }
+
+  Task<> retry_read(size_t member_index, HttpRequest request, HedgedRead& read) {
+    while (true) {
+      Result<std::string> reply = get_reply_body(co_await members_[member_index].send_request(request));
+      read.changed.notify_all();
+      if (reply || !is_retryable(reply.error())) {
+        record_reply(member_index);
+        read.reply = std::move(reply);
+        co_return;
+      }
+      read.errors[member_index] = reply.error().message;
+      co_await sleep_for(runtime_, kRetryDelay);
+    }
+  }
+
+  // Makes a responsive member the preferred one, and returns the store's revision.
+  Task<Result<int64_t>> probe_members() { return commit({}); }
+
+  // Returns a connection to a member that has just answered, and that member's index.
+  Task<Result<std::pair<size_t, std::unique_ptr<HttpConnection>>>> connect_to_responsive_member() {
+    for (size_t attempt = 1;; ++attempt) {
+      if (runtime_.get_monotonic_time() >= next_probe_time_) CO_RETURN_IF_ERROR(co_await probe_members());
+      const size_t index = preferred_index_;
+      auto connection = co_await run_with_timeout(runtime_, 2 * kProbeInterval, members_[index].acquire_connection());
+      if (connection) co_return std::pair(index, std::move(*connection));
+      next_probe_time_ = {};
+      if (attempt > members_.size()) co_return make_transport_error(connection.error());
+    }
+  }
+
+  Task<Result<std::string>> send_write(std::string body) {
+    CO_ASSIGN_OR_RETURN(auto member, co_await connect_to_responsive_member());
+    auto& [index, connection] = member;
+    Result<std::string> reply = get_reply_body(
+        co_await wait_for_first(connection->send_request(create_request(kTransactionPath, std::move(body))),
+                                detect_unresponsive_member(index)));
+    if (reply) {
+      record_reply(index);
+      members_[index].release_connection(std::move(connection));
+    } else {
+      next_probe_time_ = {};
+    }
+    co_return reply;
+  }
+
+  // Returns only with an error, once another member answers and this one does not.
+  Task<Result<HttpResponse>> detect_unresponsive_member(size_t member_index) {
+    do {
+      co_await sleep_for(runtime_, kProbeInterval);
+      CO_RETURN_IF_ERROR(co_await probe_members());
+    } while (preferred_index_ == member_index);
+    co_return make_error(ErrorCode::kUnavailable, "member={} is not responding", members_[member_index].get_address());
+  }
+
+  Task<Result<Watch>> open_watch(int64_t after_revision) {
+    CO_ASSIGN_OR_RETURN(auto member, co_await connect_to_responsive_member());
+    auto& [index, connection] = member;
+    const Result<HttpResponse> response = co_await wait_for_first(
+        run_with_timeout(
+            runtime_, kCallTimeout,
+            connection->start_streaming_request(create_request(kWatchPath, encode_watch_request(after_revision)))),
+        detect_unresponsive_member(index));
+    if (!response) co_return make_transport_error(response.error());
+    if (response->status != kHttpOk) {
+      next_probe_time_ = {};
+      co_return make_error(ErrorCode::kUnavailable, "etcd refused the watch with http_status={}", response->status);
+    }
+    co_return Watch{.member_index = index, .connection = std::move(connection), .revision = after_revision};
+  }
+
+  // Cancellation loses no modification unless the result is already computed; watch.revision then reveals that.
+  Task<Result<StoreSnapshot>> read_watch(Watch& watch) {
+    size_t searched_bytes = 0;
+    while (true) {
+      const size_t line_end = watch.unparsed_text.find('\n', searched_bytes);
+      if (line_end == std::string::npos) {
+        searched_bytes = watch.unparsed_text.size();
+        const Result<std::string> part = co_await watch.connection->read_body_part();
+        if (!part) co_return make_transport_error(part.error());
+        if (part->empty()) co_return make_error(ErrorCode::kUnavailable, "etcd ended the watch stream");
+        watch.unparsed_text += *part;
+        continue;
+      }
+      CO_ASSIGN_OR_RETURN(
+          StoreSnapshot changes,
+          decode_watch_reply(std::string_view(watch.unparsed_text).substr(0, line_end), watch.revision));
+      watch.unparsed_text.erase(0, line_end + 1);
+      searched_bytes = 0;
+      if (changes.entries.empty()) continue;
+      watch.revision = changes.revision;
+      co_return changes;
+    }
+  }
+
+  // Returns only with an error: kWrongNode if the watch should be reopened.
+  Task<Result<StoreSnapshot>> detect_stalled_watch(Watch& watch) {
+    const int64_t watch_revision = watch.revision;
+    int overdue_probe_count = 0;
+    while (preferred_index_ == watch.member_index && overdue_probe_count < kCallTimeout / kProbeInterval) {
+      co_await sleep_for(runtime_, kProbeInterval);
+      CO_ASSIGN_OR_RETURN(const int64_t revision, co_await probe_members());
+      if (revision < watch_revision) {
+        co_return make_error(ErrorCode::kUnavailable, "etcd is at revision={}, before watched revision={}", revision,
+                             watch_revision);
+      }
+      if (revision > watch_revision) ++overdue_probe_count;
+    }
+    co_return make_error(ErrorCode::kWrongNode, "the watch on member={} has stalled",
+                         members_[watch.member_index].get_address());
+  }
+
+  SystemRuntime& runtime_;
+  std::vector<HttpClient> members_;
+  size_t preferred_index_ = 0;
+  MonotonicTime next_probe_time_;
+  std::optional<Watch> watch_;
+};
+
+}  // namespace
+
+std::unique_ptr<ControlStore> create_etcd_store(SystemRuntime& runtime, const std::vector<std::string>& endpoints) {
+  return std::make_unique<EtcdStore>(runtime, endpoints);
+}
+
+}  // namespace tidemark

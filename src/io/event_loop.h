@@ -1,0 +1,58 @@
+// One thread's I/O events, timers and coroutines. Private to src/io, because it includes Asio.
+#pragma once
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/intrusive/list.hpp>
+#include <boost/intrusive/set.hpp>
+
+#include "io/runtime.h"
+
+namespace tidemark {
+
+// Only `post` is thread-safe.
+class EventLoop {
+ public:
+  EventLoop();
+  ~EventLoop();
+
+  // Runs handlers, and after each one the coroutines that it made ready, until `is_done` is set.
+  void run_until(const bool& is_done);
+  // Runs `callback` on the loop's thread, after the callbacks posted before it.
+  void post(Callback callback);
+  std::unique_ptr<Timer> start_timer(Duration delay, Callback callback);
+
+  boost::asio::io_context& get_context() { return context_; }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  using AutoUnlink = boost::intrusive::link_mode<boost::intrusive::auto_unlink>;
+  using UncountedSize = boost::intrusive::constant_time_size<false>;
+
+  struct DelayedTimer : Timer, boost::intrusive::set_base_hook<AutoUnlink> {
+    bool operator<(const DelayedTimer& other) const { return deadline < other.deadline; }
+
+    Clock::time_point deadline;
+    Callback callback;
+  };
+  struct ImmediateTimer : Timer, boost::intrusive::list_base_hook<AutoUnlink> {
+    Callback callback;
+  };
+  using ImmediateTimerList = boost::intrusive::list<ImmediateTimer, UncountedSize>;
+
+  void arm_system_timer(Clock::time_point deadline);
+  void run_expired_timers();
+  void run_immediate_timers();
+
+  boost::asio::io_context context_{1};
+  boost::asio::executor_work_guard<boost::asio::io_context::executor_type> work_guard_;
+  // All delayed timers share one system timer, which stays armed when they are cancelled. Most timers are timeouts that
+  // never expire, and so they cost no system call.
+  boost::asio::steady_timer system_timer_;
+  Clock::time_point armed_deadline_ = Clock::time_point::max();
+  boost::intrusive::multiset<DelayedTimer, UncountedSize> delayed_timers_;
+  ImmediateTimerList immediate_timers_;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,263 @@
+#include "io/posix_file_system.h"
+
+#include <fcntl.h>
+#include <linux/fs.h>
+#include <linux/magic.h>
+#include <sys/file.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
+#include <sys/uio.h>
+
+#include <filesystem>
+
+#include "base/units.h"
+#include "io/file_descriptor.h"
+#include "io/io_vector.h"
+#include "io/worker_pool.h"
+
+namespace tidemark {
+namespace {
+
+constexpr uint64_t kStatBlockBytes = 512;
+// A multiple of every device's logical block size, which fallocate on a block device requires.
+constexpr uint64_t kZeroingAlignmentBytes = 4096;
+
+std::unexpected<Error> make_file_error(std::string_view operation, const std::string& path, int error_number = errno) {
+  ErrorCode code = ErrorCode::kIoError;
+  if (error_number == ENOENT) code = ErrorCode::kNotFound;
+  if (error_number == ENOSPC || error_number == EDQUOT || error_number == EFBIG) code = ErrorCode::kNoSpace;
+  return make_error(code, "{} failed for path={}: {}", operation, path, std::system_category().message(error_number));
+}
+
+class PosixFile final : public File {
+ public:
+  PosixFile(std::string path, FileDescriptor descriptor, bool is_block_device, bool is_in_memory)
+      : path_(std::move(path)),
+        descriptor_(std::move(descriptor)),
+        is_block_device_(is_block_device),
+        is_in_memory_(is_in_memory) {}
+
+  Status read(uint64_t offset, MutableByteSpan destination) override {
+    const size_t cached_bytes = read_available(offset, destination, get_non_blocking_flags());
+    if (cached_bytes == destination.size()) return {};
+    const WorkerPool::BlockingRegion region;
+    const MutableByteSpan rest = destination.subspan(cached_bytes);
+    if (read_available(offset + cached_bytes, rest, 0) < rest.size()) return make_file_error("read", path_);
+    return {};
+  }
+
+  bool try_read_cached(uint64_t offset, MutableByteSpan destination) override {
+    return read_available(offset, destination, get_non_blocking_flags()) == destination.size();
+  }
+
+  Status write(uint64_t offset, ByteSpan source) override { return write_vector(offset, {&source, 1}); }
+
+  Status write_vector(uint64_t offset, std::span<const ByteSpan> sources) override {
+    IoVector remainder(sources);
+    while (!remainder.is_empty()) {
+      const std::span<iovec> elements = remainder.get_next_elements();
+      const ssize_t count =
+          pwritev(descriptor_.get(), elements.data(), static_cast<int>(elements.size()), static_cast<off_t>(offset));
+      if (count < 0 && errno == EINTR) continue;
+      if (count <= 0) return make_file_error("write", path_, count == 0 ? ENOSPC : errno);
+      offset += count;
+      remainder.consume_bytes(count);
+    }
+    return {};
+  }
+
+  Status write_zeros(Extent extent, bool may_deallocate) override {
+    ASSIGN_OR_RETURN(const FileAttributes attributes, get_attributes());
+    const uint64_t end = std::min(extent.get_end(), attributes.size_bytes);
+    if (extent.offset >= end) return {};
+    const uint64_t aligned_begin = round_up(extent.offset, kZeroingAlignmentBytes);
+    const uint64_t aligned_end = round_down(end, kZeroingAlignmentBytes);
+    if (aligned_begin >= aligned_end) return overwrite_with_zeros(extent.offset, end);
+    RETURN_IF_ERROR(overwrite_with_zeros(extent.offset, aligned_begin));
+    RETURN_IF_ERROR(overwrite_with_zeros(aligned_end, end));
+    return zero_aligned_extent({aligned_begin, aligned_end - aligned_begin}, may_deallocate);
+  }
+
+  Status resize(uint64_t size_bytes) override {
+    if (ftruncate(descriptor_.get(), static_cast<off_t>(size_bytes)) != 0) return make_file_error("ftruncate", path_);
+    return {};
+  }
+
+  Status sync() override {
+    if (is_in_memory_) return {};
+    const WorkerPool::BlockingRegion region;
+    if (fdatasync(descriptor_.get()) != 0) return make_file_error("fdatasync", path_);
+    return {};
+  }
+
+  Result<std::optional<Extent>> find_next_data(uint64_t offset) override {
+    if (is_block_device_) {
+      ASSIGN_OR_RETURN(const FileAttributes attributes, get_attributes());
+      if (offset >= attributes.size_bytes) return std::nullopt;
+      return Extent{offset, attributes.size_bytes - offset};
+    }
+    auto position = static_cast<off_t>(offset);
+    while (true) {
+      const off_t begin = lseek(descriptor_.get(), position, SEEK_DATA);
+      const off_t end = begin < 0 ? begin : lseek(descriptor_.get(), begin, SEEK_HOLE);
+      if (end < 0 && errno == ENXIO) return std::nullopt;
+      if (end < 0) return make_file_error("lseek", path_);
+      if (end > begin) return Extent{static_cast<uint64_t>(begin), static_cast<uint64_t>(end - begin)};
+      // Another thread punched a hole between the two calls.
+      position = begin;
+    }
+  }
+
+  Result<FileAttributes> get_attributes() override {
+    struct stat status{};
+    if (fstat(descriptor_.get(), &status) != 0) return make_file_error("fstat", path_);
+    const auto modification_time =
+        std::chrono::seconds(status.st_mtim.tv_sec) + std::chrono::nanoseconds(status.st_mtim.tv_nsec);
+    FileAttributes attributes{.size_bytes = static_cast<uint64_t>(status.st_size),
+                              .allocated_bytes = static_cast<uint64_t>(status.st_blocks) * kStatBlockBytes,
+                              .modification_time_ns = modification_time.count(),
+                              .is_block_device = is_block_device_};
+    if (is_block_device_) {
+      if (ioctl(descriptor_.get(), BLKGETSIZE64, &attributes.size_bytes) != 0) {
+        return make_file_error("BLKGETSIZE64", path_);
+      }
+      attributes.allocated_bytes = attributes.size_bytes;
+    }
+    return attributes;
+  }
+
+  Status lock_exclusively() override {
+    if (flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0) return {};
+    if (errno != EWOULDBLOCK) return make_file_error("flock", path_);
+    return make_error(ErrorCode::kFailedPrecondition, "path={} is locked by another process; stop that one first",
+                      path_);
+  }
+
+ private:
+  // tmpfs rejects RWF_NOWAIT.
+  int get_non_blocking_flags() const { return is_in_memory_ ? 0 : RWF_NOWAIT; }
+
+  // Returns the number of bytes filled. If it is short, errno holds the cause.
+  size_t read_available(uint64_t offset, MutableByteSpan destination, int flags) {
+    size_t filled_bytes = 0;
+    while (filled_bytes < destination.size()) {
+      const MutableByteSpan rest = destination.subspan(filled_bytes);
+      const iovec vector{rest.data(), rest.size()};
+      const ssize_t count = preadv2(descriptor_.get(), &vector, 1, static_cast<off_t>(offset + filled_bytes), flags);
+      if (count < 0 && errno == EINTR) continue;
+      if (count < 0) break;
+      if (count == 0) {
+        // With RWF_NOWAIT, some kernels return 0 before the end of the file.
+        if (flags != 0) break;
+        std::ranges::fill(rest, 0);
+        return destination.size();
+      }
+      filled_bytes += count;
+    }
+    return filled_bytes;
+  }
+
+  Status zero_aligned_extent(Extent extent, bool may_deallocate) {
+    const WorkerPool::BlockingRegion region;
+    for (const int mode : {FALLOC_FL_PUNCH_HOLE, FALLOC_FL_ZERO_RANGE}) {
+      if (mode == FALLOC_FL_PUNCH_HOLE && !may_deallocate) continue;
+      if (fallocate(descriptor_.get(), mode | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(extent.offset),
+                    static_cast<off_t>(extent.length)) == 0) {
+        return {};
+      }
+      if (errno != EOPNOTSUPP && errno != EINTR) return make_file_error("fallocate", path_);
+    }
+    return overwrite_with_zeros(extent.offset, extent.get_end());
+  }
+
+  Status overwrite_with_zeros(uint64_t begin, uint64_t end) {
+    static const Buffer zeros = Buffer::allocate_zeros(256 * kKibibyte);
+    for (uint64_t offset = begin; offset < end; offset += zeros.size()) {
+      RETURN_IF_ERROR(write(offset, zeros.get_span().first(std::min(zeros.size(), end - offset))));
+    }
+    return {};
+  }
+
+  const std::string path_;
+  const FileDescriptor descriptor_;
+  const bool is_block_device_;
+  const bool is_in_memory_;
+};
+
+int get_open_flags(OpenMode mode) {
+  constexpr int kCommonFlags = O_RDWR | O_CLOEXEC;
+  if (mode == OpenMode::kExisting) return kCommonFlags;
+  return kCommonFlags | O_CREAT | (mode == OpenMode::kTruncate ? O_TRUNC : 0);
+}
+
+}  // namespace
+
+Result<std::shared_ptr<File>> PosixFileSystem::open_file(const std::string& path, OpenMode mode) {
+  FileDescriptor descriptor(open(path.c_str(), get_open_flags(mode), S_IRUSR | S_IWUSR));
+  if (!descriptor.is_valid()) return make_file_error("open", path);
+  struct stat status{};
+  struct statfs file_system_status{};
+  if (fstat(descriptor.get(), &status) != 0 || fstatfs(descriptor.get(), &file_system_status) != 0) {
+    return make_file_error("fstat", path);
+  }
+  const bool is_block_device = S_ISBLK(status.st_mode);
+  if (!is_block_device && !S_ISREG(status.st_mode)) {
+    return make_error(ErrorCode::kIoError, "path={} is neither a regular file nor a block device", path);
+  }
+  // The node of a block device is itself on a tmpfs.
+  const bool is_in_memory = !is_block_device && file_system_status.f_type == TMPFS_MAGIC;
+  return std::make_shared<PosixFile>(path, std::move(descriptor), is_block_device, is_in_memory);
+}
+
+Status PosixFileSystem::create_directories(const std::string& path) {
+  std::error_code error;
+  if (path.empty() || std::filesystem::is_directory(path, error)) return {};
+  const std::string parent = std::filesystem::path(path).parent_path();
+  RETURN_IF_ERROR(create_directories(parent));
+  if (mkdir(path.c_str(), S_IRWXU) != 0) {
+    const int error_number = errno;
+    if (!std::filesystem::is_directory(path, error)) return make_file_error("mkdir", path, error_number);
+  }
+  return sync_directory(parent);
+}
+
+Result<std::vector<std::string>> PosixFileSystem::list_directory(const std::string& path) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end; entry.increment(error)) {
+    names.push_back(entry->path().filename());
+  }
+  if (error) return make_file_error("readdir", path, error.value());
+  std::ranges::sort(names);
+  return names;
+}
+
+Status PosixFileSystem::rename_path(const std::string& old_path, const std::string& new_path) {
+  if (rename(old_path.c_str(), new_path.c_str()) != 0) return make_file_error("rename", old_path);
+  return {};
+}
+
+Status PosixFileSystem::remove_path(const std::string& path) {
+  const WorkerPool::BlockingRegion region;
+  std::error_code error;
+  std::filesystem::remove_all(path, error);
+  if (error) return make_file_error("remove", path, error.value());
+  return {};
+}
+
+Status PosixFileSystem::sync_directory(const std::string& path) {
+  const WorkerPool::BlockingRegion region;
+  const FileDescriptor descriptor(open(path.empty() ? "." : path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!descriptor.is_valid() || fsync(descriptor.get()) != 0) return make_file_error("fsync", path);
+  return {};
+}
+
+Result<DiskSpace> PosixFileSystem::get_disk_space(const std::string& path) {
+  std::error_code error;
+  const std::filesystem::space_info space = std::filesystem::space(path, error);
+  if (error) return make_file_error("statvfs", path, error.value());
+  return DiskSpace{.total_bytes = space.capacity, .available_bytes = space.available};
+}
+
+}  // namespace tidemark

@@ -1,0 +1,255 @@
+#include "io/socket.h"
+
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/local/stream_protocol.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
+
+#include "io/address.h"
+#include "io/event_loop.h"
+#include "io/io_vector.h"
+
+namespace tidemark {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using asio::posix::stream_descriptor;
+
+// Waits for readiness only. The system calls are made by the waiting coroutine, so that its cancellation never leaves
+// Asio with a pointer into a destroyed frame.
+class PolledDescriptor {
+ public:
+  PolledDescriptor(EventLoop& loop, FileDescriptor descriptor)
+      : descriptor_(loop.get_context(), descriptor.release()) {}
+
+  int get() { return descriptor_.native_handle(); }
+  FileDescriptor release() { return FileDescriptor(descriptor_.release()); }
+  Signal::Awaiter wait_until_readable() { return start_wait(stream_descriptor::wait_read, readable_); }
+  Signal::Awaiter wait_until_writable() { return start_wait(stream_descriptor::wait_write, writable_); }
+
+ private:
+  Signal::Awaiter start_wait(stream_descriptor::wait_type type, const std::shared_ptr<Signal>& signal) {
+    descriptor_.async_wait(type, [signal](const boost::system::error_code& /*error*/) { signal->notify_all(); });
+    return signal->wait();
+  }
+
+  stream_descriptor descriptor_;
+  std::shared_ptr<Signal> readable_ = std::make_shared<Signal>();
+  std::shared_ptr<Signal> writable_ = std::make_shared<Signal>();
+};
+
+namespace {
+
+constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
+constexpr int kKeepaliveIdleSeconds = 10;
+constexpr int kKeepaliveIntervalSeconds = 5;
+constexpr int kKeepaliveProbeCount = 6;
+constexpr mode_t kUnixSocketMode = 0660;
+
+bool is_transient(int error_number) { return error_number == EAGAIN || error_number == EINTR; }
+
+std::unexpected<Error> make_socket_error(std::string_view operation, std::string_view address, int error_number) {
+  return make_error(ErrorCode::kUnavailable, "cannot {} address={}: {}", operation, address,
+                    std::system_category().message(error_number));
+}
+
+void set_option(int descriptor, int level, int name, int value) {
+  setsockopt(descriptor, level, name, &value, sizeof(value));
+}
+
+// Accepted sockets inherit the options of the listening one.
+FileDescriptor open_tcp_socket(const tcp::endpoint& endpoint) {
+  FileDescriptor descriptor(socket(endpoint.protocol().family(), SOCK_STREAM | kSocketFlags, 0));
+  if (!descriptor.is_valid()) return descriptor;
+  set_option(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  set_option(descriptor.get(), SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(descriptor.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(descriptor.get(), IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+  set_option(descriptor.get(), IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+  set_option(descriptor.get(), IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);
+  // BBR's pacing timers cost more CPU per byte. The system's default stays if it does not permit cubic.
+  constexpr std::string_view kCongestionControl = "cubic";
+  setsockopt(descriptor.get(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(), kCongestionControl.size());
+  return descriptor;
+}
+
+Result<std::vector<tcp::endpoint>> convert_resolver_results(const std::string& host,
+                                                            const boost::system::error_code& error,
+                                                            const tcp::resolver::results_type& results) {
+  if (error) return make_error(ErrorCode::kUnavailable, "cannot resolve host={}: {}", host, error.message());
+  return std::vector<tcp::endpoint>(results.begin(), results.end());
+}
+
+Task<Result<std::vector<tcp::endpoint>>> resolve_address(EventLoop& loop, std::string address) {
+  CO_ASSIGN_OR_RETURN(const HostAndPort target, parse_host_and_port(address));
+  boost::system::error_code parse_error;
+  const asio::ip::address ip_address = asio::ip::make_address(target.host, parse_error);
+  if (!parse_error) co_return std::vector{tcp::endpoint(ip_address, target.port)};
+
+  const Promise<Result<std::vector<tcp::endpoint>>> promise;
+  tcp::resolver resolver(loop.get_context());
+  resolver.async_resolve(target.host, std::to_string(target.port), tcp::resolver::numeric_service,
+                         [promise, host = target.host](const boost::system::error_code& error, const auto& results) {
+                           promise.set_value(convert_resolver_results(host, error, results));
+                         });
+  co_return co_await promise.wait_for_value();
+}
+
+Task<Result<FileDescriptor>> connect_endpoint(EventLoop& loop, tcp::endpoint endpoint, std::string address) {
+  FileDescriptor descriptor = open_tcp_socket(endpoint);
+  if (!descriptor.is_valid() ||
+      (connect(descriptor.get(), endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS)) {
+    co_return make_socket_error("connect to", address, errno);
+  }
+  PolledDescriptor polled(loop, std::move(descriptor));
+  co_await polled.wait_until_writable();
+  int error_number = 0;
+  socklen_t length = sizeof(error_number);
+  getsockopt(polled.get(), SOL_SOCKET, SO_ERROR, &error_number, &length);
+  if (error_number != 0) co_return make_socket_error("connect to", address, error_number);
+  co_return polled.release();
+}
+
+Result<FileDescriptor> bind_tcp_socket(EventLoop& loop, const std::string& address) {
+  ASSIGN_OR_RETURN(const HostAndPort target, parse_host_and_port(address));
+  boost::system::error_code error;
+  const auto results = tcp::resolver(loop.get_context())
+                           .resolve(target.host, std::to_string(target.port), tcp::resolver::numeric_service, error);
+  ASSIGN_OR_RETURN(const auto endpoints, convert_resolver_results(target.host, error, results));
+  const tcp::endpoint& endpoint = endpoints.front();
+  FileDescriptor descriptor = open_tcp_socket(endpoint);
+  if (!descriptor.is_valid() || bind(descriptor.get(), endpoint.data(), endpoint.size()) != 0) {
+    return make_socket_error("listen on", address, errno);
+  }
+  return descriptor;
+}
+
+// A socket file that refuses connections was left behind by a killed process.
+void remove_stale_socket(const asio::local::stream_protocol::endpoint& endpoint) {
+  struct stat status{};
+  if (lstat(endpoint.path().c_str(), &status) != 0 || !S_ISSOCK(status.st_mode)) return;
+  const FileDescriptor probe(socket(AF_UNIX, SOCK_STREAM | kSocketFlags, 0));
+  if (connect(probe.get(), endpoint.data(), endpoint.size()) != 0 && errno == ECONNREFUSED) {
+    unlink(endpoint.path().c_str());
+  }
+}
+
+Result<FileDescriptor> bind_unix_socket(const std::string& path) {
+  constexpr size_t kMaximumPathBytes = sizeof(sockaddr_un::sun_path) - 1;
+  if (path.empty() || path.size() > kMaximumPathBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "Unix socket path=\"{}\" must have 1 to {} bytes", path,
+                      kMaximumPathBytes);
+  }
+  const asio::local::stream_protocol::endpoint endpoint(path);
+  remove_stale_socket(endpoint);
+  FileDescriptor descriptor(socket(AF_UNIX, SOCK_STREAM | kSocketFlags, 0));
+  // Nobody can connect before listen, so the initial mode is harmless.
+  if (!descriptor.is_valid() || bind(descriptor.get(), endpoint.data(), endpoint.size()) != 0 ||
+      chmod(path.c_str(), kUnixSocketMode) != 0) {
+    return make_socket_error("listen on", path, errno);
+  }
+  return descriptor;
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Socket>>> Socket::connect(EventLoop& loop, std::string address) {
+  CO_ASSIGN_OR_RETURN(const auto endpoints, co_await resolve_address(loop, address));
+  Error last_error;
+  for (const tcp::endpoint& endpoint : endpoints) {
+    Result<FileDescriptor> descriptor = co_await connect_endpoint(loop, endpoint, address);
+    if (descriptor) co_return std::make_unique<Socket>(loop, std::move(*descriptor), address);
+    last_error = descriptor.error();
+  }
+  co_return std::unexpected(last_error);
+}
+
+Socket::Socket(EventLoop& loop, FileDescriptor descriptor, std::string peer_address)
+    : descriptor_(std::make_unique<PolledDescriptor>(loop, std::move(descriptor))),
+      peer_address_(std::move(peer_address)) {}
+
+Socket::~Socket() = default;
+
+Task<Result<size_t>> Socket::read_some(MutableByteSpan destination) {
+  while (true) {
+    co_await descriptor_->wait_until_readable();
+    const ssize_t count = recv(descriptor_->get(), destination.data(), destination.size(), 0);
+    if (count > 0) co_return count;
+    if (count == 0) co_return make_error(ErrorCode::kUnavailable, "connection with peer={} was closed", peer_address_);
+    if (!is_transient(errno)) co_return make_connection_error(errno);
+  }
+}
+
+Task<Status> Socket::write_all(std::span<const ByteSpan> parts) {
+  IoVector remainder(parts);
+  while (!remainder.is_empty()) {
+    const std::span<iovec> elements = remainder.get_next_elements();
+    const msghdr message{.msg_iov = elements.data(), .msg_iovlen = elements.size()};
+    const ssize_t count = sendmsg(descriptor_->get(), &message, MSG_NOSIGNAL);
+    if (count >= 0) {
+      remainder.consume_bytes(count);
+    } else if (is_transient(errno)) {
+      co_await descriptor_->wait_until_writable();
+    } else {
+      co_return make_connection_error(errno);
+    }
+  }
+  co_return {};
+}
+
+void Socket::shut_down() { shutdown(descriptor_->get(), SHUT_RDWR); }
+
+bool Socket::is_readable() const {
+  pollfd request{.fd = descriptor_->get(), .events = POLLIN};
+  return poll(&request, 1, 0) != 0;
+}
+
+void Socket::set_user_timeout(Duration timeout) {
+  set_option(descriptor_->get(), IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(timeout / 1ms));
+}
+
+void Socket::move_to_loop(EventLoop& loop) {
+  descriptor_ = std::make_unique<PolledDescriptor>(loop, descriptor_->release());
+}
+
+std::unexpected<Error> Socket::make_connection_error(int error_number) const {
+  return make_error(ErrorCode::kUnavailable, "connection with peer={} failed: {}", peer_address_,
+                    std::system_category().message(error_number));
+}
+
+Result<std::unique_ptr<ListeningSocket>> ListeningSocket::open(EventLoop& loop, const std::string& address) {
+  const std::optional<std::string> path = get_unix_socket_path(address);
+  ASSIGN_OR_RETURN(FileDescriptor descriptor, path ? bind_unix_socket(*path) : bind_tcp_socket(loop, address));
+  if (listen(descriptor.get(), SOMAXCONN) != 0) return make_socket_error("listen on", address, errno);
+  return std::make_unique<ListeningSocket>(loop, std::move(descriptor), address);
+}
+
+ListeningSocket::ListeningSocket(EventLoop& loop, FileDescriptor descriptor, std::string address)
+    : loop_(loop),
+      descriptor_(std::make_unique<PolledDescriptor>(loop, std::move(descriptor))),
+      address_(std::move(address)) {}
+
+ListeningSocket::~ListeningSocket() {
+  if (const std::optional<std::string> path = get_unix_socket_path(address_)) unlink(path->c_str());
+}
+
+Task<Result<std::unique_ptr<Socket>>> ListeningSocket::accept() {
+  while (true) {
+    co_await descriptor_->wait_until_readable();
+    tcp::endpoint peer;
+    auto length = static_cast<socklen_t>(peer.capacity());
+    FileDescriptor descriptor(accept4(descriptor_->get(), peer.data(), &length, kSocketFlags));
+    if (descriptor.is_valid()) {
+      std::string peer_address =
+          peer.data()->sa_family == AF_UNIX ? address_ : fmt::format("{}:{}", peer.address().to_string(), peer.port());
+      co_return std::make_unique<Socket>(loop_, std::move(descriptor), std::move(peer_address));
+    }
+    if (!is_transient(errno) && errno != ECONNABORTED) co_return make_socket_error("accept on", address_, errno);
+  }
+}
+
+}  // namespace tidemark

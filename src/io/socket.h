@@ -1,0 +1,62 @@
+// Non-blocking TCP and Unix stream sockets. Use each on the thread of its event loop only.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/time.h"
+#include "io/byte_stream.h"
+#include "io/file_descriptor.h"
+
+namespace tidemark {
+
+class EventLoop;
+class PolledDescriptor;
+
+// TCP sockets have TCP_NODELAY and keepalive, and use cubic where the system permits it.
+class Socket final : public ByteStream {
+ public:
+  // `address` is "HOST:PORT".
+  static Task<Result<std::unique_ptr<Socket>>> connect(EventLoop& loop, std::string address);
+
+  Socket(EventLoop& loop, FileDescriptor descriptor, std::string peer_address);
+  ~Socket() override;
+
+  // Always waits for the event loop first, so that a busy peer cannot starve the others.
+  Task<Result<size_t>> read_some(MutableByteSpan destination) override;
+  Task<Status> write_all(std::span<const ByteSpan> parts) override;
+  void shut_down() override;
+
+  // True if a read would find data, the end of the stream or an error.
+  bool is_readable() const;
+  // Fails the connection when sent data stays unacknowledged, or the peer's window closed, for `timeout`.
+  void set_user_timeout(Duration timeout);
+  // No call may be pending.
+  void move_to_loop(EventLoop& loop);
+  const std::string& get_peer_address() const { return peer_address_; }
+
+ private:
+  std::unexpected<Error> make_connection_error(int error_number) const;
+
+  std::unique_ptr<PolledDescriptor> descriptor_;
+  std::string peer_address_;
+};
+
+class ListeningSocket {
+ public:
+  // `address` is "unix:PATH" or "HOST:PORT". A Unix socket has mode 0660, replaces a stale one, and is removed on
+  // destruction.
+  static Result<std::unique_ptr<ListeningSocket>> open(EventLoop& loop, const std::string& address);
+
+  ListeningSocket(EventLoop& loop, FileDescriptor descriptor, std::string address);
+  ~ListeningSocket();
+
+  Task<Result<std::unique_ptr<Socket>>> accept();
+
+ private:
+  EventLoop& loop_;
+  std::unique_ptr<PolledDescriptor> descriptor_;
+  std::string address_;
+};
+
+}  // namespace tidemark

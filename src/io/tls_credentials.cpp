@@ -1,0 +1,126 @@
+#include "io/tls_credentials.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <array>
+
+#include "io/tls_stream.h"
+
+namespace tidemark {
+namespace {
+
+constexpr std::array kRoles = {Role::kSplitter, Role::kAppliance, Role::kAdmin, Role::kViewer};
+
+// Returns nullopt unless the subject has exactly one such field.
+std::optional<std::string> read_subject_field(const X509& certificate, int field_id) {
+  const X509_NAME* subject = X509_get_subject_name(&certificate);
+  const int index = X509_NAME_get_index_by_NID(subject, field_id, -1);
+  if (index < 0 || X509_NAME_get_index_by_NID(subject, field_id, index) >= 0) return std::nullopt;
+  unsigned char* text = nullptr;
+  const int length = ASN1_STRING_to_UTF8(&text, X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index)));
+  if (length < 0) return std::nullopt;
+  std::string value(text, text + length);
+  OPENSSL_free(text);
+  return value;
+}
+
+WallTime read_expiry_time(const X509* certificate) {
+  std::tm fields{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &fields);
+  return WallTime(std::chrono::seconds(timegm(&fields)));
+}
+
+// During a rotation the file holds several authorities, and the last one to expire counts.
+WallTime read_authority_expiry_time(const SSL_CTX* context) {
+  WallTime expiry_time = WallTime::min();
+  STACK_OF(X509)* authorities = X509_STORE_get1_all_certs(SSL_CTX_get_cert_store(context));
+  for (int index = 0; index < sk_X509_num(authorities); ++index) {
+    expiry_time = std::max(expiry_time, read_expiry_time(sk_X509_value(authorities, index)));
+  }
+  sk_X509_pop_free(authorities, X509_free);
+  return expiry_time;
+}
+
+std::unexpected<Error> make_load_error(std::string_view kind, const std::string& path) {
+  return make_error(ErrorCode::kInvalidArgument, "cannot load the TLS {} from path={}: {}", kind, path,
+                    take_tls_error_reason());
+}
+
+Status load_files(SSL_CTX* context, const TlsFiles& files) {
+  if (SSL_CTX_load_verify_file(context, files.authority_path.c_str()) != 1) {
+    return make_load_error("authority", files.authority_path);
+  }
+  // With this list, a browser offers only certificates of this authority.
+  SSL_CTX_set_client_CA_list(context, SSL_load_client_CA_file(files.authority_path.c_str()));
+  if (SSL_CTX_use_certificate_chain_file(context, files.certificate_path.c_str()) != 1) {
+    return make_load_error("certificate", files.certificate_path);
+  }
+  if (SSL_CTX_use_PrivateKey_file(context, files.key_path.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context) != 1) {
+    return make_load_error("key", files.key_path);
+  }
+  return {};
+}
+
+}  // namespace
+
+std::string_view get_role_name(Role role) {
+  switch (role) {
+    case Role::kSplitter:
+      return "splitter";
+    case Role::kAppliance:
+      return "appliance";
+    case Role::kAdmin:
+      return "admin";
+    case Role::kViewer:
+      return "viewer";
+  }
+  std::unreachable();
+}
+
+Result<PeerIdentity> read_certificate_identity(const X509& certificate) {
+  const std::optional<std::string> name = read_subject_field(certificate, NID_commonName);
+  const std::optional<std::string> unit = read_subject_field(certificate, NID_organizationalUnitName);
+  for (const Role role : kRoles) {
+    if (name && unit == get_role_name(role)) return PeerIdentity{.role = role, .name = *name};
+  }
+  return make_error(ErrorCode::kPermissionDenied,
+                    "the certificate's subject needs one CN and one OU of splitter, appliance, admin or viewer");
+}
+
+Result<TlsCredentials> TlsCredentials::load(const TlsFiles& files) {
+  ERR_clear_error();
+  TlsCredentials credentials;
+  credentials.files_ = files;
+  credentials.context_.reset(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SSL_CTX* context = credentials.context_.get();
+  if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
+      SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1 || SSL_CTX_set_num_tickets(context, 0) != 1) {
+    return make_error(ErrorCode::kInternal, "cannot configure TLS 1.3: {}", take_tls_error_reason());
+  }
+  // An encrypted key fails to load instead of prompting on the terminal.
+  SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return -1; });
+  RETURN_IF_ERROR(load_files(context, files));
+  credentials.expiry_time_ =
+      std::min(read_expiry_time(SSL_CTX_get0_certificate(context)), read_authority_expiry_time(context));
+  return credentials;
+}
+
+Status TlsCredentials::reload() {
+  RETURN_IF_ERROR(get_context());
+  ASSIGN_OR_RETURN(*this, load(files_));
+  return {};
+}
+
+Result<PeerIdentity> TlsCredentials::get_identity() const {
+  ASSIGN_OR_RETURN(const SSL_CTX* context, get_context());
+  return read_certificate_identity(*SSL_CTX_get0_certificate(context));
+}
+
+Result<SSL_CTX*> TlsCredentials::get_context() const {
+  if (!context_) return make_error(ErrorCode::kFailedPrecondition, "no TLS files are configured");
+  return context_.get();
+}
+
+}  // namespace tidemark

@@ -1,0 +1,81 @@
+#include "io/worker_pool.h"
+
+#include <pthread.h>
+
+namespace tidemark {
+namespace {
+
+thread_local WorkerPool* current_pool = nullptr;
+
+}  // namespace
+
+WorkerPool::BlockingRegion::BlockingRegion() {
+  if (current_pool == nullptr) return;
+  std::unique_lock lock(current_pool->mutex_);
+  --current_pool->running_count_;
+  current_pool->wake_worker_if_needed(lock);
+}
+
+WorkerPool::BlockingRegion::~BlockingRegion() {
+  if (current_pool == nullptr) return;
+  const std::lock_guard lock(current_pool->mutex_);
+  ++current_pool->running_count_;
+}
+
+WorkerPool::~WorkerPool() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  for (Worker& worker : workers_) worker.wakeup.notify_one();
+  for (Worker& worker : workers_) worker.thread.join();
+}
+
+void WorkerPool::submit_job(Callback job) {
+  std::unique_lock lock(mutex_);
+  jobs_.push_back(std::move(job));
+  wake_worker_if_needed(lock);
+}
+
+void WorkerPool::wake_worker_if_needed(std::unique_lock<std::mutex>& lock) {
+  const bool has_spare_worker = !idle_workers_.empty() || workers_.size() < thread_limit_;
+  if (jobs_.empty() || is_wakeup_in_flight_ || is_stopping_ || running_count_ >= concurrency_ || !has_spare_worker) {
+    lock.unlock();
+    return;
+  }
+  is_wakeup_in_flight_ = true;
+  ++running_count_;
+  if (idle_workers_.empty()) {
+    Worker& worker = workers_.emplace_back();
+    worker.thread = std::thread([this, &worker] { run_worker(worker); });
+    lock.unlock();
+    return;
+  }
+  Worker& worker = *idle_workers_.back();
+  idle_workers_.pop_back();
+  worker.is_idle = false;
+  lock.unlock();
+  worker.wakeup.notify_one();
+}
+
+void WorkerPool::run_worker(Worker& worker) {
+  pthread_setname_np(pthread_self(), "worker");
+  current_pool = this;
+  std::unique_lock lock(mutex_);
+  while (!is_stopping_) {
+    is_wakeup_in_flight_ = false;
+    while (!jobs_.empty() && !is_stopping_ && running_count_ <= concurrency_) {
+      Callback job = std::move(jobs_.front());
+      jobs_.pop_front();
+      wake_worker_if_needed(lock);
+      std::exchange(job, nullptr)();
+      lock.lock();
+    }
+    --running_count_;
+    worker.is_idle = true;
+    idle_workers_.push_back(&worker);
+    worker.wakeup.wait(lock, [&] { return !worker.is_idle || is_stopping_; });
+  }
+}
+
+}  // namespace tidemark

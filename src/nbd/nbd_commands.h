@@ -1,0 +1,27 @@
+// The validation and execution of single NBD requests.
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+
+#include "nbd/nbd_negotiation.h"
+#include "nbd/nbd_protocol.h"
+
+namespace tidemark::nbd {
+
+struct Reply {
+  boost::container::static_vector<uint8_t, sizeof(ChunkHeader) + sizeof(Uint64)> header;
+  Buffer payload;
+};
+
+// A write beyond the end of the export is kNoSpace, and any other invalid request kInvalidArgument.
+Status validate_request(const Request& request, const NegotiatedExport& session);
+
+// Returns an upper bound on the payload bytes of the valid `request` and its reply.
+uint64_t get_payload_bytes(const Request& request);
+
+// `request` is valid, and `payload` holds the data of a write.
+Task<Reply> execute_request(Request request, Buffer payload, const NegotiatedExport& session);
+
+Reply create_error_reply(const Request& request, const Error& error, const NegotiatedExport& session);
+
+}  // namespace tidemark::nbd

@@ -1,0 +1,28 @@
+// The handshake phase of an NBD connection.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "io/byte_stream.h"
+#include "nbd/block_device.h"
+
+namespace tidemark::nbd {
+
+enum class TlsPolicy : uint8_t { kUnsupported, kOptional, kRequired, kEstablished };
+
+struct NegotiatedExport {
+  std::unique_ptr<BlockDevice> device;
+  bool has_structured_replies = false;
+  bool has_allocation_context = false;
+};
+
+// Sends the greeting and returns the client's handshake flags.
+Task<Result<uint32_t>> exchange_greeting(ByteStream& stream);
+
+// Answers options until the client selects an export. Returns nullopt after accepting STARTTLS; the caller then
+// establishes TLS and calls it again. It reads no byte beyond the last option. After an error, close the connection.
+Task<Result<std::optional<NegotiatedExport>>> negotiate_options(ByteStream& stream, ExportCatalog& catalog,
+                                                                uint32_t client_flags, TlsPolicy tls_policy);
+
+}  // namespace tidemark::nbd

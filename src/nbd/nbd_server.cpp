@@ -1,0 +1,108 @@
+#include "nbd/nbd_server.h"
+
+#include "io/address.h"
+#include "io/stream_server.h"
+#include "io/tls_stream.h"
+#include "nbd/nbd_transmission.h"
+
+namespace tidemark {
+namespace {
+
+using nbd::NegotiatedExport;
+using nbd::TlsPolicy;
+
+// A socket that STARTTLS can replace with a TLS stream.
+class UpgradableStream final : public ByteStream {
+ public:
+  explicit UpgradableStream(std::unique_ptr<Socket> socket) : socket_(std::move(socket)) {}
+
+  Task<Result<size_t>> read_some(MutableByteSpan destination) override { return get_stream().read_some(destination); }
+  Task<Status> write_all(std::span<const ByteSpan> parts) override { return get_stream().write_all(parts); }
+  void shut_down() override { get_stream().shut_down(); }
+
+  Task<Status> start_tls(const TlsCredentials& credentials) {
+    tls_stream_.emplace(std::move(socket_));
+    CO_RETURN_IF_ERROR(co_await tls_stream_->run_server_handshake(credentials, ClientCertificate::kRequired));
+    CO_ASSIGN_OR_RETURN(const PeerIdentity peer, tls_stream_->get_peer_identity());
+    if (peer.role == Role::kAdmin || peer.role == Role::kAppliance) co_return {};
+    co_return make_error(ErrorCode::kPermissionDenied,
+                         "NBD requires the admin or appliance role, but name={} has role={}", peer.name,
+                         get_role_name(peer.role));
+  }
+
+  // GnuTLS clients report an error if the connection ends without close_notify.
+  Task<Status> end_tls() {
+    if (!tls_stream_) co_return {};
+    co_return co_await tls_stream_->send_close_notification();
+  }
+
+ private:
+  ByteStream& get_stream() { return tls_stream_ ? static_cast<ByteStream&>(*tls_stream_) : *socket_; }
+
+  std::unique_ptr<Socket> socket_;
+  std::optional<TlsStream> tls_stream_;
+};
+
+class SocketNbdServer final : public NbdServer {
+ public:
+  SocketNbdServer(SystemRuntime& runtime, ExportCatalog& catalog, const NbdServerLimits& limits)
+      : runtime_(runtime), catalog_(catalog), context_(runtime, limits) {}
+
+  Status listen(const std::string& address) {
+    const bool has_credentials = runtime_.get_credentials().get_context().has_value();
+    if (is_local_address(address)) {
+      tls_policy_ = has_credentials ? TlsPolicy::kOptional : TlsPolicy::kUnsupported;
+    } else if (!has_credentials) {
+      return make_error(ErrorCode::kInvalidArgument, "NBD on non-loopback address={} requires TLS files", address);
+    }
+    ASSIGN_OR_RETURN(server_, StreamServer::start(runtime_, address, context_.limits.connection_count,
+                                                  std::bind_front(&SocketNbdServer::serve_connection, this)));
+    return {};
+  }
+
+  Task<> drain() override {
+    context_.is_draining = true;
+    context_.drain_started.notify_all();
+    server_->stop_accepting();
+    co_await server_->wait_until_connections_end();
+  }
+
+ private:
+  Task<> serve_connection(StreamServer& server, std::unique_ptr<Socket> socket) {
+    UpgradableStream stream(std::move(socket));
+    if (const Status status = co_await serve_client(server, stream); !status) server.log_refusal(status.error());
+  }
+
+  Task<Status> serve_client(StreamServer& server, UpgradableStream& stream) {
+    CO_ASSIGN_OR_RETURN(NegotiatedExport session, co_await negotiate_export(server, stream));
+    CO_RETURN_IF_ERROR(co_await nbd::serve_requests(context_, stream, std::move(session)));
+    co_return co_await run_with_timeout(runtime_, context_.limits.transfer_timeout, stream.end_tls());
+  }
+
+  Task<Result<NegotiatedExport>> negotiate_export(StreamServer& server, UpgradableStream& stream) {
+    const StreamServer::EvictionGuard guard(server, stream, context_.limits.negotiation_timeout);
+    CO_ASSIGN_OR_RETURN(const uint32_t client_flags, co_await nbd::exchange_greeting(stream));
+    for (TlsPolicy policy = tls_policy_;; policy = TlsPolicy::kEstablished) {
+      CO_ASSIGN_OR_RETURN(auto session, co_await nbd::negotiate_options(stream, catalog_, client_flags, policy));
+      if (session) co_return std::move(*session);
+      CO_RETURN_IF_ERROR(co_await stream.start_tls(runtime_.get_credentials()));
+    }
+  }
+
+  SystemRuntime& runtime_;
+  ExportCatalog& catalog_;
+  TlsPolicy tls_policy_ = TlsPolicy::kRequired;
+  nbd::TransmissionContext context_;
+  std::unique_ptr<StreamServer> server_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<NbdServer>> NbdServer::start(SystemRuntime& runtime, const std::string& address,
+                                                    ExportCatalog& catalog, NbdServerLimits limits) {
+  auto server = std::make_unique<SocketNbdServer>(runtime, catalog, limits);
+  RETURN_IF_ERROR(server->listen(address));
+  return server;
+}
+
+}  // namespace tidemark

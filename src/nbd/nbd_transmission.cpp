@@ -1,0 +1,169 @@
+#include "nbd/nbd_transmission.h"
+
+#include "nbd/nbd_commands.h"
+#include "nbd/receive_buffer.h"
+
+namespace tidemark::nbd {
+namespace {
+
+// Charged for each request besides its payload, which also bounds their number.
+constexpr uint64_t kRequestOverheadBytes = 4 * kKibibyte;
+// A connection has this much outside the server's total, so that small requests proceed whatever other clients hold.
+constexpr uint64_t kPrivateMemoryBytes = 256 * kKibibyte;
+
+// While it exists, the connection holds memory and waits for its client. It is closed if that takes longer than
+// transfer_timeout while other connections wait for memory. Otherwise a paused client keeps its connection.
+class StallGuard {
+ public:
+  StallGuard(TransmissionContext& context, ByteStream& stream) : context_(context), stream_(stream) { restart_timer(); }
+  StallGuard(const StallGuard&) = delete;
+
+ private:
+  void restart_timer() {
+    timer_ = context_.runtime.start_timer(context_.limits.transfer_timeout, [this] {
+      const bool has_waiters = !context_.total_memory.try_acquire(0);
+      if (has_waiters) stream_.shut_down();
+      restart_timer();
+    });
+  }
+
+  TransmissionContext& context_;
+  ByteStream& stream_;
+  std::unique_ptr<Timer> timer_;
+};
+
+class Transmission {
+ public:
+  Transmission(TransmissionContext& context, ByteStream& stream, NegotiatedExport session)
+      : context_(context), stream_(stream), session_(std::move(session)) {}
+
+  Task<Status> run() {
+    sender_.spawn(send_replies());
+    const Status status = co_await wait_for_first(wait_for_drain(), receive_requests());
+    co_await requests_.wait_until_empty();
+    session_.device.reset();
+    if (!co_await wait_until(context_.runtime, replies_sent_, context_.limits.transfer_timeout,
+                             [this] { return queued_replies_.empty() && replies_in_flight_.empty(); })) {
+      co_return make_error(ErrorCode::kTimeout, "the NBD client did not read its last replies");
+    }
+    co_return status;
+  }
+
+ private:
+  // Held from before a request's payload is read until its reply is sent.
+  struct MemoryReservation {
+    Semaphore::Reservation connection_share;
+    Semaphore::Reservation server_share;
+  };
+
+  struct PendingReply {
+    Reply reply;
+    MemoryReservation memory;
+  };
+
+  Task<Status> wait_for_drain() {
+    while (!context_.is_draining) co_await context_.drain_started.wait();
+    co_return {};
+  }
+
+  Task<Status> receive_requests() {
+    while (send_status_) {
+      Request request{};
+      if (input_.get_available_bytes() < sizeof(request)) CO_RETURN_IF_ERROR(co_await input_.fill(sizeof(request)));
+      input_.copy_to(get_object_bytes(request));
+      if (request.magic != kRequestMagic) {
+        co_return make_error(ErrorCode::kInvalidArgument, "invalid NBD request magic={:#x}", request.magic.value());
+      }
+      if (request.command == kCommandDisconnect) co_return {};
+      const Status validity = validate_request(request, session_);
+      CO_RETURN_IF_ERROR(co_await (validity ? start_request(request) : refuse_request(request, validity.error())));
+    }
+    co_return send_status_;
+  }
+
+  Task<Status> start_request(Request request) {
+    MemoryReservation memory = co_await reserve_memory(get_payload_bytes(request));
+    Buffer payload;
+    if (request.command == kCommandWrite) {
+      if (input_.get_available_bytes() < request.length) {
+        const StallGuard guard(context_, stream_);
+        CO_RETURN_IF_ERROR(co_await input_.fill(request.length));
+      }
+      payload = input_.take_slice(request.length);
+    }
+    requests_.spawn(complete_request(execute_request(request, std::move(payload), session_), std::move(memory)));
+    co_return {};
+  }
+
+  Task<Status> refuse_request(Request request, Error error) {
+    if (request.command == kCommandWrite) CO_RETURN_IF_ERROR(co_await input_.discard(request.length));
+    queue_reply(create_error_reply(request, error, session_), co_await reserve_memory(0));
+    co_return {};
+  }
+
+  Task<MemoryReservation> reserve_memory(uint64_t payload_bytes) {
+    const uint64_t bytes = payload_bytes + kRequestOverheadBytes;
+    if (bytes <= kPrivateMemoryBytes) {
+      if (auto reservation = private_memory_.try_acquire(bytes)) co_return MemoryReservation{std::move(*reservation)};
+      // Waiting for the connection's own requests is faster than queueing behind other clients.
+      if (!context_.total_memory.try_acquire(bytes))
+        co_return MemoryReservation{co_await private_memory_.acquire(bytes)};
+    }
+    Semaphore::Reservation connection_share = co_await connection_memory_.acquire(bytes);
+    co_return MemoryReservation{std::move(connection_share), co_await context_.total_memory.acquire(bytes)};
+  }
+
+  Task<> complete_request(Task<Reply> execution, MemoryReservation memory) {
+    Reply reply = co_await std::move(execution);
+    queue_reply(std::move(reply), std::move(memory));
+  }
+
+  void queue_reply(Reply reply, MemoryReservation memory) {
+    queued_replies_.push_back({std::move(reply), std::move(memory)});
+    reply_queued_.notify_all();
+  }
+
+  // After a failure, it drops the replies.
+  Task<> send_replies() {
+    std::vector<ByteSpan> parts;
+    while (true) {
+      while (queued_replies_.empty()) co_await reply_queued_.wait();
+      replies_in_flight_.swap(queued_replies_);
+      parts.clear();
+      for (const auto& [reply, memory] : replies_in_flight_) {
+        parts.emplace_back(reply.header.data(), reply.header.size());
+        parts.push_back(reply.payload.get_span());
+      }
+      if (send_status_) {
+        const StallGuard guard(context_, stream_);
+        send_status_ = co_await stream_.write_all(parts);
+        if (!send_status_) stream_.shut_down();
+      }
+      replies_in_flight_.clear();
+      replies_sent_.notify_all();
+    }
+  }
+
+  TransmissionContext& context_;
+  ByteStream& stream_;
+  NegotiatedExport session_;
+  ReceiveBuffer input_{stream_};
+  Semaphore private_memory_{kPrivateMemoryBytes};
+  Semaphore connection_memory_{context_.limits.connection_bytes};
+  std::vector<PendingReply> queued_replies_;
+  std::vector<PendingReply> replies_in_flight_;
+  Status send_status_;
+  Signal reply_queued_;
+  Signal replies_sent_;
+  TaskScope requests_;
+  TaskScope sender_;
+};
+
+}  // namespace
+
+Task<Status> serve_requests(TransmissionContext& context, ByteStream& stream, NegotiatedExport session) {
+  Transmission transmission(context, stream, std::move(session));
+  co_return co_await transmission.run();
+}
+
+}  // namespace tidemark::nbd

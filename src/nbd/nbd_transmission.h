@@ -1,0 +1,26 @@
+// The transmission phase of an NBD connection: concurrent requests in bounded memory.
+#pragma once
+
+#include "io/runtime.h"
+#include "nbd/nbd_negotiation.h"
+#include "nbd/nbd_server.h"
+
+namespace tidemark::nbd {
+
+// What the connections of one server share. It must outlive them.
+struct TransmissionContext {
+  TransmissionContext(Runtime& server_runtime, const NbdServerLimits& server_limits)
+      : runtime(server_runtime), limits(server_limits), total_memory(limits.total_bytes) {}
+
+  Runtime& runtime;
+  const NbdServerLimits limits;
+  Semaphore total_memory;
+  bool is_draining = false;
+  Signal drain_started;
+};
+
+// Serves requests until the client disconnects, violates the protocol or the server drains. Every started request has
+// finished on return.
+Task<Status> serve_requests(TransmissionContext& context, ByteStream& stream, NegotiatedExport session);
+
+}  // namespace tidemark::nbd
