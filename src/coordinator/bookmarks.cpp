@@ -1,0 +1,140 @@
+#include "coordinator/bookmarks.h"
+
+#include <algorithm>
+
+#include "coordinator/admin_limits.h"
+#include "coordinator/arguments.h"
+#include "coordinator/disk_space.h"
+#include "coordinator/pins.h"
+#include "coordinator/point_resolver.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+constexpr Duration kDefaultBookmarkTimeout = 60s;
+
+using Bookmark = Versioned<pb::BookmarkRecord>;
+
+Gsn get_bookmark_gsn(const Bookmark& bookmark) { return from_proto(bookmark->point().gsn()); }
+
+Status check_name_is_available(const GroupContext& group, const std::string& name) {
+  RETURN_IF_ERROR(validate_name("bookmark", name));
+  if (name == kLatestPointName || parse_gsn(name)) {
+    return make_error(ErrorCode::kInvalidArgument, "bookmark name={} already denotes a point; choose another", name);
+  }
+  if (group.store.get_bookmark(name).exists()) {
+    return make_error(ErrorCode::kAlreadyExists, "bookmark={} exists in group={}; delete it or choose another name", name,
+                      group.get_name());
+  }
+  return {};
+}
+
+Status check_hold_is_allowed(const GroupContext& group, const pb::Retention& retention) {
+  const auto is_hold = [](const Pin& pin) { return pin.name().starts_with(kBookmarkPinPrefix); };
+  if (static_cast<size_t>(std::ranges::count_if(retention.pins(), is_hold)) >= kMaximumHeldBookmarkCount) {
+    return make_error(ErrorCode::kLimitExceeded, "group={} has reached the limit of {} held bookmarks; delete one",
+                      group.get_name(), kMaximumHeldBookmarkCount);
+  }
+  return check_space_for_pin(group);
+}
+
+// At the limit, deletes the oldest bookmark whose point is trimmed.
+Status reserve_bookmark_slot(GroupContext& group, GroupDraft& draft) {
+  std::vector<Bookmark> bookmarks = group.store.list_bookmarks();
+  if (bookmarks.size() < kMaximumBookmarkCount) return {};
+  std::ranges::stable_sort(bookmarks, {}, get_bookmark_gsn);
+  const auto trimmed = std::ranges::find_if(bookmarks, [&](const Bookmark& bookmark) {
+    return !group.copies.get_points().is_offered(get_bookmark_gsn(bookmark));
+  });
+  if (trimmed == bookmarks.end()) {
+    return make_error(ErrorCode::kLimitExceeded, "group={} has reached the limit of {} bookmarks; delete one",
+                      group.get_name(), kMaximumBookmarkCount);
+  }
+  draft.other_keys.writes.push_back(make_delete(trimmed->key));
+  return {};
+}
+
+Json describe_bookmark(const std::string& name, Point point) {
+  Json result = describe_point(point);
+  result["name"] = name;
+  return result;
+}
+
+}  // namespace
+
+void add_bookmark(GroupContext& group, GroupDraft& draft, const std::string& name, Point point, Duration hold) {
+  pb::BookmarkRecord record;
+  record.set_name(name);
+  *record.mutable_point() = to_proto(point);
+  if (hold > Duration::zero()) {
+    record.set_hold_end_us((group.store.get_elapsed_time() + hold).count());
+    set_pin(draft.retention.edit_value(), make_pin(kBookmarkPinPrefix + name, point));
+    // Storing the state saves the elapsed time to which hold_end_us is relative.
+    draft.state.edit_value();
+  }
+  draft.other_keys.writes.push_back(make_put(group.store.get_bookmark(name).key, record));
+}
+
+Task<Result<Json>> create_bookmark(GroupContext& group, AdminRequest request) {
+  const std::string name = request.get_argument("name");
+  CO_RETURN_IF_ERROR(check_name_is_available(group, name));
+  CO_ASSIGN_OR_RETURN(const Duration hold, parse_duration_argument(request, "hold", Duration::zero()));
+  CO_ASSIGN_OR_RETURN(const Duration timeout, parse_duration_argument(request, "timeout", kDefaultBookmarkTimeout));
+  CO_ASSIGN_OR_RETURN(const Point captured, co_await capture_point(group, {}, timeout));
+  Point point;
+  CO_RETURN_IF_ERROR(co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
+    const OfferedPoints& points = group.copies.get_points();
+    const Point latest = points.find_latest_point().value_or(captured);
+    // A small journal can trim the captured point at once. A later point of its term also holds the writes.
+    point = !points.is_offered(captured.gsn) && latest.gsn.term == captured.gsn.term ? latest : captured;
+    RETURN_IF_ERROR(check_point_is_offered(group, point.gsn, {}));
+    RETURN_IF_ERROR(check_name_is_available(group, name));
+    if (hold > Duration::zero()) RETURN_IF_ERROR(check_hold_is_allowed(group, *draft.retention));
+    RETURN_IF_ERROR(reserve_bookmark_slot(group, draft));
+    add_bookmark(group, draft, name, point, hold);
+    return {};
+  }));
+  co_return describe_bookmark(name, point);
+}
+
+Task<Result<Json>> list_bookmarks(GroupContext& group, AdminRequest /*request*/) {
+  CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
+  std::vector<Bookmark> bookmarks = group.store.list_bookmarks();
+  std::ranges::stable_sort(bookmarks, {}, get_bookmark_gsn);
+  Json entries = Json::array();
+  for (const Bookmark& bookmark : bookmarks) {
+    Json entry = describe_bookmark(bookmark->name(), from_proto(bookmark->point()));
+    entry["offered"] = group.copies.get_points().is_offered(get_bookmark_gsn(bookmark));
+    const Duration remaining_hold = Duration(bookmark->hold_end_us()) - group.store.get_elapsed_time();
+    entry["hold_remaining_seconds"] = to_seconds(std::max(remaining_hold, Duration::zero()));
+    entries.push_back(std::move(entry));
+  }
+  co_return Json{{"bookmarks", std::move(entries)}};
+}
+
+Task<Result<Json>> delete_bookmark(GroupContext& group, AdminRequest request) {
+  const std::string name = request.get_argument("name");
+  CO_RETURN_IF_ERROR(co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
+    const Bookmark bookmark = group.store.get_bookmark(name);
+    if (!bookmark.exists()) {
+      return make_error(ErrorCode::kNotFound, "bookmark={} does not exist in group={}", name, group.get_name());
+    }
+    draft.other_keys.writes.push_back(make_delete(bookmark.key));
+    remove_pin(draft.retention.edit_value(), kBookmarkPinPrefix + name);
+    return {};
+  }));
+  co_return Json{{"name", name}};
+}
+
+void release_expired_holds(const GroupContext& group, GroupDraft& draft) {
+  const auto retention = group.store.get_retention();
+  for (const Pin& pin : retention->pins()) {
+    if (!pin.name().starts_with(kBookmarkPinPrefix)) continue;
+    const Bookmark bookmark = group.store.get_bookmark(pin.name().substr(kBookmarkPinPrefix.size()));
+    if (Duration(bookmark->hold_end_us()) <= group.store.get_elapsed_time()) {
+      remove_pin(draft.retention.edit_value(), pin.name());
+    }
+  }
+}
+
+}  // namespace tidemark::coordinator

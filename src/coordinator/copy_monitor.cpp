@@ -1,0 +1,224 @@
+#include "coordinator/copy_monitor.h"
+
+#include <algorithm>
+
+#include "coordinator/history_withdrawal.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+constexpr Duration kWatchHold = 1s;
+constexpr Duration kReplyTimeout = 2s;
+constexpr Duration kPollDelay = 20ms;
+constexpr Duration kFastPollDelay = 3ms;
+constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kPlacementCheckInterval = 500ms;
+
+}  // namespace
+
+CopyMonitor::CopyMonitor(ApplianceContext& appliance, GroupStore& store, Signal& changed)
+    : appliance_(appliance),
+      store_(store),
+      changed_(changed),
+      point_advance_time_(appliance.runtime.get_monotonic_time()) {
+  tasks_.spawn(follow_placement());
+}
+
+const OfferedPoints& CopyMonitor::get_points() {
+  const auto spec = store_.get_spec();
+  const auto state = store_.get_state();
+  if (spec.revision != spec_revision_ || state.revision != state_revision_) {
+    points_.set_streams(*spec, *state);
+    spec_revision_ = spec.revision;
+    state_revision_ = state.revision;
+  }
+  if (const auto retention = store_.get_retention(); retention.revision != retention_revision_) {
+    points_.set_retention(*retention);
+    retention_revision_ = retention.revision;
+  }
+  return points_;
+}
+
+const CopyMonitor::ApplianceReport* CopyMonitor::find_report(const std::string& appliance) const {
+  const auto report = reports_.find(appliance);
+  return report == reports_.end() || !appliance_.membership.is_alive(appliance) ? nullptr : &report->second;
+}
+
+const CopyReport* CopyMonitor::find_copy(StreamId stream_id, const std::string& appliance) const {
+  const ApplianceReport* report = find_report(appliance);
+  if (report == nullptr) return nullptr;
+  const auto index = report->copy_indexes.find(stream_id);
+  return index == report->copy_indexes.end() ? nullptr : &report->reply.copies(index->second);
+}
+
+size_t CopyMonitor::count_healthy_copies(StreamId stream_id) const {
+  const auto copy_set = store_.get_copy_set(stream_id);
+  return std::ranges::count_if(copy_set->in_sync(), [&](const std::string& appliance) {
+    const CopyReport* copy = find_copy(stream_id, appliance);
+    return copy != nullptr && copy->is_in_sync();
+  });
+}
+
+bool CopyMonitor::is_served(StreamId stream_id) const {
+  const CopyReport* copy = find_copy(stream_id, store_.get_copy_set(stream_id)->primary());
+  return copy != nullptr && copy->has_summary();
+}
+
+JournalFootprint CopyMonitor::get_footprint() const {
+  const auto spec = store_.get_spec();
+  const auto retention = store_.get_retention();
+  JournalFootprint footprint;
+  for (const pb::StreamSpec& stream : spec->streams()) {
+    const auto usage = usages_.find(stream.id());
+    if (usage == usages_.end()) continue;
+    const Gsn trim_gsn = get_stream_gsn(retention->trim_cut(), stream.id());
+    uint64_t retained_bytes = usage->second.log_bytes;
+    for (const LogSegment& segment : usage->second.segments) {
+      if (segment.last_gsn <= trim_gsn) {
+        retained_bytes -= std::min(segment.bytes, retained_bytes);
+      } else {
+        footprint.segments.push_back(segment);
+      }
+    }
+    footprint.total_bytes += usage->second.log_bytes;
+    footprint.retained_bytes += retained_bytes;
+  }
+  return footprint;
+}
+
+Task<Status> CopyMonitor::wait_for_summaries(HostSet excluded_hosts, Duration timeout) {
+  const auto list_unknown_streams = [&] { return get_points().list_unknown_streams(excluded_hosts); };
+  if (co_await wait_until(appliance_.runtime, changed_, timeout, [&] { return list_unknown_streams().empty(); })) {
+    co_return Status{};
+  }
+  co_return make_error(ErrorCode::kUnavailable,
+                       "no copy of the volumes of hosts={} is available; start their recovery appliances, or pass "
+                       "--exclude-host where the command has it",
+                       format_names(list_stream_hosts(*store_.get_spec(), list_unknown_streams())));
+}
+
+Task<Result<uint32_t>> CopyMonitor::refresh_summaries(std::vector<StreamId> stream_ids) {
+  // A primary of the view that is current now has everything that was committed in earlier views.
+  CO_RETURN_IF_ERROR(co_await appliance_.mirror.synchronize());
+  std::vector<Task<Result<pb::WatchCopies::Reply>>> calls;
+  for (const std::string& appliance : appliances_) {
+    if (appliance_.membership.is_alive(appliance)) calls.push_back(fetch_report(appliance, 0, Duration::zero()));
+  }
+  std::set<StreamId> stale_stream_ids(stream_ids.begin(), stream_ids.end());
+  uint32_t client_count = 0;
+  for (const Result<pb::WatchCopies::Reply>& reply : co_await wait_for_all(std::move(calls))) {
+    if (!reply) continue;
+    client_count += reply->volume_client_count();
+    for (const CopyReport& copy : reply->copies()) {
+      if (is_from_current_primary(copy) && has_adopted_history(copy)) stale_stream_ids.erase(copy.stream_id());
+    }
+  }
+  if (!stale_stream_ids.empty()) {
+    co_return make_error(ErrorCode::kUnavailable, "stream={:x} has no reconciled primary", *stale_stream_ids.begin());
+  }
+  co_return client_count;
+}
+
+Task<> CopyMonitor::follow_placement() {
+  while (true) {
+    const auto spec = store_.get_spec();
+    appliances_.clear();
+    for (const pb::StreamSpec& stream : spec->streams()) {
+      const auto copy_set = store_.get_copy_set(stream.id());
+      appliances_.insert(stream.appliances().begin(), stream.appliances().end());
+      appliances_.insert(copy_set->in_sync().begin(), copy_set->in_sync().end());
+    }
+    for (const std::string& appliance : appliances_) {
+      if (watched_appliances_.insert(appliance).second) tasks_.spawn(watch_appliance(appliance));
+    }
+    co_await sleep_for(appliance_.runtime, kPlacementCheckInterval);
+  }
+}
+
+Task<> CopyMonitor::watch_appliance(std::string appliance) {
+  uint64_t known_version = 0;
+  while (appliances_.contains(appliance)) {
+    Result<pb::WatchCopies::Reply> reply = co_await fetch_report(appliance, known_version, kWatchHold);
+    known_version = reply ? reply->version() : 0;
+    if (reply) {
+      store_report(appliance, std::move(*reply));
+    } else {
+      reports_.erase(appliance);
+    }
+    changed_.notify_all();
+    const Duration poll_delay = is_polling_fast_ ? kFastPollDelay : kPollDelay;
+    co_await sleep_for(appliance_.runtime, reply ? poll_delay : kRetryDelay);
+  }
+  reports_.erase(appliance);
+  watched_appliances_.erase(appliance);
+}
+
+Task<Result<pb::WatchCopies::Reply>> CopyMonitor::fetch_report(std::string appliance, uint64_t known_version,
+                                                               Duration hold) {
+  pb::WatchCopies request;
+  request.set_group(store_.get_group_name());
+  request.set_known_version(known_version);
+  request.set_hold_us(hold.count());
+  if (const ApplianceReport* report = find_report(appliance)) {
+    const OfferedPoints& points = get_points();
+    for (const CopyReport& copy : report->reply.copies()) {
+      if (!copy.has_summary()) continue;
+      (*request.mutable_known_ranges())[copy.stream_id()] = to_proto(points.get_last_covered_gsn(copy.stream_id()));
+    }
+  }
+  RpcCaller& route = appliance_.router.get_appliance_route(Site::kRecovery, appliance);
+  CO_ASSIGN_OR_RETURN(pb::WatchCopies::Reply reply, co_await route.call(request, hold + kReplyTimeout));
+  co_await apply_summaries(reply);
+  co_return reply;
+}
+
+bool CopyMonitor::has_adopted_history(const CopyReport& copy) const {
+  const auto state = store_.get_state();
+  const auto history = state->history_ids().find(copy.stream_id());
+  return history != state->history_ids().end() && history->second == copy.history_id();
+}
+
+bool CopyMonitor::is_from_current_primary(const CopyReport& copy) const {
+  return copy.has_summary() && copy.view() >= store_.get_copy_set(copy.stream_id())->view();
+}
+
+Task<> CopyMonitor::adopt_history_ids(const pb::WatchCopies::Reply& reply) {
+  const auto is_new_history = [&](const CopyReport& copy) {
+    return is_from_current_primary(copy) && !has_adopted_history(copy);
+  };
+  if (std::ranges::none_of(reply.copies(), is_new_history)) co_return;
+  // After a failure the summaries are ignored, and the next report repeats this.
+  if (co_await appliance_.mirror.synchronize()) co_await record_history_ids(appliance_, store_);
+}
+
+Task<> CopyMonitor::apply_summaries(const pb::WatchCopies::Reply& reply) {
+  co_await adopt_history_ids(reply);
+  const Semaphore::Reservation lock = co_await apply_mutex_.acquire();
+  get_points();
+  for (const CopyReport& copy : reply.copies()) {
+    if (copy.has_summary() && has_adopted_history(copy)) points_.apply_summary(copy.stream_id(), copy.summary());
+  }
+  if (const std::optional<Point> latest = points_.find_latest_point()) {
+    if (latest_gsn_ && latest->gsn > *latest_gsn_) point_advance_time_ = appliance_.runtime.get_monotonic_time();
+    if (points_.list_unknown_streams().empty()) latest_gsn_ = latest->gsn;
+  } else if (points_.list_unknown_streams().empty()) {
+    latest_gsn_ = Gsn{};
+  }
+}
+
+void CopyMonitor::store_report(const std::string& appliance, pb::WatchCopies::Reply reply) {
+  ApplianceReport report{.reply = std::move(reply)};
+  for (int index = 0; index < report.reply.copies_size(); ++index) {
+    CopyReport& copy = *report.reply.mutable_copies(index);
+    report.copy_indexes[copy.stream_id()] = index;
+    if (!copy.has_summary()) continue;
+    copy.mutable_summary()->Clear();
+    StreamUsage& usage = usages_[copy.stream_id()] = {.log_bytes = copy.log_bytes()};
+    for (const pb::WatchCopies::Reply::TrimCandidate& candidate : copy.candidates()) {
+      usage.segments.push_back({copy.stream_id(), from_proto(candidate.last_gsn()), candidate.bytes()});
+    }
+  }
+  reports_[appliance] = std::move(report);
+}
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,87 @@
+// Follows the copies of a group's streams on the recovery appliances, and keeps the offered points current.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "coordinator/group_store.h"
+#include "coordinator/offered_points.h"
+#include "coordinator/trim_plan.h"
+
+namespace tidemark::coordinator {
+
+using CopyReport = pb::WatchCopies::Reply::Copy;
+
+class CopyMonitor {
+ public:
+  struct ApplianceReport {
+    pb::WatchCopies::Reply reply;  // The summaries that it had are present but empty.
+    std::map<StreamId, int> copy_indexes;
+  };
+
+  // Notifies `changed` after every report.
+  CopyMonitor(ApplianceContext& appliance, GroupStore& store, Signal& changed);
+
+  // The result agrees with the store's current values until the caller suspends.
+  const OfferedPoints& get_points();
+  // The time since the newest offered point advanced, or else since this coordinator started.
+  Duration get_point_age() const { return appliance_.runtime.get_monotonic_time() - point_advance_time_; }
+
+  // These two return nullptr if the appliance is down or has not answered the last request.
+  const ApplianceReport* find_report(const std::string& appliance) const;
+  const CopyReport* find_copy(StreamId stream_id, const std::string& appliance) const;
+  // The appliances that hold or should hold a copy.
+  const std::set<std::string>& get_appliances() const { return appliances_; }
+  // Counts the copies that are up, reconciled and in the stream's in-sync set.
+  size_t count_healthy_copies(StreamId stream_id) const;
+  // Whether the stream's primary is up and reconciled.
+  bool is_served(StreamId stream_id) const;
+  JournalFootprint get_footprint() const;
+
+  // Waits until no stream outside `excluded_hosts` is unknown; kUnavailable names the hosts of those that still are.
+  Task<Status> wait_for_summaries(HostSet excluded_hosts, Duration timeout);
+  // On success, the summaries of `stream_ids` include every batch that was committed before the call. Returns the
+  // number of NBD clients of the group's failed-over volumes.
+  Task<Result<uint32_t>> refresh_summaries(std::vector<StreamId> stream_ids);
+  // No further point becomes offered while the reservation is held.
+  Task<Semaphore::Reservation> freeze_points() { return apply_mutex_.acquire(); }
+
+  // Shortens the delay between reports while the journal turns over quickly.
+  void set_fast_polling(bool is_enabled) { is_polling_fast_ = is_enabled; }
+
+ private:
+  struct StreamUsage {
+    uint64_t log_bytes = 0;
+    std::vector<LogSegment> segments;
+  };
+
+  Task<> follow_placement();
+  Task<> watch_appliance(std::string appliance);
+  Task<Result<pb::WatchCopies::Reply>> fetch_report(std::string appliance, uint64_t known_version, Duration hold);
+  Task<> apply_summaries(const pb::WatchCopies::Reply& reply);
+  Task<> adopt_history_ids(const pb::WatchCopies::Reply& reply);
+  bool has_adopted_history(const CopyReport& copy) const;
+  bool is_from_current_primary(const CopyReport& copy) const;
+  void store_report(const std::string& appliance, pb::WatchCopies::Reply reply);
+
+  ApplianceContext& appliance_;
+  GroupStore& store_;
+  Signal& changed_;
+  OfferedPoints points_;
+  int64_t spec_revision_ = -1;
+  int64_t state_revision_ = -1;
+  int64_t retention_revision_ = -1;
+  std::optional<Gsn> latest_gsn_;
+  MonotonicTime point_advance_time_;
+  std::set<std::string> appliances_;
+  std::set<std::string> watched_appliances_;
+  std::map<std::string, ApplianceReport> reports_;
+  std::map<StreamId, StreamUsage> usages_;  // From each stream's last known primary.
+  bool is_polling_fast_ = false;
+  Semaphore apply_mutex_;
+  TaskScope tasks_;
+};
+
+}  // namespace tidemark::coordinator

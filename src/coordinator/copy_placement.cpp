@@ -1,0 +1,183 @@
+#include "coordinator/copy_placement.h"
+
+#include <algorithm>
+
+#include "coordinator/pins.h"
+#include "protocol/group_spec.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+// An appliance that returns sooner catches up from the log instead of being replaced.
+constexpr Duration kReplacementDowntime = 30s;
+
+std::set<std::string> list_available_appliances(const ApplianceContext& appliance) {
+  std::set<std::string> names;
+  for (const pb::ApplianceRecord& record : appliance.membership.list_available_appliances()) names.insert(record.name());
+  return names;
+}
+
+Versioned<pb::ApplianceRecord> get_appliance_record(const ApplianceContext& appliance, const std::string& name) {
+  return appliance.mirror.get_value<pb::ApplianceRecord>(kAppliancePrefix + name);
+}
+
+bool is_in_sync(const pb::CopySet& copy_set, const std::string& appliance) {
+  return std::ranges::count(copy_set.in_sync(), appliance) > 0;
+}
+
+bool needs_replacement(const GroupContext& group, StreamId stream_id, const std::string& name) {
+  const ApplianceContext& appliance = group.appliance;
+  const auto record = get_appliance_record(appliance, name);
+  if (!record.exists() || record->is_draining()) return true;
+  if (appliance.membership.is_alive(name)) return false;
+  if (appliance.mirror.get_value<pb::TransactionMarker>(get_lost_copy_key(stream_id, name)).exists()) return true;
+  // The appliance may have the only copy of committed data, and a replacement would have nothing to rebuild from.
+  const bool is_indispensable = is_in_sync(*group.store.get_copy_set(stream_id), name) && !group.copies.is_served(stream_id);
+  return !is_indispensable && appliance.membership.get_downtime(name) >= kReplacementDowntime;
+}
+
+// Returns `stream` with the appliances that it should have.
+pb::StreamSpec repair_stream(const GroupContext& group, pb::StreamSpec stream, size_t copy_count, Placement& placement) {
+  std::vector<std::string> unsuitable;
+  for (const std::string& name : stream.appliances()) {
+    if (needs_replacement(group, stream.id(), name)) unsuitable.push_back(name);
+  }
+  placement.add_copies(stream, copy_count + unsuitable.size());
+  // Without a replacement, a copy on an unsuitable appliance is better than none, unless that appliance was removed.
+  for (const std::string& name : unsuitable) {
+    const size_t minimum_count = get_appliance_record(group.appliance, name).exists() ? copy_count : 1;
+    if (static_cast<size_t>(stream.appliances_size()) <= minimum_count) continue;
+    erase_elements(*stream.mutable_appliances(), [&](const std::string& entry) { return entry == name; });
+  }
+  // A lower journal_copies removes only spare copies, and only while all are healthy.
+  if (group.copies.count_healthy_copies(stream.id()) >= static_cast<size_t>(stream.appliances_size())) {
+    while (static_cast<size_t>(stream.appliances_size()) > copy_count) stream.mutable_appliances()->RemoveLast();
+  }
+  return stream;
+}
+
+bool needs_repair(const GroupContext& group, const pb::StreamSpec& stream, size_t copy_count) {
+  return static_cast<size_t>(stream.appliances_size()) != copy_count ||
+         std::ranges::any_of(stream.appliances(), [&](const auto& name) { return needs_replacement(group, stream.id(), name); });
+}
+
+// Returns the streams that may move, or none while any copy at the site is missing or moving. Every coordinator derives
+// the same list from the same etcd revision, so they agree on a single move.
+std::vector<const pb::StreamSpec*> list_movable_streams(const ApplianceContext& appliance,
+                                                        const std::vector<Versioned<pb::GroupSpec>>& specs) {
+  std::set<std::string> groups_with_images;
+  for (const auto& image : appliance.mirror.list_values<pb::ImageRecord>(kImagePrefix)) groups_with_images.insert(image->group());
+  std::vector<const pb::StreamSpec*> streams;
+  for (const auto& spec : specs) {
+    // A move can change the URIs of images and failed-over volumes.
+    const bool is_movable = spec->serving_site() == pb::SERVING_SITE_SOURCE && !spec->has_restore() &&
+                            !groups_with_images.contains(spec->name());
+    for (const pb::StreamSpec& stream : spec->streams()) {
+      const auto copy_set = appliance.mirror.get_value<pb::CopySet>(kCopySetPrefix + format_id(stream.id()));
+      const auto is_alive = [&](const std::string& name) { return appliance.membership.is_alive(name); };
+      if (!std::ranges::is_permutation(copy_set->in_sync(), stream.appliances()) || !std::ranges::all_of(stream.appliances(), is_alive)) {
+        return {};
+      }
+      if (is_movable && is_active(stream)) streams.push_back(&stream);
+    }
+  }
+  return streams;
+}
+
+Task<Status> commit_lost_copy_keys(GroupContext& group, std::string name, std::vector<StreamId> stream_ids) {
+  constexpr size_t kKeysPerTransaction = kMaximumTransactionOperations / 2;
+  for (size_t start = 0; start < stream_ids.size(); start += kKeysPerTransaction) {
+    CO_RETURN_IF_ERROR(co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
+      for (size_t index = start; index < std::min(start + kKeysPerTransaction, stream_ids.size()); ++index) {
+        draft.other_keys.writes.push_back({get_lost_copy_key(stream_ids[index], name), ""});
+      }
+      return {};
+    }));
+  }
+  co_return Status{};
+}
+
+}  // namespace
+
+Placement create_placement(const ApplianceContext& appliance, const pb::GroupSpec& spec) {
+  Placement placement(list_available_appliances(appliance));
+  placement.count_own_group(spec);
+  for (const auto& other : appliance.mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
+    if (other->name() != spec.name()) placement.count_other_group(*other);
+  }
+  return placement;
+}
+
+Json describe_copy_count(const ApplianceContext& appliance, const pb::GroupSpec& spec) {
+  const uint32_t configured_count = spec.settings().journal_copies();
+  uint32_t copy_count = configured_count;
+  for (const pb::StreamSpec& stream : spec.streams()) copy_count = std::min<uint32_t>(copy_count, stream.appliances_size());
+  Json fields = {{"journal_copies", copy_count}, {"configured_journal_copies", configured_count}};
+  if (copy_count < configured_count) {
+    fields["warnings"] = {fmt::format("journal_copies={} is limited to {}: the recovery site has {} available appliances",
+                                      configured_count, copy_count, list_available_appliances(appliance).size())};
+  }
+  return fields;
+}
+
+Task<Status> repair_placement(GroupContext& group) {
+  size_t changed_count = 0;
+  CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
+    const size_t copy_count = draft.spec->settings().journal_copies();
+    std::optional<Placement> placement;
+    changed_count = 0;
+    for (int index = 0; index < draft.spec->streams_size(); ++index) {
+      const pb::StreamSpec& stream = draft.spec->streams(index);
+      if (!needs_repair(group, stream, copy_count)) continue;
+      if (!placement) placement = create_placement(group.appliance, *draft.spec);
+      pb::StreamSpec repaired = repair_stream(group, stream, copy_count, *placement);
+      if (std::ranges::equal(repaired.appliances(), stream.appliances())) continue;
+      *draft.spec.edit_value().mutable_streams(index) = std::move(repaired);
+      ++changed_count;
+    }
+    return {};
+  }));
+  if (changed_count > 0) {
+    TIDEMARK_PROBE("coordinator_placement_repaired");
+    group.record_event("placement_changed", fmt::format("the copies of stream_count={} streams were reassigned", changed_count));
+  }
+  co_return Status{};
+}
+
+Task<Status> rebalance_placement(GroupContext& group) {
+  std::optional<CopyMove> move;
+  CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
+    const auto specs = group.appliance.mirror.list_values<pb::GroupSpec>(kGroupPrefix);
+    move = create_placement(group.appliance, *draft.spec).find_rebalancing_move(list_movable_streams(group.appliance, specs));
+    if (move && find_stream(*draft.spec, move->stream_id) == nullptr) move.reset();
+    if (!move) return {};
+    pb::StreamSpec& stream = *std::ranges::find(*draft.spec.edit_value().mutable_streams(), move->stream_id, &pb::StreamSpec::id);
+    std::ranges::replace(*stream.mutable_appliances(), move->from_appliance, move->to_appliance);
+    return {};
+  }));
+  if (move) {
+    TIDEMARK_PROBE("coordinator_copy_rebalanced");
+    group.record_event("copy_moved", fmt::format("a copy of stream={:x} moves from appliance={} to appliance={}",
+                                                 move->stream_id, move->from_appliance, move->to_appliance));
+  }
+  co_return Status{};
+}
+
+Task<Result<Json>> declare_copies_lost(GroupContext& group, AdminRequest request) {
+  const std::string name = request.get_argument("appliance");
+  const auto spec = group.store.get_spec();
+  std::vector<StreamId> stream_ids;
+  for (const pb::StreamSpec& stream : spec->streams()) {
+    const CopyReport* copy = group.copies.find_copy(stream.id(), name);
+    const bool is_healthy = copy != nullptr && copy->is_in_sync();
+    if (!is_healthy && is_in_sync(*group.store.get_copy_set(stream.id()), name)) stream_ids.push_back(stream.id());
+  }
+  if (stream_ids.empty()) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "no stream of group={} is waiting for appliance={}",
+                         group.get_name(), name);
+  }
+  CO_RETURN_IF_ERROR(co_await commit_lost_copy_keys(group, name, stream_ids));
+  co_return Json{{"group", group.get_name()}, {"appliance", name}, {"stream_count", stream_ids.size()}};
+}
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,14 @@
+// Decides from the appliances' free space whether optional pins are accepted and kept.
+#pragma once
+
+#include "coordinator/group_context.h"
+
+namespace tidemark::coordinator {
+
+// Returns kNoSpace if an appliance of the group has too little free space for a new test image or held bookmark.
+Status check_space_for_pin(const GroupContext& group);
+
+// Returns the appliances of the group that are so short of space that test images must be revoked.
+std::set<std::string> list_exhausted_appliances(const GroupContext& group);
+
+}  // namespace tidemark::coordinator

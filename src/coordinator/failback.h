@@ -1,0 +1,17 @@
+// Failback: copies the failed-over volumes to the source site while they are served, and then cuts over.
+//
+//   intent committed   every host confirms   copy rounds   no client is connected: generation + 1, SERVING_SITE_NONE
+//   streams fenced, PHASE_OVERWRITE to their heads   SERVING_SITE_SOURCE
+#pragma once
+
+#include "coordinator/group_context.h"
+
+namespace tidemark::coordinator {
+
+// Commits the intent, or reactivates the failback in progress.
+Task<Status> begin_failback(GroupContext& group);
+
+// Continues the committed failback from whichever step it has reached. After a retryable error, call it again.
+Task<Result<Json>> resume_failback(GroupContext& group);
+
+}  // namespace tidemark::coordinator

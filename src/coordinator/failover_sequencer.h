@@ -1,0 +1,29 @@
+// The sequencer of a group whose volumes the recovery site serves.
+#pragma once
+
+#include <optional>
+
+#include "coordinator/group_context.h"
+#include "sequencer/sequencer.h"
+
+namespace tidemark::coordinator {
+
+// Each coordinator commits a term of its own in each generation that it finds served here.
+class FailoverSequencer {
+ public:
+  explicit FailoverSequencer(GroupContext& group);
+
+  // Both return kUnavailable unless the recovery site serves the group.
+  Task<ReplyResult<pb::RequestGrant>> request_grant(pb::RequestGrant request);
+  Task<ReplyResult<pb::WaitForActivity>> wait_for_activity(pb::WaitForActivity request);
+
+ private:
+  bool has_current_sequencer() const;
+  Task<Status> start_sequencer();
+
+  GroupContext& group_;
+  Semaphore start_mutex_;
+  std::optional<Sequencer> sequencer_;
+};
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,32 @@
+// What the parts of one group's coordinator share.
+#pragma once
+
+#include <optional>
+
+#include "coordinator/copy_monitor.h"
+#include "coordinator/group_store.h"
+
+namespace tidemark::coordinator {
+
+// Outlives every task that refers to it.
+struct GroupContext {
+  GroupContext(ApplianceContext& appliance, Leadership leadership)
+      : appliance(appliance), runtime(appliance.runtime), store(appliance, std::move(leadership)) {}
+
+  const std::string& get_name() const { return store.get_group_name(); }
+  void record_event(std::string kind, std::string message) const {
+    appliance.events.record_event(get_name(), std::move(kind), std::move(message));
+  }
+
+  ApplianceContext& appliance;
+  Runtime& runtime;
+  GroupStore store;
+  // Notified after each report from a copy or from the source site.
+  Signal changed;
+  std::optional<pb::SourceReport> source_report;
+  // When `source_report` arrived or, without one, when this coordinator started.
+  MonotonicTime source_report_time = runtime.get_monotonic_time();
+  CopyMonitor copies{appliance, store, changed};
+};
+
+}  // namespace tidemark::coordinator

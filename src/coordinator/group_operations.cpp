@@ -1,0 +1,161 @@
+#include "coordinator/group_operations.h"
+
+#include "coordinator/admin_limits.h"
+#include "coordinator/arguments.h"
+#include "coordinator/copy_placement.h"
+#include "coordinator/host_progress.h"
+#include "coordinator/restore_steps.h"
+#include "coordinator/volume_selection.h"
+#include "protocol/group_spec.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+constexpr Duration kHostConfirmationTimeout = 5s;
+
+Json describe_settings(const ApplianceContext& appliance, const pb::GroupSpec& spec) {
+  const pb::GroupSettings& settings = spec.settings();
+  Json result = describe_copy_count(appliance, spec);
+  result.update({{"group", spec.name()},
+                 {"journal_size_bytes", settings.journal_size_bytes()},
+                 {"retention_seconds", to_seconds(Duration(settings.retention_us()))},
+                 {"lag_limit_seconds", to_seconds(Duration(settings.lag_limit_us()))},
+                 {"bandwidth_limit_bytes_per_second", settings.bandwidth_limit_bytes_per_second()},
+                 {"compression", settings.uses_zstd() ? "zstd" : "lz4"}});
+  return result;
+}
+
+Status check_group_can_be_created(const ControlMirror& mirror, const std::string& name) {
+  if (mirror.get_value<pb::GroupSpec>(kGroupPrefix + name).exists()) {
+    return make_error(ErrorCode::kAlreadyExists, "group={} already exists", name);
+  }
+  if (mirror.list_values<pb::GroupSpec>(kGroupPrefix).size() >= kMaximumGroupCount) {
+    return make_error(ErrorCode::kLimitExceeded, "the site has reached the limit of {} groups", kMaximumGroupCount);
+  }
+  return {};
+}
+
+// `empty_spec` has everything but the streams.
+Task<Status> commit_new_group(ApplianceContext& appliance, pb::GroupSpec empty_spec, std::vector<std::string> selectors,
+                              HostInventories inventories) {
+  ControlMirror& mirror = appliance.mirror;
+  const std::string spec_key = kGroupPrefix + empty_spec.name();
+  while (mirror.get_value<pb::GroupSpec>(spec_key)->id() != empty_spec.id()) {
+    CO_RETURN_IF_ERROR(check_group_can_be_created(mirror, empty_spec.name()));
+    pb::GroupSpec spec = empty_spec;
+    uint32_t last_volume_id = 0;
+    CO_RETURN_IF_ERROR(add_streams(appliance, selectors, inventories, spec, last_volume_id));
+    pb::CoordinatorState state;
+    state.set_last_volume_id(last_volume_id);
+    Transaction transaction{{{spec_key, 0}}, {make_put(spec_key, spec), make_put(get_state_key(spec.id()), state)}};
+    add_marker(transaction, mirror, kVolumeAssignmentKey, appliance.runtime.generate_random());
+    Status status = co_await commit_until_decided(appliance.runtime, mirror, std::move(transaction));
+    if (!has_error_code(status, ErrorCode::kConflict)) co_return status;
+  }
+  co_return Status{};
+}
+
+Status check_group_can_be_deleted(const pb::GroupSpec& spec) {
+  if (spec.serving_site() != pb::SERVING_SITE_SOURCE) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "group={} is failed over, so the recovery site has the only current data; run `failback` first, "
+                      "or pass --force to discard that data",
+                      spec.name());
+  }
+  if (spec.has_restore()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "a rollback of group={} is in progress; wait for it, or pass --force to leave the volumes partly "
+                      "overwritten",
+                      spec.name());
+  }
+  return {};
+}
+
+// The keys that do not fit in one transaction are left to the KeySweeper.
+Transaction build_deletion(const ControlMirror& mirror, const Versioned<pb::GroupSpec>& spec) {
+  pb::GroupSpec tombstone;
+  tombstone.set_name(spec->name());
+  tombstone.set_id(spec->id());
+  const auto marker = mirror.get_value<pb::TransactionMarker>(get_marker_key(spec->id()));
+  Transaction transaction{{spec.get_condition(), marker.get_condition()},
+                          {make_put(kDeletedGroupPrefix + format_id(spec->id()), tombstone), make_delete(spec.key),
+                           make_delete(kLeaderPrefix + spec->name()), make_delete(kRetentionPrefix + spec->name())}};
+  for (const auto& image : mirror.list_values<pb::ImageRecord>(kImagePrefix)) {
+    if (image->group() == spec->name()) transaction.writes.push_back(make_delete(image.key));
+  }
+  return transaction;
+}
+
+Task<Status> commit_deletion(ApplianceContext& appliance, std::string name, bool is_forced) {
+  const auto get_spec = [&] { return appliance.mirror.get_value<pb::GroupSpec>(kGroupPrefix + name); };
+  const uint64_t group_id = get_spec()->id();
+  for (auto spec = get_spec(); spec.exists() && spec->id() == group_id; spec = get_spec()) {
+    if (!is_forced) CO_RETURN_IF_ERROR(check_group_can_be_deleted(*spec));
+    Status status = co_await commit_until_decided(appliance.runtime, appliance.mirror, build_deletion(appliance.mirror, spec));
+    if (!has_error_code(status, ErrorCode::kConflict)) co_return status;
+  }
+  co_return Status{};
+}
+
+Status check_group_can_be_paused(const pb::GroupSpec& spec) {
+  RETURN_IF_ERROR(check_source_is_serving(spec, "a pause"));
+  if (spec.settings().initial_mode() == pb::MODE_SYNC) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "group={} is synchronous, so a pause would stop its writes; run `group set-mode {} async` first",
+                      spec.name(), spec.name());
+  }
+  return {};
+}
+
+Task<Result<Json>> set_paused(GroupContext& group, bool is_paused) {
+  CO_RETURN_IF_ERROR(co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
+    if (draft.spec->settings().is_paused() == is_paused) return {};
+    if (is_paused) RETURN_IF_ERROR(check_group_can_be_paused(*draft.spec));
+    draft.spec.edit_value().mutable_settings()->set_is_paused(is_paused);
+    return {};
+  }));
+  const HostSet pending_hosts =
+      co_await wait_for_hosts_to_apply_spec(group, list_active_hosts(*group.store.get_spec()), kHostConfirmationTimeout);
+  co_return Json{{"group", group.get_name()}, {"paused", is_paused}, {"unconfirmed_hosts", pending_hosts}};
+}
+
+}  // namespace
+
+Task<Result<Json>> create_group(ApplianceContext& appliance, AdminRequest request) {
+  pb::GroupSpec spec;
+  spec.set_name(request.get_argument("group"));
+  spec.set_id(appliance.runtime.generate_random());
+  spec.set_revision(1);
+  CO_RETURN_IF_ERROR(validate_name("group", spec.name()));
+  CO_ASSIGN_OR_RETURN(*spec.mutable_settings(), parse_settings(request, get_default_settings()));
+  CO_RETURN_IF_ERROR(co_await appliance.mirror.synchronize());
+  CO_RETURN_IF_ERROR(check_group_can_be_created(appliance.mirror, spec.name()));
+  const std::vector<std::string> selectors = request.get_list_argument("volumes");
+  CO_ASSIGN_OR_RETURN(HostInventories inventories, co_await fetch_inventories(appliance, selectors));
+  CO_RETURN_IF_ERROR(co_await limit_control_wait(appliance.runtime, commit_new_group(appliance, spec, selectors, std::move(inventories))));
+  const auto stored = appliance.mirror.get_value<pb::GroupSpec>(kGroupPrefix + spec.name());
+  Json result = describe_settings(appliance, *stored);
+  result["volumes"] = describe_protected_volumes(*stored);
+  co_return result;
+}
+
+Task<Result<Json>> delete_group(ApplianceContext& appliance, AdminRequest request) {
+  const std::string name = request.get_argument("group");
+  CO_RETURN_IF_ERROR(co_await limit_control_wait(appliance.runtime, commit_deletion(appliance, name, request.has_flag("force"))));
+  co_return Json{{"group", name}};
+}
+
+Task<Result<Json>> update_group(GroupContext& group, AdminRequest request) {
+  CO_RETURN_IF_ERROR(co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
+    ASSIGN_OR_RETURN(pb::GroupSettings settings, parse_settings(request, draft.spec->settings()));
+    *draft.spec.edit_value().mutable_settings() = std::move(settings);
+    return {};
+  }));
+  CO_RETURN_IF_ERROR(co_await limit_control_wait(group.runtime, repair_placement(group)));
+  co_return describe_settings(group.appliance, *group.store.get_spec());
+}
+
+Task<Result<Json>> pause_group(GroupContext& group, AdminRequest /*request*/) { return set_paused(group, true); }
+Task<Result<Json>> resume_group(GroupContext& group, AdminRequest /*request*/) { return set_paused(group, false); }
+
+}  // namespace tidemark::coordinator

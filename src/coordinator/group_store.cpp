@@ -1,0 +1,102 @@
+#include "coordinator/group_store.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+constexpr Duration kCommitRetryDelay = 100ms;
+
+}  // namespace
+
+GroupStore::GroupStore(ApplianceContext& appliance, Leadership leadership)
+    : runtime_(appliance.runtime),
+      mirror_(appliance.mirror),
+      leadership_(std::move(leadership)),
+      spec_key_(kGroupPrefix + leadership_.group),
+      retention_key_(kRetentionPrefix + leadership_.group),
+      state_key_(get_state_key(leadership_.group_id)),
+      elapsed_time_origin_(runtime_.get_monotonic_time() - Duration(get_state()->elapsed_us())) {}
+
+Versioned<pb::CopySet> GroupStore::get_copy_set(StreamId stream_id) const {
+  return mirror_.get_value<pb::CopySet>(kCopySetPrefix + format_id(stream_id));
+}
+
+std::vector<Versioned<pb::ImageRecord>> GroupStore::list_images() const {
+  auto images = mirror_.list_values<pb::ImageRecord>(kImagePrefix);
+  std::erase_if(images, [&](const auto& image) { return image->group() != leadership_.group; });
+  return images;
+}
+
+std::vector<Versioned<pb::BookmarkRecord>> GroupStore::list_bookmarks() const {
+  return mirror_.list_values<pb::BookmarkRecord>(get_bookmark_prefix(leadership_.group_id));
+}
+
+Versioned<pb::BookmarkRecord> GroupStore::get_bookmark(const std::string& name) const {
+  return mirror_.get_value<pb::BookmarkRecord>(get_bookmark_prefix(leadership_.group_id) + name);
+}
+
+Duration GroupStore::get_elapsed_time() const { return runtime_.get_monotonic_time() - elapsed_time_origin_; }
+
+Transaction GroupStore::build_transaction(GroupDraft draft) const {
+  Transaction transaction = std::move(draft.other_keys);
+  transaction.conditions.push_back(leadership_.guard);
+  if (draft.spec.is_edited()) {
+    draft.spec.edit_value().set_revision(draft.spec->revision() + 1);
+    transaction.writes.push_back(make_put(draft.spec.get_key(), *draft.spec));
+  }
+  if (draft.retention.is_edited()) transaction.writes.push_back(make_put(draft.retention.get_key(), *draft.retention));
+  if (draft.state.is_edited()) {
+    draft.state.edit_value().set_elapsed_us(get_elapsed_time().count());
+    transaction.writes.push_back(make_put(draft.state.get_key(), *draft.state));
+  }
+  return transaction;
+}
+
+Task<Status> GroupStore::commit_change(Change change) {
+  const Semaphore::Reservation lock = co_await commit_mutex_.acquire();
+  const std::string marker_key = get_marker_key(leadership_.group_id);
+  while (mirror_.get_value<pb::LeaderRecord>(leadership_.guard.key).revision == leadership_.guard.revision) {
+    GroupDraft draft{DraftValue(get_spec()), DraftValue(get_retention()), DraftValue(get_state()), {}};
+    CO_RETURN_IF_ERROR(change(draft));
+    Transaction transaction = build_transaction(std::move(draft));
+    if (transaction.writes.empty()) co_return Status{};
+    const uint64_t marker_id = runtime_.generate_random();
+    add_marker(transaction, mirror_, marker_key, marker_id);
+    Status status = co_await commit_until_decided(runtime_, mirror_, std::move(transaction));
+    if (!has_error_code(status, ErrorCode::kConflict)) co_return status;
+    if (mirror_.get_value<pb::TransactionMarker>(marker_key)->id() == marker_id) {
+      TIDEMARK_PROBE("coordinator_commit_confirmed_by_marker");
+      co_return Status{};
+    }
+  }
+  co_return make_error(ErrorCode::kUnavailable, "the coordinator of group={} changed during the operation",
+                       leadership_.group);
+}
+
+Task<Status> GroupStore::commit_change_with_timeout(Change change) {
+  return limit_control_wait(runtime_, commit_change(std::move(change)));
+}
+
+Task<Status> commit_until_decided(Runtime& runtime, ControlMirror& mirror, Transaction transaction) {
+  while (true) {
+    Status status = co_await mirror.commit(transaction);
+    if (status || status.error().code == ErrorCode::kConflict || !is_retryable(status.error())) co_return status;
+    co_await sleep_for(runtime, kCommitRetryDelay);
+  }
+}
+
+void add_marker(Transaction& transaction, const ControlMirror& mirror, const std::string& key, uint64_t id) {
+  pb::TransactionMarker marker;
+  marker.set_id(id);
+  transaction.conditions.push_back(mirror.get_value<pb::TransactionMarker>(key).get_condition());
+  transaction.writes.push_back(make_put(key, marker));
+}
+
+Task<Status> limit_control_wait(Runtime& runtime, Task<Status> task) {
+  Status status = co_await run_with_timeout(runtime, kControlTimeout, std::move(task));
+  if (!has_error_code(status, ErrorCode::kTimeout)) co_return status;
+  co_return make_error(ErrorCode::kUnavailable,
+                       "the recovery site's etcd did not answer within timeout={}; the change may still take effect",
+                       format_duration(kControlTimeout));
+}
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,89 @@
+// A group's durable state in etcd, as its coordinator reads and changes it.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "control/group_election.h"
+#include "coordinator/coordinator.pb.h"
+#include "coordinator/keys.h"
+
+namespace tidemark::coordinator {
+
+// The time that an admin operation waits for etcd.
+inline constexpr Duration kControlTimeout = 15s;
+
+// A stored value that is copied at its first modification.
+template <typename Message>
+class DraftValue {
+ public:
+  explicit DraftValue(Versioned<Message> stored) : stored_(std::move(stored)) {}
+
+  const Message& operator*() const { return edited_ ? *edited_ : *stored_; }
+  const Message* operator->() const { return &**this; }
+  Message& edit_value() { return edited_ ? *edited_ : edited_.emplace(*stored_); }
+  bool is_edited() const { return edited_.has_value(); }
+  const std::string& get_key() const { return stored_.key; }
+
+ private:
+  Versioned<Message> stored_;
+  std::optional<Message> edited_;
+};
+
+// The content of one transaction.
+struct GroupDraft {
+  DraftValue<pb::GroupSpec> spec;
+  DraftValue<pb::Retention> retention;
+  DraftValue<pb::CoordinatorState> state;
+  Transaction other_keys;
+};
+
+class GroupStore {
+ public:
+  // Edits a draft of the current values, or returns an error to change nothing. It may run more than once.
+  using Change = std::function<Status(GroupDraft&)>;
+
+  GroupStore(ApplianceContext& appliance, Leadership leadership);
+
+  const std::string& get_group_name() const { return leadership_.group; }
+  uint64_t get_group_id() const { return leadership_.group_id; }
+  Versioned<pb::GroupSpec> get_spec() const { return mirror_.get_value<pb::GroupSpec>(spec_key_); }
+  Versioned<pb::Retention> get_retention() const { return mirror_.get_value<pb::Retention>(retention_key_); }
+  Versioned<pb::CoordinatorState> get_state() const { return mirror_.get_value<pb::CoordinatorState>(state_key_); }
+  Versioned<pb::CopySet> get_copy_set(StreamId stream_id) const;
+  std::vector<Versioned<pb::ImageRecord>> list_images() const;
+  std::vector<Versioned<pb::BookmarkRecord>> list_bookmarks() const;
+  Versioned<pb::BookmarkRecord> get_bookmark(const std::string& name) const;
+  // Returns the current value of pb::CoordinatorState::elapsed_us.
+  Duration get_elapsed_time() const;
+
+  // Commits `change` exactly once, under the leadership guard and after the changes that were started earlier. It waits
+  // for etcd without limit. If the caller is cancelled, the change may still commit, but not after a later one.
+  Task<Status> commit_change(Change change);
+  // As commit_change, but returns kUnavailable after kControlTimeout.
+  Task<Status> commit_change_with_timeout(Change change);
+
+ private:
+  Transaction build_transaction(GroupDraft draft) const;
+
+  Runtime& runtime_;
+  ControlMirror& mirror_;
+  Leadership leadership_;
+  std::string spec_key_;
+  std::string retention_key_;
+  std::string state_key_;
+  MonotonicTime elapsed_time_origin_;
+  Semaphore commit_mutex_;
+};
+
+// Repeats `transaction` until it succeeds or fails a condition. After kConflict, an earlier attempt may have committed.
+// The transaction must invalidate one of its own conditions.
+Task<Status> commit_until_decided(Runtime& runtime, ControlMirror& mirror, Transaction transaction);
+
+// Makes `transaction` depend on the current value of the pb::TransactionMarker at `key`, and replaces that with `id`.
+void add_marker(Transaction& transaction, const ControlMirror& mirror, const std::string& key, uint64_t id);
+
+// Returns the result of `task`, or kUnavailable after kControlTimeout.
+Task<Status> limit_control_wait(Runtime& runtime, Task<Status> task);
+
+}  // namespace tidemark::coordinator

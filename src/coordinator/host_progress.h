@@ -1,0 +1,22 @@
+// Waits for the splitters of a group, as the source site reports them.
+#pragma once
+
+#include <functional>
+
+#include "coordinator/group_context.h"
+
+namespace tidemark::coordinator {
+
+using HostPredicate = std::function<bool(const pb::SourceReport::Host&)>;
+
+// Returns those of `hosts` that the last source report lacks or that do not satisfy `is_done`.
+HostSet list_pending_hosts(const GroupContext& group, HostSet hosts, const HostPredicate& is_done);
+
+// Waits until each of `hosts` has applied the current specification or is stopped. Returns those that have not after
+// `timeout`.
+Task<HostSet> wait_for_hosts_to_apply_spec(GroupContext& group, HostSet hosts, Duration timeout);
+
+// Sums the hosts' progress in the restore of `spec`. Only the byte counts and saved paths of the result are set.
+pb::HostReport::RestoreProgress sum_restore_progress(const GroupContext& group, const pb::GroupSpec& spec);
+
+}  // namespace tidemark::coordinator

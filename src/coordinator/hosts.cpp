@@ -1,0 +1,25 @@
+#include "coordinator/hosts.h"
+
+#include <fmt/format.h>
+
+#include <iterator>
+
+namespace tidemark::coordinator {
+
+HostSet list_stream_hosts(const pb::GroupSpec& spec, const std::vector<StreamId>& stream_ids) {
+  const std::set<StreamId> selected_ids(stream_ids.begin(), stream_ids.end());
+  HostSet hosts;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    if (selected_ids.contains(stream.id())) hosts.insert(stream.host());
+  }
+  return hosts;
+}
+
+std::string format_names(const std::set<std::string>& names) {
+  constexpr size_t kMaximumListedNames = 8;
+  if (names.size() <= kMaximumListedNames) return fmt::to_string(fmt::join(names, ","));
+  return fmt::format("{} and {} more", fmt::join(names.begin(), std::next(names.begin(), kMaximumListedNames), ","),
+                     names.size() - kMaximumListedNames);
+}
+
+}  // namespace tidemark::coordinator

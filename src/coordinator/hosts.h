@@ -1,0 +1,26 @@
+// Sets of host names.
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "protocol/group.pb.h"
+#include "protocol/gsn.h"
+
+namespace tidemark::coordinator {
+
+using HostSet = std::set<std::string>;
+
+template <typename Names>
+HostSet to_host_set(const Names& names) {
+  return {names.begin(), names.end()};
+}
+
+// Returns the hosts of the streams in `stream_ids`.
+HostSet list_stream_hosts(const pb::GroupSpec& spec, const std::vector<StreamId>& stream_ids);
+
+// Joins the first few names and counts the others.
+std::string format_names(const std::set<std::string>& names);
+
+}  // namespace tidemark::coordinator

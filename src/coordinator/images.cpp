@@ -1,0 +1,141 @@
+#include "coordinator/images.h"
+
+#include <algorithm>
+
+#include "coordinator/admin_limits.h"
+#include "coordinator/arguments.h"
+#include "coordinator/disk_space.h"
+#include "coordinator/exports.h"
+#include "coordinator/history_withdrawal.h"
+#include "coordinator/pins.h"
+#include "coordinator/point_resolver.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+// The wait of `image list` for a primary that is being replaced.
+constexpr Duration kListingTimeout = 3s;
+
+using Image = Versioned<pb::ImageRecord>;
+
+std::vector<Image> list_images_by_point(const GroupStore& store) {
+  std::vector<Image> images = store.list_images();
+  std::ranges::stable_sort(images, {}, [](const Image& image) { return from_proto(image->point().gsn()); });
+  return images;
+}
+
+Json describe_image(const GroupContext& group, const pb::ImageRecord& image, const std::string& warning = "") {
+  Json result = describe_point(ResolvedPoint{from_proto(image.point()), warning});
+  result["image"] = image.id();
+  result["revoked"] = image.is_revoked();
+  result["volumes"] = describe_image_volumes(group, image);
+  return result;
+}
+
+bool takes_space_on(const GroupContext& group, const pb::ImageRecord& image, const std::string& appliance) {
+  return std::ranges::any_of(image.stream_ids(), [&](StreamId stream_id) {
+    const CopyReport* copy = group.copies.find_copy(stream_id, appliance);
+    return copy != nullptr && copy->pin_bytes() > 0;
+  });
+}
+
+Task<Status> delete_image_record(ApplianceContext& appliance, std::string image_id) {
+  CO_RETURN_IF_ERROR(co_await appliance.mirror.synchronize());
+  const auto get_image = [&] { return appliance.mirror.get_value<pb::ImageRecord>(kImagePrefix + image_id); };
+  if (!get_image().exists()) {
+    co_return make_error(ErrorCode::kNotFound, "image={} is not open; see `image list`", image_id);
+  }
+  for (Image image = get_image(); image.exists(); image = get_image()) {
+    Status status = co_await commit_until_decided(appliance.runtime, appliance.mirror,
+                                                  {{image.get_condition()}, {make_delete(image.key)}});
+    if (!has_error_code(status, ErrorCode::kConflict)) co_return status;
+  }
+  co_return Status{};
+}
+
+}  // namespace
+
+Task<Result<Json>> open_image(GroupContext& group, AdminRequest request) {
+  const std::string when = request.get_argument("at");
+  CO_ASSIGN_OR_RETURN(const HostSet excluded_hosts, parse_excluded_hosts(request, *group.store.get_spec()));
+  CO_ASSIGN_OR_RETURN(ResolvedPoint resolved, co_await resolve_point(group, when, excluded_hosts));
+  pb::ImageRecord image;
+  image.set_id(format_id(group.runtime.generate_random()));
+  image.set_group(group.get_name());
+  std::vector<StreamId> stream_ids;
+  CO_RETURN_IF_ERROR(co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
+    const OfferedPoints& points = group.copies.get_points();
+    if (when == kLatestPointName) resolved.point = points.find_latest_point(excluded_hosts).value_or(resolved.point);
+    RETURN_IF_ERROR(check_point_is_offered(group, resolved.point.gsn, excluded_hosts));
+    RETURN_IF_ERROR(check_space_for_pin(group));
+    if (group.store.list_images().size() >= kMaximumImageCount) {
+      return make_error(ErrorCode::kLimitExceeded, "group={} has reached the limit of {} open images; close one",
+                        group.get_name(), kMaximumImageCount);
+    }
+    stream_ids = points.list_streams_at(resolved.point.gsn, excluded_hosts);
+    *image.mutable_point() = to_proto(resolved.point);
+    image.mutable_stream_ids()->Assign(stream_ids.begin(), stream_ids.end());
+    set_pin(draft.retention.edit_value(), make_pin(kImagePinPrefix + image.id(), resolved.point, excluded_hosts));
+    draft.other_keys.writes.push_back(make_put(kImagePrefix + image.id(), image));
+    return {};
+  }));
+  if (!co_await wait_for_primaries(group, stream_ids, kCopyTimeout)) {
+    resolved.warning = "some volumes have no available copy; `image list` has their URIs once an appliance returns";
+  }
+  co_return describe_image(group, image, resolved.warning);
+}
+
+Task<Result<Json>> list_images(GroupContext& group, AdminRequest /*request*/) {
+  std::vector<StreamId> stream_ids;
+  for (const Image& image : group.store.list_images()) {
+    stream_ids.insert(stream_ids.end(), image->stream_ids().begin(), image->stream_ids().end());
+  }
+  co_await wait_for_primaries(group, std::move(stream_ids), kListingTimeout);
+  // An image may just have been closed through another appliance. Without etcd, the last known list is still useful.
+  std::ignore = co_await run_with_timeout(group.runtime, kListingTimeout, group.appliance.mirror.synchronize());
+  Json entries = Json::array();
+  for (const Image& image : list_images_by_point(group.store)) entries.push_back(describe_image(group, *image));
+  co_return Json{{"images", std::move(entries)}};
+}
+
+Task<Result<Json>> close_image(ApplianceContext& appliance, AdminRequest request) {
+  const std::string image_id = request.get_argument("image");
+  CO_RETURN_IF_ERROR(co_await limit_control_wait(appliance.runtime, delete_image_record(appliance, image_id)));
+  co_return Json{{"image", image_id}};
+}
+
+void release_closed_images(const GroupContext& group, GroupDraft& draft) {
+  const auto retention = group.store.get_retention();
+  for (const Pin& pin : retention->pins()) {
+    if (!pin.name().starts_with(kImagePinPrefix)) continue;
+    const std::string key = kImagePrefix + pin.name().substr(kImagePinPrefix.size());
+    if (!group.appliance.mirror.get_value<pb::ImageRecord>(key).exists()) {
+      remove_pin(draft.retention.edit_value(), pin.name());
+    }
+  }
+}
+
+Task<Status> revoke_image_if_space_is_low(GroupContext& group) {
+  const std::set<std::string> appliances = list_exhausted_appliances(group);
+  if (appliances.empty()) co_return Status{};
+  std::string image_id;
+  CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
+    image_id.clear();
+    for (const Image& image : list_images_by_point(group.store)) {
+      const auto holds_image = [&](const std::string& appliance) { return takes_space_on(group, *image, appliance); };
+      if (image->is_revoked() || std::ranges::none_of(appliances, holds_image)) continue;
+      image_id = image->id();
+      revoke_image(draft, image);
+      break;
+    }
+    return {};
+  }));
+  if (!image_id.empty()) {
+    TIDEMARK_PROBE("coordinator_image_revoked");
+    group.record_event("image_revoked", fmt::format("image={} was revoked because appliances={} are out of disk space",
+                                                    image_id, format_names(appliances)));
+  }
+  co_return Status{};
+}
+
+}  // namespace tidemark::coordinator

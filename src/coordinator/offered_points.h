@@ -1,0 +1,101 @@
+// Decides which points of a group are offered. It does no I/O.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "control/site.pb.h"
+#include "coordinator/coordinator.pb.h"
+#include "coordinator/hosts.h"
+#include "protocol/stream.pb.h"
+
+namespace tidemark::coordinator {
+
+// Every index from `first` to `last` is offered.
+struct OfferedRange {
+  bool contains(Gsn gsn) const { return first.gsn <= gsn && gsn <= last.gsn; }
+
+  Point first;
+  Point last;
+  uint64_t term_id = 0;  // 0 for a pinned point below the trim point.
+};
+
+// A point is offered when every stream that it requires covers it, and it is at or above the trim point or pinned.
+//
+// Only each stream's ranges are stored, so an update costs as much as the ranges that it adds. Queries intersect them by
+// binary search. They omit the streams of `excluded_hosts`, and treat a stream without a summary as covering nothing, so
+// a result is complete only if list_unknown_streams is empty.
+class OfferedPoints {
+ public:
+  // Forgets the streams that `spec` lacks, and the summaries of those whose history in `state` has changed.
+  void set_streams(const pb::GroupSpec& spec, const pb::CoordinatorState& state);
+  void set_retention(const pb::Retention& retention);
+  // `summary` may omit the ranges that end below get_last_covered_gsn. One older than the current is ignored.
+  void apply_summary(StreamId stream_id, const pb::StreamSummary& summary);
+
+  // Returns the newest summary without its ranges, or nullptr.
+  const pb::StreamSummary* find_summary(StreamId stream_id) const;
+  // Returns zero if the stream has no range.
+  Gsn get_last_covered_gsn(StreamId stream_id) const;
+  // Returns the highest labelled GSN of any stream, which is at or above every offered point.
+  std::optional<Point> find_newest_label() const;
+  // Returns the streams without a summary, other than joining ones, that some point at or above the trim point requires.
+  std::vector<StreamId> list_unknown_streams(const HostSet& excluded_hosts = {}) const;
+  // Returns the streams of the image at `point`.
+  std::vector<StreamId> list_streams_at(Gsn point, const HostSet& excluded_hosts = {}) const;
+
+  // These return the range that contains `gsn`, or else the nearest one on that side. A range ends where the set of
+  // required streams changes.
+  std::optional<OfferedRange> find_range_at_or_before(Gsn gsn, const HostSet& excluded_hosts = {}) const;
+  std::optional<OfferedRange> find_range_at_or_after(Gsn gsn, const HostSet& excluded_hosts = {}) const;
+  std::optional<Point> find_latest_point(const HostSet& excluded_hosts = {}) const;
+  bool is_offered(Gsn gsn, const HostSet& excluded_hosts = {}) const;
+  // Oldest first, joined across changes of the required streams.
+  std::vector<OfferedRange> list_ranges(const HostSet& excluded_hosts = {}) const;
+  // Explains the gap between the neighbouring offered points `after` and `before`.
+  std::string describe_gap(Gsn after, Gsn before, const HostSet& excluded_hosts = {}) const;
+
+ private:
+  struct CoveredRange : OfferedRange {
+    pb::GapReason preceding_gap_reason = pb::GAP_REASON_UNKNOWN;
+  };
+  struct Stream {
+    StreamId id = 0;
+    std::string host;
+    uint64_t history_id = 0;
+    std::optional<pb::StreamSummary> summary;
+    std::vector<CoveredRange> ranges;
+  };
+  using StreamList = std::vector<const Stream*>;
+  // The GSNs from `first` to `last`, which all require the same streams.
+  struct Interval {
+    Gsn first;
+    Gsn last;
+    StreamList streams;
+  };
+  struct PinnedPoint {
+    Point point;
+    HostSet excluded_hosts;
+  };
+
+  void build_intervals(const pb::GroupSpec& spec, const pb::CoordinatorState& state);
+  const Interval& get_interval(Gsn gsn) const;
+  static StreamList select_streams(const Interval& interval, const HostSet& excluded_hosts);
+  std::optional<OfferedRange> search_backward(const Interval& interval, Gsn start, const StreamList& streams) const;
+  std::optional<OfferedRange> search_forward(const Interval& interval, Gsn start, const StreamList& streams) const;
+  OfferedRange clip_range(OfferedRange range, const Interval& interval) const;
+  bool is_pin_offered(const PinnedPoint& pin, const HostSet& excluded_hosts) const;
+
+  std::map<StreamId, Stream> streams_;
+  std::vector<Interval> intervals_{{Gsn{}, kMaximumGsn, {}}};  // Ascending; they tile all GSNs.
+  Point trim_point_;
+  std::multimap<Gsn, PinnedPoint> pins_;  // Those below the trim point.
+};
+
+inline Gsn get_next_gsn(Gsn gsn) { return {gsn.term, gsn.index + 1}; }
+// `gsn` must not be zero.
+inline Gsn get_previous_gsn(Gsn gsn) { return gsn.index > 0 ? Gsn{gsn.term, gsn.index - 1} : Gsn{gsn.term - 1, UINT64_MAX}; }
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,42 @@
+#include "coordinator/pins.h"
+
+namespace tidemark::coordinator {
+
+Pin make_pin(std::string name, Point point, const HostSet& excluded_hosts) {
+  Pin pin;
+  pin.set_name(std::move(name));
+  *pin.mutable_cut()->mutable_point() = to_proto(point.gsn);
+  pin.set_time_us(to_microseconds(point.time));
+  pin.mutable_excluded_hosts()->Add(excluded_hosts.begin(), excluded_hosts.end());
+  return pin;
+}
+
+const Pin* find_pin(const pb::Retention& retention, std::string_view name) {
+  const auto pin = std::ranges::find(retention.pins(), name, &Pin::name);
+  return pin == retention.pins().end() ? nullptr : &*pin;
+}
+
+void set_pin(pb::Retention& retention, Pin pin) {
+  const auto existing = std::ranges::find(*retention.mutable_pins(), pin.name(), &Pin::name);
+  *(existing == retention.mutable_pins()->end() ? retention.add_pins() : &*existing) = std::move(pin);
+}
+
+void remove_pin(pb::Retention& retention, std::string_view name) {
+  erase_elements(*retention.mutable_pins(), [&](const Pin& pin) { return pin.name() == name; });
+}
+
+Status check_cut_is_readable(const pb::Retention& retention, const pb::Cut& cut,
+                             const std::vector<StreamId>& stream_ids) {
+  for (const StreamId stream_id : stream_ids) {
+    const Gsn gsn = get_stream_gsn(cut, stream_id);
+    const Gsn trim_gsn = get_stream_gsn(retention.trim_cut(), stream_id);
+    const auto is_at_gsn = [&](const Pin& pin) { return get_stream_gsn(pin.cut(), stream_id) == gsn; };
+    if (gsn < trim_gsn && std::ranges::none_of(retention.pins(), is_at_gsn)) {
+      return make_error(ErrorCode::kTrimmed, "gsn={} precedes trim_point={} of stream={:x} and is not pinned", gsn,
+                        trim_gsn, stream_id);
+    }
+  }
+  return {};
+}
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,41 @@
+// The pins in a group's retention record.
+#pragma once
+
+#include <algorithm>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "control/site.pb.h"
+#include "coordinator/hosts.h"
+
+namespace tidemark::coordinator {
+
+using Pin = pb::Retention::Pin;
+
+inline const std::string kImagePinPrefix = "image/";        // + image id
+inline const std::string kBookmarkPinPrefix = "bookmark/";  // + bookmark name
+inline const std::string kFinalPinPrefix = "final/";        // + index: ended sync sessions that trimming has passed
+inline const std::string kLatestPin = "latest";             // The newest offered point, while trimming has passed it.
+inline const std::string kFloorPin = "floor";               // See final_cut.h.
+inline const std::string kFailoverPin = "failover";
+inline const std::string kRestorePin = "restore";
+inline const std::string kPreviousRestorePin = "previous_restore";
+
+Pin make_pin(std::string name, Point point, const HostSet& excluded_hosts = {});
+// Returns nullptr if there is none.
+const Pin* find_pin(const pb::Retention& retention, std::string_view name);
+// Replaces the pin of the same name. The caller has checked that its cut is readable.
+void set_pin(pb::Retention& retention, Pin pin);
+void remove_pin(pb::Retention& retention, std::string_view name);
+
+// Returns kTrimmed unless each stream's part of `cut` is at or above the trim cut, or pinned.
+Status check_cut_is_readable(const pb::Retention& retention, const pb::Cut& cut, const std::vector<StreamId>& stream_ids);
+
+// Removes the elements of a repeated field that satisfy `predicate`.
+template <typename Field, typename Predicate>
+void erase_elements(Field& field, Predicate predicate) {
+  field.erase(std::remove_if(field.begin(), field.end(), predicate), field.end());
+}
+
+}  // namespace tidemark::coordinator

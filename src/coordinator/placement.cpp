@@ -1,0 +1,87 @@
+#include "coordinator/placement.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "protocol/group_spec.h"
+
+namespace tidemark::coordinator {
+
+Placement::Placement(const std::set<std::string>& appliances) {
+  for (const std::string& appliance : appliances) loads_[appliance] = {};
+}
+
+void Placement::count_copy(const std::string& appliance, bool is_primary, bool is_own_group) {
+  const auto entry = loads_.find(appliance);
+  if (entry == loads_.end()) return;
+  Load& load = entry->second;
+  ++load.site_copy_count;
+  if (is_primary) ++load.site_primary_count;
+  if (is_own_group) ++load.group_copy_count;
+  if (is_own_group && is_primary) ++load.group_primary_count;
+}
+
+void Placement::count_group(const pb::GroupSpec& spec, bool is_own_group) {
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    if (!is_active(stream)) continue;
+    for (int index = 0; index < stream.appliances_size(); ++index) {
+      count_copy(stream.appliances(index), index == 0, is_own_group);
+    }
+  }
+}
+
+void Placement::count_own_group(const pb::GroupSpec& spec) { count_group(spec, true); }
+void Placement::count_other_group(const pb::GroupSpec& spec) { count_group(spec, false); }
+
+std::optional<std::string> Placement::choose_appliance(const pb::StreamSpec& stream) const {
+  const bool is_primary = stream.appliances().empty();
+  const auto get_rank = [&](const Load& load) {
+    return is_primary ? std::tuple(load.group_primary_count, load.site_primary_count, load.site_copy_count)
+                      : std::tuple(load.group_copy_count - load.group_primary_count, load.group_copy_count,
+                                   load.site_copy_count);
+  };
+  // Ties go to the appliance that follows the stream's last one, so the backups of equal loads form a ring.
+  auto candidate = is_primary ? loads_.begin() : loads_.upper_bound(*stream.appliances().rbegin());
+  auto best = loads_.end();
+  for (size_t step = 0; step < loads_.size(); ++step, ++candidate) {
+    if (candidate == loads_.end()) candidate = loads_.begin();
+    if (has_copy_on(stream, candidate->first)) continue;
+    if (best == loads_.end() || get_rank(candidate->second) < get_rank(best->second)) best = candidate;
+  }
+  return best == loads_.end() ? std::nullopt : std::optional(best->first);
+}
+
+void Placement::add_copies(pb::StreamSpec& stream, size_t copy_count) {
+  while (static_cast<size_t>(stream.appliances_size()) < copy_count) {
+    const std::optional<std::string> appliance = choose_appliance(stream);
+    if (!appliance) return;
+    count_copy(*appliance, stream.appliances().empty(), true);
+    stream.add_appliances(*appliance);
+  }
+}
+
+std::optional<CopyMove> Placement::find_rebalancing_move(const std::vector<const pb::StreamSpec*>& streams) const {
+  if (loads_.empty()) return std::nullopt;
+  const auto [lightest, heaviest] =
+      std::ranges::minmax_element(loads_, {}, [](const auto& entry) { return entry.second.site_copy_count; });
+  if (heaviest->second.site_copy_count < lightest->second.site_copy_count + 2) return std::nullopt;
+  const bool prefers_primary = heaviest->second.site_primary_count > lightest->second.site_primary_count;
+  std::optional<CopyMove> move;
+  for (const pb::StreamSpec* stream : streams) {
+    if (!has_copy_on(*stream, heaviest->first) || has_copy_on(*stream, lightest->first)) continue;
+    move = CopyMove{stream->id(), heaviest->first, lightest->first};
+    if ((stream->appliances(0) == heaviest->first) == prefers_primary) break;
+  }
+  return move;
+}
+
+size_t choose_stream_count(size_t volume_count, size_t host_count, size_t appliance_count) {
+  if (host_count >= appliance_count) return 1;
+  return std::min(volume_count, (2 * appliance_count + host_count - 1) / host_count);
+}
+
+bool has_copy_on(const pb::StreamSpec& stream, const std::string& appliance) {
+  return std::ranges::find(stream.appliances(), appliance) != stream.appliances().end();
+}
+
+}  // namespace tidemark::coordinator

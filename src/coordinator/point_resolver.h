@@ -1,0 +1,36 @@
+// Turns what an operator names, a WHEN or "now", into an offered point.
+#pragma once
+
+#include <string>
+
+#include "coordinator/group_context.h"
+
+namespace tidemark::coordinator {
+
+inline const std::string kLatestPointName = "latest";
+// The time that an operation waits for a stream's primary copy.
+inline constexpr Duration kCopyTimeout = 15s;
+
+struct ResolvedPoint {
+  Point point;
+  std::string warning;  // Not empty if the time labels run backwards.
+};
+
+// `when` is "latest", a point, a bookmark name, an RFC 3339 time or "DURATION ago". The point may be trimmed as soon as
+// the caller suspends, so a transaction that pins it calls check_point_is_offered.
+Task<Result<ResolvedPoint>> resolve_point(GroupContext& group, std::string when, HostSet excluded_hosts);
+
+// The error is kPointNotOffered and names the nearest offered point on each side.
+Status check_point_is_offered(GroupContext& group, Gsn gsn, const HostSet& excluded_hosts);
+
+// Returns an offered point that holds every write acknowledged before the call, or kTimeout.
+Task<Result<Point>> capture_point(GroupContext& group, HostSet excluded_hosts, Duration timeout);
+
+// Returns the label that `stream_id` has for `gsn`, or else the next one.
+Task<Result<WallTime>> find_time_at_or_after(GroupContext& group, StreamId stream_id, Gsn gsn, Duration timeout);
+
+// Returns the `point` and `time` fields of a result.
+Json describe_point(Point point);
+Json describe_point(const ResolvedPoint& resolved);
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,126 @@
+#include "coordinator/recovery_coordinator.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "control/group_status.h"
+#include "coordinator/bookmarks.h"
+#include "coordinator/copy_placement.h"
+#include "coordinator/images.h"
+#include "coordinator/recovery_report.h"
+#include "coordinator/volume_operations.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+constexpr Duration kMaintenanceInterval = 1s;
+constexpr Duration kRebalancingInterval = 5s;
+constexpr Duration kDetailsLifetime = 500ms;
+// For this long after its start, a coordinator delays a status until the copies and the source site have reported.
+constexpr Duration kStartupTimeout = 2s;
+constexpr Duration kStatusCommitTimeout = 500ms;
+
+}  // namespace
+
+RecoveryCoordinator::RecoveryCoordinator(ApplianceContext& appliance, Leadership leadership)
+    : group_(appliance, std::move(leadership)), start_time_(appliance.runtime.get_monotonic_time()) {
+  tasks_.spawn(maintain_group());
+}
+
+bool RecoveryCoordinator::has_every_report() {
+  return group_.copies.get_points().list_unknown_streams().empty() &&
+         std::ranges::all_of(group_.copies.get_appliances(), [this](const std::string& name) {
+           return group_.copies.find_report(name) != nullptr || !group_.appliance.membership.is_alive(name);
+         });
+}
+
+Task<Result<Json>> RecoveryCoordinator::get_status() {
+  Runtime& runtime = group_.runtime;
+  if (const Duration timeout = start_time_ + kStartupTimeout - runtime.get_monotonic_time(); timeout > Duration::zero()) {
+    co_await wait_until(runtime, group_.changed, timeout, [this] { return group_.source_report && has_every_report(); });
+  }
+  const MonotonicTime now = runtime.get_monotonic_time();
+  GroupObservation observation{.site = Site::kRecovery,
+                               .source = group_.source_report,
+                               .recovery = build_recovery_report(group_, workflows_.get_obstacle()),
+                               .remote_silence = now - group_.source_report_time,
+                               .point_age = group_.copies.get_point_age()};
+  observation.recovery->set_details_json(serialize_json(describe_recovery_details(group_)));
+  Json status = build_group_status(*group_.store.get_spec(), observation);
+  if (observation.recovery->resync_bytes_total() > group_.store.get_state()->resync_bytes_total()) {
+    // Status stays available without etcd.
+    std::ignore = co_await run_with_timeout(runtime, kStatusCommitTimeout, group_.store.commit_change([this](GroupDraft& draft) -> Status {
+      record_resync_total(group_, draft);
+      return {};
+    }));
+  }
+  co_return status;
+}
+
+Task<ReplyResult<pb::ExchangeGroupState>> RecoveryCoordinator::exchange_state(pb::ExchangeGroupState request) {
+  if (request.group_id() != group_.store.get_group_id()) {
+    co_return make_error(ErrorCode::kNotFound, "group={} with group_id={:x} was deleted", request.group(), request.group_id());
+  }
+  const MonotonicTime now = group_.runtime.get_monotonic_time();
+  if (request.has_report()) {
+    group_.source_report = std::move(*request.mutable_report());
+    group_.source_report_time = now;
+    group_.changed.notify_all();
+    if (group_.source_report->mode_revision() > group_.store.get_state()->highest_mode_revision()) {
+      maintenance_requested_.notify_all();
+    }
+  }
+  if (const Duration timeout = start_time_ + kStartupTimeout - now; timeout > Duration::zero()) {
+    co_await wait_until(group_.runtime, group_.changed, std::min(timeout, kDetailsLifetime), [this] { return has_every_report(); });
+  }
+  const auto spec = group_.store.get_spec();
+  if (now >= details_expiry_time_ || spec->revision() != details_spec_revision_) {
+    details_json_ = serialize_json(describe_recovery_details(group_));
+    details_expiry_time_ = now + kDetailsLifetime;
+    details_spec_revision_ = spec->revision();
+  }
+  pb::ExchangeGroupState::Reply reply;
+  if (spec->revision() > request.known_spec_revision()) *reply.mutable_spec() = *spec;
+  *reply.mutable_report() = build_recovery_report(group_, workflows_.get_obstacle());
+  reply.mutable_report()->set_details_json(details_json_);
+  co_return reply;
+}
+
+// A source site that has lost its etcd starts again from initial_mode and highest_mode_revision.
+void RecoveryCoordinator::record_source_mode(GroupDraft& draft) const {
+  if (!group_.source_report || group_.source_report->mode_revision() <= draft.state->highest_mode_revision()) return;
+  draft.state.edit_value().set_highest_mode_revision(group_.source_report->mode_revision());
+  const pb::Mode mode = group_.source_report->mode() == pb::MODE_ASYNC ? pb::MODE_ASYNC : pb::MODE_SYNC;
+  if (mode != draft.spec->settings().initial_mode()) draft.spec.edit_value().mutable_settings()->set_initial_mode(mode);
+}
+
+Task<Status> RecoveryCoordinator::run_maintenance_pass(bool should_rebalance) {
+  CO_RETURN_IF_ERROR(co_await group_.store.commit_change([this](GroupDraft& draft) -> Status {
+    record_source_mode(draft);
+    record_resync_total(group_, draft);
+    release_closed_images(group_, draft);
+    release_expired_holds(group_, draft);
+    drop_trimmed_definitions(draft);
+    return {};
+  }));
+  CO_RETURN_IF_ERROR(co_await admit_joining_streams(group_));
+  CO_RETURN_IF_ERROR(co_await revoke_image_if_space_is_low(group_));
+  CO_RETURN_IF_ERROR(co_await repair_placement(group_));
+  if (should_rebalance) CO_RETURN_IF_ERROR(co_await rebalance_placement(group_));
+  co_return Status{};
+}
+
+Task<> RecoveryCoordinator::maintain_group() {
+  MonotonicTime rebalancing_time = start_time_ + kRebalancingInterval;
+  while (true) {
+    co_await wait_for_signal(group_.runtime, maintenance_requested_, kMaintenanceInterval);
+    const MonotonicTime now = group_.runtime.get_monotonic_time();
+    const bool should_rebalance = now >= rebalancing_time;
+    if (should_rebalance) rebalancing_time = now + kRebalancingInterval;
+    if (const Status status = co_await run_maintenance_pass(should_rebalance); !status) {
+      spdlog::warn("group_maintenance_failed group={} error=\"{}\"", group_.get_name(), status.error().message);
+    }
+  }
+}
+
+}  // namespace tidemark::coordinator

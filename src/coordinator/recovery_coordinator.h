@@ -1,0 +1,43 @@
+// The coordinator of one group at the recovery site.
+#pragma once
+
+#include "coordinator/failover_sequencer.h"
+#include "coordinator/group_context.h"
+#include "coordinator/trimmer.h"
+#include "coordinator/workflow_runner.h"
+
+namespace tidemark::coordinator {
+
+// Keeps all durable state in etcd, so it can be destroyed at any suspension. Run its requests in get_request_scope.
+class RecoveryCoordinator : public GroupCoordinator {
+ public:
+  RecoveryCoordinator(ApplianceContext& appliance, Leadership leadership);
+
+  GroupContext& get_group() { return group_; }
+  WorkflowRunner& get_workflows() { return workflows_; }
+  FailoverSequencer& get_sequencer() { return sequencer_; }
+  TaskScope& get_request_scope() { return tasks_; }
+
+  Task<Result<Json>> get_status();
+  Task<ReplyResult<pb::ExchangeGroupState>> exchange_state(pb::ExchangeGroupState request);
+
+ private:
+  Task<> maintain_group();
+  Task<Status> run_maintenance_pass(bool should_rebalance);
+  void record_source_mode(GroupDraft& draft) const;
+  bool has_every_report();
+
+  GroupContext group_;
+  Trimmer trimmer_{group_};
+  FailoverSequencer sequencer_{group_};
+  WorkflowRunner workflows_{group_};
+  MonotonicTime start_time_;
+  // The details for the source site, which asks too often for them to be built each time.
+  std::string details_json_;
+  MonotonicTime details_expiry_time_;
+  uint64_t details_spec_revision_ = 0;
+  Signal maintenance_requested_;
+  TaskScope tasks_;
+};
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,183 @@
+#include "coordinator/restore_steps.h"
+
+#include <algorithm>
+
+#include "coordinator/exports.h"
+#include "coordinator/host_progress.h"
+#include "coordinator/point_resolver.h"
+#include "protocol/group_spec.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+constexpr Duration kPollInterval = 250ms;
+// A host that reports regularly may take this long to drain its buffer.
+constexpr Duration kConfirmationTimeout = 10min;
+constexpr Duration kResumptionTimeout = 30s;
+constexpr Duration kFirstPointTimeout = 10s;
+
+HostSet list_restored_hosts(const pb::GroupSpec& spec) { return list_stream_hosts(spec, list_restored_streams(spec)); }
+
+HostSet list_unfinished_hosts(const GroupContext& group) {
+  const auto spec = group.store.get_spec();
+  return list_pending_hosts(group, list_restored_hosts(*spec), [&](const pb::SourceReport::Host& host) {
+    const pb::HostReport::RestoreProgress& progress = host.report().restore();
+    return progress.id() == spec->restore().id() && progress.round() == spec->restore().round() && progress.is_done();
+  });
+}
+
+// Returns an empty string if no host has refused.
+std::string find_refusal(const GroupContext& group) {
+  if (!group.source_report) return "";
+  const auto spec = group.store.get_spec();
+  const HostSet hosts = list_restored_hosts(*spec);
+  for (const pb::SourceReport::Host& host : group.source_report->hosts()) {
+    const pb::HostReport::RestoreProgress& progress = host.report().restore();
+    if (hosts.contains(host.name()) && progress.id() == spec->restore().id() && !progress.refusal().empty()) {
+      return fmt::format("host={} refused: {}", host.name(), progress.refusal());
+    }
+  }
+  return "";
+}
+
+// Returns an empty string once every host has confirmed, or else the reason to cancel.
+Task<std::string> wait_for_confirmations(GroupContext& group, Duration absence_timeout) {
+  const MonotonicTime start_time = group.runtime.get_monotonic_time();
+  MonotonicTime presence_time = start_time;
+  while (true) {
+    if (std::string refusal = find_refusal(group); !refusal.empty()) co_return refusal;
+    const HostSet unfinished_hosts = list_unfinished_hosts(group);
+    if (unfinished_hosts.empty()) co_return "";
+    const MonotonicTime now = group.runtime.get_monotonic_time();
+    const HostSet absent_hosts = list_pending_hosts(group, unfinished_hosts, [](const pb::SourceReport::Host& host) {
+      return host.presence() == pb::SourceReport::PRESENCE_ATTACHED;
+    });
+    if (absent_hosts.empty()) presence_time = std::max(presence_time, group.source_report_time);
+    if (now - presence_time > absence_timeout) {
+      co_return absent_hosts.empty() || now - group.source_report_time > absence_timeout
+          ? fmt::format("the source site is unreachable, so hosts={} cannot confirm", format_names(unfinished_hosts))
+          : fmt::format("hosts={} are stopped or unreachable; start their splitters", format_names(absent_hosts));
+    }
+    if (now - start_time > kConfirmationTimeout) {
+      co_return fmt::format("hosts={} did not drain within timeout={}", format_names(unfinished_hosts),
+                            format_duration(kConfirmationTimeout));
+    }
+    co_await wait_for_signal(group.runtime, group.changed, kPollInterval);
+  }
+}
+
+}  // namespace
+
+Status check_source_is_serving(const pb::GroupSpec& spec, std::string_view operation) {
+  if (spec.serving_site() != pb::SERVING_SITE_SOURCE) {
+    return make_error(ErrorCode::kFailedPrecondition, "group={} is failed over; run `failback` before {}", spec.name(),
+                      operation);
+  }
+  if (spec.has_restore() || spec.is_quiesced()) {
+    return make_error(ErrorCode::kFailedPrecondition, "a {} of group={} is in progress; wait for it before {}",
+                      spec.has_restore() ? "rollback" : "planned failover", spec.name(), operation);
+  }
+  return {};
+}
+
+Status check_source_is_replicating(const pb::GroupSpec& spec, std::string_view operation) {
+  RETURN_IF_ERROR(check_source_is_serving(spec, operation));
+  if (spec.settings().is_paused()) {
+    return make_error(ErrorCode::kFailedPrecondition, "group={} is paused; run `group resume` before {}", spec.name(),
+                      operation);
+  }
+  return {};
+}
+
+void add_restore(GroupDraft& draft, uint64_t id, pb::Restore::Kind kind, Point point,
+                 const std::vector<StreamId>& stream_ids) {
+  pb::Restore& restore = *draft.spec.edit_value().mutable_restore();
+  restore.set_id(id);
+  restore.set_kind(kind);
+  for (const pb::StreamSpec& stream : draft.spec->streams()) {
+    if (is_active(stream) && std::ranges::count(stream_ids, stream.id()) == 0) restore.add_skipped_stream_ids(stream.id());
+  }
+  *draft.state.edit_value().mutable_restore()->mutable_point() = to_proto(point);
+  start_restore_round(draft, pb::Restore::PHASE_PREPARE, make_pin(kRestorePin, point));
+}
+
+void start_restore_round(GroupDraft& draft, pb::Restore::Phase phase, Pin pin) {
+  pb::Restore& restore = *draft.spec.edit_value().mutable_restore();
+  restore.set_phase(phase);
+  restore.set_round(restore.round() + 1);
+  *restore.mutable_cut() = pin.cut();
+  pb::Retention& retention = draft.retention.edit_value();
+  if (const Pin* current = find_pin(retention, kRestorePin)) {
+    Pin previous = *current;
+    previous.set_name(kPreviousRestorePin);
+    set_pin(retention, std::move(previous));
+  }
+  pin.set_name(kRestorePin);
+  set_pin(retention, std::move(pin));
+}
+
+void remove_restore(GroupDraft& draft) {
+  draft.spec.edit_value().clear_restore();
+  draft.state.edit_value().clear_restore();
+  remove_pin(draft.retention.edit_value(), kRestorePin);
+  remove_pin(draft.retention.edit_value(), kPreviousRestorePin);
+}
+
+std::vector<StreamId> list_restored_streams(const pb::GroupSpec& spec) {
+  std::vector<StreamId> stream_ids;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    if (is_active(stream) && std::ranges::count(spec.restore().skipped_stream_ids(), stream.id()) == 0) {
+      stream_ids.push_back(stream.id());
+    }
+  }
+  return stream_ids;
+}
+
+Task<Status> confirm_restore(GroupContext& group, Duration absence_timeout) {
+  const std::string reason = co_await wait_for_confirmations(group, absence_timeout);
+  if (reason.empty()) co_return Status{};
+  TIDEMARK_PROBE("coordinator_restore_cancelled");
+  const auto spec = group.store.get_spec();
+  CO_RETURN_IF_ERROR(co_await group.store.commit_change([](GroupDraft& draft) -> Status {
+    remove_restore(draft);
+    return {};
+  }));
+  // The hosts that had confirmed accept clients again when the command returns.
+  const HostSet present_hosts = list_pending_hosts(group, list_restored_hosts(*spec), [](const auto& host) {
+    return host.presence() != pb::SourceReport::PRESENCE_ATTACHED;
+  });
+  co_await wait_for_hosts_to_apply_spec(group, present_hosts, 3s);
+  co_return make_error(ErrorCode::kFailedPrecondition, "the {} of group={} was cancelled and no volume has changed: {}",
+                       spec->restore().kind() == pb::Restore::KIND_ROLLBACK ? "rollback" : "failback", group.get_name(),
+                       reason);
+}
+
+Task<> wait_for_restore_round(GroupContext& group) {
+  while (!list_unfinished_hosts(group).empty()) co_await group.changed.wait();
+}
+
+Task<Result<Json>> finish_restore(GroupContext& group, std::function<void(GroupDraft&)> finish) {
+  const auto spec = group.store.get_spec();
+  const pb::HostReport::RestoreProgress progress = sum_restore_progress(group, *spec);
+  CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
+    finish(draft);
+    remove_restore(draft);
+    draft.state.edit_value().set_tail_rule(pb::CoordinatorState::TAIL_RULE_SYNC_SESSIONS);
+    return {};
+  }));
+  Json result = {{"bytes_transferred", progress.transferred_bytes()},
+                 {"untouched_volumes", list_volumes_outside(*spec, list_restored_streams(*spec))},
+                 {"saved_paths", std::vector(progress.saved_paths().begin(), progress.saved_paths().end())}};
+  const HostSet hosts = list_restored_hosts(*spec);
+  const HostSet pending_hosts = co_await wait_for_hosts_to_apply_spec(group, hosts, kResumptionTimeout);
+  HostSet other_hosts = list_active_hosts(*spec);
+  std::erase_if(other_hosts, [&](const std::string& host) { return hosts.contains(host); });
+  if (!pending_hosts.empty()) {
+    result["warnings"] = {fmt::format("hosts={} are restored but do not serve yet", format_names(pending_hosts))};
+  } else if (const Result<Point> point = co_await capture_point(group, other_hosts, kFirstPointTimeout); !point) {
+    result["warnings"] = {point.error().message};
+  }
+  co_return result;
+}
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,81 @@
+#include "coordinator/rollback.h"
+
+#include "coordinator/bookmarks.h"
+#include "coordinator/final_cut.h"
+#include "coordinator/point_resolver.h"
+#include "coordinator/restore_steps.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+constexpr Duration kAbsenceTimeout = 8s;
+constexpr Duration kUndoPointTimeout = 15s;
+constexpr Duration kUndoHold = 24h;
+
+Status check_rollback_is_possible(const pb::GroupSpec& spec) {
+  if (spec.serving_site() == pb::SERVING_SITE_SOURCE) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "group={} is failed over; `failover {} --at WHEN` returns the served volumes to a point, and "
+                    "`failback` returns them to the source site",
+                    spec.name(), spec.name());
+}
+
+// Bookmarks the state before the rollback, and lets the hosts overwrite it.
+Task<Status> start_overwriting(GroupContext& group) {
+  // A group that is resyncing offers no new point. The newest older one is then the only way back.
+  const Result<Point> captured = co_await capture_point(group, {}, kUndoPointTimeout);
+  if (!captured) TIDEMARK_PROBE("coordinator_undo_point_incomplete");
+  CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
+  co_return co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
+    pb::RestoreIntent& intent = *draft.state.edit_value().mutable_restore();
+    if (const std::optional<Point> latest = group.copies.get_points().find_latest_point()) {
+      intent.set_undo_bookmark(fmt::format("before-rollback-{}", latest->gsn));
+      intent.set_is_undo_complete(captured.has_value());
+      add_bookmark(group, draft, intent.undo_bookmark(), *latest, kUndoHold);
+    }
+    draft.state.edit_value().set_tail_rule(pb::CoordinatorState::TAIL_RULE_NONE);
+    start_restore_round(draft, pb::Restore::PHASE_OVERWRITE, *find_pin(*draft.retention, kRestorePin));
+    return {};
+  });
+}
+
+}  // namespace
+
+Task<Status> begin_rollback(GroupContext& group, AdminRequest request) {
+  CO_RETURN_IF_ERROR(check_rollback_is_possible(*group.store.get_spec()));
+  CO_ASSIGN_OR_RETURN(const ResolvedPoint resolved, co_await resolve_point(group, request.get_argument("at"), {}));
+  const Point point = resolved.point;
+  const uint64_t restore_id = group.runtime.generate_random();
+  co_return co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
+    RETURN_IF_ERROR(check_rollback_is_possible(*draft.spec));
+    if (draft.spec->has_restore() && from_proto(draft.spec->restore().cut().point()) == point.gsn) return {};
+    RETURN_IF_ERROR(check_source_is_replicating(*draft.spec, "a rollback"));
+    RETURN_IF_ERROR(check_point_is_offered(group, point.gsn, {}));
+    add_restore(draft, restore_id, pb::Restore::KIND_ROLLBACK, point, group.copies.get_points().list_streams_at(point.gsn));
+    return {};
+  });
+}
+
+Task<Result<Json>> resume_rollback(GroupContext& group) {
+  if (group.store.get_spec()->restore().phase() == pb::Restore::PHASE_PREPARE) {
+    CO_RETURN_IF_ERROR(co_await confirm_restore(group, kAbsenceTimeout));
+    CO_RETURN_IF_ERROR(co_await start_overwriting(group));
+  }
+  co_await wait_for_restore_round(group);
+  const std::vector<StreamId> stream_ids = list_restored_streams(*group.store.get_spec());
+  CO_RETURN_IF_ERROR(co_await group.copies.refresh_summaries(stream_ids));
+  const pb::RestoreIntent intent = group.store.get_state()->restore();
+  const Point point = from_proto(intent.point());
+  CO_ASSIGN_OR_RETURN(Json result, co_await finish_restore(group, [&](GroupDraft& draft) {
+                        const OfferedPoints& points = group.copies.get_points();
+                        raise_floor(draft.retention.edit_value(), points, points.find_latest_point().value_or(point), stream_ids);
+                      }));
+  group.record_event("rolled_back", fmt::format("production equals point={}; bookmark={} undoes it", point.gsn,
+                                                intent.undo_bookmark()));
+  result.update(describe_point(point));
+  result["undo_bookmark"] = intent.undo_bookmark();
+  result["undo_is_complete"] = intent.is_undo_complete();
+  co_return result;
+}
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,54 @@
+// Requests from a coordinator to the primary copies of its streams.
+#pragma once
+
+#include <vector>
+
+#include "control/appliance_context.h"
+
+namespace tidemark::coordinator {
+
+// Repeats `request` after a retryable error until `timeout` has elapsed.
+template <typename Request>
+Task<ReplyResult<Request>> call_primary(ApplianceContext& appliance, Request request, Duration timeout) {
+  constexpr Duration kAttemptTimeout = 2s;
+  constexpr Duration kRetryDelay = 20ms;
+  const MonotonicTime deadline = appliance.runtime.get_monotonic_time() + timeout;
+  while (true) {
+    RpcCaller& route = appliance.router.get_primary_route(request.stream_id());
+    ReplyResult<Request> reply = co_await route.call(request, std::min(timeout, kAttemptTimeout));
+    if (reply || !is_retryable(reply.error())) co_return reply;
+    if (appliance.runtime.get_monotonic_time() >= deadline) {
+      co_return make_error(ErrorCode::kUnavailable, "the primary copy of stream={:x} is unavailable: {}",
+                           request.stream_id(), reply.error().message);
+    }
+    co_await sleep_for(appliance.runtime, kRetryDelay);
+  }
+}
+
+// Sends `requests` concurrently. Returns their replies in the same order, or the first error.
+template <typename Request>
+Task<Result<std::vector<typename Request::Reply>>> call_primaries(ApplianceContext& appliance,
+                                                                  std::vector<Request> requests, Duration timeout) {
+  std::vector<Task<ReplyResult<Request>>> calls;
+  calls.reserve(requests.size());
+  for (Request& request : requests) calls.push_back(call_primary(appliance, std::move(request), timeout));
+  std::vector<typename Request::Reply> replies;
+  for (ReplyResult<Request>& reply : co_await wait_for_all(std::move(calls))) {
+    if (!reply) co_return std::unexpected(std::move(reply).error());
+    replies.push_back(std::move(*reply));
+  }
+  co_return replies;
+}
+
+// Returns a copy of `request` for each of `stream_ids`.
+template <typename Request>
+std::vector<Request> address_to_streams(Request request, const std::vector<StreamId>& stream_ids) {
+  std::vector<Request> requests;
+  for (const StreamId stream_id : stream_ids) {
+    request.set_stream_id(stream_id);
+    requests.push_back(request);
+  }
+  return requests;
+}
+
+}  // namespace tidemark::coordinator

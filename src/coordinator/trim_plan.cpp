@@ -1,0 +1,71 @@
+#include "coordinator/trim_plan.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "coordinator/final_cut.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+// A trim releases at least this fraction of the size limit, which bounds the rate of etcd writes.
+constexpr uint64_t kTrimStepDivisor = 64;
+
+}  // namespace
+
+std::optional<LogSegment> choose_segment_to_trim(JournalFootprint footprint, uint64_t size_limit_bytes,
+                                                 uint64_t headroom_bytes, std::optional<Gsn> latest) {
+  const uint64_t threshold_bytes = size_limit_bytes - std::min(headroom_bytes, size_limit_bytes / 2);
+  if (footprint.retained_bytes <= threshold_bytes) return std::nullopt;
+  const uint64_t target_bytes = threshold_bytes - size_limit_bytes / kTrimStepDivisor;
+  std::ranges::stable_sort(footprint.segments, {}, &LogSegment::last_gsn);
+  std::optional<LogSegment> chosen;
+  for (const LogSegment& segment : footprint.segments) {
+    const bool passes_latest = latest && segment.last_gsn > *latest;
+    if (footprint.retained_bytes <= (passes_latest ? size_limit_bytes : target_bytes)) break;
+    footprint.retained_bytes -= std::min(segment.bytes, footprint.retained_bytes);
+    chosen = segment;
+  }
+  return chosen;
+}
+
+std::optional<Point> find_expired_point(const pb::CoordinatorState& state, Duration elapsed, Duration retention) {
+  std::optional<Point> expired;
+  for (const pb::CoordinatorState::AgeSample& sample : state.age_samples()) {
+    if (Duration(sample.elapsed_us()) + retention <= elapsed) expired = from_proto(sample.point());
+  }
+  return expired;
+}
+
+void advance_trim_point(pb::Retention& retention, const pb::GroupSpec& spec, const OfferedPoints& points,
+                        Point trim_point) {
+  if (trim_point.gsn > from_proto(retention.trim_point())) {
+    *retention.mutable_trim_point() = to_proto(trim_point.gsn);
+    retention.set_trim_time_us(to_microseconds(trim_point.time));
+  }
+  const Gsn limit = from_proto(retention.trim_point());
+  pb::Cut cut;
+  *cut.mutable_point() = retention.trim_point();
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    Gsn gsn = get_stream_gsn(retention.trim_cut(), stream.id());
+    if (const pb::StreamSummary* summary = points.find_summary(stream.id())) {
+      gsn = std::max(gsn, from_proto(summary->highest_gsn()));
+    }
+    if (gsn < limit) (*cut.mutable_overrides())[stream.id()] = to_proto(gsn);
+  }
+  *retention.mutable_trim_cut() = std::move(cut);
+}
+
+void update_failover_pins(pb::Retention& retention, const OfferedPoints& points) {
+  const std::optional<Point> latest = points.find_latest_point();
+  if (!latest) return;
+  erase_elements(*retention.mutable_pins(),
+                 [](const Pin& pin) { return pin.name() == kLatestPin || pin.name().starts_with(kFinalPinPrefix); });
+  release_floor(retention, latest->gsn);
+  if (latest->gsn >= from_proto(retention.trim_point())) return;
+  TIDEMARK_PROBE("coordinator_latest_point_pinned");
+  set_pin(retention, make_pin(kLatestPin, *latest));
+  for (Pin& pin : list_session_pins(points, *latest, retention.trim_cut())) set_pin(retention, std::move(pin));
+}
+
+}  // namespace tidemark::coordinator

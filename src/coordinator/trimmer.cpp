@@ -1,0 +1,141 @@
+#include "coordinator/trimmer.h"
+
+#include <google/protobuf/util/message_differencer.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "coordinator/pins.h"
+#include "coordinator/point_resolver.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+constexpr Duration kIdleInterval = 1s;
+constexpr Duration kMinimumInterval = 2ms;
+constexpr Duration kLabelTimeout = 200ms;
+// The time constant of the growth estimate.
+constexpr Duration kGrowthWindow = 250ms;
+// The expected time from a copy's report until the copies have released what was trimmed in response.
+constexpr Duration kTrimLatency = 60ms;
+// Reports come faster when the journal turns over within this time.
+constexpr Duration kFastTurnoverTime = 2s;
+// The achieved window exceeds the retention by at most one sample interval.
+constexpr int kAgeSamplesPerRetention = 64;
+constexpr Duration kMinimumAgeSampleInterval = 1s;
+
+}  // namespace
+
+Trimmer::Trimmer(GroupContext& group) : group_(group), growth_time_(group.runtime.get_monotonic_time()) {
+  tasks_.spawn(trim_continuously());
+}
+
+Task<> Trimmer::trim_continuously() {
+  while (true) {
+    co_await sleep_for(group_.runtime, kMinimumInterval);
+    co_await wait_for_signal(group_.runtime, group_.changed, kIdleInterval);
+    if (!group_.copies.get_points().list_unknown_streams().empty()) continue;
+    JournalFootprint footprint = group_.copies.get_footprint();
+    observe_growth(footprint.retained_bytes);
+    const std::optional<TrimTarget> target = co_await choose_target(std::move(footprint));
+    // A failure means that this coordinator is about to be destroyed.
+    std::ignore = co_await group_.store.commit_change([&](GroupDraft& draft) -> Status {
+      if (!group_.copies.get_points().list_unknown_streams().empty()) return {};
+      if (target) {
+        apply_target(draft, *target);
+      } else {
+        refresh_retention(draft);
+      }
+      sample_age(draft);
+      return {};
+    });
+    if (target) previous_retained_bytes_ = group_.copies.get_footprint().retained_bytes;
+  }
+}
+
+void Trimmer::observe_growth(uint64_t retained_bytes) {
+  const MonotonicTime now = group_.runtime.get_monotonic_time();
+  recent_growth_bytes_ *= std::exp(-to_seconds(now - growth_time_) / to_seconds(kGrowthWindow));
+  if (previous_retained_bytes_ && retained_bytes > *previous_retained_bytes_) {
+    recent_growth_bytes_ += retained_bytes - *previous_retained_bytes_;
+  }
+  growth_time_ = now;
+  previous_retained_bytes_ = retained_bytes;
+  const uint64_t size_limit_bytes = group_.store.get_spec()->settings().journal_size_bytes();
+  group_.copies.set_fast_polling(recent_growth_bytes_ * (kFastTurnoverTime / kGrowthWindow) > size_limit_bytes);
+}
+
+Task<std::optional<Point>> Trimmer::choose_size_target(JournalFootprint footprint) {
+  const OfferedPoints& points = group_.copies.get_points();
+  const std::optional<Point> latest = points.find_latest_point();
+  const std::optional<Point> newest = points.find_newest_label();
+  const auto headroom_bytes = static_cast<uint64_t>(recent_growth_bytes_ * kTrimLatency.count() / kGrowthWindow.count());
+  const std::optional<LogSegment> segment =
+      choose_segment_to_trim(std::move(footprint), group_.store.get_spec()->settings().journal_size_bytes(),
+                             headroom_bytes, latest ? std::optional(latest->gsn) : std::nullopt);
+  if (!segment || !newest) co_return std::nullopt;
+  if (segment->last_gsn >= newest->gsn) co_return newest;
+  const Result<WallTime> time = co_await find_time_at_or_after(group_, segment->stream_id, segment->last_gsn, kLabelTimeout);
+  co_return Point{segment->last_gsn, time.value_or(newest->time)};
+}
+
+Task<std::optional<Trimmer::TrimTarget>> Trimmer::choose_target(JournalFootprint footprint) {
+  const auto state = group_.store.get_state();
+  if (!state->has_offered_point()) {
+    if (const auto range = group_.copies.get_points().find_range_at_or_after({})) {
+      co_return TrimTarget{range->first, TrimCause::kInitialCopy};
+    }
+  }
+  const Gsn trim_gsn = from_proto(group_.store.get_retention()->trim_point());
+  const Duration retention(group_.store.get_spec()->settings().retention_us());
+  const std::optional<Point> expired = find_expired_point(*state, group_.store.get_elapsed_time(), retention);
+  if (expired && expired->gsn > trim_gsn) co_return TrimTarget{*expired, TrimCause::kAge};
+  const std::optional<Point> size_target = co_await choose_size_target(std::move(footprint));
+  if (size_target && size_target->gsn > trim_gsn) co_return TrimTarget{*size_target, TrimCause::kSize};
+  co_return std::nullopt;
+}
+
+void Trimmer::apply_target(GroupDraft& draft, const TrimTarget& target) {
+  const OfferedPoints& points = group_.copies.get_points();
+  advance_trim_point(draft.retention.edit_value(), *draft.spec, points, target.point);
+  update_failover_pins(draft.retention.edit_value(), points);
+  if (target.cause == TrimCause::kInitialCopy) draft.state.edit_value().set_has_offered_point(true);
+  const bool is_size_limited = target.cause == TrimCause::kSize && draft.state->has_offered_point();
+  if (is_size_limited != draft.state->is_size_limited()) draft.state.edit_value().set_is_size_limited(is_size_limited);
+}
+
+void Trimmer::refresh_retention(GroupDraft& draft) {
+  const OfferedPoints& points = group_.copies.get_points();
+  if (draft.retention->pins().empty() && draft.retention->trim_cut().overrides().empty()) return;
+  pb::Retention retention = *draft.retention;
+  // A stream that was behind the trim point has caught up far enough to release a segment.
+  const Gsn trim_gsn = from_proto(retention.trim_point());
+  if (std::ranges::any_of(group_.copies.get_footprint().segments,
+                          [&](const LogSegment& segment) { return segment.last_gsn <= trim_gsn; })) {
+    advance_trim_point(retention, *draft.spec, points, {});
+  }
+  update_failover_pins(retention, points);
+  if (!google::protobuf::util::MessageDifferencer::Equals(retention, *draft.retention)) {
+    draft.retention.edit_value() = std::move(retention);
+  }
+}
+
+void Trimmer::sample_age(GroupDraft& draft) {
+  const Duration elapsed = group_.store.get_elapsed_time();
+  const Duration interval =
+      std::max(Duration(draft.spec->settings().retention_us()) / kAgeSamplesPerRetention, kMinimumAgeSampleInterval);
+  const auto& samples = draft.state->age_samples();
+  if (!samples.empty() && elapsed < Duration(samples.rbegin()->elapsed_us()) + interval) return;
+  const std::optional<Point> newest = group_.copies.get_points().find_newest_label();
+  if (!newest || (!samples.empty() && newest->gsn <= from_proto(samples.rbegin()->point().gsn()))) return;
+  pb::CoordinatorState& state = draft.state.edit_value();
+  const Gsn trim_gsn = from_proto(draft.retention->trim_point());
+  erase_elements(*state.mutable_age_samples(), [&](const pb::CoordinatorState::AgeSample& sample) {
+    return from_proto(sample.point().gsn()) <= trim_gsn;
+  });
+  pb::CoordinatorState::AgeSample& sample = *state.add_age_samples();
+  sample.set_elapsed_us(elapsed.count());
+  *sample.mutable_point() = to_proto(*newest);
+}
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,26 @@
+// Turns an operator's list of volumes into new streams.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "control/appliance_context.h"
+
+namespace tidemark::coordinator {
+
+using HostInventories = std::map<std::string, pb::HostInventory>;
+
+// Asks the source site for the hosts that `selectors` name, and waits briefly for those that have not registered.
+Task<Result<HostInventories>> fetch_inventories(ApplianceContext& appliance, std::vector<std::string> selectors);
+
+// Appends placed streams for the selected volumes to `spec`. A selector is HOST:VOLUME, or HOST for all of its volumes
+// that no group protects. Volume identifiers continue after `last_volume_id`, which is updated. The transaction that
+// stores `spec` must replace the marker at kVolumeAssignmentKey, so that no volume gets into two groups.
+Status add_streams(const ApplianceContext& appliance, const std::vector<std::string>& selectors,
+                   const HostInventories& inventories, pb::GroupSpec& spec, uint32_t& last_volume_id);
+
+// Returns the `volumes` field of a result, for the current volumes of the streams from `first_stream_index` on.
+Json describe_protected_volumes(const pb::GroupSpec& spec, int first_stream_index = 0);
+
+}  // namespace tidemark::coordinator

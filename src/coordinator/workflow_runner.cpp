@@ -1,0 +1,103 @@
+#include "coordinator/workflow_runner.h"
+
+#include "base/log.h"
+#include "coordinator/failback.h"
+#include "coordinator/failover.h"
+#include "coordinator/rollback.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+constexpr Duration kResumeInterval = 1s;
+constexpr Duration kRetryDelay = 200ms;
+
+Task<Result<Json>> resume_workflow(GroupContext& group) {
+  if (group.store.get_state()->has_failover()) return resume_failover(group);
+  return group.store.get_spec()->restore().kind() == pb::Restore::KIND_ROLLBACK ? resume_rollback(group)
+                                                                                : resume_failback(group);
+}
+
+}  // namespace
+
+WorkflowRunner::WorkflowRunner(GroupContext& group) : group_(group) { tasks_.spawn(resume_pending_workflows()); }
+
+Task<Result<Json>> WorkflowRunner::fail_over(AdminRequest request) {
+  CO_ASSIGN_OR_RETURN(FailoverPlan plan, co_await plan_failover(group_, std::move(request)));
+  if (std::optional<Json> result = co_await find_finished_failover(group_, plan)) co_return std::move(*result);
+  const bool replaces_running_workflow = !plan.is_planned;
+  co_return co_await begin_and_await(begin_failover(group_, std::move(plan)), replaces_running_workflow);
+}
+
+Task<Result<Json>> WorkflowRunner::roll_back(AdminRequest request) {
+  return begin_and_await(begin_rollback(group_, std::move(request)), false);
+}
+
+Task<Result<Json>> WorkflowRunner::fail_back(AdminRequest /*request*/) {
+  return begin_and_await(begin_failback(group_), false);
+}
+
+bool WorkflowRunner::has_pending_workflow() const {
+  const auto state = group_.store.get_state();
+  return state->has_failover() || (state->has_restore() && !state->restore().is_suspended());
+}
+
+Task<> WorkflowRunner::resume_pending_workflows() {
+  while (true) {
+    if (const auto lock = start_mutex_.try_acquire(); lock && !execution_ && has_pending_workflow()) {
+      TIDEMARK_PROBE("coordinator_workflow_resumed");
+      start_execution();
+    }
+    co_await sleep_for(group_.runtime, kResumeInterval);
+  }
+}
+
+Task<Result<Json>> WorkflowRunner::begin_and_await(Task<Status> begin, bool replaces_running_workflow) {
+  std::shared_ptr<Execution> execution;
+  {
+    const Semaphore::Reservation lock = co_await start_mutex_.acquire();
+    if (execution_ && replaces_running_workflow) {
+      execution_tasks_.cancel_all();
+      finish_execution(make_error(ErrorCode::kFailedPrecondition, "a later failover of group={} replaced this operation",
+                                  group_.get_name()));
+    }
+    // An execution whose intent is gone is only waiting to report its result.
+    while (execution_ && !has_pending_workflow()) co_await execution_->finished.wait();
+    CO_RETURN_IF_ERROR(co_await std::move(begin));
+    execution = execution_ ? execution_ : start_execution();
+  }
+  while (!execution->result) co_await execution->finished.wait();
+  co_return *execution->result;
+}
+
+std::shared_ptr<WorkflowRunner::Execution> WorkflowRunner::start_execution() {
+  auto execution = execution_ = std::make_shared<Execution>();
+  execution_tasks_.spawn(run_execution(execution));
+  return execution;
+}
+
+Task<> WorkflowRunner::run_execution(std::shared_ptr<Execution> execution) {
+  Result<Json> result = make_error(ErrorCode::kUnavailable, "the operation on group={} has ended; see `group status`",
+                                   group_.get_name());
+  // A change that a replaced execution or a timed-out command left in flight cannot commit after this one.
+  const Status settled = co_await group_.store.commit_change([](GroupDraft& draft) -> Status {
+    draft.state.edit_value();
+    return {};
+  });
+  while (settled && has_pending_workflow()) {
+    result = co_await resume_workflow(group_);
+    if (result || !has_pending_workflow()) break;
+    TIDEMARK_PROBE("coordinator_workflow_step_repeated");
+    spdlog::warn("workflow_step_failed group={} error=\"{}\"", group_.get_name(), result.error().message);
+    execution->obstacle = result.error().message;
+    co_await sleep_for(group_.runtime, kRetryDelay);
+  }
+  finish_execution(std::move(result));
+}
+
+void WorkflowRunner::finish_execution(Result<Json> result) {
+  const std::shared_ptr<Execution> execution = std::exchange(execution_, nullptr);
+  execution->result = std::move(result);
+  execution->finished.notify_all();
+}
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,46 @@
+// Runs a group's failover, rollback or failback, one at a time.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "coordinator/group_context.h"
+
+namespace tidemark::coordinator {
+
+// A command only commits an intent and waits for the result. The runner executes whichever intent it finds in etcd, so
+// a workflow also finishes when its command or its first coordinator is gone.
+class WorkflowRunner {
+ public:
+  explicit WorkflowRunner(GroupContext& group);
+
+  Task<Result<Json>> fail_over(AdminRequest request);
+  Task<Result<Json>> roll_back(AdminRequest request);
+  Task<Result<Json>> fail_back(AdminRequest request);
+
+  // Returns the error after which the running workflow last had to repeat a step, or an empty string.
+  std::string get_obstacle() const { return execution_ ? execution_->obstacle : ""; }
+
+ private:
+  struct Execution {
+    std::string obstacle;
+    std::optional<Result<Json>> result;
+    Signal finished;
+  };
+
+  Task<> resume_pending_workflows();
+  bool has_pending_workflow() const;
+  Task<Result<Json>> begin_and_await(Task<Status> begin, bool replaces_running_workflow);
+  std::shared_ptr<Execution> start_execution();
+  Task<> run_execution(std::shared_ptr<Execution> execution);
+  void finish_execution(Result<Json> result);
+
+  GroupContext& group_;
+  Semaphore start_mutex_;
+  std::shared_ptr<Execution> execution_;  // Null while none is running.
+  TaskScope execution_tasks_;
+  TaskScope tasks_;
+};
+
+}  // namespace tidemark::coordinator
