@@ -62,6 +62,15 @@ class ControlMirror {
     return values;
   }
 
+  std::vector<std::string> list_keys(const std::string& prefix) const {
+    std::vector<std::string> keys;
+    for (auto entry = entries_.lower_bound(prefix); entry != entries_.end() && entry->first.starts_with(prefix);
+         ++entry) {
+      keys.push_back(entry->first);
+    }
+    return keys;
+  }
+
   // On success, the mirror holds every transaction that committed before the call.
   Task<Status> synchronize();
   // Commits `transaction`. After success or kConflict, the mirror holds the outcome.

@@ -23,8 +23,8 @@ Status check_name_is_available(const GroupContext& group, const std::string& nam
     return make_error(ErrorCode::kInvalidArgument, "bookmark name={} already denotes a point; choose another", name);
   }
   if (group.store.get_bookmark(name).exists()) {
-    return make_error(ErrorCode::kAlreadyExists, "bookmark={} exists in group={}; delete it or choose another name", name,
-                      group.get_name());
+    return make_error(ErrorCode::kAlreadyExists, "bookmark={} exists in group={}; delete it or choose another name",
+                      name, group.get_name());
   }
   return {};
 }
@@ -42,7 +42,7 @@ Status check_hold_is_allowed(const GroupContext& group, const pb::Retention& ret
 Status reserve_bookmark_slot(GroupContext& group, GroupDraft& draft) {
   std::vector<Bookmark> bookmarks = group.store.list_bookmarks();
   if (bookmarks.size() < kMaximumBookmarkCount) return {};
-  std::ranges::stable_sort(bookmarks, {}, get_bookmark_gsn);
+  std::ranges::sort(bookmarks, {}, get_bookmark_gsn);
   const auto trimmed = std::ranges::find_if(bookmarks, [&](const Bookmark& bookmark) {
     return !group.copies.get_points().is_offered(get_bookmark_gsn(bookmark));
   });
@@ -100,7 +100,7 @@ Task<Result<Json>> create_bookmark(GroupContext& group, AdminRequest request) {
 Task<Result<Json>> list_bookmarks(GroupContext& group, AdminRequest /*request*/) {
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
   std::vector<Bookmark> bookmarks = group.store.list_bookmarks();
-  std::ranges::stable_sort(bookmarks, {}, get_bookmark_gsn);
+  std::ranges::sort(bookmarks, {}, get_bookmark_gsn);
   Json entries = Json::array();
   for (const Bookmark& bookmark : bookmarks) {
     Json entry = describe_bookmark(bookmark->name(), from_proto(bookmark->point()));

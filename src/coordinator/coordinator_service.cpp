@@ -49,7 +49,8 @@ constexpr auto kWorkflowOperations = std::to_array<std::pair<const char*, Workfl
 // Runs the task that `start` returns in the scope of the group's coordinator.
 template <typename Request, typename Start>
 std::invoke_result_t<Start, RecoveryCoordinator&, Request> run_on_coordinator(const GroupElection& election,
-                                                                              std::string group, Request request, Start start) {
+                                                                              std::string group, Request request,
+                                                                              Start start) {
   CO_ASSIGN_OR_RETURN(RecoveryCoordinator* const coordinator, election.find_coordinator<RecoveryCoordinator>(group));
   co_return co_await run_in_scope(coordinator->get_request_scope(), start(*coordinator, std::move(request)));
 }
@@ -71,7 +72,8 @@ void add_rpc_handler(ApplianceContext& context, const GroupElection& election, S
 
 void add_admin_handlers(ApplianceContext& context, const GroupElection& election) {
   for (const auto& [name, operation] : kSiteOperations) {
-    context.admin.add_handler(name, [&context, operation](AdminRequest request) { return operation(context, std::move(request)); });
+    context.admin.add_handler(
+        name, [&context, operation](AdminRequest request) { return operation(context, std::move(request)); });
   }
   for (const auto& [name, operation] : kGroupOperations) {
     add_admin_handler(context, election, name, [operation](RecoveryCoordinator& coordinator, AdminRequest request) {

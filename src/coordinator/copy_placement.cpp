@@ -13,7 +13,8 @@ constexpr Duration kReplacementDowntime = 30s;
 
 std::set<std::string> list_available_appliances(const ApplianceContext& appliance) {
   std::set<std::string> names;
-  for (const pb::ApplianceRecord& record : appliance.membership.list_available_appliances()) names.insert(record.name());
+  for (const pb::ApplianceRecord& record : appliance.membership.list_available_appliances())
+    names.insert(record.name());
   return names;
 }
 
@@ -32,12 +33,14 @@ bool needs_replacement(const GroupContext& group, StreamId stream_id, const std:
   if (appliance.membership.is_alive(name)) return false;
   if (appliance.mirror.get_value<pb::TransactionMarker>(get_lost_copy_key(stream_id, name)).exists()) return true;
   // The appliance may have the only copy of committed data, and a replacement would have nothing to rebuild from.
-  const bool is_indispensable = is_in_sync(*group.store.get_copy_set(stream_id), name) && !group.copies.is_served(stream_id);
+  const bool is_indispensable =
+      is_in_sync(*group.store.get_copy_set(stream_id), name) && !group.copies.is_served(stream_id);
   return !is_indispensable && appliance.membership.get_downtime(name) >= kReplacementDowntime;
 }
 
 // Returns `stream` with the appliances that it should have.
-pb::StreamSpec repair_stream(const GroupContext& group, pb::StreamSpec stream, size_t copy_count, Placement& placement) {
+pb::StreamSpec repair_stream(const GroupContext& group, pb::StreamSpec stream, size_t copy_count,
+                             Placement& placement) {
   std::vector<std::string> unsuitable;
   for (const std::string& name : stream.appliances()) {
     if (needs_replacement(group, stream.id(), name)) unsuitable.push_back(name);
@@ -58,7 +61,8 @@ pb::StreamSpec repair_stream(const GroupContext& group, pb::StreamSpec stream, s
 
 bool needs_repair(const GroupContext& group, const pb::StreamSpec& stream, size_t copy_count) {
   return static_cast<size_t>(stream.appliances_size()) != copy_count ||
-         std::ranges::any_of(stream.appliances(), [&](const auto& name) { return needs_replacement(group, stream.id(), name); });
+         std::ranges::any_of(stream.appliances(),
+                             [&](const auto& name) { return needs_replacement(group, stream.id(), name); });
 }
 
 // Returns the streams that may move, or none while any copy at the site is missing or moving. Every coordinator derives
@@ -66,7 +70,8 @@ bool needs_repair(const GroupContext& group, const pb::StreamSpec& stream, size_
 std::vector<const pb::StreamSpec*> list_movable_streams(const ApplianceContext& appliance,
                                                         const std::vector<Versioned<pb::GroupSpec>>& specs) {
   std::set<std::string> groups_with_images;
-  for (const auto& image : appliance.mirror.list_values<pb::ImageRecord>(kImagePrefix)) groups_with_images.insert(image->group());
+  for (const auto& image : appliance.mirror.list_values<pb::ImageRecord>(kImagePrefix))
+    groups_with_images.insert(image->group());
   std::vector<const pb::StreamSpec*> streams;
   for (const auto& spec : specs) {
     // A move can change the URIs of images and failed-over volumes.
@@ -75,7 +80,8 @@ std::vector<const pb::StreamSpec*> list_movable_streams(const ApplianceContext& 
     for (const pb::StreamSpec& stream : spec->streams()) {
       const auto copy_set = appliance.mirror.get_value<pb::CopySet>(kCopySetPrefix + format_id(stream.id()));
       const auto is_alive = [&](const std::string& name) { return appliance.membership.is_alive(name); };
-      if (!std::ranges::is_permutation(copy_set->in_sync(), stream.appliances()) || !std::ranges::all_of(stream.appliances(), is_alive)) {
+      if (!std::ranges::is_permutation(copy_set->in_sync(), stream.appliances()) ||
+          !std::ranges::all_of(stream.appliances(), is_alive)) {
         return {};
       }
       if (is_movable && is_active(stream)) streams.push_back(&stream);
@@ -111,11 +117,13 @@ Placement create_placement(const ApplianceContext& appliance, const pb::GroupSpe
 Json describe_copy_count(const ApplianceContext& appliance, const pb::GroupSpec& spec) {
   const uint32_t configured_count = spec.settings().journal_copies();
   uint32_t copy_count = configured_count;
-  for (const pb::StreamSpec& stream : spec.streams()) copy_count = std::min<uint32_t>(copy_count, stream.appliances_size());
+  for (const pb::StreamSpec& stream : spec.streams())
+    copy_count = std::min<uint32_t>(copy_count, stream.appliances_size());
   Json fields = {{"journal_copies", copy_count}, {"configured_journal_copies", configured_count}};
   if (copy_count < configured_count) {
-    fields["warnings"] = {fmt::format("journal_copies={} is limited to {}: the recovery site has {} available appliances",
-                                      configured_count, copy_count, list_available_appliances(appliance).size())};
+    fields["warnings"] = {
+        fmt::format("journal_copies={} is limited to {}: the recovery site has {} available appliances",
+                    configured_count, copy_count, list_available_appliances(appliance).size())};
   }
   return fields;
 }
@@ -139,7 +147,8 @@ Task<Status> repair_placement(GroupContext& group) {
   }));
   if (changed_count > 0) {
     TIDEMARK_PROBE("coordinator_placement_repaired");
-    group.record_event("placement_changed", fmt::format("the copies of stream_count={} streams were reassigned", changed_count));
+    group.record_event("placement_changed",
+                       fmt::format("the copies of stream_count={} streams were reassigned", changed_count));
   }
   co_return Status{};
 }
@@ -148,10 +157,12 @@ Task<Status> rebalance_placement(GroupContext& group) {
   std::optional<CopyMove> move;
   CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
     const auto specs = group.appliance.mirror.list_values<pb::GroupSpec>(kGroupPrefix);
-    move = create_placement(group.appliance, *draft.spec).find_rebalancing_move(list_movable_streams(group.appliance, specs));
+    move = create_placement(group.appliance, *draft.spec)
+               .find_rebalancing_move(list_movable_streams(group.appliance, specs));
     if (move && find_stream(*draft.spec, move->stream_id) == nullptr) move.reset();
     if (!move) return {};
-    pb::StreamSpec& stream = *std::ranges::find(*draft.spec.edit_value().mutable_streams(), move->stream_id, &pb::StreamSpec::id);
+    pb::StreamSpec& stream =
+        *std::ranges::find(*draft.spec.edit_value().mutable_streams(), move->stream_id, &pb::StreamSpec::id);
     std::ranges::replace(*stream.mutable_appliances(), move->from_appliance, move->to_appliance);
     return {};
   }));

@@ -25,9 +25,10 @@ std::set<std::string> list_appliances_below(const GroupContext& group, double re
 Status check_space_for_pin(const GroupContext& group) {
   const std::set<std::string> appliances = list_appliances_below(group, 1.0);
   if (appliances.empty()) return {};
-  return make_error(ErrorCode::kNoSpace,
-                    "appliances={} are low on disk space; close test images, delete held bookmarks or lower journal_size",
-                    format_names(appliances));
+  return make_error(
+      ErrorCode::kNoSpace,
+      "appliances={} are low on disk space; close test images, delete held bookmarks or lower journal_size",
+      format_names(appliances));
 }
 
 std::set<std::string> list_exhausted_appliances(const GroupContext& group) { return list_appliances_below(group, 0.5); }

@@ -35,14 +35,16 @@ Json describe_volumes(const GroupContext& group, const std::set<StreamId>& strea
 }  // namespace
 
 Json describe_image_volumes(const GroupContext& group, const pb::ImageRecord& image) {
-  return describe_volumes(group, {image.stream_ids().begin(), image.stream_ids().end()}, from_proto(image.point().gsn()),
+  return describe_volumes(group, {image.stream_ids().begin(), image.stream_ids().end()},
+                          from_proto(image.point().gsn()),
                           [&](const std::string& volume) { return get_image_export_name(image.id(), volume); });
 }
 
 Json describe_served_volumes(const GroupContext& group) {
   const std::vector<StreamId> stream_ids = list_served_streams(*group.store.get_spec());
-  return describe_volumes(group, {stream_ids.begin(), stream_ids.end()}, kMaximumGsn,
-                          [&](const std::string& volume) { return get_failover_export_name(group.get_name(), volume); });
+  return describe_volumes(group, {stream_ids.begin(), stream_ids.end()}, kMaximumGsn, [&](const std::string& volume) {
+    return get_failover_export_name(group.get_name(), volume);
+  });
 }
 
 std::vector<StreamId> list_served_streams(const pb::GroupSpec& spec) {

@@ -21,7 +21,8 @@ constexpr Duration kClientCheckInterval = 200ms;
 Result<Point> get_served_point(GroupContext& group) {
   const std::optional<Point> latest = group.copies.get_points().find_latest_point();
   if (latest && get_generation(latest->gsn.term) == group.store.get_spec()->generation()) return *latest;
-  return make_error(ErrorCode::kUnavailable, "group={} offers no point of its failed-over volumes yet", group.get_name());
+  return make_error(ErrorCode::kUnavailable, "group={} offers no point of its failed-over volumes yet",
+                    group.get_name());
 }
 
 uint64_t sum_written_bytes(GroupContext& group) {
@@ -73,10 +74,11 @@ Task<Status> stop_serving(GroupContext& group) {
   }));
   if (client_count == 0) co_return Status{};
   TIDEMARK_PROBE("coordinator_cutover_refused");
-  co_return make_error(ErrorCode::kFailedPrecondition,
-                       "the cutover of group={} is refused: client_count={} clients are connected to its volumes at the "
-                       "recovery site; the data so far is copied, so disconnect them and run `failback` again",
-                       group.get_name(), client_count);
+  co_return make_error(
+      ErrorCode::kFailedPrecondition,
+      "the cutover of group={} is refused: client_count={} clients are connected to its volumes at the "
+      "recovery site; the data so far is copied, so disconnect them and run `failback` again",
+      group.get_name(), client_count);
 }
 
 Task<Status> start_last_round(GroupContext& group) {

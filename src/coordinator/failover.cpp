@@ -25,7 +25,8 @@ HostSet get_excluded_hosts(const pb::CoordinatorState& state) { return to_host_s
 std::vector<StreamId> list_included_streams(const pb::GroupSpec& spec, const HostSet& excluded_hosts) {
   std::vector<StreamId> stream_ids;
   for (const pb::StreamSpec& stream : spec.streams()) {
-    if (is_required_at(stream, kMaximumGsn) && !excluded_hosts.contains(stream.host())) stream_ids.push_back(stream.id());
+    if (is_required_at(stream, kMaximumGsn) && !excluded_hosts.contains(stream.host()))
+      stream_ids.push_back(stream.id());
   }
   return stream_ids;
 }
@@ -78,10 +79,11 @@ Task<Status> drain_source(GroupContext& group) {
   }));
   if (drained) co_return Status{};
   TIDEMARK_PROBE("coordinator_planned_failover_cancelled");
-  co_return make_error(ErrorCode::kFailedPrecondition,
-                       "the planned failover of group={} was cancelled and production continues: {}; without --planned, "
-                       "writes that have not reached the recovery site are left behind",
-                       group.get_name(), drained.error().message);
+  co_return make_error(
+      ErrorCode::kFailedPrecondition,
+      "the planned failover of group={} was cancelled and production continues: {}; without --planned, "
+      "writes that have not reached the recovery site are left behind",
+      group.get_name(), drained.error().message);
 }
 
 // Fixes the cut, the streams that it includes and the first point of the new generation.
@@ -94,7 +96,8 @@ Status resolve_cut(GroupContext& group, GroupDraft& draft) {
   RETURN_IF_ERROR(check_point_is_offered(group, target.gsn, excluded_hosts));
   ASSIGN_OR_RETURN(const std::vector<StreamId> stream_ids, list_servable_streams(group, target.gsn, excluded_hosts));
   Pin pin = make_pin(kFailoverPin, target, excluded_hosts);
-  if (!has_target) *pin.mutable_cut() = compute_final_cut(points, *draft.state, *draft.retention, target.gsn, stream_ids);
+  if (!has_target)
+    *pin.mutable_cut() = compute_final_cut(points, *draft.state, *draft.retention, target.gsn, stream_ids);
   if (!pin.cut().overrides().empty()) TIDEMARK_PROBE("coordinator_final_point_used");
   RETURN_IF_ERROR(check_cut_is_readable(*draft.retention, pin.cut(), stream_ids));
   set_pin(draft.retention.edit_value(), std::move(pin));
@@ -103,7 +106,8 @@ Status resolve_cut(GroupContext& group, GroupDraft& draft) {
   const uint32_t generation = draft.spec->generation();
   for (pb::StreamSpec& stream : *draft.spec.edit_value().mutable_streams()) {
     stream.set_is_excluded(false);
-    if (is_active(stream) && std::ranges::count(stream_ids, stream.id()) == 0) exclude_stream(stream, generation, state);
+    if (is_active(stream) && std::ranges::count(stream_ids, stream.id()) == 0)
+      exclude_stream(stream, generation, state);
   }
   // The two sites' clocks differ, and the labels of one history should not run backwards.
   const WallTime time = std::max(group.runtime.get_wall_time(), points.find_newest_label().value_or(target).time + 1us);
@@ -132,7 +136,8 @@ Task<Status> begin_generation(GroupContext& group, pb::Cut cut, Point first_poin
   request.set_generation(spec->generation());
   *request.mutable_first_point() = to_proto(first_point);
   std::vector<pb::BeginGeneration> requests = address_to_streams(request, list_served_streams(*spec));
-  for (pb::BeginGeneration& entry : requests) *entry.mutable_target() = to_proto(get_stream_gsn(cut, entry.stream_id()));
+  for (pb::BeginGeneration& entry : requests)
+    *entry.mutable_target() = to_proto(get_stream_gsn(cut, entry.stream_id()));
   CO_RETURN_IF_ERROR(co_await call_primaries(group.appliance, std::move(requests), kStepTimeout));
   co_return co_await group.store.commit_change([](GroupDraft& draft) -> Status {
     remove_failover(draft);
@@ -152,7 +157,8 @@ Task<Json> describe_failover_when_serving(GroupContext& group, Point point) {
   });
   const std::vector<StreamId> stream_ids = list_served_streams(*group.store.get_spec());
   const bool is_serving = has_point && co_await wait_for_primaries(group, stream_ids, kServingTimeout);
-  Json result = describe_point(ResolvedPoint{point, is_serving ? "" : "some volumes are not served yet; see `group status`"});
+  Json result =
+      describe_point(ResolvedPoint{point, is_serving ? "" : "some volumes are not served yet; see `group status`"});
   result["volumes"] = describe_served_volumes(group);
   result["excluded_volumes"] = list_volumes_outside(*group.store.get_spec(), stream_ids);
   co_return result;
@@ -164,7 +170,8 @@ Task<Result<FailoverPlan>> plan_failover(GroupContext& group, AdminRequest reque
   FailoverPlan plan{.is_planned = request.has_flag("planned")};
   const std::string when = request.find_argument("at").value_or(kLatestPointName);
   if (plan.is_planned && when != kLatestPointName) {
-    co_return make_error(ErrorCode::kInvalidArgument, "a planned failover keeps every write, so at={} does not apply", when);
+    co_return make_error(ErrorCode::kInvalidArgument, "a planned failover keeps every write, so at={} does not apply",
+                         when);
   }
   CO_ASSIGN_OR_RETURN(plan.excluded_hosts, parse_excluded_hosts(request, *group.store.get_spec()));
   CO_ASSIGN_OR_RETURN(const ResolvedPoint resolved, co_await resolve_point(group, when, plan.excluded_hosts));
@@ -176,7 +183,8 @@ Task<std::optional<Json>> find_finished_failover(GroupContext& group, FailoverPl
   const auto spec = group.store.get_spec();
   const HostSet served_hosts = list_stream_hosts(*spec, list_served_streams(*spec));
   const auto is_served = [&](const std::string& host) { return served_hosts.contains(host); };
-  if (plan.target || spec->serving_site() != pb::SERVING_SITE_RECOVERY || std::ranges::any_of(plan.excluded_hosts, is_served)) {
+  if (plan.target || spec->serving_site() != pb::SERVING_SITE_RECOVERY ||
+      std::ranges::any_of(plan.excluded_hosts, is_served)) {
     co_return std::nullopt;
   }
   Json result = co_await describe_failover_when_serving(group, {});

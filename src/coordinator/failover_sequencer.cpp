@@ -35,13 +35,16 @@ Task<Status> FailoverSequencer::start_sequencer() {
 }
 
 Task<ReplyResult<pb::RequestGrant>> FailoverSequencer::request_grant(pb::RequestGrant request) {
-  if (!has_current_sequencer()) CO_RETURN_IF_ERROR(co_await run_with_timeout(group_.runtime, kStartTimeout, start_sequencer()));
+  if (!has_current_sequencer())
+    CO_RETURN_IF_ERROR(co_await run_with_timeout(group_.runtime, kStartTimeout, start_sequencer()));
   co_return sequencer_->grant(request.count(), request.is_activity());
 }
 
 Task<ReplyResult<pb::WaitForActivity>> FailoverSequencer::wait_for_activity(pb::WaitForActivity request) {
-  if (!has_current_sequencer()) CO_RETURN_IF_ERROR(co_await run_with_timeout(group_.runtime, kStartTimeout, start_sequencer()));
-  co_await sequencer_->wait_for_activity(from_proto(request.after()), std::min(Duration(request.hold_us()), kMaximumHold));
+  if (!has_current_sequencer())
+    CO_RETURN_IF_ERROR(co_await run_with_timeout(group_.runtime, kStartTimeout, start_sequencer()));
+  co_await sequencer_->wait_for_activity(from_proto(request.after()),
+                                         std::min(Duration(request.hold_us()), kMaximumHold));
   co_return pb::WaitForActivity::Reply{};
 }
 

@@ -23,8 +23,8 @@ uint32_t find_newest_common_revision(const OfferedPoints& points, const std::vec
 
 }  // namespace
 
-pb::Cut compute_final_cut(const OfferedPoints& points, const pb::CoordinatorState& state, const pb::Retention& retention,
-                          Gsn latest, const std::vector<StreamId>& stream_ids) {
+pb::Cut compute_final_cut(const OfferedPoints& points, const pb::CoordinatorState& state,
+                          const pb::Retention& retention, Gsn latest, const std::vector<StreamId>& stream_ids) {
   const bool uses_sessions = state.tail_rule() == pb::CoordinatorState::TAIL_RULE_SYNC_SESSIONS;
   const uint32_t revision = uses_sessions ? find_newest_common_revision(points, stream_ids) : 0;
   const Pin* floor = find_pin(retention, kFloorPin);

@@ -4,7 +4,8 @@
 //  - The newest offered point.
 //  - Its entry in the floor pin. The floor is a consistent cut that a workflow has recorded before any later point was
 //    offered: the revert records of a finished rollback, or the fenced heads of volumes that the recovery site served.
-//  - The end of its last sync session of the newest mode revision that every stream has begun. If one session ends after
+//  - The end of its last sync session of the newest mode revision that every stream has begun. If one session ends
+//  after
 //    the offered point, no host had left synchronous mode when that point was granted, so the point holds everything
 //    that the streams with earlier ends acknowledged.
 #pragma once
@@ -18,8 +19,8 @@ namespace tidemark::coordinator {
 
 // The summaries of `stream_ids` must be known, and from after fencing. The cut has no overrides if `latest` contains
 // every acknowledged write.
-pb::Cut compute_final_cut(const OfferedPoints& points, const pb::CoordinatorState& state, const pb::Retention& retention,
-                          Gsn latest, const std::vector<StreamId>& stream_ids);
+pb::Cut compute_final_cut(const OfferedPoints& points, const pb::CoordinatorState& state,
+                          const pb::Retention& retention, Gsn latest, const std::vector<StreamId>& stream_ids);
 
 // Returns the pins that keep the session ends after `latest` readable once `trim_cut` is published.
 std::vector<Pin> list_session_pins(const OfferedPoints& points, Point latest, const pb::Cut& trim_cut);

@@ -91,7 +91,8 @@ Task<Status> commit_deletion(ApplianceContext& appliance, std::string name, bool
   const uint64_t group_id = get_spec()->id();
   for (auto spec = get_spec(); spec.exists() && spec->id() == group_id; spec = get_spec()) {
     if (!is_forced) CO_RETURN_IF_ERROR(check_group_can_be_deleted(*spec));
-    Status status = co_await commit_until_decided(appliance.runtime, appliance.mirror, build_deletion(appliance.mirror, spec));
+    Status status =
+        co_await commit_until_decided(appliance.runtime, appliance.mirror, build_deletion(appliance.mirror, spec));
     if (!has_error_code(status, ErrorCode::kConflict)) co_return status;
   }
   co_return Status{};
@@ -114,8 +115,8 @@ Task<Result<Json>> set_paused(GroupContext& group, bool is_paused) {
     draft.spec.edit_value().mutable_settings()->set_is_paused(is_paused);
     return {};
   }));
-  const HostSet pending_hosts =
-      co_await wait_for_hosts_to_apply_spec(group, list_active_hosts(*group.store.get_spec()), kHostConfirmationTimeout);
+  const HostSet pending_hosts = co_await wait_for_hosts_to_apply_spec(group, list_active_hosts(*group.store.get_spec()),
+                                                                      kHostConfirmationTimeout);
   co_return Json{{"group", group.get_name()}, {"paused", is_paused}, {"unconfirmed_hosts", pending_hosts}};
 }
 
@@ -132,7 +133,8 @@ Task<Result<Json>> create_group(ApplianceContext& appliance, AdminRequest reques
   CO_RETURN_IF_ERROR(check_group_can_be_created(appliance.mirror, spec.name()));
   const std::vector<std::string> selectors = request.get_list_argument("volumes");
   CO_ASSIGN_OR_RETURN(HostInventories inventories, co_await fetch_inventories(appliance, selectors));
-  CO_RETURN_IF_ERROR(co_await limit_control_wait(appliance.runtime, commit_new_group(appliance, spec, selectors, std::move(inventories))));
+  CO_RETURN_IF_ERROR(co_await limit_control_wait(appliance.runtime,
+                                                 commit_new_group(appliance, spec, selectors, std::move(inventories))));
   const auto stored = appliance.mirror.get_value<pb::GroupSpec>(kGroupPrefix + spec.name());
   Json result = describe_settings(appliance, *stored);
   result["volumes"] = describe_protected_volumes(*stored);
@@ -141,7 +143,8 @@ Task<Result<Json>> create_group(ApplianceContext& appliance, AdminRequest reques
 
 Task<Result<Json>> delete_group(ApplianceContext& appliance, AdminRequest request) {
   const std::string name = request.get_argument("group");
-  CO_RETURN_IF_ERROR(co_await limit_control_wait(appliance.runtime, commit_deletion(appliance, name, request.has_flag("force"))));
+  CO_RETURN_IF_ERROR(
+      co_await limit_control_wait(appliance.runtime, commit_deletion(appliance, name, request.has_flag("force"))));
   co_return Json{{"group", name}};
 }
 

@@ -20,7 +20,7 @@ using Image = Versioned<pb::ImageRecord>;
 
 std::vector<Image> list_images_by_point(const GroupStore& store) {
   std::vector<Image> images = store.list_images();
-  std::ranges::stable_sort(images, {}, [](const Image& image) { return from_proto(image->point().gsn()); });
+  std::ranges::sort(images, {}, [](const Image& image) { return from_proto(image->point().gsn()); });
   return images;
 }
 

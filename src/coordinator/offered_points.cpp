@@ -85,8 +85,8 @@ void OfferedPoints::set_retention(const pb::Retention& retention) {
   }
   for (auto& [stream_id, stream] : streams_) {
     if (stream.ranges.empty()) continue;
-    const auto first_retained =
-        std::ranges::lower_bound(stream.ranges.begin(), std::prev(stream.ranges.end()), trim_point_.gsn, {}, get_last_gsn);
+    const auto first_retained = std::ranges::lower_bound(stream.ranges.begin(), std::prev(stream.ranges.end()),
+                                                         trim_point_.gsn, {}, get_last_gsn);
     stream.ranges.erase(stream.ranges.begin(), first_retained);
   }
 }
@@ -250,8 +250,8 @@ std::vector<OfferedRange> OfferedPoints::list_ranges(const HostSet& excluded_hos
   std::vector<OfferedRange> ranges;
   Gsn start;
   while (const std::optional<OfferedRange> range = find_range_at_or_after(start, excluded_hosts)) {
-    const bool continues_previous = !ranges.empty() && range->first.gsn == start && start > trim_point_.gsn &&
-                                    get_interval(start).first == start;
+    const bool continues_previous =
+        !ranges.empty() && range->first.gsn == start && start > trim_point_.gsn && get_interval(start).first == start;
     if (continues_previous) {
       ranges.back().last = range->last;
     } else {

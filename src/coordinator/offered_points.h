@@ -24,9 +24,9 @@ struct OfferedRange {
 
 // A point is offered when every stream that it requires covers it, and it is at or above the trim point or pinned.
 //
-// Only each stream's ranges are stored, so an update costs as much as the ranges that it adds. Queries intersect them by
-// binary search. They omit the streams of `excluded_hosts`, and treat a stream without a summary as covering nothing, so
-// a result is complete only if list_unknown_streams is empty.
+// Only each stream's ranges are stored, so an update costs as much as the ranges that it adds. Queries intersect them
+// by binary search. They omit the streams of `excluded_hosts`, and treat a stream without a summary as covering
+// nothing, so a result is complete only if list_unknown_streams is empty.
 class OfferedPoints {
  public:
   // Forgets the streams that `spec` lacks, and the summaries of those whose history in `state` has changed.
@@ -41,7 +41,8 @@ class OfferedPoints {
   Gsn get_last_covered_gsn(StreamId stream_id) const;
   // Returns the highest labelled GSN of any stream, which is at or above every offered point.
   std::optional<Point> find_newest_label() const;
-  // Returns the streams without a summary, other than joining ones, that some point at or above the trim point requires.
+  // Returns the streams without a summary, other than joining ones, that some point at or above the trim point
+  // requires.
   std::vector<StreamId> list_unknown_streams(const HostSet& excluded_hosts = {}) const;
   // Returns the streams of the image at `point`.
   std::vector<StreamId> list_streams_at(Gsn point, const HostSet& excluded_hosts = {}) const;
@@ -96,6 +97,8 @@ class OfferedPoints {
 
 inline Gsn get_next_gsn(Gsn gsn) { return {gsn.term, gsn.index + 1}; }
 // `gsn` must not be zero.
-inline Gsn get_previous_gsn(Gsn gsn) { return gsn.index > 0 ? Gsn{gsn.term, gsn.index - 1} : Gsn{gsn.term - 1, UINT64_MAX}; }
+inline Gsn get_previous_gsn(Gsn gsn) {
+  return gsn.index > 0 ? Gsn{gsn.term, gsn.index - 1} : Gsn{gsn.term - 1, UINT64_MAX};
+}
 
 }  // namespace tidemark::coordinator

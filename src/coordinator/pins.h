@@ -30,7 +30,8 @@ void set_pin(pb::Retention& retention, Pin pin);
 void remove_pin(pb::Retention& retention, std::string_view name);
 
 // Returns kTrimmed unless each stream's part of `cut` is at or above the trim cut, or pinned.
-Status check_cut_is_readable(const pb::Retention& retention, const pb::Cut& cut, const std::vector<StreamId>& stream_ids);
+Status check_cut_is_readable(const pb::Retention& retention, const pb::Cut& cut,
+                             const std::vector<StreamId>& stream_ids);
 
 // Removes the elements of a repeated field that satisfy `predicate`.
 template <typename Field, typename Predicate>

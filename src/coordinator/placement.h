@@ -31,8 +31,8 @@ class Placement {
   // Appends appliances to `stream` until it has `copy_count` or none is left, and counts them.
   void add_copies(pb::StreamSpec& stream, size_t copy_count);
 
-  // Returns a move of one of `streams` from the appliance with the most copies of all groups to the one with the fewest,
-  // if they differ by at least two.
+  // Returns a move of one of `streams` from the appliance with the most copies of all groups to the one with the
+  // fewest, if they differ by at least two.
   std::optional<CopyMove> find_rebalancing_move(const std::vector<const pb::StreamSpec*>& streams) const;
 
  private:

@@ -36,9 +36,10 @@ std::unexpected<Error> make_not_offered_error(GroupContext& group, const std::st
   } else if (later) {
     cause = "it was trimmed or precedes the group's history";
   }
-  return make_error(ErrorCode::kPointNotOffered,
-                    "{} is not offered in group={}: {}; nearest offered point before: {}; nearest offered point after: {}",
-                    subject, group.get_name(), cause, format_neighbour(earlier), format_neighbour(later));
+  return make_error(
+      ErrorCode::kPointNotOffered,
+      "{} is not offered in group={}: {}; nearest offered point before: {}; nearest offered point after: {}", subject,
+      group.get_name(), cause, format_neighbour(earlier), format_neighbour(later));
 }
 
 Task<bool> wait_for_latest_point(GroupContext& group, HostSet excluded_hosts, Duration timeout,
@@ -77,7 +78,8 @@ std::vector<Point> list_recorded_labels(const GroupStore& store) {
 }
 
 Task<Result<ResolvedPoint>> resolve_gsn(GroupContext& group, Gsn gsn, HostSet excluded_hosts) {
-  co_await wait_for_latest_point(group, excluded_hosts, kArrivalTimeout, [&](Point latest) { return latest.gsn >= gsn; });
+  co_await wait_for_latest_point(group, excluded_hosts, kArrivalTimeout,
+                                 [&](Point latest) { return latest.gsn >= gsn; });
   CO_RETURN_IF_ERROR(check_point_is_offered(group, gsn, excluded_hosts));
   const OfferedPoints& points = group.copies.get_points();
   const OfferedRange range = *points.find_range_at_or_before(gsn, excluded_hosts);
@@ -85,8 +87,8 @@ Task<Result<ResolvedPoint>> resolve_gsn(GroupContext& group, Gsn gsn, HostSet ex
   labels.insert(labels.end(), {range.first, range.last});
   if (std::ranges::find(labels, gsn, &Point::gsn) == labels.end()) {
     CO_ASSIGN_OR_RETURN(const std::vector<Point> stream_labels,
-                        co_await find_labels(group, make_label_request(gsn), points.list_streams_at(gsn, excluded_hosts),
-                                             kCopyTimeout));
+                        co_await find_labels(group, make_label_request(gsn),
+                                             points.list_streams_at(gsn, excluded_hosts), kCopyTimeout));
     labels.insert(labels.end(), stream_labels.begin(), stream_labels.end());
   }
   // A GSN without a label has no write, so the preceding label names the same image.
@@ -108,20 +110,23 @@ std::vector<StreamId> list_streams_near(const OfferedPoints& points, WallTime ti
 }
 
 Task<Result<ResolvedPoint>> resolve_wall_time(GroupContext& group, WallTime time, HostSet excluded_hosts) {
-  co_await wait_for_latest_point(group, excluded_hosts, kArrivalTimeout, [&](Point latest) { return latest.time >= time; });
+  co_await wait_for_latest_point(group, excluded_hosts, kArrivalTimeout,
+                                 [&](Point latest) { return latest.time >= time; });
   // Labels that are fetched after this snapshot include every write in its ranges.
   const std::vector<OfferedRange> ranges = group.copies.get_points().list_ranges(excluded_hosts);
   pb::FindLabel request;
   request.set_time_us(to_microseconds(time));
-  CO_ASSIGN_OR_RETURN(std::vector<Point> labels,
-                      co_await find_labels(group, request, list_streams_near(group.copies.get_points(), time, excluded_hosts),
-                                           kCopyTimeout));
+  CO_ASSIGN_OR_RETURN(
+      std::vector<Point> labels,
+      co_await find_labels(group, request, list_streams_near(group.copies.get_points(), time, excluded_hosts),
+                           kCopyTimeout));
   std::ranges::copy(list_recorded_labels(group.store), std::back_inserter(labels));
   const TimeResolution resolution = resolve_time(time, std::move(labels), ranges);
-  const std::string warning = resolution.has_backward_labels
-                                  ? "the sequencer's clock ran backwards, so later points also have labels at or before "
-                                    "this time; select those by point"
-                                  : "";
+  const std::string warning =
+      resolution.has_backward_labels
+          ? "the sequencer's clock ran backwards, so later points also have labels at or before "
+            "this time; select those by point"
+          : "";
   if (resolution.has_backward_labels) TIDEMARK_PROBE("coordinator_backward_labels");
   if (resolution.point && group.copies.get_points().is_offered(resolution.point->gsn, excluded_hosts)) {
     co_return ResolvedPoint{*resolution.point, warning};
@@ -178,7 +183,8 @@ Task<Result<ResolvedPoint>> resolve_point(GroupContext& group, std::string when,
   const WallTime now = group.runtime.get_wall_time();
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries(excluded_hosts, kCopyTimeout));
   if (when == kLatestPointName) {
-    if (const auto latest = group.copies.get_points().find_latest_point(excluded_hosts)) co_return ResolvedPoint{*latest};
+    if (const auto latest = group.copies.get_points().find_latest_point(excluded_hosts))
+      co_return ResolvedPoint{*latest};
     co_return make_not_offered_error(group, when, kMaximumGsn, excluded_hosts);
   }
   if (const Result<Gsn> gsn = parse_gsn(when)) co_return co_await resolve_gsn(group, *gsn, excluded_hosts);

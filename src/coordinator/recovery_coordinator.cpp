@@ -36,8 +36,10 @@ bool RecoveryCoordinator::has_every_report() {
 
 Task<Result<Json>> RecoveryCoordinator::get_status() {
   Runtime& runtime = group_.runtime;
-  if (const Duration timeout = start_time_ + kStartupTimeout - runtime.get_monotonic_time(); timeout > Duration::zero()) {
-    co_await wait_until(runtime, group_.changed, timeout, [this] { return group_.source_report && has_every_report(); });
+  if (const Duration timeout = start_time_ + kStartupTimeout - runtime.get_monotonic_time();
+      timeout > Duration::zero()) {
+    co_await wait_until(runtime, group_.changed, timeout,
+                        [this] { return group_.source_report && has_every_report(); });
   }
   const MonotonicTime now = runtime.get_monotonic_time();
   GroupObservation observation{.site = Site::kRecovery,
@@ -49,17 +51,19 @@ Task<Result<Json>> RecoveryCoordinator::get_status() {
   Json status = build_group_status(*group_.store.get_spec(), observation);
   if (observation.recovery->resync_bytes_total() > group_.store.get_state()->resync_bytes_total()) {
     // Status stays available without etcd.
-    std::ignore = co_await run_with_timeout(runtime, kStatusCommitTimeout, group_.store.commit_change([this](GroupDraft& draft) -> Status {
-      record_resync_total(group_, draft);
-      return {};
-    }));
+    std::ignore = co_await run_with_timeout(runtime, kStatusCommitTimeout,
+                                            group_.store.commit_change([this](GroupDraft& draft) -> Status {
+                                              record_resync_total(group_, draft);
+                                              return {};
+                                            }));
   }
   co_return status;
 }
 
 Task<ReplyResult<pb::ExchangeGroupState>> RecoveryCoordinator::exchange_state(pb::ExchangeGroupState request) {
   if (request.group_id() != group_.store.get_group_id()) {
-    co_return make_error(ErrorCode::kNotFound, "group={} with group_id={:x} was deleted", request.group(), request.group_id());
+    co_return make_error(ErrorCode::kNotFound, "group={} with group_id={:x} was deleted", request.group(),
+                         request.group_id());
   }
   const MonotonicTime now = group_.runtime.get_monotonic_time();
   if (request.has_report()) {
@@ -71,7 +75,7 @@ Task<ReplyResult<pb::ExchangeGroupState>> RecoveryCoordinator::exchange_state(pb
     }
   }
   if (const Duration timeout = start_time_ + kStartupTimeout - now; timeout > Duration::zero()) {
-    co_await wait_until(group_.runtime, group_.changed, std::min(timeout, kDetailsLifetime), [this] { return has_every_report(); });
+    co_await wait_until(group_.runtime, group_.changed, timeout, [this] { return has_every_report(); });
   }
   const auto spec = group_.store.get_spec();
   if (now >= details_expiry_time_ || spec->revision() != details_spec_revision_) {

@@ -87,7 +87,8 @@ void add_copy_health(const GroupContext& group, const pb::GroupSpec& spec, pb::R
   std::set<std::string> rebuilding_appliances;
   std::set<std::string> problems;
   for (const pb::StreamSpec& stream : spec.streams()) {
-    const bool is_degraded = group.copies.count_healthy_copies(stream.id()) < static_cast<size_t>(stream.appliances_size());
+    const bool is_degraded =
+        group.copies.count_healthy_copies(stream.id()) < static_cast<size_t>(stream.appliances_size());
     if (is_degraded) report.set_is_degraded(true);
     for (const std::string& appliance : stream.appliances()) {
       const CopyReport* copy = group.copies.find_copy(stream.id(), appliance);
@@ -113,24 +114,27 @@ void add_history_reasons(GroupContext& group, const pb::GroupSpec& spec, pb::Rec
                                    format_names(list_stream_hosts(spec, stream_ids))));
     return;
   }
-  if (const int64_t time_us = group.store.get_state()->withdrawal_time_us(); time_us != 0 && !report.has_latest_point()) {
+  if (const int64_t time_us = group.store.get_state()->withdrawal_time_us();
+      time_us != 0 && !report.has_latest_point()) {
     report.add_reasons(fmt::format("history was withdrawn at {} because every copy of some volumes was lost",
                                    format_time(to_wall_time(time_us))));
   }
   if (const RetentionWindow window = measure_window(group); window.has_shortfall) {
-    std::string reason = fmt::format("journal_size={} cuts the retention of {} short, to {}",
-                                     format_size(spec.settings().journal_size_bytes()),
-                                     format_duration(Duration(spec.settings().retention_us())), format_duration(window.length));
+    std::string reason = fmt::format(
+        "journal_size={} cuts the retention of {} short, to {}", format_size(spec.settings().journal_size_bytes()),
+        format_duration(Duration(spec.settings().retention_us())), format_duration(window.length));
     if (window.required_journal_bytes) reason += "; it needs about " + format_size(*window.required_journal_bytes);
     report.add_reasons(std::move(reason));
   }
 }
 
 std::string describe_workflow(const pb::GroupSpec& spec, const pb::CoordinatorState& state) {
-  if (state.has_failover()) return state.failover().is_draining() ? "a planned failover is draining" : "a failover is in progress";
+  if (state.has_failover())
+    return state.failover().is_draining() ? "a planned failover is draining" : "a failover is in progress";
   if (state.restore().is_suspended()) return "failback is suspended: disconnect the clients and run `failback` again";
   if (spec.has_restore()) {
-    return spec.restore().kind() == pb::Restore::KIND_ROLLBACK ? "a rollback is in progress" : "a failback is in progress";
+    return spec.restore().kind() == pb::Restore::KIND_ROLLBACK ? "a rollback is in progress"
+                                                               : "a failback is in progress";
   }
   return spec.serving_site() == pb::SERVING_SITE_NONE ? "no site serves the volumes: repeat the failover" : "";
 }
@@ -160,7 +164,8 @@ Json describe_copies(const GroupContext& group) {
   Json entries = Json::array();
   for (const std::string& appliance : group.copies.get_appliances()) {
     const CopyMonitor::ApplianceReport* report = group.copies.find_report(appliance);
-    const pb::WatchCopies::Reply& reply = report != nullptr ? report->reply : pb::WatchCopies::Reply::default_instance();
+    const pb::WatchCopies::Reply& reply =
+        report != nullptr ? report->reply : pb::WatchCopies::Reply::default_instance();
     const auto sum_field = [&](auto get_field) {
       uint64_t sum = 0;
       for (const CopyReport& copy : reply.copies()) sum += std::invoke(get_field, copy);
@@ -216,16 +221,17 @@ Json describe_recovery_details(GroupContext& group) {
   const RetentionWindow window = measure_window(group);
   const StreamTotals totals = sum_stream_totals(group);
   Json details = describe_copy_count(group.appliance, *spec);
-  details.update({{"recovery_coordinator", group.appliance.config.name},
-                  {"oldest_point", window.oldest ? Json(format_gsn(window.oldest->gsn)) : Json()},
-                  {"oldest_time", window.oldest ? Json(format_time(window.oldest->time)) : Json()},
-                  {"window_seconds", to_seconds(window.length)},
-                  {"retention_shortfall", window.has_shortfall},
-                  {"required_journal_size_bytes", window.required_journal_bytes ? Json(*window.required_journal_bytes) : Json()},
-                  {"written_bytes_total", totals.written_bytes},
-                  {"write_count_total", totals.write_count},
-                  {"replicated_bytes_total", totals.written_bytes + totals.resync_bytes},
-                  {"copies", describe_copies(group)}});
+  details.update(
+      {{"recovery_coordinator", group.appliance.config.name},
+       {"oldest_point", window.oldest ? Json(format_gsn(window.oldest->gsn)) : Json()},
+       {"oldest_time", window.oldest ? Json(format_time(window.oldest->time)) : Json()},
+       {"window_seconds", to_seconds(window.length)},
+       {"retention_shortfall", window.has_shortfall},
+       {"required_journal_size_bytes", window.required_journal_bytes ? Json(*window.required_journal_bytes) : Json()},
+       {"written_bytes_total", totals.written_bytes},
+       {"write_count_total", totals.write_count},
+       {"replicated_bytes_total", totals.written_bytes + totals.resync_bytes},
+       {"copies", describe_copies(group)}});
   if (spec->has_restore()) details["restore"] = describe_restore(group, *spec);
   if (spec->serving_site() != pb::SERVING_SITE_SOURCE) details["sequencer"] = group.appliance.config.name;
   if (spec->serving_site() == pb::SERVING_SITE_RECOVERY) details["volumes"] = describe_served_volumes(group);

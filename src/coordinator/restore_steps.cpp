@@ -95,7 +95,8 @@ void add_restore(GroupDraft& draft, uint64_t id, pb::Restore::Kind kind, Point p
   restore.set_id(id);
   restore.set_kind(kind);
   for (const pb::StreamSpec& stream : draft.spec->streams()) {
-    if (is_active(stream) && std::ranges::count(stream_ids, stream.id()) == 0) restore.add_skipped_stream_ids(stream.id());
+    if (is_active(stream) && std::ranges::count(stream_ids, stream.id()) == 0)
+      restore.add_skipped_stream_ids(stream.id());
   }
   *draft.state.edit_value().mutable_restore()->mutable_point() = to_proto(point);
   start_restore_round(draft, pb::Restore::PHASE_PREPARE, make_pin(kRestorePin, point));

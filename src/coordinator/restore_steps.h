@@ -15,7 +15,8 @@ Status check_source_is_serving(const pb::GroupSpec& spec, std::string_view opera
 Status check_source_is_replicating(const pb::GroupSpec& spec, std::string_view operation);
 
 // Adds a restore of `stream_ids` to `point`, in PHASE_PREPARE.
-void add_restore(GroupDraft& draft, uint64_t id, pb::Restore::Kind kind, Point point, const std::vector<StreamId>& stream_ids);
+void add_restore(GroupDraft& draft, uint64_t id, pb::Restore::Kind kind, Point point,
+                 const std::vector<StreamId>& stream_ids);
 // Starts the next round in `phase`, with the cut of `pin`, which the caller has checked to be readable.
 void start_restore_round(GroupDraft& draft, pb::Restore::Phase phase, Pin pin);
 // Removes the restore, if there is one, with its intent and pins.

@@ -51,7 +51,8 @@ Task<Status> begin_rollback(GroupContext& group, AdminRequest request) {
     if (draft.spec->has_restore() && from_proto(draft.spec->restore().cut().point()) == point.gsn) return {};
     RETURN_IF_ERROR(check_source_is_replicating(*draft.spec, "a rollback"));
     RETURN_IF_ERROR(check_point_is_offered(group, point.gsn, {}));
-    add_restore(draft, restore_id, pb::Restore::KIND_ROLLBACK, point, group.copies.get_points().list_streams_at(point.gsn));
+    add_restore(draft, restore_id, pb::Restore::KIND_ROLLBACK, point,
+                group.copies.get_points().list_streams_at(point.gsn));
     return {};
   });
 }
@@ -68,7 +69,8 @@ Task<Result<Json>> resume_rollback(GroupContext& group) {
   const Point point = from_proto(intent.point());
   CO_ASSIGN_OR_RETURN(Json result, co_await finish_restore(group, [&](GroupDraft& draft) {
                         const OfferedPoints& points = group.copies.get_points();
-                        raise_floor(draft.retention.edit_value(), points, points.find_latest_point().value_or(point), stream_ids);
+                        raise_floor(draft.retention.edit_value(), points, points.find_latest_point().value_or(point),
+                                    stream_ids);
                       }));
   group.record_event("rolled_back", fmt::format("production equals point={}; bookmark={} undoes it", point.gsn,
                                                 intent.undo_bookmark()));

@@ -13,7 +13,8 @@ TimeResolution resolve_time(WallTime time, std::vector<Point> labels, const std:
   if (following == labels.begin()) return resolution;
   const Point preceding = *std::prev(following);
   resolution.position = preceding.gsn;
-  const auto range = std::ranges::find_if(ranges, [&](const auto& candidate) { return candidate.contains(preceding.gsn); });
+  const auto range =
+      std::ranges::find_if(ranges, [&](const auto& candidate) { return candidate.contains(preceding.gsn); });
   if (range == ranges.end()) return resolution;
   // After the end of a range, writes may have been acknowledged without a label.
   if (preceding.time == time || (following != labels.end() && range->contains(following->gsn))) {

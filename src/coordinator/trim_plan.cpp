@@ -18,7 +18,7 @@ std::optional<LogSegment> choose_segment_to_trim(JournalFootprint footprint, uin
   const uint64_t threshold_bytes = size_limit_bytes - std::min(headroom_bytes, size_limit_bytes / 2);
   if (footprint.retained_bytes <= threshold_bytes) return std::nullopt;
   const uint64_t target_bytes = threshold_bytes - size_limit_bytes / kTrimStepDivisor;
-  std::ranges::stable_sort(footprint.segments, {}, &LogSegment::last_gsn);
+  std::ranges::sort(footprint.segments, {}, &LogSegment::last_gsn);
   std::optional<LogSegment> chosen;
   for (const LogSegment& segment : footprint.segments) {
     const bool passes_latest = latest && segment.last_gsn > *latest;

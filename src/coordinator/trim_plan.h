@@ -23,15 +23,16 @@ struct JournalFootprint {
 };
 
 // Returns the segment whose last GSN should become the trim point, or nullopt if the journal fits. `headroom_bytes` is
-// the growth expected before a trim takes effect. The result passes `latest`, which then needs a pin, only if the journal
-// would otherwise exceed `size_limit_bytes` itself.
+// the growth expected before a trim takes effect. The result passes `latest`, which then needs a pin, only if the
+// journal would otherwise exceed `size_limit_bytes` itself.
 std::optional<LogSegment> choose_segment_to_trim(JournalFootprint footprint, uint64_t size_limit_bytes,
                                                  uint64_t headroom_bytes, std::optional<Gsn> latest);
 
 // Returns the newest sampled point that is at least `retention` old.
 std::optional<Point> find_expired_point(const pb::CoordinatorState& state, Duration elapsed, Duration retention);
 
-// Raises the trim point to `trim_point` if that is higher, and each stream's trim cut as far as its committed log allows.
+// Raises the trim point to `trim_point` if that is higher, and each stream's trim cut as far as its committed log
+// allows.
 void advance_trim_point(pb::Retention& retention, const pb::GroupSpec& spec, const OfferedPoints& points,
                         Point trim_point);
 

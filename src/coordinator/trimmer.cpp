@@ -69,13 +69,15 @@ Task<std::optional<Point>> Trimmer::choose_size_target(JournalFootprint footprin
   const OfferedPoints& points = group_.copies.get_points();
   const std::optional<Point> latest = points.find_latest_point();
   const std::optional<Point> newest = points.find_newest_label();
-  const auto headroom_bytes = static_cast<uint64_t>(recent_growth_bytes_ * kTrimLatency.count() / kGrowthWindow.count());
+  const auto headroom_bytes =
+      static_cast<uint64_t>(recent_growth_bytes_ * kTrimLatency.count() / kGrowthWindow.count());
   const std::optional<LogSegment> segment =
       choose_segment_to_trim(std::move(footprint), group_.store.get_spec()->settings().journal_size_bytes(),
                              headroom_bytes, latest ? std::optional(latest->gsn) : std::nullopt);
   if (!segment || !newest) co_return std::nullopt;
   if (segment->last_gsn >= newest->gsn) co_return newest;
-  const Result<WallTime> time = co_await find_time_at_or_after(group_, segment->stream_id, segment->last_gsn, kLabelTimeout);
+  const Result<WallTime> time =
+      co_await find_time_at_or_after(group_, segment->stream_id, segment->last_gsn, kLabelTimeout);
   co_return Point{segment->last_gsn, time.value_or(newest->time)};
 }
 

@@ -52,11 +52,14 @@ bool is_ready_to_join(GroupContext& group, const pb::StreamSpec& stream) {
       std::ranges::none_of(points.find_summary(stream.id())->sync_sessions(), is_current_session)) {
     return false;
   }
-  return list_pending_hosts(group, {stream.host()}, [&](const pb::SourceReport::Host& host) {
-           const auto report = std::ranges::find(host.report().streams(), stream.id(), &pb::HostReport::Stream::id);
-           return host.presence() == pb::SourceReport::PRESENCE_ATTACHED && report != host.report().streams().end() &&
-                  report->state() == pb::STREAM_STATE_REPLICATING;
-         }).empty();
+  return list_pending_hosts(
+             group, {stream.host()},
+             [&](const pb::SourceReport::Host& host) {
+               const auto report = std::ranges::find(host.report().streams(), stream.id(), &pb::HostReport::Stream::id);
+               return host.presence() == pb::SourceReport::PRESENCE_ATTACHED &&
+                      report != host.report().streams().end() && report->state() == pb::STREAM_STATE_REPLICATING;
+             })
+      .empty();
 }
 
 // Returns whether an offered point includes every one of `stream_ids`.
@@ -98,9 +101,11 @@ Status retire_volume(GroupContext& group, pb::GroupSpec& spec, VolumeLocation lo
   *location.volume->mutable_removed_after() = last_gsn;
   if (std::ranges::any_of(location.stream->volumes(), [](const auto& volume) { return is_active(volume); })) return {};
   *location.stream->mutable_retired_after() = last_gsn;
-  if (std::ranges::any_of(spec.streams(), [](const auto& stream) { return is_required_at(stream, kMaximumGsn); })) return {};
-  return make_error(ErrorCode::kFailedPrecondition, "volume={} is the last protected volume of group={}; use `group delete`",
-                    location.volume->name(), spec.name());
+  if (std::ranges::any_of(spec.streams(), [](const auto& stream) { return is_required_at(stream, kMaximumGsn); }))
+    return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "volume={} is the last protected volume of group={}; use `group delete`", location.volume->name(),
+                    spec.name());
 }
 
 // Returns the lowest GSN whose image must stay readable.
@@ -111,7 +116,8 @@ Gsn get_oldest_needed_gsn(const pb::Retention& retention) {
 }
 
 void drop_trimmed_volumes(pb::StreamSpec& stream, Gsn oldest) {
-  erase_elements(*stream.mutable_volumes(), [&](const pb::VolumeSpec& volume) { return !get_volume_size(volume, oldest); });
+  erase_elements(*stream.mutable_volumes(),
+                 [&](const pb::VolumeSpec& volume) { return !get_volume_size(volume, oldest); });
   for (pb::VolumeSpec& volume : *stream.mutable_volumes()) {
     while (volume.sizes_size() > 1 && from_proto(volume.sizes(1).after()) < oldest) {
       volume.mutable_sizes()->erase(volume.sizes().begin());
@@ -152,35 +158,42 @@ Task<Result<Json>> add_volumes(GroupContext& group, AdminRequest request) {
 
 Task<Result<Json>> grow_volume(GroupContext& group, AdminRequest request) {
   const std::string name = request.get_argument("volume");
-  CO_ASSIGN_OR_RETURN(const uint64_t size_bytes, parse_size_argument(request, "size", 0, kSectorBytes, kMaximumVolumeBytes));
+  CO_ASSIGN_OR_RETURN(const uint64_t size_bytes,
+                      parse_size_argument(request, "size", 0, kSectorBytes, kMaximumVolumeBytes));
   if (size_bytes % kSectorBytes != 0) {
-    co_return make_error(ErrorCode::kInvalidArgument, "size_bytes={} is not a multiple of {}", size_bytes, kSectorBytes);
+    co_return make_error(ErrorCode::kInvalidArgument, "size_bytes={} is not a multiple of {}", size_bytes,
+                         kSectorBytes);
   }
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
   std::string host;
-  CO_RETURN_IF_ERROR(co_await limit_control_wait(group.runtime, commit_with_frozen_points(group, [&](GroupDraft& draft) -> Status {
-    RETURN_IF_ERROR(check_source_is_serving(*draft.spec, "growing a volume"));
-    ASSIGN_OR_RETURN(const VolumeLocation location, locate_volume(draft.spec.edit_value(), name));
-    host = location.stream->host();
-    return append_size(group, *location.volume, size_bytes);
-  })));
+  CO_RETURN_IF_ERROR(co_await limit_control_wait(
+      group.runtime, commit_with_frozen_points(group, [&](GroupDraft& draft) -> Status {
+        RETURN_IF_ERROR(check_source_is_serving(*draft.spec, "growing a volume"));
+        ASSIGN_OR_RETURN(const VolumeLocation location, locate_volume(draft.spec.edit_value(), name));
+        host = location.stream->host();
+        return append_size(group, *location.volume, size_bytes);
+      })));
   const HostSet pending_hosts = co_await wait_for_hosts_to_apply_spec(group, {host}, kHostTimeout);
-  co_return Json{{"group", group.get_name()}, {"volume", name}, {"size_bytes", size_bytes}, {"unconfirmed_hosts", pending_hosts}};
+  co_return Json{
+      {"group", group.get_name()}, {"volume", name}, {"size_bytes", size_bytes}, {"unconfirmed_hosts", pending_hosts}};
 }
 
 Task<Result<Json>> remove_volume(GroupContext& group, AdminRequest request) {
   const std::string name = request.get_argument("volume");
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
-  CO_RETURN_IF_ERROR(co_await limit_control_wait(group.runtime, commit_with_frozen_points(group, [&](GroupDraft& draft) -> Status {
-    RETURN_IF_ERROR(check_source_is_serving(*draft.spec, "removing a volume"));
-    ASSIGN_OR_RETURN(const VolumeLocation location, locate_volume(draft.spec.edit_value(), name));
-    return retire_volume(group, draft.spec.edit_value(), location);
-  })));
+  CO_RETURN_IF_ERROR(co_await limit_control_wait(
+      group.runtime, commit_with_frozen_points(group, [&](GroupDraft& draft) -> Status {
+        RETURN_IF_ERROR(check_source_is_serving(*draft.spec, "removing a volume"));
+        ASSIGN_OR_RETURN(const VolumeLocation location, locate_volume(draft.spec.edit_value(), name));
+        return retire_volume(group, draft.spec.edit_value(), location);
+      })));
   co_return Json{{"group", group.get_name()}, {"volume", name}};
 }
 
 Task<Status> admit_joining_streams(GroupContext& group) {
-  const auto is_ready = [&](const pb::StreamSpec& stream) { return is_active(stream) && is_ready_to_join(group, stream); };
+  const auto is_ready = [&](const pb::StreamSpec& stream) {
+    return is_active(stream) && is_ready_to_join(group, stream);
+  };
   const auto can_admit = [&](const pb::GroupSpec& spec) {
     return std::ranges::any_of(spec.streams(), is_ready) && check_source_is_serving(spec, "admitting volumes") &&
            group.copies.get_points().list_unknown_streams().empty();

@@ -33,7 +33,8 @@ Result<Selector> parse_selector(const std::string& text) {
 }
 
 Task<Result<HostInventories>> fetch_registered_inventories(ApplianceContext& appliance, HostSet hosts) {
-  auto reply = co_await appliance.router.get_site_route(Site::kSource).call(pb::ListHostInventories(), kInventoryTimeout);
+  auto reply =
+      co_await appliance.router.get_site_route(Site::kSource).call(pb::ListHostInventories(), kInventoryTimeout);
   if (!reply) {
     co_return make_error(ErrorCode::kUnavailable, "the source site cannot list its hosts: {}", reply.error().message);
   }
@@ -73,7 +74,8 @@ Result<std::vector<Volume>> match_selector(const Selector& selector, const pb::H
   }
   if (!volumes.empty()) return volumes;
   if (!selector.volume) {
-    return make_error(ErrorCode::kFailedPrecondition, "host={} has no unprotected volume; see `host list`", selector.host);
+    return make_error(ErrorCode::kFailedPrecondition, "host={} has no unprotected volume; see `host list`",
+                      selector.host);
   }
   return make_error(ErrorCode::kNotFound, "host={} has no volume={}; add it to the splitter's configuration",
                     selector.host, *selector.volume);
@@ -124,7 +126,8 @@ Status check_group_size(const pb::GroupSpec& spec) {
 }  // namespace
 
 Task<Result<HostInventories>> fetch_inventories(ApplianceContext& appliance, std::vector<std::string> selectors) {
-  if (selectors.empty()) co_return make_error(ErrorCode::kInvalidArgument, "volumes is empty; name HOST or HOST:VOLUME");
+  if (selectors.empty())
+    co_return make_error(ErrorCode::kInvalidArgument, "volumes is empty; name HOST or HOST:VOLUME");
   HostSet hosts;
   for (const std::string& text : selectors) {
     CO_ASSIGN_OR_RETURN(const Selector selector, parse_selector(text));
@@ -140,7 +143,8 @@ Task<Result<HostInventories>> fetch_inventories(ApplianceContext& appliance, std
 
 Status add_streams(const ApplianceContext& appliance, const std::vector<std::string>& selectors,
                    const HostInventories& inventories, pb::GroupSpec& spec, uint32_t& last_volume_id) {
-  ASSIGN_OR_RETURN(const VolumesByHost volumes_by_host, select_volumes(appliance.mirror, selectors, inventories, spec.name()));
+  ASSIGN_OR_RETURN(const VolumesByHost volumes_by_host,
+                   select_volumes(appliance.mirror, selectors, inventories, spec.name()));
   const size_t appliance_count = appliance.membership.list_available_appliances().size();
   if (appliance_count == 0) {
     return make_error(ErrorCode::kFailedPrecondition, "every recovery appliance is draining; see `appliance list`");
@@ -158,7 +162,8 @@ Status add_streams(const ApplianceContext& appliance, const std::vector<std::str
       placement.add_copies(stream, spec.settings().journal_copies());
     }
     for (size_t index = 0; index < volumes.size(); ++index) {
-      pb::VolumeSpec& volume = *spec.mutable_streams(first_index + static_cast<int>(index % stream_count))->add_volumes();
+      pb::VolumeSpec& volume =
+          *spec.mutable_streams(first_index + static_cast<int>(index % stream_count))->add_volumes();
       volume.set_id(++last_volume_id);
       volume.set_name(volumes[index].name());
       volume.add_sizes()->set_bytes(volumes[index].size_bytes());
@@ -172,7 +177,8 @@ Json describe_protected_volumes(const pb::GroupSpec& spec, int first_stream_inde
   for (int index = first_stream_index; index < spec.streams_size(); ++index) {
     for (const pb::VolumeSpec& volume : spec.streams(index).volumes()) {
       if (!is_active(volume)) continue;
-      volumes.push_back({{"name", volume.name()}, {"host", spec.streams(index).host()}, {"size_bytes", *get_volume_size(volume)}});
+      volumes.push_back(
+          {{"name", volume.name()}, {"host", spec.streams(index).host()}, {"size_bytes", *get_volume_size(volume)}});
     }
   }
   return volumes;

@@ -57,8 +57,8 @@ Task<Result<Json>> WorkflowRunner::begin_and_await(Task<Status> begin, bool repl
     const Semaphore::Reservation lock = co_await start_mutex_.acquire();
     if (execution_ && replaces_running_workflow) {
       execution_tasks_.cancel_all();
-      finish_execution(make_error(ErrorCode::kFailedPrecondition, "a later failover of group={} replaced this operation",
-                                  group_.get_name()));
+      finish_execution(make_error(ErrorCode::kFailedPrecondition,
+                                  "a later failover of group={} replaced this operation", group_.get_name()));
     }
     // An execution whose intent is gone is only waiting to report its result.
     while (execution_ && !has_pending_workflow()) co_await execution_->finished.wait();
@@ -76,8 +76,8 @@ std::shared_ptr<WorkflowRunner::Execution> WorkflowRunner::start_execution() {
 }
 
 Task<> WorkflowRunner::run_execution(std::shared_ptr<Execution> execution) {
-  Result<Json> result = make_error(ErrorCode::kUnavailable, "the operation on group={} has ended; see `group status`",
-                                   group_.get_name());
+  Result<Json> result =
+      make_error(ErrorCode::kUnavailable, "the operation on group={} has ended; see `group status`", group_.get_name());
   // A change that a replaced execution or a timed-out command left in flight cannot commit after this one.
   const Status settled = co_await group_.store.commit_change([](GroupDraft& draft) -> Status {
     draft.state.edit_value();

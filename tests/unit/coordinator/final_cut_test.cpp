@@ -1,0 +1,94 @@
+#include "coordinator/final_cut.h"
+
+#include <gmock/gmock.h>
+
+#include "coordinator/trim_plan.h"
+#include "history_fixture.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+using testing::ElementsAre;
+
+// Two streams whose newest offered point is 1.10.
+class FinalCutTest : public HistoryFixture {
+ protected:
+  FinalCutTest() {
+    add_streams(2);
+    cover_range(1, 1, 1, 10);
+    cover_range(2, 1, 1, 10);
+  }
+
+  void add_session(StreamId stream_id, uint32_t revision, uint64_t end_index) {
+    pb::SyncSession& session = *summaries[stream_id].add_sync_sessions();
+    session.set_revision(revision);
+    *session.mutable_end() = to_proto(Gsn{1, end_index});
+    session.set_has_ended(true);
+    append_write(stream_id, 1, end_index);
+  }
+
+  pb::Cut compute_cut() const { return compute_final_cut(points, state, retention, {1, 10}, {1, 2}); }
+
+  std::vector<uint64_t> compute_indexes() const {
+    return {get_stream_gsn(compute_cut(), 1).index, get_stream_gsn(compute_cut(), 2).index};
+  }
+};
+
+TEST_F(FinalCutTest, IsTheOfferedPointInAsynchronousMode) {
+  append_write(1, 1, 15);
+  EXPECT_TRUE(compute_cut().overrides().empty());
+}
+
+TEST_F(FinalCutTest, EndsEachStreamWithItsSession) {
+  add_session(1, 1, 14);
+  add_session(2, 1, 17);
+  append_write(1, 1, 30);
+  EXPECT_THAT(compute_indexes(), ElementsAre(14, 17));
+}
+
+TEST_F(FinalCutTest, NeverPrecedesTheOfferedPoint) {
+  add_session(1, 1, 4);
+  add_session(2, 1, 17);
+  EXPECT_THAT(compute_indexes(), ElementsAre(10, 17));
+}
+
+TEST_F(FinalCutTest, IgnoresARevisionThatOneStreamHasNotBegun) {
+  add_session(1, 1, 12);
+  add_session(2, 1, 13);
+  add_session(1, 4, 25);
+  EXPECT_THAT(compute_indexes(), ElementsAre(12, 13));
+}
+
+TEST_F(FinalCutTest, IgnoresSessionsWhileARollbackReverts) {
+  add_session(1, 1, 14);
+  add_session(2, 1, 17);
+  state.set_tail_rule(pb::CoordinatorState::TAIL_RULE_NONE);
+  EXPECT_TRUE(compute_cut().overrides().empty());
+}
+
+TEST_F(FinalCutTest, IncludesTheRevertOfAStreamWhoseSessionEndedBeforeARollback) {
+  add_session(1, 1, 11);
+  append_write(1, 1, 20);
+  append_write(2, 1, 21);
+  raise_floor(retention, points, make_point(1, 10), {1, 2});
+  add_session(2, 1, 25);
+  EXPECT_THAT(compute_indexes(), ElementsAre(20, 25));
+
+  release_floor(retention, {1, 20});
+  EXPECT_NE(find_pin(retention, kFloorPin), nullptr);
+  release_floor(retention, {1, 21});
+  EXPECT_EQ(find_pin(retention, kFloorPin), nullptr);
+}
+
+TEST_F(FinalCutTest, StaysReadableWhenTrimmingPassesIt) {
+  add_session(1, 1, 14);
+  add_session(2, 1, 17);
+  append_write(1, 1, 50);
+  advance_trim_point(retention, spec, points, make_point(1, 40));
+  EXPECT_TRUE(has_error_code(check_cut_is_readable(retention, compute_cut(), {1, 2}), ErrorCode::kTrimmed));
+  update_failover_pins(retention, points);
+  EXPECT_TRUE(check_cut_is_readable(retention, compute_cut(), {1, 2}));
+}
+
+}  // namespace
+}  // namespace tidemark::coordinator

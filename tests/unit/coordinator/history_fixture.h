@@ -1,0 +1,81 @@
+// Builds a group's specification, state and summaries for tests of the coordinator's I/O-free classes.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "coordinator/offered_points.h"
+
+namespace tidemark::coordinator {
+
+// The label of a point is its term in hours plus its index in seconds.
+inline Point make_point(uint64_t term, uint64_t index) {
+  return {{term, index}, WallTime(std::chrono::hours(term & UINT32_MAX) + std::chrono::seconds(index))};
+}
+
+class HistoryFixture : public testing::Test {
+ protected:
+  // Stream N belongs to "hostN".
+  pb::StreamSpec& add_stream(StreamId stream_id) {
+    pb::StreamSpec& stream = *spec.add_streams();
+    stream.set_id(stream_id);
+    stream.set_host(fmt::format("host{}", stream_id));
+    apply_definitions();
+    return stream;
+  }
+
+  void add_streams(size_t stream_count) {
+    for (StreamId stream_id = 1; stream_id <= stream_count; ++stream_id) add_stream(stream_id);
+  }
+
+  void apply_definitions() {
+    points.set_streams(spec, state);
+    points.set_retention(retention);
+  }
+
+  // Reports one range, as the reply to a watch that knows the earlier ones does.
+  void cover_range(StreamId stream_id, uint64_t term, uint64_t first_index, uint64_t last_index,
+                   pb::GapReason reason = pb::GAP_REASON_UNKNOWN, uint64_t term_id = 7) {
+    pb::StreamSummary& summary = summaries[stream_id];
+    summary.clear_ranges();
+    pb::CoverageRange& range = *summary.add_ranges();
+    *range.mutable_first() = to_proto(make_point(term, first_index));
+    *range.mutable_last() = to_proto(make_point(term, last_index));
+    range.set_term_id(term_id);
+    range.set_preceding_gap_reason(reason);
+    *summary.mutable_highest_gsn() = range.last().gsn();
+    publish_summary(stream_id);
+  }
+
+  void append_write(StreamId stream_id, uint64_t term, uint64_t index) {
+    *summaries[stream_id].mutable_last_write() = to_proto(make_point(term, index));
+    *summaries[stream_id].mutable_highest_gsn() = to_proto(Gsn{term, index});
+    publish_summary(stream_id);
+  }
+
+  void publish_summary(StreamId stream_id) {
+    pb::StreamSummary& summary = summaries[stream_id];
+    summary.mutable_position()->set_sequence(summary.position().sequence() + 1);
+    points.apply_summary(stream_id, summary);
+  }
+
+  // Returns, for example, "1.5-1.9 2.1-2.4".
+  std::string format_ranges(const HostSet& excluded_hosts = {}) const {
+    std::vector<std::string> texts;
+    for (const OfferedRange& range : points.list_ranges(excluded_hosts)) {
+      texts.push_back(fmt::format("{}-{}", range.first.gsn, range.last.gsn));
+    }
+    return fmt::to_string(fmt::join(texts, " "));
+  }
+
+  pb::GroupSpec spec;
+  pb::CoordinatorState state;
+  pb::Retention retention;
+  std::map<StreamId, pb::StreamSummary> summaries;
+  OfferedPoints points;
+};
+
+}  // namespace tidemark::coordinator
