@@ -17,7 +17,7 @@ constexpr Duration kMaintenanceInterval = 1s;
 constexpr Duration kRebalancingInterval = 5s;
 constexpr Duration kDetailsLifetime = 500ms;
 // For this long after its start, a coordinator delays a status until the copies and the source site have reported.
-constexpr Duration kStartupTimeout = 2s;
+constexpr Duration kStartupTimeout = 1500ms;
 constexpr Duration kStatusCommitTimeout = 500ms;
 
 }  // namespace
