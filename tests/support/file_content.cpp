@@ -6,7 +6,6 @@
 namespace tidemark {
 namespace {
 
-constexpr uint64_t kSectorBytes = 512;
 constexpr size_t kMaximumOlderVersions = 6;
 
 }  // namespace

@@ -23,6 +23,7 @@ enum class PowerLossMode : uint8_t {
 class FileContent {
  public:
   static constexpr uint64_t kPageBytes = 4096;
+  static constexpr uint64_t kSectorBytes = 512;
 
   uint64_t get_size() const { return size_; }
   uint64_t get_allocated_bytes() const { return pages_.size() * kPageBytes; }

@@ -100,6 +100,7 @@ class MemoryFileSystem::OpenFile final : public File {
       status = make_error(ErrorCode::kNoSpace, "no space left for path={}", path_);
       length /= 2;
     }
+    if (!status) length = std::max(offset, round_down(offset + length, FileContent::kSectorBytes)) - offset;
     for (const ByteSpan source : sources) {
       const ByteSpan prefix = source.first(std::min<uint64_t>(source.size(), length));
       inode_->content.write(offset, prefix);

@@ -80,6 +80,10 @@ void Scheduler::run_next_event() {
   event.callback = nullptr;
   ReadyQueue::get_current().run_ready_tasks();
   current_process_.reset();
+  if (event.process && event.process->on_event && !event.process->is_dead()) {
+    event.process->on_event();
+    ReadyQueue::get_current().run_ready_tasks();
+  }
 }
 
 void Scheduler::run_until_empty(const TaskScope& scope, Duration timeout) {

@@ -19,6 +19,7 @@ struct SimulatedProcess {
 
   std::string name;
   State state = State::kRunning;
+  std::function<void()> on_event;  // Optional. Called after each event of the live process.
 };
 
 using ProcessPointer = std::shared_ptr<SimulatedProcess>;

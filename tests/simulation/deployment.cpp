@@ -1,0 +1,224 @@
+#include "simulation/deployment.h"
+
+#include "base/log.h"
+
+namespace tidemark::simulation {
+namespace {
+
+const std::string kVolumeDirectory = "/volumes";
+
+std::string get_appliance_name(Site site, size_t index) { return fmt::format("{}{}", get_site_name(site), index); }
+
+Site get_other_site(Site site) { return site == Site::kSource ? Site::kRecovery : Site::kSource; }
+
+template <typename Message>
+std::vector<Message> read_messages(const SimulatedEtcd& etcd, const std::string& prefix) {
+  std::vector<Message> messages;
+  for (const StoreEntry& entry : etcd.read_prefix(prefix).entries) {
+    TIDEMARK_CHECK(messages.emplace_back().ParseFromString(entry.value), "key={} does not parse", entry.key);
+  }
+  return messages;
+}
+
+}  // namespace
+
+Deployment::Deployment(SimulatedWorld& world, const Settings& settings)
+    : world_(world),
+      settings_(settings),
+      source_etcd_(world, "source"),
+      recovery_etcd_(world, "recovery"),
+      client_runtime_(world, client_disk_, {.name = "client"}) {
+  world.network.set_wan_conditions(get_normal_wan_conditions());
+  for (size_t index = 0; index < settings.host_count; ++index) add_host(fmt::format("host{}", index));
+  for (size_t index = 0; index < settings.source_appliance_count; ++index) add_appliance(Site::kSource, index);
+  for (size_t index = 0; index < settings.recovery_appliance_count; ++index) add_appliance(Site::kRecovery, index);
+}
+
+LinkConditions Deployment::get_normal_wan_conditions() const {
+  return {.latency = settings_.wan_latency, .jitter = 1ms, .bytes_per_second = 100'000'000};
+}
+
+Node& Deployment::get_node(const std::string& name) {
+  const auto node = std::ranges::find(nodes_, name, &Node::get_name);
+  TIDEMARK_CHECK(node != nodes_.end(), "node={} does not exist", name);
+  return *node;
+}
+
+std::vector<Node*> Deployment::list_nodes(const std::function<bool(const Node&)>& predicate) {
+  std::vector<Node*> nodes;
+  for (Node& node : nodes_) {
+    if (!predicate || predicate(node)) nodes.push_back(&node);
+  }
+  return nodes;
+}
+
+std::vector<Node*> Deployment::list_appliances(Site site) {
+  return list_nodes([site](const Node& node) { return !node.is_host() && node.get_site() == get_site_name(site); });
+}
+
+const VolumeLayout& Deployment::get_layout(const std::string& volume) const {
+  const auto layout = std::ranges::find(settings_.volumes, volume, &VolumeLayout::name);
+  TIDEMARK_CHECK(layout != settings_.volumes.end(), "volume={} does not exist", volume);
+  return *layout;
+}
+
+std::string Deployment::get_volume_path(const VolumeLayout& layout) { return kVolumeDirectory + "/" + layout.name; }
+
+VolumeImage Deployment::read_production(const VolumeLayout& layout) {
+  const FileContent file = get_node(layout.host).get_disk().get_content(get_volume_path(layout));
+  const Buffer content = Buffer::allocate(layout.region_bytes);
+  VolumeImage image;
+  for (size_t index = 0; index < layout.region_offsets.size(); ++index) {
+    file.read(layout.region_offsets[index], content.get_span());
+    std::ranges::copy(layout.decode_content(layout.get_region_cells(index), content.get_span(), "the production file"),
+                      std::back_inserter(image));
+  }
+  return image;
+}
+
+void Deployment::write_production(const VolumeLayout& layout, CellRange cells, WriteId id) {
+  const auto file = get_node(layout.host).get_disk().open_file(get_volume_path(layout), OpenMode::kExisting).value();
+  file->write(layout.get_extent(cells).offset, layout.generate_content(cells, id).get_span()).value();
+  file->sync().value();
+}
+
+Task<Result<std::shared_ptr<VolumeConnection>>> Deployment::open_volume(Json volume) {
+  if (!volume.at("nbd_uri").is_string()) {
+    co_return make_error(ErrorCode::kUnavailable, "volume={} has no nbd_uri", volume.dump());
+  }
+  // SCHEME://NODE:PORT/EXPORT
+  const std::string uri = volume.at("nbd_uri");
+  const size_t node_start = uri.find("://") + 3;
+  TIDEMARK_CHECK(uri.starts_with("nbd"), "volume={} has an invalid nbd_uri", volume.dump());
+  Node& node = get_node(uri.substr(node_start, uri.find(':', node_start) - node_start));
+  co_return co_await VolumeConnection::open(node, uri.substr(uri.find('/', node_start) + 1),
+                                            get_layout(volume.at("name")));
+}
+
+Task<Result<Json>> Deployment::execute(std::string operation, Json arguments) {
+  const AdminOperation& definition = *find_admin_operation(operation);
+  if (definition.http_path.contains("{group}")) arguments["group"] = kGroupName;
+  Node* node = select_appliance(definition, arguments);
+  const auto level = definition.http_method == "GET" ? spdlog::level::debug : spdlog::level::info;
+  const std::string request =
+      fmt::format("operation={} via={} arguments={}", operation, node->get_name(), arguments.dump());
+  spdlog::log(level, "simulation_request {}", request);
+  std::string& last_result = last_results_[operation + " " + arguments.value("site", "")];
+  last_result = last_result.substr(0, last_result.find(" (in progress)")) + " (in progress)";
+  Result<Json> result = co_await node->execute({operation, arguments, "operator"});
+  last_result = fmt::format("at time={} {}", to_seconds(world_.scheduler.get_time()),
+                            result ? serialize_json(*result) : "error: " + result.error().message);
+  spdlog::log(level, "simulation_reply operation={} {}", operation, last_result);
+  TIDEMARK_CHECK(!has_error_code(result, ErrorCode::kInternal) && !has_error_code(result, ErrorCode::kInvalidArgument),
+                 "{} {}", request, last_result);
+  co_return result;
+}
+
+Task<Result<Json>> Deployment::execute_with_retries(std::string operation, Json arguments,
+                                                    std::optional<ErrorCode> final_error) {
+  while (true) {
+    Result<Json> result = co_await execute(operation, arguments);
+    if (result || result.error().code == final_error) co_return result;
+    co_await sleep_for(client_runtime_, kRetryInterval);
+  }
+}
+
+Task<Json> Deployment::execute_until_success(std::string operation, Json arguments) {
+  co_return *co_await execute_with_retries(std::move(operation), std::move(arguments), std::nullopt);
+}
+
+Task<Result<Json>> Deployment::get_status(Site site) {
+  return execute("group.status", {{"site", get_site_name(site)}});
+}
+
+Task<Json> Deployment::wait_for_status(Site site, std::function<bool(const Json&)> predicate) {
+  while (true) {
+    Result<Json> status = co_await get_status(site);
+    if (status && predicate(*status)) co_return std::move(*status);
+    co_await sleep_for(client_runtime_, kRetryInterval);
+  }
+}
+
+std::string Deployment::format_last_results() const {
+  std::string text;
+  for (const auto& [operation, result] : last_results_) text += fmt::format("\n  {} {:.1500}", operation, result);
+  return text;
+}
+
+pb::GroupSpec Deployment::get_spec() const { return read_messages<pb::GroupSpec>(recovery_etcd_, kGroupPrefix).at(0); }
+
+Gsn Deployment::get_trim_point() const {
+  const auto retentions = read_messages<pb::Retention>(recovery_etcd_, kRetentionPrefix);
+  return retentions.empty() ? Gsn() : from_proto(retentions.front().trim_point());
+}
+
+bool Deployment::has_redundant_copies() const {
+  return std::ranges::all_of(read_messages<pb::CopySet>(recovery_etcd_, kCopySetPrefix),
+                             [](const pb::CopySet& copies) { return copies.in_sync_size() > 1; });
+}
+
+void Deployment::add_host(const std::string& name) {
+  SplitterConfig config{.name = name,
+                        .data_directory = Node::kDataDirectory,
+                        .nbd_address = name + ":10809",
+                        .appliances = list_addresses(Site::kSource),
+                        .buffer_bytes = settings_.buffer_bytes,
+                        .compression_stage = settings_.compression_stage};
+  for (const VolumeLayout& layout : settings_.volumes) {
+    const std::string path = get_volume_path(layout);
+    if (layout.host == name) config.volumes.push_back({layout.name, path, path + ".tidemark", layout.is_write_through});
+  }
+  MemoryFileSystem& disk =
+      nodes_.emplace_back(world_, source_etcd_, NodeIdentity{name, Role::kSplitter}, config).get_disk();
+  disk.create_directories(kVolumeDirectory).value();
+  for (const VolumeConfig& volume : config.volumes) {
+    const auto file = disk.open_file(volume.path, OpenMode::kCreateIfMissing).value();
+    file->resize(get_layout(volume.name).initial_size_bytes).value();
+    file->sync().value();
+  }
+  disk.sync_directory(kVolumeDirectory).value();
+}
+
+void Deployment::add_appliance(Site site, size_t index) {
+  const std::string name = get_appliance_name(site, index);
+  const std::string address = list_addresses(site)[index];
+  const ApplianceConfig config{.name = name,
+                               .site = site,
+                               .data_directory = Node::kDataDirectory,
+                               .listen_address = address,
+                               .address = address,
+                               .wan_address = address,
+                               .api_address = name + ":443",
+                               .nbd_address = name + ":10809",
+                               .remote_appliances = list_addresses(get_other_site(site)),
+                               .wan_connection_count = 2,
+                               .cache_bytes = settings_.cache_bytes};
+  nodes_.emplace_back(world_, get_etcd(site), NodeIdentity{name, Role::kAppliance, std::string(get_site_name(site))},
+                      config);
+}
+
+std::vector<std::string> Deployment::list_addresses(Site site) const {
+  std::vector<std::string> addresses(site == Site::kSource ? settings_.source_appliance_count
+                                                           : settings_.recovery_appliance_count);
+  for (size_t index = 0; index < addresses.size(); ++index)
+    addresses[index] = get_appliance_name(site, index) + ":7400";
+  return addresses;
+}
+
+// Some requests go to the other site, which forwards them.
+Node* Deployment::select_appliance(const AdminOperation& operation, const Json& arguments) {
+  SeededRandom& random = world_.scheduler.get_random();
+  const Site site = operation.site.value_or(arguments.value("site", "") == "source" ? Site::kSource : Site::kRecovery);
+  std::vector<Node*> nodes = list_appliances(operation.site && random.draw_boolean(0.1) ? get_other_site(site) : site);
+  Node* node = random.draw_element(nodes);
+  return node->is_running() ? node : random.draw_element(nodes);
+}
+
+bool is_healthy(const Json& status) {
+  return status.at("state") == "replicating" && status.at("mode") != "sync_pending" && status.at("lagging") == false &&
+         status.at("degraded") == false && !status.at("latest_point").is_null();
+}
+
+Gsn get_point(const Json& value) { return parse_gsn(value.get<std::string>()).value(); }
+
+}  // namespace tidemark::simulation

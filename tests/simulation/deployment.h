@@ -1,0 +1,80 @@
+// The nodes of both sites, and the admin client that operates their one group.
+#pragma once
+
+#include <deque>
+
+#include "control/site.pb.h"
+#include "protocol/group.pb.h"
+#include "simulation/history.h"
+#include "simulation/settings.h"
+#include "simulation/volume_connection.h"
+
+namespace tidemark::simulation {
+
+inline const std::string kGroupName = "group0";
+// Between the attempts of an operation that failed.
+inline constexpr Duration kRetryInterval = 200ms;
+
+class Deployment {
+ public:
+  // `world` and `settings` must outlive the deployment. The nodes are not started.
+  Deployment(SimulatedWorld& world, const Settings& settings);
+
+  SimulatedNetwork& get_network() { return world_.network; }
+  SimulatedEtcd& get_etcd(Site site) { return site == Site::kSource ? source_etcd_ : recovery_etcd_; }
+  // The runtime of clients and operators, which no fault affects.
+  Runtime& get_runtime() { return client_runtime_; }
+  LinkConditions get_normal_wan_conditions() const;
+
+  Node& get_node(const std::string& name);
+  std::vector<Node*> list_nodes(const std::function<bool(const Node&)>& predicate = {});
+  std::vector<Node*> list_hosts() { return list_nodes(&Node::is_host); }
+  std::vector<Node*> list_appliances(Site site);
+
+  const VolumeLayout& get_layout(const std::string& volume) const;
+  static std::string get_volume_path(const VolumeLayout& layout);
+  // Reads the volume's file directly.
+  VolumeImage read_production(const VolumeLayout& layout);
+  // Writes the volume's file directly and durably.
+  void write_production(const VolumeLayout& layout, CellRange cells, WriteId id);
+  // Opens an element of the `volumes` array of an admin result.
+  Task<Result<std::shared_ptr<VolumeConnection>>> open_volume(Json volume);
+
+  // Runs an admin operation through a random appliance. The `group` argument is added where the operation has one.
+  // Aborts on kInternal and kInvalidArgument.
+  Task<Result<Json>> execute(std::string operation, Json arguments = Json::object());
+  // Repeats the operation until it succeeds or fails with `final_error`.
+  Task<Result<Json>> execute_with_retries(std::string operation, Json arguments, std::optional<ErrorCode> final_error);
+  Task<Json> execute_until_success(std::string operation, Json arguments = Json::object());
+  Task<Result<Json>> get_status(Site site);
+  Task<Json> wait_for_status(Site site, std::function<bool(const Json&)> predicate);
+  // The last result of each operation, for the report of a liveness failure.
+  std::string format_last_results() const;
+
+  // These look into the recovery site's etcd. They keep faults within the fault model, and tell trimming from loss.
+  pb::GroupSpec get_spec() const;
+  Gsn get_trim_point() const;
+  bool has_redundant_copies() const;
+
+ private:
+  void add_host(const std::string& name);
+  void add_appliance(Site site, size_t index);
+  std::vector<std::string> list_addresses(Site site) const;
+  Node* select_appliance(const AdminOperation& operation, const Json& arguments);
+
+  SimulatedWorld& world_;
+  const Settings& settings_;
+  SimulatedEtcd source_etcd_;
+  SimulatedEtcd recovery_etcd_;
+  MemoryFileSystem client_disk_;
+  SimulatedRuntime client_runtime_;
+  std::deque<Node> nodes_;
+  std::map<std::string, std::string> last_results_;
+};
+
+// Whether a `group status` result reports a replicating group with all of its copies and without lag.
+bool is_healthy(const Json& status);
+// Parses a point in an admin result.
+Gsn get_point(const Json& value);
+
+}  // namespace tidemark::simulation

@@ -1,0 +1,206 @@
+#include "simulation/fault_scenarios.h"
+
+#include "simulation/faults.h"
+#include "simulation/restore_workflows.h"
+
+namespace tidemark::simulation {
+namespace {
+
+constexpr Duration kMaximumAsynchronousWriteLatency = 100ms;
+
+Task<Json> wait_for_state(Simulation& simulation, NameSet states) {
+  return simulation.deployment.wait_for_status(
+      Site::kSource, [states = std::move(states)](const Json& status) { return states.contains(status.at("state")); });
+}
+
+Task<Json> wait_for_reason(Simulation& simulation, std::string text) {
+  return simulation.deployment.wait_for_status(Site::kSource, [text = std::move(text)](const Json& status) {
+    return status.at("reasons").dump().contains(text);
+  });
+}
+
+// Cuts the link until a buffer overflows, and returns when the resync has begun over a slow link.
+Task<UndoGuard> start_slow_resync(Simulation& simulation) {
+  co_await simulation.wait_until_healthy();
+  UndoGuard partition = partition_network(simulation, "source", "recovery");
+  co_await wait_for_state(simulation, {"tracking", "resyncing"});
+  co_await simulation.sleep(2s);
+  const LinkConditions normal = simulation.deployment.get_normal_wan_conditions();
+  LinkConditions slow = normal;
+  slow.bytes_per_second = 100'000;
+  SimulatedNetwork& network = simulation.world.network;
+  network.set_wan_conditions(slow);
+  partition.reset();
+  co_await simulation.sleep_up_to(2s);
+  co_return make_undo_guard([&network, normal] { network.set_wan_conditions(normal); });
+}
+
+Task<> run_checks(Simulation& simulation, int count) {
+  for (; count > 0; --count) co_await simulation.checker.run_random_check();
+}
+
+CrashKind draw_crash_kind(Simulation& simulation) {
+  return simulation.random.draw_choice({CrashKind::kKill, CrashKind::kPowerLoss});
+}
+
+Task<OpenImage> check_new_bookmark(Simulation& simulation) {
+  const Gsn point = co_await simulation.create_bookmark({{"hold", "1h"}});
+  co_return (co_await simulation.checker.check_point(format_gsn(point))).value();
+}
+
+}  // namespace
+
+Task<> interrupt_handshakes(Simulation& simulation) {
+  constexpr uint64_t kStepCount = 25;
+  const std::vector<Node*> nodes = simulation.deployment.list_nodes();
+  Node& subject = *simulation.random.draw_element(nodes);
+  Node& victim = simulation.random.draw_boolean() ? subject : *simulation.random.draw_element(nodes);
+  const uint64_t first_step = 1 + (simulation.random.draw_below(16) * kStepCount);
+  for (uint64_t step = first_step; step < first_step + kStepCount; ++step) {
+    subject.crash(CrashKind::kKill).reset();
+    co_await subject.wait_for_daemon_events(step);
+    victim.crash(draw_crash_kind(simulation)).reset();
+    co_await simulation.sleep_up_to(1s);
+    if (step % 5 == 0) co_await run_checks(simulation, 1);
+  }
+}
+
+Task<> interrupt_resyncs(Simulation& simulation) {
+  UndoGuard slow_link = co_await start_slow_resync(simulation);
+  const std::vector<Node*> nodes = simulation.deployment.list_nodes();
+  for (int count = 0; count < 3; ++count) {
+    (co_await simulation.random.draw_element(nodes)->crash_after_mutations(draw_crash_kind(simulation),
+                                                                           simulation.random.draw_below(8)))
+        .reset();
+    co_await simulation.sleep_up_to(2s);
+    co_await run_checks(simulation, 2);
+  }
+  slow_link.reset();
+  // Blocks that the interrupted resync skipped must not be repaired by later writes.
+  co_await simulation.workload->pause();
+  co_await check_new_bookmark(simulation);
+}
+
+Task<> fail_over_during_resync(Simulation& simulation) {
+  UndoGuard slow_link = co_await start_slow_resync(simulation);
+  TaskScope scope;
+  scope.spawn(fail_over_and_back(simulation));
+  co_await simulation.sleep(5s);
+  slow_link.reset();
+  co_await scope.wait_until_empty();
+}
+
+Task<> fail_source_appliances(Simulation& simulation) {
+  co_await simulation.wait_until_healthy();
+  const Json before = co_await simulation.deployment.wait_for_status(Site::kRecovery, is_healthy);
+  simulation.workload->take_maximum_latency();
+  const std::vector<Node*> appliances = simulation.deployment.list_appliances(Site::kSource);
+  for (int count = 0; count < 3; ++count) {
+    Node& node = *simulation.random.draw_element(appliances);
+    const uint64_t kind = simulation.random.draw_below(3);
+    UndoGuard fault = kind == 0   ? node.crash(draw_crash_kind(simulation))
+                      : kind == 1 ? node.suspend()
+                                  : partition_network(simulation, node.get_name(), "*");
+    co_await check_new_bookmark(simulation);
+    fault.reset();
+    co_await simulation.sleep(2s);
+  }
+  const Duration latency = simulation.workload->take_maximum_latency();
+  TIDEMARK_CHECK(latency <= kMaximumAsynchronousWriteLatency, "a request took latency_ms={}", latency / 1ms);
+  const Json after = co_await simulation.deployment.wait_for_status(Site::kRecovery, is_healthy);
+  TIDEMARK_CHECK(after.at("resync_bytes_total") == before.at("resync_bytes_total"),
+                 "the failure of a source appliance caused a resync");
+}
+
+Task<> stop_and_silence_host(Simulation& simulation) {
+  Node& host = *simulation.deployment.list_hosts().back();
+  simulation.may_requests_fail = true;
+  simulation.may_requests_stall = true;
+  co_await simulation.wait_until_healthy();
+  co_await check_new_bookmark(simulation);
+  UndoGuard fault = co_await host.stop_cleanly();
+  co_await simulation.sleep_up_to(2s);
+  co_await check_new_bookmark(simulation);
+  fault.reset();
+  co_await simulation.sleep(2s);
+  co_await check_new_bookmark(simulation);
+
+  fault = partition_network(simulation, host.get_name(), "*");
+  co_await wait_for_reason(simulation, host.get_name());
+  co_await simulation.sleep(simulation.settings.lag_limit);
+  const std::optional<OpenImage> whole = co_await simulation.checker.check_point("latest");
+  const std::optional<OpenImage> partial = co_await simulation.checker.check_point("latest", host.get_name());
+  TIDEMARK_CHECK(whole && partial && partial->point > whole->point, "excluding host={} offers no newer point",
+                 host.get_name());
+}
+
+Task<> replace_host_volume(Simulation& simulation) {
+  const VolumeLayout& layout = simulation.settings.volumes.front();
+  const std::string path = Deployment::get_volume_path(layout);
+  Node& host = simulation.deployment.get_node(layout.host);
+  MemoryFileSystem& disk = host.get_disk();
+  simulation.may_requests_stall = true;
+  co_await simulation.wait_until_healthy();
+  const MemoryFileSystem::Snapshot old_volume = disk.take_snapshot(path);
+  co_await simulation.sleep(2s);
+  co_await simulation.workload->write_every_volume();
+  co_await simulation.workload->pause();
+  const OpenImage good_image = co_await check_new_bookmark(simulation);
+
+  UndoGuard outage = co_await host.stop_cleanly();
+  co_await simulation.sleep(1ms);
+  simulation.production_history = nullptr;
+  disk.restore_snapshot(path, old_volume);
+  if (simulation.random.draw_boolean()) {
+    const auto file = disk.open_file(path, OpenMode::kTruncate).value();
+    file->resize(layout.initial_size_bytes).value();
+    file->sync().value();
+  }
+  outage.reset();
+  co_await wait_for_reason(simulation, "volume accept");
+  const bool is_served = (co_await VolumeConnection::open(host, layout.name, layout)).has_value();
+  TIDEMARK_CHECK(!is_served, "the old disk of volume={} is served", layout.name);
+  const std::optional<OpenImage> latest = co_await simulation.checker.check_point("latest");
+  TIDEMARK_CHECK(latest && latest->content == good_image.content, "an old disk has changed the latest image");
+
+  const bool keeps_production = simulation.random.draw_boolean();
+  if (keeps_production) simulation.get_history().record_restore(simulation.read_production());
+  const Json arguments = {{"volume", layout.name}, {"keep", keeps_production ? "production" : "recovery"}};
+  co_await simulation.deployment.execute_until_success("volume.accept", arguments);
+  co_await simulation.workload->read_volumes();
+  simulation.production_history = &simulation.get_history();
+  co_await check_new_bookmark(simulation);
+}
+
+Task<> lose_appliance(Simulation& simulation) {
+  std::vector<Node*> appliances = simulation.deployment.list_appliances(Site::kRecovery);
+  std::swap(appliances.front(), simulation.random.draw_element(appliances));
+  co_await simulation.wait_until_healthy();
+  const OpenImage old_image = co_await check_new_bookmark(simulation);
+  co_await simulation.sleep(2s);
+  std::vector<UndoGuard> outages;
+  // Two of the three appliances are lost in turn, so the last one has only rebuilt copies of some streams.
+  outages.push_back(appliances[0]->crash(CrashKind::kPowerLoss));
+  co_await simulation.sleep(5s);
+  co_await simulation.deployment.execute_until_success("copy.declare_lost", {{"appliance", appliances[0]->get_name()}});
+  co_await simulation.wait_until_healthy();
+  outages.push_back(appliances[1]->crash(CrashKind::kPowerLoss));
+  const bool is_offered = (co_await simulation.checker.check_point(format_gsn(old_image.point))).has_value();
+  TIDEMARK_CHECK(is_offered, "the held bookmark at point={} was not rebuilt", old_image.point);
+  co_await run_checks(simulation, 5);
+}
+
+Task<> modify_production_directly(Simulation& simulation) {
+  const VolumeLayout& layout = simulation.settings.volumes.front();
+  co_await simulation.wait_until_healthy();
+  co_await simulation.workload->pause();
+  co_await check_new_bookmark(simulation);
+  const size_t cell = simulation.random.draw_below(layout.get_cells_per_region());
+  simulation.deployment.write_production(layout, {cell, 1}, simulation.counter.take_write_id());
+  simulation.get_history().record_restore(simulation.read_production());
+  const bool is_equal = co_await simulation.run_verify();
+  TIDEMARK_CHECK(!is_equal, "verify misses the modification of cell={} of volume={}", cell, layout.name);
+  co_await check_new_bookmark(simulation);
+}
+
+}  // namespace tidemark::simulation

@@ -1,0 +1,315 @@
+#include "simulation/faults.h"
+
+#include "base/log.h"
+
+namespace tidemark::simulation {
+namespace {
+
+// From below every timeout of the product to above most.
+Task<> wait_for_fault_duration(Simulation& simulation) {
+  return simulation.sleep_up_to(simulation.random.draw_choice<Duration>({30ms, 300ms, 2s, 2s, 8s}));
+}
+
+Site draw_site(Simulation& simulation) { return simulation.random.draw_choice({Site::kSource, Site::kRecovery}); }
+
+Node& draw_node(Simulation& simulation, const std::vector<Node*>& nodes) {
+  return *simulation.random.draw_element(nodes);
+}
+
+Node& draw_any_node(Simulation& simulation) { return draw_node(simulation, simulation.deployment.list_nodes()); }
+
+Node& draw_recovery_appliance(Simulation& simulation) {
+  return draw_node(simulation, simulation.deployment.list_appliances(Site::kRecovery));
+}
+
+UndoGuard block_direction(Simulation& simulation, const std::string& sender, const std::string& receiver) {
+  spdlog::info("simulation_block sender={} receiver={}", sender, receiver);
+  simulation.world.network.block_traffic(sender, receiver);
+  return make_undo_guard([&network = simulation.world.network, sender, receiver] {
+    spdlog::info("simulation_unblock sender={} receiver={}", sender, receiver);
+    network.unblock_traffic(sender, receiver);
+  });
+}
+
+Task<> crash_node(Simulation& simulation, CrashKind kind) {
+  Node& node = draw_any_node(simulation);
+  // A second crash interrupts the recovery from the first.
+  do {
+    const UndoGuard outage = simulation.random.draw_boolean()
+                                 ? node.crash(kind)
+                                 : co_await node.crash_after_mutations(kind, simulation.random.draw_below(12));
+    co_await wait_for_fault_duration(simulation);
+  } while (simulation.random.draw_boolean(0.2));
+}
+
+Task<> crash_together(Simulation& simulation, std::vector<Node*> nodes, CrashKind kind) {
+  std::vector<UndoGuard> outages = crash_nodes(nodes, kind);
+  co_await wait_for_fault_duration(simulation);
+  while (!outages.empty()) {
+    outages.erase(outages.begin() + simulation.random.draw_below(outages.size()));
+    co_await simulation.sleep_up_to(300ms);
+  }
+}
+
+Task<> stop_etcd(Simulation& simulation, Site site) {
+  SimulatedEtcd& etcd = simulation.deployment.get_etcd(site);
+  spdlog::info("simulation_etcd_down site={}", get_site_name(site));
+  etcd.set_quorum(false);
+  co_await wait_for_fault_duration(simulation);
+  spdlog::info("simulation_etcd_up site={}", get_site_name(site));
+  if (simulation.random.draw_boolean(0.3)) etcd.compact_history();
+  etcd.set_quorum(true);
+}
+
+Task<> kill_node(Simulation& simulation) { return crash_node(simulation, CrashKind::kKill); }
+
+Task<> cut_node_power(Simulation& simulation) { return crash_node(simulation, CrashKind::kPowerLoss); }
+
+Task<> cut_site_power(Simulation& simulation) {
+  const Site site = draw_site(simulation);
+  TaskScope scope;
+  scope.spawn(stop_etcd(simulation, site));
+  co_await crash_together(simulation, list_site_nodes(simulation, site), CrashKind::kPowerLoss);
+  co_await scope.wait_until_empty();
+}
+
+Task<> kill_site_appliances(Simulation& simulation) {
+  return crash_together(simulation, simulation.deployment.list_appliances(draw_site(simulation)), CrashKind::kKill);
+}
+
+Task<> stop_host(Simulation& simulation) {
+  simulation.may_requests_fail = true;
+  simulation.may_requests_stall = true;
+  const UndoGuard outage = co_await draw_node(simulation, simulation.deployment.list_hosts()).stop_cleanly();
+  co_await wait_for_fault_duration(simulation);
+}
+
+Task<> suspend_node(Simulation& simulation) {
+  Node& node = draw_any_node(simulation);
+  simulation.may_requests_stall |= node.is_host();
+  const UndoGuard suspension = node.suspend();
+  co_await wait_for_fault_duration(simulation);
+}
+
+Task<> isolate_node(Simulation& simulation) {
+  const Node& node = draw_any_node(simulation);
+  std::string first = node.get_name();
+  std::string second = simulation.random.draw_choice<std::string>(
+      {"*", "*", node.get_site(), node.get_site() + "-etcd", draw_any_node(simulation).get_name()});
+  if (simulation.random.draw_boolean()) std::swap(first, second);
+  const UndoGuard partition = simulation.random.draw_boolean(0.3) ? block_direction(simulation, first, second)
+                                                                  : partition_network(simulation, first, second);
+  co_await wait_for_fault_duration(simulation);
+}
+
+Task<> cut_link(Simulation& simulation) {
+  do {
+    UndoGuard partition = partition_network(simulation, "source", "recovery");
+    if (simulation.random.draw_boolean(0.3)) simulation.world.network.reset_channels("source", "recovery");
+    co_await wait_for_fault_duration(simulation);
+    partition.reset();
+    co_await simulation.sleep_up_to(500ms);
+  } while (simulation.random.draw_boolean(0.3));
+}
+
+Task<> slow_link(Simulation& simulation) {
+  LinkConditions conditions = simulation.deployment.get_normal_wan_conditions();
+  conditions.latency = simulation.random.draw_duration(conditions.latency, 400ms);
+  conditions.bytes_per_second = simulation.random.draw_choice<uint64_t>({30'000, 200'000, 1'000'000});
+  simulation.world.network.set_wan_conditions(conditions);
+  co_await wait_for_fault_duration(simulation);
+  simulation.world.network.set_wan_conditions(simulation.deployment.get_normal_wan_conditions());
+}
+
+Task<> misdeliver_messages(Simulation& simulation) {
+  SeededRandom& random = simulation.random;
+  const auto add_faults = [&random](LinkConditions conditions) {
+    conditions.stall_probability = random.draw_choice({0.0, 0.01, 0.1});
+    conditions.reorder_probability = random.draw_choice({0.0, 0.01, 0.2});
+    conditions.duplicate_probability = random.draw_choice({0.0, 0.01, 0.2});
+    conditions.maximum_extra_delay = random.draw_choice<Duration>({1ms, 20ms, 200ms, 2s});
+    return conditions;
+  };
+  SimulatedNetwork& network = simulation.world.network;
+  network.set_local_conditions(add_faults({}));
+  network.set_wan_conditions(add_faults(simulation.deployment.get_normal_wan_conditions()));
+  co_await simulation.sleep_up_to(4s);
+  network.set_local_conditions({});
+  network.set_wan_conditions(simulation.deployment.get_normal_wan_conditions());
+}
+
+Task<> reset_connections(Simulation& simulation) {
+  for (uint64_t count = simulation.random.draw_between(1, 5); count > 0; --count) {
+    simulation.world.network.reset_channels(draw_any_node(simulation).get_name(), "*", 0.5);
+    co_await simulation.sleep_up_to(200ms);
+  }
+}
+
+Task<> stop_any_etcd(Simulation& simulation) { return stop_etcd(simulation, draw_site(simulation)); }
+
+Task<> fail_etcd_requests(Simulation& simulation) {
+  SeededRandom& random = simulation.random;
+  SimulatedEtcd& etcd = simulation.deployment.get_etcd(draw_site(simulation));
+  etcd.set_conditions({.maximum_latency = random.draw_choice<Duration>({2ms, 50ms, 500ms}),
+                       .request_failure_probability = random.draw_choice({0.0, 0.1, 0.5}),
+                       .watch_failure_probability = random.draw_choice({0.0, 0.3}),
+                       .watch_stall_probability = random.draw_choice({0.0, 0.3})});
+  co_await simulation.sleep_up_to(5s);
+  etcd.set_conditions({});
+}
+
+// Disk faults spare the source appliances, which store nothing.
+Node& draw_storage_node(Simulation& simulation) {
+  if (simulation.random.draw_boolean(0.6)) return draw_recovery_appliance(simulation);
+  simulation.may_requests_fail = true;
+  simulation.may_requests_stall = true;
+  return draw_node(simulation, simulation.deployment.list_hosts());
+}
+
+Task<> fill_disk(Simulation& simulation) {
+  Node& node = draw_storage_node(simulation);
+  spdlog::info("simulation_disk_full node={}", node.get_name());
+  node.get_disk().set_capacity(node.get_disk().get_used_bytes() + simulation.random.draw_below(100 * kKibibyte));
+  co_await wait_for_fault_duration(simulation);
+  node.get_disk().set_capacity(std::nullopt);
+}
+
+Task<> fail_disk_operations(Simulation& simulation) {
+  SeededRandom& random = simulation.random;
+  Node& node = draw_storage_node(simulation);
+  // After a failed sync, a production file's cache and medium differ until a reboot, which no replica can track.
+  const MemoryFileSystem::Faults faults{
+      .read_error_probability = random.draw_choice({0.0, 0.05}),
+      .write_error_probability = random.draw_choice({0.0, 0.05, 0.5}),
+      .sync_error_probability = node.is_host() ? 0 : random.draw_choice({0.0, 0.05, 0.5})};
+  spdlog::info("simulation_disk_errors node={} read={} write={} sync={}", node.get_name(),
+               faults.read_error_probability, faults.write_error_probability, faults.sync_error_probability);
+  node.get_disk().set_faults(faults);
+  co_await wait_for_fault_duration(simulation);
+  node.get_disk().set_faults({});
+}
+
+Task<> slow_disk(Simulation& simulation) {
+  Node& node = draw_any_node(simulation);
+  simulation.may_requests_stall |= node.is_host();
+  spdlog::info("simulation_slow_disk node={}", node.get_name());
+  node.set_job_delays(
+      {.maximum_delay = simulation.random.draw_choice<Duration>({1ms, 20ms}), .stall_probability = 0.05});
+  node.get_disk().set_faults({.cache_miss_probability = 0.5});
+  co_await simulation.sleep_up_to(5s);
+  node.get_disk().set_faults({});
+  node.set_job_delays({});
+}
+
+// Returns a reservation if every stream has a second copy, and no other appliance is recovering from data loss.
+Task<std::optional<Semaphore::Reservation>> reserve_data_loss(Simulation& simulation) {
+  std::optional<Semaphore::Reservation> reservation = simulation.data_loss_lock.try_acquire();
+  if (!reservation || simulation.settings.journal_copies < 2) co_return std::nullopt;
+  const Result<Json> status = co_await simulation.deployment.get_status(Site::kRecovery);
+  if (!status || !is_healthy(*status) || !simulation.deployment.has_redundant_copies()) co_return std::nullopt;
+  co_return reservation;
+}
+
+Task<> replace_disk(Simulation& simulation) {
+  Node& node = draw_recovery_appliance(simulation);
+  const bool is_empty = simulation.random.draw_boolean();
+  const auto snapshot =
+      is_empty ? MemoryFileSystem().take_snapshot("/") : node.get_disk().take_snapshot(Node::kDataDirectory);
+  co_await simulation.sleep_up_to(3s);
+  const auto reservation = co_await reserve_data_loss(simulation);
+  if (!reservation) co_return;
+  TIDEMARK_PROBE("simulation_disk_replaced");
+  UndoGuard outage = node.crash(CrashKind::kKill);
+  spdlog::info("simulation_disk_replaced node={} is_empty={}", node.get_name(), is_empty);
+  node.get_disk().restore_snapshot(Node::kDataDirectory, snapshot);
+  co_await wait_for_fault_duration(simulation);
+  outage.reset();
+  // Status can be older than the replacement; a verification cannot.
+  co_await simulation.sleep(5s);
+  co_await simulation.run_verify();
+  co_await simulation.wait_until_healthy();
+}
+
+// Damage can stay latent, so it is confined to one appliance, and a seed that flips bits replaces no disk.
+Task<> flip_bits(Simulation& simulation) {
+  if (simulation.settings.faults.contains("lost_disk") || !co_await reserve_data_loss(simulation)) co_return;
+  MemoryFileSystem& disk = simulation.deployment.list_appliances(Site::kRecovery).front()->get_disk();
+  const std::vector<std::string> paths = disk.list_files(Node::kDataDirectory);
+  for (uint64_t count = simulation.random.draw_between(1, 4); count > 0 && !paths.empty(); --count) {
+    const std::string& path = simulation.random.draw_element(paths);
+    const FileContent content = disk.get_content(path);
+    std::vector<Extent> extents;
+    for (auto extent = content.find_next_data(0); extent; extent = content.find_next_data(extent->get_end())) {
+      extents.push_back(*extent);
+    }
+    if (extents.empty()) continue;
+    const Extent extent = simulation.random.draw_element(extents);
+    const uint64_t offset = extent.offset + simulation.random.draw_below(extent.length);
+    spdlog::info("simulation_bit_flip path={} offset={}", path, offset);
+    TIDEMARK_PROBE("simulation_bit_flipped");
+    disk.flip_bit(path, offset, simulation.random.draw_below(8));
+  }
+}
+
+// The offset stays, so the run ends with skewed clocks.
+Task<> step_clock(Simulation& simulation) {
+  Node& node = draw_any_node(simulation);
+  const auto magnitude = simulation.random.draw_choice<Duration>({100ms, 10s, 1h, 24h * 400});
+  const Duration offset = simulation.random.draw_duration(0us, 2 * magnitude) - magnitude;
+  spdlog::info("simulation_clock_step node={} offset_seconds={}", node.get_name(), to_seconds(offset));
+  node.set_wall_clock_offset(offset);
+  co_return;
+}
+
+const std::map<std::string, Task<> (*)(Simulation&)>& get_faults() {
+  static const std::map<std::string, Task<> (*)(Simulation&)> faults = {
+      {"appliances_down", kill_site_appliances},
+      {"bit_flip", flip_bits},
+      {"clean_stop", stop_host},
+      {"clock", step_clock},
+      {"disk_error", fail_disk_operations},
+      {"disk_full", fill_disk},
+      {"etcd_down", stop_any_etcd},
+      {"etcd_error", fail_etcd_requests},
+      {"kill", kill_node},
+      {"link_down", cut_link},
+      {"lost_disk", replace_disk},
+      {"message", misdeliver_messages},
+      {"partition", isolate_node},
+      {"power_loss", cut_node_power},
+      {"reset", reset_connections},
+      {"site_power_loss", cut_site_power},
+      {"slow_disk", slow_disk},
+      {"slow_link", slow_link},
+      {"suspend", suspend_node},
+  };
+  return faults;
+}
+
+}  // namespace
+
+NameSet list_fault_names() { return list_keys(get_faults()); }
+
+Task<> inject_fault(Simulation& simulation, const std::string& name) {
+  spdlog::info("simulation_fault name={}", name);
+  return get_faults().at(name)(simulation);
+}
+
+UndoGuard partition_network(Simulation& simulation, const std::string& first, const std::string& second) {
+  const auto directions = std::make_shared<std::array<UndoGuard, 2>>();
+  *directions = {block_direction(simulation, first, second), block_direction(simulation, second, first)};
+  return make_undo_guard([directions] { *directions = {}; });
+}
+
+std::vector<UndoGuard> crash_nodes(const std::vector<Node*>& nodes, CrashKind kind) {
+  std::vector<UndoGuard> outages;
+  outages.reserve(nodes.size());
+  for (Node* node : nodes) outages.push_back(node->crash(kind));
+  return outages;
+}
+
+std::vector<Node*> list_site_nodes(Simulation& simulation, Site site) {
+  return simulation.deployment.list_nodes([site](const Node& node) { return node.get_site() == get_site_name(site); });
+}
+
+}  // namespace tidemark::simulation

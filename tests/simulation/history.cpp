@@ -1,0 +1,209 @@
+#include "simulation/history.h"
+
+#include <set>
+
+namespace tidemark::simulation {
+namespace {
+
+std::string format_tick(Tick tick) {
+  return tick == kNever ? "never" : fmt::format("{}.{:09}", tick / 1'000'000'000, tick % 1'000'000'000);
+}
+
+std::string format_range(TickRange range) { return format_tick(range.first) + ".." + format_tick(range.last); }
+
+// The inputs are ascending and disjoint, and so is `result`.
+void intersect_ranges(const std::vector<TickRange>& left, const std::vector<TickRange>& right,
+                      std::vector<TickRange>& result) {
+  result.clear();
+  for (const TickRange& first : left) {
+    for (const TickRange& second : right) {
+      const TickRange common{std::max(first.first, second.first), std::min(first.last, second.last)};
+      if (common.first <= common.last) result.push_back(common);
+    }
+  }
+}
+
+}  // namespace
+
+History::History(EventCounter& counter, const std::vector<VolumeLayout>& layouts, const Image& base)
+    : counter_(counter) {
+  for (const VolumeLayout& layout : layouts) {
+    volumes_[layout.name] = {.layout = &layout, .cells = std::vector<std::vector<Version>>(layout.get_cell_count())};
+    const auto content = base.find(layout.name);
+    add_state(layout.name, content == base.end() ? VolumeImage(layout.get_cell_count()) : content->second,
+              {0, 0, 0, 0});
+  }
+}
+
+History::OperationIndex History::begin_write(const std::string& volume, CellRange cells, WriteId id) {
+  const OperationIndex index = operations_.size();
+  operations_.push_back({.issue_tick = counter_.take_tick(), .volume = volume, .cells = cells});
+  auto& versions = volumes_.at(volume).cells;
+  for (size_t cell = cells.first; cell < cells.get_end(); ++cell) versions[cell].push_back({index, id});
+  if (id != kZerosId) operations_by_id_[id] = index;
+  return index;
+}
+
+void History::fail_write(OperationIndex index) { operations_[index].end_tick = counter_.take_tick(); }
+
+void History::acknowledge_write(OperationIndex index, bool is_durable) {
+  Operation& operation = operations_[index];
+  Volume& volume = volumes_.at(operation.volume);
+  operation.end_tick = operation.acknowledgement_tick = counter_.take_tick();
+  if (is_durable) {
+    operation.durability_tick = operation.end_tick;
+  } else {
+    volume.unflushed_operations.push_back(index);
+  }
+  for (const OperationIndex crash : std::exchange(volume.unconfirmed_crashes, {})) {
+    operations_[crash].acknowledgement_tick = operation.end_tick;
+  }
+}
+
+void History::record_flush(const std::string& volume, Tick issue_tick) {
+  const Tick now = counter_.take_tick();
+  std::erase_if(volumes_.at(volume).unflushed_operations, [&](OperationIndex index) {
+    if (operations_[index].end_tick > issue_tick) return false;
+    operations_[index].durability_tick = now;
+    return true;
+  });
+}
+
+// A write that was in flight may be in the journal and not in the volume, or the reverse. So the surviving content
+// hides older versions only once the volume has acknowledged another write.
+void History::record_crash(const std::string& volume, const VolumeImage& content, bool is_power_loss) {
+  const Tick now = counter_.take_tick();
+  check_cells(volume, 0, content, {now, now},
+              is_power_loss ? &Operation::durability_tick : &Operation::acknowledgement_tick,
+              is_power_loss ? "production after a power loss" : "production after a crash");
+  const OperationIndex index = add_state(volume, content, {now, now, kNever, is_power_loss ? now : kNever});
+  Volume& state = volumes_.at(volume);
+  state.unconfirmed_crashes.push_back(index);
+  if (is_power_loss) {
+    state.unflushed_operations.clear();
+  } else {
+    state.unflushed_operations.push_back(index);
+  }
+}
+
+void History::record_restore(const Image& image) {
+  const Tick now = counter_.take_tick();
+  for (const auto& [volume, content] : image) add_state(volume, content, {now, now, now, now});
+}
+
+void History::check_read(const std::string& volume, size_t first_cell, const VolumeImage& content, TickRange window,
+                         const std::string& source) const {
+  check_cells(volume, first_cell, content, window, &Operation::acknowledgement_tick, source);
+}
+
+TickRange History::check_image(const Image& image, TickRange window, const std::string& source) const {
+  struct CellReference {
+    const Image::value_type* volume = nullptr;
+    size_t cell = 0;
+  };
+  const auto describe_reference = [this](CellReference reference) {
+    if (reference.volume == nullptr) return std::string("the window");
+    return describe_cell(reference.volume->first, reference.cell, reference.volume->second[reference.cell]);
+  };
+  std::vector<TickRange> candidates = {window};
+  std::vector<TickRange> valid;
+  std::vector<TickRange> remaining;
+  CellReference lower_bound;
+  CellReference upper_bound;
+  for (const auto& volume : image) {
+    const auto& versions = volumes_.at(volume.first).cells;
+    for (size_t cell = 0; cell < versions.size(); ++cell) {
+      list_valid_ranges(versions[cell], volume.second[cell], &Operation::acknowledgement_tick, valid);
+      intersect_ranges(candidates, valid, remaining);
+      TIDEMARK_CHECK(
+          !remaining.empty(),
+          "{} is not a consistent cut within window={}\nconflict: {}\nlower bound {}: {}\nupper bound {}: {}", source,
+          format_range(window), describe_reference({&volume, cell}), format_tick(candidates.front().first),
+          describe_reference(lower_bound), format_tick(candidates.back().last), describe_reference(upper_bound));
+      if (remaining.front().first != candidates.front().first) lower_bound = {&volume, cell};
+      if (remaining.back().last != candidates.back().last) upper_bound = {&volume, cell};
+      candidates.swap(remaining);
+    }
+    check_atomicity(volume.first, volume.second, source);
+  }
+  return {candidates.front().first, candidates.back().last};
+}
+
+History::OperationIndex History::add_state(const std::string& volume, const VolumeImage& content,
+                                           const Operation& operation) {
+  const OperationIndex index = operations_.size();
+  operations_.push_back(operation);
+  auto& versions = volumes_.at(volume).cells;
+  for (size_t cell = 0; cell < versions.size(); ++cell) versions[cell].push_back({index, content[cell]});
+  return index;
+}
+
+void History::list_valid_ranges(const std::vector<Version>& versions, WriteId id, HidingEvent event,
+                                std::vector<TickRange>& ranges) const {
+  ranges.clear();
+  for (auto version = versions.begin(); version != versions.end(); ++version) {
+    if (version->id != id) continue;
+    const Operation& operation = operations_[version->operation_index];
+    TickRange range{operation.issue_tick, kNever};
+    for (auto later = std::next(version); later != versions.end(); ++later) {
+      const Operation& successor = operations_[later->operation_index];
+      if (successor.issue_tick > range.last) break;
+      if (successor.issue_tick > operation.end_tick) range.last = std::min(range.last, successor.*event - 1);
+    }
+    if (ranges.empty() || ranges.back().last < range.first) {
+      ranges.push_back(range);
+    } else {
+      ranges.back().last = std::max(ranges.back().last, range.last);
+    }
+  }
+}
+
+void History::check_cells(const std::string& volume, size_t first_cell, const VolumeImage& content, TickRange window,
+                          HidingEvent event, const std::string& source) const {
+  const auto& versions = volumes_.at(volume).cells;
+  const auto overlaps_window = [window](TickRange range) {
+    return range.first <= window.last && window.first <= range.last;
+  };
+  std::vector<TickRange> valid;
+  for (size_t index = 0; index < content.size(); ++index) {
+    list_valid_ranges(versions[first_cell + index], content[index], event, valid);
+    TIDEMARK_CHECK(std::ranges::any_of(valid, overlaps_window), "{} has impossible data within window={}: {}", source,
+                   format_range(window), describe_cell(volume, first_cell + index, content[index]));
+  }
+}
+
+// If one cell holds an acknowledged write, no other cell of that write may hold something that preceded it.
+void History::check_atomicity(const std::string& volume, const VolumeImage& content, const std::string& source) const {
+  const auto& versions = volumes_.at(volume).cells;
+  for (const WriteId id : std::set<WriteId>(content.begin(), content.end())) {
+    const auto entry = operations_by_id_.find(id);
+    if (entry == operations_by_id_.end()) continue;
+    const Operation& write = operations_[entry->second];
+    if (write.acknowledgement_tick == kNever) continue;
+    for (size_t cell = write.cells.first; cell < write.cells.get_end(); ++cell) {
+      const auto may_follow_write = [&](const Version& version) {
+        return version.id == content[cell] && operations_[version.operation_index].end_tick > write.issue_tick;
+      };
+      TIDEMARK_CHECK(content[cell] == id || std::ranges::any_of(versions[cell], may_follow_write),
+                     "{} has only a part of write={}: {}", source, id, describe_cell(volume, cell, content[cell]));
+    }
+  }
+}
+
+std::string History::describe_cell(const std::string& volume, size_t cell, WriteId id) const {
+  constexpr size_t kMaximumVersionCount = 40;
+  const Volume& state = volumes_.at(volume);
+  const std::vector<Version>& versions = state.cells[cell];
+  std::string text =
+      fmt::format("volume={} offset={} holds write={}", volume, state.layout->get_extent({cell, 1}).offset, id);
+  for (const Version& version : std::span(versions).last(std::min(versions.size(), kMaximumVersionCount))) {
+    const Operation& operation = operations_[version.operation_index];
+    text += fmt::format("\n  {}={} issued={} ended={} acknowledged={} durable={}",
+                        operation.cells.count > 0 ? "write" : "state", version.id, format_tick(operation.issue_tick),
+                        format_tick(operation.end_tick), format_tick(operation.acknowledgement_tick),
+                        format_tick(operation.durability_tick));
+  }
+  return text;
+}
+
+}  // namespace tidemark::simulation

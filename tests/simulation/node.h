@@ -1,0 +1,116 @@
+// A simulated machine: its disk, and a daemon that is restarted after every outage.
+#pragma once
+
+#include <list>
+#include <variant>
+
+#include "appliance/appliance.h"
+#include "splitter/splitter.h"
+#include "support/simulated_etcd.h"
+
+namespace tidemark::simulation {
+
+enum class CrashKind : uint8_t { kKill, kPowerLoss };
+
+// Runs its function on destruction, which undoes a fault.
+using UndoGuard = std::unique_ptr<ScopeExit<std::function<void()>>>;
+inline UndoGuard make_undo_guard(std::function<void()> undo) {
+  return std::make_unique<UndoGuard::element_type>(std::move(undo));
+}
+
+// Methods that end the daemon must not be called from one of its tasks.
+class Node {
+ public:
+  using Config = std::variant<SplitterConfig, ApplianceConfig>;
+  // An open export. It expires when the daemon ends.
+  using DeviceHandle = std::weak_ptr<BlockDevice>;
+
+  static inline const std::string kDataDirectory = "/data";
+
+  Node(SimulatedWorld& world, SimulatedEtcd& etcd, NodeIdentity identity, Config config);
+  Node(const Node&) = delete;
+  ~Node();
+
+  const std::string& get_name() const { return identity_.name; }
+  const std::string& get_site() const { return identity_.site; }
+  bool is_host() const { return identity_.role == Role::kSplitter; }
+  bool is_running() const { return (appliance_ || splitter_) && !runtime_->get_process()->is_dead(); }
+  MemoryFileSystem& get_disk() { return disk_; }
+
+  // `callback` runs after each end of the daemon, once the failures of its calls have been delivered.
+  void set_crash_callback(std::function<void(CrashKind)> callback) { crash_callback_ = std::move(callback); }
+  void set_wall_clock_offset(Duration offset);
+  void set_job_delays(const JobDelays& delays);
+
+  // Starts the daemon unless it runs or an outage is in progress.
+  void start();
+  // Returns directly after the daemon has handled `event_count` more timers, jobs and messages.
+  Task<> wait_for_daemon_events(uint64_t event_count);
+  // These end the daemon. It starts again when the last guard is destroyed.
+  [[nodiscard]] UndoGuard crash(CrashKind kind);
+  // Crashes in the middle of a job, after `mutation_count` disk mutations, or after a second without that many.
+  Task<UndoGuard> crash_after_mutations(CrashKind kind, uint64_t mutation_count);
+  // Hosts only. If another fault interrupts the stop, it ends as a crash.
+  Task<UndoGuard> stop_cleanly();
+  [[nodiscard]] UndoGuard suspend();
+
+  // These fail with kUnavailable if the daemon does not run or ends during the call.
+  Task<Result<Json>> execute(AdminRequest request);
+  Task<Result<DeviceHandle>> open_device(std::string export_name);
+  template <typename T>
+  Task<Result<T>> call_device(DeviceHandle handle, std::function<Task<Result<T>>(BlockDevice&)> function) {
+    if (!is_running() || handle.expired()) co_return make_not_running_error();
+    co_return co_await run_in_daemon(call_with_device(std::exchange(handle, {}).lock(), std::move(function)));
+  }
+  void close_device(const DeviceHandle& handle);
+
+ private:
+  template <typename T>
+  static Task<Result<T>> call_with_device(std::shared_ptr<BlockDevice> device,
+                                          std::function<Task<Result<T>>(BlockDevice&)> function) {
+    co_return co_await function(*device);
+  }
+
+  // The delays stand for the client's socket, and make a call wait for a suspended daemon.
+  template <typename T>
+  Task<Result<T>> add_socket_delays(Task<Result<T>> task) {
+    co_await sleep_for(*runtime_, world_.scheduler.get_random().draw_duration(1us, 30us));
+    Result<T> result = co_await std::move(task);
+    co_await sleep_for(*runtime_, 1us);
+    co_return result;
+  }
+
+  template <typename T>
+  Task<Result<T>> run_in_daemon(Task<Result<T>> task) {
+    return run_in_scope(calls_, add_socket_delays(std::move(task)));
+  }
+
+  std::unexpected<Error> make_not_running_error() const;
+  Task<Status> create_daemon();
+  Task<> start_daemon();
+  Task<Result<DeviceHandle>> open_export(std::string export_name);
+  void destroy_daemon();
+
+  SimulatedWorld& world_;
+  SimulatedEtcd& etcd_;
+  NodeIdentity identity_;
+  Config config_;
+  MemoryFileSystem disk_;
+  std::function<void(CrashKind)> crash_callback_;
+  std::function<void()> on_event_;
+  Duration wall_clock_offset_{};
+  JobDelays job_delays_;
+  size_t outage_count_ = 0;
+  size_t suspension_count_ = 0;
+  std::unique_ptr<Timer> start_timer_;
+
+  // The daemon.
+  std::unique_ptr<SimulatedRuntime> runtime_;
+  std::unique_ptr<ControlStore> store_;
+  std::unique_ptr<Appliance> appliance_;
+  std::unique_ptr<Splitter> splitter_;
+  std::list<std::shared_ptr<BlockDevice>> devices_;
+  TaskScope calls_;
+};
+
+}  // namespace tidemark::simulation

@@ -1,0 +1,234 @@
+#include "simulation/point_checker.h"
+
+#include <ranges>
+
+#include "base/log.h"
+
+namespace tidemark::simulation {
+namespace {
+
+// Returns the value of the greatest key that is at most `key`, or nullptr.
+template <typename Map>
+const Map::mapped_type* find_floor(const Map& map, const typename Map::key_type& key) {
+  const auto next = map.upper_bound(key);
+  return next == map.begin() ? nullptr : &std::prev(next)->second;
+}
+
+// The cells in which two images differ must be in one volume and hold one write.
+void check_single_write(const OpenImage& before, const OpenImage& after) {
+  std::set<std::pair<std::string, WriteId>> writes;
+  for (const auto& [volume, content] : after.content) {
+    if (!before.content.contains(volume)) continue;
+    const VolumeImage& previous = before.content.at(volume);
+    for (size_t cell = 0; cell < content.size(); ++cell) {
+      if (content[cell] != previous[cell]) writes.emplace(volume, content[cell]);
+    }
+  }
+  TIDEMARK_CHECK(writes.size() <= 1, "point={} and point={} differ by write_count={}", before.point, after.point,
+                 writes.size());
+}
+
+}  // namespace
+
+void PointChecker::require_tick(Gsn point, Tick tick) {
+  TickRange& ticks = points_[point].ticks;
+  ticks.first = std::max(ticks.first, tick);
+}
+
+Task<std::optional<OpenImage>> PointChecker::open_image(std::string when, std::string excluded_host) {
+  const Result<Gsn> requested = parse_gsn(when);
+  const bool is_expected = requested && was_offered(*requested);
+  Json arguments = {{"at", when}};
+  if (!excluded_host.empty()) arguments["exclude_hosts"] = {excluded_host};
+  const Result<Json> result =
+      co_await deployment_.execute_with_retries("image.open", arguments, ErrorCode::kPointNotOffered);
+  if (!result) {
+    TIDEMARK_CHECK(!is_expected || *requested < deployment_.get_trim_point(),
+                   "point={} was offered, is not below trim_point={} and is refused: {}", when,
+                   deployment_.get_trim_point(), result.error().message);
+    co_return std::nullopt;
+  }
+  OpenImage image{.id = result->at("image"), .point = get_point(result->at("point"))};
+  TIDEMARK_CHECK(!requested || *requested == image.point, "at={} opened point={}", when, image.point);
+  const Tick open_tick = counter_.take_tick();
+  Result<Image> content = co_await read_image(result->at("volumes"));
+  while (!content) {
+    spdlog::info("simulation_image_unreadable image={} error={}", image.id, content.error().message);
+    co_await sleep_for(deployment_.get_runtime(), kRetryInterval);
+    const Result<Json> volumes = co_await find_image_volumes(image.id);
+    if (has_error_code(volumes, ErrorCode::kNotFound)) co_return std::nullopt;
+    if (volumes) content = co_await read_image(*volumes);
+  }
+  image.content = std::move(*content);
+  TickRange& ticks = points_[image.point].ticks;
+  ticks.last = std::min(ticks.last, open_tick);
+  check_image(image.point, image.content, excluded_host);
+  co_return image;
+}
+
+Task<> PointChecker::close_image(std::string image_id) {
+  std::ignore = co_await deployment_.execute_with_retries("image.close", {{"image", image_id}}, ErrorCode::kNotFound);
+}
+
+Task<std::optional<OpenImage>> PointChecker::check_point(std::string when, std::string excluded_host) {
+  std::optional<OpenImage> image = co_await open_image(std::move(when), std::move(excluded_host));
+  if (image) co_await close_image(image->id);
+  co_return image;
+}
+
+Task<Result<std::shared_ptr<VolumeConnection>>> PointChecker::connect_to_image(std::string image_id,
+                                                                               std::string volume) {
+  CO_ASSIGN_OR_RETURN(const Json volumes, co_await find_image_volumes(image_id));
+  const auto entry = std::ranges::find_if(volumes, [&](const Json& item) { return item.at("name") == volume; });
+  TIDEMARK_CHECK(entry != volumes.end(), "image={} has lost volume={}", image_id, volume);
+  co_return co_await deployment_.open_volume(*entry);
+}
+
+Task<std::optional<Gsn>> PointChecker::draw_offered_point() {
+  const RangeMap ranges = co_await list_ranges();
+  if (ranges.empty()) co_return std::nullopt;
+  const auto [first, last] = random_.draw_boolean(0.3) ? *ranges.rbegin() : random_.draw_element(ranges);
+  // Errors are most likely at the ends of a range.
+  const uint64_t distance = random_.draw_below(std::min<uint64_t>(last.index - first.index, 4) + 1);
+  co_return Gsn{first.term, random_.draw_choice({first.index, first.index + distance, last.index, last.index - distance,
+                                                 random_.draw_between(first.index, last.index)})};
+}
+
+Task<> PointChecker::run_random_check() {
+  const uint64_t percentile = random_.draw_below(100);
+  if (percentile < 20) {
+    co_await check_lag_flag();
+  } else if (percentile < 30) {
+    co_await check_neighboring_points();
+  } else if (percentile < 40) {
+    // The first volume's host is always in the group, so another one can be excluded.
+    const VolumeLayout& layout = random_.draw_element(settings_.volumes);
+    const bool may_exclude = layout.host != settings_.volumes.front().host && layout.is_initially_protected;
+    co_await check_point("latest", may_exclude ? layout.host : "");
+  } else if (percentile < 50 && !points_.empty()) {
+    co_await check_point(format_gsn(random_.draw_element(points_).first));
+  } else if (percentile < 55) {
+    co_await check_point(fmt::format("{}ms ago", random_.draw_between(1, 5000)));
+  } else if (const std::optional<Gsn> point = co_await draw_offered_point()) {
+    co_await check_point(format_gsn(*point));
+  }
+}
+
+Task<> PointChecker::check_offers_retained() {
+  const RangeMap expected = offered_ranges_;
+  const RangeMap current = co_await list_ranges();
+  const Gsn trim_point = deployment_.get_trim_point();
+  for (const auto& [first, last] : expected) {
+    const Gsn* current_last = find_floor(current, std::max(first, trim_point));
+    TIDEMARK_CHECK(last < trim_point || (current_last != nullptr && *current_last >= last),
+                   "points {} to {} were offered and no longer are; trim_point={}", first, last, trim_point);
+  }
+}
+
+Task<> PointChecker::check_neighboring_points() {
+  const std::optional<Gsn> point = co_await draw_offered_point();
+  if (!point || !was_offered({point->term, point->index - 1})) co_return;
+  const std::optional<OpenImage> before = co_await check_point(format_gsn({point->term, point->index - 1}));
+  const std::optional<OpenImage> after = co_await check_point(format_gsn(*point));
+  if (before && after) check_single_write(*before, *after);
+}
+
+// P1 in asynchronous mode: without the flag, the latest point holds every write that is older than the limit.
+Task<> PointChecker::check_lag_flag() {
+  const Tick request_tick = counter_.take_tick();
+  const Result<Json> status = co_await deployment_.get_status(random_.draw_choice({Site::kSource, Site::kRecovery}));
+  if (!status || status->at("lagging") == true) co_return;
+  const Gsn point = get_point(status->at("latest_point"));
+  record_offer(point);
+  // A restore is recorded in the history when it is requested, and a fenced site's writes are never replicated.
+  if (status->at("state") == "failed_over" || status->at("state") == "rolling_back") co_return;
+  TIDEMARK_PROBE("simulation_lag_flag_checked");
+  require_tick(point, request_tick - std::min(request_tick, to_ticks(settings_.lag_limit)));
+  spdlog::info("simulation_not_lagging site={} point={}", status->at("site").dump(), point);
+  co_await check_point(format_gsn(point));
+}
+
+Task<PointChecker::RangeMap> PointChecker::list_ranges() {
+  const Json result = co_await deployment_.execute_until_success("point.list");
+  RangeMap ranges;
+  for (const Json& range : result.at("ranges")) {
+    const Gsn first = get_point(range.at("first"));
+    const Gsn last = get_point(range.at("last"));
+    TIDEMARK_CHECK(first.term == last.term && first <= last && (ranges.empty() || ranges.rbegin()->second < first),
+                   "point.list returned invalid ranges={}", result.at("ranges").dump());
+    ranges[first] = last;
+    record_range(first, last);
+  }
+  co_return ranges;
+}
+
+Task<Result<Image>> PointChecker::read_image(Json volumes) {
+  Image image;
+  for (const Json& volume : volumes) {
+    CO_ASSIGN_OR_RETURN(const auto connection, co_await deployment_.open_volume(volume));
+    CO_ASSIGN_OR_RETURN(image[volume.at("name")], co_await connection->read_volume());
+  }
+  co_return image;
+}
+
+// Returns kNotFound only for an image that a full disk may have revoked.
+Task<Result<Json>> PointChecker::find_image_volumes(std::string image_id) {
+  CO_ASSIGN_OR_RETURN(const Json result, co_await deployment_.execute("image.list"));
+  for (const Json& image : result.at("images")) {
+    if (image.at("image") == image_id && !image.value("revoked", false)) co_return image.at("volumes");
+  }
+  const bool may_be_revoked = settings_.faults.contains("disk_full");
+  co_return make_error(may_be_revoked ? ErrorCode::kNotFound : ErrorCode::kUnavailable, "image={} is not listed",
+                       image_id);
+}
+
+void PointChecker::check_image(Gsn point, const Image& content, const std::string& excluded_host) {
+  const std::string source = fmt::format("the image at point={} excluded_host={}", point, excluded_host);
+  const NameSet* required_volumes = find_floor(required_volumes_, point);
+  for (const std::string& volume : required_volumes != nullptr ? *required_volumes : NameSet()) {
+    const bool is_excluded = deployment_.get_layout(volume).host == excluded_host;
+    TIDEMARK_CHECK(content.contains(volume) != is_excluded, "{} {} volume={}", source, is_excluded ? "has" : "lacks",
+                   volume);
+  }
+  CheckedPoint& checked = points_[point];
+  if (excluded_host.empty()) {
+    record_offer(point);
+    if (!checked.content) checked.content = content;
+    TIDEMARK_CHECK(checked.content->size() == content.size(), "{} has changed its volumes", source);
+  }
+  for (const auto& [volume, cells] : content) {
+    TIDEMARK_CHECK(!checked.content || checked.content->at(volume) == cells, "{} has changed in volume={}", source,
+                   volume);
+  }
+  const History* history = *find_floor(histories_, get_generation(point.term));
+  if (history == nullptr) return;
+  // A later point holds every write of an earlier one.
+  TickRange window = checked.ticks;
+  for (const auto& [other_point, other] : points_) {
+    if (!excluded_host.empty() || !other.content || other.content->size() != content.size()) continue;
+    if (*find_floor(histories_, get_generation(other_point.term)) != history) continue;
+    if (other_point < point) window.first = std::max(window.first, other.ticks.first);
+    if (other_point > point) window.last = std::min(window.last, other.ticks.last);
+  }
+  const TickRange ticks = history->check_image(content, window, source);
+  if (excluded_host.empty()) checked.ticks = ticks;
+  TIDEMARK_PROBE("simulation_image_checked");
+}
+
+void PointChecker::record_range(Gsn first, Gsn last) {
+  auto range = offered_ranges_.upper_bound(last);
+  while (range != offered_ranges_.begin() && std::prev(range)->second >= first) {
+    --range;
+    first = std::min(first, range->first);
+    last = std::max(last, range->second);
+    range = offered_ranges_.erase(range);
+  }
+  offered_ranges_[first] = last;
+}
+
+bool PointChecker::was_offered(Gsn point) const {
+  const Gsn* last = find_floor(offered_ranges_, point);
+  return last != nullptr && point <= *last;
+}
+
+}  // namespace tidemark::simulation

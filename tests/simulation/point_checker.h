@@ -1,0 +1,72 @@
+// Opens images at offered points and checks them against the histories.
+#pragma once
+
+#include "simulation/deployment.h"
+
+namespace tidemark::simulation {
+
+struct OpenImage {
+  std::string id;
+  Gsn point;
+  Image content;
+};
+
+// Every check aborts on a violation. Operations are repeated while faults make them fail.
+class PointChecker {
+ public:
+  // The references must outlive the checker.
+  PointChecker(Deployment& deployment, const Settings& settings, SeededRandom& random, EventCounter& counter)
+      : deployment_(deployment), settings_(settings), random_(random), counter_(counter) {}
+
+  // Points of `generation` and later ones belong to `history`. With nullptr, their content is not yet known.
+  void set_history(uint32_t generation, const History* history) { histories_[generation] = history; }
+  // The images at `point` and later ones must include `volumes`.
+  void require_volumes(Gsn point, NameSet volumes) { required_volumes_[point] = std::move(volumes); }
+  // The image at `point` must hold every write that was acknowledged before `tick`.
+  void require_tick(Gsn point, Tick tick);
+  // Records that an admin result has named `point` as offered.
+  void record_offer(Gsn point) { record_range(point, point); }
+
+  // Opens, reads and checks an image. Returns nullopt if the point was trimmed or, unless it is known to have been
+  // offered, if it is not offered.
+  Task<std::optional<OpenImage>> open_image(std::string when, std::string excluded_host = "");
+  Task<> close_image(std::string image_id);
+  // Like open_image, and closes it.
+  Task<std::optional<OpenImage>> check_point(std::string when, std::string excluded_host = "");
+  // Connects to a volume of an open image at its current URI.
+  Task<Result<std::shared_ptr<VolumeConnection>>> connect_to_image(std::string image_id, std::string volume);
+
+  // Returns a point that `point list` has offered, or nullopt if there is none yet.
+  Task<std::optional<Gsn>> draw_offered_point();
+  // Runs one of the checks below, or checks one offered point.
+  Task<> run_random_check();
+  // Checks that every point that was ever offered is still offered or is below the trim point.
+  Task<> check_offers_retained();
+
+ private:
+  struct CheckedPoint {
+    std::optional<Image> content;
+    TickRange ticks;  // When it can have been granted.
+  };
+  using RangeMap = std::map<Gsn, Gsn>;  // From the first point of a range to the last.
+
+  Task<> check_neighboring_points();
+  Task<> check_lag_flag();
+  Task<RangeMap> list_ranges();
+  Task<Result<Image>> read_image(Json volumes);
+  Task<Result<Json>> find_image_volumes(std::string image_id);
+  void check_image(Gsn point, const Image& content, const std::string& excluded_host);
+  void record_range(Gsn first, Gsn last);
+  bool was_offered(Gsn point) const;
+
+  Deployment& deployment_;
+  const Settings& settings_;
+  SeededRandom& random_;
+  EventCounter& counter_;
+  std::map<uint32_t, const History*> histories_;
+  std::map<Gsn, NameSet> required_volumes_;
+  std::map<Gsn, CheckedPoint> points_;
+  RangeMap offered_ranges_;
+};
+
+}  // namespace tidemark::simulation

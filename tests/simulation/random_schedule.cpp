@@ -1,0 +1,61 @@
+#include "simulation/random_schedule.h"
+
+#include "simulation/faults.h"
+#include "simulation/workflows.h"
+
+namespace tidemark::simulation {
+namespace {
+
+constexpr Duration kMeanWorkflowInterval = 1s;
+
+// Sleeps for `mean_interval` on average, and returns whether `deadline` is still ahead.
+Task<bool> wait_for_next_start(Simulation& simulation, Duration mean_interval, Duration deadline) {
+  co_await simulation.sleep_up_to(2 * mean_interval);
+  co_return simulation.world.scheduler.get_time() < deadline;
+}
+
+Task<> inject_faults(Simulation& simulation, Duration deadline) {
+  const Settings& settings = simulation.settings;
+  TaskScope faults;
+  while (!settings.faults.empty() && co_await wait_for_next_start(simulation, settings.mean_fault_interval, deadline)) {
+    faults.spawn(inject_fault(simulation, simulation.random.draw_element(settings.faults)));
+  }
+  co_await faults.wait_until_empty();
+}
+
+Task<> run_workflows(Simulation& simulation, Duration deadline) {
+  const NameSet& names = simulation.settings.workflows;
+  TaskScope concurrent_workflows;
+  if (simulation.is_synchronous) co_await set_mode(simulation, true);
+  while (!names.empty() && co_await wait_for_next_start(simulation, kMeanWorkflowInterval, deadline)) {
+    const std::string& name = simulation.random.draw_element(names);
+    if (is_concurrent_workflow(name)) {
+      concurrent_workflows.spawn(run_workflow(simulation, name));
+    } else {
+      co_await run_workflow(simulation, name);
+    }
+  }
+  co_await concurrent_workflows.wait_until_empty();
+}
+
+Task<> check_points(Simulation& simulation, Duration deadline) {
+  while (co_await wait_for_next_start(simulation, simulation.settings.mean_check_interval, deadline)) {
+    co_await simulation.checker.run_random_check();
+  }
+}
+
+}  // namespace
+
+Task<> run_random_schedule(Simulation& simulation) {
+  // Some seeds have faults during the initial copy.
+  if (simulation.random.draw_boolean(0.7)) co_await simulation.wait_until_healthy();
+  const Duration deadline = simulation.world.scheduler.get_time() + simulation.settings.active_duration;
+  TaskScope scope;
+  scope.spawn(inject_faults(simulation, deadline));
+  scope.spawn(run_workflows(simulation, deadline));
+  scope.spawn(check_points(simulation, deadline));
+  scope.spawn(check_points(simulation, deadline));
+  co_await scope.wait_until_empty();
+}
+
+}  // namespace tidemark::simulation

@@ -1,0 +1,14 @@
+// The workflows that change which data a group serves.
+#pragma once
+
+#include "simulation/simulation.h"
+
+namespace tidemark::simulation {
+
+// Rolls production back to a random offered point.
+Task<> roll_back(Simulation& simulation);
+
+// Fails over, with the source site running, cut off or destroyed, writes at the recovery site, and fails back.
+Task<> fail_over_and_back(Simulation& simulation);
+
+}  // namespace tidemark::simulation

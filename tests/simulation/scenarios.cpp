@@ -1,0 +1,125 @@
+#include "simulation/scenarios.h"
+
+#include "simulation/fault_scenarios.h"
+#include "simulation/faults.h"
+#include "simulation/random_schedule.h"
+#include "simulation/retention_scenario.h"
+#include "simulation/workflows.h"
+
+namespace tidemark::simulation {
+namespace {
+
+void keep_settings(Settings& /*settings*/, SeededRandom& /*random*/) {}
+
+void set_host_count(Settings& settings, SeededRandom& random, size_t host_count, uint64_t maximum_size_bytes = 0) {
+  settings.host_count = host_count;
+  settings.volumes = draw_volumes(random, host_count, maximum_size_bytes);
+  settings.volumes.back().is_initially_protected = true;
+}
+
+void configure_random(Settings& settings, SeededRandom& random) {
+  settings.faults = draw_subset(random, list_fault_names());
+  settings.workflows = draw_subset(random, list_workflow_names());
+}
+
+void configure_overflow(Settings& settings, SeededRandom& random) {
+  set_host_count(settings, random, settings.host_count);
+  settings.is_synchronous = false;
+  settings.buffer_bytes = 128 * kKibibyte;
+  settings.mean_burst_interval = 80ms;
+}
+
+void configure_dirty_mark_race(Settings& settings, SeededRandom& random) {
+  configure_overflow(settings, random);
+  settings.overlap_probability = 0.8;
+  settings.faults = {"link_down", "slow_link", "slow_disk", "message"};
+}
+
+void configure_zero_race(Settings& settings, SeededRandom& random) {
+  configure_dirty_mark_race(settings, random);
+  settings.zeros_probability = 0.5;
+  settings.faults.insert("kill");
+}
+
+void configure_large_volumes(Settings& settings, SeededRandom& random) {
+  set_host_count(settings, random, settings.host_count, 6 * 1024 * kGibibyte);
+  settings.faults = {"kill", "power_loss", "link_down"};
+  settings.workflows = {"image", "rollback", "failover", "grow_volume"};
+}
+
+void configure_trim_race(Settings& settings, SeededRandom& random) {
+  settings.journal_size_bytes = kMebibyte;
+  settings.retention = random.draw_choice<Duration>({1s, 24h});
+  settings.mean_burst_interval = 80ms;
+  settings.mean_check_interval = 200ms;
+  settings.faults = draw_subset(random, {"kill", "power_loss", "lost_disk", "link_down", "slow_disk", "etcd_error"});
+  settings.workflows = {"image", "bookmark", "rollback"};
+}
+
+void configure_synchronous_failover(Settings& settings, SeededRandom& random) {
+  set_host_count(settings, random, settings.host_count);
+  settings.is_synchronous = true;
+  settings.faults = draw_subset(random, {"kill", "power_loss", "partition", "suspend", "clean_stop", "message"});
+  settings.workflows = {"failover", "mode"};
+}
+
+// The faults that decide coverage, at a high rate and with frequent checks.
+void configure_coverage(Settings& settings, SeededRandom& random) {
+  set_host_count(settings, random, random.draw_between(2, 3));
+  settings.source_appliance_count = 2;
+  settings.is_synchronous = false;
+  settings.mean_burst_interval = 40ms;
+  settings.mean_check_interval = 100ms;
+  settings.faults =
+      draw_subset(random, {"kill", "partition", "suspend", "message", "slow_disk", "disk_error", "etcd_error"});
+  settings.faults.insert(random.draw_choice<std::string>({"clean_stop", "partition", "message"}));
+}
+
+void configure_source_failures(Settings& settings, SeededRandom& random) {
+  settings.source_appliance_count = random.draw_between(2, 3);
+  settings.is_synchronous = false;
+  settings.buffer_bytes = 64 * kMebibyte;
+}
+
+void configure_several_hosts(Settings& settings, SeededRandom& random) {
+  set_host_count(settings, random, random.draw_between(2, 3));
+}
+
+void configure_spare_appliance(Settings& settings, SeededRandom& /*random*/) {
+  settings.recovery_appliance_count = 3;
+  settings.journal_copies = 2;
+}
+
+template <int kRetentionMinutes>
+void configure_retention(Settings& settings, SeededRandom& random) {
+  settings = {.source_appliance_count = 1, .retention = std::chrono::minutes(kRetentionMinutes), .worker_count = 1};
+  set_host_count(settings, random, 2);
+  settings.active_duration = 3 * settings.retention;
+  settings.mean_burst_interval = settings.retention / 200;
+}
+
+constexpr auto kScenarios = std::to_array<Scenario>({
+    {"random", configure_random, run_random_schedule},
+    {"coverage", configure_coverage, run_random_schedule},
+    {"dirty_mark_race", configure_dirty_mark_race, run_random_schedule},
+    {"zero_race", configure_zero_race, run_random_schedule},
+    {"large_volumes", configure_large_volumes, run_random_schedule},
+    {"trim_race", configure_trim_race, run_random_schedule},
+    {"sync_failover", configure_synchronous_failover, run_random_schedule},
+    {"handshake_restart", keep_settings, interrupt_handshakes},
+    {"interrupted_resync", configure_overflow, interrupt_resyncs},
+    {"failover_during_resync", configure_overflow, fail_over_during_resync},
+    {"source_failure", configure_source_failures, fail_source_appliances},
+    {"stopped_host", configure_several_hosts, stop_and_silence_host},
+    {"old_volume", keep_settings, replace_host_volume},
+    {"lost_appliance", configure_spare_appliance, lose_appliance},
+    {"unequal_data", keep_settings, modify_production_directly},
+    {"retention_5m", configure_retention<5>, run_past_retention},
+    {"retention_24h", configure_retention<24 * 60>, run_past_retention},
+});
+
+}  // namespace
+
+std::span<const Scenario> list_scenarios() { return kScenarios; }
+
+}  // namespace tidemark::simulation

@@ -1,0 +1,62 @@
+#include "simulation/seed_run.h"
+
+#include <spdlog/details/null_mutex.h>
+#include <spdlog/sinks/base_sink.h>
+
+namespace tidemark::simulation {
+namespace {
+
+// How long the operations of a phase may take beyond the schedule itself.
+constexpr Duration kRecoveryTimeout = 150s;
+
+// Prefixes each line with the simulated time and the node.
+class SimulationSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+ public:
+  explicit SimulationSink(const Scheduler& scheduler) : scheduler_(scheduler) {}
+
+ private:
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    const SimulatedProcess* process = scheduler_.get_current_process();
+    const std::string_view text(message.payload.data(), message.payload.size());
+    fmt::print(stderr, "{:11.6f} {:9} {} {}\n", to_seconds(scheduler_.get_time()),
+               process == nullptr || text.starts_with("simulation_") ? "-" : process->name,
+               spdlog::level::to_short_c_str(message.level), text);
+  }
+  void flush_() override {}
+
+  const Scheduler& scheduler_;
+};
+
+void run_phase(Simulation& simulation, std::string_view phase, Task<> task, Duration timeout) {
+  spdlog::info("simulation_phase name={}", phase);
+  TaskScope scope;
+  scope.spawn(std::move(task));
+  if (simulation.world.scheduler.run_until([&scope] { return scope.is_empty(); }, timeout)) return;
+  for (const Site site : {Site::kSource, Site::kRecovery}) {
+    std::ignore = simulation.world.scheduler.run_until_complete(simulation.deployment.get_status(site));
+  }
+  TIDEMARK_CHECK(false, "phase={} did not finish within timeout_s={}; the last results were:{}", phase, timeout / 1s,
+                 simulation.deployment.format_last_results());
+}
+
+}  // namespace
+
+RunSummary run_seed(const RunOptions& options, uint64_t seed) {
+  SimulatedWorld world(seed);
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("", std::make_shared<SimulationSink>(world.scheduler)));
+  spdlog::set_level(options.log_level);
+  Settings settings = draw_settings(world.scheduler.get_random());
+  options.scenario->configure(settings, world.scheduler.get_random());
+  settings.faults = options.faults.value_or(settings.faults);
+  settings.workflows = options.workflows.value_or(settings.workflows);
+  fmt::print(stderr, "seed={} {}\n", seed, format_settings(settings));
+
+  Simulation simulation(world, settings);
+  run_phase(simulation, "start", simulation.start(), kRecoveryTimeout);
+  run_phase(simulation, "scenario", options.scenario->run(simulation), settings.active_duration + kRecoveryTimeout);
+  run_phase(simulation, "convergence", simulation.check_convergence(), kRecoveryTimeout);
+  spdlog::set_level(spdlog::level::off);
+  return {world.scheduler.get_trace_hash(), world.scheduler.get_event_count(), world.scheduler.get_time()};
+}
+
+}  // namespace tidemark::simulation

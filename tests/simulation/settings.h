@@ -1,0 +1,63 @@
+// Everything that a seed decides before the simulation starts.
+#pragma once
+
+#include <ranges>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "config/node_config.h"
+#include "simulation/volume_layout.h"
+#include "support/seeded_random.h"
+
+namespace tidemark::simulation {
+
+using NameSet = std::set<std::string>;
+
+template <typename Map>
+NameSet list_keys(const Map& map) {
+  const auto keys = std::views::keys(map);
+  return {keys.begin(), keys.end()};
+}
+
+struct Settings {
+  size_t host_count = 2;
+  size_t source_appliance_count = 2;
+  size_t recovery_appliance_count = 2;
+  std::vector<VolumeLayout> volumes;
+  bool has_initial_data = false;
+
+  bool is_synchronous = false;
+  size_t journal_copies = 2;
+  uint64_t journal_size_bytes = 100 * kGibibyte;
+  Duration retention = 24h;
+  Duration lag_limit = 5s;
+  bool uses_zstd = false;
+  uint64_t buffer_bytes = 4 * kMebibyte;
+  uint64_t cache_bytes = 64 * kMebibyte;
+  CompressionStage compression_stage = CompressionStage::kRelay;
+  Duration wan_latency = 20ms;
+
+  // Clients write, workflows start and faults start during `active_duration`.
+  Duration active_duration = 12s;
+  size_t worker_count = 3;
+  Duration mean_burst_interval = 150ms;  // Of one worker.
+  size_t maximum_burst_length = 8;
+  double zeros_probability = 0.12;
+  double overlap_probability = 0.25;  // That a request overlaps the previous one of its volume.
+  Duration mean_fault_interval = 1s;
+  Duration mean_check_interval = 500ms;
+  NameSet faults;
+  NameSet workflows;
+};
+
+// Draws everything except `faults` and `workflows`.
+Settings draw_settings(SeededRandom& random);
+// A `maximum_size_bytes` above a few MiB gives sparse volumes.
+std::vector<VolumeLayout> draw_volumes(SeededRandom& random, size_t host_count, uint64_t maximum_size_bytes);
+// Returns a subset of `names`. Its density varies, so that some seeds concentrate on a few.
+NameSet draw_subset(SeededRandom& random, const NameSet& names);
+
+std::string format_settings(const Settings& settings);
+
+}  // namespace tidemark::simulation

@@ -1,0 +1,67 @@
+// One run: a deployment under load, and the state that its faults, workflows and checks share.
+#pragma once
+
+#include "simulation/point_checker.h"
+#include "simulation/workload.h"
+
+namespace tidemark::simulation {
+
+// Every check aborts on a violation.
+class Simulation {
+ public:
+  // `scheduled_world` must outlive the simulation.
+  Simulation(SimulatedWorld& scheduled_world, Settings drawn_settings);
+
+  // Starts the nodes, creates the group and starts the workload, without waiting for the initial copy.
+  Task<> start();
+  // Checks that the group becomes healthy, and that production, the newest point and every copy are then equal.
+  Task<> check_convergence();
+
+  Task<> sleep(Duration duration) { return sleep_for(deployment.get_runtime(), duration); }
+  Task<> sleep_up_to(Duration maximum) { return sleep(random.draw_duration(0us, maximum)); }
+  // Waits until both sites report the group as healthy.
+  Task<> wait_until_healthy();
+  // Creates a bookmark and requires it to hold every write that has been acknowledged.
+  Task<Gsn> create_bookmark(Json arguments = Json::object());
+  // Returns whether `verify` found the copies equal to production.
+  Task<bool> run_verify();
+  void add_protected_volumes(Gsn first_point, const NameSet& volumes);
+
+  History& get_history() { return histories_.back(); }
+  // Begins the history of a failover, which starts from `base`.
+  History& add_history(const Image& base) { return histories_.emplace_back(counter, settings.volumes, base); }
+  std::unique_ptr<Workload> create_workload(History& history, Workload::Options options);
+  // Replaces `workload` by a paused one that writes to the production volumes and records in get_history().
+  void create_production_workload();
+  Image read_production();
+
+  SimulatedWorld& world;
+  const Settings settings;
+  SeededRandom& random;
+  EventCounter counter;
+  Deployment deployment;
+  PointChecker checker;
+
+ private:
+  void write_initial_data();
+  void record_host_crash(const std::string& host, CrashKind kind);
+
+  std::deque<History> histories_;
+  size_t bookmark_count_ = 0;
+
+ public:
+  std::unique_ptr<Workload> workload;
+  // The history of the production files, or nullptr while a restore may overwrite them.
+  History* production_history = nullptr;
+  NameSet protected_volumes;
+  // Rollback and failover use this point or a later one, so that they keep the current volumes and sizes.
+  Gsn oldest_restorable_point;
+  bool is_synchronous = false;
+  // Set for good by the first event that entitles a running splitter to fail or delay a request.
+  bool may_requests_fail = false;
+  bool may_requests_stall = false;
+  // Held while one recovery appliance has lost or damaged data, because the fault model allows only one.
+  Semaphore data_loss_lock;
+};
+
+}  // namespace tidemark::simulation

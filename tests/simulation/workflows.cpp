@@ -1,0 +1,130 @@
+#include "simulation/workflows.h"
+
+#include "base/log.h"
+#include "simulation/restore_workflows.h"
+
+namespace tidemark::simulation {
+namespace {
+
+Task<bool> exercise_image(Simulation& simulation, Workload& workload) {
+  workload.resume();
+  co_await simulation.sleep_up_to(5s);
+  co_await workload.pause();
+  co_await workload.read_volumes();
+  co_return true;
+}
+
+Task<bool> wait_for_revocation(Simulation& simulation, std::string image_id, std::string volume) {
+  while (!has_error_code(co_await simulation.checker.connect_to_image(image_id, volume), ErrorCode::kNotFound)) {
+    co_await simulation.sleep(2s);
+  }
+  co_return false;
+}
+
+// P5: a test image keeps its own writes, and its point does not get them.
+Task<> write_to_test_image(Simulation& simulation) {
+  PointChecker& checker = simulation.checker;
+  const std::optional<Gsn> point = co_await checker.draw_offered_point();
+  const std::optional<OpenImage> image = co_await checker.open_image(point ? format_gsn(*point) : "latest");
+  if (!image) co_return;
+  History history(simulation.counter, simulation.settings.volumes, image->content);
+  const auto workload = simulation.create_workload(
+      history,
+      {.name = "image=" + image->id, .volumes = list_keys(image->content), .connect = [&](const VolumeLayout& layout) {
+         return checker.connect_to_image(image->id, layout.name);
+       }});
+  if (co_await wait_for_first(exercise_image(simulation, *workload),
+                              wait_for_revocation(simulation, image->id, image->content.begin()->first))) {
+    const bool is_offered = (co_await checker.check_point(format_gsn(image->point))).has_value();
+    TIDEMARK_CHECK(is_offered || simulation.settings.faults.contains("disk_full"), "pinned point={} is not offered",
+                   image->point);
+  }
+  co_await checker.close_image(image->id);
+}
+
+Task<> check_bookmark(Simulation& simulation) {
+  const bool is_held = simulation.random.draw_boolean();
+  const Gsn point = co_await simulation.create_bookmark(is_held ? Json{{"hold", "1h"}} : Json::object());
+  co_await simulation.sleep_up_to(1s);
+  const bool is_offered = (co_await simulation.checker.check_point(format_gsn(point))).has_value();
+  // A hold ends by the wall clock.
+  TIDEMARK_CHECK(is_offered || !is_held || simulation.settings.faults.contains("clock"),
+                 "the held bookmark at point={} is not offered", point);
+}
+
+Task<> toggle_mode(Simulation& simulation) { return set_mode(simulation, !simulation.is_synchronous); }
+
+Task<> verify_under_load(Simulation& simulation) {
+  const bool is_equal = co_await simulation.run_verify();
+  TIDEMARK_CHECK(is_equal || simulation.settings.faults.contains("bit_flip"), "verify reports a false mismatch");
+}
+
+Task<> pause_replication(Simulation& simulation) {
+  if (simulation.is_synchronous) co_return;
+  co_await simulation.deployment.execute_until_success("group.pause");
+  co_await simulation.sleep_up_to(3s);
+  co_await simulation.deployment.execute_until_success("group.resume");
+}
+
+Task<> add_volume(Simulation& simulation) {
+  const VolumeLayout& layout = simulation.settings.volumes.back();
+  if (simulation.protected_volumes.contains(layout.name)) co_return;
+  const Json arguments = {{"volumes", {layout.host + ":" + layout.name}}};
+  co_await simulation.deployment.execute_until_success("volume.add", arguments);
+  simulation.oldest_restorable_point = co_await simulation.create_bookmark();
+  simulation.add_protected_volumes(simulation.oldest_restorable_point, {layout.name});
+}
+
+Task<> grow_volume(Simulation& simulation) {
+  const VolumeLayout& layout =
+      simulation.deployment.get_layout(simulation.random.draw_element(simulation.protected_volumes));
+  const Json arguments = {{"volume", layout.name}, {"size", std::to_string(layout.grown_size_bytes)}};
+  co_await simulation.deployment.execute_until_success("volume.grow", arguments);
+  simulation.oldest_restorable_point = co_await simulation.create_bookmark();
+}
+
+Task<> drain_appliance(Simulation& simulation) {
+  const Site site = simulation.random.draw_choice({Site::kSource, Site::kRecovery});
+  const std::vector<Node*> nodes = simulation.deployment.list_appliances(site);
+  if (nodes.size() <= (site == Site::kSource ? 1 : simulation.settings.journal_copies)) co_return;
+  Json arguments = {{"appliance", simulation.random.draw_element(nodes)->get_name()}, {"site", get_site_name(site)}};
+  co_await simulation.deployment.execute_until_success("appliance.drain", arguments);
+  co_await simulation.sleep_up_to(3s);
+  arguments["undo"] = "true";
+  co_await simulation.deployment.execute_until_success("appliance.drain", arguments);
+}
+
+const std::map<std::string, Task<> (*)(Simulation&)>& get_workflows() {
+  static const std::map<std::string, Task<> (*)(Simulation&)> workflows = {
+      {"add_volume", add_volume},   {"bookmark", check_bookmark},
+      {"drain", drain_appliance},   {"failover", fail_over_and_back},
+      {"grow_volume", grow_volume}, {"image", write_to_test_image},
+      {"mode", toggle_mode},        {"pause", pause_replication},
+      {"rollback", roll_back},      {"verify", verify_under_load},
+  };
+  return workflows;
+}
+
+}  // namespace
+
+NameSet list_workflow_names() { return list_keys(get_workflows()); }
+
+Task<> run_workflow(Simulation& simulation, const std::string& name) {
+  spdlog::info("simulation_workflow name={}", name);
+  return get_workflows().at(name)(simulation);
+}
+
+bool is_concurrent_workflow(const std::string& name) { return name == "image"; }
+
+Task<> set_mode(Simulation& simulation, bool is_synchronous) {
+  simulation.may_requests_stall = true;
+  simulation.workload->set_synchronous(false);
+  const Json arguments = {{"mode", is_synchronous ? "sync" : "async"}, {"timeout", "10s"}};
+  const Json status = co_await simulation.deployment.execute_until_success("group.set_mode", arguments);
+  TIDEMARK_CHECK(status.at("mode") == arguments.at("mode"), "group.set_mode returned mode={}",
+                 status.at("mode").dump());
+  simulation.is_synchronous = is_synchronous;
+  simulation.workload->set_synchronous(is_synchronous);
+}
+
+}  // namespace tidemark::simulation
