@@ -1,32 +1,35 @@
 // The recovery role of an appliance: its stream copies, and the NBD exports of images and failed-over volumes.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "control/appliance_context.h"
 #include "nbd/block_device.h"
+#include "recovery/export_device.h"
 
 namespace tidemark {
-
-class CopyManager;
-class CopyReporter;
 
 // Use it on the runtime's thread only. Its devices must be destroyed before it.
 class RecoveryService : public ExportCatalog {
  public:
   // Registers the RPC handlers and starts the copies. It does not wait for etcd or the disk.
   explicit RecoveryService(ApplianceContext& context);
-  ~RecoveryService() override;
 
+  // Every recovery appliance serves every export, whether or not it has a copy.
   std::vector<std::string> list_exports() override;
   Task<Result<std::unique_ptr<BlockDevice>>> open_export(std::string name) override;
 
  private:
+  // Returns the exports of the image or failed-over group whose export names start like `name`; all if it is empty.
+  std::vector<ExportTarget> list_targets(const std::string& name) const;
+  std::optional<ExportTarget> find_target(const std::string& name) const;
+
   ApplianceContext& context_;
-  std::unique_ptr<CopyManager> copies_;
-  std::unique_ptr<CopyReporter> reporter_;
+  CopyManager copies_;
+  std::map<StreamId, PendingRequests> pending_requests_;
 };
 
 }  // namespace tidemark

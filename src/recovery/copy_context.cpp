@@ -1,0 +1,107 @@
+#include "recovery/copy_context.h"
+
+#include <google/protobuf/empty.pb.h>
+
+#include "base/log.h"
+#include "protocol/group_spec.h"
+
+namespace tidemark {
+namespace {
+
+// TLS limits one connection to about one core, so streams are spread over several.
+constexpr uint32_t kBulkConnectionCount = 4;
+
+std::string get_lost_key_prefix(StreamId stream_id) { return kLostCopyPrefix + format_id(stream_id) + "/"; }
+
+}  // namespace
+
+CopyContext::CopyContext(CopyResources& shared_resources, CopyIdentity copy_identity)
+    : resources(shared_resources),
+      appliance(resources.appliance),
+      runtime(appliance.runtime),
+      identity(std::move(copy_identity)),
+      report_state(resources.reports[identity.group]) {}
+
+Versioned<pb::GroupSpec> CopyContext::get_group_spec() const {
+  auto spec = appliance.mirror.get_value<pb::GroupSpec>(kGroupPrefix + identity.group);
+  if (spec->id() == identity.group_id) return spec;
+  return {spec.key, std::make_shared<const pb::GroupSpec>()};
+}
+
+Versioned<pb::CopySet> CopyContext::get_copy_set() const {
+  return appliance.mirror.get_value<pb::CopySet>(get_copy_set_key(identity.stream_id));
+}
+
+Versioned<pb::CopyProgress> CopyContext::get_checkpoint() const {
+  return appliance.mirror.get_value<pb::CopyProgress>(get_checkpoint_key(identity.stream_id));
+}
+
+std::vector<std::string> CopyContext::list_placement() const {
+  const auto spec = get_group_spec();
+  const pb::StreamSpec* stream = find_stream(*spec, identity.stream_id);
+  if (stream == nullptr) return {};
+  return {stream->appliances().begin(), stream->appliances().end()};
+}
+
+bool CopyContext::is_declared_lost(const std::string& appliance_name) const {
+  return appliance.mirror.get_value<google::protobuf::Empty>(get_lost_key_prefix(identity.stream_id) + appliance_name)
+      .exists();
+}
+
+void add_lost_key_deletions(const ControlMirror& mirror, StreamId stream_id, Transaction& transaction) {
+  for (const auto& declaration : mirror.list_values<google::protobuf::Empty>(get_lost_key_prefix(stream_id))) {
+    transaction.writes.push_back(make_delete(declaration.key));
+  }
+}
+
+Result<pb::OverlayId> CopyContext::find_overlay_id(const std::string& image_id, VolumeId volume_id) const {
+  const auto image = appliance.mirror.get_value<pb::ImageRecord>(kImagePrefix + image_id);
+  if (!is_image_open(image)) {
+    return make_error(ErrorCode::kUnavailable, "image={} is not open on appliance={}", image_id, get_appliance_name());
+  }
+  pb::OverlayId overlay_id;
+  overlay_id.set_image_id(image_id);
+  overlay_id.set_volume_id(volume_id);
+  *overlay_id.mutable_at() = image->point().gsn();
+  return overlay_id;
+}
+
+RpcCaller& CopyContext::get_route(const std::string& appliance_name, ChannelClass channel_class) const {
+  if (channel_class == ChannelClass::kBulk) return get_bulk_route(appliance, appliance_name, identity.stream_id);
+  return appliance.router.get_appliance_route(Site::kRecovery, appliance_name);
+}
+
+void CopyContext::record_event(std::string kind, const std::string& message) const {
+  appliance.events.record_event(identity.group, std::move(kind),
+                                fmt::format("stream={}: {}", format_id(identity.stream_id), message));
+}
+
+void CopyContext::set_problem(std::string& problem, const std::string& text) const {
+  if (std::exchange(problem, text) == text) return;
+  if (!text.empty()) spdlog::warn("copy_problem stream={} problem={}", format_id(identity.stream_id), text);
+  report_state.mark_changed();
+}
+
+RpcCaller& get_bulk_route(ApplianceContext& context, const std::string& appliance_name, StreamId stream_id) {
+  return context.router.get_appliance_route(Site::kRecovery, appliance_name, ChannelClass::kBulk,
+                                            static_cast<uint32_t>(stream_id % kBulkConnectionCount));
+}
+
+bool is_served_at_recovery_site(const pb::GroupSpec& spec, StreamId stream_id) {
+  if (spec.serving_site() != pb::SERVING_SITE_RECOVERY) return false;
+  const pb::StreamSpec* stream = find_stream(spec, stream_id);
+  return stream != nullptr && is_active(*stream) && !stream->is_excluded() && !stream->is_joining();
+}
+
+pb::StreamSummary copy_summary_suffix(pb::StreamSummary& summary, Gsn first_range_end) {
+  google::protobuf::RepeatedPtrField<pb::CoverageRange> ranges;
+  ranges.Swap(summary.mutable_ranges());
+  pb::StreamSummary suffix = summary;
+  int first_index = std::max(ranges.size() - 1, 0);
+  while (first_index > 0 && from_proto(ranges[first_index - 1].last().gsn()) >= first_range_end) --first_index;
+  suffix.mutable_ranges()->Add(ranges.begin() + first_index, ranges.end());
+  ranges.Swap(summary.mutable_ranges());
+  return suffix;
+}
+
+}  // namespace tidemark

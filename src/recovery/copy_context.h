@@ -1,0 +1,110 @@
+// What the parts of one stream copy share, and what all copies of an appliance share. Runtime thread only.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "control/appliance_context.h"
+#include "journal/stream_journal.h"
+#include "protocol/group.pb.h"
+#include "recovery/copy.pb.h"
+
+namespace tidemark {
+
+// + format_id(stream id): pb::CopyProgress. What the stream's sole in-sync member had committed.
+inline const std::string kCheckpointPrefix = "checkpoints/";
+
+// Bounds a wait in a request handler, and a call between copies.
+inline constexpr Duration kHandlerTimeout = 5s;
+inline constexpr Duration kCopyCallTimeout = 10s;
+
+// The state behind one group's WatchCopies replies.
+struct GroupReportState {
+  void mark_changed() {
+    ++change_count;
+    changed.notify_all();
+  }
+
+  uint64_t change_count = 0;
+  uint32_t volume_client_count = 0;
+  MonotonicTime last_reply_time;
+  Signal changed;
+};
+
+struct CopyResources {
+  explicit CopyResources(ApplianceContext& context)
+      : appliance(context), journal_cache(make_journal_cache(context.config.cache_bytes)) {}
+
+  ApplianceContext& appliance;
+  std::shared_ptr<JournalCache> journal_cache;
+  DiskSpace disk_space;
+  bool is_disk_full = false;
+  Semaphore append_memory{kGibibyte};  // Bytes of received batches that are not yet committed.
+  Semaphore maintenance_slots{4};      // Leaves worker threads for appends and reads.
+  MonotonicTime next_scrub_time;
+  std::map<std::string, GroupReportState> reports;  // By group name. Entries are never removed.
+};
+
+struct CopyIdentity {
+  std::string group;
+  uint64_t group_id = 0;
+  StreamId stream_id = 0;
+};
+
+class CopyContext {
+ public:
+  CopyContext(CopyResources& shared_resources, CopyIdentity copy_identity);
+
+  const std::string& get_appliance_name() const { return appliance.config.name; }
+  MonotonicTime get_time() const { return runtime.get_monotonic_time(); }
+
+  // These read the mirror. The specification is empty if the group no longer exists.
+  Versioned<pb::GroupSpec> get_group_spec() const;
+  Versioned<pb::CopySet> get_copy_set() const;
+  Versioned<pb::CopyProgress> get_checkpoint() const;
+  // The appliances that should hold the stream, the preferred primary first.
+  std::vector<std::string> list_placement() const;
+  bool is_declared_lost(const std::string& appliance_name) const;
+  // kUnavailable if the image is closed, revoked or not yet in the mirror.
+  Result<pb::OverlayId> find_overlay_id(const std::string& image_id, VolumeId volume_id) const;
+
+  RpcCaller& get_route(const std::string& appliance_name, ChannelClass channel_class) const;
+  void record_event(std::string kind, const std::string& message) const;
+  // Assigns `text` to `problem`, which the copy's report shows, and logs a change.
+  void set_problem(std::string& problem, const std::string& text) const;
+
+  CopyResources& resources;
+  ApplianceContext& appliance;
+  Runtime& runtime;
+  const CopyIdentity identity;
+  GroupReportState& report_state;
+  Signal control_changed;  // The mirror, liveness, free space, the role or a backup's state.
+  Signal log_changed;      // Durability, an acknowledgement, or anything that the manager notifies.
+};
+
+inline std::string get_copy_set_key(StreamId stream_id) { return kCopySetPrefix + format_id(stream_id); }
+inline std::string get_checkpoint_key(StreamId stream_id) { return kCheckpointPrefix + format_id(stream_id); }
+
+// Adds the deletion of the stream's lost-copy declarations to `transaction`.
+void add_lost_key_deletions(const ControlMirror& mirror, StreamId stream_id, Transaction& transaction);
+
+inline bool is_image_open(const Versioned<pb::ImageRecord>& image) { return image.exists() && !image->is_revoked(); }
+
+template <typename Names>
+bool contains_name(const Names& names, const std::string& name) {
+  return std::find(names.begin(), names.end(), name) != names.end();
+}
+
+// Returns the bulk route that carries a stream's payloads to a recovery appliance.
+RpcCaller& get_bulk_route(ApplianceContext& context, const std::string& appliance_name, StreamId stream_id);
+
+// Whether the recovery site serves the stream's volumes in the specification's generation.
+bool is_served_at_recovery_site(const pb::GroupSpec& spec, StreamId stream_id);
+
+// Returns `summary` without the ranges that end below `first_range_end`, except the last. It does not copy the omitted
+// ranges, and leaves `summary` unchanged.
+pb::StreamSummary copy_summary_suffix(pb::StreamSummary& summary, Gsn first_range_end);
+
+}  // namespace tidemark

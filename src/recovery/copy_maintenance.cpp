@@ -1,0 +1,178 @@
+#include "recovery/copy_maintenance.h"
+
+#include "base/log.h"
+#include "protocol/group_spec.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Duration kMinimumIdleDelay = 10ms;
+constexpr Duration kIdleInterval = 500ms;
+constexpr Duration kRetryDelay = 500ms;
+// Together, 16 MiB/s for all copies of an appliance.
+constexpr uint64_t kScrubStepBytes = 4 * kMebibyte;
+constexpr Duration kScrubStepInterval = 250ms;
+constexpr Duration kScrubPassInterval = 10s;
+// One unsealed segment per stream then takes 1/32 of the group's journal.
+constexpr uint64_t kSegmentsPerStream = 32;
+constexpr uint64_t kMinimumSegmentBytes = 64 * kKibibyte;
+constexpr uint64_t kMaximumSegmentBytes = 64 * kMebibyte;
+// Appends are delayed when more than this fraction of the log, and of the stream's share of the journal, is trimmable.
+constexpr uint64_t kTrimBacklogDivisor = 6;
+
+}  // namespace
+
+CopyMaintenance::CopyMaintenance(CopyContext& context, CopyStore& store)
+    : context_(context), store_(store), next_scrub_pass_time_(context.get_time() + kScrubPassInterval) {
+  tasks_.spawn(run());
+  tasks_.spawn(remove_closed_overlays());
+}
+
+Task<> CopyMaintenance::run() {
+  while (true) {
+    const Result<bool> has_more_work = co_await run_step();
+    context_.set_problem(problem_, has_more_work ? "" : has_more_work.error().message);
+    if (!has_more_work) {
+      co_await sleep_for(context_.runtime, kRetryDelay);
+    } else if (!*has_more_work) {
+      if (read_inputs() == inputs_) co_await wait_for_signal(context_.runtime, context_.log_changed, kIdleInterval);
+      co_await sleep_for(context_.runtime, kMinimumIdleDelay);
+    }
+  }
+}
+
+Task<Result<bool>> CopyMaintenance::run_step() {
+  const auto spec = context_.get_group_spec();
+  if (!store_.is_ready() || !spec.exists()) {
+    inputs_ = read_inputs();
+    has_pending_work_ = true;
+    is_trimming_behind_ = false;
+    co_return false;
+  }
+  update_size_limits(*spec);
+  Status repaired;
+  if (auto request = store_.get_files().get_journal().get_repair_request(); request && !store_.get_damage()) {
+    repaired = co_await repair_damage(std::move(*request));
+    if (repaired) co_return true;
+  }
+  CO_ASSIGN_OR_RETURN(const bool has_more_work, co_await maintain_journal());
+  if (has_more_work) co_return true;
+  CO_RETURN_IF_ERROR(repaired);
+  CO_RETURN_IF_ERROR(co_await scrub_if_due());
+  co_return false;
+}
+
+CopyMaintenance::Inputs CopyMaintenance::read_inputs() const {
+  const StreamId stream_id = context_.identity.stream_id;
+  const auto retention = context_.appliance.mirror.get_value<pb::Retention>(kRetentionPrefix + context_.identity.group);
+  Inputs inputs{store_.get_durable_position(),
+                std::min(get_stream_gsn(retention->trim_cut(), stream_id), store_.get_committed_gsn())};
+  for (const pb::Retention::Pin& pin : retention->pins()) inputs.pins.insert(get_stream_gsn(pin.cut(), stream_id));
+  return inputs;
+}
+
+void CopyMaintenance::update_size_limits(const pb::GroupSpec& spec) {
+  const uint64_t stream_count =
+      std::ranges::count_if(spec.streams(), [](const auto& stream) { return is_active(stream); });
+  const uint64_t share_bytes = spec.settings().journal_size_bytes() / std::max<uint64_t>(stream_count, 1);
+  StreamJournal& journal = store_.get_files().get_journal();
+  journal.set_segment_bytes(std::clamp(share_bytes / kSegmentsPerStream, kMinimumSegmentBytes, kMaximumSegmentBytes));
+
+  const bool was_trimming_behind = std::exchange(is_trimming_behind_, false);
+  if (!has_pending_work_ || !problem_.empty()) return;
+  const JournalUsage usage = journal.get_usage();
+  uint64_t backlog_bytes = 0;
+  for (const TrimCandidate& candidate : usage.candidates) {
+    if (candidate.last_gsn > inputs_.trim_point) break;
+    backlog_bytes += candidate.bytes;
+  }
+  is_trimming_behind_ = backlog_bytes > std::max(usage.log_bytes, share_bytes) / kTrimBacklogDivisor;
+  if (was_trimming_behind && !is_trimming_behind_) context_.log_changed.notify_all();
+}
+
+Task<Result<bool>> CopyMaintenance::maintain_journal() {
+  if (!has_pending_work_ && read_inputs() == inputs_) co_return false;
+  const auto slot = co_await context_.resources.maintenance_slots.acquire();
+  // The inputs are read after every wait, so that they cannot outlive a truncation or a rebuild.
+  const auto access = co_await store_.acquire_shared_access();
+  inputs_ = read_inputs();
+  store_.trim_tail(inputs_.trim_point);
+  has_pending_work_ = true;
+  const Result<bool> has_more_work = co_await store_.run_with_access([inputs = inputs_](CopyFiles& files) {
+    return files.get_journal().run_maintenance(inputs.trim_point, inputs.pins);
+  });
+  context_.report_state.mark_changed();
+  if (!has_more_work) {
+    is_trimming_behind_ = false;
+    if (has_more_work.error().code == ErrorCode::kIoError) store_.close(has_more_work.error());
+    co_return has_more_work;
+  }
+  has_pending_work_ = *has_more_work;
+  is_trimming_behind_ = is_trimming_behind_ && has_pending_work_;
+  co_return has_more_work;
+}
+
+Task<Status> CopyMaintenance::repair_damage(std::string request) {
+  pb::QueryCopy query;
+  query.set_stream_id(context_.identity.stream_id);
+  query.set_history_id(store_.get_progress().history_id());
+  query.set_repair_request(request);
+  Status status = make_error(ErrorCode::kUnavailable, "no other copy is in sync");
+  const auto copy_set = context_.get_copy_set();
+  for (const std::string& member : copy_set->in_sync()) {
+    if (member == context_.get_appliance_name()) continue;
+    auto reply = co_await context_.get_route(member, ChannelClass::kBulk).call_for_payload(query, kCopyCallTimeout);
+    if (!reply) {
+      status = std::unexpected(reply.error());
+      continue;
+    }
+    status = co_await store_.run_with_files([request, data = std::move(reply->payload)](CopyFiles& files) {
+      return files.get_journal().apply_repair(request, data);
+    });
+    if (!status) continue;
+    TIDEMARK_PROBE("copy_damage_repaired");
+    ++repair_count_;
+    context_.record_event("copy_repaired", fmt::format("corrupt data was repaired from appliance={}", member));
+    context_.report_state.mark_changed();
+    co_return Status();
+  }
+  const Error error{ErrorCode::kCorruption, "corrupt data is not repaired: " + status.error().message};
+  const bool is_same_damage = store_.is_ready() && store_.get_files().get_journal().get_repair_request() == request;
+  if (is_same_damage && !is_retryable(status.error())) store_.mark_damaged(error);
+  co_return std::unexpected(error);
+}
+
+Task<Status> CopyMaintenance::scrub_if_due() {
+  const MonotonicTime now = context_.get_time();
+  if (now < next_scrub_pass_time_ || now < context_.resources.next_scrub_time || store_.get_damage())
+    co_return Status();
+  context_.resources.next_scrub_time = now + kScrubStepInterval;
+  CO_ASSIGN_OR_RETURN(const bool has_pass_ended, co_await store_.run_with_files([](CopyFiles& files) {
+    return files.get_journal().scrub_next(kScrubStepBytes);
+  }));
+  if (has_pass_ended) next_scrub_pass_time_ = context_.get_time() + kScrubPassInterval;
+  co_return Status();
+}
+
+Task<> CopyMaintenance::remove_closed_overlays() {
+  const auto is_open = [this](const pb::OverlayId& overlay_id) {
+    return context_.find_overlay_id(overlay_id.image_id(), overlay_id.volume_id()).has_value();
+  };
+  while (true) {
+    co_await sleep_for(context_.runtime, kIdleInterval);
+    if (!store_.is_ready()) continue;
+    std::vector<pb::OverlayId> overlay_ids = store_.get_files().list_overlays();
+    std::erase_if(overlay_ids, is_open);
+    // A backup can receive an image's writes before its mirror has the image.
+    if (overlay_ids.empty() || !co_await context_.appliance.mirror.synchronize()) continue;
+    std::erase_if(overlay_ids, is_open);
+    for (const pb::OverlayId& overlay_id : overlay_ids) {
+      const Status removed =
+          co_await store_.run_with_files([overlay_id](CopyFiles& files) { return files.remove_overlay(overlay_id); });
+      if (!removed) spdlog::warn("overlay_removal_failed error={}", removed.error().message);
+    }
+    context_.report_state.mark_changed();
+  }
+}
+
+}  // namespace tidemark

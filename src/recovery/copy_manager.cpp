@@ -1,0 +1,207 @@
+#include "recovery/copy_manager.h"
+
+#include <charconv>
+
+#include "base/log.h"
+#include "protocol/group_spec.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Duration kRetryDelay = 1s;
+constexpr Duration kMinimumUpdateInterval = 5ms;
+constexpr Duration kDiskPollInterval = 200ms;
+// The reserve is left for trimming, view changes and failover. Appends resume at one and a half times the reserve.
+constexpr uint64_t kMaximumReserveBytes = 256 * kMebibyte;
+constexpr uint64_t kReserveDivisor = 16;
+constexpr size_t kIdLength = 16;
+
+std::optional<uint64_t> parse_id(std::string_view text) {
+  uint64_t id = 0;
+  std::from_chars(text.begin(), text.end(), id, 16);
+  return format_id(id) == text ? std::optional(id) : std::nullopt;
+}
+
+struct DataDirectory {
+  std::shared_ptr<File> lock_file;
+  std::map<StreamId, uint64_t> group_ids;
+};
+
+// A copy's directory is named "GROUP_ID-STREAM_ID".
+Result<DataDirectory> lock_and_list_copies(FileSystem& file_system, const std::string& directory) {
+  DataDirectory result;
+  RETURN_IF_ERROR(file_system.create_directories(directory));
+  ASSIGN_OR_RETURN(result.lock_file, file_system.open_file(directory + "/lock", OpenMode::kCreateIfMissing));
+  RETURN_IF_ERROR(result.lock_file->lock_exclusively());
+  ASSIGN_OR_RETURN(const auto names, file_system.list_directory(directory));
+  for (const std::string_view name : names) {
+    if (name.size() != 2 * kIdLength + 1) continue;
+    const auto group_id = parse_id(name.substr(0, kIdLength));
+    const auto stream_id = parse_id(name.substr(kIdLength + 1));
+    if (group_id && stream_id) result.group_ids[*stream_id] = *group_id;
+  }
+  return result;
+}
+
+}  // namespace
+
+CopyManager::CopyManager(ApplianceContext& context)
+    : context_(context), copies_directory_(context.config.data_directory + "/copies"), resources_(context) {
+  tasks_.spawn(run());
+  tasks_.spawn(follow_liveness());
+}
+
+Result<StreamCopy*> CopyManager::find_copy(StreamId stream_id) const {
+  if (const auto entry = copies_.find(stream_id); entry != copies_.end()) return entry->second.get();
+  return make_error(ErrorCode::kWrongNode, "appliance={} has no copy of stream={}", context_.config.name,
+                    format_id(stream_id));
+}
+
+Result<Primary*> CopyManager::find_primary(StreamId stream_id) const {
+  ASSIGN_OR_RETURN(const StreamCopy* copy, find_copy(stream_id));
+  return copy->find_primary();
+}
+
+Task<Result<Buffer>> CopyManager::access_volume(pb::AccessVolume request, Buffer data) const {
+  CO_ASSIGN_OR_RETURN(Primary* const primary, find_primary(request.stream_id()));
+  co_return co_await primary->run_request(primary->access_volume(std::move(request), std::move(data)));
+}
+
+std::string CopyManager::get_copy_directory(StreamId stream_id) const {
+  return fmt::format("{}/{}-{}", copies_directory_, format_id(group_ids_.at(stream_id)), format_id(stream_id));
+}
+
+Task<Status> CopyManager::open_data_directory() {
+  CO_ASSIGN_OR_RETURN(
+      DataDirectory directory,
+      co_await run_job(context_.runtime, [&file_system = context_.runtime.get_file_system(), path = copies_directory_] {
+        return lock_and_list_copies(file_system, path);
+      }));
+  lock_file_ = std::move(directory.lock_file);
+  group_ids_ = std::move(directory.group_ids);
+  co_return Status();
+}
+
+Task<> CopyManager::run() {
+  for (Status opened; !(opened = co_await open_data_directory());) {
+    spdlog::error("data_directory_unusable path={} error={}", copies_directory_, opened.error().message);
+    co_await sleep_for(context_.runtime, kRetryDelay);
+  }
+  co_await update_disk_space();
+  tasks_.spawn(monitor_disk());
+  while (true) {
+    const int64_t revision = context_.mirror.get_revision();
+    if (context_.mirror.is_loaded()) update_copies();
+    co_await sleep_for(context_.runtime, kMinimumUpdateInterval);
+    if (context_.mirror.get_revision() == revision) {
+      co_await wait_for_signal(context_.runtime, context_.mirror.get_change_signal(), kRetryDelay);
+    }
+  }
+}
+
+void CopyManager::update_copies() {
+  const std::string& own_name = context_.config.name;
+  const auto specs = context_.mirror.list_values<pb::GroupSpec>(kGroupPrefix);
+  std::map<uint64_t, const pb::GroupSpec*> specs_by_id;
+  for (const auto& spec : specs) {
+    specs_by_id[spec->id()] = spec.value.get();
+    for (const pb::StreamSpec& stream : spec->streams()) {
+      if (copies_.contains(stream.id()) || deleting_streams_.contains(stream.id())) continue;
+      if (contains_name(stream.appliances(), own_name) ||
+          contains_name(context_.mirror.get_value<pb::CopySet>(get_copy_set_key(stream.id()))->in_sync(), own_name)) {
+        create_copy(*spec, stream.id());
+      }
+    }
+  }
+  for (const auto& [stream_id, group_id] : group_ids_) {
+    const Obsolescence obsolescence = find_obsolescence(stream_id, group_id, specs_by_id[group_id]);
+    if (obsolescence != Obsolescence::kNone && deleting_streams_.insert(stream_id).second) {
+      tasks_.spawn(delete_copy(stream_id, obsolescence));
+    }
+  }
+  notify_copies();
+}
+
+void CopyManager::create_copy(const pb::GroupSpec& spec, StreamId stream_id) {
+  if (find_obsolescence(stream_id, spec.id(), &spec) != Obsolescence::kNone) return;
+  group_ids_[stream_id] = spec.id();
+  copies_[stream_id] = std::make_unique<StreamCopy>(resources_, CopyIdentity{spec.name(), spec.id(), stream_id},
+                                                    get_copy_directory(stream_id));
+}
+
+CopyManager::Obsolescence CopyManager::find_obsolescence(StreamId stream_id, uint64_t group_id,
+                                                         const pb::GroupSpec* spec) const {
+  if (context_.mirror.get_value<pb::GroupSpec>(kDeletedGroupPrefix + format_id(group_id)).exists()) {
+    return Obsolescence::kStreamRemoved;
+  }
+  if (spec == nullptr) return Obsolescence::kNone;
+  const pb::StreamSpec* stream = find_stream(*spec, stream_id);
+  if (stream == nullptr) return Obsolescence::kStreamRemoved;
+  if (stream->appliances().empty() || contains_name(stream->appliances(), context_.config.name)) {
+    return Obsolescence::kNone;
+  }
+  const auto copy_set = context_.mirror.get_value<pb::CopySet>(get_copy_set_key(stream_id));
+  const auto is_member = [&](const std::string& name) { return contains_name(copy_set->in_sync(), name); };
+  const bool is_replaced = !is_member(context_.config.name) && std::ranges::all_of(stream->appliances(), is_member);
+  return is_replaced ? Obsolescence::kCopyMoved : Obsolescence::kNone;
+}
+
+Task<> CopyManager::delete_copy(StreamId stream_id, Obsolescence obsolescence) {
+  TIDEMARK_PROBE("copy_deleted");
+  if (const auto entry = copies_.extract(stream_id)) std::ignore = co_await entry.mapped()->erase();
+  // This repeats a failed erase, and covers a copy that was not running.
+  Status status = co_await run_job(
+      context_.runtime, [&file_system = context_.runtime.get_file_system(), directory = get_copy_directory(stream_id)] {
+        return remove_copy_directory(file_system, directory);
+      });
+  if (status && obsolescence == Obsolescence::kStreamRemoved) {
+    Transaction transaction{{}, {make_delete(get_copy_set_key(stream_id)), make_delete(get_checkpoint_key(stream_id))}};
+    add_lost_key_deletions(context_.mirror, stream_id, transaction);
+    status = co_await context_.mirror.commit(std::move(transaction));
+  }
+  if (status) {
+    spdlog::info("copy_deleted stream={}", format_id(stream_id));
+    group_ids_.erase(stream_id);
+  } else {
+    spdlog::warn("copy_deletion_failed stream={} error={}", format_id(stream_id), status.error().message);
+    co_await sleep_for(context_.runtime, kRetryDelay);
+  }
+  deleting_streams_.erase(stream_id);
+}
+
+void CopyManager::notify_copies() {
+  for (const auto& [stream_id, copy] : copies_) copy->notify_environment_changed();
+}
+
+Task<> CopyManager::follow_liveness() {
+  while (true) {
+    co_await context_.membership.get_change_signal().wait();
+    notify_copies();
+  }
+}
+
+Task<> CopyManager::monitor_disk() {
+  while (true) {
+    co_await sleep_for(context_.runtime, kDiskPollInterval);
+    co_await update_disk_space();
+  }
+}
+
+Task<> CopyManager::update_disk_space() {
+  const Result<DiskSpace> space =
+      co_await run_job(context_.runtime, [&file_system = context_.runtime.get_file_system(), path = copies_directory_] {
+        return file_system.get_disk_space(path);
+      });
+  if (!space) co_return;
+  resources_.disk_space = *space;
+  const uint64_t reserve_bytes = std::min(space->total_bytes / kReserveDivisor, kMaximumReserveBytes);
+  const bool is_full = space->available_bytes < (resources_.is_disk_full ? reserve_bytes * 3 / 2 : reserve_bytes);
+  if (std::exchange(resources_.is_disk_full, is_full) == is_full) co_return;
+  context_.events.record_event(
+      "", is_full ? "disk_full" : "disk_space_recovered",
+      fmt::format("{} has {} available", copies_directory_, format_size(space->available_bytes)));
+  for (auto& [group, report_state] : resources_.reports) report_state.mark_changed();
+  notify_copies();
+}
+
+}  // namespace tidemark

@@ -1,0 +1,54 @@
+// The stream copies of one recovery appliance: creates and deletes them as etcd directs, and monitors their disk.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+
+#include "recovery/stream_copy.h"
+
+namespace tidemark {
+
+// A copy's data is deleted only on positive evidence in etcd, never because a key is absent.
+class CopyManager {
+ public:
+  using Copies = std::map<StreamId, std::unique_ptr<StreamCopy>>;
+
+  explicit CopyManager(ApplianceContext& context);
+
+  CopyResources& get_resources() { return resources_; }
+  const Copies& get_copies() const { return copies_; }
+  // These return kWrongNode if there is none. The pointers are valid until the caller suspends.
+  Result<StreamCopy*> find_copy(StreamId stream_id) const;
+  Result<Primary*> find_primary(StreamId stream_id) const;
+
+  // Serves a block request if this appliance is the stream's primary.
+  Task<Result<Buffer>> access_volume(pb::AccessVolume request, Buffer data) const;
+
+ private:
+  enum class Obsolescence : uint8_t { kNone, kCopyMoved, kStreamRemoved };
+
+  Task<> run();
+  Task<Status> open_data_directory();
+  void update_copies();
+  void create_copy(const pb::GroupSpec& spec, StreamId stream_id);
+  Obsolescence find_obsolescence(StreamId stream_id, uint64_t group_id, const pb::GroupSpec* spec) const;
+  Task<> delete_copy(StreamId stream_id, Obsolescence obsolescence);
+  Task<> follow_liveness();
+  Task<> monitor_disk();
+  Task<> update_disk_space();
+  void notify_copies();
+  std::string get_copy_directory(StreamId stream_id) const;
+
+  ApplianceContext& context_;
+  const std::string copies_directory_;
+  std::shared_ptr<File> lock_file_;
+  CopyResources resources_;
+  std::map<StreamId, uint64_t> group_ids_;  // Of every copy that runs or has a directory.
+  std::set<StreamId> deleting_streams_;
+  Copies copies_;
+  TaskScope tasks_;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,199 @@
+#include "recovery/copy_query.h"
+
+#include "base/checksum.h"
+#include "base/units.h"
+#include "nbd/block_device.h"
+#include "protocol/compression.h"
+#include "recovery/extent_list.h"
+#include "rpc/message.h"
+
+namespace tidemark {
+namespace {
+
+constexpr uint64_t kMaximumHashedBytes = 64 * kMebibyte;
+constexpr uint64_t kMaximumHashCount = 1 << 20;
+constexpr uint64_t kHashReadBytes = kMebibyte;
+constexpr uint64_t kMaximumReadExtentsBytes = 8 * kMebibyte;
+constexpr size_t kMaximumListedExtents = 65536;
+
+using ExtentField = google::protobuf::RepeatedPtrField<pb::Extent>;
+
+Status validate_extent(Extent extent, uint64_t maximum_bytes) {
+  if (extent.length <= maximum_bytes && extent.offset <= INT64_MAX - extent.length) return {};
+  return make_error(ErrorCode::kInvalidArgument, "extent with offset={} length={} exceeds remaining_bytes={}",
+                    extent.offset, extent.length, maximum_bytes);
+}
+
+Status validate_extents(const ExtentField& extents, uint64_t maximum_bytes) {
+  for (const pb::Extent& extent : extents) {
+    RETURN_IF_ERROR(validate_extent(from_proto(extent), maximum_bytes));
+    maximum_bytes -= extent.length();
+  }
+  return {};
+}
+
+template <typename Reply>
+Result<Buffer> serialize_result(const Result<Reply>& reply) {
+  if (!reply) return std::unexpected(reply.error());
+  return serialize_message(*reply);
+}
+
+Result<Buffer> hash_extents(StreamJournal& journal, const pb::HashExtents& request) {
+  const uint64_t block_bytes = request.block_bytes();
+  if (block_bytes == 0 || block_bytes > kMaximumHashedBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "block_bytes={} is not in [1, {}]", block_bytes,
+                      kMaximumHashedBytes);
+  }
+  RETURN_IF_ERROR(validate_extents(request.extents(), std::min(kMaximumHashedBytes, block_bytes * kMaximumHashCount)));
+  const Buffer buffer = Buffer::allocate(round_up(kHashReadBytes, block_bytes));
+  std::vector<uint8_t> hashes;
+  for (const pb::Extent& extent : request.extents()) {
+    for (uint64_t read_offset = 0; read_offset < extent.length(); read_offset += buffer.size()) {
+      const MutableByteSpan bytes = buffer.get_span().first(std::min(buffer.size(), extent.length() - read_offset));
+      RETURN_IF_ERROR(
+          journal.read(request.volume_id(), from_proto(request.at()), extent.offset() + read_offset, bytes));
+      for (uint64_t offset = 0; offset < bytes.size(); offset += block_bytes) {
+        const ContentHash hash =
+            compute_content_hash(bytes.subspan(offset, std::min(block_bytes, bytes.size() - offset)));
+        hashes.insert(hashes.end(), hash.begin(), hash.end());
+      }
+    }
+  }
+  return Buffer::copy_from(hashes);
+}
+
+Result<Buffer> read_extents(StreamJournal& journal, const pb::ReadExtents& request) {
+  RETURN_IF_ERROR(validate_extents(request.extents(), kMaximumReadExtentsBytes));
+  // The records are not part of a stream, so their GSNs only make the batch well-formed.
+  Point point{.gsn = {.term = 1, .index = 0}};
+  BatchBuilder builder;
+  for (const pb::Extent& extent : request.extents()) {
+    const Buffer buffer = Buffer::allocate(extent.length());
+    RETURN_IF_ERROR(journal.read(request.volume_id(), from_proto(request.at()), extent.offset(), buffer.get_span()));
+    for (uint64_t offset = 0; offset < buffer.size(); offset += kMaximumRecordDataBytes) {
+      const Buffer data = buffer.get_slice(offset, std::min<uint64_t>(kMaximumRecordDataBytes, buffer.size() - offset));
+      ++point.gsn.index;
+      if (is_all_zeros(data.get_span())) {
+        builder.add_zeros(point, request.volume_id(), {extent.offset() + offset, data.size()});
+      } else {
+        builder.add_write(point, request.volume_id(), extent.offset() + offset, data);
+      }
+    }
+  }
+  const BatchHeader header{.stream_id = request.stream_id(), .sequence = 1, .term = point.gsn.term};
+  return compress_batch(builder.build(header), Codec::kLz4).get_bytes();
+}
+
+pb::OverlayId get_overlay_id(const pb::VolumeRange& range) {
+  pb::OverlayId overlay_id;
+  overlay_id.set_image_id(range.image_id());
+  overlay_id.set_volume_id(range.volume_id());
+  *overlay_id.mutable_at() = range.at();
+  return overlay_id;
+}
+
+Result<Buffer> read_range(CopyFiles& files, const pb::VolumeRange& range) {
+  RETURN_IF_ERROR(validate_extent(from_proto(range.extent()), kMaximumPayloadBytes));
+  Buffer buffer = Buffer::allocate(range.extent().length());
+  RETURN_IF_ERROR(files.read_image(get_overlay_id(range), range.extent().offset(), buffer.get_span()));
+  return buffer;
+}
+
+// `append_page` appends the extents from an offset on and returns the offset below which the listing is complete. After
+// kMaximumListedExtents, the rest of `bounds` is listed as one extent.
+template <typename AppendPage>
+Status append_pages(std::vector<Extent>& extents, Extent bounds, AppendPage append_page) {
+  const size_t maximum_count = extents.size() + kMaximumListedExtents;
+  uint64_t offset = bounds.offset;
+  while (offset < bounds.get_end() && extents.size() < maximum_count) {
+    ASSIGN_OR_RETURN(offset, append_page(offset));
+  }
+  if (offset < bounds.get_end()) extents.push_back({offset, bounds.get_end() - offset});
+  return {};
+}
+
+Result<Buffer> list_data_extents(CopyFiles& files, const pb::VolumeRange& range) {
+  const Extent bounds = from_proto(range.extent());
+  RETURN_IF_ERROR(validate_extent(bounds, INT64_MAX));
+  std::vector<Extent> extents;
+  RETURN_IF_ERROR(append_pages(extents, bounds, [&](uint64_t offset) -> Result<uint64_t> {
+    pb::ListChangedExtents request;
+    request.set_volume_id(range.volume_id());
+    *request.mutable_at() = range.at();
+    *request.mutable_extent() = to_proto(Extent{offset, bounds.get_end() - offset});
+    ASSIGN_OR_RETURN(const auto page, files.get_journal().list_changed_extents(request));
+    for (const pb::Extent& extent : page.extents()) extents.push_back(from_proto(extent));
+    return page.next_offset();
+  }));
+  RETURN_IF_ERROR(append_pages(extents, bounds, [&](uint64_t offset) -> Result<uint64_t> {
+    ASSIGN_OR_RETURN(const auto page, files.list_overlay_extents(get_overlay_id(range), offset));
+    extents.insert(extents.end(), page.begin(), page.end());
+    return page.empty() ? bounds.get_end() : page.back().get_end();
+  }));
+  return encode_extent_list(merge_extents(std::move(extents), bounds));
+}
+
+Result<Buffer> list_overlay_extents(CopyFiles& files, const pb::VolumeRange& range) {
+  ASSIGN_OR_RETURN(const auto extents, files.list_overlay_extents(get_overlay_id(range), range.extent().offset()));
+  return encode_extent_list(extents);
+}
+
+// Returns the GSN of the newest record that `query` may see, or nullptr if it has none to limit.
+pb::Gsn* find_query_gsn(pb::QueryCopy& query) {
+  if (!get_queried_image_id(query).empty()) return nullptr;
+  if (query.has_list_changed_extents()) return query.mutable_list_changed_extents()->mutable_at();
+  if (query.has_list_writes()) return query.mutable_list_writes()->mutable_last();
+  if (query.has_hash_extents()) return query.mutable_hash_extents()->mutable_at();
+  if (query.has_read_extents()) return query.mutable_read_extents()->mutable_at();
+  if (query.has_read_range()) return query.mutable_read_range()->mutable_at();
+  if (query.has_list_data_extents()) return query.mutable_list_data_extents()->mutable_at();
+  return nullptr;
+}
+
+}  // namespace
+
+Result<Buffer> execute_query(CopyFiles& files, const pb::QueryCopy& query) {
+  StreamJournal& journal = files.get_journal();
+  switch (query.query_case()) {
+    case pb::QueryCopy::kListChangedExtents:
+      return serialize_result(journal.list_changed_extents(query.list_changed_extents()));
+    case pb::QueryCopy::kListWrites:
+      return serialize_result(journal.list_writes(query.list_writes()));
+    case pb::QueryCopy::kFindLabel:
+      return serialize_result(journal.find_label(query.find_label()));
+    case pb::QueryCopy::kHashExtents:
+      return hash_extents(journal, query.hash_extents());
+    case pb::QueryCopy::kReadExtents:
+      return read_extents(journal, query.read_extents());
+    case pb::QueryCopy::kReadRange:
+      return read_range(files, query.read_range());
+    case pb::QueryCopy::kListDataExtents:
+      return list_data_extents(files, query.list_data_extents());
+    case pb::QueryCopy::kListOverlayExtents:
+      return list_overlay_extents(files, query.list_overlay_extents());
+    case pb::QueryCopy::kRepairRequest:
+      return journal.read_repair_data(query.repair_request());
+    case pb::QueryCopy::QUERY_NOT_SET:
+      break;
+  }
+  return make_error(ErrorCode::kIncompatibleVersion, "QueryCopy has no query that this version knows");
+}
+
+void limit_query_gsn(pb::QueryCopy& query, Gsn committed_gsn) {
+  if (pb::Gsn* gsn = find_query_gsn(query)) *gsn = to_proto(std::min(from_proto(*gsn), committed_gsn));
+}
+
+const std::string& get_queried_image_id(const pb::QueryCopy& query) {
+  return query.has_read_range() ? query.read_range().image_id() : query.list_data_extents().image_id();
+}
+
+pb::VolumeRange make_volume_range(const pb::OverlayId& overlay_id, Extent extent) {
+  pb::VolumeRange range;
+  range.set_image_id(overlay_id.image_id());
+  range.set_volume_id(overlay_id.volume_id());
+  *range.mutable_at() = overlay_id.at();
+  *range.mutable_extent() = to_proto(extent);
+  return range;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,296 @@
+#include "recovery/copy_store.h"
+
+#include "base/log.h"
+#include "protocol/stream_summary.h"
+#include "recovery/copy_query.h"
+
+namespace tidemark {
+namespace {
+
+constexpr uint32_t kStateFormatVersion = 1;
+constexpr Duration kStalledAppendThreshold = 5s;
+
+std::string get_state_path(const std::string& directory) { return directory + "/state"; }
+
+Status write_state(FileSystem& file_system, const std::string& directory, const pb::StoredCopyState& state) {
+  return write_checksummed_file(file_system, get_state_path(directory), serialize_message(state).get_span());
+}
+
+Result<pb::StoredCopyState> read_state(FileSystem& file_system, const std::string& directory) {
+  ASSIGN_OR_RETURN(const Buffer bytes, read_checksummed_file(file_system, get_state_path(directory)));
+  ASSIGN_OR_RETURN(auto state, parse_message<pb::StoredCopyState>(bytes.get_span()));
+  if (state.format_version() != kStateFormatVersion) {
+    return make_error(ErrorCode::kIncompatibleVersion, "{} has format_version={}, expected {}",
+                      get_state_path(directory), state.format_version(), kStateFormatVersion);
+  }
+  return state;
+}
+
+}  // namespace
+
+Status remove_copy_directory(FileSystem& file_system, const std::string& directory) {
+  RETURN_IF_ERROR(file_system.remove_path(get_state_path(directory)));
+  const Status synced = file_system.sync_directory(directory);
+  if (has_error_code(synced, ErrorCode::kNotFound)) return {};
+  RETURN_IF_ERROR(synced);
+  RETURN_IF_ERROR(file_system.remove_path(directory));
+  return file_system.sync_directory(directory.substr(0, directory.rfind('/')));
+}
+
+CopyStore::CopyStore(CopyContext& context, std::string directory)
+    : context_(context), directory_(std::move(directory)) {}
+
+Status CopyStore::check_ready() const {
+  if (is_ready()) return {};
+  return make_error(ErrorCode::kUnavailable, "the copy on appliance={} is not usable: {}",
+                    context_.get_appliance_name(), failure_ ? failure_->message : "it has no data");
+}
+
+void CopyStore::close(Error error) {
+  if (!failure_) {
+    TIDEMARK_PROBE("copy_closed_by_disk_error");
+    context_.record_event("copy_disk_error", error.message);
+  }
+  failure_ = std::move(error);
+  queued_batches_.clear();
+  context_.control_changed.notify_all();
+  context_.log_changed.notify_all();
+  context_.report_state.mark_changed();
+}
+
+Status CopyStore::close_on_error(Status status) {
+  if (status) return {};
+  if (status.error().code != ErrorCode::kUnavailable) close(status.error());
+  return check_ready();
+}
+
+void CopyStore::mark_damaged(Error error) {
+  if (damage_) return;
+  TIDEMARK_PROBE("copy_damaged_beyond_repair");
+  context_.record_event("copy_damaged", error.message);
+  damage_ = std::move(error);
+  context_.control_changed.notify_all();
+  context_.report_state.mark_changed();
+}
+
+Task<Status> CopyStore::replace_contents(std::function<Result<Contents>(FileSystem&)> load) {
+  co_return co_await run_in_scope(tasks_, run_replacement(std::move(load)));
+}
+
+Task<Status> CopyStore::run_replacement(std::function<Result<Contents>(FileSystem&)> load) {
+  while (append_start_time_) co_await context_.log_changed.wait();
+  const auto reservation = co_await access_.acquire(kExclusiveAccess);
+  state_.Clear();
+  Result<Contents> contents =
+      co_await run_job(context_.runtime, [&file_system = context_.runtime.get_file_system(), load = std::move(load),
+                                          files = std::move(files_), writer = std::move(snapshot_writer_)]() mutable {
+        files.reset();
+        writer.reset();
+        return load(file_system);
+      });
+  if (!contents) {
+    close(contents.error());
+    co_return check_ready();
+  }
+  failure_.reset();
+  damage_.reset();
+  state_ = std::move(contents->state);
+  files_ = std::move(contents->files);
+  overlay_version_ = state_.overlay_version();
+  exact_overlay_version_ = 0;
+  load_tail();
+  context_.report_state.mark_changed();
+  co_return Status();
+}
+
+void CopyStore::load_tail() {
+  tail_ = files_ ? files_->get_journal().get_summary() : pb::StreamSummary();
+  durable_position_ = get_tail_position();
+  durable_gsn_ = from_proto(tail_.highest_gsn());
+  committed_gsn_ = {};
+}
+
+Task<Status> CopyStore::open() {
+  const auto load = [directory = directory_,
+                     cache = context_.resources.journal_cache](FileSystem& file_system) -> Result<Contents> {
+    ASSIGN_OR_RETURN(auto state, read_state(file_system, directory));
+    ASSIGN_OR_RETURN(auto files, CopyFiles::open(file_system, directory, cache));
+    return Contents{std::move(state), std::move(files)};
+  };
+  return replace_contents([load, directory = directory_](FileSystem& file_system) -> Result<Contents> {
+    Result<Contents> contents = load(file_system);
+    if (has_error_code(contents, ErrorCode::kCorruption)) {
+      TIDEMARK_PROBE("copy_corrupt_at_open");
+      spdlog::error("copy_corrupt directory={} error={}", directory, contents.error().message);
+      return Contents();
+    }
+    if (has_error_code(contents, ErrorCode::kNotFound)) return Contents();
+    return contents;
+  });
+}
+
+Task<Status> CopyStore::drain() {
+  while (append_start_time_) co_await context_.log_changed.wait();
+  co_await access_.acquire(kExclusiveAccess);
+  co_return is_closed() ? check_ready() : Status();
+}
+
+Task<Status> CopyStore::erase() {
+  return replace_contents([directory = directory_](FileSystem& file_system) -> Result<Contents> {
+    RETURN_IF_ERROR(remove_copy_directory(file_system, directory));
+    return Contents();
+  });
+}
+
+Task<Status> CopyStore::run_snapshot_job(std::function<Status(std::unique_ptr<SnapshotWriter>&)> function) {
+  const auto reservation = co_await access_.acquire(kExclusiveAccess);
+  if (!snapshot_writer_) snapshot_writer_ = std::make_shared<std::unique_ptr<SnapshotWriter>>();
+  co_return co_await run_job(context_.runtime,
+                             [function = std::move(function), writer = snapshot_writer_] { return function(*writer); });
+}
+
+Task<Status> CopyStore::begin_snapshot() {
+  auto create_writer = [&file_system = context_.runtime.get_file_system(),
+                        path = CopyFiles::get_journal_directory(directory_)](auto& writer) -> Status {
+    RETURN_IF_ERROR(file_system.create_directories(path));
+    ASSIGN_OR_RETURN(writer, SnapshotWriter::create(file_system, path));
+    return {};
+  };
+  co_return co_await run_in_scope(tasks_, run_snapshot_job(std::move(create_writer)));
+}
+
+Task<Status> CopyStore::write_snapshot_chunk(Buffer chunk) {
+  auto write_chunk = [chunk = std::move(chunk)](auto& writer) -> Status {
+    if (!writer) return make_error(ErrorCode::kFailedPrecondition, "no snapshot is being received");
+    return writer->write_chunk(chunk);
+  };
+  co_return co_await run_in_scope(tasks_, run_snapshot_job(std::move(write_chunk)));
+}
+
+Task<Status> CopyStore::finish_creation(uint64_t history_id) {
+  const auto finish_snapshot = [](auto& writer) { return writer ? writer->finish() : Status(); };
+  CO_RETURN_IF_ERROR(co_await run_in_scope(tasks_, run_snapshot_job(finish_snapshot)));
+  co_return co_await replace_contents([history_id, directory = directory_, cache = context_.resources.journal_cache](
+                                          FileSystem& file_system) -> Result<Contents> {
+    Contents contents;
+    contents.state.set_format_version(kStateFormatVersion);
+    contents.state.set_history_id(history_id);
+    RETURN_IF_ERROR(file_system.create_directories(CopyFiles::get_journal_directory(directory)));
+    ASSIGN_OR_RETURN(contents.files, CopyFiles::open(file_system, directory, cache));
+    RETURN_IF_ERROR(write_state(file_system, directory, contents.state));
+    return contents;
+  });
+}
+
+Status CopyStore::append(Batch batch) {
+  RETURN_IF_ERROR(check_ready());
+  RETURN_IF_ERROR(validate_next_batch(tail_, batch));
+  apply_batch(tail_, batch);
+  queued_batches_.push_back(std::move(batch));
+  if (!append_start_time_) tasks_.spawn(write_batches());
+  return {};
+}
+
+Task<> CopyStore::write_batches() {
+  while (!queued_batches_.empty()) {
+    append_start_time_ = context_.get_time();
+    const StreamPosition position = get_tail_position();
+    const Gsn gsn = from_proto(tail_.highest_gsn());
+    const Status status = co_await run_shared_job([batches = std::exchange(queued_batches_, {})](CopyFiles& files) {
+      return files.get_journal().append(batches);
+    });
+    if (!status) {
+      close(status.error());
+      break;
+    }
+    durable_position_ = position;
+    durable_gsn_ = gsn;
+    context_.log_changed.notify_all();
+  }
+  append_start_time_.reset();
+}
+
+Task<Status> CopyStore::wait_for_appends() {
+  const StreamPosition position = get_tail_position();
+  while (!is_closed() && durable_position_ < position) co_await context_.log_changed.wait();
+  co_return is_closed() ? check_ready() : Status();
+}
+
+bool CopyStore::is_append_stalled() const {
+  return append_start_time_ && context_.get_time() - *append_start_time_ > kStalledAppendThreshold;
+}
+
+void CopyStore::trim_tail(Gsn trim_point) { trim_summary(tail_, trim_point); }
+
+Task<Status> CopyStore::truncate(StreamPosition last) { co_return co_await run_in_scope(tasks_, run_truncation(last)); }
+
+Task<Status> CopyStore::run_truncation(StreamPosition last) {
+  const auto reservation = co_await access_.acquire(kExclusiveAccess);
+  CO_RETURN_IF_ERROR(check_ready());
+  const Status status =
+      co_await run_job(context_.runtime, [files = files_, last] { return files->get_journal().truncate(last); });
+  load_tail();
+  if (has_error_code(status, ErrorCode::kTrimmed) || has_error_code(status, ErrorCode::kCorruption)) co_return status;
+  co_return close_on_error(status);
+}
+
+Task<Status> CopyStore::write_overlays(std::vector<OverlayWrite> writes, uint64_t version) {
+  exact_overlay_version_ = 0;
+  CO_RETURN_IF_ERROR(co_await change_overlays([writes = std::move(writes)](CopyFiles& files) -> Status {
+    for (const OverlayWrite& write : writes) RETURN_IF_ERROR(files.write_overlay(write));
+    return {};
+  }));
+  exact_overlay_version_ = version;
+  if (version != 0) overlay_version_ = version;
+  co_return Status();
+}
+
+Task<Status> CopyStore::store_state(uint64_t view) {
+  pb::StoredCopyState state = state_;
+  state.set_view(view);
+  state.set_overlay_version(overlay_version_);
+  const bool is_changed = state.view() != state_.view() || state.overlay_version() != state_.overlay_version();
+  CO_RETURN_IF_ERROR(co_await change_overlays([&file_system = context_.runtime.get_file_system(),
+                                               directory = directory_, state, is_changed](CopyFiles& files) -> Status {
+    RETURN_IF_ERROR(files.flush_overlays());
+    return is_changed ? write_state(file_system, directory, state) : Status();
+  }));
+  state_ = std::move(state);
+  co_return Status();
+}
+
+Task<Status> CopyStore::change_overlays(std::function<Status(CopyFiles&)> change) {
+  co_return co_await run_in_scope(tasks_, run_overlay_change(std::move(change)));
+}
+
+Task<Status> CopyStore::run_overlay_change(std::function<Status(CopyFiles&)> change) {
+  co_return close_on_error(co_await run_shared_job(std::move(change)));
+}
+
+pb::CopyProgress CopyStore::get_progress() const {
+  pb::CopyProgress progress;
+  progress.set_history_id(state_.history_id());
+  progress.set_view(state_.view());
+  *progress.mutable_position() = to_proto(durable_position_);
+  progress.set_overlay_version(state_.overlay_version());
+  return progress;
+}
+
+Task<Result<Buffer>> CopyStore::run_query(pb::QueryCopy query) {
+  const auto execute = [query](CopyFiles& files) { return execute_query(files, query); };
+  Result<Buffer> result = co_await run_with_files(execute);
+  if (has_error_code(result, ErrorCode::kCorruption) && !query.has_repair_request()) {
+    context_.log_changed.notify_all();
+    // Maintenance repairs the damage that the journal has recorded. Any other, as in an overlay, needs a rebuild.
+    if (!has_repair_request()) result = co_await run_with_files(execute);
+    if (has_error_code(result, ErrorCode::kCorruption) && !has_repair_request()) mark_damaged(result.error());
+  }
+  // An overlay is deleted only after the mirror has lost its image, so this check follows the read.
+  const std::string& image_id = get_queried_image_id(query);
+  if (!image_id.empty()) CO_RETURN_IF_ERROR(context_.find_overlay_id(image_id, 0));
+  co_return result;
+}
+
+bool CopyStore::has_repair_request() const { return is_ready() && files_->get_journal().get_repair_request(); }
+
+}  // namespace tidemark

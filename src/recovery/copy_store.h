@@ -1,0 +1,137 @@
+// The disk state of one copy, as seen from the runtime's thread.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "recovery/copy_context.h"
+#include "recovery/copy_files.h"
+
+namespace tidemark {
+
+// Runs the blocking calls as jobs. An operation keeps its lock until its job ends, even if its caller is cancelled, so
+// a new role calls `drain` before it inspects the store.
+//
+// The store is closed (at first, and after a failed write), blank (open, without usable data) or ready.
+class CopyStore {
+ public:
+  CopyStore(CopyContext& context, std::string directory);
+
+  bool is_closed() const { return failure_.has_value(); }
+  bool is_ready() const { return !failure_ && files_; }
+  // The error that closed the store, or an error if it is blank.
+  Status check_ready() const;
+  // The store must be ready. Only methods that do no I/O may be called.
+  CopyFiles& get_files() const { return *files_; }
+
+  // Leaves the store blank if its directory is empty, incomplete or corrupt.
+  Task<Status> open();
+  // Waits for the queued batches and all operations in progress.
+  Task<Status> drain();
+  // Deletes all data and leaves the store blank.
+  Task<Status> erase();
+  // These three fill a blank store. Without chunks, the result is an empty stream.
+  Task<Status> begin_snapshot();
+  Task<Status> write_snapshot_chunk(Buffer chunk);
+  Task<Status> finish_creation(uint64_t history_id);
+
+  // Validates `batch` and queues it for the next group commit. Notifies `log_changed` when it is durable.
+  Status append(Batch batch);
+  Task<Status> wait_for_appends();
+  Task<Status> truncate(StreamPosition last);
+  // Includes the queued batches.
+  const pb::StreamSummary& get_tail() const { return tail_; }
+  StreamPosition get_tail_position() const { return from_proto(tail_.position()); }
+  pb::StreamSummary copy_tail_suffix() { return copy_summary_suffix(tail_, kMaximumGsn); }
+  void trim_tail(Gsn trim_point);
+  StreamPosition get_durable_position() const { return durable_position_; }
+  bool is_append_stalled() const;
+
+  // The highest GSN that is known to be committed and is durable here. It bounds trimming.
+  Gsn get_committed_gsn() const { return std::min(committed_gsn_, durable_gsn_); }
+  void set_committed_gsn(Gsn gsn) { committed_gsn_ = gsn; }
+
+  // Applies aligned writes. A nonzero `version` states that the overlays then hold exactly the writes up to it.
+  Task<Status> write_overlays(std::vector<OverlayWrite> writes, uint64_t version);
+  // Returns 0 after a restart, and while the overlays are being copied.
+  uint64_t get_exact_overlay_version() const { return exact_overlay_version_; }
+  // Flushes the overlays, then records durably that the copy held everything that was committed in `view`.
+  Task<Status> store_state(uint64_t view);
+  pb::CopyProgress get_progress() const;
+
+  bool has_repair_request() const;
+  // Damage that the other copies cannot repair; cleared by `erase`.
+  const std::optional<Error>& get_damage() const { return damage_; }
+  void mark_damaged(Error error);
+  void close(Error error);
+
+  // Runs `function(CopyFiles&)` in a job, concurrently with appends and other such functions. It returns a Result and
+  // must own what it uses.
+  template <typename Function, typename T = std::invoke_result_t<Function&, CopyFiles&>>
+  Task<T> run_with_files(Function function) {
+    co_return co_await run_in_scope(tasks_, run_shared_job(std::move(function)));
+  }
+  Task<Result<Buffer>> run_query(pb::QueryCopy query);
+
+  // The two steps of run_with_files, for a caller that is cancelled only at shutdown.
+  Task<Semaphore::Reservation> acquire_shared_access() { return access_.acquire(); }
+  template <typename Function, typename T = std::invoke_result_t<Function&, CopyFiles&>>
+  Task<T> run_with_access(Function function) {
+    CO_RETURN_IF_ERROR(check_ready());
+    co_return co_await run_job(context_.runtime,
+                               [function = std::move(function), files = files_]() mutable { return function(*files); });
+  }
+
+ private:
+  static constexpr uint64_t kExclusiveAccess = uint64_t{1} << 32;
+
+  struct Contents {
+    pb::StoredCopyState state;
+    std::shared_ptr<CopyFiles> files;  // nullptr if the store is blank.
+  };
+
+  template <typename Function, typename T = std::invoke_result_t<Function&, CopyFiles&>>
+  Task<T> run_shared_job(Function function) {
+    const auto access = co_await acquire_shared_access();
+    co_return co_await run_with_access(std::move(function));
+  }
+
+  // Releases the open files, runs `load` in a job with exclusive access, and adopts its result.
+  Task<Status> replace_contents(std::function<Result<Contents>(FileSystem&)> load);
+  Task<Status> run_replacement(std::function<Result<Contents>(FileSystem&)> load);
+  Task<Status> run_snapshot_job(std::function<Status(std::unique_ptr<SnapshotWriter>&)> function);
+  Task<Status> run_truncation(StreamPosition last);
+  // A failure of `change` closes the store.
+  Task<Status> change_overlays(std::function<Status(CopyFiles&)> change);
+  Task<Status> run_overlay_change(std::function<Status(CopyFiles&)> change);
+  Task<> write_batches();
+  void load_tail();
+  Status close_on_error(Status status);
+
+  CopyContext& context_;
+  const std::string directory_;
+  std::optional<Error> failure_ = Error{ErrorCode::kUnavailable, "the copy is being opened"};
+  std::optional<Error> damage_;
+  pb::StoredCopyState state_;
+  std::shared_ptr<CopyFiles> files_;
+  std::shared_ptr<std::unique_ptr<SnapshotWriter>> snapshot_writer_;
+
+  pb::StreamSummary tail_;
+  std::vector<Batch> queued_batches_;
+  std::optional<MonotonicTime> append_start_time_;  // Set while write_batches runs.
+  StreamPosition durable_position_;
+  Gsn durable_gsn_;
+  Gsn committed_gsn_;
+  uint64_t overlay_version_ = 0;
+  uint64_t exact_overlay_version_ = 0;
+
+  Semaphore access_{kExclusiveAccess};  // One unit is shared access.
+  TaskScope tasks_;
+};
+
+// Deletes a copy's directory in an order that leaves no copy that looks usable after a crash. Blocks.
+Status remove_copy_directory(FileSystem& file_system, const std::string& directory);
+
+}  // namespace tidemark

@@ -1,0 +1,81 @@
+#include "recovery/image_writer.h"
+
+#include "base/log.h"
+#include "recovery/copy_query.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Duration kFlushInterval = 1s;
+
+}  // namespace
+
+ImageWriter::ImageWriter(CopyContext& context, CopyStore& store, Replicator& replicator)
+    : context_(context), store_(store), replicator_(replicator) {
+  tasks_.spawn(flush_periodically());
+}
+
+Task<Status> ImageWriter::write(OverlayWrite write, bool force_unit_access) {
+  if (context_.resources.is_disk_full) {
+    co_return make_error(ErrorCode::kNoSpace, "the disk of appliance={} is full", context_.get_appliance_name());
+  }
+  {
+    const auto lock = co_await replicator_.get_overlay_mutex().acquire();
+    CO_ASSIGN_OR_RETURN(std::vector<OverlayWrite> writes, co_await align_write(std::move(write)));
+    CO_RETURN_IF_ERROR(co_await replicator_.update_overlays(std::move(writes), force_unit_access));
+  }
+  written_.notify_all();
+  const uint64_t barrier = replicator_.request_barrier();
+  while (!co_await replicator_.wait_for_barrier(barrier)) continue;
+  co_return Status();
+}
+
+Task<Status> ImageWriter::flush() {
+  {
+    const auto lock = co_await replicator_.get_overlay_mutex().acquire();
+    if (has_unflushed_writes()) CO_RETURN_IF_ERROR(co_await replicator_.update_overlays({}, true));
+  }
+  co_return co_await replicator_.confirm_view();
+}
+
+bool ImageWriter::has_unflushed_writes() const {
+  return store_.get_exact_overlay_version() != store_.get_progress().overlay_version();
+}
+
+Task<Result<std::vector<OverlayWrite>>> ImageWriter::align_write(OverlayWrite write) {
+  const uint64_t write_end = write.extent.get_end();
+  const uint64_t aligned_end = round_down(write_end, kOverlayBlockBytes);
+  std::vector<OverlayWrite> aligned_writes;
+  for (uint64_t offset = write.extent.offset, end = 0; offset < write_end; offset = end) {
+    const Extent block{round_down(offset, kOverlayBlockBytes), kOverlayBlockBytes};
+    const bool is_aligned = block.offset == offset && offset < aligned_end;
+    end = is_aligned ? aligned_end : std::min(block.get_end(), write_end);
+    const Buffer data =
+        write.data.empty() ? Buffer() : write.data.get_slice(offset - write.extent.offset, end - offset);
+    if (is_aligned) {
+      aligned_writes.push_back({write.overlay_id, {offset, end - offset}, data});
+      continue;
+    }
+    pb::QueryCopy query;
+    *query.mutable_read_range() = make_volume_range(write.overlay_id, block);
+    Result<Buffer> content = co_await store_.run_query(std::move(query));
+    if (!content) co_return std::unexpected(replicator_.classify_read_error(content.error()));
+    const MutableByteSpan destination = content->get_span().subspan(offset - block.offset, end - offset);
+    std::ranges::fill(destination, 0);
+    std::ranges::copy(data.get_span(), destination.begin());
+    aligned_writes.push_back({write.overlay_id, block, std::move(*content)});
+  }
+  co_return aligned_writes;
+}
+
+Task<> ImageWriter::flush_periodically() {
+  while (true) {
+    if (!has_unflushed_writes()) co_await written_.wait();
+    co_await sleep_for(context_.runtime, kFlushInterval);
+    if (const Status flushed = co_await flush(); !flushed) {
+      spdlog::debug("image_flush_failed error={}", flushed.error().message);
+    }
+  }
+}
+
+}  // namespace tidemark

@@ -1,0 +1,284 @@
+#include "recovery/primary.h"
+
+#include "protocol/stream_summary.h"
+#include "recovery/copy_query.h"
+
+namespace tidemark {
+namespace {
+
+// Verifying a smaller batch costs less than passing it to a worker thread.
+constexpr size_t kInlineVerificationBytes = 64 * kKibibyte;
+// Trimming can pass the committed head while it is being read.
+constexpr int kHeadReadAttempts = 4;
+
+Result<Batch> parse_and_verify_batch(Buffer payload) {
+  ASSIGN_OR_RETURN(Batch batch, Batch::parse(std::move(payload)));
+  RETURN_IF_ERROR(batch.verify_stored_bytes());
+  return batch;
+}
+
+}  // namespace
+
+Primary::Primary(CopyContext& context, CopyStore& store, const CopyMaintenance& maintenance,
+                 const pb::CopySet& copy_set)
+    : context_(context), store_(store), replicator_(context, store, maintenance, copy_set) {
+  requests_.spawn(follow_serving_site());
+}
+
+Task<ReplyResult<pb::OpenEpoch>> Primary::open_epoch(pb::OpenEpoch request) {
+  if (request.epoch() > store_.get_tail_position().epoch) {
+    CO_RETURN_IF_ERROR(replicator_.append(make_epoch_batch(context_.identity.stream_id, request.epoch())));
+  }
+  const uint64_t barrier = replicator_.request_barrier();
+  CO_RETURN_IF_ERROR(co_await replicator_.wait_for_commit(store_.get_tail_position()));
+  CO_RETURN_IF_ERROR(co_await replicator_.wait_for_barrier(barrier));
+  pb::OpenEpoch::Reply reply;
+  *reply.mutable_summary() = replicator_.copy_committed_summary(kMaximumGsn);
+  reply.set_history_id(replicator_.get_history_id());
+  co_return reply;
+}
+
+Task<Result<Batch>> Primary::parse_batch(Buffer payload) {
+  const bool is_small = payload.size() <= kInlineVerificationBytes;
+  const auto parse = [payload = std::move(payload)] { return parse_and_verify_batch(payload); };
+  Result<Batch> batch = is_small ? parse() : co_await run_job(context_.runtime, parse);
+  if (!batch && batch.error().code != ErrorCode::kIncompatibleVersion) {
+    co_return make_error(ErrorCode::kUnavailable, "the batch was discarded; send it again: {}", batch.error().message);
+  }
+  if (batch && (batch->get_header().stream_id != context_.identity.stream_id || batch->get_header().sequence == 0)) {
+    co_return make_error(ErrorCode::kInvalidArgument, "a batch of stream={} at position={} cannot extend stream={}",
+                         format_id(batch->get_header().stream_id), batch->get_header().get_position(),
+                         format_id(context_.identity.stream_id));
+  }
+  co_return batch;
+}
+
+Task<ReplyResult<pb::AppendBatch>> Primary::append_batch(Buffer payload) {
+  const auto memory = context_.resources.append_memory.try_acquire(payload.size());
+  CO_ASSIGN_OR_RETURN(Batch batch, co_await parse_batch(std::move(payload)));
+  const StreamPosition position = batch.get_header().get_position();
+  // One batch per stream is always admitted, so that batches that wait for their predecessors cannot block the others.
+  if (!memory &&
+      (replicator_.has_uncommitted_batches() || position.sequence > store_.get_tail_position().sequence + 1)) {
+    co_return make_error(ErrorCode::kUnavailable, "appliance={} has no memory for more uncommitted batches",
+                         context_.get_appliance_name());
+  }
+  if (const Status appended = co_await append_in_order(std::move(batch)); !appended) {
+    // A deposed primary must not make the writer resynchronize or stop.
+    if (!is_retryable(appended.error())) CO_RETURN_IF_ERROR(co_await replicator_.confirm_view());
+    co_return std::unexpected(appended.error());
+  }
+  CO_RETURN_IF_ERROR(co_await replicator_.wait_for_commit(position));
+  const StreamPosition committed_position = replicator_.get_committed_position();
+  pb::AppendBatch::Reply reply;
+  *reply.mutable_committed_position() =
+      to_proto(committed_position.epoch == position.epoch ? committed_position : position);
+  co_return reply;
+}
+
+Task<Status> Primary::append_in_order(Batch batch) {
+  const StreamPosition position = batch.get_header().get_position();
+  const StreamPosition predecessor{position.epoch, position.sequence - 1};
+  const auto is_decidable = [&] {
+    return store_.get_tail_position().epoch != position.epoch || store_.get_tail_position() >= predecessor;
+  };
+  if (!is_decidable()) {
+    TIDEMARK_PROBE("copy_batch_reordered");
+    if (!co_await wait_until(context_.runtime, replicator_.get_append_signal(), kHandlerTimeout, is_decidable)) {
+      co_return make_error(ErrorCode::kUnavailable, "position={} is waiting for the batch after position={}", position,
+                           store_.get_tail_position());
+    }
+  }
+  if (store_.get_tail_position() == predecessor) {
+    CO_RETURN_IF_ERROR(co_await replicator_.wait_for_credit(batch.get_header().record_count > 0));
+    if (store_.get_tail_position() == predecessor) co_return replicator_.append(batch);
+  }
+  if (store_.get_tail_position().epoch != position.epoch) co_return std::unexpected(make_epoch_error(position.epoch));
+  TIDEMARK_PROBE("copy_batch_deduplicated");
+  co_return Status();
+}
+
+Error Primary::make_epoch_error(uint64_t epoch) const {
+  const uint64_t open_epoch = store_.get_tail_position().epoch;
+  if (epoch < open_epoch)
+    return {ErrorCode::kStaleEpoch, fmt::format("epoch={} is fenced by epoch={}", epoch, open_epoch)};
+  return {ErrorCode::kFailedPrecondition,
+          fmt::format("epoch={} is not open; the stream is at epoch={}", epoch, open_epoch)};
+}
+
+Task<ReplyResult<pb::BeginGeneration>> Primary::begin_generation(pb::BeginGeneration request) {
+  const StreamPosition position{get_generation_base(request.generation()), 1};
+  CO_RETURN_IF_ERROR(co_await replicator_.confirm_view());
+  const StreamPosition tail_position = store_.get_tail_position();
+  if (get_generation(tail_position.epoch) != request.generation()) {
+    co_return std::unexpected(make_epoch_error(position.epoch));
+  }
+  if (tail_position < position) {
+    const Point first_point = from_proto(request.first_point());
+    BatchHeader header{.gap_reason = pb::GAP_REASON_FAILOVER,
+                       .stream_id = context_.identity.stream_id,
+                       .epoch = position.epoch,
+                       .sequence = position.sequence};
+    set_watermark(header, first_point, first_point);
+    BatchBuilder builder;
+    builder.add_revert(first_point, from_proto(request.target()));
+    CO_RETURN_IF_ERROR(replicator_.append(builder.build(header)));
+  }
+  CO_RETURN_IF_ERROR(co_await replicator_.wait_for_commit(position));
+  co_return pb::BeginGeneration::Reply();
+}
+
+Task<Result<uint64_t>> Primary::prepare_query(pb::QueryCopy& query) {
+  const uint64_t barrier = replicator_.request_barrier();
+  if (!replicator_.is_established()) CO_RETURN_IF_ERROR(co_await replicator_.wait_for_barrier(barrier));
+  query.set_stream_id(context_.identity.stream_id);
+  query.set_history_id(replicator_.get_history_id());
+  query.set_view(replicator_.get_view());
+  limit_query_gsn(query, replicator_.get_committed_gsn());
+  co_return barrier;
+}
+
+Task<Result<Buffer>> Primary::read_committed(pb::QueryCopy query) {
+  for (int attempt = 1;; ++attempt) {
+    pb::QueryCopy limited_query = query;
+    CO_ASSIGN_OR_RETURN(const uint64_t barrier, co_await prepare_query(limited_query));
+    const Gsn committed_gsn = replicator_.get_committed_gsn();
+    Result<Buffer> result = co_await query_any_copy(std::move(limited_query));
+    CO_RETURN_IF_ERROR(co_await replicator_.wait_for_barrier(barrier));
+    const bool has_head_moved = replicator_.get_committed_gsn() != committed_gsn;
+    if (!has_error_code(result, ErrorCode::kTrimmed) || !has_head_moved || attempt == kHeadReadAttempts)
+      co_return result;
+  }
+}
+
+Task<Result<Buffer>> Primary::query_any_copy(pb::QueryCopy query) {
+  Result<Buffer> result = co_await store_.run_query(query);
+  if (result || !is_media_error(result.error())) co_return result;
+  for (const std::string& backup : replicator_.list_current_backups()) {
+    TIDEMARK_PROBE("copy_read_from_backup");
+    Result<Buffer> backup_result = co_await query_backup(backup, query);
+    if (backup_result) co_return backup_result;
+  }
+  co_return std::unexpected(replicator_.classify_read_error(result.error()));
+}
+
+Task<Result<Buffer>> Primary::query_backup(std::string backup, pb::QueryCopy query) {
+  CO_ASSIGN_OR_RETURN(
+      auto reply, co_await context_.get_route(backup, ChannelClass::kBulk).call_for_payload(query, kCopyCallTimeout));
+  co_return std::move(reply.payload);
+}
+
+Task<ReplyResult<pb::HashExtents>> Primary::hash_extents(pb::HashExtents request) {
+  pb::QueryCopy query;
+  *query.mutable_hash_extents() = request;
+  std::vector<std::string> appliances{context_.get_appliance_name()};
+  std::vector<Task<Result<Buffer>>> queries;
+  if (request.from_every_copy()) {
+    CO_ASSIGN_OR_RETURN(const uint64_t barrier, co_await prepare_query(query));
+    CO_RETURN_IF_ERROR(co_await replicator_.wait_for_barrier(barrier));
+    queries.push_back(store_.run_query(query));
+    for (const std::string& backup : replicator_.list_current_backups()) {
+      appliances.push_back(backup);
+      queries.push_back(query_backup(backup, query));
+    }
+  } else {
+    queries.push_back(read_committed(query));
+  }
+  const std::vector<Result<Buffer>> results = co_await wait_for_all(std::move(queries));
+  pb::HashExtents::Reply reply;
+  for (size_t index = 0; index < results.size(); ++index) {
+    if (!results[index]) co_return std::unexpected(replicator_.classify_read_error(results[index].error()));
+    pb::HashExtents::Reply::CopyHashes& copy = *reply.add_copies();
+    copy.set_appliance(appliances[index]);
+    copy.set_hashes(std::string(to_text(results[index]->get_span())));
+  }
+  co_return reply;
+}
+
+Task<Result<Buffer>> Primary::access_volume(pb::AccessVolume request, Buffer data) {
+  if (request.view() != replicator_.get_view()) {
+    co_return make_error(ErrorCode::kWrongNode, "view={} is not the primary's view={}", request.view(),
+                         replicator_.get_view());
+  }
+  switch (request.operation()) {
+    case pb::AccessVolume::OPERATION_READ:
+    case pb::AccessVolume::OPERATION_LIST_DATA_EXTENTS:
+      co_return co_await read_volume(std::move(request));
+    case pb::AccessVolume::OPERATION_WRITE:
+    case pb::AccessVolume::OPERATION_WRITE_ZEROS:
+      CO_RETURN_IF_ERROR(
+          co_await deduplicator_.execute_once(request, write_volume(request, std::move(data)), kHandlerTimeout));
+      co_return Buffer();
+    case pb::AccessVolume::OPERATION_FLUSH:
+      CO_RETURN_IF_ERROR(co_await image_writer_.flush());
+      co_return Buffer();
+    default:
+      co_return make_error(ErrorCode::kIncompatibleVersion, "unknown operation={}",
+                           static_cast<int>(request.operation()));
+  }
+}
+
+Task<Status> Primary::write_volume(pb::AccessVolume request, Buffer data) {
+  const Extent extent = from_proto(request.extent());
+  const uint64_t expected_bytes = request.operation() == pb::AccessVolume::OPERATION_WRITE ? extent.length : 0;
+  if (extent.length == 0 || extent.length > UINT32_MAX || data.size() != expected_bytes) {
+    co_return make_error(ErrorCode::kInvalidArgument, "length={} with payload_bytes={}", extent.length, data.size());
+  }
+  if (request.image_id().empty()) {
+    CO_ASSIGN_OR_RETURN(FailoverWriter* const writer, find_failover_writer(request.generation()));
+    co_return co_await writer->write({request.volume_id(), extent, std::move(data)});
+  }
+  CO_ASSIGN_OR_RETURN(pb::OverlayId overlay_id, context_.find_overlay_id(request.image_id(), request.volume_id()));
+  co_return co_await image_writer_.write({std::move(overlay_id), extent, std::move(data)}, request.force_unit_access());
+}
+
+Task<Result<Buffer>> Primary::read_volume(pb::AccessVolume request) {
+  const bool is_failed_over = request.image_id().empty();
+  const auto check_export = [&]() -> Result<pb::OverlayId> {
+    if (!is_failed_over) return context_.find_overlay_id(request.image_id(), request.volume_id());
+    RETURN_IF_ERROR(find_failover_writer(request.generation()));
+    pb::OverlayId head;
+    head.set_volume_id(request.volume_id());
+    *head.mutable_at() = to_proto(kMaximumGsn);
+    return head;
+  };
+  CO_ASSIGN_OR_RETURN(const pb::OverlayId overlay_id, check_export());
+  pb::QueryCopy query;
+  const bool is_read = request.operation() == pb::AccessVolume::OPERATION_READ;
+  *(is_read ? query.mutable_read_range() : query.mutable_list_data_extents()) =
+      make_volume_range(overlay_id, from_proto(request.extent()));
+  Result<Buffer> result = co_await read_committed(std::move(query));
+  CO_RETURN_IF_ERROR(check_export());
+  if (is_failed_over && has_error_code(result, ErrorCode::kTrimmed)) result.error().code = ErrorCode::kUnavailable;
+  co_return result;
+}
+
+Result<FailoverWriter*> Primary::find_failover_writer(uint32_t generation) {
+  if (!failover_writer_ || failover_writer_->get_generation() != generation) {
+    return make_error(ErrorCode::kUnavailable, "appliance={} does not serve generation={}",
+                      context_.get_appliance_name(), generation);
+  }
+  RETURN_IF_ERROR(failover_writer_->check_serving());
+  return failover_writer_.get();
+}
+
+Task<> Primary::follow_serving_site() {
+  while (true) {
+    const auto spec = context_.get_group_spec();
+    // A deposed primary's log may lack the start of the generation, so the writer waits for the view to be confirmed.
+    if (!is_served_at_recovery_site(*spec, context_.identity.stream_id)) {
+      failover_writer_.reset();
+    } else if (!failover_writer_ || failover_writer_->get_generation() != spec->generation()) {
+      failover_writer_.reset();
+      if (co_await replicator_.confirm_view()) {
+        failover_writer_ = std::make_unique<FailoverWriter>(context_, store_, replicator_, spec->generation());
+      } else {
+        TIDEMARK_PROBE("copy_failover_writer_delayed");
+      }
+      continue;
+    }
+    co_await context_.control_changed.wait();
+  }
+}
+
+}  // namespace tidemark

@@ -1,0 +1,61 @@
+// The requests that a stream's primary copy serves: those of stream.proto, and block requests for its exports.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "recovery/copy_set_updater.h"
+#include "recovery/failover_writer.h"
+#include "recovery/image_writer.h"
+#include "recovery/write_deduplicator.h"
+
+namespace tidemark {
+
+// Lives for one view. Run its coroutines with `run_request`, because it is destroyed when the view ends. No reply rests
+// on uncommitted batches, or on state that a later view had changed when the request arrived.
+class Primary {
+ public:
+  Primary(CopyContext& context, CopyStore& store, const CopyMaintenance& maintenance, const pb::CopySet& copy_set);
+
+  template <typename T>
+  Task<Result<T>> run_request(Task<Result<T>> request) {
+    return run_in_scope(requests_, std::move(request));
+  }
+
+  Task<ReplyResult<pb::OpenEpoch>> open_epoch(pb::OpenEpoch request);
+  Task<ReplyResult<pb::AppendBatch>> append_batch(Buffer payload);
+  Task<ReplyResult<pb::BeginGeneration>> begin_generation(pb::BeginGeneration request);
+  Task<ReplyResult<pb::HashExtents>> hash_extents(pb::HashExtents request);
+  // Reads the committed state, from a backup if this copy cannot.
+  Task<Result<Buffer>> read_committed(pb::QueryCopy query);
+  Task<Result<Buffer>> access_volume(pb::AccessVolume request, Buffer data);
+
+  Replicator& get_replicator() { return replicator_; }
+  const std::string& get_problem() const { return updater_.get_problem(); }
+
+ private:
+  Task<Result<Batch>> parse_batch(Buffer payload);
+  Task<Status> append_in_order(Batch batch);
+  // Explains why a batch of `epoch` cannot follow the tail.
+  Error make_epoch_error(uint64_t epoch) const;
+  // Limits `query` to the committed state. Returns the barrier that the reply must await.
+  Task<Result<uint64_t>> prepare_query(pb::QueryCopy& query);
+  Task<Result<Buffer>> query_any_copy(pb::QueryCopy query);
+  Task<Result<Buffer>> query_backup(std::string backup, pb::QueryCopy query);
+  Task<Status> write_volume(pb::AccessVolume request, Buffer data);
+  Task<Result<Buffer>> read_volume(pb::AccessVolume request);
+  Result<FailoverWriter*> find_failover_writer(uint32_t generation);
+  Task<> follow_serving_site();
+
+  CopyContext& context_;
+  CopyStore& store_;
+  Replicator replicator_;
+  CopySetUpdater updater_{context_, store_, replicator_};
+  ImageWriter image_writer_{context_, store_, replicator_};
+  std::unique_ptr<FailoverWriter> failover_writer_;
+  WriteDeduplicator deduplicator_{context_.runtime};
+  TaskScope requests_;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,87 @@
+#include "recovery/recovery_service.h"
+
+#include "protocol/group_spec.h"
+#include "recovery/request_handlers.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Duration kSynchronizationTimeout = 10s;
+constexpr Duration kRetryDelay = 100ms;
+
+// Appends the stream's volumes as they are at `point`. `image_id` is empty for failed-over volumes.
+void append_targets(std::vector<ExportTarget>& targets, const pb::GroupSpec& spec, const pb::StreamSpec& stream,
+                    const std::string& image_id, Gsn point) {
+  for (const pb::VolumeSpec& volume : stream.volumes()) {
+    const std::optional<uint64_t> size_bytes = get_volume_size(volume, point);
+    if (!size_bytes) continue;
+    targets.push_back({.name = image_id.empty() ? get_failover_export_name(spec.name(), volume.name())
+                                                : get_image_export_name(image_id, volume.name()),
+                       .group = spec.name(),
+                       .group_id = spec.id(),
+                       .stream_id = stream.id(),
+                       .volume_id = volume.id(),
+                       .size_bytes = *size_bytes,
+                       .image_id = image_id,
+                       .generation = spec.generation()});
+  }
+}
+
+}  // namespace
+
+RecoveryService::RecoveryService(ApplianceContext& context) : context_(context), copies_(context) {
+  register_copy_handlers(context.dispatcher, copies_);
+}
+
+std::vector<ExportTarget> RecoveryService::list_targets(const std::string& name) const {
+  std::vector<ExportTarget> targets;
+  for (const auto& spec : context_.mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
+    if (!name.empty() && !name.starts_with(get_failover_export_name(spec->name(), ""))) continue;
+    for (const pb::StreamSpec& stream : spec->streams()) {
+      if (is_served_at_recovery_site(*spec, stream.id())) append_targets(targets, *spec, stream, "", kMaximumGsn);
+    }
+  }
+  for (const auto& image : context_.mirror.list_values<pb::ImageRecord>(kImagePrefix)) {
+    if (!is_image_open(image) || (!name.empty() && !name.starts_with(get_image_export_name(image->id(), "")))) continue;
+    const auto spec = context_.mirror.get_value<pb::GroupSpec>(kGroupPrefix + image->group());
+    for (const StreamId stream_id : image->stream_ids()) {
+      const pb::StreamSpec* stream = find_stream(*spec, stream_id);
+      if (stream != nullptr) append_targets(targets, *spec, *stream, image->id(), from_proto(image->point().gsn()));
+    }
+  }
+  return targets;
+}
+
+std::optional<ExportTarget> RecoveryService::find_target(const std::string& name) const {
+  for (ExportTarget& target : list_targets(name)) {
+    if (target.name == name) return std::move(target);
+  }
+  return std::nullopt;
+}
+
+std::vector<std::string> RecoveryService::list_exports() {
+  std::vector<std::string> names;
+  for (ExportTarget& target : list_targets("")) names.push_back(std::move(target.name));
+  return names;
+}
+
+Task<Result<std::unique_ptr<BlockDevice>>> RecoveryService::open_export(std::string name) {
+  // The client may come straight from the command that created or replaced the export, before the mirror has the
+  // change. Without etcd, the exports that the mirror has are still served.
+  const MonotonicTime deadline = context_.runtime.get_monotonic_time() + kSynchronizationTimeout;
+  Status synchronized = co_await context_.mirror.synchronize();
+  while (!synchronized && !find_target(name)) {
+    if (context_.runtime.get_monotonic_time() > deadline) co_return std::unexpected(synchronized.error());
+    co_await sleep_for(context_.runtime, kRetryDelay);
+    synchronized = co_await context_.mirror.synchronize();
+  }
+  std::optional<ExportTarget> target = find_target(name);
+  if (!target) {
+    co_return make_error(ErrorCode::kNotFound,
+                         "no such export; `tidemark image list` and `tidemark group status` print the current URIs");
+  }
+  PendingRequests& pending_requests = pending_requests_[target->stream_id];
+  co_return std::make_unique<ExportDevice>(copies_, pending_requests, std::move(*target));
+}
+
+}  // namespace tidemark

@@ -1,0 +1,161 @@
+#include "recovery/replicator.h"
+
+#include "protocol/stream_summary.h"
+
+namespace tidemark {
+namespace {
+
+constexpr uint64_t kMaximumUncommittedBytes = 128 * kMebibyte;
+// Per batch, while trimming or a catch-up needs appends to slow down.
+constexpr Duration kMaximumAppendDelay = 100ms;
+constexpr Duration kFullDiskTimeout = 1s;
+
+}  // namespace
+
+Replicator::Replicator(CopyContext& context, CopyStore& store, const CopyMaintenance& maintenance,
+                       const pb::CopySet& copy_set)
+    : context_(context), store_(store), maintenance_(maintenance) {
+  window_.view = copy_set.view();
+  window_.history_id = copy_set.history_id();
+  window_.committed = store.get_tail();
+  update_links({copy_set.in_sync().begin(), copy_set.in_sync().end()}, {});
+  tasks_.spawn(follow_acknowledgements());
+}
+
+void Replicator::update_links(const std::set<std::string>& members, const std::vector<std::string>& placement) {
+  std::set<std::string> backups = members;
+  backups.insert(placement.begin(), placement.end());
+  backups.erase(context_.get_appliance_name());
+  if (std::erase_if(links_, [&](const auto& entry) { return !backups.contains(entry.first); }) > 0) {
+    context_.log_changed.notify_all();
+  }
+  for (const std::string& backup : backups) {
+    const bool is_member = members.contains(backup);
+    links_.try_emplace(backup, context_, store_, window_, session_counter_, backup, is_member)
+        .first->second.set_member(is_member);
+  }
+}
+
+std::vector<std::string> Replicator::list_current_backups() const {
+  std::vector<std::string> backups;
+  for (const auto& [backup, link] : links_) {
+    if (link.is_current()) backups.push_back(backup);
+  }
+  return backups;
+}
+
+Error Replicator::classify_read_error(Error error) const {
+  const bool has_backup = std::ranges::any_of(links_, [](const auto& entry) { return entry.second.is_required(); });
+  if (has_backup && is_media_error(error)) error.code = ErrorCode::kUnavailable;
+  return error;
+}
+
+bool Replicator::should_delay_appends() const {
+  bool is_log_retained = false;
+  for (const auto& [backup, link] : links_) {
+    if (link.should_delay_appends()) return true;
+    is_log_retained = is_log_retained || link.is_receiving_history();
+  }
+  // A rebuild stops trimming, however slow the appends are.
+  return maintenance_.is_trimming_behind() && !is_log_retained;
+}
+
+Task<Status> Replicator::wait_for_credit(bool has_records) {
+  if (has_records && context_.resources.is_disk_full) {
+    TIDEMARK_PROBE("copy_credit_withheld_for_full_disk");
+    if (!co_await wait_until(context_.runtime, context_.control_changed, kFullDiskTimeout,
+                             [this] { return !context_.resources.is_disk_full; })) {
+      co_return make_error(ErrorCode::kUnavailable, "the disk of appliance={} is full", context_.get_appliance_name());
+    }
+  }
+  if (has_records && should_delay_appends()) {
+    TIDEMARK_PROBE("copy_append_delayed");
+    co_await wait_until(context_.runtime, context_.log_changed, kMaximumAppendDelay,
+                        [this] { return !should_delay_appends(); });
+  }
+  if (window_.uncommitted_bytes < kMaximumUncommittedBytes) co_return Status();
+  co_return co_await wait_for_backups([this] { return window_.uncommitted_bytes < kMaximumUncommittedBytes; });
+}
+
+Status Replicator::append(const Batch& batch) {
+  RETURN_IF_ERROR(store_.append(batch));
+  window_.uncommitted_batches.push_back(batch);
+  window_.uncommitted_bytes += batch.get_bytes().size();
+  for (auto& [backup, link] : links_) link.charge_appended_bytes(batch.get_bytes().size());
+  window_.changed.notify_all();
+  return {};
+}
+
+Task<> Replicator::follow_acknowledgements() {
+  while (true) {
+    advance_commit();
+    co_await context_.log_changed.wait();
+  }
+}
+
+void Replicator::advance_commit() {
+  if (!store_.is_ready()) return;
+  StreamPosition position = store_.get_durable_position();
+  uint64_t barrier = window_.requested_barrier;
+  for (const auto& [backup, link] : links_) {
+    if (!link.is_required()) continue;
+    position = std::min(position, link.get_acknowledgement().position);
+    barrier = std::min(barrier, link.get_acknowledgement().barrier);
+  }
+  if (barrier == 0 || (barrier <= confirmed_barrier_ && position <= get_committed_position())) return;
+
+  if (!is_established() || position > get_committed_position()) context_.report_state.mark_changed();
+  confirmed_barrier_ = std::max(confirmed_barrier_, barrier);
+  std::deque<Batch>& batches = window_.uncommitted_batches;
+  for (; !batches.empty() && batches.front().get_header().get_position() <= position; batches.pop_front()) {
+    apply_batch(window_.committed, batches.front());
+    window_.uncommitted_bytes -= batches.front().get_bytes().size();
+  }
+  if (maintenance_.get_trim_point() > summary_trim_point_) {
+    summary_trim_point_ = maintenance_.get_trim_point();
+    trim_summary(window_.committed, summary_trim_point_);
+  }
+  store_.set_committed_gsn(get_committed_gsn());
+  committed_.notify_all();
+}
+
+bool Replicator::is_committed(StreamPosition position) const {
+  return is_established() && get_committed_position() >= position;
+}
+
+Task<Status> Replicator::wait_for_backups(std::function<bool()> predicate) {
+  if (co_await wait_until(context_.runtime, committed_, kHandlerTimeout, std::move(predicate))) co_return Status();
+  co_return make_error(ErrorCode::kUnavailable, "the copies of stream={} have not acknowledged within {}",
+                       format_id(context_.identity.stream_id), format_duration(kHandlerTimeout));
+}
+
+Task<Status> Replicator::wait_for_commit(StreamPosition position) {
+  return wait_for_backups([this, position] { return is_committed(position); });
+}
+
+uint64_t Replicator::request_barrier() {
+  ++window_.requested_barrier;
+  window_.changed.notify_all();
+  advance_commit();
+  return window_.requested_barrier;
+}
+
+Task<Status> Replicator::wait_for_barrier(uint64_t barrier) {
+  return wait_for_backups([this, barrier] { return confirmed_barrier_ >= barrier; });
+}
+
+Task<Status> Replicator::update_overlays(std::vector<OverlayWrite> writes, bool must_flush) {
+  CO_RETURN_IF_ERROR(store_.check_ready());
+  uint64_t version = store_.get_exact_overlay_version();
+  if (!writes.empty()) version = std::max(version, get_first_overlay_version(window_.view)) + 1;
+  for (auto& [backup, link] : links_) link.forward_overlay_update(writes, version, must_flush);
+  if (!writes.empty()) CO_RETURN_IF_ERROR(co_await store_.write_overlays(std::move(writes), version));
+  if (must_flush) CO_RETURN_IF_ERROR(co_await store_.store_state(window_.view));
+  co_return Status();
+}
+
+pb::StreamSummary Replicator::copy_committed_summary(Gsn first_range_end) {
+  return copy_summary_suffix(window_.committed, first_range_end);
+}
+
+}  // namespace tidemark

@@ -1,0 +1,135 @@
+#include "recovery/request_handlers.h"
+
+namespace tidemark {
+namespace {
+
+// While a group is busy, its coordinator receives one report per interval from each appliance.
+constexpr Duration kMinimumReportInterval = 20ms;
+constexpr Duration kMaximumReportHold = 10s;
+
+pb::WatchCopies::Reply build_report(CopyManager& copies, const pb::WatchCopies& request) {
+  pb::WatchCopies::Reply reply;
+  for (const auto& [stream_id, copy] : copies.get_copies()) {
+    if (copy->get_identity().group != request.group()) continue;
+    const auto known_range = request.known_ranges().find(stream_id);
+    *reply.add_copies() =
+        copy->build_report(known_range == request.known_ranges().end() ? Gsn() : from_proto(known_range->second));
+  }
+  reply.set_disk_total_bytes(copies.get_resources().disk_space.total_bytes);
+  reply.set_disk_available_bytes(copies.get_resources().disk_space.available_bytes);
+  return reply;
+}
+
+Task<ReplyResult<pb::WatchCopies>> watch_copies(CopyManager& copies, pb::WatchCopies request, CallContext& /*call*/) {
+  CO_RETURN_IF_ERROR(validate_name("group", request.group()));
+  ApplianceContext& context = copies.get_resources().appliance;
+  GroupReportState& state = copies.get_resources().reports[request.group()];
+  // The incarnation distinguishes the versions of different processes.
+  const auto get_version = [&] { return context.membership.get_incarnation() + state.change_count; };
+  const Duration hold = std::clamp<Duration>(Duration(request.hold_us()), 0us, kMaximumReportHold);
+  co_await wait_until(context.runtime, state.changed, hold, [&] { return get_version() != request.known_version(); });
+  const Duration delay = state.last_reply_time + kMinimumReportInterval - context.runtime.get_monotonic_time();
+  if (hold > 0us && delay > 0us) co_await sleep_for(context.runtime, std::min(delay, kMinimumReportInterval));
+  state.last_reply_time = context.runtime.get_monotonic_time();
+
+  pb::WatchCopies::Reply reply = build_report(copies, request);
+  reply.set_version(get_version());
+  reply.set_volume_client_count(state.volume_client_count);
+  co_return reply;
+}
+
+template <typename Request, Task<ReplyResult<Request>> (Primary::*Method)(Request)>
+Task<ReplyResult<Request>> call_primary(CopyManager& copies, Request request, CallContext& /*call*/) {
+  CO_ASSIGN_OR_RETURN(Primary* const primary, copies.find_primary(request.stream_id()));
+  co_return co_await primary->run_request((primary->*Method)(std::move(request)));
+}
+
+Task<ReplyResult<pb::AppendBatch>> append_batch(CopyManager& copies, pb::AppendBatch request, CallContext& call) {
+  CO_ASSIGN_OR_RETURN(Primary* const primary, copies.find_primary(request.stream_id()));
+  co_return co_await primary->run_request(primary->append_batch(std::move(call.payload)));
+}
+
+template <typename Request>
+using QueryField = Request* (pb::QueryCopy::*)();
+
+template <typename Request, QueryField<Request> Field>
+Task<Result<Buffer>> read_committed(CopyManager& copies, Request request) {
+  CO_ASSIGN_OR_RETURN(Primary* const primary, copies.find_primary(request.stream_id()));
+  pb::QueryCopy query;
+  *(query.*Field)() = std::move(request);
+  co_return co_await primary->run_request(primary->read_committed(std::move(query)));
+}
+
+// For a query whose result is its serialized reply.
+template <typename Request, QueryField<Request> Field>
+Task<ReplyResult<Request>> read_reply(CopyManager& copies, Request request, CallContext& /*call*/) {
+  CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await read_committed<Request, Field>(copies, std::move(request)));
+  co_return parse_message<typename Request::Reply>(bytes.get_span());
+}
+
+template <typename Request>
+Task<ReplyResult<Request>> reply_with_payload(Task<Result<Buffer>> task, CallContext& call) {
+  CO_ASSIGN_OR_RETURN(Buffer payload, co_await std::move(task));
+  if (!payload.empty()) call.reply_payload = {std::move(payload)};
+  co_return typename Request::Reply();
+}
+
+Task<ReplyResult<pb::ReadExtents>> read_extents(CopyManager& copies, pb::ReadExtents request, CallContext& call) {
+  return reply_with_payload<pb::ReadExtents>(
+      read_committed<pb::ReadExtents, &pb::QueryCopy::mutable_read_extents>(copies, std::move(request)), call);
+}
+
+Task<ReplyResult<pb::AccessVolume>> access_volume(CopyManager& copies, pb::AccessVolume request, CallContext& call) {
+  return reply_with_payload<pb::AccessVolume>(copies.access_volume(std::move(request), std::move(call.payload)), call);
+}
+
+Task<ReplyResult<pb::QueryCopy>> query_copy(CopyManager& copies, pb::QueryCopy request, CallContext& call) {
+  CO_ASSIGN_OR_RETURN(StreamCopy* const copy, copies.find_copy(request.stream_id()));
+  co_return co_await reply_with_payload<pb::QueryCopy>(copy->query(std::move(request)), call);
+}
+
+Task<ReplyResult<pb::StartSession>> start_session(CopyManager& copies, pb::StartSession request,
+                                                  CallContext& /*call*/) {
+  CO_ASSIGN_OR_RETURN(StreamCopy* const copy, copies.find_copy(request.stream_id()));
+  co_return co_await copy->start_session(std::move(request));
+}
+
+Task<ReplyResult<pb::Replicate>> replicate(CopyManager& copies, pb::Replicate request, CallContext& call) {
+  CO_ASSIGN_OR_RETURN(StreamCopy* const copy, copies.find_copy(request.stream_id()));
+  co_return co_await copy->replicate(std::move(request), std::move(call.payload));
+}
+
+Task<ReplyResult<pb::GetCopyProgress>> get_copy_progress(CopyManager& copies, pb::GetCopyProgress request,
+                                                         CallContext& /*call*/) {
+  CO_ASSIGN_OR_RETURN(StreamCopy* const copy, copies.find_copy(request.stream_id()));
+  co_return copy->get_progress(request);
+}
+
+template <typename Request>
+void add_handler(RpcDispatcher& dispatcher, CopyManager& copies,
+                 Task<ReplyResult<Request>> (*handler)(CopyManager&, Request, CallContext&)) {
+  dispatcher.add_handler<Request>(Access::kAppliances, [&copies, handler](Request request, CallContext& call) {
+    return handler(copies, std::move(request), call);
+  });
+}
+
+}  // namespace
+
+void register_copy_handlers(RpcDispatcher& dispatcher, CopyManager& copies) {
+  add_handler(dispatcher, copies, call_primary<pb::OpenEpoch, &Primary::open_epoch>);
+  add_handler(dispatcher, copies, append_batch);
+  add_handler(dispatcher, copies, call_primary<pb::BeginGeneration, &Primary::begin_generation>);
+  add_handler(dispatcher, copies, call_primary<pb::HashExtents, &Primary::hash_extents>);
+  add_handler(dispatcher, copies, read_reply<pb::ListChangedExtents, &pb::QueryCopy::mutable_list_changed_extents>);
+  add_handler(dispatcher, copies, read_reply<pb::ListWrites, &pb::QueryCopy::mutable_list_writes>);
+  add_handler(dispatcher, copies, read_reply<pb::FindLabel, &pb::QueryCopy::mutable_find_label>);
+  add_handler(dispatcher, copies, read_extents);
+  add_handler(dispatcher, copies, access_volume);
+  add_handler(dispatcher, copies, query_copy);
+  add_handler(dispatcher, copies, start_session);
+  add_handler(dispatcher, copies, replicate);
+  add_handler(dispatcher, copies, get_copy_progress);
+  add_handler(dispatcher, copies, watch_copies);
+}
+
+}  // namespace tidemark

@@ -1,0 +1,79 @@
+#include "recovery/session_sender.h"
+
+namespace tidemark {
+namespace {
+
+constexpr uint64_t kPipelineBytes = 16 * kMebibyte;
+constexpr uint32_t kPipelineMessages = 32;
+constexpr uint64_t kMaximumInFlightBytes = 256 * kMebibyte;
+constexpr uint32_t kMaximumInFlightMessages = 2048;
+
+}  // namespace
+
+SessionSender::SessionSender(CopyContext& context, const std::string& backup, uint64_t session_id, Signal& changed)
+    : context_(context), backup_(backup), session_id_(session_id), changed_(changed) {}
+
+void SessionSender::fail(Error error) {
+  if (status_) status_ = std::unexpected(std::move(error));
+  changed_.notify_all();
+}
+
+bool SessionSender::has_room() const {
+  return in_flight_bytes_ < kPipelineBytes && in_flight_count_ < kPipelineMessages;
+}
+
+void SessionSender::send(pb::Replicate message, BufferChain payload, ReplyCallback on_reply) {
+  if (in_flight_bytes_ > kMaximumInFlightBytes || in_flight_count_ > kMaximumInFlightMessages) {
+    fail({ErrorCode::kUnavailable, fmt::format("the backup is in_flight_bytes={} behind", in_flight_bytes_)});
+  }
+  if (!status_) return;
+  message.set_stream_id(context_.identity.stream_id);
+  message.set_session_id(session_id_);
+  message.set_index(next_index_++);
+  calls_.spawn(call_backup(std::move(message), std::move(payload), std::move(on_reply)));
+}
+
+void SessionSender::send_overlay_update(const std::vector<OverlayWrite>& writes, uint64_t version, bool must_flush) {
+  pb::Replicate message;
+  pb::OverlayUpdate& update = *message.mutable_overlay_update();
+  update.set_version(version);
+  update.set_must_flush(must_flush);
+  BufferChain payload;
+  for (const OverlayWrite& write : writes) {
+    pb::OverlayUpdate::Write& entry = *update.add_writes();
+    *entry.mutable_overlay() = write.overlay_id;
+    *entry.mutable_extent() = to_proto(write.extent);
+    entry.set_is_zeros(write.data.empty());
+    if (!write.data.empty()) payload.push_back(write.data);
+  }
+  send(std::move(message), std::move(payload));
+}
+
+Task<> SessionSender::call_backup(pb::Replicate message, BufferChain payload, ReplyCallback on_reply) {
+  const uint64_t payload_bytes = get_total_size(payload);
+  in_flight_bytes_ += payload_bytes;
+  ++in_flight_count_;
+  const auto reply =
+      co_await context_.get_route(backup_, ChannelClass::kBulk).call(message, kCopyCallTimeout, std::move(payload));
+  const bool had_room = has_room();
+  in_flight_bytes_ -= payload_bytes;
+  --in_flight_count_;
+  if (!reply) {
+    fail(reply.error());
+    co_return;
+  }
+  if (status_ && on_reply) on_reply(*reply);
+  if (!had_room) changed_.notify_all();
+}
+
+Task<Status> SessionSender::wait_for_room() {
+  while (status_ && !has_room()) co_await changed_.wait();
+  co_return status_;
+}
+
+Task<Status> SessionSender::wait_until_acknowledged() {
+  co_await calls_.wait_until_empty();
+  co_return status_;
+}
+
+}  // namespace tidemark

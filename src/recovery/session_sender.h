@@ -1,0 +1,46 @@
+// A primary's end of one replication session: a bounded pipeline of ordered messages to one backup.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "recovery/copy_context.h"
+#include "recovery/copy_files.h"
+
+namespace tidemark {
+
+// The first error ends the session. Destruction abandons the messages in flight.
+class SessionSender {
+ public:
+  using ReplyCallback = std::function<void(const pb::Replicate::Reply&)>;
+
+  // `changed` is notified when the session fails, and when room in the pipeline becomes available.
+  SessionSender(CopyContext& context, const std::string& backup, uint64_t session_id, Signal& changed);
+
+  // Never waits. A caller that cannot wait for `has_room` fails the session when far too much is in flight.
+  void send(pb::Replicate message, BufferChain payload = {}, ReplyCallback on_reply = nullptr);
+  void send_overlay_update(const std::vector<OverlayWrite>& writes, uint64_t version, bool must_flush);
+
+  bool has_room() const;
+  Task<Status> wait_for_room();
+  Task<Status> wait_until_acknowledged();
+  const Status& get_status() const { return status_; }
+  void fail(Error error);
+
+ private:
+  Task<> call_backup(pb::Replicate message, BufferChain payload, ReplyCallback on_reply);
+
+  CopyContext& context_;
+  const std::string backup_;
+  const uint64_t session_id_;
+  Signal& changed_;
+  uint64_t next_index_ = 0;
+  uint64_t in_flight_bytes_ = 0;
+  uint32_t in_flight_count_ = 0;
+  Status status_;
+  TaskScope calls_;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,282 @@
+#include "recovery/stream_copy.h"
+
+#include "base/log.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Duration kPollInterval = 200ms;
+constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kReopenDelay = 500ms;
+// A backup takes over after this long without a message from a primary that fails the failure detector...
+constexpr Duration kDeadPrimaryTimeout = 250ms;
+// ...or from any primary.
+constexpr Duration kSilentPrimaryTimeout = 4s;
+// How long a backup must have been current before it replaces a primary that is running.
+constexpr Duration kHandoverDelay = 1s;
+
+}  // namespace
+
+StreamCopy::StreamCopy(CopyResources& resources, CopyIdentity identity, std::string directory)
+    : context_(resources, std::move(identity)), store_(context_, std::move(directory)) {
+  tasks_.spawn(run());
+}
+
+void StreamCopy::notify_environment_changed() {
+  context_.control_changed.notify_all();
+  context_.log_changed.notify_all();
+  if (const int64_t revision = context_.get_copy_set().revision; revision != reported_revision_) {
+    reported_revision_ = revision;
+    context_.report_state.mark_changed();
+  }
+}
+
+Result<Primary*> StreamCopy::find_primary() const {
+  if (primary_ && store_.is_ready()) return primary_.get();
+  return make_error(ErrorCode::kWrongNode, "appliance={} is not the reconciled primary of stream={}",
+                    context_.get_appliance_name(), format_id(context_.identity.stream_id));
+}
+
+void StreamCopy::end_roles() {
+  primary_.reset();
+  session_.reset();
+  context_.report_state.mark_changed();
+}
+
+Task<Status> StreamCopy::erase() {
+  tasks_.cancel_all();
+  end_roles();
+  return store_.erase();
+}
+
+Task<> StreamCopy::run() {
+  while (true) {
+    const Status status = co_await update_role();
+    const bool is_resolved = status || has_error_code(status, ErrorCode::kConflict);
+    context_.set_problem(problem_, is_resolved ? "" : status.error().message);
+    if (status) {
+      co_await wait_for_signal(context_.runtime, context_.control_changed, kPollInterval);
+    } else {
+      co_await sleep_for(context_.runtime, kRetryDelay);
+    }
+  }
+}
+
+Task<Status> StreamCopy::update_role() {
+  if (store_.is_closed()) CO_RETURN_IF_ERROR(co_await reopen_store());
+  const auto copy_set = context_.get_copy_set();
+  if (copy_set->view() > highest_view_) {
+    highest_view_ = copy_set->view();
+    last_contact_time_ = context_.get_time();
+  }
+  if (primary_) {
+    if (primary_->get_replicator().get_view() == copy_set->view()) co_return Status();
+    TIDEMARK_PROBE("copy_primary_deposed");
+    end_roles();
+  }
+  if (copy_set->view() < highest_view_) co_return Status();
+
+  std::optional<ViewProposal> proposal;
+  if (!contains_name(copy_set->in_sync(), context_.get_appliance_name())) {
+    proposal = propose_creation(context_, copy_set);
+  } else if (!is_reconciled()) {
+    CO_ASSIGN_OR_RETURN(proposal, co_await propose_reconciliation(context_, *copy_set, store_.get_progress()));
+  } else if (auto reason = find_takeover_reason(*copy_set)) {
+    TIDEMARK_PROBE("copy_backup_took_over");
+    proposal = propose_takeover(context_, *copy_set, std::move(*reason));
+  }
+  if (!proposal) co_return Status();
+  co_return co_await start_view(copy_set, std::move(*proposal));
+}
+
+Task<Status> StreamCopy::reopen_store() {
+  const auto lock = co_await role_mutex_.acquire();
+  const bool was_primary = primary_ != nullptr;
+  end_roles();
+  is_reconciled_ = false;
+  const auto copy_set = context_.get_copy_set();
+  for (const std::string& member : copy_set->in_sync()) {
+    if (!was_primary || member == context_.get_appliance_name()) continue;
+    // The poll lets the backup take over at once. Without it, the backup waits for kSilentPrimaryTimeout.
+    std::ignore = co_await poll_member(context_, member, copy_set->view());
+  }
+  co_await sleep_for(context_.runtime, std::max<Duration>(next_open_time_ - context_.get_time(), 0us));
+  next_open_time_ = context_.get_time() + kReopenDelay;
+  co_return co_await store_.open();
+}
+
+std::optional<std::string> StreamCopy::find_takeover_reason(const pb::CopySet& copy_set) const {
+  const std::string& primary = copy_set.primary();
+  const Duration silence = context_.get_time() - last_contact_time_;
+  if (primary == context_.get_appliance_name()) return "the start of its previous view was interrupted";
+  if (resigned_view_ == copy_set.view()) return fmt::format("appliance={} restarted or had a disk error", primary);
+  if (silence > kSilentPrimaryTimeout ||
+      (silence > kDeadPrimaryTimeout && !context_.appliance.membership.is_alive(primary))) {
+    return fmt::format("appliance={} is unreachable", primary);
+  }
+  if (!session_ || session_->get_view() != copy_set.view() || session_->get_current_duration() < kHandoverDelay ||
+      is_unfit_as_primary(context_, store_)) {
+    return std::nullopt;
+  }
+  if (session_->is_takeover_requested()) {
+    return fmt::format("the disk of appliance={} is full, stalled or damaged", primary);
+  }
+  const std::vector<std::string> placement = context_.list_placement();
+  if (std::ranges::find(placement, context_.get_appliance_name()) < std::ranges::find(placement, primary)) {
+    TIDEMARK_PROBE("copy_primary_role_handed_over");
+    return "it is the preferred primary";
+  }
+  return std::nullopt;
+}
+
+Task<Status> StreamCopy::start_view(Versioned<pb::CopySet> previous_set, ViewProposal proposal) {
+  const pb::CopySet& copy_set = proposal.copy_set;
+  const bool is_new_history = copy_set.history_id() != previous_set->history_id();
+  Transaction transaction{{previous_set.get_condition()}, {make_put(previous_set.key, copy_set)}};
+  add_lost_key_deletions(context_.appliance.mirror, context_.identity.stream_id, transaction);
+  if (is_new_history) {
+    const auto spec = context_.get_group_spec();
+    if (!spec.exists()) co_return Status();
+    transaction.conditions.push_back(spec.get_condition());
+    transaction.writes.push_back(make_delete(context_.get_checkpoint().key));
+  } else if (copy_set.in_sync_size() == 1) {
+    CO_RETURN_IF_ERROR(store_.check_ready());
+    transaction.writes.push_back(make_put(context_.get_checkpoint().key, store_.get_progress()));
+  }
+  CO_RETURN_IF_ERROR(co_await context_.appliance.mirror.commit(std::move(transaction)));
+
+  spdlog::info("view_started stream={} view={} members={} reason={}", format_id(context_.identity.stream_id),
+               copy_set.view(), fmt::join(copy_set.in_sync(), ","), proposal.reason);
+  if (previous_set.exists() && is_new_history) {
+    TIDEMARK_PROBE("copy_history_lost");
+    context_.record_event("history_lost",
+                          "the history is withdrawn and an initial copy starts, because " + proposal.reason);
+  } else if (previous_set.exists() && previous_set->primary() != copy_set.primary()) {
+    context_.record_event("primary_changed",
+                          fmt::format("appliance={} is the primary, because {}", copy_set.primary(), proposal.reason));
+  }
+  co_return co_await become_primary(copy_set, is_new_history);
+}
+
+Task<Status> StreamCopy::become_primary(pb::CopySet copy_set, bool is_new_history) {
+  const auto lock = co_await role_mutex_.acquire();
+  if (copy_set.view() < highest_view_) co_return Status();
+  highest_view_ = copy_set.view();
+  // The previous primary commits nothing from here on, and what it has committed is in this log.
+  end_roles();
+  CO_RETURN_IF_ERROR(co_await store_.drain());
+  if (is_new_history) {
+    is_reconciled_ = false;
+    CO_RETURN_IF_ERROR(co_await store_.erase());
+    CO_RETURN_IF_ERROR(co_await store_.finish_creation(copy_set.history_id()));
+  }
+  if (store_.get_exact_overlay_version() == 0) {
+    CO_RETURN_IF_ERROR(co_await store_.write_overlays({}, get_first_overlay_version(copy_set.view())));
+  }
+  CO_RETURN_IF_ERROR(co_await store_.store_state(copy_set.view()));
+  is_reconciled_ = true;
+  primary_ = std::make_unique<Primary>(context_, store_, maintenance_, copy_set);
+  co_return Status();
+}
+
+Task<ReplyResult<pb::StartSession>> StreamCopy::start_session(pb::StartSession request) {
+  co_return co_await run_in_scope(tasks_, become_backup(std::move(request)));
+}
+
+Task<ReplyResult<pb::StartSession>> StreamCopy::become_backup(pb::StartSession request) {
+  CO_ASSIGN_OR_RETURN(const auto lock, co_await run_with_timeout(context_.runtime, kHandlerTimeout, lock_roles()));
+  const bool is_same_view = session_ && session_->get_view() == request.view();
+  if (is_same_view && session_->get_session_number() == request.session_number()) co_return session_->get_start_reply();
+  if (request.view() < std::max(highest_view_, context_.get_copy_set()->view()) ||
+      (is_same_view && request.session_number() < session_->get_session_number())) {
+    TIDEMARK_PROBE("copy_stale_session_refused");
+    co_return make_error(ErrorCode::kStaleEpoch, "session_number={} of view={} is superseded", request.session_number(),
+                         request.view());
+  }
+  highest_view_ = request.view();
+  last_contact_time_ = context_.get_time();
+  end_roles();
+  CO_RETURN_IF_ERROR(co_await store_.drain());
+  session_ = std::make_unique<BackupSession>(context_, store_, maintenance_, is_reconciled_, request);
+  co_return session_->get_start_reply();
+}
+
+Task<Result<Semaphore::Reservation>> StreamCopy::lock_roles() { co_return co_await role_mutex_.acquire(); }
+
+Task<ReplyResult<pb::Replicate>> StreamCopy::replicate(pb::Replicate request, Buffer payload) {
+  if (!session_ || session_->get_start_reply().session_id() != request.session_id()) {
+    co_return make_error(ErrorCode::kUnavailable, "the session has ended on appliance={}",
+                         context_.get_appliance_name());
+  }
+  last_contact_time_ = context_.get_time();
+  co_return co_await session_->replicate(std::move(request), std::move(payload));
+}
+
+Task<Result<Buffer>> StreamCopy::query(pb::QueryCopy request) {
+  const bool is_current = session_ && session_->is_current() && session_->get_view() == request.view();
+  const bool may_answer = request.has_list_overlay_extents() || (request.view() == 0 ? is_reconciled() : is_current);
+  if (!may_answer || store_.get_progress().history_id() != request.history_id()) {
+    co_return make_error(ErrorCode::kUnavailable, "the copy on appliance={} is not current",
+                         context_.get_appliance_name());
+  }
+  co_return co_await run_in_scope(tasks_, store_.run_query(std::move(request)));
+}
+
+ReplyResult<pb::GetCopyProgress> StreamCopy::get_progress(const pb::GetCopyProgress& request) {
+  const auto copy_set = context_.get_copy_set();
+  if (request.view() == copy_set->view() && request.sender() == copy_set->primary()) {
+    resigned_view_ = request.view();
+    context_.control_changed.notify_all();
+  }
+  if (store_.is_closed()) {
+    return make_error(ErrorCode::kUnavailable, "the copy on appliance={} is not open", context_.get_appliance_name());
+  }
+  pb::GetCopyProgress::Reply reply;
+  *reply.mutable_progress() = store_.get_progress();
+  reply.set_is_reconciled(is_reconciled());
+  return reply;
+}
+
+std::string StreamCopy::describe_problem(const pb::CopySet& copy_set) const {
+  if (!problem_.empty()) return problem_;
+  if (store_.is_closed()) return store_.check_ready().error().message;
+  if (store_.get_damage()) return store_.get_damage()->message;
+  if (context_.resources.is_disk_full) {
+    return fmt::format("the disk is full, with {} available",
+                       format_size(context_.resources.disk_space.available_bytes));
+  }
+  if (!maintenance_.get_problem().empty()) return maintenance_.get_problem();
+  if (primary_) return primary_->get_problem();
+  if (session_ && session_->get_view() == copy_set.view()) return session_->describe_problem();
+  if (copy_set.view() == 0) return "the stream is being created";
+  return fmt::format("waiting for the primary copy on appliance={}", copy_set.primary());
+}
+
+pb::WatchCopies::Reply::Copy StreamCopy::build_report(Gsn first_range_end) {
+  const auto copy_set = context_.get_copy_set();
+  pb::WatchCopies::Reply::Copy report;
+  report.set_stream_id(context_.identity.stream_id);
+  report.set_view(primary_ ? primary_->get_replicator().get_view() : copy_set->view());
+  report.set_history_id(store_.get_progress().history_id());
+  report.set_problem(describe_problem(*copy_set));
+  report.set_repair_count(maintenance_.get_repair_count());
+  if (!store_.is_ready()) return report;
+
+  report.set_is_in_sync(is_reconciled() && contains_name(copy_set->in_sync(), context_.get_appliance_name()) &&
+                        !store_.get_damage() && !store_.has_repair_request());
+  if (primary_ && primary_->get_replicator().is_established()) {
+    *report.mutable_summary() = primary_->get_replicator().copy_committed_summary(first_range_end);
+  }
+  const JournalUsage usage = store_.get_files().get_journal().get_usage();
+  report.set_log_bytes(usage.log_bytes);
+  report.set_replica_bytes(usage.replica_bytes);
+  report.set_pin_bytes(usage.pin_bytes + store_.get_files().get_overlay_bytes());
+  for (const TrimCandidate& candidate : usage.candidates) {
+    pb::WatchCopies::Reply::TrimCandidate& entry = *report.add_candidates();
+    *entry.mutable_last_gsn() = to_proto(candidate.last_gsn);
+    entry.set_bytes(candidate.bytes);
+  }
+  return report;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,67 @@
+// One copy of one stream on this appliance, in whichever role the stream's copy set gives it.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "recovery/backup_session.h"
+#include "recovery/primary.h"
+#include "recovery/view_election.h"
+
+namespace tidemark {
+
+// A copy is *reconciled* once it has been the primary or a current backup, until its process or its disk fails. A
+// reconciled member of the in-sync set holds everything that is committed.
+class StreamCopy {
+ public:
+  StreamCopy(CopyResources& resources, CopyIdentity identity, std::string directory);
+
+  const CopyIdentity& get_identity() const { return context_.identity; }
+  // Call this after a change of the mirror, of an appliance's liveness or of the free space.
+  void notify_environment_changed();
+  // kWrongNode in any other role. The pointer is valid until the caller suspends.
+  Result<Primary*> find_primary() const;
+
+  // The copy may be destroyed during these calls.
+  Task<ReplyResult<pb::StartSession>> start_session(pb::StartSession request);
+  Task<ReplyResult<pb::Replicate>> replicate(pb::Replicate request, Buffer payload);
+  Task<Result<Buffer>> query(pb::QueryCopy request);
+  ReplyResult<pb::GetCopyProgress> get_progress(const pb::GetCopyProgress& request);
+
+  // The summary omits the ranges that end below `first_range_end`.
+  pb::WatchCopies::Reply::Copy build_report(Gsn first_range_end);
+
+  // Ends every role and deletes the data. Afterwards no job uses the directory, and only destruction is allowed.
+  Task<Status> erase();
+
+ private:
+  bool is_reconciled() const { return is_reconciled_ && store_.is_ready(); }
+  Task<Result<Semaphore::Reservation>> lock_roles();
+  void end_roles();
+  Task<> run();
+  Task<Status> update_role();
+  Task<Status> reopen_store();
+  std::optional<std::string> find_takeover_reason(const pb::CopySet& copy_set) const;
+  Task<Status> start_view(Versioned<pb::CopySet> previous_set, ViewProposal proposal);
+  Task<Status> become_primary(pb::CopySet copy_set, bool is_new_history);
+  Task<ReplyResult<pb::StartSession>> become_backup(pb::StartSession request);
+  std::string describe_problem(const pb::CopySet& copy_set) const;
+
+  CopyContext context_;
+  CopyStore store_;
+  CopyMaintenance maintenance_{context_, store_};
+  bool is_reconciled_ = false;
+  uint64_t highest_view_ = 0;        // Seen in the mirror or in a session.
+  uint64_t resigned_view_ = 0;       // Its primary has restarted or failed.
+  MonotonicTime last_contact_time_;  // With the primary of `highest_view_`.
+  MonotonicTime next_open_time_;
+  int64_t reported_revision_ = 0;  // Of the copy set.
+  std::string problem_;
+  Semaphore role_mutex_;
+  std::unique_ptr<Primary> primary_;
+  std::unique_ptr<BackupSession> session_;
+  TaskScope tasks_;
+};
+
+}  // namespace tidemark
