@@ -1,0 +1,147 @@
+#include <gmock/gmock.h>
+
+#include "base/units.h"
+#include "io/channel_framing.h"
+#include "io/tls_stream.h"
+#include "support/system_runtime_fixture.h"
+
+namespace tidemark {
+namespace {
+
+using testing::HasSubstr;
+
+Buffer create_message(size_t size) {
+  Buffer message = Buffer::allocate(size);
+  for (size_t index = 0; index < size; ++index) message.data()[index] = (index + size) % 251;
+  return message;
+}
+
+// The server echoes every message.
+class SystemNetworkTest : public SystemRuntimeFixture {
+ protected:
+  void SetUp() override {
+    SystemRuntimeFixture::SetUp();
+    listener = get_value(runtime->get_network().listen(address, [this](std::unique_ptr<Channel> channel) {
+      channel->start([pointer = channel.get()](Buffer message) { pointer->send({std::move(message)}); },
+                     [this](const Error& error) { server_error = error; });
+      accepted_channels.push_back(std::move(channel));
+    }));
+  }
+
+  Result<std::unique_ptr<Channel>> connect_channel(ChannelClass channel_class = ChannelClass::kControl) {
+    return run_task(runtime->get_network().connect(address, channel_class));
+  }
+
+  std::unique_ptr<TlsStream> connect_stream(const TlsCredentials& credentials) {
+    auto stream = std::make_unique<TlsStream>(connect_socket(address));
+    get_value(run_task(stream->run_client_handshake(credentials, std::nullopt)));
+    return stream;
+  }
+
+  std::unique_ptr<TlsStream> connect_after_preamble(const TlsCredentials& credentials) {
+    auto stream = connect_stream(credentials);
+    get_value(run_task(write_preamble(*stream, ChannelClass::kBulk)));
+    get_value(run_task(read_preamble(*stream)));
+    return stream;
+  }
+
+  const std::string address = find_free_address();
+  std::unique_ptr<Listener> listener;
+  std::vector<std::unique_ptr<Channel>> accepted_channels;
+  std::optional<Error> server_error;
+};
+
+class ChannelClassTest : public SystemNetworkTest, public testing::WithParamInterface<ChannelClass> {};
+
+INSTANTIATE_TEST_SUITE_P(AllClasses, ChannelClassTest, testing::Values(ChannelClass::kControl, ChannelClass::kBulk));
+
+TEST_P(ChannelClassTest, DeliversMessagesOfEverySizeInOrder) {
+  std::vector<size_t> sizes = {0, 1, 16380, 16384, 16385, 300'000, kMaximumMessageBytes};
+  for (size_t size = 0; size < 3000; ++size) sizes.push_back(size);
+  const auto channel = get_value(connect_channel(GetParam()));
+  std::vector<Buffer> replies;
+  channel->start([&](Buffer message) { replies.push_back(std::move(message)); },
+                 [](const Error& error) { FAIL() << error.message; });
+  for (const size_t size : sizes) {
+    const Buffer message = create_message(size);
+    channel->send({message.get_slice(0, size / 3), message.get_suffix(size / 3)});
+  }
+  ASSERT_TRUE(run_until([&] { return replies.size() == sizes.size(); }));
+  for (size_t index = 0; index < sizes.size(); ++index) {
+    ASSERT_TRUE(std::ranges::equal(replies[index].get_span(), create_message(sizes[index]).get_span())) << index;
+  }
+}
+
+TEST_P(ChannelClassTest, DestructionInsideACallbackEndsCallbacksAndClosesThePeer) {
+  auto channel = get_value(connect_channel(GetParam()));
+  int message_count = 0;
+  channel->start(
+      [&](const Buffer&) {
+        channel.reset();
+        ++message_count;
+      },
+      [](const Error& error) { FAIL() << error.message; });
+  for (int index = 0; index < 10; ++index) channel->send({create_message(10)});
+  ASSERT_TRUE(run_until([&] { return server_error.has_value(); }));
+  EXPECT_EQ(server_error->code, ErrorCode::kUnavailable);
+  EXPECT_EQ(message_count, 1);
+}
+
+TEST_F(SystemNetworkTest, IdentifiesThePeerByItsCertificate) {
+  const auto stream = connect_after_preamble(get_value(TlsCredentials::load(issue_certificate("splitter", "host7"))));
+  ASSERT_EQ(accepted_channels.size(), 1U);
+  EXPECT_EQ(accepted_channels[0]->get_peer().role, Role::kSplitter);
+  EXPECT_EQ(accepted_channels[0]->get_peer().name, "host7");
+}
+
+TEST_F(SystemNetworkTest, RefusesForeignExpiredAndRolelessClients) {
+  const TlsFiles expired = issue_certificate("appliance", "expired", 1s);
+  const WallTime expiry_time = get_value(TlsCredentials::load(expired)).get_expiry_time();
+  ASSERT_TRUE(run_until([&] { return runtime->get_wall_time() > expiry_time + 1s; }));
+  for (const TlsFiles& files : {issue_certificate("appliance", "foreign", 1h, "other-authority"), expired,
+                                issue_certificate("etcd", "member")}) {
+    const auto stream = connect_stream(get_value(TlsCredentials::load(files)));
+    std::ignore = run_task(write_preamble(*stream, ChannelClass::kControl));
+    EXPECT_FALSE(run_task(read_preamble(*stream))) << files.certificate_path;
+  }
+  EXPECT_TRUE(accepted_channels.empty());
+}
+
+TEST_F(SystemNetworkTest, RefusesAServerWithoutTheApplianceRole) {
+  issue_certificate("splitter", "node");
+  ASSERT_TRUE(runtime->get_credentials().reload());
+  EXPECT_THAT(connect_channel().error().message, HasSubstr("expected appliance"));
+}
+
+TEST_F(SystemNetworkTest, AnswersAnIncompatibleVersionWithItsOwnAndCloses) {
+  const auto stream = connect_stream(runtime->get_credentials());
+  ASSERT_TRUE(run_task(write_bytes(*stream, to_bytes({"TIDEMARK\xff\x7f\0\0", 12}))));
+  EXPECT_TRUE(run_task(read_preamble(*stream)));
+  EXPECT_EQ(read_until_closed(*stream), "");
+  EXPECT_TRUE(accepted_channels.empty());
+}
+
+TEST_F(SystemNetworkTest, ClosesOnAnOversizedMessage) {
+  const auto stream = connect_after_preamble(runtime->get_credentials());
+  ASSERT_TRUE(run_task(write_bytes(*stream, to_bytes("\xff\xff\xff\xff"))));
+  EXPECT_EQ(read_until_closed(*stream), "");
+  EXPECT_EQ(server_error->code, ErrorCode::kLimitExceeded);
+}
+
+TEST_F(SystemNetworkTest, ClosesWhenThePeerStopsReading) {
+  const auto stream = connect_after_preamble(runtime->get_credentials());
+  const Buffer message = Buffer::allocate_zeros(32 * kMebibyte);
+  for (int index = 0; index < 64; ++index) accepted_channels.at(0)->send({message});
+  ASSERT_TRUE(run_until([&] { return server_error.has_value(); }));
+  EXPECT_EQ(server_error->code, ErrorCode::kLimitExceeded);
+}
+
+TEST_F(SystemNetworkTest, ReportsUnusableAddresses) {
+  EXPECT_THAT(runtime->get_network().listen(address, nullptr).error().message, HasSubstr("in use"));
+  EXPECT_TRUE(has_error_code(runtime->get_network().listen("localhost", nullptr), ErrorCode::kInvalidArgument));
+  listener.reset();
+  EXPECT_TRUE(has_error_code(connect_channel(), ErrorCode::kUnavailable));
+}
+
+}  // namespace
+}  // namespace tidemark
