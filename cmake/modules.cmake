@@ -29,3 +29,15 @@ function(add_message_library target)
   target_include_directories(${target} SYSTEM PUBLIC ${output_directory})
   target_link_libraries(${target} PUBLIC protobuf::libprotobuf)
 endfunction()
+
+# Adds the files of web/ to `target`.
+function(embed_web_assets target)
+  set(script ${PROJECT_SOURCE_DIR}/cmake/embed_files.cmake)
+  set(output ${PROJECT_BINARY_DIR}/generated/web_assets.cc)
+  file(GLOB assets CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/web/*)
+  add_custom_command(
+    OUTPUT ${output}
+    COMMAND ${CMAKE_COMMAND} -DDIRECTORY=${PROJECT_SOURCE_DIR}/web -DOUTPUT=${output} -P ${script}
+    DEPENDS ${script} ${assets})
+  target_sources(${target} PRIVATE ${output})
+endfunction()

@@ -1,13 +1,13 @@
 // The client of the admin API. Use it on the thread that created it.
 #pragma once
 
-#include <list>
 #include <memory>
 #include <string>
 #include <vector>
 
+#include "api/connection_race.h"
 #include "config/node_config.h"
-#include "control/admin_service.h"
+#include "control/admin_request.h"
 #include "io/http_client.h"
 
 namespace tidemark {
@@ -34,9 +34,21 @@ class AdminClient {
   SystemRuntime& get_runtime() { return *runtime_; }
 
  private:
+  struct Endpoint {
+    Site site;
+    std::unique_ptr<HttpClient> server;
+  };
+  enum class SiteSelection : uint8_t { kPreferred, kOnly };
+
   AdminClient() = default;
 
+  Task<Result<Json>> query_both_sites(const AdminOperation& operation, HttpRequest request);
+  Task<Result<Json>> send_request(HttpRequest request, Site site, SiteSelection selection);
+  std::vector<RaceCandidate> list_candidates(Site site, SiteSelection selection) const;
+  bool has_endpoints(Site site) const;
+
   std::unique_ptr<SystemRuntime> runtime_;
+  std::vector<Endpoint> endpoints_;
 };
 
 }  // namespace tidemark

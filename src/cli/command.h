@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "control/admin_service.h"
+#include "control/admin_request.h"
 
 namespace tidemark::cli {
 
@@ -25,10 +25,12 @@ struct Parameter {
   std::string value_name;            // For help. Defaults to the name of `type`.
   std::vector<std::string> choices;  // If not empty, the only valid values.
   bool is_required = false;
-  bool is_repeated = false;
+  bool is_repeated = false;  // A repeated positional argument is the last one, and takes everything after "--".
 };
 
-// The validated arguments of one run, by Parameter::name. Every command also has the flag "--json".
+Status validate_value(const Parameter& parameter, const std::string& value);
+
+// The validated arguments of one run, by Parameter::name.
 class Arguments {
  public:
   void set_values(const std::string& name, std::vector<std::string> values) { values_[name] = std::move(values); }
@@ -69,5 +71,8 @@ struct Command {
 };
 
 using CommandList = std::vector<Command>;
+
+// Returns the command's parameters and the flags that every command has: --json and --help.
+std::vector<Parameter> list_parameters(const Command& command);
 
 }  // namespace tidemark::cli

@@ -4,12 +4,14 @@
 #include <string>
 #include <vector>
 
-#include "control/admin_service.h"
+#include "control/admin_request.h"
 
 namespace tidemark::cli {
 
-// Formats `value` according to the unit in `field_name` (_bytes, _bytes_per_second, _seconds). Null is "-", and control
-// characters are replaced, so that no value can send escape sequences to the terminal.
+// Keeps line feeds. Text from other nodes passes through this, so that it cannot send escape sequences to a terminal.
+std::string replace_control_characters(std::string text);
+
+// Formats `value` on one line, according to the unit in `field_name` (bytes, bytes_per_second, seconds). Null is "-".
 std::string format_value(const std::string& field_name, const Json& value);
 
 // Formats an array of objects, with one column for each of `field_names` that any row has. If `field_names` is empty,

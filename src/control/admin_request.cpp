@@ -7,10 +7,12 @@
 namespace tidemark {
 namespace {
 
-struct ArgumentSpec {
-  bool is_optional = false;
-  bool is_list = false;
-};
+bool has_expected_type(const Json& value, const ArgumentSpec& spec) {
+  if (!spec.is_list) return value.is_string();
+  return value.is_array() && std::ranges::all_of(value, [](const Json& element) { return element.is_string(); });
+}
+
+}  // namespace
 
 std::map<std::string, ArgumentSpec> list_argument_specs(const AdminOperation& operation) {
   std::map<std::string, ArgumentSpec> specs;
@@ -24,13 +26,6 @@ std::map<std::string, ArgumentSpec> list_argument_specs(const AdminOperation& op
   }
   return specs;
 }
-
-bool has_expected_type(const Json& value, const ArgumentSpec& spec) {
-  if (!spec.is_list) return value.is_string();
-  return value.is_array() && std::ranges::all_of(value, [](const Json& element) { return element.is_string(); });
-}
-
-}  // namespace
 
 std::optional<std::string> AdminRequest::find_argument(const std::string& name) const {
   const auto value = arguments.find(name);

@@ -1,6 +1,7 @@
 // An admin operation's arguments, and the JSON helpers for its arguments and result.
 #pragma once
 
+#include <map>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <string>
@@ -25,6 +26,14 @@ struct AdminRequest {
   Json arguments = Json::object();
   std::string principal;  // The caller's certificate name. The transport has checked its role.
 };
+
+struct ArgumentSpec {
+  bool is_optional = false;
+  bool is_list = false;
+};
+
+// Returns the arguments of `operation` by name, path placeholders included.
+std::map<std::string, ArgumentSpec> list_argument_specs(const AdminOperation& operation);
 
 // Checks the arguments against the operation's row, and returns that row.
 Result<const AdminOperation*> validate_admin_request(const AdminRequest& request);

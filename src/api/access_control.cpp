@@ -1,0 +1,105 @@
+#include "api/access_control.h"
+
+#include <openssl/rand.h>
+#include <openssl/sha.h>
+
+#include <array>
+
+#include "io/tls_credentials.h"
+
+namespace tidemark {
+namespace {
+
+std::string get_header(const HttpRequest& request, const std::string& name) {
+  const auto header = request.headers.find(name);
+  return header == request.headers.end() ? "" : header->second;
+}
+
+std::string generate_secret() {
+  std::array<uint8_t, 24> bytes{};
+  TIDEMARK_CHECK(RAND_bytes(bytes.data(), bytes.size()) == 1, "the system's random generator failed");
+  return fmt::format("{:02x}", fmt::join(bytes, ""));
+}
+
+std::string compute_digest(const std::string& secret) {
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(to_bytes(secret).data(), secret.size(), digest.data());
+  return std::string(to_text(digest));
+}
+
+}  // namespace
+
+AccessControl::AccessControl(Runtime& runtime, const std::string& appliance_name)
+    : runtime_(runtime), cookie_name_("__Host-tidemark-" + appliance_name) {}
+
+std::optional<PeerIdentity> AccessControl::authenticate_request(const HttpRequest& request) const {
+  return request.peer ? request.peer : find_grant(sessions_, get_session_secret(request));
+}
+
+std::string AccessControl::create_login_token(PeerIdentity identity) {
+  return add_grant(logins_, std::move(identity), kLoginLifetime);
+}
+
+std::optional<std::string> AccessControl::start_session(const std::string& login_token) {
+  const std::optional<PeerIdentity> identity = find_grant(logins_, login_token);
+  if (!identity) return std::nullopt;
+  logins_.erase(compute_digest(login_token));
+  return format_cookie(add_grant(sessions_, *identity, kSessionLifetime), kSessionLifetime);
+}
+
+std::string AccessControl::end_session(const HttpRequest& request) {
+  sessions_.erase(compute_digest(get_session_secret(request)));
+  return format_cookie("", 0s);
+}
+
+std::string AccessControl::add_grant(GrantTable& table, PeerIdentity identity, Duration lifetime) {
+  size_t grant_count = 0;
+  auto oldest = table.end();
+  for (auto entry = table.begin(); entry != table.end(); ++entry) {
+    if (entry->second.identity.role != identity.role) continue;
+    if (grant_count++ == 0 || entry->second.expiry_time < oldest->second.expiry_time) oldest = entry;
+  }
+  if (grant_count >= kMaximumGrantCount) table.erase(oldest);
+  std::string secret = generate_secret();
+  table[compute_digest(secret)] = {std::move(identity), runtime_.get_monotonic_time() + lifetime};
+  return secret;
+}
+
+std::optional<PeerIdentity> AccessControl::find_grant(const GrantTable& table, const std::string& secret) const {
+  const auto entry = table.find(compute_digest(secret));
+  if (entry == table.end() || entry->second.expiry_time <= runtime_.get_monotonic_time()) return std::nullopt;
+  return entry->second.identity;
+}
+
+std::string AccessControl::get_session_secret(const HttpRequest& request) const {
+  const std::string cookies = "; " + get_header(request, "cookie");
+  const std::string prefix = fmt::format("; {}=", cookie_name_);
+  const size_t prefix_offset = cookies.find(prefix);
+  if (prefix_offset == std::string::npos) return "";
+  const size_t start = prefix_offset + prefix.size();
+  return cookies.substr(start, cookies.find(';', start) - start);
+}
+
+std::string AccessControl::format_cookie(const std::string& secret, Duration lifetime) const {
+  return fmt::format("{}={}; Max-Age={}; Path=/; Secure; HttpOnly; SameSite=Lax", cookie_name_, secret, lifetime / 1s);
+}
+
+Status check_role(const PeerIdentity& identity, Role required_role) {
+  if (identity.role == Role::kAdmin || identity.role == required_role) return {};
+  return make_error(ErrorCode::kPermissionDenied, "\"{}\" has the {} role, and this request needs the {} role",
+                    identity.name, get_role_name(identity.role),
+                    required_role == Role::kAdmin ? "admin" : "viewer or admin");
+}
+
+Status check_request_origin(const HttpRequest& request) {
+  // Browsers send Origin with every request other than GET. Programs, which have a certificate, need not.
+  const bool is_from_program = request.peer && !request.headers.contains("origin");
+  if (request.method == "GET" || is_from_program || get_header(request, "origin") == get_server_origin(request)) {
+    return {};
+  }
+  return make_error(ErrorCode::kPermissionDenied, "the Origin header must be {}", get_server_origin(request));
+}
+
+std::string get_server_origin(const HttpRequest& request) { return "https://" + get_header(request, "host"); }
+
+}  // namespace tidemark

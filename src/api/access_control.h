@@ -1,0 +1,60 @@
+// Decides who sent an HTTP request, and whether they may. Use it on the runtime's thread only.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "io/http_message.h"
+#include "io/runtime.h"
+
+namespace tidemark {
+
+// A caller is identified by a client certificate or, in a browser, by a session cookie. A certificate holder creates a
+// single-use login token, which a browser exchanges for a session. Both are kept only in this process's memory.
+class AccessControl {
+ public:
+  static constexpr Duration kLoginLifetime = 1h;
+  static constexpr Duration kSessionLifetime = 12h;
+  // Per role, for tokens and for sessions. A further one replaces the oldest.
+  static constexpr size_t kMaximumGrantCount = 256;
+
+  // Cookies ignore ports, so `appliance_name` separates the sessions of appliances on one machine.
+  AccessControl(Runtime& runtime, const std::string& appliance_name);
+
+  // Returns nullopt if the request has neither a certificate nor a current session.
+  std::optional<PeerIdentity> authenticate_request(const HttpRequest& request) const;
+
+  std::string create_login_token(PeerIdentity identity);
+  // These return the value of a Set-Cookie header. An unknown, used or expired `login_token` gives nullopt.
+  std::optional<std::string> start_session(const std::string& login_token);
+  std::string end_session(const HttpRequest& request);
+
+ private:
+  struct Grant {
+    PeerIdentity identity;
+    MonotonicTime expiry_time;
+  };
+  // Keyed by the SHA-256 digest of the secret, so that the time of a lookup reveals nothing about a secret.
+  using GrantTable = std::map<std::string, Grant>;
+
+  std::string add_grant(GrantTable& table, PeerIdentity identity, Duration lifetime);
+  std::optional<PeerIdentity> find_grant(const GrantTable& table, const std::string& secret) const;
+  std::string get_session_secret(const HttpRequest& request) const;
+  std::string format_cookie(const std::string& secret, Duration lifetime) const;
+
+  Runtime& runtime_;
+  std::string cookie_name_;
+  GrantTable logins_;
+  GrantTable sessions_;
+};
+
+// Only administrators and viewers have access. `required_role` is kAdmin or kViewer.
+Status check_role(const PeerIdentity& identity, Role required_role);
+
+// Refuses a request other than GET that a browser may have sent for another site (cross-site request forgery).
+Status check_request_origin(const HttpRequest& request);
+
+// Returns "https://" and the Host header.
+std::string get_server_origin(const HttpRequest& request);
+
+}  // namespace tidemark

@@ -1,0 +1,156 @@
+#include "api/admin_client.h"
+
+#include "api/http_mapping.h"
+#include "api/status_merge.h"
+#include "api/status_warnings.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Duration kNextEndpointDelay = 100ms;
+constexpr Duration kOtherSiteDelay = 1s;
+constexpr Duration kConnectTimeout = 8s;
+constexpr Duration kSecondSiteTimeout = 1s;
+constexpr Duration kProbeInterval = 1s;
+// After a failed probe a GET request moves to another appliance, but the outcome of any other request is lost.
+constexpr Duration kReadProbeTimeout = 3s;
+constexpr Duration kWriteProbeTimeout = 20s;
+
+// Operations have no time limit, so a second connection tells a slow operation from a suspended or cut-off appliance.
+Task<Result<HttpResponse>> wait_for_server_failure(Runtime& runtime, HttpClient& server, Duration probe_timeout) {
+  while (true) {
+    co_await sleep_for(runtime, kProbeInterval);
+    const auto probe = co_await run_with_timeout(runtime, probe_timeout, server.send_request({.target = "/healthz"}));
+    if (has_error_code(probe, ErrorCode::kTimeout)) {
+      co_return make_error(ErrorCode::kUnavailable, "no answer to a health check in {}",
+                           format_duration(probe_timeout));
+    }
+  }
+}
+
+struct SiteAnswers {
+  std::optional<Result<Json>> source;
+  std::optional<Result<Json>> recovery;
+  Signal changed;
+};
+
+Task<> store_answer(Task<Result<Json>> query, std::optional<Result<Json>>& answer, Signal& changed) {
+  answer = co_await std::move(query);
+  changed.notify_all();
+}
+
+bool is_success(const std::optional<Result<Json>>& answer) { return answer && answer->has_value(); }
+
+// The recovery site owns the definition of groups.
+bool is_unknown_group(const SiteAnswers& answers) {
+  return answers.recovery && has_error_code(*answers.recovery, ErrorCode::kNotFound);
+}
+
+bool is_conclusive(const SiteAnswers& answers) {
+  return (answers.source && answers.recovery) || is_unknown_group(answers) ||
+         (is_success(answers.recovery) && is_recovery_status_authoritative(**answers.recovery));
+}
+
+Result<Json> combine_answers(const AdminOperation& operation, const SiteAnswers& answers) {
+  if (is_unknown_group(answers)) return *answers.recovery;
+  const bool has_source = is_success(answers.source);
+  if (has_source && is_success(answers.recovery)) {
+    return operation.name == "group.list" ? merge_group_lists(**answers.source, **answers.recovery)
+                                          : merge_group_status(**answers.source, **answers.recovery);
+  }
+  Result<Json> result = has_source ? *answers.source : *answers.recovery;
+  if (result && !is_recovery_status_authoritative(*result)) {
+    add_warning(*result, fmt::format("the {} site did not answer; this is the other site's view",
+                                     get_site_name(has_source ? Site::kRecovery : Site::kSource)));
+  }
+  return result;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<AdminClient>> AdminClient::create(const ClientConfig& config) {
+  std::unique_ptr<AdminClient> client(new AdminClient);
+  ASSIGN_OR_RETURN(client->runtime_, SystemRuntime::create(config.tls));
+  for (const Site site : {Site::kSource, Site::kRecovery}) {
+    for (const std::string& address : site == Site::kSource ? config.source_endpoints : config.recovery_endpoints) {
+      client->endpoints_.push_back({site, std::make_unique<HttpClient>(*client->runtime_, address)});
+    }
+  }
+  return client;
+}
+
+Task<Result<Json>> AdminClient::execute(std::string operation_name, Json arguments) {
+  const AdminOperation* operation = find_admin_operation(operation_name);
+  TIDEMARK_CHECK(operation != nullptr, "unknown operation={}", operation_name);
+  if (arguments.is_null()) arguments = Json::object();
+  const Site site = operation->site.value_or(arguments.value("site", "") == "source" ? Site::kSource : Site::kRecovery);
+  const bool asks_both_sites = has_status_warnings(*operation) && !arguments.contains("site") &&
+                               has_endpoints(Site::kSource) && has_endpoints(Site::kRecovery);
+  CO_ASSIGN_OR_RETURN(HttpRequest request, encode_admin_request(*operation, std::move(arguments)));
+  Result<Json> result = co_await (asks_both_sites ? query_both_sites(*operation, std::move(request))
+                                                  : send_request(std::move(request), site, SiteSelection::kPreferred));
+  if (result && has_status_warnings(*operation)) {
+    add_expiry_warning(*result, "this client", runtime_->get_credentials().get_expiry_time(),
+                       runtime_->get_wall_time());
+  }
+  co_return result;
+}
+
+Task<Result<Json>> AdminClient::create_dashboard_link(Site site, bool is_read_only) {
+  return send_request(
+      {.method = "POST", .target = "/v1/login-links", .body = serialize_json({{"read_only", is_read_only}})}, site,
+      SiteSelection::kPreferred);
+}
+
+Task<Result<Json>> AdminClient::query_both_sites(const AdminOperation& operation, HttpRequest request) {
+  SiteAnswers answers;
+  TaskScope queries;
+  queries.spawn(
+      store_answer(send_request(request, Site::kSource, SiteSelection::kOnly), answers.source, answers.changed));
+  queries.spawn(
+      store_answer(send_request(request, Site::kRecovery, SiteSelection::kOnly), answers.recovery, answers.changed));
+  while (!is_conclusive(answers) && !is_success(answers.source) && !is_success(answers.recovery)) {
+    co_await answers.changed.wait();
+  }
+  co_await wait_until(*runtime_, answers.changed, kSecondSiteTimeout, [&answers] { return is_conclusive(answers); });
+  co_return combine_answers(operation, answers);
+}
+
+Task<Result<Json>> AdminClient::send_request(HttpRequest request, Site site, SiteSelection selection) {
+  const bool is_repeatable = request.method == "GET";
+  std::vector<RaceCandidate> candidates = list_candidates(site, selection);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const RaceWinner winner, co_await race_connections(*runtime_, candidates, kConnectTimeout));
+    const Result<HttpResponse> response = co_await wait_for_first(
+        winner.connection->send_request(request),
+        wait_for_server_failure(*runtime_, *winner.server, is_repeatable ? kReadProbeTimeout : kWriteProbeTimeout));
+    if (response) co_return decode_result(*response);
+    // In TLS 1.3, the refusal of a client certificate arrives after the handshake, in place of the response.
+    if (response.error().code != ErrorCode::kUnavailable) co_return std::unexpected(response.error());
+    std::erase_if(candidates, [&winner](const RaceCandidate& candidate) { return candidate.server == winner.server; });
+    if (is_repeatable && !candidates.empty()) continue;
+    co_return make_error(ErrorCode::kUnavailable, "the appliance at {} was lost during the request ({}){}",
+                         winner.server->get_address(), response.error().message,
+                         is_repeatable ? ""
+                                       : "; the outcome is unknown, so check `tidemark group status` and `tidemark "
+                                         "event list` before you repeat the command");
+  }
+}
+
+std::vector<RaceCandidate> AdminClient::list_candidates(Site site, SiteSelection selection) const {
+  std::vector<RaceCandidate> candidates;
+  for (const Endpoint& endpoint : endpoints_) {
+    if (endpoint.site == site) candidates.push_back({endpoint.server.get(), kNextEndpointDelay});
+  }
+  if (selection == SiteSelection::kOnly) return candidates;
+  Duration start_delay = kOtherSiteDelay;
+  for (const Endpoint& endpoint : endpoints_) {
+    if (endpoint.site != site)
+      candidates.push_back({endpoint.server.get(), std::exchange(start_delay, kNextEndpointDelay)});
+  }
+  return candidates;
+}
+
+bool AdminClient::has_endpoints(Site site) const { return !list_candidates(site, SiteSelection::kOnly).empty(); }
+
+}  // namespace tidemark

@@ -1,0 +1,45 @@
+// An appliance's HTTPS interface: the admin API, metrics, health checks and the dashboard. docs/api.md describes it.
+#pragma once
+
+#include <functional>
+
+#include "api/access_control.h"
+#include "api/http_mapping.h"
+
+namespace tidemark {
+
+// What the server needs from its appliance.
+struct ApiBackend {
+  std::function<Task<Result<Json>>(AdminRequest)> execute_operation;
+  // Succeeds if the site's etcd answers a linearizable read.
+  std::function<Task<Status>()> check_readiness;
+  std::function<WallTime()> get_certificate_expiry_time;
+};
+
+// The handler for start_http_server. Use it on the runtime's thread only; it must outlive its calls.
+class ApiServer {
+ public:
+  ApiServer(Runtime& runtime, std::string appliance_name, Site site, ApiBackend backend);
+
+  Task<HttpResponse> handle_request(HttpRequest request);
+
+ private:
+  Task<HttpResponse> route_request(HttpRequest request);
+  Task<HttpResponse> route_authenticated_request(HttpRequest request, RequestTarget target, PeerIdentity identity);
+  Task<HttpResponse> serve_operation(HttpRequest request, RequestTarget target, PeerIdentity identity);
+  Task<HttpResponse> serve_readiness();
+  Task<HttpResponse> serve_metrics(PeerIdentity identity);
+  HttpResponse serve_login(const HttpRequest& request, const RequestTarget& target);
+  Result<Json> create_login_link(const HttpRequest& request);
+  Json describe_session(const PeerIdentity& identity) const;
+
+  Runtime& runtime_;
+  std::string appliance_name_;
+  Site site_;
+  ApiBackend backend_;
+  AccessControl access_control_;
+  // Concurrent /readyz requests, which anyone can send, use etcd one at a time.
+  Semaphore readiness_mutex_;
+};
+
+}  // namespace tidemark

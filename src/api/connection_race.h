@@ -1,0 +1,26 @@
+// Finds a responsive appliance by racing TLS handshakes.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "io/http_client.h"
+
+namespace tidemark {
+
+struct RaceCandidate {
+  HttpClient* server = nullptr;
+  // How long the earlier candidates may take before this one starts too. It starts at once if all of them have failed.
+  Duration start_delay{};
+};
+
+struct RaceWinner {
+  HttpClient* server = nullptr;
+  std::unique_ptr<HttpConnection> connection;  // No request has been sent on it.
+};
+
+// Returns the first completed handshake, which a dead or suspended process cannot produce. The error lists every
+// candidate's failure; it is kPermissionDenied if one of them is a TLS refusal, and otherwise kUnavailable.
+Task<Result<RaceWinner>> race_connections(Runtime& runtime, std::vector<RaceCandidate> candidates, Duration timeout);
+
+}  // namespace tidemark

@@ -1,0 +1,39 @@
+// The HTTP form of admin operations, their results and their errors, in both directions.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "control/admin_request.h"
+#include "io/http_message.h"
+
+namespace tidemark {
+
+struct RequestTarget {
+  std::string path;                   // Still percent-encoded.
+  std::vector<std::string> segments;  // Decoded, as are the parameters.
+  std::vector<std::pair<std::string, std::string>> parameters;
+};
+
+Result<RequestTarget> parse_request_target(std::string_view target);
+
+// GET and DELETE carry their arguments in the query, and the other methods in a JSON body.
+bool has_request_body(const AdminOperation& operation);
+
+Result<HttpRequest> encode_admin_request(const AdminOperation& operation, Json arguments);
+// Returns the operations whose path matches `target`, with any method.
+std::vector<const AdminOperation*> match_admin_operations(const RequestTarget& target);
+// Returns the arguments of the path, the query and the body. Numbers and booleans become strings.
+Result<Json> decode_admin_arguments(const AdminOperation& operation, const RequestTarget& target,
+                                    std::string_view body);
+
+// Returns {"error": {"code": ..., "message": ...}}.
+Json describe_error(const Error& error);
+HttpResponse encode_error(const Error& error, int status);
+HttpResponse encode_result(const Result<Json>& result);
+Result<Json> decode_result(const HttpResponse& response);
+
+// Returns every code that an error response can have.
+std::vector<ErrorCode> list_error_codes();
+
+}  // namespace tidemark

@@ -1,0 +1,110 @@
+#include "api/metrics.h"
+
+#include <prometheus/gauge.h>
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include <array>
+
+#include "api/status_merge.h"
+
+namespace tidemark {
+namespace {
+
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+// Exports one numeric or boolean JSON field. A name that ends with _total is a counter.
+struct FieldMetric {
+  const char* field;
+  const char* name;
+  const char* help;
+};
+
+constexpr auto kGroupMetrics = std::to_array<FieldMetric>({
+    {"lagging", "group_lagging", "1 if the lag is unknown or above the limit."},
+    {"lag_seconds", "group_lag_seconds", "Age of the oldest acknowledged write that no offered point contains."},
+    {"lag_limit_seconds", "group_lag_limit_seconds", "The configured lag limit."},
+    {"degraded", "group_degraded", "1 if a journal copy is missing."},
+    {"journal_bytes", "group_journal_bytes", "Size of one copy of the journal."},
+    {"journal_size_bytes", "group_journal_limit_bytes", "The configured journal size."},
+    {"window_seconds", "group_window_seconds", "Time from the oldest to the newest offered point."},
+    {"retention_seconds", "group_retention_seconds", "The configured retention."},
+    {"replicated_bytes_total", "group_replicated_bytes_total", "Bytes committed at the recovery site."},
+    {"resync_bytes_total", "group_resync_bytes_total", "Bytes sent by resyncs."},
+    {"resync_remaining_bytes", "group_resync_remaining_bytes", "Bytes that are dirty or still to be compared."},
+});
+
+constexpr auto kApplianceMetrics = std::to_array<FieldMetric>({
+    {"alive", "appliance_alive", "1 if the appliance answers this one."},
+    {"draining", "appliance_draining", "1 if the appliance is being drained."},
+});
+
+class MetricSet {
+ public:
+  explicit MetricSet(Site site) : site_(get_site_name(site)) {}
+
+  void add_sample(const std::string& name, const char* help, Labels labels, double value) {
+    const auto type = name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge;
+    auto& family = families_.try_emplace(name, prometheus::MetricFamily{"tidemark_" + name, help, type}).first->second;
+    prometheus::ClientMetric& sample = family.metric.emplace_back();
+    sample.label = std::move(labels);
+    sample.label.push_back({"site", site_});
+    sample.counter.value = sample.gauge.value = value;
+  }
+
+  void add_fields(std::span<const FieldMetric> metrics, const Json& object, const Labels& labels) {
+    for (const FieldMetric& metric : metrics) {
+      const Json value = object.value(metric.field, Json());
+      if (value.is_number()) add_sample(metric.name, metric.help, labels, value.get<double>());
+      if (value.is_boolean()) add_sample(metric.name, metric.help, labels, value.get<bool>());
+    }
+  }
+
+  std::string serialize_samples() const {
+    std::vector<prometheus::MetricFamily> families;
+    families.reserve(families_.size());
+    for (const auto& entry : families_) families.push_back(entry.second);
+    return prometheus::TextSerializer().Serialize(families);
+  }
+
+ private:
+  std::string site_;
+  std::map<std::string, prometheus::MetricFamily> families_;
+};
+
+void add_group_samples(MetricSet& metrics, const Json& status) {
+  const std::string group = status.value("group", "");
+  const bool is_known = is_status_known(status);
+  metrics.add_sample("group_status_known", "1 if the group's coordinator reported its status.", {{"group", group}},
+                     is_known);
+  if (!is_known) return;
+  metrics.add_sample("group_state", "1, with the current state as a label.",
+                     {{"group", group}, {"state", status.value("state", "")}}, 1);
+  metrics.add_sample("group_mode", "1, with the current mode as a label.",
+                     {{"group", group}, {"mode", status.value("mode", "")}}, 1);
+  metrics.add_fields(kGroupMetrics, status, {{"group", group}});
+}
+
+Json get_rows(const Result<Json>& result, const char* field) {
+  return result ? result->value(field, Json::array()) : Json::array();
+}
+
+}  // namespace
+
+std::string format_metrics(const MetricsInput& input) {
+  MetricSet metrics(input.site);
+  metrics.add_sample("build_info", "1, with the version as a label.",
+                     {{"appliance", input.appliance_name}, {"version", TIDEMARK_VERSION}}, 1);
+  metrics.add_sample("certificate_expiry_timestamp_seconds", "When the certificate or its authority expires.",
+                     {{"appliance", input.appliance_name}},
+                     to_seconds(input.certificate_expiry_time.time_since_epoch()));
+  metrics.add_sample("status_available", "1 if this appliance could list the groups and the appliances.",
+                     {{"appliance", input.appliance_name}}, input.group_list && input.appliance_list);
+  for (const Json& status : get_rows(input.group_list, "groups")) add_group_samples(metrics, status);
+  for (const Json& appliance : get_rows(input.appliance_list, "appliances")) {
+    metrics.add_fields(kApplianceMetrics, appliance, {{"appliance", appliance.value("name", "")}});
+  }
+  return metrics.serialize_samples();
+}
+
+}  // namespace tidemark

@@ -1,0 +1,20 @@
+// Prometheus metrics, derived from the results of admin operations. docs/monitoring.md lists them.
+#pragma once
+
+#include "base/time.h"
+#include "control/admin_request.h"
+
+namespace tidemark {
+
+struct MetricsInput {
+  std::string appliance_name;
+  Site site = Site::kSource;
+  WallTime certificate_expiry_time;
+  Result<Json> group_list;
+  Result<Json> appliance_list;
+};
+
+// Returns the text exposition format. A value that is unknown has no sample.
+std::string format_metrics(const MetricsInput& input);
+
+}  // namespace tidemark

@@ -1,0 +1,155 @@
+#include "cli/bisect_command.h"
+
+#include <bit>
+#include <iostream>
+
+#include "cli/admin_connection.h"
+#include "cli/image_check.h"
+#include "cli/point_sequence.h"
+#include "cli/table.h"
+
+namespace tidemark::cli {
+namespace {
+
+struct TestedPoint {
+  Gsn gsn;
+  std::string time;
+  bool is_good = false;
+};
+
+class Bisection {
+ public:
+  Bisection(AdminClient& client, const Arguments& arguments) : client_(client), arguments_(arguments) {}
+
+  Task<Result<Output>> run_search();
+
+ private:
+  Task<Result<Json>> execute_on_group(std::string operation, Json arguments);
+  Task<Result<Gsn>> resolve_option(std::string option);
+  Task<Result<TestedPoint>> test_point(Gsn point);
+  Task<Result<TestedPoint>> test_end_point(std::string option, Gsn point);
+  Task<Result<Output>> describe_boundary(const Json& point_list, TestedPoint good, TestedPoint bad);
+
+  AdminClient& client_;
+  const Arguments& arguments_;
+  uint64_t check_count_ = 0;
+};
+
+Task<Result<Output>> Bisection::run_search() {
+  CO_ASSIGN_OR_RETURN(const Gsn first, co_await resolve_option("--good"));
+  CO_ASSIGN_OR_RETURN(const Gsn last, co_await resolve_option("--bad"));
+  if (first >= last) {
+    co_return make_error(ErrorCode::kInvalidArgument, "--good (point {}) must precede --bad (point {})", first, last);
+  }
+  CO_ASSIGN_OR_RETURN(const Json point_list, co_await execute_on_group("point.list", {}));
+  CO_ASSIGN_OR_RETURN(const PointSequence points, PointSequence::create(point_list, first, last));
+  std::cerr << fmt::format("Searching {} points with at most {} checks\n", points.get_size(),
+                           2 + std::bit_width(points.get_size() - 2));
+  CO_ASSIGN_OR_RETURN(TestedPoint good, co_await test_end_point("--good", first));
+  CO_ASSIGN_OR_RETURN(TestedPoint bad, co_await test_end_point("--bad", last));
+  for (uint64_t good_index = 0, bad_index = points.get_size() - 1; bad_index - good_index > 1;) {
+    const uint64_t index = good_index + (bad_index - good_index) / 2;
+    CO_ASSIGN_OR_RETURN(const TestedPoint tested, co_await test_point(points.get_point(index)));
+    (tested.is_good ? good : bad) = tested;
+    (tested.is_good ? good_index : bad_index) = index;
+  }
+  co_return co_await describe_boundary(point_list, good, bad);
+}
+
+Task<Result<Json>> Bisection::execute_on_group(std::string operation, Json arguments) {
+  arguments["group"] = arguments_.get_text("GROUP");
+  return client_.execute(std::move(operation), std::move(arguments));
+}
+
+Task<Result<Gsn>> Bisection::resolve_option(std::string option) {
+  CO_ASSIGN_OR_RETURN(const Json point,
+                      co_await execute_on_group("point.resolve", {{"at", arguments_.get_text(option)}}));
+  co_return parse_gsn(point.value("point", ""));
+}
+
+Task<Result<TestedPoint>> Bisection::test_point(Gsn point) {
+  CO_ASSIGN_OR_RETURN(const Json image, co_await execute_on_group("image.open", {{"at", format_gsn(point)}}));
+  const Result<bool> is_good = co_await run_image_check(client_.get_runtime(), arguments_.get_list("COMMAND"), image);
+  const std::string image_id = image.value("image", "");
+  if (const Result<Json> closed = co_await client_.execute("image.close", {{"image", image_id}}); !closed) {
+    // The image may have been revoked during the check, so the verdict cannot be trusted.
+    co_return make_error(closed.error().code, "cannot close image {} after its check: {}", image_id,
+                         closed.error().message);
+  }
+  CO_RETURN_IF_ERROR(is_good);
+  const TestedPoint tested{point, image.value("time", ""), *is_good};
+  std::cerr << fmt::format("Check {}: point {} ({}) is {}\n", ++check_count_, point, tested.time,
+                           *is_good ? "good" : "bad");
+  co_return tested;
+}
+
+Task<Result<TestedPoint>> Bisection::test_end_point(std::string option, Gsn point) {
+  CO_ASSIGN_OR_RETURN(const TestedPoint tested, co_await test_point(point));
+  if (tested.is_good == (option == "--good")) co_return tested;
+  co_return make_error(ErrorCode::kFailedPrecondition,
+                       "the check {} at {} (point {}); correct the check or choose {} point",
+                       tested.is_good ? "passes" : "fails", option, point, tested.is_good ? "a later" : "an earlier");
+}
+
+Task<Result<Output>> Bisection::describe_boundary(const Json& point_list, TestedPoint good, TestedPoint bad) {
+  Json result = {{"last_good_point", format_gsn(good.gsn)},
+                 {"last_good_time", good.time},
+                 {"first_bad_point", format_gsn(bad.gsn)},
+                 {"first_bad_time", bad.time},
+                 {"first_bad_write", nullptr},
+                 {"gap", nullptr},
+                 {"check_count", check_count_}};
+  std::string cause;
+  for (const Json& gap : point_list.at("gaps")) {
+    if (gap.value("before", Json()) == format_gsn(bad.gsn)) result["gap"] = gap;
+  }
+  if (!result["gap"].is_null() || bad.gsn != Gsn{good.gsn.term, good.gsn.index + 1}) {
+    result["gap"] = {{"after", format_gsn(good.gsn)},
+                     {"before", format_gsn(bad.gsn)},
+                     {"reason", result["gap"].is_null() ? Json("trimmed") : result["gap"]["reason"]}};
+    cause = fmt::format("The change lies in a gap between them ({}), so no single write can be named.",
+                        format_value("reason", result["gap"]["reason"]));
+  } else {
+    CO_ASSIGN_OR_RETURN(const Json listing,
+                        co_await execute_on_group("point.writes", {{"after", format_gsn(good.gsn)}, {"limit", "1"}}));
+    for (const Json& write : listing.at("writes")) {
+      if (write.at("point") == format_gsn(bad.gsn)) result["first_bad_write"] = write;
+    }
+    const Json& write = result["first_bad_write"];
+    cause = write.is_null()
+                ? "No write separates them: the set of volumes changed, or the check is not repeatable."
+                : fmt::format("First bad write: volume {}, offset {}, length {}",
+                              format_value("volume", write["volume"]), write["offset"].dump(), write["length"].dump());
+  }
+  co_return Output{result, fmt::format("Last good point: {} ({})\nFirst bad point: {} ({})\n{}\n", good.gsn, good.time,
+                                       bad.gsn, bad.time, cause)};
+}
+
+Result<Output> run_bisect(const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const auto client, create_admin_client(arguments));
+  client->get_runtime().handle_signals();
+  Bisection bisection(*client, arguments);
+  return client->get_runtime().run_until_complete(bisection.run_search());
+}
+
+}  // namespace
+
+Command create_bisect_command() {
+  return {.name = "bisect",
+          .summary = "Find the write at which a check starts to fail",
+          .description =
+              "Opens test images between two points and runs COMMAND on each, both ends included. Exit status 0 means "
+              "good and 1 to 125 bad; anything else ends the search. In COMMAND, {VOLUME} is replaced by that volume's "
+              "NBD URI. Its environment has TIDEMARK_IMAGE, TIDEMARK_POINT, TIDEMARK_TIME and, for each volume, "
+              "TIDEMARK_URI_VOLUME (in upper case, with _ for other characters than letters and digits).",
+          .parameters =
+              {create_group_parameter(),
+               create_when_parameter("--good", "A point at which the check passes", true),
+               create_when_parameter("--bad", "A later point at which it fails", true),
+               {.name = "COMMAND", .description = "The check, after --", .is_required = true, .is_repeated = true},
+               create_config_parameter()},
+          .examples = {"tidemark bisect db --good '2h ago' --bad latest -- ./table-exists '{data}' '{wal}'"},
+          .run = run_bisect};
+}
+
+}  // namespace tidemark::cli

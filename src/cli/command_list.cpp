@@ -1,0 +1,21 @@
+#include "cli/command_list.h"
+
+#include "cli/admin_commands.h"
+#include "cli/certificate_commands.h"
+#include "cli/cluster_commands.h"
+#include "cli/daemon_commands.h"
+#include "cli/reference_commands.h"
+
+namespace tidemark::cli {
+
+void add_all_commands(CommandList& commands) {
+  add_cluster_commands(commands);
+  add_group_commands(commands);
+  add_recovery_commands(commands);
+  add_site_commands(commands);
+  add_daemon_commands(commands);
+  add_certificate_commands(commands);
+  add_reference_commands(commands);
+}
+
+}  // namespace tidemark::cli

@@ -1,0 +1,149 @@
+#include "cli/daemon_commands.h"
+
+#include "api/api_server.h"
+#include "appliance/appliance.h"
+#include "base/log.h"
+#include "config/config_file.h"
+#include "control/etcd_store.h"
+#include "io/http_server.h"
+#include "nbd/nbd_server.h"
+#include "splitter/splitter.h"
+
+namespace tidemark::cli {
+namespace {
+
+constexpr Duration kDrainTimeout = 2s;
+
+// A synchronous write waits without limit while the recovery site is unreachable, so draining must be bounded.
+Task<> drain_nbd_server(Runtime& runtime, NbdServer& server) {
+  const auto drain = [](NbdServer& drained_server) -> Task<Status> {
+    co_await drained_server.drain();
+    co_return Status();
+  };
+  if (!co_await run_with_timeout(runtime, kDrainTimeout, drain(server))) spdlog::warn("nbd_drain_timed_out");
+}
+
+// Peers would refuse a wrong certificate too, but with a less helpful message.
+Result<std::unique_ptr<SystemRuntime>> create_daemon_runtime(const TlsFiles& tls, Role role, const std::string& name) {
+  ASSIGN_OR_RETURN(auto runtime, SystemRuntime::create(tls));
+  ASSIGN_OR_RETURN(const PeerIdentity identity, runtime->get_credentials().get_identity());
+  if (identity.role != role || identity.name != name) {
+    return make_error(
+        ErrorCode::kPermissionDenied,
+        "{0} is the certificate of {1} {2:?}, but this is {3} {4:?}; run `tidemark certificate issue {3} {4}`",
+        tls.certificate_path, get_role_name(identity.role), identity.name, get_role_name(role), name);
+  }
+  return runtime;
+}
+
+Task<Status> add_configured_volumes(Splitter& splitter, std::string config_path) {
+  CO_ASSIGN_OR_RETURN(SplitterConfig config, load_splitter_config(config_path));
+  co_return co_await splitter.add_volumes(std::move(config.volumes));
+}
+
+Task<> reload_volumes(Splitter& splitter, std::string config_path, std::shared_ptr<Semaphore> mutex) {
+  const Semaphore::Reservation reservation = co_await mutex->acquire();
+  if (const Status status = co_await add_configured_volumes(splitter, config_path); status) {
+    spdlog::info("configuration_reloaded path={:?}", config_path);
+  } else {
+    spdlog::error("configuration_reload_failed error={:?}", status.error().message);
+  }
+}
+
+Task<Status> serve_splitter(SystemRuntime& runtime, SplitterConfig config, std::string config_path) {
+  std::function<void()> on_reload = [] {};
+  runtime.handle_signals([&on_reload] { on_reload(); });
+  CO_ASSIGN_OR_RETURN(const auto splitter, co_await Splitter::start(runtime, config));
+  const auto nbd_server = NbdServer::start(runtime, config.nbd_address, *splitter);
+  if (nbd_server) {
+    TaskScope reloads;
+    on_reload = [&, mutex = std::make_shared<Semaphore>()] {
+      reloads.spawn(reload_volumes(*splitter, config_path, mutex));
+    };
+    spdlog::info("splitter_started name={} nbd_address={:?} version={}", config.name, config.nbd_address,
+                 TIDEMARK_VERSION);
+    co_await runtime.wait_for_termination_signal();
+    on_reload = [] {};
+    co_await reloads.wait_until_empty();
+    co_await drain_nbd_server(runtime, **nbd_server);
+  }
+  CO_RETURN_IF_ERROR(co_await splitter->stop());
+  if (!nbd_server) co_return std::unexpected(nbd_server.error());
+  // Delivers the errors of the writes that stopping has failed.
+  co_await drain_nbd_server(runtime, **nbd_server);
+  co_return Status();
+}
+
+ApiBackend create_api_backend(SystemRuntime& runtime, ApplianceContext& context) {
+  return {.execute_operation = [&context](AdminRequest request) { return context.admin.execute(std::move(request)); },
+          .check_readiness = [&context] { return context.mirror.synchronize(); },
+          .get_certificate_expiry_time = [&runtime] { return runtime.get_credentials().get_expiry_time(); }};
+}
+
+Task<Status> serve_appliance(SystemRuntime& runtime, ApplianceConfig config) {
+  runtime.handle_signals();
+  const std::unique_ptr<ControlStore> store = create_etcd_store(runtime, config.etcd_endpoints);
+  CO_ASSIGN_OR_RETURN(const auto appliance, Appliance::start(runtime, config, *store));
+  std::unique_ptr<NbdServer> nbd_server;
+  if (ExportCatalog* catalog = appliance->get_export_catalog()) {
+    CO_ASSIGN_OR_RETURN(nbd_server, NbdServer::start(runtime, config.nbd_address, *catalog));
+  }
+  ApiServer api(runtime, config.name, config.site, create_api_backend(runtime, appliance->get_context()));
+  CO_ASSIGN_OR_RETURN(const auto http_server, start_http_server(runtime, config.api_address,
+                                                                std::bind_front(&ApiServer::handle_request, &api)));
+  spdlog::info("appliance_started name={} site={} api_address={} version={}", config.name, get_site_name(config.site),
+               config.api_address, TIDEMARK_VERSION);
+  co_await runtime.wait_for_termination_signal();
+  if (nbd_server) co_await drain_nbd_server(runtime, *nbd_server);
+  co_return Status();
+}
+
+Result<Output> run_splitter(const Arguments& arguments) {
+  const std::string config_path = arguments.get_text("--config");
+  ASSIGN_OR_RETURN(const SplitterConfig config, load_splitter_config(config_path));
+  ASSIGN_OR_RETURN(const auto runtime, create_daemon_runtime(config.tls, Role::kSplitter, config.name));
+  if (arguments.is_given("--check")) return Output{{{"ok", true}}, "The configuration is valid.\n"};
+  RETURN_IF_ERROR(runtime->run_until_complete(serve_splitter(*runtime, config, config_path)));
+  spdlog::info("splitter_stopped name={}", config.name);
+  return Output();
+}
+
+Result<Output> run_appliance(const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const ApplianceConfig config, load_appliance_config(arguments.get_text("--config")));
+  ASSIGN_OR_RETURN(const auto runtime, create_daemon_runtime(config.tls, Role::kAppliance, config.name));
+  if (arguments.is_given("--check")) return Output{{{"ok", true}}, "The configuration is valid.\n"};
+  RETURN_IF_ERROR(runtime->run_until_complete(serve_appliance(*runtime, config)));
+  spdlog::info("appliance_stopped name={}", config.name);
+  return Output();
+}
+
+std::vector<Parameter> create_daemon_parameters() {
+  return {{.name = "--config",
+           .type = ValueType::kPath,
+           .description = "The TOML configuration",
+           .value_name = "FILE",
+           .is_required = true},
+          {"--check", ValueType::kFlag, "Validate the configuration and the certificate, and exit"}};
+}
+
+}  // namespace
+
+void add_daemon_commands(CommandList& commands) {
+  commands.push_back({.name = "splitter",
+                      .summary = "Run the daemon that serves and replicates a host's volumes",
+                      .description =
+                          "Runs in the foreground and logs to standard error. SIGTERM stops it cleanly, so that "
+                          "no resync is needed. SIGHUP reloads the certificates and opens newly configured volumes.",
+                      .parameters = create_daemon_parameters(),
+                      .examples = {"tidemark splitter --config /etc/tidemark/splitter.toml"},
+                      .run = run_splitter});
+  commands.push_back({.name = "appliance",
+                      .summary = "Run an appliance of the source or the recovery site",
+                      .description = "Runs in the foreground and logs to standard error. SIGTERM stops it, and SIGHUP "
+                                     "reloads the certificates.",
+                      .parameters = create_daemon_parameters(),
+                      .examples = {"tidemark appliance --config /etc/tidemark/appliance.toml"},
+                      .run = run_appliance});
+}
+
+}  // namespace tidemark::cli

@@ -1,0 +1,84 @@
+#include "cli/group_check.h"
+
+#include <array>
+#include <boost/algorithm/string/case_conv.hpp>
+
+#include "api/http_mapping.h"
+#include "api/status_merge.h"
+#include "cli/admin_connection.h"
+#include "cli/table.h"
+
+namespace tidemark::cli {
+namespace {
+
+// The values are the exit statuses of monitoring plugins.
+enum class Health : uint8_t { kOk, kWarning, kCritical, kUnknown };
+
+constexpr std::array kHealthNames = {"ok", "warning", "critical", "unknown"};
+
+// A known outage outranks an unknown status.
+Health get_worse_health(Health first, Health second) {
+  return first == Health::kCritical || second == Health::kCritical ? Health::kCritical : std::max(first, second);
+}
+
+Health evaluate_group(const Json& status) {
+  if (!is_status_known(status)) return Health::kUnknown;
+  if (status.value("lagging", true)) return Health::kCritical;
+  const bool is_healthy = status.value("state", "") == "replicating" && status.value("mode", "") != "sync_pending" &&
+                          !status.value("degraded", true) && status.value("reasons", Json()).empty();
+  return is_healthy ? Health::kOk : Health::kWarning;
+}
+
+Output create_health_output(Health health, Json details, const std::string& summary) {
+  const std::string name = kHealthNames.at(std::to_underlying(health));
+  details["status"] = name;
+  return {details, fmt::format("{}: {}\n", boost::to_upper_copy(name), summary), std::to_underlying(health)};
+}
+
+Result<Json> query_groups(const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const auto client, create_admin_client(arguments));
+  Json values = Json::object();
+  if (arguments.is_given("--site")) values["site"] = arguments.get_text("--site");
+  if (arguments.is_given("GROUP")) values["group"] = arguments.get_text("GROUP");
+  return client->execute_blocking(values.contains("group") ? "group.status" : "group.list", values);
+}
+
+}  // namespace
+
+Output evaluate_health(const Result<Json>& result) {
+  if (!result) {
+    return create_health_output(Health::kUnknown, describe_error(result.error()),
+                                format_value("", result.error().message));
+  }
+  const Json statuses = result->value("groups", Json::array({*result}));
+  Json problems = result->value("warnings", Json::array());
+  if (statuses.empty()) problems.push_back("there are no groups");
+  Health health = problems.empty() ? Health::kOk : Health::kWarning;
+  for (const Json& status : statuses) {
+    const Health group_health = evaluate_group(status);
+    if (group_health == Health::kOk) continue;
+    health = get_worse_health(health, group_health);
+    const Json reasons = status.value("reasons", Json());
+    problems.push_back(fmt::format("{} is {}{}", status.value("group", ""), status.value("state", ""),
+                                   reasons.empty() ? "" : " (" + format_value("reasons", reasons) + ')'));
+  }
+  const std::string summary = problems.empty() ? fmt::format("{0} of {0} groups are protected", statuses.size())
+                                               : format_value("problems", problems);
+  return create_health_output(health, {{"problems", problems}}, summary);
+}
+
+Command create_check_command() {
+  return {.name = "group check",
+          .summary = "Check the groups for a monitoring system",
+          .description =
+              "Prints one line and exits like a Nagios plugin: 0 if every group is protected, 1 for a warning "
+              "(degraded, not replicating, a certificate about to expire), 2 if a group is lagging, and 3 if "
+              "the status is unknown.",
+          .parameters = {{"GROUP", ValueType::kName, "The group to check (default: all)"},
+                         create_site_parameter("Check this site's view instead of combining both"),
+                         create_config_parameter()},
+          .examples = {"tidemark group check", "tidemark group check db --site recovery"},
+          .run = [](const Arguments& arguments) { return evaluate_health(query_groups(arguments)); }};
+}
+
+}  // namespace tidemark::cli

@@ -1,0 +1,184 @@
+#include "cli/admin_commands.h"
+#include "cli/group_check.h"
+#include "cli/operation_command.h"
+#include "cli/table.h"
+
+namespace tidemark::cli {
+namespace {
+
+constexpr const char* kSiteViewDescription = "Show this site's view instead of combining both";
+
+std::vector<Parameter> append_setting_parameters(std::vector<Parameter> parameters) {
+  parameters.insert(
+      parameters.end(),
+      {{"--journal-size", ValueType::kSize, "The most history that each copy keeps"},
+       {"--retention", ValueType::kDuration, "How long history is kept"},
+       {"--journal-copies", ValueType::kCount, "Copies of each volume, on different recovery appliances"},
+       {"--lag-limit", ValueType::kDuration, "The lag at which the group is flagged"},
+       {"--bandwidth-limit", ValueType::kRate, "The group's share of the link; 0 is unlimited"},
+       {.name = "--compression", .description = "The codec for the link and the journal", .choices = {"lz4", "zstd"}}});
+  return parameters;
+}
+
+Parameter create_volume_parameter() {
+  return {.name = "VOLUME", .description = "A volume of the group", .is_required = true};
+}
+
+Parameter create_new_volumes_parameter() {
+  return {.name = "VOLUME",
+          .description = "HOST:VOLUME, or HOST for all of its unprotected volumes",
+          .is_required = true,
+          .is_repeated = true};
+}
+
+Output create_group_list_output(const Json& result) {
+  std::string text = format_table(result.at("groups"), {"group", "state", "mode", "lag_seconds", "degraded",
+                                                        "latest_time", "window_seconds", "journal_bytes", "reasons"});
+  for (const Json& warning : result.at("warnings")) text += "warning: " + format_value("warning", warning) + '\n';
+  return {result, text};
+}
+
+Output create_verify_output(const Json& result) {
+  return {result, format_result(result), result.value("ok", false) ? 0 : 1};
+}
+
+Task<Result<std::string>> describe_update_loss(AdminClient& client, Json& arguments) {
+  const std::string group = arguments["group"];
+  CO_ASSIGN_OR_RETURN(const Json status,
+                      co_await client.execute("group.status", {{"group", group}, {"site", "recovery"}}));
+  const Result<uint64_t> size_bytes = parse_size(arguments.value("journal_size", ""));
+  const Result<Duration> retention = parse_duration(arguments.value("retention", ""));
+  const bool loses_history = (size_bytes && *size_bytes < status.value("journal_bytes", uint64_t{0})) ||
+                             (retention && to_seconds(*retention) < status.value("window_seconds", 0.0));
+  co_return loses_history
+      ? fmt::format("Group {} has more history than the new limit allows. Its oldest points will be deleted.", group)
+      : "";
+}
+
+Task<Result<std::string>> describe_deletion_loss(AdminClient& /*client*/, Json& arguments) {
+  co_return fmt::format(
+      "This deletes group {} at the recovery site: its replica, all points, bookmarks and test images. The production "
+      "volumes keep their data and are no longer protected.",
+      arguments.value("group", ""));
+}
+
+Task<Result<std::string>> describe_volume_removal_loss(AdminClient& /*client*/, Json& arguments) {
+  co_return fmt::format(
+      "New writes to volume {} will not be protected, and its history ends when the older points are trimmed.",
+      arguments.value("volume", ""));
+}
+
+Task<Result<std::string>> describe_acceptance_loss(AdminClient& /*client*/, Json& arguments) {
+  const std::string volume = arguments["volume"];
+  co_return arguments["keep"] == "recovery"
+      ? fmt::format(
+            "This overwrites the production file of volume {} with the recovery site's copy. What only that file "
+            "holds is lost.",
+            volume)
+      : fmt::format(
+            "This replicates the production file of volume {}, which looks older than the recovery site's copy. "
+            "The newer data remains only in earlier points, until they are trimmed.",
+            volume);
+}
+
+std::vector<OperationCommand> list_group_definitions() {
+  const Parameter group = create_group_parameter();
+  return {
+      {.operation = "group.list",
+       .parameters = {create_site_parameter(kSiteViewDescription)},
+       .examples = {"tidemark group list --watch"},
+       .create_output = create_group_list_output},
+      {.operation = "group.status",
+       .description = "The reasons name everything that limits protection. Either site can answer alone.",
+       .parameters = {group, create_site_parameter(kSiteViewDescription)},
+       .examples = {"tidemark group status db", "tidemark group status db --site recovery --json"}},
+      {.operation = "group.create",
+       .description = "Its volumes are replicated in one order, so that every point is consistent across them. The "
+                      "initial copy runs in the background; the group is protected once it offers a point.",
+       .parameters = append_setting_parameters({group,
+                                                create_new_volumes_parameter(),
+                                                {.name = "--mode",
+                                                 .description = "Replication mode",
+                                                 .default_value = "async",
+                                                 .choices = {"async", "sync"}}}),
+       .examples = {"tidemark group create db db1:data db2:wal", "tidemark group create web web1 --retention 7d"}},
+      {.operation = "group.update",
+       .description = "Settings that are not given stay. It asks first if a new limit deletes history.",
+       .parameters = append_setting_parameters({group}),
+       .examples = {"tidemark group update db --bandwidth-limit 100MB/s --lag-limit 1m"},
+       .describe_loss = describe_update_loss},
+      {.operation = "group.delete",
+       .parameters = {group},
+       .examples = {"tidemark group delete db"},
+       .describe_loss = describe_deletion_loss},
+      {.operation = "group.pause",
+       .description = "Hosts keep writing and track the changed blocks. No new points are offered.",
+       .parameters = {group},
+       .examples = {"tidemark group pause db"}},
+      {.operation = "group.resume",
+       .description = "The blocks that changed during the pause are resynced.",
+       .parameters = {group},
+       .examples = {"tidemark group resume db"}},
+      {.operation = "group.set_mode",
+       .description = "Returns once the mode is in force. Switching to async works while the link is down.",
+       .parameters =
+           {group,
+            {.name = "MODE", .description = "The new mode", .choices = {"sync", "async"}, .is_required = true},
+            {.name = "--stopped-host",
+             .type = ValueType::kName,
+             .description = "Confirm that this unreachable host is stopped",
+             .value_name = "HOST",
+             .is_repeated = true},
+            {"--timeout", ValueType::kDuration, "How long to wait for the mode"}},
+       .examples = {"tidemark group set-mode db sync", "tidemark group set-mode db async --stopped-host db2"},
+       .shows_progress = true},
+      {.operation = "verify",
+       .description = "Works while the volumes are in use. Exits with 1 if there is a mismatch.",
+       .parameters = {group},
+       .examples = {"tidemark verify db"},
+       .shows_progress = true,
+       .create_output = create_verify_output},
+  };
+}
+
+std::vector<OperationCommand> list_volume_definitions() {
+  const Parameter group = create_group_parameter();
+  return {
+      {.operation = "volume.add",
+       .description = "First add the volume to its splitter's configuration and send the splitter SIGHUP.",
+       .parameters = {group, create_new_volumes_parameter()},
+       .examples = {"tidemark volume add db db1:archive"},
+       .shows_progress = true},
+      {.operation = "volume.grow",
+       .description = "Older points keep the old size. NBD clients see the new size when they reconnect.",
+       .parameters = {group,
+                      create_volume_parameter(),
+                      {.name = "SIZE", .type = ValueType::kSize, .description = "The new size", .is_required = true}},
+       .examples = {"tidemark volume grow db data 200GiB"}},
+      {.operation = "volume.remove",
+       .parameters = {group, create_volume_parameter()},
+       .examples = {"tidemark volume remove db archive"},
+       .describe_loss = describe_volume_removal_loss},
+      {.operation = "volume.accept",
+       .description = "A splitter refuses a volume file that looks older than its replica, until you choose one.",
+       .parameters = {group,
+                      create_volume_parameter(),
+                      {.name = "--keep",
+                       .description = "The content that wins",
+                       .choices = {"production", "recovery"},
+                       .is_required = true}},
+       .examples = {"tidemark volume accept db data --keep recovery"},
+       .describe_loss = describe_acceptance_loss,
+       .shows_progress = true},
+  };
+}
+
+}  // namespace
+
+void add_group_commands(CommandList& commands) {
+  commands.push_back(create_check_command());
+  std::ranges::transform(list_group_definitions(), std::back_inserter(commands), create_command);
+  std::ranges::transform(list_volume_definitions(), std::back_inserter(commands), create_command);
+}
+
+}  // namespace tidemark::cli

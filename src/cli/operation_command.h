@@ -1,0 +1,35 @@
+// A command that runs one admin operation, with confirmation, progress and --watch.
+#pragma once
+
+#include "cli/admin_connection.h"
+
+namespace tidemark::cli {
+
+// Says what an operation with these arguments will lose, or returns an empty string if it needs no confirmation. It may
+// query the appliances, and replace arguments so that the operation does exactly what the text says.
+using LossDescriber = std::function<Task<Result<std::string>>(AdminClient& client, Json& arguments)>;
+
+struct OperationCommand {
+  // The command's name follows from it: "group.set_mode" is `group set-mode`.
+  std::string operation;
+  std::string description;
+  // GROUP becomes the argument "group", and a repeated --exclude-host the argument "exclude_hosts".
+  std::vector<Parameter> parameters;
+  std::vector<std::string> examples;
+  LossDescriber describe_loss;
+  bool shows_progress = false;
+  // Replaces the default output, which is format_result.
+  std::function<Output(const Json& result)> create_output;
+};
+
+// Adds --config, and --watch or --yes where they apply.
+Command create_command(OperationCommand definition);
+
+std::string get_argument_name(const Parameter& parameter);
+
+// Formats the result of any operation, with the most important fields first.
+std::string format_result(const Json& result);
+// Formats each element of the array `field` as a result of its own, for elements that contain tables.
+Output create_section_output(const std::string& field, const Json& result);
+
+}  // namespace tidemark::cli

@@ -1,0 +1,138 @@
+#include "cli/admin_commands.h"
+#include "cli/bisect_command.h"
+#include "cli/operation_command.h"
+
+namespace tidemark::cli {
+namespace {
+
+Parameter create_bookmark_parameter() {
+  return {.name = "NAME", .type = ValueType::kName, .description = "The bookmark", .is_required = true};
+}
+
+// Replaces "at" with its point, because a relative time moves while the operator reads the question.
+Task<Result<std::string>> fix_target_point(AdminClient& client, Json& arguments) {
+  Json query = arguments;
+  query.erase("planned");
+  CO_ASSIGN_OR_RETURN(const Json point, co_await client.execute("point.resolve", query));
+  arguments["at"] = point.at("point");
+  co_return fmt::format("point {} ({})", point.value("point", ""), point.value("time", ""));
+}
+
+Task<Result<std::string>> describe_failover_loss(AdminClient& client, Json& arguments) {
+  std::string loss = "Writes that have not reached the recovery site will be missing.";
+  if (arguments.contains("planned")) {
+    loss = "The hosts first stop accepting writes and send the remaining ones, so none is lost.";
+  } else if (arguments.value("at", "latest") != "latest") {
+    CO_ASSIGN_OR_RETURN(const std::string point, co_await fix_target_point(client, arguments));
+    loss = fmt::format("Every write after {} will be missing.", point);
+  }
+  co_return fmt::format(
+      "Group {} will be served at the recovery site, and its production volumes will refuse writes. {}",
+      arguments.value("group", ""), loss);
+}
+
+Task<Result<std::string>> describe_rollback_loss(AdminClient& client, Json& arguments) {
+  CO_ASSIGN_OR_RETURN(const std::string point, co_await fix_target_point(client, arguments));
+  co_return fmt::format(
+      "This overwrites the production volumes of group {}, removing every write after {}. Later points stay offered "
+      "until they are trimmed, so another rollback can undo it.",
+      arguments.value("group", ""), point);
+}
+
+Task<Result<std::string>> describe_failback_loss(AdminClient& /*client*/, Json& arguments) {
+  co_return fmt::format(
+      "This overwrites the production volumes of group {} with the recovery site's, which then stop serving. "
+      "Production "
+      "writes that never reached the recovery site are removed from the volumes and saved to files on their hosts.",
+      arguments.value("group", ""));
+}
+
+std::vector<OperationCommand> list_point_definitions() {
+  const Parameter group = create_group_parameter();
+  return {
+      {.operation = "point.list",
+       .description = "Every point inside a range can be restored. A gap has the reason why none in it can.",
+       .parameters = {group, create_exclude_host_parameter()},
+       .examples = {"tidemark point list db"}},
+      {.operation = "point.writes",
+       .parameters = {group,
+                      {.name = "--after",
+                       .description = "The point before the first listed write",
+                       .value_name = "POINT",
+                       .is_required = true},
+                      {"--limit", ValueType::kCount, "The most writes to list"}},
+       .examples = {"tidemark point writes db --after 3.18200 --limit 20"}},
+      {.operation = "point.resolve",
+       .parameters = {group, create_when_parameter("--at", "The moment", true), create_exclude_host_parameter()},
+       .examples = {"tidemark point resolve db --at '5m ago'"}},
+      {.operation = "bookmark.create",
+       .description = "Returns once the point is offered.",
+       .parameters = {group,
+                      create_bookmark_parameter(),
+                      {"--hold", ValueType::kDuration, "Keep the point for this long, even if trimming passes it"},
+                      {"--timeout", ValueType::kDuration, "How long to wait for the point", "60s"}},
+       .examples = {"tidemark bookmark create db before-upgrade --hold 7d"},
+       .shows_progress = true},
+      {.operation = "bookmark.list", .parameters = {group}, .examples = {"tidemark bookmark list db"}},
+      {.operation = "bookmark.delete",
+       .description = "This also ends its hold.",
+       .parameters = {group, create_bookmark_parameter()},
+       .examples = {"tidemark bookmark delete db before-upgrade"}},
+      {.operation = "image.open",
+       .description =
+           "Prints an NBD URI for each volume. Replication continues, and writes to the image change neither "
+           "the replica nor the history.",
+       .parameters = {group, create_when_parameter("--at", "The image's point", true), create_exclude_host_parameter()},
+       .examples = {"tidemark image open db --at latest", "tidemark image open db --at 2027-01-07T09:30:00Z"}},
+      {.operation = "image.list",
+       .description = "An image's URIs change when the appliance that serves it is lost.",
+       .parameters = {group},
+       .examples = {"tidemark image list db"},
+       .create_output = std::bind_front(create_section_output, "images")},
+      {.operation = "image.close",
+       .parameters = {{.name = "IMAGE", .description = "The identifier from `image open`", .is_required = true}},
+       .examples = {"tidemark image close 5f1c9a7e03b2d4c8"}},
+  };
+}
+
+std::vector<OperationCommand> list_workflow_definitions() {
+  const Parameter group = create_group_parameter();
+  return {
+      {.operation = "failover",
+       .description = "Needs only the recovery site. Returns when the volumes serve I/O at the printed URIs. It can be "
+                      "repeated at another point.",
+       .parameters = {group,
+                      create_when_parameter("--at", "The point to serve (default: latest)", false),
+                      create_exclude_host_parameter(),
+                      {"--planned", ValueType::kFlag, "Stop and drain the production volumes first, losing nothing"}},
+       .examples = {"tidemark failover db", "tidemark failover db --at '10m ago' --yes"},
+       .describe_loss = describe_failover_loss,
+       .shows_progress = true},
+      {.operation = "rollback",
+       .description =
+           "Copies only the blocks that differ. Disconnect the volumes' clients first. The rollback continues "
+           "if this command is interrupted.",
+       .parameters = {group, create_when_parameter("--at", "The point to return to", true)},
+       .examples = {"tidemark rollback db --at before-upgrade"},
+       .describe_loss = describe_rollback_loss,
+       .shows_progress = true},
+      {.operation = "failback",
+       .description =
+           "Copies only the blocks that differ, and returns when production serves at its old URIs. Disconnect "
+           "the clients at the recovery site first.",
+       .parameters = {group},
+       .examples = {"tidemark failback db"},
+       .describe_loss = describe_failback_loss,
+       .shows_progress = true},
+  };
+}
+
+}  // namespace
+
+void add_recovery_commands(CommandList& commands) {
+  std::ranges::transform(list_point_definitions(), std::back_inserter(commands), create_command);
+  commands.push_back(create_bisect_command());
+  std::ranges::transform(list_workflow_definitions(), std::back_inserter(commands), create_command);
+}
+
+}  // namespace tidemark::cli

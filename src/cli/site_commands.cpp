@@ -1,0 +1,95 @@
+#include "cli/admin_commands.h"
+#include "cli/operation_command.h"
+#include "cli/table.h"
+
+namespace tidemark::cli {
+namespace {
+
+Parameter create_appliance_parameter() {
+  return {.name = "APPLIANCE", .type = ValueType::kName, .description = "The appliance's name", .is_required = true};
+}
+
+Parameter create_default_site_parameter(std::string description) {
+  Parameter parameter = create_site_parameter(std::move(description));
+  parameter.default_value = get_site_name(Site::kRecovery);
+  return parameter;
+}
+
+Task<Result<std::string>> describe_appliance_removal_loss(AdminClient& /*client*/, Json& arguments) {
+  co_return fmt::format(
+      "The {} site will forget appliance {}, and will rebuild any copies that it still holds from the "
+      "other appliances.",
+      arguments.value("site", ""), arguments.value("appliance", ""));
+}
+
+Task<Result<std::string>> describe_copy_loss(AdminClient& /*client*/, Json& arguments) {
+  co_return fmt::format(
+      "Group {} will continue without the copies on appliance {}. History that only that appliance holds is lost for "
+      "good, acknowledged synchronous writes included.",
+      arguments.value("group", ""), arguments.value("appliance", ""));
+}
+
+Output create_event_list_output(const Json& result) {
+  return {result, format_table(result.at("events"), {"time", "group", "kind", "principal", "message"})};
+}
+
+std::vector<OperationCommand> list_site_definitions() {
+  const Parameter site = create_default_site_parameter("The site");
+  return {
+      {.operation = "host.list",
+       .examples = {"tidemark host list"},
+       .create_output = std::bind_front(create_section_output, "hosts")},
+      {.operation = "appliance.list",
+       .description = "An appliance joins its site when it starts.",
+       .parameters = {site},
+       .examples = {"tidemark appliance list --site source"}},
+      {.operation = "appliance.drain",
+       .description =
+           "Returns at once. The appliance can be stopped when `appliance list` shows no groups and no copies "
+           "on it.",
+       .parameters = {create_appliance_parameter(), site, {"--undo", ValueType::kFlag, "Let it take work again"}},
+       .examples = {"tidemark appliance drain recovery1"}},
+      {.operation = "appliance.remove",
+       .parameters = {create_appliance_parameter(), site},
+       .examples = {"tidemark appliance remove source2 --site source"},
+       .describe_loss = describe_appliance_removal_loss},
+      {.operation = "copy.declare_lost",
+       .description = "Use it when `group status` says that a copy waits for an appliance that will not return.",
+       .parameters = {create_group_parameter(), create_appliance_parameter()},
+       .examples = {"tidemark copy declare-lost db recovery1"},
+       .describe_loss = describe_copy_loss},
+      {.operation = "event.list",
+       .description = "Newest first. Every command that changes something is an event, with the name in its caller's "
+                      "certificate. Each site keeps the events that happened there.",
+       .parameters = {site,
+                      {"--group", ValueType::kName, "List only this group's events"},
+                      {"--limit", ValueType::kCount, "The most events to list"}},
+       .examples = {"tidemark event list --group db"},
+       .create_output = create_event_list_output},
+  };
+}
+
+Result<Output> run_dashboard(const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const auto client, create_admin_client(arguments));
+  const Site site = arguments.get_text("--site") == get_site_name(Site::kSource) ? Site::kSource : Site::kRecovery;
+  ASSIGN_OR_RETURN(const Json link, client->get_runtime().run_until_complete(
+                                        client->create_dashboard_link(site, arguments.is_given("--read-only"))));
+  return Output{link, format_value("url", link.at("url")) + '\n'};
+}
+
+}  // namespace
+
+void add_site_commands(CommandList& commands) {
+  commands.push_back({.name = "dashboard",
+                      .summary = "Print a link that signs a browser in to the dashboard",
+                      .description = "The link works once, within an hour. The session has your certificate's name and "
+                                     "role, and lasts 12 hours or until the appliance restarts.",
+                      .parameters = {create_default_site_parameter("The site whose appliance serves the dashboard"),
+                                     {"--read-only", ValueType::kFlag, "Give the session the viewer role"},
+                                     create_config_parameter()},
+                      .examples = {"xdg-open \"$(tidemark dashboard)\""},
+                      .run = run_dashboard});
+  std::ranges::transform(list_site_definitions(), std::back_inserter(commands), create_command);
+}
+
+}  // namespace tidemark::cli

@@ -1,0 +1,170 @@
+#include "config/config_file.h"
+
+#include "config/table_reader.h"
+#include "io/address.h"
+
+namespace tidemark {
+namespace {
+
+constexpr auto kRequired = KeyPresence::kRequired;
+constexpr auto kOptional = KeyPresence::kOptional;
+
+constexpr ValueRange<uint64_t> kMemoryBytesRange{kMebibyte, 1024 * kGibibyte};
+constexpr ValueRange<Duration> kGrantTimeoutRange{1ms, 10s};
+constexpr ValueRange<uint32_t> kWanConnectionCountRange{1, 64};
+constexpr size_t kMaximumVolumeCount = 4096;
+
+TextConverter make_name_converter(std::string_view kind) {
+  return [kind](const std::string& name) -> Result<std::string> {
+    RETURN_IF_ERROR(validate_name(kind, name));
+    return name;
+  };
+}
+
+Result<std::string> convert_tcp_address(const std::string& address) {
+  RETURN_IF_ERROR(parse_host_and_port(address));
+  return address;
+}
+
+Result<std::string> convert_https_endpoint(const std::string& endpoint) {
+  constexpr std::string_view kScheme = "https://";
+  std::string address = endpoint.starts_with(kScheme) ? endpoint.substr(kScheme.size()) : endpoint;
+  if (address.ends_with('/')) address.pop_back();
+  if (address.contains('/')) {
+    return make_error(ErrorCode::kInvalidArgument, R"(expected "HOST:PORT" or "https://HOST:PORT", got "{}")",
+                      endpoint);
+  }
+  return convert_tcp_address(address);
+}
+
+bool is_wildcard_address(const std::string& address) {
+  return address.starts_with("0.0.0.0:") || address.starts_with("[::]:");
+}
+
+void read_nbd_address(TableReader& reader, std::string& target, KeyPresence presence) {
+  reader.read_text("nbd_address", target, presence, [&reader](const std::string& address) -> Result<std::string> {
+    const std::optional<std::string> socket_path = get_unix_socket_path(address);
+    if (!socket_path) return convert_tcp_address(address);
+    ASSIGN_OR_RETURN(const std::string path, reader.resolve_path(*socket_path));
+    return "unix:" + path;
+  });
+  if (is_wildcard_address(target)) {
+    reader.add_error("nbd_address", "NBD URIs contain this address, so it must name one interface");
+  }
+}
+
+template <typename Enum>
+void read_choice(TableReader& reader, std::string_view key, Enum& target, KeyPresence presence,
+                 const std::map<std::string, Enum>& choices) {
+  std::string name;
+  reader.read_text(key, name, presence, [&choices](const std::string& text) -> Result<std::string> {
+    if (choices.contains(text)) return text;
+    std::vector<std::string> names;
+    for (const auto& choice : choices) names.push_back('"' + choice.first + '"');
+    return make_error(ErrorCode::kInvalidArgument, "expected {}, got \"{}\"", fmt::join(names, " or "), text);
+  });
+  if (!name.empty()) target = choices.at(name);
+}
+
+void read_tls_files(TableReader& reader, TlsFiles& tls) {
+  reader.read_required_table("tls", [&tls](TableReader& table) {
+    table.read_path("authority", tls.authority_path, kRequired);
+    table.read_path("certificate", tls.certificate_path, kRequired);
+    table.read_path("key", tls.key_path, kRequired);
+  });
+}
+
+// Reports `path` if an earlier volume or state file is the same file, also through a symbolic link.
+void check_unique_path(TableReader& reader, std::string_view key, const std::string& path,
+                       std::set<std::filesystem::path>& used_paths) {
+  if (path.empty()) return;
+  std::error_code error;
+  const std::filesystem::path canonical_path = std::filesystem::weakly_canonical(path, error);
+  if (!used_paths.insert(error ? std::filesystem::path(path) : canonical_path).second) {
+    reader.add_error(key, fmt::format("{} is already a volume or a state file", path));
+  }
+}
+
+void read_volumes(TableReader& reader, std::vector<VolumeConfig>& volumes) {
+  std::set<std::string> used_names;
+  std::set<std::filesystem::path> used_paths;
+  reader.read_table_array("volume", [&](TableReader& table) {
+    VolumeConfig& volume = volumes.emplace_back();
+    table.read_text("name", volume.name, kRequired, make_name_converter("volume"));
+    table.read_path("path", volume.path, kRequired);
+    std::error_code error;
+    const bool is_block_device = std::filesystem::is_block_file(volume.path, error);
+    table.read_path("state_path", volume.state_path, is_block_device ? kRequired : kOptional);
+    table.read_flag("write_through", volume.is_write_through);
+    if (!volume.name.empty() && !used_names.insert(volume.name).second) {
+      table.add_error("name", fmt::format("another volume is named \"{}\"", volume.name));
+    }
+    if (volume.state_path.empty() && !volume.path.empty()) volume.state_path = volume.path + ".tidemark";
+    check_unique_path(table, "path", volume.path, used_paths);
+    check_unique_path(table, "state_path", volume.state_path, used_paths);
+  });
+  if (volumes.size() > kMaximumVolumeCount) {
+    reader.add_error("volume", fmt::format("a host has at most {} volumes", kMaximumVolumeCount));
+  }
+}
+
+void read_splitter(TableReader& reader, SplitterConfig& config) {
+  reader.read_text("name", config.name, kRequired, make_name_converter("host"));
+  reader.read_path("data_directory", config.data_directory, kRequired);
+  read_nbd_address(reader, config.nbd_address, kRequired);
+  reader.read_list("appliances", config.appliances, kRequired, convert_tcp_address);
+  reader.read_size("buffer_size", config.buffer_bytes, kMemoryBytesRange);
+  reader.read_duration("grant_timeout", config.grant_timeout, kGrantTimeoutRange);
+  read_choice(reader, "compression_stage", config.compression_stage, kOptional,
+              {{"relay", CompressionStage::kRelay}, {"splitter", CompressionStage::kSplitter}});
+  read_tls_files(reader, config.tls);
+  read_volumes(reader, config.volumes);
+}
+
+void read_appliance_addresses(TableReader& reader, ApplianceConfig& config) {
+  reader.read_text("listen_address", config.listen_address, kRequired, convert_tcp_address);
+  config.address = config.listen_address;
+  reader.read_text("address", config.address, kOptional, convert_tcp_address);
+  config.wan_address = config.address;
+  reader.read_text("wan_address", config.wan_address, kOptional, convert_tcp_address);
+  if (is_wildcard_address(config.address) || is_wildcard_address(config.wan_address)) {
+    reader.add_error(is_wildcard_address(config.address) ? "address" : "wan_address",
+                     "other nodes cannot connect to a wildcard address; set the address at which they reach this one");
+  }
+  reader.read_text("api_address", config.api_address, kRequired, convert_tcp_address);
+  read_nbd_address(reader, config.nbd_address, config.site == Site::kRecovery ? kRequired : kOptional);
+}
+
+void read_appliance(TableReader& reader, ApplianceConfig& config) {
+  reader.read_text("name", config.name, kRequired, make_name_converter("appliance"));
+  read_choice(reader, "site", config.site, kRequired, {{"source", Site::kSource}, {"recovery", Site::kRecovery}});
+  reader.read_path("data_directory", config.data_directory, kRequired);
+  read_appliance_addresses(reader, config);
+  reader.read_list("etcd_endpoints", config.etcd_endpoints, kRequired, convert_https_endpoint);
+  reader.read_list("remote_appliances", config.remote_appliances, kRequired, convert_tcp_address);
+  reader.read_count("wan_connections", config.wan_connection_count, kWanConnectionCountRange);
+  reader.read_size("cache_size", config.cache_bytes, kMemoryBytesRange);
+  read_tls_files(reader, config.tls);
+}
+
+void read_client(TableReader& reader, ClientConfig& config) {
+  reader.read_list("source_endpoints", config.source_endpoints, kOptional, convert_https_endpoint);
+  reader.read_list("recovery_endpoints", config.recovery_endpoints,
+                   config.source_endpoints.empty() ? kRequired : kOptional, convert_https_endpoint);
+  read_tls_files(reader, config.tls);
+}
+
+template <typename Config>
+Result<Config> load_config(const std::string& path, void (*read_keys)(TableReader&, Config&)) {
+  Config config;
+  RETURN_IF_ERROR(TableReader::read_file(path, [&](TableReader& reader) { read_keys(reader, config); }));
+  return config;
+}
+
+}  // namespace
+
+Result<SplitterConfig> load_splitter_config(const std::string& path) { return load_config(path, read_splitter); }
+Result<ApplianceConfig> load_appliance_config(const std::string& path) { return load_config(path, read_appliance); }
+Result<ClientConfig> load_client_config(const std::string& path) { return load_config(path, read_client); }
+
+}  // namespace tidemark

@@ -1,0 +1,26 @@
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_sinks.h>
+
+#include <iostream>
+
+#include "base/log.h"
+#include "cli/command_line.h"
+#include "cli/command_list.h"
+
+namespace {
+
+// Standard output is reserved for results. SPDLOG_LEVEL=debug in the environment lowers the level.
+void configure_logging() {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("tidemark"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
+  spdlog::cfg::load_env_levels();
+}
+
+}  // namespace
+
+int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-escape): only allocation failures throw.
+  configure_logging();
+  tidemark::cli::CommandList commands;
+  tidemark::cli::add_all_commands(commands);
+  return tidemark::cli::run_command_line(commands, {arguments + 1, arguments + argument_count}, std::cout, std::cerr);
+}
