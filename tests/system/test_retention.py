@@ -1,0 +1,136 @@
+"""Trimming by size and by age, and the pins that outlive it."""
+
+import time
+
+import pytest
+
+from harness import CommandError, check_image, hash_volumes, parse_point, wait_until
+
+JOURNAL_BYTES = 64 << 20
+EXIT_STATUS_POINT_NOT_OFFERED = 3
+# Incompressible 64 KiB writes, so that the journal grows by what is written.
+BULK_WRITES = {"write_size": "64KiB", "compressible_percent": 0, "log_fraction": 0}
+WRITES_PER_JOURNAL = JOURNAL_BYTES // (64 << 10)
+
+
+def is_offered(cluster, point):
+    ranges = cluster.list_points()["ranges"]
+    return any(parse_point(entry["first"]) <= parse_point(point) <= parse_point(entry["last"]) for entry in ranges)
+
+
+def turn_journal_over(cluster, turnover_count, **options):
+    cluster.run_load(count=turnover_count * WRITES_PER_JOURNAL, rate=WRITES_PER_JOURNAL, **BULK_WRITES, **options)
+
+
+def test_journal_stays_near_its_size_and_reports_the_shortfall(start_cluster):
+    cluster = start_cluster(journal_size=JOURNAL_BYTES)
+    trimmed_point = cluster.create_bookmark("early")["point"]
+    load = cluster.start_load(count=8 * WRITES_PER_JOURNAL, rate=WRITES_PER_JOURNAL // 2, **BULK_WRITES)
+    load.wait_for_writes(2 * WRITES_PER_JOURNAL)
+    sizes = []
+    while load.is_running():
+        sizes.append(cluster.get_group_status(site="recovery")["journal_bytes"])
+    # A loaded machine can stall trimming for a moment, so the bound applies to all but the outliers.
+    assert sorted(sizes)[len(sizes) * 9 // 10] <= 1.25 * JOURNAL_BYTES
+    cluster.check_replication()
+
+    status = cluster.wait_for_group_status(site="recovery", retention_shortfall=True)
+    assert 0.5 * JOURNAL_BYTES <= status["journal_bytes"] <= 1.25 * JOURNAL_BYTES
+    assert status["window_seconds"] < 120
+    assert status["required_journal_size_bytes"] > 100 * JOURNAL_BYTES
+    assert any("journal_size" in reason for reason in status["reasons"])
+    for when in [trimmed_point, "early"]:
+        with pytest.raises(CommandError) as refusal:
+            cluster.check_point(when)
+        assert refusal.value.exit_status == EXIT_STATUS_POINT_NOT_OFFERED
+    assert cluster.list_points()["ranges"][0]["first"] in refusal.value.message
+
+
+def test_point_at_the_trim_edge_is_refused_or_exact(start_cluster):
+    cluster = start_cluster(journal_size=JOURNAL_BYTES)
+    load = cluster.start_load(rate=WRITES_PER_JOURNAL // 4, **BULK_WRITES)
+    load.wait_for_writes(3 * WRITES_PER_JOURNAL // 2)
+    checked_points = set()
+
+    def check_oldest_point():
+        point = cluster.get_group_status(site="recovery")["oldest_point"]
+        try:
+            cluster.check_point(point, time_tolerance=5)
+            checked_points.add(point)
+        except CommandError as error:
+            assert error.exit_status == EXIT_STATUS_POINT_NOT_OFFERED
+        return len(checked_points) >= 8
+
+    wait_until(check_oldest_point, "8 exact images at the trim edge", timeout_seconds=240)
+
+
+def test_images_and_held_bookmarks_outlive_journal_turnovers_and_an_appliance(start_cluster):
+    cluster = start_cluster(journal_size=JOURNAL_BYTES, volume_size="8MiB")
+    images = []
+    for _ in range(16):
+        cluster.run_load(count=50)
+        images.append(cluster.run_admin_command("image", "open", "group0", at=cluster.create_bookmark()["point"]))
+    cluster.run_load(images[0]["volumes"], count=100)
+    expected_hashes = {image["image"]: hash_volumes(image) for image in images}
+    held_point = cluster.create_bookmark("held", hold="1h")["point"]
+    production_hashes = hash_volumes(cluster.get_status())
+
+    turn_journal_over(cluster, 4)
+    wait_until(lambda: parse_point(cluster.get_group_status()["oldest_point"]) > parse_point(held_point), "trimming")
+    cluster.kill_nodes("recovery0")
+    turn_journal_over(cluster, 2)
+    cluster.create_bookmark()
+    listed_images = cluster.run_admin_command("image", "list", "group0")["images"]
+    assert {image["image"]: hash_volumes(image) for image in listed_images} == expected_hashes
+    with cluster.open_image("held") as image:
+        assert hash_volumes(image) == production_hashes
+
+    for image in images:
+        cluster.run_admin_command("image", "close", image["image"])
+    cluster.run_admin_command("bookmark", "delete", "group0", "held", yes=True)
+    wait_until(lambda: not any(is_offered(cluster, point) for point in [held_point, images[0]["point"]]), "no pins")
+
+
+def test_hold_ends_after_its_duration(start_cluster):
+    cluster = start_cluster(retention="2s")
+    held_point = cluster.create_bookmark("held", hold="12s")["point"]
+    wait_until(lambda: parse_point(cluster.get_group_status()["oldest_point"]) > parse_point(held_point), "trimming")
+    is_held = is_offered(cluster, held_point)
+    (bookmark,) = cluster.run_admin_command("bookmark", "list", "group0")["bookmarks"]
+    assert is_held or bookmark["hold_remaining_seconds"] == 0
+    wait_until(lambda: not is_offered(cluster, held_point), "the end of the hold")
+
+
+def test_age_trims_old_points_but_never_the_newest(start_cluster):
+    cluster = start_cluster(retention="4s")
+    cluster.run_load(count=500)
+    start_time = time.monotonic()
+    point = cluster.create_bookmark()["point"]
+    wait_until(lambda: not is_offered(cluster, point), "trimming by age")
+    assert time.monotonic() - start_time >= 4
+    assert not cluster.get_group_status()["retention_shortfall"]
+
+    cluster.kill_nodes("host0")
+    cluster.run_load(cluster.get_volumes(host="host1"), duration=8, rate=50)
+    wait_until(
+        lambda: [entry["first"] == entry["last"] for entry in cluster.list_points()["ranges"]] == [True], "a pin"
+    )
+    check_image(cluster.fail_over(), cluster.loads[:1], all_acknowledged=True)
+
+
+def test_resync_larger_than_the_journal_keeps_the_last_consistent_image(start_cluster):
+    cluster = start_cluster(journal_size="16MiB", volume_size="32MiB", splitter_buffer="4MiB")
+    cluster.run_load(count=500)
+    consistent_ns = time.monotonic_ns()
+    cluster.create_bookmark()
+    cluster.set_link(down=True)
+    cluster.run_load(fill=True, **BULK_WRITES)
+    initial_resync_bytes = cluster.get_group_status(site="recovery")["resync_bytes_total"]
+    cluster.set_link(up=True, bandwidth="10MB/s")
+    wait_until(
+        lambda: cluster.get_group_status(site="recovery")["resync_bytes_total"] > initial_resync_bytes + (48 << 20),
+        "a resync of three times the journal's size",
+    )
+    cluster.kill_site("source")
+    wait_until(lambda: cluster.get_group_status(site="recovery")["journal_bytes"] <= 20 << 20, "a trimmed journal")
+    check_image(cluster.fail_over(), cluster.loads, acknowledged_before_ns=consistent_ns)
