@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/history_withdrawal.h"
+#include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -122,6 +123,7 @@ Task<Result<uint32_t>> CopyMonitor::refresh_summaries(std::vector<StreamId> stre
 Task<> CopyMonitor::follow_placement() {
   while (true) {
     const auto spec = store_.get_spec();
+    std::erase_if(usages_, [&](const auto& entry) { return find_stream(*spec, entry.first) == nullptr; });
     appliances_.clear();
     for (const pb::StreamSpec& stream : spec->streams()) {
       const auto copy_set = store_.get_copy_set(stream.id());
@@ -196,7 +198,8 @@ Task<> CopyMonitor::apply_summaries(const pb::WatchCopies::Reply& reply) {
   const Semaphore::Reservation lock = co_await apply_mutex_.acquire();
   get_points();
   for (const CopyReport& copy : reply.copies()) {
-    if (copy.has_summary() && has_adopted_history(copy)) points_.apply_summary(copy.stream_id(), copy.summary());
+    if (is_from_current_primary(copy) && has_adopted_history(copy))
+      points_.apply_summary(copy.stream_id(), copy.summary());
   }
   if (const std::optional<Point> latest = points_.find_latest_point()) {
     if (latest_gsn_ && latest->gsn > *latest_gsn_) point_advance_time_ = appliance_.runtime.get_monotonic_time();

@@ -202,6 +202,7 @@ Task<Status> begin_failover(GroupContext& group, FailoverPlan plan) {
     if (draft.state->has_failover()) TIDEMARK_PROBE("coordinator_failover_superseded");
     set_pin(draft.retention.edit_value(), make_pin(kFailoverPin, point, plan.excluded_hosts));
     pb::FailoverIntent& intent = *draft.state.edit_value().mutable_failover() = {};
+    intent.set_id(group.runtime.generate_random());
     intent.mutable_excluded_hosts()->Add(plan.excluded_hosts.begin(), plan.excluded_hosts.end());
     if (plan.target) *intent.mutable_target() = to_proto(*plan.target);
     if (plan.is_planned) {

@@ -36,14 +36,15 @@ Task<Result<Json>> WorkflowRunner::fail_back(AdminRequest /*request*/) {
   return begin_and_await(begin_failback(group_), false);
 }
 
-bool WorkflowRunner::has_pending_workflow() const {
+uint64_t WorkflowRunner::get_pending_workflow_id() const {
   const auto state = group_.store.get_state();
-  return state->has_failover() || (state->has_restore() && !state->restore().is_suspended());
+  if (state->has_failover()) return state->failover().id();
+  return state->restore().is_suspended() ? 0 : group_.store.get_spec()->restore().id();
 }
 
 Task<> WorkflowRunner::resume_pending_workflows() {
   while (true) {
-    if (const auto lock = start_mutex_.try_acquire(); lock && !execution_ && has_pending_workflow()) {
+    if (const auto lock = start_mutex_.try_acquire(); lock && !execution_ && get_pending_workflow_id() != 0) {
       TIDEMARK_PROBE("coordinator_workflow_resumed");
       start_execution();
     }
@@ -60,9 +61,9 @@ Task<Result<Json>> WorkflowRunner::begin_and_await(Task<Status> begin, bool repl
       finish_execution(make_error(ErrorCode::kFailedPrecondition,
                                   "a later failover of group={} replaced this operation", group_.get_name()));
     }
-    // An execution whose intent is gone is only waiting to report its result.
-    while (execution_ && !has_pending_workflow()) co_await execution_->finished.wait();
     CO_RETURN_IF_ERROR(co_await std::move(begin));
+    // An execution whose intent is gone is only waiting to report its result.
+    while (execution_ && execution_->workflow_id != get_pending_workflow_id()) co_await execution_->finished.wait();
     execution = execution_ ? execution_ : start_execution();
   }
   while (!execution->result) co_await execution->finished.wait();
@@ -71,6 +72,7 @@ Task<Result<Json>> WorkflowRunner::begin_and_await(Task<Status> begin, bool repl
 
 std::shared_ptr<WorkflowRunner::Execution> WorkflowRunner::start_execution() {
   auto execution = execution_ = std::make_shared<Execution>();
+  execution->workflow_id = get_pending_workflow_id();
   execution_tasks_.spawn(run_execution(execution));
   return execution;
 }
@@ -83,9 +85,12 @@ Task<> WorkflowRunner::run_execution(std::shared_ptr<Execution> execution) {
     draft.state.edit_value();
     return {};
   });
-  while (settled && has_pending_workflow()) {
+  const auto is_pending = [&] {
+    return execution->workflow_id != 0 && execution->workflow_id == get_pending_workflow_id();
+  };
+  while (settled && is_pending()) {
     result = co_await resume_workflow(group_);
-    if (result || !has_pending_workflow()) break;
+    if (result || !is_pending()) break;
     TIDEMARK_PROBE("coordinator_workflow_step_repeated");
     spdlog::warn("workflow_step_failed group={} error=\"{}\"", group_.get_name(), result.error().message);
     execution->obstacle = result.error().message;

@@ -24,13 +24,15 @@ class WorkflowRunner {
 
  private:
   struct Execution {
+    uint64_t workflow_id = 0;
     std::string obstacle;
     std::optional<Result<Json>> result;
     Signal finished;
   };
 
   Task<> resume_pending_workflows();
-  bool has_pending_workflow() const;
+  // Returns 0 if there is nothing to execute.
+  uint64_t get_pending_workflow_id() const;
   Task<Result<Json>> begin_and_await(Task<Status> begin, bool replaces_running_workflow);
   std::shared_ptr<Execution> start_execution();
   Task<> run_execution(std::shared_ptr<Execution> execution);

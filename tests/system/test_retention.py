@@ -87,7 +87,7 @@ def test_images_and_held_bookmarks_outlive_journal_turnovers_and_an_appliance(st
 
     for image in images:
         cluster.run_admin_command("image", "close", image["image"])
-    cluster.run_admin_command("bookmark", "delete", "group0", "held", yes=True)
+    cluster.run_admin_command("bookmark", "delete", "group0", "held")
     wait_until(lambda: not any(is_offered(cluster, point) for point in [held_point, images[0]["point"]]), "no pins")
 
 

@@ -123,7 +123,7 @@ def test_rollback_to_a_point_that_trimming_passes_stays_exact(start_cluster):
     cluster.run_load(fill=True, write_size="256KiB")
     wait_until(lambda: parse_point(get_recovery_status(cluster)["oldest_point"]) > parse_point(point), "trimming")
     roll_back(cluster, point)
-    cluster.run_admin_command("bookmark", "delete", "group0", "target", yes=True)
+    cluster.run_admin_command("bookmark", "delete", "group0", "target")
     restored_point = cluster.create_bookmark()["point"]
     assert hash_point(cluster, "latest") == point_hashes
     wait_until(lambda: parse_point(get_recovery_status(cluster)["oldest_point"]) > parse_point(restored_point), "trim")
