@@ -22,16 +22,9 @@ foreach(module ${modules})
   add_test(NAME ${module}_test COMMAND ${module}_test)
 endforeach()
 
-
 # These tests use real sockets, with certificates from the cluster module.
 foreach(module control io nbd)
   target_link_libraries(${module}_test PRIVATE tidemark_cluster)
 endforeach()
 pkg_check_modules(LIBNBD REQUIRED IMPORTED_TARGET libnbd)
 target_link_libraries(nbd_test PRIVATE PkgConfig::LIBNBD)
-
-file(GLOB_RECURSE simulation_sources CONFIGURE_DEPENDS simulation/*.cpp)
-if(simulation_sources)
-  add_executable(tidemark-simulation ${simulation_sources})
-  target_link_libraries(tidemark-simulation PRIVATE tidemark_appliance tidemark_splitter tidemark_test_support)
-endif()
