@@ -28,3 +28,5 @@ foreach(module control io nbd)
 endforeach()
 pkg_check_modules(LIBNBD REQUIRED IMPORTED_TARGET libnbd)
 target_link_libraries(nbd_test PRIVATE PkgConfig::LIBNBD)
+
+add_subdirectory(broken_ordering)

@@ -105,12 +105,12 @@ Status replace_membership(const Layout& layout, const Node& member, const Node& 
 
 // Returns kUnavailable while the member has to wait for the others.
 Result<MemberState> prepare_member(const Layout& layout, const Node& member) {
-  ASSIGN_OR_RETURN(Descriptor lock,
+  ASSIGN_OR_RETURN(FileDescriptor lock,
                    lock_file(layout.get_run_path(fmt::format("{}-etcd.lock", get_site_name(member.site)))));
   RETURN_IF_ERROR(recover_site(layout, member.site));
   ASSIGN_OR_RETURN(const DataCondition condition, get_data_condition(layout, member));
   if (condition == DataCondition::kTrusted) return renew_marker(layout, member, /*has_rejoined=*/false);
-  lock = Descriptor();  // The other members need it in order to start.
+  lock = FileDescriptor();  // The other members need it in order to start.
   std::vector<std::string> failures;
   for (const Node& server : layout.select_nodes(NodeRole::kEtcd, member.site)) {
     if (server.name == member.name) continue;

@@ -10,10 +10,6 @@
 
 namespace tidemark::cluster {
 
-Descriptor::~Descriptor() {
-  if (is_valid()) close(value_);
-}
-
 std::unexpected<Error> make_system_error(std::string_view operation, std::string_view object) {
   const int error_number = errno;
   return make_error(error_number == ENOENT ? ErrorCode::kNotFound : ErrorCode::kIoError, "cannot {} {}: {}", operation,
@@ -37,7 +33,7 @@ Status remove_tree(const Path& path) {
 }
 
 Result<std::string> read_text_file(const Path& path) {
-  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file.is_valid()) return make_system_error("open", path.native());
   std::string text;
   std::array<char, 4096> chunk{};
@@ -50,7 +46,7 @@ Result<std::string> read_text_file(const Path& path) {
 
 Status write_text_file(const Path& path, std::string_view text) {
   const std::string temporary_path = path.native() + ".new";
-  const Descriptor file(open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  const FileDescriptor file(open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
   if (!file.is_valid()) return make_system_error("create", temporary_path);
   while (!text.empty()) {
     const ssize_t length = write(file.get(), text.data(), text.size());
@@ -62,8 +58,8 @@ Status write_text_file(const Path& path, std::string_view text) {
   return {};
 }
 
-Result<Descriptor> lock_file(const Path& path) {
-  Descriptor file(open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600));
+Result<FileDescriptor> lock_file(const Path& path) {
+  FileDescriptor file(open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600));
   if (!file.is_valid() || flock(file.get(), LOCK_EX) != 0) return make_system_error("lock", path.native());
   return file;
 }

@@ -5,31 +5,13 @@
 #include <nlohmann/json.hpp>
 #include <string>
 #include <string_view>
-#include <utility>
 
 #include "base/result.h"
+#include "io/file_descriptor.h"
 
 namespace tidemark::cluster {
 
 using Path = std::filesystem::path;
-
-// Owns a file descriptor, or none if it is negative.
-class Descriptor {
- public:
-  explicit Descriptor(int value = -1) : value_(value) {}
-  Descriptor(Descriptor&& other) noexcept : value_(std::exchange(other.value_, -1)) {}
-  Descriptor& operator=(Descriptor&& other) noexcept {
-    std::swap(value_, other.value_);
-    return *this;
-  }
-  ~Descriptor();
-
-  int get() const { return value_; }
-  bool is_valid() const { return value_ >= 0; }
-
- private:
-  int value_;
-};
 
 // Describes errno. The code is kNotFound for ENOENT, and otherwise kIoError.
 std::unexpected<Error> make_system_error(std::string_view operation, std::string_view object);
@@ -44,7 +26,7 @@ Result<std::string> read_text_file(const Path& path);
 Status write_text_file(const Path& path, std::string_view text);
 
 // Waits for an exclusive lock, which lasts until the descriptor is closed or the process executes another program.
-Result<Descriptor> lock_file(const Path& path);
+Result<FileDescriptor> lock_file(const Path& path);
 
 template <typename T>
 Result<T> read_json_file(const Path& path) {

@@ -8,7 +8,7 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-Result<Descriptor> lock_cluster(const Path& directory) { return lock_file(directory / "cluster.lock"); }
+Result<FileDescriptor> lock_cluster(const Path& directory) { return lock_file(directory / "cluster.lock"); }
 
 Json describe_node(const Layout& layout, const Node& node) {
   const Process process = find_node_process(layout, node);
@@ -59,13 +59,13 @@ Result<Json> start_cluster(const Path& directory, const StartOptions& options) {
   const auto deadline = Clock::now() + options.timeout;
   RETURN_IF_ERROR(validate_provisioning_options(options.provisioning));
   RETURN_IF_ERROR(create_private_directory(directory));
-  ASSIGN_OR_RETURN(Descriptor lock, lock_cluster(directory));
+  ASSIGN_OR_RETURN(FileDescriptor lock, lock_cluster(directory));
   ASSIGN_OR_RETURN(Layout layout, load_or_provision(directory, options.provisioning));
   // Any order works, but this one spares the nodes their reconnection delays.
   RETURN_IF_ERROR(start_stage(layout, {NodeRole::kEtcd, NodeRole::kLink}, deadline));
   RETURN_IF_ERROR(start_stage(layout, {NodeRole::kAppliance}, deadline));
   RETURN_IF_ERROR(start_stage(layout, {NodeRole::kSplitter}, deadline));
-  lock = Descriptor();  // The groups can take long, and `down` must be able to end the wait.
+  lock = FileDescriptor();  // The groups can take long, and `down` must be able to end the wait.
   ASSIGN_OR_RETURN(const std::string dashboard_url, set_up_groups(layout, options.group_settings, deadline));
   Json status = describe_cluster(layout);
   status["dashboard"] = dashboard_url;
@@ -75,10 +75,10 @@ Result<Json> start_cluster(const Path& directory, const StartOptions& options) {
 Result<Json> start_node(const Path& directory, const std::string& name, Duration timeout) {
   ASSIGN_OR_RETURN(const Layout layout, Layout::load_layout(directory));
   ASSIGN_OR_RETURN(const Node node, layout.find_node(name));
-  ASSIGN_OR_RETURN(Descriptor lock, lock_cluster(directory));
+  ASSIGN_OR_RETURN(FileDescriptor lock, lock_cluster(directory));
   ASSIGN_OR_RETURN(const std::vector<Node> started_nodes, start_stopped_nodes(layout, {node}));
   // change_link must not signal a shaper that is still starting. Other nodes may wait for later commands.
-  if (node.role != NodeRole::kLink) lock = Descriptor();
+  if (node.role != NodeRole::kLink) lock = FileDescriptor();
   RETURN_IF_ERROR(wait_until_serving(layout, started_nodes, Clock::now() + timeout));
   return describe_node(layout, node);
 }
@@ -90,7 +90,7 @@ Result<Json> get_cluster_status(const Path& directory) {
 
 Result<Json> change_link(const Path& directory, const LinkChange& change) {
   ASSIGN_OR_RETURN(const Layout layout, Layout::load_layout(directory));
-  ASSIGN_OR_RETURN(const Descriptor lock, lock_cluster(directory));
+  ASSIGN_OR_RETURN(const FileDescriptor lock, lock_cluster(directory));
   const Path config_path = layout.get_config_path(layout.get_link_node());
   ASSIGN_OR_RETURN(auto config, read_json_file<LinkConfig>(config_path));
   config.is_up = change.is_up.value_or(config.is_up);
@@ -112,7 +112,7 @@ Result<Json> change_link(const Path& directory, const LinkChange& change) {
 
 Result<Json> stop_cluster(const Path& directory) {
   ASSIGN_OR_RETURN(const Layout layout, Layout::load_layout(directory));
-  ASSIGN_OR_RETURN(const Descriptor lock, lock_cluster(directory));
+  ASSIGN_OR_RETURN(const FileDescriptor lock, lock_cluster(directory));
   RETURN_IF_ERROR(stop_all_nodes(layout));
   return describe_cluster(layout);
 }

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "base/log.h"
+#include "io/system_runtime.h"
 
 namespace tidemark::cluster {
 namespace {

@@ -21,7 +21,7 @@ constexpr auto kMaximumSleep = std::chrono::hours(1);
 // What waits in the receive buffer is queueing delay that a real link would not add, so it is not left to autotuning.
 constexpr int kReceiveBufferBytes = 256 << 10;
 
-void configure_socket(const Descriptor& socket) {
+void configure_socket(const FileDescriptor& socket) {
   const int enabled = 1;
   setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled));
   setsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &kReceiveBufferBytes, sizeof(kReceiveBufferBytes));
@@ -30,8 +30,8 @@ void configure_socket(const Descriptor& socket) {
   setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
 }
 
-Descriptor create_event() {
-  Descriptor event(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
+FileDescriptor create_event() {
+  FileDescriptor event(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
   TIDEMARK_CHECK(event.is_valid(), "eventfd failed with errno={}", errno);
   return event;
 }
@@ -39,7 +39,7 @@ Descriptor create_event() {
 }  // namespace
 
 struct LinkShaper::Connection {
-  Connection(Descriptor accepted_socket, const Route& accepted_route, BlockPool& pool)
+  Connection(FileDescriptor accepted_socket, const Route& accepted_route, BlockPool& pool)
       : route(accepted_route),
         client_descriptor(std::move(accepted_socket)),
         client{.descriptor = client_descriptor.get()},
@@ -47,8 +47,8 @@ struct LinkShaper::Connection {
         to_client(target, client, route.to_client, pool) {}
 
   const Route& route;
-  Descriptor client_descriptor;
-  Descriptor target_descriptor;  // Invalid until the link is up.
+  FileDescriptor client_descriptor;
+  FileDescriptor target_descriptor;  // Invalid until the link is up.
   LinkSocket client;
   LinkSocket target;
   LinkFlow to_target;
@@ -69,7 +69,7 @@ class LinkShaper::Shard {
     thread_.join();
   }
 
-  void add_connection(Descriptor socket, const Route& route) {
+  void add_connection(FileDescriptor socket, const Route& route) {
     configure_socket(socket);
     modify_state([&] { watch_socket(connections_.emplace_back(std::move(socket), route, pool_).client); });
   }
@@ -105,7 +105,7 @@ class LinkShaper::Shard {
 
   // A failure surfaces as an error on the target socket.
   void connect_target(Connection& connection) {
-    connection.target_descriptor = Descriptor(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+    connection.target_descriptor = FileDescriptor(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
     connection.target.descriptor = connection.target_descriptor.get();
     configure_socket(connection.target_descriptor);
     const sockaddr_in& address = connection.route.target;
@@ -154,8 +154,8 @@ class LinkShaper::Shard {
     }
   }
 
-  Descriptor epoll_;
-  Descriptor wake_event_;  // Never read: under EPOLLET, every write raises an event.
+  FileDescriptor epoll_;
+  FileDescriptor wake_event_;  // Never read: under EPOLLET, every write raises an event.
   LinkSocket wake_socket_{.descriptor = wake_event_.get()};
   std::mutex mutex_;  // Guards the members below. The thread holds it except while it waits for events.
   bool is_up_ = false;
@@ -173,7 +173,7 @@ Result<std::unique_ptr<LinkShaper>> LinkShaper::start_shaper(const std::vector<L
                                                              const LinkSettings& settings) {
   std::unique_ptr<LinkShaper> shaper(new LinkShaper());
   for (const LinkRoute& route : routes) {
-    ASSIGN_OR_RETURN(Descriptor listener, create_listener(route.listen_address));
+    ASSIGN_OR_RETURN(FileDescriptor listener, create_listener(route.listen_address));
     ASSIGN_OR_RETURN(const sockaddr_in target, parse_ipv4_address(route.target_address));
     const bool is_outbound = route.is_target_at_recovery_site;
     shaper->routes_.push_back({std::move(listener), target, is_outbound ? shaper->to_recovery_ : shaper->to_source_,
@@ -207,7 +207,7 @@ void LinkShaper::accept_connections() {
   size_t accepted_count = 0;
   while (poll(requests.data(), requests.size(), -1) < 0 || requests.front().revents == 0) {
     for (const Route& route : routes_) {
-      Descriptor socket(accept4(route.listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      FileDescriptor socket(accept4(route.listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (socket.is_valid()) {
         shards_[accepted_count++ % kShardCount]->add_connection(std::move(socket), route);
       } else if (errno != EAGAIN) {

@@ -36,7 +36,7 @@ class LinkShaper {
 
  private:
   struct Route {
-    Descriptor listener;
+    FileDescriptor listener;
     sockaddr_in target;
     LinkChannel& to_target;
     LinkChannel& to_client;
@@ -51,7 +51,7 @@ class LinkShaper {
   LinkChannel to_recovery_;
   LinkChannel to_source_;
   std::list<Route> routes_;
-  Descriptor stop_event_;
+  FileDescriptor stop_event_;
   std::vector<std::unique_ptr<Shard>> shards_;
   std::thread accept_thread_;
 };

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <spawn.h>
-#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -57,7 +56,7 @@ std::vector<char*> create_argument_vector(const Command& command) {
 }
 
 // The child inherits no descriptor but `output`, and no signal mask or disposition.
-Result<int> spawn_process(const Command& command, const Descriptor& output) {
+Result<int> spawn_process(const Command& command, const FileDescriptor& output) {
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_adddup2(&actions, output.get(), STDOUT_FILENO);
@@ -89,7 +88,7 @@ Process Process::find_recorded(const Path& pid_path) {
   const std::string record = read_text_file(pid_path).value_or("0");
   std::istringstream(record) >> process.pid_;
   // The pidfd is opened before the identity is compared, so it cannot refer to a later process.
-  Descriptor pidfd(static_cast<int>(syscall(SYS_pidfd_open, process.pid_, 0)));
+  FileDescriptor pidfd(static_cast<int>(syscall(SYS_pidfd_open, process.pid_, 0)));
   const std::optional<ProcessState> state = read_process_state(process.pid_);
   if (!state || format_pid_file(process.pid_, *state) != record) return process;
   process.pidfd_ = std::move(pidfd);
@@ -98,7 +97,7 @@ Process Process::find_recorded(const Path& pid_path) {
 }
 
 Result<Process> Process::start_detached(const Command& command, const Path& log_path, const Path& pid_path) {
-  const Descriptor log(open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+  const FileDescriptor log(open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
   if (!log.is_valid()) return make_system_error("open", log_path.native());
   ASSIGN_OR_RETURN(const int pid, spawn_process(command, log));
   const std::string record = format_pid_file(pid, read_process_state(pid).value_or(ProcessState()));
@@ -125,13 +124,6 @@ bool Process::wait_for_exit(Duration timeout) const {
 Status execute_command(const Command& command) {
   execvp(command.front().c_str(), create_argument_vector(command).data());
   return make_system_error("execute", command.front());
-}
-
-void raise_open_file_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 }  // namespace tidemark::cluster

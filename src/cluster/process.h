@@ -33,13 +33,10 @@ class Process {
 
  private:
   int pid_ = 0;
-  Descriptor pidfd_;
+  FileDescriptor pidfd_;
 };
 
 // Replaces this process with `command`. Returns only on failure.
 Status execute_command(const Command& command);
-
-// Raises the soft limit on open files to the hard limit.
-void raise_open_file_limit();
 
 }  // namespace tidemark::cluster

@@ -66,7 +66,7 @@ Status issue_certificates(const Layout& layout) {
 }
 
 Status create_volume_file(const Path& path, uint64_t size_bytes) {
-  const Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
   if (!file.is_valid()) return make_system_error("create", path.native());
   if (const uint64_t existing_bytes = lseek(file.get(), 0, SEEK_END); existing_bytes > size_bytes) {
     return make_error(ErrorCode::kAlreadyExists, "{} exists with size={}, which exceeds --volume-size {}",

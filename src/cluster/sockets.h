@@ -13,7 +13,7 @@ namespace tidemark::cluster {
 Result<sockaddr_in> parse_ipv4_address(const std::string& address);
 
 // The socket is non-blocking.
-Result<Descriptor> create_listener(const std::string& address);
+Result<FileDescriptor> create_listener(const std::string& address);
 
 // Whether something listens at "A.B.C.D:PORT" or "unix:PATH".
 bool is_listening(const std::string& address);

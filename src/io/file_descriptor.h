@@ -10,8 +10,12 @@ namespace tidemark {
 class FileDescriptor {
  public:
   // A negative `descriptor`, as from a failed call, gives an invalid instance.
-  explicit FileDescriptor(int descriptor) : descriptor_(descriptor) {}
+  explicit FileDescriptor(int descriptor = -1) : descriptor_(descriptor) {}
   FileDescriptor(FileDescriptor&& other) noexcept : descriptor_(other.release()) {}
+  FileDescriptor& operator=(FileDescriptor&& other) noexcept {
+    std::swap(descriptor_, other.descriptor_);
+    return *this;
+  }
   ~FileDescriptor() {
     if (is_valid()) close(descriptor_);
   }

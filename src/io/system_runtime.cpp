@@ -18,13 +18,6 @@ constexpr unsigned kMinimumJobConcurrency = 2;
 constexpr unsigned kMaximumJobConcurrency = 16;
 constexpr size_t kWorkerThreadLimit = 96;
 
-void raise_open_file_limit() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 std::mt19937_64 create_random_generator() {
   std::random_device device;
   std::seed_seq seeds{device(), device(), device(), device()};
@@ -45,6 +38,13 @@ void reload_credentials(TlsCredentials& credentials) {
 }
 
 }  // namespace
+
+void raise_open_file_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
 
 class SignalListener {
  public:

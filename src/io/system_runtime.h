@@ -16,6 +16,9 @@ class EventLoop;
 class SignalListener;
 class WorkerPool;
 
+// Raises RLIMIT_NOFILE to its hard limit.
+void raise_open_file_limit();
+
 // The thread that creates it is the runtime's thread; it has one SystemRuntime at a time. Worker and I/O threads start
 // on demand. Destroy everything that uses the runtime first. Destruction waits for running jobs and drops queued ones.
 class SystemRuntime final : public Runtime {

@@ -15,7 +15,7 @@ namespace {
 constexpr uint64_t kUnlimitedBytesPerSecond = 1'000'000'000'000;
 constexpr Duration kTimeout = 60s;
 
-std::string get_local_address(const Descriptor& socket) {
+std::string get_local_address(const FileDescriptor& socket) {
   sockaddr_in address{};
   socklen_t length = sizeof(address);
   getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address), &length);
@@ -23,8 +23,8 @@ std::string get_local_address(const Descriptor& socket) {
 }
 
 // Binds a free port with SO_REUSEADDR. Until it listens, it reserves the port and refuses connections.
-Descriptor bind_free_port() {
-  Descriptor result(socket(AF_INET, SOCK_STREAM, 0));
+FileDescriptor bind_free_port() {
+  FileDescriptor result(socket(AF_INET, SOCK_STREAM, 0));
   const int enabled = 1;
   setsockopt(result.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
   const sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
@@ -32,17 +32,17 @@ Descriptor bind_free_port() {
   return result;
 }
 
-bool wait_for_event(const Descriptor& socket, short event, Duration timeout) {
+bool wait_for_event(const FileDescriptor& socket, short event, Duration timeout) {
   pollfd request{.fd = socket.get(), .events = event};
   return poll(&request, 1, static_cast<int>(timeout / 1ms)) > 0;
 }
 
-void send_text(const Descriptor& socket, std::string_view text) {
+void send_text(const FileDescriptor& socket, std::string_view text) {
   EXPECT_EQ(send(socket.get(), text.data(), text.size(), MSG_NOSIGNAL), std::ssize(text));
 }
 
 // Returns fewer than `length` bytes only at the end of the stream.
-std::string receive_text(const Descriptor& socket, size_t length) {
+std::string receive_text(const FileDescriptor& socket, size_t length) {
   std::string text(length, '\0');
   text.resize(std::max<ssize_t>(0, recv(socket.get(), text.data(), length, MSG_WAITALL)));
   return text;
@@ -67,21 +67,21 @@ class LinkShaperTest : public testing::Test {
     shaper->apply_settings(settings);
   }
 
-  Descriptor connect_client() {
-    Descriptor client(socket(AF_INET, SOCK_STREAM, 0));
+  FileDescriptor connect_client() {
+    FileDescriptor client(socket(AF_INET, SOCK_STREAM, 0));
     const sockaddr_in address = parse_ipv4_address(get_local_address(entry)).value();
     EXPECT_EQ(connect(client.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)), 0);
     return client;
   }
 
-  Descriptor accept_server() {
+  FileDescriptor accept_server() {
     EXPECT_TRUE(wait_for_event(target, POLLIN, kTimeout));
-    return Descriptor(accept(target.get(), nullptr, nullptr));
+    return FileDescriptor(accept(target.get(), nullptr, nullptr));
   }
 
   // Sends `text` and then the end of the stream over a new connection, and returns what arrived.
   std::future<std::string> start_transfer(const std::string& text) {
-    Descriptor client = connect_client();
+    FileDescriptor client = connect_client();
     return std::async(std::launch::async, [&text, client = std::move(client), server = accept_server()] {
       const std::jthread sender([&] {
         send_text(client, text);
@@ -91,8 +91,8 @@ class LinkShaperTest : public testing::Test {
     });
   }
 
-  Descriptor entry = bind_free_port();
-  Descriptor target = bind_free_port();
+  FileDescriptor entry = bind_free_port();
+  FileDescriptor target = bind_free_port();
   LinkSettings settings;
   std::unique_ptr<LinkShaper> shaper;
 };
@@ -107,8 +107,8 @@ TEST_F(LinkShaperTest, StreamsArriveIntact) {
 
 TEST_F(LinkShaperTest, ExchangeTakesAtLeastTheRoundTrip) {
   start_link(200ms, kUnlimitedBytesPerSecond);
-  const Descriptor client = connect_client();
-  const Descriptor server = accept_server();
+  const FileDescriptor client = connect_client();
+  const FileDescriptor server = accept_server();
   const auto start = LinkClock::now();
   send_text(client, "request");
   EXPECT_EQ(receive_text(server, 7), "request");
@@ -143,11 +143,11 @@ TEST_F(LinkShaperTest, SmallMessageOvertakesABacklog) {
 
 TEST_F(LinkShaperTest, DownLinkIsSilentAndLosesNothing) {
   start_link(0ms, kUnlimitedBytesPerSecond);
-  const Descriptor client = connect_client();
-  const Descriptor server = accept_server();
+  const FileDescriptor client = connect_client();
+  const FileDescriptor server = accept_server();
   set_link_state(false);
   send_text(client, "held");
-  const Descriptor late_client = connect_client();
+  const FileDescriptor late_client = connect_client();
   send_text(late_client, "late");
   EXPECT_FALSE(wait_for_event(server, POLLIN, 200ms));
   EXPECT_FALSE(wait_for_event(target, POLLIN, 0ms));
@@ -158,8 +158,8 @@ TEST_F(LinkShaperTest, DownLinkIsSilentAndLosesNothing) {
 
 TEST_F(LinkShaperTest, StalledReceiverStallsTheSender) {
   start_link(0ms, 100'000'000);
-  const Descriptor client = connect_client();
-  const Descriptor server = accept_server();
+  const FileDescriptor client = connect_client();
+  const FileDescriptor server = accept_server();
   const std::string text = generate_text(1 << 16);
   while (wait_for_event(client, POLLOUT, 500ms)) {
     send(client.get(), text.data(), text.size(), MSG_DONTWAIT);
