@@ -1,0 +1,81 @@
+#include "splitter/appliance_directory.h"
+
+#include <set>
+
+#include "base/log.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Duration kHold = 2s;
+constexpr Duration kReplyTimeout = 1s;
+constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kMinimumSwitchInterval = 1s;
+
+}  // namespace
+
+ApplianceDirectory::ApplianceDirectory(Runtime& runtime, RpcClientPool& clients,
+                                       std::vector<std::string> seed_addresses,
+                                       std::function<void(const Listing&)> on_listing)
+    : runtime_(runtime),
+      clients_(clients),
+      seed_addresses_(std::move(seed_addresses)),
+      on_listing_(std::move(on_listing)),
+      address_(seed_addresses_[runtime.generate_random() % seed_addresses_.size()]),
+      last_switch_time_(runtime.get_monotonic_time()) {}
+
+void ApplianceDirectory::set_inventory(pb::HostInventory inventory) {
+  inventory_ = std::move(inventory);
+  restart_polling();
+}
+
+void ApplianceDirectory::report_failure(const std::string& address) {
+  if (address != address_ && runtime_.get_monotonic_time() < last_switch_time_ + kMinimumSwitchInterval) return;
+  const std::string previous_address = address_;
+  select_next_address();
+  if (address_ == address) select_next_address();
+  if (address_ != previous_address) restart_polling();
+}
+
+void ApplianceDirectory::restart_polling() {
+  tasks_.cancel_all();
+  tasks_.spawn(poll_listing());
+}
+
+void ApplianceDirectory::select_next_address() {
+  std::set<std::string> addresses(seed_addresses_.begin(), seed_addresses_.end());
+  if (listing_) addresses.insert(listing_->relay_addresses().begin(), listing_->relay_addresses().end());
+  const auto next = addresses.upper_bound(address_);
+  address_ = next == addresses.end() ? *addresses.begin() : *next;
+  last_switch_time_ = runtime_.get_monotonic_time();
+}
+
+Task<> ApplianceDirectory::poll_listing() {
+  // The first request to an appliance is not held, so that a silent one is left early.
+  Duration hold{};
+  std::string logged_error;
+  while (true) {
+    pb::RegisterHost request;
+    *request.mutable_inventory() = inventory_;
+    request.set_known_version(listing_ ? listing_->version() : 0);
+    request.set_hold_us(hold.count());
+    auto reply = co_await clients_.get_client(address_, ChannelClass::kControl).call(request, hold + kReplyTimeout);
+    if (!reply) {
+      if (logged_error.empty() || (!is_retryable(reply.error()) && reply.error().message != logged_error)) {
+        logged_error = reply.error().message;
+        spdlog::warn("registration_failed address={} error={}", address_, logged_error);
+      }
+      hold = 0us;
+      select_next_address();
+      co_await sleep_for(runtime_, kRetryDelay);
+      continue;
+    }
+    hold = kHold;
+    logged_error.clear();
+    if (listing_ && listing_->version() == reply->version()) continue;
+    listing_ = std::move(*reply);
+    on_listing_(*listing_);
+  }
+}
+
+}  // namespace tidemark

@@ -1,0 +1,43 @@
+// Publishes a host's inventory, and follows the relays and the host's groups through any source appliance.
+#pragma once
+
+#include <functional>
+
+#include "protocol/host.pb.h"
+#include "rpc/client.h"
+
+namespace tidemark {
+
+class ApplianceDirectory {
+ public:
+  using Listing = pb::RegisterHost::Reply;
+
+  // `on_listing` is called with the first listing and each changed one.
+  ApplianceDirectory(Runtime& runtime, RpcClientPool& clients, std::vector<std::string> seed_addresses,
+                     std::function<void(const Listing&)> on_listing);
+
+  // The first call starts the registration.
+  void set_inventory(pb::HostInventory inventory);
+  bool has_listing() const { return listing_.has_value(); }
+
+  // The coordinator at `address` does not answer, so the listing may be outdated, or its source may be the appliance
+  // that failed. Asks another appliance.
+  void report_failure(const std::string& address);
+
+ private:
+  void restart_polling();
+  void select_next_address();
+  Task<> poll_listing();
+
+  Runtime& runtime_;
+  RpcClientPool& clients_;
+  std::vector<std::string> seed_addresses_;
+  std::function<void(const Listing&)> on_listing_;
+  pb::HostInventory inventory_;
+  std::optional<Listing> listing_;
+  std::string address_;
+  MonotonicTime last_switch_time_;
+  TaskScope tasks_;
+};
+
+}  // namespace tidemark

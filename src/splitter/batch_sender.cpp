@@ -1,0 +1,208 @@
+#include "splitter/batch_sender.h"
+
+#include "protocol/compression.h"
+#include "protocol/stream.pb.h"
+
+namespace tidemark {
+namespace {
+
+// Checksumming this much is faster than handing it to a job.
+constexpr uint64_t kMaximumInlineEncodingBytes = 128 * kKibibyte;
+constexpr size_t kMaximumBatchesInFlight = 512;
+
+constexpr Duration kBaseCallTimeout = 30s;
+constexpr uint64_t kSlowestBytesPerSecond = 64 * kKibibyte;
+constexpr Duration kProbeTimeout = 3s;
+constexpr Duration kInitialBackoff = 20ms;
+constexpr uint32_t kMaximumBackoffDoublings = 4;
+
+constexpr Duration kBaseStallTimeout = 700ms;
+constexpr Duration kStallCheckInterval = 250ms;
+constexpr Duration kMaximumStallLatency = 3s;
+constexpr uint32_t kMaximumStallDoublings = 3;
+// A batch above this size is duplicated at most once at a time, and later.
+constexpr uint64_t kLargeBatchBytes = 2 * kMebibyte;
+constexpr uint64_t kLargeBatchBytesPerSecond = 4 * kMebibyte;
+
+BufferChain encode_batch(const BatchHeader& header, const BatchBuilder& builder, Codec codec) {
+  if (codec == Codec::kNone || builder.is_empty()) return builder.encode(header);
+  return {compress_batch(builder.build(header), codec).get_bytes()};
+}
+
+}  // namespace
+
+BatchSender::BatchSender(HostContext& host, StreamId stream_id, uint64_t epoch, Duration round_trip,
+                         Callbacks callbacks)
+    : host_(host),
+      stream_id_(stream_id),
+      epoch_(epoch),
+      callbacks_(std::move(callbacks)),
+      last_commit_time_(host.runtime.get_monotonic_time()) {
+  window_.note_reply(0, round_trip, last_commit_time_);
+}
+
+uint64_t BatchSender::send(BatchHeader header, BatchBuilder builder, Codec codec, RecordBuffer::Charge charge) {
+  header.stream_id = stream_id_;
+  header.epoch = epoch_;
+  header.sequence = ++last_sequence_;
+  Entry& entry = entries_.emplace_back(Entry{
+      .sequence = header.sequence, .charge = std::move(charge), .size_bytes = builder.get_encoded_bytes()});
+  unsent_bytes_ += entry.size_bytes;
+  if (builder.is_empty() || (codec == Codec::kNone && entry.size_bytes <= kMaximumInlineEncodingBytes)) {
+    set_encoded_bytes(entry, encode_batch(header, builder, codec));
+  } else {
+    tasks_.spawn(encode_in_job(header, std::move(builder), codec));
+  }
+  return header.sequence;
+}
+
+bool BatchSender::is_backlogged() const {
+  return window_.is_full() || sent_count_ >= kMaximumBatchesInFlight || is_sending_oldest_only_ || is_rejected_;
+}
+
+BatchSender::Entry* BatchSender::find_entry(uint64_t sequence) {
+  if (entries_.empty() || sequence < entries_.front().sequence) return nullptr;
+  return &entries_[sequence - entries_.front().sequence];
+}
+
+Task<> BatchSender::encode_in_job(BatchHeader header, BatchBuilder builder, Codec codec) {
+  BufferChain bytes = co_await run_job(
+      host_.runtime, [header, builder = std::move(builder), codec] { return encode_batch(header, builder, codec); });
+  Entry& entry = *find_entry(header.sequence);
+  if (codec != Codec::kNone) entry.charge.shrink_to(get_total_size(bytes));
+  set_encoded_bytes(entry, std::move(bytes));
+}
+
+void BatchSender::set_encoded_bytes(Entry& entry, BufferChain bytes) {
+  unsent_bytes_ -= entry.size_bytes;
+  entry.size_bytes = get_total_size(bytes);
+  unsent_bytes_ += entry.size_bytes;
+  entry.bytes = std::move(bytes);
+  send_ready_batches();
+}
+
+void BatchSender::send_ready_batches() {
+  if (is_rejected_ || backoff_timer_) return;
+  if (is_sending_oldest_only_) {
+    if (resend_sequences_.erase(entries_.front().sequence) != 0) start_call(entries_.front());
+    return;
+  }
+  while (!resend_sequences_.empty()) start_call(*find_entry(resend_sequences_.extract(resend_sequences_.begin()).value()));
+  while (sent_count_ < entries_.size() && !entries_[sent_count_].bytes.empty() && !is_backlogged()) {
+    Entry& entry = entries_[sent_count_++];
+    unsent_bytes_ -= entry.size_bytes;
+    window_.add_request(entry.size_bytes);
+    entry.first_send_time = host_.runtime.get_monotonic_time();
+    start_call(entry);
+  }
+  if (sent_count_ > 0 && watchdog_.is_empty()) watchdog_.spawn(watch_for_stalls());
+}
+
+void BatchSender::start_call(Entry& entry) {
+  for (Relay* relay : host_.relays.list_relays()) {
+    if (relay->claim_probe()) tasks_.spawn(probe_relay(*relay));
+  }
+  entry.relay = &host_.relays.select_relay(entry.relay);
+  entry.send_time = host_.runtime.get_monotonic_time();
+  ++entry.active_call_count;
+  const Duration timeout = kBaseCallTimeout + 1s * (entry.size_bytes / kSlowestBytesPerSecond);
+  tasks_.spawn(append_batch(*entry.relay, entry.sequence, entry.bytes, timeout));
+}
+
+Task<> BatchSender::append_batch(Relay& relay, uint64_t sequence, BufferChain bytes, Duration timeout) {
+  pb::AppendBatch request;
+  request.set_stream_id(stream_id_);
+  const auto reply = co_await relay.call(request, timeout, std::move(bytes));
+  if (!reply) {
+    // An error can arrive before the call has suspended, while send_ready_batches is still iterating.
+    co_await sleep_for(host_.runtime, 0us);
+    if (Entry* entry = find_entry(sequence)) handle_failure(*entry, reply.error());
+    co_return;
+  }
+  const StreamPosition committed = from_proto(reply->committed_position());
+  handle_commit(committed.epoch == epoch_ ? std::max(sequence, committed.sequence) : sequence);
+}
+
+// Opening the current epoch again changes nothing, and its reply shows that the relay reaches the recovery site.
+Task<> BatchSender::probe_relay(Relay& relay) {
+  pb::OpenEpoch request;
+  request.set_stream_id(stream_id_);
+  request.set_epoch(epoch_);
+  std::ignore = co_await relay.call(request, kProbeTimeout + 2 * window_.get_smoothed_latency());
+}
+
+void BatchSender::handle_commit(uint64_t sequence) {
+  if (sent_count_ == 0 || sequence < entries_.front().sequence) return;
+  last_commit_time_ = host_.runtime.get_monotonic_time();
+  // A batch that waited for a resent predecessor says nothing about the link's latency.
+  const bool is_undisturbed = !is_sending_oldest_only_ && entries_.front().failure_count == 0;
+  uint64_t committed_sequence = 0;
+  while (sent_count_ > 0 && entries_.front().sequence <= sequence) {
+    const Entry& entry = entries_.front();
+    committed_sequence = entry.sequence;
+    window_.remove_request(entry.size_bytes);
+    if (is_undisturbed) window_.note_reply(entry.size_bytes, last_commit_time_ - entry.first_send_time, last_commit_time_);
+    resend_sequences_.erase(entry.sequence);
+    entries_.pop_front();
+    --sent_count_;
+  }
+  std::erase_if(stalled_relays_, [](const Relay* relay) { return !relay->is_suspected(); });
+  for (size_t index = 0; index < sent_count_ && !stalled_relays_.empty(); ++index) {
+    if (std::ranges::count(stalled_relays_, entries_[index].relay) != 0) resend_sequences_.insert(entries_[index].sequence);
+  }
+  stalled_relays_.clear();
+  stall_count_ = 0;
+  is_sending_oldest_only_ = false;
+  backoff_timer_.reset();
+  send_ready_batches();
+  callbacks_.on_commit(committed_sequence);
+}
+
+void BatchSender::handle_failure(Entry& entry, const Error& error) {
+  --entry.active_call_count;
+  if (is_rejected_) return;
+  if (error.code == ErrorCode::kStaleEpoch || error.code == ErrorCode::kFailedPrecondition) {
+    TIDEMARK_PROBE("splitter_batch_rejected");
+    is_rejected_ = true;
+    callbacks_.on_rejection(error);
+    return;
+  }
+  TIDEMARK_PROBE("splitter_batch_resent_after_failure");
+  if (entry.active_call_count > 0) return;
+  resend_sequences_.insert(entry.sequence);
+  if (++entry.failure_count > 1 && !backoff_timer_) {
+    is_sending_oldest_only_ = true;
+    window_.note_failure();
+    const Duration backoff = kInitialBackoff * (1 << std::min(entry.failure_count - 2, kMaximumBackoffDoublings));
+    backoff_timer_ = host_.runtime.start_timer(backoff, [this] {
+      backoff_timer_.reset();
+      send_ready_batches();
+    });
+  }
+  send_ready_batches();
+}
+
+Duration BatchSender::get_stall_timeout() const {
+  const uint64_t size_bytes = entries_.front().size_bytes;
+  const Duration transfer_time = size_bytes > kLargeBatchBytes ? 1s * (size_bytes / kLargeBatchBytesPerSecond) : 0s;
+  const Duration latency = std::min(window_.get_smoothed_latency(), kMaximumStallLatency);
+  return (kBaseStallTimeout + 2 * latency + transfer_time) * (1 << std::min(stall_count_, kMaximumStallDoublings));
+}
+
+Task<> BatchSender::watch_for_stalls() {
+  while (sent_count_ > 0 && !is_rejected_) {
+    co_await sleep_for(host_.runtime, kStallCheckInterval);
+    if (sent_count_ == 0 || is_rejected_) break;
+    Entry& oldest = entries_.front();
+    const Duration stall_time = host_.runtime.get_monotonic_time() - std::max(last_commit_time_, oldest.send_time);
+    if (stall_time < get_stall_timeout() || oldest.active_call_count == 0) continue;
+    if (oldest.size_bytes > kLargeBatchBytes && oldest.active_call_count > 1) continue;
+    TIDEMARK_PROBE("splitter_batch_duplicated_after_stall");
+    ++stall_count_;
+    oldest.relay->suspect();
+    if (std::ranges::count(stalled_relays_, oldest.relay) == 0) stalled_relays_.push_back(oldest.relay);
+    start_call(oldest);
+  }
+}
+
+}  // namespace tidemark

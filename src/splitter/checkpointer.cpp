@@ -1,0 +1,117 @@
+#include "splitter/checkpointer.h"
+
+#include "base/log.h"
+#include "splitter/volume_comparer.h"
+
+namespace tidemark {
+namespace {
+
+// The evidence is renewed when the writes pause, and at least this often while they do not.
+constexpr Duration kWritePause = 50ms;
+constexpr Duration kMaximumEvidenceAge = 5s;
+constexpr Duration kMinimumRenewalInterval = 500ms;
+// A region is unmarked after one to two intervals without a write.
+constexpr Duration kUnmarkInterval = 10s;
+
+void log_checkpoint_error(const Status& status, const StreamWriter& writer) {
+  if (status || is_retryable(status.error())) return;
+  spdlog::warn("checkpoint_failed stream={:x} error={}", writer.get_stream_id(), status.error().message);
+}
+
+}  // namespace
+
+Task<Status> store_states(const std::vector<StreamVolume*>& members) {
+  std::vector<Task<Status>> stores;
+  stores.reserve(members.size());
+  for (StreamVolume* member : members) stores.push_back(member->volume.get_store().store());
+  return run_all(std::move(stores));
+}
+
+Checkpointer::Checkpointer(HostContext& host, StreamWriter& writer) : host_(host), writer_(writer) {
+  tasks_.spawn(renew_evidence_after_writes());
+  tasks_.spawn(unmark_regions_periodically());
+}
+
+Task<Status> Checkpointer::advance_state_counter(uint64_t minimum) {
+  uint64_t counter = minimum;
+  for (const StreamVolume* member : writer_.list_volumes()) {
+    counter = std::max(counter, member->volume.get_state().state_counter());
+  }
+  ++counter;
+  for (StreamVolume* member : writer_.list_volumes()) member->volume.get_state().set_state_counter(counter);
+  CO_RETURN_IF_ERROR(co_await store_states(writer_.list_volumes()));
+  writer_.raise_state_counter(counter);
+  co_return Status();
+}
+
+void Checkpointer::update_committed_position() {
+  if (!writer_.is_recording()) return;
+  for (StreamVolume* member : writer_.list_volumes()) {
+    *member->volume.get_state().mutable_committed_position() = to_proto(writer_.get_committed_position());
+  }
+}
+
+Task<> Checkpointer::renew_evidence_after_writes() {
+  uint64_t write_count = 0;
+  while (true) {
+    while (writer_.get_write_count() == write_count) co_await writer_.get_written_signal().wait();
+    const MonotonicTime deadline = host_.runtime.get_monotonic_time() + kMaximumEvidenceAge;
+    while (writer_.get_write_count() != write_count && host_.runtime.get_monotonic_time() < deadline) {
+      write_count = writer_.get_write_count();
+      co_await sleep_for(host_.runtime, kWritePause);
+    }
+    log_checkpoint_error(co_await renew_evidence(), writer_);
+    co_await sleep_for(host_.runtime, kMinimumRenewalInterval);
+  }
+}
+
+Task<Status> Checkpointer::renew_evidence() {
+  for (StreamVolume* member : std::vector(writer_.list_volumes())) {
+    LocalVolume& volume = member->volume;
+    if (!member->is_member() || volume.is_refused() || volume.get_file().get_sync_failure()) continue;
+    CO_RETURN_IF_ERROR(co_await volume.refresh_fingerprints());
+  }
+  // The counter advances only in an open epoch; otherwise an old disk could catch up with the recovery site's.
+  if (!writer_.is_recording()) co_return co_await store_states(writer_.list_volumes());
+  update_committed_position();
+  co_return co_await advance_state_counter(0);
+}
+
+Task<> Checkpointer::unmark_regions_periodically() {
+  while (true) {
+    co_await sleep_for(host_.runtime, kUnmarkInterval);
+    if (writer_.is_recording() && writer_.is_clean() && !writer_.is_suspended()) {
+      log_checkpoint_error(co_await unmark_idle_regions(), writer_);
+    }
+  }
+}
+
+// The stream is clean, so each write to an idle region has a record. The region is unmarked when those writes are
+// durable at both sites.
+Task<Status> Checkpointer::unmark_idle_regions() {
+  std::vector<StreamVolume*> members;
+  std::vector<IntentBitmap::Regions> idle_regions;
+  for (StreamVolume* member : writer_.list_volumes()) {
+    IntentBitmap& intents = member->volume.get_store().get_intents();
+    for (const Extent extent : member->volume.get_file().list_writes_in_progress()) {
+      if (extent.get_end() <= member->volume.get_size()) intents.mark(extent);
+    }
+    const IntentBitmap::Regions idle = intents.take_idle_regions();
+    if (idle.none() || member->volume.get_file().get_sync_failure()) continue;
+    members.push_back(member);
+    idle_regions.push_back(idle);
+  }
+  if (members.empty()) co_return Status();
+  const uint64_t epoch = writer_.get_committed_position().epoch;
+  CO_RETURN_IF_ERROR(co_await writer_.wait_for_commit());
+  for (StreamVolume* member : members) CO_RETURN_IF_ERROR(co_await member->volume.get_file().sync());
+  if (!writer_.is_recording() || writer_.get_committed_position().epoch != epoch) co_return Status();
+  TIDEMARK_PROBE("splitter_regions_unmarked");
+  update_committed_position();
+  for (size_t index = 0; index < members.size(); ++index) {
+    if (members[index]->is_member()) members[index]->volume.get_store().get_intents().unmark(idle_regions[index]);
+  }
+  co_return co_await store_states(members);
+}
+
+}  // namespace tidemark

@@ -1,0 +1,32 @@
+// Keeps the state files of a stream's volumes current: it unmarks idle regions and renews the old-disk evidence.
+#pragma once
+
+#include "splitter/stream_writer.h"
+
+namespace tidemark {
+
+// It runs from construction to destruction.
+class Checkpointer {
+ public:
+  Checkpointer(HostContext& host, StreamWriter& writer);
+
+  // Stores a counter above `minimum` and above every volume's in all states, and then has the writer send it.
+  Task<Status> advance_state_counter(uint64_t minimum);
+  // Copies the writer's committed position to the states in memory.
+  void update_committed_position();
+
+ private:
+  Task<> renew_evidence_after_writes();
+  Task<Status> renew_evidence();
+  Task<> unmark_regions_periodically();
+  Task<Status> unmark_idle_regions();
+
+  HostContext& host_;
+  StreamWriter& writer_;
+  TaskScope tasks_;
+};
+
+// Stores the states of `members` concurrently.
+Task<Status> store_states(const std::vector<StreamVolume*>& members);
+
+}  // namespace tidemark

@@ -1,0 +1,103 @@
+// Obtains the GSNs for one group's records and watermarks on a host.
+#pragma once
+
+#include <vector>
+
+#include "sequencer/sequencer.h"
+#include "splitter/host_context.h"
+
+namespace tidemark {
+
+// Consecutive GSNs of the current term, above every GSN received before.
+struct Grant {
+  Point get_point(uint32_t index) const { return {{first.gsn.term, first.gsn.index + index}, first.time}; }
+  Point get_last() const { return get_point(count - 1); }
+
+  uint64_t request_number = 0;
+  Point first;
+  uint32_t count = 0;
+  uint64_t term_id = 0;
+};
+
+// A stream, as the pipeline sees it.
+class GrantConsumer {
+ public:
+  virtual ~GrantConsumer() = default;
+
+  virtual size_t get_unnumbered_count() const = 0;
+  // When the oldest write that waits for its GSN was received; MonotonicTime::max() if there is none.
+  virtual MonotonicTime get_oldest_waiting_time() const = 0;
+  virtual bool needs_opening_request() const = 0;
+
+  virtual void note_request(uint64_t request_number) = 0;
+  // Numbers the records that were received before the grant was requested, with the GSNs after the first `used_count`.
+  // Returns the new used count.
+  virtual uint32_t consume_grant(const Grant& grant, uint32_t used_count) = 0;
+  virtual void handle_grant_timeout() = 0;
+  virtual void handle_term_change() = 0;
+};
+
+// Sends one request per event-loop iteration for all records that arrived in it, without waiting for earlier replies.
+// While the host is idle, it requests a GSN whenever the sequencer reports activity, and twice a second otherwise.
+class GrantPipeline {
+ public:
+  GrantPipeline(HostContext& host, std::string group) : host_(host), group_(std::move(group)) {}
+
+  void add_consumer(GrantConsumer& consumer) { consumers_.push_back(&consumer); }
+  void remove_consumer(GrantConsumer& consumer) { std::erase(consumers_, &consumer); }
+
+  void set_coordinator(const std::string& address);
+  // Starts the pipeline, or moves it to the assignment's term. The attachment must be committed.
+  void start(const pb::Assignment& assignment);
+  void stop();
+  // Refuses the GSNs up to `gsn`, which a stream already contains.
+  void raise_floor(Gsn gsn, uint64_t term_id);
+
+  // Nonzero if no usable sequencer exists until the host attaches again with this minimum term.
+  uint64_t get_required_term() const { return required_term_; }
+  Gsn get_highest_gsn() const { return highest_gsn_; }
+  uint64_t get_next_request_number() const { return last_request_number_ + 1; }
+  // Present while this host is the group's sequencer.
+  Sequencer* get_sequencer() const { return sequencer_.get(); }
+  // The oldest unnumbered record has waited for grant_timeout, and no grant has arrived since.
+  bool is_timed_out() const { return is_timed_out_; }
+
+  // Call this when a consumer has a new record, or needs an opening request.
+  void schedule_request();
+
+ private:
+  void change_term(uint64_t term, uint64_t term_id);
+  void restart_requests();
+
+  void send_request(bool is_for_watermark);
+  Task<> run_request(pb::RequestGrant request, uint64_t request_number, uint64_t record_count);
+  void apply_grant(const pb::RequestGrant::Reply& reply, uint64_t request_number, uint32_t count);
+  Task<> request_watermarks();
+  Task<> wait_for_activity();
+
+  MonotonicTime get_oldest_waiting_time() const;
+  Task<> watch_for_timeout();
+
+  HostContext& host_;
+  std::string group_;
+  std::vector<GrantConsumer*> consumers_;
+  std::string coordinator_address_;
+  RpcClient* coordinator_ = nullptr;
+  std::unique_ptr<Sequencer> sequencer_;
+  uint64_t last_own_term_ = 0;
+  bool is_started_ = false;
+
+  Gsn highest_gsn_;  // Its term is the current one; the index is 0 before the term's first grant.
+  uint64_t term_id_ = 0;
+  uint64_t required_term_ = 0;
+  uint64_t last_request_number_ = 0;
+  uint64_t requested_count_ = 0;  // The records for which requests are in flight.
+  uint32_t request_count_ = 0;
+  bool is_timed_out_ = false;
+  bool is_applying_grant_ = false;
+  std::unique_ptr<Timer> request_timer_;
+  TaskScope watchdog_;
+  TaskScope requests_;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,34 @@
+// Shares one run of an operation, such as fdatasync, among all callers that asked before it began.
+#pragma once
+
+#include <functional>
+
+#include "base/task_scope.h"
+
+namespace tidemark {
+
+// Rounds run one at a time. Destruction cancels the current one.
+class GroupCommit {
+ public:
+  explicit GroupCommit(std::function<Task<Status>()> operation) : operation_(std::move(operation)) {}
+
+  // Returns the number of a round that begins no earlier than this call.
+  uint64_t request_round();
+  // Succeeds if that round or a later one has succeeded.
+  Task<Status> wait_for_round(uint64_t round);
+  Task<Status> run_round() { return wait_for_round(request_round()); }
+
+ private:
+  Task<> run_requested_rounds();
+
+  std::function<Task<Status>()> operation_;
+  uint64_t requested_round_ = 0;
+  uint64_t started_round_ = 0;
+  uint64_t finished_round_ = 0;
+  uint64_t successful_round_ = 0;
+  Error last_error_;
+  Signal round_finished_;
+  TaskScope tasks_;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,333 @@
+#include "splitter/group_member.h"
+
+#include <google/protobuf/util/message_differencer.h>
+
+#include "base/log.h"
+#include "protocol/group_spec.h"
+
+namespace tidemark {
+namespace {
+
+using google::protobuf::util::MessageDifferencer;
+
+constexpr Duration kStoreRetryDelay = 200ms;
+// A client that has just closed its connection may still be counted.
+constexpr Duration kClientDisconnectGrace = 1s;
+constexpr Duration kDrainPollInterval = 5ms;
+constexpr Duration kDrainTimeout = 15s;
+constexpr Duration kDrainSilenceTimeout = 2500ms;
+
+bool is_skipped(const pb::Restore& restore, StreamId stream_id) {
+  return std::ranges::count(restore.skipped_stream_ids(), stream_id) != 0;
+}
+
+}  // namespace
+
+GroupMember::GroupMember(HostContext& host, pb::GroupRecord record, Callbacks callbacks)
+    : host_(host),
+      on_report_change_(std::move(callbacks.on_report_change)),
+      context_{.pipeline = GrantPipeline(host, record.name()),
+               .on_epoch_superseded = std::move(callbacks.on_epoch_superseded)},
+      record_(record),
+      stored_record_(std::move(record)) {
+  update_admission();
+}
+
+std::vector<Stream*> GroupMember::list_streams() const {
+  std::vector<Stream*> streams;
+  streams.reserve(streams_.size());
+  for (const auto& [stream_id, stream] : streams_) streams.push_back(stream.get());
+  return streams;
+}
+
+std::vector<StreamVolume*> GroupMember::list_volumes() const {
+  std::vector<StreamVolume*> members;
+  for (const auto& [stream_id, stream] : streams_) {
+    std::ranges::copy(stream->get_writer().list_volumes(), std::back_inserter(members));
+  }
+  return members;
+}
+
+Stream& GroupMember::find_or_create_stream(StreamId stream_id) {
+  std::unique_ptr<Stream>& stream = streams_[stream_id];
+  if (!stream) stream = std::make_unique<Stream>(host_, context_, stream_id, record_);
+  return *stream;
+}
+
+void GroupMember::adopt_volume(LocalVolume& volume) {
+  find_or_create_stream(volume.get_state().stream_id()).add_volume(volume);
+}
+
+Task<Status> GroupMember::apply_assignment(pb::Assignment assignment, uint64_t epoch) {
+  const pb::GroupSpec& spec = assignment.spec();
+  update_record(assignment);
+  remove_unassigned_streams(spec);
+  Status completeness;
+  for (const pb::StreamSpec& stream_spec : spec.streams()) {
+    if (!is_active(stream_spec) || stream_spec.host() != host_.config.name) continue;
+    Status status = co_await find_or_create_stream(stream_spec.id()).apply_spec(stream_spec, record_);
+    if (!status) completeness = std::move(status);
+  }
+  update_restore_intent(spec);
+  update_admission();
+  CO_RETURN_IF_ERROR(co_await store_record());
+
+  start_streams(assignment, epoch);
+  update_restore_round(spec);
+  is_attached_ = true;
+  applied_spec_revision_ = spec.revision();
+  applied_mode_revision_ = record_.mode_revision();
+  update_admission();
+  if (restore_.id() != record_.restore_id()) co_return make_error(ErrorCode::kUnavailable, "{}", restore_obstacle_);
+  co_return completeness;
+}
+
+void GroupMember::update_record(const pb::Assignment& assignment) {
+  const pb::GroupSpec& spec = assignment.spec();
+  if (assignment.mode_revision() >= record_.mode_revision()) {
+    record_.set_mode(assignment.mode());
+    record_.set_mode_revision(assignment.mode_revision());
+  }
+  record_.set_is_detached(false);
+  record_.set_is_quiesced(spec.is_quiesced());
+  if (spec.generation() < record_.generation()) return;
+  const bool is_served_here = spec.serving_site() == pb::SERVING_SITE_SOURCE;
+  // A host can miss a whole failover and failback; its epoch and term have ended all the same.
+  if (!is_served_here || spec.generation() > record_.generation()) stop_replication();
+  if (!is_served_here && !record_.is_fenced()) {
+    TIDEMARK_PROBE("splitter_fenced_by_assignment");
+    spdlog::warn("group_fenced group={} generation={}", record_.name(), spec.generation());
+  }
+  record_.set_generation(spec.generation());
+  record_.set_is_fenced(!is_served_here);
+  update_admission();
+  if (!is_served_here) return;
+  for (StreamVolume* member : list_volumes()) member->volume.get_state().clear_failback();
+}
+
+void GroupMember::remove_unassigned_streams(const pb::GroupSpec& spec) {
+  for (Stream* stream : list_streams()) {
+    const pb::StreamSpec* stream_spec = find_stream(spec, stream->get_id());
+    if (stream_spec != nullptr && is_active(*stream_spec)) continue;
+    restore_round_.reset();
+    stream->release_volumes();
+    streams_.erase(stream->get_id());
+  }
+}
+
+void GroupMember::release_volumes() { remove_unassigned_streams({}); }
+
+void GroupMember::fence(uint32_t generation) {
+  if (generation <= record_.generation()) return;
+  TIDEMARK_PROBE("splitter_fenced_by_recovery_site");
+  spdlog::warn("group_fenced group={} generation={}", record_.name(), generation);
+  record_.set_generation(generation);
+  record_.set_is_fenced(true);
+  stop_replication();
+  update_admission();
+  tasks_.spawn(store_record_until_durable());
+}
+
+void GroupMember::stop_replication() {
+  context_.pipeline.stop();
+  for (Stream* stream : list_streams()) stream->close_epoch();
+}
+
+Task<Status> GroupMember::store_record() {
+  if (!MessageDifferencer::Equals(record_, stored_record_)) record_.set_version(record_.version() + 1);
+  const pb::GroupRecord record = record_;
+  std::vector<StreamVolume*> members = list_volumes();
+  std::erase_if(members, [&record](StreamVolume* member) { return member->stored_record_version == record.version(); });
+  std::vector<LocalVolume*> volumes;
+  for (StreamVolume* member : members) {
+    *member->volume.get_state().mutable_group() = record;
+    volumes.push_back(&member->volume);
+  }
+  CO_RETURN_IF_ERROR(co_await store_states(members));
+  for (LocalVolume* volume : volumes) {
+    if (volume->membership != nullptr) volume->membership->stored_record_version = record.version();
+  }
+  if (record.version() >= stored_record_.version()) stored_record_ = record;
+  co_return Status();
+}
+
+Task<> GroupMember::store_record_until_durable() {
+  while (!co_await store_record()) co_await sleep_for(host_.runtime, kStoreRetryDelay);
+}
+
+void GroupMember::update_admission() {
+  context_.client_refusal.reset();
+  if (record_.restore_id() != 0 || stored_record_.restore_id() != 0) {
+    context_.client_refusal = Error{ErrorCode::kFailedPrecondition,
+                                    fmt::format("group={} is being restored; connect again when the rollback or failback "
+                                                "has finished", record_.name())};
+  }
+  context_.write_refusal = context_.client_refusal;
+  if (record_.is_fenced() || stored_record_.is_fenced()) {
+    context_.write_refusal = Error{ErrorCode::kPermissionDenied,
+                                   fmt::format("group={} has failed over, so its production volumes are read-only until "
+                                               "`tidemark failback`", record_.name())};
+    for (Stream* stream : list_streams()) stream->get_writer().fail_pending_writes(*context_.write_refusal);
+  }
+  const bool needs_attachment = stored_record_.is_detached() || stored_record_.mode() != pb::MODE_ASYNC;
+  context_.is_holding_writes =
+      record_.is_quiesced() || stored_record_.is_quiesced() || (!is_attached_ && needs_attachment);
+  host_.changed.notify_all();
+}
+
+void GroupMember::start_streams(const pb::Assignment& assignment, uint64_t epoch) {
+  const pb::GroupSettings& settings = assignment.spec().settings();
+  if (host_.config.compression_stage == CompressionStage::kSplitter) {
+    context_.codec = settings.uses_zstd() ? Codec::kZstd : Codec::kLz4;
+  }
+  const bool may_replicate = !record_.is_fenced() && get_generation(epoch) == record_.generation();
+  const bool is_overwriting = record_.restore_id() != 0 && restore_.phase() != pb::Restore::PHASE_PREPARE;
+  if (may_replicate) context_.pipeline.start(assignment);
+  for (Stream* stream : list_streams()) {
+    stream->apply_settings(record_, settings.is_paused(), is_overwriting && !is_skipped(restore_, stream->get_id()));
+    if (may_replicate) stream->open_epoch(epoch);
+  }
+}
+
+std::vector<Stream*> GroupMember::list_restored_streams(const pb::Restore& restore) const {
+  std::vector<Stream*> streams = list_streams();
+  std::erase_if(streams, [&restore](const Stream* stream) { return is_skipped(restore, stream->get_id()); });
+  return streams;
+}
+
+std::string GroupMember::find_restore_obstacle(const pb::Restore& restore) const {
+  for (Stream* stream : list_restored_streams(restore)) {
+    if (stream->has_missing_volume()) return stream->find_blocker();
+  }
+  // A fenced client can no longer write, so a failback disconnects it instead.
+  if (restore.kind() == pb::Restore::KIND_FAILBACK || restore.phase() != pb::Restore::PHASE_PREPARE) return "";
+  for (const StreamVolume* member : list_volumes()) {
+    const LocalVolume& volume = member->volume;
+    if (volume.is_refused()) return volume.get_refusal().message;
+    if (volume.client_count != 0) {
+      return fmt::format("volume={} has connected clients (client_count={}); disconnect them first", volume.get_name(),
+                         volume.client_count);
+    }
+  }
+  return "";
+}
+
+void GroupMember::update_restore_intent(const pb::GroupSpec& spec) {
+  const pb::Restore restore = list_restored_streams(spec.restore()).empty() ? pb::Restore() : spec.restore();
+  if (restore_round_ && !restore_round_->is_for(restore)) restore_round_.reset();
+  if (restore.id() != restore_.id()) {
+    restore_start_time_ = host_.runtime.get_monotonic_time();
+    restore_progress_ = {};
+  }
+  restore_ = restore;
+  restore_obstacle_ = restore.id() == 0 ? "" : find_restore_obstacle(restore);
+  if (restore.id() == record_.restore_id()) return;
+  record_.set_restore_id(restore_obstacle_.empty() ? restore.id() : 0);
+  if (record_.restore_id() == 0) return;
+  for (StreamVolume* member : list_volumes()) ++member->volume.export_generation;
+}
+
+void GroupMember::update_restore_round(const pb::GroupSpec& spec) {
+  if (record_.restore_id() == 0 || restore_round_ || !restore_obstacle_.empty()) return;
+  spdlog::info("restore_round_started group={} round={} phase={}", record_.name(), restore_.round(),
+               pb::Restore::Phase_Name(restore_.phase()));
+  restore_round_.emplace(host_, restore_, spec.generation(), list_restored_streams(restore_), restore_progress_,
+                         on_report_change_);
+}
+
+void GroupMember::report_restore(pb::HostReport& report) const {
+  pb::HostReport::RestoreProgress& progress = *report.mutable_restore();
+  progress.set_id(restore_.id());
+  progress.set_round(restore_.round());
+  progress.set_is_done(restore_round_ && restore_round_->is_done() && !has_active_writes());
+  if (host_.runtime.get_monotonic_time() >= restore_start_time_ + kClientDisconnectGrace) {
+    progress.set_refusal(restore_obstacle_);
+  }
+  progress.set_transferred_bytes(restore_progress_.transferred_bytes);
+  progress.set_remaining_bytes(restore_progress_.remaining_bytes);
+  for (const StreamVolume* member : list_volumes()) {
+    const std::string& path = member->volume.get_state().failback().saved_path();
+    if (!path.empty()) progress.add_saved_paths(path);
+  }
+}
+
+bool GroupMember::has_started() const {
+  return is_attached_ && (record_.is_fenced() || std::ranges::all_of(list_streams(), &Stream::has_checked_epoch));
+}
+
+bool GroupMember::has_active_writes() const {
+  return std::ranges::any_of(list_volumes(),
+                             [](const StreamVolume* member) { return member->volume.active_write_count != 0; });
+}
+
+pb::HostReport GroupMember::build_report() {
+  if (!record_.is_quiesced() || !has_active_writes()) reported_spec_revision_ = applied_spec_revision_;
+  pb::HostReport report;
+  report.set_spec_revision(reported_spec_revision_);
+  report.set_mode_revision(applied_mode_revision_);
+  const MonotonicTime now = host_.runtime.get_monotonic_time();
+  MonotonicTime oldest_write_time = context_.lag.get_oldest_write_time().value_or(now);
+  for (Stream* stream : list_streams()) {
+    *report.add_streams() = stream->build_report();
+    oldest_write_time = std::min(oldest_write_time, stream->get_unprotected_time());
+  }
+  if (!record_.is_fenced()) report.set_lag_us((now - oldest_write_time).count());
+  if (restore_.id() != 0) report_restore(report);
+  return report;
+}
+
+Task<bool> GroupMember::wait_while_committing(std::function<bool()> is_finished) {
+  const MonotonicTime deadline = host_.runtime.get_monotonic_time() + kDrainTimeout;
+  MonotonicTime silence_deadline;
+  std::optional<uint64_t> previous_sequence_sum;
+  while (!is_finished()) {
+    const MonotonicTime now = host_.runtime.get_monotonic_time();
+    uint64_t sequence_sum = 0;
+    for (Stream* stream : list_streams()) sequence_sum += stream->get_writer().get_committed_position().sequence;
+    if (std::exchange(previous_sequence_sum, sequence_sum) != sequence_sum) silence_deadline = now + kDrainSilenceTimeout;
+    if (now >= std::min(deadline, silence_deadline)) co_return false;
+    co_await sleep_for(host_.runtime, kDrainPollInterval);
+  }
+  co_return true;
+}
+
+Task<bool> GroupMember::drain() {
+  const auto is_settled = [](Stream* stream) {
+    const StreamWriter& writer = stream->get_writer();
+    const bool can_open_range = writer.is_recording() && !writer.is_paused() && !writer.is_suspended();
+    return can_open_range ? writer.is_drained() : writer.get_buffered_bytes() == 0;
+  };
+  return wait_while_committing([this, is_settled] {
+    return !has_active_writes() && std::ranges::all_of(list_streams(), is_settled);
+  });
+}
+
+Task<std::optional<Gsn>> GroupMember::stop(bool is_drained) {
+  restore_round_.reset();
+  context_.pipeline.stop();
+  const std::vector<Stream*> streams = list_streams();
+  bool may_detach = is_drained && is_attached_ && record_.restore_id() == 0 &&
+                    std::ranges::all_of(streams, [](Stream* stream) { return stream->get_writer().is_drained(); });
+  for (Stream* stream : streams) {
+    stream->get_tasks().cancel_all();
+    stream->get_writer().get_acknowledgements()->fail(UINT64_MAX, {ErrorCode::kUnavailable, "the splitter is stopping"});
+    if (may_detach) stream->get_writer().seal_batch();
+  }
+  if (may_detach) {
+    may_detach = co_await wait_while_committing([&streams] {
+      return std::ranges::none_of(streams, [](Stream* stream) { return stream->get_writer().has_uncommitted_batches(); });
+    });
+  }
+  stop_replication();
+  if (!may_detach) co_return std::nullopt;
+
+  for (StreamVolume* member : list_volumes()) {
+    if (!co_await member->volume.get_file().sync()) co_return std::nullopt;
+    if (member->is_clean()) member->volume.get_store().get_intents().unmark_all();
+  }
+  record_.set_is_detached(true);
+  if (!co_await store_record()) co_return std::nullopt;
+  co_return context_.pipeline.get_highest_gsn();
+}
+
+}  // namespace tidemark

@@ -1,0 +1,81 @@
+// A host's part of one group: its streams, and the durable record of what the group's assignments demand.
+#pragma once
+
+#include "splitter/restore_round.h"
+
+namespace tidemark {
+
+// Whatever restricts writes takes effect before it is stored; whatever permits them, or is confirmed to the
+// coordinator, only afterwards.
+class GroupMember {
+ public:
+  struct Callbacks {
+    std::function<void()> on_report_change;
+    std::function<void(uint64_t newest_epoch)> on_epoch_superseded;  // Called from a stream's task.
+  };
+
+  GroupMember(HostContext& host, pb::GroupRecord record, Callbacks callbacks);
+
+  const pb::GroupRecord& get_record() const { return record_; }
+  GroupContext& get_context() { return context_; }
+  std::vector<Stream*> list_streams() const;
+  std::vector<StreamVolume*> list_volumes() const;
+
+  // Adds a volume whose stored state names this group.
+  void adopt_volume(LocalVolume& volume);
+  // Calls must not overlap. After an error, the call must be repeated, with this assignment or a newer one.
+  Task<Status> apply_assignment(pb::Assignment assignment, uint64_t epoch);
+  // Refuses writes, durably, because the recovery site has `generation`.
+  void fence(uint32_t generation);
+  // The host has left the group: its volumes become unprotected.
+  void release_volumes();
+
+  // The attachment is committed and each stream has been checked against the recovery site.
+  bool has_started() const;
+  pb::HostReport build_report();
+
+  // Waits a bounded time for the writes in flight and the commit of every record. Returns whether every range is open.
+  Task<bool> drain();
+  // Fails the waiting writes and ends the replication. If `is_drained` and a last watermark commits, it durably records
+  // that the host is detached, and returns the GSN for DetachHost.
+  Task<std::optional<Gsn>> stop(bool is_drained);
+
+ private:
+  Stream& find_or_create_stream(StreamId stream_id);
+  void remove_unassigned_streams(const pb::GroupSpec& spec);
+  void update_record(const pb::Assignment& assignment);
+  void stop_replication();
+  Task<Status> store_record();
+  Task<> store_record_until_durable();
+  void update_admission();
+  void start_streams(const pb::Assignment& assignment, uint64_t epoch);
+
+  std::vector<Stream*> list_restored_streams(const pb::Restore& restore) const;
+  std::string find_restore_obstacle(const pb::Restore& restore) const;
+  void update_restore_intent(const pb::GroupSpec& spec);
+  void update_restore_round(const pb::GroupSpec& spec);
+  void report_restore(pb::HostReport& report) const;
+
+  bool has_active_writes() const;
+  Task<bool> wait_while_committing(std::function<bool()> is_finished);
+
+  HostContext& host_;
+  std::function<void()> on_report_change_;
+  GroupContext context_;
+  pb::GroupRecord record_;
+  pb::GroupRecord stored_record_;
+  bool is_attached_ = false;
+  uint64_t applied_spec_revision_ = 0;
+  uint64_t reported_spec_revision_ = 0;
+  uint32_t applied_mode_revision_ = 0;
+  std::map<StreamId, std::unique_ptr<Stream>> streams_;
+
+  pb::Restore restore_;  // The assigned one; its id is 0 if there is none or it skips every stream.
+  MonotonicTime restore_start_time_;
+  std::string restore_obstacle_;
+  CopyProgress restore_progress_;
+  std::optional<RestoreRound> restore_round_;
+  TaskScope tasks_;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,184 @@
+#include "splitter/group_session.h"
+
+#include "base/log.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Duration kReportHold = 250ms;
+constexpr Duration kReportTimeout = 1s;
+constexpr Duration kAttachTimeout = 3s;
+constexpr Duration kMinimumAttachInterval = 200ms;
+constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kDetachTimeout = 1s;
+constexpr int kDetachAttempts = 2;
+
+template <typename T>
+Task<std::optional<T>> wrap_in_optional(Task<T> task) {
+  co_return co_await std::move(task);
+}
+
+template <typename T>
+Task<std::optional<T>> wait_for_interruption(Signal& signal) {
+  co_await signal.wait();
+  co_return std::nullopt;
+}
+
+}  // namespace
+
+GroupSession::GroupSession(HostContext& host, pb::GroupRecord record)
+    : host_(host),
+      member_(host, std::move(record),
+              {.on_report_change = [this] { interrupted_.notify_all(); },
+               .on_epoch_superseded = [this](uint64_t newest_epoch) { handle_superseded_epoch(newest_epoch); }}) {
+  tasks_.spawn(run());
+}
+
+void GroupSession::set_coordinator(const std::string& address) {
+  if (address == coordinator_address_) return;
+  coordinator_address_ = address;
+  member_.get_context().pipeline.set_coordinator(address);
+  interrupted_.notify_all();
+}
+
+void GroupSession::handle_superseded_epoch(uint64_t newest_epoch) {
+  minimum_epoch_ = std::max(minimum_epoch_, newest_epoch);
+  // Fencing cancels the stream's task that made this call, so it needs a turn of its own.
+  superseded_timer_ = host_.runtime.start_timer(0us, [this] {
+    member_.fence(get_generation(minimum_epoch_));
+    if (member_.get_record().is_fenced()) return;
+    epoch_ = 0;
+    interrupted_.notify_all();
+  });
+}
+
+bool GroupSession::needs_attachment() {
+  const pb::GroupRecord& record = member_.get_record();
+  const bool has_old_generation = !record.is_fenced() && get_generation(epoch_) < record.generation();
+  return epoch_ == 0 || has_old_generation || member_.get_context().pipeline.get_required_term() != 0;
+}
+
+Task<> GroupSession::run() {
+  std::string logged_error;
+  while (true) {
+    while (coordinator_address_.empty()) {
+      co_await wait_for_signal(host_.runtime, interrupted_, kReportTimeout);
+      if (coordinator_address_.empty()) host_.directory.report_failure("");
+    }
+    const Status exchanged = co_await (needs_attachment() ? attach() : exchange_report());
+    const Status status = exchanged ? co_await apply_assignment() : exchanged;
+    if (status) {
+      logged_error.clear();
+    } else if (std::exchange(logged_error, status.error().message) != status.error().message) {
+      spdlog::warn("group_session_error group={} coordinator={} error={}", member_.get_record().name(),
+                   coordinator_address_, logged_error);
+    }
+    if (exchanged) continue;
+    host_.directory.report_failure(coordinator_address_);
+    co_await wait_for_signal(host_.runtime, interrupted_, kRetryDelay);
+  }
+}
+
+template <typename Request>
+Task<std::optional<ReplyResult<Request>>> GroupSession::call_coordinator(Request request, Duration timeout) {
+  request.set_group(member_.get_record().name());
+  RpcClient& client = host_.clients.get_client(coordinator_address_, ChannelClass::kControl);
+  return wait_for_first(wrap_in_optional(client.call(request, timeout)),
+                        wait_for_interruption<ReplyResult<Request>>(interrupted_));
+}
+
+Task<Status> GroupSession::attach() {
+  if (const MonotonicTime now = host_.runtime.get_monotonic_time(); now < next_attach_time_) {
+    co_await sleep_for(host_.runtime, next_attach_time_ - now);
+    co_return Status();
+  }
+  GrantPipeline& pipeline = member_.get_context().pipeline;
+  if (!attach_request_) {
+    for (const StreamVolume* member : member_.list_volumes()) {
+      minimum_epoch_ = std::max(minimum_epoch_, member->volume.get_state().committed_position().epoch());
+    }
+    pb::AttachHost& request = attach_request_.emplace();
+    request.set_attach_id(host_.runtime.generate_random());
+    request.set_minimum_epoch(minimum_epoch_);
+    request.set_minimum_term(std::max(pipeline.get_highest_gsn().term, pipeline.get_required_term()));
+    request.set_minimum_mode_revision(member_.get_record().mode_revision());
+  }
+  auto reply = co_await call_coordinator(*attach_request_, kAttachTimeout);
+  if (!reply) co_return Status();
+  CO_RETURN_IF_ERROR(*reply);
+  attach_request_.reset();
+  next_attach_time_ = host_.runtime.get_monotonic_time() + kMinimumAttachInterval;
+  if ((*reply)->assignment().spec().id() != member_.get_record().id()) {
+    co_return make_error(ErrorCode::kNotFound, "the name now belongs to another group");
+  }
+  epoch_ = (*reply)->epoch();
+  minimum_epoch_ = std::max(minimum_epoch_, epoch_);
+  assignment_ = std::move(*(*reply)->mutable_assignment());
+  is_assignment_applied_ = false;
+  spdlog::info("group_attached group={} epoch={} term={}", member_.get_record().name(), epoch_, assignment_.term());
+  co_return Status();
+}
+
+Task<Status> GroupSession::exchange_report() {
+  pb::SyncHost request;
+  request.set_epoch(epoch_);
+  request.set_known_version(assignment_.version());
+  request.set_hold_us(kReportHold.count());
+  *request.mutable_report() = member_.build_report();
+  auto reply = co_await call_coordinator(std::move(request), kReportTimeout);
+  if (!reply) co_return Status();
+  if (has_error_code(*reply, ErrorCode::kStaleEpoch)) {
+    TIDEMARK_PROBE("splitter_attachment_superseded");
+    epoch_ = 0;
+    co_return Status();
+  }
+  CO_RETURN_IF_ERROR(*reply);
+  member_.get_context().lag.note_offered_point(from_proto((*reply)->latest_point()));
+  const pb::Assignment& assignment = (*reply)->assignment();
+  if (assignment.version() > assignment_.version() && assignment.spec().id() == member_.get_record().id()) {
+    assignment_ = assignment;
+    is_assignment_applied_ = false;
+  }
+  co_return Status();
+}
+
+Task<Status> GroupSession::apply_assignment() {
+  if (is_assignment_applied_ || epoch_ == 0) co_return Status();
+  const Status status = co_await member_.apply_assignment(assignment_, epoch_);
+  is_assignment_applied_ = status.has_value();
+  co_return status;
+}
+
+void GroupSession::release() {
+  tasks_.cancel_all();
+  member_.release_volumes();
+}
+
+Task<> GroupSession::stop() {
+  const bool is_drained = co_await member_.drain();
+  tasks_.cancel_all();
+  const std::optional<Gsn> highest_gsn = co_await member_.stop(is_drained && epoch_ != 0 && is_assignment_applied_);
+  if (highest_gsn) {
+    co_await detach(*highest_gsn);
+  } else {
+    TIDEMARK_PROBE("splitter_stopped_without_detaching");
+    spdlog::warn("group_not_detached group={}", member_.get_record().name());
+  }
+}
+
+Task<> GroupSession::detach(Gsn highest_gsn) {
+  pb::DetachHost request;
+  request.set_epoch(epoch_);
+  *request.mutable_highest_gsn() = to_proto(highest_gsn);
+  for (int attempt = 0; attempt < kDetachAttempts && !coordinator_address_.empty(); ++attempt) {
+    const auto reply = co_await call_coordinator(request, kDetachTimeout);
+    if (reply && *reply) {
+      spdlog::info("group_detached group={} highest_gsn={}", member_.get_record().name(), highest_gsn);
+      co_return;
+    }
+    co_await sleep_for(host_.runtime, kRetryDelay);
+  }
+  spdlog::warn("group_detach_failed group={}", member_.get_record().name());
+}
+
+}  // namespace tidemark

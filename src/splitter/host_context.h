@@ -1,0 +1,36 @@
+// What all groups and streams of a splitter share.
+#pragma once
+
+#include <map>
+
+#include "config/node_config.h"
+#include "splitter/appliance_directory.h"
+#include "splitter/congestion_window.h"
+#include "splitter/local_volume.h"
+#include "splitter/record_buffer.h"
+#include "splitter/relay_pool.h"
+
+namespace tidemark {
+
+// Everything here outlives the groups and streams.
+struct HostContext {
+  LocalVolume* find_volume(const std::string& name) const {
+    const auto volume = volumes.find(name);
+    return volume == volumes.end() ? nullptr : volume->second.get();
+  }
+
+  Runtime& runtime;
+  const SplitterConfig& config;
+  RpcClientPool& clients;
+  ApplianceDirectory& directory;
+  RelayPool& relays;
+  RecordBuffer buffer;
+  std::map<std::string, std::unique_ptr<LocalVolume>> volumes;
+  CongestionWindow read_window;  // For the ReadExtents requests of restores.
+  Signal read_finished;
+  // Notified when buffer space is released, and when the conditions for admitting a write change.
+  Signal changed;
+  bool is_stopping = false;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,116 @@
+#include "splitter/host_operations.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/log.h"
+#include "splitter/image_copier.h"
+#include "splitter/verifier.h"
+
+namespace tidemark {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr size_t kMaximumListedMismatchCount = 1000;
+
+Task<Result<std::string>> verify_streams(HostContext& host, std::vector<Stream*> streams) {
+  for (const Stream* stream : streams) {
+    const std::string blocker = stream->find_blocker();
+    if (!blocker.empty()) co_return make_error(ErrorCode::kFailedPrecondition, "{}", blocker);
+  }
+  std::vector<Task<Result<VerifyResult>>> tasks;
+  tasks.reserve(streams.size());
+  for (Stream* stream : streams) {
+    tasks.push_back(run_in_scope(stream->get_tasks(), verify_stream(host, stream->get_writer())));
+  }
+  Json mismatches = Json::array();
+  uint64_t compared_bytes = 0;
+  for (const Result<VerifyResult>& result : co_await wait_for_all(std::move(tasks))) {
+    CO_RETURN_IF_ERROR(result);
+    compared_bytes += result->compared_bytes;
+    for (const VerifyMismatch& mismatch : result->mismatches) {
+      if (mismatches.size() == kMaximumListedMismatchCount) break;
+      mismatches.push_back({{"volume", mismatch.volume},
+                            {"offset", mismatch.extent.offset},
+                            {"length", mismatch.extent.length},
+                            {"appliance", mismatch.appliance}});
+    }
+  }
+  co_return Json{{"mismatches", std::move(mismatches)}, {"compared_bytes", compared_bytes}}.dump();
+}
+
+// Returns the number of bytes that were transferred. The stream records nothing while one of its volumes is refused, so
+// its newest image does not change during the copy.
+Task<Result<uint64_t>> accept_volume(HostContext& host, Stream& stream, StreamVolume& member, bool keeps_recovery) {
+  LocalVolume& volume = member.volume;
+  volume.is_being_accepted = true;
+  const ScopeExit finish([&volume] { volume.is_being_accepted = false; });
+  if (!keeps_recovery) CO_RETURN_IF_ERROR(co_await volume.get_file().open(OpenMode::kExisting));
+  member.writer.mark_unverified(member, ExtentSet({0, volume.get_size()}), pb::GAP_REASON_HOST_RESTART);
+  CO_RETURN_IF_ERROR(co_await volume.prepare_replacement(OpenMode::kCreateIfMissing));
+  CopyProgress progress;
+  if (keeps_recovery) {
+    Semaphore slots(kConcurrentSliceCount);
+    VolumeComparer comparer(host, member, slots);
+    ImageCopier copier(comparer, kMaximumGsn, progress);
+    CO_RETURN_IF_ERROR(co_await copier.copy_volume());
+    CO_RETURN_IF_ERROR(co_await volume.get_file().sync());
+    // The whole volume is still unverified, so nothing is lost, and the copied blocks are not sent back.
+    member.dirty.clear();
+  }
+  ++volume.export_generation;
+  volume.accept_content();
+  CO_RETURN_IF_ERROR(co_await volume.get_store().store());
+  spdlog::info("volume_accepted volume={} keep={}", volume.get_name(), keeps_recovery ? "recovery" : "production");
+  stream.retry_blocked_epoch();
+  co_return progress.transferred_bytes;
+}
+
+Status check_acceptable(const Stream& stream, const LocalVolume& volume) {
+  const auto refuse = [&volume](std::string_view cause) {
+    return make_error(ErrorCode::kFailedPrecondition, "volume={} {}", volume.get_name(), cause);
+  };
+  if (!volume.is_refused()) return refuse("is not refused, so there is nothing to accept");
+  if (volume.is_being_accepted) return refuse("is already being accepted");
+  if (volume.get_state().group().is_fenced()) return refuse("belongs to a failed-over group; failback overwrites it");
+  if (!stream.has_checked_epoch()) return refuse("has not reached the recovery site yet; try again when the link is up");
+  return {};
+}
+
+Task<Result<std::string>> run_accept(HostContext& host, std::vector<Stream*> streams, std::string arguments_json) {
+  const Json arguments = Json::parse(arguments_json, nullptr, false);
+  const auto get_argument = [&arguments](const char* name) {
+    return arguments.contains(name) && arguments[name].is_string() ? arguments[name].get<std::string>() : "";
+  };
+  const std::string name = get_argument("volume");
+  const std::string keep = get_argument("keep");
+  if (keep != "production" && keep != "recovery") {
+    co_return make_error(ErrorCode::kInvalidArgument, R"(keep="{}" must be "production" or "recovery")", keep);
+  }
+  const LocalVolume* volume = host.find_volume(name);
+  const auto stream = std::ranges::find_if(streams, [volume](Stream* candidate) {
+    return volume != nullptr && volume->membership != nullptr && &volume->membership->writer == &candidate->get_writer();
+  });
+  if (stream == streams.end()) {
+    co_return make_error(ErrorCode::kNotFound, "host={} has no volume={} in this group", host.config.name, name);
+  }
+  CO_RETURN_IF_ERROR(check_acceptable(**stream, *volume));
+  CO_ASSIGN_OR_RETURN(const uint64_t transferred_bytes,
+                      co_await run_in_scope((*stream)->get_tasks(),
+                                            accept_volume(host, **stream, *volume->membership, keep == "recovery")));
+  co_return Json{{"volume", name}, {"keep", keep}, {"bytes_transferred", transferred_bytes}}.dump();
+}
+
+}  // namespace
+
+Task<Result<std::string>> run_host_operation(HostContext& host, std::vector<Stream*> streams,
+                                             pb::RunHostOperation request) {
+  if (request.operation() == "verify") co_return co_await verify_streams(host, std::move(streams));
+  if (request.operation() == "volume.accept") {
+    co_return co_await run_accept(host, std::move(streams), request.arguments_json());
+  }
+  co_return make_error(ErrorCode::kInvalidArgument, "host={} does not know operation={}", host.config.name,
+                       request.operation());
+}
+
+}  // namespace tidemark

@@ -1,0 +1,51 @@
+#include "splitter/image_copier.h"
+
+namespace tidemark {
+namespace {
+
+constexpr uint64_t kReadBytes = 512 * kKibibyte;
+
+}  // namespace
+
+void ImageCopier::set_remaining_bytes(uint64_t bytes) {
+  progress_.remaining_bytes = progress_.remaining_bytes - remaining_bytes_ + bytes;
+  remaining_bytes_ = bytes;
+}
+
+Task<Status> ImageCopier::copy_range(Extent range) {
+  set_remaining_bytes(range.length);
+  return comparer_.scan_data(at_, range, [this](ComparisonSlice slice) { return copy_slice(std::move(slice)); });
+}
+
+Task<Status> ImageCopier::copy_changes(Gsn since, Gsn until) {
+  set_remaining_bytes(member_.volume.get_size());
+  const Status status =
+      co_await comparer_.scan_changes(since, until, [this](ComparisonSlice slice) { return copy_slice(std::move(slice)); });
+  if (!has_error_code(status, ErrorCode::kTrimmed)) co_return status;
+  TIDEMARK_PROBE("splitter_restore_history_trimmed");
+  co_return co_await copy_volume();
+}
+
+Task<Status> ImageCopier::copy_slice(ComparisonSlice slice) {
+  CO_ASSIGN_OR_RETURN(ExtentSet differences, co_await comparer_.find_differences(at_, slice));
+  std::vector<Task<Status>> copies;
+  while (!differences.is_empty()) copies.push_back(copy_extents(differences.take_prefix(kReadBytes)));
+  CO_RETURN_IF_ERROR(co_await run_all(std::move(copies)));
+  set_remaining_bytes(remaining_bytes_ - std::min(remaining_bytes_, slice.span.length));
+  co_return Status();
+}
+
+Task<Status> ImageCopier::copy_extents(ExtentSet extents) {
+  CO_ASSIGN_OR_RETURN(std::vector<LocalWrite> writes, co_await comparer_.get_remote().read(at_, std::move(extents)));
+  for (LocalWrite& write : writes) {
+    if (!member_.is_member()) {
+      co_return make_error(ErrorCode::kFailedPrecondition, "volume={} has left its group", member_.volume.get_name());
+    }
+    progress_.transferred_bytes += write.data.size();
+    member_.writer.mark_dirty(member_, write.extent, pb::GAP_REASON_ROLLBACK);
+    CO_RETURN_IF_ERROR(co_await member_.volume.overwrite(std::move(write)));
+  }
+  co_return Status();
+}
+
+}  // namespace tidemark

@@ -1,0 +1,88 @@
+#include "splitter/intent_bitmap.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace tidemark {
+namespace {
+
+constexpr size_t kByteBits = 8;
+
+uint64_t choose_region_bytes(uint64_t size_bytes) {
+  uint64_t region_bytes = IntentBitmap::kMinimumRegionBytes;
+  while (region_bytes < (size_bytes + IntentBitmap::kMaximumRegionCount - 1) / IntentBitmap::kMaximumRegionCount) {
+    region_bytes *= 2;
+  }
+  return region_bytes;
+}
+
+}  // namespace
+
+void IntentBitmap::load(const pb::VolumeState& state) {
+  *this = IntentBitmap();
+  resize(state.size_bytes());
+  const std::string& bytes = state.marked_regions();
+  if (state.region_bytes() != region_bytes_ || bytes.size() * kByteBits != kMaximumRegionCount) {
+    mark({0, size_bytes_});
+    return;
+  }
+  for (size_t region = 0; region < kMaximumRegionCount; ++region) {
+    marked_[region] = (static_cast<uint8_t>(bytes[region / kByteBits]) >> (region % kByteBits) & 1) != 0;
+  }
+  durable_ = marked_;
+}
+
+void IntentBitmap::save(pb::VolumeState& state) {
+  std::string bytes(kMaximumRegionCount / kByteBits, '\0');
+  for (size_t region = 0; region * region_bytes_ < size_bytes_; ++region) {
+    if (marked_[region]) bytes[region / kByteBits] |= static_cast<char>(1 << (region % kByteBits));
+  }
+  state.set_region_bytes(region_bytes_);
+  state.set_marked_regions(std::move(bytes));
+  saved_ = marked_;
+}
+
+void IntentBitmap::resize(uint64_t size_bytes) {
+  const ExtentSet marked_extents = get_marked_extents();
+  size_bytes_ = size_bytes;
+  if (choose_region_bytes(size_bytes) == region_bytes_) return;
+  region_bytes_ = choose_region_bytes(size_bytes);
+  marked_ = saved_ = durable_ = Regions();
+  written_.set();  // The result of an earlier take_idle_regions refers to the previous regions.
+  for (const Extent extent : marked_extents.list_extents()) mark(extent);
+}
+
+bool IntentBitmap::mark(Extent extent) {
+  TIDEMARK_CHECK(extent.get_end() <= size_bytes_, "end={} size_bytes={}", extent.get_end(), size_bytes_);
+  bool is_durable = true;
+  for (size_t region = extent.offset / region_bytes_; region * region_bytes_ < extent.get_end(); ++region) {
+    marked_[region] = true;
+    written_[region] = true;
+    is_durable = is_durable && durable_[region];
+  }
+  return is_durable;
+}
+
+IntentBitmap::Regions IntentBitmap::take_idle_regions() {
+  const Regions idle = marked_ & ~written_;
+  written_.reset();
+  return idle;
+}
+
+void IntentBitmap::unmark(const Regions& regions) {
+  marked_ &= ~regions | written_;
+  durable_ &= marked_;
+}
+
+void IntentBitmap::unmark_all() { marked_ = durable_ = Regions(); }
+
+ExtentSet IntentBitmap::get_marked_extents() const {
+  ExtentSet extents;
+  for (uint64_t offset = 0; offset < size_bytes_; offset += region_bytes_) {
+    if (marked_[offset / region_bytes_]) extents.add(Extent{offset, std::min(region_bytes_, size_bytes_ - offset)});
+  }
+  return extents;
+}
+
+}  // namespace tidemark

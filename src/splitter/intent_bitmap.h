@@ -1,0 +1,50 @@
+// The coarse regions of a volume that may differ from the recovery site after a crash. It does no I/O.
+#pragma once
+
+#include <bitset>
+
+#include "base/units.h"
+#include "splitter/extent_set.h"
+#include "splitter/volume_state.pb.h"
+
+namespace tidemark {
+
+// A region is marked in memory, and durable once a state that was saved afterwards has been stored. A write may start
+// only when its regions are durable.
+class IntentBitmap {
+ public:
+  static constexpr size_t kMaximumRegionCount = 8192;
+  static constexpr uint64_t kMinimumRegionBytes = 16 * kMebibyte;
+  using Regions = std::bitset<kMaximumRegionCount>;
+
+  // Adopts the bitmap of a stored state. An invalid one marks the whole volume.
+  void load(const pb::VolumeState& state);
+  void save(pb::VolumeState& state);
+  // The last saved state has been stored.
+  void confirm_save() { durable_ = saved_ & marked_; }
+
+  // Doubles the region size until the bitmap spans `size_bytes`.
+  void resize(uint64_t size_bytes);
+
+  // Marks the regions of `extent` as recently written. Returns whether they are durable.
+  bool mark(Extent extent);
+
+  // Returns the marked regions that have not been written since the previous call.
+  Regions take_idle_regions();
+  // Unmarks `regions`, except those written since take_idle_regions.
+  void unmark(const Regions& regions);
+  void unmark_all();
+
+  bool has_marks() const { return marked_.any(); }
+  ExtentSet get_marked_extents() const;
+
+ private:
+  uint64_t size_bytes_ = 0;
+  uint64_t region_bytes_ = kMinimumRegionBytes;
+  Regions marked_;
+  Regions saved_;
+  Regions durable_;  // A subset of `marked_`.
+  Regions written_;
+};
+
+}  // namespace tidemark

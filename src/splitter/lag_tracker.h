@@ -1,0 +1,29 @@
+// Finds the age of the oldest write that no offered point contains. It does no I/O.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "base/time.h"
+#include "protocol/gsn.h"
+
+namespace tidemark {
+
+// Its memory is bounded; merging samples can only make a write look older.
+class LagTracker {
+ public:
+  // A write from `time` is contained in the points from `gsn` on. GSNs do not decrease.
+  void add_write(Gsn gsn, MonotonicTime time);
+  void note_offered_point(Gsn gsn);
+  std::optional<MonotonicTime> get_oldest_write_time() const;
+
+ private:
+  struct Sample {
+    Gsn gsn;
+    MonotonicTime time;
+  };
+
+  std::deque<Sample> samples_;  // Ascending in both fields.
+};
+
+}  // namespace tidemark

@@ -1,0 +1,211 @@
+#include "splitter/local_volume.h"
+
+#include <set>
+
+#include "base/checksum.h"
+#include "base/log.h"
+#include "splitter/dirty_blocks.h"
+
+namespace tidemark {
+namespace {
+
+using Fingerprint = pb::VolumeState::Fingerprint;
+
+VolumeConfig apply_default_state_path(VolumeConfig config) {
+  if (config.state_path.empty()) config.state_path = config.path + ".tidemark";
+  return config;
+}
+
+}  // namespace
+
+LocalVolume::LocalVolume(Runtime& runtime, VolumeConfig config)
+    : runtime_(runtime),
+      config_(apply_default_state_path(std::move(config))),
+      file_(runtime, config_.path),
+      store_(runtime, config_.state_path) {}
+
+Task<Status> LocalVolume::open() {
+  const Status opened = co_await file_.open(OpenMode::kExisting);
+  if (!opened && !has_error_code(opened, ErrorCode::kNotFound)) co_return opened;
+  CO_ASSIGN_OR_RETURN(const bool has_state, co_await store_.load());
+  if (!has_state) {
+    was_blank_without_state_ = true;
+    if (file_.is_open()) {
+      CO_ASSIGN_OR_RETURN(const bool has_data, co_await file_.has_data({0, get_size()}));
+      was_blank_without_state_ = !has_data;
+    }
+  }
+  if (!is_protected()) co_return Status();
+  if (get_state().volume_name() != get_name()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "state_path={} belongs to volume={}, not to volume={}; correct the configuration",
+                         config_.state_path, get_state().volume_name(), get_name());
+  }
+  CO_ASSIGN_OR_RETURN(std::string cause, co_await find_old_disk_sign());
+  if (!cause.empty()) {
+    // The evidence stays, so that the refusal ends if the right file comes back.
+    refuse(std::move(cause));
+    co_return Status();
+  }
+  was_stopped_cleanly_ = get_state().has_clean_stop();
+  get_state().clear_clean_stop();
+  co_return co_await store_.store();
+}
+
+Task<Result<std::string>> LocalVolume::find_old_disk_sign() {
+  const pb::VolumeState& state = get_state();
+  const FileAttributes& attributes = file_.get_attributes();
+  if (!file_.is_open()) co_return "the file is missing";
+  if (state.is_partly_overwritten()) co_return "copying it from the recovery site was interrupted";
+  if (attributes.size_bytes < state.size_bytes()) {
+    co_return fmt::format("it has size_bytes={} instead of {}", attributes.size_bytes, state.size_bytes());
+  }
+  if (state.has_clean_stop() && !attributes.is_block_device &&
+      (attributes.size_bytes != state.clean_stop().size_bytes() ||
+       attributes.modification_time_ns != state.clean_stop().modification_time_ns())) {
+    co_return "its size or modification time changed while the splitter was stopped";
+  }
+  if (state.has_durable_data()) {
+    CO_ASSIGN_OR_RETURN(const bool has_data, co_await file_.has_data({0, get_size()}));
+    if (!has_data) co_return "it is empty, but it held data";
+  }
+  if (state.fingerprints().empty()) co_return std::string();
+
+  // A crashed process may have overwritten fingerprinted blocks in the page cache only.
+  CO_RETURN_IF_ERROR(co_await file_.sync());
+  std::vector<Extent> blocks;
+  for (const Fingerprint& stored : state.fingerprints()) blocks.push_back(from_proto(stored.extent()));
+  CO_ASSIGN_OR_RETURN(std::vector<Fingerprint> intact, co_await compute_fingerprints(std::move(blocks)));
+  std::erase_if(intact, [&state](const Fingerprint& current) {
+    return std::ranges::none_of(state.fingerprints(), [&current](const Fingerprint& stored) {
+      return stored.extent().offset() == current.extent().offset() && stored.hash() == current.hash();
+    });
+  });
+  if (intact.empty()) co_return "it lacks blocks that were recently written and flushed";
+  store_.set_fingerprints(intact);
+  co_return std::string();
+}
+
+Task<Result<std::vector<Fingerprint>>> LocalVolume::compute_fingerprints(std::vector<Extent> blocks) {
+  CO_ASSIGN_OR_RETURN(const Buffer data, co_await file_.read_extents(blocks));
+  std::vector<Fingerprint> fingerprints;
+  uint64_t position = 0;
+  for (const Extent block : blocks) {
+    const ByteSpan bytes = data.get_span().subspan(position, block.length);
+    position += block.length;
+    if (is_all_zeros(bytes)) continue;
+    Fingerprint& fingerprint = fingerprints.emplace_back();
+    *fingerprint.mutable_extent() = to_proto(block);
+    fingerprint.set_hash(std::string(to_text(compute_content_hash(bytes))));
+  }
+  co_return fingerprints;
+}
+
+void LocalVolume::protect(const pb::GroupRecord& group, StreamId stream_id, VolumeId volume_id, uint64_t size_bytes) {
+  pb::VolumeState state;
+  state.set_volume_name(get_name());
+  *state.mutable_group() = group;
+  state.set_stream_id(stream_id);
+  state.set_volume_id(volume_id);
+  state.set_size_bytes(file_.is_open() ? std::min(size_bytes, get_size()) : size_bytes);
+  state.set_was_blank(std::exchange(was_blank_without_state_, false));
+  store_.reset(std::move(state));
+}
+
+void LocalVolume::unprotect() {
+  refusal_cause_.clear();
+  store_.reset({});
+}
+
+Task<Status> LocalVolume::grow(uint64_t size_bytes) {
+  if (!is_refused()) CO_RETURN_IF_ERROR(co_await file_.grow(size_bytes));
+  get_state().set_size_bytes(size_bytes);
+  store_.get_intents().resize(size_bytes);
+  co_return Status();
+}
+
+Error LocalVolume::get_refusal() const {
+  if (!is_protected()) return {ErrorCode::kNotFound, fmt::format("volume={} has no file at {}", get_name(), config_.path)};
+  return {ErrorCode::kFailedPrecondition,
+          fmt::format("volume={0} at path={1} is refused as an old or replaced disk: {2}. The recovery copy is "
+                      "untouched. Either stop the splitter and put the current file back, or run `tidemark volume "
+                      "accept {3} {0} --keep recovery` to overwrite the file with the recovery copy, or `--keep "
+                      "production` to replicate the file as it is",
+                      get_name(), config_.path, refusal_cause_.empty() ? "the file is missing" : refusal_cause_,
+                      get_state().group().name())};
+}
+
+void LocalVolume::refuse(std::string cause) {
+  TIDEMARK_PROBE("splitter_old_disk_refused");
+  refusal_cause_ = std::move(cause);
+  spdlog::error("volume_refused {}", get_refusal().message);
+}
+
+Task<Status> LocalVolume::prepare_replacement(OpenMode mode) {
+  if (refusal_cause_.empty() && !file_.is_open()) refusal_cause_ = "the file was missing";
+  if (is_refused()) get_state().set_is_partly_overwritten(true);
+  store_.discard_content_evidence();
+  CO_RETURN_IF_ERROR(co_await store_.store());
+  CO_RETURN_IF_ERROR(co_await file_.open(mode));
+  co_return co_await file_.grow(get_size());
+}
+
+void LocalVolume::accept_content() {
+  pb::VolumeState& state = get_state();
+  state.clear_state_counter();
+  state.clear_history_id();
+  state.clear_committed_position();
+  state.clear_was_blank();
+  state.clear_is_partly_overwritten();
+  refusal_cause_.clear();
+}
+
+void LocalVolume::note_write(const LocalWrite& write) {
+  if (!write.is_zeros()) recent_offsets_[recent_write_count_++ % kFingerprintCount] = write.extent.offset;
+}
+
+Task<Status> LocalVolume::refresh_fingerprints() {
+  std::set<Extent> blocks;
+  ExtentSet watched;
+  for (uint64_t index = 0; index < std::min<uint64_t>(recent_write_count_, kFingerprintCount); ++index) {
+    const uint64_t offset = round_down(recent_offsets_[index], kBlockBytes);
+    if (offset < get_size()) watched.add(*blocks.insert({offset, std::min(kBlockBytes, get_size() - offset)}).first);
+  }
+  recent_write_count_ = 0;
+  if (blocks.empty()) co_return Status();
+  const VolumeFile::WriteWatch watch(file_, std::move(watched));
+  CO_RETURN_IF_ERROR(co_await file_.sync());
+  CO_ASSIGN_OR_RETURN(auto fingerprints, co_await compute_fingerprints({blocks.begin(), blocks.end()}));
+  std::erase_if(fingerprints, [&watch](const Fingerprint& fingerprint) {
+    return watch.get_written().overlaps(from_proto(fingerprint.extent()));
+  });
+  if (!fingerprints.empty() && is_protected()) store_.set_fingerprints(fingerprints);
+  co_return Status();
+}
+
+Task<Status> LocalVolume::overwrite(LocalWrite write) {
+  // A cancelled restore may have left a write running.
+  while (true) {
+    if (file_.has_write_in_progress(write.extent)) {
+      co_await file_.get_write_finished_signal().wait();
+    } else if (!store_.try_prepare_write(write.extent, write.is_zeros())) {
+      CO_RETURN_IF_ERROR(co_await store_.store());
+    } else {
+      co_return co_await run_in_scope(tasks_, file_.write_in_job(std::move(write)));
+    }
+  }
+}
+
+Task<Status> LocalVolume::record_clean_stop() {
+  if (!file_.is_open()) co_return Status();
+  co_await file_.wait_for_current_writes();
+  CO_RETURN_IF_ERROR(co_await file_.sync());
+  if (!is_protected() || is_refused()) co_return Status();
+  CO_RETURN_IF_ERROR(co_await refresh_fingerprints());
+  CO_RETURN_IF_ERROR(co_await file_.open(OpenMode::kExisting));
+  get_state().mutable_clean_stop()->set_size_bytes(file_.get_attributes().size_bytes);
+  get_state().mutable_clean_stop()->set_modification_time_ns(file_.get_attributes().modification_time_ns);
+  co_return co_await store_.store();
+}
+
+}  // namespace tidemark

@@ -1,0 +1,90 @@
+// One configured volume: its file, its state, and whether its content can be trusted.
+#pragma once
+
+#include <array>
+
+#include "config/node_config.h"
+#include "protocol/gsn.h"
+#include "splitter/volume_file.h"
+#include "splitter/volume_state_store.h"
+
+namespace tidemark {
+
+struct StreamVolume;
+
+// Lives as long as the splitter. Use it on the runtime's thread only.
+class LocalVolume {
+ public:
+  LocalVolume(Runtime& runtime, VolumeConfig config);
+
+  // Opens the file and its state, and looks for the signs of an old disk. A missing file is no error.
+  Task<Status> open();
+
+  const std::string& get_name() const { return config_.name; }
+  const VolumeConfig& get_config() const { return config_; }
+  VolumeFile& get_file() { return file_; }
+  VolumeStateStore& get_store() { return store_; }
+  pb::VolumeState& get_state() { return store_.get_state(); }
+  const pb::VolumeState& get_state() const { return store_.get_state(); }
+  bool is_protected() const { return get_state().has_group(); }
+  uint64_t get_size() const { return is_protected() ? get_state().size_bytes() : file_.get_attributes().size_bytes; }
+  // For work that must finish even if the request that began it is cancelled.
+  TaskScope& get_tasks() { return tasks_; }
+
+  // These two change the state in memory only. A newly protected volume is marked entirely.
+  void protect(const pb::GroupRecord& group, StreamId stream_id, VolumeId volume_id, uint64_t size_bytes);
+  void unprotect();
+  // Makes the volume `size_bytes` long, in the file and then in the state in memory.
+  Task<Status> grow(uint64_t size_bytes);
+
+  bool is_refused() const { return !refusal_cause_.empty() || !file_.is_open(); }
+  // Requires is_refused. The message has the operator's choices.
+  Error get_refusal() const;
+  void refuse(std::string cause);
+  // Opens or creates the file with the volume's size, and durably discards the evidence about its content.
+  Task<Status> prepare_replacement(OpenMode mode);
+  // Declares the file's content the stream's source: the next epoch adopts the recovery site's counter and history.
+  void accept_content();
+
+  // Remembers a client write as a candidate for the next fingerprints.
+  void note_write(const LocalWrite& write);
+  // Syncs the file and replaces the fingerprints in memory, if there are new candidates.
+  Task<Status> refresh_fingerprints();
+
+  // For restores: marks the write's regions durably, then writes.
+  Task<Status> overwrite(LocalWrite write);
+
+  // Syncs the file and stores its size and modification time. No write may be in progress or follow.
+  Task<Status> record_clean_stop();
+
+  bool was_stopped_cleanly() const { return was_stopped_cleanly_; }
+
+  // Set by the stream that has the volume.
+  StreamVolume* membership = nullptr;
+  // Maintained by the volume's exports. A write is active from its admission to its acknowledgement.
+  uint32_t client_count = 0;
+  uint32_t active_write_count = 0;
+  // Increased by a restore. Older exports then fail every request, because their clients cache the previous content.
+  uint64_t export_generation = 0;
+  bool is_being_accepted = false;
+
+ private:
+  static constexpr size_t kFingerprintCount = 8;
+
+  // Returns the cause for a refusal, or an empty string.
+  Task<Result<std::string>> find_old_disk_sign();
+  Task<Result<std::vector<pb::VolumeState::Fingerprint>>> compute_fingerprints(std::vector<Extent> blocks);
+
+  Runtime& runtime_;
+  VolumeConfig config_;
+  VolumeFile file_;
+  VolumeStateStore store_;
+  std::string refusal_cause_;
+  bool was_blank_without_state_ = false;
+  bool was_stopped_cleanly_ = false;
+  std::array<uint64_t, kFingerprintCount> recent_offsets_{};
+  uint64_t recent_write_count_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace tidemark

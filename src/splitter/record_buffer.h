@@ -1,0 +1,75 @@
+// The accounting of the memory that holds a host's uncommitted records, and the policy at its limit.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <utility>
+
+namespace tidemark {
+
+// A record of any size is admitted while the buffer is not full, so usage can exceed the capacity by one record.
+class RecordBuffer {
+ public:
+  // A share of the buffer that is returned on destruction.
+  class Charge {
+   public:
+    explicit Charge(RecordBuffer& buffer) : buffer_(&buffer) {}
+    Charge(Charge&& other) noexcept : buffer_(other.buffer_), bytes_(std::exchange(other.bytes_, 0)) {}
+    ~Charge() { shrink_to(0); }
+
+    uint64_t get_bytes() const { return bytes_; }
+    void add(uint64_t bytes) {
+      bytes_ += bytes;
+      buffer_->used_bytes_ += bytes;
+    }
+    void shrink_to(uint64_t bytes) {
+      const uint64_t released_bytes = bytes_ - std::min(bytes, bytes_);
+      bytes_ -= released_bytes;
+      buffer_->used_bytes_ -= released_bytes;
+    }
+    // Moves `bytes` of this charge to a new one.
+    Charge split(uint64_t bytes) {
+      Charge part(*buffer_);
+      part.bytes_ = bytes;
+      bytes_ -= bytes;
+      return part;
+    }
+
+   private:
+    RecordBuffer* buffer_;
+    uint64_t bytes_ = 0;
+  };
+
+  explicit RecordBuffer(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+
+  uint64_t get_capacity_bytes() const { return capacity_bytes_; }
+  uint64_t get_used_bytes() const { return used_bytes_; }
+  bool is_full() const { return used_bytes_ >= capacity_bytes_; }
+
+  // These two maintain `volume_bytes`, the uncompressed size of one volume's buffered records.
+  void add_volume_bytes(uint64_t& volume_bytes, uint64_t bytes) {
+    if (volume_bytes == 0) ++active_volume_count_;
+    volume_bytes += bytes;
+  }
+  void remove_volume_bytes(uint64_t& volume_bytes, uint64_t bytes) {
+    volume_bytes -= bytes;
+    if (volume_bytes == 0) --active_volume_count_;
+  }
+
+  // The last eighth is reserved for the volumes that buffer less than half of the mean.
+  bool should_drop(uint64_t volume_bytes) const {
+    return is_full() || (used_bytes_ >= capacity_bytes_ / 8 * 7 && 2 * volume_bytes * active_volume_count_ >= used_bytes_);
+  }
+
+  // A resync uses the lower half. If other streams are stalled and hold more, a stream that buffers little proceeds.
+  bool has_room_for_resync(uint64_t stream_bytes) const {
+    return used_bytes_ < capacity_bytes_ / 2 || (stream_bytes < capacity_bytes_ / 64 && used_bytes_ < capacity_bytes_ / 16 * 15);
+  }
+
+ private:
+  uint64_t capacity_bytes_;
+  uint64_t used_bytes_ = 0;
+  uint64_t active_volume_count_ = 0;
+};
+
+}  // namespace tidemark

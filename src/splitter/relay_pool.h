@@ -1,0 +1,80 @@
+// The source appliances through which a host reaches the recovery site, and their health.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "rpc/client.h"
+
+namespace tidemark {
+
+// One appliance's bulk connection. A reply may take long on a congested link, so silence alone proves nothing: the relay
+// is pinged then, and if that fails too, its calls fail with kUnavailable.
+class Relay : public RpcCaller {
+ public:
+  Relay(Runtime& runtime, RpcClientPool& clients, std::string address);
+
+  // A reply from the recovery site ends the suspicion; a retryable error raises it.
+  Task<Result<IncomingMessage>> call_raw(MethodId method_id, OutgoingMessage request, Duration timeout) override;
+
+  bool is_suspected() const { return is_suspected_; }
+  void suspect() { is_suspected_ = true; }
+  // Returns true at most twice a second while the relay is suspected. The caller then sends a small request through it.
+  bool claim_probe();
+
+ private:
+  Task<Result<IncomingMessage>> run_call(MethodId method_id, OutgoingMessage request, Duration timeout);
+  Task<> monitor_liveness();
+
+  Runtime& runtime_;
+  std::string address_;
+  RpcClient& bulk_client_;
+  RpcClient& control_client_;
+  bool is_suspected_ = false;
+  MonotonicTime last_reply_time_;
+  MonotonicTime next_probe_time_ = MonotonicTime::min();
+  TaskScope calls_;
+  TaskScope monitor_;
+};
+
+// Relays live as long as the pool.
+class RelayPool {
+ public:
+  RelayPool(Runtime& runtime, RpcClientPool& clients) : runtime_(runtime), clients_(clients) {}
+
+  // An empty list is ignored.
+  void set_addresses(const std::vector<std::string>& addresses);
+  const std::vector<Relay*>& list_relays() const { return current_; }
+
+  // Returns the relays in turn. It avoids suspected ones and `avoided`, unless there is no other.
+  Relay& select_relay(const Relay* avoided = nullptr);
+
+  // Repeats an idempotent request, with growing timeouts, until it succeeds or fails with an error that is not
+  // retryable.
+  template <typename Request>
+  Task<Result<ReplyWithPayload<typename Request::Reply>>> call_until_answered(Request request, Duration timeout) {
+    const Relay* failed_relay = nullptr;
+    for (Duration delay = kInitialRetryDelay;; delay = std::min(2 * delay, kMaximumRetryDelay)) {
+      Relay& relay = select_relay(failed_relay);
+      auto result = co_await relay.call_for_payload(request, timeout);
+      if (result || !is_retryable(result.error())) co_return result;
+      if (result.error().code == ErrorCode::kTimeout) timeout = std::min(2 * timeout, kMaximumTimeout);
+      failed_relay = &relay;
+      co_await sleep_for(runtime_, delay);
+    }
+  }
+
+ private:
+  static constexpr Duration kInitialRetryDelay = 10ms;
+  static constexpr Duration kMaximumRetryDelay = 250ms;
+  static constexpr Duration kMaximumTimeout = 30s;
+
+  Runtime& runtime_;
+  RpcClientPool& clients_;
+  std::map<std::string, Relay> relays_;
+  std::vector<Relay*> current_;
+  uint64_t next_index_ = 0;
+};
+
+}  // namespace tidemark

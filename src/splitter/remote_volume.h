@@ -1,0 +1,36 @@
+// Reads a volume's images at the recovery site.
+#pragma once
+
+#include "protocol/stream.pb.h"
+#include "splitter/host_context.h"
+
+namespace tidemark {
+
+// Requests are repeated until they are answered, so callers that cannot wait add a timeout. Replies are validated.
+class RemoteVolume {
+ public:
+  RemoteVolume(HostContext& host, StreamId stream_id, VolumeId volume_id)
+      : host_(host), stream_id_(stream_id), volume_id_(volume_id) {}
+
+  struct ChangeListing {
+    ExtentSet extents;  // Whole blocks, clipped to the range.
+    uint64_t end_offset = 0;
+  };
+
+  // Lists a prefix of `range`, which starts at a block boundary. See pb::ListChangedExtents.
+  Task<Result<ChangeListing>> list_changes(Gsn at, Gsn since, Extent range) const;
+  // Returns one hash per kBlockBytes of each extent, from the primary or from every copy.
+  Task<Result<pb::HashExtents::Reply>> hash_blocks(Gsn at, std::vector<Extent> extents, bool from_every_copy) const;
+  // Returns writes that tile `extents`. Concurrent reads share the host's read window.
+  Task<Result<std::vector<LocalWrite>>> read(Gsn at, ExtentSet extents) const;
+
+ private:
+  template <typename Request>
+  Request make_request(Gsn at) const;
+
+  HostContext& host_;
+  StreamId stream_id_;
+  VolumeId volume_id_;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,217 @@
+#include "splitter/splitter.h"
+
+#include "base/log.h"
+#include "splitter/group_session.h"
+#include "splitter/host_operations.h"
+#include "splitter/volume_export.h"
+
+namespace tidemark {
+namespace {
+
+// Clients wait this long for the attachments, which usually saves a resync and reveals old disks before they are used.
+constexpr Duration kStartupTimeout = 3s;
+
+Task<Status> stop_session(GroupSession& session) {
+  co_await session.stop();
+  co_return Status();
+}
+
+class HostSplitter final : public Splitter {
+ public:
+  HostSplitter(Runtime& runtime, SplitterConfig config)
+      : config_(std::move(config)),
+        clients_(runtime, dispatcher_),
+        relays_(runtime, clients_),
+        directory_(runtime, clients_, config_.appliances, [this](const auto& listing) { apply_listing(listing); }),
+        host_{runtime, config_, clients_, directory_, relays_, RecordBuffer(config_.buffer_bytes)} {
+    relays_.set_addresses(config_.appliances);
+    dispatcher_.add_handler<pb::RequestGrant>(
+        Access::kAppliances, [this](pb::RequestGrant request, CallContext&) { return serve_grant(std::move(request)); });
+    dispatcher_.add_handler<pb::WaitForActivity>(Access::kAppliances, [this](pb::WaitForActivity request, CallContext&) {
+      return serve_activity_wait(std::move(request));
+    });
+    dispatcher_.add_handler<pb::RunHostOperation>(Access::kAppliances, [this](pb::RunHostOperation request, CallContext&) {
+      return serve_operation(std::move(request));
+    });
+  }
+
+  ~HostSplitter() override { dispatcher_.cancel_handlers(); }
+
+  Task<Status> open() {
+    CO_RETURN_IF_ERROR(co_await add_volumes(config_.volumes));
+    tasks_.spawn(finish_startup());
+    co_return Status();
+  }
+
+  std::vector<std::string> list_exports() override {
+    std::vector<std::string> names;
+    names.reserve(host_.volumes.size());
+    for (const auto& [name, volume] : host_.volumes) names.push_back(name);
+    return names;
+  }
+
+  Task<Result<std::unique_ptr<BlockDevice>>> open_export(std::string name) override {
+    LocalVolume* volume = host_.find_volume(name);
+    if (volume == nullptr) co_return make_error(ErrorCode::kNotFound, "host={} has no such volume", config_.name);
+    while (is_starting_ && !host_.is_stopping) co_await host_.changed.wait();
+    co_return open_volume_export(host_, *volume);
+  }
+
+  Task<Status> add_volumes(std::vector<VolumeConfig> configs) override {
+    const Semaphore::Reservation lock = co_await volume_list_mutex_.acquire();
+    std::map<std::string, std::unique_ptr<LocalVolume>> added;
+    for (VolumeConfig& config : configs) {
+      if (LocalVolume* known = host_.find_volume(config.name)) {
+        // The operator may have created or enlarged the file of an unprotected volume.
+        if (!known->is_protected()) std::ignore = co_await known->get_file().open(OpenMode::kExisting);
+        continue;
+      }
+      auto volume = std::make_unique<LocalVolume>(host_.runtime, std::move(config));
+      CO_RETURN_IF_ERROR(co_await volume->open());
+      added.emplace(volume->get_name(), std::move(volume));
+    }
+    if (host_.is_stopping) co_return make_error(ErrorCode::kUnavailable, "the splitter is stopping");
+    std::vector<LocalVolume*> protected_volumes;
+    for (const auto& [name, volume] : added) {
+      if (volume->is_protected()) protected_volumes.push_back(volume.get());
+    }
+    host_.volumes.merge(added);
+    adopt_volumes(std::move(protected_volumes));
+    directory_.set_inventory(build_inventory());
+    co_return Status();
+  }
+
+  Task<Status> stop() override {
+    if (std::exchange(host_.is_stopping, true)) co_return Status();
+    host_.changed.notify_all();
+    std::vector<Task<Status>> session_stops;
+    session_stops.reserve(sessions_.size());
+    for (const auto& [group_id, session] : sessions_) session_stops.push_back(stop_session(*session));
+    CO_RETURN_IF_ERROR(co_await run_all(std::move(session_stops)));
+    std::vector<Task<Status>> volume_stops;
+    volume_stops.reserve(host_.volumes.size());
+    for (const auto& [name, volume] : host_.volumes) volume_stops.push_back(volume->record_clean_stop());
+    co_return co_await run_all(std::move(volume_stops));
+  }
+
+ private:
+  GroupSession& find_or_create_session(const pb::GroupRecord& record) {
+    std::unique_ptr<GroupSession>& session = sessions_[record.id()];
+    if (!session) session = std::make_unique<GroupSession>(host_, record);
+    return *session;
+  }
+
+  // A group's session starts from the newest of its stored records.
+  void adopt_volumes(std::vector<LocalVolume*> volumes) {
+    std::ranges::stable_sort(volumes, std::greater(),
+                             [](const LocalVolume* volume) { return volume->get_state().group().version(); });
+    for (LocalVolume* volume : volumes) {
+      find_or_create_session(volume->get_state().group()).get_member().adopt_volume(*volume);
+    }
+  }
+
+  pb::HostInventory build_inventory() const {
+    pb::HostInventory inventory;
+    inventory.set_host(config_.name);
+    for (const auto& [name, volume] : host_.volumes) {
+      const uint64_t size_bytes = std::max(volume->get_size(), volume->get_file().get_attributes().size_bytes);
+      if (size_bytes == 0) continue;
+      pb::HostInventory::Volume& entry = *inventory.add_volumes();
+      entry.set_name(name);
+      entry.set_size_bytes(size_bytes);
+    }
+    return inventory;
+  }
+
+  void apply_listing(const ApplianceDirectory::Listing& listing) {
+    relays_.set_addresses({listing.relay_addresses().begin(), listing.relay_addresses().end()});
+    if (!host_.is_stopping) update_sessions(listing);
+    for (const auto& [group_id, session] : sessions_) {
+      const auto group = std::ranges::find(listing.groups(), group_id, &ApplianceDirectory::Listing::Group::id);
+      session->set_coordinator(group == listing.groups().end() ? "" : group->coordinator_address());
+    }
+    host_.changed.notify_all();
+  }
+
+  void update_sessions(const ApplianceDirectory::Listing& listing) {
+    for (const uint64_t group_id : listing.released_group_ids()) {
+      const auto session = sessions_.find(group_id);
+      if (session == sessions_.end()) continue;
+      spdlog::info("group_released group={}", session->second->get_member().get_record().name());
+      session->second->release();
+      sessions_.erase(session);
+    }
+    for (const auto& group : listing.groups()) {
+      pb::GroupRecord record;
+      record.set_name(group.name());
+      record.set_id(group.id());
+      find_or_create_session(record);
+    }
+  }
+
+  Task<> finish_startup() {
+    co_await wait_until(host_.runtime, host_.changed, kStartupTimeout, [this] {
+      return directory_.has_listing() &&
+             std::ranges::all_of(sessions_, [](const auto& entry) { return entry.second->get_member().has_started(); });
+    });
+    is_starting_ = false;
+    host_.changed.notify_all();
+  }
+
+  Result<GroupMember*> find_group(const std::string& name) {
+    for (const auto& [group_id, session] : sessions_) {
+      if (session->get_member().get_record().name() == name && !host_.is_stopping) return &session->get_member();
+    }
+    return make_error(ErrorCode::kUnavailable, "host={} does not serve group={}", config_.name, name);
+  }
+
+  Result<Sequencer*> find_sequencer(const std::string& group) {
+    ASSIGN_OR_RETURN(GroupMember * member, find_group(group));
+    if (Sequencer* sequencer = member->get_context().pipeline.get_sequencer()) return sequencer;
+    return make_error(ErrorCode::kUnavailable, "host={} is not the sequencer of group={}", config_.name, group);
+  }
+
+  Task<ReplyResult<pb::RequestGrant>> serve_grant(pb::RequestGrant request) {
+    CO_ASSIGN_OR_RETURN(Sequencer * sequencer, find_sequencer(request.group()));
+    co_return sequencer->grant(request.count(), request.is_activity());
+  }
+
+  Task<ReplyResult<pb::WaitForActivity>> serve_activity_wait(pb::WaitForActivity request) {
+    CO_ASSIGN_OR_RETURN(Sequencer * sequencer, find_sequencer(request.group()));
+    co_await sequencer->wait_for_activity(from_proto(request.after()), Duration(request.hold_us()));
+    co_return pb::WaitForActivity::Reply();
+  }
+
+  Task<ReplyResult<pb::RunHostOperation>> serve_operation(pb::RunHostOperation request) {
+    CO_ASSIGN_OR_RETURN(GroupMember * member, find_group(request.group()));
+    CO_ASSIGN_OR_RETURN(std::string result_json,
+                        co_await run_host_operation(host_, member->list_streams(), std::move(request)));
+    pb::RunHostOperation::Reply reply;
+    reply.set_result_json(std::move(result_json));
+    co_return reply;
+  }
+
+  SplitterConfig config_;
+  RpcDispatcher dispatcher_;
+  RpcClientPool clients_;
+  RelayPool relays_;
+  ApplianceDirectory directory_;
+  HostContext host_;
+  bool is_starting_ = true;
+  Semaphore volume_list_mutex_;
+  std::map<uint64_t, std::unique_ptr<GroupSession>> sessions_;  // By group identifier.
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Splitter>>> Splitter::start(Runtime& runtime, SplitterConfig config) {
+  if (config.appliances.empty()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "host={} has no appliance address", config.name);
+  }
+  auto splitter = std::make_unique<HostSplitter>(runtime, std::move(config));
+  CO_RETURN_IF_ERROR(co_await splitter->open());
+  co_return std::move(splitter);
+}
+
+}  // namespace tidemark

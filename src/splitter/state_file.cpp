@@ -1,0 +1,97 @@
+#include "splitter/state_file.h"
+
+#include <cstring>
+#include <filesystem>
+
+#include "base/checksum.h"
+
+namespace tidemark {
+namespace {
+
+constexpr uint32_t kSlotMagic = 0x53564d54;  // "TMVS"
+constexpr size_t kSlotCount = 2;
+
+struct SlotHeader {
+  uint32_t magic = kSlotMagic;
+  uint32_t checksum = 0;  // CRC32C of the rest of the slot.
+  uint32_t version = StateFile::kVersion;
+  uint32_t payload_bytes = 0;
+  uint64_t sequence = 0;
+};
+static_assert(sizeof(SlotHeader) == 24);
+
+uint32_t compute_slot_checksum(ByteSpan slot) { return compute_crc32c(slot.subspan(offsetof(SlotHeader, version))); }
+
+Buffer encode_slot(const pb::VolumeState& state, uint64_t sequence) {
+  const Buffer slot = Buffer::allocate_zeros(StateFile::kSlotBytes);
+  const SlotHeader header{.payload_bytes = static_cast<uint32_t>(state.ByteSizeLong()), .sequence = sequence};
+  TIDEMARK_CHECK(state.SerializeToArray(slot.data() + sizeof(header), StateFile::kSlotBytes - sizeof(header)),
+                 "payload_bytes={} exceeds the slot", header.payload_bytes);
+  std::memcpy(slot.data(), &header, sizeof(header));
+  const uint32_t checksum = compute_slot_checksum(slot.get_span());
+  std::memcpy(slot.data() + offsetof(SlotHeader, checksum), &checksum, sizeof(checksum));
+  return slot;
+}
+
+std::optional<SlotHeader> decode_slot_header(ByteSpan slot) {
+  SlotHeader header;
+  std::memcpy(&header, slot.data(), sizeof(header));
+  if (header.magic != kSlotMagic || header.checksum != compute_slot_checksum(slot)) return std::nullopt;
+  if (header.payload_bytes > slot.size() - sizeof(header)) return std::nullopt;
+  return header;
+}
+
+}  // namespace
+
+Result<LoadedState> StateFile::load() {
+  auto file = file_system_.open_file(path_, OpenMode::kExisting);
+  if (has_error_code(file, ErrorCode::kNotFound)) return LoadedState();
+  ASSIGN_OR_RETURN(file_, std::move(file));
+  // After a process crash, the newest slot may be in the page cache only.
+  RETURN_IF_ERROR(file_->sync());
+  LoadedState loaded;
+  const Buffer slot = Buffer::allocate(kSlotBytes);
+  for (size_t slot_index = 0; slot_index < kSlotCount; ++slot_index) {
+    RETURN_IF_ERROR(file_->read(slot_index * kSlotBytes, slot.get_span()));
+    const std::optional<SlotHeader> header = decode_slot_header(slot.get_span());
+    if (header && header->version != kVersion) {
+      return make_error(ErrorCode::kIncompatibleVersion, "state file path={} has version={}, but this build reads {}",
+                        path_, header->version, kVersion);
+    }
+    pb::VolumeState state;
+    if (!header || !state.ParseFromArray(slot.data() + sizeof(SlotHeader), static_cast<int>(header->payload_bytes))) {
+      loaded.has_invalid_slot = true;
+    } else if (header->sequence > sequence_) {
+      sequence_ = header->sequence;
+      next_slot_index_ = (slot_index + 1) % kSlotCount;
+      loaded.state = std::move(state);
+    }
+  }
+  return loaded;
+}
+
+Status StateFile::store(const pb::VolumeState& state) {
+  const Buffer slot = encode_slot(state, sequence_ + 1);
+  if (file_) {
+    RETURN_IF_ERROR(file_->write(next_slot_index_ * kSlotBytes, slot.get_span()));
+    RETURN_IF_ERROR(file_->sync());
+  } else {
+    RETURN_IF_ERROR(create_file(slot.get_span()));
+  }
+  ++sequence_;
+  next_slot_index_ = (next_slot_index_ + 1) % kSlotCount;
+  return {};
+}
+
+Status StateFile::create_file(ByteSpan slot) {
+  const std::string directory = std::filesystem::path(path_).parent_path();
+  RETURN_IF_ERROR(file_system_.create_directories(directory));
+  ASSIGN_OR_RETURN(auto file, file_system_.open_file(path_, OpenMode::kCreateIfMissing));
+  RETURN_IF_ERROR(file->write_vector(0, std::array<ByteSpan, kSlotCount>{slot, slot}));
+  RETURN_IF_ERROR(file->sync());
+  RETURN_IF_ERROR(file_system_.sync_directory(directory));
+  file_ = std::move(file);
+  return {};
+}
+
+}  // namespace tidemark

@@ -1,0 +1,41 @@
+// The file that holds a volume's state: two checksummed slots that are overwritten alternately, so that an update costs
+// one write and one fdatasync. docs/splitter.md specifies the format.
+#pragma once
+
+#include <optional>
+
+#include "io/file_system.h"
+#include "splitter/volume_state.pb.h"
+
+namespace tidemark {
+
+struct LoadedState {
+  std::optional<pb::VolumeState> state;  // Absent if the file is missing or has no valid slot.
+  // The other slot is invalid. It was torn by a crash or damaged later, and in that case `state` may be outdated.
+  bool has_invalid_slot = false;
+};
+
+// Calls block, and must not run concurrently.
+class StateFile {
+ public:
+  static constexpr uint32_t kVersion = 1;
+  static constexpr size_t kSlotBytes = 8192;
+
+  StateFile(FileSystem& file_system, std::string path) : file_system_(file_system), path_(std::move(path)) {}
+
+  // kIncompatibleVersion if a slot has another format version.
+  Result<LoadedState> load();
+  // Durable on return. After a failure, the previous state is intact and the call may be repeated.
+  Status store(const pb::VolumeState& state);
+
+ private:
+  Status create_file(ByteSpan slot);
+
+  FileSystem& file_system_;
+  std::string path_;
+  std::shared_ptr<File> file_;
+  uint64_t sequence_ = 0;  // Of the newest valid slot.
+  size_t next_slot_index_ = 0;
+};
+
+}  // namespace tidemark

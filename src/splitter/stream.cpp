@@ -1,0 +1,282 @@
+#include "splitter/stream.h"
+
+#include "base/log.h"
+#include "protocol/group_spec.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Duration kOpenEpochTimeout = 3s;
+constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kMaximumRoundTrip = 1s;
+// A stream that dropped a record this recently is reported as tracking, not as resyncing.
+constexpr Duration kRecentDropPeriod = 1s;
+
+// Whether the recovery site still has everything that it committed up to `position`.
+bool contains_position(const pb::StreamSummary& summary, StreamPosition position) {
+  return position.epoch == 0 || position == from_proto(summary.position()) ||
+         std::ranges::any_of(summary.previous_epochs(), [position](const pb::StreamPosition& end) {
+           return end.epoch() == position.epoch && end.sequence() >= position.sequence;
+         });
+}
+
+Task<> store_released_state(LocalVolume& volume) {
+  const Status status = co_await volume.get_store().store();
+  if (!status) spdlog::error("state_store_failed volume={} error={}", volume.get_name(), status.error().message);
+}
+
+}  // namespace
+
+Stream::Stream(HostContext& host, GroupContext& group, StreamId stream_id, const pb::GroupRecord& record)
+    : host_(host), group_(group), writer_(host, group, stream_id), checkpointer_(host, writer_) {
+  writer_.set_mode(record.mode(), record.mode_revision());
+  writer_.get_acknowledgements()->hold_until_session();
+  writer_.set_suspended(record.restore_id() != 0);
+}
+
+void Stream::add_volume(LocalVolume& volume) {
+  StreamVolume& member = writer_.add_volume(volume);
+  const bool is_new = volume.get_state().state_counter() == 0;
+  const pb::GapReason reason = volume.was_stopped_cleanly() ? pb::GAP_REASON_HOST_RESTART : pb::GAP_REASON_HOST_CRASH;
+  writer_.set_gap_reason(reason);
+  writer_.mark_unverified(member, volume.get_store().get_intents().get_marked_extents(), reason);
+  if (!is_new && !member.is_clean()) writer_.note_unprotected_write(host_.runtime.get_monotonic_time());
+  is_initializing_ = is_initializing_ || (is_new && !member.is_clean());
+}
+
+Task<Status> Stream::apply_spec(const pb::StreamSpec& spec, const pb::GroupRecord& record) {
+  is_joining_ = spec.is_joining();
+  for (StreamVolume* member : std::vector(writer_.list_volumes())) {
+    const auto volume_spec = std::ranges::find(spec.volumes(), member->id, &pb::VolumeSpec::id);
+    if (volume_spec == spec.volumes().end() || !is_active(*volume_spec)) release_volume(*member);
+  }
+  Status status;
+  std::string missing_volume_problem;
+  for (const pb::VolumeSpec& volume_spec : spec.volumes()) {
+    if (!is_active(volume_spec)) continue;
+    const uint64_t size_bytes = get_volume_size(volume_spec).value_or(0);
+    LocalVolume* volume = host_.find_volume(volume_spec.name());
+    if (volume != nullptr && !volume->is_protected()) {
+      volume->protect(record, get_id(), volume_spec.id(), size_bytes);
+      add_volume(*volume);
+    }
+    if (volume == nullptr || volume->membership == nullptr || &volume->membership->writer != &writer_) {
+      missing_volume_problem = fmt::format(
+          "volume={} {}", volume_spec.name(),
+          volume == nullptr ? "is not in the host's configuration; add it and reload, or remove it from the group"
+                            : "still belongs to another stream");
+      status = make_error(ErrorCode::kUnavailable, "{}", missing_volume_problem);
+    } else if (volume->get_size() < size_bytes) {
+      if (Status grown = co_await grow_volume(*volume->membership, size_bytes); !grown) {
+        problem_ = grown.error().message;
+        status = make_error(ErrorCode::kUnavailable, "{}", problem_);
+      }
+    }
+  }
+  missing_volume_problem_ = std::move(missing_volume_problem);
+  co_return status;
+}
+
+Task<Status> Stream::grow_volume(StreamVolume& member, uint64_t size_bytes) {
+  LocalVolume& volume = member.volume;
+  const Extent added{volume.get_size(), size_bytes - volume.get_size()};
+  bool has_data = false;
+  if (!volume.is_refused()) {
+    CO_ASSIGN_OR_RETURN(has_data, co_await volume.get_file().has_data(added));
+  }
+  CO_RETURN_IF_ERROR(co_await volume.grow(size_bytes));
+  problem_.clear();
+  if (has_data || !writer_.is_recording()) writer_.mark_unverified(member, ExtentSet(added), pb::GAP_REASON_INITIAL_COPY);
+  spdlog::info("volume_grown volume={} size_bytes={}", volume.get_name(), size_bytes);
+  co_return co_await volume.get_store().store();
+}
+
+void Stream::release_volume(StreamVolume& member) {
+  spdlog::info("volume_released volume={}", member.volume.get_name());
+  writer_.remove_volume(member);
+  member.volume.unprotect();
+  member.volume.get_tasks().spawn(store_released_state(member.volume));
+  host_.changed.notify_all();
+}
+
+void Stream::release_volumes() {
+  close_epoch();
+  while (!writer_.list_volumes().empty()) release_volume(*writer_.list_volumes().back());
+  writer_.get_acknowledgements()->release_all();
+}
+
+void Stream::apply_settings(const pb::GroupRecord& record, bool is_paused, bool is_suspended) {
+  writer_.set_suspended(is_suspended);
+  writer_.set_mode(record.mode(), record.mode_revision());
+  if (!std::exchange(has_spec_, true)) writer_.get_acknowledgements()->hold_until_session();
+  writer_.set_paused(is_paused);
+  update_resynchronizer();
+}
+
+void Stream::update_resynchronizer() {
+  if (!writer_.is_recording() || writer_.is_paused() || writer_.is_suspended()) {
+    resynchronizer_.reset();
+  } else if (!resynchronizer_) {
+    resynchronizer_.emplace(host_, writer_);
+  }
+}
+
+void Stream::open_epoch(uint64_t epoch) {
+  if (epoch == epoch_) return retry_blocked_epoch();
+  close_epoch();
+  epoch_ = epoch;
+  epoch_tasks_.spawn(run_epoch());
+}
+
+void Stream::retry_blocked_epoch() {
+  if (!is_blocked_ || !find_blocker().empty()) return;
+  is_blocked_ = false;
+  epoch_tasks_.spawn(run_epoch());
+}
+
+void Stream::close_epoch() {
+  epoch_tasks_.cancel_all();
+  resynchronizer_.reset();
+  checkpointer_.update_committed_position();
+  writer_.stop_recording();
+  epoch_ = 0;
+  is_blocked_ = false;
+}
+
+std::string Stream::find_blocker() const {
+  for (const StreamVolume* member : writer_.list_volumes()) {
+    if (member->volume.is_refused()) return member->volume.get_refusal().message;
+  }
+  return missing_volume_problem_;
+}
+
+Task<> Stream::run_epoch() {
+  while (!writer_.is_recording()) {
+    const MonotonicTime start_time = host_.runtime.get_monotonic_time();
+    pb::OpenEpoch::Reply reply = co_await call_open_epoch();
+    const StreamPosition position = from_proto(reply.summary().position());
+    if (position != StreamPosition{epoch_, 0}) {
+      TIDEMARK_PROBE("splitter_epoch_already_superseded");
+      group_.on_epoch_superseded(position.epoch);
+      co_return;
+    }
+    const Duration round_trip = std::min(host_.runtime.get_monotonic_time() - start_time, kMaximumRoundTrip);
+    const Status status = co_await start_recording(std::move(reply), round_trip);
+    if (is_blocked_) co_return;
+    problem_ = status ? "" : status.error().message;
+    if (!status) co_await sleep_for(host_.runtime, kRetryDelay);
+  }
+  while (!writer_.is_rejected()) co_await writer_.get_progress_signal().wait();
+  const pb::OpenEpoch::Reply reply = co_await call_open_epoch();
+  group_.on_epoch_superseded(reply.summary().position().epoch());
+}
+
+Task<pb::OpenEpoch::Reply> Stream::call_open_epoch() {
+  pb::OpenEpoch request;
+  request.set_stream_id(get_id());
+  request.set_epoch(epoch_);
+  while (true) {
+    auto answer = co_await host_.relays.call_until_answered(request, kOpenEpochTimeout);
+    if (answer) co_return std::move(answer->reply);
+    if (answer.error().code == ErrorCode::kStaleEpoch) co_return pb::OpenEpoch::Reply();
+    problem_ = answer.error().message;
+    co_await sleep_for(host_.runtime, kRetryDelay);
+  }
+}
+
+Task<Status> Stream::start_recording(pb::OpenEpoch::Reply reply, Duration round_trip) {
+  const pb::StreamSummary& summary = reply.summary();
+  group_.pipeline.raise_floor(from_proto(summary.highest_gsn()), summary.term_id());
+  if (summary.sync_sessions().empty()) writer_.get_acknowledgements()->release_until_first_session();
+  for (StreamVolume* member : std::vector(writer_.list_volumes())) {
+    CO_RETURN_IF_ERROR(co_await check_for_old_disk(*member, summary));
+  }
+  is_blocked_ = !find_blocker().empty();
+  host_.changed.notify_all();
+  if (is_blocked_) co_return Status();
+
+  is_initializing_ = summary.ranges().empty();
+  for (StreamVolume* member : writer_.list_volumes()) adopt_history(*member, reply);
+  CO_RETURN_IF_ERROR(co_await checkpointer_.advance_state_counter(summary.state_counter()));
+  spdlog::info("epoch_opened stream={:x} epoch={}", get_id(), epoch_);
+  writer_.start_recording(epoch_, round_trip, from_proto(summary.highest_gsn()));
+  update_resynchronizer();
+  host_.changed.notify_all();
+  co_return Status();
+}
+
+Task<Status> Stream::check_for_old_disk(StreamVolume& member, const pb::StreamSummary& summary) {
+  LocalVolume& volume = member.volume;
+  const uint64_t state_counter = volume.get_state().state_counter();
+  if (volume.is_refused()) co_return Status();
+  if (state_counter != 0 && state_counter < summary.state_counter()) {
+    volume.refuse(fmt::format("its state has state_counter={}, and the recovery site has seen {}", state_counter,
+                              summary.state_counter()));
+  }
+  if (!volume.get_state().was_blank() || summary.state_counter() == 0) co_return Status();
+  const RemoteVolume remote(host_, get_id(), member.id);
+  for (uint64_t offset = 0; offset < volume.get_size() && member.is_member() && !volume.is_refused();) {
+    CO_ASSIGN_OR_RETURN(const auto listing,
+                        co_await remote.list_changes(kMaximumGsn, {}, {offset, volume.get_size() - offset}));
+    if (!listing.extents.is_empty() && member.is_member()) {
+      volume.refuse("it was empty and had no state file, but the recovery site has data");
+    }
+    offset = listing.end_offset;
+  }
+  co_return Status();
+}
+
+void Stream::adopt_history(StreamVolume& member, const pb::OpenEpoch::Reply& reply) {
+  pb::VolumeState& state = member.volume.get_state();
+  std::optional<pb::GapReason> reason;
+  if (reply.summary().ranges().empty()) {
+    reason = pb::GAP_REASON_INITIAL_COPY;
+  } else if (state.generation() != get_generation(epoch_)) {
+    reason = pb::GAP_REASON_FAILBACK;
+  } else if ((state.history_id() != 0 && state.history_id() != reply.history_id()) ||
+             !contains_position(reply.summary(), from_proto(state.committed_position()))) {
+    TIDEMARK_PROBE("splitter_recovery_site_behind");
+    reason = pb::GAP_REASON_COPY_CHANGE;
+  }
+  if (reason) {
+    writer_.mark_unverified(member, ExtentSet({0, member.volume.get_size()}), *reason);
+    writer_.set_gap_reason(*reason);
+  }
+  state.set_generation(get_generation(epoch_));
+  state.set_history_id(reply.history_id());
+  *state.mutable_committed_position() = reply.summary().position();
+  state.clear_was_blank();
+}
+
+MonotonicTime Stream::get_unprotected_time() const {
+  return is_joining_ ? MonotonicTime::max() : writer_.get_unprotected_time();
+}
+
+pb::StreamState Stream::get_state() const {
+  if (!find_blocker().empty()) return pb::STREAM_STATE_REFUSED;
+  if (!writer_.is_resync_pending()) return pb::STREAM_STATE_REPLICATING;
+  if (is_initializing_ && !writer_.has_committed_range()) return pb::STREAM_STATE_INITIALIZING;
+  const bool has_dropped_recently = host_.runtime.get_monotonic_time() - kRecentDropPeriod < writer_.get_last_drop_time();
+  const bool is_sending = resynchronizer_ && !has_dropped_recently && !writer_.is_stalled();
+  return is_sending ? pb::STREAM_STATE_RESYNCING : pb::STREAM_STATE_TRACKING;
+}
+
+pb::HostReport::Stream Stream::build_report() {
+  pb::HostReport::Stream report;
+  report.set_id(get_id());
+  report.set_state(get_state());
+  report.set_buffered_bytes(writer_.get_buffered_bytes());
+  std::string problem = find_blocker();
+  for (StreamVolume* member : writer_.list_volumes()) {
+    report.set_resync_remaining_bytes(report.resync_remaining_bytes() + member->dirty.get_total_bytes() +
+                                      member->unverified.get_total_bytes());
+    const std::optional<Error>& sync_failure = member->volume.get_file().get_sync_failure();
+    if (problem.empty() && sync_failure) problem = sync_failure->message;
+  }
+  if (resynchronizer_) report.set_resync_bytes_per_second(resynchronizer_->get_bytes_per_second());
+  if (problem.empty() && resynchronizer_) problem = resynchronizer_->get_problem();
+  report.set_problem(problem.empty() ? problem_ : problem);
+  return report;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,70 @@
+// One of a host's streams: its volumes, its epoch at the recovery site, and its background work.
+#pragma once
+
+#include "splitter/checkpointer.h"
+#include "splitter/resynchronizer.h"
+
+namespace tidemark {
+
+class Stream {
+ public:
+  Stream(HostContext& host, GroupContext& group, StreamId stream_id, const pb::GroupRecord& record);
+
+  StreamId get_id() const { return writer_.get_stream_id(); }
+  StreamWriter& get_writer() { return writer_; }
+  // For operations that use the stream and must end with it.
+  TaskScope& get_tasks() { return tasks_; }
+
+  // The volume's state names this stream. Its marked regions will be compared.
+  void add_volume(LocalVolume& volume);
+  // Protects, grows and releases volumes in memory, as `spec` says. kUnavailable if it must be repeated later.
+  Task<Status> apply_spec(const pb::StreamSpec& spec, const pb::GroupRecord& record);
+  // The volumes become unprotected, and their waiting writes are acknowledged.
+  void release_volumes();
+  // `record` must be durable.
+  void apply_settings(const pb::GroupRecord& record, bool is_paused, bool is_suspended);
+
+  // Opens `epoch` in the background, unless it is the current one, and then records writes.
+  void open_epoch(uint64_t epoch);
+  // Repeats the checks of the current epoch, after a refused volume was accepted.
+  void retry_blocked_epoch();
+  void close_epoch();
+  // The epoch has fenced the older ones and its checks are done, whether or not they passed.
+  bool has_checked_epoch() const { return writer_.is_recording() || is_blocked_; }
+  bool has_missing_volume() const { return !missing_volume_problem_.empty(); }
+  // Why the stream cannot record, or an empty string.
+  std::string find_blocker() const;
+
+  // When the oldest write outside every range was acknowledged; MonotonicTime::max() if there is none.
+  MonotonicTime get_unprotected_time() const;
+  pb::HostReport::Stream build_report();
+
+ private:
+  void release_volume(StreamVolume& member);
+  Task<Status> grow_volume(StreamVolume& member, uint64_t size_bytes);
+  void update_resynchronizer();
+  pb::StreamState get_state() const;
+
+  Task<> run_epoch();
+  Task<pb::OpenEpoch::Reply> call_open_epoch();
+  Task<Status> start_recording(pb::OpenEpoch::Reply reply, Duration round_trip);
+  Task<Status> check_for_old_disk(StreamVolume& member, const pb::StreamSummary& summary);
+  void adopt_history(StreamVolume& member, const pb::OpenEpoch::Reply& reply);
+
+  HostContext& host_;
+  GroupContext& group_;
+  StreamWriter writer_;
+  bool has_spec_ = false;
+  bool is_joining_ = false;
+  bool is_initializing_ = false;
+  bool is_blocked_ = false;
+  std::string missing_volume_problem_;
+  std::string problem_;
+  uint64_t epoch_ = 0;
+  Checkpointer checkpointer_;
+  std::optional<Resynchronizer> resynchronizer_;
+  TaskScope epoch_tasks_;
+  TaskScope tasks_;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,376 @@
+#include "splitter/stream_writer.h"
+
+#include "base/log.h"
+
+namespace tidemark {
+namespace {
+
+constexpr uint64_t kTargetBatchBytes = 512 * kKibibyte;
+constexpr Duration kAsynchronousLinger = 5ms;
+// Bounds the rate of batches in synchronous mode. A write that follows a longer pause is sent at once.
+constexpr Duration kSynchronousBatchInterval = 250us;
+constexpr Duration kWatermarkBatchInterval = 20ms;
+// The memory of a record or batch beyond its data.
+constexpr uint64_t kOverheadBytes = 192;
+
+uint64_t get_charged_bytes(const LocalWrite& write) { return write.data.size() + kOverheadBytes; }
+
+}  // namespace
+
+StreamWriter::StreamWriter(HostContext& host, GroupContext& group, StreamId stream_id)
+    : host_(host), group_(group), stream_id_(stream_id), charge_(host.buffer) {
+  group_.pipeline.add_consumer(*this);
+}
+
+StreamWriter::~StreamWriter() {
+  while (!members_.empty()) remove_volume(*members_.back());
+  stop_recording();
+  group_.pipeline.remove_consumer(*this);
+}
+
+StreamVolume& StreamWriter::add_volume(LocalVolume& volume) {
+  StreamVolume& member = volumes_.emplace_back(volume, *this, volume.get_state().volume_id());
+  volume.membership = &member;
+  members_.push_back(&member);
+  return member;
+}
+
+void StreamWriter::remove_volume(StreamVolume& member) {
+  member.volume.membership = nullptr;
+  member.dirty.clear();
+  member.unverified = {};
+  std::erase(members_, &member);
+}
+
+void StreamWriter::start_recording(uint64_t epoch, Duration round_trip, Gsn highest_gsn) {
+  committed_position_ = {epoch, 0};
+  committed_gsn_ = highest_gsn;
+  is_rejected_ = false;
+  sender_.emplace(host_, stream_id_, epoch, round_trip,
+                  BatchSender::Callbacks{.on_commit = [this](uint64_t sequence) { handle_commit(sequence); },
+                                         .on_rejection =
+                                             [this](const Error& error) {
+                                               spdlog::warn("batch_rejected stream={:x} error={}", stream_id_, error.message);
+                                               is_rejected_ = true;
+                                               progress_.notify_all();
+                                             }});
+  progress_.notify_all();
+  request_opening();
+}
+
+void StreamWriter::stop_recording() {
+  if (!is_recording()) return;
+  coverage_.discard_range();
+  acknowledgements_->end_session();
+  sender_.reset();
+  for (const BatchContent& batch : batches_) release_extents(batch.extents, true);
+  for (const UnnumberedRecord& record : unnumbered_) {
+    if (record.member == nullptr) continue;
+    content_.extents.push_back({record.member, record.write.extent, get_charged_bytes(record.write)});
+    if (record.kind == RecordKind::kClientWrite) note_unprotected_write(record.time);
+  }
+  release_extents(content_.extents, true);
+  batches_.clear();
+  unnumbered_.clear();
+  released_count_ = 0;
+  builder_ = {};
+  content_ = {};
+  charge_.shrink_to(0);
+  seal_timer_.reset();
+  seal_deadline_ = MonotonicTime::max();
+  committed_ticket_ = last_queued_ticket_ = 0;
+  coverage_.note_numbered(last_ticket_);
+  acknowledgements_->release(last_ticket_);
+  progress_.notify_all();
+  host_.changed.notify_all();
+}
+
+void StreamWriter::set_mode(pb::Mode mode, uint32_t revision) {
+  // A batch without the revision ends the session at the recovery site.
+  if (acknowledgements_->set_mode(mode, revision)) send_batch();
+  if (group_.pipeline.is_timed_out()) handle_grant_timeout();
+  set_paused(is_pause_requested_);
+  begin_session_if_needed();
+  host_.changed.notify_all();
+}
+
+void StreamWriter::set_paused(bool is_paused) {
+  is_pause_requested_ = is_paused;
+  if (this->is_paused()) close_range(pb::GAP_REASON_PAUSED);
+  request_opening();
+}
+
+void StreamWriter::set_suspended(bool is_suspended) {
+  is_suspended_ = is_suspended;
+  if (is_suspended) {
+    close_range(pb::GAP_REASON_ROLLBACK);
+    acknowledgements_->end_session();
+  }
+  request_opening();
+}
+
+void StreamWriter::begin_session_if_needed() {
+  if (!acknowledgements_->needs_session() || !coverage_.is_range_open()) return;
+  acknowledgements_->begin_session();
+  send_batch();
+}
+
+uint64_t StreamWriter::record_write(StreamVolume& member, LocalWrite write, MonotonicTime now) {
+  ++write_count_;
+  written_.notify_all();
+  const uint64_t ticket = last_ticket_ + 1;
+  if (group_.write_refusal) acknowledgements_->fail(ticket, *group_.write_refusal);
+  if (const std::optional<pb::GapReason> reason = find_drop_reason(member, write)) {
+    if (*reason == pb::GAP_REASON_OVERFLOW) TIDEMARK_PROBE("splitter_buffer_overflow");
+    last_ticket_ = ticket;
+    last_drop_time_ = now;
+    note_unprotected_write(now);
+    mark_dirty(member, write.extent, *reason);
+    release_unnumbered_writes(*reason);
+    return ticket;
+  }
+  // The record replaces the resync of the blocks that it covers, so no range may open before it.
+  if (!member.dirty.is_empty() && member.dirty.remove_covered(write.extent)) coverage_.require_numbering(ticket);
+  queue_record(RecordKind::kClientWrite, &member, std::move(write), now);
+  if (group_.pipeline.is_timed_out()) handle_grant_timeout();
+  return ticket;
+}
+
+std::optional<pb::GapReason> StreamWriter::find_drop_reason(const StreamVolume& member, const LocalWrite& write) const {
+  if (!is_recording()) return pb::GAP_REASON_HOST_RESTART;
+  if (is_paused()) return pb::GAP_REASON_PAUSED;
+  // The write began while the volume was unprotected, and the group defines a smaller size.
+  if (write.extent.get_end() > member.volume.get_size()) return pb::GAP_REASON_INITIAL_COPY;
+  if (acknowledgements_->is_asynchronous() && host_.buffer.should_drop(member.buffered_bytes)) {
+    return pb::GAP_REASON_OVERFLOW;
+  }
+  return std::nullopt;
+}
+
+void StreamWriter::queue_record(RecordKind kind, StreamVolume* member, LocalWrite write, MonotonicTime now) {
+  const uint64_t charged_bytes = get_charged_bytes(write);
+  charge_.add(charged_bytes);
+  if (member != nullptr) host_.buffer.add_volume_bytes(member->buffered_bytes, charged_bytes);
+  last_queued_ticket_ = ++last_ticket_;
+  unnumbered_.push_back({kind, last_ticket_, group_.pipeline.get_next_request_number(), now, member, std::move(write)});
+  group_.pipeline.schedule_request();
+}
+
+void StreamWriter::release_unnumbered_writes(pb::GapReason reason) {
+  close_range(reason);
+  coverage_.require_numbering(last_queued_ticket_);
+  if (released_count_ < unnumbered_.size()) note_unprotected_write(unnumbered_[released_count_].time);
+  released_count_ = unnumbered_.size();
+  acknowledgements_->release(last_ticket_);
+}
+
+void StreamWriter::mark_dirty(StreamVolume& member, Extent extent, pb::GapReason reason) {
+  if (!member.is_member() || extent.offset >= member.volume.get_size()) return;
+  extent.length = std::min(extent.length, member.volume.get_size() - extent.offset);
+  member.dirty.add(extent);
+  member.volume.get_store().get_intents().mark(extent);
+  note_marked_blocks(reason);
+}
+
+void StreamWriter::mark_unverified(StreamVolume& member, const ExtentSet& extents, pb::GapReason reason) {
+  if (extents.is_empty()) return;
+  member.unverified.add(extents);
+  for (const Extent extent : extents.list_extents()) member.volume.get_store().get_intents().mark(extent);
+  note_marked_blocks(reason);
+}
+
+void StreamWriter::note_marked_blocks(pb::GapReason reason) {
+  close_range(reason);
+  resync_range_number_ = range_count_ + 1;
+  marked_.notify_all();
+}
+
+void StreamWriter::close_range(pb::GapReason reason) {
+  if (coverage_.is_range_open()) {
+    spdlog::info("range_closed stream={:x} reason={}", stream_id_, pb::GapReason_Name(reason));
+  }
+  coverage_.close_range(reason);
+  if (coverage_.has_unsent_watermark()) send_batch();
+}
+
+void StreamWriter::end_resync_read() {
+  --resync_read_count_;
+  coverage_.require_numbering(last_queued_ticket_);
+  request_opening();
+}
+
+void StreamWriter::add_resync_record(StreamVolume& member, LocalWrite write) {
+  queue_record(RecordKind::kResync, &member, std::move(write), host_.runtime.get_monotonic_time());
+}
+
+void StreamWriter::add_revert_record(Gsn target) {
+  revert_target_ = target;
+  coverage_.require_numbering(last_ticket_ + 1);
+  queue_record(RecordKind::kRevert, nullptr, {}, host_.runtime.get_monotonic_time());
+}
+
+void StreamWriter::request_opening() {
+  if (needs_opening_request()) group_.pipeline.schedule_request();
+}
+
+bool StreamWriter::is_clean() const {
+  return resync_read_count_ == 0 && std::ranges::all_of(members_, &StreamVolume::is_clean);
+}
+
+bool StreamWriter::is_drained() const {
+  return coverage_.is_range_open() && committed_range_number_ == range_count_ &&
+         committed_ticket_ >= last_queued_ticket_;
+}
+
+uint64_t StreamWriter::get_buffered_bytes() const {
+  uint64_t total_bytes = 0;
+  for (const StreamVolume& member : volumes_) total_bytes += member.buffered_bytes;
+  return total_bytes;
+}
+
+MonotonicTime StreamWriter::get_oldest_waiting_time() const {
+  return released_count_ < unnumbered_.size() ? unnumbered_[released_count_].time : MonotonicTime::max();
+}
+
+bool StreamWriter::needs_opening_request() const {
+  return !coverage_.is_range_open() && coverage_.needs_opening_request(may_open_range());
+}
+
+void StreamWriter::note_request(uint64_t request_number) {
+  if (!coverage_.is_range_open()) coverage_.note_request(request_number, may_open_range());
+}
+
+uint32_t StreamWriter::consume_grant(const Grant& grant, uint32_t used_count) {
+  if (!is_recording()) return used_count;
+  term_ = grant.first.gsn.term;
+  term_id_ = grant.term_id;
+  MonotonicTime oldest_write_time = MonotonicTime::max();
+  while (used_count < grant.count && !unnumbered_.empty() &&
+         unnumbered_.front().first_request_number <= grant.request_number) {
+    if (builder_.get_encoded_bytes() >= kTargetBatchBytes) send_batch();
+    const UnnumberedRecord& record = unnumbered_.front();
+    if (record.kind == RecordKind::kClientWrite) oldest_write_time = std::min(oldest_write_time, record.time);
+    append_record(record, grant.get_point(used_count++));
+    unnumbered_.pop_front();
+    if (released_count_ > 0) --released_count_;
+  }
+  coverage_.note_numbered(get_numbered_ticket());
+  acknowledgements_->release(get_numbered_ticket());
+  if (coverage_.note_grant(grant.request_number, grant.first, grant.get_last())) {
+    spdlog::info("range_opened stream={:x} gsn={}", stream_id_, grant.first.gsn);
+    ++range_count_;
+    oldest_write_time = std::min(oldest_write_time, std::exchange(unprotected_time_, MonotonicTime::max()));
+    begin_session_if_needed();
+  }
+  if (oldest_write_time != MonotonicTime::max()) group_.lag.add_write(grant.get_last().gsn, oldest_write_time);
+  schedule_seal();
+  request_opening();
+  return used_count;
+}
+
+void StreamWriter::append_record(const UnnumberedRecord& record, Point point) {
+  const uint64_t charged_bytes = get_charged_bytes(record.write);
+  content_.charged_bytes += charged_bytes;
+  content_.last_gsn = point.gsn;
+  if (record.kind == RecordKind::kRevert) {
+    builder_.add_revert(point, revert_target_);
+    return;
+  }
+  const uint16_t flags = record.kind == RecordKind::kResync ? kResyncFlag : 0;
+  if (record.write.is_zeros()) {
+    builder_.add_zeros(point, record.member->id, record.write.extent, flags);
+  } else {
+    builder_.add_write(point, record.member->id, record.write.extent.offset, record.write.data, flags);
+  }
+  content_.extents.push_back({record.member, record.write.extent, charged_bytes});
+}
+
+void StreamWriter::handle_grant_timeout() {
+  if (acknowledgements_->is_asynchronous() && released_count_ < unnumbered_.size()) {
+    release_unnumbered_writes(pb::GAP_REASON_GRANT_TIMEOUT);
+  }
+}
+
+void StreamWriter::handle_term_change() {
+  close_range(pb::GAP_REASON_TERM_CHANGE);
+  seal_batch();
+}
+
+void StreamWriter::seal_batch() {
+  if (!builder_.is_empty() || coverage_.has_unsent_watermark()) send_batch();
+}
+
+void StreamWriter::schedule_seal() {
+  if (builder_.get_encoded_bytes() >= kTargetBatchBytes) return send_batch();
+  if (builder_.is_empty() && !coverage_.has_unsent_watermark()) return;
+  MonotonicTime deadline = last_seal_time_ + kWatermarkBatchInterval;
+  if (!builder_.is_empty()) {
+    deadline = last_seal_time_ + (acknowledgements_->is_in_session() ? kSynchronousBatchInterval : kAsynchronousLinger);
+  }
+  if (deadline >= seal_deadline_) return;
+  seal_deadline_ = deadline;
+  seal_timer_ = host_.runtime.start_timer(std::max(deadline - host_.runtime.get_monotonic_time(), 0us), [this] {
+    seal_timer_.reset();
+    // While the sender is backlogged, the batch keeps growing, and the next commit seals it.
+    if (!sender_->is_backlogged()) send_batch();
+  });
+}
+
+void StreamWriter::send_batch() {
+  BatchHeader header{.sync_revision = acknowledgements_->get_session_revision(), .state_counter = state_counter_};
+  if (!builder_.is_empty() || coverage_.has_unsent_watermark()) {
+    header.term = term_;
+    header.term_id = term_id_;
+  }
+  if (const std::optional<Watermark> watermark = coverage_.take_watermark()) {
+    set_watermark(header, watermark->first, watermark->last);
+    header.gap_reason = static_cast<uint8_t>(watermark->preceding_gap_reason);
+    content_.range_number = range_count_;
+    content_.last_gsn = std::max(content_.last_gsn, watermark->last.gsn);
+  }
+  content_.last_ticket = get_numbered_ticket();
+  content_.session_number = acknowledgements_->get_session_number();
+  RecordBuffer::Charge charge = charge_.split(content_.charged_bytes);
+  charge.add(kOverheadBytes);
+  content_.sequence = sender_->send(header, std::exchange(builder_, {}), group_.codec, std::move(charge));
+  batches_.push_back(std::exchange(content_, {}));
+  last_seal_time_ = host_.runtime.get_monotonic_time();
+  seal_deadline_ = MonotonicTime::max();
+  seal_timer_.reset();
+}
+
+void StreamWriter::handle_commit(uint64_t sequence) {
+  while (!batches_.empty() && batches_.front().sequence <= sequence) {
+    const BatchContent& batch = batches_.front();
+    release_extents(batch.extents, false);
+    committed_ticket_ = batch.last_ticket;
+    committed_gsn_ = std::max(committed_gsn_, batch.last_gsn);
+    committed_range_number_ = std::max(committed_range_number_, batch.range_number);
+    acknowledgements_->note_commit(batch.session_number, batch.last_ticket);
+    batches_.pop_front();
+  }
+  committed_position_.sequence = sequence;
+  const bool is_seal_overdue = seal_deadline_ != MonotonicTime::max() && !seal_timer_;
+  if (is_seal_overdue && !sender_->is_backlogged()) send_batch();
+  progress_.notify_all();
+  host_.changed.notify_all();
+}
+
+void StreamWriter::release_extents(const std::vector<RecordedExtent>& extents, bool is_discarded) {
+  for (const RecordedExtent& recorded : extents) {
+    host_.buffer.remove_volume_bytes(recorded.member->buffered_bytes, recorded.charged_bytes);
+    if (is_discarded) mark_dirty(*recorded.member, recorded.extent, pb::GAP_REASON_COPY_CHANGE);
+  }
+}
+
+Task<Status> StreamWriter::wait_for_commit() {
+  const uint64_t epoch = committed_position_.epoch;
+  const uint64_t ticket = last_queued_ticket_;
+  while (is_recording() && committed_position_.epoch == epoch) {
+    if (committed_ticket_ >= ticket) co_return Status();
+    co_await progress_.wait();
+  }
+  co_return make_error(ErrorCode::kUnavailable, "stream={:x} has no open epoch at the recovery site", stream_id_);
+}
+
+}  // namespace tidemark

@@ -1,0 +1,23 @@
+// Compares a stream's production volumes with every copy, while clients write.
+#pragma once
+
+#include "splitter/volume_comparer.h"
+
+namespace tidemark {
+
+struct VerifyMismatch {
+  std::string volume;
+  std::string appliance;
+  Extent extent;
+};
+
+struct VerifyResult {
+  std::vector<VerifyMismatch> mismatches;
+  uint64_t compared_bytes = 0;  // Holes on both sides count as compared.
+};
+
+// Blocks that a client writes during their comparison are skipped, so there is no false alarm. Mismatching blocks are
+// marked dirty at the end. It waits a bounded time for a resync to finish and for the recovery site to answer.
+Task<Result<VerifyResult>> verify_stream(HostContext& host, StreamWriter& writer);
+
+}  // namespace tidemark

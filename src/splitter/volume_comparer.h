@@ -1,0 +1,57 @@
+// Finds the blocks in which a production volume differs from one of its images, by hash.
+#pragma once
+
+#include "splitter/remote_volume.h"
+#include "splitter/stream_writer.h"
+
+namespace tidemark {
+
+// How many slices one stream's resync, restore or verification handles at a time.
+inline constexpr uint64_t kConcurrentSliceCount = 4;
+
+// The part of a scan that one hash request covers.
+struct ComparisonSlice {
+  Extent span;  // The spans of a scan's slices tile its range.
+  ExtentSet candidates;  // The blocks of `span` that may differ.
+  bool has_remote_data = false;  // Otherwise the image reads as zeros throughout `candidates`.
+};
+
+struct CopyDifferences {
+  std::string appliance;
+  ExtentSet extents;
+};
+
+// Runs `tasks` concurrently and returns the first error, after all have finished.
+Task<Status> run_all(std::vector<Task<Status>> tasks);
+
+// The volume's file must be open. It may be written during a comparison; the result for such blocks is unspecified.
+class VolumeComparer {
+ public:
+  using SliceVisitor = std::function<Task<Status>(ComparisonSlice)>;
+
+  // A visitor holds a unit of `slots` while it runs.
+  VolumeComparer(HostContext& host, StreamVolume& member, Semaphore& slots);
+
+  StreamVolume& get_member() const { return member_; }
+  const RemoteVolume& get_remote() const { return remote_; }
+
+  // Visits the blocks of `range` that hold data locally or in the image at `at`, so holes cost nothing.
+  Task<Status> scan_data(Gsn at, Extent range, SliceVisitor visitor);
+  // Visits the blocks that may differ between the images at `since` and `until`.
+  Task<Status> scan_changes(Gsn since, Gsn until, SliceVisitor visitor);
+
+  Task<Result<ExtentSet>> find_differences(Gsn at, const ComparisonSlice& slice);
+  Task<Result<std::vector<CopyDifferences>>> find_differences_of_every_copy(Gsn at, const ComparisonSlice& slice);
+
+ private:
+  Task<Status> scan(Gsn since, Gsn until, Extent range, SliceVisitor visitor);
+  Task<Status> add_local_data(RemoteVolume::ChangeListing& listing, uint64_t offset);
+  Task<Result<std::vector<CopyDifferences>>> compare_hashes(Gsn at, std::vector<Extent> extents, bool from_every_copy);
+
+  HostContext& host_;
+  StreamVolume& member_;
+  RemoteVolume remote_;
+  Semaphore& slots_;
+};
+
+}  // namespace tidemark

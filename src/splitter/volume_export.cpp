@@ -1,0 +1,196 @@
+#include "splitter/volume_export.h"
+
+#include "splitter/stream_writer.h"
+
+namespace tidemark {
+namespace {
+
+constexpr size_t kMaximumListedExtentCount = 4096;
+
+// What the acknowledgement of a write waits for; `queue` is null for an unprotected volume.
+struct WriteReceipt {
+  std::shared_ptr<AcknowledgementQueue> queue;
+  uint64_t ticket = 0;
+  VolumeId volume_id = 0;
+};
+
+Status check_servable(const HostContext& host, const LocalVolume& volume) {
+  if (host.is_stopping) return make_error(ErrorCode::kUnavailable, "the splitter is stopping");
+  if (volume.membership != nullptr) {
+    const std::optional<Error>& refusal = volume.membership->writer.get_group().client_refusal;
+    if (refusal) return std::unexpected(*refusal);
+  }
+  if (volume.is_refused()) return std::unexpected(volume.get_refusal());
+  return {};
+}
+
+// Must run in the turn in which the local write finishes, so that records keep the order of the local disk.
+Result<WriteReceipt> record_local_write(LocalVolume& volume, LocalWrite write, Status status, MonotonicTime now) {
+  StreamVolume* member = volume.membership;
+  if (!status) {
+    TIDEMARK_PROBE("splitter_local_write_failed");
+    if (member != nullptr) member->writer.mark_dirty(*member, write.extent, pb::GAP_REASON_LOCAL_WRITE_ERROR);
+    return std::unexpected(std::move(status).error());
+  }
+  if (member == nullptr) return WriteReceipt();
+  volume.note_write(write);
+  const uint64_t ticket = member->writer.record_write(*member, std::move(write), now);
+  return WriteReceipt{member->writer.get_acknowledgements(), ticket, member->id};
+}
+
+Task<Result<WriteReceipt>> write_in_job(Runtime& runtime, LocalVolume& volume, LocalWrite write) {
+  ++volume.active_write_count;
+  const ScopeExit finish([&volume] { --volume.active_write_count; });
+  Status status = co_await volume.get_file().write_in_job(write);
+  co_return record_local_write(volume, std::move(write), std::move(status), runtime.get_monotonic_time());
+}
+
+class VolumeExport final : public BlockDevice {
+ public:
+  VolumeExport(HostContext& host, LocalVolume& volume)
+      : host_(host),
+        volume_(volume),
+        file_(volume.get_file()),
+        size_bytes_(volume.get_size()),
+        export_generation_(volume.export_generation) {
+    ++volume_.client_count;
+  }
+  ~VolumeExport() override { --volume_.client_count; }
+
+  uint64_t get_size() const override { return size_bytes_; }
+
+  Task<Result<Buffer>> read(Extent extent) override {
+    // A client must not act on a write that could still be missing from a later point.
+    if (file_.has_write_in_progress(extent)) co_await file_.wait_for_current_writes();
+    if (const StreamVolume* member = volume_.membership) {
+      const std::shared_ptr<AcknowledgementQueue> queue = member->writer.get_acknowledgements();
+      AcknowledgementQueue::Entry entry{.ticket = queue->find_undecided_write(member->id, extent)};
+      if (entry.ticket != 0) {
+        queue->add_entry(entry);
+        co_await entry.decided.wait();
+      }
+    }
+    CO_RETURN_IF_ERROR(check_usable());
+    co_return co_await file_.read(extent);
+  }
+
+  Task<Status> write(uint64_t offset, Buffer data, bool force_unit_access) override {
+    const Extent extent{offset, data.size()};
+    return apply_write({.extent = extent, .data = std::move(data)}, force_unit_access);
+  }
+
+  Task<Status> write_zeros(Extent extent, bool may_deallocate, bool force_unit_access) override {
+    return apply_write({.extent = extent, .may_deallocate = may_deallocate}, force_unit_access);
+  }
+
+  Task<Status> flush() override {
+    CO_RETURN_IF_ERROR(check_usable());
+    co_return co_await file_.sync();
+  }
+
+  Task<Result<std::vector<Extent>>> list_data_extents(Extent extent) override {
+    CO_RETURN_IF_ERROR(check_usable());
+    CO_ASSIGN_OR_RETURN(std::vector<Extent> extents, co_await file_.list_data(extent, kMaximumListedExtentCount));
+    if (extents.size() == kMaximumListedExtentCount) extents.back().length = extent.get_end() - extents.back().offset;
+    co_return extents;
+  }
+
+ private:
+  Status check_usable() const {
+    if (volume_.export_generation != export_generation_) {
+      return make_error(ErrorCode::kPermissionDenied, "volume={} was restored; connect again", volume_.get_name());
+    }
+    return check_servable(host_, volume_);
+  }
+
+  Status check_writable(Extent extent) const {
+    RETURN_IF_ERROR(check_usable());
+    if (extent.get_end() > volume_.get_size()) {
+      return make_error(ErrorCode::kInvalidArgument, "volume={} now has size_bytes={}", volume_.get_name(),
+                        volume_.get_size());
+    }
+    if (volume_.membership != nullptr) {
+      const std::optional<Error>& refusal = volume_.membership->writer.get_group().write_refusal;
+      if (refusal) return std::unexpected(*refusal);
+    }
+    return {};
+  }
+
+  bool must_wait_for_admission() const {
+    const StreamVolume* member = volume_.membership;
+    return member != nullptr && (member->writer.get_group().is_holding_writes || member->writer.must_wait_for_buffer());
+  }
+
+  // Returns whether the write may start in this turn.
+  bool try_admit(const LocalWrite& write) const {
+    return check_writable(write.extent) && !must_wait_for_admission() && !file_.has_write_in_progress(write.extent) &&
+           volume_.get_store().try_prepare_write(write.extent, write.is_zeros());
+  }
+
+  // Waits for the first condition that keeps try_admit from succeeding.
+  Task<Status> wait_for_admission(Extent extent) {
+    CO_RETURN_IF_ERROR(check_writable(extent));
+    if (must_wait_for_admission()) {
+      co_await host_.changed.wait();
+    } else if (file_.has_write_in_progress(extent)) {
+      TIDEMARK_PROBE("splitter_write_waits_for_overlap");
+      co_await file_.get_write_finished_signal().wait();
+    } else {
+      CO_RETURN_IF_ERROR(co_await volume_.get_store().store());
+    }
+    co_return Status();
+  }
+
+  Task<Status> apply_write(LocalWrite write, bool force_unit_access) {
+    while (!try_admit(write)) CO_RETURN_IF_ERROR(co_await wait_for_admission(write.extent));
+    ++volume_.active_write_count;
+    const ScopeExit finish([this] { --volume_.active_write_count; });
+    AcknowledgementQueue::Entry entry{.extent = write.extent};
+
+    Result<WriteReceipt> receipt;
+    if (const MonotonicTime now = host_.runtime.get_monotonic_time(); file_.can_write_inline(write, now)) {
+      Status status = file_.write_inline(write, now);
+      receipt = record_local_write(volume_, std::move(write), std::move(status), now);
+    } else {
+      receipt = co_await run_in_scope(volume_.get_tasks(), write_in_job(host_.runtime, volume_, std::move(write)));
+    }
+    if (!receipt) co_return std::unexpected(std::move(receipt).error());
+    AcknowledgementQueue* queue = receipt->queue.get();
+    entry.ticket = receipt->ticket;
+    entry.volume_id = receipt->volume_id;
+
+    // The mode can change during either wait, so both conditions are evaluated again in the turn of the reply.
+    const bool needs_sync = force_unit_access || volume_.get_config().is_write_through;
+    uint64_t sync_round = 0;
+    bool is_durable = false;
+    while (true) {
+      if (sync_round == 0 && (needs_sync || (queue != nullptr && !queue->is_asynchronous()))) {
+        sync_round = file_.request_sync();
+      }
+      if (queue != nullptr && !queue->is_decided(entry.ticket)) {
+        queue->add_entry(entry);
+        co_await entry.decided.wait();
+      } else if (sync_round != 0 && !is_durable) {
+        CO_RETURN_IF_ERROR(co_await file_.wait_for_sync(sync_round));
+        is_durable = true;
+      } else {
+        co_return queue != nullptr ? queue->get_outcome(entry.ticket) : Status();
+      }
+    }
+  }
+
+  HostContext& host_;
+  LocalVolume& volume_;
+  VolumeFile& file_;
+  uint64_t size_bytes_;
+  uint64_t export_generation_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<BlockDevice>> open_volume_export(HostContext& host, LocalVolume& volume) {
+  RETURN_IF_ERROR(check_servable(host, volume));
+  return std::make_unique<VolumeExport>(host, volume);
+}
+
+}  // namespace tidemark

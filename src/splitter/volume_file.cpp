@@ -1,0 +1,196 @@
+#include "splitter/volume_file.h"
+
+#include <filesystem>
+
+#include "base/log.h"
+#include "base/units.h"
+
+namespace tidemark {
+namespace {
+
+// Copying this much takes about as long as the two thread switches of a job.
+constexpr uint64_t kMaximumInlineBytes = 256 * kKibibyte;
+// Inline writes that take kBlockingWriteTime or longer may use one part in kBlockingShareDivisor of the thread's time,
+// plus kBlockingAllowance. Beyond that, writes use jobs for kJobPeriod.
+constexpr Duration kBlockingWriteTime = 1ms;
+constexpr Duration kBlockingAllowance = 20ms;
+constexpr int kBlockingShareDivisor = 5;
+constexpr Duration kJobPeriod = 500ms;
+
+struct OpenedFile {
+  std::shared_ptr<File> file;
+  FileAttributes attributes;
+};
+
+Result<OpenedFile> open_volume_file(FileSystem& file_system, const std::string& path, OpenMode mode,
+                                    std::shared_ptr<File> file) {
+  if (!file) {
+    const std::string directory = std::filesystem::path(path).parent_path();
+    if (mode != OpenMode::kExisting) RETURN_IF_ERROR(file_system.create_directories(directory));
+    ASSIGN_OR_RETURN(file, file_system.open_file(path, mode));
+    RETURN_IF_ERROR(file->lock_exclusively());
+    if (mode != OpenMode::kExisting) RETURN_IF_ERROR(file_system.sync_directory(directory));
+  }
+  ASSIGN_OR_RETURN(const FileAttributes attributes, file->get_attributes());
+  return OpenedFile{std::move(file), attributes};
+}
+
+}  // namespace
+
+Result<Buffer> read_file_extents(File& file, const std::vector<Extent>& extents) {
+  uint64_t total_bytes = 0;
+  for (const Extent extent : extents) total_bytes += extent.length;
+  Buffer data = Buffer::allocate(total_bytes);
+  uint64_t position = 0;
+  for (const Extent extent : extents) {
+    RETURN_IF_ERROR(file.read(extent.offset, data.get_span().subspan(position, extent.length)));
+    position += extent.length;
+  }
+  return data;
+}
+
+Result<std::vector<Extent>> list_file_data(File& file, Extent range, size_t maximum_count) {
+  std::vector<Extent> extents;
+  uint64_t offset = range.offset;
+  while (offset < range.get_end() && extents.size() < maximum_count) {
+    ASSIGN_OR_RETURN(const std::optional<Extent> data, file.find_next_data(offset));
+    if (!data || data->offset >= range.get_end()) break;
+    const uint64_t start = std::max(data->offset, offset);
+    offset = std::min(data->get_end(), range.get_end());
+    extents.push_back({start, offset - start});
+  }
+  return extents;
+}
+
+VolumeFile::WriteWatch::WriteWatch(VolumeFile& file, ExtentSet watched) : watched_(std::move(watched)) {
+  for (const JobWrite& write : file.job_writes_) note_write(write.extent);
+  file.watches_.push_back(*this);
+}
+
+void VolumeFile::WriteWatch::note_write(Extent extent) {
+  if (watched_.overlaps(extent)) written_.add(extent);
+}
+
+VolumeFile::VolumeFile(Runtime& runtime, std::string path)
+    : runtime_(runtime), path_(std::move(path)), sync_([this] { return sync_file(); }) {}
+
+Task<Status> VolumeFile::open(OpenMode mode) {
+  CO_ASSIGN_OR_RETURN(OpenedFile opened, co_await run_job(runtime_, [file_system = &runtime_.get_file_system(),
+                                                                     path = path_, mode, file = file_] {
+                        return open_volume_file(*file_system, path, mode, file);
+                      }));
+  file_ = std::move(opened.file);
+  attributes_ = opened.attributes;
+  co_return Status();
+}
+
+Task<Status> VolumeFile::grow(uint64_t size_bytes) {
+  CO_RETURN_IF_ERROR(co_await open(OpenMode::kExisting));
+  if (attributes_.size_bytes < size_bytes) {
+    if (attributes_.is_block_device) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "block device path={} has size_bytes={}; enlarge it to at least {}", path_,
+                           attributes_.size_bytes, size_bytes);
+    }
+    CO_RETURN_IF_ERROR(co_await run_job(runtime_, [file = file_, size_bytes] { return file->resize(size_bytes); }));
+    attributes_.size_bytes = size_bytes;
+    has_unsynced_writes_ = true;
+  }
+  co_return co_await sync();
+}
+
+bool VolumeFile::can_write_inline(const LocalWrite& write, MonotonicTime now) const {
+  return !write.is_zeros() && write.extent.length <= kMaximumInlineBytes && now >= next_inline_time_;
+}
+
+Status VolumeFile::write_inline(const LocalWrite& write, MonotonicTime now) {
+  if (sync_failure_) return std::unexpected(*sync_failure_);
+  notify_watches(write.extent);
+  Status status = file_->write(write.extent.offset, write.data.get_span());
+  has_unsynced_writes_ = true;
+  account_blocking_time(now);
+  return status;
+}
+
+void VolumeFile::account_blocking_time(MonotonicTime start_time) {
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  if (now - start_time < kBlockingWriteTime) return;
+  const Duration forgiven_time = (start_time - last_blocking_time_) / kBlockingShareDivisor;
+  blocked_time_ = std::max(blocked_time_ - forgiven_time, 0us) + (now - start_time);
+  last_blocking_time_ = now;
+  if (blocked_time_ < kBlockingAllowance) return;
+  blocked_time_ = 0us;
+  next_inline_time_ = now + kJobPeriod;
+}
+
+Task<Status> VolumeFile::write_in_job(LocalWrite write) {
+  if (sync_failure_) co_return std::unexpected(*sync_failure_);
+  notify_watches(write.extent);
+  const auto entry = job_writes_.insert(job_writes_.end(), {++last_job_serial_, write.extent});
+  // The completion callback of a cancelled job cannot reach this object, so callers run this task to its end.
+  const ScopeExit finish([this, entry] {
+    job_writes_.erase(entry);
+    has_unsynced_writes_ = true;
+    write_finished_.notify_all();
+  });
+  co_return co_await run_job(runtime_, [file = file_, write = std::move(write)] {
+    return write.is_zeros() ? file->write_zeros(write.extent, write.may_deallocate)
+                            : file->write(write.extent.offset, write.data.get_span());
+  });
+}
+
+void VolumeFile::notify_watches(Extent extent) {
+  for (WriteWatch& watch : watches_) watch.note_write(extent);
+}
+
+bool VolumeFile::has_write_in_progress(Extent extent) const {
+  return std::ranges::any_of(job_writes_, [extent](const JobWrite& write) { return write.extent.overlaps(extent); });
+}
+
+std::vector<Extent> VolumeFile::list_writes_in_progress() const {
+  std::vector<Extent> extents;
+  for (const JobWrite& write : job_writes_) extents.push_back(write.extent);
+  return extents;
+}
+
+Task<> VolumeFile::wait_for_current_writes() {
+  const uint64_t last_serial = last_job_serial_;
+  while (!job_writes_.empty() && job_writes_.front().serial <= last_serial) co_await write_finished_.wait();
+}
+
+Task<Status> VolumeFile::sync_file() {
+  if (sync_failure_) co_return std::unexpected(*sync_failure_);
+  if (!std::exchange(has_unsynced_writes_, false)) co_return Status();
+  const Status status = co_await run_job(runtime_, [file = file_] { return file->sync(); });
+  if (status) co_return status;
+  TIDEMARK_PROBE("splitter_local_sync_failed");
+  spdlog::error("volume_sync_failed path={} error={}", path_, status.error().message);
+  sync_failure_ = Error{ErrorCode::kIoError,
+                        fmt::format("path={} accepts no writes after a failed fdatasync ({}); repair the disk and "
+                                    "restart the splitter",
+                                    path_, status.error().message)};
+  co_return std::unexpected(*sync_failure_);
+}
+
+Task<Result<Buffer>> VolumeFile::read(Extent extent) {
+  Buffer data = Buffer::allocate(extent.length);
+  if (extent.length <= kMaximumInlineBytes && file_->try_read_cached(extent.offset, data.get_span())) co_return data;
+  CO_RETURN_IF_ERROR(co_await run_job(
+      runtime_, [file = file_, offset = extent.offset, data] { return file->read(offset, data.get_span()); }));
+  co_return data;
+}
+
+Task<Result<Buffer>> VolumeFile::read_extents(std::vector<Extent> extents) {
+  return run_job(runtime_, [file = file_, extents = std::move(extents)] { return read_file_extents(*file, extents); });
+}
+
+Task<Result<std::vector<Extent>>> VolumeFile::list_data(Extent range, size_t maximum_count) {
+  return run_job(runtime_, [file = file_, range, maximum_count] { return list_file_data(*file, range, maximum_count); });
+}
+
+Task<Result<bool>> VolumeFile::has_data(Extent range) {
+  CO_ASSIGN_OR_RETURN(const std::vector<Extent> extents, co_await list_data(range, 1));
+  co_return !extents.empty();
+}
+
+}  // namespace tidemark

@@ -1,0 +1,104 @@
+// I/O on a production volume's file or block device. Use it on the runtime's thread only.
+#pragma once
+
+#include <list>
+
+#include "io/runtime.h"
+#include "splitter/extent_set.h"
+#include "splitter/group_commit.h"
+
+namespace tidemark {
+
+struct LocalWrite {
+  bool is_zeros() const { return data.empty(); }
+
+  Extent extent;
+  Buffer data;
+  bool may_deallocate = false;
+};
+
+// Blocking helpers for jobs. The first returns the concatenated bytes of `extents`. The second returns the ascending
+// parts of `range` that may hold data, at most `maximum_count` of them.
+Result<Buffer> read_file_extents(File& file, const std::vector<Extent>& extents);
+Result<std::vector<Extent>> list_file_data(File& file, Extent range, size_t maximum_count);
+
+// The caller keeps overlapping writes from running concurrently. After a failed sync, every write and sync fails.
+class VolumeFile {
+ public:
+  // Collects the writes to `watched` that are in progress at any time during its life.
+  class WriteWatch : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+   public:
+    WriteWatch(VolumeFile& file, ExtentSet watched);
+    WriteWatch(const WriteWatch&) = delete;
+
+    void note_write(Extent extent);
+    const ExtentSet& get_written() const { return written_; }
+
+   private:
+    ExtentSet watched_;
+    ExtentSet written_;
+  };
+
+  VolumeFile(Runtime& runtime, std::string path);
+
+  // Opens and locks the file, if it is not open yet, and reads its attributes again.
+  Task<Status> open(OpenMode mode);
+  bool is_open() const { return file_ != nullptr; }
+  const std::string& get_path() const { return path_; }
+  // As of the last `open` or `grow`; zeros while the file is not open.
+  const FileAttributes& get_attributes() const { return attributes_; }
+  const std::optional<Error>& get_sync_failure() const { return sync_failure_; }
+
+  // The remaining methods require an open file.
+  const std::shared_ptr<File>& get_handle() const { return file_; }
+  // Durably extends a regular file to at least `size_bytes`.
+  Task<Status> grow(uint64_t size_bytes);
+
+  // Small writes run on the runtime's thread, unless such writes have recently blocked it.
+  bool can_write_inline(const LocalWrite& write, MonotonicTime now) const;
+  Status write_inline(const LocalWrite& write, MonotonicTime now);
+  Task<Status> write_in_job(LocalWrite write);
+
+  bool has_write_in_progress(Extent extent) const;
+  std::vector<Extent> list_writes_in_progress() const;
+  Signal& get_write_finished_signal() { return write_finished_; }
+  // Waits for the writes that are in progress now.
+  Task<> wait_for_current_writes();
+
+  // Makes the finished writes durable. Concurrent requests share one fdatasync.
+  uint64_t request_sync() { return sync_.request_round(); }
+  Task<Status> wait_for_sync(uint64_t round) { return sync_.wait_for_round(round); }
+  Task<Status> sync() { return sync_.run_round(); }
+
+  Task<Result<Buffer>> read(Extent extent);
+  Task<Result<Buffer>> read_extents(std::vector<Extent> extents);
+  Task<Result<std::vector<Extent>>> list_data(Extent range, size_t maximum_count);
+  Task<Result<bool>> has_data(Extent range);
+
+ private:
+  struct JobWrite {
+    uint64_t serial = 0;
+    Extent extent;
+  };
+
+  void notify_watches(Extent extent);
+  void account_blocking_time(MonotonicTime start_time);
+  Task<Status> sync_file();
+
+  Runtime& runtime_;
+  std::string path_;
+  std::shared_ptr<File> file_;
+  FileAttributes attributes_;
+  std::optional<Error> sync_failure_;
+  bool has_unsynced_writes_ = true;  // A previous process may have left some.
+  std::list<JobWrite> job_writes_;   // In ascending order of serial.
+  uint64_t last_job_serial_ = 0;
+  Signal write_finished_;
+  boost::intrusive::list<WriteWatch, boost::intrusive::constant_time_size<false>> watches_;
+  Duration blocked_time_{};
+  MonotonicTime last_blocking_time_;
+  MonotonicTime next_inline_time_ = MonotonicTime::min();
+  GroupCommit sync_;
+};
+
+}  // namespace tidemark

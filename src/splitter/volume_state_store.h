@@ -1,0 +1,57 @@
+// A volume's state in memory, and the conditions that it places on writes.
+#pragma once
+
+#include <vector>
+
+#include "io/runtime.h"
+#include "splitter/group_commit.h"
+#include "splitter/intent_bitmap.h"
+#include "splitter/state_file.h"
+
+namespace tidemark {
+
+// Changes take effect in memory at once, and are durable after the next `store`.
+class VolumeStateStore {
+ public:
+  VolumeStateStore(Runtime& runtime, const std::string& path);
+
+  // Returns whether the file held a state. Evidence that may be outdated is discarded, and the whole volume is marked.
+  Task<Result<bool>> load();
+  // Concurrent calls share one write.
+  Task<Status> store() { return commit_.run_round(); }
+
+  // `region_bytes`, `marked_regions` and `fingerprints` are maintained by this class.
+  pb::VolumeState& get_state() { return state_; }
+  const pb::VolumeState& get_state() const { return state_; }
+  IntentBitmap& get_intents() { return intents_; }
+  // Replaces the state. The whole volume is marked.
+  void reset(pb::VolumeState state);
+
+  // Returns whether a write to `extent` may start: its regions are durably marked, and it leaves true whatever the
+  // stored state says about the volume's content. Otherwise, `store` and try again.
+  bool try_prepare_write(Extent extent, bool is_zeros);
+
+  // The blocks must be durable, non-zero, and not written since they were hashed.
+  void set_fingerprints(const std::vector<pb::VolumeState::Fingerprint>& fingerprints);
+  void discard_content_evidence();
+
+ private:
+  // The claims about the volume's content of one state that is, or may soon be, the stored one.
+  struct ContentEvidence {
+    uint64_t version = 0;
+    std::vector<Extent> intact_fingerprints;
+    bool has_durable_data = false;
+  };
+
+  void add_content_evidence();
+  Task<Status> write_state();
+
+  Runtime& runtime_;
+  std::shared_ptr<StateFile> file_;
+  pb::VolumeState state_;
+  IntentBitmap intents_;
+  std::vector<ContentEvidence> evidence_;  // Oldest first; the last describes `state_`.
+  GroupCommit commit_;
+};
+
+}  // namespace tidemark
