@@ -45,8 +45,8 @@ uint64_t BatchSender::send(BatchHeader header, BatchBuilder builder, Codec codec
   header.stream_id = stream_id_;
   header.epoch = epoch_;
   header.sequence = ++last_sequence_;
-  Entry& entry = entries_.emplace_back(Entry{
-      .sequence = header.sequence, .charge = std::move(charge), .size_bytes = builder.get_encoded_bytes()});
+  Entry& entry = entries_.emplace_back(
+      Entry{.sequence = header.sequence, .charge = std::move(charge), .size_bytes = builder.get_encoded_bytes()});
   unsent_bytes_ += entry.size_bytes;
   if (builder.is_empty() || (codec == Codec::kNone && entry.size_bytes <= kMaximumInlineEncodingBytes)) {
     set_encoded_bytes(entry, encode_batch(header, builder, codec));
@@ -87,7 +87,8 @@ void BatchSender::send_ready_batches() {
     if (resend_sequences_.erase(entries_.front().sequence) != 0) start_call(entries_.front());
     return;
   }
-  while (!resend_sequences_.empty()) start_call(*find_entry(resend_sequences_.extract(resend_sequences_.begin()).value()));
+  while (!resend_sequences_.empty())
+    start_call(*find_entry(resend_sequences_.extract(resend_sequences_.begin()).value()));
   while (sent_count_ < entries_.size() && !entries_[sent_count_].bytes.empty() && !is_backlogged()) {
     Entry& entry = entries_[sent_count_++];
     unsent_bytes_ -= entry.size_bytes;
@@ -141,14 +142,16 @@ void BatchSender::handle_commit(uint64_t sequence) {
     const Entry& entry = entries_.front();
     committed_sequence = entry.sequence;
     window_.remove_request(entry.size_bytes);
-    if (is_undisturbed) window_.note_reply(entry.size_bytes, last_commit_time_ - entry.first_send_time, last_commit_time_);
+    if (is_undisturbed)
+      window_.note_reply(entry.size_bytes, last_commit_time_ - entry.first_send_time, last_commit_time_);
     resend_sequences_.erase(entry.sequence);
     entries_.pop_front();
     --sent_count_;
   }
   std::erase_if(stalled_relays_, [](const Relay* relay) { return !relay->is_suspected(); });
   for (size_t index = 0; index < sent_count_ && !stalled_relays_.empty(); ++index) {
-    if (std::ranges::count(stalled_relays_, entries_[index].relay) != 0) resend_sequences_.insert(entries_[index].sequence);
+    if (std::ranges::count(stalled_relays_, entries_[index].relay) != 0)
+      resend_sequences_.insert(entries_[index].sequence);
   }
   stalled_relays_.clear();
   stall_count_ = 0;

@@ -122,7 +122,8 @@ Task<> GrantPipeline::run_request(pb::RequestGrant request, uint64_t request_num
   const auto reply = co_await coordinator_->call(request, kRequestTimeout);
   if (reply) apply_grant(*reply, request_number, request.count());
   requested_count_ -= record_count;
-  const bool is_current_sequencer = reply && reply->first().gsn().term() == highest_gsn_.term && reply->term_id() == term_id_;
+  const bool is_current_sequencer =
+      reply && reply->first().gsn().term() == highest_gsn_.term && reply->term_id() == term_id_;
   if (!is_current_sequencer) co_await sleep_for(host_.runtime, kRetryDelay);
   --request_count_;
   send_request(false);

@@ -158,15 +158,19 @@ Task<> GroupMember::store_record_until_durable() {
 void GroupMember::update_admission() {
   context_.client_refusal.reset();
   if (record_.restore_id() != 0 || stored_record_.restore_id() != 0) {
-    context_.client_refusal = Error{ErrorCode::kFailedPrecondition,
-                                    fmt::format("group={} is being restored; connect again when the rollback or failback "
-                                                "has finished", record_.name())};
+    context_.client_refusal =
+        Error{ErrorCode::kFailedPrecondition,
+              fmt::format("group={} is being restored; connect again when the rollback or failback "
+                          "has finished",
+                          record_.name())};
   }
   context_.write_refusal = context_.client_refusal;
   if (record_.is_fenced() || stored_record_.is_fenced()) {
-    context_.write_refusal = Error{ErrorCode::kPermissionDenied,
-                                   fmt::format("group={} has failed over, so its production volumes are read-only until "
-                                               "`tidemark failback`", record_.name())};
+    context_.write_refusal =
+        Error{ErrorCode::kPermissionDenied,
+              fmt::format("group={} has failed over, so its production volumes are read-only until "
+                          "`tidemark failback`",
+                          record_.name())};
     for (Stream* stream : list_streams()) stream->get_writer().fail_pending_writes(*context_.write_refusal);
   }
   const bool needs_attachment = stored_record_.is_detached() || stored_record_.mode() != pb::MODE_ASYNC;
@@ -284,7 +288,8 @@ Task<bool> GroupMember::wait_while_committing(std::function<bool()> is_finished)
     const MonotonicTime now = host_.runtime.get_monotonic_time();
     uint64_t sequence_sum = 0;
     for (Stream* stream : list_streams()) sequence_sum += stream->get_writer().get_committed_position().sequence;
-    if (std::exchange(previous_sequence_sum, sequence_sum) != sequence_sum) silence_deadline = now + kDrainSilenceTimeout;
+    if (std::exchange(previous_sequence_sum, sequence_sum) != sequence_sum)
+      silence_deadline = now + kDrainSilenceTimeout;
     if (now >= std::min(deadline, silence_deadline)) co_return false;
     co_await sleep_for(host_.runtime, kDrainPollInterval);
   }
@@ -297,9 +302,8 @@ Task<bool> GroupMember::drain() {
     const bool can_open_range = writer.is_recording() && !writer.is_paused() && !writer.is_suspended();
     return can_open_range ? writer.is_drained() : writer.get_buffered_bytes() == 0;
   };
-  return wait_while_committing([this, is_settled] {
-    return !has_active_writes() && std::ranges::all_of(list_streams(), is_settled);
-  });
+  return wait_while_committing(
+      [this, is_settled] { return !has_active_writes() && std::ranges::all_of(list_streams(), is_settled); });
 }
 
 Task<std::optional<Gsn>> GroupMember::stop(bool is_drained) {
@@ -310,12 +314,14 @@ Task<std::optional<Gsn>> GroupMember::stop(bool is_drained) {
                     std::ranges::all_of(streams, [](Stream* stream) { return stream->get_writer().is_drained(); });
   for (Stream* stream : streams) {
     stream->get_tasks().cancel_all();
-    stream->get_writer().get_acknowledgements()->fail(UINT64_MAX, {ErrorCode::kUnavailable, "the splitter is stopping"});
+    stream->get_writer().get_acknowledgements()->fail(UINT64_MAX,
+                                                      {ErrorCode::kUnavailable, "the splitter is stopping"});
     if (may_detach) stream->get_writer().seal_batch();
   }
   if (may_detach) {
     may_detach = co_await wait_while_committing([&streams] {
-      return std::ranges::none_of(streams, [](Stream* stream) { return stream->get_writer().has_uncommitted_batches(); });
+      return std::ranges::none_of(streams,
+                                  [](Stream* stream) { return stream->get_writer().has_uncommitted_batches(); });
     });
   }
   stop_replication();

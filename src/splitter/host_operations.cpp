@@ -73,7 +73,8 @@ Status check_acceptable(const Stream& stream, const LocalVolume& volume) {
   if (!volume.is_refused()) return refuse("is not refused, so there is nothing to accept");
   if (volume.is_being_accepted) return refuse("is already being accepted");
   if (volume.get_state().group().is_fenced()) return refuse("belongs to a failed-over group; failback overwrites it");
-  if (!stream.has_checked_epoch()) return refuse("has not reached the recovery site yet; try again when the link is up");
+  if (!stream.has_checked_epoch())
+    return refuse("has not reached the recovery site yet; try again when the link is up");
   return {};
 }
 
@@ -89,7 +90,8 @@ Task<Result<std::string>> run_accept(HostContext& host, std::vector<Stream*> str
   }
   const LocalVolume* volume = host.find_volume(name);
   const auto stream = std::ranges::find_if(streams, [volume](Stream* candidate) {
-    return volume != nullptr && volume->membership != nullptr && &volume->membership->writer == &candidate->get_writer();
+    return volume != nullptr && volume->membership != nullptr &&
+           &volume->membership->writer == &candidate->get_writer();
   });
   if (stream == streams.end()) {
     co_return make_error(ErrorCode::kNotFound, "host={} has no volume={} in this group", host.config.name, name);

@@ -19,8 +19,8 @@ Task<Status> ImageCopier::copy_range(Extent range) {
 
 Task<Status> ImageCopier::copy_changes(Gsn since, Gsn until) {
   set_remaining_bytes(member_.volume.get_size());
-  const Status status =
-      co_await comparer_.scan_changes(since, until, [this](ComparisonSlice slice) { return copy_slice(std::move(slice)); });
+  const Status status = co_await comparer_.scan_changes(
+      since, until, [this](ComparisonSlice slice) { return copy_slice(std::move(slice)); });
   if (!has_error_code(status, ErrorCode::kTrimmed)) co_return status;
   TIDEMARK_PROBE("splitter_restore_history_trimmed");
   co_return co_await copy_volume();

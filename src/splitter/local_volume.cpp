@@ -125,7 +125,8 @@ Task<Status> LocalVolume::grow(uint64_t size_bytes) {
 }
 
 Error LocalVolume::get_refusal() const {
-  if (!is_protected()) return {ErrorCode::kNotFound, fmt::format("volume={} has no file at {}", get_name(), config_.path)};
+  if (!is_protected())
+    return {ErrorCode::kNotFound, fmt::format("volume={} has no file at {}", get_name(), config_.path)};
   return {ErrorCode::kFailedPrecondition,
           fmt::format("volume={0} at path={1} is refused as an old or replaced disk: {2}. The recovery copy is "
                       "untouched. Either stop the splitter and put the current file back, or run `tidemark volume "

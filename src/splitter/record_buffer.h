@@ -58,12 +58,14 @@ class RecordBuffer {
 
   // The last eighth is reserved for the volumes that buffer less than half of the mean.
   bool should_drop(uint64_t volume_bytes) const {
-    return is_full() || (used_bytes_ >= capacity_bytes_ / 8 * 7 && 2 * volume_bytes * active_volume_count_ >= used_bytes_);
+    return is_full() ||
+           (used_bytes_ >= capacity_bytes_ / 8 * 7 && 2 * volume_bytes * active_volume_count_ >= used_bytes_);
   }
 
   // A resync uses the lower half. If other streams are stalled and hold more, a stream that buffers little proceeds.
   bool has_room_for_resync(uint64_t stream_bytes) const {
-    return used_bytes_ < capacity_bytes_ / 2 || (stream_bytes < capacity_bytes_ / 64 && used_bytes_ < capacity_bytes_ / 16 * 15);
+    return used_bytes_ < capacity_bytes_ / 2 ||
+           (stream_bytes < capacity_bytes_ / 64 && used_bytes_ < capacity_bytes_ / 16 * 15);
   }
 
  private:

@@ -9,8 +9,8 @@
 
 namespace tidemark {
 
-// One appliance's bulk connection. A reply may take long on a congested link, so silence alone proves nothing: the relay
-// is pinged then, and if that fails too, its calls fail with kUnavailable.
+// One appliance's bulk connection. A reply may take long on a congested link, so silence alone proves nothing: the
+// relay is pinged then, and if that fails too, its calls fail with kUnavailable.
 class Relay : public RpcCaller {
  public:
   Relay(Runtime& runtime, RpcClientPool& clients, std::string address);

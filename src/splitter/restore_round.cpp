@@ -62,7 +62,8 @@ Task<Status> RestoreRound::roll_back_stream(StreamWriter& writer) {
   }
   // If the rollback is abandoned from here on, the revert may or may not be committed.
   for (StreamVolume* member : writer.list_volumes()) {
-    writer.mark_unverified(*member, member->volume.get_store().get_intents().get_marked_extents(), pb::GAP_REASON_ROLLBACK);
+    writer.mark_unverified(*member, member->volume.get_store().get_intents().get_marked_extents(),
+                           pb::GAP_REASON_ROLLBACK);
   }
   writer.add_revert_record(get_target(writer));
   CO_RETURN_IF_ERROR(co_await writer.wait_for_commit());
@@ -132,11 +133,13 @@ Task<Status> RestoreRound::save_writes(VolumeComparer& comparer) {
   Result<std::string> path;
   if (volume.get_file().is_open()) {
     CO_ASSIGN_OR_RETURN(const bool has_data, co_await volume.get_file().has_data({0, volume.get_size()}));
-    const std::string path_prefix = fmt::format("{}.unreplicated-{:016x}", volume.get_config().state_path, restore_.id());
+    const std::string path_prefix =
+        fmt::format("{}.unreplicated-{:016x}", volume.get_config().state_path, restore_.id());
     // Every record of the volume's own generation precedes this GSN, and the failover's revert follows it.
     const Gsn generation_end{get_generation_base(volume.get_state().generation() + 1), 0};
     const Gsn target = get_target(comparer.get_member().writer);
-    if (has_data) path = co_await save_unreplicated_writes(host_, comparer, std::min(generation_end, target), path_prefix);
+    if (has_data)
+      path = co_await save_unreplicated_writes(host_, comparer, std::min(generation_end, target), path_prefix);
     if (has_error_code(path, ErrorCode::kTrimmed)) {
       path = co_await save_unreplicated_writes(host_, comparer, target, path_prefix);
     }

@@ -69,7 +69,8 @@ uint64_t Resynchronizer::get_bytes_per_second() {
 }
 
 Task<> Resynchronizer::wait_after_error(Error error) {
-  if (error.message != problem_) spdlog::warn("resync_failed stream={:x} error={}", writer_.get_stream_id(), error.message);
+  if (error.message != problem_)
+    spdlog::warn("resync_failed stream={:x} error={}", writer_.get_stream_id(), error.message);
   problem_ = std::move(error.message);
   co_await sleep_for(host_.runtime, kRetryDelay);
   problem_.clear();
@@ -92,10 +93,9 @@ Task<> Resynchronizer::compare_unverified_extents() {
 Task<Status> Resynchronizer::compare_volume(StreamVolume& member) {
   VolumeComparer comparer(host_, member, slots_);
   while (!member.unverified.is_empty()) {
-    CO_RETURN_IF_ERROR(
-        co_await comparer.scan_data(kMaximumGsn, member.unverified.get_first(), [this, &comparer](ComparisonSlice slice) {
-          return compare_slice(comparer, std::move(slice));
-        }));
+    CO_RETURN_IF_ERROR(co_await comparer.scan_data(
+        kMaximumGsn, member.unverified.get_first(),
+        [this, &comparer](ComparisonSlice slice) { return compare_slice(comparer, std::move(slice)); }));
   }
   co_return Status();
 }
@@ -145,8 +145,8 @@ Task<> Resynchronizer::send_dirty_blocks() {
 
 Task<Status> Resynchronizer::send_next_blocks(StreamVolume& member) {
   VolumeFile& file = member.volume.get_file();
-  ExtentSet unsent =
-      member.dirty.take_next(std::clamp(host_.buffer.get_capacity_bytes() / kBufferShareDivisor, kBlockBytes, kMaximumReadBytes));
+  ExtentSet unsent = member.dirty.take_next(
+      std::clamp(host_.buffer.get_capacity_bytes() / kBufferShareDivisor, kBlockBytes, kMaximumReadBytes));
   unsent.clip({0, member.volume.get_size()});
   writer_.begin_resync_read();
   const ScopeExit finish([this, &member, &unsent] {

@@ -5,8 +5,8 @@
 
 namespace tidemark {
 
-// It runs from construction to destruction, during which the writer must be recording. It never delays a client's write:
-// the bytes that a client writes during a read are left to that write's own record.
+// It runs from construction to destruction, during which the writer must be recording. It never delays a client's
+// write: the bytes that a client writes during a read are left to that write's own record.
 class Resynchronizer {
  public:
   Resynchronizer(HostContext& host, StreamWriter& writer);

@@ -66,10 +66,9 @@ Task<Result<std::string>> save_unreplicated_writes(HostContext& host, VolumeComp
   }
   if (saved.extents.is_empty()) co_return std::string();
   TIDEMARK_PROBE("splitter_unreplicated_writes_saved");
-  co_return co_await run_job(host.runtime, [file_system = &host.runtime.get_file_system(),
-                                            path_prefix = std::move(path_prefix), saved = std::move(saved)] {
-    return write_files(*file_system, path_prefix, saved);
-  });
+  co_return co_await run_job(host.runtime,
+                             [file_system = &host.runtime.get_file_system(), path_prefix = std::move(path_prefix),
+                              saved = std::move(saved)] { return write_files(*file_system, path_prefix, saved); });
 }
 
 }  // namespace tidemark

@@ -25,14 +25,15 @@ class HostSplitter final : public Splitter {
         directory_(runtime, clients_, config_.appliances, [this](const auto& listing) { apply_listing(listing); }),
         host_{runtime, config_, clients_, directory_, relays_, RecordBuffer(config_.buffer_bytes)} {
     relays_.set_addresses(config_.appliances);
-    dispatcher_.add_handler<pb::RequestGrant>(
-        Access::kAppliances, [this](pb::RequestGrant request, CallContext&) { return serve_grant(std::move(request)); });
-    dispatcher_.add_handler<pb::WaitForActivity>(Access::kAppliances, [this](pb::WaitForActivity request, CallContext&) {
-      return serve_activity_wait(std::move(request));
+    dispatcher_.add_handler<pb::RequestGrant>(Access::kAppliances, [this](pb::RequestGrant request, CallContext&) {
+      return serve_grant(std::move(request));
     });
-    dispatcher_.add_handler<pb::RunHostOperation>(Access::kAppliances, [this](pb::RunHostOperation request, CallContext&) {
-      return serve_operation(std::move(request));
-    });
+    dispatcher_.add_handler<pb::WaitForActivity>(
+        Access::kAppliances,
+        [this](pb::WaitForActivity request, CallContext&) { return serve_activity_wait(std::move(request)); });
+    dispatcher_.add_handler<pb::RunHostOperation>(
+        Access::kAppliances,
+        [this](pb::RunHostOperation request, CallContext&) { return serve_operation(std::move(request)); });
   }
 
   ~HostSplitter() override { dispatcher_.cancel_handlers(); }

@@ -86,7 +86,8 @@ Task<Status> Stream::grow_volume(StreamVolume& member, uint64_t size_bytes) {
   }
   CO_RETURN_IF_ERROR(co_await volume.grow(size_bytes));
   problem_.clear();
-  if (has_data || !writer_.is_recording()) writer_.mark_unverified(member, ExtentSet(added), pb::GAP_REASON_INITIAL_COPY);
+  if (has_data || !writer_.is_recording())
+    writer_.mark_unverified(member, ExtentSet(added), pb::GAP_REASON_INITIAL_COPY);
   spdlog::info("volume_grown volume={} size_bytes={}", volume.get_name(), size_bytes);
   co_return co_await volume.get_store().store();
 }
@@ -256,7 +257,8 @@ pb::StreamState Stream::get_state() const {
   if (!find_blocker().empty()) return pb::STREAM_STATE_REFUSED;
   if (!writer_.is_resync_pending()) return pb::STREAM_STATE_REPLICATING;
   if (is_initializing_ && !writer_.has_committed_range()) return pb::STREAM_STATE_INITIALIZING;
-  const bool has_dropped_recently = host_.runtime.get_monotonic_time() - kRecentDropPeriod < writer_.get_last_drop_time();
+  const bool has_dropped_recently =
+      host_.runtime.get_monotonic_time() - kRecentDropPeriod < writer_.get_last_drop_time();
   const bool is_sending = resynchronizer_ && !has_dropped_recently && !writer_.is_stalled();
   return is_sending ? pb::STREAM_STATE_RESYNCING : pb::STREAM_STATE_TRACKING;
 }

@@ -50,7 +50,8 @@ void StreamWriter::start_recording(uint64_t epoch, Duration round_trip, Gsn high
                   BatchSender::Callbacks{.on_commit = [this](uint64_t sequence) { handle_commit(sequence); },
                                          .on_rejection =
                                              [this](const Error& error) {
-                                               spdlog::warn("batch_rejected stream={:x} error={}", stream_id_, error.message);
+                                               spdlog::warn("batch_rejected stream={:x} error={}", stream_id_,
+                                                            error.message);
                                                is_rejected_ = true;
                                                progress_.notify_all();
                                              }});

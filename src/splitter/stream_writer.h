@@ -1,4 +1,5 @@
-// Turns one stream's writes into numbered records, batches and watermarks, and tracks the blocks that it could not record.
+// Turns one stream's writes into numbered records, batches and watermarks, and tracks the blocks that it could not
+// record.
 #pragma once
 
 #include <deque>

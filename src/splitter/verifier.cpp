@@ -78,7 +78,8 @@ class StreamVerifier {
     for (int attempt = 1; !slice.candidates.is_empty(); ++attempt) {
       const Status status = co_await verify_slice(comparer, slice);
       last_progress_time_ = host_.runtime.get_monotonic_time();
-      const bool is_transient = has_error_code(status, ErrorCode::kTrimmed) || (!status && is_retryable(status.error()));
+      const bool is_transient =
+          has_error_code(status, ErrorCode::kTrimmed) || (!status && is_retryable(status.error()));
       if (!is_transient || attempt == kMaximumAttempts) co_return status;
     }
     co_return Status();
@@ -90,7 +91,8 @@ class StreamVerifier {
     CO_RETURN_IF_ERROR(co_await wait_until_comparable());
     const VolumeFile::WriteWatch watch(member.volume.get_file(), slice.candidates);
     CO_RETURN_IF_ERROR(co_await writer_.wait_for_commit());
-    CO_ASSIGN_OR_RETURN(auto copies, co_await comparer.find_differences_of_every_copy(writer_.get_committed_gsn(), slice));
+    CO_ASSIGN_OR_RETURN(auto copies,
+                        co_await comparer.find_differences_of_every_copy(writer_.get_committed_gsn(), slice));
     if (!member.is_member()) co_return Status();
     ExtentSet compared = slice.candidates;
     for (const Extent written : watch.get_written().list_extents()) {

@@ -97,8 +97,9 @@ Task<Status> VolumeComparer::scan(Gsn since, Gsn until, Extent range, SliceVisit
 }
 
 Task<Status> VolumeComparer::add_local_data(RemoteVolume::ChangeListing& listing, uint64_t offset) {
-  CO_ASSIGN_OR_RETURN(const std::vector<Extent> extents, co_await member_.volume.get_file().list_data(
-                                                             {offset, listing.end_offset - offset}, kMaximumListedExtentCount));
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<Extent> extents,
+      co_await member_.volume.get_file().list_data({offset, listing.end_offset - offset}, kMaximumListedExtentCount));
   for (const Extent extent : extents) listing.extents.add(expand_to_blocks(extent));
   if (extents.size() == kMaximumListedExtentCount) {
     listing.end_offset = std::min(listing.end_offset, expand_to_blocks(extents.back()).get_end());
@@ -110,27 +111,26 @@ Task<Status> VolumeComparer::add_local_data(RemoteVolume::ChangeListing& listing
 Task<Result<ExtentSet>> VolumeComparer::find_differences(Gsn at, const ComparisonSlice& slice) {
   if (slice.candidates.is_empty()) co_return ExtentSet();
   if (!slice.has_remote_data) {
-    co_return co_await run_job(host_.runtime,
-                               [file = member_.volume.get_file().get_handle(), extents = slice.candidates.list_extents()] {
-                                 return find_nonzero_blocks(*file, extents);
-                               });
+    co_return co_await run_job(
+        host_.runtime, [file = member_.volume.get_file().get_handle(), extents = slice.candidates.list_extents()] {
+          return find_nonzero_blocks(*file, extents);
+        });
   }
   CO_ASSIGN_OR_RETURN(auto copies, co_await compare_hashes(at, slice.candidates.list_extents(), false));
   co_return std::move(copies.front().extents);
 }
 
-Task<Result<std::vector<CopyDifferences>>> VolumeComparer::find_differences_of_every_copy(Gsn at,
-                                                                                          const ComparisonSlice& slice) {
+Task<Result<std::vector<CopyDifferences>>> VolumeComparer::find_differences_of_every_copy(
+    Gsn at, const ComparisonSlice& slice) {
   return compare_hashes(at, slice.candidates.list_extents(), true);
 }
 
 Task<Result<std::vector<CopyDifferences>>> VolumeComparer::compare_hashes(Gsn at, std::vector<Extent> extents,
                                                                           bool from_every_copy) {
   CO_ASSIGN_OR_RETURN(auto reply, co_await remote_.hash_blocks(at, extents, from_every_copy));
-  co_return co_await run_job(host_.runtime, [file = member_.volume.get_file().get_handle(), extents = std::move(extents),
-                                             reply = std::move(reply)] {
-    return find_mismatching_blocks(*file, extents, reply);
-  });
+  co_return co_await run_job(host_.runtime,
+                             [file = member_.volume.get_file().get_handle(), extents = std::move(extents),
+                              reply = std::move(reply)] { return find_mismatching_blocks(*file, extents, reply); });
 }
 
 }  // namespace tidemark

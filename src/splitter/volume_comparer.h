@@ -11,8 +11,8 @@ inline constexpr uint64_t kConcurrentSliceCount = 4;
 
 // The part of a scan that one hash request covers.
 struct ComparisonSlice {
-  Extent span;  // The spans of a scan's slices tile its range.
-  ExtentSet candidates;  // The blocks of `span` that may differ.
+  Extent span;                   // The spans of a scan's slices tile its range.
+  ExtentSet candidates;          // The blocks of `span` that may differ.
   bool has_remote_data = false;  // Otherwise the image reads as zeros throughout `candidates`.
 };
 

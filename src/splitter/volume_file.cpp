@@ -185,7 +185,8 @@ Task<Result<Buffer>> VolumeFile::read_extents(std::vector<Extent> extents) {
 }
 
 Task<Result<std::vector<Extent>>> VolumeFile::list_data(Extent range, size_t maximum_count) {
-  return run_job(runtime_, [file = file_, range, maximum_count] { return list_file_data(*file, range, maximum_count); });
+  return run_job(runtime_,
+                 [file = file_, range, maximum_count] { return list_file_data(*file, range, maximum_count); });
 }
 
 Task<Result<bool>> VolumeFile::has_data(Extent range) {

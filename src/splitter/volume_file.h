@@ -26,7 +26,8 @@ Result<std::vector<Extent>> list_file_data(File& file, Extent range, size_t maxi
 class VolumeFile {
  public:
   // Collects the writes to `watched` that are in progress at any time during its life.
-  class WriteWatch : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  class WriteWatch
+      : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
    public:
     WriteWatch(VolumeFile& file, ExtentSet watched);
     WriteWatch(const WriteWatch&) = delete;

@@ -70,8 +70,7 @@ void VolumeStateStore::discard_content_evidence() {
 }
 
 void VolumeStateStore::add_content_evidence() {
-  ContentEvidence evidence{.version = evidence_.back().version + 1,
-                           .has_durable_data = state_.has_durable_data()};
+  ContentEvidence evidence{.version = evidence_.back().version + 1, .has_durable_data = state_.has_durable_data()};
   for (const auto& fingerprint : state_.fingerprints()) {
     evidence.intact_fingerprints.push_back(from_proto(fingerprint.extent()));
   }
