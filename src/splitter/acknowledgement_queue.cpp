@@ -2,7 +2,7 @@
 
 #include "base/check.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 bool AcknowledgementQueue::set_mode(pb::Mode mode, uint32_t revision) {
   if (revision < revision_ || (revision == revision_ && mode == mode_)) return false;
@@ -90,4 +90,4 @@ void AcknowledgementQueue::notify_decided_entries() {
   }
 }
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

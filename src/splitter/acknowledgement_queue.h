@@ -9,7 +9,7 @@
 #include "protocol/group.pb.h"
 #include "protocol/gsn.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 // Writes are identified by ascending tickets. Writes share its ownership, because they may outlive their stream.
 class AcknowledgementQueue {
@@ -75,4 +75,4 @@ class AcknowledgementQueue {
   boost::intrusive::list<Entry, boost::intrusive::constant_time_size<false>> entries_;  // Ascending by ticket.
 };
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

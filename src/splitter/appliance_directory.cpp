@@ -4,7 +4,7 @@
 
 #include "base/log.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 namespace {
 
 constexpr Duration kHold = 2s;
@@ -78,4 +78,4 @@ Task<> ApplianceDirectory::poll_listing() {
   }
 }
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

@@ -6,7 +6,7 @@
 #include "protocol/host.pb.h"
 #include "rpc/client.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 class ApplianceDirectory {
  public:
@@ -40,4 +40,4 @@ class ApplianceDirectory {
   TaskScope tasks_;
 };
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

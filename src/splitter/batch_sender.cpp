@@ -3,7 +3,7 @@
 #include "protocol/compression.h"
 #include "protocol/stream.pb.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 namespace {
 
 // Checksumming this much is faster than handing it to a job.
@@ -100,7 +100,7 @@ void BatchSender::send_ready_batches() {
 }
 
 void BatchSender::start_call(Entry& entry) {
-  for (Relay* relay : host_.relays.list_relays()) {
+  for (RelayClient* relay : host_.relays.list_relays()) {
     if (relay->claim_probe()) tasks_.spawn(probe_relay(*relay));
   }
   entry.relay = &host_.relays.select_relay(entry.relay);
@@ -110,7 +110,7 @@ void BatchSender::start_call(Entry& entry) {
   tasks_.spawn(append_batch(*entry.relay, entry.sequence, entry.bytes, timeout));
 }
 
-Task<> BatchSender::append_batch(Relay& relay, uint64_t sequence, BufferChain bytes, Duration timeout) {
+Task<> BatchSender::append_batch(RelayClient& relay, uint64_t sequence, BufferChain bytes, Duration timeout) {
   pb::AppendBatch request;
   request.set_stream_id(stream_id_);
   const auto reply = co_await relay.call(request, timeout, std::move(bytes));
@@ -124,12 +124,22 @@ Task<> BatchSender::append_batch(Relay& relay, uint64_t sequence, BufferChain by
   handle_commit(committed.epoch == epoch_ ? std::max(sequence, committed.sequence) : sequence);
 }
 
-// Opening the current epoch again changes nothing, and its reply shows that the relay reaches the recovery site.
-Task<> BatchSender::probe_relay(Relay& relay) {
+// Epoch 0 opens nothing. The reply shows that the relay reaches the recovery site, and whether that has lost batches.
+Task<> BatchSender::probe_relay(RelayClient& relay) {
   pb::OpenEpoch request;
   request.set_stream_id(stream_id_);
-  request.set_epoch(epoch_);
-  std::ignore = co_await relay.call(request, kProbeTimeout + 2 * window_.get_smoothed_latency());
+  const StreamPosition committed{epoch_, last_sequence_ - entries_.size()};
+  const auto reply = co_await relay.call(request, kProbeTimeout + 2 * window_.get_smoothed_latency());
+  if (!reply) co_return;
+  if (const StreamPosition position = from_proto(reply->summary().position()); position < committed) {
+    TIDEMARK_PROBE("splitter_committed_batches_lost");
+    reject({ErrorCode::kFailedPrecondition,
+            fmt::format("the recovery site has position={} after it committed {}", position, committed)});
+  }
+}
+
+void BatchSender::reject(const Error& error) {
+  if (!std::exchange(is_rejected_, true)) callbacks_.on_rejection(error);
 }
 
 void BatchSender::handle_commit(uint64_t sequence) {
@@ -148,7 +158,7 @@ void BatchSender::handle_commit(uint64_t sequence) {
     entries_.pop_front();
     --sent_count_;
   }
-  std::erase_if(stalled_relays_, [](const Relay* relay) { return !relay->is_suspected(); });
+  std::erase_if(stalled_relays_, [](const RelayClient* relay) { return !relay->is_suspected(); });
   for (size_t index = 0; index < sent_count_ && !stalled_relays_.empty(); ++index) {
     if (std::ranges::count(stalled_relays_, entries_[index].relay) != 0)
       resend_sequences_.insert(entries_[index].sequence);
@@ -166,8 +176,7 @@ void BatchSender::handle_failure(Entry& entry, const Error& error) {
   if (is_rejected_) return;
   if (error.code == ErrorCode::kStaleEpoch || error.code == ErrorCode::kFailedPrecondition) {
     TIDEMARK_PROBE("splitter_batch_rejected");
-    is_rejected_ = true;
-    callbacks_.on_rejection(error);
+    reject(error);
     return;
   }
   TIDEMARK_PROBE("splitter_batch_resent_after_failure");
@@ -187,7 +196,7 @@ void BatchSender::handle_failure(Entry& entry, const Error& error) {
 
 Duration BatchSender::get_stall_timeout() const {
   const uint64_t size_bytes = entries_.front().size_bytes;
-  const Duration transfer_time = size_bytes > kLargeBatchBytes ? 1s * (size_bytes / kLargeBatchBytesPerSecond) : 0s;
+  const Duration transfer_time = 1s * (size_bytes / kLargeBatchBytesPerSecond);
   const Duration latency = std::min(window_.get_smoothed_latency(), kMaximumStallLatency);
   return (kBaseStallTimeout + 2 * latency + transfer_time) * (1 << std::min(stall_count_, kMaximumStallDoublings));
 }
@@ -208,4 +217,4 @@ Task<> BatchSender::watch_for_stalls() {
   }
 }
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

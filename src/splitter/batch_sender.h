@@ -7,7 +7,7 @@
 #include "protocol/batch.h"
 #include "splitter/host_context.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 // Keeps each batch until it is committed. A failed call is repeated through another relay. When commits stall, only the
 // oldest batch is duplicated, with exponential backoff; the rest of a relay's batches follow if the duplicate wins.
@@ -38,8 +38,8 @@ class BatchSender {
     BufferChain bytes;  // Empty until it is encoded.
     uint64_t size_bytes = 0;
     MonotonicTime first_send_time;
-    MonotonicTime send_time;  // Of the last call.
-    Relay* relay = nullptr;   // Likewise.
+    MonotonicTime send_time;       // Of the last call.
+    RelayClient* relay = nullptr;  // Likewise.
     uint32_t active_call_count = 0;
     uint32_t failure_count = 0;
   };
@@ -51,8 +51,9 @@ class BatchSender {
 
   void send_ready_batches();
   void start_call(Entry& entry);
-  Task<> append_batch(Relay& relay, uint64_t sequence, BufferChain bytes, Duration timeout);
-  Task<> probe_relay(Relay& relay);
+  Task<> append_batch(RelayClient& relay, uint64_t sequence, BufferChain bytes, Duration timeout);
+  Task<> probe_relay(RelayClient& relay);
+  void reject(const Error& error);
   void handle_commit(uint64_t sequence);
   void handle_failure(Entry& entry, const Error& error);
 
@@ -75,9 +76,9 @@ class BatchSender {
   std::unique_ptr<Timer> backoff_timer_;
   MonotonicTime last_commit_time_;
   uint32_t stall_count_ = 0;
-  std::vector<const Relay*> stalled_relays_;
+  std::vector<const RelayClient*> stalled_relays_;
   TaskScope watchdog_;
   TaskScope tasks_;
 };
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

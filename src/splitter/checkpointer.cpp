@@ -3,7 +3,7 @@
 #include "base/log.h"
 #include "splitter/volume_comparer.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 namespace {
 
 // The evidence is renewed when the writes pause, and at least this often while they do not.
@@ -114,4 +114,4 @@ Task<Status> Checkpointer::unmark_idle_regions() {
   co_return co_await store_states(members);
 }
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

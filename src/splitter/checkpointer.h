@@ -3,7 +3,7 @@
 
 #include "splitter/stream_writer.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 // It runs from construction to destruction.
 class Checkpointer {
@@ -29,4 +29,4 @@ class Checkpointer {
 // Stores the states of `members` concurrently.
 Task<Status> store_states(const std::vector<StreamVolume*>& members);
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace tidemark {
+namespace tidemark::splitter {
 namespace {
 
 constexpr Duration kBaseLatencyPeriod = 10s;
@@ -45,4 +45,4 @@ Duration CongestionWindow::update_base_latency(Duration latency, MonotonicTime n
   return std::min({current_minimum_, previous_minimum_, kMaximumBaseLatency});
 }
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

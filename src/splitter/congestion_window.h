@@ -4,7 +4,7 @@
 #include "base/time.h"
 #include "base/units.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 // The window doubles per round trip while replies are fast, and shrinks while requests queue. So a fast link is filled,
 // and on a slow one requests wait here, where they cannot time out, instead of in the relays.
@@ -38,4 +38,4 @@ class CongestionWindow {
   MonotonicTime period_end_time_ = MonotonicTime::min();
 };
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 namespace {
 
 // A gap with several causes is attributed to the first one that needs a resync.
@@ -53,4 +53,4 @@ void CoverageTracker::discard_range() {
   unsent_watermark_.reset();
 }
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

@@ -7,7 +7,7 @@
 #include "protocol/gsn.h"
 #include "protocol/stream.pb.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 struct Watermark {
   bool operator==(const Watermark&) const = default;
@@ -57,4 +57,4 @@ class CoverageTracker {
   uint64_t numbered_ticket_ = 0;
 };
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 DirtyBlocks::Page DirtyBlocks::make_mask(uint64_t page_index, uint64_t first_block, uint64_t end_block) {
   const uint64_t page_start = page_index * kPageBlocks;
@@ -93,4 +93,4 @@ void DirtyBlocks::double_block_size() {
   block_bytes_ *= 2;
 }
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

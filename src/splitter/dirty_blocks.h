@@ -6,7 +6,7 @@
 
 #include "splitter/extent_set.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 // The initial granularity of dirty tracking, and the granularity of hash comparison.
 inline constexpr uint64_t kBlockBytes = 4096;
@@ -53,4 +53,4 @@ class DirtyBlocks {
   uint64_t sweep_offset_ = 0;
 };
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

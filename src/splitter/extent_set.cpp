@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 void ExtentSet::add(Extent extent) {
   if (extent.length == 0) return;
@@ -69,4 +69,4 @@ std::vector<Extent> ExtentSet::list_extents() const {
   return extents;
 }
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

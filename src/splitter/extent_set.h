@@ -6,7 +6,7 @@
 
 #include "base/extent.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 class ExtentSet {
  public:
@@ -36,4 +36,4 @@ class ExtentSet {
   uint64_t total_bytes_ = 0;
 };
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 namespace {
 
 constexpr uint32_t kMaximumRequestsInFlight = 4;
@@ -199,4 +199,4 @@ Task<> GrantPipeline::watch_for_timeout() {
   }
 }
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

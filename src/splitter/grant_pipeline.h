@@ -6,7 +6,7 @@
 #include "sequencer/sequencer.h"
 #include "splitter/host_context.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 // Consecutive GSNs of the current term, above every GSN received before.
 struct Grant {
@@ -100,4 +100,4 @@ class GrantPipeline {
   TaskScope requests_;
 };
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

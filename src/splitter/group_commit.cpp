@@ -1,6 +1,6 @@
 #include "splitter/group_commit.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 uint64_t GroupCommit::request_round() {
   const uint64_t round = started_round_ + 1;
@@ -29,4 +29,4 @@ Task<> GroupCommit::run_requested_rounds() {
   }
 }
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

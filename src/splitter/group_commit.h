@@ -5,7 +5,7 @@
 
 #include "base/task_scope.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 // Rounds run one at a time. Destruction cancels the current one.
 class GroupCommit {
@@ -31,4 +31,4 @@ class GroupCommit {
   TaskScope tasks_;
 };
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

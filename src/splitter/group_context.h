@@ -5,7 +5,7 @@
 #include "splitter/grant_pipeline.h"
 #include "splitter/lag_tracker.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 // It outlives the streams. HostContext::changed is notified when one of the admission fields changes.
 struct GroupContext {
@@ -21,4 +21,4 @@ struct GroupContext {
   std::function<void(uint64_t newest_epoch)> on_epoch_superseded;
 };
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

@@ -5,7 +5,7 @@
 #include "base/log.h"
 #include "protocol/group_spec.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 namespace {
 
 using google::protobuf::util::MessageDifferencer;
@@ -336,4 +336,4 @@ Task<std::optional<Gsn>> GroupMember::stop(bool is_drained) {
   co_return context_.pipeline.get_highest_gsn();
 }
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

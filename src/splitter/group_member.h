@@ -3,7 +3,7 @@
 
 #include "splitter/restore_round.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 // Whatever restricts writes takes effect before it is stored; whatever permits them, or is confirmed to the
 // coordinator, only afterwards.
@@ -78,4 +78,4 @@ class GroupMember {
   TaskScope tasks_;
 };
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 namespace {
 
 constexpr Duration kReportHold = 250ms;
@@ -105,8 +105,8 @@ Task<Status> GroupSession::attach() {
   }
   auto reply = co_await call_coordinator(*attach_request_, kAttachTimeout);
   if (!reply) co_return Status();
+  if (*reply || !is_retryable(reply->error())) attach_request_.reset();
   CO_RETURN_IF_ERROR(*reply);
-  attach_request_.reset();
   next_attach_time_ = host_.runtime.get_monotonic_time() + kMinimumAttachInterval;
   if ((*reply)->assignment().spec().id() != member_.get_record().id()) {
     co_return make_error(ErrorCode::kNotFound, "the name now belongs to another group");
@@ -181,4 +181,4 @@ Task<> GroupSession::detach(Gsn highest_gsn) {
   spdlog::warn("group_detach_failed group={}", member_.get_record().name());
 }
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

@@ -3,7 +3,7 @@
 
 #include "splitter/group_member.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 class GroupSession {
  public:
@@ -46,4 +46,4 @@ class GroupSession {
   TaskScope tasks_;
 };
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

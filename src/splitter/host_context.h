@@ -10,7 +10,7 @@
 #include "splitter/record_buffer.h"
 #include "splitter/relay_pool.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 // Everything here outlives the groups and streams.
 struct HostContext {
@@ -33,4 +33,4 @@ struct HostContext {
   bool is_stopping = false;
 };
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

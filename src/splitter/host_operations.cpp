@@ -6,7 +6,7 @@
 #include "splitter/image_copier.h"
 #include "splitter/verifier.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 namespace {
 
 using Json = nlohmann::json;
@@ -115,4 +115,4 @@ Task<Result<std::string>> run_host_operation(HostContext& host, std::vector<Stre
                        request.operation());
 }
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

@@ -3,11 +3,11 @@
 
 #include "splitter/stream.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 // Runs "verify" or "volume.accept" on the streams of one group, and returns the result as JSON text. An operation on a
 // stream that is destroyed meanwhile fails with kUnavailable.
 Task<Result<std::string>> run_host_operation(HostContext& host, std::vector<Stream*> streams,
                                              pb::RunHostOperation request);
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

@@ -1,6 +1,6 @@
 #include "splitter/image_copier.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 namespace {
 
 constexpr uint64_t kReadBytes = 512 * kKibibyte;
@@ -48,4 +48,4 @@ Task<Status> ImageCopier::copy_extents(ExtentSet extents) {
   co_return Status();
 }
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

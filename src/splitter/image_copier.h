@@ -3,7 +3,7 @@
 
 #include "splitter/volume_comparer.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 struct CopyProgress {
   uint64_t transferred_bytes = 0;
@@ -37,4 +37,4 @@ class ImageCopier {
   uint64_t remaining_bytes_ = 0;
 };
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

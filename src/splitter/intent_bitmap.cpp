@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 namespace {
 
 constexpr size_t kByteBits = 8;
@@ -85,4 +85,4 @@ ExtentSet IntentBitmap::get_marked_extents() const {
   return extents;
 }
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

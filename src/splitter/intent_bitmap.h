@@ -7,7 +7,7 @@
 #include "splitter/extent_set.h"
 #include "splitter/volume_state.pb.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 // A region is marked in memory, and durable once a state that was saved afterwards has been stored. A write may start
 // only when its regions are durable.
@@ -47,4 +47,4 @@ class IntentBitmap {
   Regions written_;
 };
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

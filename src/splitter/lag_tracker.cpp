@@ -1,6 +1,6 @@
 #include "splitter/lag_tracker.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 namespace {
 
 constexpr Duration kResolution = 5ms;
@@ -32,4 +32,4 @@ std::optional<MonotonicTime> LagTracker::get_oldest_write_time() const {
   return samples_.front().time;
 }
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

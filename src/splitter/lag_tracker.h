@@ -7,7 +7,7 @@
 #include "base/time.h"
 #include "protocol/gsn.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 // Its memory is bounded; merging samples can only make a write look older.
 class LagTracker {
@@ -26,4 +26,4 @@ class LagTracker {
   std::deque<Sample> samples_;  // Ascending in both fields.
 };
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

@@ -6,7 +6,7 @@
 #include "base/log.h"
 #include "splitter/dirty_blocks.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 namespace {
 
 using Fingerprint = pb::VolumeState::Fingerprint;
@@ -19,8 +19,7 @@ VolumeConfig apply_default_state_path(VolumeConfig config) {
 }  // namespace
 
 LocalVolume::LocalVolume(Runtime& runtime, VolumeConfig config)
-    : runtime_(runtime),
-      config_(apply_default_state_path(std::move(config))),
+    : config_(apply_default_state_path(std::move(config))),
       file_(runtime, config_.path),
       store_(runtime, config_.state_path) {}
 
@@ -209,4 +208,4 @@ Task<Status> LocalVolume::record_clean_stop() {
   co_return co_await store_.store();
 }
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

@@ -8,7 +8,7 @@
 #include "splitter/volume_file.h"
 #include "splitter/volume_state_store.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 struct StreamVolume;
 
@@ -75,7 +75,6 @@ class LocalVolume {
   Task<Result<std::string>> find_old_disk_sign();
   Task<Result<std::vector<pb::VolumeState::Fingerprint>>> compute_fingerprints(std::vector<Extent> blocks);
 
-  Runtime& runtime_;
   VolumeConfig config_;
   VolumeFile file_;
   VolumeStateStore store_;
@@ -87,4 +86,4 @@ class LocalVolume {
   TaskScope tasks_;
 };
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <utility>
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 // A record of any size is admitted while the buffer is not full, so usage can exceed the capacity by one record.
 class RecordBuffer {
@@ -74,4 +74,4 @@ class RecordBuffer {
   uint64_t active_volume_count_ = 0;
 };
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

@@ -3,7 +3,7 @@
 #include "base/log.h"
 #include "control/site.pb.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 namespace {
 
 constexpr Duration kSilenceBeforePing = 250ms;
@@ -12,33 +12,33 @@ constexpr Duration kProbeInterval = 500ms;
 
 }  // namespace
 
-Relay::Relay(Runtime& runtime, RpcClientPool& clients, std::string address)
+RelayClient::RelayClient(Runtime& runtime, RpcClientPool& clients, std::string address)
     : runtime_(runtime),
       address_(std::move(address)),
       bulk_client_(clients.get_client(address_, ChannelClass::kBulk)),
       control_client_(clients.get_client(address_, ChannelClass::kControl)) {}
 
-Task<Result<IncomingMessage>> Relay::call_raw(MethodId method_id, OutgoingMessage request, Duration timeout) {
+Task<Result<IncomingMessage>> RelayClient::call_raw(MethodId method_id, OutgoingMessage request, Duration timeout) {
   if (calls_.is_empty()) last_reply_time_ = runtime_.get_monotonic_time();
   auto reply = run_in_scope(calls_, run_call(method_id, std::move(request), timeout));
   if (monitor_.is_empty()) monitor_.spawn(monitor_liveness());
   co_return co_await std::move(reply);
 }
 
-Task<Result<IncomingMessage>> Relay::run_call(MethodId method_id, OutgoingMessage request, Duration timeout) {
+Task<Result<IncomingMessage>> RelayClient::run_call(MethodId method_id, OutgoingMessage request, Duration timeout) {
   auto reply = co_await bulk_client_.call_raw(method_id, std::move(request), timeout);
   is_suspected_ = !reply && is_retryable(reply.error());
   if (!is_suspected_) last_reply_time_ = runtime_.get_monotonic_time();
   co_return reply;
 }
 
-bool Relay::claim_probe() {
+bool RelayClient::claim_probe() {
   if (!is_suspected_ || runtime_.get_monotonic_time() < next_probe_time_) return false;
   next_probe_time_ = runtime_.get_monotonic_time() + kProbeInterval;
   return true;
 }
 
-Task<> Relay::monitor_liveness() {
+Task<> RelayClient::monitor_liveness() {
   while (!calls_.is_empty()) {
     const MonotonicTime now = runtime_.get_monotonic_time();
     if (now < last_reply_time_ + kSilenceBeforePing) {
@@ -65,13 +65,13 @@ void RelayPool::set_addresses(const std::vector<std::string>& addresses) {
   }
 }
 
-Relay& RelayPool::select_relay(const Relay* avoided) {
+RelayClient& RelayPool::select_relay(const RelayClient* avoided) {
   for (size_t attempt = 0; attempt < current_.size(); ++attempt) {
-    Relay* relay = current_[next_index_++ % current_.size()];
+    RelayClient* relay = current_[next_index_++ % current_.size()];
     if (relay != avoided && !relay->is_suspected()) return *relay;
   }
-  Relay* relay = current_[next_index_++ % current_.size()];
+  RelayClient* relay = current_[next_index_++ % current_.size()];
   return relay != avoided ? *relay : *current_[next_index_++ % current_.size()];
 }
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

@@ -7,13 +7,13 @@
 
 #include "rpc/client.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 // One appliance's bulk connection. A reply may take long on a congested link, so silence alone proves nothing: the
 // relay is pinged then, and if that fails too, its calls fail with kUnavailable.
-class Relay : public RpcCaller {
+class RelayClient : public RpcCaller {
  public:
-  Relay(Runtime& runtime, RpcClientPool& clients, std::string address);
+  RelayClient(Runtime& runtime, RpcClientPool& clients, std::string address);
 
   // A reply from the recovery site ends the suspicion; a retryable error raises it.
   Task<Result<IncomingMessage>> call_raw(MethodId method_id, OutgoingMessage request, Duration timeout) override;
@@ -45,18 +45,18 @@ class RelayPool {
 
   // An empty list is ignored.
   void set_addresses(const std::vector<std::string>& addresses);
-  const std::vector<Relay*>& list_relays() const { return current_; }
+  const std::vector<RelayClient*>& list_relays() const { return current_; }
 
   // Returns the relays in turn. It avoids suspected ones and `avoided`, unless there is no other.
-  Relay& select_relay(const Relay* avoided = nullptr);
+  RelayClient& select_relay(const RelayClient* avoided = nullptr);
 
   // Repeats an idempotent request, with growing timeouts, until it succeeds or fails with an error that is not
   // retryable.
   template <typename Request>
   Task<Result<ReplyWithPayload<typename Request::Reply>>> call_until_answered(Request request, Duration timeout) {
-    const Relay* failed_relay = nullptr;
+    const RelayClient* failed_relay = nullptr;
     for (Duration delay = kInitialRetryDelay;; delay = std::min(2 * delay, kMaximumRetryDelay)) {
-      Relay& relay = select_relay(failed_relay);
+      RelayClient& relay = select_relay(failed_relay);
       auto result = co_await relay.call_for_payload(request, timeout);
       if (result || !is_retryable(result.error())) co_return result;
       if (result.error().code == ErrorCode::kTimeout) timeout = std::min(2 * timeout, kMaximumTimeout);
@@ -72,9 +72,9 @@ class RelayPool {
 
   Runtime& runtime_;
   RpcClientPool& clients_;
-  std::map<std::string, Relay> relays_;
-  std::vector<Relay*> current_;
+  std::map<std::string, RelayClient> relays_;
+  std::vector<RelayClient*> current_;
   uint64_t next_index_ = 0;
 };
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

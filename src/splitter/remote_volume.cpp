@@ -3,7 +3,7 @@
 #include "protocol/compression.h"
 #include "splitter/dirty_blocks.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 namespace {
 
 constexpr Duration kListingTimeout = 5s;
@@ -109,4 +109,4 @@ Task<Result<std::vector<LocalWrite>>> RemoteVolume::read(Gsn at, ExtentSet exten
   });
 }
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

@@ -4,7 +4,7 @@
 #include "protocol/stream.pb.h"
 #include "splitter/host_context.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 // Requests are repeated until they are answered, so callers that cannot wait add a timeout. Replies are validated.
 class RemoteVolume {
@@ -33,4 +33,4 @@ class RemoteVolume {
   VolumeId volume_id_;
 };
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

@@ -3,7 +3,7 @@
 #include "base/log.h"
 #include "splitter/saved_writes.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 namespace {
 
 constexpr Duration kRetryDelay = 500ms;
@@ -151,4 +151,4 @@ Task<Status> RestoreRound::save_writes(VolumeComparer& comparer) {
   co_return co_await volume.get_store().store();
 }
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

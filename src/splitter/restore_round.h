@@ -4,7 +4,7 @@
 #include "splitter/image_copier.h"
 #include "splitter/stream.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 // It runs from construction until it is done, repeating failed steps. Every step may be repeated after a crash. The
 // restore's intent must be durable, and `streams` and `progress` must outlive the round.
@@ -36,4 +36,4 @@ class RestoreRound {
   TaskScope tasks_;
 };
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

@@ -3,7 +3,7 @@
 #include "base/checksum.h"
 #include "base/log.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 namespace {
 
 constexpr int kConcurrentReadCount = 4;
@@ -172,4 +172,4 @@ Task<Status> Resynchronizer::send_next_blocks(StreamVolume& member) {
   co_return Status();
 }
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

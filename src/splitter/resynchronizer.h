@@ -3,7 +3,7 @@
 
 #include "splitter/volume_comparer.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 // It runs from construction to destruction, during which the writer must be recording. It never delays a client's
 // write: the bytes that a client writes during a read are left to that write's own record.
@@ -37,4 +37,4 @@ class Resynchronizer {
   TaskScope tasks_;
 };
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

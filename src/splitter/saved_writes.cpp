@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
-namespace tidemark {
+namespace tidemark::splitter {
 namespace {
 
 constexpr int kFormatVersion = 1;
@@ -71,4 +71,4 @@ Task<Result<std::string>> save_unreplicated_writes(HostContext& host, VolumeComp
                               saved = std::move(saved)] { return write_files(*file_system, path_prefix, saved); });
 }
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

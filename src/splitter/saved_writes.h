@@ -3,7 +3,7 @@
 
 #include "splitter/volume_comparer.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 // Durably writes the blocks of the volume's marked regions that differ from the image at `replicated_gsn` to the sparse
 // file `path_prefix`.raw, and their extents to `path_prefix`.json. Returns the first path, or an empty string if no
@@ -11,4 +11,4 @@ namespace tidemark {
 Task<Result<std::string>> save_unreplicated_writes(HostContext& host, VolumeComparer& comparer, Gsn replicated_gsn,
                                                    std::string path_prefix);
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

@@ -6,6 +6,7 @@
 #include "splitter/volume_export.h"
 
 namespace tidemark {
+namespace splitter {
 namespace {
 
 // Clients wait this long for the attachments, which usually saves a resync and reveals old disks before they are used.
@@ -104,8 +105,9 @@ class HostSplitter final : public Splitter {
 
   // A group's session starts from the newest of its stored records.
   void adopt_volumes(std::vector<LocalVolume*> volumes) {
-    std::ranges::stable_sort(volumes, std::greater(),
-                             [](const LocalVolume* volume) { return volume->get_state().group().version(); });
+    std::ranges::sort(volumes, std::greater(), [](const LocalVolume* volume) {
+      return std::pair(volume->get_state().group().version(), volume->get_name());
+    });
     for (LocalVolume* volume : volumes) {
       find_or_create_session(volume->get_state().group()).get_member().adopt_volume(*volume);
     }
@@ -205,14 +207,15 @@ class HostSplitter final : public Splitter {
 };
 
 }  // namespace
+}  // namespace splitter
 
 Task<Result<std::unique_ptr<Splitter>>> Splitter::start(Runtime& runtime, SplitterConfig config) {
   if (config.appliances.empty()) {
     co_return make_error(ErrorCode::kInvalidArgument, "host={} has no appliance address", config.name);
   }
-  auto splitter = std::make_unique<HostSplitter>(runtime, std::move(config));
-  CO_RETURN_IF_ERROR(co_await splitter->open());
-  co_return std::move(splitter);
+  auto instance = std::make_unique<splitter::HostSplitter>(runtime, std::move(config));
+  CO_RETURN_IF_ERROR(co_await instance->open());
+  co_return std::move(instance);
 }
 
 }  // namespace tidemark

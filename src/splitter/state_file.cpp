@@ -5,7 +5,7 @@
 
 #include "base/checksum.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 namespace {
 
 constexpr uint32_t kSlotMagic = 0x53564d54;  // "TMVS"
@@ -94,4 +94,4 @@ Status StateFile::create_file(ByteSpan slot) {
   return {};
 }
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

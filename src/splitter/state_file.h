@@ -7,7 +7,7 @@
 #include "io/file_system.h"
 #include "splitter/volume_state.pb.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 struct LoadedState {
   std::optional<pb::VolumeState> state;  // Absent if the file is missing or has no valid slot.
@@ -38,4 +38,4 @@ class StateFile {
   size_t next_slot_index_ = 0;
 };
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

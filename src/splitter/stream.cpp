@@ -3,7 +3,7 @@
 #include "base/log.h"
 #include "protocol/group_spec.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 namespace {
 
 constexpr Duration kOpenEpochTimeout = 3s;
@@ -154,7 +154,7 @@ std::string Stream::find_blocker() const {
 Task<> Stream::run_epoch() {
   while (!writer_.is_recording()) {
     const MonotonicTime start_time = host_.runtime.get_monotonic_time();
-    pb::OpenEpoch::Reply reply = co_await call_open_epoch();
+    pb::OpenEpoch::Reply reply = co_await call_open_epoch(epoch_);
     const StreamPosition position = from_proto(reply.summary().position());
     if (position != StreamPosition{epoch_, 0}) {
       TIDEMARK_PROBE("splitter_epoch_already_superseded");
@@ -168,14 +168,15 @@ Task<> Stream::run_epoch() {
     if (!status) co_await sleep_for(host_.runtime, kRetryDelay);
   }
   while (!writer_.is_rejected()) co_await writer_.get_progress_signal().wait();
-  const pb::OpenEpoch::Reply reply = co_await call_open_epoch();
+  // Epoch 0 only reads the summary. If the history was lost, opening the epoch again would let its first batches in.
+  const pb::OpenEpoch::Reply reply = co_await call_open_epoch(0);
   group_.on_epoch_superseded(reply.summary().position().epoch());
 }
 
-Task<pb::OpenEpoch::Reply> Stream::call_open_epoch() {
+Task<pb::OpenEpoch::Reply> Stream::call_open_epoch(uint64_t epoch) {
   pb::OpenEpoch request;
   request.set_stream_id(get_id());
-  request.set_epoch(epoch_);
+  request.set_epoch(epoch);
   while (true) {
     auto answer = co_await host_.relays.call_until_answered(request, kOpenEpochTimeout);
     if (answer) co_return std::move(answer->reply);
@@ -281,4 +282,4 @@ pb::HostReport::Stream Stream::build_report() {
   return report;
 }
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

@@ -4,7 +4,7 @@
 #include "splitter/checkpointer.h"
 #include "splitter/resynchronizer.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 class Stream {
  public:
@@ -46,7 +46,7 @@ class Stream {
   pb::StreamState get_state() const;
 
   Task<> run_epoch();
-  Task<pb::OpenEpoch::Reply> call_open_epoch();
+  Task<pb::OpenEpoch::Reply> call_open_epoch(uint64_t epoch);
   Task<Status> start_recording(pb::OpenEpoch::Reply reply, Duration round_trip);
   Task<Status> check_for_old_disk(StreamVolume& member, const pb::StreamSummary& summary);
   void adopt_history(StreamVolume& member, const pb::OpenEpoch::Reply& reply);
@@ -67,4 +67,4 @@ class Stream {
   TaskScope tasks_;
 };
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

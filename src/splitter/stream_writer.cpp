@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 namespace {
 
 constexpr uint64_t kTargetBatchBytes = 512 * kKibibyte;
@@ -374,4 +374,4 @@ Task<Status> StreamWriter::wait_for_commit() {
   co_return make_error(ErrorCode::kUnavailable, "stream={:x} has no open epoch at the recovery site", stream_id_);
 }
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

@@ -10,7 +10,7 @@
 #include "splitter/dirty_blocks.h"
 #include "splitter/group_context.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 class StreamWriter;
 
@@ -213,4 +213,4 @@ class StreamWriter final : public GrantConsumer {
   std::optional<BatchSender> sender_;
 };
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

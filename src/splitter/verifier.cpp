@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 namespace {
 
 constexpr Duration kResyncTimeout = 30s;
@@ -124,4 +124,4 @@ Task<Result<VerifyResult>> verify_stream(HostContext& host, StreamWriter& writer
   co_return co_await verifier.run();
 }
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

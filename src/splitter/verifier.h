@@ -3,7 +3,7 @@
 
 #include "splitter/volume_comparer.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 struct VerifyMismatch {
   std::string volume;
@@ -20,4 +20,4 @@ struct VerifyResult {
 // marked dirty at the end. It waits a bounded time for a resync to finish and for the recovery site to answer.
 Task<Result<VerifyResult>> verify_stream(HostContext& host, StreamWriter& writer);
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

@@ -2,7 +2,7 @@
 
 #include "base/checksum.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 namespace {
 
 constexpr uint64_t kSliceBytes = 16 * kMebibyte;
@@ -133,4 +133,4 @@ Task<Result<std::vector<CopyDifferences>>> VolumeComparer::compare_hashes(Gsn at
                               reply = std::move(reply)] { return find_mismatching_blocks(*file, extents, reply); });
 }
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

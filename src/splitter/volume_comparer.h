@@ -4,7 +4,7 @@
 #include "splitter/remote_volume.h"
 #include "splitter/stream_writer.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 // How many slices one stream's resync, restore or verification handles at a time.
 inline constexpr uint64_t kConcurrentSliceCount = 4;
@@ -54,4 +54,4 @@ class VolumeComparer {
   Semaphore& slots_;
 };
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

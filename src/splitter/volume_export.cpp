@@ -2,7 +2,7 @@
 
 #include "splitter/stream_writer.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 namespace {
 
 constexpr size_t kMaximumListedExtentCount = 4096;
@@ -193,4 +193,4 @@ Result<std::unique_ptr<BlockDevice>> open_volume_export(HostContext& host, Local
   return std::make_unique<VolumeExport>(host, volume);
 }
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

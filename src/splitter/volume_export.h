@@ -4,9 +4,9 @@
 #include "nbd/block_device.h"
 #include "splitter/host_context.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 // Fails if the volume is refused or being restored, or the splitter is stopping.
 Result<std::unique_ptr<BlockDevice>> open_volume_export(HostContext& host, LocalVolume& volume);
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

@@ -5,7 +5,7 @@
 #include "base/log.h"
 #include "base/units.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 namespace {
 
 // Copying this much takes about as long as the two thread switches of a job.
@@ -194,4 +194,4 @@ Task<Result<bool>> VolumeFile::has_data(Extent range) {
   co_return !extents.empty();
 }
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

@@ -7,7 +7,7 @@
 #include "splitter/extent_set.h"
 #include "splitter/group_commit.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 struct LocalWrite {
   bool is_zeros() const { return data.empty(); }
@@ -102,4 +102,4 @@ class VolumeFile {
   GroupCommit sync_;
 };
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

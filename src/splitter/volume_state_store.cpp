@@ -3,7 +3,7 @@
 #include "base/log.h"
 #include "protocol/gsn.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 VolumeStateStore::VolumeStateStore(Runtime& runtime, const std::string& path)
     : runtime_(runtime),
@@ -86,4 +86,4 @@ Task<Status> VolumeStateStore::write_state() {
   co_return Status();
 }
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter

@@ -8,7 +8,7 @@
 #include "splitter/intent_bitmap.h"
 #include "splitter/state_file.h"
 
-namespace tidemark {
+namespace tidemark::splitter {
 
 // Changes take effect in memory at once, and are durable after the next `store`.
 class VolumeStateStore {
@@ -54,4 +54,4 @@ class VolumeStateStore {
   GroupCommit commit_;
 };
 
-}  // namespace tidemark
+}  // namespace tidemark::splitter
