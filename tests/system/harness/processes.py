@@ -15,3 +15,7 @@ def read_process_fields(pid: int) -> list[str]:
 def get_cpu_seconds(pid: int) -> float:
     """User plus system time of all threads; 0 if the process is gone."""
     return sum(int(ticks) for ticks in read_process_fields(pid)[11:13]) / os.sysconf("SC_CLK_TCK")
+
+
+def get_resident_bytes(pid: int) -> int:
+    return int(read_process_fields(pid)[21]) * os.sysconf("SC_PAGE_SIZE")
