@@ -17,9 +17,10 @@ inline const std::string kDeletedGroupPrefix = "deleted/";  // + format_id(group
 inline const std::string kEventPrefix = "events/";          // pb::Event
 
 // Recovery site.
-inline const std::string kCopySetPrefix = "copies/";       // + format_id(stream id): pb::CopySet
-inline const std::string kRetentionPrefix = "retention/";  // + group name: pb::Retention
-inline const std::string kImagePrefix = "images/";         // + image id: pb::ImageRecord
+inline const std::string kCopySetPrefix = "copies/";          // + format_id(stream id): pb::CopySet
+inline const std::string kCheckpointPrefix = "checkpoints/";  // + format_id(stream id): pb::CopyProgress
+inline const std::string kRetentionPrefix = "retention/";     // + group name: pb::Retention
+inline const std::string kImagePrefix = "images/";            // + image id: pb::ImageRecord
 // + format_id(stream id) + "/" + appliance name, with an empty value: the operator has declared this copy lost. The
 // copies delete the key when they have acted on it.
 inline const std::string kLostCopyPrefix = "lost/";

@@ -33,7 +33,7 @@ Versioned<pb::CopySet> CopyContext::get_copy_set() const {
 }
 
 Versioned<pb::CopyProgress> CopyContext::get_checkpoint() const {
-  return appliance.mirror.get_value<pb::CopyProgress>(get_checkpoint_key(identity.stream_id));
+  return appliance.mirror.get_value<pb::CopyProgress>(kCheckpointPrefix + format_id(identity.stream_id));
 }
 
 std::vector<std::string> CopyContext::list_placement() const {
@@ -48,8 +48,9 @@ bool CopyContext::is_declared_lost(const std::string& appliance_name) const {
       .exists();
 }
 
-void add_lost_key_deletions(const ControlMirror& mirror, StreamId stream_id, Transaction& transaction) {
-  for (const auto& declaration : mirror.list_values<google::protobuf::Empty>(get_lost_key_prefix(stream_id))) {
+void CopyContext::add_lost_key_deletions(Transaction& transaction) const {
+  for (const auto& declaration :
+       appliance.mirror.list_values<google::protobuf::Empty>(get_lost_key_prefix(identity.stream_id))) {
     transaction.writes.push_back(make_delete(declaration.key));
   }
 }

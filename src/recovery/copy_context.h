@@ -13,9 +13,6 @@
 
 namespace tidemark {
 
-// + format_id(stream id): pb::CopyProgress. What the stream's sole in-sync member had committed.
-inline const std::string kCheckpointPrefix = "checkpoints/";
-
 // Bounds a wait in a request handler, and a call between copies.
 inline constexpr Duration kHandlerTimeout = 5s;
 inline constexpr Duration kCopyCallTimeout = 10s;
@@ -29,7 +26,6 @@ struct GroupReportState {
 
   uint64_t change_count = 0;
   uint32_t volume_client_count = 0;
-  MonotonicTime last_reply_time;
   Signal changed;
 };
 
@@ -67,6 +63,8 @@ class CopyContext {
   // The appliances that should hold the stream, the preferred primary first.
   std::vector<std::string> list_placement() const;
   bool is_declared_lost(const std::string& appliance_name) const;
+  // Adds the deletion of the stream's lost-copy declarations to `transaction`.
+  void add_lost_key_deletions(Transaction& transaction) const;
   // kUnavailable if the image is closed, revoked or not yet in the mirror.
   Result<pb::OverlayId> find_overlay_id(const std::string& image_id, VolumeId volume_id) const;
 
@@ -85,10 +83,6 @@ class CopyContext {
 };
 
 inline std::string get_copy_set_key(StreamId stream_id) { return kCopySetPrefix + format_id(stream_id); }
-inline std::string get_checkpoint_key(StreamId stream_id) { return kCheckpointPrefix + format_id(stream_id); }
-
-// Adds the deletion of the stream's lost-copy declarations to `transaction`.
-void add_lost_key_deletions(const ControlMirror& mirror, StreamId stream_id, Transaction& transaction);
 
 inline bool is_image_open(const Versioned<pb::ImageRecord>& image) { return image.exists() && !image->is_revoked(); }
 

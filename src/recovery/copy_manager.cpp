@@ -114,51 +114,39 @@ void CopyManager::update_copies() {
     }
   }
   for (const auto& [stream_id, group_id] : group_ids_) {
-    const Obsolescence obsolescence = find_obsolescence(stream_id, group_id, specs_by_id[group_id]);
-    if (obsolescence != Obsolescence::kNone && deleting_streams_.insert(stream_id).second) {
-      tasks_.spawn(delete_copy(stream_id, obsolescence));
+    if (is_obsolete(stream_id, group_id, specs_by_id[group_id]) && deleting_streams_.insert(stream_id).second) {
+      tasks_.spawn(delete_copy(stream_id));
     }
   }
   notify_copies();
 }
 
 void CopyManager::create_copy(const pb::GroupSpec& spec, StreamId stream_id) {
-  if (find_obsolescence(stream_id, spec.id(), &spec) != Obsolescence::kNone) return;
+  if (is_obsolete(stream_id, spec.id(), &spec)) return;
   group_ids_[stream_id] = spec.id();
   copies_[stream_id] = std::make_unique<StreamCopy>(resources_, CopyIdentity{spec.name(), spec.id(), stream_id},
                                                     get_copy_directory(stream_id));
 }
 
-CopyManager::Obsolescence CopyManager::find_obsolescence(StreamId stream_id, uint64_t group_id,
-                                                         const pb::GroupSpec* spec) const {
-  if (context_.mirror.get_value<pb::GroupSpec>(kDeletedGroupPrefix + format_id(group_id)).exists()) {
-    return Obsolescence::kStreamRemoved;
-  }
-  if (spec == nullptr) return Obsolescence::kNone;
+bool CopyManager::is_obsolete(StreamId stream_id, uint64_t group_id, const pb::GroupSpec* spec) const {
+  if (context_.mirror.get_value<pb::GroupSpec>(kDeletedGroupPrefix + format_id(group_id)).exists()) return true;
+  if (spec == nullptr) return false;
   const pb::StreamSpec* stream = find_stream(*spec, stream_id);
-  if (stream == nullptr) return Obsolescence::kStreamRemoved;
-  if (stream->appliances().empty() || contains_name(stream->appliances(), context_.config.name)) {
-    return Obsolescence::kNone;
-  }
+  if (stream == nullptr) return true;
+  if (stream->appliances().empty() || contains_name(stream->appliances(), context_.config.name)) return false;
   const auto copy_set = context_.mirror.get_value<pb::CopySet>(get_copy_set_key(stream_id));
   const auto is_member = [&](const std::string& name) { return contains_name(copy_set->in_sync(), name); };
-  const bool is_replaced = !is_member(context_.config.name) && std::ranges::all_of(stream->appliances(), is_member);
-  return is_replaced ? Obsolescence::kCopyMoved : Obsolescence::kNone;
+  return !is_member(context_.config.name) && std::ranges::all_of(stream->appliances(), is_member);
 }
 
-Task<> CopyManager::delete_copy(StreamId stream_id, Obsolescence obsolescence) {
+Task<> CopyManager::delete_copy(StreamId stream_id) {
   TIDEMARK_PROBE("copy_deleted");
   if (const auto entry = copies_.extract(stream_id)) std::ignore = co_await entry.mapped()->erase();
   // This repeats a failed erase, and covers a copy that was not running.
-  Status status = co_await run_job(
+  const Status status = co_await run_job(
       context_.runtime, [&file_system = context_.runtime.get_file_system(), directory = get_copy_directory(stream_id)] {
         return remove_copy_directory(file_system, directory);
       });
-  if (status && obsolescence == Obsolescence::kStreamRemoved) {
-    Transaction transaction{{}, {make_delete(get_copy_set_key(stream_id)), make_delete(get_checkpoint_key(stream_id))}};
-    add_lost_key_deletions(context_.mirror, stream_id, transaction);
-    status = co_await context_.mirror.commit(std::move(transaction));
-  }
   if (status) {
     spdlog::info("copy_deleted stream={}", format_id(stream_id));
     group_ids_.erase(stream_id);

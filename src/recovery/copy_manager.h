@@ -27,14 +27,12 @@ class CopyManager {
   Task<Result<Buffer>> access_volume(pb::AccessVolume request, Buffer data) const;
 
  private:
-  enum class Obsolescence : uint8_t { kNone, kCopyMoved, kStreamRemoved };
-
   Task<> run();
   Task<Status> open_data_directory();
   void update_copies();
   void create_copy(const pb::GroupSpec& spec, StreamId stream_id);
-  Obsolescence find_obsolescence(StreamId stream_id, uint64_t group_id, const pb::GroupSpec* spec) const;
-  Task<> delete_copy(StreamId stream_id, Obsolescence obsolescence);
+  bool is_obsolete(StreamId stream_id, uint64_t group_id, const pb::GroupSpec* spec) const;
+  Task<> delete_copy(StreamId stream_id);
   Task<> follow_liveness();
   Task<> monitor_disk();
   Task<> update_disk_space();

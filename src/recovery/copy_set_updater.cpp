@@ -69,7 +69,7 @@ Task<Status> CopySetUpdater::update_members() {
 
   Plan plan = plan_members(*copy_set);
   Transaction transaction;
-  add_lost_key_deletions(context_.appliance.mirror, context_.identity.stream_id, transaction);
+  context_.add_lost_key_deletions(transaction);
   if (plan.members == members && proposed_members_.empty() && transaction.writes.empty()) co_return Status();
   if (context_.get_copy_set().revision != copy_set.revision) co_return Status();
   co_return co_await commit_plan(copy_set, std::move(plan), std::move(transaction));

@@ -3,8 +3,6 @@
 namespace tidemark {
 namespace {
 
-// While a group is busy, its coordinator receives one report per interval from each appliance.
-constexpr Duration kMinimumReportInterval = 20ms;
 constexpr Duration kMaximumReportHold = 10s;
 
 pb::WatchCopies::Reply build_report(CopyManager& copies, const pb::WatchCopies& request) {
@@ -28,9 +26,6 @@ Task<ReplyResult<pb::WatchCopies>> watch_copies(CopyManager& copies, pb::WatchCo
   const auto get_version = [&] { return context.membership.get_incarnation() + state.change_count; };
   const Duration hold = std::clamp<Duration>(Duration(request.hold_us()), 0us, kMaximumReportHold);
   co_await wait_until(context.runtime, state.changed, hold, [&] { return get_version() != request.known_version(); });
-  const Duration delay = state.last_reply_time + kMinimumReportInterval - context.runtime.get_monotonic_time();
-  if (hold > 0us && delay > 0us) co_await sleep_for(context.runtime, std::min(delay, kMinimumReportInterval));
-  state.last_reply_time = context.runtime.get_monotonic_time();
 
   pb::WatchCopies::Reply reply = build_report(copies, request);
   reply.set_version(get_version());

@@ -133,7 +133,7 @@ Task<Status> StreamCopy::start_view(Versioned<pb::CopySet> previous_set, ViewPro
   const pb::CopySet& copy_set = proposal.copy_set;
   const bool is_new_history = copy_set.history_id() != previous_set->history_id();
   Transaction transaction{{previous_set.get_condition()}, {make_put(previous_set.key, copy_set)}};
-  add_lost_key_deletions(context_.appliance.mirror, context_.identity.stream_id, transaction);
+  context_.add_lost_key_deletions(transaction);
   if (is_new_history) {
     const auto spec = context_.get_group_spec();
     if (!spec.exists()) co_return Status();
@@ -264,13 +264,13 @@ pb::WatchCopies::Reply::Copy StreamCopy::build_report(Gsn first_range_end) {
 
   report.set_is_in_sync(is_reconciled() && contains_name(copy_set->in_sync(), context_.get_appliance_name()) &&
                         !store_.get_damage() && !store_.has_repair_request());
-  if (primary_ && primary_->get_replicator().is_established()) {
-    *report.mutable_summary() = primary_->get_replicator().copy_committed_summary(first_range_end);
-  }
   const JournalUsage usage = store_.get_files().get_journal().get_usage();
   report.set_log_bytes(usage.log_bytes);
   report.set_replica_bytes(usage.replica_bytes);
   report.set_pin_bytes(usage.pin_bytes + store_.get_files().get_overlay_bytes());
+  if (!primary_ || !primary_->get_replicator().is_established()) return report;
+
+  *report.mutable_summary() = primary_->get_replicator().copy_committed_summary(first_range_end);
   for (const TrimCandidate& candidate : usage.candidates) {
     pb::WatchCopies::Reply::TrimCandidate& entry = *report.add_candidates();
     *entry.mutable_last_gsn() = to_proto(candidate.last_gsn);

@@ -88,8 +88,8 @@ Task<Result<std::optional<ViewProposal>>> propose_reconciliation(CopyContext& co
       TIDEMARK_PROBE("copy_waiting_for_member");
       reachability = make_error(ErrorCode::kUnavailable,
                                 "waiting to reconcile with the copy on appliance={}; start that appliance, or declare "
-                                "it lost with `tidemark appliance remove`",
-                                member);
+                                "it lost with `tidemark copy declare-lost {} {}`",
+                                member, context.identity.group, member);
     }
   }
   CO_RETURN_IF_ERROR(reachability);
