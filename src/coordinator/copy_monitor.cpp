@@ -123,7 +123,9 @@ Task<Result<uint32_t>> CopyMonitor::refresh_summaries(std::vector<StreamId> stre
 Task<> CopyMonitor::follow_placement() {
   while (true) {
     const auto spec = store_.get_spec();
-    std::erase_if(usages_, [&](const auto& entry) { return find_stream(*spec, entry.first) == nullptr; });
+    const auto is_dropped = [&](const auto& entry) { return find_stream(*spec, entry.first) == nullptr; };
+    std::erase_if(usages_, is_dropped);
+    std::erase_if(views_, is_dropped);
     appliances_.clear();
     for (const pb::StreamSpec& stream : spec->streams()) {
       const auto copy_set = store_.get_copy_set(stream.id());
@@ -198,8 +200,11 @@ Task<> CopyMonitor::apply_summaries(const pb::WatchCopies::Reply& reply) {
   const Semaphore::Reservation lock = co_await apply_mutex_.acquire();
   get_points();
   for (const CopyReport& copy : reply.copies()) {
-    if (is_from_current_primary(copy) && has_adopted_history(copy))
-      points_.apply_summary(copy.stream_id(), copy.summary());
+    if (!is_from_current_primary(copy) || !has_adopted_history(copy)) continue;
+    const bool is_new_view = std::exchange(views_[copy.stream_id()], copy.view()) != copy.view();
+    // This summary omits the ranges that were known, so only the next one can replace them.
+    if (is_new_view && points_.forget_if_truncated(copy.stream_id(), copy.summary())) continue;
+    points_.apply_summary(copy.stream_id(), copy.summary());
   }
   if (const std::optional<Point> latest = points_.find_latest_point()) {
     if (latest_gsn_ && latest->gsn > *latest_gsn_) point_advance_time_ = appliance_.runtime.get_monotonic_time();

@@ -79,6 +79,7 @@ class CopyMonitor {
   std::set<std::string> watched_appliances_;
   std::map<std::string, ApplianceReport> reports_;
   std::map<StreamId, StreamUsage> usages_;  // From each stream's last known primary.
+  std::map<StreamId, uint64_t> views_;      // Of each stream's last summary.
   bool is_polling_fast_ = false;
   Semaphore apply_mutex_;
   TaskScope tasks_;

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "coordinator/gap_reasons.h"
 #include "protocol/group_spec.h"
+#include "protocol/stream_summary.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -107,6 +108,16 @@ void OfferedPoints::apply_summary(StreamId stream_id, const pb::StreamSummary& s
   }
   stream.summary = summary;
   stream.summary->clear_ranges();
+}
+
+bool OfferedPoints::forget_if_truncated(StreamId stream_id, const pb::StreamSummary& summary) {
+  const pb::StreamSummary* current = find_summary(stream_id);
+  if (current == nullptr || find_common_position(*current, summary) == from_proto(current->position())) return false;
+  TIDEMARK_PROBE("coordinator_summary_truncated");
+  Stream& stream = streams_.at(stream_id);
+  stream.summary.reset();
+  stream.ranges.clear();
+  return true;
 }
 
 const pb::StreamSummary* OfferedPoints::find_summary(StreamId stream_id) const {

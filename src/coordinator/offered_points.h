@@ -34,6 +34,9 @@ class OfferedPoints {
   void set_retention(const pb::Retention& retention);
   // `summary` may omit the ranges that end below get_last_covered_gsn. One older than the current is ignored.
   void apply_summary(StreamId stream_id, const pb::StreamSummary& summary);
+  // Makes the stream unknown, and returns true, if `summary` from a later primary lacks batches of the current one.
+  // That happens when a sole copy returns with a disk that is newer than its last checkpoint, but not current.
+  bool forget_if_truncated(StreamId stream_id, const pb::StreamSummary& summary);
 
   // Returns the newest summary without its ranges, or nullptr.
   const pb::StreamSummary* find_summary(StreamId stream_id) const;

@@ -135,6 +135,17 @@ TEST_F(OfferedPointsTest, ForgetsAStreamWhoseHistoryWasReplaced) {
   EXPECT_EQ(format_ranges(), "1.25-1.28");
 }
 
+TEST_F(OfferedPointsTest, ForgetsAStreamWhoseNewPrimaryLacksCommittedBatches) {
+  add_streams(1);
+  cover_range(1, 1, 1, 10);
+  const pb::StreamSummary older_summary = summaries[1];
+  cover_range(1, 1, 1, 20);
+  EXPECT_FALSE(points.forget_if_truncated(1, summaries[1]));
+  EXPECT_TRUE(points.forget_if_truncated(1, older_summary));
+  points.apply_summary(1, older_summary);
+  EXPECT_EQ(format_ranges(), "1.1-1.10");
+}
+
 TEST_F(OfferedPointsTest, AgreesWithAPointByPointIntersectionOfRandomRanges) {
   constexpr size_t kStreamCount = 5;
   constexpr uint64_t kLastIndex = 5000;
