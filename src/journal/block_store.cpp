@@ -1,0 +1,328 @@
+#include "journal/block_store.h"
+
+#include "base/checksum.h"
+
+namespace tidemark::journal {
+namespace {
+
+constexpr uint64_t kDataFileBytes = uint64_t{1} << 40;
+constexpr size_t kMaximumModifiedSectors = 16384;
+constexpr std::array kSlots{BlockState::kFirstSlot, BlockState::kSecondSlot};
+
+size_t get_entry_index(uint64_t offset) { return offset % kSectorCoverageBytes / kBlockBytes; }
+
+uint64_t get_address(uint32_t chunk_number, uint64_t offset) {
+  return chunk_number * kChunkBytes + offset % kChunkBytes;
+}
+
+// Returns the end of the run of blocks that starts at `offset` and has one state, or `limit` if that comes first.
+uint64_t find_run_end(const TableSector& sector, uint64_t offset, uint64_t limit) {
+  const BlockState state = sector.states[get_entry_index(offset)];
+  uint64_t end = round_down(offset, kBlockBytes) + kBlockBytes;
+  while (end < limit && sector.states[get_entry_index(end)] == state) end += kBlockBytes;
+  return std::min(end, limit);
+}
+
+BlockState choose_slot(BlockState committed_state, WriteMode mode) {
+  if (!has_data(committed_state)) return BlockState::kFirstSlot;
+  if (mode == WriteMode::kInPlace) return committed_state;
+  return committed_state == BlockState::kFirstSlot ? BlockState::kSecondSlot : BlockState::kFirstSlot;
+}
+
+std::vector<Extent> list_zeroed_addresses(const std::map<uint64_t, BlockTable::ModifiedSector>& sectors) {
+  std::vector<Extent> addresses;
+  for (const auto& [sector_number, sector] : sectors) {
+    for (size_t index = 0; index < kBlocksPerSector; ++index) {
+      if (has_data(sector.committed_states[index]) && !has_data(sector.current.states[index])) {
+        append_extent(addresses, {sector_number * kSectorCoverageBytes + index * kBlockBytes, kBlockBytes});
+      }
+    }
+  }
+  return addresses;
+}
+
+}  // namespace
+
+Result<std::shared_ptr<BlockStore>> BlockStore::create(const Directory& directory, DamageHandler handle_damage) {
+  auto store = std::make_shared<BlockStore>(directory, std::move(handle_damage));
+  RETURN_IF_ERROR(store->table_.create());
+  return store;
+}
+
+Result<std::shared_ptr<BlockStore>> BlockStore::open(const Directory& directory, DamageHandler handle_damage) {
+  auto store = std::make_shared<BlockStore>(directory, std::move(handle_damage));
+  RETURN_IF_ERROR(store->table_.load());
+  RETURN_IF_ERROR(store->measure_allocated_bytes());
+  return store;
+}
+
+BlockStore::BlockStore(const Directory& directory, DamageHandler handle_damage)
+    : directory_(directory), handle_damage_(std::move(handle_damage)), table_(directory) {}
+
+template <typename Attempt>
+Status BlockStore::run_optimistic_read(VolumeId volume_id, Attempt attempt) {
+  Extent damaged_extent;
+  Status status = attempt(damaged_extent);
+  if (!has_error_code(status, ErrorCode::kCorruption)) return status;
+  const std::scoped_lock lock(write_mutex_);
+  status = attempt(damaged_extent);
+  if (has_error_code(status, ErrorCode::kCorruption)) handle_damage_(volume_id, damaged_extent);
+  return status;
+}
+
+Status BlockStore::read(VolumeId volume_id, std::span<const Extent> extents, uint64_t destination_offset,
+                        MutableByteSpan destination) {
+  return run_optimistic_read(volume_id, [&](Extent& damaged_extent) -> Status {
+    LocatedSector sector;
+    for (const Extent extent : extents) {
+      for (const Extent part : split_extent(extent, kSectorCoverageBytes)) {
+        RETURN_IF_ERROR(load_sector(volume_id, part.offset, sector, damaged_extent));
+        const MutableByteSpan bytes = destination.subspan(part.offset - destination_offset, part.length);
+        RETURN_IF_ERROR(read_in_sector(sector, part.offset, bytes, damaged_extent));
+      }
+    }
+    return {};
+  });
+}
+
+Status BlockStore::read(VolumeId volume_id, uint64_t offset, MutableByteSpan destination) {
+  return read(volume_id, std::array{Extent{offset, destination.size()}}, offset, destination);
+}
+
+Status BlockStore::load_sector(VolumeId volume_id, uint64_t offset, LocatedSector& sector,
+                               Extent& damaged_extent) const {
+  const uint64_t sector_offset = round_down(offset, kSectorCoverageBytes);
+  if (sector.offset == sector_offset) return {};
+  sector.offset = sector_offset;
+  const std::optional<uint32_t> chunk_number = table_.find_chunk_number(volume_id, offset);
+  if (!chunk_number || *chunk_number == ChunkDescriptor::kZeroChunk) {
+    sector.entries.states.fill(chunk_number ? BlockState::kZeros : BlockState::kAbsent);
+    return {};
+  }
+  sector.address = get_address(*chunk_number, sector_offset);
+  damaged_extent = {sector_offset, kSectorCoverageBytes};
+  ASSIGN_OR_RETURN(sector.entries, table_.read_sector(sector.address / kSectorCoverageBytes));
+  return {};
+}
+
+Status BlockStore::read_in_sector(const LocatedSector& sector, uint64_t offset, MutableByteSpan destination,
+                                  Extent& damaged_extent) {
+  const uint64_t end = offset + destination.size();
+  for (uint64_t cursor = offset; cursor < end;) {
+    const Extent run = make_extent(cursor, find_run_end(sector.entries, cursor, end));
+    const MutableByteSpan bytes = destination.subspan(cursor - offset, run.length);
+    const Extent blocks = round_outwards(run, kBlockBytes);
+    if (!has_data(sector.entries.states[get_entry_index(cursor)])) {
+      std::ranges::fill(bytes, 0);
+    } else if (blocks == run) {
+      RETURN_IF_ERROR(read_blocks(sector, blocks, bytes, damaged_extent));
+    } else {
+      const Buffer aligned = Buffer::allocate(blocks.length);
+      RETURN_IF_ERROR(read_blocks(sector, blocks, aligned.get_span(), damaged_extent));
+      std::copy_n(aligned.data() + (run.offset - blocks.offset), run.length, bytes.data());
+    }
+    cursor = run.get_end();
+  }
+  return {};
+}
+
+Status BlockStore::read_blocks(const LocatedSector& sector, Extent blocks, MutableByteSpan destination,
+                               Extent& damaged_extent) {
+  const size_t first_index = get_entry_index(blocks.offset);
+  const uint64_t address = sector.address + first_index * kBlockBytes;
+  const CachedFile& file = get_data_file(sector.entries.states[first_index], address);
+  damaged_extent = blocks;
+  RETURN_IF_ERROR(file.read(address % kDataFileBytes, destination));
+  ExtentSet damaged_blocks;
+  for (size_t index = 0; index < blocks.length / kBlockBytes; ++index) {
+    const uint32_t checksum = compute_crc32c(destination.subspan(index * kBlockBytes, kBlockBytes));
+    if (checksum != sector.entries.block_checksums[first_index + index]) {
+      damaged_blocks.add({blocks.offset + index * kBlockBytes, kBlockBytes});
+    }
+  }
+  if (damaged_blocks.is_empty()) return {};
+  damaged_extent = damaged_blocks.get_bounds();
+  return make_error(ErrorCode::kCorruption, "checksum mismatch in the block at volume_offset={} in path={}",
+                    damaged_extent.offset, file.get_path());
+}
+
+Result<ExtentListing> BlockStore::list_extents(VolumeId volume_id, Extent range, BlockFilter filter,
+                                               size_t maximum_count) {
+  ExtentListing listing{.next_offset = range.offset};
+  while (listing.next_offset < range.get_end() && listing.extents.size() < maximum_count) {
+    const std::optional<ChunkDescriptor> chunk = table_.find_next_chunk(volume_id, listing.next_offset);
+    if (!chunk || chunk->volume_id != volume_id || chunk->offset >= range.get_end()) {
+      listing.next_offset = range.get_end();
+      break;
+    }
+    const Extent part = intersect_extents(range, {chunk->offset, kChunkBytes});
+    if (chunk->chunk_number != ChunkDescriptor::kZeroChunk) {
+      RETURN_IF_ERROR(list_in_chunk(volume_id, part, filter, listing.extents));
+    } else if (filter == BlockFilter::kDataAndZeros) {
+      append_extent(listing.extents, part);
+    }
+    listing.next_offset = part.get_end();
+  }
+  return listing;
+}
+
+Status BlockStore::list_in_chunk(VolumeId volume_id, Extent range, BlockFilter filter, std::vector<Extent>& extents) {
+  for (const Extent part : split_extent(range, kSectorCoverageBytes)) {
+    LocatedSector sector;
+    RETURN_IF_ERROR(run_optimistic_read(volume_id, [&](Extent& damaged_extent) {
+      sector.offset = UINT64_MAX;
+      return load_sector(volume_id, part.offset, sector, damaged_extent);
+    }));
+    for (uint64_t cursor = part.offset; cursor < part.get_end();) {
+      const BlockState state = sector.entries.states[get_entry_index(cursor)];
+      const Extent run = make_extent(cursor, find_run_end(sector.entries, cursor, part.get_end()));
+      if (filter == BlockFilter::kData ? has_data(state) : state != BlockState::kAbsent) append_extent(extents, run);
+      cursor = run.get_end();
+    }
+  }
+  return {};
+}
+
+Status BlockStore::write(VolumeId volume_id, uint64_t offset, ByteSpan source, WriteMode mode) {
+  const std::scoped_lock lock(write_mutex_);
+  RETURN_IF_ERROR(write_status_);
+  for (const Extent part : split_extent({offset, source.size()}, kSectorCoverageBytes)) {
+    RETURN_IF_ERROR(write_in_sector(volume_id, part, source.subspan(part.offset - offset, part.length), mode));
+  }
+  return {};
+}
+
+Status BlockStore::write_zeros(VolumeId volume_id, Extent extent) {
+  const std::scoped_lock lock(write_mutex_);
+  RETURN_IF_ERROR(write_status_);
+  for (const Extent chunk_part : split_extent(extent, kChunkBytes)) {
+    const std::optional<uint32_t> chunk_number = table_.find_chunk_number(volume_id, chunk_part.offset);
+    if (chunk_number == ChunkDescriptor::kZeroChunk) continue;
+    if (!chunk_number && chunk_part.length == kChunkBytes) {
+      table_.add_zero_chunk(volume_id, chunk_part.offset);
+      continue;
+    }
+    for (const Extent part : split_extent(chunk_part, kSectorCoverageBytes)) {
+      RETURN_IF_ERROR(write_in_sector(volume_id, part, {}, WriteMode::kAtomic));
+    }
+  }
+  return {};
+}
+
+Status BlockStore::write_in_sector(VolumeId volume_id, Extent extent, ByteSpan source, WriteMode mode) {
+  TIDEMARK_CHECK(round_outwards(extent, kBlockBytes) == extent, "offset={} length={}", extent.offset, extent.length);
+  const uint64_t address = get_address(table_.allocate_chunk(volume_id, extent.offset), extent.offset);
+  Result<BlockTable::ModifiedSector> sector = table_.read_for_update(address / kSectorCoverageBytes);
+  if (has_error_code(sector, ErrorCode::kCorruption)) {
+    if (extent.length == kSectorCoverageBytes) {
+      sector = BlockTable::ModifiedSector();
+    } else {
+      handle_damage_(volume_id, round_outwards(extent, kSectorCoverageBytes));
+    }
+  }
+  RETURN_IF_ERROR(sector);
+
+  for (uint64_t done_bytes = 0; done_bytes < extent.length; done_bytes += kBlockBytes) {
+    const size_t index = get_entry_index(extent.offset + done_bytes);
+    const ByteSpan block = source.empty() ? source : source.subspan(done_bytes, kBlockBytes);
+    const bool is_zero = is_all_zeros(block);
+    const BlockState state = is_zero ? BlockState::kZeros : choose_slot(sector->committed_states[index], mode);
+    if (!is_zero && state != sector->current.states[index]) allocated_bytes_ += kBlockBytes;
+    sector->current.states[index] = state;
+    sector->current.block_checksums[index] = is_zero ? 0 : compute_crc32c(block);
+  }
+  for (uint64_t cursor = extent.offset; cursor < extent.get_end();) {
+    const BlockState state = sector->current.states[get_entry_index(cursor)];
+    const uint64_t end = find_run_end(sector->current, cursor, extent.get_end());
+    if (has_data(state)) {
+      const uint64_t done_bytes = cursor - extent.offset;
+      RETURN_IF_ERROR(
+          record_failure(write_data(state, address + done_bytes, source.subspan(done_bytes, end - cursor))));
+    }
+    cursor = end;
+  }
+  table_.update_sector(address / kSectorCoverageBytes, *sector);
+  if (table_.get_modified_sectors().size() < kMaximumModifiedSectors) return {};
+  return record_failure(commit_changes());
+}
+
+Status BlockStore::write_data(BlockState slot, uint64_t address, ByteSpan source) {
+  const CachedFile& file = get_data_file(slot, address);
+  auto iterator = unsynced_files_.find(file.get_path());
+  if (iterator == unsynced_files_.end()) {
+    ASSIGN_OR_RETURN(auto open_file, file.open(OpenMode::kCreateIfMissing));
+    iterator = unsynced_files_.emplace(file.get_path(), std::move(open_file)).first;
+  }
+  return iterator->second->write(address % kDataFileBytes, source);
+}
+
+Status BlockStore::flush() {
+  const std::scoped_lock lock(write_mutex_);
+  RETURN_IF_ERROR(write_status_);
+  return record_failure(commit_changes());
+}
+
+Status BlockStore::scrub_directory() {
+  RETURN_IF_ERROR(flush());
+  const std::scoped_lock lock(write_mutex_);
+  return table_.scrub_directory();
+}
+
+Status BlockStore::commit_changes() {
+  const bool has_modified_sectors = !table_.get_modified_sectors().empty();
+  bool has_new_file = false;
+  for (const auto& [path, file] : unsynced_files_) {
+    RETURN_IF_ERROR(file->sync());
+    has_new_file |= synced_paths_.insert(path).second;
+  }
+  unsynced_files_.clear();
+  if (has_new_file) RETURN_IF_ERROR(directory_.sync());
+  const std::vector<Extent> zeroed_addresses = list_zeroed_addresses(table_.get_modified_sectors());
+  RETURN_IF_ERROR(table_.commit());
+  RETURN_IF_ERROR(deallocate_blocks(zeroed_addresses));
+  return has_modified_sectors ? measure_allocated_bytes() : Status();
+}
+
+Status BlockStore::deallocate_blocks(const std::vector<Extent>& addresses) {
+  for (const Extent extent : addresses) {
+    for (const Extent part : split_extent(extent, kDataFileBytes)) {
+      for (const BlockState slot : kSlots) {
+        ASSIGN_OR_RETURN(const auto file, get_data_file(slot, part.offset).open(OpenMode::kCreateIfMissing));
+        RETURN_IF_ERROR(file->write_zeros({part.offset % kDataFileBytes, part.length}, /*may_deallocate=*/true));
+      }
+    }
+  }
+  return {};
+}
+
+Status BlockStore::measure_allocated_bytes() {
+  const uint64_t chunk_count = table_.get_allocated_chunk_count();
+  uint64_t total_bytes = chunk_count * kSectorsPerChunk * sizeof(TableSector);
+  for (uint64_t address = 0; address < chunk_count * kChunkBytes; address += kDataFileBytes) {
+    for (const BlockState slot : kSlots) {
+      const auto file = get_data_file(slot, address).open();
+      if (has_error_code(file, ErrorCode::kCorruption)) continue;  // A data file is created by its first write.
+      RETURN_IF_ERROR(file);
+      ASSIGN_OR_RETURN(const FileAttributes attributes, (*file)->get_attributes());
+      total_bytes += attributes.allocated_bytes;
+    }
+  }
+  allocated_bytes_ = total_bytes;
+  return {};
+}
+
+Status BlockStore::record_failure(Status status) {
+  if (!status) write_status_ = status;
+  return status;
+}
+
+const CachedFile& BlockStore::get_data_file(BlockState slot, uint64_t address) {
+  const std::pair key(address / kDataFileBytes, slot);
+  const std::scoped_lock lock(data_files_mutex_);
+  const auto iterator = data_files_.find(key);
+  if (iterator != data_files_.end()) return iterator->second;
+  const std::string name = format_numbered_name(slot == BlockState::kFirstSlot ? "slot0-" : "slot1-", key.first);
+  return data_files_.try_emplace(key, directory_, name).first->second;
+}
+
+}  // namespace tidemark::journal

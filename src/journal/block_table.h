@@ -1,0 +1,91 @@
+// The metadata of a BlockStore: which chunks exist, and the state and checksum of each of their blocks.
+#pragma once
+
+#include <array>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "journal/format.h"
+#include "journal/journal_cache.h"
+#include "protocol/gsn.h"
+
+namespace tidemark::journal {
+
+inline constexpr uint64_t kBlocksPerSector = 64;
+inline constexpr uint64_t kSectorsPerChunk = 64;
+// The bytes of a volume that one table sector and one chunk describe.
+inline constexpr uint64_t kSectorCoverageBytes = kBlocksPerSector * kBlockBytes;
+inline constexpr uint64_t kChunkBytes = kSectorsPerChunk * kSectorCoverageBytes;
+
+enum class BlockState : uint8_t { kAbsent = 0, kZeros = 1, kFirstSlot = 2, kSecondSlot = 3 };
+
+constexpr bool has_data(BlockState state) { return state >= BlockState::kFirstSlot; }
+
+// A disk sector, so that it is written atomically.
+struct TableSector {
+  uint32_t checksum = 0;
+  uint16_t version = kFormatVersion;
+  std::array<uint8_t, 186> reserved{};
+  std::array<BlockState, kBlocksPerSector> states{};
+  std::array<uint32_t, kBlocksPerSector> block_checksums{};
+};
+static_assert(sizeof(TableSector) == 512);
+
+struct ChunkDescriptor {
+  // The chunk number of a chunk that is all zeros and has no storage.
+  static constexpr uint32_t kZeroChunk = UINT32_MAX;
+
+  VolumeId volume_id = 0;
+  uint32_t chunk_number = 0;  // Locates the chunk in the table file and the data files.
+  uint64_t offset = 0;
+};
+
+// Changes stay in memory until `commit`. The find methods and `read_sector` are thread-safe; the caller serializes the
+// others. A `read_sector` that races with `commit` can fail its checksum.
+class BlockTable {
+ public:
+  struct ModifiedSector {
+    TableSector current;
+    std::array<BlockState, kBlocksPerSector> committed_states{};
+  };
+
+  explicit BlockTable(const Directory& directory) : directory_(directory), file_(directory, "table") {}
+
+  Status create();
+  Status load();
+
+  // Returns the first chunk that ends after `offset` in `volume_id`, or else the first chunk of a higher volume.
+  std::optional<ChunkDescriptor> find_next_chunk(VolumeId volume_id, uint64_t offset) const;
+  std::optional<uint32_t> find_chunk_number(VolumeId volume_id, uint64_t offset) const;
+  // `sector_number` is chunk_number * kSectorsPerChunk plus the sector's index in its chunk.
+  Result<TableSector> read_sector(uint64_t sector_number) const;
+
+  uint32_t get_allocated_chunk_count() const { return allocated_chunk_count_; }
+  // Returns the number of the chunk that contains `offset`, allocating it if it has no storage.
+  uint32_t allocate_chunk(VolumeId volume_id, uint64_t offset);
+  // The chunk must have no storage.
+  void add_zero_chunk(VolumeId volume_id, uint64_t offset);
+  Result<ModifiedSector> read_for_update(uint64_t sector_number) const;
+  void update_sector(uint64_t sector_number, const ModifiedSector& sector);
+  const std::map<uint64_t, ModifiedSector>& get_modified_sectors() const { return modified_sectors_; }
+  Status commit();
+  // Rewrites the chunk directory if its file is damaged. There must be no uncommitted change.
+  Status scrub_directory();
+
+ private:
+  Status write_modified_sectors();
+  Status write_directory();
+
+  const Directory directory_;
+  const CachedFile file_;
+  uint32_t allocated_chunk_count_ = 0;
+  bool is_directory_modified_ = false;
+
+  mutable std::mutex mutex_;  // Held to change the maps, and by the thread-safe methods to read them.
+  std::map<std::pair<VolumeId, uint64_t>, uint32_t> chunk_numbers_;
+  std::map<uint64_t, ModifiedSector> modified_sectors_;
+};
+
+}  // namespace tidemark::journal

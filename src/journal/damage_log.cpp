@@ -1,0 +1,108 @@
+#include "journal/damage_log.h"
+
+#include "base/checksum.h"
+
+namespace tidemark::journal {
+namespace {
+
+// With more damage than this, a rebuild is faster than repairs.
+constexpr size_t kMaximumDamageCount = 256;
+
+}  // namespace
+
+void DamageLog::record_block_damage(VolumeId volume_id, Extent extent) {
+  add_damage({.blocks = VolumeExtent{volume_id, extent}});
+}
+
+void DamageLog::record_log_damage(const Segment& segment, uint64_t file_offset, std::optional<VolumeExtent> record) {
+  const Result<std::vector<LogSpan>> spans = load_spans_or_record_damage(segment, *this);
+  if (!spans) return;
+  const auto span = std::ranges::upper_bound(*spans, file_offset, {}, &LogSpan::end_offset);
+  TIDEMARK_CHECK(span != spans->begin() && span != spans->end(), "file_offset={}", file_offset);
+  const LogSpan& previous = *std::prev(span);
+  if (record) record->extent = round_outwards(record->extent, kBlockBytes);
+  add_damage({.span = DamagedSpan{segment.descriptor.id, make_extent(previous.end_offset, span->end_offset),
+                                  previous.last_position, span->last_position},
+              .blocks = record});
+}
+
+void DamageLog::record_unrepairable_damage(std::string reason) {
+  add_damage({.unrepairable_reason = std::move(reason)});
+}
+
+void DamageLog::add_damage(Damage damage) {
+  const std::scoped_lock lock(mutex_);
+  if (!damages_.empty() && !damages_.front().unrepairable_reason.empty()) return;
+  if (damage.unrepairable_reason.empty()) {
+    const auto is_same = [&](const Damage& other) {
+      return other.span == damage.span && other.blocks == damage.blocks;
+    };
+    if (std::ranges::any_of(damages_, is_same)) return;
+    if (damages_.size() == kMaximumDamageCount) {
+      damage = {.unrepairable_reason = fmt::format("more than damage_count={} extents", kMaximumDamageCount)};
+    }
+  }
+  if (!damage.unrepairable_reason.empty()) damages_.clear();
+  damage.id = next_damage_id_++;
+  damages_.push_back(std::move(damage));
+}
+
+std::optional<Damage> DamageLog::get_oldest_damage() const {
+  const std::scoped_lock lock(mutex_);
+  return damages_.empty() ? std::nullopt : std::optional(damages_.front());
+}
+
+void DamageLog::remove_damage(uint64_t damage_id) {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(damages_, [&](const Damage& damage) { return damage.id == damage_id; });
+}
+
+void DamageLog::retain_segments(uint32_t first_segment_id, uint32_t end_segment_id) {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(damages_, [&](const Damage& damage) {
+    return damage.span && (damage.span->segment_id < first_segment_id || damage.span->segment_id >= end_segment_id);
+  });
+}
+
+void DamageLog::record_run_damage(uint64_t run_id) {
+  const std::scoped_lock lock(mutex_);
+  damaged_run_ids_.insert(run_id);
+}
+
+bool DamageLog::is_run_damaged(uint64_t run_id) const {
+  const std::scoped_lock lock(mutex_);
+  return damaged_run_ids_.contains(run_id);
+}
+
+void DamageLog::remove_run_damage(uint64_t run_id) {
+  const std::scoped_lock lock(mutex_);
+  damaged_run_ids_.erase(run_id);
+}
+
+Result<std::vector<LogSpan>> load_spans_or_record_damage(const Segment& segment, DamageLog& damage_log) {
+  auto spans = load_spans(segment);
+  if (has_error_code(spans, ErrorCode::kCorruption)) damage_log.record_unrepairable_damage(spans.error().message);
+  return spans;
+}
+
+Result<Frame> read_frame_or_record_damage(FrameScanner& scanner, const Segment& segment, DamageLog& damage_log) {
+  Result<Frame> frame = scanner.read_frame();
+  if (has_error_code(frame, ErrorCode::kCorruption)) {
+    damage_log.record_log_damage(segment, scanner.get_offset(), std::nullopt);
+  }
+  return frame;
+}
+
+Status verify_frame_data(const Frame& frame, const Segment& segment, DamageLog& damage_log) {
+  Status status = frame.batch.verify_stored_bytes();
+  if (status) return {};
+  for (const Record& record : frame.batch.list_records()) {
+    if (compute_crc32c(record.stored_bytes) == record.header.stored_checksum) continue;
+    damage_log.record_log_damage(segment, frame.offset,
+                                 VolumeExtent{record.header.volume_id, record.header.get_extent()});
+  }
+  status.error().message += " in path=" + segment.file->get_path();
+  return status;
+}
+
+}  // namespace tidemark::journal

@@ -1,0 +1,70 @@
+// The checksum mismatches that a journal has found and not yet repaired. It is not stored: scrubbing finds them again.
+#pragma once
+
+#include <deque>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "journal/segment.h"
+
+namespace tidemark::journal {
+
+struct VolumeExtent {
+  bool operator==(const VolumeExtent&) const = default;
+
+  VolumeId volume_id = 0;
+  Extent extent;
+};
+
+// The batches of one span, (after, last].
+struct DamagedSpan {
+  bool operator==(const DamagedSpan&) const = default;
+
+  uint32_t segment_id = 0;
+  Extent file_extent;
+  StreamPosition after;
+  StreamPosition last;
+};
+
+// Damage that needs another copy.
+struct Damage {
+  uint64_t id = 0;
+  std::optional<DamagedSpan> span;
+  std::optional<VolumeExtent> blocks;  // Of a block store, or written by a damaged record in `span`.
+  std::string unrepairable_reason;
+};
+
+// Thread-safe.
+class DamageLog {
+ public:
+  void record_block_damage(VolumeId volume_id, Extent extent);
+  // May read the segment's footer. `record` is the extent of the damaged record, if its header is intact.
+  void record_log_damage(const Segment& segment, uint64_t file_offset, std::optional<VolumeExtent> record);
+  void record_unrepairable_damage(std::string reason);
+  std::optional<Damage> get_oldest_damage() const;
+  void remove_damage(uint64_t damage_id);
+  // Removes the damage of segments outside [first_segment_id, end_segment_id).
+  void retain_segments(uint32_t first_segment_id, uint32_t end_segment_id);
+
+  // A damaged index run is rebuilt from the log.
+  void record_run_damage(uint64_t run_id);
+  bool is_run_damaged(uint64_t run_id) const;
+  void remove_run_damage(uint64_t run_id);
+
+ private:
+  void add_damage(Damage damage);
+
+  mutable std::mutex mutex_;
+  std::deque<Damage> damages_;
+  uint64_t next_damage_id_ = 1;
+  std::set<uint64_t> damaged_run_ids_;
+};
+
+Result<std::vector<LogSpan>> load_spans_or_record_damage(const Segment& segment, DamageLog& damage_log);
+Result<Frame> read_frame_or_record_damage(FrameScanner& scanner, const Segment& segment, DamageLog& damage_log);
+// Verifies the stored bytes of every record, and records damage.
+Status verify_frame_data(const Frame& frame, const Segment& segment, DamageLog& damage_log);
+
+}  // namespace tidemark::journal

@@ -1,0 +1,43 @@
+#include "journal/index_entry.h"
+
+#include "journal/format.h"
+
+namespace tidemark::journal {
+
+bool IndexScan::add_matches(std::span<const IndexEntry> sorted_entries) {
+  for (const IndexEntry& entry : sorted_entries) {
+    const IndexKey& key = entry.key;
+    if (key.volume_id < volume_id) continue;
+    if (key.volume_id > volume_id || key.offset >= range.get_end()) return false;
+    if (key.offset + key.length <= range.offset || key.gsn <= after || key.gsn > at) continue;
+    if (!matches.empty() && matches.back().key.has_same_extent(key)) {
+      matches.back() = entry;
+    } else if (matches.size() >= maximum_count && round_down(key.offset, kBlockBytes) > range.offset) {
+      range = make_extent(range.offset, round_down(key.offset, kBlockBytes));
+      return false;
+    } else {
+      matches.push_back(entry);
+    }
+  }
+  return true;
+}
+
+MemoryRun::MemoryRun(std::vector<IndexEntry> entries) : entries_(std::move(entries)) {
+  std::sort(entries_.begin(), entries_.end());
+  for (const IndexEntry& entry : entries_) maximum_length_ = std::max(maximum_length_, entry.key.length);
+}
+
+MemoryRun::MemoryRun(const MemoryRun& older, const MemoryRun& newer)
+    : maximum_length_(std::max(older.maximum_length_, newer.maximum_length_)) {
+  entries_.reserve(older.entries_.size() + newer.entries_.size());
+  std::merge(older.entries_.begin(), older.entries_.end(), newer.entries_.begin(), newer.entries_.end(),
+             std::back_inserter(entries_));
+}
+
+void MemoryRun::scan(IndexScan& scan) const {
+  const uint64_t lowest_offset = scan.range.offset - std::min<uint64_t>(scan.range.offset, maximum_length_);
+  const IndexEntry lowest{.key = {.volume_id = scan.volume_id, .offset = lowest_offset}};
+  scan.add_matches({std::lower_bound(entries_.begin(), entries_.end(), lowest), entries_.end()});
+}
+
+}  // namespace tidemark::journal

@@ -1,0 +1,70 @@
+// Index entries, the scan that selects them, and the in-memory run that holds the newest ones.
+#pragma once
+
+#include <span>
+#include <tuple>
+#include <vector>
+
+#include "journal/extent_set.h"
+#include "protocol/batch.h"
+
+namespace tidemark::journal {
+
+// Entries are sorted by this key, so the versions of one extent are adjacent and ascending.
+struct IndexKey {
+  Extent get_extent() const { return {offset, length}; }
+  bool has_same_extent(const IndexKey& other) const {
+    return offset == other.offset && length == other.length && volume_id == other.volume_id;
+  }
+  bool operator<(const IndexKey& other) const {
+    return std::tie(volume_id, offset, length, gsn) < std::tie(other.volume_id, other.offset, other.length, other.gsn);
+  }
+
+  VolumeId volume_id = 0;
+  uint32_t length = 0;
+  uint64_t offset = 0;
+  Gsn gsn;
+};
+
+// A data or zeros record. It has all that is needed to read and verify the record's data.
+struct IndexEntry {
+  bool is_zeros() const { return stored_length == 0; }
+  bool operator<(const IndexEntry& other) const { return key < other.key; }
+
+  IndexKey key;
+  uint32_t segment_id = 0;
+  uint32_t segment_offset = 0;  // Of the stored bytes.
+  uint32_t stored_length : 24 = 0;
+  Codec codec : 8 = Codec::kNone;
+  uint32_t data_checksum = 0;
+};
+static_assert(sizeof(IndexEntry) == 48);
+
+// Collects, from one run, the newest version in (after, at] of each extent that overlaps `range`.
+struct IndexScan {
+  // Adds the matches among `sorted_entries`. Returns false if no later entry can match.
+  bool add_matches(std::span<const IndexEntry> sorted_entries);
+
+  VolumeId volume_id = 0;
+  Extent range;  // Shortened to a block boundary once there are `maximum_count` matches.
+  Gsn after;
+  Gsn at;
+  size_t maximum_count = SIZE_MAX;
+  std::vector<IndexEntry> matches;
+};
+
+// Immutable sorted entries.
+class MemoryRun {
+ public:
+  explicit MemoryRun(std::vector<IndexEntry> entries);
+  MemoryRun(const MemoryRun& older, const MemoryRun& newer);
+
+  const std::vector<IndexEntry>& get_entries() const { return entries_; }
+  void scan(IndexScan& scan) const;
+
+ private:
+  std::vector<IndexEntry> entries_;
+  uint32_t maximum_length_ = 0;
+};
+
+}  // namespace tidemark::journal

@@ -1,0 +1,149 @@
+#include "journal/journal_state.h"
+
+#include "journal/log_writer.h"
+#include "protocol/stream_summary.h"
+
+namespace tidemark::journal {
+
+std::string format_pin_name(Gsn pin) { return fmt::format("pin-{}", pin); }
+
+Status begin_initialization(const Directory& directory) {
+  FileSystem& file_system = directory.file_system;
+  RETURN_IF_ERROR(file_system.create_directories(directory.path));
+  RETURN_IF_ERROR(file_system.open_file(directory.get_path(kIncompleteMarkerName), OpenMode::kCreateIfMissing));
+  RETURN_IF_ERROR(directory.sync());
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system.list_directory(directory.path));
+  for (const std::string& name : names) {
+    if (name != kIncompleteMarkerName) RETURN_IF_ERROR(file_system.remove_path(directory.get_path(name)));
+  }
+  return directory.sync();
+}
+
+Status finish_initialization(const Directory& directory, const pb::JournalManifest& manifest,
+                             const pb::StreamSummary& summary) {
+  RETURN_IF_ERROR(create_segment(directory, manifest.first_tail_segment_id(), summary, std::nullopt));
+  RETURN_IF_ERROR(write_metadata_file(directory.file_system, directory.get_path(kManifestName), manifest));
+  RETURN_IF_ERROR(directory.file_system.remove_path(directory.get_path(kIncompleteMarkerName)));
+  return directory.sync();
+}
+
+Status JournalState::load() {
+  pb::JournalManifest manifest;
+  RETURN_IF_ERROR(read_metadata_file(directory_.file_system, directory_.get_path(kManifestName), manifest));
+  // A killed process may have left a rename that is not durable.
+  RETURN_IF_ERROR(directory_.sync());
+  ASSIGN_OR_RETURN(Layout layout, decode_layout(manifest));
+  ASSIGN_OR_RETURN(auto replica, BlockStore::open(directory_.get_subdirectory(kReplicaName), make_damage_handler()));
+  RETURN_IF_ERROR(reconcile_directory(layout));
+  update_view([&](View& view, pb::StreamSummary&) {
+    view = {.layout = std::make_shared<Layout>(std::move(layout)), .replica = replica, .damage_log = damage_log_};
+  });
+  return {};
+}
+
+Result<Layout> JournalState::decode_layout(const pb::JournalManifest& manifest) const {
+  Layout layout{.applied_gsn = from_proto(manifest.applied_gsn()),
+                .floor_gsn = from_proto(manifest.floor_gsn()),
+                .first_tail_segment_id = static_cast<uint32_t>(manifest.first_tail_segment_id()),
+                .applying_segment_count = manifest.applying_segment_count(),
+                .reverts = decode_array<Revert>(manifest.reverts()),
+                .inherited_reverts = decode_array<Revert>(manifest.inherited_reverts()),
+                .patches = decode_array<Patch>(manifest.patches()),
+                .volume_ids = {manifest.volume_ids().begin(), manifest.volume_ids().end()}};
+  for (const SegmentDescriptor& descriptor : decode_array<SegmentDescriptor>(manifest.segments())) {
+    layout.segments.push_back(std::make_shared<Segment>(Segment::open(directory_, descriptor)));
+  }
+  for (const RunDescriptor& descriptor : decode_array<RunDescriptor>(manifest.runs())) {
+    layout.runs.push_back(IndexRun::open(directory_, descriptor));
+  }
+  for (const Gsn pin : decode_array<Gsn>(manifest.pins())) {
+    ASSIGN_OR_RETURN(layout.pins[pin],
+                     BlockStore::open(directory_.get_subdirectory(format_pin_name(pin)), make_damage_handler()));
+  }
+  return layout;
+}
+
+Status JournalState::reconcile_directory(const Layout& layout) const {
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, directory_.file_system.list_directory(directory_.path));
+  std::set<std::string> unreferenced(names.begin(), names.end());
+  for (const auto& segment : layout.segments) {
+    if (unreferenced.erase(format_numbered_name(kSegmentPrefix, segment->descriptor.id)) == 0) {
+      return make_error(ErrorCode::kCorruption, "path={} is missing", segment->file->get_path());
+    }
+  }
+  for (const IndexRun& run : layout.runs) {
+    if (unreferenced.erase(format_numbered_name(kRunPrefix, run.descriptor.id)) == 0) {
+      damage_log_->record_run_damage(run.descriptor.id);
+    }
+  }
+  for (const auto& [pin, store] : layout.pins) unreferenced.erase(format_pin_name(pin));
+  for (const std::string& name : unreferenced) {
+    const std::optional<uint64_t> segment_id = parse_numbered_name(kSegmentPrefix, name);
+    const bool is_obsolete = segment_id ? *segment_id < layout.first_tail_segment_id
+                                        : name.starts_with(kRunPrefix) || name.starts_with("pin-") ||
+                                              name.starts_with(kSparePrefix) || name.ends_with(".tmp");
+    if (is_obsolete) RETURN_IF_ERROR(directory_.file_system.remove_path(directory_.get_path(name)));
+  }
+  return directory_.sync();
+}
+
+BlockStore::DamageHandler JournalState::make_damage_handler() const {
+  return [damage_log = damage_log_](VolumeId volume_id, Extent extent) {
+    damage_log->record_block_damage(volume_id, extent);
+  };
+}
+
+Result<std::shared_ptr<BlockStore>> JournalState::create_pin_store(Gsn pin) const {
+  const Directory store_directory = directory_.get_subdirectory(format_pin_name(pin));
+  RETURN_IF_ERROR(directory_.file_system.remove_path(store_directory.path));
+  return BlockStore::create(store_directory, make_damage_handler());
+}
+
+std::shared_ptr<const View> JournalState::get_view() const {
+  const std::scoped_lock lock(mutex_);
+  return view_;
+}
+
+JournalState::ReadGuard JournalState::acquire_view() const {
+  const std::scoped_lock lock(mutex_);
+  return {view_, reader_generation_};
+}
+
+pb::StreamSummary JournalState::get_summary() const {
+  const std::scoped_lock lock(mutex_);
+  return summary_;
+}
+
+void JournalState::update_view(const std::function<void(View&, pb::StreamSummary&)>& update) {
+  std::shared_ptr<const View> previous_view;  // Destroyed after the mutex is released, since that may close files.
+  const std::scoped_lock lock(mutex_);
+  auto view = std::make_shared<View>(*view_);
+  update(*view, summary_);
+  trim_summary(summary_, view->layout->floor_gsn);
+  previous_view = std::exchange(view_, std::move(view));
+}
+
+Status JournalState::commit_layout(Layout layout, const std::function<void(View&)>& update) {
+  RETURN_IF_ERROR(write_metadata_file(directory_.file_system, directory_.get_path(kManifestName), layout.encode()));
+  const auto shared_layout = std::make_shared<const Layout>(std::move(layout));
+  update_view([&](View& view, pb::StreamSummary&) {
+    view.layout = shared_layout;
+    std::erase_if(view.tail,
+                  [&](const auto& segment) { return segment->descriptor.id < shared_layout->first_tail_segment_id; });
+    if (update) update(view);
+  });
+  return {};
+}
+
+void JournalState::wait_for_readers() {
+  auto generation = std::make_shared<ReaderGeneration>();
+  {
+    const std::scoped_lock lock(mutex_);
+    generation.swap(reader_generation_);
+  }
+  const std::future<void> ended = generation->ended.get_future();
+  generation.reset();
+  ended.wait();
+}
+
+}  // namespace tidemark::journal

@@ -1,0 +1,121 @@
+#include "journal/log_queries.h"
+
+namespace tidemark::journal {
+namespace {
+
+constexpr uint32_t kMaximumListedWrites = 100'000;
+
+// Calls `visit(segment, frame)` for the frames of the spans that satisfy `is_relevant`, from segment `first_index` on,
+// until it returns false. A segment is skipped if its total span does not satisfy `is_relevant`.
+template <typename Predicate, typename Visitor>
+Status visit_frames(const View& view, size_t first_index, Predicate is_relevant, Visitor visit) {
+  for (size_t segment_index = first_index; segment_index < view.get_segment_count(); ++segment_index) {
+    const Segment& segment = view.get_segment(segment_index);
+    if (segment.is_empty() || !is_relevant(segment.descriptor.total)) continue;
+    ASSIGN_OR_RETURN(const std::vector<LogSpan> spans, load_spans_or_record_damage(segment, *view.damage_log));
+    for (size_t index = 1; index < spans.size(); ++index) {
+      if (!is_relevant(spans[index])) continue;
+      for (FrameScanner scanner(segment, spans[index - 1].end_offset, spans[index].end_offset); !scanner.has_ended();) {
+        ASSIGN_OR_RETURN(const Frame frame, read_frame_or_record_damage(scanner, segment, *view.damage_log));
+        ASSIGN_OR_RETURN(const bool continues, visit(segment, frame));
+        if (!continues) return {};
+      }
+    }
+  }
+  return {};
+}
+
+void store_last_label(const LogSpan& span, pb::FindLabel::Reply& reply) {
+  if (span.has_labels()) *reply.mutable_preceding() = to_proto(Point{span.last_gsn, to_wall_time(span.last_time_us)});
+}
+
+}  // namespace
+
+Result<std::vector<Batch>> read_batches(const View& view, StreamPosition after, size_t maximum_bytes) {
+  const StreamPosition trimmed_position = view.get_segment(0).descriptor.start.last_position;
+  if (after < trimmed_position) {
+    return make_error(ErrorCode::kTrimmed, "position={} precedes last_trimmed_position={}", after, trimmed_position);
+  }
+  const auto has_later_batch = [&](const LogSpan& span) { return span.last_position > after; };
+  std::vector<Batch> batches;
+  size_t total_bytes = 0;
+  RETURN_IF_ERROR(visit_frames(view, view.find_segment(has_later_batch), has_later_batch,
+                               [&](const Segment& segment, const Frame& frame) -> Result<bool> {
+                                 if (frame.batch.get_header().get_position() <= after) return true;
+                                 total_bytes += frame.batch.get_bytes().size();
+                                 if (!batches.empty() && total_bytes > maximum_bytes) return false;
+                                 RETURN_IF_ERROR(verify_frame_data(frame, segment, *view.damage_log));
+                                 batches.push_back(frame.batch);
+                                 return total_bytes < maximum_bytes;
+                               }));
+  return batches;
+}
+
+Result<pb::ListWrites::Reply> list_writes(const View& view, const pb::ListWrites& request) {
+  const Gsn after = from_proto(request.after());
+  const Gsn last = from_proto(request.last());
+  const uint32_t limit = request.limit() == 0 ? kMaximumListedWrites : std::min(request.limit(), kMaximumListedWrites);
+  pb::ListWrites::Reply reply;
+  const auto add_writes = [&](const Segment&, const Frame& frame) -> Result<bool> {
+    for (uint32_t index = 0; index < frame.batch.get_header().record_count; ++index) {
+      const RecordHeader record = frame.batch.get_record_header(index);
+      const Gsn gsn{frame.batch.get_header().term, record.index};
+      if (gsn > last) return false;
+      if (gsn <= after || record.type == RecordType::kRevert || (record.flags & kResyncFlag) != 0) continue;
+      if (!reply.writes().empty() && from_proto(reply.writes().rbegin()->point().gsn()) == gsn) {
+        pb::Extent& extent = *reply.mutable_writes()->rbegin()->mutable_extent();
+        extent.set_length(extent.length() + record.length);
+        continue;
+      }
+      if (static_cast<uint32_t>(reply.writes_size()) == limit) return false;
+      pb::Write& write = *reply.add_writes();
+      *write.mutable_point() = to_proto(Point{gsn, to_wall_time(record.time_us)});
+      write.set_volume_id(record.volume_id);
+      *write.mutable_extent() = to_proto(record.get_extent());
+    }
+    return static_cast<uint32_t>(reply.writes_size()) < limit;
+  };
+  RETURN_IF_ERROR(visit_frames(
+      view, view.find_segment([&](const LogSpan& span) { return span.last_gsn > after; }),
+      [&](const LogSpan& span) { return span.record_count != 0 && span.last_gsn > after; }, add_writes));
+  return reply;
+}
+
+Result<pb::FindLabel::Reply> find_label(const View& view, const pb::FindLabel& request) {
+  const auto exceeds_key = [&](Gsn gsn, int64_t time_us) {
+    return request.has_gsn() ? gsn > from_proto(request.gsn()) : time_us > request.time_us();
+  };
+  const auto has_following = [&](const LogSpan& span) {
+    return span.has_labels() && exceeds_key(span.last_gsn, span.maximum_time_us);
+  };
+  pb::FindLabel::Reply reply;
+  size_t segment_index = 0;
+  LogSpan preceding_span;
+  for (; segment_index < view.get_segment_count(); ++segment_index) {
+    const LogSpan& total = view.get_segment(segment_index).descriptor.total;
+    if (has_following(total)) break;
+    if (total.has_labels()) preceding_span = total;
+  }
+  store_last_label(preceding_span, reply);
+  if (segment_index == view.get_segment_count()) return reply;
+
+  const Segment& segment = view.get_segment(segment_index);
+  ASSIGN_OR_RETURN(const std::vector<LogSpan> spans, load_spans_or_record_damage(segment, *view.damage_log));
+  size_t index = 1;
+  for (; !has_following(spans.at(index)); ++index) store_last_label(spans[index], reply);
+  Gsn highest_gsn = spans[index - 1].last_gsn;
+  FrameScanner scanner(segment, spans[index - 1].end_offset, spans[index].end_offset);
+  while (true) {
+    ASSIGN_OR_RETURN(const Frame frame, read_frame_or_record_damage(scanner, segment, *view.damage_log));
+    for (const Point& label : list_labels(frame.batch, highest_gsn)) {
+      if (exceeds_key(label.gsn, to_microseconds(label.time))) {
+        *reply.mutable_following() = to_proto(label);
+        return reply;
+      }
+      *reply.mutable_preceding() = to_proto(label);
+      highest_gsn = label.gsn;
+    }
+  }
+}
+
+}  // namespace tidemark::journal

@@ -1,0 +1,337 @@
+#include "journal/log_writer.h"
+
+#include "protocol/stream_summary.h"
+
+namespace tidemark::journal {
+namespace {
+
+constexpr uint64_t kMaximumSegmentBytes = 256 * kMebibyte;
+// Bounds the memory of a segment's index entries when its records are tiny.
+constexpr uint64_t kMaximumSegmentRecords = 128 * 1024;
+// Bounds one write and sync, and so the amount by which a segment exceeds its size.
+constexpr uint64_t kMaximumCommitBytes = 64 * kMebibyte;
+constexpr size_t kMaximumSpareCount = 8;
+constexpr size_t kLiveSegmentsPerSpare = 8;
+constexpr StreamPosition kLastPosition{UINT64_MAX, UINT64_MAX};
+
+struct ReplayedSegment {
+  WritableSegment writable;
+  pb::StreamSummary summary;  // After the last batch.
+};
+
+// Reads the segment's valid batches up to position `last`. Damaged data below the durable end is kept and recorded.
+Result<ReplayedSegment> replay_segment(const Directory& directory, uint32_t segment_id, StreamPosition last,
+                                       DamageLog& damage_log) {
+  Segment segment = Segment::open(directory, {.id = segment_id});
+  ASSIGN_OR_RETURN(auto file, segment.file->open());
+  ASSIGN_OR_RETURN(const FileAttributes attributes, file->get_attributes());
+  ASSIGN_OR_RETURN(SegmentPrologue prologue, read_segment_prologue(*segment.file, segment_id));
+  segment.descriptor = describe_empty_segment(segment_id, prologue);
+
+  std::vector<IndexEntry> entries;
+  std::vector<Frame> damaged_frames;
+  FrameScanner scanner(segment, segment.descriptor.start.end_offset, attributes.size_bytes);
+  while (segment.descriptor.total.last_position < last) {
+    const bool is_durable = scanner.get_offset() < prologue.header.durable_end_offset;
+    const Result<Frame> frame = scanner.read_frame();
+    if (!is_durable && has_error_code(frame, ErrorCode::kCorruption)) break;
+    RETURN_IF_ERROR(frame);
+    if (frame->batch.get_header().get_position() > last) break;
+    if (!frame->batch.verify_stored_bytes()) {
+      if (!is_durable) break;
+      damaged_frames.push_back(*frame);
+    }
+    if (const Status status = validate_next_batch(prologue.summary, frame->batch); !status) {
+      return make_error(ErrorCode::kCorruption, "path={}: {}", segment.file->get_path(), status.error().message);
+    }
+    apply_batch(prologue.summary, frame->batch);
+    segment.add_frame(*frame, entries);
+  }
+  segment.add_entries(std::move(entries));
+  for (const Frame& frame : damaged_frames) std::ignore = verify_frame_data(frame, segment, damage_log);
+  return ReplayedSegment{{std::move(segment), prologue.header, std::move(file)}, std::move(prologue.summary)};
+}
+
+// After a failed sync, the page cache can hold bytes that no later sync writes unless they are written again.
+Status rewrite_unconfirmed_frames(const WritableSegment& writable) {
+  const Extent unconfirmed =
+      make_extent(writable.header.durable_end_offset, writable.segment.descriptor.total.end_offset);
+  for (const Extent part : split_extent(unconfirmed, kMebibyte)) {
+    const Buffer bytes = Buffer::allocate(part.length);
+    RETURN_IF_ERROR(writable.file->read(part.offset, bytes.get_span()));
+    RETURN_IF_ERROR(writable.file->write(part.offset, bytes.get_span()));
+  }
+  return unconfirmed.length == 0 ? Status() : writable.file->sync();
+}
+
+Status clear_successor_flag(const Segment& segment) {
+  ASSIGN_OR_RETURN(SegmentPrologue prologue, read_segment_prologue(*segment.file, segment.descriptor.id));
+  prologue.header.has_successor = 0;
+  ASSIGN_OR_RETURN(const auto file, segment.file->open());
+  RETURN_IF_ERROR(write_segment_header(*file, segment.descriptor.id, prologue.header));
+  return file->sync();
+}
+
+// Returns `layout` with `segment` and its successors no longer indexed.
+Layout unindex_suffix(Layout layout, const SegmentDescriptor& segment) {
+  const Gsn last_gsn = segment.start.last_gsn;
+  layout.first_tail_segment_id = std::min(layout.first_tail_segment_id, segment.id);
+  std::erase_if(layout.segments, [&](const auto& indexed) { return indexed->descriptor.id >= segment.id; });
+  std::erase_if(layout.reverts, [&](const Revert& revert) { return revert.gsn > last_gsn; });
+  std::erase_if(layout.runs, [&](const IndexRun& run) { return run.descriptor.after_gsn >= last_gsn; });
+  for (IndexRun& run : layout.runs) run.descriptor.last_gsn = std::min(run.descriptor.last_gsn, last_gsn);
+  return layout;
+}
+
+}  // namespace
+
+Result<WritableSegment> create_segment(const Directory& directory, uint32_t segment_id,
+                                       const pb::StreamSummary& summary, const std::optional<std::string>& spare_path) {
+  const std::string temporary_path = spare_path.value_or(directory.get_path("segment.tmp"));
+  ASSIGN_OR_RETURN(auto file, directory.file_system.open_file(temporary_path,
+                                                              spare_path ? OpenMode::kExisting : OpenMode::kTruncate));
+  const Buffer summary_bytes = encode_message(summary);
+  const SegmentHeader header{.summary_bytes = static_cast<uint32_t>(summary_bytes.size()),
+                             .durable_end_offset = kSummaryOffset + summary_bytes.size()};
+  RETURN_IF_ERROR(write_segment_header(*file, segment_id, header));
+  RETURN_IF_ERROR(file->write(kSummaryOffset, summary_bytes.get_span()));
+  RETURN_IF_ERROR(file->sync());
+  Segment segment = Segment::open(directory, describe_empty_segment(segment_id, {header, summary}));
+  RETURN_IF_ERROR(directory.file_system.rename_path(temporary_path, segment.file->get_path()));
+  RETURN_IF_ERROR(directory.sync());
+  return WritableSegment{std::move(segment), header, std::move(file)};
+}
+
+Status LogWriter::recover() {
+  const std::scoped_lock lock(mutex_);
+  const Directory& directory = state_.get_directory();
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, directory.file_system.list_directory(directory.path));
+  const std::shared_ptr<const Layout> layout = state_.get_view()->layout;
+  SegmentList tail;
+  for (uint32_t segment_id = layout->first_tail_segment_id;; ++segment_id) {
+    ASSIGN_OR_RETURN(ReplayedSegment replayed,
+                     replay_segment(directory, segment_id, kLastPosition, state_.get_damage_log()));
+    const SegmentList& predecessors = tail.empty() ? layout->segments : tail;
+    const Segment& segment = replayed.writable.segment;
+    if (!predecessors.empty() &&
+        predecessors.back()->descriptor.total.last_position != segment.descriptor.start.last_position) {
+      return make_error(ErrorCode::kCorruption, "the batches up to position={} are missing before path={}",
+                        segment.descriptor.start.last_position, segment.file->get_path());
+    }
+    tail.push_back(std::make_shared<Segment>(segment));
+    active_ = std::move(replayed.writable);
+    summary_ = std::move(replayed.summary);
+    const bool has_next_file = std::ranges::binary_search(names, format_numbered_name(kSegmentPrefix, segment_id + 1));
+    if (!has_next_file && active_.header.has_successor == 0) break;
+  }
+  RETURN_IF_ERROR(rewrite_unconfirmed_frames(active_));
+  RETURN_IF_ERROR(reset_segment_end(active_));
+  state_.update_view([&](View& view, pb::StreamSummary& summary) {
+    view.tail = std::move(tail);
+    summary = summary_;
+  });
+  return {};
+}
+
+// The header shrinks before the file does, and the file loses any valid frames after a discarded one.
+Status LogWriter::reset_segment_end(WritableSegment& writable) const {
+  const SegmentDescriptor& descriptor = writable.segment.descriptor;
+  writable.header.has_successor = 0;
+  writable.header.durable_end_offset = descriptor.total.end_offset;
+  RETURN_IF_ERROR(write_segment_header(*writable.file, descriptor.id, writable.header));
+  RETURN_IF_ERROR(writable.file->sync());
+  RETURN_IF_ERROR(writable.file->resize(descriptor.total.end_offset));
+  return writable.file->sync();
+}
+
+Status LogWriter::append(std::span<const Batch> batches) {
+  const std::scoped_lock lock(mutex_);
+  RETURN_IF_ERROR(write_status_);
+  while (!batches.empty()) {
+    const LogSpan& total = active_.segment.descriptor.total;
+    if (!active_.segment.is_empty() &&
+        (total.end_offset >= segment_bytes_ || total.record_count >= kMaximumSegmentRecords)) {
+      RETURN_IF_ERROR(store_failure(seal_active_segment()));
+    }
+    const uint64_t limit_offset = std::min<uint64_t>(segment_bytes_, total.end_offset + kMaximumCommitBytes);
+    pb::StreamSummary summary = summary_;
+    size_t count = 0;
+    for (uint64_t offset = total.end_offset; count < batches.size() && (count == 0 || offset < limit_offset); ++count) {
+      RETURN_IF_ERROR(validate_next_batch(summary, batches[count]));
+      RETURN_IF_ERROR(check_reverts(batches[count]));
+      apply_batch(summary, batches[count]);
+      offset += sizeof(FrameHeader) + batches[count].get_bytes().size();
+    }
+    RETURN_IF_ERROR(store_failure(write_batches(batches.first(count), std::move(summary))));
+    batches = batches.subspan(count);
+  }
+  return {};
+}
+
+Status LogWriter::check_reverts(const Batch& batch) const {
+  for (uint32_t index = 0; index < batch.get_header().record_count; ++index) {
+    if (batch.get_record_header(index).type != RecordType::kRevert) continue;
+    RETURN_IF_ERROR(batch.verify_stored_bytes());
+    const Record record = batch.list_records()[index];
+    const Gsn gsn{batch.get_header().term, record.header.index};
+    const Gsn target = get_revert_target(record);
+    if (target >= gsn) return make_error(ErrorCode::kInvalidArgument, "revert gsn={} has later target={}", gsn, target);
+    const std::shared_ptr<const View> view = state_.get_view();
+    // A rebuild replays the log from applied_gsn, which a repair can leave below the floor.
+    if (gsn > view->layout->floor_gsn) RETURN_IF_ERROR(view->check_readable(target));
+  }
+  return {};
+}
+
+Status LogWriter::write_batches(std::span<const Batch> batches, pb::StreamSummary summary_after) {
+  Segment& segment = active_.segment;
+  const uint64_t begin_offset = segment.descriptor.total.end_offset;
+  std::vector<FrameHeader> frame_headers(batches.size());
+  std::vector<ByteSpan> sources;
+  std::vector<IndexEntry> entries;
+  for (size_t index = 0; index < batches.size(); ++index) {
+    const Frame frame{segment.descriptor.total.end_offset, batches[index]};
+    frame_headers[index] = make_frame_header(segment.descriptor.id, frame.offset, frame.batch);
+    sources.push_back(get_object_bytes(frame_headers[index]));
+    sources.push_back(batches[index].get_bytes().get_span());
+    segment.add_frame(frame, entries);
+  }
+  // Completing the last page keeps the kernel from reading the old content of a recycled file.
+  static constexpr std::array<uint8_t, kBlockBytes> kPadding{};
+  const uint64_t end_offset = segment.descriptor.total.end_offset;
+  sources.push_back(ByteSpan(kPadding).first(round_up(end_offset, kBlockBytes) - end_offset));
+  RETURN_IF_ERROR(active_.file->write_vector(begin_offset, sources));
+  RETURN_IF_ERROR(active_.file->sync());
+  active_.header.durable_end_offset = end_offset;
+  RETURN_IF_ERROR(write_segment_header(*active_.file, segment.descriptor.id, active_.header));
+
+  segment.add_entries(std::move(entries));
+  const auto published_segment = std::make_shared<const Segment>(segment);
+  summary_ = summary_after;
+  state_.update_view([&](View& view, pb::StreamSummary& summary) {
+    view.tail.back() = published_segment;
+    summary.Swap(&summary_after);
+  });
+  return {};
+}
+
+Status LogWriter::seal_active_segment() {
+  trim_summary(summary_, state_.get_view()->layout->floor_gsn);
+  const uint32_t segment_id = active_.segment.descriptor.id;
+  ASSIGN_OR_RETURN(WritableSegment next,
+                   create_segment(state_.get_directory(), segment_id + 1, summary_, take_spare_path()));
+  active_.header.has_successor = 1;
+  RETURN_IF_ERROR(write_segment_header(*active_.file, segment_id, active_.header));
+  active_ = std::move(next);
+  const auto published_segment = std::make_shared<const Segment>(active_.segment);
+  state_.update_view([&](View& view, pb::StreamSummary&) { view.tail.push_back(published_segment); });
+  return {};
+}
+
+Status LogWriter::seal_if_passed(Gsn trim_point) {
+  const auto is_passed = [&](const SegmentDescriptor& descriptor) {
+    return descriptor.total.has_labels() && trim_point > descriptor.start.last_gsn;
+  };
+  if (!is_passed(state_.get_view()->tail.back()->descriptor)) return {};
+  const std::scoped_lock lock(mutex_);
+  // Trimming continues after a failed append, since it may free the space that the append lacked.
+  if (!write_status_ || !is_passed(active_.segment.descriptor)) return {};
+  return store_failure(seal_active_segment());
+}
+
+Status LogWriter::truncate(StreamPosition last) {
+  const std::scoped_lock lock(mutex_);
+  RETURN_IF_ERROR(write_status_);
+  const std::shared_ptr<const View> view = state_.get_view();
+  const size_t index = view->find_segment([&](const LogSpan& total) { return total.last_position > last; });
+  if (index == view->get_segment_count()) return {};
+  const SegmentDescriptor& descriptor = view->get_segment(index).descriptor;
+  ASSIGN_OR_RETURN(ReplayedSegment kept,
+                   replay_segment(state_.get_directory(), descriptor.id, last, state_.get_damage_log()));
+  const Gsn highest_gsn = kept.writable.segment.descriptor.total.last_gsn;
+  if (last < descriptor.start.last_position || index < view->layout->applying_segment_count ||
+      highest_gsn < std::min(view->layout->floor_gsn, view->get_highest_gsn())) {
+    return make_error(ErrorCode::kTrimmed, "the batches after position={} reach below oldest_retained_gsn={}", last,
+                      view->layout->floor_gsn);
+  }
+  TIDEMARK_PROBE("journal_truncated");
+  return store_failure(discard_suffix(*view, std::move(kept.writable), std::move(kept.summary)));
+}
+
+// A crash at any step leaves a valid log that is at least as long as the truncated one.
+Status LogWriter::discard_suffix(const View& view, WritableSegment kept, pb::StreamSummary summary) {
+  const SegmentDescriptor descriptor = kept.segment.descriptor;
+  const Layout layout = unindex_suffix(*view.layout, descriptor);
+  RETURN_IF_ERROR(state_.commit_layout(layout, [&](View& truncated) {
+    std::erase_if(truncated.tail, [&](const auto& segment) { return segment->descriptor.id >= descriptor.id; });
+    truncated.tail.push_back(std::make_shared<Segment>(kept.segment));
+  }));
+  state_.update_view([&](View&, pb::StreamSummary& published_summary) { published_summary = summary; });
+  state_.wait_for_readers();
+  state_.get_damage_log().retain_segments(0, descriptor.id);
+
+  const Directory& directory = state_.get_directory();
+  for (uint32_t segment_id = active_.segment.descriptor.id; segment_id > descriptor.id; --segment_id) {
+    RETURN_IF_ERROR(clear_successor_flag(view.get_segment_by_id(segment_id - 1)));
+    RETURN_IF_ERROR(directory.file_system.remove_path(view.get_segment_by_id(segment_id).file->get_path()));
+    RETURN_IF_ERROR(directory.sync());
+  }
+  for (size_t index = layout.runs.size(); index < view.layout->runs.size(); ++index) {
+    state_.get_damage_log().remove_run_damage(view.layout->runs[index].descriptor.id);
+    RETURN_IF_ERROR(directory.file_system.remove_path(view.layout->runs[index].file->get_path()));
+  }
+  active_ = std::move(kept);
+  summary_ = std::move(summary);
+  return reset_segment_end(active_);
+}
+
+Status LogWriter::release_segments(const SegmentList& segments) {
+  const Directory& directory = state_.get_directory();
+  const size_t spare_limit =
+      std::min(kMaximumSpareCount, state_.get_view()->get_segment_count() / kLiveSegmentsPerSpare);
+  for (const auto& segment : segments) {
+    std::unique_lock lock(spares_mutex_);
+    const bool is_recycled = spare_paths_.size() < spare_limit;
+    lock.unlock();
+    if (!is_recycled) {
+      RETURN_IF_ERROR(directory.file_system.remove_path(segment->file->get_path()));
+      continue;
+    }
+    std::string spare_path = directory.get_path(format_numbered_name(kSparePrefix, segment->descriptor.id));
+    RETURN_IF_ERROR(directory.file_system.rename_path(segment->file->get_path(), spare_path));
+    lock.lock();
+    spare_paths_.push_back(std::move(spare_path));
+  }
+  return {};
+}
+
+std::optional<std::string> LogWriter::take_spare_path() {
+  const std::scoped_lock lock(spares_mutex_);
+  if (spare_paths_.empty()) return std::nullopt;
+  TIDEMARK_PROBE("journal_segment_recycled");
+  std::string path = std::move(spare_paths_.back());
+  spare_paths_.pop_back();
+  return path;
+}
+
+Result<pb::StreamSummary> LogWriter::read_start_summary(const Segment& segment) {
+  const std::scoped_lock lock(mutex_);  // An append rewrites the active segment's header.
+  ASSIGN_OR_RETURN(SegmentPrologue prologue, read_segment_prologue(*segment.file, segment.descriptor.id));
+  return std::move(prologue.summary);
+}
+
+void LogWriter::set_segment_bytes(uint64_t segment_bytes) {
+  segment_bytes_ = std::min(segment_bytes, kMaximumSegmentBytes);
+}
+
+void LogWriter::record_failure(const Error& error) {
+  const std::scoped_lock lock(mutex_);
+  if (write_status_) write_status_ = std::unexpected(error);
+}
+
+Status LogWriter::store_failure(Status status) {
+  if (!status) write_status_ = status;
+  return status;
+}
+
+}  // namespace tidemark::journal

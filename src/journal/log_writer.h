@@ -1,0 +1,68 @@
+// The writing end of the log: group commit, sealing, recovery of the tail, truncation and the recycling of files.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <span>
+
+#include "base/units.h"
+#include "journal/journal_state.h"
+
+namespace tidemark::journal {
+
+inline constexpr std::string_view kSparePrefix = "spare-";
+
+struct WritableSegment {
+  Segment segment;
+  SegmentHeader header;
+  std::shared_ptr<File> file;
+};
+
+// Atomically and durably creates an empty segment that continues `summary`, from the file at `spare_path` if given.
+Result<WritableSegment> create_segment(const Directory& directory, uint32_t segment_id,
+                                       const pb::StreamSummary& summary, const std::optional<std::string>& spare_path);
+
+// Thread-safe. After a failed write or sync, every method that writes fails.
+class LogWriter {
+ public:
+  explicit LogWriter(JournalState& state) : state_(state) {}
+
+  // Scans the segments that are not indexed, discards a torn tail, and publishes the rest.
+  Status recover();
+  Status append(std::span<const Batch> batches);
+  void set_segment_bytes(uint64_t segment_bytes);
+  // Makes `append` fail with `error`.
+  void record_failure(const Error& error);
+
+  // The caller of the remaining methods excludes maintenance.
+  Status truncate(StreamPosition last);
+  // Seals the active segment if `trim_point` is past its start.
+  Status seal_if_passed(Gsn trim_point);
+  // Removes the files of trimmed segments, or keeps some for reuse: overwriting a file is faster than extending one.
+  Status release_segments(const SegmentList& segments);
+  Result<pb::StreamSummary> read_start_summary(const Segment& segment);
+
+ private:
+  // These require mutex_.
+  Status check_reverts(const Batch& batch) const;
+  Status write_batches(std::span<const Batch> batches, pb::StreamSummary summary_after);
+  Status seal_active_segment();
+  Status discard_suffix(const View& view, WritableSegment kept, pb::StreamSummary summary);
+  Status reset_segment_end(WritableSegment& writable) const;
+  Status store_failure(Status status);
+
+  std::optional<std::string> take_spare_path();
+
+  JournalState& state_;
+  std::atomic<uint64_t> segment_bytes_ = 64 * kMebibyte;
+
+  std::mutex mutex_;
+  WritableSegment active_;
+  pb::StreamSummary summary_;
+  Status write_status_;
+
+  std::mutex spares_mutex_;
+  std::vector<std::string> spare_paths_;
+};
+
+}  // namespace tidemark::journal

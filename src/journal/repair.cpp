@@ -1,0 +1,190 @@
+#include "journal/repair.h"
+
+#include "journal/image_reader.h"
+#include "journal/log_queries.h"
+#include "journal/trimmer.h"
+
+namespace tidemark::journal {
+namespace {
+
+Status check_repairable(const pb::RepairRequest& request) {
+  if (request.unrepairable_reason().empty()) return {};
+  return make_error(ErrorCode::kCorruption, "the copy needs a rebuild: {}", request.unrepairable_reason());
+}
+
+// Returns the pins that must survive raising the floor to `floor_gsn`.
+std::set<Gsn> list_pins_below(const View& view, const TrimSettings& settings, Gsn floor_gsn) {
+  std::set<Gsn> pins = add_revert_targets(view, settings.pins);
+  for (const auto& [pin, store] : view.layout->pins) pins.insert(pin);
+  std::erase_if(pins, [&](Gsn pin) { return pin >= floor_gsn || !view.check_readable(pin); });
+  return pins;
+}
+
+Status add_batches(const View& view, const pb::RepairRequest& request, pb::RepairReply& reply) {
+  for (StreamPosition position = from_proto(request.after()); position < from_proto(request.last());) {
+    ASSIGN_OR_RETURN(const std::vector<Batch> batches, read_batches(view, position, request.span_bytes()));
+    if (batches.empty()) {
+      return make_error(ErrorCode::kUnavailable, "this copy does not have the batch after position={} yet", position);
+    }
+    for (const Batch& batch : batches) {
+      position = batch.get_header().get_position();
+      if (position <= from_proto(request.last())) reply.add_batches(std::string(to_text(batch.get_bytes().get_span())));
+    }
+  }
+  return {};
+}
+
+Status read_image(const View& view, const pb::RepairRequest& request, Gsn at, pb::RepairReply::Image& image) {
+  *image.mutable_gsn() = to_proto(at);
+  std::string& data = *image.mutable_data();
+  data.resize(request.extent().length());
+  return ImageReader(view, request.volume_id())
+      .read(at, request.extent().offset(), {reinterpret_cast<uint8_t*>(data.data()), data.size()});
+}
+
+Status add_images(const View& view, const pb::RepairRequest& request, pb::RepairReply& reply) {
+  const Gsn floor_gsn = std::max(view.layout->floor_gsn, from_proto(request.floor_gsn()));
+  if (floor_gsn > view.get_highest_gsn()) {
+    return make_error(ErrorCode::kUnavailable, "this copy has not reached gsn={} yet", floor_gsn);
+  }
+  if (request.extent().length() > kSectorCoverageBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "repair length={} is too large", request.extent().length());
+  }
+  RETURN_IF_ERROR(read_image(view, request, floor_gsn, *reply.mutable_floor_image()));
+  for (const pb::Gsn& pin : request.pins()) {
+    if (from_proto(pin) >= floor_gsn || !view.check_readable(from_proto(pin))) continue;
+    RETURN_IF_ERROR(read_image(view, request, from_proto(pin), *reply.add_pin_images()));
+  }
+  return {};
+}
+
+Status replace_batches(const View& view, const DamagedSpan& span, const pb::RepairReply& reply) {
+  std::string frames;
+  StreamPosition position = span.after;
+  for (const std::string& bytes : reply.batches()) {
+    ASSIGN_OR_RETURN(const Batch batch, Batch::parse(Buffer::copy_from(to_bytes(bytes))));
+    const FrameHeader header = make_frame_header(span.segment_id, span.file_extent.offset + frames.size(), batch);
+    frames += to_text(get_object_bytes(header));
+    frames += bytes;
+    position = batch.get_header().get_position();
+  }
+  if (frames.size() != span.file_extent.length || position != span.last) {
+    return make_error(ErrorCode::kCorruption, "the peer's batches after position={} have size_bytes={}, expected {}",
+                      span.after, frames.size(), span.file_extent.length);
+  }
+  TIDEMARK_PROBE("journal_batches_repaired");
+  ASSIGN_OR_RETURN(const auto file, view.get_segment_by_id(span.segment_id).file->open());
+  RETURN_IF_ERROR(file->write(span.file_extent.offset, to_bytes(frames)));
+  return file->sync();
+}
+
+// Returns the peer's blocks for each pin that this copy needs.
+Result<std::map<Gsn, ByteSpan>> match_pin_images(const View& view, const TrimSettings& settings,
+                                                 const pb::RepairReply& reply) {
+  const Gsn floor_gsn = from_proto(reply.floor_image().gsn());
+  std::map<Gsn, ByteSpan> images;
+  for (const Gsn pin : list_pins_below(view, settings, floor_gsn)) {
+    const auto image = std::ranges::find(reply.pin_images(), pin,
+                                         [](const pb::RepairReply::Image& each) { return from_proto(each.gsn()); });
+    if (image != reply.pin_images().end()) {
+      images.emplace(pin, to_bytes(image->data()));
+      continue;
+    }
+    const auto is_applied_by_peer = [&](const Revert& revert) {
+      return revert.target == pin && revert.gsn <= floor_gsn;
+    };
+    const bool is_final = std::ranges::any_of(view.list_reverts(), is_applied_by_peer);
+    return make_error(is_final ? ErrorCode::kTrimmed : ErrorCode::kUnavailable, "the peer has no image at pin={}", pin);
+  }
+  return images;
+}
+
+Status replace_blocks(JournalState& state, const TrimSettings& settings, const std::optional<VolumeExtent>& blocks,
+                      const pb::RepairReply& reply) {
+  const std::shared_ptr<const View> view = state.get_view();
+  Layout layout = *view->layout;
+  const Gsn floor_gsn = from_proto(reply.floor_image().gsn());
+  const Gsn highest_floor = std::max(layout.floor_gsn, std::min(settings.trim_point, view->get_highest_gsn()));
+  if (floor_gsn < layout.floor_gsn || floor_gsn > highest_floor) {
+    return make_error(ErrorCode::kUnavailable, "the peer's image at gsn={} is outside [{}, {}]", floor_gsn,
+                      layout.floor_gsn, highest_floor);
+  }
+  ASSIGN_OR_RETURN(const auto pin_images, match_pin_images(*view, settings, reply));
+  TIDEMARK_PROBE("journal_blocks_repaired");
+  for (const auto& [pin, data] : pin_images) {
+    std::shared_ptr<BlockStore>& store = layout.pins[pin];
+    if (!store) {
+      ASSIGN_OR_RETURN(store, state.create_pin_store(pin));
+    }
+    if (blocks) RETURN_IF_ERROR(store->write(blocks->volume_id, blocks->extent.offset, data, WriteMode::kAtomic));
+    RETURN_IF_ERROR(store->flush());
+  }
+  layout.floor_gsn = floor_gsn;
+  RETURN_IF_ERROR(state.commit_layout(layout));
+  if (!blocks) return {};
+
+  // The new blocks are right even without the patch, since applying a record again changes nothing.
+  state.wait_for_readers();
+  RETURN_IF_ERROR(view->replica->write(blocks->volume_id, blocks->extent.offset, to_bytes(reply.floor_image().data()),
+                                       WriteMode::kAtomic));
+  RETURN_IF_ERROR(view->replica->flush());
+  if (floor_gsn == layout.applied_gsn) return {};
+  layout.patches.push_back({blocks->extent, floor_gsn, blocks->volume_id});
+  return state.commit_layout(std::move(layout));
+}
+
+}  // namespace
+
+std::optional<std::string> make_repair_request(const View& view, const TrimSettings& settings) {
+  const std::optional<Damage> damage = view.damage_log->get_oldest_damage();
+  if (!damage) return std::nullopt;
+  pb::RepairRequest request;
+  request.set_damage_id(damage->id);
+  request.set_unrepairable_reason(damage->unrepairable_reason);
+  if (damage->span) {
+    *request.mutable_after() = to_proto(damage->span->after);
+    *request.mutable_last() = to_proto(damage->span->last);
+    request.set_span_bytes(damage->span->file_extent.length);
+  }
+  if (damage->blocks) {
+    request.set_volume_id(damage->blocks->volume_id);
+    *request.mutable_extent() = to_proto(damage->blocks->extent);
+  }
+  *request.mutable_floor_gsn() = to_proto(view.layout->floor_gsn);
+  for (const Gsn pin : list_pins_below(view, settings, kMaximumGsn)) *request.add_pins() = to_proto(pin);
+  return std::string(to_text(encode_message(request).get_span()));
+}
+
+Result<Buffer> read_repair_data(const View& view, const std::string& encoded_request) {
+  pb::RepairRequest request;
+  RETURN_IF_ERROR(decode_message(to_bytes(encoded_request), "a repair request", request));
+  RETURN_IF_ERROR(check_repairable(request));
+  pb::RepairReply reply;
+  const bool has_batches =
+      request.has_last() && from_proto(request.after()) >= view.get_segment(0).descriptor.start.last_position;
+  RETURN_IF_ERROR(has_batches ? add_batches(view, request, reply) : add_images(view, request, reply));
+  return encode_message(reply);
+}
+
+Status apply_repair(JournalState& state, const TrimSettings& settings, bool may_change_blocks,
+                    const std::string& encoded_request, const Buffer& encoded_reply) {
+  pb::RepairRequest request;
+  RETURN_IF_ERROR(decode_message(to_bytes(encoded_request), "a repair request", request));
+  RETURN_IF_ERROR(check_repairable(request));
+  pb::RepairReply reply;
+  RETURN_IF_ERROR(decode_message(encoded_reply.get_span(), "a repair reply", reply));
+  const std::optional<Damage> damage = state.get_damage_log().get_oldest_damage();
+  if (!damage || damage->id != request.damage_id()) return {};  // Trimming or truncation has removed the damage.
+
+  if (!reply.has_floor_image()) {
+    RETURN_IF_ERROR(replace_batches(*state.get_view(), damage->span.value(), reply));
+  } else if (may_change_blocks) {
+    RETURN_IF_ERROR(replace_blocks(state, settings, damage->blocks, reply));
+  } else {
+    return make_error(ErrorCode::kUnavailable, "blocks cannot be repaired while a snapshot is being read");
+  }
+  state.get_damage_log().remove_damage(damage->id);
+  return {};
+}
+
+}  // namespace tidemark::journal

@@ -1,0 +1,38 @@
+// Verifies every checksum of a journal, a bounded amount at a time.
+#pragma once
+
+#include "journal/log_writer.h"
+
+namespace tidemark::journal {
+
+// Not thread-safe: the caller excludes all other maintenance.
+class Scrubber {
+ public:
+  Scrubber(JournalState& state, LogWriter& log_writer) : state_(state), log_writer_(log_writer) {}
+
+  // Returns true when a pass has ended. On kCorruption the damage is recorded, and the next call continues after it.
+  Result<bool> scrub_next(uint64_t maximum_bytes);
+
+ private:
+  enum class Phase : uint8_t { kSegments, kRuns, kReplica, kPins, kManifest };
+
+  // Each of these verifies one unit and advances the cursor, or ends the phase. It returns the bytes that it read.
+  Result<uint64_t> scrub_segment_span(const View& view);
+  Result<uint64_t> scrub_run_pages(const View& view);
+  Result<uint64_t> scrub_replica(const View& view);
+  Result<uint64_t> scrub_pin(const View& view);
+  // Returns nullopt at the end of the store.
+  Result<std::optional<uint64_t>> scrub_store_sector(BlockStore& store);
+  Status scrub_manifest(const View& view);
+  uint64_t begin_phase(Phase phase);
+
+  JournalState& state_;
+  LogWriter& log_writer_;
+  Phase phase_ = Phase::kSegments;
+  uint64_t object_id_ = 0;  // A segment, run or volume.
+  uint64_t position_ = 0;   // A span index, page index or volume offset.
+  Gsn pin_;
+  std::optional<uint32_t> end_segment_id_;  // Fixed when a pass begins, so that appends do not prolong it.
+};
+
+}  // namespace tidemark::journal

@@ -1,0 +1,201 @@
+#include "journal/stream_journal.h"
+
+#include "journal/image_reader.h"
+#include "journal/log_queries.h"
+#include "journal/repair.h"
+#include "journal/scrubber.h"
+#include "journal/snapshot.h"
+#include "journal/trimmer.h"
+
+namespace tidemark {
+namespace journal {
+namespace {
+
+// The oldest segments are a candidate each, and the others share as many candidates again.
+constexpr size_t kFineCandidateCount = 32;
+
+Status check_extent(Extent extent) {
+  if (extent.length <= kWholeVolume.length && extent.offset <= kWholeVolume.length - extent.length) return {};
+  return make_error(ErrorCode::kInvalidArgument, "offset={} with length={} exceeds the largest volume", extent.offset,
+                    extent.length);
+}
+
+Status initialize_if_new(const Directory& directory) {
+  RETURN_IF_ERROR(directory.file_system.create_directories(directory.path));
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, directory.file_system.list_directory(directory.path));
+  if (!names.empty() && !std::ranges::binary_search(names, kIncompleteMarkerName)) return {};
+  RETURN_IF_ERROR(begin_initialization(directory));
+  RETURN_IF_ERROR(BlockStore::create(directory.get_subdirectory(kReplicaName), {}));
+  return finish_initialization(directory, Layout().encode(), {});
+}
+
+JournalUsage measure_usage(const View& view) {
+  JournalUsage usage{.replica_bytes = view.replica->get_allocated_bytes()};
+  for (const auto& [pin, store] : view.layout->pins) usage.pin_bytes += store->get_allocated_bytes();
+  const size_t segment_count = view.get_segment_count();
+  const size_t coarse_count = segment_count - std::min(segment_count, kFineCandidateCount);
+  const size_t segments_per_candidate = coarse_count / kFineCandidateCount + 1;
+  for (size_t index = 0; index < segment_count; ++index) {
+    const Segment& segment = view.get_segment(index);
+    if (segment.is_empty()) continue;
+    const LogSpan& total = segment.descriptor.total;
+    if (index < kFineCandidateCount || (index - kFineCandidateCount) % segments_per_candidate == 0) {
+      usage.candidates.emplace_back();
+    }
+    const uint64_t bytes =
+        total.end_offset + segment.descriptor.span_count * sizeof(LogSpan) + total.record_count * sizeof(IndexEntry);
+    usage.candidates.back().last_gsn = total.last_gsn;
+    usage.candidates.back().bytes += bytes;
+    usage.log_bytes += bytes;
+  }
+  return usage;
+}
+
+// Lock order: maintenance_mutex_, then the LogWriter's mutex, then the JournalState's.
+class DiskJournal final : public StreamJournal {
+ public:
+  explicit DiskJournal(Directory directory) : state_(std::move(directory)) {}
+
+  Status load() {
+    RETURN_IF_ERROR(initialize_if_new(state_.get_directory()));
+    RETURN_IF_ERROR(state_.load());
+    return log_writer_.recover();
+  }
+
+  Status append(std::span<const Batch> batches) override { return log_writer_.append(batches); }
+
+  Status truncate(StreamPosition last) override {
+    return run_exclusively([&]() -> Status {
+      RETURN_IF_ERROR(indexer_.cancel_merge());
+      return log_writer_.truncate(last);
+    });
+  }
+
+  Result<std::vector<Batch>> read_batches(StreamPosition after, size_t maximum_bytes) override {
+    return journal::read_batches(*state_.acquire_view().view, after, maximum_bytes);
+  }
+
+  pb::StreamSummary get_summary() override { return state_.get_summary(); }
+  JournalUsage get_usage() override { return measure_usage(*state_.get_view()); }
+  void set_segment_bytes(uint64_t segment_bytes) override { log_writer_.set_segment_bytes(segment_bytes); }
+
+  Status read(VolumeId volume_id, Gsn at, uint64_t offset, MutableByteSpan destination) override {
+    RETURN_IF_ERROR(check_extent({offset, destination.size()}));
+    const JournalState::ReadGuard guard = state_.acquire_view();
+    RETURN_IF_ERROR(guard.view->check_readable(at));
+    return ImageReader(*guard.view, volume_id).read(at, offset, destination);
+  }
+
+  Result<pb::ListChangedExtents::Reply> list_changed_extents(const pb::ListChangedExtents& request) override {
+    const Gsn at = from_proto(request.at());
+    const Gsn since = from_proto(request.since());
+    const Extent range = from_proto(request.extent());
+    RETURN_IF_ERROR(check_extent(range));
+    const JournalState::ReadGuard guard = state_.acquire_view();
+    RETURN_IF_ERROR(guard.view->check_readable(at));
+    if (!since.is_zero()) RETURN_IF_ERROR(guard.view->check_readable(since));
+    const ImageReader reader(*guard.view, request.volume_id());
+    ASSIGN_OR_RETURN(const ExtentListing listing, since.is_zero() ? reader.list_data_extents(at, range)
+                                                                  : reader.list_changed_extents(since, at, range));
+    pb::ListChangedExtents::Reply reply;
+    for (const Extent extent : listing.extents) *reply.add_extents() = to_proto(extent);
+    reply.set_next_offset(listing.next_offset);
+    return reply;
+  }
+
+  Result<pb::ListWrites::Reply> list_writes(const pb::ListWrites& request) override {
+    return journal::list_writes(*state_.acquire_view().view, request);
+  }
+
+  Result<pb::FindLabel::Reply> find_label(const pb::FindLabel& request) override {
+    return journal::find_label(*state_.acquire_view().view, request);
+  }
+
+  Result<bool> run_maintenance(Gsn trim_point, const std::set<Gsn>& pins) override {
+    return run_exclusively([&]() -> Result<bool> {
+      {
+        const std::scoped_lock lock(settings_mutex_);
+        settings_ = {trim_point, pins};
+      }
+      const bool may_trim = !has_snapshot_reader();
+      if (may_trim) RETURN_IF_ERROR(log_writer_.seal_if_passed(trim_point));
+      ASSIGN_OR_RETURN(const bool has_indexed, indexer_.index_sealed_segments());
+      ASSIGN_OR_RETURN(const bool has_merged, indexer_.continue_merge());
+      ASSIGN_OR_RETURN(const bool has_rebuilt, indexer_.rebuild_damaged_run());
+      bool has_trimmed = false;
+      if (may_trim) {
+        RETURN_IF_ERROR(trimmer_.release_pins(pins));
+        ASSIGN_OR_RETURN(has_trimmed, trimmer_.trim(trim_point, pins));
+      }
+      return has_indexed || has_merged || has_rebuilt || has_trimmed;
+    });
+  }
+
+  Result<bool> scrub_next(uint64_t maximum_bytes) override {
+    return run_exclusively([&] { return scrubber_.scrub_next(maximum_bytes); });
+  }
+
+  std::optional<std::string> get_repair_request() override {
+    const std::scoped_lock lock(settings_mutex_);
+    return make_repair_request(*state_.get_view(), settings_);
+  }
+
+  Result<Buffer> read_repair_data(const std::string& request) override {
+    return journal::read_repair_data(*state_.acquire_view().view, request);
+  }
+
+  Status apply_repair(const std::string& request, const Buffer& data) override {
+    return run_exclusively(
+        [&] { return journal::apply_repair(state_, settings_, !has_snapshot_reader(), request, data); });
+  }
+
+  Result<std::unique_ptr<SnapshotReader>> open_snapshot() override {
+    return run_exclusively([&]() -> Result<std::unique_ptr<SnapshotReader>> {
+      RETURN_IF_ERROR(trimmer_.finish_interrupted_trim());
+      const std::shared_ptr<const View> view = state_.get_view();
+      ASSIGN_OR_RETURN(pb::StreamSummary summary, log_writer_.read_start_summary(view->get_segment(0)));
+      return make_snapshot_reader(*view, std::move(summary), trim_suspension_);
+    });
+  }
+
+ private:
+  bool has_snapshot_reader() const { return trim_suspension_.use_count() > 1; }
+
+  // After an I/O error the files may differ from the view, so nothing is written until the journal is opened again.
+  template <typename Operation>
+  std::invoke_result_t<Operation> run_exclusively(Operation operation) {
+    const std::scoped_lock lock(maintenance_mutex_);
+    RETURN_IF_ERROR(maintenance_status_);
+    auto result = operation();
+    if (has_error_code(result, ErrorCode::kIoError) || has_error_code(result, ErrorCode::kNoSpace)) {
+      maintenance_status_ = std::unexpected(result.error());
+      log_writer_.record_failure(result.error());
+    }
+    return result;
+  }
+
+  JournalState state_;
+  LogWriter log_writer_{state_};
+
+  std::mutex maintenance_mutex_;
+  Indexer indexer_{state_};
+  Trimmer trimmer_{state_, log_writer_, indexer_};
+  Scrubber scrubber_{state_, log_writer_};
+  Status maintenance_status_;
+  const std::shared_ptr<const void> trim_suspension_ = std::make_shared<bool>();  // Shared with each snapshot reader.
+
+  std::mutex settings_mutex_;
+  TrimSettings settings_;  // Changed under both mutexes.
+};
+
+}  // namespace
+}  // namespace journal
+
+Result<std::shared_ptr<StreamJournal>> StreamJournal::open(FileSystem& file_system, const std::string& directory,
+                                                           std::shared_ptr<JournalCache> cache) {
+  auto journal = std::make_shared<journal::DiskJournal>(journal::Directory{file_system, std::move(cache), directory});
+  RETURN_IF_ERROR(journal->load());
+  return journal;
+}
+
+}  // namespace tidemark
