@@ -18,6 +18,13 @@ process, which then executes etcd, so members can be started in any order and an
 A unit test found that a process counted as running just after SIGKILL: the signal leaves the thread's pending set before the
 kernel sets `PF_EXITING`. The process-wide pending set (`ShdPnd`) keeps it, so the launcher reads that too.
 
+## Keeping splitters out of etcd
+
+With one authority, any splitter's certificate could write to etcd. The first attempt gave appliance certificates a reserved DNS name
+and passed `--client-cert-allowed-hostname`. etcd 3.4 then fails every request to its JSON gateway with "client certificate
+authentication failed", because the gateway's own connection does not pass that check. Now an intermediate authority signs appliance and
+etcd certificates, and etcd trusts only that one. Tidemark still needs only the root.
+
 ## The shaper
 
 The bandwidth is enforced where bytes enter, one quantum per connection and turn, and a pure delay follows. The queue is then the

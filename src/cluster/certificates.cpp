@@ -83,25 +83,28 @@ Result<Credentials> create_credentials(const Fields& subject, Fields extensions,
   return credentials;
 }
 
-// `encode` writes PEM text into a BIO and returns 1 on success.
+// `encode` writes PEM text into a BIO and returns whether it succeeded.
 Status write_pem_file(const std::string& path, const auto& encode) {
   const Bio memory(BIO_new(BIO_s_mem()));
-  if (encode(memory.get()) != 1) return make_openssl_error("encode " + path);
+  if (!encode(memory.get())) return make_openssl_error("encode " + path);
   char* text = nullptr;
   const size_t length = BIO_get_mem_data(memory.get(), &text);
   return write_text_file(path, {text, length});
 }
 
-Status write_credentials(const TlsFiles& paths, const Credentials& credentials) {
+// The certificate of `intermediate`, if there is one, follows the holder's own, so that peers can build the chain.
+Status write_credentials(const TlsFiles& paths, const Credentials& credentials,
+                         const Credentials* intermediate = nullptr) {
   RETURN_IF_ERROR(write_pem_file(paths.key_path, [&](BIO* output) {
-    return PEM_write_bio_PrivateKey(output, credentials.key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+    return PEM_write_bio_PrivateKey(output, credentials.key.get(), nullptr, nullptr, 0, nullptr, nullptr) == 1;
   }));
-  return write_pem_file(paths.certificate_path,
-                        [&](BIO* output) { return PEM_write_bio_X509(output, credentials.certificate.get()); });
+  return write_pem_file(paths.certificate_path, [&](BIO* output) {
+    return PEM_write_bio_X509(output, credentials.certificate.get()) == 1 &&
+           (intermediate == nullptr || PEM_write_bio_X509(output, intermediate->certificate.get()) == 1);
+  });
 }
 
-Result<Credentials> read_authority(const std::string& directory) {
-  const TlsFiles paths = get_certificate_paths(directory, kAuthorityName);
+Result<Credentials> read_authority(const TlsFiles& paths) {
   ASSIGN_OR_RETURN(const std::string certificate_text, read_text_file(paths.certificate_path));
   ASSIGN_OR_RETURN(const std::string key_text, read_text_file(paths.key_path));
   const auto open_text = [](const std::string& text) { return Bio(BIO_new_mem_buf(text.c_str(), -1)); };
@@ -109,14 +112,15 @@ Result<Credentials> read_authority(const std::string& directory) {
                         Key(PEM_read_bio_PrivateKey(open_text(key_text).get(), nullptr, nullptr, nullptr))};
   if (!authority.certificate || !authority.key ||
       X509_check_private_key(authority.certificate.get(), authority.key.get()) != 1) {
-    return make_openssl_error("load the authority in " + directory);
+    return make_openssl_error("load the authority " + paths.certificate_path);
   }
   return authority;
 }
 
-Status copy_authority_certificate(const std::string& authority_directory, const std::string& output_directory) {
-  const TlsFiles source = get_certificate_paths(authority_directory, kAuthorityName);
-  const TlsFiles destination = get_certificate_paths(output_directory, kAuthorityName);
+Status copy_authority_certificate(const std::string& name, const std::string& authority_directory,
+                                  const std::string& output_directory) {
+  const TlsFiles source = get_certificate_paths(authority_directory, name);
+  const TlsFiles destination = get_certificate_paths(output_directory, name);
   ASSIGN_OR_RETURN(const std::string text, read_text_file(source.certificate_path));
   if (read_text_file(destination.certificate_path).value_or("") == text) return {};
   if (is_existing_path(destination.key_path)) {
@@ -137,9 +141,6 @@ Result<std::string> format_alternative_name(const std::string& host) {
   if (host.empty() || !std::ranges::all_of(host, is_name_character)) {
     return make_error(ErrorCode::kInvalidArgument, "host=\"{}\" is neither an IP address nor a DNS name", host);
   }
-  if (host == kEtcdClientHostname || host == kEtcdPeerHostname) {
-    return make_error(ErrorCode::kInvalidArgument, "host=\"{}\" is reserved: the role decides access to etcd", host);
-  }
   return "DNS:" + host;
 }
 
@@ -148,9 +149,6 @@ Result<Fields> create_leaf_extensions(const CertificateRequest& request) {
   for (const std::string& host : request.hosts) {
     ASSIGN_OR_RETURN(names.emplace_back(), format_alternative_name(host));
   }
-  if (request.role == "appliance" || request.role == "etcd")
-    names.push_back(fmt::format("DNS:{}", kEtcdClientHostname));
-  if (request.role == "etcd") names.push_back(fmt::format("DNS:{}", kEtcdPeerHostname));
   Fields extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
                        {NID_key_usage, "critical,digitalSignature"},
                        {NID_ext_key_usage, "serverAuth,clientAuth"}};
@@ -166,10 +164,13 @@ Result<std::string> create_authority(const std::string& directory, Duration vali
     return make_error(ErrorCode::kAlreadyExists, "{} already exists; choose another directory", paths.certificate_path);
   }
   RETURN_IF_ERROR(create_private_directory(directory));
-  const Fields extensions = {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+  const Fields extensions = {{NID_basic_constraints, "critical,CA:TRUE"},
                              {NID_key_usage, "critical,keyCertSign,cRLSign"}};
   ASSIGN_OR_RETURN(const Credentials authority,
                    create_credentials({{NID_commonName, "Tidemark authority"}}, extensions, validity, nullptr));
+  ASSIGN_OR_RETURN(const Credentials etcd_authority,
+                   create_credentials({{NID_commonName, "Tidemark etcd authority"}}, extensions, validity, &authority));
+  RETURN_IF_ERROR(write_credentials(get_certificate_paths(directory, kEtcdAuthorityName), etcd_authority));
   RETURN_IF_ERROR(write_credentials(paths, authority));
   return paths.certificate_path;
 }
@@ -188,18 +189,24 @@ Result<TlsFiles> issue_certificate(const std::string& authority_directory, const
                       fmt::join(kCertificateRoles, ", "));
   }
   RETURN_IF_ERROR(validate_name("certificate", request.name));
-  if (request.name == kAuthorityName) {
+  if (request.name == kAuthorityName || request.name == kEtcdAuthorityName) {
     return make_error(ErrorCode::kInvalidArgument, "name=\"{}\" is reserved for the authority's files", request.name);
   }
   ASSIGN_OR_RETURN(const Fields extensions, create_leaf_extensions(request));
-  ASSIGN_OR_RETURN(const Credentials authority, read_authority(authority_directory));
+  const bool has_etcd_access = request.role == "appliance" || request.role == "etcd";
+  const char* issuer_name = has_etcd_access ? kEtcdAuthorityName : kAuthorityName;
+  ASSIGN_OR_RETURN(const Credentials authority,
+                   read_authority(get_certificate_paths(authority_directory, issuer_name)));
   const Fields subject = {{NID_organizationalUnitName, request.role}, {NID_commonName, request.name}};
   ASSIGN_OR_RETURN(const Credentials credentials,
                    create_credentials(subject, extensions, request.validity, &authority));
   TlsFiles paths = get_certificate_paths(output_directory, request.name);
   RETURN_IF_ERROR(create_private_directory(output_directory));
-  RETURN_IF_ERROR(copy_authority_certificate(authority_directory, output_directory));
-  RETURN_IF_ERROR(write_credentials(paths, credentials));
+  RETURN_IF_ERROR(copy_authority_certificate(kAuthorityName, authority_directory, output_directory));
+  if (request.role == "etcd") {
+    RETURN_IF_ERROR(copy_authority_certificate(kEtcdAuthorityName, authority_directory, output_directory));
+  }
+  RETURN_IF_ERROR(write_credentials(paths, credentials, has_etcd_access ? &authority : nullptr));
   return paths;
 }
 

@@ -17,11 +17,9 @@ namespace tidemark::cluster {
 inline constexpr std::array<std::string_view, 5> kCertificateRoles = {"splitter", "appliance", "admin", "viewer",
                                                                       "etcd"};
 
-// etcd accepts every certificate of its authority unless it is told to require a name. Only appliance and etcd
-// certificates hold the first name (for --client-cert-allowed-hostname), and only etcd certificates hold the second
-// (for --peer-cert-allowed-hostname).
-inline constexpr std::string_view kEtcdClientHostname = "etcd-client.tidemark.invalid";
-inline constexpr std::string_view kEtcdPeerHostname = "etcd-peer.tidemark.invalid";
+// etcd accepts every certificate of the authority that it trusts, and its JSON gateway fails if it is told to require a
+// name too. So etcd trusts only this intermediate authority, which signs appliance and etcd certificates and no others.
+inline constexpr const char* kEtcdAuthorityName = "etcd-authority";
 
 inline constexpr Duration kDefaultAuthorityValidity = std::chrono::days(20 * 365);
 inline constexpr Duration kDefaultCertificateValidity = std::chrono::days(2 * 365);
@@ -33,15 +31,16 @@ struct CertificateRequest {
   Duration validity = kDefaultCertificateValidity;
 };
 
-// Writes authority.crt and authority.key into `directory`, which is created if it is missing. Returns the path of the
-// certificate, or kAlreadyExists rather than replace an authority.
+// Writes authority.{crt,key} and etcd-authority.{crt,key} into `directory`, which is created if it is missing. Returns
+// the path of authority.crt, or kAlreadyExists rather than replace an authority.
 Result<std::string> create_authority(const std::string& directory, Duration validity = kDefaultAuthorityValidity);
 
 // The paths at which issue_certificate stores the files of `name`.
 TlsFiles get_certificate_paths(const std::string& output_directory, const std::string& name);
 
-// Writes NAME.crt, a new NAME.key and a copy of authority.crt into `output_directory`, replacing earlier ones. The
-// certificate is valid for both ends of a connection, from one day ago so that it tolerates clock skew.
+// Writes NAME.crt, a new NAME.key and a copy of authority.crt (for the etcd role, also of etcd-authority.crt) into
+// `output_directory`, replacing earlier ones. The certificate is valid for both ends of a connection, from one day ago
+// so that it tolerates clock skew.
 Result<TlsFiles> issue_certificate(const std::string& authority_directory, const CertificateRequest& request,
                                    const std::string& output_directory);
 

@@ -141,8 +141,6 @@ Command create_etcd_command(const Layout& layout, const Node& member, const Memb
                      fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
                      "--initial-cluster-token=" + state.cluster_token,
                      "--initial-cluster-state=" + state.initial_cluster_state,
-                     fmt::format("--client-cert-allowed-hostname={}", kEtcdClientHostname),
-                     fmt::format("--peer-cert-allowed-hostname={}", kEtcdPeerHostname),
                      "--auto-compaction-mode=periodic",
                      "--auto-compaction-retention=5m",
                      "--snapshot-count=10000",
@@ -150,9 +148,11 @@ Command create_etcd_command(const Layout& layout, const Node& member, const Memb
                      "--strict-reconfig-check=false",  // It refuses changes for 5 s after any reconnection.
                      "--logger=zap"};
   const TlsFiles tls = get_certificate_paths(layout.get_credentials_directory(), member.name);
+  const TlsFiles authority = get_certificate_paths(layout.get_credentials_directory(), kEtcdAuthorityName);
   for (const std::string prefix : {"--", "--peer-"}) {
-    command.insert(command.end(), {prefix + "client-cert-auth", prefix + "trusted-ca-file=" + tls.authority_path,
-                                   prefix + "cert-file=" + tls.certificate_path, prefix + "key-file=" + tls.key_path});
+    command.insert(command.end(),
+                   {prefix + "client-cert-auth", prefix + "trusted-ca-file=" + authority.certificate_path,
+                    prefix + "cert-file=" + tls.certificate_path, prefix + "key-file=" + tls.key_path});
   }
   return command;
 }
@@ -169,8 +169,11 @@ Status initialize_etcd_site(const Layout& layout, Site site) {
 
 Status run_etcd_member(const Layout& layout, const Node& member) {
   Result<MemberState> state;
+  std::string logged_reason;
   while (has_error_code(state = prepare_member(layout, member), ErrorCode::kUnavailable)) {
-    spdlog::warn("etcd_member_waiting member={} reason=\"{}\"", member.name, state.error().message);
+    if (std::exchange(logged_reason, state.error().message) != state.error().message) {
+      spdlog::warn("etcd_member_waiting member={} reason=\"{}\"", member.name, logged_reason);
+    }
     std::this_thread::sleep_for(kRetryDelay);
   }
   RETURN_IF_ERROR(state);

@@ -20,10 +20,12 @@ class CertificatesTest : public TemporaryDirectoryTest {
     return issue_certificate(directory / "authority", request, directory / "issued");
   }
 
-  bool has_hostname(const CertificateRequest& request, std::string_view hostname) {
-    const auto credentials = TlsCredentials::load(issue_files(request).value()).value();
-    X509* certificate = SSL_CTX_get0_certificate(credentials.get_context().value());
-    return X509_check_host(certificate, hostname.data(), hostname.size(), 0, nullptr) == 1;
+  bool is_signed_by_etcd_authority(const CertificateRequest& request) {
+    const auto holder = TlsCredentials::load(issue_files(request).value()).value();
+    const auto authority =
+        TlsCredentials::load(get_certificate_paths(directory / "authority", kEtcdAuthorityName)).value();
+    EVP_PKEY* key = SSL_CTX_get0_privatekey(authority.get_context().value());
+    return X509_verify(SSL_CTX_get0_certificate(holder.get_context().value()), key) == 1;
   }
 };
 
@@ -38,11 +40,9 @@ TEST_F(CertificatesTest, CertificateNamesItsRoleAndHolder) {
   EXPECT_EQ(std::filesystem::status(files.key_path).permissions(), perms::owner_read | perms::owner_write);
 }
 
-TEST_F(CertificatesTest, OnlyAppliancesAndEtcdHoldTheEtcdNames) {
+TEST_F(CertificatesTest, EtcdAuthoritySignsOnlyAppliancesAndEtcd) {
   for (const std::string_view role : kCertificateRoles) {
-    const CertificateRequest request{std::string(role), "node"};
-    EXPECT_EQ(has_hostname(request, kEtcdClientHostname), role == "appliance" || role == "etcd") << role;
-    EXPECT_EQ(has_hostname(request, kEtcdPeerHostname), role == "etcd") << role;
+    EXPECT_EQ(is_signed_by_etcd_authority({std::string(role), "node"}), role == "appliance" || role == "etcd") << role;
   }
 }
 
@@ -52,7 +52,7 @@ TEST_F(CertificatesTest, InvalidRequestsAreRefused) {
       {"admin", "../node"},
       {"admin", "authority"},
       {"splitter", "node", {"a,DNS:b"}},
-      {"splitter", "node", {std::string(kEtcdClientHostname)}},
+      {"admin", kEtcdAuthorityName},
       {"admin", "node", {}, 0s},
   };
   for (const auto& request : requests) EXPECT_TRUE(has_error_code(issue_files(request), ErrorCode::kInvalidArgument));
