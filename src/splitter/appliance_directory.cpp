@@ -26,6 +26,7 @@ ApplianceDirectory::ApplianceDirectory(Runtime& runtime, RpcClientPool& clients,
 
 void ApplianceDirectory::set_inventory(pb::HostInventory inventory) {
   inventory_ = std::move(inventory);
+  if (listing_) listing_->clear_version();
   restart_polling();
 }
 

@@ -16,7 +16,7 @@ class ApplianceDirectory {
   ApplianceDirectory(Runtime& runtime, RpcClientPool& clients, std::vector<std::string> seed_addresses,
                      std::function<void(const Listing&)> on_listing);
 
-  // The first call starts the registration.
+  // The first call starts the registration. The next listing counts as changed.
   void set_inventory(pb::HostInventory inventory);
   bool has_listing() const { return listing_.has_value(); }
 

@@ -26,7 +26,8 @@ void GrantPipeline::set_coordinator(const std::string& address) {
 void GrantPipeline::start(const pb::Assignment& assignment) {
   const uint64_t term = assignment.term();
   const bool is_new_own_term = assignment.is_self_sequenced() && term > last_own_term_;
-  if (is_started_ && !is_new_own_term && term == highest_gsn_.term && assignment.term_id() == term_id_) return;
+  const bool is_unchanged = !is_new_own_term && term == highest_gsn_.term && assignment.term_id() == term_id_;
+  if (is_started_ && is_unchanged && required_term_ == 0) return;
   is_started_ = true;
   if (term > highest_gsn_.term) change_term(term, assignment.term_id());
   const bool is_current_term = term == highest_gsn_.term && assignment.term_id() == term_id_;

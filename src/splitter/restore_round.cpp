@@ -8,11 +8,6 @@ namespace {
 
 constexpr Duration kRetryDelay = 500ms;
 
-void forget_differences(StreamVolume& member) {
-  member.dirty.clear();
-  member.unverified = {};
-}
-
 }  // namespace
 
 RestoreRound::RestoreRound(HostContext& host, pb::Restore restore, uint32_t generation,
@@ -67,8 +62,7 @@ Task<Status> RestoreRound::roll_back_stream(StreamWriter& writer) {
   }
   writer.add_revert_record(get_target(writer));
   CO_RETURN_IF_ERROR(co_await writer.wait_for_commit());
-  for (StreamVolume* member : writer.list_volumes()) forget_differences(*member);
-  writer.set_gap_reason(pb::GAP_REASON_ROLLBACK);
+  writer.note_restored(pb::GAP_REASON_ROLLBACK);
   co_return Status();
 }
 
@@ -90,7 +84,7 @@ Task<Status> RestoreRound::fail_back_stream(StreamWriter& writer) {
   std::vector<Task<Status>> copies;
   for (StreamVolume* member : writer.list_volumes()) copies.push_back(fail_back_volume(*member, slots));
   CO_RETURN_IF_ERROR(co_await run_all(std::move(copies)));
-  writer.set_gap_reason(pb::GAP_REASON_FAILBACK);
+  if (restore_.phase() == pb::Restore::PHASE_OVERWRITE) writer.note_restored(pb::GAP_REASON_FAILBACK);
   co_return Status();
 }
 
@@ -122,7 +116,6 @@ Task<Status> RestoreRound::fail_back_volume(StreamVolume& member, Semaphore& slo
   if (restore_.phase() == pb::Restore::PHASE_OVERWRITE) {
     volume.get_state().set_generation(generation_);
     volume.get_store().get_intents().unmark_all();
-    forget_differences(member);
   }
   co_return co_await volume.get_store().store();
 }

@@ -47,8 +47,9 @@ Result<LoadedState> StateFile::load() {
   auto file = file_system_.open_file(path_, OpenMode::kExisting);
   if (has_error_code(file, ErrorCode::kNotFound)) return LoadedState();
   ASSIGN_OR_RETURN(file_, std::move(file));
-  // After a process crash, the newest slot may be in the page cache only.
+  // After a process crash, the newest slot and the file's name may be in the page cache only.
   RETURN_IF_ERROR(file_->sync());
+  RETURN_IF_ERROR(file_system_.sync_directory(std::filesystem::path(path_).parent_path()));
   LoadedState loaded;
   const Buffer slot = Buffer::allocate(kSlotBytes);
   for (size_t slot_index = 0; slot_index < kSlotCount; ++slot_index) {

@@ -180,6 +180,16 @@ void StreamWriter::mark_unverified(StreamVolume& member, const ExtentSet& extent
   note_marked_blocks(reason);
 }
 
+void StreamWriter::note_restored(pb::GapReason reason) {
+  for (StreamVolume* member : members_) {
+    member->dirty.clear();
+    member->unverified = {};
+  }
+  resync_range_number_ = 0;
+  unprotected_time_ = MonotonicTime::max();
+  coverage_.set_gap_reason(reason);
+}
+
 void StreamWriter::note_marked_blocks(pb::GapReason reason) {
   close_range(reason);
   resync_range_number_ = range_count_ + 1;

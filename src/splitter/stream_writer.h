@@ -77,6 +77,9 @@ class StreamWriter final : public GrantConsumer {
   // Acknowledged writes from `time` on may be missing from every point before the next range.
   void note_unprotected_write(MonotonicTime time) { unprotected_time_ = std::min(unprotected_time_, time); }
 
+  // A restore has made every volume equal to the stream's image, so no block needs a resync.
+  void note_restored(pb::GapReason reason);
+
   // No range opens between these two calls, nor before the records added until then have GSNs.
   void begin_resync_read() { ++resync_read_count_; }
   void end_resync_read();

@@ -1,0 +1,152 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "splitter/dirty_blocks.h"
+#include "splitter/intent_bitmap.h"
+
+namespace tidemark::splitter {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr uint64_t kTebibyte = 1024 * kGibibyte;
+constexpr uint64_t kRegionBytes = IntentBitmap::kMinimumRegionBytes;
+
+ExtentSet take_all(DirtyBlocks& blocks) {
+  ExtentSet extents;
+  while (!blocks.is_empty()) extents.add(blocks.take_next(kMebibyte));
+  return extents;
+}
+
+TEST(ExtentSetTest, MatchesByteModel) {
+  constexpr uint64_t kSizeBytes = 200;
+  std::mt19937_64 random(1);
+  ExtentSet extents;
+  std::vector<bool> model(kSizeBytes);
+  for (int step = 0; step < 5000; ++step) {
+    const uint64_t offset = random() % kSizeBytes;
+    const Extent extent{offset, 1 + random() % std::min<uint64_t>(30, kSizeBytes - offset)};
+    const auto first = model.begin() + static_cast<ptrdiff_t>(offset);
+    const auto end = first + static_cast<ptrdiff_t>(extent.length);
+    ASSERT_EQ(extents.overlaps(extent), std::find(first, end, true) != end);
+    const bool is_added = random() % 2 == 0;
+    is_added ? extents.add(extent) : extents.remove(extent);
+    std::fill(first, end, is_added);
+    std::vector<bool> actual(kSizeBytes);
+    for (const Extent listed : extents.list_extents()) {
+      ASSERT_TRUE(listed.offset == 0 || !actual[listed.offset - 1]);
+      std::fill_n(actual.begin() + static_cast<ptrdiff_t>(listed.offset), listed.length, true);
+    }
+    ASSERT_EQ(actual, model);
+    ASSERT_EQ(extents.get_total_bytes(), std::ranges::count(model, true));
+  }
+}
+
+TEST(ExtentSetTest, TakePrefixSplitsExtent) {
+  ExtentSet extents({10, 10});
+  extents.add(Extent{30, 10});
+  EXPECT_THAT(extents.take_prefix(15).list_extents(), ElementsAre(Extent{10, 10}, Extent{30, 5}));
+  EXPECT_THAT(extents.list_extents(), ElementsAre(Extent{35, 5}));
+}
+
+TEST(DirtyBlocksTest, UnalignedExtentMarksEveryTouchedBlock) {
+  DirtyBlocks blocks;
+  blocks.add({2 * kMebibyte - 1, 2});
+  EXPECT_EQ(blocks.get_total_bytes(), 2 * kBlockBytes);
+  EXPECT_THAT(take_all(blocks).list_extents(), ElementsAre(Extent{2 * kMebibyte - kBlockBytes, 2 * kBlockBytes}));
+}
+
+TEST(DirtyBlocksTest, PartlyCoveredBlockStaysDirty) {
+  DirtyBlocks blocks;
+  blocks.add({0, 3 * kBlockBytes});
+  EXPECT_FALSE(blocks.remove_covered({1, kBlockBytes}));
+  EXPECT_TRUE(blocks.remove_covered({1, 2 * kBlockBytes}));
+  EXPECT_THAT(take_all(blocks).list_extents(),
+              ElementsAre(Extent{0, kBlockBytes}, Extent{2 * kBlockBytes, kBlockBytes}));
+}
+
+TEST(DirtyBlocksTest, BlockMarkedAgainDoesNotStarveOthers) {
+  DirtyBlocks blocks;
+  blocks.add({0, 1});
+  blocks.add({kGibibyte, 1});
+  EXPECT_EQ(blocks.take_next(1).get_first().offset, 0);
+  blocks.add({0, 1});
+  EXPECT_EQ(blocks.take_next(1).get_first().offset, kGibibyte);
+  EXPECT_EQ(blocks.take_next(1).get_first().offset, 0);
+}
+
+TEST(DirtyBlocksTest, CoarseningLosesNoBlockOfLargeVolume) {
+  std::mt19937_64 random(2);
+  DirtyBlocks blocks(64);
+  ExtentSet written;
+  for (int step = 0; step < 2000; ++step) {
+    const Extent extent{random() % (64 * kTebibyte), 1 + random() % kMebibyte};
+    blocks.add(extent);
+    written.add(extent);
+  }
+  EXPECT_GT(blocks.get_block_bytes(), kBlockBytes);
+  const uint64_t total_bytes = blocks.get_total_bytes();
+  const ExtentSet taken = take_all(blocks);
+  EXPECT_EQ(taken.get_total_bytes(), total_bytes);
+  written.remove(taken);
+  EXPECT_TRUE(written.is_empty());
+  EXPECT_EQ(blocks.get_block_bytes(), kBlockBytes);
+}
+
+class IntentBitmapTest : public testing::Test {
+ protected:
+  IntentBitmapTest() {
+    state.set_size_bytes(4 * kRegionBytes);
+    bitmap.resize(state.size_bytes());
+  }
+  void store_bitmap() {
+    bitmap.save(state);
+    bitmap.confirm_save();
+  }
+
+  pb::VolumeState state;
+  IntentBitmap bitmap;
+};
+
+TEST_F(IntentBitmapTest, IntentBeforeSend) {
+  EXPECT_FALSE(bitmap.mark({0, 1}));
+  bitmap.save(state);
+  EXPECT_FALSE(bitmap.mark({kRegionBytes, 1}));
+  bitmap.confirm_save();
+  EXPECT_TRUE(bitmap.mark({0, 1}));
+  EXPECT_FALSE(bitmap.mark({kRegionBytes - 1, 2}));
+}
+
+TEST_F(IntentBitmapTest, WriteDuringCheckpointKeepsRegionMarked) {
+  bitmap.mark({0, 2 * kRegionBytes});
+  store_bitmap();
+  EXPECT_TRUE(bitmap.take_idle_regions().none());
+  const IntentBitmap::Regions idle = bitmap.take_idle_regions();
+  EXPECT_TRUE(bitmap.mark({0, 1}));
+  bitmap.unmark(idle);
+  EXPECT_THAT(bitmap.get_marked_extents().list_extents(), ElementsAre(Extent{0, kRegionBytes}));
+  EXPECT_FALSE(bitmap.mark({kRegionBytes, 1}));
+}
+
+TEST_F(IntentBitmapTest, MarksSurviveGrowthAndReload) {
+  bitmap.mark({3 * kRegionBytes, 1});
+  state.set_size_bytes(8 * kTebibyte);
+  bitmap.resize(state.size_bytes());
+  bitmap.mark({state.size_bytes() - 1, 1});
+  store_bitmap();
+  IntentBitmap loaded;
+  loaded.load(state);
+  EXPECT_THAT(loaded.get_marked_extents().list_extents(),
+              ElementsAre(Extent{0, kGibibyte}, Extent{state.size_bytes() - kGibibyte, kGibibyte}));
+}
+
+TEST_F(IntentBitmapTest, StateWithoutBitmapMarksWholeVolume) {
+  bitmap.load(state);
+  EXPECT_EQ(bitmap.get_marked_extents().get_total_bytes(), state.size_bytes());
+  EXPECT_FALSE(bitmap.mark({0, 1}));
+}
+
+}  // namespace
+}  // namespace tidemark::splitter

@@ -1,0 +1,183 @@
+#include "splitter/local_volume.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/checksum.h"
+#include "support/simulated_runtime.h"
+
+namespace tidemark::splitter {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr uint64_t kSizeBytes = 4 * IntentBitmap::kMinimumRegionBytes;
+constexpr const char* kPath = "/volume";
+constexpr const char* kStatePath = "/volume.tidemark";
+
+class LocalVolumeTest : public testing::Test {
+ protected:
+  LocalVolumeTest() {
+    const auto file = *disk.open_file(kPath, OpenMode::kCreateIfMissing);
+    EXPECT_TRUE(file->resize(kSizeBytes) && file->sync() && disk.sync_directory("/"));
+    EXPECT_TRUE(open_volume());
+    pb::GroupRecord group;
+    group.set_name("group0");
+    volume->protect(group, 1, 1, kSizeBytes);
+    volume->get_store().get_intents().unmark_all();
+    EXPECT_TRUE(run_task(volume->get_store().store()));
+  }
+
+  Status run_task(Task<Status> task) { return world.scheduler.run_until_complete(std::move(task)); }
+
+  Status open_volume(const std::string& name = "data") {
+    volume.emplace(runtime, VolumeConfig{.name = name, .path = kPath});
+    return run_task(volume->open());
+  }
+
+  void write_block(uint64_t offset, uint8_t value) {
+    const LocalWrite write{.extent = {offset, 4096}, .data = Buffer::allocate(4096)};
+    std::ranges::fill(write.data.get_span(), value);
+    ASSERT_TRUE(run_task(volume->overwrite(write)));
+    volume->note_write(write);
+  }
+
+  void renew_evidence() {
+    ASSERT_TRUE(run_task(volume->refresh_fingerprints()) && run_task(volume->get_store().store()));
+  }
+
+  void stop_cleanly() {
+    ASSERT_TRUE(run_task(volume->record_clean_stop()));
+    volume.reset();
+  }
+
+  void lose_power() {
+    volume.reset();
+    disk.lose_power();
+  }
+
+  std::string get_refusal_after_restart() {
+    EXPECT_TRUE(open_volume());
+    return volume->is_refused() ? volume->get_refusal().message : "";
+  }
+
+  SimulatedWorld world{1};
+  MemoryFileSystem disk;
+  SimulatedRuntime runtime{world, disk};
+  std::optional<LocalVolume> volume;
+};
+
+TEST_F(LocalVolumeTest, WrittenRegionIsMarkedAfterPowerLoss) {
+  write_block(IntentBitmap::kMinimumRegionBytes, 1);
+  lose_power();
+  EXPECT_EQ(get_refusal_after_restart(), "");
+  EXPECT_THAT(volume->get_store().get_intents().get_marked_extents().list_extents(),
+              testing::ElementsAre(Extent{IntentBitmap::kMinimumRegionBytes, IntentBitmap::kMinimumRegionBytes}));
+}
+
+TEST_F(LocalVolumeTest, FileChangedAfterCleanStopIsRefusedUntilRightFileReturns) {
+  const auto old_file = disk.take_snapshot(kPath);
+  write_block(0, 1);
+  stop_cleanly();
+  const auto current_file = disk.take_snapshot(kPath);
+  disk.restore_snapshot(kPath, old_file);
+  EXPECT_THAT(get_refusal_after_restart(), HasSubstr("tidemark volume accept group0 data --keep recovery"));
+  stop_cleanly();
+  disk.restore_snapshot(kPath, current_file);
+  EXPECT_EQ(get_refusal_after_restart(), "");
+}
+
+TEST_F(LocalVolumeTest, MissingFileIsRefused) {
+  volume.reset();
+  ASSERT_TRUE(disk.remove_path(kPath));
+  EXPECT_THAT(get_refusal_after_restart(), HasSubstr("the file is missing"));
+}
+
+TEST_F(LocalVolumeTest, OldFileAfterCrashIsRefused) {
+  write_block(0, 1);
+  const auto old_file = disk.take_snapshot(kPath);
+  write_block(0, 2);
+  renew_evidence();
+  lose_power();
+  disk.restore_snapshot(kPath, old_file);
+  EXPECT_THAT(get_refusal_after_restart(), HasSubstr("recently written"));
+}
+
+TEST_F(LocalVolumeTest, EmptyFileAfterCrashIsRefusedWithoutFingerprints) {
+  const auto empty_file = disk.take_snapshot(kPath);
+  write_block(0, 1);
+  renew_evidence();
+  write_block(0, 2);
+  lose_power();
+  disk.restore_snapshot(kPath, empty_file);
+  EXPECT_THAT(get_refusal_after_restart(), HasSubstr("it is empty"));
+}
+
+TEST_F(LocalVolumeTest, OverwrittenFingerprintsCauseNoRefusal) {
+  for (uint8_t round = 0; round < 20; ++round) {
+    for (uint64_t block = 0; block < 3; ++block) write_block(block * 4096, 1 + 2 * round);
+    renew_evidence();
+    for (uint64_t block = 0; block < 3; ++block) {
+      write_block(block * 4096, 2 + 2 * round);
+      if (round % 2 == 0) ASSERT_TRUE(run_task(volume->get_file().sync()));
+      lose_power();
+      ASSERT_EQ(get_refusal_after_restart(), "");
+    }
+  }
+}
+
+TEST_F(LocalVolumeTest, TrimOfWholeVolumeCausesNoRefusal) {
+  write_block(0, 1);
+  renew_evidence();
+  ASSERT_TRUE(run_task(volume->overwrite({.extent = {0, kSizeBytes}, .may_deallocate = true})));
+  ASSERT_TRUE(run_task(volume->get_file().sync()));
+  lose_power();
+  EXPECT_EQ(get_refusal_after_restart(), "");
+}
+
+TEST_F(LocalVolumeTest, DamagedStateSlotMarksWholeVolume) {
+  for (const uint64_t slot_offset : {uint64_t{0}, uint64_t{StateFile::kSlotBytes}}) {
+    volume->get_store().get_intents().unmark_all();
+    stop_cleanly();
+    disk.flip_bit(kStatePath, slot_offset + 100);
+    EXPECT_EQ(get_refusal_after_restart(), "");
+    EXPECT_EQ(volume->get_store().get_intents().get_marked_extents().get_total_bytes(), kSizeBytes);
+  }
+}
+
+TEST_F(LocalVolumeTest, StateOfNewerVersionIsRejected) {
+  volume.reset();
+  const auto file = *disk.open_file(kStatePath, OpenMode::kExisting);
+  std::vector<uint8_t> slot(StateFile::kSlotBytes);
+  ASSERT_TRUE(file->read(0, slot));
+  ++slot[8];
+  const uint32_t checksum = compute_crc32c(ByteSpan(slot).subspan(8));
+  std::memcpy(&slot[4], &checksum, sizeof(checksum));
+  ASSERT_TRUE(file->write(0, slot));
+  EXPECT_TRUE(has_error_code(open_volume(), ErrorCode::kIncompatibleVersion));
+}
+
+TEST_F(LocalVolumeTest, StateOfAnotherVolumeIsRejected) {
+  EXPECT_TRUE(has_error_code(open_volume("other"), ErrorCode::kFailedPrecondition));
+}
+
+TEST_F(LocalVolumeTest, WriteFailsWhileItsRegionCannotBeMarked) {
+  const LocalWrite write{.extent = {0, 512}, .data = Buffer::allocate_zeros(512)};
+  disk.set_faults({.sync_error_probability = 1, .path_prefix = kStatePath});
+  EXPECT_FALSE(run_task(volume->overwrite(write)));
+  disk.set_faults({});
+  EXPECT_TRUE(run_task(volume->overwrite(write)));
+}
+
+TEST_F(LocalVolumeTest, FailedSyncFailsLaterWritesAndSyncs) {
+  write_block(0, 1);
+  disk.set_faults({.sync_error_probability = 1});
+  EXPECT_FALSE(run_task(volume->get_file().sync()));
+  disk.set_faults({});
+  EXPECT_FALSE(run_task(volume->get_file().sync()));
+  EXPECT_FALSE(run_task(volume->overwrite({.extent = {0, 512}})));
+  EXPECT_FALSE(run_task(volume->record_clean_stop()));
+}
+
+}  // namespace
+}  // namespace tidemark::splitter
