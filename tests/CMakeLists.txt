@@ -10,7 +10,7 @@ file(GLOB simulation_sources CONFIGURE_DEPENDS simulation/*.cpp)
 list(FILTER simulation_sources EXCLUDE REGEX "/main\\.cpp$")
 add_library(tidemark_simulation STATIC ${simulation_sources})
 target_link_libraries(tidemark_simulation PUBLIC tidemark_appliance tidemark_splitter tidemark_test_support)
-add_executable(tidemark-simulation EXCLUDE_FROM_ALL simulation/main.cpp)
+add_executable(tidemark-simulation simulation/main.cpp)
 target_link_libraries(tidemark-simulation PRIVATE tidemark_simulation)
 
 # tests/unit/<module> becomes the executable <module>_test.

@@ -31,6 +31,9 @@ void check_single_write(const OpenImage& before, const OpenImage& after) {
 }  // namespace
 
 void PointChecker::require_tick(Gsn point, Tick tick) {
+  for (const TickRange& restore : restores_) {
+    if (restore.first <= tick && tick <= restore.last) tick = restore.first;
+  }
   TickRange& ticks = points_[point].ticks;
   ticks.first = std::max(ticks.first, tick);
 }
@@ -140,8 +143,8 @@ Task<> PointChecker::check_lag_flag() {
   if (!status || status->at("lagging") == true) co_return;
   const Gsn point = get_point(status->at("latest_point"));
   record_offer(point);
-  // A restore is recorded in the history when it is requested, and a fenced site's writes are never replicated.
-  if (status->at("state") == "failed_over" || status->at("state") == "rolling_back") co_return;
+  // The writes of a fenced site are never replicated.
+  if (status->at("state") == "failed_over") co_return;
   TIDEMARK_PROBE("simulation_lag_flag_checked");
   require_tick(point, request_tick - std::min(request_tick, to_ticks(settings_.lag_limit)));
   spdlog::info("simulation_not_lagging site={} point={}", status->at("site").dump(), point);

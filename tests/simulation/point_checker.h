@@ -24,6 +24,9 @@ class PointChecker {
   void require_volumes(Gsn point, NameSet volumes) { required_volumes_[point] = std::move(volumes); }
   // The image at `point` must hold every write that was acknowledged before `tick`.
   void require_tick(Gsn point, Tick tick);
+  // A restore takes effect at an unknown time between these two calls, so no point is required to hold it earlier.
+  void begin_restore() { restores_.push_back({counter_.take_tick(), kNever}); }
+  void end_restore() { restores_.back().last = counter_.take_tick(); }
   // Records that an admin result has named `point` as offered.
   void record_offer(Gsn point) { record_range(point, point); }
 
@@ -67,6 +70,7 @@ class PointChecker {
   std::map<Gsn, NameSet> required_volumes_;
   std::map<Gsn, CheckedPoint> points_;
   RangeMap offered_ranges_;
+  std::vector<TickRange> restores_;
 };
 
 }  // namespace tidemark::simulation

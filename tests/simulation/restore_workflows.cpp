@@ -23,13 +23,6 @@ void check_restored_volumes(const Image& actual, const Image& expected, std::str
   }
 }
 
-// Ends the period in which crashes were not recorded, because a restore may have been overwriting the files.
-void resume_production_history(Simulation& simulation, const Image& expected, std::string_view operation) {
-  const Image production = simulation.read_production();
-  check_restored_volumes(production, expected, operation);
-  simulation.production_history = &simulation.get_history();
-}
-
 Task<Result<std::shared_ptr<VolumeConnection>>> connect_to_failed_over_volume(Deployment& deployment,
                                                                               std::string name) {
   CO_ASSIGN_OR_RETURN(const Json status, co_await deployment.get_status(Site::kRecovery));
@@ -90,22 +83,24 @@ Task<FailoverResult> fail_over(Simulation& simulation, std::optional<OpenImage> 
   co_return result;
 }
 
+// A failback whose result was lost cannot be repeated.
+Task<> repeat_failback(Simulation& simulation) {
+  while (!co_await simulation.deployment.execute("failback")) {
+    co_await simulation.sleep(kRetryInterval);
+    if (simulation.deployment.get_spec().serving_site() == pb::SERVING_SITE_SOURCE) break;
+  }
+}
+
 // Fenced splitters may hold requests without limit, so their clients are abandoned instead of drained.
 Task<> fail_back(Simulation& simulation, Workload& recovery_workload) {
   simulation.production_history = nullptr;
   simulation.workload.reset();
+  if (simulation.random.draw_boolean()) co_await recovery_workload.disconnect();
   TaskScope scope;
-  std::optional<Json> result;
-  const bool overlaps_writes = simulation.random.draw_boolean();
-  if (overlaps_writes) {
-    scope.spawn(detail::store_result(simulation.deployment.execute_until_success("failback"), result));
-    co_await simulation.sleep_up_to(2s);
-    co_await recovery_workload.disconnect();
-    co_await scope.wait_until_empty();
-  } else {
-    co_await recovery_workload.disconnect();
-    co_await simulation.deployment.execute_until_success("failback");
-  }
+  scope.spawn(repeat_failback(simulation));
+  co_await simulation.sleep_up_to(2s);
+  co_await recovery_workload.disconnect();
+  co_await scope.wait_until_empty();
 }
 
 }  // namespace
@@ -115,11 +110,14 @@ Task<> roll_back(Simulation& simulation) {
   if (!target) co_return;
   simulation.may_requests_stall = true;
   co_await simulation.workload->pause();
-  // The volumes must not change between the flush and the moment at which the history records the restore.
+  // No client writes until the rollback has finished, so the history can record it in advance.
+  simulation.checker.begin_restore();
   simulation.get_history().record_restore(target->content);
   simulation.production_history = nullptr;
   co_await simulation.deployment.execute_until_success("rollback", {{"at", format_gsn(target->point)}});
-  resume_production_history(simulation, target->content, "rollback");
+  simulation.checker.end_restore();
+  check_restored_volumes(simulation.read_production(), target->content, "rollback");
+  simulation.production_history = &simulation.get_history();
   TIDEMARK_PROBE("simulation_rollback_checked");
   co_await simulation.checker.close_image(target->id);
   simulation.workload->resume();

@@ -47,9 +47,7 @@ Task<> check_bookmark(Simulation& simulation) {
   const Gsn point = co_await simulation.create_bookmark(is_held ? Json{{"hold", "1h"}} : Json::object());
   co_await simulation.sleep_up_to(1s);
   const bool is_offered = (co_await simulation.checker.check_point(format_gsn(point))).has_value();
-  // A hold ends by the wall clock.
-  TIDEMARK_CHECK(is_offered || !is_held || simulation.settings.faults.contains("clock"),
-                 "the held bookmark at point={} is not offered", point);
+  TIDEMARK_CHECK(is_offered || !is_held, "the held bookmark at point={} is not offered", point);
 }
 
 Task<> toggle_mode(Simulation& simulation) { return set_mode(simulation, !simulation.is_synchronous); }
@@ -70,7 +68,16 @@ Task<> add_volume(Simulation& simulation) {
   const VolumeLayout& layout = simulation.settings.volumes.back();
   if (simulation.protected_volumes.contains(layout.name)) co_return;
   const Json arguments = {{"volumes", {layout.host + ":" + layout.name}}};
-  co_await simulation.deployment.execute_until_success("volume.add", arguments);
+  const auto is_protected = [&] {
+    const pb::GroupSpec spec = simulation.deployment.get_spec();
+    return std::ranges::any_of(spec.streams(), [&](const pb::StreamSpec& stream) {
+      return !stream.is_joining() && stream.volumes(0).name() == layout.name;
+    });
+  };
+  // An addition whose result was lost cannot be repeated.
+  while (!co_await simulation.deployment.execute("volume.add", arguments) && !is_protected()) {
+    co_await simulation.sleep(kRetryInterval);
+  }
   simulation.oldest_restorable_point = co_await simulation.create_bookmark();
   simulation.add_protected_volumes(simulation.oldest_restorable_point, {layout.name});
 }
