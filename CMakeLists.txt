@@ -46,7 +46,7 @@ add_module(cli tidemark_appliance tidemark_cluster tidemark_splitter)
 if(EXISTS ${PROJECT_SOURCE_DIR}/src/main.cpp)
   add_executable(tidemark src/main.cpp)
   target_link_libraries(tidemark PRIVATE tidemark_cli)
-  install(TARGETS tidemark)
+  add_subdirectory(packaging)
 endif()
 
 if(EXISTS ${PROJECT_SOURCE_DIR}/tools/CMakeLists.txt)

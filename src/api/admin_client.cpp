@@ -90,8 +90,8 @@ Task<Result<Json>> AdminClient::execute(std::string operation_name, Json argumen
   Result<Json> result = co_await (asks_both_sites ? query_both_sites(*operation, std::move(request))
                                                   : send_request(std::move(request), site, SiteSelection::kPreferred));
   if (result && has_status_warnings(*operation)) {
-    add_expiry_warning(*result, "this client", runtime_->get_credentials().get_expiry_time(),
-                       runtime_->get_wall_time());
+    add_expiry_warnings(*result, {{"this client", runtime_->get_credentials().get_expiry_time()}},
+                        runtime_->get_wall_time());
   }
   co_return result;
 }

@@ -4,7 +4,6 @@
 
 #include "api/metrics.h"
 #include "api/openapi.h"
-#include "api/status_warnings.h"
 #include "api/web_assets.h"
 #include "base/log.h"
 #include "io/tls_credentials.h"
@@ -130,8 +129,9 @@ Task<HttpResponse> ApiServer::serve_operation(HttpRequest request, RequestTarget
   Result<Json> result =
       co_await backend_.execute_operation({std::string(operation.name), std::move(*arguments), identity.name});
   if (result && has_status_warnings(operation)) {
-    add_expiry_warning(*result, "appliance " + appliance_name_, backend_.get_certificate_expiry_time(),
-                       runtime_.get_wall_time());
+    ExpiryTimes expiry_times = list_host_expiry_times(*result);
+    expiry_times.merge(backend_.list_appliance_expiry_times());
+    add_expiry_warnings(*result, expiry_times, runtime_.get_wall_time());
   }
   co_return encode_result(result);
 }
@@ -154,7 +154,7 @@ Task<HttpResponse> ApiServer::serve_metrics(PeerIdentity identity) {
                                        backend_.execute_operation({operation, Json::object(), identity.name})));
   }
   const std::vector<Result<Json>> results = co_await wait_for_all(std::move(queries));
-  const MetricsInput input{appliance_name_, site_, backend_.get_certificate_expiry_time(), results[0], results[1]};
+  const MetricsInput input{appliance_name_, site_, backend_.list_appliance_expiry_times(), results[0], results[1]};
   co_return HttpResponse{.headers = {{"content-type", "text/plain; version=0.0.4; charset=utf-8"}},
                          .body = format_metrics(input)};
 }

@@ -5,6 +5,7 @@
 
 #include "api/access_control.h"
 #include "api/http_mapping.h"
+#include "api/status_warnings.h"
 
 namespace tidemark {
 
@@ -13,7 +14,7 @@ struct ApiBackend {
   std::function<Task<Result<Json>>(AdminRequest)> execute_operation;
   // Succeeds if the site's etcd answers a linearizable read.
   std::function<Task<Status>()> check_readiness;
-  std::function<WallTime()> get_certificate_expiry_time;
+  std::function<ExpiryTimes()> list_appliance_expiry_times;
 };
 
 // The handler for start_http_server. Use it on the runtime's thread only; it must outlive its calls.

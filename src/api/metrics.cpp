@@ -29,9 +29,16 @@ constexpr auto kGroupMetrics = std::to_array<FieldMetric>({
     {"journal_size_bytes", "group_journal_limit_bytes", "The configured journal size."},
     {"window_seconds", "group_window_seconds", "Time from the oldest to the newest offered point."},
     {"retention_seconds", "group_retention_seconds", "The configured retention."},
+    {"retention_shortfall", "group_retention_shortfall", "1 if the journal size limits the window."},
+    {"write_count_total", "group_writes_total", "Writes committed at the recovery site."},
     {"replicated_bytes_total", "group_replicated_bytes_total", "Bytes committed at the recovery site."},
     {"resync_bytes_total", "group_resync_bytes_total", "Bytes sent by resyncs."},
     {"resync_remaining_bytes", "group_resync_remaining_bytes", "Bytes that are dirty or still to be compared."},
+});
+
+constexpr auto kHostMetrics = std::to_array<FieldMetric>({
+    {"lag_seconds", "host_lag_seconds", "The lag of the host's writes, as last reported."},
+    {"buffered_bytes", "host_buffered_bytes", "Bytes in the splitter's buffer, as last reported."},
 });
 
 constexpr auto kApplianceMetrics = std::to_array<FieldMetric>({
@@ -83,6 +90,24 @@ void add_group_samples(MetricSet& metrics, const Json& status) {
   metrics.add_sample("group_mode", "1, with the current mode as a label.",
                      {{"group", group}, {"mode", status.value("mode", "")}}, 1);
   metrics.add_fields(kGroupMetrics, status, {{"group", group}});
+  for (const Json& host : status.value("hosts", Json::array())) {
+    metrics.add_fields(kHostMetrics, host, {{"group", group}, {"host", host.value("name", "")}});
+  }
+}
+
+// Every group reports the disks of its appliances, and an appliance must have one sample.
+void add_disk_samples(MetricSet& metrics, const Json& statuses) {
+  std::map<std::string, double> available_bytes;
+  for (const Json& status : statuses) {
+    for (const Json& copy : status.value("copies", Json::array())) {
+      if (copy.value("alive", false))
+        available_bytes[copy.value("appliance", "")] = copy.value("disk_available_bytes", 0.0);
+    }
+  }
+  for (const auto& [appliance, bytes] : available_bytes) {
+    metrics.add_sample("appliance_disk_available_bytes", "Free space in the data directory.",
+                       {{"appliance", appliance}}, bytes);
+  }
 }
 
 Json get_rows(const Result<Json>& result, const char* field) {
@@ -95,12 +120,17 @@ std::string format_metrics(const MetricsInput& input) {
   MetricSet metrics(input.site);
   metrics.add_sample("build_info", "1, with the version as a label.",
                      {{"appliance", input.appliance_name}, {"version", TIDEMARK_VERSION}}, 1);
-  metrics.add_sample("certificate_expiry_timestamp_seconds", "When the certificate or its authority expires.",
-                     {{"appliance", input.appliance_name}},
-                     to_seconds(input.certificate_expiry_time.time_since_epoch()));
+  ExpiryTimes expiry_times = input.appliance_expiry_times;
+  if (input.group_list) expiry_times.merge(list_host_expiry_times(*input.group_list));
+  for (const auto& [node, time] : expiry_times) {
+    metrics.add_sample("certificate_expiry_timestamp_seconds", "When the node's certificate or its authority expires.",
+                       {{"node", node}}, to_seconds(time.time_since_epoch()));
+  }
   metrics.add_sample("status_available", "1 if this appliance could list the groups and the appliances.",
                      {{"appliance", input.appliance_name}}, input.group_list && input.appliance_list);
-  for (const Json& status : get_rows(input.group_list, "groups")) add_group_samples(metrics, status);
+  const Json statuses = get_rows(input.group_list, "groups");
+  for (const Json& status : statuses) add_group_samples(metrics, status);
+  if (input.site == Site::kRecovery) add_disk_samples(metrics, statuses);
   for (const Json& appliance : get_rows(input.appliance_list, "appliances")) {
     metrics.add_fields(kApplianceMetrics, appliance, {{"appliance", appliance.value("name", "")}});
   }

@@ -1,7 +1,7 @@
 // Prometheus metrics, derived from the results of admin operations. docs/monitoring.md lists them.
 #pragma once
 
-#include "base/time.h"
+#include "api/status_warnings.h"
 #include "control/admin_request.h"
 
 namespace tidemark {
@@ -9,7 +9,7 @@ namespace tidemark {
 struct MetricsInput {
   std::string appliance_name;
   Site site = Site::kSource;
-  WallTime certificate_expiry_time;
+  ExpiryTimes appliance_expiry_times;
   Result<Json> group_list;
   Result<Json> appliance_list;
 };

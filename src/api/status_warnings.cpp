@@ -16,12 +16,28 @@ void add_warning(Json& result, const std::string& warning) {
   if (std::find(warnings.begin(), warnings.end(), warning) == warnings.end()) warnings.push_back(warning);
 }
 
-void add_expiry_warning(Json& result, const std::string& holder, WallTime expiry_time, WallTime now) {
+ExpiryTimes list_host_expiry_times(const Json& result) {
+  ExpiryTimes expiry_times;
+  for (const Json& status : result.value("groups", Json::array({result}))) {
+    for (const Json& host : status.value("hosts", Json::array())) {
+      const Json text = host.value("certificate_expiry_time", Json());
+      if (!text.is_string()) continue;
+      if (const Result<WallTime> time = parse_time(text.get<std::string>()))
+        expiry_times[host.value("name", "")] = *time;
+    }
+  }
+  return expiry_times;
+}
+
+void add_expiry_warnings(Json& result, const ExpiryTimes& expiry_times, WallTime now) {
   result.emplace("warnings", Json::array());
-  if (expiry_time > now + kExpiryWarningPeriod) return;
-  add_warning(result, fmt::format("the certificate of {} or its authority expires at {}; replace it with `tidemark "
-                                  "certificate issue`",
-                                  holder, format_time(expiry_time)));
+  for (const auto& [holder, expiry_time] : expiry_times) {
+    if (expiry_time > now + kExpiryWarningPeriod) continue;
+    add_warning(
+        result,
+        fmt::format("the certificate of {} or its authority expires at {}; renew it with `tidemark certificate issue`",
+                    holder, format_time(expiry_time)));
+  }
 }
 
 }  // namespace tidemark

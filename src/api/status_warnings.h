@@ -6,12 +6,18 @@
 
 namespace tidemark {
 
+// When each holder's certificate or its authority expires.
+using ExpiryTimes = std::map<std::string, WallTime>;
+
 bool has_status_warnings(const AdminOperation& operation);
 
 // Does nothing if `result` already has `warning`.
 void add_warning(Json& result, const std::string& warning);
 
-// Adds a warning if `expiry_time` is near. Afterwards, `result` has a `warnings` array in any case.
-void add_expiry_warning(Json& result, const std::string& holder, WallTime expiry_time, WallTime now);
+// Returns what the hosts of a status, or of every status in a list, have reported.
+ExpiryTimes list_host_expiry_times(const Json& result);
+
+// Adds a warning for each time that is near. Afterwards, `result` has a `warnings` array in any case.
+void add_expiry_warnings(Json& result, const ExpiryTimes& expiry_times, WallTime now);
 
 }  // namespace tidemark

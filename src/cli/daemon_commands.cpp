@@ -74,10 +74,10 @@ Task<Status> serve_splitter(SystemRuntime& runtime, SplitterConfig config, std::
   co_return Status();
 }
 
-ApiBackend create_api_backend(SystemRuntime& runtime, ApplianceContext& context) {
+ApiBackend create_api_backend(ApplianceContext& context) {
   return {.execute_operation = [&context](AdminRequest request) { return context.admin.execute(std::move(request)); },
           .check_readiness = [&context] { return context.mirror.synchronize(); },
-          .get_certificate_expiry_time = [&runtime] { return runtime.get_credentials().get_expiry_time(); }};
+          .list_appliance_expiry_times = [&context] { return context.membership.list_certificate_expiry_times(); }};
 }
 
 Task<Status> serve_appliance(SystemRuntime& runtime, ApplianceConfig config) {
@@ -88,7 +88,7 @@ Task<Status> serve_appliance(SystemRuntime& runtime, ApplianceConfig config) {
   if (ExportCatalog* catalog = appliance->get_export_catalog()) {
     CO_ASSIGN_OR_RETURN(nbd_server, NbdServer::start(runtime, config.nbd_address, *catalog));
   }
-  ApiServer api(runtime, config.name, config.site, create_api_backend(runtime, appliance->get_context()));
+  ApiServer api(runtime, config.name, config.site, create_api_backend(appliance->get_context()));
   CO_ASSIGN_OR_RETURN(const auto http_server, start_http_server(runtime, config.api_address,
                                                                 std::bind_front(&ApiServer::handle_request, &api)));
   spdlog::info("appliance_started name={} site={} api_address={} version={}", config.name, get_site_name(config.site),

@@ -125,11 +125,14 @@ void add_hosts(const pb::GroupSpec& spec, const pb::SourceReport& source, Json& 
     const HostProgress progress(host.report());
     if (!is_failed_over(spec)) add_host_reasons(host, progress, reasons);
     remaining_bytes += progress.remaining_bytes;
-    status["hosts"].push_back({{"name", host.name()},
-                               {"presence", get_presence_name(host.presence())},
-                               {"lag_seconds", to_seconds(Duration(host.report().lag_us()))},
-                               {"buffered_bytes", progress.buffered_bytes},
-                               {"resync_remaining_bytes", progress.remaining_bytes}});
+    const int64_t expiry_time_us = host.report().certificate_expiry_time_us();
+    status["hosts"].push_back(
+        {{"name", host.name()},
+         {"presence", get_presence_name(host.presence())},
+         {"lag_seconds", to_seconds(Duration(host.report().lag_us()))},
+         {"certificate_expiry_time", expiry_time_us == 0 ? Json() : Json(format_time(to_wall_time(expiry_time_us)))},
+         {"buffered_bytes", progress.buffered_bytes},
+         {"resync_remaining_bytes", progress.remaining_bytes}});
   }
   status["resync_remaining_bytes"] = remaining_bytes;
   if (!is_failed_over(spec) && !source.sequencer().empty()) status["sequencer"] = source.sequencer();

@@ -17,8 +17,7 @@ constexpr Duration kUnregisteredDowntime = 24h;
 Membership::Membership(Runtime& runtime, const ApplianceConfig& config, ControlMirror& mirror,
                        RpcDispatcher& dispatcher, RpcClientPool& clients)
     : runtime_(runtime), config_(config), mirror_(mirror), clients_(clients), incarnation_(runtime.generate_random()) {
-  dispatcher.add_handler<pb::Ping>(
-      Access::kNodes, [](pb::Ping, CallContext&) -> Task<ReplyResult<pb::Ping>> { co_return pb::Ping::Reply(); });
+  dispatcher.add_handler<pb::Ping>(Access::kNodes, [this](pb::Ping, CallContext&) { return answer_ping(); });
   tasks_.spawn(maintain_records());
 }
 
@@ -44,6 +43,20 @@ Duration Membership::get_downtime(const std::string& name) const {
   if (is_alive(name)) return 0us;
   const auto peer = peers_.find(name);
   return peer == peers_.end() ? kUnregisteredDowntime : runtime_.get_monotonic_time() - *peer->second.failure_time;
+}
+
+std::map<std::string, WallTime> Membership::list_certificate_expiry_times() const {
+  std::map<std::string, WallTime> times = {{config_.name, runtime_.get_network().get_certificate_expiry_time()}};
+  for (const auto& [name, peer] : peers_) {
+    if (peer.certificate_expiry_time) times[name] = *peer.certificate_expiry_time;
+  }
+  return times;
+}
+
+Task<ReplyResult<pb::Ping>> Membership::answer_ping() {
+  pb::Ping::Reply reply;
+  reply.set_certificate_expiry_time_us(to_microseconds(runtime_.get_network().get_certificate_expiry_time()));
+  co_return reply;
 }
 
 Task<> Membership::maintain_records() {
@@ -84,6 +97,7 @@ Task<> Membership::monitor_peer(std::string name) {
     RpcClient& client = clients_.get_client(record->address(), ChannelClass::kControl);
     auto reply = co_await client.call(pb::Ping(), kPingTimeout);
     if (!reply) reply = co_await client.call(pb::Ping(), kPingTimeout);
+    if (reply) peer.certificate_expiry_time = to_wall_time(reply->certificate_expiry_time_us());
     if (reply && peer.failure_time) {
       spdlog::info("appliance_reachable appliance={}", name);
       peer.failure_time.reset();

@@ -30,14 +30,18 @@ class Membership {
   bool is_alive(const std::string& name) const;
   // How long `name` has not been alive; zero while it is.
   Duration get_downtime(const std::string& name) const;
+  // By name: this appliance and those that have answered a ping.
+  std::map<std::string, WallTime> list_certificate_expiry_times() const;
   // Notified when is_alive or an appliance record changes.
   Signal& get_change_signal() { return changed_; }
 
  private:
   struct Peer {
     std::optional<MonotonicTime> failure_time;
+    std::optional<WallTime> certificate_expiry_time;
   };
 
+  Task<ReplyResult<pb::Ping>> answer_ping();
   Task<> maintain_records();
   Task<Status> register_appliance();
   Task<> monitor_peer(std::string name);

@@ -8,6 +8,7 @@
 #include "base/buffer.h"
 #include "base/result.h"
 #include "base/task.h"
+#include "base/time.h"
 
 namespace tidemark {
 
@@ -56,6 +57,8 @@ class Network {
   virtual Task<Result<std::unique_ptr<Channel>>> connect(std::string address, ChannelClass channel_class) = 0;
   virtual Result<std::unique_ptr<Listener>> listen(const std::string& address,
                                                    std::function<void(std::unique_ptr<Channel>)> on_accept) = 0;
+  // When this node's certificate or its authority expires. The Unix epoch means that there is no certificate.
+  virtual WallTime get_certificate_expiry_time() { return {}; }
 };
 
 }  // namespace tidemark

@@ -50,6 +50,8 @@ class SystemNetwork final : public Network {
  public:
   explicit SystemNetwork(SystemRuntime& runtime) : runtime_(runtime) {}
 
+  WallTime get_certificate_expiry_time() override { return runtime_.get_credentials().get_expiry_time(); }
+
   Task<Result<std::unique_ptr<Channel>>> connect(std::string address, ChannelClass channel_class) override {
     CO_ASSIGN_OR_RETURN(auto socket, co_await Socket::connect(runtime_.get_event_loop(), address));
     auto stream = std::make_unique<TlsStream>(std::move(socket));

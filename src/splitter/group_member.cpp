@@ -277,6 +277,7 @@ pb::HostReport GroupMember::build_report() {
   }
   if (!record_.is_fenced()) report.set_lag_us((now - oldest_write_time).count());
   if (restore_.id() != 0) report_restore(report);
+  report.set_certificate_expiry_time_us(to_microseconds(host_.runtime.get_network().get_certificate_expiry_time()));
   return report;
 }
 

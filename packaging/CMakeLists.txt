@@ -1,0 +1,37 @@
+# What `cmake --install` installs, and the Debian package that `cpack` builds from the same rules.
+include(GNUInstallDirs)
+
+set(manual_directory ${CMAKE_CURRENT_BINARY_DIR}/man1)
+set(completion_script ${CMAKE_CURRENT_BINARY_DIR}/tidemark.bash)
+install(CODE "
+  file(REMOVE_RECURSE \"${manual_directory}\")
+  execute_process(COMMAND \"$<TARGET_FILE:tidemark>\" write-manual \"${manual_directory}\" COMMAND_ERROR_IS_FATAL ANY)
+  execute_process(COMMAND gzip -9 --no-name --recursive \"${manual_directory}\" COMMAND_ERROR_IS_FATAL ANY)
+  execute_process(COMMAND \"$<TARGET_FILE:tidemark>\" completion bash OUTPUT_FILE \"${completion_script}\"
+                  COMMAND_ERROR_IS_FATAL ANY)")
+
+install(TARGETS tidemark)
+install(DIRECTORY ${manual_directory} TYPE MAN)
+install(FILES ${completion_script} DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions RENAME tidemark)
+install(FILES systemd/tidemark-appliance.service systemd/tidemark-splitter.service DESTINATION lib/systemd/system)
+install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME tidemark.conf)
+install(DIRECTORY examples prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/tidemark)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC)
+install(FILES ${PROJECT_SOURCE_DIR}/LICENSE TYPE DOC RENAME copyright)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_PACKAGE_CONTACT "The Tidemark authors <tidemark@example.com>")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "continuous block replication with recovery to any point in time")
+set(CPACK_DEBIAN_PACKAGE_DESCRIPTION "Tidemark replicates block volumes to a second site and journals every write,
+so that they can be tested, rolled back or failed over at any point.")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION admin)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-standalone-sysusers | systemd-sysusers")
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS etcd-server)
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "libnbd-bin, nbd-client, qemu-utils")
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst
+                                       ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+include(CPack)

@@ -1,0 +1,41 @@
+#include "api/status_merge.h"
+
+#include <gtest/gtest.h>
+
+namespace tidemark {
+namespace {
+
+Json create_status(const char* site, const Json& changes = Json::object()) {
+  Json status = {{"group", "db"},    {"site", site},      {"state", "replicating"},  {"latest_point", "1.5"},
+                 {"lag_seconds", 0}, {"degraded", false}, {"reasons", Json::array()}};
+  status.update(changes);
+  return status;
+}
+
+TEST(StatusMergeTest, TakesEachFieldFromTheSiteThatKnowsItFirst) {
+  const Json status = merge_group_status(
+      create_status("source", {{"state", "tracking"}, {"lag_seconds", 3}, {"reasons", {"host is tracking"}}}),
+      create_status("recovery", {{"latest_point", "1.9"}, {"degraded", true}, {"reasons", {"copy is down"}}}));
+  EXPECT_EQ(status["state"], "tracking");
+  EXPECT_EQ(status["lag_seconds"], 3);
+  EXPECT_EQ(status["latest_point"], "1.9");
+  EXPECT_EQ(status["degraded"], true);
+  EXPECT_EQ(status["reasons"], Json::array({"host is tracking", "copy is down"}));
+}
+
+TEST(StatusMergeTest, IgnoresASourceSiteThatMissedAFailoverOrFailback) {
+  const Json failed_over = {{"state", "failed_over"}};
+  EXPECT_EQ(merge_group_status(create_status("source"), create_status("recovery", failed_over)),
+            create_status("recovery", failed_over));
+  EXPECT_EQ(merge_group_status(create_status("source", failed_over), create_status("recovery")), create_status("recovery"));
+}
+
+TEST(StatusMergeTest, ListHasTheRecoverySitesGroupsAndReplacesUnknownEntries) {
+  const Json source_list = {{"groups", {create_status("source"), create_status("source", {{"group", "deleted"}})}}};
+  const Json new_group = create_status("recovery", {{"group", "new"}});
+  const Json recovery_list = {{"groups", {create_status("recovery", {{"state", "unknown"}}), new_group}}};
+  EXPECT_EQ(merge_group_lists(source_list, recovery_list)["groups"], Json::array({create_status("source"), new_group}));
+}
+
+}  // namespace
+}  // namespace tidemark

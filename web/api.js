@@ -1,0 +1,36 @@
+// The admin API, as described in docs/api.md.
+
+const READ_TIMEOUT_MS = 15000;
+
+async function sendRequest(path, options) {
+  let response;
+  try {
+    response = await fetch(path, options);
+  } catch {
+    const consequence = options.method === "GET" ? "" : " The outcome is unknown; check the status before you retry.";
+    throw new Error(`This appliance does not answer. \`tidemark dashboard\` links to one that does.${consequence}`);
+  }
+  if (response.status === 401) location.reload();
+  const body = await response.json();
+  if (!response.ok) throw new Error(body.error.message);
+  return body;
+}
+
+export function getResource(path, parameters = {}) {
+  const query = Object.entries(parameters).map(([name, value]) => `${name}=${encodeURIComponent(value)}`);
+  const target = query.length > 0 ? `${path}?${query.join("&")}` : path;
+  return sendRequest(target, { method: "GET", signal: AbortSignal.timeout(READ_TIMEOUT_MS) });
+}
+
+export function postResource(path, body) {
+  const headers = { "Content-Type": "application/json" };
+  return sendRequest(path, { method: "POST", headers, body: JSON.stringify(body) });
+}
+
+export function deleteResource(path) {
+  return sendRequest(path, { method: "DELETE" });
+}
+
+export function getGroupPath(group, suffix = "") {
+  return `/v1/groups/${encodeURIComponent(group)}${suffix}`;
+}

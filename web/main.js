@@ -1,0 +1,72 @@
+// The page frame and the routing by URL fragment.
+
+import { deleteResource, getResource } from "./api.js";
+import { renderAlerts } from "./components.js";
+import { describeElement, renderChildren } from "./dom.js";
+import { GroupView } from "./group_view.js";
+import { Overview } from "./overview.js";
+import { EventView, NodeView } from "./site_views.js";
+
+const PAGES = [
+  { fragment: "#/", label: "Groups", viewClass: Overview },
+  { fragment: "#/nodes", label: "Nodes", viewClass: NodeView },
+  { fragment: "#/events", label: "Events", viewClass: EventView },
+];
+
+const page = document.getElementById("page");
+const session = await getResource("/v1/session");
+let view = null;
+
+function findCurrentPage() {
+  return PAGES.find(({ fragment }) => fragment === location.hash) ?? PAGES[0];
+}
+
+async function signOut() {
+  await deleteResource("/v1/session");
+  location.reload();
+}
+
+function renderHeader() {
+  const renderLink = (entry) =>
+    describeElement("a", { href: entry.fragment, "aria-current": entry === findCurrentPage() && "page" }, entry.label);
+  return describeElement(
+    "header",
+    null,
+    describeElement(
+      "a",
+      { class: "brand", href: "#/" },
+      describeElement("img", { src: "/icon.svg", alt: "" }),
+      "Tidemark",
+    ),
+    describeElement("nav", null, PAGES.map(renderLink)),
+    describeElement(
+      "span",
+      { class: "muted" },
+      `${session.appliance} · ${session.site} site · ${session.principal} (${session.role})`,
+    ),
+    describeElement("button", { onclick: signOut }, "Sign out"),
+  );
+}
+
+function renderPage() {
+  renderChildren(
+    page,
+    renderHeader(),
+    describeElement("main", null, renderAlerts("critical", view.listErrors()), view.render()),
+  );
+}
+
+function openCurrentView() {
+  if (view) view.isClosed = true;
+  // Names need no percent-decoding, and the server refuses anything that is not a name.
+  const group = location.hash.match(/^#\/groups\/(.+)$/)?.[1];
+  view = group ? new GroupView(session, renderPage, group) : new (findCurrentPage().viewClass)(session, renderPage);
+  document.title = `${view.title} · Tidemark`;
+  page.replaceChildren();
+  renderPage();
+  view.startPolling();
+}
+
+window.addEventListener("hashchange", openCurrentView);
+window.addEventListener("resize", renderPage);
+openCurrentView();

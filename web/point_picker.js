@@ -1,0 +1,175 @@
+// The timeline together with the selected point, its neighbouring writes and the operations on it.
+
+import { createFailoverAction, createImageAction, createRollbackAction } from "./actions.js";
+import { getGroupPath, getResource } from "./api.js";
+import { renderAlerts, renderCard, renderTable } from "./components.js";
+import { confirmAction } from "./dialog.js";
+import { describeElement } from "./dom.js";
+import { formatDuration, formatSize, formatTime, parseTime } from "./format.js";
+import { Timeline, listIntervals } from "./timeline.js";
+import { findNextWrite, findPreviousWrite, listWritesFrom } from "./writes.js";
+
+const LISTED_WRITE_COUNT = 4;
+
+export class PointPicker {
+  // At most one of these is set.
+  selection = null;
+  selectedGap = null;
+
+  notice = null;
+  ranges = [];
+  // Requests run in order, so that quick steps each start from the previous one's result.
+  pendingWork = Promise.resolve();
+
+  constructor(group, isAdmin, requestRender) {
+    Object.assign(this, { group, isAdmin, requestRender });
+    this.timeline = new Timeline({
+      onSelect: (when) => this.selectPoint(when),
+      onSelectGap: (interval) =>
+        this.enqueueWork(() => Object.assign(this, { selection: null, selectedGap: interval })),
+      onStep: (direction) => this.stepSelection(direction),
+      requestRender,
+    });
+  }
+
+  enqueueWork(work) {
+    this.pendingWork = this.pendingWork
+      .then(() => (this.notice = null))
+      .then(work)
+      .catch((error) => (this.notice = error.message))
+      .then(this.requestRender);
+  }
+
+  async loadSelection(when) {
+    const { point, time } = await getResource(getGroupPath(this.group, "/resolve"), { at: when });
+    this.selection = { point, time, writes: await listWritesFrom(this.group, point, LISTED_WRITE_COUNT) };
+    this.selectedGap = null;
+    this.timeline.revealTime(parseTime(time));
+  }
+
+  selectPoint(when) {
+    this.enqueueWork(() =>
+      this.loadSelection(when).catch((error) => {
+        // Keeping the old selection would let an operation use a point that the operator has moved away from.
+        this.selection = null;
+        throw error;
+      }),
+    );
+  }
+
+  stepSelection(direction) {
+    this.enqueueWork(async () => {
+      if (!this.selection) return;
+      const point =
+        direction > 0
+          ? await findNextWrite(this.group, this.selection.point)
+          : await findPreviousWrite(this.group, this.selection.point, this.ranges);
+      if (point) await this.loadSelection(point);
+      else this.notice = `There is no ${direction > 0 ? "later" : "earlier"} write.`;
+    });
+  }
+
+  renderPointLink(point, label = point) {
+    return describeElement("button", { class: "link", onclick: () => this.selectPoint(point) }, label);
+  }
+
+  renderControls() {
+    const onsubmit = (event) => {
+      event.preventDefault();
+      this.selectPoint(event.target.elements.when.value.trim() || "latest");
+    };
+    const renderStepButton = (label, direction) =>
+      describeElement(
+        "button",
+        { type: "button", disabled: !this.selection, onclick: () => this.stepSelection(direction) },
+        label,
+      );
+    return describeElement(
+      "form",
+      { class: "toolbar", onsubmit },
+      describeElement("input", {
+        name: "when",
+        placeholder: "latest, 5m ago, a time or a bookmark",
+        "aria-label": "Go to a point",
+      }),
+      describeElement("button", null, "Go"),
+      renderStepButton("Previous write", -1),
+      renderStepButton("Next write", 1),
+    );
+  }
+
+  renderDescription() {
+    if (this.selection) {
+      const { point, time } = this.selection;
+      return describeElement(
+        "p",
+        { id: "selection" },
+        "Point ",
+        describeElement("strong", null, point),
+        ` at ${formatTime(time, 6)}`,
+      );
+    }
+    if (!this.selectedGap) return describeElement("p", { id: "selection", class: "muted" }, "No point is selected.");
+    const { start, end, gap } = this.selectedGap;
+    return describeElement(
+      "p",
+      { id: "selection" },
+      `Nothing can be restored inside this gap of ${formatDuration((end - start) / 1e6)}: ${gap.reason}. Choose `,
+      this.renderPointLink(gap.after, "the point before it"),
+      " or ",
+      this.renderPointLink(gap.before, "the point after it"),
+      ".",
+    );
+  }
+
+  renderOperations() {
+    const renderButton = (label, style, createAction) =>
+      describeElement(
+        "button",
+        {
+          class: style,
+          disabled: !this.isAdmin || !this.selection,
+          onclick: () => confirmAction(createAction(this.group, this.selection)),
+        },
+        label,
+      );
+    return describeElement(
+      "div",
+      { class: "toolbar" },
+      renderButton("Open test image", "primary", createImageAction),
+      renderButton("Roll back to this point", "caution", createRollbackAction),
+      renderButton("Fail over to this point", "caution", createFailoverAction),
+      !this.isAdmin && describeElement("span", { class: "muted" }, "These need the admin role."),
+    );
+  }
+
+  renderWrites() {
+    const columns = {
+      Write: (write) => this.renderPointLink(write.point),
+      "In the image": (write) =>
+        write.point === this.selection.point ? describeElement("strong", null, "yes, the last") : "no",
+      Volume: (write) => write.volume,
+      Offset: (write) => write.offset,
+      Length: (write) => formatSize(write.length),
+    };
+    return renderTable(this.selection.writes, columns, "No write follows this point.");
+  }
+
+  /** `pointList` is undefined while it is not available. */
+  render(pointList, bookmarks) {
+    if (!pointList) return renderCard("Timeline", renderTable(undefined));
+    this.ranges = pointList.ranges;
+    const selectedUs = this.selection ? parseTime(this.selection.time) : undefined;
+    const notices = renderAlerts("warning", this.notice ? [this.notice] : []);
+    return renderCard(
+      "Timeline",
+      this.timeline.render(listIntervals(pointList), bookmarks, selectedUs),
+      describeElement(
+        "div",
+        { class: "columns picker" },
+        describeElement("div", null, this.renderControls(), notices, this.renderDescription(), this.renderOperations()),
+        describeElement("div", null, this.selection && this.renderWrites()),
+      ),
+    );
+  }
+}
