@@ -50,14 +50,9 @@ Task<Result<bool>> CopyMaintenance::run_step() {
     co_return false;
   }
   update_size_limits(*spec);
-  Status repaired;
-  if (auto request = store_.get_files().get_journal().get_repair_request(); request && !store_.get_damage()) {
-    repaired = co_await repair_damage(std::move(*request));
-    if (repaired) co_return true;
-  }
+  if (co_await repair_if_due()) co_return true;
   CO_ASSIGN_OR_RETURN(const bool has_more_work, co_await maintain_journal());
   if (has_more_work) co_return true;
-  CO_RETURN_IF_ERROR(repaired);
   CO_RETURN_IF_ERROR(co_await scrub_if_due());
   co_return false;
 }
@@ -110,6 +105,19 @@ Task<Result<bool>> CopyMaintenance::maintain_journal() {
   has_pending_work_ = *has_more_work;
   is_trimming_behind_ = is_trimming_behind_ && has_pending_work_;
   co_return has_more_work;
+}
+
+Task<bool> CopyMaintenance::repair_if_due() {
+  std::optional<std::string> request = store_.get_files().get_journal().get_repair_request();
+  if (!request || store_.get_damage()) {
+    context_.set_problem(repair_problem_, "");
+    co_return false;
+  }
+  if (context_.get_time() < next_repair_time_) co_return false;
+  const Status repaired = co_await repair_damage(std::move(*request));
+  context_.set_problem(repair_problem_, repaired ? "" : repaired.error().message);
+  if (!repaired) next_repair_time_ = context_.get_time() + kRetryDelay;
+  co_return repaired.has_value();
 }
 
 Task<Status> CopyMaintenance::repair_damage(std::string request) {

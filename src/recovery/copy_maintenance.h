@@ -19,8 +19,8 @@ class CopyMaintenance {
   uint64_t get_repair_count() const { return repair_count_; }
   // The trim point that was last passed to the journal.
   Gsn get_trim_point() const { return inputs_.trim_point; }
-  // Empty unless the last step failed.
-  const std::string& get_problem() const { return problem_; }
+  // Empty unless the last step or repair failed.
+  const std::string& get_problem() const { return repair_problem_.empty() ? problem_ : repair_problem_; }
 
  private:
   // What determines the journal's pending work.
@@ -36,6 +36,8 @@ class CopyMaintenance {
   // These two return whether more work is pending.
   Task<Result<bool>> run_step();
   Task<Result<bool>> maintain_journal();
+  // Returns whether it repaired something.
+  Task<bool> repair_if_due();
   Task<Status> repair_damage(std::string request);
   Task<Status> scrub_if_due();
   Task<> remove_closed_overlays();
@@ -49,6 +51,8 @@ class CopyMaintenance {
   bool is_trimming_behind_ = false;
   uint64_t repair_count_ = 0;
   std::string problem_;
+  std::string repair_problem_;
+  MonotonicTime next_repair_time_;
   MonotonicTime next_scrub_pass_time_;
   TaskScope tasks_;
 };

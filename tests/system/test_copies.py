@@ -1,0 +1,259 @@
+"""Recovery appliances that are killed, suspended, or restarted with old, empty, full or corrupt disks."""
+
+import random
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from harness import check_image, connect_nbd, hash_volumes, wait_until
+
+APPLIANCES = ["recovery0", "recovery1"]
+WRITES_PER_SECOND = 1000
+# Incompressible, so that the journal grows by what is written.
+BULK_WRITES = {"write_size": "64KiB", "compressible_percent": 0, "log_fraction": 0}
+
+
+def wait_for_degraded(cluster, is_degraded):
+    return cluster.wait_for_group_status(site="recovery", degraded=is_degraded)
+
+
+def wait_for_reason(cluster, text):
+    def has_reason():
+        return any(text in reason for reason in cluster.get_group_status(site="recovery")["reasons"])
+
+    wait_until(has_reason, f"a reason with text={text}")
+
+
+def list_event_kinds(cluster):
+    return [event["kind"] for event in cluster.run_admin_command("event", "list", site="recovery")["events"]]
+
+
+def open_written_image(cluster):
+    """Opens a test image, writes to it, and returns the hashes of its volumes."""
+    image = cluster.run_admin_command("image", "open", "group0", at=cluster.create_bookmark()["point"])
+    for volume in image["volumes"]:
+        with connect_nbd(volume["nbd_uri"]) as handle:
+            for _ in range(20):
+                handle.pwrite(random.randbytes(20_000), random.randrange(handle.get_size() - 20_000))
+            handle.flush()
+    return hash_volumes(image)
+
+
+def hash_open_image(cluster):
+    """Hashes the only open image, through the URIs of a running appliance."""
+    stopped_names = cluster.get_node_names(site="recovery", role="appliance", running=False)
+
+    def find_served_image():
+        (image,) = cluster.run_admin_command("image", "list", "group0")["images"]
+        is_served = not any(name in volume["nbd_uri"] for name in stopped_names for volume in image["volumes"])
+        return image if is_served else None
+
+    return hash_volumes(wait_until(find_served_image, "URIs of a running appliance"))
+
+
+def check_alone(cluster, name, points, image_hashes):
+    """Kills the other appliance, and checks the history, the open image and new writes on `name` alone."""
+    wait_for_degraded(cluster, False)
+    cluster.kill_nodes(*(set(APPLIANCES) - {name}))
+    wait_for_degraded(cluster, True)
+    cluster.check_replication()
+    for point in points:
+        cluster.check_point(point, time_tolerance=5)
+    assert hash_open_image(cluster) == image_hashes
+
+
+@pytest.mark.parametrize("mode", ["async", "sync"])
+@pytest.mark.parametrize("disk", ["intact", "old", "empty"])
+def test_killed_appliance_returns_with_all_history(start_cluster, mode, disk):
+    cluster = start_cluster(mode=mode, splitter_buffer="256MiB")
+    load = cluster.start_load(rate=WRITES_PER_SECOND)
+    load.wait_for_writes(500)
+    points = [cluster.create_bookmark()["point"]]
+    cluster.suspend_nodes("recovery0")
+    old_directory = cluster.save_data_directory("recovery0")
+    cluster.resume_nodes("recovery0")
+    image_hashes = open_written_image(cluster)
+    resync_bytes = wait_for_degraded(cluster, False)["resync_bytes_total"]
+
+    cluster.kill_nodes("recovery0")
+    wait_for_degraded(cluster, True)
+    load.wait_for_writes(1000)
+    points.append(cluster.create_bookmark()["point"])
+    assert hash_open_image(cluster) == image_hashes
+    if disk != "intact":
+        cluster.replace_data_directory("recovery0", old_directory if disk == "old" else None)
+    cluster.start_nodes("recovery0")
+    check_alone(cluster, "recovery0", points, image_hashes)
+    assert cluster.get_group_status()["resync_bytes_total"] == resync_bytes
+    assert load.stop_load()["error_replies"] == 0
+
+
+def test_suspended_appliance_is_removed_and_catches_up(cluster):
+    load = cluster.start_load(rate=WRITES_PER_SECOND // 2)
+    image_hashes = open_written_image(cluster)
+    cluster.suspend_nodes("recovery1")
+    wait_for_degraded(cluster, True)
+    load.wait_for_writes(500)
+    point = cluster.create_bookmark()["point"]
+    cluster.resume_nodes("recovery1")
+    check_alone(cluster, "recovery1", [point], image_hashes)
+
+
+def test_rebuild_under_load_includes_pins_that_trimming_has_passed(start_cluster):
+    cluster = start_cluster(journal_size="32MiB", splitter_buffer="256MiB")
+    load = cluster.start_load(rate=300, **BULK_WRITES)
+    load.wait_for_writes(200)
+    image_hashes = open_written_image(cluster)
+    held_point = cluster.create_bookmark(hold="1h")["point"]
+    cluster.kill_nodes("recovery1")
+    cluster.replace_data_directory("recovery1")
+    load.wait_for_writes(1500)
+    cluster.start_nodes("recovery1")
+    check_alone(cluster, "recovery1", [held_point], image_hashes)
+
+
+def test_restarted_copy_with_an_old_disk_waits_for_the_other(cluster):
+    cluster.run_load(count=500)
+    cluster.suspend_nodes("recovery0")
+    old_directory = cluster.save_data_directory("recovery0")
+    cluster.resume_nodes("recovery0")
+    cluster.run_load(count=500)
+    image_hashes = open_written_image(cluster)
+    point = cluster.create_bookmark()["point"]
+    wait_for_degraded(cluster, False)
+    cluster.kill_nodes(*APPLIANCES)
+    cluster.replace_data_directory("recovery0", old_directory)
+    cluster.start_nodes("recovery0")
+    wait_for_reason(cluster, "recovery1")
+    assert not cluster.list_points()["ranges"]
+    cluster.start_nodes("recovery1")
+    check_alone(cluster, "recovery0", [point], image_hashes)
+
+
+def test_copy_continues_alone_once_the_other_is_declared_lost(cluster):
+    cluster.run_load(count=500)
+    point = cluster.create_bookmark()["point"]
+    cluster.kill_nodes(*APPLIANCES)
+    cluster.start_nodes("recovery0")
+    wait_for_reason(cluster, "declare-lost")
+    cluster.run_admin_command("copy", "declare-lost", "group0", "recovery1", yes=True)
+    cluster.check_replication()
+    cluster.check_point(point, all_acknowledged=True)
+
+
+def test_copy_that_is_lost_for_good_is_rebuilt_elsewhere(start_cluster):
+    cluster = start_cluster(appliances=3)
+    cluster.start_load(rate=WRITES_PER_SECOND // 4).wait_for_writes(200)
+    point = cluster.create_bookmark()["point"]
+    cluster.kill_nodes("recovery0")
+    wait_for_degraded(cluster, True)
+    wait_for_degraded(cluster, False)
+    cluster.kill_nodes("recovery1")
+    cluster.check_replication()
+    cluster.check_point(point, time_tolerance=5)
+
+
+def test_loss_of_every_disk_withdraws_the_history_and_copies_again(cluster):
+    cluster.run_load(count=500)
+    old_point = cluster.create_bookmark()["point"]
+    cluster.kill_nodes(*APPLIANCES)
+    for name in APPLIANCES:
+        cluster.replace_data_directory(name)
+    cluster.start_nodes(*APPLIANCES)
+    wait_until(lambda: "history_lost" in list_event_kinds(cluster), "the history_lost event")
+    cluster.check_replication()
+    assert old_point not in [entry["last"] for entry in cluster.list_points()["ranges"]]
+    assert cluster.get_group_status()["resync_bytes_total"] > 0
+
+
+def flip_bits(directory):
+    """Flips one bit in the middle of the data of every file in a stopped appliance's copies, except their state."""
+    for path in sorted(directory.glob("copies/*/*/**/*")):
+        content = path.read_bytes() if path.is_file() else b""
+        data_offsets = [offset for offset in range(0, len(content), 512) if any(content[offset : offset + 16])]
+        if len(data_offsets) > 64:
+            offset = data_offsets[len(data_offsets) // 2]
+            with open(path, "r+b") as file:
+                file.seek(offset)
+                file.write(bytes([content[offset] ^ 1]))
+
+
+@pytest.mark.parametrize("is_running", [True, False])
+def test_flipped_bits_are_never_returned_and_are_repaired(start_cluster, is_running):
+    cluster = start_cluster(journal_size="16MiB", volume_size="4MiB")
+    cluster.run_load(count=500)
+    image_hashes = open_written_image(cluster)
+    cluster.run_load(count=600, **BULK_WRITES)
+    point = cluster.create_bookmark()["point"]
+    if not is_running:
+        cluster.stop_nodes("recovery0")
+    flip_bits(Path(cluster.get_node("recovery0")["data_directory"]))
+    if not is_running:
+        cluster.start_nodes("recovery0")
+
+    cluster.check_point(point, all_acknowledged=True)
+    assert hash_open_image(cluster) == image_hashes
+    assert cluster.run_admin_command("verify", "group0")["ok"]
+    wait_until(lambda: {"copy_repaired", "copy_damaged"} & set(list_event_kinds(cluster)), "an event about the damage")
+
+    def count_repairs():
+        return sum(entry["repair_count"] for entry in cluster.get_group_status(site="recovery")["copies"])
+
+    def has_scrub_found_nothing():
+        repair_count = count_repairs()
+        time.sleep(20)  # Longer than the pause between two scrub passes.
+        return count_repairs() == repair_count
+
+    wait_until(has_scrub_found_nothing, "a scrub pass without repairs", timeout_seconds=240)
+    check_alone(cluster, "recovery0", [point], image_hashes)
+
+
+@pytest.fixture
+def mount_small_disk(scratch_directory):
+    """A function that replaces a directory with an empty 256 MiB file system."""
+    mount_points = []
+
+    def mount_tmpfs(directory):
+        if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=256M,mode=700", "tmpfs", directory]).returncode != 0:
+            pytest.skip("mounting a tmpfs is not permitted; recovery_test covers full disks on a simulated one")
+        mount_points.append(directory)
+
+    yield mount_tmpfs
+    for directory in mount_points:
+        subprocess.run(["umount", "--lazy", directory], check=True)
+
+
+@pytest.mark.parametrize("full_names", [APPLIANCES[:1], APPLIANCES])
+def test_full_disk_is_reported_and_recovers_when_space_is_freed(mount_small_disk, cluster, full_names):
+    filler_paths = []
+    for name in full_names:
+        cluster.stop_nodes(name)
+        wait_for_degraded(cluster, True)
+        cluster.create_bookmark()
+        directory = cluster.get_node(name)["data_directory"]
+        mount_small_disk(directory)
+        filler_paths.append(Path(directory) / "filler")
+        cluster.start_nodes(name)
+        wait_for_degraded(cluster, False)
+    load = cluster.start_load(rate=100)
+    load.wait_for_writes(100)
+    acknowledged_ns = time.monotonic_ns()
+    point = cluster.create_bookmark()["point"]
+
+    for path in filler_paths:
+        assert subprocess.run(["dd", "if=/dev/zero", f"of={path}", "bs=1M"], capture_output=True).returncode != 0
+    wait_for_reason(cluster, "full")
+    load.wait_for_writes(200)
+    if full_names != APPLIANCES:
+        cluster.check_replication()
+    with cluster.open_image(point) as image:
+        check_image(image, cluster.loads, acknowledged_before_ns=acknowledged_ns)
+
+    for path in filler_paths:
+        path.unlink()
+    wait_for_degraded(cluster, False)
+    cluster.check_replication()
+    assert cluster.run_admin_command("verify", "group0")["ok"]
+    assert load.stop_load()["error_replies"] == 0

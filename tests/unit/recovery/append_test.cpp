@@ -1,0 +1,91 @@
+// Appends and reads while the in-sync set does not change.
+#include "protocol/compression.h"
+#include "recovery_site.h"
+
+namespace tidemark {
+namespace {
+
+using AppendTest = RecoverySiteTest;
+
+TEST_F(AppendTest, CommitsReorderedAndDuplicatedBatchesOnce) {
+  world_.network.set_local_conditions(
+      {.reorder_probability = 0.3, .duplicate_probability = 0.3, .maximum_extra_delay = 20ms});
+  std::vector<Task<ReplyResult<pb::AppendBatch>>> calls;
+  for (int index = 0; index < 100; ++index) {
+    const Batch batch = make_batch();
+    calls.push_back(append_batch(batch));
+    calls.push_back(append_batch(batch));
+  }
+  std::ranges::reverse(calls);
+  for (const auto& reply : run_task(wait_for_all(std::move(calls)))) EXPECT_TRUE(reply);
+  EXPECT_EQ(get_report("a").summary().write_count_total(), 100);
+  expect_copies(2, get_last_gsn());
+}
+
+TEST_F(AppendTest, NewEpochFencesTheOlderWriter) {
+  write_blocks(3);
+  const Batch late_batch = make_batch();
+  const auto reply = open_epoch(2);
+  EXPECT_EQ(from_proto(reply->summary().highest_gsn()), (Gsn{kTerm, 3}));
+  EXPECT_TRUE(has_error_code(run_task(append_batch(late_batch)), ErrorCode::kStaleEpoch));
+  EXPECT_EQ(open_epoch(1)->summary().position().epoch(), 2);
+}
+
+TEST_F(AppendTest, RefusesAnEpochThatIsNotOpen) {
+  position_.epoch = 5;
+  EXPECT_TRUE(has_error_code(run_task(append_batch(make_batch())), ErrorCode::kFailedPrecondition));
+}
+
+TEST_F(AppendTest, DiscardsACorruptBatchAndAcceptsItsRetry) {
+  const Batch batch = make_batch();
+  const Buffer corrupt_bytes = Buffer::copy_from(batch.get_bytes().get_span());
+  corrupt_bytes.get_span().back() ^= 1;
+  EXPECT_TRUE(has_error_code(run_task(call_primary(pb::AppendBatch(), {corrupt_bytes}, 0s)), ErrorCode::kUnavailable));
+  EXPECT_TRUE(run_task(append_batch(batch)));
+  expect_copies(2, get_last_gsn());
+}
+
+TEST_F(AppendTest, ReplicatesWithoutEtcd) {
+  etcd_.set_quorum(false);
+  world_.scheduler.run_for(30s);
+  world_.network.reset_channels("a", "b");
+  write_blocks(20);
+  expect_copies(2, get_last_gsn());
+}
+
+TEST_F(AppendTest, CommitsNothingWithoutTheBackupUntilEtcdHasRemovedIt) {
+  write_blocks(1);
+  etcd_.set_quorum(false);
+  crash_node("b");
+  const Batch batch = make_batch();
+  EXPECT_FALSE(run_task(append_batch(batch, 20s)));
+  EXPECT_EQ(get_report("a").summary().write_count_total(), 1);
+  etcd_.set_quorum(true);
+  EXPECT_TRUE(run_task(append_batch(batch)));
+  EXPECT_THAT(get_copy_set().in_sync(), testing::ElementsAre("a"));
+}
+
+TEST_F(AppendTest, ReadExtentsReturnsDataAndZerosRecords) {
+  write_blocks(1);
+  pb::ReadExtents request;
+  request.set_stream_id(kStreamId);
+  request.set_volume_id(kVolumeId);
+  *request.mutable_at() = to_proto(kMaximumGsn);
+  *request.add_extents() = to_proto(Extent{kBlockBytes, kBlockBytes});
+  *request.add_extents() = to_proto(Extent{8 * kBlockBytes, 100});
+  const auto reply = run_task(get_client("a").call_for_payload(request, 1s));
+  const Batch batch = Batch::parse(reply.value().payload).value();
+  const std::vector<Record> records = batch.list_records();
+  ASSERT_EQ(records.size(), 2);
+  const Buffer data = Buffer::allocate(kBlockBytes);
+  ASSERT_TRUE(decode_record(records[0], data.get_span()));
+  EXPECT_TRUE(std::ranges::equal(data.get_span(), make_block(1).get_span()));
+  EXPECT_EQ(records[1].header.type, RecordType::kZeros);
+
+  request.mutable_extents(0)->set_length(9 * kMebibyte);
+  EXPECT_TRUE(has_error_code(run_task(call_primary(request)), ErrorCode::kInvalidArgument));
+  EXPECT_TRUE(has_error_code(run_task(get_client("b").call(request, 1s)), ErrorCode::kWrongNode));
+}
+
+}  // namespace
+}  // namespace tidemark

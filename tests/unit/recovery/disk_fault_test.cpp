@@ -1,0 +1,106 @@
+// The recovery cases of docs/copies.md that concern full, failing and corrupt disks.
+#include "recovery_site.h"
+
+namespace tidemark {
+namespace {
+
+class DiskFaultTest : public RecoverySiteTest {
+ protected:
+  void fill_disk(const std::string& name) { get_node(name).disk.set_capacity(get_node(name).disk.get_used_bytes()); }
+  void free_disk(const std::string& name) { get_node(name).disk.set_capacity(std::nullopt); }
+};
+
+TEST_F(DiskFaultTest, FullPrimaryHandsOverAndReturnsWhenSpaceIsFree) {
+  write_blocks(10);
+  fill_disk("a");
+  wait_for_problem("a", "full");
+  write_blocks(10);
+  wait_for_members("b", {"b"});
+  free_disk("a");
+  wait_for_members("a", {"a", "b"});
+  expect_copies(2, get_last_gsn());
+}
+
+TEST_F(DiskFaultTest, FullDisksWithholdCreditAndStillServeReads) {
+  write_blocks(10);
+  for (const char* name : {"a", "b"}) fill_disk(name);
+  for (const char* name : {"a", "b"}) wait_for_problem(name, "full");
+  const Batch batch = make_batch();
+  EXPECT_FALSE(run_task(append_batch(batch, 10s)));
+  expect_copies(2, {kTerm, 10});
+  for (const char* name : {"a", "b"}) free_disk(name);
+  EXPECT_TRUE(run_task(append_batch(batch)));
+}
+
+TEST_F(DiskFaultTest, CopyWithFailingSyncsLeavesTheSetAndReturns) {
+  for (const auto& [failing, healthy] : {std::pair("a", "b"), std::pair("b", "a")}) {
+    get_node(failing).disk.set_faults({.sync_error_probability = 1});
+    write_blocks(10);
+    EXPECT_THAT(get_copy_set().in_sync(), testing::ElementsAre(healthy));
+    get_node(failing).disk.set_faults({});
+    wait_for_members("a", {"a", "b"});
+    expect_copies(2, get_last_gsn());
+  }
+  EXPECT_TRUE(has_event("copy_disk_error"));
+}
+
+TEST_F(DiskFaultTest, SoleMemberAcknowledgesNothingWhileSyncsFail) {
+  crash_node("b");
+  write_blocks(5);
+  get_node("a").disk.set_faults({.sync_error_probability = 1});
+  const Batch batch = make_batch();
+  EXPECT_FALSE(run_task(append_batch(batch, 10s)));
+  get_node("a").disk.set_faults({});
+  EXPECT_TRUE(run_task(append_batch(batch)));
+  crash_node("a");
+  start_node("a");
+  expect_copies(1, get_last_gsn());
+}
+
+TEST_F(DiskFaultTest, ScrubRepairsEachCopyFromTheOther) {
+  write_blocks(200);
+  trim_log();
+  write_blocks(40);
+  ASSERT_GT(corrupt_block("a", 180), 0);
+  ASSERT_GT(corrupt_block("b", 205), 0);
+  for (const char* name : {"a", "b"}) {
+    wait_for_condition("the repair", [&] { return get_report(name).repair_count() > 0; });
+  }
+  EXPECT_EQ(get_copy_set().view(), 1);
+  expect_copies(2, get_last_gsn());
+}
+
+TEST_F(DiskFaultTest, ReadOfCorruptDataUsesTheBackup) {
+  write_blocks(100);
+  create_image("image0", get_last_gsn());
+  const auto device = open_device("a", "image/image0/volume0");
+  ASSERT_GT(corrupt_block("a", 70), 0);
+  EXPECT_TRUE(read_volume(*device) == make_image(get_last_gsn()));
+}
+
+TEST_F(DiskFaultTest, SoleMemberReturnsAnErrorForCorruptData) {
+  crash_node("b");
+  write_blocks(100);
+  create_image("image0", get_last_gsn());
+  const auto device = open_device("a", "image/image0/volume0");
+  ASSERT_GT(corrupt_block("a", 70), 0);
+  EXPECT_TRUE(has_error_code(run_task(device->read({0, device->get_size()})), ErrorCode::kIoError));
+  wait_for_problem("a", "corrupt");
+}
+
+TEST_F(DiskFaultTest, CorruptOverlayIsReplacedByARebuild) {
+  write_blocks(10);
+  create_image("image0", get_last_gsn());
+  const auto device = open_device("c", "image/image0/volume0");
+  ASSERT_TRUE(run_task(device->write(0, make_block(1000), true)));
+  const std::string expected_image = read_volume(*device);
+  ASSERT_GT(corrupt_block("a", 1000), 0);
+  EXPECT_TRUE(read_volume(*device) == expected_image);
+  wait_for_members("b", {"b"});
+  wait_for_members("a", {"a", "b"});
+  crash_node("b");
+  EXPECT_TRUE(read_volume(*device) == expected_image);
+}
+
+}  // namespace
+}  // namespace tidemark

@@ -1,0 +1,154 @@
+// Test images and failed-over volumes, through an appliance that has no copy.
+#include "recovery_site.h"
+
+namespace tidemark {
+namespace {
+
+class ExportTest : public RecoverySiteTest {
+ protected:
+  static constexpr const char* kImageExport = "image/image0/volume0";
+  static constexpr const char* kFailoverExport = "group/group0/volume0";
+  static constexpr Gsn kPoint{kTerm, 40};
+
+  void SetUp() override {
+    RecoverySiteTest::SetUp();
+    write_blocks(50);
+    create_image("image0", kPoint);
+    expected_image_ = make_image(kPoint);
+  }
+
+  // Writes unaligned data and zeros, and records them in `expected_image_`.
+  void write_randomly(BlockDevice& device, size_t write_count) {
+    SeededRandom& random = world_.scheduler.get_random();
+    for (size_t write_index = 0; write_index < write_count; ++write_index) {
+      const bool is_zeros = write_index % 4 == 3;
+      const uint64_t length = random.draw_between(1, is_zeros ? 3 * kBlockBytes : kBlockBytes);
+      const uint64_t offset = random.draw_between(0, device.get_size() - length);
+      const Buffer data =
+          is_zeros ? Buffer::allocate_zeros(length) : make_block(random.draw_bits()).get_slice(0, length);
+      const Status status =
+          run_task(is_zeros ? device.write_zeros({offset, length}, true, false) : device.write(offset, data, false));
+      ASSERT_TRUE(status) << status.error().message;
+      expected_image_.replace(offset, length, to_text(data.get_span()));
+    }
+  }
+
+  bool has_expected_content(BlockDevice& device) { return read_volume(device) == expected_image_; }
+
+  std::string expected_image_;
+};
+
+TEST_F(ExportTest, ImageWritesChangeNeitherTheHistoryNorAnotherImage) {
+  create_image("image1", kPoint);
+  const auto device = open_device("c", kImageExport);
+  write_randomly(*device, 40);
+  EXPECT_TRUE(has_expected_content(*device));
+  EXPECT_TRUE(read_volume(*open_device("a", "image/image1/volume0")) == make_image(kPoint));
+  expect_copies(2, kPoint);
+  expect_copies(2, get_last_gsn());
+}
+
+TEST_F(ExportTest, ImageSurvivesTrimmingAndTheLossOfEachCopyInTurn) {
+  const auto device = open_device("c", kImageExport);
+  write_randomly(*device, 20);
+  write_blocks(300);
+  trim_log({kPoint});
+  for (const char* name : {"a", "b"}) {
+    crash_node(name);
+    replace_disk(name);
+    write_randomly(*device, 10);
+    start_node(name);
+    write_randomly(*device, 100);
+    wait_for_members("a", {"a", "b"});
+    EXPECT_TRUE(has_expected_content(*device));
+  }
+}
+
+TEST_F(ExportTest, FlushedImageWritesSurviveARestartWithOneOldDisk) {
+  const auto device = open_device("c", kImageExport);
+  const auto old_disk = save_disk("a");
+  write_randomly(*device, 20);
+  ASSERT_TRUE(run_task(device->flush()));
+  for (const char* name : {"a", "b"}) crash_node(name);
+  replace_disk("a", old_disk);
+  for (const char* name : {"a", "b"}) start_node(name);
+  wait_for_members("a", {"a", "b"});
+  EXPECT_TRUE(has_expected_content(*device));
+}
+
+TEST_F(ExportTest, DeposedPrimaryServesNoStaleRead) {
+  const auto stale_device = open_device("a", kImageExport);
+  const auto device = open_device("c", kImageExport);
+  world_.network.block_traffic("*", "a");
+  world_.network.block_traffic("a", "*");
+  write_randomly(*device, 5);
+  EXPECT_FALSE(run_task(stale_device->read({0, kBlockBytes})));
+  world_.network.unblock_traffic("*", "a");
+  world_.network.unblock_traffic("a", "*");
+  EXPECT_TRUE(has_expected_content(*stale_device));
+}
+
+TEST_F(ExportTest, DelayedDuplicatesDoNotUndoLaterWrites) {
+  const auto device = open_device("c", kImageExport);
+  world_.network.set_local_conditions({.duplicate_probability = 0.5, .maximum_extra_delay = 100ms});
+  write_randomly(*device, 200);
+  world_.scheduler.run_for(1s);
+  EXPECT_TRUE(has_expected_content(*device));
+}
+
+TEST_F(ExportTest, ClosedImageFailsRequestsAndFreesItsOverlays) {
+  const auto device = open_device("c", kImageExport);
+  write_randomly(*device, 10);
+  ASSERT_GT(get_report("b").pin_bytes(), 0);
+  delete_value(kImagePrefix + "image0");
+  wait_for_condition("the deletion", [&] { return get_report("a").pin_bytes() + get_report("b").pin_bytes() == 0; });
+  EXPECT_TRUE(has_error_code(run_task(device->read({0, kBlockBytes})), ErrorCode::kIoError));
+  EXPECT_TRUE(has_error_code(run_task(get_node("a").process->service.open_export(kImageExport)), ErrorCode::kNotFound));
+}
+
+TEST_F(ExportTest, DataExtentsIncludeTheImageAndItsOverlay) {
+  const auto device = open_device("c", kImageExport);
+  ASSERT_TRUE(run_task(device->write(60 * kBlockBytes, make_block(1000), false)));
+  const auto extents = run_task(device->list_data_extents({0, device->get_size()}));
+  EXPECT_THAT(extents.value(), testing::ElementsAre(Extent{kBlockBytes, kPoint.index * kBlockBytes},
+                                                    Extent{60 * kBlockBytes, kBlockBytes}));
+}
+
+TEST_F(ExportTest, FailedOverWritesSurviveThePrimaryWithoutAGap) {
+  fail_over(1, kPoint);
+  const auto device = open_device("c", kFailoverExport);
+  write_randomly(*device, 20);
+  crash_node("a");
+  write_randomly(*device, 20);
+  EXPECT_TRUE(has_expected_content(*device));
+  const Gsn last_write = last_grant_;
+  world_.scheduler.run_for(2s);
+  const pb::CoverageRange range = *get_report("b").summary().ranges().rbegin();
+  EXPECT_EQ(from_proto(range.first().gsn()), (Gsn{last_write.term, 1}));
+  EXPECT_GT(from_proto(range.last().gsn()), last_write);
+}
+
+TEST_F(ExportTest, NewGenerationFencesTheFailedOverVolume) {
+  fail_over(1, kPoint);
+  const auto old_device = open_device("c", kFailoverExport);
+  write_randomly(*old_device, 5);
+  ASSERT_TRUE(open_epoch(get_generation_base(2)));
+  EXPECT_TRUE(has_error_code(run_task(old_device->write(0, make_block(1000), false)), ErrorCode::kIoError));
+  fail_over(2, {kTerm, 10});
+  EXPECT_TRUE(read_volume(*open_device("c", kFailoverExport)) == make_image({kTerm, 10}));
+  EXPECT_TRUE(has_error_code(run_task(old_device->read({0, kBlockBytes})), ErrorCode::kIoError));
+}
+
+TEST_F(ExportTest, FailedOverVolumeFailsAfterEveryCopyIsLost) {
+  fail_over(1, kPoint);
+  const auto device = open_device("c", kFailoverExport);
+  for (const char* name : {"a", "b"}) crash_node(name);
+  for (const char* name : {"a", "b"}) {
+    replace_disk(name);
+    start_node(name);
+  }
+  EXPECT_TRUE(has_error_code(run_task(device->read({0, kBlockBytes})), ErrorCode::kIoError));
+}
+
+}  // namespace
+}  // namespace tidemark

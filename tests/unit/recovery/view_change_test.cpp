@@ -1,0 +1,201 @@
+// The recovery cases of docs/copies.md that concern crashes, partitions, replaced disks and placement.
+#include <google/protobuf/empty.pb.h>
+
+#include "recovery_site.h"
+
+namespace tidemark {
+namespace {
+
+class ViewChangeTest : public RecoverySiteTest {
+ protected:
+  void declare_lost(const std::string& name) {
+    put_value(kLostCopyPrefix + format_id(kStreamId) + "/" + name, google::protobuf::Empty());
+  }
+  bool has_copy_files(const std::string& name) { return get_node(name).disk.list_files(kDataDirectory).size() > 1; }
+  void expect_new_history(uint64_t old_history_id) {
+    const auto reply = open_epoch(position_.epoch + 1);
+    ASSERT_TRUE(reply);
+    EXPECT_NE(reply->history_id(), old_history_id);
+    EXPECT_EQ(reply->summary().write_count_total(), 0);
+    wait_for_condition("the event", [&] { return has_event("history_lost"); });
+  }
+};
+
+TEST_F(ViewChangeTest, BackupTakesOverAndThePreferredPrimaryReturns) {
+  write_blocks(10);
+  crash_node("a");
+  const Duration crash_time = world_.scheduler.get_time();
+  write_blocks(1);
+  EXPECT_LT(to_seconds(world_.scheduler.get_time() - crash_time), 1.5);
+  write_blocks(10);
+  start_node("a");
+  wait_for_members("a", {"a", "b"});
+  expect_copies(2, {kTerm, 5});
+  expect_copies(2, get_last_gsn());
+}
+
+TEST_F(ViewChangeTest, SuspendedPrimaryCommitsNothingWhenItResumes) {
+  write_blocks(5);
+  get_node("a").process->runtime.suspend();
+  world_.network.block_traffic(etcd_.get_name(), "a");
+  const Batch stale_batch = make_batch();
+  wait_for_members("b", {"b"});
+  ASSERT_TRUE(open_epoch(2));
+  get_node("a").process->runtime.resume();
+  pb::AppendBatch request;
+  request.set_stream_id(kStreamId);
+  EXPECT_FALSE(run_task(get_client("a").call(request, 20s, {stale_batch.get_bytes()})));
+
+  world_.network.unblock_traffic(etcd_.get_name(), "a");
+  wait_for_members("a", {"a", "b"});
+  EXPECT_EQ(get_report("a").summary().write_count_total(), 5);
+  --last_index_;
+  write_blocks(3);
+  expect_copies(2, get_last_gsn());
+}
+
+TEST_F(ViewChangeTest, RestartedCopyWaitsForTheOtherMember) {
+  write_blocks(5);
+  const auto old_disk = save_disk("a");
+  write_blocks(5);
+  crash_node("a");
+  crash_node("b");
+  replace_disk("a", old_disk);
+  start_node("a");
+  wait_for_problem("a", "appliance=b");
+  EXPECT_FALSE(run_task(call_primary(pb::ListWrites(), {}, 30s)));
+  EXPECT_FALSE(get_report("a").has_summary());
+  start_node("b");
+  wait_for_members("a", {"a", "b"});
+  expect_copies(2, get_last_gsn());
+}
+
+TEST_F(ViewChangeTest, RemovedCopyNeverTakesOver) {
+  crash_node("b");
+  write_blocks(5);
+  crash_node("a");
+  start_node("b");
+  wait_for_problem("b", "appliance=a");
+  EXPECT_FALSE(run_task(call_primary(pb::ListWrites(), {}, 30s)));
+  start_node("a");
+  wait_for_members("a", {"a", "b"});
+  expect_copies(2, get_last_gsn());
+}
+
+TEST_F(ViewChangeTest, DeclaringTheOtherMemberLostEndsTheWait) {
+  write_blocks(5);
+  crash_node("a");
+  crash_node("b");
+  start_node("b");
+  wait_for_problem("b", "appliance=a");
+  declare_lost("a");
+  wait_for_members("b", {"b"});
+  expect_copies(1, get_last_gsn());
+  EXPECT_TRUE(etcd_.read_prefix(kLostCopyPrefix).entries.empty());
+}
+
+TEST_F(ViewChangeTest, EmptyDiskIsRebuiltWithHistoryAndPins) {
+  const Gsn pin{kTerm, 30};
+  write_blocks(300);
+  trim_log({pin});
+  const Gsn trim_point = get_last_gsn();
+  write_blocks(20);
+  crash_node("a");
+  replace_disk("a");
+  start_node("a");
+  write_blocks(20);
+  wait_for_members("a", {"a", "b"});
+  for (const Gsn at : {pin, trim_point, get_last_gsn()}) expect_copies(2, at);
+}
+
+TEST_F(ViewChangeTest, CopyBehindTheTrimPointIsRebuilt) {
+  write_blocks(5);
+  crash_node("b");
+  write_blocks(300);
+  trim_log();
+  start_node("b");
+  wait_for_members("a", {"a", "b"});
+  expect_copies(2, get_last_gsn());
+}
+
+TEST_F(ViewChangeTest, SoleMemberRestartsWithItsData) {
+  crash_node("b");
+  write_blocks(5);
+  world_.scheduler.run_for(3s);
+  write_blocks(5);
+  crash_node("a");
+  start_node("a");
+  expect_copies(1, get_last_gsn());
+}
+
+TEST_F(ViewChangeTest, SoleMemberWithAnOldDiskStartsANewHistory) {
+  const uint64_t history_id = get_copy_set().history_id();
+  crash_node("b");
+  write_blocks(5);
+  const auto old_disk = save_disk("a");
+  write_blocks(5);
+  world_.scheduler.run_for(3s);
+  crash_node("a");
+  replace_disk("a", old_disk);
+  start_node("a");
+  expect_new_history(history_id);
+}
+
+TEST_F(ViewChangeTest, LossOfEveryDiskStartsANewHistory) {
+  const uint64_t history_id = get_copy_set().history_id();
+  write_blocks(5);
+  for (const char* name : {"a", "b"}) crash_node(name);
+  for (const char* name : {"a", "b"}) {
+    replace_disk(name);
+    start_node(name);
+  }
+  expect_new_history(history_id);
+  wait_for_members("a", {"a", "b"});
+}
+
+TEST_F(ViewChangeTest, DeclaringEveryMemberLostStartsANewHistoryElsewhere) {
+  const uint64_t history_id = get_copy_set().history_id();
+  write_blocks(5);
+  for (const char* name : {"a", "b"}) {
+    crash_node(name);
+    declare_lost(name);
+  }
+  set_placement({"c"});
+  expect_new_history(history_id);
+}
+
+TEST_F(ViewChangeTest, MovedCopyIsDeletedOnlyAfterItsReplacementIsInSync) {
+  write_blocks(20);
+  crash_node("c");
+  set_placement({"c", "b"});
+  world_.scheduler.run_for(20s);
+  expect_copies(2, get_last_gsn());
+  start_node("c");
+  wait_for_members("c", {"b", "c"});
+  wait_for_condition("the deletion", [&] { return !has_copy_files("a"); });
+  expect_copies(2, get_last_gsn());
+}
+
+TEST_F(ViewChangeTest, DataIsDeletedForATombstoneButNotForAMissingGroup) {
+  write_blocks(5);
+  crash_node("b");
+  delete_value(kGroupPrefix + kGroup);
+  start_node("b");
+  world_.scheduler.run_for(20s);
+  EXPECT_TRUE(has_copy_files("a") && has_copy_files("b"));
+  put_value(kDeletedGroupPrefix + format_id(kGroupId), spec_);
+  wait_for_condition("the deletion", [&] { return !has_copy_files("a") && !has_copy_files("b"); });
+}
+
+TEST_F(ViewChangeTest, ThreeCopiesSurviveTwoLosses) {
+  set_placement({"a", "b", "c"});
+  wait_for_members("a", {"a", "b", "c"});
+  write_blocks(10);
+  crash_node("a");
+  crash_node("b");
+  write_blocks(10);
+  expect_copies(1, get_last_gsn());
+}
+
+}  // namespace
+}  // namespace tidemark
