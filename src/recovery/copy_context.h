@@ -36,7 +36,8 @@ struct CopyResources {
   ApplianceContext& appliance;
   std::shared_ptr<JournalCache> journal_cache;
   DiskSpace disk_space;
-  bool is_disk_full = false;
+  bool is_disk_full = false;           // No records are appended.
+  bool is_reserve_exhausted = false;   // Maintenance stops too.
   Semaphore append_memory{kGibibyte};  // Bytes of received batches that are not yet committed.
   Semaphore maintenance_slots{4};      // Leaves worker threads for appends and reads.
   MonotonicTime next_scrub_time;

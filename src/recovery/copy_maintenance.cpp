@@ -43,7 +43,8 @@ Task<> CopyMaintenance::run() {
 
 Task<Result<bool>> CopyMaintenance::run_step() {
   const auto spec = context_.get_group_spec();
-  if (!store_.is_ready() || !spec.exists()) {
+  // Running out of space would close the store, and the copy could then serve no reads.
+  if (!store_.is_ready() || !spec.exists() || context_.resources.is_reserve_exhausted) {
     inputs_ = read_inputs();
     has_pending_work_ = true;
     is_trimming_behind_ = false;
@@ -99,7 +100,8 @@ Task<Result<bool>> CopyMaintenance::maintain_journal() {
   context_.report_state.mark_changed();
   if (!has_more_work) {
     is_trimming_behind_ = false;
-    if (has_more_work.error().code == ErrorCode::kIoError) store_.close(has_more_work.error());
+    const ErrorCode code = has_more_work.error().code;
+    if (code == ErrorCode::kIoError || code == ErrorCode::kNoSpace) store_.close(has_more_work.error());
     co_return has_more_work;
   }
   has_pending_work_ = *has_more_work;
@@ -158,6 +160,8 @@ Task<Status> CopyMaintenance::scrub_if_due() {
   CO_ASSIGN_OR_RETURN(const bool has_pass_ended, co_await store_.run_with_files([](CopyFiles& files) {
     return files.get_journal().scrub_next(kScrubStepBytes);
   }));
+  // The end of a snapshot, or a repair, allows work without changing the inputs.
+  has_pending_work_ = true;
   if (has_pass_ended) next_scrub_pass_time_ = context_.get_time() + kScrubPassInterval;
   co_return Status();
 }

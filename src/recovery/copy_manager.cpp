@@ -183,6 +183,7 @@ Task<> CopyManager::update_disk_space() {
   if (!space) co_return;
   resources_.disk_space = *space;
   const uint64_t reserve_bytes = std::min(space->total_bytes / kReserveDivisor, kMaximumReserveBytes);
+  resources_.is_reserve_exhausted = space->available_bytes < reserve_bytes / 4;
   const bool is_full = space->available_bytes < (resources_.is_disk_full ? reserve_bytes * 3 / 2 : reserve_bytes);
   if (std::exchange(resources_.is_disk_full, is_full) == is_full) co_return;
   context_.events.record_event(
