@@ -17,7 +17,7 @@ Buffer generate_valid_batch(FuzzedDataProvider& provider) {
     const Point point{.gsn = {1, index}};
     const std::string data = provider.ConsumeRandomLengthString(64);
     if (data.size() > 1) {
-      builder.add_write(point, 1, index, Buffer::copy_from(to_bytes(data + data + data)));
+      builder.add_write(point, 1, index, Buffer::copy_from(to_bytes(fmt::format("{0}{0}{0}", data))));
     } else if (data.empty()) {
       builder.add_zeros(point, 1, {index, 4096});
     } else {
