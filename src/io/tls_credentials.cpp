@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "io/gcm_provider.h"
 #include "io/tls_stream.h"
 
 namespace tidemark {
@@ -93,7 +94,7 @@ Result<TlsCredentials> TlsCredentials::load(const TlsFiles& files) {
   ERR_clear_error();
   TlsCredentials credentials;
   credentials.files_ = files;
-  credentials.context_.reset(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  credentials.context_.reset(SSL_CTX_new_ex(nullptr, load_gcm_provider(), TLS_method()), SSL_CTX_free);
   SSL_CTX* context = credentials.context_.get();
   if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
       SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1 || SSL_CTX_set_num_tickets(context, 0) != 1) {
