@@ -20,8 +20,9 @@ std::set<Gsn> list_pins_below(const View& view, const TrimSettings& settings, Gs
   return pins;
 }
 
-Status add_batches(const View& view, const pb::RepairRequest& request, pb::RepairReply& reply) {
-  for (StreamPosition position = from_proto(request.after()); position < from_proto(request.last());) {
+Status add_batches(const View& view, const pb::RepairRequest& request, StreamPosition position,
+                   pb::RepairReply& reply) {
+  while (position < from_proto(request.last())) {
     ASSIGN_OR_RETURN(const std::vector<Batch> batches, read_batches(view, position, request.span_bytes()));
     if (batches.empty()) {
       return make_error(ErrorCode::kUnavailable, "this copy does not have the batch after position={} yet", position);
@@ -58,23 +59,27 @@ Status add_images(const View& view, const pb::RepairRequest& request, pb::Repair
   return {};
 }
 
+// The reply has the span's batches, or only its last ones if the peer has trimmed the others.
 Status replace_batches(const View& view, const DamagedSpan& span, const pb::RepairReply& reply) {
+  uint64_t total_bytes = 0;
+  for (const std::string& bytes : reply.batches()) total_bytes += sizeof(FrameHeader) + bytes.size();
+  const uint64_t offset = span.file_extent.get_end() - total_bytes;
   std::string frames;
-  StreamPosition position = span.after;
+  StreamPosition position;
   for (const std::string& bytes : reply.batches()) {
     ASSIGN_OR_RETURN(const Batch batch, Batch::parse(Buffer::copy_from(to_bytes(bytes))));
-    const FrameHeader header = make_frame_header(span.segment_id, span.file_extent.offset + frames.size(), batch);
-    frames += to_text(get_object_bytes(header));
+    frames += to_text(get_object_bytes(make_frame_header(span.segment_id, offset + frames.size(), batch)));
     frames += bytes;
     position = batch.get_header().get_position();
   }
-  if (frames.size() != span.file_extent.length || position != span.last) {
+  const bool fits = reply.has_floor_image() ? total_bytes < span.file_extent.length : offset == span.file_extent.offset;
+  if (!fits || position != span.last) {
     return make_error(ErrorCode::kCorruption, "the peer's batches after position={} have size_bytes={}, expected {}",
-                      span.after, frames.size(), span.file_extent.length);
+                      span.after, total_bytes, span.file_extent.length);
   }
   TIDEMARK_PROBE("journal_batches_repaired");
   ASSIGN_OR_RETURN(const auto file, view.get_segment_by_id(span.segment_id).file->open());
-  RETURN_IF_ERROR(file->write(span.file_extent.offset, to_bytes(frames)));
+  RETURN_IF_ERROR(file->write(offset, to_bytes(frames)));
   return file->sync();
 }
 
@@ -160,9 +165,10 @@ Result<Buffer> read_repair_data(const View& view, const std::string& encoded_req
   RETURN_IF_ERROR(decode_message(to_bytes(encoded_request), "a repair request", request));
   RETURN_IF_ERROR(check_repairable(request));
   pb::RepairReply reply;
-  const bool has_batches =
-      request.has_last() && from_proto(request.after()) >= view.get_segment(0).descriptor.start.last_position;
-  RETURN_IF_ERROR(has_batches ? add_batches(view, request, reply) : add_images(view, request, reply));
+  const StreamPosition after = from_proto(request.after());
+  const StreamPosition trimmed_position = view.get_segment(0).descriptor.start.last_position;
+  RETURN_IF_ERROR(add_batches(view, request, std::max(after, trimmed_position), reply));
+  if (!request.has_last() || after < trimmed_position) RETURN_IF_ERROR(add_images(view, request, reply));
   return encode_message(reply);
 }
 
@@ -176,12 +182,12 @@ Status apply_repair(JournalState& state, const TrimSettings& settings, bool may_
   const std::optional<Damage> damage = state.get_damage_log().get_oldest_damage();
   if (!damage || damage->id != request.damage_id()) return {};  // Trimming or truncation has removed the damage.
 
-  if (!reply.has_floor_image()) {
-    RETURN_IF_ERROR(replace_batches(*state.get_view(), damage->span.value(), reply));
-  } else if (may_change_blocks) {
+  if (!reply.batches().empty()) RETURN_IF_ERROR(replace_batches(*state.get_view(), damage->span.value(), reply));
+  if (reply.has_floor_image()) {
+    if (!may_change_blocks) {
+      return make_error(ErrorCode::kUnavailable, "blocks cannot be repaired while a snapshot is being read");
+    }
     RETURN_IF_ERROR(replace_blocks(state, settings, damage->blocks, reply));
-  } else {
-    return make_error(ErrorCode::kUnavailable, "blocks cannot be repaired while a snapshot is being read");
   }
   state.get_damage_log().remove_damage(damage->id);
   return {};

@@ -53,6 +53,8 @@ Result<uint64_t> Scrubber::scrub_segment_span(const View& view) {
     return segment.descriptor.start.end_offset;
   }
   ASSIGN_OR_RETURN(const std::vector<LogSpan> spans, load_spans_or_record_damage(segment, *view.damage_log));
+  // A repair can leave superseded damage between applied_gsn and the floor. Trimming verifies what it needs there.
+  if (spans[span_index].last_gsn < view.layout->floor_gsn) return 0;
   const Extent extent = make_extent(spans[span_index].end_offset, spans[span_index + 1].end_offset);
   Status status;
   for (FrameScanner scanner(segment, extent.offset, extent.get_end()); !scanner.has_ended();) {
