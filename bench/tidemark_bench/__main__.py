@@ -3,6 +3,7 @@
 import argparse
 import json
 import os
+import signal
 from pathlib import Path
 from typing import Callable
 
@@ -57,6 +58,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> None:
     arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Stops the deployment and deletes its files.
     environment = Environment(
         data_directory=arguments.data_directory.resolve(),
         journal_size_bytes=round(arguments.journal_gb * 1e9),

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import shutil
+import signal
 import tempfile
 from pathlib import Path
 
@@ -16,6 +17,11 @@ LOG_TAIL_LINE_COUNT = 40
 DEFAULT_CLUSTER_OPTIONS = {"volume_size": "16MiB", "splitter_buffer": "32MiB"}
 
 scratch_directory_key = pytest.StashKey[Path]()
+
+
+def pytest_configure():
+    # The nodes run in their own sessions, so only the fixtures' teardown stops them.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
 
 
 @pytest.hookimpl(hookwrapper=True)
