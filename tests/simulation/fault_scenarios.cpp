@@ -23,8 +23,10 @@ Task<Json> wait_for_reason(Simulation& simulation, std::string text) {
 Task<UndoGuard> start_slow_resync(Simulation& simulation) {
   co_await simulation.wait_until_healthy();
   UndoGuard partition = partition_network(simulation, "source", "recovery");
+  simulation.workload->set_heavy(true);
   co_await wait_for_state(simulation, {"tracking", "resyncing"});
   co_await simulation.sleep(2s);
+  simulation.workload->set_heavy(false);
   const LinkConditions normal = simulation.deployment.get_normal_wan_conditions();
   LinkConditions slow = normal;
   slow.bytes_per_second = 100'000;
@@ -93,6 +95,7 @@ Task<> fail_over_during_resync(Simulation& simulation) {
 Task<> fail_source_appliances(Simulation& simulation) {
   co_await simulation.wait_until_healthy();
   const Json before = co_await simulation.deployment.wait_for_status(Site::kRecovery, is_healthy);
+  simulation.workload->set_heavy(true);
   simulation.workload->take_maximum_latency();
   const std::vector<Node*> appliances = simulation.deployment.list_appliances(Site::kSource);
   for (int count = 0; count < 3; ++count) {

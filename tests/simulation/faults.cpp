@@ -210,6 +210,13 @@ Task<std::optional<Semaphore::Reservation>> reserve_data_loss(Simulation& simula
   co_return reservation;
 }
 
+Task<> wait_for_repair(Simulation& simulation) {
+  // Status lags behind the fault by less than this.
+  co_await simulation.sleep(4s);
+  co_await simulation.deployment.wait_for_status(Site::kRecovery,
+                                                 [](const Json& status) { return status.at("degraded") == false; });
+}
+
 Task<> replace_disk(Simulation& simulation) {
   Node& node = draw_recovery_appliance(simulation);
   const bool is_empty = simulation.random.draw_boolean();
@@ -224,16 +231,16 @@ Task<> replace_disk(Simulation& simulation) {
   node.get_disk().restore_snapshot(Node::kDataDirectory, snapshot);
   co_await wait_for_fault_duration(simulation);
   outage.reset();
-  // Status can be older than the replacement; a verification cannot.
-  co_await simulation.sleep(5s);
-  co_await simulation.run_verify();
-  co_await simulation.wait_until_healthy();
+  co_await wait_for_repair(simulation);
 }
 
-// Damage can stay latent, so it is confined to one appliance, and a seed that flips bits replaces no disk.
+// Damage that is still latent is undone when the other copy drops out, because that would be a double fault.
 Task<> flip_bits(Simulation& simulation) {
-  if (simulation.settings.faults.contains("lost_disk") || !co_await reserve_data_loss(simulation)) co_return;
-  MemoryFileSystem& disk = simulation.deployment.list_appliances(Site::kRecovery).front()->get_disk();
+  const auto reservation = co_await reserve_data_loss(simulation);
+  if (!reservation) co_return;
+  Node& node = draw_recovery_appliance(simulation);
+  MemoryFileSystem& disk = node.get_disk();
+  std::vector<UndoGuard> flips;
   const std::vector<std::string> paths = disk.list_files(Node::kDataDirectory);
   for (uint64_t count = simulation.random.draw_between(1, 4); count > 0 && !paths.empty(); --count) {
     const std::string& path = simulation.random.draw_element(paths);
@@ -245,10 +252,14 @@ Task<> flip_bits(Simulation& simulation) {
     if (extents.empty()) continue;
     const Extent extent = simulation.random.draw_element(extents);
     const uint64_t offset = extent.offset + simulation.random.draw_below(extent.length);
-    spdlog::info("simulation_bit_flip path={} offset={}", path, offset);
+    spdlog::info("simulation_bit_flip node={} path={} offset={}", node.get_name(), path, offset);
     TIDEMARK_PROBE("simulation_bit_flipped");
-    disk.flip_bit(path, offset, simulation.random.draw_below(8));
+    flips.push_back(make_undo_guard(disk.flip_bit(path, offset, simulation.random.draw_below(8))));
   }
+  for (int count = 0; count < 200 && simulation.deployment.has_redundant_copies(); ++count)
+    co_await simulation.sleep(20ms);
+  flips.clear();
+  co_await wait_for_repair(simulation);
 }
 
 // The offset stays, so the run ends with skewed clocks.

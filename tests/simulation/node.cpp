@@ -110,7 +110,7 @@ Task<Result<Json>> Node::execute(AdminRequest request) {
   co_return co_await run_in_daemon(appliance_->get_context().admin.execute(std::move(request)));
 }
 
-Task<Result<Node::DeviceHandle>> Node::open_device(std::string export_name) {
+Task<Result<Node::OpenDevice>> Node::open_device(std::string export_name) {
   if (!is_running()) co_return make_not_running_error();
   co_return co_await run_in_daemon(open_export(std::move(export_name)));
 }
@@ -143,10 +143,11 @@ Task<> Node::start_daemon() {
   });
 }
 
-Task<Result<Node::DeviceHandle>> Node::open_export(std::string export_name) {
+Task<Result<Node::OpenDevice>> Node::open_export(std::string export_name) {
   ExportCatalog* catalog = splitter_ ? splitter_.get() : appliance_->get_export_catalog();
   CO_ASSIGN_OR_RETURN(auto device, co_await catalog->open_export(std::move(export_name)));
-  co_return devices_.emplace_back(std::move(device));
+  const DeviceHandle handle = devices_.emplace_back(std::move(device));
+  co_return OpenDevice{handle, make_undo_guard([this, handle] { close_device(handle); })};
 }
 
 void Node::destroy_daemon() {

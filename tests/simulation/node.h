@@ -22,8 +22,11 @@ inline UndoGuard make_undo_guard(std::function<void()> undo) {
 class Node {
  public:
   using Config = std::variant<SplitterConfig, ApplianceConfig>;
-  // An open export. It expires when the daemon ends.
-  using DeviceHandle = std::weak_ptr<BlockDevice>;
+  using DeviceHandle = std::weak_ptr<BlockDevice>;  // Expires when the daemon ends.
+  struct OpenDevice {
+    DeviceHandle handle;
+    UndoGuard closer;
+  };
 
   static inline const std::string kDataDirectory = "/data";
 
@@ -56,13 +59,12 @@ class Node {
 
   // These fail with kUnavailable if the daemon does not run or ends during the call.
   Task<Result<Json>> execute(AdminRequest request);
-  Task<Result<DeviceHandle>> open_device(std::string export_name);
+  Task<Result<OpenDevice>> open_device(std::string export_name);
   template <typename T>
   Task<Result<T>> call_device(DeviceHandle handle, std::function<Task<Result<T>>(BlockDevice&)> function) {
     if (!is_running() || handle.expired()) co_return make_not_running_error();
-    co_return co_await run_in_daemon(call_with_device(std::exchange(handle, {}).lock(), std::move(function)));
+    co_return co_await run_in_daemon(call_with_device(handle.lock(), std::move(function)));
   }
-  void close_device(const DeviceHandle& handle);
 
  private:
   template <typename T>
@@ -88,7 +90,8 @@ class Node {
   std::unexpected<Error> make_not_running_error() const;
   Task<Status> create_daemon();
   Task<> start_daemon();
-  Task<Result<DeviceHandle>> open_export(std::string export_name);
+  Task<Result<OpenDevice>> open_export(std::string export_name);
+  void close_device(const DeviceHandle& handle);
   void destroy_daemon();
 
   SimulatedWorld& world_;

@@ -34,8 +34,7 @@ void PointChecker::require_tick(Gsn point, Tick tick) {
   for (const TickRange& restore : restores_) {
     if (restore.first <= tick && tick <= restore.last) tick = restore.first;
   }
-  TickRange& ticks = points_[point].ticks;
-  ticks.first = std::max(ticks.first, tick);
+  points_[point].earliest_tick = std::max(points_[point].earliest_tick, tick);
 }
 
 Task<std::optional<OpenImage>> PointChecker::open_image(std::string when, std::string excluded_host) {
@@ -63,8 +62,7 @@ Task<std::optional<OpenImage>> PointChecker::open_image(std::string when, std::s
     if (volumes) content = co_await read_image(*volumes);
   }
   image.content = std::move(*content);
-  TickRange& ticks = points_[image.point].ticks;
-  ticks.last = std::min(ticks.last, open_tick);
+  points_[image.point].latest_tick = std::min(points_[image.point].latest_tick, open_tick);
   check_image(image.point, image.content, excluded_host);
   co_return image;
 }
@@ -206,15 +204,21 @@ void PointChecker::check_image(Gsn point, const Image& content, const std::strin
   const History* history = *find_floor(histories_, get_generation(point.term));
   if (history == nullptr) return;
   // A later point holds every write of an earlier one.
-  TickRange window = checked.ticks;
+  TickRange bounds{checked.earliest_tick, checked.latest_tick};
   for (const auto& [other_point, other] : points_) {
     if (!excluded_host.empty() || !other.content || other.content->size() != content.size()) continue;
     if (*find_floor(histories_, get_generation(other_point.term)) != history) continue;
-    if (other_point < point) window.first = std::max(window.first, other.ticks.first);
-    if (other_point > point) window.last = std::min(window.last, other.ticks.last);
+    if (other_point < point) bounds.first = std::max(bounds.first, other.earliest_tick);
+    if (other_point > point) bounds.last = std::min(bounds.last, other.latest_tick);
   }
-  const TickRange ticks = history->check_image(content, window, source);
-  if (excluded_host.empty()) checked.ticks = ticks;
+  // The bounds are separate, because they cross while no client writes. The repeated checks only report a violation.
+  const TickRange ticks = history->check_image(content, {}, source);
+  if (ticks.last < bounds.first) history->check_image(content, {bounds.first, kNever}, source);
+  if (ticks.first > bounds.last) history->check_image(content, {0, bounds.last}, source);
+  if (excluded_host.empty()) {
+    checked.earliest_tick = std::max(checked.earliest_tick, ticks.first);
+    checked.latest_tick = std::min(checked.latest_tick, ticks.last);
+  }
   TIDEMARK_PROBE("simulation_image_checked");
 }
 

@@ -49,7 +49,8 @@ class PointChecker {
  private:
   struct CheckedPoint {
     std::optional<Image> content;
-    TickRange ticks;  // When it can have been granted.
+    Tick earliest_tick = 0;     // It holds every write that was acknowledged before this.
+    Tick latest_tick = kNever;  // It holds no write that was issued after this.
   };
   using RangeMap = std::map<Gsn, Gsn>;  // From the first point of a range to the last.
 

@@ -55,6 +55,11 @@ Task<> run_random_schedule(Simulation& simulation) {
   scope.spawn(run_workflows(simulation, deadline));
   scope.spawn(check_points(simulation, deadline));
   scope.spawn(check_points(simulation, deadline));
+  // A failback replaces the workload.
+  while (co_await wait_for_next_start(simulation, 100ms, deadline)) {
+    if (simulation.workload) simulation.workload->set_heavy(true);
+  }
+  if (simulation.workload) simulation.workload->set_heavy(false);
   co_await scope.wait_until_empty();
 }
 

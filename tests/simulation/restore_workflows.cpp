@@ -138,7 +138,7 @@ Task<> fail_over_and_back(Simulation& simulation) {
   std::vector<UndoGuard> disaster = is_planned ? std::vector<UndoGuard>() : begin_disaster(simulation);
   co_await simulation.sleep_up_to(500ms);
   FailoverResult result = co_await fail_over(simulation, std::move(target), is_planned);
-  old_history.check_image(result.base, result.window, "the failover image");
+  if (result.is_latest) old_history.check_image(result.base, result.window, "the failover image");
 
   History& history = simulation.add_history(result.base);
   simulation.checker.set_history(generation, &history);
@@ -150,6 +150,7 @@ Task<> fail_over_and_back(Simulation& simulation) {
                                                                        simulation.deployment, layout.name);
                                                                  },
                                                              .worker_count = simulation.settings.worker_count});
+  workload->set_heavy(true);
   workload->resume();
   co_await simulation.sleep_up_to(2s);
   disaster.clear();

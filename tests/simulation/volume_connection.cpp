@@ -6,18 +6,18 @@ namespace tidemark::simulation {
 
 Task<Result<std::shared_ptr<VolumeConnection>>> VolumeConnection::open(Node& node, std::string export_name,
                                                                        const VolumeLayout& layout) {
-  CO_ASSIGN_OR_RETURN(const Node::DeviceHandle device, co_await node.open_device(export_name));
-  if (device.expired()) co_return make_error(ErrorCode::kUnavailable, "node={} has ended", node.get_name());
-  co_return std::make_shared<VolumeConnection>(node, std::move(export_name), layout, device);
+  CO_ASSIGN_OR_RETURN(Node::OpenDevice device, co_await node.open_device(export_name));
+  if (device.handle.expired()) co_return make_error(ErrorCode::kUnavailable, "node={} has ended", node.get_name());
+  co_return std::make_shared<VolumeConnection>(node, std::move(export_name), layout, std::move(device));
 }
 
 VolumeConnection::VolumeConnection(Node& node, std::string export_name, const VolumeLayout& layout,
-                                   Node::DeviceHandle device)
+                                   Node::OpenDevice device)
     : node_(node),
       description_(fmt::format("export={} on node={}", export_name, node.get_name())),
       layout_(layout),
       device_(std::move(device)),
-      size_bytes_(device_.lock()->get_size()) {
+      size_bytes_(device_.handle.lock()->get_size()) {
   TIDEMARK_CHECK(size_bytes_ == layout.initial_size_bytes || size_bytes_ == layout.grown_size_bytes,
                  "{} has size_bytes={}", description_, size_bytes_);
 }
@@ -26,13 +26,13 @@ Task<Status> VolumeConnection::write_cells(CellRange cells, WriteId id, bool for
   const Extent extent = layout_.get_extent(cells);
   const bool may_deallocate = cells.first % 3 != 0;
   const Buffer content = id == kZerosId ? Buffer() : layout_.generate_content(cells, id);
-  return node_.call_device<void>(device_, [=](BlockDevice& device) {
+  return node_.call_device<void>(device_.handle, [=](BlockDevice& device) {
     return content.empty() ? device.write_zeros(extent, may_deallocate, force_unit_access)
                            : device.write(extent.offset, content, force_unit_access);
   });
 }
 
-Task<Status> VolumeConnection::flush() { return node_.call_device<void>(device_, &BlockDevice::flush); }
+Task<Status> VolumeConnection::flush() { return node_.call_device<void>(device_.handle, &BlockDevice::flush); }
 
 Task<Result<VolumeImage>> VolumeConnection::read_cells(CellRange cells) {
   CO_ASSIGN_OR_RETURN(const Buffer content, co_await read_extent(layout_.get_extent(cells)));
@@ -53,7 +53,7 @@ Task<Result<VolumeImage>> VolumeConnection::read_volume() {
 }
 
 Task<Result<Buffer>> VolumeConnection::read_extent(Extent extent) {
-  return node_.call_device<Buffer>(device_, [extent](BlockDevice& device) { return device.read(extent); });
+  return node_.call_device<Buffer>(device_.handle, [extent](BlockDevice& device) { return device.read(extent); });
 }
 
 Task<Status> VolumeConnection::check_padding(Extent region) {
@@ -72,7 +72,8 @@ Task<Status> VolumeConnection::check_data_extents(size_t region_index, const Vol
   const auto list_extents = [region = layout_.get_extent(cells)](BlockDevice& device) {
     return device.list_data_extents(region);
   };
-  CO_ASSIGN_OR_RETURN(const auto extents, co_await node_.call_device<std::vector<Extent>>(device_, list_extents));
+  CO_ASSIGN_OR_RETURN(const auto extents,
+                      co_await node_.call_device<std::vector<Extent>>(device_.handle, list_extents));
   for (size_t index = 0; index < cells.count; ++index) {
     const Extent cell = layout_.get_extent({cells.first + index, 1});
     TIDEMARK_CHECK(content[index] == kZerosId ||

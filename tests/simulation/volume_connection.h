@@ -12,11 +12,9 @@ class VolumeConnection {
   // `node` and `layout` must outlive the connection.
   static Task<Result<std::shared_ptr<VolumeConnection>>> open(Node& node, std::string export_name,
                                                               const VolumeLayout& layout);
-  VolumeConnection(Node& node, std::string export_name, const VolumeLayout& layout, Node::DeviceHandle device);
-  VolumeConnection(const VolumeConnection&) = delete;
-  ~VolumeConnection() { node_.close_device(device_); }
+  VolumeConnection(Node& node, std::string export_name, const VolumeLayout& layout, Node::OpenDevice device);
 
-  bool is_open() const { return node_.is_running() && !device_.expired(); }
+  bool is_open() const { return node_.is_running() && !device_.handle.expired(); }
   // The regions within the export's size.
   size_t get_region_count() const { return layout_.count_regions(size_bytes_); }
 
@@ -36,7 +34,7 @@ class VolumeConnection {
   Node& node_;
   std::string description_;
   const VolumeLayout& layout_;
-  Node::DeviceHandle device_;
+  Node::OpenDevice device_;
   uint64_t size_bytes_;
 };
 

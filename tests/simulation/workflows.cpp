@@ -7,6 +7,7 @@ namespace tidemark::simulation {
 namespace {
 
 Task<bool> exercise_image(Simulation& simulation, Workload& workload) {
+  workload.set_heavy(true);
   workload.resume();
   co_await simulation.sleep_up_to(5s);
   co_await workload.pause();
@@ -29,10 +30,10 @@ Task<> write_to_test_image(Simulation& simulation) {
   if (!image) co_return;
   History history(simulation.counter, simulation.settings.volumes, image->content);
   const auto workload = simulation.create_workload(
-      history,
-      {.name = "image=" + image->id, .volumes = list_keys(image->content), .connect = [&](const VolumeLayout& layout) {
-         return checker.connect_to_image(image->id, layout.name);
-       }});
+      history, {.name = "image=" + image->id,
+                .volumes = list_keys(image->content),
+                .connect = [&](const VolumeLayout& layout) { return checker.connect_to_image(image->id, layout.name); },
+                .has_volatile_cache = true});
   if (co_await wait_for_first(exercise_image(simulation, *workload),
                               wait_for_revocation(simulation, image->id, image->content.begin()->first))) {
     const bool is_offered = (co_await checker.check_point(format_gsn(image->point))).has_value();

@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kMaximumRequestsPerVolume = 8;
 // A worker continues without the acknowledgement after this time, so that one stalled host does not stop the others.
 constexpr Duration kDependencyTimeout = 250ms;
+constexpr Duration kLightBurstInterval = 1s;
 constexpr Duration kMaximumRequestDuration = 5s;
 
 }  // namespace
@@ -25,7 +26,8 @@ Workload::Workload(Deployment& deployment, const Settings& settings, SeededRando
 }
 
 Task<> Workload::pause() {
-  co_await disconnect();
+  is_paused_ = true;
+  co_await requests_.wait_until_empty();
   for (Client& client : clients_) {
     while (!co_await connect_client(client) || !co_await flush_volume(client, client.connection)) {
       client.connection.reset();
@@ -66,7 +68,9 @@ Task<Image> Workload::read_volumes() {
 
 Task<> Workload::run_worker() {
   while (true) {
-    co_await sleep_for(runtime_, random_.draw_duration(0us, 2 * settings_.mean_burst_interval));
+    const Duration mean_interval =
+        std::max<Duration>(settings_.mean_burst_interval, is_heavy_ ? 0s : kLightBurstInterval);
+    co_await sleep_for(runtime_, random_.draw_duration(0us, 2 * mean_interval));
     const bool is_pipelined = random_.draw_boolean(0.3);
     for (size_t count = random_.draw_between(1, settings_.maximum_burst_length); count > 0 && !is_paused_; --count) {
       Client& client = random_.draw_element(clients_);
@@ -112,6 +116,7 @@ Task<Status> Workload::connect_client(Client& client) {
   if (client.connection && client.connection->is_open()) co_return Status();
   client.connection.reset();
   CO_ASSIGN_OR_RETURN(client.connection, co_await options_.connect(*client.layout));
+  if (options_.has_volatile_cache) history_.revoke_unflushed_writes(client.layout->name);
   co_return Status();
 }
 

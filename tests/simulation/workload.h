@@ -16,6 +16,8 @@ class Workload {
     NameSet volumes;
     Connector connect;
     size_t worker_count = 1;
+    // Whether unflushed writes may be lost with a connection.
+    bool has_volatile_cache = false;
     // Whether a request may fail although its daemon is still running.
     std::function<bool()> may_fail = [] { return true; };
     // Whether a write may take longer than a few seconds.
@@ -27,6 +29,8 @@ class Workload {
            History& history, Options options);
 
   void resume() { is_paused_ = false; }
+  // A heavy load can exceed what the buffers and the link carry. The initial, light one cannot.
+  void set_heavy(bool is_heavy) { is_heavy_ = is_heavy; }
   // Waits for the requests in flight, flushes every volume and disconnects.
   Task<> pause();
   // Like pause, without the flush.
@@ -71,6 +75,7 @@ class Workload {
   Options options_;
   std::vector<Client> clients_;
   bool is_paused_ = true;
+  bool is_heavy_ = false;
   bool is_synchronous_ = false;
   NameSet protected_volumes_;
   Tick last_synchronous_tick_ = 0;

@@ -340,11 +340,21 @@ uint64_t MemoryFileSystem::get_mutation_count() const {
   return mutation_count_;
 }
 
-void MemoryFileSystem::flip_bit(const std::string& path, uint64_t offset, unsigned bit_index) {
+std::function<void()> MemoryFileSystem::flip_bit(const std::string& path, uint64_t offset, unsigned bit_index) {
   const std::lock_guard lock(mutex_);
   FileContent& content = get_inode(path).content;
   TIDEMARK_CHECK(offset < content.get_size(), "offset={} is past the end of path={}", offset, path);
   content.flip_bit(offset, bit_index);
+  // An append may extend the sector, so only its existing bytes are compared.
+  const uint64_t start = round_down(offset, FileContent::kSectorBytes);
+  std::vector<uint8_t> damaged_bytes(std::min(FileContent::kSectorBytes, content.get_size() - start));
+  content.read(start, damaged_bytes);
+  return [this, inode = find_inode(path), offset, bit_index, start, damaged_bytes] {
+    const std::lock_guard undo_lock(mutex_);
+    std::vector<uint8_t> bytes(damaged_bytes.size());
+    inode->content.read(start, bytes);
+    if (offset < inode->content.get_size() && bytes == damaged_bytes) inode->content.flip_bit(offset, bit_index);
+  };
 }
 
 MemoryFileSystem::Snapshot MemoryFileSystem::take_snapshot(const std::string& path) const {
