@@ -3,28 +3,12 @@
 #include "base/log.h"
 #include "protocol/stream_summary.h"
 #include "recovery/copy_query.h"
+#include "recovery/copy_state_file.h"
 
 namespace tidemark {
 namespace {
 
-constexpr uint32_t kStateFormatVersion = 1;
 constexpr Duration kStalledAppendThreshold = 5s;
-
-std::string get_state_path(const std::string& directory) { return directory + "/state"; }
-
-Status write_state(FileSystem& file_system, const std::string& directory, const pb::StoredCopyState& state) {
-  return write_checksummed_file(file_system, get_state_path(directory), serialize_message(state).get_span());
-}
-
-Result<pb::StoredCopyState> read_state(FileSystem& file_system, const std::string& directory) {
-  ASSIGN_OR_RETURN(const Buffer bytes, read_checksummed_file(file_system, get_state_path(directory)));
-  ASSIGN_OR_RETURN(auto state, parse_message<pb::StoredCopyState>(bytes.get_span()));
-  if (state.format_version() != kStateFormatVersion) {
-    return make_error(ErrorCode::kIncompatibleVersion, "{} has format_version={}, expected {}",
-                      get_state_path(directory), state.format_version(), kStateFormatVersion);
-  }
-  return state;
-}
 
 }  // namespace
 
@@ -113,7 +97,7 @@ void CopyStore::load_tail() {
 Task<Status> CopyStore::open() {
   const auto load = [directory = directory_,
                      cache = context_.resources.journal_cache](FileSystem& file_system) -> Result<Contents> {
-    ASSIGN_OR_RETURN(auto state, read_state(file_system, directory));
+    ASSIGN_OR_RETURN(auto state, read_copy_state(file_system, directory));
     ASSIGN_OR_RETURN(auto files, CopyFiles::open(file_system, directory, cache));
     return Contents{std::move(state), std::move(files)};
   };
@@ -173,11 +157,11 @@ Task<Status> CopyStore::finish_creation(uint64_t history_id) {
   co_return co_await replace_contents([history_id, directory = directory_, cache = context_.resources.journal_cache](
                                           FileSystem& file_system) -> Result<Contents> {
     Contents contents;
-    contents.state.set_format_version(kStateFormatVersion);
     contents.state.set_history_id(history_id);
     RETURN_IF_ERROR(file_system.create_directories(CopyFiles::get_journal_directory(directory)));
     ASSIGN_OR_RETURN(contents.files, CopyFiles::open(file_system, directory, cache));
-    RETURN_IF_ERROR(write_state(file_system, directory, contents.state));
+    RETURN_IF_ERROR(write_copy_state(file_system, directory, contents.state));
+    RETURN_IF_ERROR(file_system.sync_directory(directory));
     return contents;
   });
 }
@@ -249,12 +233,11 @@ Task<Status> CopyStore::store_state(uint64_t view) {
   pb::StoredCopyState state = state_;
   state.set_view(view);
   state.set_overlay_version(overlay_version_);
-  const bool is_changed = state.view() != state_.view() || state.overlay_version() != state_.overlay_version();
-  CO_RETURN_IF_ERROR(co_await change_overlays([&file_system = context_.runtime.get_file_system(),
-                                               directory = directory_, state, is_changed](CopyFiles& files) -> Status {
-    RETURN_IF_ERROR(files.flush_overlays());
-    return is_changed ? write_state(file_system, directory, state) : Status();
-  }));
+  CO_RETURN_IF_ERROR(co_await change_overlays(
+      [&file_system = context_.runtime.get_file_system(), directory = directory_, state](CopyFiles& files) -> Status {
+        RETURN_IF_ERROR(files.flush_overlays());
+        return write_copy_state(file_system, directory, state);
+      }));
   state_ = std::move(state);
   co_return Status();
 }

@@ -32,23 +32,18 @@ void ExportDevice::add_to_client_count(int change) {
 
 Task<Result<Buffer>> ExportDevice::read(Extent extent) { return execute(pb::AccessVolume::OPERATION_READ, extent); }
 
-Task<Status> ExportDevice::write(uint64_t offset, Buffer data, bool force_unit_access) {
+Task<Status> ExportDevice::write(uint64_t offset, Buffer data, bool /*force_unit_access*/) {
   const Extent extent{offset, data.size()};
-  CO_RETURN_IF_ERROR(co_await execute(pb::AccessVolume::OPERATION_WRITE, extent, std::move(data), force_unit_access));
+  CO_RETURN_IF_ERROR(co_await execute(pb::AccessVolume::OPERATION_WRITE, extent, std::move(data)));
   co_return Status();
 }
 
-Task<Status> ExportDevice::write_zeros(Extent extent, bool /*may_deallocate*/, bool force_unit_access) {
-  CO_RETURN_IF_ERROR(co_await execute(pb::AccessVolume::OPERATION_WRITE_ZEROS, extent, {}, force_unit_access));
+Task<Status> ExportDevice::write_zeros(Extent extent, bool /*may_deallocate*/, bool /*force_unit_access*/) {
+  CO_RETURN_IF_ERROR(co_await execute(pb::AccessVolume::OPERATION_WRITE_ZEROS, extent));
   co_return Status();
 }
 
-Task<Status> ExportDevice::flush() {
-  // A write to a failed-over volume is durable when it completes.
-  if (is_failed_over()) co_return check_open();
-  CO_RETURN_IF_ERROR(co_await execute(pb::AccessVolume::OPERATION_FLUSH, {}));
-  co_return Status();
-}
+Task<Status> ExportDevice::flush() { co_return check_open(); }
 
 Task<Result<std::vector<Extent>>> ExportDevice::list_data_extents(Extent extent) {
   CO_ASSIGN_OR_RETURN(const Buffer list, co_await execute(pb::AccessVolume::OPERATION_LIST_DATA_EXTENTS, extent));
@@ -70,8 +65,7 @@ Versioned<pb::CopySet> ExportDevice::get_copy_set() const {
   return context_.mirror.get_value<pb::CopySet>(get_copy_set_key(target_.stream_id));
 }
 
-Task<Result<Buffer>> ExportDevice::execute(pb::AccessVolume::Operation operation, Extent extent, Buffer data,
-                                           bool force_unit_access) {
+Task<Result<Buffer>> ExportDevice::execute(pb::AccessVolume::Operation operation, Extent extent, Buffer data) {
   pb::AccessVolume request;
   request.set_stream_id(target_.stream_id);
   request.set_operation(operation);
@@ -79,7 +73,6 @@ Task<Result<Buffer>> ExportDevice::execute(pb::AccessVolume::Operation operation
   request.set_generation(target_.generation);
   request.set_volume_id(target_.volume_id);
   *request.mutable_extent() = to_proto(extent);
-  request.set_force_unit_access(force_unit_access);
   request.set_client_id(context_.membership.get_incarnation());
   request.set_request_id(pending_requests_.next_request_id++);
   const auto entry = pending_requests_.request_ids.insert(request.request_id()).first;

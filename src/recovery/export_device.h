@@ -26,8 +26,8 @@ struct PendingRequests {
   std::set<uint64_t> request_ids;
 };
 
-// Sends each request to the stream's primary, and repeats it across view changes. Requests fail with kIoError once the
-// image is closed or revoked, or the generation has ended.
+// Sends each request to the stream's primary, and repeats it across view changes. A write is durable when it completes.
+// Requests fail with kIoError once the image is closed or revoked, or the generation has ended.
 class ExportDevice : public BlockDevice {
  public:
   ExportDevice(CopyManager& copies, PendingRequests& pending_requests, ExportTarget target);
@@ -45,8 +45,7 @@ class ExportDevice : public BlockDevice {
   bool is_failed_over() const { return target_.image_id.empty(); }
   void add_to_client_count(int change);
   Status check_open() const;
-  Task<Result<Buffer>> execute(pb::AccessVolume::Operation operation, Extent extent, Buffer data = {},
-                               bool force_unit_access = false);
+  Task<Result<Buffer>> execute(pb::AccessVolume::Operation operation, Extent extent, Buffer data = {});
   Task<Result<Buffer>> call_primary(pb::AccessVolume& request, Buffer data);
   Task<Result<IncomingMessage>> wait_for_view_change(uint64_t view);
   Versioned<pb::CopySet> get_copy_set() const;

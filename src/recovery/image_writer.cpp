@@ -1,45 +1,35 @@
 #include "recovery/image_writer.h"
 
-#include "base/log.h"
 #include "recovery/copy_query.h"
 
 namespace tidemark {
-namespace {
-
-constexpr Duration kFlushInterval = 1s;
-
-}  // namespace
 
 ImageWriter::ImageWriter(CopyContext& context, CopyStore& store, Replicator& replicator)
-    : context_(context), store_(store), replicator_(replicator) {
-  tasks_.spawn(flush_periodically());
-}
+    : context_(context), store_(store), replicator_(replicator) {}
 
-Task<Status> ImageWriter::write(OverlayWrite write, bool force_unit_access) {
+Task<Status> ImageWriter::write(OverlayWrite write) {
   if (context_.resources.is_disk_full) {
     co_return make_error(ErrorCode::kNoSpace, "the disk of appliance={} is full", context_.get_appliance_name());
   }
-  {
-    const auto lock = co_await replicator_.get_overlay_mutex().acquire();
-    CO_ASSIGN_OR_RETURN(std::vector<OverlayWrite> writes, co_await align_write(std::move(write)));
-    CO_RETURN_IF_ERROR(co_await replicator_.update_overlays(std::move(writes), force_unit_access));
-  }
-  written_.notify_all();
+  CO_ASSIGN_OR_RETURN(const uint64_t version, co_await apply_write(std::move(write)));
+  CO_RETURN_IF_ERROR(co_await flush_version(version));
   const uint64_t barrier = replicator_.request_barrier();
   while (!co_await replicator_.wait_for_barrier(barrier)) continue;
   co_return Status();
 }
 
-Task<Status> ImageWriter::flush() {
-  {
-    const auto lock = co_await replicator_.get_overlay_mutex().acquire();
-    if (has_unflushed_writes()) CO_RETURN_IF_ERROR(co_await replicator_.update_overlays({}, true));
-  }
-  co_return co_await replicator_.confirm_view();
+Task<Result<uint64_t>> ImageWriter::apply_write(OverlayWrite write) {
+  const auto lock = co_await replicator_.get_overlay_mutex().acquire();
+  CO_ASSIGN_OR_RETURN(std::vector<OverlayWrite> writes, co_await align_write(std::move(write)));
+  CO_RETURN_IF_ERROR(co_await replicator_.update_overlays(std::move(writes), false));
+  co_return store_.get_exact_overlay_version();
 }
 
-bool ImageWriter::has_unflushed_writes() const {
-  return store_.get_exact_overlay_version() != store_.get_progress().overlay_version();
+Task<Status> ImageWriter::flush_version(uint64_t version) {
+  // The mutex is first-in, first-out, so the writes that are waiting are applied first and share this flush.
+  const auto lock = co_await replicator_.get_overlay_mutex().acquire();
+  if (store_.get_progress().overlay_version() >= version) co_return Status();
+  co_return co_await replicator_.update_overlays({}, true);
 }
 
 Task<Result<std::vector<OverlayWrite>>> ImageWriter::align_write(OverlayWrite write) {
@@ -66,16 +56,6 @@ Task<Result<std::vector<OverlayWrite>>> ImageWriter::align_write(OverlayWrite wr
     aligned_writes.push_back({write.overlay_id, block, std::move(*content)});
   }
   co_return aligned_writes;
-}
-
-Task<> ImageWriter::flush_periodically() {
-  while (true) {
-    if (!has_unflushed_writes()) co_await written_.wait();
-    co_await sleep_for(context_.runtime, kFlushInterval);
-    if (const Status flushed = co_await flush(); !flushed) {
-      spdlog::debug("image_flush_failed error={}", flushed.error().message);
-    }
-  }
 }
 
 }  // namespace tidemark

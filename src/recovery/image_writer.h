@@ -7,27 +7,25 @@
 
 namespace tidemark {
 
-// A write returns when every in-sync copy has applied it. It is durable after a flush, or within about a second.
+// A write returns when it is durable on every in-sync copy. A client's connection can outlive the copies' processes, so
+// it could not tell that a write cache was lost.
 class ImageWriter {
  public:
   ImageWriter(CopyContext& context, CopyStore& store, Replicator& replicator);
 
   // It has no timeout once the write is applied locally, so that a retry cannot apply it twice.
-  Task<Status> write(OverlayWrite write, bool force_unit_access);
-  // Covers all images of the stream.
-  Task<Status> flush();
+  Task<Status> write(OverlayWrite write);
 
  private:
   // Returns block-aligned writes with the effect of `write`, so that a backup never reads its own image to apply them.
   Task<Result<std::vector<OverlayWrite>>> align_write(OverlayWrite write);
-  Task<> flush_periodically();
-  bool has_unflushed_writes() const;
+  // Returns the overlay version that includes the write.
+  Task<Result<uint64_t>> apply_write(OverlayWrite write);
+  Task<Status> flush_version(uint64_t version);
 
   CopyContext& context_;
   CopyStore& store_;
   Replicator& replicator_;
-  Signal written_;
-  TaskScope tasks_;
 };
 
 }  // namespace tidemark

@@ -209,9 +209,6 @@ Task<Result<Buffer>> Primary::access_volume(pb::AccessVolume request, Buffer dat
       CO_RETURN_IF_ERROR(
           co_await deduplicator_.execute_once(request, write_volume(request, std::move(data)), kHandlerTimeout));
       co_return Buffer();
-    case pb::AccessVolume::OPERATION_FLUSH:
-      CO_RETURN_IF_ERROR(co_await image_writer_.flush());
-      co_return Buffer();
     default:
       co_return make_error(ErrorCode::kIncompatibleVersion, "unknown operation={}",
                            static_cast<int>(request.operation()));
@@ -229,7 +226,7 @@ Task<Status> Primary::write_volume(pb::AccessVolume request, Buffer data) {
     co_return co_await writer->write({request.volume_id(), extent, std::move(data)});
   }
   CO_ASSIGN_OR_RETURN(pb::OverlayId overlay_id, context_.find_overlay_id(request.image_id(), request.volume_id()));
-  co_return co_await image_writer_.write({std::move(overlay_id), extent, std::move(data)}, request.force_unit_access());
+  co_return co_await image_writer_.write({std::move(overlay_id), extent, std::move(data)});
 }
 
 Task<Result<Buffer>> Primary::read_volume(pb::AccessVolume request) {

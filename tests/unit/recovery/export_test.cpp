@@ -64,11 +64,10 @@ TEST_F(ExportTest, ImageSurvivesTrimmingAndTheLossOfEachCopyInTurn) {
   }
 }
 
-TEST_F(ExportTest, FlushedImageWritesSurviveARestartWithOneOldDisk) {
+TEST_F(ExportTest, ImageWritesSurviveARestartWithOneOldDisk) {
   const auto device = open_device("c", kImageExport);
   const auto old_disk = save_disk("a");
   write_randomly(*device, 20);
-  ASSERT_TRUE(run_task(device->flush()));
   for (const char* name : {"a", "b"}) crash_node(name);
   replace_disk("a", old_disk);
   for (const char* name : {"a", "b"}) start_node(name);

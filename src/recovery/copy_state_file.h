@@ -1,0 +1,23 @@
+// The `state` file of a copy. Both functions block.
+//
+// The file has two slots, at offsets 0 and 4096, each within one sector: a CRC32C of the rest of the slot, a 32-bit
+// length, and a serialized pb::StoredCopyState (little-endian). Both are overwritten in place with the same value, so
+// an update needs one sync and no free space, and one corrupt slot loses nothing.
+#pragma once
+
+#include <string>
+
+#include "io/file_system.h"
+#include "recovery/copy.pb.h"
+
+namespace tidemark {
+
+inline std::string get_state_path(const std::string& copy_directory) { return copy_directory + "/state"; }
+
+// Durable on return, except for the directory entry of a new file. Sets the format version.
+Status write_copy_state(FileSystem& file_system, const std::string& copy_directory, pb::StoredCopyState state);
+
+// Returns the newest intact slot, kNotFound, kCorruption or kIncompatibleVersion.
+Result<pb::StoredCopyState> read_copy_state(FileSystem& file_system, const std::string& copy_directory);
+
+}  // namespace tidemark
