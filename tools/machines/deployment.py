@@ -1,0 +1,153 @@
+"""A deployment on separate machines: its layout, credentials and configuration files."""
+
+import json
+import subprocess
+from dataclasses import asdict, dataclass
+from pathlib import Path
+from typing import Any
+
+SITES = ["source", "recovery"]
+RPC_PORT, API_PORT, ETCD_CLIENT_PORT, ETCD_PEER_PORT = 7400, 7401, 7402, 7403
+ETCD_MEMBER_COUNT = 3
+
+
+@dataclass
+class Node:
+    name: str
+    role: str
+    site: str
+    machine: str
+
+
+@dataclass
+class Layout:
+    """`directory` and `data_directory` must be the same paths on every machine."""
+
+    directory: str
+    data_directory: str
+    host_machines: list[str]
+    source_machines: list[str]
+    recovery_machines: list[str]
+    hosts_per_machine: int
+    volumes_per_host: int
+    volume_bytes: int
+
+    @staticmethod
+    def read_layout(directory: Path) -> "Layout":
+        return Layout(**json.loads((directory / "layout.json").read_text()))
+
+    def list_nodes(self, **fields: str) -> list[Node]:
+        """Returns the nodes with the given field values, such as role="etcd"."""
+        nodes = []
+        for site, machines in zip(SITES, [self.source_machines, self.recovery_machines]):
+            etcd_machines = machines[-ETCD_MEMBER_COUNT:] if len(machines) >= ETCD_MEMBER_COUNT else machines[:1]
+            nodes += [Node(f"{site}-etcd{i}", "etcd", site, machine) for i, machine in enumerate(etcd_machines)]
+            nodes += [Node(f"{site}{i}", "appliance", site, machine) for i, machine in enumerate(machines)]
+        splitter_machines = self.host_machines * self.hosts_per_machine
+        nodes += [Node(f"host{i}", "splitter", "source", machine) for i, machine in enumerate(splitter_machines)]
+        return [node for node in nodes if all(getattr(node, name) == value for name, value in fields.items())]
+
+    def list_addresses(self, role: str, site: str, port: int) -> list[str]:
+        return [f"{node.machine}:{port}" for node in self.list_nodes(role=role, site=site)]
+
+    def list_volumes(self, host: Node) -> list[dict[str, str]]:
+        """Returns entries in the form of `cluster status`."""
+        return [
+            {
+                "name": name,
+                "host": host.name,
+                "path": f"{self.data_directory}/{name}.raw",
+                "nbd_uri": f"nbd+unix:///{name}?socket={self.get_socket_path(host)}",
+            }
+            for name in (f"{host.name}-vol{index}" for index in range(self.volumes_per_host))
+        ]
+
+    def get_socket_path(self, node: Node) -> str:
+        return f"{self.data_directory}/{node.name}.sock"
+
+    def get_config_path(self, name: str) -> Path:
+        return Path(self.directory) / f"{name}.toml"
+
+    def get_credential_path(self, file_name: str) -> str:
+        return f"{self.directory}/credentials/{file_name}"
+
+
+def format_table(header: str, settings: dict[str, Any]) -> str:
+    """JSON strings and arrays of strings are valid TOML values."""
+    return header + "".join(f"\n{key} = {json.dumps(value)}" for key, value in settings.items()) + "\n\n"
+
+
+def write_config(layout: Layout, name: str, settings: dict[str, Any], trailer: str = "") -> None:
+    tls = {"authority": "authority.crt", "certificate": f"{name}.crt", "key": f"{name}.key"}
+    tls_table = format_table("[tls]", {key: layout.get_credential_path(value) for key, value in tls.items()})
+    layout.get_config_path(name).write_text(format_table(f"# {name}", settings) + tls_table + trailer)
+
+
+def write_node_config(layout: Layout, node: Node) -> None:
+    settings: dict[str, Any] = {"name": node.name, "data_directory": f"{layout.data_directory}/{node.name}"}
+    if node.role == "splitter" or node.site == "recovery":
+        settings["nbd_address"] = f"unix:{layout.get_socket_path(node)}"
+    if node.role == "splitter":
+        settings["appliances"] = layout.list_addresses("appliance", "source", RPC_PORT)
+        volumes = [{"name": volume["name"], "path": volume["path"]} for volume in layout.list_volumes(node)]
+        write_config(layout, node.name, settings, "".join(format_table("[[volume]]", volume) for volume in volumes))
+        return
+    (other_site,) = set(SITES) - {node.site}
+    settings |= {
+        "site": node.site,
+        "listen_address": f"0.0.0.0:{RPC_PORT}",
+        "address": f"{node.machine}:{RPC_PORT}",
+        "api_address": f"0.0.0.0:{API_PORT}",
+        "etcd_endpoints": layout.list_addresses("etcd", node.site, ETCD_CLIENT_PORT),
+        "remote_appliances": layout.list_addresses("appliance", other_site, RPC_PORT),
+    }
+    write_config(layout, node.name, settings)
+
+
+def create_deployment(layout: Layout) -> None:
+    """Writes the layout, the certificates and the configuration files to `layout.directory`."""
+    Path(layout.directory).mkdir(parents=True)
+    (Path(layout.directory) / "layout.json").write_text(json.dumps(asdict(layout), indent=1))
+    credentials = layout.get_credential_path("")
+
+    def run_certificate_command(*arguments: str) -> None:
+        command = ["tidemark", "certificate", *arguments, "--authority-dir", credentials]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+    run_certificate_command("create-authority")
+    run_certificate_command("issue", "admin", "admin", "--output-dir", credentials)
+    write_config(layout, "admin", {f"{s}_endpoints": layout.list_addresses("appliance", s, API_PORT) for s in SITES})
+    for node in layout.list_nodes():
+        addresses = ["--host", node.machine, "--host", "127.0.0.1"]
+        run_certificate_command("issue", node.role, node.name, *addresses, "--output-dir", credentials)
+        if node.role != "etcd":
+            write_node_config(layout, node)
+
+
+def format_etcd_command(layout: Layout, node: Node) -> list[str]:
+    members = layout.list_nodes(role="etcd", site=node.site)
+    options = {
+        "name": node.name,
+        "data-dir": f"{layout.data_directory}/{node.name}",
+        "listen-client-urls": f"https://0.0.0.0:{ETCD_CLIENT_PORT}",
+        "advertise-client-urls": f"https://{node.machine}:{ETCD_CLIENT_PORT}",
+        "listen-peer-urls": f"https://0.0.0.0:{ETCD_PEER_PORT}",
+        "initial-advertise-peer-urls": f"https://{node.machine}:{ETCD_PEER_PORT}",
+        "initial-cluster": ",".join(f"{member.name}=https://{member.machine}:{ETCD_PEER_PORT}" for member in members),
+        "auto-compaction-retention": "5m",
+        "pre-vote": "true",
+    }
+    for prefix in ["", "peer-"]:
+        options |= {
+            f"{prefix}client-cert-auth": "true",
+            f"{prefix}trusted-ca-file": layout.get_credential_path("etcd-authority.crt"),
+            f"{prefix}cert-file": layout.get_credential_path(f"{node.name}.crt"),
+            f"{prefix}key-file": layout.get_credential_path(f"{node.name}.key"),
+        }
+    return ["etcd", *(f"--{name}={value}" for name, value in options.items())]
+
+
+def format_node_command(layout: Layout, node: Node) -> list[str]:
+    if node.role == "etcd":
+        return format_etcd_command(layout, node)
+    return ["tidemark", node.role, "--config", str(layout.get_config_path(node.name))]
