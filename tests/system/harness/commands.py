@@ -19,6 +19,7 @@ class CommandError(Exception):
     def __init__(self, result: "subprocess.CompletedProcess[str]") -> None:
         super().__init__(f"{' '.join(result.args)}: exit_status={result.returncode}\n{result.stdout}{result.stderr}")
         self.exit_status = result.returncode
+        self.output = result.stdout
         try:
             self.error: Json = json.loads(result.stdout)["error"]
         except (ValueError, KeyError, TypeError):
