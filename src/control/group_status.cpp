@@ -32,6 +32,8 @@ std::optional<Duration> compute_lag(const pb::GroupSpec& spec, const GroupObserv
     return count_if_silent(observation.site == Site::kSource ? observation.remote_silence : observation.point_age);
   }
   if (!observation.source) return std::nullopt;
+  const auto has_unknown_lag = [](const pb::SourceReport::Host& host) { return host.report().is_lag_unknown(); };
+  if (std::ranges::any_of(observation.source->hosts(), has_unknown_lag)) return std::nullopt;
   const Duration source_lag(observation.source->lag_us());
   const Duration silence = count_if_silent(observation.remote_silence);
   if (observation.site == Site::kSource) return std::max(source_lag, silence);

@@ -29,7 +29,8 @@ GroupMember::GroupMember(HostContext& host, pb::GroupRecord record, Callbacks ca
       context_{.pipeline = GrantPipeline(host, record.name()),
                .on_epoch_superseded = std::move(callbacks.on_epoch_superseded)},
       record_(record),
-      stored_record_(std::move(record)) {
+      stored_record_(std::move(record)),
+      start_time_(host.runtime.get_monotonic_time()) {
   update_admission();
 }
 
@@ -273,9 +274,12 @@ pb::HostReport GroupMember::build_report() {
   MonotonicTime oldest_write_time = context_.lag.get_oldest_write_time().value_or(now);
   for (Stream* stream : list_streams()) {
     *report.add_streams() = stream->build_report();
-    oldest_write_time = std::min(oldest_write_time, stream->get_unprotected_time());
+    oldest_write_time = std::min(oldest_write_time, stream->get_writer().get_unprotected_time());
   }
-  if (!record_.is_fenced()) report.set_lag_us((now - oldest_write_time).count());
+  if (!record_.is_fenced()) {
+    report.set_is_lag_unknown(oldest_write_time == kUnknownWriteTime);
+    report.set_lag_us((now - std::max(oldest_write_time, start_time_)).count());
+  }
   if (restore_.id() != 0) report_restore(report);
   report.set_certificate_expiry_time_us(to_microseconds(host_.runtime.get_network().get_certificate_expiry_time()));
   return report;

@@ -64,6 +64,7 @@ class GroupMember {
   GroupContext context_;
   pb::GroupRecord record_;
   pb::GroupRecord stored_record_;
+  MonotonicTime start_time_;
   bool is_attached_ = false;
   uint64_t applied_spec_revision_ = 0;
   uint64_t reported_spec_revision_ = 0;

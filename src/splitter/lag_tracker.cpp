@@ -10,7 +10,7 @@ constexpr size_t kMaximumSampleCount = 4096;
 
 void LagTracker::add_write(Gsn gsn, MonotonicTime time) {
   while (!samples_.empty() && samples_.back().time >= time) samples_.pop_back();
-  if (!samples_.empty() && time - samples_.back().time < kResolution) {
+  if (!samples_.empty() && time < samples_.back().time + kResolution) {
     samples_.back().gsn = gsn;
     return;
   }

@@ -9,6 +9,9 @@
 
 namespace tidemark::splitter {
 
+// The time of the writes that a previous process acknowledged.
+inline constexpr MonotonicTime kUnknownWriteTime = MonotonicTime::min();
+
 // Its memory is bounded; merging samples can only make a write look older.
 class LagTracker {
  public:

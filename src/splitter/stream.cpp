@@ -40,12 +40,12 @@ void Stream::add_volume(LocalVolume& volume) {
   const pb::GapReason reason = volume.was_stopped_cleanly() ? pb::GAP_REASON_HOST_RESTART : pb::GAP_REASON_HOST_CRASH;
   writer_.set_gap_reason(reason);
   writer_.mark_unverified(member, volume.get_store().get_intents().get_marked_extents(), reason);
-  if (!is_new && !member.is_clean()) writer_.note_unprotected_write(host_.runtime.get_monotonic_time());
+  if (!is_new && !member.is_clean()) writer_.note_unprotected_write(kUnknownWriteTime);
   is_initializing_ = is_initializing_ || (is_new && !member.is_clean());
 }
 
 Task<Status> Stream::apply_spec(const pb::StreamSpec& spec, const pb::GroupRecord& record) {
-  is_joining_ = spec.is_joining();
+  writer_.set_joining(spec.is_joining());
   for (StreamVolume* member : std::vector(writer_.list_volumes())) {
     const auto volume_spec = std::ranges::find(spec.volumes(), member->id, &pb::VolumeSpec::id);
     if (volume_spec == spec.volumes().end() || !is_active(*volume_spec)) release_volume(*member);
@@ -248,10 +248,6 @@ void Stream::adopt_history(StreamVolume& member, const pb::OpenEpoch::Reply& rep
   state.set_history_id(reply.history_id());
   *state.mutable_committed_position() = reply.summary().position();
   state.clear_was_blank();
-}
-
-MonotonicTime Stream::get_unprotected_time() const {
-  return is_joining_ ? MonotonicTime::max() : writer_.get_unprotected_time();
 }
 
 pb::StreamState Stream::get_state() const {

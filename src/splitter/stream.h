@@ -35,8 +35,6 @@ class Stream {
   // Why the stream cannot record, or an empty string.
   std::string find_blocker() const;
 
-  // When the oldest write outside every range was acknowledged; MonotonicTime::max() if there is none.
-  MonotonicTime get_unprotected_time() const;
   pb::HostReport::Stream build_report();
 
  private:
@@ -55,7 +53,7 @@ class Stream {
   GroupContext& group_;
   StreamWriter writer_;
   bool has_spec_ = false;
-  bool is_joining_ = false;
+
   bool is_initializing_ = false;
   bool is_blocked_ = false;
   std::string missing_volume_problem_;

@@ -270,7 +270,8 @@ uint32_t StreamWriter::consume_grant(const Grant& grant, uint32_t used_count) {
   if (coverage_.note_grant(grant.request_number, grant.first, grant.get_last())) {
     spdlog::info("range_opened stream={:x} gsn={}", stream_id_, grant.first.gsn);
     ++range_count_;
-    oldest_write_time = std::min(oldest_write_time, std::exchange(unprotected_time_, MonotonicTime::max()));
+    oldest_write_time = std::min(oldest_write_time, get_unprotected_time());
+    unprotected_time_ = MonotonicTime::max();
     begin_session_if_needed();
   }
   if (oldest_write_time != MonotonicTime::max()) group_.lag.add_write(grant.get_last().gsn, oldest_write_time);

@@ -59,6 +59,8 @@ class StreamWriter final : public GrantConsumer {
   // While a restore suspends the stream, it has no open range and no sync session.
   void set_suspended(bool is_suspended);
   bool is_suspended() const { return is_suspended_; }
+  // No point includes a joining stream, so its initial copy is no lag.
+  void set_joining(bool is_joining) { is_joining_ = is_joining; }
   // The value for later batches; it must be durable in every volume's state.
   void raise_state_counter(uint64_t state_counter) { state_counter_ = std::max(state_counter_, state_counter); }
   void set_gap_reason(pb::GapReason reason) { coverage_.set_gap_reason(reason); }
@@ -105,7 +107,8 @@ class StreamWriter final : public GrantConsumer {
   StreamPosition get_committed_position() const { return committed_position_; }
   // The committed image is the same at every GSN from this one on.
   Gsn get_committed_gsn() const { return committed_gsn_; }
-  MonotonicTime get_unprotected_time() const { return unprotected_time_; }
+  // When the oldest write outside every range was acknowledged; MonotonicTime::max() if there is none.
+  MonotonicTime get_unprotected_time() const { return is_joining_ ? MonotonicTime::max() : unprotected_time_; }
   MonotonicTime get_last_drop_time() const { return last_drop_time_; }
   uint64_t get_buffered_bytes() const;
   // The bytes that wait for GSNs, for their batch to be sealed, or for the window.
@@ -179,6 +182,7 @@ class StreamWriter final : public GrantConsumer {
   std::shared_ptr<AcknowledgementQueue> acknowledgements_ = std::make_shared<AcknowledgementQueue>();
   bool is_pause_requested_ = false;
   bool is_suspended_ = false;
+  bool is_joining_ = false;
   bool is_rejected_ = false;
   uint64_t state_counter_ = 0;
   uint32_t resync_read_count_ = 0;
