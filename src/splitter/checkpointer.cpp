@@ -33,7 +33,7 @@ Checkpointer::Checkpointer(HostContext& host, StreamWriter& writer) : host_(host
 }
 
 Task<Status> Checkpointer::advance_state_counter(uint64_t minimum) {
-  uint64_t counter = minimum;
+  uint64_t counter = std::max(minimum, writer_.get_state_counter());
   for (const StreamVolume* member : writer_.list_volumes()) {
     counter = std::max(counter, member->volume.get_state().state_counter());
   }

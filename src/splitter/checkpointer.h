@@ -10,7 +10,7 @@ class Checkpointer {
  public:
   Checkpointer(HostContext& host, StreamWriter& writer);
 
-  // Stores a counter above `minimum` and above every volume's in all states, and then has the writer send it.
+  // Stores a counter above `minimum`, the writer's and every volume's in all states, and then has the writer send it.
   Task<Status> advance_state_counter(uint64_t minimum);
   // Copies the writer's committed position to the states in memory.
   void update_committed_position();

@@ -61,6 +61,7 @@ class StreamWriter final : public GrantConsumer {
   bool is_suspended() const { return is_suspended_; }
   // No point includes a joining stream, so its initial copy is no lag.
   void set_joining(bool is_joining) { is_joining_ = is_joining; }
+  uint64_t get_state_counter() const { return state_counter_; }
   // The value for later batches; it must be durable in every volume's state.
   void raise_state_counter(uint64_t state_counter) { state_counter_ = std::max(state_counter_, state_counter); }
   void set_gap_reason(pb::GapReason reason) { coverage_.set_gap_reason(reason); }

@@ -37,10 +37,12 @@ def test_killed_splitter_resyncs_only_differences(start_cluster):
     load.wait_for_writes(500)
     cluster.set_link(down=True)
     load.wait_for_writes(200)
-    cluster.kill_nodes("host0")
+    # A surviving relay would still deliver the batches that it holds.
+    victims = [*cluster.get_node_names(role="appliance", site="source"), "host0"]
+    cluster.kill_nodes(*victims)
     load.stop_load()
     cluster.set_link(up=True)
-    cluster.start_nodes("host0")
+    cluster.start_nodes(*victims)
 
     assert hash_new_image(cluster) == hash_volumes(cluster.get_status())
     cluster.check_replication()
