@@ -1,7 +1,6 @@
 #include "api/admin_client.h"
 
 #include "api/http_mapping.h"
-#include "api/status_merge.h"
 #include "api/status_warnings.h"
 
 namespace tidemark {
@@ -51,13 +50,20 @@ bool is_conclusive(const SiteAnswers& answers) {
          (is_success(answers.recovery) && is_recovery_status_authoritative(**answers.recovery));
 }
 
-Result<Json> combine_answers(const AdminOperation& operation, const SiteAnswers& answers) {
+// Returns an empty function if one site's answer is the result.
+AnswerMerger find_answer_merger(const std::string& operation, const Json& arguments) {
+  if (arguments.contains("site")) return {};
+  if (operation == "group.status") return merge_group_status;
+  if (operation == "group.list") return merge_group_lists;
+  if (operation != "event.list") return {};
+  const uint64_t limit = parse_count(arguments.value("limit", "")).value_or(UINT64_MAX);
+  return [limit](const Json& source, const Json& recovery) { return merge_event_lists(source, recovery, limit); };
+}
+
+Result<Json> combine_answers(const AnswerMerger& merge, const SiteAnswers& answers) {
   if (is_unknown_group(answers)) return *answers.recovery;
   const bool has_source = is_success(answers.source);
-  if (has_source && is_success(answers.recovery)) {
-    return operation.name == "group.list" ? merge_group_lists(**answers.source, **answers.recovery)
-                                          : merge_group_status(**answers.source, **answers.recovery);
-  }
+  if (has_source && is_success(answers.recovery)) return merge(**answers.source, **answers.recovery);
   Result<Json> result = has_source ? *answers.source : *answers.recovery;
   if (result && !is_recovery_status_authoritative(*result)) {
     add_warning(*result, fmt::format("the {} site did not answer; this is the other site's view",
@@ -84,10 +90,10 @@ Task<Result<Json>> AdminClient::execute(std::string operation_name, Json argumen
   TIDEMARK_CHECK(operation != nullptr, "unknown operation={}", operation_name);
   if (arguments.is_null()) arguments = Json::object();
   const Site site = operation->site.value_or(arguments.value("site", "") == "source" ? Site::kSource : Site::kRecovery);
-  const bool asks_both_sites = has_status_warnings(*operation) && !arguments.contains("site") &&
-                               has_endpoints(Site::kSource) && has_endpoints(Site::kRecovery);
+  const AnswerMerger merge = find_answer_merger(operation_name, arguments);
+  const bool asks_both_sites = merge && has_endpoints(Site::kSource) && has_endpoints(Site::kRecovery);
   CO_ASSIGN_OR_RETURN(HttpRequest request, encode_admin_request(*operation, std::move(arguments)));
-  Result<Json> result = co_await (asks_both_sites ? query_both_sites(*operation, std::move(request))
+  Result<Json> result = co_await (asks_both_sites ? query_both_sites(merge, std::move(request))
                                                   : send_request(std::move(request), site, SiteSelection::kPreferred));
   if (result && has_status_warnings(*operation)) {
     add_expiry_warnings(*result, {{"this client", runtime_->get_credentials().get_expiry_time()}},
@@ -102,7 +108,7 @@ Task<Result<Json>> AdminClient::create_dashboard_link(Site site, bool is_read_on
       SiteSelection::kPreferred);
 }
 
-Task<Result<Json>> AdminClient::query_both_sites(const AdminOperation& operation, HttpRequest request) {
+Task<Result<Json>> AdminClient::query_both_sites(AnswerMerger merge, HttpRequest request) {
   SiteAnswers answers;
   TaskScope queries;
   queries.spawn(
@@ -113,7 +119,7 @@ Task<Result<Json>> AdminClient::query_both_sites(const AdminOperation& operation
     co_await answers.changed.wait();
   }
   co_await wait_until(*runtime_, answers.changed, kSecondSiteTimeout, [&answers] { return is_conclusive(answers); });
-  co_return combine_answers(operation, answers);
+  co_return combine_answers(merge, answers);
 }
 
 Task<Result<Json>> AdminClient::send_request(HttpRequest request, Site site, SiteSelection selection) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "api/connection_race.h"
+#include "api/status_merge.h"
 #include "config/node_config.h"
 #include "control/admin_request.h"
 #include "io/http_client.h"
@@ -22,7 +23,8 @@ class AdminClient {
   // Creates this thread's SystemRuntime, which starts no threads unless an endpoint is a DNS name.
   static Result<std::unique_ptr<AdminClient>> create(const ClientConfig& config);
 
-  // Takes as long as the operation. Without a `site` argument, group.status and group.list combine both sites' answers.
+  // Takes as long as the operation. Without a `site` argument, group.status, group.list and event.list
+  // combine both sites' answers.
   Task<Result<Json>> execute(std::string operation, Json arguments);
   Result<Json> execute_blocking(std::string operation, Json arguments) {
     return runtime_->run_until_complete(execute(std::move(operation), std::move(arguments)));
@@ -42,7 +44,7 @@ class AdminClient {
 
   AdminClient() = default;
 
-  Task<Result<Json>> query_both_sites(const AdminOperation& operation, HttpRequest request);
+  Task<Result<Json>> query_both_sites(AnswerMerger merge, HttpRequest request);
   Task<Result<Json>> send_request(HttpRequest request, Site site, SiteSelection selection);
   std::vector<RaceCandidate> list_candidates(Site site, SiteSelection selection) const;
   bool has_endpoints(Site site) const;

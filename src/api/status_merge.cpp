@@ -1,5 +1,6 @@
 #include "api/status_merge.h"
 
+#include <algorithm>
 #include <array>
 
 #include "api/status_warnings.h"
@@ -53,6 +54,15 @@ Json merge_group_lists(const Json& source_list, Json recovery_list) {
     status = is_status_known(status) ? merge_group_status(source_status->second, status) : source_status->second;
   }
   copy_warnings(source_list, recovery_list);
+  return recovery_list;
+}
+
+Json merge_event_lists(const Json& source_list, Json recovery_list, size_t limit) {
+  std::vector<Json> events = recovery_list["events"];
+  for (const Json& event : source_list.at("events")) events.push_back(event);
+  std::ranges::sort(events, std::greater(), [](const Json& event) { return event.value("time", ""); });
+  events.resize(std::min(events.size(), limit));
+  recovery_list["events"] = events;
   return recovery_list;
 }
 

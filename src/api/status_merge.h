@@ -1,9 +1,13 @@
-// Combines the two sites' answers to group.status and group.list.
+// Combines the two sites' answers to group.status, group.list and event.list.
 #pragma once
+
+#include <functional>
 
 #include "control/admin_request.h"
 
 namespace tidemark {
+
+using AnswerMerger = std::function<Json(const Json& source_answer, const Json& recovery_answer)>;
 
 // False for an entry of group.list whose coordinator did not answer.
 bool is_status_known(const Json& status);
@@ -15,5 +19,7 @@ bool is_recovery_status_authoritative(const Json& recovery_status);
 Json merge_group_status(Json source_status, const Json& recovery_status);
 // The recovery site decides which groups exist.
 Json merge_group_lists(const Json& source_list, Json recovery_list);
+// Keeps the newest `limit` events.
+Json merge_event_lists(const Json& source_list, Json recovery_list, size_t limit);
 
 }  // namespace tidemark

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cctype>
+#include <charconv>
 #include <optional>
 #include <regex>
 #include <span>
@@ -134,6 +135,15 @@ std::string format_two_units(Duration duration, Duration major_unit, char major_
 }
 
 }  // namespace
+
+Result<uint64_t> parse_count(std::string_view text) {
+  uint64_t count = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), count);
+  if (error != std::errc() || end != text.end()) {
+    return make_error(ErrorCode::kInvalidArgument, "{:?} is not a whole number of at least 0", text);
+  }
+  return count;
+}
 
 Result<uint64_t> parse_size(std::string_view text) {
   if (const std::optional<uint64_t> bytes = parse_quantity(text, kSizeUnits)) return *bytes;

@@ -14,6 +14,8 @@ inline constexpr uint64_t kKibibyte = 1024;
 inline constexpr uint64_t kMebibyte = 1024 * kKibibyte;
 inline constexpr uint64_t kGibibyte = 1024 * kMebibyte;
 
+// Accepts decimal digits.
+Result<uint64_t> parse_count(std::string_view text);
 // Accepts "4096", "64MiB", "2GB" and "1.5 gib". Returns bytes.
 Result<uint64_t> parse_size(std::string_view text);
 // Accepts a size with an optional "/s", and bit rates such as "10Gbit/s". Returns bytes per second.

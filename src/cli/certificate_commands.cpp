@@ -57,7 +57,7 @@ void add_certificate_commands(CommandList& commands) {
       {.name = "certificate issue",
        .summary = "Issue or renew the certificate of a node or a person",
        .description =
-           "Writes NAME.crt, NAME.key and authority.crt, replacing earlier ones. A running daemon loads them "
+           "Writes NAME.crt, NAME.key and authority.crt (for etcd, also etcd-authority.crt), replacing earlier ones. A running daemon loads them "
            "on SIGHUP. An admin can do everything, and a viewer can only read.",
        .parameters = {{.name = "ROLE",
                        .description = "What the holder may do",

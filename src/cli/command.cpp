@@ -1,22 +1,12 @@
 #include "cli/command.h"
 
 #include <algorithm>
-#include <charconv>
 
 #include "base/check.h"
 #include "base/units.h"
 
 namespace tidemark::cli {
 namespace {
-
-Result<uint64_t> parse_count(std::string_view text) {
-  uint64_t count = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), count);
-  if (error != std::errc() || end != text.end()) {
-    return make_error(ErrorCode::kInvalidArgument, "{:?} is not a whole number of at least 0", text);
-  }
-  return count;
-}
 
 template <typename T>
 Status discard_value(const Result<T>& result) {

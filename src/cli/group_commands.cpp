@@ -31,11 +31,33 @@ Parameter create_new_volumes_parameter() {
           .is_repeated = true};
 }
 
+// The text has what an operator reads at a glance, and --json has everything.
+Output create_status_output(const Json& status) {
+  const auto format_field = [&status](const char* field) { return format_value(field, status.value(field, Json())); };
+  const auto format_with_limit = [&](const char* field, const char* limit_field) {
+    return fmt::format("{} (limit {})", format_field(field), format_field(limit_field));
+  };
+  Json summary = {{"lag_seconds", format_with_limit("lag_seconds", "lag_limit_seconds")},
+                  {"window_seconds", format_with_limit("window_seconds", "retention_seconds")},
+                  {"journal_bytes", format_with_limit("journal_bytes", "journal_size_bytes")}};
+  for (const char* field : {"group", "state", "mode", "lagging", "degraded", "reasons", "warnings", "latest_point",
+                            "latest_time", "sequencer", "restore", "bandwidth_limit_bytes_per_second"}) {
+    if (status.contains(field) && status[field] != 0) summary[field] = status[field];
+  }
+  std::string text = format_result(summary);
+  const auto append_table = [&](const char* field, const std::vector<std::string>& columns) {
+    if (!status.value(field, Json()).empty()) text += fmt::format("\n{}:\n{}", field, format_table(status[field], columns));
+  };
+  append_table("hosts", {"name", "presence", "lag_seconds", "buffered_bytes", "resync_remaining_bytes"});
+  append_table("copies", {"appliance", "alive", "stream_count", "in_sync_count", "journal_bytes", "replica_bytes", "disk_available_bytes"});
+  append_table("volumes", {"name", "nbd_uri"});
+  return {status, text};
+}
+
 Output create_group_list_output(const Json& result) {
-  std::string text = format_table(result.at("groups"), {"group", "state", "mode", "lag_seconds", "degraded",
+  const std::string text = format_table(result.at("groups"), {"group", "state", "mode", "lag_seconds", "degraded",
                                                         "latest_time", "window_seconds", "journal_bytes", "reasons"});
-  for (const Json& warning : result.at("warnings")) text += "warning: " + format_value("warning", warning) + '\n';
-  return {result, text};
+  return {result, text + format_warnings(result)};
 }
 
 Output create_verify_output(const Json& result) {
@@ -58,8 +80,8 @@ Task<Result<std::string>> describe_update_loss(AdminClient& client, Json& argume
 Task<Result<std::string>> describe_deletion_loss(AdminClient& /*client*/, Json& arguments) {
   co_return fmt::format(
       "This deletes group {} at the recovery site: its replica, all points, bookmarks and test images. The production "
-      "volumes keep their data and are no longer protected.",
-      arguments.value("group", ""));
+      "volumes keep their data and are no longer protected.{}", arguments.value("group", ""),
+ arguments.contains("force") ? " Everything written at the recovery site since a failover is lost." : "");
 }
 
 Task<Result<std::string>> describe_volume_removal_loss(AdminClient& /*client*/, Json& arguments) {
@@ -91,7 +113,7 @@ std::vector<OperationCommand> list_group_definitions() {
       {.operation = "group.status",
        .description = "The reasons name everything that limits protection. Either site can answer alone.",
        .parameters = {group, create_site_parameter(kSiteViewDescription)},
-       .examples = {"tidemark group status db", "tidemark group status db --site recovery --json"}},
+       .examples = {"tidemark group status db", "tidemark group status db --site recovery --json"}, .create_output = create_status_output},
       {.operation = "group.create",
        .description = "Its volumes are replicated in one order, so that every point is consistent across them. The "
                       "initial copy runs in the background; the group is protected once it offers a point.",
@@ -107,8 +129,7 @@ std::vector<OperationCommand> list_group_definitions() {
        .parameters = append_setting_parameters({group}),
        .examples = {"tidemark group update db --bandwidth-limit 100MB/s --lag-limit 1m"},
        .describe_loss = describe_update_loss},
-      {.operation = "group.delete",
-       .parameters = {group},
+      {.operation = "group.delete", .parameters = {group, {"--force", ValueType::kFlag, "Delete it even while it is failed over or being restored"}},
        .examples = {"tidemark group delete db"},
        .describe_loss = describe_deletion_loss},
       {.operation = "group.pause",
@@ -131,7 +152,7 @@ std::vector<OperationCommand> list_group_definitions() {
              .is_repeated = true},
             {"--timeout", ValueType::kDuration, "How long to wait for the mode"}},
        .examples = {"tidemark group set-mode db sync", "tidemark group set-mode db async --stopped-host db2"},
-       .shows_progress = true},
+       .shows_progress = true, .create_output = create_status_output},
       {.operation = "verify",
        .description = "Works while the volumes are in use. Exits with 1 if there is a mismatch.",
        .parameters = {group},

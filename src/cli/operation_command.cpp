@@ -18,7 +18,7 @@ const std::vector<std::string> kLeadingFields = {
     "state",        "mode",        "lagging",        "lag_seconds",   "degraded", "reasons", "warnings",
     "latest_point", "latest_time", "window_seconds", "journal_bytes", "first",    "last",    "first_time",
     "last_time",    "after",       "before",         "ranges",        "gaps",     "kind",    "principal",
-    "host",         "volume",      "offset",         "length"};
+    "volume", "offset", "length", "alive", "draining", "nbd_uri", "host"};
 
 Json collect_arguments(const OperationCommand& definition, const Arguments& arguments) {
   Json values = Json::object();
@@ -118,10 +118,10 @@ std::string get_argument_name(const Parameter& parameter) {
 
 std::string format_result(const Json& result) { return format_object(result, kLeadingFields); }
 
-Output create_section_output(const std::string& field, const Json& result) {
-  std::vector<std::string> sections;
-  for (const Json& element : result.at(field)) sections.push_back(format_result(element));
-  return {result, sections.empty() ? "none\n" : boost::join(sections, "\n")};
+std::string format_warnings(const Json& result) {
+  std::string text;
+  for (const Json& warning : result.value("warnings", Json())) text += "warning: " + format_value("", warning) + '\n';
+  return text;
 }
 
 }  // namespace tidemark::cli

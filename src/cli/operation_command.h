@@ -29,7 +29,7 @@ std::string get_argument_name(const Parameter& parameter);
 
 // Formats the result of any operation, with the most important fields first.
 std::string format_result(const Json& result);
-// Formats each element of the array `field` as a result of its own, for elements that contain tables.
-Output create_section_output(const std::string& field, const Json& result);
+// Formats the `warnings` array, one per line.
+std::string format_warnings(const Json& result);
 
 }  // namespace tidemark::cli

@@ -47,6 +47,12 @@ Task<Result<std::string>> describe_failback_loss(AdminClient& /*client*/, Json& 
       arguments.value("group", ""));
 }
 
+Output create_image_list_output(const Json& result) {
+  std::vector<std::string> sections;
+  for (const Json& image : result.at("images")) sections.push_back(format_result(image));
+  return {result, sections.empty() ? "none\n" : fmt::format("{}", fmt::join(sections, "\n"))};
+}
+
 std::vector<OperationCommand> list_point_definitions() {
   const Parameter group = create_group_parameter();
   return {
@@ -88,7 +94,7 @@ std::vector<OperationCommand> list_point_definitions() {
        .description = "An image's URIs change when the appliance that serves it is lost.",
        .parameters = {group},
        .examples = {"tidemark image list db"},
-       .create_output = std::bind_front(create_section_output, "images")},
+       .create_output = create_image_list_output},
       {.operation = "image.close",
        .parameters = {{.name = "IMAGE", .description = "The identifier from `image open`", .is_required = true}},
        .examples = {"tidemark image close 5f1c9a7e03b2d4c8"}},

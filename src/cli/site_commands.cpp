@@ -29,16 +29,27 @@ Task<Result<std::string>> describe_copy_loss(AdminClient& /*client*/, Json& argu
       arguments.value("group", ""), arguments.value("appliance", ""));
 }
 
+Output create_host_list_output(const Json& result) {
+  Json rows = Json::array();
+  for (const Json& host : result.at("hosts")) {
+    for (Json row : host.at("volumes").empty() ? Json::array({Json::object()}) : host.at("volumes")) {
+      row["host"] = host.at("name");
+      row["volume"] = row["name"];
+      rows.push_back(std::move(row));
+    }
+  }
+  return {result, format_table(rows, {"host", "volume", "size_bytes", "group"})};
+}
+
 Output create_event_list_output(const Json& result) {
-  return {result, format_table(result.at("events"), {"time", "group", "kind", "principal", "message"})};
+  return {result, format_table(result.at("events"), {"time", "group", "kind", "principal", "message"}) + format_warnings(result)};
 }
 
 std::vector<OperationCommand> list_site_definitions() {
   const Parameter site = create_default_site_parameter("The site");
   return {
       {.operation = "host.list",
-       .examples = {"tidemark host list"},
-       .create_output = std::bind_front(create_section_output, "hosts")},
+       .examples = {"tidemark host list"}, .create_output = create_host_list_output},
       {.operation = "appliance.list",
        .description = "An appliance joins its site when it starts.",
        .parameters = {site},
@@ -60,10 +71,9 @@ std::vector<OperationCommand> list_site_definitions() {
        .describe_loss = describe_copy_loss},
       {.operation = "event.list",
        .description = "Newest first. Every command that changes something is an event, with the name in its caller's "
-                      "certificate. Each site keeps the events that happened there.",
-       .parameters = {site,
+                      "certificate.", .parameters = {create_site_parameter("List only this site's events"),
                       {"--group", ValueType::kName, "List only this group's events"},
-                      {"--limit", ValueType::kCount, "The most events to list"}},
+                      {"--limit", ValueType::kCount, "The most events to list", "100"}},
        .examples = {"tidemark event list --group db"},
        .create_output = create_event_list_output},
   };

@@ -1,7 +1,5 @@
 #include "control/site_operations.h"
 
-#include <charconv>
-
 #include "protocol/group.pb.h"
 
 namespace tidemark {
@@ -32,12 +30,9 @@ Task<Result<Json>> list_groups(ApplianceContext& context, AdminRequest request) 
 }
 
 Task<Result<Json>> list_events(ApplianceContext& context, AdminRequest request) {
-  size_t limit = kDefaultEventLimit;
+  uint64_t limit = kDefaultEventLimit;
   if (const auto text = request.find_argument("limit")) {
-    const auto [end, error] = std::from_chars(text->data(), text->data() + text->size(), limit);
-    if (error != std::errc() || *end != '\0') {
-      co_return make_error(ErrorCode::kInvalidArgument, "limit={:?} is not a whole number", *text);
-    }
+    CO_ASSIGN_OR_RETURN(limit, parse_count(*text));
   }
   const std::optional<std::string> group = request.find_argument("group");
   Json events = Json::array();

@@ -1,7 +1,5 @@
 #include "coordinator/arguments.h"
 
-#include <charconv>
-
 #include "coordinator/admin_limits.h"
 
 namespace tidemark::coordinator {
@@ -19,15 +17,6 @@ Result<Value> parse_bounded_argument(const AdminRequest& request, const std::str
                       format_value(minimum), format_value(maximum));
   }
   return *value;
-}
-
-Result<uint64_t> parse_count(std::string_view text) {
-  uint64_t count = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), count);
-  if (error != std::errc() || end != text.end()) {
-    return make_error(ErrorCode::kInvalidArgument, "\"{}\" is not a positive integer", text);
-  }
-  return count;
 }
 
 // Returns whether the argument is `second_choice`.

@@ -1,0 +1,26 @@
+# Input for `promtool test rules`. Each case lists all alerts that must be firing.
+rule_files: [../../packaging/prometheus/alerts.yml]
+tests:
+  - name: healthy sites raise nothing
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_status_available{site="source"}', values: 1x30}
+      - {series: 'tidemark_status_available{site="recovery"}', values: 1x30}
+      - {series: 'tidemark_group_lagging{group="db",site="source"}', values: 0x30}
+      - {series: 'tidemark_group_state{group="db",site="source",state="replicating"}', values: 1x30}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 20m, exp_samples: []}
+  - name: a dead source site raises each alert once
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_status_available{site="recovery"}', values: 1x30}
+      - {series: 'tidemark_group_lagging{group="db",site="recovery",instance="recovery0"}', values: 1x30}
+      - {series: 'tidemark_group_lagging{group="db",site="recovery",instance="recovery1"}', values: 1x30}
+      - {series: 'tidemark_certificate_expiry_timestamp_seconds{node="db1",site="recovery"}', values: 86400x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="TidemarkGroupLagging"}', value: 1}
+          - {labels: '{alertname="TidemarkSiteUnavailable"}', value: 1}
+          - {labels: '{alertname="TidemarkCertificateExpiring"}', value: 1}

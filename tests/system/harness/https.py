@@ -1,0 +1,58 @@
+"""HTTPS access to the appliances of a cluster, and credentials for it."""
+
+import dataclasses
+import http.client
+import json
+import ssl
+from pathlib import Path
+
+from .cluster import Cluster
+from .commands import COMMAND_TIMEOUT_SECONDS, Json, run_tidemark
+
+
+@dataclasses.dataclass
+class HttpResponse:
+    status: int
+    text: str
+
+    def parse_json(self) -> Json:
+        document: Json = json.loads(self.text)
+        return document
+
+
+def get_credentials_directory(cluster: Cluster) -> Path:
+    return cluster.directory / "credentials"
+
+
+def issue_certificate(cluster: Cluster, role: str, name: str, **options: object) -> Json:
+    """Returns the paths `authority`, `certificate` and `key`. By default, a node's own files are replaced."""
+    directory = get_credentials_directory(cluster)
+    defaults = {"authority_dir": directory, "output_dir": directory}
+    return run_tidemark("certificate", "issue", role, name, binary_path=None, **(defaults | options))
+
+
+def write_client_config(cluster: Cluster, credentials: Json) -> Path:
+    """Returns a copy of the cluster's client configuration that presents `credentials`."""
+    text = cluster.config_path.read_text()
+    for key, suffix in [("certificate", "crt"), ("key", "key")]:
+        text = text.replace(str(get_credentials_directory(cluster) / f"admin.{suffix}"), credentials[key])
+    path = Path(credentials["key"]).with_suffix(".toml")
+    path.write_text(text)
+    return path
+
+
+def send_request(
+    cluster: Cluster, credentials: Json | None, method: str, target: str, body: object = None, node: str = "recovery0"
+) -> HttpResponse:
+    """Verifies the appliance's certificate like any HTTPS client. A TLS refusal raises OSError."""
+    context = ssl.create_default_context(cafile=get_credentials_directory(cluster) / "authority.crt")
+    if credentials:
+        context.load_cert_chain(credentials["certificate"], credentials["key"])
+    address = cluster.get_node(node)["api_address"]
+    connection = http.client.HTTPSConnection(address, context=context, timeout=COMMAND_TIMEOUT_SECONDS)
+    try:
+        connection.request(method, target, None if body is None else json.dumps(body))
+        response = connection.getresponse()
+        return HttpResponse(response.status, response.read().decode())
+    finally:
+        connection.close()

@@ -1,0 +1,102 @@
+"""Certificates, roles and file modes."""
+
+import signal
+import stat
+import time
+from pathlib import Path
+
+import pytest
+
+from harness import CommandError, get_binary_path, run_command, run_tidemark, wait_until
+from harness.https import issue_certificate, send_request, write_client_config
+
+
+def get_daemon_names(cluster):
+    return cluster.get_node_names(role="splitter") + cluster.get_node_names(role="appliance")
+
+
+def renew_certificates(cluster, **options):
+    host = cluster.get_node("recovery0")["api_address"].rpartition(":")[0]
+    for name in get_daemon_names(cluster):
+        issue_certificate(cluster, cluster.get_node(name)["role"], name, host=host, **options)
+    cluster.signal_nodes(signal.SIGHUP, *get_daemon_names(cluster))
+
+
+def list_expiring_holders(cluster):
+    warnings = cluster.get_group_status()["warnings"]
+    return {name for name in get_daemon_names(cluster) if any(f"certificate of {name} " in text for text in warnings)}
+
+
+def assert_refused(cluster, credentials, *command):
+    with pytest.raises(CommandError) as error:
+        run_tidemark(*command, config=write_client_config(cluster, credentials))
+    assert error.value.exit_status == 1 and error.value.code == "permission_denied", error.value
+
+
+def test_missing_foreign_and_expired_certificates_are_refused(cluster, scratch_directory):
+    assert send_request(cluster, None, "POST", "/v1/groups/group0/pause").status == 401
+    run_tidemark("certificate", "create-authority", authority_dir=scratch_directory / "other")
+    directories = {"authority_dir": scratch_directory / "other", "output_dir": scratch_directory / "other"}
+    foreign = issue_certificate(cluster, "admin", "admin", **directories)
+    expired = issue_certificate(cluster, "admin", "expired", validity="1s")
+    time.sleep(2.5)
+    for credentials in [foreign, expired]:
+        with pytest.raises(OSError):
+            send_request(cluster, credentials, "POST", "/v1/groups/group0/pause")
+        assert_refused(cluster, credentials, "group", "pause", "group0")
+    assert cluster.get_group_status()["state"] != "paused"
+
+
+@pytest.mark.parametrize("role", ["splitter", "appliance"])
+def test_node_certificates_cannot_administer(cluster, role):
+    credentials = issue_certificate(cluster, role, "node", host="127.0.0.1")
+    for command in [["group", "status", "group0"], ["failover", "group0", "--yes"], ["dashboard"]]:
+        assert_refused(cluster, credentials, *command)
+
+
+def test_etcd_certificate_is_disconnected(cluster):
+    with pytest.raises(OSError):
+        send_request(cluster, issue_certificate(cluster, "etcd", "member", host="127.0.0.1"), "GET", "/v1/groups")
+
+
+def test_viewer_can_only_read(cluster):
+    credentials = issue_certificate(cluster, "viewer", "auditor")
+    config_path = write_client_config(cluster, credentials)
+    assert run_tidemark("point", "list", "group0", config=config_path)["ranges"]
+    assert run_tidemark("dashboard", config=config_path)["role"] == "viewer"
+    assert_refused(cluster, credentials, "image", "open", "group0", "--at", "latest")
+    assert_refused(cluster, credentials, "group", "set-mode", "group0", "sync")
+
+
+def test_splitter_cannot_use_another_hosts_certificate(cluster):
+    config_path = Path(cluster.get_node("host1")["config"])
+    config_path.write_text(config_path.read_text().replace("credentials/host1.", "credentials/host0."))
+    with pytest.raises(CommandError, match='certificate of splitter "host0"'):
+        run_command(get_binary_path("tidemark"), "splitter", "--config", config_path)
+
+
+def test_certificates_are_renewed_under_load_and_status_warns_before_expiry(cluster):
+    load = cluster.start_load()
+    first_point = cluster.create_bookmark()["point"]
+    assert cluster.get_group_status()["warnings"] == []
+    renew_certificates(cluster, validity="10d")
+    wait_until(lambda: list_expiring_holders(cluster) == set(get_daemon_names(cluster)), "a warning for each node")
+    renew_certificates(cluster)
+    wait_until(lambda: cluster.get_group_status()["warnings"] == [], "the end of the warnings")
+    load.wait_for_writes(100)
+    assert load.stop_load()["disconnections"] == 0
+
+    config_path = write_client_config(cluster, issue_certificate(cluster, "admin", "alice", validity="1d"))
+    assert "this client" in run_tidemark("group", "status", "group0", config=config_path)["warnings"][0]
+    cluster.stop_cluster()
+    cluster.start_cluster()
+    cluster.check_point(first_point)
+    cluster.check_replication()
+
+
+def test_no_file_is_accessible_to_other_users(cluster):
+    cluster.run_load(count=200)
+    with cluster.open_image():
+        paths = [path for name in ["credentials", "data", "volumes"] for path in (cluster.directory / name).rglob("*")]
+        paths += (cluster.directory / "run").glob("*.sock")
+        assert [path for path in paths if path.exists() and path.stat().st_mode & stat.S_IRWXO] == []

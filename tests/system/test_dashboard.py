@@ -1,0 +1,195 @@
+"""The dashboard in headless Chromium."""
+
+import os
+import shutil
+
+import pytest
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+
+from harness import CommandError, connect_nbd, hash_volumes, wait_until
+
+BROWSER_ARGUMENTS = [
+    "--headless",
+    "--window-size=1400,1100",
+    "--disable-gpu",
+    "--disable-quic",
+    "--no-first-run",
+    "--disable-background-networking",
+    "--disable-component-update",
+    "--disable-sync",
+    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*",
+]
+
+
+class Dashboard:
+    def __init__(self, driver):
+        self.driver = driver
+
+    def sign_in(self, cluster, fragment="", **options):
+        self.driver.get(cluster.run_admin_command("dashboard", **options)["url"] + fragment)
+
+    def get_texts(self, selector):
+        return self.driver.execute_script(
+            "return [...document.querySelectorAll(arguments[0])].map(e => e.innerText)", selector
+        )
+
+    def wait_for_text(self, text, selector="body"):
+        try:
+            wait_until(lambda: any(text in content for content in self.get_texts(selector)), f"{text!r} in {selector}")
+        except TimeoutError as error:
+            error.add_note(f"page: {self.get_texts('body')}")
+            raise
+
+    def find_element(self, selector):
+        return wait_until(lambda: self.driver.find_elements("css selector", selector), selector)[0]
+
+    def find_button(self, label, scope="main"):
+        return wait_until(lambda: self.driver.find_elements("xpath", f"//{scope}//button[.='{label}']"), label)[0]
+
+    def click_button(self, label, scope="main"):
+        wait_until(lambda: self.find_button(label, scope).is_enabled(), f"the button {label!r}")
+        self.find_button(label, scope).click()
+
+    def go_to_point(self, when):
+        field = self.find_element("input[name=when]")
+        field.clear()
+        field.send_keys(when + "\n")
+
+    def confirm_action(self, label, typed_text):
+        assert not self.find_button(label, "dialog").is_enabled()
+        self.find_element("dialog input").send_keys(typed_text)
+        self.click_button(label, "dialog")
+
+    def list_script_errors(self):
+        """Includes violations of the content security policy, and so any use of an outside resource."""
+        return [entry for entry in self.driver.get_log("browser") if entry["source"] != "network"]
+
+
+@pytest.fixture
+def dashboard(scratch_directory):
+    options = webdriver.ChromeOptions()
+    options.binary_location = shutil.which("chromium")
+    options.accept_insecure_certs = True  # The cluster has its own authority.
+    for argument in [*BROWSER_ARGUMENTS, f"--user-data-dir={scratch_directory / 'browser'}"]:
+        options.add_argument(argument)
+    if os.geteuid() == 0:
+        options.add_argument("--no-sandbox")
+    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
+        page = Dashboard(driver)
+        yield page
+        assert page.list_script_errors() == []
+
+
+def write_blocks(cluster, block_count):
+    with connect_nbd(cluster.get_volumes()[0]["nbd_uri"]) as handle:
+        for index in range(block_count):
+            handle.pwrite(os.urandom(4096), index * 4096)
+
+
+def test_link_from_cluster_up_signs_in_once(cluster, dashboard):
+    link = cluster.start_cluster()["dashboard"]
+    dashboard.driver.get(link.partition("login")[0])
+    dashboard.wait_for_text("Sign in to Tidemark")
+    dashboard.driver.get(link)
+    dashboard.wait_for_text("group0", "table")
+    dashboard.click_button("Sign out", "header")
+    dashboard.wait_for_text("Sign in to Tidemark")
+    dashboard.driver.get(link)
+    dashboard.wait_for_text("Sign in to Tidemark")
+
+
+def test_problems_come_first_and_a_lost_appliance_is_not_shown_as_healthy(start_cluster, dashboard):
+    cluster = start_cluster(hosts=3, groups=3, lag_limit="5s")
+    dashboard.sign_in(cluster)
+    cluster.kill_nodes("host2")
+    dashboard.wait_for_text("host host2 has been silent", "tbody tr:first-child")
+    dashboard.wait_for_text("lagging", "tbody tr:first-child")
+    dashboard.find_element("input[type=search]").send_keys("p1")
+    assert dashboard.get_texts("tbody a") == ["group1"]
+    cluster.kill_nodes("recovery0", "recovery1")
+    dashboard.wait_for_text("does not answer", ".alert")
+    assert dashboard.get_texts(".badge.ok") == []
+
+
+def test_timeline_zooms_explains_gaps_and_steps_by_write(start_cluster, dashboard):
+    cluster = start_cluster(mode="sync")
+    start = cluster.create_bookmark("start")["point"]
+    write_blocks(cluster, 3)
+    for _ in range(5):
+        cluster.create_bookmark()  # Points without a write, which stepping must skip.
+    write_blocks(cluster, 1)
+    cluster.create_bookmark("end")
+    points = [write["point"] for write in cluster.list_writes(start, 10)["writes"]]
+    dashboard.sign_in(cluster, "#/groups/group0")
+    dashboard.go_to_point("start")
+    for label, expected_points in [("Next write", points), ("Previous write", reversed(points[:-1]))]:
+        for point in expected_points:
+            dashboard.click_button(label)
+            dashboard.wait_for_text(f"Point {point} at", "#selection")
+
+    cluster.run_admin_command("group", "set-mode", "group0", "async")
+    cluster.run_admin_command("group", "pause", "group0")
+    write_blocks(cluster, 1)
+    dashboard.wait_for_text("paused", ".heading")
+    dashboard.wait_for_text("group.pause", "[aria-label='Recent events']")
+    cluster.run_admin_command("group", "resume", "group0")
+    cluster.create_bookmark()
+    gap = cluster.list_points()["gaps"][-1]
+    dashboard.wait_for_text(gap["before"], "[aria-label='Recent gaps']")
+    dashboard.click_button(gap["after"])
+    dashboard.wait_for_text(f"Point {gap['after']} at", "#selection")
+    for _ in range(5):
+        dashboard.click_button("Zoom in")
+    timeline = dashboard.find_element("#timeline")
+    webdriver.ActionChains(dashboard.driver).move_to_element_with_offset(timeline, 600, 0).click().perform()
+    dashboard.wait_for_text(gap["reason"], "#selection")
+    assert not dashboard.find_button("Open test image").is_enabled()
+
+
+def test_recovery_operations_need_confirmation_and_use_the_selected_point(cluster, dashboard):
+    write_blocks(cluster, 2)
+    point = cluster.create_bookmark("good")["point"]
+    expected_hashes = hash_volumes(cluster.get_status())
+    write_blocks(cluster, 4)
+    dashboard.sign_in(cluster, "#/groups/group0")
+    dashboard.go_to_point("good")
+
+    dashboard.click_button("Open test image")
+    dashboard.click_button("Open test image", "dialog")
+    dashboard.wait_for_text("is open", "dialog")
+    volumes = [row.split("\t") for row in dashboard.get_texts("dialog tbody tr")]
+    assert hash_volumes({"volumes": [{"name": name, "nbd_uri": uri} for name, uri in volumes]}) == expected_hashes
+    dashboard.click_button("Close", "dialog")
+    dashboard.click_button("Close image")
+    dashboard.click_button("Close image", "dialog")
+    wait_until(lambda: dashboard.get_texts("[aria-label='Test images'], dialog[open]") == [], "the image to close")
+
+    for button, action, outcome in [
+        ("Roll back to this point", "Roll back", f"Production serves point {point}"),
+        ("Fail over to this point", "Fail over", f"The recovery site serves point {point}"),
+        ("Fail back", "Fail back", "Production serves again"),
+    ]:
+        dashboard.click_button(button)
+        dashboard.confirm_action(action, "group0")
+        dashboard.wait_for_text(outcome, "dialog")
+        dashboard.click_button("Close", "dialog")
+    assert hash_volumes(cluster.get_status()) == expected_hashes
+
+
+def test_viewer_has_no_operations_and_markup_stays_text(cluster, dashboard):
+    markup = "<img src=x onerror=alert(1)>"
+    with pytest.raises(CommandError, match="exit_status=2"):
+        cluster.run_admin_command("image", "open", "group0", at=markup)
+    dashboard.sign_in(cluster, "#/groups/group0", read_only=True)
+    dashboard.go_to_point(markup)
+    dashboard.wait_for_text(markup, ".picker .alert")
+    dashboard.wait_for_text(markup, "[aria-label='Recent events']")
+    assert dashboard.get_texts("main img") == []
+    dashboard.go_to_point("latest")
+    dashboard.wait_for_text("Point", "#selection")
+    for label in ["Open test image", "Roll back to this point", "Fail over to this point", "Fail over to latest"]:
+        assert not dashboard.find_button(label).is_enabled()
+    for label, expected_text in [("Nodes", "source1"), ("Events", markup)]:
+        dashboard.driver.find_element("link text", label).click()
+        dashboard.wait_for_text(expected_text, "table")

@@ -1,0 +1,57 @@
+"""The installed files, from the Debian package and from `cmake --install`."""
+
+import shutil
+import subprocess
+
+import pytest
+
+from harness import get_binary_path, run_command, run_tidemark
+from harness.commands import REPOSITORY_DIRECTORY
+
+BUILD_DIRECTORY = get_binary_path("tidemark").parent
+EXAMPLE_DIRECTORY = REPOSITORY_DIRECTORY / "packaging" / "examples"
+
+
+def install_with_cmake(directory):
+    run_command("cmake", "--install", BUILD_DIRECTORY, "--prefix", directory / "usr")
+
+
+def extract_package(directory):
+    run_command("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", directory)
+    (package_path,) = directory.glob("*.deb")
+    assert "libssl3" in run_command("dpkg-deb", "--field", package_path, "Depends")
+    run_command("dpkg-deb", "--extract", package_path, directory)
+
+
+def test_installed_program_replicates_and_has_its_manual(scratch_directory, start_cluster):
+    # One test, because both methods generate the manual in the build directory.
+    for install in [install_with_cmake, extract_package]:
+        install(scratch_directory / install.__name__)
+        prefix = scratch_directory / install.__name__ / "usr"
+        with start_cluster(binary_path=prefix / "bin" / "tidemark") as cluster:
+            cluster.run_load(count=200)
+            cluster.check_replication()
+        for path in ["lib/systemd/system/tidemark-splitter.service", "share/bash-completion/completions/tidemark"]:
+            assert (prefix / path).stat().st_size > 0
+        page_paths = list((prefix / "share" / "man" / "man1").glob("*.1.gz"))
+        assert len(page_paths) > 40
+        pages = subprocess.run(["man", "--warnings", "--local-file", *page_paths], capture_output=True, text=True)
+        assert pages.stderr == "" and "--exclude-host HOST" in pages.stdout
+
+
+@pytest.mark.parametrize(
+    "file_name, role, name",
+    [
+        ("splitter.toml", "splitter", "db1"),
+        ("source-appliance.toml", "appliance", "source0"),
+        ("recovery-appliance.toml", "appliance", "recovery0"),
+    ],
+)
+def test_example_configurations_are_valid(scratch_directory, file_name, role, name):
+    authority = {"authority_dir": scratch_directory / "authority"}
+    run_tidemark("certificate", "create-authority", **authority)
+    run_tidemark(
+        "certificate", "issue", role, name, host="127.0.0.1", output_dir=scratch_directory / "tls", **authority
+    )
+    config_path = shutil.copy(EXAMPLE_DIRECTORY / file_name, scratch_directory)
+    assert run_tidemark(role, config=config_path, check=True) == {"ok": True}
