@@ -6,6 +6,8 @@ namespace tidemark::splitter {
 namespace {
 
 constexpr uint32_t kMaximumRequestsInFlight = 4;
+// Every request wakes two threads. With a shorter round trip than this, records wait for the previous reply instead.
+constexpr Duration kOverlappingRequestInterval = 1ms;
 constexpr uint64_t kMaximumGrantCount = 65536;
 constexpr Duration kRequestTimeout = 500ms;
 constexpr Duration kRetryDelay = 20ms;
@@ -99,6 +101,11 @@ void GrantPipeline::send_request(bool is_for_watermark) {
   const uint64_t missing_count = unnumbered_count - std::min(unnumbered_count, requested_count_);
   const bool is_activity = missing_count > 0 || is_opening;
   if (!is_activity && !is_for_watermark) return;
+  if (!sequencer_) {
+    const MonotonicTime now = host_.runtime.get_monotonic_time();
+    if (request_count_ > 0 && now < last_request_time_ + kOverlappingRequestInterval) return;
+    last_request_time_ = now;
+  }
 
   const auto count = static_cast<uint32_t>(std::clamp<uint64_t>(missing_count, 1, kMaximumGrantCount));
   const uint64_t request_number = ++last_request_number_;

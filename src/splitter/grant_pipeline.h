@@ -37,7 +37,7 @@ class GrantConsumer {
   virtual void handle_term_change() = 0;
 };
 
-// Sends one request per event-loop iteration for all records that arrived in it, without waiting for earlier replies.
+// Sends one request for all records that are waiting: at once, or else after the previous reply unless that is slow.
 // While the host is idle, it requests a GSN whenever the sequencer reports activity, and twice a second otherwise.
 class GrantPipeline {
  public:
@@ -93,6 +93,7 @@ class GrantPipeline {
   uint64_t last_request_number_ = 0;
   uint64_t requested_count_ = 0;  // The records for which requests are in flight.
   uint32_t request_count_ = 0;
+  MonotonicTime last_request_time_;
   bool is_timed_out_ = false;
   bool is_applying_grant_ = false;
   std::unique_ptr<Timer> request_timer_;
