@@ -5,8 +5,9 @@
 namespace tidemark::splitter {
 namespace {
 
-constexpr uint64_t kTargetBatchBytes = 512 * kKibibyte;
-constexpr Duration kAsynchronousLinger = 5ms;
+// A batch wakes about thirty threads on its way to both copies, whatever its size.
+constexpr uint64_t kTargetBatchBytes = kMebibyte;
+constexpr Duration kAsynchronousLinger = 20ms;
 // Bounds the rate of batches in synchronous mode. A write that follows a longer pause is sent at once.
 constexpr Duration kSynchronousBatchInterval = 250us;
 constexpr Duration kWatermarkBatchInterval = 20ms;
