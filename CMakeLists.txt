@@ -49,6 +49,11 @@ add_module(cli tidemark_appliance tidemark_cluster tidemark_splitter)
 if(EXISTS ${PROJECT_SOURCE_DIR}/src/main.cpp)
   add_executable(tidemark src/main.cpp)
   target_link_libraries(tidemark PRIVATE tidemark_cli)
+  # glibc returns large buffers to the kernel, which must zero them again. A sanitizer brings its own allocator.
+  if(NOT TIDEMARK_SANITIZERS)
+    pkg_check_modules(JEMALLOC REQUIRED IMPORTED_TARGET jemalloc)
+    target_link_libraries(tidemark PRIVATE PkgConfig::JEMALLOC)
+  endif()
   add_subdirectory(packaging)
 endif()
 
