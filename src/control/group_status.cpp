@@ -25,19 +25,34 @@ bool is_joining(const pb::GroupSpec& spec, StreamId stream_id) {
   return stream == nullptr || stream->is_joining();
 }
 
-std::optional<Duration> compute_lag(const pb::GroupSpec& spec, const GroupObservation& observation) {
-  const auto count_if_silent = [](Duration age) { return age > kSilenceThreshold ? age : 0us; };
-  if (!has_point(observation)) return std::nullopt;
-  if (is_failed_over(spec)) {
-    return count_if_silent(observation.site == Site::kSource ? observation.remote_silence : observation.point_age);
-  }
-  if (!observation.source) return std::nullopt;
-  const auto has_unknown_lag = [](const pb::SourceReport::Host& host) { return host.report().is_lag_unknown(); };
-  if (std::ranges::any_of(observation.source->hosts(), has_unknown_lag)) return std::nullopt;
+Duration count_if_silent(Duration age) { return age > kSilenceThreshold ? age : 0us; }
+
+// The lag that the hosts report, aged by the time since their report.
+Duration compute_host_lag(const GroupObservation& observation) {
   const Duration source_lag(observation.source->lag_us());
   const Duration silence = count_if_silent(observation.remote_silence);
   if (observation.site == Site::kSource) return std::max(source_lag, silence);
   return source_lag > 0us ? source_lag + observation.remote_silence : silence;
+}
+
+// Even an idle group's latest point advances, so a write that it lacks can be as old as its last advance.
+std::optional<Duration> compute_point_lag(const GroupObservation& observation) {
+  const Duration age(observation.recovery->point_age_us());
+  if (age < 0us) return std::nullopt;
+  return count_if_silent(observation.site == Site::kSource ? age + observation.remote_silence : age);
+}
+
+std::optional<Duration> compute_lag(const pb::GroupSpec& spec, const GroupObservation& observation) {
+  if (!has_point(observation)) return std::nullopt;
+  const std::optional<Duration> point_lag = compute_point_lag(observation);
+  if (is_failed_over(spec)) return point_lag;
+  if (!observation.source) return std::nullopt;
+  const auto has_unknown_lag = [](const pb::SourceReport::Host& host) { return host.report().is_lag_unknown(); };
+  if (std::ranges::any_of(observation.source->hosts(), has_unknown_lag)) return std::nullopt;
+  const Duration host_lag = compute_host_lag(observation);
+  if ((spec.settings().is_paused() || spec.has_restore()) && host_lag == 0us) return host_lag;
+  // A source coordinator that has restarted does not know how long a silent host has been lagging.
+  return point_lag ? std::optional(std::max(host_lag, *point_lag)) : std::nullopt;
 }
 
 std::string_view get_state_name(const pb::GroupSpec& spec, const GroupObservation& observation) {

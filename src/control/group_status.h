@@ -14,8 +14,6 @@ struct GroupObservation {
   std::optional<pb::RecoveryReport> recovery;
   // The time since the other site's report arrived or, without one, since this coordinator started.
   Duration remote_silence{};
-  // Recovery site: the time since the latest offered point last advanced.
-  Duration point_age{};
 };
 
 Json build_group_status(const pb::GroupSpec& spec, const GroupObservation& observation);

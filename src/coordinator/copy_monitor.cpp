@@ -18,10 +18,7 @@ constexpr Duration kPlacementCheckInterval = 500ms;
 }  // namespace
 
 CopyMonitor::CopyMonitor(ApplianceContext& appliance, GroupStore& store, Signal& changed)
-    : appliance_(appliance),
-      store_(store),
-      changed_(changed),
-      point_advance_time_(appliance.runtime.get_monotonic_time()) {
+    : appliance_(appliance), store_(store), changed_(changed) {
   tasks_.spawn(follow_placement());
 }
 
@@ -38,6 +35,11 @@ const OfferedPoints& CopyMonitor::get_points() {
     retention_revision_ = retention.revision;
   }
   return points_;
+}
+
+std::optional<Duration> CopyMonitor::get_point_age() const {
+  if (!point_advance_time_) return std::nullopt;
+  return appliance_.runtime.get_monotonic_time() - *point_advance_time_;
 }
 
 const CopyMonitor::ApplianceReport* CopyMonitor::find_report(const std::string& appliance) const {

@@ -27,7 +27,8 @@ class CopyMonitor {
   // The result agrees with the store's current values until the caller suspends.
   const OfferedPoints& get_points();
   // The time since the newest offered point advanced, or else since this coordinator started.
-  Duration get_point_age() const { return appliance_.runtime.get_monotonic_time() - point_advance_time_; }
+  // Returns nullopt until this monitor has seen the point advance.
+  std::optional<Duration> get_point_age() const;
 
   // These two return nullptr if the appliance is down or has not answered the last request.
   const ApplianceReport* find_report(const std::string& appliance) const;
@@ -74,7 +75,7 @@ class CopyMonitor {
   int64_t state_revision_ = -1;
   int64_t retention_revision_ = -1;
   std::optional<Gsn> latest_gsn_;
-  MonotonicTime point_advance_time_;
+  std::optional<MonotonicTime> point_advance_time_;
   std::set<std::string> appliances_;
   std::set<std::string> watched_appliances_;
   std::map<std::string, ApplianceReport> reports_;

@@ -39,14 +39,13 @@ Task<Result<Json>> RecoveryCoordinator::get_status() {
   if (const Duration timeout = start_time_ + kStartupTimeout - runtime.get_monotonic_time();
       timeout > Duration::zero()) {
     co_await wait_until(runtime, group_.changed, timeout,
-                        [this] { return group_.source_report && has_every_report(); });
+                        [this] { return group_.source_report && has_every_report() && group_.copies.get_point_age(); });
   }
   const MonotonicTime now = runtime.get_monotonic_time();
   GroupObservation observation{.site = Site::kRecovery,
                                .source = group_.source_report,
                                .recovery = build_recovery_report(group_, workflows_.get_obstacle()),
-                               .remote_silence = now - group_.source_report_time,
-                               .point_age = group_.copies.get_point_age()};
+                               .remote_silence = now - group_.source_report_time};
   observation.recovery->set_details_json(serialize_json(describe_recovery_details(group_)));
   Json status = build_group_status(*group_.store.get_spec(), observation);
   if (observation.recovery->resync_bytes_total() > group_.store.get_state()->resync_bytes_total()) {

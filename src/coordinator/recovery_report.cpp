@@ -206,6 +206,7 @@ pb::RecoveryReport build_recovery_report(GroupContext& group, const std::string&
     *report.mutable_latest_point() = to_proto(*latest);
   }
   report.set_highest_mode_revision(state->highest_mode_revision());
+  report.set_point_age_us(group.copies.get_point_age().value_or(-1us).count());
   report.set_journal_bytes(group.copies.get_footprint().total_bytes);
   report.set_resync_bytes_total(compute_resync_total(*state, sum_stream_totals(group)));
   add_stream_fields(*spec, points, report);

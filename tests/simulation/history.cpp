@@ -69,12 +69,6 @@ void History::record_flush(const std::string& volume, Tick issue_tick) {
   });
 }
 
-void History::revoke_unflushed_writes(const std::string& volume) {
-  for (const OperationIndex index : std::exchange(volumes_.at(volume).unflushed_operations, {})) {
-    operations_[index].acknowledgement_tick = kNever;
-  }
-}
-
 // A write that was in flight may be in the journal and not in the volume, or the reverse. So the surviving content
 // hides older versions only once the volume has acknowledged another write.
 void History::record_crash(const std::string& volume, const VolumeImage& content, bool is_power_loss) {

@@ -56,8 +56,7 @@ class History {
   void acknowledge_write(OperationIndex index, bool is_durable);
   // The writes to `volume` that ended before `issue_tick` are now durable.
   void record_flush(const std::string& volume, Tick issue_tick);
-  // The unflushed writes to `volume` may be lost from now on, at any time.
-  void revoke_unflushed_writes(const std::string& volume);
+
   // Checks what a crash left in a production volume, and makes that the volume's state.
   void record_crash(const std::string& volume, const VolumeImage& content, bool is_power_loss);
   // The volumes change to `image` atomically and durably. No write may be in flight.

@@ -30,10 +30,10 @@ Task<> write_to_test_image(Simulation& simulation) {
   if (!image) co_return;
   History history(simulation.counter, simulation.settings.volumes, image->content);
   const auto workload = simulation.create_workload(
-      history, {.name = "image=" + image->id,
-                .volumes = list_keys(image->content),
-                .connect = [&](const VolumeLayout& layout) { return checker.connect_to_image(image->id, layout.name); },
-                .has_volatile_cache = true});
+      history,
+      {.name = "image=" + image->id, .volumes = list_keys(image->content), .connect = [&](const VolumeLayout& layout) {
+         return checker.connect_to_image(image->id, layout.name);
+       }});
   if (co_await wait_for_first(exercise_image(simulation, *workload),
                               wait_for_revocation(simulation, image->id, image->content.begin()->first))) {
     const bool is_offered = (co_await checker.check_point(format_gsn(image->point))).has_value();
@@ -128,9 +128,11 @@ Task<> set_mode(Simulation& simulation, bool is_synchronous) {
   simulation.may_requests_stall = true;
   simulation.workload->set_synchronous(false);
   const Json arguments = {{"mode", is_synchronous ? "sync" : "async"}, {"timeout", "10s"}};
-  const Json status = co_await simulation.deployment.execute_until_success("group.set_mode", arguments);
-  TIDEMARK_CHECK(status.at("mode") == arguments.at("mode"), "group.set_mode returned mode={}",
-                 status.at("mode").dump());
+  // The result is sync_pending if a host has restarted meanwhile.
+  while ((co_await simulation.deployment.execute_until_success("group.set_mode", arguments)).at("mode") !=
+         arguments.at("mode")) {
+    co_await simulation.sleep(kRetryInterval);
+  }
   simulation.is_synchronous = is_synchronous;
   simulation.workload->set_synchronous(is_synchronous);
 }

@@ -116,7 +116,7 @@ Task<Status> Workload::connect_client(Client& client) {
   if (client.connection && client.connection->is_open()) co_return Status();
   client.connection.reset();
   CO_ASSIGN_OR_RETURN(client.connection, co_await options_.connect(*client.layout));
-  if (options_.has_volatile_cache) history_.revoke_unflushed_writes(client.layout->name);
+
   co_return Status();
 }
 
@@ -143,6 +143,7 @@ Task<Status> Workload::write_cells(Client& client, ConnectionPointer connection)
   }
   const bool is_synchronous = is_issued_synchronously && is_synchronous_;
   if (is_synchronous) last_synchronous_tick_ = counter_.take_tick() + 1;
+
   history_.acknowledge_write(index, force_unit_access || layout.is_write_through || is_synchronous);
   ++client.acknowledged_write_count;
   co_return status;

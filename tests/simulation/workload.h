@@ -16,8 +16,7 @@ class Workload {
     NameSet volumes;
     Connector connect;
     size_t worker_count = 1;
-    // Whether unflushed writes may be lost with a connection.
-    bool has_volatile_cache = false;
+
     // Whether a request may fail although its daemon is still running.
     std::function<bool()> may_fail = [] { return true; };
     // Whether a write may take longer than a few seconds.

@@ -53,6 +53,13 @@ TEST_F(GroupStatusTest, AddsSilenceToTheLastReportedLag) {
   EXPECT_EQ(get_status()["lag_seconds"], 30.0);
 }
 
+TEST_F(GroupStatusTest, CountsAStalledPointAsLagEvenIfTheHostsReportNone) {
+  observation.recovery->set_point_age_us(Duration(40s).count());
+  EXPECT_EQ(get_status()["lag_seconds"], 40.0);
+  observation.recovery->set_point_age_us(-1);
+  EXPECT_EQ(get_status()["lagging"], true);
+}
+
 TEST_F(GroupStatusTest, NeverShowsUnknownLagAsHealthy) {
   observation.site = Site::kRecovery;
   observation.source.reset();
