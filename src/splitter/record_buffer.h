@@ -62,6 +62,12 @@ class RecordBuffer {
            (used_bytes_ >= capacity_bytes_ / 8 * 7 && 2 * volume_bytes * active_volume_count_ >= used_bytes_);
   }
 
+  // Once a volume drops records, it continues while this holds. Otherwise a few records would be admitted after each
+  // commit, and each of them would retain a receive buffer that is mostly dropped data.
+  bool should_keep_dropping(uint64_t volume_bytes) const {
+    return is_full() || (volume_bytes != 0 && used_bytes_ >= capacity_bytes_ / 4 * 3);
+  }
+
   // A resync uses the lower half. If other streams are stalled and hold more, a stream that buffers little proceeds.
   bool has_room_for_resync(uint64_t stream_bytes) const {
     return used_bytes_ < capacity_bytes_ / 2 ||

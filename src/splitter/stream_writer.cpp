@@ -7,6 +7,8 @@ namespace {
 
 // A batch wakes about thirty threads on its way to both copies, whatever its size.
 constexpr uint64_t kTargetBatchBytes = kMebibyte;
+// A lingering batch occupies the buffer without using the link, so a small buffer gets small batches.
+constexpr uint64_t kMinimumBatchesPerBuffer = 32;
 constexpr Duration kAsynchronousLinger = 20ms;
 // Bounds the rate of batches in synchronous mode. A write that follows a longer pause is sent at once.
 constexpr Duration kSynchronousBatchInterval = 250us;
@@ -19,7 +21,11 @@ uint64_t get_charged_bytes(const LocalWrite& write) { return write.data.size() +
 }  // namespace
 
 StreamWriter::StreamWriter(HostContext& host, GroupContext& group, StreamId stream_id)
-    : host_(host), group_(group), stream_id_(stream_id), charge_(host.buffer) {
+    : host_(host),
+      group_(group),
+      stream_id_(stream_id),
+      target_batch_bytes_(std::min(kTargetBatchBytes, host.buffer.get_capacity_bytes() / kMinimumBatchesPerBuffer)),
+      charge_(host.buffer) {
   group_.pipeline.add_consumer(*this);
 }
 
@@ -122,8 +128,10 @@ uint64_t StreamWriter::record_write(StreamVolume& member, LocalWrite write, Mono
   written_.notify_all();
   const uint64_t ticket = last_ticket_ + 1;
   if (group_.write_refusal) acknowledgements_->fail(ticket, *group_.write_refusal);
-  if (const std::optional<pb::GapReason> reason = find_drop_reason(member, write)) {
-    if (*reason == pb::GAP_REASON_OVERFLOW) TIDEMARK_PROBE("splitter_buffer_overflow");
+  const std::optional<pb::GapReason> reason = find_drop_reason(member, write);
+  member.is_overflowing = reason == pb::GAP_REASON_OVERFLOW;
+  if (reason) {
+    if (member.is_overflowing) TIDEMARK_PROBE("splitter_buffer_overflow");
     last_ticket_ = ticket;
     last_drop_time_ = now;
     note_unprotected_write(now);
@@ -143,9 +151,9 @@ std::optional<pb::GapReason> StreamWriter::find_drop_reason(const StreamVolume& 
   if (is_paused()) return pb::GAP_REASON_PAUSED;
   // The write began while the volume was unprotected, and the group defines a smaller size.
   if (write.extent.get_end() > member.volume.get_size()) return pb::GAP_REASON_INITIAL_COPY;
-  if (acknowledgements_->is_asynchronous() && host_.buffer.should_drop(member.buffered_bytes)) {
-    return pb::GAP_REASON_OVERFLOW;
-  }
+  const bool lacks_space = member.is_overflowing ? host_.buffer.should_keep_dropping(member.buffered_bytes)
+                                                 : host_.buffer.should_drop(member.buffered_bytes);
+  if (lacks_space && acknowledgements_->is_asynchronous()) return pb::GAP_REASON_OVERFLOW;
   return std::nullopt;
 }
 
@@ -259,7 +267,7 @@ uint32_t StreamWriter::consume_grant(const Grant& grant, uint32_t used_count) {
   MonotonicTime oldest_write_time = MonotonicTime::max();
   while (used_count < grant.count && !unnumbered_.empty() &&
          unnumbered_.front().first_request_number <= grant.request_number) {
-    if (builder_.get_encoded_bytes() >= kTargetBatchBytes) send_batch();
+    if (builder_.get_encoded_bytes() >= target_batch_bytes_) send_batch();
     const UnnumberedRecord& record = unnumbered_.front();
     if (record.kind == RecordKind::kClientWrite) oldest_write_time = std::min(oldest_write_time, record.time);
     append_record(record, grant.get_point(used_count++));
@@ -314,7 +322,7 @@ void StreamWriter::seal_batch() {
 }
 
 void StreamWriter::schedule_seal() {
-  if (builder_.get_encoded_bytes() >= kTargetBatchBytes) return send_batch();
+  if (builder_.get_encoded_bytes() >= target_batch_bytes_) return send_batch();
   if (builder_.is_empty() && !coverage_.has_unsent_watermark()) return;
   MonotonicTime deadline = last_seal_time_ + kWatermarkBatchInterval;
   if (!builder_.is_empty()) {

@@ -26,6 +26,7 @@ struct StreamVolume {
   DirtyBlocks dirty;
   ExtentSet unverified;  // To be compared by hash.
   uint64_t buffered_bytes = 0;
+  bool is_overflowing = false;                    // Its last write was dropped for lack of buffer space.
   std::optional<uint64_t> stored_record_version;  // Of the pb::GroupRecord that its state file is known to hold.
 };
 
@@ -177,6 +178,7 @@ class StreamWriter final : public GrantConsumer {
   HostContext& host_;
   GroupContext& group_;
   StreamId stream_id_;
+  uint64_t target_batch_bytes_;
   std::deque<StreamVolume> volumes_;
   std::vector<StreamVolume*> members_;
   CoverageTracker coverage_;

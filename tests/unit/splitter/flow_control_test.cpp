@@ -64,6 +64,16 @@ TEST(RecordBufferTest, DropsHeaviestVolumeFirst) {
   EXPECT_TRUE(buffer.should_drop(light_bytes));
 }
 
+TEST(RecordBufferTest, OverflowEndsWhenQuarterIsFreeOrVolumeHasDrained) {
+  RecordBuffer buffer(8000);
+  RecordBuffer::Charge charge(buffer);
+  charge.add(6000);
+  EXPECT_TRUE(buffer.should_keep_dropping(1));
+  EXPECT_FALSE(buffer.should_keep_dropping(0));
+  charge.shrink_to(5999);
+  EXPECT_FALSE(buffer.should_keep_dropping(5999));
+}
+
 TEST(RecordBufferTest, ChargesReturnTheirBytes) {
   RecordBuffer buffer(8000);
   {

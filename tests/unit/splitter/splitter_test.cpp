@@ -1,0 +1,317 @@
+// The splitter against scripted appliances, in simulated time. Tests named after a protocol rule check that rule.
+#include "splitter/splitter.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/log.h"
+#include "fake_site.h"
+
+namespace tidemark::splitter {
+namespace {
+
+constexpr const char* kPath = "/volume";
+constexpr uint64_t kBlock = 4096;
+
+class SplitterTest : public testing::Test {
+ protected:
+  using PendingWrite = Promise<Status>;
+
+  void SetUp() override {
+    spdlog::set_level(spdlog::level::off);
+    const auto file = *disk.open_file(kPath, OpenMode::kCreateIfMissing);
+    ASSERT_TRUE(file->resize(FakeSite::kVolumeBytes) && file->sync() && disk.sync_directory("/"));
+    start_splitter();
+    wait_for_replication();
+  }
+
+  void TearDown() override { kill_splitter(); }
+
+  void start_splitter() {
+    runtime.emplace(world, disk, NodeIdentity{.name = "host0", .role = Role::kSplitter});
+    splitter = *world.scheduler.run_until_complete(Splitter::start(*runtime, config));
+    device = *world.scheduler.run_until_complete(splitter->open_export("data"));
+  }
+
+  void kill_splitter() {
+    if (runtime) runtime->kill();
+    writes.cancel_all();
+    device.reset();
+    splitter.reset();
+    runtime.reset();
+    disk.restart();
+  }
+
+  void stop_splitter() {
+    ASSERT_TRUE(world.scheduler.run_until_complete(splitter->stop()));
+    kill_splitter();
+  }
+
+  PendingWrite start_write(uint64_t offset, uint8_t value, uint64_t length = kBlock, bool force_unit_access = false) {
+    const Buffer data = Buffer::allocate(length);
+    std::ranges::fill(data.get_span(), value);
+    const PendingWrite result;
+    writes.spawn(detail::fulfill_promise(device->write(offset, data, force_unit_access), result));
+    return result;
+  }
+
+  Status wait_for_write(const PendingWrite& write) {
+    return world.scheduler.run_until_complete(write.wait_for_value());
+  }
+
+  void write_block(uint64_t offset, uint8_t value) { ASSERT_TRUE(wait_for_write(start_write(offset, value))); }
+
+  // Returns once the write's own request for a GSN is held.
+  PendingWrite start_held_write(uint64_t offset, uint8_t value) {
+    site.is_holding_grants = true;
+    world.scheduler.run_for(2ms);  // Requests overlap only when the previous reply is slow.
+    const size_t request_count = site.held_grants.size();
+    PendingWrite write = start_write(offset, value);
+    EXPECT_TRUE(world.scheduler.run_until([&] { return site.held_grants.size() > request_count; }));
+    return write;
+  }
+
+  void answer_held_grant(size_t request_index, Gsn first) {
+    site.held_grants[request_index].first.set_value(first);
+    world.scheduler.run_for(2ms);
+  }
+
+  void wait_for_replication() {
+    site.is_holding_grants = false;
+    const Gsn point = site.take_gsns(1);
+    ASSERT_TRUE(world.scheduler.run_until([&] { return site.get_covered_gsn() > point; }, 200s));
+    std::vector<uint8_t> production(FakeSite::kVolumeBytes);
+    ASSERT_TRUE((*disk.open_file(kPath, OpenMode::kExisting))->read(0, production));
+    ASSERT_TRUE(site.build_image(site.get_covered_gsn()) == production);
+  }
+
+  pb::GapReason get_last_gap_reason() const { return site.copy.summary.ranges().rbegin()->preceding_gap_reason(); }
+  uint64_t get_resync_bytes() const { return site.copy.summary.resync_bytes_total(); }
+
+  SimulatedWorld world{1};
+  FakeSite site{world};
+  MemoryFileSystem disk;
+  SplitterConfig config{.name = "host0",
+                        .appliances = {FakeSite::kAddresses.begin(), FakeSite::kAddresses.end()},
+                        .volumes = {{.name = "data", .path = kPath}},
+                        .buffer_bytes = 16 * kMebibyte};
+  std::optional<SimulatedRuntime> runtime;
+  std::unique_ptr<Splitter> splitter;
+  std::unique_ptr<BlockDevice> device;
+  TaskScope writes;
+};
+
+TEST_F(SplitterTest, RequestAfterReceipt) {
+  const PendingWrite first = start_held_write(0, 1);
+  const PendingWrite second = start_held_write(kBlock, 2);
+  answer_held_grant(1, site.take_gsns(1));
+  EXPECT_TRUE(first.has_value());
+  answer_held_grant(0, site.take_gsns(1));
+  EXPECT_FALSE(second.has_value());
+  answer_held_grant(2, site.take_gsns(1));
+  EXPECT_TRUE(second.has_value());
+}
+
+TEST_F(SplitterTest, DiscardReorderedGrants) {
+  start_held_write(0, 1);
+  const PendingWrite second = start_held_write(0, 2);
+  const Gsn lower = site.take_gsns(1);
+  answer_held_grant(0, site.take_gsns(1));
+  answer_held_grant(1, lower);
+  EXPECT_FALSE(second.has_value());
+  answer_held_grant(2, site.take_gsns(1));
+  wait_for_replication();
+  EXPECT_EQ(site.copy.summary.ranges_size(), 1);
+}
+
+TEST_F(SplitterTest, RejectOldTerms) {
+  const Gsn old_term_gsn = site.take_gsns(1);
+  site.begin_term(2);
+  wait_for_replication();
+  EXPECT_EQ(get_last_gap_reason(), pb::GAP_REASON_TERM_CHANGE);
+  const PendingWrite write = start_held_write(0, 1);
+  answer_held_grant(0, old_term_gsn);
+  EXPECT_FALSE(write.has_value());
+}
+
+TEST_F(SplitterTest, GrantTimeoutStallsOneWriteAndNeedsNoResync) {
+  site.is_holding_grants = true;
+  const Duration start_time = world.scheduler.get_time();
+  for (uint8_t value = 1; value <= 100; ++value) write_block(0, value);
+  EXPECT_LT(world.scheduler.get_time() - start_time, 100ms);
+  wait_for_replication();
+  EXPECT_EQ(get_last_gap_reason(), pb::GAP_REASON_GRANT_TIMEOUT);
+  EXPECT_EQ(site.build_image(from_proto(site.copy.summary.ranges(1).first().gsn()))[0], 100);
+  EXPECT_EQ(get_resync_bytes(), 0);
+}
+
+TEST_F(SplitterTest, ReadWaitsForUnnumberedOverlappingWrite) {
+  start_held_write(0, 7);
+  const Promise<Result<Buffer>> read;
+  writes.spawn(detail::fulfill_promise(device->read({512, 512}), read));
+  world.scheduler.run_for(10ms);
+  EXPECT_FALSE(read.has_value());
+  answer_held_grant(0, site.take_gsns(1));
+  EXPECT_EQ(world.scheduler.run_until_complete(read.wait_for_value())->data()[0], 7);
+}
+
+TEST_F(SplitterTest, OverlapOrder) {
+  runtime->set_job_delays({.maximum_delay = 5ms});
+  for (uint8_t round = 0; round < 10; ++round) {
+    for (uint8_t value = 1; value < 10; ++value)
+      start_write(value * kBlock, value + 10 * round, value % 2 == 0 ? kBlock : kMebibyte);
+    world.scheduler.run_until_complete(writes.wait_until_empty());
+    wait_for_replication();
+  }
+}
+
+TEST_F(SplitterTest, ErrorMarksDirty) {
+  write_block(0, 1);
+  disk.set_faults({.write_error_probability = 1});
+  EXPECT_FALSE(wait_for_write(start_write(0, 2, 64 * kBlock)));
+  disk.set_faults({});
+  wait_for_replication();
+  EXPECT_EQ(get_last_gap_reason(), pb::GAP_REASON_LOCAL_WRITE_ERROR);
+}
+
+TEST_F(SplitterTest, FailedSyncIsNotAcknowledgedAndIsReported) {
+  write_block(0, 1);
+  disk.set_faults({.sync_error_probability = 1});
+  EXPECT_FALSE(wait_for_write(start_write(kBlock, 2, kBlock, true)));
+  disk.set_faults({});
+  EXPECT_FALSE(wait_for_write(start_write(kBlock, 3)));
+  world.scheduler.run_for(1s);
+  EXPECT_THAT(site.last_report.streams(0).problem(), testing::HasSubstr("fdatasync"));
+}
+
+TEST_F(SplitterTest, CrashResendsOnlyDifferencesAndReportsUnknownLag) {
+  write_block(0, 1);
+  wait_for_replication();
+  site.is_link_up = false;
+  write_block(kBlock, 2);
+  kill_splitter();
+  start_splitter();
+  EXPECT_TRUE(site.last_report.is_lag_unknown());
+  site.is_link_up = true;
+  wait_for_replication();
+  EXPECT_EQ(get_resync_bytes(), kBlock);
+  EXPECT_EQ(get_last_gap_reason(), pb::GAP_REASON_HOST_CRASH);
+  world.scheduler.run_for(1s);
+  EXPECT_FALSE(site.last_report.is_lag_unknown());
+}
+
+TEST_F(SplitterTest, AttachExceptionAppliesAfterCrash) {
+  kill_splitter();
+  site.is_reachable = false;
+  start_splitter();
+  write_block(0, 1);
+  site.is_reachable = true;
+  wait_for_replication();
+}
+
+TEST_F(SplitterTest, DrainBeforeDetachAndAttachBeforeAck) {
+  write_block(0, 1);
+  stop_splitter();
+  EXPECT_EQ(site.detach_gsn, site.get_covered_gsn());
+  EXPECT_EQ(site.build_image()[0], 1);
+  site.is_reachable = false;
+  start_splitter();
+  const PendingWrite write = start_write(0, 2);
+  world.scheduler.run_for(10s);
+  EXPECT_FALSE(write.has_value());
+  site.is_reachable = true;
+  EXPECT_TRUE(wait_for_write(write));
+}
+
+TEST_F(SplitterTest, DetachNeedsOpenRange) {
+  site.assignment.mutable_spec()->mutable_settings()->set_is_paused(true);
+  site.publish_assignment();
+  world.scheduler.run_for(1s);
+  write_block(0, 1);
+  stop_splitter();
+  EXPECT_FALSE(site.detach_gsn);
+}
+
+TEST_F(SplitterTest, FenceLearnedFromRecoverySiteSurvivesRestart) {
+  site.copy.summary.mutable_position()->set_epoch(get_generation_base(1));
+  world.scheduler.run_for(2s);
+  EXPECT_FALSE(wait_for_write(start_write(0, 1)));
+  kill_splitter();
+  site.is_reachable = false;
+  start_splitter();
+  EXPECT_FALSE(wait_for_write(start_write(0, 1)));
+  EXPECT_TRUE(world.scheduler.run_until_complete(device->read({0, kBlock})));
+}
+
+TEST_F(SplitterTest, RecoverySiteThatLostCommittedBatchesIsComparedWhole) {
+  const FakeSite::Copy old_copy = site.copy;
+  write_block(0, 1);
+  world.scheduler.run_for(1min);  // The region is no longer marked.
+  site.copy = old_copy;
+  wait_for_replication();
+  EXPECT_EQ(get_last_gap_reason(), pb::GAP_REASON_COPY_CHANGE);
+}
+
+TEST_F(SplitterTest, NewHistoryGetsInitialCopyWithoutZeros) {
+  write_block(0, 1);
+  write_block(kBlock, 0);
+  world.scheduler.run_for(1min);
+  site.copy = {.history_id = 2};
+  wait_for_replication();
+  EXPECT_EQ(get_last_gap_reason(), pb::GAP_REASON_INITIAL_COPY);
+  EXPECT_EQ(site.list_records().size(), 1);
+}
+
+TEST_F(SplitterTest, SourceSiteThatLostItsTermsGetsHigherOne) {
+  site.begin_term(5);
+  write_block(0, 1);
+  wait_for_replication();
+  kill_splitter();
+  site.begin_term(1);
+  start_splitter();
+  write_block(0, 2);
+  EXPECT_TRUE(world.scheduler.run_until([this] { return site.get_covered_gsn().term > 5; }));
+  wait_for_replication();
+}
+
+TEST_F(SplitterTest, BatchesOfSuspendedRelayAreResentWithinSecond) {
+  site.get_runtime(1).suspend();
+  for (uint8_t value = 1; value <= 20; ++value) {
+    write_block(value * kBlock, value);
+    world.scheduler.run_for(10ms);
+  }
+  EXPECT_TRUE(world.scheduler.run_until([this] { return site.copy.summary.write_count_total() == 20; }, 1s));
+  EXPECT_EQ(site.copy.summary.ranges_size(), 1);
+}
+
+TEST_F(SplitterTest, SlowLinkCausesNoResendStorm) {
+  constexpr uint64_t kWriteBytes = 128 * kKibibyte;
+  site.link_bytes_per_second = 1'000'000;
+  site.link_round_trip = 800ms;
+  for (uint64_t offset = 0; offset < FakeSite::kVolumeBytes; offset += kWriteBytes) start_write(offset, 1, kWriteBytes);
+  world.scheduler.run_until_complete(writes.wait_until_empty());
+  wait_for_replication();
+  EXPECT_LT(site.link_bytes, FakeSite::kVolumeBytes * 5 / 4);
+}
+
+TEST_F(SplitterTest, CompressionInSplitterShrinksBatches) {
+  stop_splitter();
+  config.compression_stage = CompressionStage::kSplitter;
+  start_splitter();
+  ASSERT_TRUE(wait_for_write(start_write(0, 1, kMebibyte)));
+  wait_for_replication();
+  EXPECT_LT(site.link_bytes, kMebibyte / 10);
+}
+
+TEST_F(SplitterTest, IdleHostSendsFewRequestsAndLeavesItsDiskAlone) {
+  write_block(0, 1);
+  world.scheduler.run_for(1min);
+  const uint64_t request_count = site.request_count;
+  const uint64_t mutation_count = disk.get_mutation_count();
+  world.scheduler.run_for(100s);
+  EXPECT_LT(site.request_count - request_count, 12 * 100);
+  EXPECT_EQ(disk.get_mutation_count(), mutation_count);
+}
+
+}  // namespace
+}  // namespace tidemark::splitter
