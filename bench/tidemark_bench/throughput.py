@@ -5,7 +5,14 @@ from typing import Callable
 
 from harness import Cluster, Json
 
-from .environment import SMALL_SITE_LAYOUT, Environment, report_progress, verify_restore
+from .environment import (
+    SMALL_SITE_LAYOUT,
+    WRITE_BYTES,
+    Environment,
+    report_progress,
+    verify_restore,
+    wait_for_replication,
+)
 from .trial import WARMUP_SECONDS, is_sustained, run_trial
 
 FIRST_RATE = 75_000
@@ -13,9 +20,18 @@ MINIMUM_RATE = 1000
 RATE_GROWTH_FACTOR = 1.5
 RATE_RESOLUTION = 0.05
 TRIAL_SECONDS = 10
+JOURNAL_TURNOVER_COUNT = 1.1
+STORED_WRITE_BYTES = WRITE_BYTES // 2
 FIXED_LENGTH_WRITE_COUNT = 2_000_000
 UNTRIMMED_JOURNAL_SIZE = "100GB"
 PLOT_PATH = Path("latency_and_lag.png")
+
+
+def fill_journal(environment: Environment, cluster: Cluster) -> None:
+    """Replaces the journal's content once, so that it is full and trimming, and the replica files are allocated."""
+    write_count = round(JOURNAL_TURNOVER_COUNT * environment.journal_size_bytes / STORED_WRITE_BYTES)
+    cluster.run_load(count=write_count, rate=FIRST_RATE, volume_skew=0)
+    wait_for_replication(cluster)
 
 
 def measure_rate(environment: Environment, cluster: Cluster, rate: int, **load_options: object) -> Json:
@@ -51,6 +67,7 @@ def search_highest_rate(environment: Environment, run_rate: Callable[[int], Json
 def run_headline(environment: Environment) -> Json:
     """The highest sustained rate of 8 KiB writes for one multi-host group, with a full journal that is trimming."""
     with environment.start_cluster(SMALL_SITE_LAYOUT) as cluster:
+        fill_journal(environment, cluster)
         result = search_highest_rate(environment, lambda rate: measure_rate(environment, cluster, rate))
         return result | {"restore": verify_restore(cluster)}
 
@@ -88,6 +105,7 @@ def run_sweep(environment: Environment) -> Json:
     """Latency and lag against load, in steps of --rate until one is not sustained; writes latency_and_lag.png."""
     trials: list[Json] = []
     with environment.start_cluster(SMALL_SITE_LAYOUT) as cluster:
+        fill_journal(environment, cluster)
         while not trials or trials[-1]["is_sustained"]:
             trials.append(measure_rate(environment, cluster, (len(trials) + 1) * (environment.rate or 40_000)))
         restore = verify_restore(cluster)
