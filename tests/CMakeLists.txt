@@ -32,3 +32,6 @@ target_link_libraries(nbd_test PRIVATE PkgConfig::LIBNBD)
 add_subdirectory(broken_ordering)
 
 add_subdirectory(fuzz)
+
+set_property(SOURCE unit/journal/format_test.cpp PROPERTY COMPILE_DEFINITIONS
+             TIDEMARK_SAMPLES_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}/unit/journal/samples")

@@ -7,6 +7,8 @@ namespace {
 
 constexpr uint64_t kDataFileBytes = uint64_t{1} << 40;
 constexpr size_t kMaximumModifiedSectors = 16384;
+// Small, frequent commits tend to rewrite the same blocks, and are faster if both slots stay allocated.
+constexpr uint64_t kMinimumDeallocatedBytes = 16 * kBlockBytes;
 constexpr std::array kSlots{BlockState::kFirstSlot, BlockState::kSecondSlot};
 
 size_t get_entry_index(uint64_t offset) { return offset % kSectorCoverageBytes / kBlockBytes; }
@@ -29,11 +31,13 @@ BlockState choose_slot(BlockState committed_state, WriteMode mode) {
   return committed_state == BlockState::kFirstSlot ? BlockState::kSecondSlot : BlockState::kFirstSlot;
 }
 
-std::vector<Extent> list_zeroed_addresses(const std::map<uint64_t, BlockTable::ModifiedSector>& sectors) {
+// Returns the addresses of `slot` that the committed entries select and the new entries do not.
+std::vector<Extent> list_released_addresses(const std::map<uint64_t, BlockTable::ModifiedSector>& sectors,
+                                            BlockState slot) {
   std::vector<Extent> addresses;
   for (const auto& [sector_number, sector] : sectors) {
     for (size_t index = 0; index < kBlocksPerSector; ++index) {
-      if (has_data(sector.committed_states[index]) && !has_data(sector.current.states[index])) {
+      if (sector.committed_states[index] == slot && sector.current.states[index] != slot) {
         append_extent(addresses, {sector_number * kSectorCoverageBytes + index * kBlockBytes, kBlockBytes});
       }
     }
@@ -277,19 +281,25 @@ Status BlockStore::commit_changes() {
   }
   unsynced_files_.clear();
   if (has_new_file) RETURN_IF_ERROR(directory_.sync());
-  const std::vector<Extent> zeroed_addresses = list_zeroed_addresses(table_.get_modified_sectors());
+  std::array<std::vector<Extent>, kSlots.size()> released_addresses;
+  for (size_t index = 0; index < kSlots.size(); ++index) {
+    released_addresses[index] = list_released_addresses(table_.get_modified_sectors(), kSlots[index]);
+  }
   RETURN_IF_ERROR(table_.commit());
-  RETURN_IF_ERROR(deallocate_blocks(zeroed_addresses));
+  for (size_t index = 0; index < kSlots.size(); ++index) {
+    RETURN_IF_ERROR(deallocate_blocks(kSlots[index], released_addresses[index]));
+  }
   return has_modified_sectors ? measure_allocated_bytes() : Status();
 }
 
-Status BlockStore::deallocate_blocks(const std::vector<Extent>& addresses) {
+Status BlockStore::deallocate_blocks(BlockState slot, const std::vector<Extent>& addresses) {
+  uint64_t total_bytes = 0;
+  for (const Extent extent : addresses) total_bytes += extent.length;
+  if (total_bytes < kMinimumDeallocatedBytes) return {};
   for (const Extent extent : addresses) {
     for (const Extent part : split_extent(extent, kDataFileBytes)) {
-      for (const BlockState slot : kSlots) {
-        ASSIGN_OR_RETURN(const auto file, get_data_file(slot, part.offset).open(OpenMode::kCreateIfMissing));
-        RETURN_IF_ERROR(file->write_zeros({part.offset % kDataFileBytes, part.length}, /*may_deallocate=*/true));
-      }
+      ASSIGN_OR_RETURN(const auto file, get_data_file(slot, part.offset).open(OpenMode::kCreateIfMissing));
+      RETURN_IF_ERROR(file->write_zeros({part.offset % kDataFileBytes, part.length}, /*may_deallocate=*/true));
     }
   }
   return {};

@@ -77,7 +77,7 @@ class BlockStore {
   Status write_in_sector(VolumeId volume_id, Extent extent, ByteSpan source, WriteMode mode);
   Status write_data(BlockState slot, uint64_t address, ByteSpan source);
   Status commit_changes();
-  Status deallocate_blocks(const std::vector<Extent>& addresses);
+  Status deallocate_blocks(BlockState slot, const std::vector<Extent>& addresses);
   Status measure_allocated_bytes();
   Status record_failure(Status status);
 

@@ -57,10 +57,10 @@ void DamageLog::remove_damage(uint64_t damage_id) {
   std::erase_if(damages_, [&](const Damage& damage) { return damage.id == damage_id; });
 }
 
-void DamageLog::retain_segments(uint32_t first_segment_id, uint32_t end_segment_id) {
+void DamageLog::remove_segment_damage(uint32_t first_segment_id, uint32_t end_segment_id) {
   const std::scoped_lock lock(mutex_);
   std::erase_if(damages_, [&](const Damage& damage) {
-    return damage.span && (damage.span->segment_id < first_segment_id || damage.span->segment_id >= end_segment_id);
+    return damage.span && damage.span->segment_id >= first_segment_id && damage.span->segment_id < end_segment_id;
   });
 }
 

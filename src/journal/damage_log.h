@@ -45,8 +45,8 @@ class DamageLog {
   void record_unrepairable_damage(std::string reason);
   std::optional<Damage> get_oldest_damage() const;
   void remove_damage(uint64_t damage_id);
-  // Removes the damage of segments outside [first_segment_id, end_segment_id).
-  void retain_segments(uint32_t first_segment_id, uint32_t end_segment_id);
+  // Removes the damage of segments in [first_segment_id, end_segment_id).
+  void remove_segment_damage(uint32_t first_segment_id, uint32_t end_segment_id);
 
   // A damaged index run is rebuilt from the log.
   void record_run_damage(uint64_t run_id);

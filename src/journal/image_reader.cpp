@@ -95,6 +95,7 @@ Status ImageReader::read_pieces(std::span<const Piece> pieces, uint64_t offset, 
   const Extent range{offset, destination.size()};
   std::vector<std::pair<BlockStore*, std::vector<Extent>>> extents_by_store;
   std::vector<RecordRead> record_reads;
+  std::vector<Piece> base_pieces;
   auto piece = std::ranges::upper_bound(pieces, offset, {}, [](const Piece& each) { return each.extent.get_end(); });
   for (; piece != pieces.end() && piece->extent.offset < range.get_end(); ++piece) {
     const Extent part = intersect_extents(piece->extent, range);
@@ -108,12 +109,25 @@ Status ImageReader::read_pieces(std::span<const Piece> pieces, uint64_t offset, 
       if (group == extents_by_store.end()) group = extents_by_store.insert(group, {piece->store, {}});
       append_extent(group->second, part);
     }
+    if (piece->is_delta()) {
+      ASSIGN_OR_RETURN(const std::vector<Piece> base, resolve(get_predecessor(piece->entry.key.gsn), part));
+      base_pieces.insert(base_pieces.end(), base.begin(), base.end());
+    }
   }
+  if (!base_pieces.empty()) RETURN_IF_ERROR(read_pieces(base_pieces, offset, destination));
   RETURN_IF_ERROR(read_records(view_, std::move(record_reads)));
   for (const auto& [store, extents] : extents_by_store) {
     RETURN_IF_ERROR(store->read(volume_id_, extents, offset, destination));
   }
   return {};
+}
+
+Result<IndexEntry> ImageReader::find_entry(const IndexKey& key) const {
+  ExtentSet holes(key.get_extent());
+  std::vector<Piece> pieces;
+  RETURN_IF_ERROR(resolve_records({.after = get_predecessor(key.gsn), .at = key.gsn}, holes, pieces));
+  if (pieces.size() == 1 && pieces.front().entry.key.has_same_extent(key)) return pieces.front().entry;
+  return make_error(ErrorCode::kCorruption, "the index has no record gsn={} at offset={}", key.gsn, key.offset);
 }
 
 Status ImageReader::read(Gsn at, uint64_t offset, MutableByteSpan destination) const {

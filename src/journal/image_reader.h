@@ -11,6 +11,7 @@ namespace tidemark::journal {
 // Bytes of an image that have one source: `store` if it is set, or else the record of `entry`.
 struct Piece {
   bool is_zeros() const { return store == nullptr && entry.is_zeros(); }
+  bool is_delta() const { return store == nullptr && entry.delta_depth != 0; }
 
   Extent extent;
   BlockStore* store = nullptr;
@@ -24,9 +25,12 @@ class ImageReader {
 
   // Returns ascending pieces that tile `range`.
   Result<std::vector<Piece>> resolve(Gsn at, Extent range) const;
-  // `pieces` are a result of `resolve` that covers the requested bytes.
+  // Reads the parts of `pieces`, which are ascending results of `resolve`, that fall within `destination`.
   Status read_pieces(std::span<const Piece> pieces, uint64_t offset, MutableByteSpan destination) const;
   Status read(Gsn at, uint64_t offset, MutableByteSpan destination) const;
+
+  // Returns the index entry of the data or zeros record with `key`, or kCorruption.
+  Result<IndexEntry> find_entry(const IndexKey& key) const;
 
   // These list a bounded prefix of `range`, and may include extents that do not qualify.
   Result<ExtentListing> list_changed_extents(Gsn since, Gsn at, Extent range) const;

@@ -4,6 +4,16 @@
 
 namespace tidemark::journal {
 
+RecordHeader IndexEntry::make_record_header() const {
+  return {.index = key.gsn.index,
+          .offset = key.offset,
+          .volume_id = key.volume_id,
+          .length = key.length,
+          .stored_length = stored_length,
+          .data_checksum = checksum,
+          .codec = codec};
+}
+
 bool IndexScan::add_matches(std::span<const IndexEntry> sorted_entries) {
   for (const IndexEntry& entry : sorted_entries) {
     const IndexKey& key = entry.key;

@@ -26,17 +26,23 @@ struct IndexKey {
   Gsn gsn;
 };
 
+// The GSN of the image that a delta record at `gsn` is based on.
+constexpr Gsn get_predecessor(Gsn gsn) { return {gsn.term, gsn.index - 1}; }
+
 // A data or zeros record. It has all that is needed to read and verify the record's data.
 struct IndexEntry {
   bool is_zeros() const { return stored_length == 0; }
+  // Has the fields that decode_record needs.
+  RecordHeader make_record_header() const;
   bool operator<(const IndexEntry& other) const { return key < other.key; }
 
   IndexKey key;
   uint32_t segment_id = 0;
   uint32_t segment_offset = 0;  // Of the stored bytes.
   uint32_t stored_length : 24 = 0;
-  Codec codec : 8 = Codec::kNone;
-  uint32_t data_checksum = 0;
+  Codec codec : 4 = Codec::kNone;
+  uint8_t delta_depth : 4 = 0;
+  uint32_t checksum = 0;  // Of the stored bytes for a delta, and of the data otherwise.
 };
 static_assert(sizeof(IndexEntry) == 48);
 

@@ -125,11 +125,15 @@ Result<std::optional<IndexRun>> Indexer::write_run(const SegmentList& segments, 
   return writer.finish();
 }
 
-Result<bool> Indexer::index_sealed_segments() {
+Result<bool> Indexer::index_sealed_segments(Gsn trim_point) {
+  const SegmentList tail = state_.get_view()->tail;
+  size_t count = 0;
+  for (bool has_reencoded = false; !has_reencoded && count < std::min(tail.size() - 1, kMaximumIndexedSegments);) {
+    ASSIGN_OR_RETURN(has_reencoded, reencoder_.try_reencode(tail[count++]->descriptor.id, trim_point));
+  }
+  if (count == 0) return false;
   const std::shared_ptr<const View> view = state_.get_view();
-  const SegmentList sealed(view->tail.begin(),
-                           view->tail.begin() + std::min(view->tail.size() - 1, kMaximumIndexedSegments));
-  if (sealed.empty()) return false;
+  const SegmentList sealed(view->tail.begin(), view->tail.begin() + static_cast<ptrdiff_t>(count));
   Layout layout = *view->layout;
   ASSIGN_OR_RETURN(const std::optional<IndexRun> run, write_run(sealed, layout.volume_ids));
   if (run) layout.runs.push_back(*run);

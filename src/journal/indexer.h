@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "journal/journal_state.h"
+#include "journal/reencoder.h"
 
 namespace tidemark::journal {
 
@@ -14,7 +14,7 @@ class Indexer {
   ~Indexer();
 
   // Each of these does one bounded step, and returns whether it found work.
-  Result<bool> index_sealed_segments();
+  Result<bool> index_sealed_segments(Gsn trim_point);
   Result<bool> rebuild_damaged_run();
   Result<bool> continue_merge();
 
@@ -32,6 +32,7 @@ class Indexer {
   Status install_merged_run(const IndexRun& merged_run, const std::set<uint64_t>& input_ids);
 
   JournalState& state_;
+  Reencoder reencoder_{state_};
   uint64_t next_run_id_ = 0;
   std::unique_ptr<Merge> merge_;
 };

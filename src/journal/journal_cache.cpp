@@ -22,6 +22,7 @@ CachedFile::~CachedFile() {
 }
 
 Result<std::shared_ptr<File>> CachedFile::open(OpenMode mode) const {
+  if (is_kept_open_) return kept_file_;
   if (auto file = cache_->files_.find(id_, 0)) return *std::move(file);
   auto file = file_system_.open_file(path_, mode);
   if (has_error_code(file, ErrorCode::kNotFound)) {
@@ -34,6 +35,13 @@ Result<std::shared_ptr<File>> CachedFile::open(OpenMode mode) const {
 Status CachedFile::read(uint64_t offset, MutableByteSpan destination) const {
   ASSIGN_OR_RETURN(const auto file, open());
   return file->read(offset, destination);
+}
+
+Status CachedFile::keep_open() const {
+  if (is_kept_open_) return {};
+  ASSIGN_OR_RETURN(kept_file_, open());
+  is_kept_open_ = true;
+  return {};
 }
 
 void CachedFile::insert_page(uint64_t page_index, const Buffer& page) const {

@@ -109,6 +109,8 @@ class CachedFile {
   // A missing file is kCorruption. A writer keeps the result until it has synced, so that it sees writeback errors.
   Result<std::shared_ptr<File>> open(OpenMode mode = OpenMode::kExisting) const;
   Status read(uint64_t offset, MutableByteSpan destination) const;
+  // Makes later calls of `open` return the current file, even after its path is replaced.
+  Status keep_open() const;
 
   std::optional<Buffer> find_page(uint64_t page_index) const { return cache_->pages_.find(id_, page_index); }
   void insert_page(uint64_t page_index, const Buffer& page) const;
@@ -118,6 +120,8 @@ class CachedFile {
   std::shared_ptr<JournalCache> cache_;
   std::string path_;
   uint64_t id_;
+  mutable std::atomic<bool> is_kept_open_ = false;
+  mutable std::shared_ptr<File> kept_file_;  // Set once, before is_kept_open_.
 };
 
 }  // namespace journal

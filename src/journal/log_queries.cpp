@@ -1,5 +1,7 @@
 #include "journal/log_queries.h"
 
+#include "journal/reencoder.h"
+
 namespace tidemark::journal {
 namespace {
 
@@ -42,10 +44,12 @@ Result<std::vector<Batch>> read_batches(const View& view, StreamPosition after, 
   RETURN_IF_ERROR(visit_frames(view, view.find_segment(has_later_batch), has_later_batch,
                                [&](const Segment& segment, const Frame& frame) -> Result<bool> {
                                  if (frame.batch.get_header().get_position() <= after) return true;
-                                 total_bytes += frame.batch.get_bytes().size();
-                                 if (!batches.empty() && total_bytes > maximum_bytes) return false;
+
                                  RETURN_IF_ERROR(verify_frame_data(frame, segment, *view.damage_log));
-                                 batches.push_back(frame.batch);
+                                 ASSIGN_OR_RETURN(Batch batch, expand_deltas(view, frame.batch));
+                                 total_bytes += batch.get_bytes().size();
+                                 if (!batches.empty() && total_bytes > maximum_bytes) return false;
+                                 batches.push_back(std::move(batch));
                                  return total_bytes < maximum_bytes;
                                }));
   return batches;

@@ -1,5 +1,6 @@
 #include "journal/log_writer.h"
 
+#include "journal/delta_codec.h"
 #include "protocol/stream_summary.h"
 
 namespace tidemark::journal {
@@ -90,16 +91,12 @@ Result<WritableSegment> create_segment(const Directory& directory, uint32_t segm
   const std::string temporary_path = spare_path.value_or(directory.get_path("segment.tmp"));
   ASSIGN_OR_RETURN(auto file, directory.file_system.open_file(temporary_path,
                                                               spare_path ? OpenMode::kExisting : OpenMode::kTruncate));
-  const Buffer summary_bytes = encode_message(summary);
-  const SegmentHeader header{.summary_bytes = static_cast<uint32_t>(summary_bytes.size()),
-                             .durable_end_offset = kSummaryOffset + summary_bytes.size()};
-  RETURN_IF_ERROR(write_segment_header(*file, segment_id, header));
-  RETURN_IF_ERROR(file->write(kSummaryOffset, summary_bytes.get_span()));
+  SegmentPrologue prologue{.summary = summary};
+  ASSIGN_OR_RETURN(Segment segment, write_segment_prologue(directory, *file, segment_id, prologue));
   RETURN_IF_ERROR(file->sync());
-  Segment segment = Segment::open(directory, describe_empty_segment(segment_id, {header, summary}));
   RETURN_IF_ERROR(directory.file_system.rename_path(temporary_path, segment.file->get_path()));
   RETURN_IF_ERROR(directory.sync());
-  return WritableSegment{std::move(segment), header, std::move(file)};
+  return WritableSegment{std::move(segment), prologue.header, std::move(file)};
 }
 
 Status LogWriter::recover() {
@@ -158,7 +155,7 @@ Status LogWriter::append(std::span<const Batch> batches) {
     size_t count = 0;
     for (uint64_t offset = total.end_offset; count < batches.size() && (count == 0 || offset < limit_offset); ++count) {
       RETURN_IF_ERROR(validate_next_batch(summary, batches[count]));
-      RETURN_IF_ERROR(check_reverts(batches[count]));
+      RETURN_IF_ERROR(check_records(batches[count]));
       apply_batch(summary, batches[count]);
       offset += sizeof(FrameHeader) + batches[count].get_bytes().size();
     }
@@ -168,9 +165,14 @@ Status LogWriter::append(std::span<const Batch> batches) {
   return {};
 }
 
-Status LogWriter::check_reverts(const Batch& batch) const {
+Status LogWriter::check_records(const Batch& batch) const {
   for (uint32_t index = 0; index < batch.get_header().record_count; ++index) {
-    if (batch.get_record_header(index).type != RecordType::kRevert) continue;
+    const RecordHeader header = batch.get_record_header(index);
+    if (get_delta_depth(header) != 0) {
+      return make_error(ErrorCode::kInvalidArgument, "record index={} has reserved flags={:#x}", header.index,
+                        header.flags);
+    }
+    if (header.type != RecordType::kRevert) continue;
     RETURN_IF_ERROR(batch.verify_stored_bytes());
     const Record record = batch.list_records()[index];
     const Gsn gsn{batch.get_header().term, record.header.index};
@@ -268,7 +270,7 @@ Status LogWriter::discard_suffix(const View& view, WritableSegment kept, pb::Str
   }));
   state_.update_view([&](View&, pb::StreamSummary& published_summary) { published_summary = summary; });
   state_.wait_for_readers();
-  state_.get_damage_log().retain_segments(0, descriptor.id);
+  state_.get_damage_log().remove_segment_damage(descriptor.id, UINT32_MAX);
 
   const Directory& directory = state_.get_directory();
   for (uint32_t segment_id = active_.segment.descriptor.id; segment_id > descriptor.id; --segment_id) {

@@ -44,7 +44,7 @@ class LogWriter {
 
  private:
   // These require mutex_.
-  Status check_reverts(const Batch& batch) const;
+  Status check_records(const Batch& batch) const;
   Status write_batches(std::span<const Batch> batches, pb::StreamSummary summary_after);
   Status seal_active_segment();
   Status discard_suffix(const View& view, WritableSegment kept, pb::StreamSummary summary);

@@ -1,6 +1,7 @@
 #include "journal/record_reader.h"
 
 #include "base/units.h"
+#include "journal/delta_codec.h"
 #include "protocol/compression.h"
 
 namespace tidemark::journal {
@@ -36,16 +37,6 @@ std::vector<ReadGroup> group_reads(const View& view, std::span<const RecordRead>
   return groups;
 }
 
-Status decode_entry(const IndexEntry& entry, ByteSpan stored_bytes, MutableByteSpan destination) {
-  const RecordHeader header{.index = entry.key.gsn.index,
-                            .offset = entry.key.offset,
-                            .volume_id = entry.key.volume_id,
-                            .length = entry.key.length,
-                            .data_checksum = entry.data_checksum,
-                            .codec = entry.codec};
-  return decode_record({header, stored_bytes}, destination);
-}
-
 Status decode_group(const View& view, const ReadGroup& group, ByteSpan file_bytes) {
   Buffer whole_record;  // Holds the record at `whole_record_offset`, when only parts of it are needed.
   uint32_t whole_record_offset = 0;
@@ -53,14 +44,16 @@ Status decode_group(const View& view, const ReadGroup& group, ByteSpan file_byte
     const IndexEntry& entry = read.entry;
     const ByteSpan stored_bytes =
         file_bytes.subspan(entry.segment_offset - group.file_extent.offset, entry.stored_length);
-    const bool is_partial = read.destination.size() != entry.key.length;
+    const bool is_partial = entry.delta_depth == 0 && read.destination.size() != entry.key.length;
     Status status;
-    if (!is_partial) {
-      status = decode_entry(entry, stored_bytes, read.destination);
+    if (entry.delta_depth != 0) {
+      status = apply_delta(stored_bytes, entry.checksum, read.volume_offset - entry.key.offset, read.destination);
+    } else if (!is_partial) {
+      status = decode_record({entry.make_record_header(), stored_bytes}, read.destination);
     } else if (whole_record_offset != entry.segment_offset) {
       whole_record = Buffer::allocate(entry.key.length);
       whole_record_offset = entry.segment_offset;
-      status = decode_entry(entry, stored_bytes, whole_record.get_span());
+      status = decode_record({entry.make_record_header(), stored_bytes}, whole_record.get_span());
     }
     if (!status) {
       view.damage_log->record_log_damage(*group.segment, entry.segment_offset,

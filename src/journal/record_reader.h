@@ -7,7 +7,7 @@
 
 namespace tidemark::journal {
 
-// The bytes of `entry`'s record that start at `volume_offset`.
+// The bytes of `entry`'s record that start at `volume_offset`. For a delta, `destination` must already hold the base.
 struct RecordRead {
   IndexEntry entry;
   uint64_t volume_offset = 0;

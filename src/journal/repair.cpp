@@ -1,8 +1,10 @@
 #include "journal/repair.h"
 
+#include "journal/delta_codec.h"
 #include "journal/image_reader.h"
 #include "journal/log_queries.h"
 #include "journal/trimmer.h"
+#include "protocol/compression.h"
 
 namespace tidemark::journal {
 namespace {
@@ -59,27 +61,63 @@ Status add_images(const View& view, const pb::RepairRequest& request, pb::Repair
   return {};
 }
 
+// Gives a data record of the peer the encoding that this copy's index describes, and returns its offset in the segment.
+Result<uint64_t> restore_local_encoding(const View& view, Gsn gsn, EncodedRecord& record) {
+  const RecordHeader& header = record.header;
+  const ImageReader reader(view, header.volume_id);
+  ASSIGN_OR_RETURN(const IndexEntry entry, reader.find_entry({header.volume_id, header.length, header.offset, gsn}));
+  const Buffer data = Buffer::allocate(header.length);
+  RETURN_IF_ERROR(decode_record({header, record.stored_bytes.get_span()}, data.get_span()));
+  if (entry.delta_depth != 0) {
+    const Buffer base = Buffer::allocate(header.length);
+    RETURN_IF_ERROR(reader.read(get_predecessor(gsn), header.offset, base.get_span()));
+    record.set_stored_bytes(encode_delta(base.get_span(), data.get_span()).value_or(Buffer()), Codec::kZstd,
+                            entry.delta_depth);
+  } else if (entry.codec != header.codec || entry.stored_length != header.stored_length) {
+    record.compress_data(data.get_span(), entry.codec);
+  }
+  const uint32_t checksum = entry.delta_depth != 0 ? header.stored_checksum : header.data_checksum;
+  if (header.stored_length == entry.stored_length && checksum == entry.checksum) return entry.segment_offset;
+  return make_error(ErrorCode::kCorruption, "the peer's record gsn={} does not encode to stored_length={}", gsn,
+                    uint32_t{entry.stored_length});
+}
+
+// Writes the data records in log order, since a delta can be based on a damaged record before it.
+Result<Batch> restore_batch_data(const View& view, const std::string& peer_bytes, File& file) {
+  ASSIGN_OR_RETURN(const Batch batch, Batch::parse(Buffer::copy_from(to_bytes(peer_bytes))));
+  std::vector<EncodedRecord> records = list_encoded_records(batch);
+  for (EncodedRecord& record : records) {
+    if (record.header.type != RecordType::kData) continue;
+    ASSIGN_OR_RETURN(const uint64_t offset,
+                     restore_local_encoding(view, {batch.get_header().term, record.header.index}, record));
+    RETURN_IF_ERROR(file.write(offset, record.stored_bytes.get_span()));
+  }
+  return assemble_batch(batch.get_header(), records);
+}
+
 // The reply has the span's batches, or only its last ones if the peer has trimmed the others.
 Status replace_batches(const View& view, const DamagedSpan& span, const pb::RepairReply& reply) {
+  ASSIGN_OR_RETURN(const auto file, view.get_segment_by_id(span.segment_id).file->open());
+  std::vector<Batch> batches;
   uint64_t total_bytes = 0;
-  for (const std::string& bytes : reply.batches()) total_bytes += sizeof(FrameHeader) + bytes.size();
-  const uint64_t offset = span.file_extent.get_end() - total_bytes;
-  std::string frames;
-  StreamPosition position;
   for (const std::string& bytes : reply.batches()) {
-    ASSIGN_OR_RETURN(const Batch batch, Batch::parse(Buffer::copy_from(to_bytes(bytes))));
-    frames += to_text(get_object_bytes(make_frame_header(span.segment_id, offset + frames.size(), batch)));
-    frames += bytes;
-    position = batch.get_header().get_position();
+    ASSIGN_OR_RETURN(Batch batch, restore_batch_data(view, bytes, *file));
+    total_bytes += sizeof(FrameHeader) + batch.get_bytes().size();
+    batches.push_back(std::move(batch));
   }
+  uint64_t offset = span.file_extent.get_end() - total_bytes;
   const bool fits = reply.has_floor_image() ? total_bytes < span.file_extent.length : offset == span.file_extent.offset;
-  if (!fits || position != span.last) {
+  if (!fits || batches.back().get_header().get_position() != span.last) {
     return make_error(ErrorCode::kCorruption, "the peer's batches after position={} have size_bytes={}, expected {}",
                       span.after, total_bytes, span.file_extent.length);
   }
   TIDEMARK_PROBE("journal_batches_repaired");
-  ASSIGN_OR_RETURN(const auto file, view.get_segment_by_id(span.segment_id).file->open());
-  RETURN_IF_ERROR(file->write(offset, to_bytes(frames)));
+  for (const Batch& batch : batches) {
+    const FrameHeader header = make_frame_header(span.segment_id, offset, batch);
+    RETURN_IF_ERROR(
+        file->write_vector(offset, std::array<ByteSpan, 2>{get_object_bytes(header), batch.get_bytes().get_span()}));
+    offset += sizeof(header) + batch.get_bytes().size();
+  }
   return file->sync();
 }
 
@@ -104,7 +142,7 @@ Result<std::map<Gsn, ByteSpan>> match_pin_images(const View& view, const TrimSet
   return images;
 }
 
-Status replace_blocks(JournalState& state, const TrimSettings& settings, const std::optional<VolumeExtent>& blocks,
+Status replace_blocks(JournalState& state, const TrimSettings& settings, const VolumeExtent& blocks,
                       const pb::RepairReply& reply) {
   const std::shared_ptr<const View> view = state.get_view();
   Layout layout = *view->layout;
@@ -121,20 +159,19 @@ Status replace_blocks(JournalState& state, const TrimSettings& settings, const s
     if (!store) {
       ASSIGN_OR_RETURN(store, state.create_pin_store(pin));
     }
-    if (blocks) RETURN_IF_ERROR(store->write(blocks->volume_id, blocks->extent.offset, data, WriteMode::kAtomic));
+    RETURN_IF_ERROR(store->write(blocks.volume_id, blocks.extent.offset, data, WriteMode::kAtomic));
     RETURN_IF_ERROR(store->flush());
   }
   layout.floor_gsn = floor_gsn;
   RETURN_IF_ERROR(state.commit_layout(layout));
-  if (!blocks) return {};
 
   // The new blocks are right even without the patch, since applying a record again changes nothing.
   state.wait_for_readers();
-  RETURN_IF_ERROR(view->replica->write(blocks->volume_id, blocks->extent.offset, to_bytes(reply.floor_image().data()),
+  RETURN_IF_ERROR(view->replica->write(blocks.volume_id, blocks.extent.offset, to_bytes(reply.floor_image().data()),
                                        WriteMode::kAtomic));
   RETURN_IF_ERROR(view->replica->flush());
   if (floor_gsn == layout.applied_gsn) return {};
-  layout.patches.push_back({blocks->extent, floor_gsn, blocks->volume_id});
+  layout.patches.push_back({blocks.extent, floor_gsn, blocks.volume_id});
   return state.commit_layout(std::move(layout));
 }
 
@@ -166,7 +203,11 @@ Result<Buffer> read_repair_data(const View& view, const std::string& encoded_req
   RETURN_IF_ERROR(check_repairable(request));
   pb::RepairReply reply;
   const StreamPosition after = from_proto(request.after());
-  const StreamPosition trimmed_position = view.get_segment(0).descriptor.start.last_position;
+  const StreamPosition trimmed_position =
+      view.get_segment(view.layout->applying_segment_count).descriptor.start.last_position;
+  if (after < trimmed_position && !request.has_extent()) {
+    return make_error(ErrorCode::kCorruption, "a damaged batch header after position={} has no intact copy", after);
+  }
   RETURN_IF_ERROR(add_batches(view, request, std::max(after, trimmed_position), reply));
   if (!request.has_last() || after < trimmed_position) RETURN_IF_ERROR(add_images(view, request, reply));
   return encode_message(reply);
@@ -182,13 +223,13 @@ Status apply_repair(JournalState& state, const TrimSettings& settings, bool may_
   const std::optional<Damage> damage = state.get_damage_log().get_oldest_damage();
   if (!damage || damage->id != request.damage_id()) return {};  // Trimming or truncation has removed the damage.
 
-  if (!reply.batches().empty()) RETURN_IF_ERROR(replace_batches(*state.get_view(), damage->span.value(), reply));
   if (reply.has_floor_image()) {
     if (!may_change_blocks) {
       return make_error(ErrorCode::kUnavailable, "blocks cannot be repaired while a snapshot is being read");
     }
-    RETURN_IF_ERROR(replace_blocks(state, settings, damage->blocks, reply));
+    RETURN_IF_ERROR(replace_blocks(state, settings, damage->blocks.value(), reply));
   }
+  if (!reply.batches().empty()) RETURN_IF_ERROR(replace_batches(*state.get_view(), damage->span.value(), reply));
   state.get_damage_log().remove_damage(damage->id);
   return {};
 }

@@ -1,7 +1,7 @@
 // Repair from another copy, whose segment boundaries and trim progress can differ.
 //
-// Damaged batches are replaced by the peer's, which are identical. If the peer has trimmed them, or a block store is
-// damaged, the peer returns the affected blocks at the higher of the two floors and at every pin below it. This copy
+// Damaged batches are replaced by the peer's, encoded as they were here. If the peer has trimmed them, or a block store
+// is damaged, the peer returns the affected blocks at the higher of the two floors and at every pin below it. This copy
 // then raises its floor to that GSN, which the group's trim point has already passed.
 #pragma once
 

@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/units.h"
+#include "journal/delta_codec.h"
 
 namespace tidemark::journal {
 namespace {
@@ -83,7 +84,8 @@ void Segment::add_frame(const Frame& frame, std::vector<IndexEntry>& entries) {
                        .segment_offset = static_cast<uint32_t>(frame.offset + sizeof(FrameHeader) + offset_in_batch),
                        .stored_length = header.stored_length,
                        .codec = header.codec,
-                       .data_checksum = header.data_checksum});
+                       .delta_depth = get_delta_depth(header),
+                       .checksum = get_delta_depth(header) == 0 ? header.data_checksum : header.stored_checksum});
   }
 }
 
@@ -107,6 +109,16 @@ FrameHeader make_frame_header(uint32_t segment_id, uint64_t offset, const Batch&
 Status write_segment_header(File& file, uint32_t segment_id, SegmentHeader header) {
   header.checksum = compute_header_checksum(segment_id, header);
   return file.write(0, get_object_bytes(header));
+}
+
+Result<Segment> write_segment_prologue(const Directory& directory, File& file, uint32_t segment_id,
+                                       SegmentPrologue& prologue) {
+  const Buffer summary_bytes = encode_message(prologue.summary);
+  prologue.header = {.summary_bytes = static_cast<uint32_t>(summary_bytes.size()),
+                     .durable_end_offset = kSummaryOffset + summary_bytes.size()};
+  RETURN_IF_ERROR(write_segment_header(file, segment_id, prologue.header));
+  RETURN_IF_ERROR(file.write(kSummaryOffset, summary_bytes.get_span()));
+  return Segment::open(directory, describe_empty_segment(segment_id, prologue));
 }
 
 Result<SegmentPrologue> read_segment_prologue(const CachedFile& file, uint32_t segment_id) {

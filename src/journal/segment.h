@@ -94,6 +94,10 @@ struct SegmentPrologue {
 
 FrameHeader make_frame_header(uint32_t segment_id, uint64_t offset, const Batch& batch);
 Status write_segment_header(File& file, uint32_t segment_id, SegmentHeader header);
+// Writes an empty segment that continues `prologue.summary` to `file`, and sets `prologue.header`. The result refers to
+// the path that the caller renames the file to.
+Result<Segment> write_segment_prologue(const Directory& directory, File& file, uint32_t segment_id,
+                                       SegmentPrologue& prologue);
 Result<SegmentPrologue> read_segment_prologue(const CachedFile& file, uint32_t segment_id);
 SegmentDescriptor describe_empty_segment(uint32_t segment_id, const SegmentPrologue& prologue);
 

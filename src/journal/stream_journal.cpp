@@ -119,7 +119,7 @@ class DiskJournal final : public StreamJournal {
       }
       const bool may_trim = !has_snapshot_reader();
       if (may_trim) RETURN_IF_ERROR(log_writer_.seal_if_passed(trim_point));
-      ASSIGN_OR_RETURN(const bool has_indexed, indexer_.index_sealed_segments());
+      ASSIGN_OR_RETURN(const bool has_indexed, indexer_.index_sealed_segments(trim_point));
       ASSIGN_OR_RETURN(const bool has_merged, indexer_.continue_merge());
       ASSIGN_OR_RETURN(const bool has_rebuilt, indexer_.rebuild_damaged_run());
       bool has_trimmed = false;

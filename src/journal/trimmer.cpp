@@ -99,8 +99,8 @@ class BlockCopier {
     return store.write(volume_id_, extent.offset, bytes, WriteMode::kAtomic);
   }
 
-  // A block that keeps bytes of the replica is written atomically, since a repeated trim must read it. Others are
-  // written in place: nothing reads them until the trim has finished.
+  // A block that can keep bytes of the replica is written atomically, since readers and a repeated trim need those.
+  // Others are written in place: nothing reads them until the trim has finished.
   Status apply_pieces(const std::vector<Piece>& pieces) {
     BlockStore& replica = *view_.replica;
     ExtentSet whole_blocks;
@@ -109,7 +109,7 @@ class BlockCopier {
       if (piece.store != &replica) whole_blocks.add(round_outwards(piece.extent, kBlockBytes));
     }
     for (const Piece& piece : pieces) {
-      if (piece.store == &replica) {
+      if (piece.store == &replica || piece.is_delta()) {
         whole_blocks.remove(round_outwards(piece.extent, kBlockBytes), [&](Extent part) { partial_blocks.add(part); });
       } else if (piece.is_zeros() || (piece.store != nullptr && piece.extent.length > kCopyBytes)) {
         ASSIGN_OR_RETURN(const std::vector<Extent> zeros, list_zero_blocks(piece));
@@ -260,7 +260,7 @@ Status Trimmer::apply_and_release(const View& trim_view) {
   std::erase_if(layout.runs, [&](const IndexRun& run) { return run.descriptor.last_gsn <= last_gsn; });
   RETURN_IF_ERROR(state_.commit_layout(std::move(layout)));
   RETURN_IF_ERROR(indexer_.remove_replaced_runs(*previous));
-  state_.get_damage_log().retain_segments(trimmed.back()->descriptor.id + 1, UINT32_MAX);
+  state_.get_damage_log().remove_segment_damage(0, trimmed.back()->descriptor.id + 1);
   return log_writer_.release_segments(trimmed);
 }
 

@@ -12,7 +12,8 @@ namespace {
 
 constexpr int kZstdLevel = 1;
 
-// Returns the compressed size, or 0 if the result does not fit in `destination`.
+}  // namespace
+
 size_t compress_bytes(Codec codec, ByteSpan source, MutableByteSpan destination) {
   if (codec == Codec::kZstd) {
     static thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
@@ -25,7 +26,6 @@ size_t compress_bytes(Codec codec, ByteSpan source, MutableByteSpan destination)
                               static_cast<int>(source.size()), static_cast<int>(destination.size()));
 }
 
-// Returns whether `source` decompresses to exactly the size of `destination`.
 bool decompress_bytes(Codec codec, ByteSpan source, MutableByteSpan destination) {
   switch (codec) {
     case Codec::kNone:
@@ -45,6 +45,8 @@ bool decompress_bytes(Codec codec, ByteSpan source, MutableByteSpan destination)
   }
   return false;
 }
+
+namespace {
 
 // Stores `record` at `destination`, compressed if that saves at least 1/32 of its size, and returns its new header.
 RecordHeader store_record(const Record& record, Codec codec, uint8_t* destination) {

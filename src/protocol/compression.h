@@ -5,6 +5,11 @@
 
 namespace tidemark {
 
+// Returns the compressed size, or 0 if the result does not fit in `destination`. `codec` must not be kNone.
+size_t compress_bytes(Codec codec, ByteSpan source, MutableByteSpan destination);
+// Returns whether `source` decompresses to exactly the size of `destination`.
+bool decompress_bytes(Codec codec, ByteSpan source, MutableByteSpan destination);
+
 // Returns `batch` with each data record compressed where that saves space, and with kCompressionDoneFlag. Checksums of
 // the uncompressed data are preserved, so corruption before or during compression is detected when a record is decoded.
 Batch compress_batch(const Batch& batch, Codec codec);

@@ -2,7 +2,9 @@
 
 #include <google/protobuf/util/message_differencer.h>
 
+#include "journal/delta_codec.h"
 #include "journal/extent_set.h"
+#include "protocol/compression.h"
 #include "protocol/stream_summary.h"
 
 namespace tidemark {
@@ -21,6 +23,19 @@ size_t count_trimmable_batches(const StreamModel& model, Gsn trim_point) {
     return !batch.labels.empty() && batch.labels.back().gsn > trim_point;
   });
   return first_retained - model.get_batches().begin();
+}
+
+// Returns the headers and the data of `batch` in a form that does not depend on the codecs.
+std::string decode_batch(const Batch& batch) {
+  EXPECT_TRUE(batch.verify_stored_bytes());
+  std::vector<journal::EncodedRecord> records = journal::list_encoded_records(batch);
+  for (journal::EncodedRecord& record : records) {
+    if (record.header.type != RecordType::kData) continue;
+    const Buffer data = Buffer::allocate(record.header.length);
+    EXPECT_TRUE(decode_record({record.header, record.stored_bytes.get_span()}, data.get_span()));
+    record.set_stored_bytes(data, Codec::kNone, journal::get_delta_depth(record.header));
+  }
+  return std::string(to_text(journal::assemble_batch(batch.get_header(), records)->get_bytes().get_span()));
 }
 
 Status compare_messages(const google::protobuf::Message& actual, const google::protobuf::Message& expected) {
@@ -179,8 +194,7 @@ Status JournalHarness::check_batches(StreamJournal& checked) {
                      checked.read_batches(get_position(model, count), random.draw_below(300 * kKibibyte)));
     if (batches.empty()) break;
     for (const Batch& batch : batches) {
-      if (count == total_count || !std::ranges::equal(batch.get_bytes().get_span(),
-                                                      model.get_batches()[count++].batch.get_bytes().get_span())) {
+      if (count == total_count || decode_batch(batch) != decode_batch(model.get_batches()[count++].batch)) {
         return make_error(ErrorCode::kInternal, "wrong batch at position={}", batch.get_header().get_position());
       }
     }

@@ -107,7 +107,7 @@ TEST_F(JournalRepairTest, RepairsBlocksAndTables) {
   }
 }
 
-// Damage to a segment's header, or to a batch header that is not indexed yet, needs a rebuild.
+// Damage to a segment's header, or to a batch header that is not indexed or that the peer has trimmed, needs a rebuild.
 TEST_F(JournalRepairTest, RepairsSegments) {
   EXPECT_GE(count_repaired_bit_flips("/segment-", false, 30), 24);
   EXPECT_GE(count_repaired_bit_flips("/segment-", true, 30), 24);

@@ -24,7 +24,7 @@ Buffer StreamModel::generate_data(const VolumeWindow& window, Extent extent) {
   const uint64_t kind = random_.draw_below(10);
   uint64_t stride = kind < 3 ? 1 : 16;
   if (kind == 3) return data;
-  if (kind >= 7) {
+  if (kind >= 5) {
     const std::vector<uint8_t> image = compute_image(window, kMaximumGsn);
     std::copy_n(image.data() + (extent.offset - window.extent.offset), extent.length, data.data());
     stride = 999;

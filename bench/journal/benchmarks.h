@@ -1,0 +1,44 @@
+// The benchmarks. Each prints its results, and exits with an error if a read returns wrong bytes.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace tidemark::bench {
+
+struct ScaleOptions {
+  std::string directory;
+  uint64_t written_bytes = 0;
+  double compressible_fraction = 0;
+};
+
+// Builds a journal, then measures its open time, cold random reads, sequential reads and memory.
+void run_scale_benchmark(const ScaleOptions& options);
+
+struct LayoutOptions {
+  std::string directory;
+  std::string layout;        // "log" or "undo".
+  std::string distribution;  // "zipf" or "uniform".
+  uint64_t written_bytes = 0;
+  bool has_cold_cache = false;
+};
+
+// Measures CPU time and disk I/O per write at steady state, for StreamJournal or for a redo and undo log prototype.
+void run_layout_benchmark(const LayoutOptions& options);
+
+// Measures the append rate of small records, with indexing.
+void run_insert_benchmark(const std::string& directory);
+
+// Prints the space and CPU time that each candidate encoding needs for the output of capture-postgres.
+void run_encoding_study(const std::string& capture_directory);
+
+struct ReplayOptions {
+  std::string directory;
+  std::string capture_directory;
+  bool uses_zstd = false;
+};
+
+// Appends the output of capture-postgres to a journal, and measures its size, maintenance and read speed.
+void run_replay_benchmark(const ReplayOptions& options);
+
+}  // namespace tidemark::bench

@@ -1,0 +1,79 @@
+#include <CLI/CLI.hpp>
+
+#include "benchmarks.h"
+#include "support.h"
+
+namespace tidemark::bench {
+namespace {
+
+// The benchmarks delete their directory, so they get a new one inside the given one.
+void add_directory_option(CLI::App& command, std::string& directory) {
+  command
+      .add_option_function<std::string>(
+          "--scratch", [&directory](const std::string& parent) { directory = parent + "/tidemark-journal-bench"; },
+          "A directory on the file system to measure")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+}
+
+void add_size_option(CLI::App& command, uint64_t& written_bytes) {
+  command
+      .add_option_function<std::string>(
+          "--size", [&written_bytes](const std::string& text) { written_bytes = unwrap_result(parse_size(text)); },
+          "The bytes to write, before compression")
+      ->required();
+}
+
+int run_command_line(int argument_count, char** arguments) {
+  CLI::App application("Benchmarks of one stream's journal");
+  application.require_subcommand(1);
+
+  ScaleOptions scale;
+  CLI::App& scale_command = *application.add_subcommand("scale", "Open time, reads and memory of a large journal");
+  add_directory_option(scale_command, scale.directory);
+  add_size_option(scale_command, scale.written_bytes);
+  scale_command.add_option("--compressible", scale.compressible_fraction, "The fraction of each block that is zeros")
+      ->check(CLI::Range(0.0, 0.99));
+  scale_command.callback([&] { run_scale_benchmark(scale); });
+
+  LayoutOptions layout{.layout = "log", .distribution = "zipf"};
+  CLI::App& layout_command = *application.add_subcommand("layout", "CPU time and disk I/O per write while trimming");
+  add_directory_option(layout_command, layout.directory);
+  add_size_option(layout_command, layout.written_bytes);
+  layout_command.add_option("--layout", layout.layout)->check(CLI::IsMember({"log", "undo"}));
+  layout_command.add_option("--distribution", layout.distribution)->check(CLI::IsMember({"zipf", "uniform"}));
+  layout_command.add_flag("--cold", layout.has_cold_cache, "Evict the page cache before each background step");
+  layout_command.callback([&] { run_layout_benchmark(layout); });
+
+  std::string directory;
+  CLI::App& insert_command = *application.add_subcommand("insert", "Indexed records per CPU second");
+  add_directory_option(insert_command, directory);
+  insert_command.callback([&] { run_insert_benchmark(directory); });
+
+  std::string capture_directory;
+  CLI::App& encoding_command = *application.add_subcommand("encoding", "Candidate encodings of a PostgreSQL capture");
+  encoding_command.add_option("--capture", capture_directory, "The output directory of capture-postgres")->required();
+  encoding_command.callback([&] { run_encoding_study(capture_directory); });
+
+  ReplayOptions replay;
+  CLI::App& replay_command = *application.add_subcommand("replay", "The journal of a PostgreSQL capture");
+  add_directory_option(replay_command, replay.directory);
+  replay_command.add_option("--capture", replay.capture_directory, "As for the encoding command")->required();
+  replay_command.add_flag("--zstd", replay.uses_zstd, "Append batches that are compressed with zstd instead of LZ4");
+  replay_command.callback([&] { run_replay_benchmark(replay); });
+
+  CLI11_PARSE(application, argument_count, arguments);
+  return EXIT_SUCCESS;
+}
+
+}  // namespace
+}  // namespace tidemark::bench
+
+int main(int argument_count, char** arguments) {
+  try {
+    return tidemark::bench::run_command_line(argument_count, arguments);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "error: %s\n", error.what());
+    return EXIT_FAILURE;
+  }
+}

@@ -1,0 +1,149 @@
+// Opens the journal in samples/format-1, which an earlier build wrote, and refuses files of an unknown version.
+#include <filesystem>
+#include <fstream>
+
+#include "io/posix_file_system.h"
+#include "journal/block_table.h"
+#include "journal/index_run.h"
+#include "journal/segment.h"
+#include "journal_harness.h"
+#include "protocol/compression.h"
+#include "protocol/stream_summary.h"
+
+namespace tidemark {
+namespace {
+
+constexpr VolumeId kVolumeId = 5;
+constexpr uint64_t kVolumeBytes = 16 * kKibibyte;
+constexpr Gsn kPin{2, 1};
+constexpr uint64_t kTrimmedIndex = 2;
+constexpr uint64_t kZerosIndex = 6;
+constexpr uint64_t kRevertIndex = 7;
+constexpr uint64_t kLastIndex = 9;
+
+// The write at `index` covers 8 KiB from 100 + 512 * index with text that is the same for every write but one byte.
+Extent get_sample_extent(uint64_t index) { return {100 + 512 * index, 8 * kKibibyte}; }
+
+uint8_t get_sample_byte(uint64_t index, uint64_t offset) {
+  if (index == kZerosIndex) return 0;
+  return offset == 6000 ? index : 'a' + offset * offset / 7 % 401 % 26;
+}
+
+std::vector<uint8_t> compute_sample_image(uint64_t last_index) {
+  if (last_index == 0) return std::vector<uint8_t>(kVolumeBytes);
+  if (last_index == kRevertIndex) return compute_sample_image(kPin.index);
+  std::vector<uint8_t> image = compute_sample_image(last_index - 1);
+  const Extent extent = get_sample_extent(last_index);
+  for (uint64_t offset = extent.offset; offset < extent.get_end(); ++offset) {
+    image[offset] = get_sample_byte(last_index, offset);
+  }
+  return image;
+}
+
+Batch make_sample_batch(uint64_t index) {
+  const Point point{{kPin.term, index}, to_wall_time(static_cast<int64_t>(1000 * index))};
+  const Extent extent = get_sample_extent(index);
+  BatchBuilder builder;
+  if (index == kRevertIndex) {
+    builder.add_revert(point, kPin);
+  } else if (index == kZerosIndex) {
+    builder.add_zeros(point, kVolumeId, extent);
+  } else {
+    const std::vector<uint8_t> image = compute_sample_image(index);
+    builder.add_write(point, kVolumeId, extent.offset,
+                      Buffer::copy_from(ByteSpan(image).subspan(extent.offset, extent.length)));
+  }
+  BatchHeader header{.stream_id = 1, .epoch = 3, .sequence = index, .term_id = 4};
+  set_watermark(header, {kPin, to_wall_time(1000)}, point);
+  return compress_batch(builder.build(header), index % 2 == 0 ? Codec::kLz4 : Codec::kNone);
+}
+
+// Run this with --gtest_also_run_disabled_tests to add the sample of a new format version.
+TEST(FormatSampleWriter, DISABLED_WritesSampleOfCurrentVersion) {
+  PosixFileSystem file_system;
+  const std::string directory = fmt::format("{}/format-{}", TIDEMARK_SAMPLES_DIRECTORY, journal::kFormatVersion);
+  ASSERT_FALSE(std::filesystem::exists(directory));
+  const auto journal = StreamJournal::open(file_system, directory, make_journal_cache(kMebibyte)).value();
+  ASSERT_OK(journal->append(std::array{make_epoch_batch(1, 3)}));
+  for (uint64_t index = 1; index <= kLastIndex; ++index) {
+    journal->set_segment_bytes(index == 5 || index == 8 ? 1 : kMebibyte);
+    ASSERT_OK(journal->append(std::array{make_sample_batch(index)}));
+    const Gsn trim_point = index >= kTrimmedIndex ? Gsn{kPin.term, kTrimmedIndex} : Gsn();
+    while (journal->run_maintenance(trim_point, {kPin}).value()) continue;
+  }
+}
+
+class FormatTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    const std::filesystem::path sample = TIDEMARK_SAMPLES_DIRECTORY "/format-1";
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(sample)) {
+      if (entry.is_directory()) continue;
+      const std::filesystem::path path = "/copy" / entry.path().lexically_relative(sample);
+      std::ifstream stream(entry.path(), std::ios::binary);
+      const std::string bytes(std::istreambuf_iterator<char>(stream), {});
+      ASSERT_OK(file_system.create_directories(path.parent_path()));
+      ASSERT_OK(file_system.open_file(path, OpenMode::kTruncate).value()->write(0, to_bytes(bytes)));
+    }
+  }
+
+  // Checks every image that the sample retains.
+  Status check_sample() {
+    ASSIGN_OR_RETURN(journal, StreamJournal::open(file_system, "/copy", make_journal_cache(kMebibyte)));
+    for (uint64_t index = 1; index <= kLastIndex; ++index) {
+      std::vector<uint8_t> image(kVolumeBytes);
+      RETURN_IF_ERROR(journal->read(kVolumeId, {kPin.term, index}, 0, image));
+      EXPECT_EQ(image, compute_sample_image(index)) << "index=" << index;
+    }
+    return {};
+  }
+
+  // Gives the first `Header` of a file the next format version and a valid checksum over `checked_bytes`.
+  template <typename Header>
+  void raise_version(const std::string& path, uint64_t owner_id, size_t checked_bytes = sizeof(Header)) {
+    const auto file = file_system.open_file(path, OpenMode::kExisting).value();
+    std::vector<uint8_t> bytes(checked_bytes);
+    ASSERT_OK(file->read(0, bytes));
+    ++bytes[offsetof(Header, version)];
+    const uint32_t checksum = journal::compute_located_checksum(owner_id, 0, ByteSpan(bytes).subspan(sizeof(uint32_t)));
+    std::ranges::copy(journal::get_object_bytes(checksum), bytes.begin());
+    ASSERT_OK(file->write(0, bytes));
+  }
+
+  void raise_metadata_version(const std::string& path) {
+    const Buffer content = read_checksummed_file(file_system, path).value();
+    ++content.data()[0];
+    ASSERT_OK(write_checksummed_file(file_system, path, content.get_span()));
+  }
+
+  MemoryFileSystem file_system;
+  std::shared_ptr<StreamJournal> journal;
+};
+
+TEST_F(FormatTest, ReadsAndTrimsStoredSample) {
+  ASSERT_OK(check_sample());
+  EXPECT_EQ(from_proto(journal->get_summary().position()), (StreamPosition{3, kLastIndex}));
+  EXPECT_EQ(journal->scrub_next(UINT64_MAX), true);
+  EXPECT_EQ(journal->read_batches({3, kTrimmedIndex}, kMebibyte)->size(), kLastIndex - kTrimmedIndex);
+  while (journal->run_maintenance({kPin.term, kLastIndex}, {}).value()) continue;
+  std::vector<uint8_t> image(kVolumeBytes);
+  ASSERT_OK(journal->read(kVolumeId, kMaximumGsn, 0, image));
+  EXPECT_EQ(image, compute_sample_image(kLastIndex));
+}
+
+TEST_F(FormatTest, RefusesUnknownVersionInEachKindOfFile) {
+  const MemoryFileSystem::Snapshot intact = file_system.take_snapshot("/copy");
+  const std::vector<std::function<void()>> modifications{
+      [&] { raise_metadata_version("/copy/manifest"); }, [&] { raise_metadata_version("/copy/pin-2.1/chunks"); },
+      [&] { raise_version<journal::TableSector>("/copy/replica/table", 0); },
+      [&] { raise_version<journal::SegmentHeader>("/copy/segment-0000000004", 4); },
+      [&] { raise_version<journal::IndexPageHeader>("/copy/index-0000000001", 1, journal::kIndexPageBytes); }};
+  for (size_t index = 0; index < modifications.size(); ++index) {
+    file_system.restore_snapshot("/copy", intact);
+    modifications[index]();
+    EXPECT_TRUE(has_error_code(check_sample(), ErrorCode::kIncompatibleVersion)) << "index=" << index;
+  }
+}
+
+}  // namespace
+}  // namespace tidemark

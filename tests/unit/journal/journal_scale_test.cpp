@@ -1,0 +1,253 @@
+// Sizes that the model test does not reach, concurrency, and space.
+#include <atomic>
+#include <thread>
+
+#include "journal_harness.h"
+#include "protocol/compression.h"
+#include "protocol/stream_summary.h"
+
+namespace tidemark {
+namespace {
+
+constexpr VolumeId kVolumeId = 3;
+constexpr uint64_t kPageBytes = 8192;
+
+class JournalScaleTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(open());
+    ASSERT_OK(journal->append(std::array{make_epoch_batch(1, 1)}));
+  }
+
+  Status open() {
+    journal.reset();
+    ASSIGN_OR_RETURN(journal, StreamJournal::open(file_system, "/copy", make_journal_cache(kMebibyte)));
+    journal->set_segment_bytes(256 * kKibibyte);
+    return {};
+  }
+
+  void add_write(uint64_t offset, ByteSpan data) {
+    builder.add_write({{1, ++last_index}}, kVolumeId, offset, Buffer::copy_from(data));
+  }
+
+  Status append_batch() {
+    const Batch batch = std::exchange(builder, {}).build({.epoch = 1, .sequence = ++last_sequence, .term = 1});
+    return journal->append(std::array{compress_batch(batch, Codec::kLz4)});
+  }
+
+  Status finish_maintenance(Gsn trim_point = {}, const std::set<Gsn>& pins = {}) {
+    while (true) {
+      ASSIGN_OR_RETURN(const bool has_more_work, journal->run_maintenance(trim_point, pins));
+      if (!has_more_work) return {};
+    }
+  }
+
+  Result<uint64_t> read_word(Gsn at, uint64_t offset) const {
+    std::array<uint8_t, sizeof(uint64_t)> bytes{};
+    RETURN_IF_ERROR(journal->read(kVolumeId, at, offset, bytes));
+    return std::bit_cast<uint64_t>(bytes);
+  }
+
+  static std::array<uint8_t, sizeof(uint64_t)> encode_word(uint64_t word) {
+    return std::bit_cast<std::array<uint8_t, sizeof(uint64_t)>>(word);
+  }
+
+  // Writes `write_count` pages, changing `changed_bytes` of each, and returns journal bytes per written byte.
+  double measure_space(size_t write_count, size_t changed_bytes) {
+    std::vector<std::vector<uint8_t>> pages(16);
+    for (size_t index = 0; index < write_count; ++index) {
+      std::vector<uint8_t>& page = pages[index % pages.size()];
+      const size_t length = page.empty() ? kPageBytes : changed_bytes;
+      page.resize(kPageBytes);
+      std::generate_n(page.data() + random.draw_below(kPageBytes - length + 1), length,
+                      [&] { return random.draw_bits(); });
+      add_write(index % pages.size() * kPageBytes, page);
+      EXPECT_TRUE(append_batch() && finish_maintenance());
+    }
+    const uint64_t log_bytes = journal->get_usage().log_bytes;
+    EXPECT_LT(file_system.get_used_bytes(), log_bytes * 5 / 4);
+    return static_cast<double>(log_bytes) / static_cast<double>(write_count * kPageBytes);
+  }
+
+  MemoryFileSystem file_system;
+  SeededRandom random{1};
+  std::shared_ptr<StreamJournal> journal;
+  BatchBuilder builder;
+  uint64_t last_index = 0;
+  uint64_t last_sequence = 0;
+};
+
+// Odd GSNs rewrite one word, and even GSNs write one word each in a block of their own.
+TEST_F(JournalScaleTest, FindsEveryVersionInMultiLevelRuns) {
+  constexpr uint64_t kWriteCount = 120'000;
+  constexpr uint64_t kHotOffset = kWriteCount * kPageBytes / 2 + 100;
+  while (last_index < kWriteCount) {
+    add_write(last_index % 2 == 0 ? kHotOffset : (last_index + 1) * kPageBytes, encode_word(last_index + 1));
+    if (last_index % 500 == 0) ASSERT_OK(append_batch());
+    if (last_index % 2000 == 0) ASSERT_OK(finish_maintenance());
+  }
+  ASSERT_OK(open());
+  for (int sample = 0; sample < 2000; ++sample) {
+    const uint64_t at = random.draw_between(1, kWriteCount);
+    const uint64_t even_index = 2 * random.draw_between(1, kWriteCount / 2);
+    ASSERT_EQ(read_word({1, at}, kHotOffset), at - (at + 1) % 2);
+    ASSERT_EQ(read_word({1, at}, even_index * kPageBytes), even_index <= at ? even_index : 0);
+  }
+
+  pb::ListChangedExtents request;
+  request.set_volume_id(kVolumeId);
+  *request.mutable_since() = to_proto(Gsn{1, 1000});
+  *request.mutable_at() = to_proto(kMaximumGsn);
+  uint64_t extent_count = 0;
+  for (uint64_t offset = 0; offset < 2 * kGibibyte;) {
+    *request.mutable_extent() = to_proto(Extent{offset, 2 * kGibibyte - offset});
+    const auto reply = journal->list_changed_extents(request);
+    ASSERT_OK(reply);
+    ASSERT_LT(reply->extents_size(), kWriteCount / 4);
+    extent_count += reply->extents_size();
+    offset = reply->next_offset();
+  }
+  EXPECT_EQ(extent_count, (kWriteCount - 1000) / 2 + 1);
+
+  const Gsn pin{1, 5001};
+  ASSERT_OK(finish_maintenance({1, 30'000}, {pin}));
+  EXPECT_TRUE(has_error_code(read_word({1, 5003}, kHotOffset), ErrorCode::kTrimmed));
+  for (uint64_t index = 2; index <= 40'000; index += 2) {
+    ASSERT_EQ(read_word(pin, index * kPageBytes), index <= pin.index ? index : 0);
+    ASSERT_EQ(read_word(kMaximumGsn, index * kPageBytes), index);
+  }
+}
+
+TEST_F(JournalScaleTest, ReportsBoundedCandidatesAndReleasesEverything) {
+  journal->set_segment_bytes(1);
+  while (last_index < 500) {
+    add_write(0, encode_word(last_index + 1));
+    ASSERT_OK(append_batch());
+  }
+  ASSERT_OK(finish_maintenance());
+  const JournalUsage usage = journal->get_usage();
+  EXPECT_LE(usage.candidates.size(), 64);
+  EXPECT_EQ(usage.candidates[5].last_gsn, (Gsn{1, 5}));
+  EXPECT_EQ(usage.candidates.back().last_gsn, (Gsn{1, 500}));
+  uint64_t total_bytes = 0;
+  for (const TrimCandidate& candidate : usage.candidates) total_bytes += candidate.bytes;
+  EXPECT_EQ(total_bytes, usage.log_bytes);
+
+  ASSERT_OK(finish_maintenance({1, 500}, {{1, 7}}));
+  EXPECT_EQ(journal->get_usage().log_bytes, 0);
+  EXPECT_GT(journal->get_usage().pin_bytes, 0);
+  ASSERT_OK(finish_maintenance({1, 500}));
+  EXPECT_EQ(journal->get_usage().pin_bytes, 0);
+  EXPECT_LT(file_system.get_used_bytes(), 100 * kKibibyte);
+  EXPECT_EQ(read_word(kMaximumGsn, 0), 500);
+  EXPECT_TRUE(has_error_code(journal->truncate({1, 499}), ErrorCode::kTrimmed));
+  EXPECT_TRUE(has_error_code(journal->read_batches({1, 499}, 1), ErrorCode::kTrimmed));
+}
+
+TEST_F(JournalScaleTest, StoresIncompressibleWritesWithSmallOverhead) {
+  EXPECT_LT(measure_space(1000, kPageBytes), 1.05);
+}
+
+TEST_F(JournalScaleTest, StoresSmallChangesAsDeltas) {
+  journal->set_segment_bytes(kMebibyte);
+  EXPECT_LT(measure_space(4000, 100), 0.25);
+}
+
+TEST_F(JournalScaleTest, RejectsInvalidBatchesAndStaysWritable) {
+  const auto build_batch = [&] { return std::exchange(builder, {}).build({.epoch = 1, .sequence = 2, .term = 1}); };
+  add_write(0, encode_word(1));
+  EXPECT_TRUE(has_error_code(journal->append(std::array{BatchBuilder(builder).build({.epoch = 1, .sequence = 9})}),
+                             ErrorCode::kFailedPrecondition));
+  last_index = 5;
+  add_write(0, encode_word(6));
+  ASSERT_OK(append_batch());
+  ASSERT_OK(finish_maintenance({1, 6}));
+  builder.add_revert({{1, 7}}, {1, 1});
+  EXPECT_TRUE(has_error_code(journal->append(std::array{build_batch()}), ErrorCode::kTrimmed));
+  builder.add_revert({{1, 7}}, {1, 7});
+  EXPECT_TRUE(has_error_code(journal->append(std::array{build_batch()}), ErrorCode::kInvalidArgument));
+  builder.add_write({{1, 7}}, kVolumeId, 0, Buffer::allocate_zeros(8), 0x1000);
+  EXPECT_TRUE(has_error_code(journal->append(std::array{build_batch()}), ErrorCode::kInvalidArgument));
+  EXPECT_TRUE(has_error_code(read_word(kMaximumGsn, UINT64_MAX - 3), ErrorCode::kInvalidArgument));
+  add_write(0, encode_word(7));
+  ASSERT_OK(append_batch());
+}
+
+TEST_F(JournalScaleTest, RefusesAppendsAfterFailedSyncUntilReopened) {
+  add_write(0, encode_word(1));
+  file_system.set_faults({.sync_error_probability = 1});
+  EXPECT_TRUE(has_error_code(append_batch(), ErrorCode::kIoError));
+  file_system.set_faults({});
+  EXPECT_EQ(read_word(kMaximumGsn, 0), 0);
+  EXPECT_TRUE(has_error_code(journal->append(std::array{make_epoch_batch(1, 2)}), ErrorCode::kIoError));
+  ASSERT_OK(open());
+  ASSERT_OK(journal->append(std::array{make_epoch_batch(1, 2)}));
+}
+
+TEST(JournalSnapshotTest, UnfinishedSnapshotOpensAsEmptyJournal) {
+  JournalHarness harness(1);
+  ASSERT_OK(harness.open());
+  ASSERT_OK(harness.append_batches(40));
+  harness.trim_point = harness.model.get_highest_gsn();
+  ASSERT_OK(harness.finish_maintenance());
+  const Buffer chunk = harness.journal->open_snapshot().value()->read_chunk().value();
+  const auto writer = SnapshotWriter::create(harness.file_system, "/target").value();
+  EXPECT_TRUE(has_error_code(writer->finish(), ErrorCode::kFailedPrecondition));
+  EXPECT_TRUE(has_error_code(writer->write_chunk(chunk.get_suffix(1)), ErrorCode::kCorruption));
+  ASSERT_OK(writer->write_chunk(chunk));
+  EXPECT_TRUE(has_error_code(writer->write_chunk(chunk), ErrorCode::kInvalidArgument));
+
+  const auto target = StreamJournal::open(harness.file_system, "/target", harness.cache).value();
+  EXPECT_EQ(from_proto(target->get_summary().position()), StreamPosition());
+  EXPECT_EQ(target->get_usage().replica_bytes, 0);
+}
+
+// Readers check pins and random points while one thread appends and another trims, re-encodes and scrubs.
+TEST(JournalConcurrencyTest, ReadsAreExactOrRefusedWhileTrimming) {
+  JournalHarness harness(7);
+  ASSERT_OK(harness.open());
+  StreamJournal& journal = *harness.journal;
+  std::set<Gsn> pins;
+  for (int index = 1; index <= 900; ++index) {
+    if (index % 200 == 0) pins.insert(harness.model.get_highest_gsn());
+    harness.model.generate_batch(index % 300 == 0 ? std::optional(*pins.rbegin()) : std::nullopt);
+  }
+  const std::vector<Point> labels = harness.model.list_labels();
+  const auto count_appended_labels = [&] {
+    return std::ranges::upper_bound(labels, from_proto(journal.get_summary().highest_gsn()), {}, &Point::gsn) -
+           labels.begin();
+  };
+  std::atomic<bool> has_appended = false;
+  std::atomic<uint64_t> exact_read_count = 0;
+  const auto read_images = [&](uint64_t seed) {
+    SeededRandom random(seed);
+    while (!has_appended) {
+      const int64_t index = count_appended_labels() - 1 - static_cast<int64_t>(random.draw_below(250));
+      if (index < 0) continue;
+      const Gsn at = std::min(labels[index].gsn, random.draw_boolean() ? random.draw_element(pins) : kMaximumGsn);
+      const VolumeWindow& window = random.draw_element(kVolumeWindows);
+      std::vector<uint8_t> image(window.extent.length);
+      const Status status = journal.read(window.volume_id, at, window.extent.offset, image);
+      if (has_error_code(status, ErrorCode::kTrimmed) && !pins.contains(at)) continue;
+      EXPECT_TRUE(status && image == harness.model.compute_image(window, at)) << format_gsn(at);
+      ++exact_read_count;
+    }
+  };
+  const std::array<std::jthread, 3> threads{
+      std::jthread(read_images, 1), std::jthread(read_images, 2), std::jthread([&] {
+        while (!has_appended) {
+          EXPECT_TRUE(journal.run_maintenance(labels[std::max<int64_t>(count_appended_labels() - 150, 0)].gsn, pins));
+          EXPECT_TRUE(journal.scrub_next(kKibibyte));
+        }
+      })};
+  for (const StreamModel::ModelBatch& batch : harness.model.get_batches()) {
+    EXPECT_TRUE(journal.append({&batch.batch, 1}));
+    const uint64_t previous_count = exact_read_count;
+    while (exact_read_count == previous_count && count_appended_labels() > 0) std::this_thread::yield();
+  }
+  has_appended = true;
+  EXPECT_EQ(journal.get_repair_request(), std::nullopt);
+}
+
+}  // namespace
+}  // namespace tidemark
