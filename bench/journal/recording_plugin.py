@@ -7,7 +7,7 @@ import os
 import struct
 from pathlib import Path
 
-import nbdkit  # type: ignore[import-not-found]
+import nbdkit  # type: ignore[import]
 
 API_VERSION = 2
 VOLUME_NAMES = ("data", "wal")
