@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration kWatchHold = 1s;
 constexpr Duration kReplyTimeout = 2s;
-constexpr Duration kPollDelay = 20ms;
+constexpr Duration kPollDelay = 40ms;
 constexpr Duration kFastPollDelay = 3ms;
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kPlacementCheckInterval = 500ms;

@@ -12,8 +12,8 @@ constexpr uint64_t kMaximumWindowBytes = 48 * kMebibyte;
 // Smaller batches hold little but a watermark, and are not worth a measurement.
 constexpr uint64_t kUnscheduledBatchBytes = 2 * kKibibyte;
 constexpr Duration kTargetQueueingDelay = 100ms;
-// The minimum is measured again after this long, because the route may have changed.
-constexpr Duration kMinimumDelayLifetime = 10s;
+// The minimum delay is that of the last two periods, because the route may change.
+constexpr Duration kMinimumDelayPeriod = 30s;
 constexpr Duration kBatchTimeout = 120s;
 
 }  // namespace
@@ -28,22 +28,39 @@ RpcCaller& WanLink::get_route(uint32_t connection_index) {
   return router_.get_appliance_route(Site::kRecovery, appliance_, ChannelClass::kBulk, connection_index);
 }
 
+Task<Result<IncomingMessage>> WanLink::call_append(uint32_t connection_index, OutgoingMessage request) {
+  const MonotonicTime start_time = runtime_.get_monotonic_time();
+  auto reply = co_await get_route(connection_index)
+                   .call_raw(get_method_id<pb::AppendBatch>(), std::move(request), kBatchTimeout);
+  if (reply) record_delay(runtime_.get_monotonic_time() - start_time);
+  co_return reply;
+}
+
 Task<Result<IncomingMessage>> WanLink::send_batch(uint64_t group_id, bool is_synchronous, OutgoingMessage request) {
   const uint64_t bytes = get_total_size(request.payload);
   const auto connection_count = static_cast<uint32_t>(connections_.size());
-  uint32_t connection_index = connection_count;
-  if (bytes >= kUnscheduledBatchBytes && is_synchronous) {
-    connection_index += synchronous_batch_count_++ % connection_count;
-  } else if (bytes >= kUnscheduledBatchBytes) {
-    connection_index = co_await wait_for_admission(group_id, bytes);
+  if (bytes < kUnscheduledBatchBytes) co_return co_await call_append(connection_count, std::move(request));
+  if (is_synchronous) {
+    co_return co_await call_append(connection_count + synchronous_batch_count_++ % connection_count,
+                                   std::move(request));
+  }
+  const uint32_t connection_index = co_await wait_for_admission(group_id, bytes);
+  // Up to half of the window may wait for commits, which saves the ping on a link that is not congested.
+  if (const Connection& connection = connections_[connection_index];
+      connection.undelivered_bytes <= connection.window_bytes / 2) {
+    const ScopeExit release_on_reply([&] { release_window(connection_index, bytes); });
+    co_return co_await call_append(connection_index, std::move(request));
   }
   // The call starts first, so that the ping that measures its delivery follows it on the connection.
   TaskScope call_scope;
-  auto reply = run_in_scope(
-      call_scope,
-      get_route(connection_index).call_raw(get_method_id<pb::AppendBatch>(), std::move(request), kBatchTimeout));
-  if (connection_index < connection_count) tasks_.spawn(measure_delivery(connection_index, bytes));
+  auto reply = run_in_scope(call_scope, call_append(connection_index, std::move(request)));
+  tasks_.spawn(measure_delivery(connection_index, bytes));
   co_return co_await std::move(reply);
+}
+
+void WanLink::release_window(uint32_t connection_index, uint64_t bytes) {
+  connections_[connection_index].undelivered_bytes -= bytes;
+  admit_batches();
 }
 
 Task<uint32_t> WanLink::wait_for_admission(uint64_t group_id, uint64_t bytes) {
@@ -56,11 +73,10 @@ Task<uint32_t> WanLink::wait_for_admission(uint64_t group_id, uint64_t bytes) {
   const ScopeExit undo_on_cancellation([&] {
     if (!is_cancelled) return;
     if (batch.connection_index) {
-      connections_[*batch.connection_index].undelivered_bytes -= bytes;
+      release_window(*batch.connection_index, bytes);
     } else {
       queue_.erase(position);
     }
-    admit_batches();
   });
   admit_batches();
   while (!batch.connection_index) co_await batch.admitted.wait();
@@ -86,19 +102,22 @@ void WanLink::admit_batches() {
 Task<> WanLink::measure_delivery(uint32_t connection_index, uint64_t bytes) {
   const MonotonicTime start_time = runtime_.get_monotonic_time();
   const auto reply = co_await get_route(connection_index).call(pb::Ping(), kBatchTimeout);
-  Connection& connection = connections_[connection_index];
-  if (reply) adjust_window(connection, bytes, runtime_.get_monotonic_time() - start_time);
-  connection.undelivered_bytes -= bytes;
-  admit_batches();
+  if (reply) adjust_window(connections_[connection_index], bytes, runtime_.get_monotonic_time() - start_time);
+  release_window(connection_index, bytes);
+}
+
+void WanLink::record_delay(Duration delay) {
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  if (now - period_start_time_ > kMinimumDelayPeriod) {
+    period_start_time_ = now;
+    minimum_delays_ = {delay, minimum_delays_.front()};
+  }
+  minimum_delays_.front() = std::min(minimum_delays_.front(), delay);
 }
 
 void WanLink::adjust_window(Connection& connection, uint64_t bytes, Duration delay) {
-  const MonotonicTime now = runtime_.get_monotonic_time();
-  if (delay <= minimum_delay_ || now - minimum_delay_time_ > kMinimumDelayLifetime) {
-    minimum_delay_ = delay;
-    minimum_delay_time_ = now;
-  }
-  if (delay > minimum_delay_ + kTargetQueueingDelay) {
+  record_delay(delay);
+  if (delay > std::ranges::min(minimum_delays_) + kTargetQueueingDelay) {
     connection.window_bytes -= std::min(bytes / 2, connection.window_bytes - kMinimumWindowBytes);
   } else if (!queue_.empty()) {
     connection.window_bytes = std::min(connection.window_bytes + bytes, kMaximumWindowBytes);

@@ -1,6 +1,7 @@
 // Schedules batches onto the connections from one relay to one recovery appliance.
 #pragma once
 
+#include <array>
 #include <map>
 #include <string>
 #include <vector>
@@ -32,7 +33,10 @@ class WanLink {
 
   RpcCaller& get_route(uint32_t connection_index);
   Task<uint32_t> wait_for_admission(uint64_t group_id, uint64_t bytes);
+  Task<Result<IncomingMessage>> call_append(uint32_t connection_index, OutgoingMessage request);
+  void release_window(uint32_t connection_index, uint64_t bytes);
   void admit_batches();
+  void record_delay(Duration delay);
   Task<> measure_delivery(uint32_t connection_index, uint64_t bytes);
   void adjust_window(Connection& connection, uint64_t bytes, Duration delay);
 
@@ -45,8 +49,8 @@ class WanLink {
   std::multimap<uint64_t, QueuedBatch*> queue_;
   std::map<uint64_t, uint64_t> group_virtual_times_;
   uint64_t virtual_time_ = 0;
-  Duration minimum_delay_ = Duration::max();
-  MonotonicTime minimum_delay_time_;
+  std::array<Duration, 2> minimum_delays_{Duration::max(), Duration::max()};  // The current period first.
+  MonotonicTime period_start_time_;
   TaskScope tasks_;
 };
 

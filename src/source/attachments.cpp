@@ -8,7 +8,7 @@ namespace {
 
 constexpr Duration kIdleHold = 500ms;
 // A host measures its lag against the latest point in the reply, so that must be fresh while it has any.
-constexpr Duration kLaggingHold = 50ms;
+constexpr Duration kLaggingHold = 100ms;
 
 uint64_t get_assignment_version(const SourceGroupState& state) {
   return std::max(state.get_spec().revision, state.get_ordering().revision);

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kTermCheckInterval = 1s;
-constexpr Duration kBusyExchangeInterval = 10ms;
+constexpr Duration kBusyExchangeInterval = 40ms;
 constexpr Duration kIdleExchangeInterval = 250ms;
 constexpr Duration kExchangeTimeout = 3s;
 // How long `group status` waits for a fresh report before it answers from the last one.
@@ -126,14 +126,14 @@ Task<> SourceCoordinator::exchange_reports() {
     const Status status = co_await exchange_report();
     finished_exchange_count_ = exchange_number;
     state_.reports_changed.notify_all();
-    co_await sleep_for(runtime, status ? kBusyExchangeInterval : kRetryDelay);
+    if (!status) co_await sleep_for(runtime, kRetryDelay);
     const auto spec = state_.get_spec();
     const bool is_busy =
         !state_.recovery_report || !state_.recovery_report->has_latest_point() || spec->has_restore() ||
         spec->is_quiesced() ||
         std::ranges::any_of(state_.sessions, [](const auto& entry) { return entry.second.report.lag_us() > 0; });
-    if (is_busy) continue;
-    co_await wait_until(runtime, exchange_requested_, kIdleExchangeInterval, [this] { return is_exchange_requested_; });
+    co_await wait_until(runtime, exchange_requested_, is_busy ? kBusyExchangeInterval : kIdleExchangeInterval,
+                        [this] { return is_exchange_requested_; });
   }
 }
 

@@ -11,7 +11,7 @@ constexpr Duration kOverlappingRequestInterval = 1ms;
 constexpr uint64_t kMaximumGrantCount = 65536;
 constexpr Duration kRequestTimeout = 500ms;
 constexpr Duration kRetryDelay = 20ms;
-constexpr Duration kBusyWatermarkInterval = 20ms;
+constexpr Duration kBusyWatermarkInterval = 50ms;
 constexpr Duration kIdleWatermarkInterval = 500ms;
 // Lets the replies that arrived while this process was not running be read before a timeout is declared.
 constexpr Duration kTimeoutGrace = 2ms;

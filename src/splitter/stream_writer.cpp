@@ -12,7 +12,7 @@ constexpr uint64_t kMinimumBatchesPerBuffer = 32;
 constexpr Duration kAsynchronousLinger = 20ms;
 // Bounds the rate of batches in synchronous mode. A write that follows a longer pause is sent at once.
 constexpr Duration kSynchronousBatchInterval = 250us;
-constexpr Duration kWatermarkBatchInterval = 20ms;
+constexpr Duration kWatermarkBatchInterval = 50ms;
 // The memory of a record or batch beyond its data.
 constexpr uint64_t kOverheadBytes = 192;
 
