@@ -66,7 +66,7 @@ function renderStatus(status) {
       renderTile(
         "Throughput",
         formatRate(getSeries(status.group).getLatestRate()),
-        `latest point ${formatTime(status.latest_time).slice(-12)}`,
+        `up to ${formatTime(status.latest_time)}`,
       ),
       renderTile(
         "Window",

@@ -46,17 +46,20 @@ Output create_status_output(const Json& status) {
   }
   std::string text = format_result(summary);
   const auto append_table = [&](const char* field, const std::vector<std::string>& columns) {
-    if (!status.value(field, Json()).empty()) text += fmt::format("\n{}:\n{}", field, format_table(status[field], columns));
+    if (!status.value(field, Json()).empty())
+      text += fmt::format("\n{}:\n{}", field, format_table(status[field], columns));
   };
   append_table("hosts", {"name", "presence", "lag_seconds", "buffered_bytes", "resync_remaining_bytes"});
-  append_table("copies", {"appliance", "alive", "stream_count", "in_sync_count", "journal_bytes", "replica_bytes", "disk_available_bytes"});
+  append_table("copies", {"appliance", "alive", "stream_count", "in_sync_count", "journal_bytes", "replica_bytes",
+                          "disk_available_bytes"});
   append_table("volumes", {"name", "nbd_uri"});
   return {status, text};
 }
 
 Output create_group_list_output(const Json& result) {
-  const std::string text = format_table(result.at("groups"), {"group", "state", "mode", "lag_seconds", "degraded",
-                                                        "latest_time", "window_seconds", "journal_bytes", "reasons"});
+  const std::string text =
+      format_table(result.at("groups"), {"group", "state", "mode", "lag_seconds", "degraded", "latest_time",
+                                         "window_seconds", "journal_bytes", "reasons"});
   return {result, text + format_warnings(result)};
 }
 
@@ -80,8 +83,9 @@ Task<Result<std::string>> describe_update_loss(AdminClient& client, Json& argume
 Task<Result<std::string>> describe_deletion_loss(AdminClient& /*client*/, Json& arguments) {
   co_return fmt::format(
       "This deletes group {} at the recovery site: its replica, all points, bookmarks and test images. The production "
-      "volumes keep their data and are no longer protected.{}", arguments.value("group", ""),
- arguments.contains("force") ? " Everything written at the recovery site since a failover is lost." : "");
+      "volumes keep their data and are no longer protected.{}",
+      arguments.value("group", ""),
+      arguments.contains("force") ? " Everything written at the recovery site since a failover is lost." : "");
 }
 
 Task<Result<std::string>> describe_volume_removal_loss(AdminClient& /*client*/, Json& arguments) {
@@ -113,10 +117,13 @@ std::vector<OperationCommand> list_group_definitions() {
       {.operation = "group.status",
        .description = "The reasons name everything that limits protection. Either site can answer alone.",
        .parameters = {group, create_site_parameter(kSiteViewDescription)},
-       .examples = {"tidemark group status db", "tidemark group status db --site recovery --json"}, .create_output = create_status_output},
+       .examples = {"tidemark group status db", "tidemark group status db --site recovery --json"},
+       .create_output = create_status_output},
       {.operation = "group.create",
-       .description = "Its volumes are replicated in one order, so that every point is consistent across them. The "
-                      "initial copy runs in the background; the group is protected once it offers a point.",
+       .description =
+           "Its volumes are replicated in one order, so that every point is consistent across them. The "
+           "initial copy runs in the background; the group is protected once it offers a point. By default it has 2 "
+           "copies of a 100GB journal, 24h of retention, a 30s lag limit, no bandwidth limit and lz4.",
        .parameters = append_setting_parameters({group,
                                                 create_new_volumes_parameter(),
                                                 {.name = "--mode",
@@ -129,7 +136,8 @@ std::vector<OperationCommand> list_group_definitions() {
        .parameters = append_setting_parameters({group}),
        .examples = {"tidemark group update db --bandwidth-limit 100MB/s --lag-limit 1m"},
        .describe_loss = describe_update_loss},
-      {.operation = "group.delete", .parameters = {group, {"--force", ValueType::kFlag, "Delete it even while it is failed over or being restored"}},
+      {.operation = "group.delete",
+       .parameters = {group, {"--force", ValueType::kFlag, "Delete it even while it is failed over or being restored"}},
        .examples = {"tidemark group delete db"},
        .describe_loss = describe_deletion_loss},
       {.operation = "group.pause",
@@ -152,7 +160,8 @@ std::vector<OperationCommand> list_group_definitions() {
              .is_repeated = true},
             {"--timeout", ValueType::kDuration, "How long to wait for the mode"}},
        .examples = {"tidemark group set-mode db sync", "tidemark group set-mode db async --stopped-host db2"},
-       .shows_progress = true, .create_output = create_status_output},
+       .shows_progress = true,
+       .create_output = create_status_output},
       {.operation = "verify",
        .description = "Works while the volumes are in use. Exits with 1 if there is a mismatch.",
        .parameters = {group},

@@ -77,7 +77,7 @@ std::string replace_control_characters(std::string text) {
 std::string format_value(const std::string& field_name, const Json& value) {
   if (value.is_boolean()) return value.get<bool>() ? "yes" : "no";
   if (value.is_number()) return format_number(field_name, value);
-  if (value.empty() || value == "") return "-";
+  if (value.is_string() ? value.get_ref<const std::string&>().empty() : value.empty()) return "-";
   if (value.is_string())
     return replace_control_characters(boost::replace_all_copy(value.get<std::string>(), "\n", " "));
   std::vector<std::string> parts;

@@ -60,6 +60,7 @@ void read_choice(TableReader& reader, std::string_view key, Enum& target, KeyPre
   reader.read_text(key, name, presence, [&choices](const std::string& text) -> Result<std::string> {
     if (choices.contains(text)) return text;
     std::vector<std::string> names;
+    names.reserve(choices.size());
     for (const auto& choice : choices) names.push_back('"' + choice.first + '"');
     return make_error(ErrorCode::kInvalidArgument, "expected {}, got \"{}\"", fmt::join(names, " or "), text);
   });

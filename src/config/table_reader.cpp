@@ -45,8 +45,12 @@ Result<toml::table> parse_document(const std::string& path, const std::string& t
     return toml::parse(text, path);
   } catch (const toml::parse_error& error) {
     const size_t line_number = error.source().begin.line;
-    return make_error(ErrorCode::kInvalidArgument, "{}:{}: {}not valid UTF-8 TOML (strings need quotes): {}", path,
-                      line_number, describe_assigned_key(text, line_number), error.description());
+    const std::string key_prefix = describe_assigned_key(text, line_number);
+    return make_error(ErrorCode::kInvalidArgument, "{}:{}: {}not valid TOML: {}{}", path, line_number, key_prefix,
+                      error.description(),
+                      key_prefix.empty()
+                          ? ""
+                          : R"(; write key = "value", with quotes around anything but an integer, true or false)");
   }
 }
 

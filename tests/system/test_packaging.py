@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from harness import get_binary_path, run_command, run_tidemark
+from harness import get_binary_path, run_command, run_tidemark, wait_until
 from harness.commands import REPOSITORY_DIRECTORY
 
 BUILD_DIRECTORY = get_binary_path("tidemark").parent
@@ -37,6 +37,22 @@ def test_installed_program_replicates_and_has_its_manual(scratch_directory, star
         assert len(page_paths) > 40
         pages = subprocess.run(["man", "--warnings", "--local-file", *page_paths], capture_output=True, text=True)
         assert pages.stderr == "" and "--exclude-host HOST" in pages.stdout
+
+
+def test_nodes_restart_one_at_a_time_under_load(start_cluster):
+    """The upgrade procedure of docs/deployment.md."""
+    cluster = start_cluster()
+    first_point = cluster.create_bookmark()["point"]
+    load = cluster.start_load(rate=500)
+    for name in cluster.get_node_names(role="appliance") + cluster.get_node_names(role="splitter"):
+        cluster.stop_nodes(name)
+        load.wait_for_writes(50)
+        cluster.start_nodes(name)
+        wait_until(lambda: cluster.run_admin_command("group", "check"), f"a healthy group after restarting {name}")
+    load.stop_load()
+    cluster.check_replication()
+    cluster.check_point(first_point)
+    assert cluster.run_admin_command("verify", "group0")["ok"]
 
 
 @pytest.mark.parametrize(
