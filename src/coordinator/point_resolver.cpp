@@ -42,12 +42,17 @@ std::unexpected<Error> make_not_offered_error(GroupContext& group, const std::st
       group.get_name(), cause, format_neighbour(earlier), format_neighbour(later));
 }
 
-Task<bool> wait_for_latest_point(GroupContext& group, HostSet excluded_hosts, Duration timeout,
-                                 std::function<bool(Point)> predicate) {
-  co_return co_await wait_until(group.runtime, group.changed, timeout, [&] {
+// Fails unless a point that is still missing afterwards has not been offered by any coordinator.
+Task<Status> wait_for_latest_point(GroupContext& group, HostSet excluded_hosts, Duration timeout,
+                                   std::function<bool(Point)> predicate) {
+  const bool has_arrived = co_await wait_until(group.runtime, group.changed, timeout, [&] {
     const std::optional<Point> latest = group.copies.get_points().find_latest_point(excluded_hosts);
     return latest && predicate(*latest);
   });
+  if (has_arrived) co_return Status{};
+  const std::vector<StreamId> stream_ids = group.copies.get_points().list_streams_at(kMaximumGsn, excluded_hosts);
+  CO_RETURN_IF_ERROR(co_await group.copies.refresh_summaries(stream_ids));
+  co_return Status{};
 }
 
 // Returns the labels that `stream_ids` have around the key of `request`.
@@ -78,8 +83,8 @@ std::vector<Point> list_recorded_labels(const GroupStore& store) {
 }
 
 Task<Result<ResolvedPoint>> resolve_gsn(GroupContext& group, Gsn gsn, HostSet excluded_hosts) {
-  co_await wait_for_latest_point(group, excluded_hosts, kArrivalTimeout,
-                                 [&](Point latest) { return latest.gsn >= gsn; });
+  CO_RETURN_IF_ERROR(co_await wait_for_latest_point(group, excluded_hosts, kArrivalTimeout,
+                                                    [&](Point latest) { return latest.gsn >= gsn; }));
   CO_RETURN_IF_ERROR(check_point_is_offered(group, gsn, excluded_hosts));
   const OfferedPoints& points = group.copies.get_points();
   const OfferedRange range = *points.find_range_at_or_before(gsn, excluded_hosts);
@@ -110,8 +115,8 @@ std::vector<StreamId> list_streams_near(const OfferedPoints& points, WallTime ti
 }
 
 Task<Result<ResolvedPoint>> resolve_wall_time(GroupContext& group, WallTime time, HostSet excluded_hosts) {
-  co_await wait_for_latest_point(group, excluded_hosts, kArrivalTimeout,
-                                 [&](Point latest) { return latest.time >= time; });
+  CO_RETURN_IF_ERROR(co_await wait_for_latest_point(group, excluded_hosts, kArrivalTimeout,
+                                                    [&](Point latest) { return latest.time >= time; }));
   // Labels that are fetched after this snapshot include every write in its ranges.
   const std::vector<OfferedRange> ranges = group.copies.get_points().list_ranges(excluded_hosts);
   pb::FindLabel request;

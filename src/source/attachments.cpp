@@ -125,7 +125,9 @@ Task<ReplyResult<pb::DetachHost>> detach_host(SourceGroupState& state, std::stri
   attachment.set_is_detached(true);
   *attachment.mutable_highest_gsn() = request.highest_gsn();
   CO_RETURN_IF_ERROR(co_await state.commit({{previous.get_condition()}, {make_put(previous.key, attachment)}}));
-  state.sessions.erase(host);
+  if (const auto session = state.sessions.extract(host)) {
+    state.detached_write_times[host] = session.mapped().report_time - Duration(session.mapped().report.lag_us());
+  }
   state.context.events.record_event(request.group(), "host_stopped", fmt::format("host {} stopped cleanly", host));
   co_return pb::DetachHost::Reply();
 }

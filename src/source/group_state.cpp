@@ -62,6 +62,17 @@ pb::SourceReport::Presence SourceGroupState::get_presence(const std::string& hos
                                                                            : pb::SourceReport::PRESENCE_SILENT;
 }
 
+// A stopped host's writes are committed, but they lag until an offered point contains them.
+std::optional<Duration> SourceGroupState::compute_detached_lag(const std::string& host) const {
+  if (recovery_report &&
+      from_proto(recovery_report->latest_point().gsn()) >= from_proto(get_attachment(host)->highest_gsn())) {
+    return 0us;
+  }
+  const auto write_time = detached_write_times.find(host);
+  if (write_time == detached_write_times.end()) return std::nullopt;
+  return context.runtime.get_monotonic_time() - write_time->second;
+}
+
 pb::SourceReport SourceGroupState::build_report() const {
   const auto ordering = get_ordering();
   pb::SourceReport report;
@@ -72,7 +83,12 @@ pb::SourceReport SourceGroupState::build_report() const {
     pb::SourceReport::Host& host = *report.add_hosts();
     host.set_name(name);
     host.set_presence(get_presence(name));
-    if (host.presence() == pb::SourceReport::PRESENCE_DETACHED) continue;
+    if (host.presence() == pb::SourceReport::PRESENCE_DETACHED) {
+      const std::optional<Duration> lag = compute_detached_lag(name);
+      if (!lag) host.mutable_report()->set_is_lag_unknown(true);
+      report.set_lag_us(std::max(report.lag_us(), lag.value_or(0us).count()));
+      continue;
+    }
     host.set_silence_us(get_silence(name).count());
     if (const auto session = sessions.find(name); session != sessions.end()) {
       *host.mutable_report() = session->second.report;

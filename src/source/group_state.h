@@ -51,12 +51,16 @@ class SourceGroupState {
   Semaphore ordering_mutex;
   std::unique_ptr<Sequencer> sequencer;
   std::map<std::string, HostSession> sessions;
+  // Per host that detached from this coordinator: when its oldest write outside the latest point was acknowledged.
+  std::map<std::string, MonotonicTime> detached_write_times;
   std::optional<pb::RecoveryReport> recovery_report;
   MonotonicTime recovery_report_time;
   // Notified when a session or the recovery report changes.
   Signal reports_changed;
 
  private:
+  std::optional<Duration> compute_detached_lag(const std::string& host) const;
+
   Duration get_silence(const std::string& host) const;
 
   std::string spec_key_;

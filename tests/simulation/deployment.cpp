@@ -210,8 +210,9 @@ Node* Deployment::select_appliance(const AdminOperation& operation, const Json& 
   SeededRandom& random = world_.scheduler.get_random();
   const Site site = operation.site.value_or(arguments.value("site", "") == "source" ? Site::kSource : Site::kRecovery);
   std::vector<Node*> nodes = list_appliances(operation.site && random.draw_boolean(0.1) ? get_other_site(site) : site);
-  Node* node = random.draw_element(nodes);
-  return node->is_running() ? node : random.draw_element(nodes);
+  std::swap(nodes.front(), random.draw_element(nodes));
+  const auto node = std::ranges::find_if(nodes, &Node::is_responsive);
+  return node == nodes.end() ? nodes.front() : *node;
 }
 
 bool is_healthy(const Json& status) {

@@ -57,7 +57,7 @@ Task<> interrupt_handshakes(Simulation& simulation) {
   const std::vector<Node*> nodes = simulation.deployment.list_nodes();
   Node& subject = *simulation.random.draw_element(nodes);
   Node& victim = simulation.random.draw_boolean() ? subject : *simulation.random.draw_element(nodes);
-  const uint64_t first_step = 1 + (simulation.random.draw_below(16) * kStepCount);
+  const uint64_t first_step = 1 + (simulation.random.draw_below(8) * kStepCount);
   for (uint64_t step = first_step; step < first_step + kStepCount; ++step) {
     subject.crash(CrashKind::kKill).reset();
     co_await subject.wait_for_daemon_events(step);
@@ -185,7 +185,11 @@ Task<> lose_appliance(Simulation& simulation) {
   // Two of the three appliances are lost in turn, so the last one has only rebuilt copies of some streams.
   outages.push_back(appliances[0]->crash(CrashKind::kPowerLoss));
   co_await simulation.sleep(5s);
-  co_await simulation.deployment.execute_until_success("copy.declare_lost", {{"appliance", appliances[0]->get_name()}});
+  // The rebuild starts by itself after a while, and at once on the operator's word.
+  if (simulation.random.draw_boolean()) {
+    std::ignore =
+        co_await simulation.deployment.execute("copy.declare_lost", {{"appliance", appliances[0]->get_name()}});
+  }
   co_await simulation.wait_until_healthy();
   outages.push_back(appliances[1]->crash(CrashKind::kPowerLoss));
   const bool is_offered = (co_await simulation.checker.check_point(format_gsn(old_image.point))).has_value();

@@ -38,6 +38,7 @@ class Node {
   const std::string& get_site() const { return identity_.site; }
   bool is_host() const { return identity_.role == Role::kSplitter; }
   bool is_running() const { return (appliance_ || splitter_) && !runtime_->get_process()->is_dead(); }
+  bool is_responsive() const { return is_running() && suspension_count_ == 0; }
   MemoryFileSystem& get_disk() { return disk_; }
 
   // `callback` runs after each end of the daemon, once the failures of its calls have been delivered.

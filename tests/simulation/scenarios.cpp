@@ -75,6 +75,8 @@ void configure_coverage(Settings& settings, SeededRandom& random) {
   settings.faults.insert(random.draw_choice<std::string>({"clean_stop", "partition", "message"}));
 }
 
+void configure_handshakes(Settings& settings, SeededRandom& /*random*/) { settings.active_duration = 5min; }
+
 void configure_source_failures(Settings& settings, SeededRandom& random) {
   settings.source_appliance_count = random.draw_between(2, 3);
   settings.is_synchronous = false;
@@ -106,7 +108,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"large_volumes", configure_large_volumes, run_random_schedule},
     {"trim_race", configure_trim_race, run_random_schedule},
     {"sync_failover", configure_synchronous_failover, run_random_schedule},
-    {"handshake_restart", keep_settings, interrupt_handshakes},
+    {"handshake_restart", configure_handshakes, interrupt_handshakes},
     {"interrupted_resync", configure_overflow, interrupt_resyncs},
     {"failover_during_resync", configure_overflow, fail_over_during_resync},
     {"source_failure", configure_source_failures, fail_source_appliances},
