@@ -79,7 +79,7 @@ Task<Status> BackupSession::apply_operation(const pb::Replicate& request, Buffer
     case pb::Replicate::kBeginRebuild:
       co_return co_await begin_rebuild();
     case pb::Replicate::kSnapshotChunk:
-      CO_RETURN_IF_ERROR(check_free_space());
+      CO_RETURN_IF_ERROR(check_free_space(true));
       co_return co_await store_.write_snapshot_chunk(std::move(payload));
     case pb::Replicate::kFinishRebuild:
       co_return co_await finish_rebuild(request.finish_rebuild().history_id());
@@ -89,8 +89,8 @@ Task<Status> BackupSession::apply_operation(const pb::Replicate& request, Buffer
   co_return make_error(ErrorCode::kIncompatibleVersion, "Replicate has no operation that this version knows");
 }
 
-Status BackupSession::check_free_space() const {
-  if (!context_.resources.is_disk_full) return {};
+Status BackupSession::check_free_space(bool has_records) const {
+  if (context_.resources.has_space_for_batch(has_records)) return {};
   TIDEMARK_PROBE("copy_backup_disk_full");
   return make_error(ErrorCode::kNoSpace, "the disk of appliance={} is full", context_.get_appliance_name());
 }
@@ -102,7 +102,7 @@ Task<Status> BackupSession::append_batches(const pb::Replicate::Append& append, 
   for (const uint32_t batch_bytes : append.batch_bytes()) {
     CO_ASSIGN_OR_RETURN(Buffer bytes, take_prefix(payload, batch_bytes));
     CO_ASSIGN_OR_RETURN(Batch batch, Batch::parse(std::move(bytes)));
-    if (batch.get_header().record_count > 0) CO_RETURN_IF_ERROR(check_free_space());
+    CO_RETURN_IF_ERROR(check_free_space(batch.get_header().record_count > 0));
     CO_RETURN_IF_ERROR(store_.append(std::move(batch)));
   }
   store_.set_committed_gsn(from_proto(append.committed_gsn()));
@@ -117,7 +117,7 @@ Task<Status> BackupSession::append_batches(const pb::Replicate::Append& append, 
 }
 
 Task<Status> BackupSession::update_overlays(const pb::OverlayUpdate& update, Buffer payload) {
-  if (!payload.empty()) CO_RETURN_IF_ERROR(check_free_space());
+  if (!payload.empty()) CO_RETURN_IF_ERROR(check_free_space(true));
   std::vector<OverlayWrite> writes;
   for (const pb::OverlayUpdate::Write& write : update.writes()) {
     CO_RETURN_IF_ERROR(validate_name("image", write.overlay().image_id()));

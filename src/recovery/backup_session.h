@@ -35,7 +35,7 @@ class BackupSession {
   Task<Status> update_overlays(const pb::OverlayUpdate& update, Buffer payload);
   Task<Status> begin_rebuild();
   Task<Status> finish_rebuild(uint64_t history_id);
-  Status check_free_space() const;
+  Status check_free_space(bool has_records) const;
 
   CopyContext& context_;
   CopyStore& store_;

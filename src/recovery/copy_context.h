@@ -33,11 +33,14 @@ struct CopyResources {
   explicit CopyResources(ApplianceContext& context)
       : appliance(context), journal_cache(make_journal_cache(context.config.cache_bytes)) {}
 
+  // Batches without records are small, and may use the reserve.
+  bool has_space_for_batch(bool has_records) const { return !(has_records ? is_disk_full : is_reserve_exhausted); }
+
   ApplianceContext& appliance;
   std::shared_ptr<JournalCache> journal_cache;
   DiskSpace disk_space;
-  bool is_disk_full = false;           // No records are appended.
-  bool is_reserve_exhausted = false;   // Maintenance stops too.
+  bool is_disk_full = false;           // Less than the reserve is available.
+  bool is_reserve_exhausted = false;   // Less than a quarter of it is; maintenance stops.
   Semaphore append_memory{kGibibyte};  // Bytes of received batches that are not yet committed.
   Semaphore maintenance_slots{4};      // Leaves worker threads for appends and reads.
   MonotonicTime next_scrub_time;

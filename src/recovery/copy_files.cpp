@@ -125,6 +125,27 @@ Status CopyFiles::remove_overlay(const pb::OverlayId& overlay_id) {
   return file_system_.remove_path(removed_path);
 }
 
+Result<bool> CopyFiles::scrub_overlays(uint64_t maximum_bytes) {
+  for (const pb::OverlayId& overlay_id : list_overlays()) {
+    const std::string name = format_overlay_id(overlay_id);
+    const auto overlay = find_overlay(overlay_id);
+    if (!overlay || name < scrubbed_overlay_name_) continue;
+    if (std::exchange(scrubbed_overlay_name_, name) != name) scrub_offset_ = 0;
+    while (true) {
+      ASSIGN_OR_RETURN(const auto extents, overlay->list_written_extents(scrub_offset_, 1));
+      if (extents.empty()) break;
+      if (maximum_bytes < kOverlayBlockBytes) return false;
+      const uint64_t offset = std::max(scrub_offset_, extents.front().offset);
+      const Buffer buffer = Buffer::allocate(std::min(maximum_bytes, extents.front().get_end() - offset));
+      scrub_offset_ = offset + buffer.size();
+      maximum_bytes -= buffer.size();
+      RETURN_IF_ERROR(overlay->read(offset, buffer.get_span()));
+    }
+  }
+  scrubbed_overlay_name_.clear();
+  return true;
+}
+
 std::vector<pb::OverlayId> CopyFiles::list_overlays() {
   const std::scoped_lock lock(mutex_);
   std::vector<pb::OverlayId> overlay_ids;

@@ -41,6 +41,9 @@ class CopyFiles {
   Status flush_overlays();
   Status remove_overlay(const pb::OverlayId& overlay_id);
 
+  // Verifies about `maximum_bytes` more of the overlays. Returns true when a pass has ended. One call at a time.
+  Result<bool> scrub_overlays(uint64_t maximum_bytes);
+
   // These two do no I/O.
   std::vector<pb::OverlayId> list_overlays();
   uint64_t get_overlay_bytes();
@@ -60,6 +63,8 @@ class CopyFiles {
   FileSystem& file_system_;
   const std::string overlay_directory_;
   const std::shared_ptr<StreamJournal> journal_;
+  std::string scrubbed_overlay_name_;
+  uint64_t scrub_offset_ = 0;
   std::mutex directory_mutex_;                    // Serializes writes, flushes and removals.
   std::mutex mutex_;                              // Guards `overlays_`. Never held during I/O.
   std::map<std::string, OverlayEntry> overlays_;  // By directory name.

@@ -23,7 +23,7 @@ constexpr uint64_t kTrimBacklogDivisor = 6;
 }  // namespace
 
 CopyMaintenance::CopyMaintenance(CopyContext& context, CopyStore& store)
-    : context_(context), store_(store), next_scrub_pass_time_(context.get_time() + kScrubPassInterval) {
+    : context_(context), store_(store), next_journal_scrub_time_(context.get_time() + kScrubPassInterval), next_overlay_scrub_time_(next_journal_scrub_time_) {
   tasks_.spawn(run());
   tasks_.spawn(remove_closed_overlays());
 }
@@ -33,7 +33,8 @@ Task<> CopyMaintenance::run() {
     const Result<bool> has_more_work = co_await run_step();
     context_.set_problem(problem_, has_more_work ? "" : has_more_work.error().message);
     if (!has_more_work) {
-      co_await sleep_for(context_.runtime, kRetryDelay);
+      const bool is_repair_due = store_.has_repair_request() && repair_problem_.empty() && !store_.get_damage();
+      co_await sleep_for(context_.runtime, is_repair_due ? kMinimumIdleDelay : kRetryDelay);
     } else if (!*has_more_work) {
       if (read_inputs() == inputs_) co_await wait_for_signal(context_.runtime, context_.log_changed, kIdleInterval);
       co_await sleep_for(context_.runtime, kMinimumIdleDelay);
@@ -154,15 +155,21 @@ Task<Status> CopyMaintenance::repair_damage(std::string request) {
 
 Task<Status> CopyMaintenance::scrub_if_due() {
   const MonotonicTime now = context_.get_time();
-  if (now < next_scrub_pass_time_ || now < context_.resources.next_scrub_time || store_.get_damage())
-    co_return Status();
+  // The journal and the overlays take turns, so that neither delays the other's pass.
+  const bool is_journal_next = next_journal_scrub_time_ <= next_overlay_scrub_time_;
+  MonotonicTime& due_time = is_journal_next ? next_journal_scrub_time_ : next_overlay_scrub_time_;
+  if (now < due_time || now < context_.resources.next_scrub_time || store_.get_damage()) co_return Status();
   context_.resources.next_scrub_time = now + kScrubStepInterval;
-  CO_ASSIGN_OR_RETURN(const bool has_pass_ended, co_await store_.run_with_files([](CopyFiles& files) {
-    return files.get_journal().scrub_next(kScrubStepBytes);
-  }));
-  // The end of a snapshot, or a repair, allows work without changing the inputs.
+  const Result<bool> has_pass_ended = co_await store_.run_with_files([is_journal_next](CopyFiles& files) {
+    return is_journal_next ? files.get_journal().scrub_next(kScrubStepBytes) : files.scrub_overlays(kScrubStepBytes);
+  });
+  due_time = context_.get_time() + (has_pass_ended.value_or(false) ? kScrubPassInterval : 0us);
+  // The end of a snapshot, and damage to the index, create work without changing the inputs.
   has_pending_work_ = true;
-  if (has_pass_ended) next_scrub_pass_time_ = context_.get_time() + kScrubPassInterval;
+  if (!is_journal_next && has_error_code(has_pass_ended, ErrorCode::kCorruption)) {
+    store_.mark_damaged(has_pass_ended.error());
+  }
+  CO_RETURN_IF_ERROR(has_pass_ended);
   co_return Status();
 }
 

@@ -53,7 +53,8 @@ class CopyMaintenance {
   std::string problem_;
   std::string repair_problem_;
   MonotonicTime next_repair_time_;
-  MonotonicTime next_scrub_pass_time_;
+  MonotonicTime next_journal_scrub_time_;
+  MonotonicTime next_overlay_scrub_time_;
   TaskScope tasks_;
 };
 

@@ -10,10 +10,13 @@ namespace {
 
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kMinimumUpdateInterval = 5ms;
-constexpr Duration kDiskPollInterval = 200ms;
+constexpr Duration kDiskPollInterval = 500ms;
+// Below this much available space, the appends of one interval could exhaust the reserve.
+constexpr uint64_t kLowSpaceBytes = 2 * kGibibyte;
+constexpr Duration kLowSpacePollInterval = 20ms;
 // The reserve is left for trimming, view changes and failover. Appends resume at one and a half times the reserve.
-constexpr uint64_t kMaximumReserveBytes = 256 * kMebibyte;
-constexpr uint64_t kReserveDivisor = 16;
+constexpr uint64_t kMaximumReserveBytes = 512 * kMebibyte;
+constexpr uint64_t kReserveDivisor = 64;
 constexpr size_t kIdLength = 16;
 
 std::optional<uint64_t> parse_id(std::string_view text) {
@@ -170,7 +173,8 @@ Task<> CopyManager::follow_liveness() {
 
 Task<> CopyManager::monitor_disk() {
   while (true) {
-    co_await sleep_for(context_.runtime, kDiskPollInterval);
+    const bool is_space_low = resources_.disk_space.available_bytes < kLowSpaceBytes;
+    co_await sleep_for(context_.runtime, is_space_low ? kLowSpacePollInterval : kDiskPollInterval);
     co_await update_disk_space();
   }
 }

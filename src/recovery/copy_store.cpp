@@ -8,6 +8,7 @@
 namespace tidemark {
 namespace {
 
+constexpr Duration kErrorEventInterval = 1min;
 constexpr Duration kStalledAppendThreshold = 5s;
 
 }  // namespace
@@ -31,8 +32,9 @@ Status CopyStore::check_ready() const {
 }
 
 void CopyStore::close(Error error) {
-  if (!failure_) {
-    TIDEMARK_PROBE("copy_closed_by_disk_error");
+  TIDEMARK_PROBE("copy_closed_by_disk_error");
+  if (context_.get_time() >= next_error_event_time_) {
+    next_error_event_time_ = context_.get_time() + kErrorEventInterval;
     context_.record_event("copy_disk_error", error.message);
   }
   failure_ = std::move(error);

@@ -113,6 +113,7 @@ class CopyStore {
   CopyContext& context_;
   const std::string directory_;
   std::optional<Error> failure_ = Error{ErrorCode::kUnavailable, "the copy is being opened"};
+  MonotonicTime next_error_event_time_;
   std::optional<Error> damage_;
   pb::StoredCopyState state_;
   std::shared_ptr<CopyFiles> files_;

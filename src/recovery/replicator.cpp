@@ -61,10 +61,10 @@ bool Replicator::should_delay_appends() const {
 }
 
 Task<Status> Replicator::wait_for_credit(bool has_records) {
-  if (has_records && context_.resources.is_disk_full) {
+  if (!context_.resources.has_space_for_batch(has_records)) {
     TIDEMARK_PROBE("copy_credit_withheld_for_full_disk");
     if (!co_await wait_until(context_.runtime, context_.control_changed, kFullDiskTimeout,
-                             [this] { return !context_.resources.is_disk_full; })) {
+                             [&] { return context_.resources.has_space_for_batch(has_records); })) {
       co_return make_error(ErrorCode::kUnavailable, "the disk of appliance={} is full", context_.get_appliance_name());
     }
   }

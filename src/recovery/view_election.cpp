@@ -31,6 +31,20 @@ pb::CopyProgress validate_progress(const CopyContext& context, const pb::CopySet
   return progress;
 }
 
+// After a failover no other site has the data, so only the operator may give up on the disks' return.
+Status check_history_is_replaceable(const CopyContext& context, const pb::CopySet& copy_set) {
+  const auto is_declared_lost = [&](const std::string& member) { return context.is_declared_lost(member); };
+  if (context.get_group_spec()->serving_site() == pb::SERVING_SITE_SOURCE ||
+      std::ranges::all_of(copy_set.in_sync(), is_declared_lost)) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kUnavailable,
+      "the copies on appliances={} are empty, corrupt or old, and the group is failed over; restore their "
+      "disks, or discard the data with `tidemark copy declare-lost {} APPLIANCE` for each",
+      fmt::join(copy_set.in_sync(), ","), context.identity.group);
+}
+
 }  // namespace
 
 ViewProposal propose_takeover(const CopyContext& context, const pb::CopySet& copy_set, std::string reason) {
@@ -95,6 +109,7 @@ Task<Result<std::optional<ViewProposal>>> propose_reconciliation(CopyContext& co
   CO_RETURN_IF_ERROR(reachability);
   if (!is_winner) co_return std::nullopt;
   if (validate_progress(context, copy_set, own_progress).history_id() == 0) {
+    CO_RETURN_IF_ERROR(check_history_is_replaceable(context, copy_set));
     co_return propose_new_history(context, copy_set,
                                   "every in-sync copy is empty, corrupt or older than its checkpoint");
   }

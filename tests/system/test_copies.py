@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import check_image, connect_nbd, hash_volumes, wait_until
+from harness import CommandError, connect_nbd, hash_volumes, wait_until
 
 APPLIANCES = ["recovery0", "recovery1"]
 WRITES_PER_SECOND = 1000
@@ -127,7 +127,8 @@ def test_restarted_copy_with_an_old_disk_waits_for_the_other(cluster):
     cluster.replace_data_directory("recovery0", old_directory)
     cluster.start_nodes("recovery0")
     wait_for_reason(cluster, "recovery1")
-    assert not cluster.list_points()["ranges"]
+    with pytest.raises(CommandError):
+        cluster.check_point(point)
     cluster.start_nodes("recovery1")
     check_alone(cluster, "recovery0", [point], image_hashes)
 
@@ -237,9 +238,9 @@ def test_full_disk_is_reported_and_recovers_when_space_is_freed(mount_small_disk
         filler_paths.append(Path(directory) / "filler")
         cluster.start_nodes(name)
         wait_for_degraded(cluster, False)
+    start_point = cluster.create_bookmark()["point"]
     load = cluster.start_load(rate=100)
     load.wait_for_writes(100)
-    acknowledged_ns = time.monotonic_ns()
     point = cluster.create_bookmark()["point"]
 
     for path in filler_paths:
@@ -247,13 +248,13 @@ def test_full_disk_is_reported_and_recovers_when_space_is_freed(mount_small_disk
     wait_for_reason(cluster, "full")
     load.wait_for_writes(200)
     if full_names != APPLIANCES:
-        cluster.check_replication()
-    with cluster.open_image(point) as image:
-        check_image(image, cluster.loads, acknowledged_before_ns=acknowledged_ns)
+        point = cluster.create_bookmark()["point"]
+    assert cluster.list_writes(after=start_point, limit=1)["writes"]
 
     for path in filler_paths:
         path.unlink()
     wait_for_degraded(cluster, False)
     cluster.check_replication()
+    cluster.check_point(point, time_tolerance=5)
     assert cluster.run_admin_command("verify", "group0")["ok"]
     assert load.stop_load()["error_replies"] == 0

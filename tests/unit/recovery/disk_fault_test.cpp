@@ -102,5 +102,18 @@ TEST_F(DiskFaultTest, CorruptOverlayIsReplacedByARebuild) {
   EXPECT_TRUE(read_volume(*device) == expected_image);
 }
 
+TEST_F(DiskFaultTest, ScrubFindsACorruptOverlayOnTheBackup) {
+  write_blocks(10);
+  create_image("image0", get_last_gsn());
+  const auto device = open_device("c", "image/image0/volume0");
+  ASSERT_TRUE(run_task(device->write(0, make_block(1000), false)));
+  const std::string expected_image = read_volume(*device);
+  ASSERT_GT(corrupt_block("b", 1000), 0);
+  wait_for_condition("the event", [&] { return has_event("copy_damaged"); });
+  wait_for_members("a", {"a", "b"});
+  crash_node("a");
+  EXPECT_TRUE(read_volume(*device) == expected_image);
+}
+
 }  // namespace
 }  // namespace tidemark

@@ -138,14 +138,32 @@ TEST_F(ExportTest, NewGenerationFencesTheFailedOverVolume) {
   EXPECT_TRUE(has_error_code(run_task(old_device->read({0, kBlockBytes})), ErrorCode::kIoError));
 }
 
-TEST_F(ExportTest, FailedOverVolumeFailsAfterEveryCopyIsLost) {
+TEST_F(ExportTest, FailedOverDataIsNotDiscardedWhileItsDiskMayReturn) {
+  fail_over(1, kPoint);
+  const auto device = open_device("c", kFailoverExport);
+  crash_node("b");
+  write_randomly(*device, 5);
+  crash_node("a");
+  const auto disk = save_disk("a");
+  replace_disk("a");
+  start_node("a");
+  wait_for_problem("a", "declare-lost");
+  crash_node("a");
+  replace_disk("a", disk);
+  start_node("a");
+  EXPECT_TRUE(has_expected_content(*device));
+}
+
+TEST_F(ExportTest, FailedOverVolumeFailsAfterEveryCopyIsDeclaredLost) {
   fail_over(1, kPoint);
   const auto device = open_device("c", kFailoverExport);
   for (const char* name : {"a", "b"}) crash_node(name);
   for (const char* name : {"a", "b"}) {
     replace_disk(name);
     start_node(name);
+    declare_lost(name);
   }
+  wait_for_members("a", {"a", "b"});
   EXPECT_TRUE(has_error_code(run_task(device->read({0, kBlockBytes})), ErrorCode::kIoError));
 }
 

@@ -118,6 +118,10 @@ void RecoverySiteTest::set_placement(const std::vector<std::string>& appliances)
   put_value(kGroupPrefix + kGroup, spec_);
 }
 
+void RecoverySiteTest::declare_lost(const std::string& name) {
+  put_value(kLostCopyPrefix + format_id(kStreamId) + "/" + name, pb::CopySet());
+}
+
 void RecoverySiteTest::trim_log(const std::vector<Gsn>& pins) {
   pb::Retention retention;
   *retention.mutable_trim_cut()->mutable_point() = to_proto(get_last_gsn());

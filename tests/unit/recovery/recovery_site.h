@@ -58,6 +58,7 @@ class RecoverySiteTest : public testing::Test {
   void put_value(const std::string& key, const google::protobuf::Message& value);
   void delete_value(const std::string& key);
   void set_placement(const std::vector<std::string>& appliances);
+  void declare_lost(const std::string& name);
   // Trims everything that has been written, except the images at `pins`.
   void trim_log(const std::vector<Gsn>& pins = {});
   pb::CopySet get_copy_set() const;

@@ -1,6 +1,4 @@
 // The recovery cases of docs/copies.md that concern crashes, partitions, replaced disks and placement.
-#include <google/protobuf/empty.pb.h>
-
 #include "recovery_site.h"
 
 namespace tidemark {
@@ -8,9 +6,6 @@ namespace {
 
 class ViewChangeTest : public RecoverySiteTest {
  protected:
-  void declare_lost(const std::string& name) {
-    put_value(kLostCopyPrefix + format_id(kStreamId) + "/" + name, google::protobuf::Empty());
-  }
   bool has_copy_files(const std::string& name) { return get_node(name).disk.list_files(kDataDirectory).size() > 1; }
   void expect_new_history(uint64_t old_history_id) {
     const auto reply = open_epoch(position_.epoch + 1);
