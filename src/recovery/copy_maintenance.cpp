@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kMinimumIdleDelay = 10ms;
 constexpr Duration kIdleInterval = 500ms;
 constexpr Duration kRetryDelay = 500ms;
-// Together, 16 MiB/s for all copies of an appliance.
+// Together, at most 16 MiB/s for all copies of an appliance.
 constexpr uint64_t kScrubStepBytes = 4 * kMebibyte;
 constexpr Duration kScrubStepInterval = 250ms;
 constexpr Duration kScrubPassInterval = 10s;
@@ -23,7 +23,10 @@ constexpr uint64_t kTrimBacklogDivisor = 6;
 }  // namespace
 
 CopyMaintenance::CopyMaintenance(CopyContext& context, CopyStore& store)
-    : context_(context), store_(store), next_journal_scrub_time_(context.get_time() + kScrubPassInterval), next_overlay_scrub_time_(next_journal_scrub_time_) {
+    : context_(context),
+      store_(store),
+      next_journal_scrub_time_(context.get_time() + kScrubPassInterval),
+      next_overlay_scrub_time_(next_journal_scrub_time_) {
   tasks_.spawn(run());
   tasks_.spawn(remove_closed_overlays());
 }
@@ -158,8 +161,14 @@ Task<Status> CopyMaintenance::scrub_if_due() {
   // The journal and the overlays take turns, so that neither delays the other's pass.
   const bool is_journal_next = next_journal_scrub_time_ <= next_overlay_scrub_time_;
   MonotonicTime& due_time = is_journal_next ? next_journal_scrub_time_ : next_overlay_scrub_time_;
-  if (now < due_time || now < context_.resources.next_scrub_time || store_.get_damage()) co_return Status();
-  context_.resources.next_scrub_time = now + kScrubStepInterval;
+  if (now < due_time || store_.get_damage()) co_return Status();
+  // Reserving a step gives the appliance's copies equal turns.
+  if (!scrub_step_time_) {
+    scrub_step_time_ = std::max(now, context_.resources.next_scrub_time);
+    context_.resources.next_scrub_time = *scrub_step_time_ + kScrubStepInterval;
+  }
+  if (now < *scrub_step_time_) co_return Status();
+  scrub_step_time_.reset();
   const Result<bool> has_pass_ended = co_await store_.run_with_files([is_journal_next](CopyFiles& files) {
     return is_journal_next ? files.get_journal().scrub_next(kScrubStepBytes) : files.scrub_overlays(kScrubStepBytes);
   });

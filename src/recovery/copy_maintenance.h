@@ -54,6 +54,7 @@ class CopyMaintenance {
   std::string repair_problem_;
   MonotonicTime next_repair_time_;
   MonotonicTime next_journal_scrub_time_;
+  std::optional<MonotonicTime> scrub_step_time_;
   MonotonicTime next_overlay_scrub_time_;
   TaskScope tasks_;
 };
