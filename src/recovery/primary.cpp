@@ -9,6 +9,8 @@ namespace {
 // Verifying a smaller batch costs less than passing it to a worker thread.
 constexpr size_t kInlineVerificationBytes = 64 * kKibibyte;
 // Trimming can pass the committed head while it is being read.
+// On a slow link, the relays' queues can differ by this much, and a discarded batch would cross the link again.
+constexpr Duration kPredecessorTimeout = 60s;
 constexpr int kHeadReadAttempts = 4;
 
 Result<Batch> parse_and_verify_batch(Buffer payload) {
@@ -84,7 +86,7 @@ Task<Status> Primary::append_in_order(Batch batch) {
   };
   if (!is_decidable()) {
     TIDEMARK_PROBE("copy_batch_reordered");
-    if (!co_await wait_until(context_.runtime, replicator_.get_append_signal(), kHandlerTimeout, is_decidable)) {
+    if (!co_await wait_until(context_.runtime, replicator_.get_append_signal(), kPredecessorTimeout, is_decidable)) {
       co_return make_error(ErrorCode::kUnavailable, "position={} is waiting for the batch after position={}", position,
                            store_.get_tail_position());
     }

@@ -10,19 +10,20 @@ namespace {
 constexpr uint64_t kMaximumInlineEncodingBytes = 128 * kKibibyte;
 constexpr size_t kMaximumBatchesInFlight = 512;
 
-constexpr Duration kBaseCallTimeout = 30s;
+constexpr Duration kBaseCallTimeout = 120s;
 constexpr uint64_t kSlowestBytesPerSecond = 64 * kKibibyte;
-constexpr Duration kProbeTimeout = 3s;
+constexpr Duration kProbeInterval = 400ms;
+constexpr Duration kProbeTimeout = 5s;
 constexpr Duration kInitialBackoff = 20ms;
 constexpr uint32_t kMaximumBackoffDoublings = 4;
 
-constexpr Duration kBaseStallTimeout = 700ms;
-constexpr Duration kStallCheckInterval = 250ms;
-constexpr Duration kMaximumStallLatency = 3s;
+constexpr Duration kStallCheckInterval = 200ms;
+constexpr Duration kMaximumRoundTrip = 1s;
+constexpr Duration kSilenceTimeout = 700ms;
+constexpr Duration kLossTimeout = 10s;
 constexpr uint32_t kMaximumStallDoublings = 3;
-// A batch above this size is duplicated at most once at a time, and later.
+// A batch above this size has at most one duplicate at a time.
 constexpr uint64_t kLargeBatchBytes = 2 * kMebibyte;
-constexpr uint64_t kLargeBatchBytesPerSecond = 4 * kMebibyte;
 
 BufferChain encode_batch(const BatchHeader& header, const BatchBuilder& builder, Codec codec) {
   if (codec == Codec::kNone || builder.is_empty()) return builder.encode(header);
@@ -37,8 +38,9 @@ BatchSender::BatchSender(HostContext& host, StreamId stream_id, uint64_t epoch, 
       stream_id_(stream_id),
       epoch_(epoch),
       callbacks_(std::move(callbacks)),
+      round_trip_(std::min(round_trip, kMaximumRoundTrip)),
       last_commit_time_(host.runtime.get_monotonic_time()) {
-  window_.note_reply(0, round_trip, last_commit_time_);
+  window_.note_reply(0, round_trip_, last_commit_time_);
 }
 
 uint64_t BatchSender::send(BatchHeader header, BatchBuilder builder, Codec codec, RecordBuffer::Charge charge) {
@@ -101,7 +103,7 @@ void BatchSender::send_ready_batches() {
 
 void BatchSender::start_call(Entry& entry) {
   for (RelayClient* relay : host_.relays.list_relays()) {
-    if (relay->claim_probe()) tasks_.spawn(probe_relay(*relay));
+    if (relay->is_suspected()) start_probe(*relay);
   }
   entry.relay = &host_.relays.select_relay(entry.relay);
   entry.send_time = host_.runtime.get_monotonic_time();
@@ -124,13 +126,22 @@ Task<> BatchSender::append_batch(RelayClient& relay, uint64_t sequence, BufferCh
   handle_commit(committed.epoch == epoch_ ? std::max(sequence, committed.sequence) : sequence);
 }
 
+void BatchSender::start_probe(RelayClient& relay) {
+  MonotonicTime& next_probe_time = next_probe_times_.try_emplace(&relay, MonotonicTime::min()).first->second;
+  if (host_.runtime.get_monotonic_time() < next_probe_time) return;
+  next_probe_time = host_.runtime.get_monotonic_time() + kProbeInterval;
+  tasks_.spawn(probe_relay(relay));
+}
+
 // Epoch 0 opens nothing. The reply shows that the relay reaches the recovery site, and whether that has lost batches.
 Task<> BatchSender::probe_relay(RelayClient& relay) {
   pb::OpenEpoch request;
   request.set_stream_id(stream_id_);
   const StreamPosition committed{epoch_, last_sequence_ - entries_.size()};
-  const auto reply = co_await relay.call(request, kProbeTimeout + 2 * window_.get_smoothed_latency());
+  const MonotonicTime start_time = host_.runtime.get_monotonic_time();
+  const auto reply = co_await relay.call(request, kProbeTimeout);
   if (!reply) co_return;
+  round_trip_ = std::min(host_.runtime.get_monotonic_time() - start_time, kMaximumRoundTrip);
   if (const StreamPosition position = from_proto(reply->summary().position()); position < committed) {
     TIDEMARK_PROBE("splitter_committed_batches_lost");
     reject({ErrorCode::kFailedPrecondition,
@@ -145,15 +156,16 @@ void BatchSender::reject(const Error& error) {
 void BatchSender::handle_commit(uint64_t sequence) {
   if (sent_count_ == 0 || sequence < entries_.front().sequence) return;
   last_commit_time_ = host_.runtime.get_monotonic_time();
-  // A batch that waited for a resent predecessor says nothing about the link's latency.
-  const bool is_undisturbed = !is_sending_oldest_only_ && entries_.front().failure_count == 0;
+  // The latency of a batch that waited for a failed relay or link says nothing about congestion.
+  const bool is_undisturbed = entries_.front().first_send_time > last_fault_time_;
   uint64_t committed_sequence = 0;
   while (sent_count_ > 0 && entries_.front().sequence <= sequence) {
     const Entry& entry = entries_.front();
     committed_sequence = entry.sequence;
     window_.remove_request(entry.size_bytes);
-    if (is_undisturbed)
-      window_.note_reply(entry.size_bytes, last_commit_time_ - entry.first_send_time, last_commit_time_);
+    const Duration latency = last_commit_time_ - entry.first_send_time;
+    round_trip_ = std::min(round_trip_, latency);
+    if (is_undisturbed) window_.note_reply(entry.size_bytes, latency, last_commit_time_);
     resend_sequences_.erase(entry.sequence);
     entries_.pop_front();
     --sent_count_;
@@ -180,6 +192,7 @@ void BatchSender::handle_failure(Entry& entry, const Error& error) {
     return;
   }
   TIDEMARK_PROBE("splitter_batch_resent_after_failure");
+  last_fault_time_ = host_.runtime.get_monotonic_time();
   if (entry.active_call_count > 0) return;
   resend_sequences_.insert(entry.sequence);
   if (++entry.failure_count > 1 && !backoff_timer_) {
@@ -194,11 +207,15 @@ void BatchSender::handle_failure(Entry& entry, const Error& error) {
   send_ready_batches();
 }
 
-Duration BatchSender::get_stall_timeout() const {
-  const uint64_t size_bytes = entries_.front().size_bytes;
-  const Duration transfer_time = 1s * (size_bytes / kLargeBatchBytesPerSecond);
-  const Duration latency = std::min(window_.get_smoothed_latency(), kMaximumStallLatency);
-  return (kBaseStallTimeout + 2 * latency + transfer_time) * (1 << std::min(stall_count_, kMaximumStallDoublings));
+// A batch that only queues behind a slow link is not duplicated, because its relay still answers probes.
+bool BatchSender::is_overdue(const Entry& entry, Duration stall_time) const {
+  if (entry.active_call_count == 0 || (entry.size_bytes > kLargeBatchBytes && entry.active_call_count > 1))
+    return false;
+  const int backoff_factor = 1 << std::min(stall_count_, kMaximumStallDoublings);
+  const Duration silence = host_.runtime.get_monotonic_time() - entry.relay->get_last_answer_time();
+  const Duration transfer_time = 1s * (entry.size_bytes / kSlowestBytesPerSecond);
+  return std::min(stall_time, silence) >= (kSilenceTimeout + 2 * round_trip_) * backoff_factor ||
+         stall_time >= (kLossTimeout + 2 * window_.get_smoothed_latency() + transfer_time) * backoff_factor;
 }
 
 Task<> BatchSender::watch_for_stalls() {
@@ -207,10 +224,11 @@ Task<> BatchSender::watch_for_stalls() {
     if (sent_count_ == 0 || is_rejected_) break;
     Entry& oldest = entries_.front();
     const Duration stall_time = host_.runtime.get_monotonic_time() - std::max(last_commit_time_, oldest.send_time);
-    if (stall_time < get_stall_timeout() || oldest.active_call_count == 0) continue;
-    if (oldest.size_bytes > kLargeBatchBytes && oldest.active_call_count > 1) continue;
+    if (stall_time >= kStallCheckInterval + round_trip_) start_probe(*oldest.relay);
+    if (!is_overdue(oldest, stall_time)) continue;
     TIDEMARK_PROBE("splitter_batch_duplicated_after_stall");
     ++stall_count_;
+    last_fault_time_ = host_.runtime.get_monotonic_time();
     oldest.relay->suspect();
     if (std::ranges::count(stalled_relays_, oldest.relay) == 0) stalled_relays_.push_back(oldest.relay);
     start_call(oldest);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <set>
 
 #include "protocol/batch.h"
@@ -9,8 +10,9 @@
 
 namespace tidemark::splitter {
 
-// Keeps each batch until it is committed. A failed call is repeated through another relay. When commits stall, only the
-// oldest batch is duplicated, with exponential backoff; the rest of a relay's batches follow if the duplicate wins.
+// Keeps each batch until it is committed. A failed call is repeated through another relay. When commits stall and the
+// oldest batch's relay answers no probe, only that batch is duplicated, with exponential backoff; the rest of the
+// relay's batches follow if the duplicate wins.
 class BatchSender {
  public:
   // The callbacks must not destroy the sender. After `on_rejection`, nothing more is sent.
@@ -52,12 +54,13 @@ class BatchSender {
   void send_ready_batches();
   void start_call(Entry& entry);
   Task<> append_batch(RelayClient& relay, uint64_t sequence, BufferChain bytes, Duration timeout);
+  void start_probe(RelayClient& relay);
   Task<> probe_relay(RelayClient& relay);
   void reject(const Error& error);
   void handle_commit(uint64_t sequence);
   void handle_failure(Entry& entry, const Error& error);
 
-  Duration get_stall_timeout() const;
+  bool is_overdue(const Entry& entry, Duration stall_time) const;
   Task<> watch_for_stalls();
 
   HostContext& host_;
@@ -74,9 +77,12 @@ class BatchSender {
   // After repeated failures, only the oldest batch is sent until it commits.
   bool is_sending_oldest_only_ = false;
   std::unique_ptr<Timer> backoff_timer_;
+  Duration round_trip_;  // Of the last probe, or of a faster batch since.
   MonotonicTime last_commit_time_;
+  MonotonicTime last_fault_time_ = MonotonicTime::min();
   uint32_t stall_count_ = 0;
   std::vector<const RelayClient*> stalled_relays_;
+  std::map<const RelayClient*, MonotonicTime> next_probe_times_;
   TaskScope watchdog_;
   TaskScope tasks_;
 };

@@ -6,10 +6,13 @@
 namespace tidemark::splitter {
 namespace {
 
-// The evidence is renewed when the writes pause, and at least this often while they do not.
-constexpr Duration kWritePause = 50ms;
-constexpr Duration kMaximumEvidenceAge = 5s;
-constexpr Duration kMinimumRenewalInterval = 500ms;
+// The evidence is renewed when the writes pause. While they do not, the interval doubles up to the maximum.
+constexpr Duration kWritePause = 25ms;
+constexpr Duration kInitialRenewalInterval = 200ms;
+constexpr Duration kMaximumRenewalInterval = 5s;
+// Beyond a burst of this many, there is at most one renewal per kRenewalCost.
+constexpr int kRenewalBurstCount = 8;
+constexpr Duration kRenewalCost = 1s;
 // A region is unmarked after one to two intervals without a write.
 constexpr Duration kUnmarkInterval = 10s;
 
@@ -52,16 +55,23 @@ void Checkpointer::update_committed_position() {
 }
 
 Task<> Checkpointer::renew_evidence_after_writes() {
+  Runtime& runtime = host_.runtime;
   uint64_t write_count = 0;
+  Duration interval = kInitialRenewalInterval;
+  MonotonicTime budget_time = runtime.get_monotonic_time();
   while (true) {
     while (writer_.get_write_count() == write_count) co_await writer_.get_written_signal().wait();
-    const MonotonicTime deadline = host_.runtime.get_monotonic_time() + kMaximumEvidenceAge;
-    while (writer_.get_write_count() != write_count && host_.runtime.get_monotonic_time() < deadline) {
+    const MonotonicTime deadline = runtime.get_monotonic_time() + interval;
+    while (writer_.get_write_count() != write_count && runtime.get_monotonic_time() < deadline) {
       write_count = writer_.get_write_count();
-      co_await sleep_for(host_.runtime, kWritePause);
+      co_await sleep_for(runtime, kWritePause);
     }
+    const bool has_paused = writer_.get_write_count() == write_count;
+    interval = has_paused ? kInitialRenewalInterval : std::min(2 * interval, kMaximumRenewalInterval);
     log_checkpoint_error(co_await renew_evidence(), writer_);
-    co_await sleep_for(host_.runtime, kMinimumRenewalInterval);
+    const MonotonicTime now = runtime.get_monotonic_time();
+    budget_time = std::max(budget_time, now) + kRenewalCost;
+    co_await sleep_for(runtime, std::max(budget_time - now - kRenewalBurstCount * kRenewalCost, 0us));
   }
 }
 

@@ -26,6 +26,7 @@ class CongestionWindow {
   void note_failure();
 
  private:
+  // Returns the latency without queueing.
   Duration update_base_latency(Duration latency, MonotonicTime now);
 
   uint64_t window_bytes_ = kInitialBytes;

@@ -8,7 +8,6 @@ namespace {
 
 constexpr Duration kSilenceBeforePing = 250ms;
 constexpr Duration kPingTimeout = 500ms;
-constexpr Duration kProbeInterval = 500ms;
 
 }  // namespace
 
@@ -16,7 +15,8 @@ RelayClient::RelayClient(Runtime& runtime, RpcClientPool& clients, std::string a
     : runtime_(runtime),
       address_(std::move(address)),
       bulk_client_(clients.get_client(address_, ChannelClass::kBulk)),
-      control_client_(clients.get_client(address_, ChannelClass::kControl)) {}
+      control_client_(clients.get_client(address_, ChannelClass::kControl)),
+      last_answer_time_(runtime.get_monotonic_time()) {}
 
 Task<Result<IncomingMessage>> RelayClient::call_raw(MethodId method_id, OutgoingMessage request, Duration timeout) {
   if (calls_.is_empty()) last_reply_time_ = runtime_.get_monotonic_time();
@@ -28,14 +28,8 @@ Task<Result<IncomingMessage>> RelayClient::call_raw(MethodId method_id, Outgoing
 Task<Result<IncomingMessage>> RelayClient::run_call(MethodId method_id, OutgoingMessage request, Duration timeout) {
   auto reply = co_await bulk_client_.call_raw(method_id, std::move(request), timeout);
   is_suspected_ = !reply && is_retryable(reply.error());
-  if (!is_suspected_) last_reply_time_ = runtime_.get_monotonic_time();
+  if (!is_suspected_) last_answer_time_ = last_reply_time_ = runtime_.get_monotonic_time();
   co_return reply;
-}
-
-bool RelayClient::claim_probe() {
-  if (!is_suspected_ || runtime_.get_monotonic_time() < next_probe_time_) return false;
-  next_probe_time_ = runtime_.get_monotonic_time() + kProbeInterval;
-  return true;
 }
 
 Task<> RelayClient::monitor_liveness() {

@@ -20,8 +20,8 @@ class RelayClient : public RpcCaller {
 
   bool is_suspected() const { return is_suspected_; }
   void suspect() { is_suspected_ = true; }
-  // Returns true at most twice a second while the relay is suspected. The caller then sends a small request through it.
-  bool claim_probe();
+  // When a reply from the recovery site last arrived.
+  MonotonicTime get_last_answer_time() const { return last_answer_time_; }
 
  private:
   Task<Result<IncomingMessage>> run_call(MethodId method_id, OutgoingMessage request, Duration timeout);
@@ -32,8 +32,8 @@ class RelayClient : public RpcCaller {
   RpcClient& bulk_client_;
   RpcClient& control_client_;
   bool is_suspected_ = false;
-  MonotonicTime last_reply_time_;
-  MonotonicTime next_probe_time_ = MonotonicTime::min();
+  MonotonicTime last_answer_time_;
+  MonotonicTime last_reply_time_;  // Also of a ping, or the start of the only call.
   TaskScope calls_;
   TaskScope monitor_;
 };

@@ -8,7 +8,7 @@ namespace {
 
 constexpr Duration kOpenEpochTimeout = 3s;
 constexpr Duration kRetryDelay = 200ms;
-constexpr Duration kMaximumRoundTrip = 1s;
+
 // A stream that dropped a record this recently is reported as tracking, not as resyncing.
 constexpr Duration kRecentDropPeriod = 1s;
 
@@ -161,7 +161,7 @@ Task<> Stream::run_epoch() {
       group_.on_epoch_superseded(position.epoch);
       co_return;
     }
-    const Duration round_trip = std::min(host_.runtime.get_monotonic_time() - start_time, kMaximumRoundTrip);
+    const Duration round_trip = host_.runtime.get_monotonic_time() - start_time;
     const Status status = co_await start_recording(std::move(reply), round_trip);
     if (is_blocked_) co_return;
     problem_ = status ? "" : status.error().message;

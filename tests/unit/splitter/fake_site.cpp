@@ -40,17 +40,20 @@ FakeSite::~FakeSite() {
 
 template <typename Request>
 void FakeSite::add_handler(Task<ReplyResult<Request>> (FakeSite::*handler)(Request, Buffer)) {
-  for (Appliance& appliance : appliances_) {
-    appliance.dispatcher.add_handler<Request>(Access::kNodes, [this, handler](Request request, CallContext& context) {
-      return serve_request<Request>((this->*handler)(std::move(request), context.payload));
-    });
+  for (size_t index = 0; index < appliances_.size(); ++index) {
+    appliances_[index].dispatcher.add_handler<Request>(
+        Access::kNodes, [this, index, handler](Request request, CallContext& context) {
+          return serve_request<Request>(index, (this->*handler)(std::move(request), context.payload));
+        });
   }
 }
 
 template <typename Request>
-Task<ReplyResult<Request>> FakeSite::serve_request(Task<ReplyResult<Request>> reply) {
+Task<ReplyResult<Request>> FakeSite::serve_request(size_t appliance_index, Task<ReplyResult<Request>> reply) {
   ++request_count;
   if (!is_reachable) co_return make_error(ErrorCode::kUnavailable, "the site is down");
+  constexpr bool kIsStreamRequest = requires(Request request) { request.stream_id(); };
+  if (kIsStreamRequest && appliance_index == isolated_relay_index) co_await std::suspend_always();
   co_return co_await std::move(reply);
 }
 
@@ -59,7 +62,8 @@ Task<Status> FakeSite::cross_link(uint64_t payload_bytes) {
   const MonotonicTime now = get_runtime(0).get_monotonic_time();
   link_bytes += payload_bytes;
   link_idle_time_ = std::max(link_idle_time_, now) + Duration(1s) * payload_bytes / link_bytes_per_second;
-  co_await sleep_for(get_runtime(0), link_idle_time_ - now + link_round_trip);
+  // Requests without a payload have a connection of their own.
+  co_await sleep_for(get_runtime(0), (payload_bytes == 0 ? 0us : link_idle_time_ - now) + link_round_trip);
   co_return Status();
 }
 
@@ -151,7 +155,7 @@ Task<ReplyResult<pb::AppendBatch>> FakeSite::append_batch(pb::AppendBatch /*requ
   CO_RETURN_IF_ERROR(co_await cross_link(payload.size()));
   CO_ASSIGN_OR_RETURN(const Batch batch, Batch::parse(payload));
   const StreamPosition position = batch.get_header().get_position();
-  const bool has_predecessors = co_await wait_until(get_runtime(0), committed_, 5s, [this, position] {
+  const bool has_predecessors = co_await wait_until(get_runtime(0), committed_, 60s, [this, position] {
     return position.epoch != copy.summary.position().epoch() ||
            position.sequence <= copy.summary.position().sequence() + 1;
   });

@@ -48,6 +48,7 @@ class FakeSite {
   bool is_link_up = true;          // Otherwise every stream request fails.
   bool is_holding_grants = false;  // Requests for records then wait in `held_grants`, and the others fail.
   std::deque<HeldGrant> held_grants;
+  std::optional<size_t> isolated_relay_index;  // This appliance never answers a stream request.
   Duration link_round_trip = 40ms;
   uint64_t link_bytes_per_second = 1'000'000'000;
 
@@ -69,7 +70,7 @@ class FakeSite {
   template <typename Request>
   void add_handler(Task<ReplyResult<Request>> (FakeSite::*handler)(Request, Buffer));
   template <typename Request>
-  Task<ReplyResult<Request>> serve_request(Task<ReplyResult<Request>> reply);
+  Task<ReplyResult<Request>> serve_request(size_t appliance_index, Task<ReplyResult<Request>> reply);
   Task<Status> cross_link(uint64_t payload_bytes);
 
   Task<ReplyResult<pb::RegisterHost>> register_host(pb::RegisterHost request, Buffer payload);

@@ -284,14 +284,24 @@ TEST_F(SplitterTest, BatchesOfSuspendedRelayAreResentWithinSecond) {
   EXPECT_EQ(site.copy.summary.ranges_size(), 1);
 }
 
+TEST_F(SplitterTest, BatchesOfRelayWithoutLinkAreResent) {
+  site.isolated_relay_index = 1;
+  for (uint8_t value = 1; value <= 20; ++value) {
+    write_block(value * kBlock, value);
+    world.scheduler.run_for(10ms);
+  }
+  EXPECT_TRUE(world.scheduler.run_until([this] { return site.copy.summary.write_count_total() == 20; }, 1200ms));
+}
+
 TEST_F(SplitterTest, SlowLinkCausesNoResendStorm) {
   constexpr uint64_t kWriteBytes = 128 * kKibibyte;
-  site.link_bytes_per_second = 1'000'000;
+  site.link_bytes_per_second = 100'000;
   site.link_round_trip = 800ms;
   for (uint64_t offset = 0; offset < FakeSite::kVolumeBytes; offset += kWriteBytes) start_write(offset, 1, kWriteBytes);
   world.scheduler.run_until_complete(writes.wait_until_empty());
   wait_for_replication();
-  EXPECT_LT(site.link_bytes, FakeSite::kVolumeBytes * 5 / 4);
+  // One batch may be duplicated before the longer round trip has been measured.
+  EXPECT_LT(site.link_bytes, FakeSite::kVolumeBytes + kMebibyte);
 }
 
 TEST_F(SplitterTest, CompressionInSplitterShrinksBatches) {
