@@ -1,11 +1,6 @@
 # Defines the library tidemark_<name> from src/<name>. The other arguments are its dependencies.
 function(add_module name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/${name}/*.cpp)
-  if(NOT sources)
-    add_library(tidemark_${name} INTERFACE)
-    target_link_libraries(tidemark_${name} INTERFACE ${ARGN})
-    return()
-  endif()
   add_library(tidemark_${name} STATIC ${sources})
   target_include_directories(tidemark_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(tidemark_${name} PUBLIC ${ARGN})

@@ -9,7 +9,7 @@ from typing import Callable
 
 from harness import Json
 
-from . import bulk, full_site, latency, peers, throughput
+from . import bulk, full_site, latency, peers, recovery, throughput
 from .environment import Environment
 
 SCENARIOS: dict[str, Callable[[Environment], Json]] = {
@@ -26,6 +26,9 @@ SCENARIOS: dict[str, Callable[[Environment], Json]] = {
     "appliance-loss": full_site.run_appliance_loss,
     "idle": full_site.run_idle,
     "bulk": bulk.run_bulk,
+    "recovery-times": recovery.run_recovery_times,
+    "image-readers": recovery.run_image_readers,
+    "sequencer": recovery.run_sequencer,
 }
 
 

@@ -1,0 +1,2 @@
+add_executable(tidemark-sequencer-bench main.cpp)
+target_link_libraries(tidemark-sequencer-bench PRIVATE tidemark_cluster tidemark_sequencer)

@@ -1,0 +1,85 @@
+// Measures the ceiling of one sequencer thread over loopback with mutual TLS. Each of 40 connections keeps one request
+// in flight, as a busy splitter does. Usage: tidemark-sequencer-bench SCRATCH_DIRECTORY ADDRESS
+#include <atomic>
+#include <list>
+#include <thread>
+
+#include "cluster/certificates.h"
+#include "io/system_runtime.h"
+#include "rpc/client.h"
+#include "rpc/server.h"
+#include "sequencer/sequencer.h"
+
+namespace tidemark {
+namespace {
+
+constexpr int kClientThreadCount = 8;
+constexpr int kConnectionsPerThread = 5;
+constexpr Duration kWarmup = 1s;
+constexpr Duration kMeasurement = 5s;
+
+Task<ReplyResult<pb::RequestGrant>> serve_grant(Sequencer& sequencer, uint64_t& request_count, pb::RequestGrant request,
+                                                CallContext& /*call*/) {
+  ++request_count;
+  co_return sequencer.grant(request.count(), request.is_activity());
+}
+
+Task<> request_grants(RpcClient& client, const std::atomic<bool>& is_stopping) {
+  pb::RequestGrant request;
+  request.set_count(1);
+  request.set_is_activity(true);
+  while (!is_stopping) std::ignore = co_await client.call(request, 1s);
+}
+
+void run_clients(const TlsFiles& tls, const std::string& address, const std::atomic<bool>& is_stopping) {
+  const auto runtime = SystemRuntime::create(tls).value();
+  RpcDispatcher dispatcher;
+  RpcClientPool clients(*runtime, dispatcher);
+  TaskScope tasks;
+  for (uint32_t index = 0; index < kConnectionsPerThread; ++index) {
+    tasks.spawn(request_grants(clients.get_client(address, ChannelClass::kControl, index), is_stopping));
+  }
+  runtime->run_until_complete(tasks.wait_until_empty());
+}
+
+Result<double> measure_request_rate(const std::string& directory, const std::string& address) {
+  RETURN_IF_ERROR(cluster::create_authority(directory));
+  ASSIGN_OR_RETURN(const TlsFiles tls,
+                   cluster::issue_certificate(directory, {.role = "appliance", .name = "sequencer"}, directory));
+  ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create(tls));
+  Sequencer sequencer(*runtime, 1, 1);
+  uint64_t request_count = 0;
+  RpcDispatcher dispatcher;
+  dispatcher.add_handler<pb::RequestGrant>(Access::kNodes,
+                                           std::bind_front(serve_grant, std::ref(sequencer), std::ref(request_count)));
+  RpcServer server(*runtime, dispatcher);
+  RETURN_IF_ERROR(server.listen(address));
+
+  std::atomic<bool> is_stopping = false;
+  std::list<std::jthread> threads;
+  for (int index = 0; index < kClientThreadCount; ++index) {
+    threads.emplace_back(run_clients, tls, address, std::cref(is_stopping));
+  }
+  runtime->run_until_complete(sleep_for(*runtime, kWarmup));
+  request_count = 0;
+  runtime->run_until_complete(sleep_for(*runtime, kMeasurement));
+  is_stopping = true;
+  return static_cast<double>(request_count) / to_seconds(kMeasurement);
+}
+
+}  // namespace
+}  // namespace tidemark
+
+int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-escape): termination is the report.
+  if (argument_count != 3) {
+    fmt::print(stderr, "Usage: tidemark-sequencer-bench SCRATCH_DIRECTORY ADDRESS\n");
+    return 2;
+  }
+  const auto rate = tidemark::measure_request_rate(arguments[1], arguments[2]);
+  if (!rate) {
+    fmt::print(stderr, "{}\n", rate.error().message);
+    return 1;
+  }
+  fmt::print("{{\"requests_per_second\": {:.0f}}}\n", *rate);
+  return 0;
+}
