@@ -12,6 +12,14 @@ add_library(tidemark_simulation STATIC ${simulation_sources})
 target_link_libraries(tidemark_simulation PUBLIC tidemark_appliance tidemark_splitter tidemark_test_support)
 add_executable(tidemark-simulation simulation/main.cpp)
 target_link_libraries(tidemark-simulation PRIVATE tidemark_simulation)
+if(TARGET PkgConfig::JEMALLOC)
+  target_link_libraries(tidemark-simulation PRIVATE PkgConfig::JEMALLOC)
+endif()
+foreach(scenario random coverage dirty_mark_race zero_race large_volumes trim_race sync_failover handshake_restart
+                 interrupted_resync failover_during_resync source_failure stopped_host old_volume lost_appliance
+                 unequal_data retention_5m)
+  add_test(NAME simulation_${scenario} COMMAND tidemark-simulation --scenario ${scenario} --seeds 1..16 --jobs 1)
+endforeach()
 
 # tests/unit/<module> becomes the executable <module>_test.
 file(GLOB modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)

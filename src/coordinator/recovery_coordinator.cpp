@@ -45,7 +45,8 @@ Task<Result<Json>> RecoveryCoordinator::get_status() {
   GroupObservation observation{.site = Site::kRecovery,
                                .source = group_.source_report,
                                .recovery = build_recovery_report(group_, workflows_.get_obstacle()),
-                               .remote_silence = now - group_.source_report_time};
+                               .remote_silence = now - group_.source_report_time,
+                               .remote_report_age = now - earliest_report_time_};
   observation.recovery->set_details_json(serialize_json(describe_recovery_details(group_)));
   Json status = build_group_status(*group_.store.get_spec(), observation);
   if (observation.recovery->resync_bytes_total() > group_.store.get_state()->resync_bytes_total()) {
@@ -68,6 +69,9 @@ Task<ReplyResult<pb::ExchangeGroupState>> RecoveryCoordinator::exchange_state(pb
   if (request.has_report()) {
     group_.source_report = std::move(*request.mutable_report());
     group_.source_report_time = now;
+    // An echo of another coordinator's clock is ignored unless it is plausible on this one.
+    const MonotonicTime echo{Duration(request.previous_reply_time_us())};
+    if (echo >= start_time_ && echo <= now) earliest_report_time_ = echo;
     group_.changed.notify_all();
     if (group_.source_report->mode_revision() > group_.store.get_state()->highest_mode_revision()) {
       maintenance_requested_.notify_all();
@@ -83,6 +87,7 @@ Task<ReplyResult<pb::ExchangeGroupState>> RecoveryCoordinator::exchange_state(pb
     details_spec_revision_ = spec->revision();
   }
   pb::ExchangeGroupState::Reply reply;
+  reply.set_reply_time_us(group_.runtime.get_monotonic_time().time_since_epoch().count());
   if (spec->revision() > request.known_spec_revision()) *reply.mutable_spec() = *spec;
   *reply.mutable_report() = build_recovery_report(group_, workflows_.get_obstacle());
   reply.mutable_report()->set_details_json(details_json_);

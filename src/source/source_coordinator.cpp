@@ -54,7 +54,8 @@ Task<Result<Json>> SourceCoordinator::get_status() {
                                {.site = Site::kSource,
                                 .source = state_.build_report(),
                                 .recovery = state_.recovery_report,
-                                .remote_silence = runtime.get_monotonic_time() - state_.recovery_report_time});
+                                .remote_silence = runtime.get_monotonic_time() - state_.recovery_report_time,
+                                .remote_report_age = runtime.get_monotonic_time() - earliest_report_time_});
 }
 
 Task<Result<Json>> SourceCoordinator::set_mode(AdminRequest request) {
@@ -144,7 +145,11 @@ Task<Status> SourceCoordinator::exchange_report() {
   request.set_known_spec_revision(state_.get_spec()->revision());
   if (state_.get_ordering().exists()) *request.mutable_report() = state_.build_report();
   RpcCaller& route = state_.context.router.get_coordinator_route(Site::kRecovery, request.group());
+  request.set_previous_reply_time_us(previous_reply_time_us_);
+  const MonotonicTime request_time = state_.context.runtime.get_monotonic_time();
   CO_ASSIGN_OR_RETURN(auto reply, co_await route.call(request, kExchangeTimeout));
+  previous_reply_time_us_ = reply.reply_time_us();
+  earliest_report_time_ = request_time;
   pb::RecoveryReport& report = *reply.mutable_report();
   if (state_.recovery_report) {
     // A new recovery coordinator reports partial sums until it has heard from every stream.

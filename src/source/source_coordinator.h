@@ -37,6 +37,8 @@ class SourceCoordinator : public GroupCoordinator {
   SourceGroupState state_;
   uint64_t started_exchange_count_ = 0;
   uint64_t finished_exchange_count_ = 0;
+  int64_t previous_reply_time_us_ = 0;
+  MonotonicTime earliest_report_time_ = state_.start_time;  // When the recovery report can have been built.
   bool is_exchange_requested_ = false;
   Signal exchange_requested_;
   std::map<std::string, CoverageProxy> proxies_;

@@ -32,6 +32,8 @@ Deployment::Deployment(SimulatedWorld& world, const Settings& settings)
   for (size_t index = 0; index < settings.host_count; ++index) add_host(fmt::format("host{}", index));
   for (size_t index = 0; index < settings.source_appliance_count; ++index) add_appliance(Site::kSource, index);
   for (size_t index = 0; index < settings.recovery_appliance_count; ++index) add_appliance(Site::kRecovery, index);
+  world.network.set_local_conditions(get_normal_local_conditions());
+  for (Node& node : nodes_) node.set_job_delays(get_normal_job_delays());
 }
 
 LinkConditions Deployment::get_normal_wan_conditions() const {

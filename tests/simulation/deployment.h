@@ -25,6 +25,8 @@ class Deployment {
   // The runtime of clients and operators, which no fault affects.
   Runtime& get_runtime() { return client_runtime_; }
   LinkConditions get_normal_wan_conditions() const;
+  LinkConditions get_normal_local_conditions() const { return {.jitter = settings_.local_jitter}; }
+  JobDelays get_normal_job_delays() const { return {.maximum_delay = settings_.maximum_job_delay}; }
 
   Node& get_node(const std::string& name);
   std::vector<Node*> list_nodes(const std::function<bool(const Node&)>& predicate = {});

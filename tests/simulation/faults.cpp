@@ -7,7 +7,8 @@ namespace {
 
 // From below every timeout of the product to above most.
 Task<> wait_for_fault_duration(Simulation& simulation) {
-  return simulation.sleep_up_to(simulation.random.draw_choice<Duration>({30ms, 300ms, 2s, 2s, 8s}));
+  return simulation.sleep_up_to(
+      simulation.random.draw_choice<Duration>({30ms, 30ms, 300ms, 300ms, 300ms, 2s, 2s, 2s, 2s, 8s, 8s, 25s}));
 }
 
 Site draw_site(Simulation& simulation) { return simulation.random.draw_choice({Site::kSource, Site::kRecovery}); }
@@ -131,10 +132,10 @@ Task<> misdeliver_messages(Simulation& simulation) {
     return conditions;
   };
   SimulatedNetwork& network = simulation.world.network;
-  network.set_local_conditions(add_faults({}));
+  network.set_local_conditions(add_faults(simulation.deployment.get_normal_local_conditions()));
   network.set_wan_conditions(add_faults(simulation.deployment.get_normal_wan_conditions()));
   co_await simulation.sleep_up_to(4s);
-  network.set_local_conditions({});
+  network.set_local_conditions(simulation.deployment.get_normal_local_conditions());
   network.set_wan_conditions(simulation.deployment.get_normal_wan_conditions());
 }
 
@@ -177,16 +178,19 @@ Task<> fill_disk(Simulation& simulation) {
 Task<> fail_disk_operations(Simulation& simulation) {
   SeededRandom& random = simulation.random;
   Node& node = draw_storage_node(simulation);
-  // After a failed sync, a production file's cache and medium differ until a reboot, which no replica can track.
-  const MemoryFileSystem::Faults faults{
-      .read_error_probability = random.draw_choice({0.0, 0.05}),
-      .write_error_probability = random.draw_choice({0.0, 0.05, 0.5}),
-      .sync_error_probability = node.is_host() ? 0 : random.draw_choice({0.0, 0.05, 0.5})};
+
+  const MemoryFileSystem::Faults faults{.read_error_probability = random.draw_choice({0.0, 0.05}),
+                                        .write_error_probability = random.draw_choice({0.0, 0.05, 0.5}),
+                                        .sync_error_probability = random.draw_choice({0.0, 0.05, 0.5})};
   spdlog::info("simulation_disk_errors node={} read={} write={} sync={}", node.get_name(),
                faults.read_error_probability, faults.write_error_probability, faults.sync_error_probability);
+  // After a failed sync, a production file's cache and medium differ until a reboot, which no replica can track.
+  const bool needs_reboot = node.is_host() && faults.sync_error_probability > 0;
+  if (needs_reboot) node.require_reboot();
   node.get_disk().set_faults(faults);
   co_await wait_for_fault_duration(simulation);
   node.get_disk().set_faults({});
+  if (needs_reboot) node.crash(CrashKind::kPowerLoss).reset();
 }
 
 Task<> slow_disk(Simulation& simulation) {
@@ -198,7 +202,7 @@ Task<> slow_disk(Simulation& simulation) {
   node.get_disk().set_faults({.cache_miss_probability = 0.5});
   co_await simulation.sleep_up_to(5s);
   node.get_disk().set_faults({});
-  node.set_job_delays({});
+  node.set_job_delays(simulation.deployment.get_normal_job_delays());
 }
 
 // Returns a reservation if every stream has a second copy, and no other appliance is recovering from data loss.

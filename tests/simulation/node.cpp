@@ -45,6 +45,10 @@ void Node::start() {
 }
 
 UndoGuard Node::crash(CrashKind kind) {
+  if (std::exchange(requires_reboot_, false)) {
+    kind = CrashKind::kPowerLoss;
+    disk_.set_faults({});
+  }
   const bool is_power_loss = kind == CrashKind::kPowerLoss;
   spdlog::info("simulation_{} node={}", is_power_loss ? "power_loss" : "kill", get_name());
   ++outage_count_;

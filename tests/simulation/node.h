@@ -46,6 +46,9 @@ class Node {
   void set_wall_clock_offset(Duration offset);
   void set_job_delays(const JobDelays& delays);
 
+  // Makes the next end of the daemon a power loss.
+  void require_reboot() { requires_reboot_ = true; }
+
   // Starts the daemon unless it runs or an outage is in progress.
   void start();
   // Returns directly after the daemon has handled `event_count` more timers, jobs and messages.
@@ -104,6 +107,7 @@ class Node {
   std::function<void()> on_event_;
   Duration wall_clock_offset_{};
   JobDelays job_delays_;
+  bool requires_reboot_ = false;
   size_t outage_count_ = 0;
   size_t suspension_count_ = 0;
   std::unique_ptr<Timer> start_timer_;

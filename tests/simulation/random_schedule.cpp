@@ -2,11 +2,13 @@
 
 #include "simulation/faults.h"
 #include "simulation/workflows.h"
+#include "source/source_keys.h"
 
 namespace tidemark::simulation {
 namespace {
 
 constexpr Duration kMeanWorkflowInterval = 1s;
+constexpr double kAlignedFaultProbability = 0.25;
 
 // Sleeps for `mean_interval` on average, and returns whether `deadline` is still ahead.
 Task<bool> wait_for_next_start(Simulation& simulation, Duration mean_interval, Duration deadline) {
@@ -14,10 +16,41 @@ Task<bool> wait_for_next_start(Simulation& simulation, Duration mean_interval, D
   co_return simulation.world.scheduler.get_time() < deadline;
 }
 
+Task<bool> wait_for_control_change(Simulation& simulation, Site site, std::string prefix) {
+  co_await simulation.deployment.get_etcd(site).wait_for_change(std::move(prefix));
+  co_return true;
+}
+
+Task<bool> wait_for_deadline(Simulation& simulation, Duration deadline) {
+  co_await simulation.sleep(deadline - simulation.world.scheduler.get_time());
+  co_return false;
+}
+
+Task<> inject_aligned_faults(Simulation& simulation, Duration deadline, Site site, std::string prefix) {
+  SeededRandom& random = simulation.random;
+  TaskScope faults;
+  while (co_await wait_for_first(wait_for_control_change(simulation, site, prefix),
+                                 wait_for_deadline(simulation, deadline))) {
+    if (!random.draw_boolean(kAlignedFaultProbability)) continue;
+    co_await simulation.sleep_up_to(random.draw_choice<Duration>({10us, 5ms, 3 * simulation.settings.wan_latency}));
+    faults.spawn(inject_fault(simulation, random.draw_element(simulation.settings.faults)));
+  }
+  co_await faults.wait_until_empty();
+}
+
 Task<> inject_faults(Simulation& simulation, Duration deadline) {
   const Settings& settings = simulation.settings;
+  if (settings.faults.empty()) co_return;
   TaskScope faults;
-  while (!settings.faults.empty() && co_await wait_for_next_start(simulation, settings.mean_fault_interval, deadline)) {
+  if (settings.aligns_faults) {
+    for (const std::string& prefix : {kGroupPrefix, kCopySetPrefix, kLeaderPrefix}) {
+      faults.spawn(inject_aligned_faults(simulation, deadline, Site::kRecovery, prefix));
+    }
+    for (const std::string& prefix : {kOrderingPrefix, kAttachmentPrefix}) {
+      faults.spawn(inject_aligned_faults(simulation, deadline, Site::kSource, prefix));
+    }
+  }
+  while (co_await wait_for_next_start(simulation, settings.mean_fault_interval, deadline)) {
     faults.spawn(inject_fault(simulation, simulation.random.draw_element(settings.faults)));
   }
   co_await faults.wait_until_empty();

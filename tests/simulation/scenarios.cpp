@@ -81,6 +81,7 @@ void configure_source_failures(Settings& settings, SeededRandom& random) {
   settings.source_appliance_count = random.draw_between(2, 3);
   settings.is_synchronous = false;
   settings.buffer_bytes = 64 * kMebibyte;
+  settings.maximum_job_delay = 200us;
 }
 
 void configure_several_hosts(Settings& settings, SeededRandom& random) {

@@ -7,7 +7,7 @@ namespace tidemark::simulation {
 namespace {
 
 // How long the operations of a phase may take beyond the schedule itself.
-constexpr Duration kRecoveryTimeout = 150s;
+constexpr Duration kRecoveryTimeout = 300s;
 
 // Prefixes each line with the simulated time and the node.
 class SimulationSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {

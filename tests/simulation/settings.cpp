@@ -57,6 +57,9 @@ Settings draw_settings(SeededRandom& random) {
   settings.cache_bytes = random.draw_choice({kMebibyte, 64 * kMebibyte});
   settings.compression_stage = random.draw_boolean(0.25) ? CompressionStage::kSplitter : CompressionStage::kRelay;
   settings.wan_latency = random.draw_choice<Duration>({1ms, 20ms, 20ms, 20ms, 100ms});
+  settings.local_jitter = random.draw_choice<Duration>({50us, 50us, 500us, 3ms});
+  settings.maximum_job_delay = random.draw_choice<Duration>({200us, 200us, 2ms, 10ms});
+  settings.aligns_faults = random.draw_boolean();
   settings.active_duration = random.draw_duration(5s, 15s);
   settings.worker_count = random.draw_between(1, 5);
   settings.mean_burst_interval = random.draw_choice<Duration>({80ms, 200ms, 800ms});

@@ -37,6 +37,8 @@ struct Settings {
   uint64_t cache_bytes = 64 * kMebibyte;
   CompressionStage compression_stage = CompressionStage::kRelay;
   Duration wan_latency = 20ms;
+  Duration local_jitter = 50us;
+  Duration maximum_job_delay = 200us;
 
   // Clients write, workflows start and faults start during `active_duration`.
   Duration active_duration = 12s;
@@ -46,6 +48,8 @@ struct Settings {
   double zeros_probability = 0.12;
   double overlap_probability = 0.25;  // That a request overlaps the previous one of its volume.
   Duration mean_fault_interval = 1s;
+  // Whether faults also start right after changes of the control state, when protocols are between two steps.
+  bool aligns_faults = false;
   Duration mean_check_interval = 500ms;
   NameSet faults;
   NameSet workflows;

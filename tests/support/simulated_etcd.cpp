@@ -105,6 +105,13 @@ void SimulatedEtcd::compact_history() {
   compacted_revision_ = revision_;
 }
 
+Task<> SimulatedEtcd::wait_for_change(std::string prefix) {
+  do {
+    co_await changed_.wait();
+  } while (std::ranges::none_of(read_prefix(prefix).entries,
+                                [this](const StoreEntry& entry) { return entry.revision == revision_; }));
+}
+
 StoreSnapshot SimulatedEtcd::read_prefix(const std::string& prefix) const {
   StoreSnapshot snapshot{.revision = revision_};
   for (auto entry = entries_.lower_bound(prefix); entry != entries_.end() && entry->first.starts_with(prefix);

@@ -36,6 +36,9 @@ class SimulatedEtcd {
   // Discards the history, so that a watch from an older revision fails.
   void compact_history();
 
+  // Returns when a key that starts with `prefix` has changed.
+  Task<> wait_for_change(std::string prefix);
+
   // These act at once and ignore faults.
   StoreSnapshot read_prefix(const std::string& prefix) const;
   Result<int64_t> commit(const Transaction& transaction);
