@@ -152,7 +152,7 @@ Task<> replace_host_volume(Simulation& simulation) {
 
   UndoGuard outage = co_await host.stop_cleanly();
   co_await simulation.sleep(1ms);
-  simulation.production_history = nullptr;
+  simulation.overwritten_volumes = {layout.name};
   disk.restore_snapshot(path, old_volume);
   if (simulation.random.draw_boolean()) {
     const auto file = disk.open_file(path, OpenMode::kTruncate).value();
@@ -171,7 +171,7 @@ Task<> replace_host_volume(Simulation& simulation) {
   const Json arguments = {{"volume", layout.name}, {"keep", keeps_production ? "production" : "recovery"}};
   co_await simulation.deployment.execute_until_success("volume.accept", arguments);
   co_await simulation.workload->read_volumes();
-  simulation.production_history = &simulation.get_history();
+  simulation.overwritten_volumes.clear();
   co_await check_new_bookmark(simulation);
 }
 
@@ -195,6 +195,24 @@ Task<> lose_appliance(Simulation& simulation) {
   const bool is_offered = (co_await simulation.checker.check_point(format_gsn(old_image.point))).has_value();
   TIDEMARK_CHECK(is_offered, "the held bookmark at point={} was not rebuilt", old_image.point);
   co_await run_checks(simulation, 5);
+}
+
+Task<> lose_every_copy(Simulation& simulation) {
+  const std::vector<Node*> appliances = simulation.deployment.list_appliances(Site::kRecovery);
+  co_await simulation.wait_until_healthy();
+  // Only a sole copy has a checkpoint in etcd, by which an old disk is recognized.
+  const bool is_old_disk = appliances.size() == 1 && simulation.random.draw_boolean();
+  const auto snapshot = is_old_disk ? appliances.front()->get_disk().take_snapshot(Node::kDataDirectory)
+                                    : MemoryFileSystem().take_snapshot("/");
+  co_await simulation.sleep(3s);
+  const OpenImage lost_image = co_await check_new_bookmark(simulation);
+  std::vector<UndoGuard> outages = crash_nodes(appliances, CrashKind::kKill);
+  for (Node* node : appliances) node->get_disk().restore_snapshot(Node::kDataDirectory, snapshot);
+  simulation.checker.forget_offers();
+  outages.clear();
+  co_await check_new_bookmark(simulation);
+  const bool is_offered = (co_await simulation.checker.check_point(format_gsn(lost_image.point))).has_value();
+  TIDEMARK_CHECK(!is_offered, "point={} is offered although every copy was lost", lost_image.point);
 }
 
 Task<> modify_production_directly(Simulation& simulation) {

@@ -37,6 +37,10 @@ void PointChecker::require_tick(Gsn point, Tick tick) {
   points_[point].earliest_tick = std::max(points_[point].earliest_tick, tick);
 }
 
+void PointChecker::end_restore() {
+  if (!restores_.empty()) restores_.back().last = std::min(restores_.back().last, counter_.take_tick());
+}
+
 Task<std::optional<OpenImage>> PointChecker::open_image(std::string when, std::string excluded_host) {
   const Result<Gsn> requested = parse_gsn(when);
   const bool is_expected = requested && was_offered(*requested);
@@ -99,12 +103,15 @@ Task<> PointChecker::run_random_check() {
   const uint64_t percentile = random_.draw_below(100);
   if (percentile < 20) {
     co_await check_lag_flag();
+  } else if (percentile < 25) {
+    co_await check_listed_write();
   } else if (percentile < 30) {
     co_await check_neighboring_points();
   } else if (percentile < 40) {
     // The first volume's host is always in the group, so another one can be excluded.
     const VolumeLayout& layout = random_.draw_element(settings_.volumes);
-    const bool may_exclude = layout.host != settings_.volumes.front().host && layout.is_initially_protected;
+    const bool may_exclude = layout.host != settings_.volumes.front().host && layout.is_initially_protected &&
+                             !settings_.workflows.contains("remove_volume");
     co_await check_point("latest", may_exclude ? layout.host : "");
   } else if (percentile < 50 && !points_.empty()) {
     co_await check_point(format_gsn(random_.draw_element(points_).first));
@@ -112,6 +119,16 @@ Task<> PointChecker::run_random_check() {
     co_await check_point(fmt::format("{}ms ago", random_.draw_between(1, 5000)));
   } else if (const std::optional<Gsn> point = co_await draw_offered_point()) {
     co_await check_point(format_gsn(*point));
+  }
+}
+
+Task<> PointChecker::check_range_ends() {
+  constexpr double kSampleCount = 8;
+  const RangeMap ranges = co_await list_ranges();
+  for (const auto& [first, last] : ranges) {
+    if (!random_.draw_boolean(kSampleCount / static_cast<double>(ranges.size()))) continue;
+    co_await check_point(format_gsn(first));
+    co_await check_point(format_gsn(last));
   }
 }
 
@@ -132,6 +149,27 @@ Task<> PointChecker::check_neighboring_points() {
   const std::optional<OpenImage> before = co_await check_point(format_gsn({point->term, point->index - 1}));
   const std::optional<OpenImage> after = co_await check_point(format_gsn(*point));
   if (before && after) check_single_write(*before, *after);
+}
+
+// The image at a listed write's point holds one write in exactly the listed extent.
+Task<> PointChecker::check_listed_write() {
+  const std::optional<Gsn> after = co_await draw_offered_point();
+  if (!after) co_return;
+  const Result<Json> result =
+      co_await deployment_.execute("point.writes", {{"after", format_gsn(*after)}, {"limit", "3"}});
+  if (!result || result->at("writes").empty()) co_return;
+  const Json& write = result->at("writes").back();
+  const Gsn point = get_point(write.at("point"));
+  TIDEMARK_CHECK(point > *after, "point.writes after={} lists {}", *after, write.dump());
+  const std::optional<OpenImage> image = co_await check_point(format_gsn(point));
+  if (!image) co_return;
+  const VolumeLayout& layout = deployment_.get_layout(write.at("volume"));
+  const Extent extent{write.at("offset"), write.at("length")};
+  std::set<WriteId> ids;
+  for (size_t cell = 0; cell < layout.get_cell_count(); ++cell) {
+    if (layout.get_extent({cell, 1}).overlaps(extent)) ids.insert(image->content.at(layout.name)[cell]);
+  }
+  TIDEMARK_CHECK(ids.size() == 1, "the extent of {} holds write_count={} at its point", write.dump(), ids.size());
 }
 
 // P1 in asynchronous mode: without the flag, the latest point holds every write that is older than the limit.

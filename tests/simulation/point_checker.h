@@ -26,7 +26,11 @@ class PointChecker {
   void require_tick(Gsn point, Tick tick);
   // A restore takes effect at an unknown time between these two calls, so no point is required to hold it earlier.
   void begin_restore() { restores_.push_back({counter_.take_tick(), kNever}); }
-  void end_restore() { restores_.back().last = counter_.take_tick(); }
+  void end_restore();
+  // Returns a tick before which every acknowledged write is in the image at `point`, which has been checked.
+  Tick get_earliest_tick(Gsn point) const { return points_.at(point).earliest_tick; }
+  void forget_offers() { offered_ranges_.clear(); }
+  Gsn get_newest_offer() const { return offered_ranges_.empty() ? Gsn() : offered_ranges_.rbegin()->second; }
   // Records that an admin result has named `point` as offered.
   void record_offer(Gsn point) { record_range(point, point); }
 
@@ -43,6 +47,8 @@ class PointChecker {
   Task<std::optional<Gsn>> draw_offered_point();
   // Runs one of the checks below, or checks one offered point.
   Task<> run_random_check();
+  // Checks the first and the last point of a sample of the ranges.
+  Task<> check_range_ends();
   // Checks that every point that was ever offered is still offered or is below the trim point.
   Task<> check_offers_retained();
 
@@ -55,6 +61,7 @@ class PointChecker {
   using RangeMap = std::map<Gsn, Gsn>;  // From the first point of a range to the last.
 
   Task<> check_neighboring_points();
+  Task<> check_listed_write();
   Task<> check_lag_flag();
   Task<RangeMap> list_ranges();
   Task<Result<Image>> read_image(Json volumes);

@@ -23,8 +23,20 @@ void check_restored_volumes(const Image& actual, const Image& expected, std::str
   }
 }
 
-Task<Result<std::shared_ptr<VolumeConnection>>> connect_to_failed_over_volume(Deployment& deployment,
-                                                                              std::string name) {
+// No client writes until the rollback has finished, so the history can record it in advance.
+Task<> prepare_rollback(Simulation& simulation, Image target) {
+  simulation.may_requests_stall = true;
+  co_await simulation.workload->pause();
+  simulation.checker.begin_restore();
+  simulation.get_history().record_restore(target);
+  simulation.overwritten_volumes = list_keys(target);
+}
+
+Task<> attempt_operation(Simulation& simulation, std::string operation, Json arguments) {
+  std::ignore = co_await simulation.deployment.execute(std::move(operation), std::move(arguments));
+}
+
+Task<Result<std::shared_ptr<VolumeConnection>>> connect_to_served_volume(Deployment& deployment, std::string name) {
   CO_ASSIGN_OR_RETURN(const Json status, co_await deployment.get_status(Site::kRecovery));
   for (const Json& volume : status.value("volumes", Json::array())) {
     if (volume.at("name") == name && volume.contains("nbd_uri")) co_return co_await deployment.open_volume(volume);
@@ -32,92 +44,199 @@ Task<Result<std::shared_ptr<VolumeConnection>>> connect_to_failed_over_volume(De
   co_return make_error(ErrorCode::kUnavailable, "status has no URI for volume={}", name);
 }
 
-Task<Image> read_failed_over_volumes(Simulation& simulation) {
-  Image image;
-  for (const std::string& name : simulation.protected_volumes) {
-    while (!image.contains(name)) {
-      const auto connection = co_await connect_to_failed_over_volume(simulation.deployment, name);
-      const auto content = connection ? co_await (*connection)->read_volume() : std::unexpected(connection.error());
-      if (content) {
-        image[name] = *content;
-      } else {
-        spdlog::info("simulation_volume_unreadable volume={} error={}", name, content.error().message);
-        co_await simulation.sleep(kRetryInterval);
+// One disaster, from the failover to the end of the failback.
+class FailoverRun {
+ public:
+  explicit FailoverRun(Simulation& simulation)
+      : simulation_(simulation),
+        deployment_(simulation.deployment),
+        checker_(simulation.checker),
+        random_(simulation.random),
+        old_history_(simulation.get_history()),
+        served_volumes_(simulation.protected_volumes) {}
+
+  Task<> run() {
+    simulation_.may_requests_fail = true;
+    simulation_.may_requests_stall = true;
+    std::optional<OpenImage> target;
+    if (random_.draw_boolean(0.2)) target = co_await open_restore_target(simulation_);
+    const bool is_latest = !target;
+    const bool is_planned = is_latest && random_.draw_boolean(0.15);
+    if (is_latest && !is_planned && random_.draw_boolean(0.2)) exclude_last_host();
+    Tick required_tick = co_await find_offered_tick();
+    if (is_planned) {
+      required_tick = simulation_.counter.take_tick();
+    } else {
+      co_await start_disaster();
+    }
+    const Image base = co_await fail_over(std::move(target), is_planned);
+    if (is_latest) old_history_.check_image(base, {required_tick, kNever}, "the failover image");
+    co_await simulation_.sleep_up_to(2s);
+    disaster_.clear();
+    co_await simulation_.sleep_up_to(1s);
+    // P1. This includes what the old production has acknowledged synchronously since the failover.
+    required_tick = simulation_.workload->get_last_synchronous_tick();
+    if (is_latest) old_history_.check_image(base, {required_tick, kNever}, "the synchronous failover image");
+    if (excluded_host_.empty() && random_.draw_boolean(0.25)) co_await repeat_failover();
+    co_await interrupted_operations_.wait_until_empty();
+    co_await fail_back();
+  }
+
+ private:
+  void exclude_last_host() {
+    const std::vector<VolumeLayout>& layouts = simulation_.settings.volumes;
+    if (layouts.back().host == layouts.front().host) return;
+    excluded_host_ = layouts.back().host;
+    std::erase_if(served_volumes_,
+                  [this](const std::string& name) { return deployment_.get_layout(name).host == excluded_host_; });
+  }
+
+  // Returns a tick before which every acknowledged write is in an offered point.
+  Task<Tick> find_offered_tick() {
+    const std::optional<OpenImage> latest = co_await checker_.check_point("latest");
+    co_return latest ? checker_.get_earliest_tick(latest->point) : 0;
+  }
+
+  // The source site is destroyed, is cut off or keeps running, sometimes during a mode change or a rollback.
+  Task<> start_disaster() {
+    const uint64_t percentile = random_.draw_below(100);
+    if (percentile < 35) {
+      simulation_.workload->set_synchronous(false);
+      simulation_.is_synchronous = !simulation_.is_synchronous;
+      interrupted_operations_.spawn(attempt_operation(
+          simulation_, "group.set_mode", {{"mode", simulation_.is_synchronous ? "sync" : "async"}, {"timeout", "3s"}}));
+    } else if (const auto target = percentile < 45 ? co_await open_restore_target(simulation_) : std::nullopt) {
+      co_await prepare_rollback(simulation_, target->content);
+      interrupted_operations_.spawn(attempt_operation(simulation_, "rollback", {{"at", format_gsn(target->point)}}));
+    }
+    co_await simulation_.sleep_up_to(
+        random_.draw_choice<Duration>({300ms, 300ms + 12 * simulation_.settings.wan_latency}));
+    const uint64_t kind = random_.draw_below(3);
+    if (kind == 0) disaster_ = crash_nodes(list_site_nodes(simulation_, Site::kSource), CrashKind::kPowerLoss);
+    if (kind == 1) disaster_.push_back(partition_network(simulation_, "source", "recovery"));
+    co_await simulation_.sleep_up_to(random_.draw_choice<Duration>({1ms, 500ms}));
+  }
+
+  // Returns the first generation that the next failover or failback can use, and suspends the checks of its content.
+  uint32_t begin_generation(const NameSet& volumes) {
+    const uint32_t generation = deployment_.get_spec().generation() + 1;
+    checker_.set_history(generation, nullptr);
+    checker_.require_volumes({get_generation_base(generation), 0}, volumes);
+    return generation;
+  }
+
+  // Starts clients at the recovery site, and returns what it served at first.
+  Task<Image> fail_over(std::optional<OpenImage> target, bool is_planned) {
+    Json arguments = Json::object();
+    if (target) arguments["at"] = format_gsn(target->point);
+    if (is_planned) arguments["planned"] = "true";
+    if (!excluded_host_.empty()) arguments["exclude_hosts"] = {excluded_host_};
+    const uint32_t generation = begin_generation(served_volumes_);
+    co_await deployment_.execute_until_success("failover", arguments);
+    const Image base = co_await read_served_volumes();
+    if (target) {
+      check_restored_volumes(base, target->content, "failover");
+      co_await checker_.close_image(target->id);
+    }
+    History& history = simulation_.add_history(base);
+    checker_.set_history(generation, &history);
+    const auto connect = [this](const VolumeLayout& layout) {
+      return connect_to_served_volume(deployment_, layout.name);
+    };
+    workload_ = simulation_.create_workload(history, {.name = "the failed-over group",
+                                                      .volumes = served_volumes_,
+                                                      .connect = connect,
+                                                      .worker_count = simulation_.settings.worker_count});
+    workload_->set_heavy(true);
+    workload_->resume();
+    co_return base;
+  }
+
+  Task<Image> read_served_volumes() {
+    Image image;
+    for (const std::string& name : served_volumes_) {
+      while (!image.contains(name)) {
+        const auto connection = co_await connect_to_served_volume(deployment_, name);
+        const auto content = connection ? co_await (*connection)->read_volume() : std::unexpected(connection.error());
+        if (content) {
+          image[name] = *content;
+        } else {
+          spdlog::info("simulation_volume_unreadable volume={} error={}", name, content.error().message);
+          co_await simulation_.sleep(kRetryInterval);
+        }
       }
     }
+    co_return image;
   }
-  co_return image;
-}
 
-std::vector<UndoGuard> begin_disaster(Simulation& simulation) {
-  std::vector<UndoGuard> guards;
-  const uint64_t kind = simulation.random.draw_below(3);
-  if (kind == 0) guards = crash_nodes(list_site_nodes(simulation, Site::kSource), CrashKind::kPowerLoss);
-  if (kind == 1) guards.push_back(partition_network(simulation, "source", "recovery"));
-  return guards;
-}
+  Task<> repeat_failover() {
+    std::optional<OpenImage> target = co_await open_restore_target(simulation_);
+    if (!target) co_return;
+    co_await workload_->disconnect();
+    co_await fail_over(std::move(target), false);
+    TIDEMARK_PROBE("simulation_failover_repeated");
+    co_await simulation_.sleep_up_to(1s);
+  }
 
-// What a failover served at first, and from when the old history must be complete in it.
-struct FailoverResult {
-  Image base;
-  TickRange window;
-  bool is_latest = false;
+  // A failback whose result was lost cannot be repeated.
+  Task<> request_failback() {
+    while (!co_await deployment_.execute("failback")) {
+      co_await simulation_.sleep(kRetryInterval);
+      if (deployment_.get_spec().serving_site() == pb::SERVING_SITE_SOURCE) break;
+    }
+  }
+
+  Task<> fail_back() {
+    // Fenced splitters may hold requests without limit, so their clients are abandoned instead of drained.
+    simulation_.workload.reset();
+    simulation_.overwritten_volumes.insert(served_volumes_.begin(), served_volumes_.end());
+    const uint32_t generation = begin_generation(simulation_.protected_volumes);
+    if (random_.draw_boolean()) co_await workload_->disconnect();
+    TaskScope scope;
+    scope.spawn(request_failback());
+    co_await simulation_.sleep_up_to(4s);
+    co_await workload_->disconnect();
+    co_await scope.wait_until_empty();
+
+    const Image production = simulation_.read_production();
+    const Tick now = simulation_.counter.take_tick();
+    for (const auto& [volume, content] : production) {
+      if (!served_volumes_.contains(volume) && simulation_.overwritten_volumes.contains(volume)) continue;
+      const History& history = served_volumes_.contains(volume) ? simulation_.get_history() : old_history_;
+      history.check_read(volume, 0, content, {now, now}, "production after the failback");
+    }
+    TIDEMARK_PROBE("simulation_failback_checked");
+    checker_.end_restore();
+    checker_.set_history(generation, &simulation_.add_history(production));
+    simulation_.create_production_workload();
+    simulation_.workload->resume();
+    // The points in between lack the excluded volumes.
+    if (!excluded_host_.empty()) simulation_.oldest_restorable_point = co_await simulation_.create_bookmark();
+    co_await set_mode(simulation_, simulation_.is_synchronous);
+  }
+
+  Simulation& simulation_;
+  Deployment& deployment_;
+  PointChecker& checker_;
+  SeededRandom& random_;
+  const History& old_history_;
+  NameSet served_volumes_;
+  std::string excluded_host_;
+  std::vector<UndoGuard> disaster_;
+  std::unique_ptr<Workload> workload_;
+  TaskScope interrupted_operations_;
 };
-
-Task<FailoverResult> fail_over(Simulation& simulation, std::optional<OpenImage> target, bool is_planned) {
-  Json arguments = Json::object();
-  if (target) arguments["at"] = format_gsn(target->point);
-  if (is_planned) arguments["planned"] = "true";
-  // An offered point, and for a planned failover every acknowledged write, must survive a failover to `latest`.
-  const std::optional<OpenImage> latest = co_await simulation.checker.check_point("latest");
-  FailoverResult result{.is_latest = !target};
-  if (latest && !target)
-    result.window.first = simulation.get_history().check_image(latest->content, {}, "latest").first;
-  if (is_planned) result.window.first = simulation.counter.take_tick();
-  co_await simulation.deployment.execute_until_success("failover", arguments);
-  result.base = co_await read_failed_over_volumes(simulation);
-  if (target) {
-    check_restored_volumes(result.base, target->content, "failover");
-    co_await simulation.checker.close_image(target->id);
-  }
-  co_return result;
-}
-
-// A failback whose result was lost cannot be repeated.
-Task<> repeat_failback(Simulation& simulation) {
-  while (!co_await simulation.deployment.execute("failback")) {
-    co_await simulation.sleep(kRetryInterval);
-    if (simulation.deployment.get_spec().serving_site() == pb::SERVING_SITE_SOURCE) break;
-  }
-}
-
-// Fenced splitters may hold requests without limit, so their clients are abandoned instead of drained.
-Task<> fail_back(Simulation& simulation, Workload& recovery_workload) {
-  simulation.production_history = nullptr;
-  simulation.workload.reset();
-  if (simulation.random.draw_boolean()) co_await recovery_workload.disconnect();
-  TaskScope scope;
-  scope.spawn(repeat_failback(simulation));
-  co_await simulation.sleep_up_to(2s);
-  co_await recovery_workload.disconnect();
-  co_await scope.wait_until_empty();
-}
 
 }  // namespace
 
 Task<> roll_back(Simulation& simulation) {
   const std::optional<OpenImage> target = co_await open_restore_target(simulation);
   if (!target) co_return;
-  simulation.may_requests_stall = true;
-  co_await simulation.workload->pause();
-  // No client writes until the rollback has finished, so the history can record it in advance.
-  simulation.checker.begin_restore();
-  simulation.get_history().record_restore(target->content);
-  simulation.production_history = nullptr;
+  co_await prepare_rollback(simulation, target->content);
   co_await simulation.deployment.execute_until_success("rollback", {{"at", format_gsn(target->point)}});
   simulation.checker.end_restore();
   check_restored_volumes(simulation.read_production(), target->content, "rollback");
-  simulation.production_history = &simulation.get_history();
+  simulation.overwritten_volumes.clear();
   TIDEMARK_PROBE("simulation_rollback_checked");
   co_await simulation.checker.close_image(target->id);
   simulation.workload->resume();
@@ -126,50 +245,7 @@ Task<> roll_back(Simulation& simulation) {
 Task<> fail_over_and_back(Simulation& simulation) {
   // Every volume must be part of the new history, and a point must exist.
   if (simulation.protected_volumes.size() < simulation.settings.volumes.size()) co_return;
-  if (!co_await simulation.checker.draw_offered_point()) co_return;
-  std::optional<OpenImage> target;
-  if (simulation.random.draw_boolean(0.3)) target = co_await open_restore_target(simulation);
-  const bool is_planned = !target && simulation.random.draw_boolean(0.2);
-  simulation.may_requests_fail = true;
-  simulation.may_requests_stall = true;
-  const History& old_history = simulation.get_history();
-  const uint32_t generation = simulation.deployment.get_spec().generation() + 1;
-  simulation.checker.set_history(generation, nullptr);
-  std::vector<UndoGuard> disaster = is_planned ? std::vector<UndoGuard>() : begin_disaster(simulation);
-  co_await simulation.sleep_up_to(500ms);
-  FailoverResult result = co_await fail_over(simulation, std::move(target), is_planned);
-  if (result.is_latest) old_history.check_image(result.base, result.window, "the failover image");
-
-  History& history = simulation.add_history(result.base);
-  simulation.checker.set_history(generation, &history);
-  const auto workload = simulation.create_workload(history, {.name = "the failed-over group",
-                                                             .volumes = simulation.protected_volumes,
-                                                             .connect =
-                                                                 [&](const VolumeLayout& layout) {
-                                                                   return connect_to_failed_over_volume(
-                                                                       simulation.deployment, layout.name);
-                                                                 },
-                                                             .worker_count = simulation.settings.worker_count});
-  workload->set_heavy(true);
-  workload->resume();
-  co_await simulation.sleep_up_to(2s);
-  disaster.clear();
-  co_await simulation.sleep_up_to(1s);
-  // P1: this includes what the old production acknowledged synchronously after the failover.
-  if (result.is_latest) {
-    result.window.first = std::max(result.window.first, simulation.workload->get_last_synchronous_tick());
-    old_history.check_image(result.base, result.window, "the failover image, which needs every synchronous write,");
-  }
-
-  co_await fail_back(simulation, *workload);
-  const Image production = simulation.read_production();
-  const Tick now = simulation.counter.take_tick();
-  history.check_image(production, {now, now}, "production after the failback");
-  history.record_restore(production);
-  TIDEMARK_PROBE("simulation_failback_checked");
-  simulation.create_production_workload();
-  simulation.workload->resume();
-  if (simulation.is_synchronous) co_await set_mode(simulation, true);
+  if (co_await simulation.checker.draw_offered_point()) co_await FailoverRun(simulation).run();
 }
 
 }  // namespace tidemark::simulation

@@ -60,7 +60,8 @@ void configure_synchronous_failover(Settings& settings, SeededRandom& random) {
   set_host_count(settings, random, settings.host_count);
   settings.is_synchronous = true;
   settings.faults = draw_subset(random, {"kill", "power_loss", "partition", "suspend", "clean_stop", "message"});
-  settings.workflows = {"failover", "mode"};
+  settings.workflows = {"failover"};
+  settings.mean_burst_interval = 40ms;
 }
 
 // The faults that decide coverage, at a high rate and with frequent checks.
@@ -116,6 +117,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"stopped_host", configure_several_hosts, stop_and_silence_host},
     {"old_volume", keep_settings, replace_host_volume},
     {"lost_appliance", configure_spare_appliance, lose_appliance},
+    {"lost_history", keep_settings, lose_every_copy},
     {"unequal_data", keep_settings, modify_production_directly},
     {"retention_5m", configure_retention<5>, run_past_retention},
     {"retention_24h", configure_retention<24 * 60>, run_past_retention},

@@ -61,6 +61,7 @@ Task<> Simulation::check_convergence() {
   TIDEMARK_CHECK(is_equal, "verify reports a mismatch in a healthy group");
   co_await checker.check_offers_retained();
   for (int count = 0; count < 3; ++count) co_await checker.run_random_check();
+  co_await checker.check_range_ends();
 }
 
 Task<> Simulation::wait_until_healthy() {
@@ -107,7 +108,8 @@ void Simulation::create_production_workload() {
                             .may_fail = [this] { return may_requests_fail; },
                             .may_stall = [this] { return may_requests_stall; }};
   for (const VolumeLayout& layout : settings.volumes) options.volumes.insert(layout.name);
-  production_history = &get_history();
+  production_history_ = &get_history();
+  overwritten_volumes.clear();
   workload = create_workload(get_history(), std::move(options));
   workload->set_protected_volumes(protected_volumes);
 }
@@ -132,8 +134,8 @@ void Simulation::write_initial_data() {
 
 void Simulation::record_host_crash(const std::string& host, CrashKind kind) {
   for (const VolumeLayout& layout : settings.volumes) {
-    if (production_history == nullptr || layout.host != host) continue;
-    production_history->record_crash(layout.name, deployment.read_production(layout), kind == CrashKind::kPowerLoss);
+    if (layout.host != host || overwritten_volumes.contains(layout.name)) continue;
+    production_history_->record_crash(layout.name, deployment.read_production(layout), kind == CrashKind::kPowerLoss);
   }
 }
 

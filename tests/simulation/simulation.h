@@ -47,12 +47,13 @@ class Simulation {
   void record_host_crash(const std::string& host, CrashKind kind);
 
   std::deque<History> histories_;
+  History* production_history_ = nullptr;
   size_t bookmark_count_ = 0;
 
  public:
   std::unique_ptr<Workload> workload;
-  // The history of the production files, or nullptr while a restore may overwrite them.
-  History* production_history = nullptr;
+  // The production files that a restore may be overwriting, so that what a crash leaves in them is not checked.
+  NameSet overwritten_volumes;
   NameSet protected_volumes;
   // Rollback and failover use this point or a later one, so that they keep the current volumes and sizes.
   Gsn oldest_restorable_point;

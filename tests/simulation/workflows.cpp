@@ -1,6 +1,7 @@
 #include "simulation/workflows.h"
 
 #include "base/log.h"
+#include "protocol/group_spec.h"
 #include "simulation/restore_workflows.h"
 
 namespace tidemark::simulation {
@@ -65,18 +66,33 @@ Task<> pause_replication(Simulation& simulation) {
   co_await simulation.deployment.execute_until_success("group.resume");
 }
 
+bool is_protected(const Simulation& simulation, const std::string& name) {
+  const auto is_match = [&](const pb::VolumeSpec& volume) { return volume.name() == name && is_active(volume); };
+  const pb::GroupSpec spec = simulation.deployment.get_spec();
+  return std::ranges::any_of(spec.streams(), [&](const pb::StreamSpec& stream) {
+    return !stream.is_joining() && std::ranges::any_of(stream.volumes(), is_match);
+  });
+}
+
+Task<> remove_volume(Simulation& simulation) {
+  const std::string& name = simulation.settings.volumes.back().name;
+  if (simulation.protected_volumes.size() == 1 || simulation.protected_volumes.erase(name) == 0) co_return;
+  const Gsn newest_offer = simulation.checker.get_newest_offer();
+  simulation.add_protected_volumes({newest_offer.term, newest_offer.index + 1}, {});
+  while (is_protected(simulation, name)) {
+    std::ignore = co_await simulation.deployment.execute("volume.remove", {{"volume", name}});
+    co_await simulation.sleep(kRetryInterval);
+  }
+  simulation.oldest_restorable_point = co_await simulation.create_bookmark();
+}
+
 Task<> add_volume(Simulation& simulation) {
   const VolumeLayout& layout = simulation.settings.volumes.back();
   if (simulation.protected_volumes.contains(layout.name)) co_return;
   const Json arguments = {{"volumes", {layout.host + ":" + layout.name}}};
-  const auto is_protected = [&] {
-    const pb::GroupSpec spec = simulation.deployment.get_spec();
-    return std::ranges::any_of(spec.streams(), [&](const pb::StreamSpec& stream) {
-      return !stream.is_joining() && stream.volumes(0).name() == layout.name;
-    });
-  };
+
   // An addition whose result was lost cannot be repeated.
-  while (!co_await simulation.deployment.execute("volume.add", arguments) && !is_protected()) {
+  while (!co_await simulation.deployment.execute("volume.add", arguments) && !is_protected(simulation, layout.name)) {
     co_await simulation.sleep(kRetryInterval);
   }
   simulation.oldest_restorable_point = co_await simulation.create_bookmark();
@@ -104,11 +120,17 @@ Task<> drain_appliance(Simulation& simulation) {
 
 const std::map<std::string, Task<> (*)(Simulation&)>& get_workflows() {
   static const std::map<std::string, Task<> (*)(Simulation&)> workflows = {
-      {"add_volume", add_volume},   {"bookmark", check_bookmark},
-      {"drain", drain_appliance},   {"failover", fail_over_and_back},
-      {"grow_volume", grow_volume}, {"image", write_to_test_image},
-      {"mode", toggle_mode},        {"pause", pause_replication},
-      {"rollback", roll_back},      {"verify", verify_under_load},
+      {"add_volume", add_volume},
+      {"bookmark", check_bookmark},
+      {"drain", drain_appliance},
+      {"failover", fail_over_and_back},
+      {"grow_volume", grow_volume},
+      {"image", write_to_test_image},
+      {"mode", toggle_mode},
+      {"pause", pause_replication},
+      {"remove_volume", remove_volume},
+      {"rollback", roll_back},
+      {"verify", verify_under_load},
   };
   return workflows;
 }
