@@ -15,8 +15,8 @@ Result<Buffer> take_prefix(Buffer& payload, uint64_t length) {
 
 }  // namespace
 
-BackupSession::BackupSession(CopyContext& context, CopyStore& store, const CopyMaintenance& maintenance,
-                             bool& is_reconciled, const pb::StartSession& request)
+BackupSession::BackupSession(CopyContext& context, CopyStore& store, CopyMaintenance& maintenance, bool& is_reconciled,
+                             const pb::StartSession& request)
     : context_(context),
       store_(store),
       maintenance_(maintenance),

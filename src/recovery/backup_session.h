@@ -13,7 +13,7 @@ namespace tidemark {
 class BackupSession {
  public:
   // `is_reconciled` is the copy's flag: set when the backup becomes current, cleared when a rebuild begins.
-  BackupSession(CopyContext& context, CopyStore& store, const CopyMaintenance& maintenance, bool& is_reconciled,
+  BackupSession(CopyContext& context, CopyStore& store, CopyMaintenance& maintenance, bool& is_reconciled,
                 const pb::StartSession& request);
 
   uint64_t get_view() const { return view_; }
@@ -39,7 +39,7 @@ class BackupSession {
 
   CopyContext& context_;
   CopyStore& store_;
-  const CopyMaintenance& maintenance_;
+  CopyMaintenance& maintenance_;
   bool& is_reconciled_;
   const uint64_t view_;
   const uint64_t session_number_;

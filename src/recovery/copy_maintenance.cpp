@@ -18,7 +18,8 @@ constexpr uint64_t kSegmentsPerStream = 32;
 constexpr uint64_t kMinimumSegmentBytes = 64 * kKibibyte;
 constexpr uint64_t kMaximumSegmentBytes = 64 * kMebibyte;
 // Appends are delayed when more than this fraction of the log, and of the stream's share of the journal, is trimmable.
-constexpr uint64_t kTrimBacklogDivisor = 6;
+constexpr uint64_t kTrimBacklogDivisor = 8;
+constexpr Duration kMeasurementInterval = 2ms;
 
 }  // namespace
 
@@ -51,10 +52,9 @@ Task<Result<bool>> CopyMaintenance::run_step() {
   if (!store_.is_ready() || !spec.exists() || context_.resources.is_reserve_exhausted) {
     inputs_ = read_inputs();
     has_pending_work_ = true;
-    is_trimming_behind_ = false;
     co_return false;
   }
-  update_size_limits(*spec);
+  update_segment_size(*spec);
   if (co_await repair_if_due()) co_return true;
   CO_ASSIGN_OR_RETURN(const bool has_more_work, co_await maintain_journal());
   if (has_more_work) co_return true;
@@ -71,23 +71,33 @@ CopyMaintenance::Inputs CopyMaintenance::read_inputs() const {
   return inputs;
 }
 
-void CopyMaintenance::update_size_limits(const pb::GroupSpec& spec) {
+void CopyMaintenance::update_segment_size(const pb::GroupSpec& spec) {
   const uint64_t stream_count =
       std::ranges::count_if(spec.streams(), [](const auto& stream) { return is_active(stream); });
-  const uint64_t share_bytes = spec.settings().journal_size_bytes() / std::max<uint64_t>(stream_count, 1);
-  StreamJournal& journal = store_.get_files().get_journal();
-  journal.set_segment_bytes(std::clamp(share_bytes / kSegmentsPerStream, kMinimumSegmentBytes, kMaximumSegmentBytes));
+  share_bytes_ = spec.settings().journal_size_bytes() / std::max<uint64_t>(stream_count, 1);
+  store_.get_files().get_journal().set_segment_bytes(
+      std::clamp(share_bytes_ / kSegmentsPerStream, kMinimumSegmentBytes, kMaximumSegmentBytes));
+}
 
-  const bool was_trimming_behind = std::exchange(is_trimming_behind_, false);
-  if (!has_pending_work_ || !problem_.empty()) return;
-  const JournalUsage usage = journal.get_usage();
-  uint64_t backlog_bytes = 0;
+CopyMaintenance::LogSize CopyMaintenance::measure_log() const {
+  const JournalUsage usage = store_.get_files().get_journal().get_usage();
+  const Gsn trim_point = read_inputs().trim_point;
+  LogSize size{.total_bytes = usage.log_bytes};
   for (const TrimCandidate& candidate : usage.candidates) {
-    if (candidate.last_gsn > inputs_.trim_point) break;
-    backlog_bytes += candidate.bytes;
+    if (candidate.last_gsn <= trim_point) size.trimmable_bytes += candidate.bytes;
   }
-  is_trimming_behind_ = backlog_bytes > std::max(usage.log_bytes, share_bytes) / kTrimBacklogDivisor;
-  if (was_trimming_behind && !is_trimming_behind_) context_.log_changed.notify_all();
+  return size;
+}
+
+bool CopyMaintenance::is_trimming_behind() {
+  if (!store_.is_ready() || !problem_.empty() || context_.resources.is_reserve_exhausted) return false;
+  if (context_.get_time() >= next_measurement_time_) {
+    next_measurement_time_ = context_.get_time() + kMeasurementInterval;
+    const LogSize size = measure_log();
+    const uint64_t limit_bytes = std::max(size.total_bytes, share_bytes_) / kTrimBacklogDivisor;
+    is_trimming_behind_ = size.trimmable_bytes > limit_bytes && size.total_bytes > size_before_trim_bytes_;
+  }
+  return is_trimming_behind_;
 }
 
 Task<Result<bool>> CopyMaintenance::maintain_journal() {
@@ -95,6 +105,8 @@ Task<Result<bool>> CopyMaintenance::maintain_journal() {
   const auto slot = co_await context_.resources.maintenance_slots.acquire();
   // The inputs are read after every wait, so that they cannot outlive a truncation or a rebuild.
   const auto access = co_await store_.acquire_shared_access();
+  CO_RETURN_IF_ERROR(store_.check_ready());
+  const LogSize size = measure_log();
   inputs_ = read_inputs();
   store_.trim_tail(inputs_.trim_point);
   has_pending_work_ = true;
@@ -103,13 +115,12 @@ Task<Result<bool>> CopyMaintenance::maintain_journal() {
   });
   context_.report_state.mark_changed();
   if (!has_more_work) {
-    is_trimming_behind_ = false;
     const ErrorCode code = has_more_work.error().code;
     if (code == ErrorCode::kIoError || code == ErrorCode::kNoSpace) store_.close(has_more_work.error());
     co_return has_more_work;
   }
   has_pending_work_ = *has_more_work;
-  is_trimming_behind_ = is_trimming_behind_ && has_pending_work_;
+  if (size.trimmable_bytes > 0) size_before_trim_bytes_ = size.total_bytes;
   co_return has_more_work;
 }
 

@@ -14,8 +14,9 @@ class CopyMaintenance {
  public:
   CopyMaintenance(CopyContext& context, CopyStore& store);
 
-  // Whether the log holds so much that may be trimmed that appends should be delayed.
-  bool is_trimming_behind() const { return is_trimming_behind_; }
+  // Whether the log holds so much that may be trimmed that appends should be delayed. Appends may still
+  // refill what the last step released, so a large backlog halves their rate and does not stop them.
+  bool is_trimming_behind();
   uint64_t get_repair_count() const { return repair_count_; }
   // The trim point that was last passed to the journal.
   Gsn get_trim_point() const { return inputs_.trim_point; }
@@ -32,6 +33,11 @@ class CopyMaintenance {
     std::set<Gsn> pins;
   };
 
+  struct LogSize {
+    uint64_t total_bytes = 0;
+    uint64_t trimmable_bytes = 0;
+  };
+
   Task<> run();
   // These two return whether more work is pending.
   Task<Result<bool>> run_step();
@@ -42,13 +48,17 @@ class CopyMaintenance {
   Task<Status> scrub_if_due();
   Task<> remove_closed_overlays();
   Inputs read_inputs() const;
-  void update_size_limits(const pb::GroupSpec& spec);
+  void update_segment_size(const pb::GroupSpec& spec);
+  LogSize measure_log() const;
 
   CopyContext& context_;
   CopyStore& store_;
   Inputs inputs_;
   bool has_pending_work_ = true;
+  uint64_t share_bytes_ = 0;  // The stream's equal share of the group's journal_size.
+  uint64_t size_before_trim_bytes_ = 0;
   bool is_trimming_behind_ = false;
+  MonotonicTime next_measurement_time_;
   uint64_t repair_count_ = 0;
   std::string problem_;
   std::string repair_problem_;

@@ -21,8 +21,7 @@ Result<Batch> parse_and_verify_batch(Buffer payload) {
 
 }  // namespace
 
-Primary::Primary(CopyContext& context, CopyStore& store, const CopyMaintenance& maintenance,
-                 const pb::CopySet& copy_set)
+Primary::Primary(CopyContext& context, CopyStore& store, CopyMaintenance& maintenance, const pb::CopySet& copy_set)
     : context_(context), store_(store), replicator_(context, store, maintenance, copy_set) {
   requests_.spawn(follow_serving_site());
 }

@@ -16,7 +16,7 @@ namespace tidemark {
 // on uncommitted batches, or on state that a later view had changed when the request arrived.
 class Primary {
  public:
-  Primary(CopyContext& context, CopyStore& store, const CopyMaintenance& maintenance, const pb::CopySet& copy_set);
+  Primary(CopyContext& context, CopyStore& store, CopyMaintenance& maintenance, const pb::CopySet& copy_set);
 
   template <typename T>
   Task<Result<T>> run_request(Task<Result<T>> request) {

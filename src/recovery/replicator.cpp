@@ -8,11 +8,12 @@ namespace {
 constexpr uint64_t kMaximumUncommittedBytes = 128 * kMebibyte;
 // Per batch, while trimming or a catch-up needs appends to slow down.
 constexpr Duration kMaximumAppendDelay = 100ms;
+constexpr Duration kAppendDelayStep = 3ms;
 constexpr Duration kFullDiskTimeout = 1s;
 
 }  // namespace
 
-Replicator::Replicator(CopyContext& context, CopyStore& store, const CopyMaintenance& maintenance,
+Replicator::Replicator(CopyContext& context, CopyStore& store, CopyMaintenance& maintenance,
                        const pb::CopySet& copy_set)
     : context_(context), store_(store), maintenance_(maintenance) {
   window_.view = copy_set.view();
@@ -68,10 +69,11 @@ Task<Status> Replicator::wait_for_credit(bool has_records) {
       co_return make_error(ErrorCode::kUnavailable, "the disk of appliance={} is full", context_.get_appliance_name());
     }
   }
-  if (has_records && should_delay_appends()) {
+  const MonotonicTime deadline = context_.get_time() + kMaximumAppendDelay;
+  while (has_records && should_delay_appends() && context_.get_time() < deadline) {
     TIDEMARK_PROBE("copy_append_delayed");
-    co_await wait_until(context_.runtime, context_.log_changed, kMaximumAppendDelay,
-                        [this] { return !should_delay_appends(); });
+    request_barrier();  // The backups' replies carry their state.
+    co_await sleep_for(context_.runtime, kAppendDelayStep);
   }
   if (window_.uncommitted_bytes < kMaximumUncommittedBytes) co_return Status();
   co_return co_await wait_for_backups([this] { return window_.uncommitted_bytes < kMaximumUncommittedBytes; });

@@ -17,7 +17,7 @@ class Replicator {
  public:
   using Links = std::map<std::string, BackupLink>;
 
-  Replicator(CopyContext& context, CopyStore& store, const CopyMaintenance& maintenance, const pb::CopySet& copy_set);
+  Replicator(CopyContext& context, CopyStore& store, CopyMaintenance& maintenance, const pb::CopySet& copy_set);
 
   // Keeps a link to every other appliance in `members` or `placement`. Commits wait for those in `members`.
   void update_links(const std::set<std::string>& members, const std::vector<std::string>& placement);
@@ -66,7 +66,7 @@ class Replicator {
 
   CopyContext& context_;
   CopyStore& store_;
-  const CopyMaintenance& maintenance_;
+  CopyMaintenance& maintenance_;
   ReplicationWindow window_;
   uint64_t confirmed_barrier_ = 0;
   uint64_t session_counter_ = 0;
