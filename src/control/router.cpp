@@ -6,11 +6,10 @@
 namespace tidemark {
 namespace {
 
-// Two polls run against different appliances, so that a suspended one delays no update.
-constexpr size_t kDirectoryPollCount = 2;
+// Polls overlap and rotate, so that an appliance that is suspended or has a stale mirror delays no update.
+constexpr Duration kDirectoryPollInterval = 300ms;
 constexpr Duration kDirectoryHold = 1s;
 constexpr Duration kDirectoryTimeout = 4s;
-constexpr Duration kRetryDelay = 100ms;
 // A lower version is accepted when no appliance has confirmed the current one for this long: etcd was replaced.
 constexpr Duration kVersionLifetime = 3s;
 
@@ -37,10 +36,7 @@ Router::Router(Runtime& runtime, const ApplianceConfig& config, ControlMirror& m
   });
   if (config_.remote_appliances.empty()) return;
   remote_address_ = config_.remote_appliances.front();
-  const size_t first_index = runtime_.generate_random() % config_.remote_appliances.size();
-  for (size_t index = 0; index < kDirectoryPollCount; ++index) {
-    tasks_.spawn(follow_remote_directory(first_index + index));
-  }
+  tasks_.spawn(follow_remote_directory());
 }
 
 RpcCaller& Router::get_appliance_route(Site site, const std::string& name, ChannelClass channel_class,
@@ -133,26 +129,25 @@ std::vector<std::string> Router::list_remote_addresses() const {
   return addresses;
 }
 
-Task<> Router::follow_remote_directory(size_t address_index) {
-  while (true) {
+Task<> Router::follow_remote_directory() {
+  for (size_t address_index = runtime_.generate_random() % config_.remote_appliances.size();; ++address_index) {
     const std::vector<std::string> addresses = list_remote_addresses();
-    const std::string& address = addresses[address_index % addresses.size()];
-    pb::GetSiteDirectory request;
-    request.set_known_version(remote_directory_.version());
-    request.set_hold_us(kDirectoryHold.count());
-    auto directory = co_await clients_.get_client(address, ChannelClass::kControl).call(request, kDirectoryTimeout);
-    // The polls rotate, so that an appliance with a stale mirror cannot hide a change for long.
-    ++address_index;
-    if (!directory) {
-      co_await sleep_for(runtime_, kRetryDelay);
-      continue;
-    }
-    remote_address_ = address;
-    if (directory->version() == remote_directory_.version()) {
-      remote_confirmation_time_ = runtime_.get_monotonic_time();
-    } else if (directory->version() != request.known_version()) {
-      accept_remote_directory(std::move(*directory));
-    }
+    tasks_.spawn(poll_remote_directory(addresses[address_index % addresses.size()]));
+    co_await wait_for_signal(runtime_, remote_changed_, kDirectoryPollInterval);
+  }
+}
+
+Task<> Router::poll_remote_directory(std::string address) {
+  pb::GetSiteDirectory request;
+  request.set_known_version(remote_directory_.version());
+  request.set_hold_us(kDirectoryHold.count());
+  auto directory = co_await clients_.get_client(address, ChannelClass::kControl).call(request, kDirectoryTimeout);
+  if (!directory) co_return;
+  remote_address_ = address;
+  if (directory->version() == remote_directory_.version()) {
+    remote_confirmation_time_ = runtime_.get_monotonic_time();
+  } else if (directory->version() != request.known_version()) {
+    accept_remote_directory(std::move(*directory));
   }
 }
 

@@ -38,7 +38,8 @@ class Router {
   uint64_t get_directory_version() const;
   pb::GetSiteDirectory::Reply build_directory() const;
   Task<ReplyResult<pb::GetSiteDirectory>> serve_directory(pb::GetSiteDirectory request);
-  Task<> follow_remote_directory(size_t address_index);
+  Task<> follow_remote_directory();
+  Task<> poll_remote_directory(std::string address);
   void accept_remote_directory(pb::GetSiteDirectory::Reply directory);
   std::vector<std::string> list_remote_addresses() const;
 
