@@ -17,6 +17,8 @@ class CopyMaintenance {
   // Whether the log holds so much that may be trimmed that appends should be delayed. Appends may still
   // refill what the last step released, so a large backlog halves their rate and does not stop them.
   bool is_trimming_behind();
+  // The stream's equal share of the group's journal_size.
+  uint64_t get_share_bytes() const { return share_bytes_; }
   uint64_t get_repair_count() const { return repair_count_; }
   // The trim point that was last passed to the journal.
   Gsn get_trim_point() const { return inputs_.trim_point; }
@@ -55,7 +57,7 @@ class CopyMaintenance {
   CopyStore& store_;
   Inputs inputs_;
   bool has_pending_work_ = true;
-  uint64_t share_bytes_ = 0;  // The stream's equal share of the group's journal_size.
+  uint64_t share_bytes_ = 0;
   uint64_t size_before_trim_bytes_ = 0;
   bool is_trimming_behind_ = false;
   MonotonicTime next_measurement_time_;

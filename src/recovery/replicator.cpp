@@ -5,7 +5,10 @@
 namespace tidemark {
 namespace {
 
-constexpr uint64_t kMaximumUncommittedBytes = 128 * kMebibyte;
+// Uncommitted batches cannot be trimmed, so they may take only a fraction of the stream's share of the journal.
+constexpr uint64_t kWindowShareDivisor = 8;
+constexpr uint64_t kMinimumWindowBytes = 2 * kMebibyte;
+constexpr uint64_t kMaximumWindowBytes = 128 * kMebibyte;
 // Per batch, while trimming or a catch-up needs appends to slow down.
 constexpr Duration kMaximumAppendDelay = 100ms;
 constexpr Duration kAppendDelayStep = 3ms;
@@ -75,8 +78,10 @@ Task<Status> Replicator::wait_for_credit(bool has_records) {
     request_barrier();  // The backups' replies carry their state.
     co_await sleep_for(context_.runtime, kAppendDelayStep);
   }
-  if (window_.uncommitted_bytes < kMaximumUncommittedBytes) co_return Status();
-  co_return co_await wait_for_backups([this] { return window_.uncommitted_bytes < kMaximumUncommittedBytes; });
+  const uint64_t window_bytes =
+      std::clamp(maintenance_.get_share_bytes() / kWindowShareDivisor, kMinimumWindowBytes, kMaximumWindowBytes);
+  if (window_.uncommitted_bytes < window_bytes) co_return Status();
+  co_return co_await wait_for_backups([&] { return window_.uncommitted_bytes < window_bytes; });
 }
 
 Status Replicator::append(const Batch& batch) {
