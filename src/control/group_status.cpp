@@ -30,12 +30,9 @@ Duration count_if_silent(Duration age) { return age > kSilenceThreshold ? age : 
 // The lag that the hosts report, aged by the time since their report.
 Duration compute_host_lag(const GroupObservation& observation) {
   const Duration source_lag(observation.source->lag_us());
-  if (observation.remote_report_age > kSilenceThreshold && observation.site == Site::kRecovery) {
-    return source_lag + observation.remote_report_age;
-  }
-  const Duration silence = count_if_silent(std::max(observation.remote_silence, observation.remote_report_age));
-  if (observation.site == Site::kSource) return std::max(source_lag, silence);
-  return source_lag > 0us ? source_lag + observation.remote_silence : silence;
+  const Duration report_age = std::max(observation.remote_silence, observation.remote_report_age);
+  if (observation.site == Site::kRecovery && source_lag > 0us) return source_lag + report_age;
+  return std::max(source_lag, count_if_silent(report_age));
 }
 
 // Even an idle group's latest point advances, so a write that it lacks can be as old as its last advance.

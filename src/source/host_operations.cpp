@@ -20,10 +20,12 @@ Task<Result<Json>> call_host(std::shared_ptr<RpcConnection> connection, AdminReq
   co_return parse_json_object(reply.result_json());
 }
 
-Task<Result<Json>> fail_on_silence(SourceGroupState& state, std::string host) {
+Task<Result<Json>> fail_on_silence(SourceGroupState& state, std::string host,
+                                   std::shared_ptr<RpcConnection> connection) {
   for (int silent_count = 0; silent_count < kSilentCheckLimit;) {
     co_await sleep_for(state.context.runtime, kPresenceInterval);
-    silent_count = state.find_connection(host) ? 0 : silent_count + 1;
+    // After a power loss, the host returns on a new connection and the old one stays silent.
+    silent_count = state.find_connection(host).value_or(nullptr) == connection ? 0 : silent_count + 1;
   }
   co_return make_error(ErrorCode::kUnavailable, "host={} became silent during the operation", host);
 }
@@ -32,7 +34,8 @@ Task<Result<Json>> run_host_operation(SourceGroupState& state, std::string host,
   co_await wait_until(state.context.runtime, state.reports_changed, kConnectionTimeout,
                       [&] { return state.find_connection(host).has_value(); });
   CO_ASSIGN_OR_RETURN(auto connection, state.find_connection(host));
-  co_return co_await wait_for_first(call_host(std::move(connection), std::move(request)), fail_on_silence(state, host));
+  co_return co_await wait_for_first(call_host(connection, std::move(request)),
+                                    fail_on_silence(state, host, connection));
 }
 
 }  // namespace

@@ -201,7 +201,12 @@ class FailoverRun {
     const Image production = simulation_.read_production();
     const Tick now = simulation_.counter.take_tick();
     for (const auto& [volume, content] : production) {
-      if (!served_volumes_.contains(volume) && simulation_.overwritten_volumes.contains(volume)) continue;
+      if (!served_volumes_.contains(volume)) {
+        // The next history starts from durable data, and nothing has flushed an excluded volume.
+        const VolumeLayout& layout = deployment_.get_layout(volume);
+        deployment_.get_node(layout.host).get_disk().write_back(Deployment::get_volume_path(layout));
+        if (simulation_.overwritten_volumes.contains(volume)) continue;
+      }
       const History& history = served_volumes_.contains(volume) ? simulation_.get_history() : old_history_;
       history.check_read(volume, 0, content, {now, now}, "production after the failback");
     }

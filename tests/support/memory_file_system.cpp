@@ -340,6 +340,11 @@ uint64_t MemoryFileSystem::get_mutation_count() const {
   return mutation_count_;
 }
 
+void MemoryFileSystem::write_back(const std::string& path) {
+  const std::lock_guard lock(mutex_);
+  get_inode(path).content.sync();
+}
+
 std::function<void()> MemoryFileSystem::flip_bit(const std::string& path, uint64_t offset, unsigned bit_index) {
   const std::lock_guard lock(mutex_);
   FileContent& content = get_inode(path).content;

@@ -59,6 +59,8 @@ class MemoryFileSystem final : public FileSystem {
   FileContent get_content(const std::string& path) const;
   uint64_t get_used_bytes(const std::string& path = "/") const;
   uint64_t get_mutation_count() const;
+  // Makes a file's data durable, as the kernel's writeback does.
+  void write_back(const std::string& path);
   // Returns a function that flips the bit back, unless its sector has been rewritten.
   std::function<void()> flip_bit(const std::string& path, uint64_t offset, unsigned bit_index = 0);
   // Copies a file or a directory tree, including its unsynced data.
