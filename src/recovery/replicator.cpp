@@ -1,5 +1,6 @@
 #include "recovery/replicator.h"
 
+#include "base/log.h"
 #include "protocol/stream_summary.h"
 
 namespace tidemark {
@@ -12,6 +13,7 @@ constexpr uint64_t kMaximumWindowBytes = 128 * kMebibyte;
 // Per batch, while trimming or a catch-up needs appends to slow down.
 constexpr Duration kMaximumAppendDelay = 100ms;
 constexpr Duration kAppendDelayStep = 3ms;
+constexpr Duration kLoggedDelay = 1s;
 constexpr Duration kFullDiskTimeout = 1s;
 
 }  // namespace
@@ -64,6 +66,19 @@ bool Replicator::should_delay_appends() const {
   return maintenance_.is_trimming_behind() && !is_log_retained;
 }
 
+Task<> Replicator::delay_append() {
+  TIDEMARK_PROBE("copy_append_delayed");
+  const MonotonicTime start_time = context_.get_time();
+  do {
+    request_barrier();  // The backups' replies carry their state.
+    co_await sleep_for(context_.runtime, kAppendDelayStep);
+  } while (should_delay_appends() && context_.get_time() - start_time < kMaximumAppendDelay);
+  unlogged_delay_ += context_.get_time() - start_time;
+  if (unlogged_delay_ < kLoggedDelay) co_return;
+  spdlog::warn("appends_delayed stream={} delay_ms={} cause=\"trimming or a catch-up is slower than replication\"",
+               format_id(context_.identity.stream_id), std::exchange(unlogged_delay_, {}) / 1ms);
+}
+
 Task<Status> Replicator::wait_for_credit(bool has_records) {
   if (!context_.resources.has_space_for_batch(has_records)) {
     TIDEMARK_PROBE("copy_credit_withheld_for_full_disk");
@@ -72,12 +87,7 @@ Task<Status> Replicator::wait_for_credit(bool has_records) {
       co_return make_error(ErrorCode::kUnavailable, "the disk of appliance={} is full", context_.get_appliance_name());
     }
   }
-  const MonotonicTime deadline = context_.get_time() + kMaximumAppendDelay;
-  while (has_records && should_delay_appends() && context_.get_time() < deadline) {
-    TIDEMARK_PROBE("copy_append_delayed");
-    request_barrier();  // The backups' replies carry their state.
-    co_await sleep_for(context_.runtime, kAppendDelayStep);
-  }
+  if (has_records && should_delay_appends()) co_await delay_append();
   const uint64_t window_bytes =
       std::clamp(maintenance_.get_share_bytes() / kWindowShareDivisor, kMinimumWindowBytes, kMaximumWindowBytes);
   if (window_.uncommitted_bytes < window_bytes) co_return Status();

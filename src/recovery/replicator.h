@@ -62,6 +62,7 @@ class Replicator {
   Task<> follow_acknowledgements();
   void advance_commit();
   bool should_delay_appends() const;
+  Task<> delay_append();
   Task<Status> wait_for_backups(std::function<bool()> predicate);
 
   CopyContext& context_;
@@ -70,6 +71,7 @@ class Replicator {
   ReplicationWindow window_;
   uint64_t confirmed_barrier_ = 0;
   uint64_t session_counter_ = 0;
+  Duration unlogged_delay_{};
   Gsn summary_trim_point_;
   Signal committed_;
   Links links_;

@@ -132,6 +132,8 @@ std::optional<std::string> StreamCopy::find_takeover_reason(const pb::CopySet& c
 Task<Status> StreamCopy::start_view(Versioned<pb::CopySet> previous_set, ViewProposal proposal) {
   const pb::CopySet& copy_set = proposal.copy_set;
   const bool is_new_history = copy_set.history_id() != previous_set->history_id();
+  // Otherwise the stream is new, or its creation was interrupted.
+  const bool was_history_served = previous_set->in_sync_size() > 1 || context_.get_checkpoint().exists();
   Transaction transaction{{previous_set.get_condition()}, {make_put(previous_set.key, copy_set)}};
   context_.add_lost_key_deletions(transaction);
   if (is_new_history) {
@@ -147,7 +149,7 @@ Task<Status> StreamCopy::start_view(Versioned<pb::CopySet> previous_set, ViewPro
 
   spdlog::info("view_started stream={} view={} members={} reason={}", format_id(context_.identity.stream_id),
                copy_set.view(), fmt::join(copy_set.in_sync(), ","), proposal.reason);
-  if (previous_set.exists() && is_new_history) {
+  if (is_new_history && was_history_served) {
     TIDEMARK_PROBE("copy_history_lost");
     context_.record_event("history_lost",
                           "the history is withdrawn and an initial copy starts, because " + proposal.reason);
