@@ -161,24 +161,41 @@ void run_replay_benchmark(const ReplayOptions& options) {
   Gsn trim_point;
   double written_bytes = 0;
   double maintenance_seconds = 0;
-  // The warm-up is trimmed, so that the log holds the measured writes only. Each write is a batch, as a flush makes it.
+  std::vector<Batch> batches;
+  uint64_t pending_bytes = 0;
+  const auto commit_batches = [&] {
+    unwrap_result(journal->append(std::exchange(batches, {})));
+    pending_bytes = 0;
+    return run_maintenance(trim_point);
+  };
+  // Each write is a batch. The warm-up is trimmed, so that the log holds the measured writes only.
   read_trace(options.capture_directory, [&](const TraceWrite& write) {
-    source.add_write(write.volume_id, write.offset, write.data);
-    unwrap_result(journal->append(std::array{source.take_batch()}));
-    images.apply_write(write);
-    if (write.is_warmup) {
+    if (!write.is_warmup && trim_point.is_zero()) {
       trim_point = source.get_last_gsn();
+      commit_batches();
+    }
+    images.apply_write(write);
+    source.add_write(write.volume_id, write.offset, write.data);
+    batches.push_back(source.take_batch());
+    pending_bytes += write.data.size();
+    if (write.is_warmup) {
+      if (pending_bytes >= 64 * kMebibyte) unwrap_result(journal->append(std::exchange(batches, {})));
+      if (batches.empty()) pending_bytes = 0;
       return;
     }
-    if (written_bytes == 0) run_maintenance(trim_point);
     written_bytes += static_cast<double>(write.data.size());
-    if (source.get_last_gsn().index % 256 == 0) maintenance_seconds += run_maintenance(trim_point);
+    if (pending_bytes >= 16 * kMebibyte) maintenance_seconds += commit_batches();
   });
+  maintenance_seconds += commit_batches();
   fmt::print("{:.3f} journal bytes per written byte; maintenance {:.0f} MB per CPU second\n",
              static_cast<double>(journal->get_usage().log_bytes) / written_bytes,
              written_bytes * 1e-6 / maintenance_seconds);
   fmt::print("sequential read of the newest image: {:.0f} MB/s\n", verify_images(*journal, images));
-  fmt::print("trimming: {:.0f} MB per CPU second\n", written_bytes * 1e-6 / run_maintenance(source.get_last_gsn()));
+  const Stopwatch trim_stopwatch;
+  const double trim_cpu_seconds = run_maintenance(source.get_last_gsn());
+  fmt::print("trimming: {:.0f} MB/s, {:.0f} MB per CPU second, replica_bytes={}\n",
+             written_bytes * 1e-6 / trim_stopwatch.get_wall_seconds(), written_bytes * 1e-6 / trim_cpu_seconds,
+             journal->get_usage().replica_bytes);
   fmt::print("sequential read of the replica: {:.0f} MB/s\n", verify_images(*journal, images));
   unwrap_result(file_system.remove_path(options.directory));
 }

@@ -70,6 +70,7 @@ int run_command_line(int argument_count, char** arguments) {
 }  // namespace tidemark::bench
 
 int main(int argument_count, char** arguments) {
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
   try {
     return tidemark::bench::run_command_line(argument_count, arguments);
   } catch (const std::exception& error) {

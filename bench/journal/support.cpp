@@ -16,6 +16,7 @@
 namespace tidemark::bench {
 namespace {
 
+constexpr uint64_t kSectorBytes = 512;
 constexpr uint64_t kPoolBytes = 16 * kMebibyte;
 
 uint64_t read_process_counter(const char* path, std::string_view name) {
@@ -70,18 +71,15 @@ Batch BatchSource::take_batch() {
 }
 
 BlockGenerator::BlockGenerator(uint64_t block_bytes, double compressible_fraction)
-    : block_bytes_(block_bytes),
-      random_bytes_(std::llround(static_cast<double>(block_bytes) * (1 - compressible_fraction))),
-      pool_(Buffer::allocate(kPoolBytes + block_bytes)) {
-  for (size_t index = 0; index < pool_.size(); ++index) pool_.data()[index] = mix_bits(index);
+    : block_bytes_(block_bytes), pool_(Buffer::allocate_zeros(kPoolBytes + block_bytes)) {
+  for (size_t index = 0; index < pool_.size(); ++index) {
+    if (static_cast<double>(index % kSectorBytes) >= kSectorBytes * compressible_fraction)
+      pool_.data()[index] = mix_bits(index);
+  }
 }
 
 Buffer BlockGenerator::get_block(uint64_t number) const {
-  const Buffer random = pool_.get_slice(mix_bits(number) % kPoolBytes, random_bytes_);
-  if (random_bytes_ == block_bytes_) return random;
-  Buffer block = Buffer::allocate_zeros(block_bytes_);
-  std::memcpy(block.data(), random.data(), random.size());
-  return block;
+  return pool_.get_slice(mix_bits(number) % kPoolBytes, block_bytes_);
 }
 
 uint64_t mix_bits(uint64_t value) { return XXH3_64bits(&value, sizeof(value)); }

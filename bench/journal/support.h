@@ -59,7 +59,7 @@ class BatchSource {
   uint64_t last_index_ = 0;
 };
 
-// Random blocks whose second part is zeros.
+// Random blocks with zeros in `compressible_fraction` of every 512 bytes.
 class BlockGenerator {
  public:
   BlockGenerator(uint64_t block_bytes, double compressible_fraction);
@@ -68,7 +68,7 @@ class BlockGenerator {
 
  private:
   const uint64_t block_bytes_;
-  const uint64_t random_bytes_;
+
   Buffer pool_;
 };
 

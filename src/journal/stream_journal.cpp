@@ -127,7 +127,8 @@ class DiskJournal final : public StreamJournal {
         RETURN_IF_ERROR(trimmer_.release_pins(pins));
         ASSIGN_OR_RETURN(has_trimmed, trimmer_.trim(trim_point, pins));
       }
-      return has_indexed || has_merged || has_rebuilt || has_trimmed;
+      ASSIGN_OR_RETURN(const bool has_deleted, trimmer_.delete_released_pin());
+      return has_indexed || has_merged || has_rebuilt || has_trimmed || has_deleted;
     });
   }
 

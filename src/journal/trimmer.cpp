@@ -7,6 +7,7 @@ namespace {
 
 constexpr uint64_t kMaximumTrimBytes = 256 * kMebibyte;
 constexpr uint64_t kMaximumTrimRecords = 512 * 1024;
+constexpr uint64_t kDeletionStepBytes = 8 * kMebibyte;
 constexpr uint64_t kCopyBytes = kSectorCoverageBytes;
 
 size_t count_due_segments(const Layout& layout, Gsn trim_point) {
@@ -276,11 +277,26 @@ Status Trimmer::release_pins(const std::set<Gsn>& pins) {
   for (const Gsn pin : released_pins) layout.pins.erase(pin);
   RETURN_IF_ERROR(state_.commit_layout(std::move(layout)));
   state_.wait_for_readers();
-  const Directory& directory = state_.get_directory();
-  for (const Gsn pin : released_pins) {
-    RETURN_IF_ERROR(directory.file_system.remove_path(directory.get_path(format_pin_name(pin))));
-  }
+  released_pins_.insert(released_pins_.end(), released_pins.begin(), released_pins.end());
   return {};
+}
+
+// A pin's files are fragmented, and a file system that discards each extent as it frees it takes seconds to delete one.
+Result<bool> Trimmer::delete_released_pin() {
+  if (released_pins_.empty()) return false;
+  const Directory directory = state_.get_directory().get_subdirectory(format_pin_name(released_pins_.back()));
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, directory.file_system.list_directory(directory.path));
+  for (const std::string& name : names) {
+    ASSIGN_OR_RETURN(const auto file, directory.file_system.open_file(directory.get_path(name), OpenMode::kExisting));
+    ASSIGN_OR_RETURN(const FileAttributes attributes, file->get_attributes());
+    if (attributes.allocated_bytes <= kDeletionStepBytes) continue;
+    const uint64_t step_count = attributes.allocated_bytes / kDeletionStepBytes + 1;
+    RETURN_IF_ERROR(file->resize(attributes.size_bytes - attributes.size_bytes / step_count));
+    return true;
+  }
+  RETURN_IF_ERROR(directory.file_system.remove_path(directory.path));
+  released_pins_.pop_back();
+  return true;
 }
 
 }  // namespace tidemark::journal

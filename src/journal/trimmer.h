@@ -24,7 +24,10 @@ class Trimmer {
   Result<bool> trim(Gsn trim_point, const std::set<Gsn>& pins);
   // Completes a trim that a crash or an error interrupted, if there is one.
   Status finish_interrupted_trim();
+  // Removes the pins that neither `pins` nor a revert needs from the manifest.
   Status release_pins(const std::set<Gsn>& pins);
+  // Frees a bounded part of a released pin's storage, and returns whether it found work.
+  Result<bool> delete_released_pin();
 
  private:
   Result<View> make_trim_view(size_t segment_count) const;
@@ -33,6 +36,7 @@ class Trimmer {
   JournalState& state_;
   LogWriter& log_writer_;
   Indexer& indexer_;
+  std::vector<Gsn> released_pins_;
 };
 
 // Returns `pins` and the targets of the reverts that trimming has not applied.
