@@ -31,6 +31,8 @@ class File {
   virtual Status read(uint64_t offset, MutableByteSpan destination) = 0;
   // Like read, but returns false instead of waiting for the device.
   virtual bool try_read_cached(uint64_t offset, MutableByteSpan destination) = 0;
+  // Starts reading `extent` into the page cache. It is only a hint.
+  virtual void prefetch(Extent /*extent*/) {}
   virtual Status write(uint64_t offset, ByteSpan source) = 0;
   virtual Status write_vector(uint64_t offset, std::span<const ByteSpan> sources) = 0;
   // Makes `extent`, which may be unaligned, read as zeros. The file size does not change.

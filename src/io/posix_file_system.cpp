@@ -20,6 +20,7 @@ namespace tidemark {
 namespace {
 
 constexpr uint64_t kStatBlockBytes = 512;
+constexpr uint64_t kPrefetchStepBytes = 128 * kKibibyte;
 // A multiple of every device's logical block size, which fallocate on a block device requires.
 constexpr uint64_t kZeroingAlignmentBytes = 4096;
 
@@ -49,6 +50,16 @@ class PosixFile final : public File {
 
   bool try_read_cached(uint64_t offset, MutableByteSpan destination) override {
     return read_available(offset, destination, get_non_blocking_flags()) == destination.size();
+  }
+
+  // The kernel truncates each request to the device's read-ahead size, which is 128 KiB by default.
+  void prefetch(Extent extent) override {
+    if (is_in_memory_) return;
+    const WorkerPool::BlockingRegion region;
+    for (uint64_t offset = extent.offset; offset < extent.get_end(); offset += kPrefetchStepBytes) {
+      const uint64_t length = std::min(kPrefetchStepBytes, extent.get_end() - offset);
+      posix_fadvise(descriptor_.get(), static_cast<off_t>(offset), static_cast<off_t>(length), POSIX_FADV_WILLNEED);
+    }
   }
 
   Status write(uint64_t offset, ByteSpan source) override { return write_vector(offset, {&source, 1}); }

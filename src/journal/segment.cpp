@@ -9,6 +9,8 @@ namespace {
 
 constexpr uint64_t kSpanBytes = 256 * kKibibyte;
 constexpr uint64_t kScanWindowBytes = 256 * kKibibyte;
+// Holds the record table of a full batch of 4 KiB writes.
+constexpr uint64_t kHeaderScanWindowBytes = 16 * kKibibyte;
 
 uint32_t compute_header_checksum(uint32_t segment_id, const SegmentHeader& header) {
   return compute_located_checksum(segment_id, 0, get_object_bytes(header).subspan(sizeof(header.checksum)));
@@ -29,11 +31,28 @@ void extend_span(LogSpan& span, const Frame& frame, const std::vector<Point>& la
   }
 }
 
-Status verify_revert_records(const Batch& batch) {
+bool has_revert_record(const Batch& batch) {
   for (uint32_t index = 0; index < batch.get_header().record_count; ++index) {
-    if (batch.get_record_header(index).type == RecordType::kRevert) return batch.verify_stored_bytes();
+    if (batch.get_record_header(index).type == RecordType::kRevert) return true;
   }
-  return {};
+  return false;
+}
+
+Status verify_revert_records(const Batch& batch) {
+  return has_revert_record(batch) ? batch.verify_stored_bytes() : Status();
+}
+
+// Returns the batch that starts with `prefix`, with the rest uninitialized, if that holds only data of data records.
+std::optional<Batch> parse_batch_prefix(ByteSpan prefix, size_t batch_bytes) {
+  BatchHeader header;
+  if (prefix.size() < sizeof(header)) return std::nullopt;
+  std::memcpy(&header, prefix.data(), sizeof(header));
+  if (prefix.size() < sizeof(header) + header.record_count * sizeof(RecordHeader)) return std::nullopt;
+  Buffer bytes = Buffer::allocate(batch_bytes);
+  std::ranges::copy(prefix, bytes.data());
+  Result<Batch> batch = Batch::parse(std::move(bytes));
+  if (!batch || has_revert_record(*batch)) return std::nullopt;
+  return *std::move(batch);
 }
 
 Result<std::vector<LogSpan>> load_footer(const Segment& segment) {
@@ -183,12 +202,21 @@ Result<std::vector<LogSpan>> load_spans(const Segment& segment) {
 Status FrameScanner::fill_window(size_t needed_bytes) {
   if (window_.size() >= needed_bytes) return {};
   // The next frame header is included, so that a large batch costs one read.
-  const uint64_t size = std::min(end_offset_ - offset_, std::max(kScanWindowBytes, needed_bytes + sizeof(FrameHeader)));
+  const uint64_t window_bytes = content_ == Content::kAll ? kScanWindowBytes : kHeaderScanWindowBytes;
+  const uint64_t size = std::min(end_offset_ - offset_, std::max(window_bytes, needed_bytes + sizeof(FrameHeader)));
   const Buffer window = Buffer::allocate(size);
   std::ranges::copy(window_.get_span(), window.data());
   RETURN_IF_ERROR(file_->read(offset_ + window_.size(), window.get_span().subspan(window_.size())));
   window_ = window;
   return {};
+}
+
+Result<Batch> FrameScanner::read_batch(size_t batch_bytes) {
+  if (content_ == Content::kHeaders && window_.size() < sizeof(FrameHeader) + batch_bytes) {
+    if (auto batch = parse_batch_prefix(window_.get_span().subspan(sizeof(FrameHeader)), batch_bytes)) return *batch;
+  }
+  RETURN_IF_ERROR(fill_window(sizeof(FrameHeader) + batch_bytes));
+  return Batch::parse(window_.get_slice(sizeof(FrameHeader), batch_bytes));
 }
 
 Result<Frame> FrameScanner::read_frame() {
@@ -204,8 +232,7 @@ Result<Frame> FrameScanner::read_frame() {
   if (header.batch_bytes > kMaximumBatchBytes || offset_ + frame_bytes > end_offset_) {
     return reject("its length exceeds the segment");
   }
-  RETURN_IF_ERROR(fill_window(frame_bytes));
-  Result<Batch> batch = Batch::parse(window_.get_slice(sizeof(header), header.batch_bytes));
+  Result<Batch> batch = read_batch(header.batch_bytes);
   if (has_error_code(batch, ErrorCode::kCorruption)) return reject(batch.error().message);
   RETURN_IF_ERROR(batch);
   if (header.checksum != make_frame_header(segment_id_, offset_, *batch).checksum) return reject("checksum mismatch");
@@ -213,7 +240,7 @@ Result<Frame> FrameScanner::read_frame() {
 
   Frame frame{offset_, *std::move(batch)};
   offset_ += frame_bytes;
-  window_ = window_.get_suffix(frame_bytes);
+  window_ = window_.get_suffix(std::min(frame_bytes, window_.size()));
   return frame;
 }
 
@@ -222,7 +249,10 @@ Result<Segment> rescan_segment(const Segment& segment, uint64_t* failed_offset) 
   Segment rescanned{{.id = descriptor.id, .start = descriptor.start, .total = descriptor.start}, segment.file};
   std::vector<IndexEntry> entries;
   entries.reserve(descriptor.total.record_count);
-  for (FrameScanner scanner(segment, descriptor.start.end_offset, descriptor.total.end_offset); !scanner.has_ended();) {
+  if (const auto file = segment.file->open()) (*file)->prefetch({0, descriptor.total.end_offset});
+  FrameScanner scanner(segment, descriptor.start.end_offset, descriptor.total.end_offset,
+                       FrameScanner::Content::kHeaders);
+  while (!scanner.has_ended()) {
     if (failed_offset != nullptr) *failed_offset = scanner.get_offset();
     ASSIGN_OR_RETURN(const Frame frame, scanner.read_frame());
     rescanned.add_frame(frame, entries);
