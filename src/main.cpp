@@ -7,6 +7,10 @@
 #include "cli/command_line.h"
 #include "cli/command_list.h"
 
+// jemalloc's options. Buffers move between threads, so few arenas reuse them best, and memory that is returned to the
+// kernel must be faulted in and zeroed again.
+extern "C" const char* const malloc_conf = "narenas:2,dirty_decay_ms:30000";
+
 namespace {
 
 // Standard output is reserved for results. SPDLOG_LEVEL=debug in the environment lowers the level.
