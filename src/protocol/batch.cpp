@@ -138,14 +138,21 @@ void BatchBuilder::add_record(Point point, RecordHeader record, Buffer stored_by
   stored_bytes_.push_back(std::move(stored_bytes));
 }
 
+Record BatchBuilder::encode_record(size_t record_index) const {
+  Record record{records_[record_index], stored_bytes_[record_index].get_span()};
+  if (!record.stored_bytes.empty()) {
+    record.header.data_checksum = record.header.stored_checksum = compute_crc32c(record.stored_bytes);
+  }
+  return record;
+}
+
 BufferChain BatchBuilder::encode(const BatchHeader& header) const {
-  std::vector<RecordHeader> records = records_;
+  std::vector<RecordHeader> records(records_.size());
   BufferChain chain(1);
   chain.reserve(records.size() + 1);
   for (size_t index = 0; index < records.size(); ++index) {
-    if (stored_bytes_[index].empty()) continue;
-    records[index].data_checksum = records[index].stored_checksum = compute_crc32c(stored_bytes_[index].get_span());
-    chain.push_back(stored_bytes_[index]);
+    records[index] = encode_record(index).header;
+    if (!stored_bytes_[index].empty()) chain.push_back(stored_bytes_[index]);
   }
   chain.front() = encode_batch_headers(header, records);
   return chain;

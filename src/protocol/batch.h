@@ -121,6 +121,9 @@ class BatchBuilder {
 
   bool is_empty() const { return records_.empty(); }
   size_t get_encoded_bytes() const { return encoded_bytes_; }
+  size_t get_record_count() const { return records_.size(); }
+  // Computes the record's checksums.
+  Record encode_record(size_t record_index) const;
 
   // Returns the batch without copying the data. The concatenation of the result is input for Batch::parse.
   BufferChain encode(const BatchHeader& header) const;

@@ -11,6 +11,8 @@ namespace tidemark {
 namespace {
 
 constexpr int kZstdLevel = 1;
+// Against 1, it takes 22 to 46% less time and yields 0 to 9% more bytes; see journal/speed.md.
+constexpr int kLz4Acceleration = 4;
 
 }  // namespace
 
@@ -22,8 +24,8 @@ size_t compress_bytes(Codec codec, ByteSpan source, MutableByteSpan destination)
                                           source.size(), kZstdLevel);
     return ZSTD_isError(size) != 0 ? 0 : size;
   }
-  return LZ4_compress_default(reinterpret_cast<const char*>(source.data()), reinterpret_cast<char*>(destination.data()),
-                              static_cast<int>(source.size()), static_cast<int>(destination.size()));
+  return LZ4_compress_fast(reinterpret_cast<const char*>(source.data()), reinterpret_cast<char*>(destination.data()),
+                           static_cast<int>(source.size()), static_cast<int>(destination.size()), kLz4Acceleration);
 }
 
 bool decompress_bytes(Codec codec, ByteSpan source, MutableByteSpan destination) {
@@ -65,25 +67,43 @@ RecordHeader store_record(const Record& record, Codec codec, uint8_t* destinatio
   return header;
 }
 
+// Returns the bytes of a batch, as a slice of an allocation of `uncompressed_bytes`.
+template <typename RecordGetter>
+Buffer compress_records(BatchHeader header, size_t record_count, size_t uncompressed_bytes, Codec codec,
+                        RecordGetter get_record) {
+  header.flags |= kCompressionDoneFlag;
+  const Buffer bytes = Buffer::allocate(uncompressed_bytes);
+  size_t size = sizeof(BatchHeader) + record_count * sizeof(RecordHeader);
+  std::vector<RecordHeader> records(record_count);
+  for (size_t index = 0; index < record_count; ++index) {
+    records[index] = store_record(get_record(index), codec, bytes.data() + size);
+    size += records[index].stored_length;
+  }
+  std::ranges::copy(encode_batch_headers(header, records).get_span(), bytes.data());
+  return bytes.get_slice(0, size);
+}
+
+Batch parse_own_batch(Buffer bytes) {
+  Result<Batch> batch = Batch::parse(std::move(bytes));
+  TIDEMARK_CHECK(batch, "{}", batch.error().message);
+  return std::move(*batch);
+}
+
 }  // namespace
 
 Batch compress_batch(const Batch& batch, Codec codec) {
-  BatchHeader header = batch.get_header();
-  if (codec == Codec::kNone || (header.flags & kCompressionDoneFlag) != 0) return batch;
-  header.flags |= kCompressionDoneFlag;
+  if (codec == Codec::kNone || (batch.get_header().flags & kCompressionDoneFlag) != 0) return batch;
+  const std::vector<Record> records = batch.list_records();
+  return parse_own_batch(compress_records(batch.get_header(), records.size(), batch.get_bytes().size(), codec,
+                                          [&records](size_t index) { return records[index]; }));
+}
 
-  const Buffer bytes = Buffer::allocate(batch.get_bytes().size());
-  size_t size = sizeof(BatchHeader) + header.record_count * sizeof(RecordHeader);
-  std::vector<RecordHeader> records;
-  records.reserve(header.record_count);
-  for (const Record& record : batch.list_records()) {
-    records.push_back(store_record(record, codec, bytes.data() + size));
-    size += records.back().stored_length;
-  }
-  std::ranges::copy(encode_batch_headers(header, records).get_span(), bytes.data());
-  Result<Batch> compressed = Batch::parse(bytes.get_slice(0, size));
-  TIDEMARK_CHECK(compressed, "{}", compressed.error().message);
-  return std::move(*compressed);
+Batch build_compressed_batch(const BatchBuilder& builder, const BatchHeader& header, Codec codec) {
+  const size_t uncompressed_bytes = builder.get_encoded_bytes();
+  const Buffer bytes = compress_records(header, builder.get_record_count(), uncompressed_bytes, codec,
+                                        [&builder](size_t index) { return builder.encode_record(index); });
+  const bool wastes_memory = bytes.size() < uncompressed_bytes - uncompressed_bytes / 8;
+  return parse_own_batch(wastes_memory ? Buffer::copy_from(bytes.get_span()) : bytes);
 }
 
 Status decode_record(const Record& record, MutableByteSpan destination) {

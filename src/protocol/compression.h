@@ -13,6 +13,9 @@ bool decompress_bytes(Codec codec, ByteSpan source, MutableByteSpan destination)
 // Returns `batch` with each data record compressed where that saves space, and with kCompressionDoneFlag. Checksums of
 // the uncompressed data are preserved, so corruption before or during compression is detected when a record is decoded.
 Batch compress_batch(const Batch& batch, Codec codec);
+// Equals compress_batch(builder.build(header), codec), but reads each record once, and the result retains little more
+// memory than its size. `codec` must not be kNone.
+Batch build_compressed_batch(const BatchBuilder& builder, const BatchHeader& header, Codec codec);
 
 // Writes the `record.header.length` uncompressed bytes of a data record to `destination` and verifies data_checksum.
 Status decode_record(const Record& record, MutableByteSpan destination);

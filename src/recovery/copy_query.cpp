@@ -81,7 +81,7 @@ Result<Buffer> read_extents(StreamJournal& journal, const pb::ReadExtents& reque
     }
   }
   const BatchHeader header{.stream_id = request.stream_id(), .sequence = 1, .term = point.gsn.term};
-  return compress_batch(builder.build(header), Codec::kLz4).get_bytes();
+  return build_compressed_batch(builder, header, Codec::kLz4).get_bytes();
 }
 
 pb::OverlayId get_overlay_id(const pb::VolumeRange& range) {

@@ -95,7 +95,7 @@ Task<Status> FailoverWriter::write_batch() {
   const BatchHeader header = make_header(first, point, grant.term_id());
   const Codec codec = context_.get_group_spec()->settings().uses_zstd() ? Codec::kZstd : Codec::kLz4;
   const Batch batch = co_await run_job(context_.runtime, [builder = std::move(builder), header, codec] {
-    return compress_batch(builder.build(header), codec);
+    return build_compressed_batch(builder, header, codec);
   });
 
   Status appended = check_serving();

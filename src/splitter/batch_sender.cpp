@@ -6,8 +6,9 @@
 namespace tidemark::splitter {
 namespace {
 
-// Checksumming this much is faster than handing it to a job.
+// Checksumming or compressing this much is faster than handing it to a job.
 constexpr uint64_t kMaximumInlineEncodingBytes = 128 * kKibibyte;
+constexpr uint64_t kMaximumInlineCompressionBytes = 16 * kKibibyte;
 constexpr size_t kMaximumBatchesInFlight = 512;
 
 constexpr Duration kBaseCallTimeout = 120s;
@@ -27,7 +28,7 @@ constexpr uint64_t kLargeBatchBytes = 2 * kMebibyte;
 
 BufferChain encode_batch(const BatchHeader& header, const BatchBuilder& builder, Codec codec) {
   if (codec == Codec::kNone || builder.is_empty()) return builder.encode(header);
-  return {compress_batch(builder.build(header), codec).get_bytes()};
+  return {build_compressed_batch(builder, header, codec).get_bytes()};
 }
 
 }  // namespace
@@ -50,7 +51,7 @@ uint64_t BatchSender::send(BatchHeader header, BatchBuilder builder, Codec codec
   Entry& entry = entries_.emplace_back(
       Entry{.sequence = header.sequence, .charge = std::move(charge), .size_bytes = builder.get_encoded_bytes()});
   unsent_bytes_ += entry.size_bytes;
-  if (builder.is_empty() || (codec == Codec::kNone && entry.size_bytes <= kMaximumInlineEncodingBytes)) {
+  if (entry.size_bytes <= (codec == Codec::kNone ? kMaximumInlineEncodingBytes : kMaximumInlineCompressionBytes)) {
     set_encoded_bytes(entry, encode_batch(header, builder, codec));
   } else {
     tasks_.spawn(encode_in_job(header, std::move(builder), codec));

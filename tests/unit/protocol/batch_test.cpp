@@ -90,6 +90,8 @@ TEST(Compression, CompressesOnlyWhatShrinks) {
     EXPECT_EQ(compressed.get_record_header(1).codec, Codec::kNone);
     EXPECT_TRUE(compressed.verify_stored_bytes());
     EXPECT_EQ(decode_data(compressed), decode_data(plain));
+    EXPECT_EQ(to_text(build_compressed_batch(builder, kHeader, codec).get_bytes().get_span()),
+              to_text(compressed.get_bytes().get_span()));
   }
 }
 
