@@ -1,5 +1,6 @@
 """Runs tidemark-load."""
 
+import contextlib
 import json
 import signal
 import struct
@@ -33,11 +34,20 @@ class Load:
         return self
 
     def __exit__(self, *exception: object) -> None:
+        self.kill_load()
+
+    def kill_load(self) -> None:
         self.process.kill()
         self.process.wait()
 
     def is_running(self) -> bool:
         return self.process.poll() is None
+
+    def has_history(self) -> bool:
+        """True once the history can be checked. The generator writes it before it connects."""
+        with contextlib.suppress(FileNotFoundError), open(self.history_path, "rb") as history:
+            return any(history.read(HISTORY_HEADER.size))
+        return False
 
     def get_acknowledged_count(self) -> int:
         try:

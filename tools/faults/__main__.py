@@ -1,0 +1,137 @@
+"""Checks every promise under load and faults. Prints a JSON report, and exits with 1 on any violation."""
+
+import argparse
+import json
+import math
+import queue
+import shutil
+import signal
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from harness import Cluster
+
+from .audit import AuditSettings, GroupAudit
+from .group_client import GroupClient
+from .injector import FaultInjector
+from .local_faults import NORMAL_LINK
+from .report import Report, log_event
+
+LOCAL_CLUSTER_OPTIONS = {
+    "hosts": 4,
+    "volumes_per_host": 2,
+    "volume_size": "8MiB",
+    "appliances": 3,
+    "journal_size": "128MiB",
+    "splitter_buffer": "16MiB",
+    "lag_limit": "5s",
+    **NORMAL_LINK,
+}
+CYCLE_SECONDS = 300
+UNIT_SECONDS = {"s": 1, "m": 60, "h": 3600}
+EXTERNAL_HELP = """\
+Checks a group on separate machines, into which you inject the faults. Send SIGUSR1 once the source site is lost, and
+restart that site within two minutes; SIGUSR2 while no fault is in force; and SIGTERM to end the run."""
+
+
+class ExternalCluster(Cluster):
+    """A deployment whose nodes this process does not control."""
+
+    def __init__(self, directory: Path, config_path: Path) -> None:
+        super().__init__(directory)
+        self._config_path = config_path
+
+    @property
+    def config_path(self) -> Path:
+        return self._config_path
+
+    def stop_cluster(self) -> None:
+        """Leaves the nodes running."""
+
+
+def parse_duration(text: str) -> float:
+    if text[-1:] not in UNIT_SECONDS or not 0 < float(text[:-1]) < math.inf:
+        raise argparse.ArgumentTypeError(f"duration={text!r} is not a positive number followed by s, m or h")
+    return float(text[:-1]) * UNIT_SECONDS[text[-1]]
+
+
+def run_cycle(audit: GroupAudit, injector: FaultInjector, fault_seconds: float) -> None:
+    time.sleep(fault_seconds / 2)
+    with injector.suspend_faults():
+        audit.check_healing()
+    time.sleep(fault_seconds / 2)
+    with injector.lose_source_site():
+        audit.fail_over()
+    audit.fail_back()
+    with injector.suspend_faults():
+        audit.check_healing()
+
+
+def run_local(arguments: argparse.Namespace, directory: Path, report: Report) -> None:
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with Cluster(directory) as cluster:
+        cluster.start_cluster(mode=arguments.mode, **LOCAL_CLUSTER_OPTIONS)
+        settings = AuditSettings(arguments.mode, arguments.rate, arguments.seed)
+        audit = GroupAudit(GroupClient(cluster, "group0", report), cluster.get_volumes(), settings)
+        cycle_count = math.ceil(arguments.duration / CYCLE_SECONDS)
+        with FaultInjector(cluster, report, arguments.seed) as injector:
+            for _ in range(cycle_count):
+                run_cycle(audit, injector, arguments.duration / cycle_count)
+        audit.stop_production()
+
+
+def run_external(arguments: argparse.Namespace, directory: Path, report: Report) -> None:
+    signal_numbers: queue.SimpleQueue[int] = queue.SimpleQueue()
+    for signal_number in [signal.SIGUSR1, signal.SIGUSR2, signal.SIGTERM]:
+        signal.signal(signal_number, lambda number, frame: signal_numbers.put(number))
+    with ExternalCluster(directory, arguments.config) as cluster:
+        settings = AuditSettings(arguments.mode, arguments.rate, arguments.seed, arguments.volatile_cache)
+        client = GroupClient(cluster, arguments.group, report)
+        hosts = {host["name"] for host in cluster.get_group_status(arguments.group)["hosts"]}
+        volumes = [volume for volume in json.load(arguments.volumes)["volumes"] if volume["host"] in hosts]
+        audit = GroupAudit(client, volumes, settings)
+        while (received_number := signal_numbers.get()) != signal.SIGTERM:
+            if received_number == signal.SIGUSR1:
+                audit.fail_over()
+                audit.fail_back()
+            else:
+                audit.check_healing()
+        audit.stop_production()
+
+
+def create_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(
+        prog="scripts/check-faults", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    parser.set_defaults(run=run_local)
+    parser.add_argument("--duration", type=parse_duration, default="5m", help="the time under load and faults")
+    parser.add_argument("--mode", choices=["async", "sync"], default="async", help="the group's mode")
+    parser.add_argument("--seed", type=int, default=1, help="of the faults and the load")
+    parser.add_argument("--rate", type=int, default=2000, help="operations per second")
+    parser.add_argument("--directory", default="/var/tmp", help="receives a subdirectory, which is kept on failure")
+    external = parser.add_subparsers().add_parser("external", help="check other machines", description=EXTERNAL_HELP)
+    external.set_defaults(run=run_external)
+    external.add_argument("group")
+    external.add_argument("--config", type=Path, required=True, help="the admin client's configuration")
+    external.add_argument("--volumes", type=argparse.FileType(), required=True, help="JSON as from `cluster status`")
+    external.add_argument("--volatile-cache", action="store_true", help="hosts can lose unflushed writes")
+    return parser
+
+
+def main() -> None:
+    arguments = create_parser().parse_args()
+    directory = Path(tempfile.mkdtemp(prefix="faults-", dir=arguments.directory))
+    log_event(f"run_started directory={directory} mode={arguments.mode} seed={arguments.seed}")
+    report = Report()
+    with report.record_failure("run"):
+        arguments.run(arguments, directory, report)
+    print(json.dumps(report.summarize_run(), indent=1))
+    if report.violations:
+        sys.exit(f"violation_count={len(report.violations)}; logs, data and histories are in directory={directory}")
+    shutil.rmtree(directory)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,141 @@
+"""Loads one group and checks it, through healing, failover and failback."""
+
+import itertools
+import shutil
+import time
+from dataclasses import dataclass
+
+from harness import CommandError, Json, Load, hash_volumes, parse_point, wait_until
+
+from .group_client import AVAILABILITY_TIMEOUT_SECONDS, GroupClient
+from .history import History
+from .online_checks import OnlineChecks
+from .report import Violation, log_event
+from .status_monitor import SITES
+
+FAILED_OVER_WRITE_COUNT = 2000
+FAILED_OVER_WRITES_PER_SECOND = 500
+
+
+@dataclass
+class AuditSettings:
+    mode: str
+    rate: int
+    seed: int
+    has_volatile_cache: bool = False
+
+
+class GroupAudit:
+    """`volumes` are the group's production volumes, which must read as zeros. Not thread-safe."""
+
+    def __init__(self, client: GroupClient, volumes: list[Json], settings: AuditSettings) -> None:
+        self._client = client
+        self._report = client.report
+        self._production = {"volumes": volumes}
+        self._settings = settings
+        self._load_seeds = itertools.count(settings.seed)
+        self._history = History(client, settings.has_volatile_cache)
+        self._held_bookmark: tuple[str, dict[str, str]] | None = None
+        self._start_production()
+
+    def _start_production(self) -> None:
+        self._load = self._history.start_load(self._production["volumes"], self._settings.rate, next(self._load_seeds))
+        self._checks = OnlineChecks(self._client, self._history)
+
+    def _stop_load(self, load: Load) -> None:
+        summary = load.stop_load()  # Fails if a read returned corrupt data.
+        for name in ["acknowledged_writes", "indeterminate_writes", "error_replies"]:
+            self._report.add_count(name, summary[name])
+        self._report.record_maximum("longest_stall_seconds", summary["write_latency"]["max_us"] / 1e6)
+
+    def stop_production(self) -> None:
+        self._stop_load(self._load)
+        self._checks.stop_checks()
+        self._client.close_all_images()
+
+    def check_healing(self) -> None:
+        """With no fault in force, the group must become healthy under load, and equal production."""
+        start_time = time.monotonic()
+        healthy_fields = {"state": "replicating", "mode": self._settings.mode, "lagging": False, "degraded": False}
+        for site in SITES:
+            self._client.cluster.wait_for_group_status(
+                self._client.group, site, AVAILABILITY_TIMEOUT_SECONDS, **healthy_fields
+            )
+        self._report.record_maximum("longest_healing_seconds", time.monotonic() - start_time)
+        self._load.wait_for_writes(self._settings.rate, AVAILABILITY_TIMEOUT_SECONDS)
+        self.stop_production()
+        self._check_held_bookmark()
+        self._compare_with_production()
+        self._report.add_count("healing_checks")
+        log_event("healed")
+        self._start_production()
+
+    def _check_held_bookmark(self) -> None:
+        """A held point keeps its content through trimming, rebuilds, failover and failback."""
+        if self._held_bookmark:
+            name, expected_hashes = self._held_bookmark
+            with self._client.open_image(name) as image:
+                if self._client.read_images(hash_volumes, image) != expected_hashes:
+                    raise Violation(f"the content of held bookmark={name} at point={image['point']} changed")
+            self._client.delete_object("bookmark", "delete", self._client.group, name)
+
+    def _compare_with_production(self) -> None:
+        def create_bookmark() -> Json:
+            return self._client.cluster.create_bookmark(f"held-{time.monotonic_ns()}", self._client.group, hold="24h")
+
+        name = self._client.retry_operation("bookmark create", create_bookmark)["name"]
+        with self._client.open_image(name) as image:
+            self._history.check_image("healed", image, all_acknowledged=True)
+            hashes = self._client.read_images(hash_volumes, image)
+        if hashes != self._client.read_images(hash_volumes, self._production):
+            raise Violation(f"bookmark={name} at point={image['point']} differs from idle production")
+        self._held_bookmark = (name, hashes)
+        try:
+            self._client.cluster.run_admin_command("verify", self._client.group)
+        except CommandError as error:
+            raise Violation(f"verify failed on a healthy group: {error}")
+
+    def fail_over(self) -> None:
+        """Call this once the source site is lost. Checks the failed-over volumes, writes to them and checks again."""
+        self.stop_production()
+        failover = self._client.run_command("failover", self._client.group, yes=True)
+        log_event(f"failed_over point={failover['point']}")
+        if parse_point(failover["point"]) < parse_point(self._checks.latest_point):
+            raise Violation(f"failover chose point={failover['point']} before latest={self._checks.latest_point}")
+        is_synchronous = self._settings.mode == "sync"
+        required_before_ns = time.monotonic_ns() if is_synchronous else self._checks.monitor.get_required_before_ns()
+        self._history.check_image("failover", failover, acknowledged_before_ns=required_before_ns)
+        self._report.add_count("failovers")
+        self._begin_history(failover)
+        self._write_failed_over_volumes(failover)
+
+    def _begin_history(self, failover: Json) -> None:
+        """An asynchronous failover drops acknowledged writes, so later images are compared with its result."""
+        directory = self._client.cluster.directory / f"{self._client.group}-failover-image"
+        shutil.rmtree(directory, ignore_errors=True)
+        initial_image = self._client.save_image(failover, directory)
+        self._history = History(self._client, self._settings.has_volatile_cache, initial_image, failover["point"])
+
+    def _write_failed_over_volumes(self, failover: Json) -> None:
+        load = self._history.start_load(failover["volumes"], FAILED_OVER_WRITES_PER_SECOND, next(self._load_seeds))
+        load.wait_for_writes(FAILED_OVER_WRITE_COUNT, AVAILABILITY_TIMEOUT_SECONDS)
+        self._stop_load(load)
+        self._history.check_image("failed_over", failover, all_acknowledged=True)
+
+    def fail_back(self) -> None:
+        """Waits for the source site's return, and requires production to hold every failed-over write."""
+
+        def attempt_failback() -> None:
+            if self._client.cluster.get_group_status(self._client.group, "recovery")["state"] == "failed_over":
+                self._client.cluster.run_admin_command("failback", self._client.group, yes=True)
+
+        def has_failed_back() -> bool:
+            self._client.retry_operation("failback", attempt_failback)
+            state = self._client.cluster.get_group_status(self._client.group, "recovery")["state"]
+            return state not in ["failed_over", "rolling_back"]
+
+        wait_until(has_failed_back, "the end of the failback", AVAILABILITY_TIMEOUT_SECONDS)
+        log_event("failed_back")
+        self._history.check_image("failback", self._production, all_acknowledged=True)
+        self._report.add_count("failbacks")
+        self._start_production()

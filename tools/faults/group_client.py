@@ -1,0 +1,122 @@
+"""Operations on one group that outlast faults."""
+
+import contextlib
+import subprocess
+import time
+from pathlib import Path
+from typing import Callable, Iterator, TypeVar
+
+import nbd  # type: ignore[import]
+
+from harness import Cluster, CommandError, Json, connect_nbd
+from harness.volumes import CHUNK_BYTES
+
+from .report import Report, log_event
+
+Result = TypeVar("Result")
+
+EXIT_STATUS_NOT_OFFERED = 3
+RETRY_INTERVAL_SECONDS = 0.5
+# Several times the longest injected fault. An operation that fails for longer is a failure to heal.
+AVAILABILITY_TIMEOUT_SECONDS = 180
+
+
+class PointNotOfferedError(Exception):
+    """A command exited with EXIT_STATUS_NOT_OFFERED."""
+
+
+class ImageRevokedError(Exception):
+    """The recovery site revoked a test image because a disk is full."""
+
+
+class GroupClient:
+    """Thread-safe."""
+
+    def __init__(self, cluster: Cluster, group: str, report: Report) -> None:
+        self.cluster = cluster
+        self.group = group
+        self.report = report
+
+    def retry_operation(self, description: str, operation: Callable[[], Result]) -> Result:
+        """Repeats `operation` while it fails in a way that a fault can explain."""
+        start_time = time.monotonic()
+        while True:
+            try:
+                result = operation()
+                self.report.record_maximum("longest_operation_seconds", time.monotonic() - start_time)
+                return result
+            except (CommandError, nbd.Error, subprocess.TimeoutExpired) as error:
+                if isinstance(error, CommandError) and error.exit_status == EXIT_STATUS_NOT_OFFERED:
+                    raise PointNotOfferedError(error.message) from error
+                message = error.message.strip() if isinstance(error, CommandError) else str(error)
+                if time.monotonic() - start_time > AVAILABILITY_TIMEOUT_SECONDS:
+                    raise TimeoutError(f"{description} failed for {AVAILABILITY_TIMEOUT_SECONDS} s: {message}")
+                log_event(f"retry operation={description!r} error={message!r}")
+            time.sleep(RETRY_INTERVAL_SECONDS)
+
+    def run_command(self, *arguments: object, **options: object) -> Json:
+        description = " ".join(map(str, arguments))
+        return self.retry_operation(description, lambda: self.cluster.run_admin_command(*arguments, **options))
+
+    def list_points(self) -> Json:
+        return self.run_command("point", "list", self.group)
+
+    def delete_object(self, *arguments: object) -> None:
+        """Runs a deleting command. An earlier attempt with an unknown outcome may have succeeded."""
+
+        def attempt_deletion() -> None:
+            try:
+                self.cluster.run_admin_command(*arguments)
+            except CommandError as error:
+                if error.code != "not_found":
+                    raise
+
+        self.retry_operation(" ".join(map(str, arguments)), attempt_deletion)
+
+    def close_all_images(self) -> None:
+        """Also closes the images whose `image open` had an unknown outcome."""
+        for image in self.run_command("image", "list", self.group)["images"]:
+            self.delete_object("image", "close", image["image"])
+
+    @contextlib.contextmanager
+    def open_image(self, at: str) -> Iterator[Json]:
+        image = self.run_command("image", "open", self.group, at=at)
+        try:
+            yield image
+        finally:
+            self.delete_object("image", "close", image["image"])
+
+    def refresh_uris(self, image: Json) -> None:
+        """Updates a test image or a failover result, whose URIs change when an appliance is lost."""
+        if "image" in image:
+            images = self.cluster.run_admin_command("image", "list", self.group)["images"]
+            (current_image,) = [entry for entry in images if entry["image"] == image["image"]]
+            if current_image.get("revoked"):
+                raise ImageRevokedError(image["image"])
+            image["volumes"] = current_image["volumes"]
+        elif "point" in image:
+            image["volumes"] = self.cluster.get_group_status(self.group, "recovery")["volumes"]
+
+    def read_images(self, read: Callable[..., Result], *images: Json) -> Result:
+        """Returns read(*images), with current URIs. Each is a test image, a failover result or production."""
+
+        def attempt_read() -> Result:
+            for image in images:
+                self.refresh_uris(image)
+            return read(*images)
+
+        return self.retry_operation(f"read points={[image.get('point') for image in images]}", attempt_read)
+
+    def save_image(self, image: Json, directory: Path) -> Json:
+        """Copies `image` to files in `directory`, and returns it in a form that tidemark-check accepts."""
+
+        def copy_volumes(source_image: Json) -> Json:
+            for volume in source_image["volumes"]:
+                with connect_nbd(volume["nbd_uri"]) as handle, open(directory / volume["name"], "wb") as file:
+                    for offset in range(0, handle.get_size(), CHUNK_BYTES):
+                        file.write(handle.pread(min(CHUNK_BYTES, handle.get_size() - offset), offset))
+            names = [volume["name"] for volume in source_image["volumes"]]
+            return {"volumes": [{"name": name, "path": str(directory / name)} for name in names]}
+
+        directory.mkdir(parents=True)
+        return self.read_images(copy_volumes, image)

@@ -1,0 +1,169 @@
+"""The faults that one machine can inject. Each function injects one, waits, and removes it."""
+
+import concurrent.futures
+import contextlib
+import os
+import random
+import shutil
+import threading
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Callable
+
+from harness import Cluster, Json
+
+from .group_client import AVAILABILITY_TIMEOUT_SECONDS
+from .report import log_event
+
+NORMAL_LINK = {"rtt": "40ms", "bandwidth": "2GB/s"}
+# From below the failure detectors' timeouts to above the lag limit.
+FAULT_SECONDS = [0.05, 0.3, 1, 2, 4, 8, 12]
+# Two passes of the scrub over a copy of the harness's size.
+SCRUB_SECONDS = 30
+FLIPPED_BYTE_COUNT = 5
+
+
+@dataclass
+class FaultContext:
+    cluster: Cluster
+    nodes: list[Json]
+    random: random.Random
+    heal_event: threading.Event  # Ends a fault early.
+
+    def list_names(self, role: str, site: str) -> list[str]:
+        return [node["name"] for node in self.nodes if (node["role"], node["site"]) == (role, site)]
+
+    def hold_fault(self) -> None:
+        self.heal_event.wait(self.random.choice(FAULT_SECONDS))
+
+    def start_nodes(self, names: list[str]) -> None:
+        """In parallel, because an etcd member's start waits for a quorum."""
+        with concurrent.futures.ThreadPoolExecutor(len(names)) as executor:
+            list(executor.map(self.cluster.start_nodes, names))
+
+    def wait_for_redundancy(self) -> None:
+        """The promises cover the loss of a copy only while another one is in sync."""
+        self.cluster.wait_for_group_status(
+            site="recovery", timeout_seconds=AVAILABILITY_TIMEOUT_SECONDS, degraded=False
+        )
+
+
+def choose_any_nodes(context: FaultContext) -> list[str]:
+    """Usually one node; otherwise several of one role, or the whole recovery site."""
+    if context.random.random() < 0.04:
+        return context.list_names("etcd", "recovery") + context.list_names("appliance", "recovery")
+    role_weights = {
+        ("splitter", "source"): 3,
+        ("appliance", "source"): 3,
+        ("appliance", "recovery"): 4,
+        ("etcd", "source"): 1,
+        ("etcd", "recovery"): 1,
+    }
+    names = context.list_names(*context.random.choices(list(role_weights), list(role_weights.values()))[0])
+    return context.random.sample(names, context.random.choices([1, 2, len(names)], [8, 1, 1])[0])
+
+
+def choose_link(context: FaultContext) -> list[str]:
+    return context.list_names("link", "wan")
+
+
+def choose_redundant_set(context: FaultContext) -> list[str]:
+    """All nodes of one role and site, in random order. The first loses its disk, and the others must keep theirs."""
+    role, site = context.random.choice(["appliance", "etcd"]), context.random.choice(["source", "recovery", "recovery"])
+    names = context.list_names(role, site)
+    return context.random.sample(names, len(names))
+
+
+def choose_recovery_appliances(context: FaultContext) -> list[str]:
+    names = context.list_names("appliance", "recovery")
+    return context.random.sample(names, len(names))
+
+
+def kill_nodes(context: FaultContext, names: list[str]) -> None:
+    context.cluster.kill_nodes(*names)
+    context.hold_fault()
+    context.start_nodes(names)
+
+
+def stop_nodes(context: FaultContext, names: list[str]) -> None:
+    context.cluster.stop_nodes(*names)
+    context.hold_fault()
+    context.start_nodes(names)
+
+
+def suspend_nodes(context: FaultContext, names: list[str]) -> None:
+    context.cluster.suspend_nodes(*names)
+    context.hold_fault()
+    context.cluster.resume_nodes(*names)
+
+
+def cut_link(context: FaultContext, names: list[str]) -> None:
+    context.cluster.set_link(down=True)
+    context.hold_fault()
+    context.cluster.set_link(up=True)
+
+
+def slow_link(context: FaultContext, names: list[str]) -> None:
+    context.cluster.set_link(**context.random.choice([{"bandwidth": "1MB/s"}, {"rtt": "800ms"}, {"rtt": "200ms"}]))
+    context.hold_fault()
+    context.cluster.set_link(**NORMAL_LINK)
+
+
+def replace_data_directory(context: FaultContext, name: str, saved_directory: Path | None) -> None:
+    context.wait_for_redundancy()
+    context.cluster.kill_nodes(name)
+    context.cluster.replace_data_directory(name, saved_directory)
+    context.hold_fault()
+    context.start_nodes([name])
+
+
+def empty_data_directory(context: FaultContext, names: list[str]) -> None:
+    replace_data_directory(context, names[0], None)
+
+
+def restore_old_data_directory(context: FaultContext, names: list[str]) -> None:
+    context.cluster.kill_nodes(names[0])
+    saved_directory = context.cluster.save_data_directory(names[0])
+    context.start_nodes(names[:1])
+    context.hold_fault()
+    replace_data_directory(context, names[0], saved_directory)
+    shutil.rmtree(saved_directory)
+
+
+def flip_byte(path: Path, generator: random.Random) -> None:
+    """Inverts one byte outside the file's holes, unless the appliance has deleted or truncated the file."""
+    with contextlib.suppress(OSError, ValueError, IndexError), open(path, "r+b", buffering=0) as file:
+        offset = file.seek(generator.randrange(path.stat().st_size), os.SEEK_DATA)
+        os.pwrite(file.fileno(), bytes([file.read(1)[0] ^ 0xFF]), offset)
+        log_event(f"byte_flipped path={path} offset={offset}")
+
+
+def flip_bytes(context: FaultContext, names: list[str]) -> None:
+    """Keeps the other copies intact until the scrub, and then a restart, have had the chance to find the damage."""
+    context.wait_for_redundancy()
+    data_directory = context.cluster.get_node(names[0])["data_directory"]
+    paths = sorted(Path(parent, name) for parent, _, file_names in os.walk(data_directory) for name in file_names)
+    for path in context.random.sample(paths, min(FLIPPED_BYTE_COUNT, len(paths))):
+        flip_byte(path, context.random)
+    context.heal_event.wait(SCRUB_SECONDS)
+    kill_nodes(context, names[:1])
+    context.wait_for_redundancy()
+
+
+@dataclass
+class FaultType:
+    inject: Callable[[FaultContext, list[str]], None]
+    choose_nodes: Callable[[FaultContext], list[str]]
+    weight: float
+
+
+FAULT_TYPES = [
+    FaultType(kill_nodes, choose_any_nodes, 8),
+    FaultType(suspend_nodes, choose_any_nodes, 6),
+    FaultType(stop_nodes, choose_any_nodes, 2),
+    FaultType(cut_link, choose_link, 2),
+    FaultType(slow_link, choose_link, 1.5),
+    FaultType(empty_data_directory, choose_redundant_set, 2),
+    FaultType(restore_old_data_directory, choose_redundant_set, 2),
+    FaultType(flip_bytes, choose_recovery_appliances, 0.7),
+]

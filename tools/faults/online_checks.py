@@ -1,0 +1,174 @@
+"""The checks that repeat while the load runs and faults are injected."""
+
+import functools
+import random
+import subprocess
+import threading
+import time
+from typing import Callable
+
+from harness import CommandError, Json, hash_volumes, parse_point
+
+from .group_client import AVAILABILITY_TIMEOUT_SECONDS, GroupClient, ImageRevokedError, PointNotOfferedError
+from .history import History
+from .report import Violation
+from .status_monitor import SITES, StatusMonitor
+
+STATUS_INTERVAL_SECONDS = 0.25
+CHECK_INTERVAL_SECONDS = 1
+TEST_IMAGE_WRITES_PER_SECOND = 200
+TEST_IMAGE_SECONDS = 20
+
+
+def is_offered(point: str, points: Json) -> bool:
+    return any(
+        parse_point(entry["first"]) <= parse_point(point) <= parse_point(entry["last"]) for entry in points["ranges"]
+    )
+
+
+def offset_point(point: str, index_count: int) -> str:
+    term, index = parse_point(point)
+    return f"{term}.{index + index_count}"
+
+
+class OnlineChecks:
+    """Runs each check in its own thread, from construction until stop_checks."""
+
+    def __init__(self, client: GroupClient, history: History) -> None:
+        self._client = client
+        self._history = history
+        self._checked_boundaries: set[str] = set()
+        self._stop_event = threading.Event()
+        self.monitor = StatusMonitor(client)
+        self.latest_point = history.initial_point
+        checks = [self.check_latest, self.check_bookmark, self.check_writes, self.check_gap, self.check_test_image]
+        self._threads = [self._start_thread(check.__name__, check, CHECK_INTERVAL_SECONDS) for check in checks]
+        for site in SITES:
+            sample_status = functools.partial(self.monitor.sample_status, site)
+            self._threads.append(self._start_thread("sample_status", sample_status, STATUS_INTERVAL_SECONDS))
+
+    def _start_thread(self, name: str, check: Callable[[], None], interval_seconds: float) -> threading.Thread:
+        def repeat_check() -> None:
+            while not self._stop_event.wait(interval_seconds):
+                with self._client.report.record_failure(name):
+                    try:
+                        check()
+                    except ImageRevokedError:
+                        self._client.report.add_count("revoked_images")
+
+        thread = threading.Thread(target=repeat_check, name=name, daemon=True)
+        thread.start()
+        return thread
+
+    def stop_checks(self) -> None:
+        self._stop_event.set()
+        for thread in self._threads:
+            thread.join(2 * AVAILABILITY_TIMEOUT_SECONDS)
+            if thread.is_alive():
+                raise TimeoutError(f"check={thread.name} hangs")
+
+    def _list_ranges(self) -> list[Json]:
+        """Returns the offered ranges that the history describes."""
+        initial_point = parse_point(self._history.initial_point)
+        return [entry for entry in self._client.list_points()["ranges"] if parse_point(entry["first"]) > initial_point]
+
+    def _require_trimmed(self, point: str, error: PointNotOfferedError) -> None:
+        if is_offered(point, self._client.list_points()):
+            raise Violation(f"point={point} is listed as offered, but was refused: {error}")
+
+    def check_latest(self) -> None:
+        """P1, P2: `latest` never goes back, and holds what the lag flag has claimed."""
+        required_before_ns = self.monitor.get_required_before_ns()
+        with self._client.open_image("latest") as image:
+            if parse_point(image["point"]) < parse_point(self.latest_point):
+                raise Violation(f"latest went back from point={self.latest_point} to point={image['point']}")
+            self.latest_point = image["point"]
+            self._history.check_image("latest", image, acknowledged_before_ns=required_before_ns)
+
+    def check_bookmark(self) -> None:
+        """P3: a bookmark holds every write that was acknowledged before the command began."""
+        start_ns = time.monotonic_ns()
+        name = f"check-{start_ns}"
+        try:
+            point = self._client.cluster.create_bookmark(name, self._client.group, timeout="5s")["point"]
+        except (CommandError, subprocess.TimeoutExpired):
+            return  # A fault can stop the points for longer than the timeout.
+        self._check_point("bookmark", point, acknowledged_before_ns=start_ns)
+        self._client.delete_object("bookmark", "delete", self._client.group, name)
+
+    def _check_point(self, kind: str, point: str, acknowledged_before_ns: int | None = None) -> None:
+        try:
+            with self._client.open_image(point) as image:
+                self._history.check_image(kind, image, acknowledged_before_ns=acknowledged_before_ns)
+        except PointNotOfferedError as error:
+            self._require_trimmed(point, error)
+
+    def check_writes(self) -> None:
+        """P3: the images of two points of a range differ by exactly the writes that `point writes` lists."""
+        if not (ranges := [entry for entry in self._list_ranges() if entry["first"] != entry["last"]]):
+            return
+        entry = random.choice(ranges)
+        point_count = parse_point(entry["last"])[1] - parse_point(entry["first"])[1]
+        first_offset = random.randrange(point_count)
+        distance = min(random.choice([1, 1, 10, 500]), point_count - first_offset)
+        first_point = offset_point(entry["first"], first_offset)
+        try:
+            with self._client.open_image(first_point) as first_image:
+                with self._client.open_image(offset_point(first_point, distance)) as last_image:
+                    group = self._client.group
+                    writes = self._client.run_command("point", "writes", group, after=first_point, limit=distance)
+                    if self._is_untrimmed(first_point, last_image["point"]):
+                        self._history.check_image("write_listing", last_image, first_image, writes=writes)
+        except PointNotOfferedError as error:
+            if self._is_untrimmed(first_point, offset_point(first_point, distance)):
+                raise Violation(f"point={first_point} and the next {distance} are listed, but: {error}")
+
+    def _is_untrimmed(self, first_point: str, last_point: str) -> bool:
+        """Requires an offered predecessor too, because two adjacent pins also form a range."""
+        return any(
+            parse_point(entry["first"]) < parse_point(first_point)
+            and parse_point(last_point) <= parse_point(entry["last"])
+            for entry in self._list_ranges()
+        )
+
+    def check_gap(self) -> None:
+        """P4: the points on both sides of a gap are consistent cuts, and those inside it are refused."""
+        for gap in reversed(self._client.list_points()["gaps"]):
+            if not gap["after"] or not gap["before"] or self._stop_event.is_set():
+                continue
+            if parse_point(gap["after"]) <= parse_point(self._history.initial_point) or "trim" in gap["reason"]:
+                continue
+            for point in {gap["after"], gap["before"]} - self._checked_boundaries:
+                self._checked_boundaries.add(point)
+                self._check_point("gap_boundary", point)
+                inner_point = offset_point(point, 1 if point == gap["after"] else -1)
+                if parse_point(gap["after"]) < parse_point(inner_point) < parse_point(gap["before"]):
+                    self._require_refusal(inner_point, gap)
+
+    def _require_refusal(self, point: str, gap: Json) -> None:
+        if parse_point(point)[1] < 0:
+            return
+        try:
+            with self._client.open_image(point):
+                raise Violation(f"point={point} was opened, although it lies in gap={gap}")
+        except PointNotOfferedError:
+            self._client.report.add_count("refused_gap_points")
+
+    def check_test_image(self) -> None:
+        """P5: a test image keeps its writes, and its point keeps its content, also after trimming has passed it."""
+        with self._client.open_image("latest") as image:
+            expected_hashes = self._client.read_images(hash_volumes, image)
+            writer = History(self._client)
+            load = writer.start_load(image["volumes"], TEST_IMAGE_WRITES_PER_SECOND, random.getrandbits(31))
+            self._stop_event.wait(TEST_IMAGE_SECONDS)
+            if load.get_acknowledged_count() == 0:  # It may not have connected.
+                load.kill_load()
+            else:
+                self._client.report.add_count("test_image_writes", load.stop_load()["acknowledged_writes"])
+            self._client.read_images(lambda _: None, image)  # A revoked image no longer pins its point.
+            with self._client.open_image(image["point"]) as unwritten_image:
+                if self._client.read_images(hash_volumes, unwritten_image) != expected_hashes:
+                    raise Violation(f"the content of point={image['point']} changed while a test image was written")
+                image_history = History(self._client, initial_image=unwritten_image)
+                image_history.loads = writer.loads
+                image_history.check_image("test_image", image, all_acknowledged=True)
