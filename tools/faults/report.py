@@ -47,11 +47,11 @@ class Report:
         try:
             yield
         except (Violation, AssertionError, TimeoutError) as error:
-            self.add_violation(f"{activity}: {''.join(traceback.format_exception_only(error))}")
+            self.add_violation(f"{activity}: {''.join(traceback.format_exception_only(type(error), error))}")
         except Exception:
             self.add_violation(f"{activity}: {traceback.format_exc()}")
 
     def summarize_run(self) -> Json:
         with self._lock:
-            figures = dict(sorted({**self._counts, **self._maxima}.items()))
+            figures = dict(sorted([*self._counts.items(), *self._maxima.items()]))
         return {"ok": not self.violations, **figures, "violations": self.violations}

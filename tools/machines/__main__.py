@@ -1,11 +1,11 @@
 """Runs Tidemark on separate machines. It needs only Python, with tidemark, tidemark-load and etcd on PATH.
 
-Run `plan` once, copy its directory to every machine, and run the other commands there by any means.
+Run `plan` once, copy its directory to every machine, and run the other commands there by any means. Forwarding NBD
+also needs socat, and replacing a disk needs etcdctl.
 """
 
 import argparse
 import json
-import os
 import socket
 import statistics
 import subprocess
@@ -14,32 +14,36 @@ import time
 from pathlib import Path
 from typing import Any
 
-from .deployment import Layout, create_deployment, format_node_command
+from .deployment import Layout, create_deployment
+from .faults import FAULTS
+from .machine import ROLES, Machine
 
 STATUS_INTERVAL_SECONDS = 0.2
 READY_TIMEOUT_SECONDS = 300
 
 
-def run_admin_command(layout: Layout, *arguments: str) -> dict[str, Any]:
-    command = ["tidemark", *arguments, "--json", "--config", str(layout.get_config_path("admin"))]
-    result: dict[str, Any] = json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)
-    return result
+def get_machine(layout: Layout, arguments: argparse.Namespace) -> Machine:
+    return Machine(layout, arguments.machine, arguments.log_directory)
 
 
 def start_nodes(layout: Layout, arguments: argparse.Namespace) -> None:
-    """Starts this machine's nodes in the background, creating missing volumes."""
-    Path(layout.data_directory).mkdir(parents=True, exist_ok=True)
-    for node in layout.list_nodes(machine=arguments.machine):
-        if arguments.roles and node.role not in arguments.roles:
-            continue
-        for volume in layout.list_volumes(node) if node.role == "splitter" else []:
-            if not os.path.exists(volume["path"]):
-                with open(volume["path"], "wb") as file:
-                    file.truncate(layout.volume_bytes)
-                    os.fsync(file.fileno())
-        with open(arguments.log_directory / f"{node.name}.log", "ab") as log:
-            process = subprocess.Popen(format_node_command(layout, node), stdout=log, stderr=log)
-        (arguments.log_directory / f"{node.name}.pid").write_text(str(process.pid))
+    """Starts this machine's stopped nodes in the background, creating missing volumes."""
+    machine = get_machine(layout, arguments)
+    if arguments.export_nbd:
+        machine.export_nbd_sockets()
+    machine.start_nodes(arguments.roles)
+
+
+def import_nbd_sockets(layout: Layout, arguments: argparse.Namespace) -> None:
+    """Makes the NBD URIs of `start --export-nbd` work on this machine, which has no nodes, and prints the volumes."""
+    get_machine(layout, arguments).import_nbd_sockets()
+    volumes = [volume for host in layout.list_nodes(role="splitter") for volume in layout.list_volumes(host)]
+    print(json.dumps({"volumes": volumes}))
+
+
+def inject_fault(layout: Layout, arguments: argparse.Namespace) -> None:
+    """Injects one fault into this machine and removes it again. Only for machines that are dedicated to the test."""
+    FAULTS[arguments.kind](get_machine(layout, arguments))
 
 
 def create_groups(layout: Layout, arguments: argparse.Namespace) -> None:
@@ -47,11 +51,11 @@ def create_groups(layout: Layout, arguments: argparse.Namespace) -> None:
     hosts = [node.name for node in layout.list_nodes(role="splitter")]
     for index in range(arguments.group_count):
         group_hosts = hosts[index :: arguments.group_count]
-        result = run_admin_command(layout, "group", "create", f"group{index}", *group_hosts, *arguments.options)
+        result = layout.run_admin_command("group", "create", f"group{index}", *group_hosts, *arguments.options)
         if "error" in result:
             sys.exit(result["error"]["message"])
     deadline = time.monotonic() + READY_TIMEOUT_SECONDS
-    while any(group["lagging"] or group["degraded"] for group in run_admin_command(layout, "group", "list")["groups"]):
+    while any(group["lagging"] or group["degraded"] for group in layout.run_admin_command("group", "list")["groups"]):
         if time.monotonic() > deadline:
             sys.exit(f"the groups are not protected after timeout_seconds={READY_TIMEOUT_SECONDS}")
         time.sleep(STATUS_INTERVAL_SECONDS)
@@ -70,7 +74,7 @@ def observe_groups(layout: Layout, arguments: argparse.Namespace) -> None:
     samples = []
     deadline = time.monotonic() + arguments.seconds
     while (start_time := time.monotonic()) < deadline:
-        groups = run_admin_command(layout, "group", "list").get("groups", [])
+        groups = layout.run_admin_command("group", "list").get("groups", [])
         lags = [group["lag_seconds"] for group in groups]
         if groups and None not in lags:
             write_count = sum(group["write_count_total"] for group in groups)
@@ -104,6 +108,8 @@ def create_parser() -> argparse.ArgumentParser:
     plan.add_argument("--hosts-per-machine", type=int, default=1)
     plan.add_argument("--volumes-per-host", type=int, default=15)
     plan.add_argument("--volume-bytes", type=int, default=32 << 20)
+    plan.add_argument("--buffer-size", default=Layout.buffer_size)
+    plan.add_argument("--write-through-hosts", nargs="+", default=[], help="hosts whose writes survive a power loss")
 
     def add_command(name: str, function: Any) -> argparse.ArgumentParser:
         command = commands.add_parser(name, help=function.__doc__)
@@ -111,8 +117,12 @@ def create_parser() -> argparse.ArgumentParser:
         return command
 
     start = add_command("start", start_nodes)
-    start.add_argument("log_directory", type=Path, help="receives NODE.log and NODE.pid")
-    start.add_argument("--roles", nargs="+", choices=["etcd", "appliance", "splitter"])
+    fault = add_command("inject-fault", inject_fault)
+    for command in [start, fault, add_command("import-nbd", import_nbd_sockets)]:
+        command.add_argument("log_directory", type=Path, help="receives NODE.log and NODE.pid")
+    start.add_argument("--roles", nargs="+", choices=ROLES, default=ROLES)
+    start.add_argument("--export-nbd", action="store_true", help="forward NBD over TCP, without TLS or authentication")
+    fault.add_argument("kind", choices=FAULTS)
     create = add_command("create-groups", create_groups)
     create.add_argument("group_count", type=int)
     create.add_argument("options", nargs="*", help="for `group create`, after --")

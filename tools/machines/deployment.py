@@ -2,12 +2,13 @@
 
 import json
 import subprocess
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Any
 
 SITES = ["source", "recovery"]
 RPC_PORT, API_PORT, ETCD_CLIENT_PORT, ETCD_PEER_PORT = 7400, 7401, 7402, 7403
+FIRST_FORWARDED_PORT = 7500
 ETCD_MEMBER_COUNT = 3
 
 
@@ -17,6 +18,9 @@ class Node:
     role: str
     site: str
     machine: str
+
+    def is_nbd_server(self) -> bool:
+        return self.role == "splitter" or (self.role, self.site) == ("appliance", "recovery")
 
 
 @dataclass
@@ -31,6 +35,8 @@ class Layout:
     hosts_per_machine: int
     volumes_per_host: int
     volume_bytes: int
+    buffer_size: str = "256MiB"
+    write_through_hosts: list[str] = field(default_factory=list)
 
     @staticmethod
     def read_layout(directory: Path) -> "Layout":
@@ -65,11 +71,23 @@ class Layout:
     def get_socket_path(self, node: Node) -> str:
         return f"{self.data_directory}/{node.name}.sock"
 
+    def get_forwarded_port(self, node: Node) -> int:
+        return FIRST_FORWARDED_PORT + self.list_nodes(machine=node.machine).index(node)
+
+    def get_node_directory(self, node: Node) -> Path:
+        return Path(self.data_directory) / node.name
+
     def get_config_path(self, name: str) -> Path:
         return Path(self.directory) / f"{name}.toml"
 
     def get_credential_path(self, file_name: str) -> str:
         return f"{self.directory}/credentials/{file_name}"
+
+    def run_admin_command(self, *arguments: str) -> dict[str, Any]:
+        """Returns the command's result, or its {"error": ...}."""
+        command = ["tidemark", *arguments, "--json", "--config", str(self.get_config_path("admin"))]
+        result: dict[str, Any] = json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)
+        return result
 
 
 def format_table(header: str, settings: dict[str, Any]) -> str:
@@ -84,12 +102,16 @@ def write_config(layout: Layout, name: str, settings: dict[str, Any], trailer: s
 
 
 def write_node_config(layout: Layout, node: Node) -> None:
-    settings: dict[str, Any] = {"name": node.name, "data_directory": f"{layout.data_directory}/{node.name}"}
-    if node.role == "splitter" or node.site == "recovery":
+    settings: dict[str, Any] = {"name": node.name, "data_directory": str(layout.get_node_directory(node))}
+    if node.is_nbd_server():
         settings["nbd_address"] = f"unix:{layout.get_socket_path(node)}"
     if node.role == "splitter":
         settings["appliances"] = layout.list_addresses("appliance", "source", RPC_PORT)
-        volumes = [{"name": volume["name"], "path": volume["path"]} for volume in layout.list_volumes(node)]
+        settings["buffer_size"] = layout.buffer_size
+        volumes = [
+            {"name": volume["name"], "path": volume["path"], "write_through": node.name in layout.write_through_hosts}
+            for volume in layout.list_volumes(node)
+        ]
         write_config(layout, node.name, settings, "".join(format_table("[[volume]]", volume) for volume in volumes))
         return
     (other_site,) = set(SITES) - {node.site}
@@ -128,7 +150,7 @@ def format_etcd_command(layout: Layout, node: Node) -> list[str]:
     members = layout.list_nodes(role="etcd", site=node.site)
     options = {
         "name": node.name,
-        "data-dir": f"{layout.data_directory}/{node.name}",
+        "data-dir": str(layout.get_node_directory(node)),
         "listen-client-urls": f"https://0.0.0.0:{ETCD_CLIENT_PORT}",
         "advertise-client-urls": f"https://{node.machine}:{ETCD_CLIENT_PORT}",
         "listen-peer-urls": f"https://0.0.0.0:{ETCD_PEER_PORT}",
@@ -145,6 +167,15 @@ def format_etcd_command(layout: Layout, node: Node) -> list[str]:
             f"{prefix}key-file": layout.get_credential_path(f"{node.name}.key"),
         }
     return ["etcd", *(f"--{name}={value}" for name, value in options.items())]
+
+
+def format_etcdctl_command(layout: Layout, member: Node) -> list[str]:
+    endpoints = ",".join(
+        f"https://{address}" for address in layout.list_addresses("etcd", member.site, ETCD_CLIENT_PORT)
+    )
+    files = {"cacert": "etcd-authority.crt", "cert": f"{member.name}.crt", "key": f"{member.name}.key"}
+    options = [f"--{name}={layout.get_credential_path(file_name)}" for name, file_name in files.items()]
+    return ["etcdctl", f"--endpoints={endpoints}", "--write-out=json", *options]
 
 
 def format_node_command(layout: Layout, node: Node) -> list[str]:

@@ -1,0 +1,92 @@
+"""The faults that a machine can inject into itself. Power loss and network faults come from outside."""
+
+import contextlib
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from typing import Callable
+
+from .machine import Machine
+
+FAULT_SECONDS = [0.3, 1, 2, 4, 8, 12, 16]
+# Certificates are backdated by more than the largest backward jump.
+CLOCK_JUMP_SECONDS = [-1800, -60, -2, 2, 60, 3600, 2 * 86400]
+REDUNDANCY_CHECK_INTERVAL_SECONDS = 1.5
+
+
+def hold_fault(description: str) -> None:
+    seconds = random.choice(FAULT_SECONDS)
+    print(f"{description} seconds={seconds}", flush=True)
+    time.sleep(seconds)
+
+
+def interrupt_node(machine: Machine, signal_number: signal.Signals) -> None:
+    node = random.choice(machine.nodes)
+    machine.signal_node(node, signal_number)
+    hold_fault(f"signal={signal_number.name} node={node.name}")
+    machine.signal_node(node, signal.SIGCONT)
+    machine.start_nodes()
+
+
+def set_clock_offset(machine: Machine, offset_seconds: float) -> None:
+    """Sets the wall clock relative to its value before the first jump."""
+    boot_time_path = machine.log_directory / "boot-time"
+    if not boot_time_path.exists():
+        boot_time_path.write_text(str(time.time() - time.monotonic()))
+    time.clock_settime(time.CLOCK_REALTIME, float(boot_time_path.read_text()) + time.monotonic() + offset_seconds)
+
+
+def jump_clock(machine: Machine) -> None:
+    offset_seconds = random.choice(CLOCK_JUMP_SECONDS)
+    set_clock_offset(machine, offset_seconds)
+    hold_fault(f"clock offset_seconds={offset_seconds}")
+    set_clock_offset(machine, 0)
+
+
+def fill_disk(machine: Machine) -> None:
+    """The file has no name, so its space is released even if this process is killed."""
+    with tempfile.TemporaryFile(dir=machine.layout.data_directory) as file:
+        length = shutil.disk_usage(machine.layout.data_directory).total
+        while length >= 4096:
+            with contextlib.suppress(OSError):
+                while True:
+                    os.posix_fallocate(file.fileno(), file.seek(0, os.SEEK_END), length)
+            length //= 2
+        hold_fault("full disk")
+    machine.start_nodes()  # etcd exits when its disk is full.
+
+
+def has_redundancy(machine: Machine) -> bool:
+    groups = machine.layout.run_admin_command("group", "list", "--site", "recovery").get("groups")
+    try:
+        members = [node for node in machine.nodes if node.role == "etcd"]
+        health = [entry["health"] for node in members for entry in machine.run_etcdctl(node, "endpoint", "health")]
+    except subprocess.CalledProcessError:
+        return False
+    return bool(groups and all(group.get("degraded") is False for group in groups) and all(health))
+
+
+def replace_disk(machine: Machine) -> None:
+    """Erases the data directories, unless the promises would not cover that. The next `start` brings the nodes back."""
+    for _ in range(2):  # The status reports an earlier fault with a delay.
+        time.sleep(REDUNDANCY_CHECK_INTERVAL_SECONDS)
+        if not has_redundancy(machine):
+            sys.exit("the disk was not replaced, because a journal copy or an etcd member is missing")
+    machine.erase_nodes()
+    print("replaced disk")
+
+
+FAULTS: dict[str, Callable[[Machine], None]] = {
+    "kill": lambda machine: interrupt_node(machine, signal.SIGKILL),
+    "stop": lambda machine: interrupt_node(machine, signal.SIGTERM),
+    "suspend": lambda machine: interrupt_node(machine, signal.SIGSTOP),
+    "jump-clock": jump_clock,
+    "restore-clock": lambda machine: set_clock_offset(machine, 0),
+    "fill-disk": fill_disk,
+    "replace-disk": replace_disk,
+}
