@@ -1,8 +1,9 @@
 """Recovery appliances that are killed, suspended, or restarted with old, empty, full or corrupt disks."""
 
+import contextlib
+import os
 import random
 import subprocess
-import time
 from pathlib import Path
 
 import pytest
@@ -35,9 +36,8 @@ def open_written_image(cluster):
     image = cluster.run_admin_command("image", "open", "group0", at=cluster.create_bookmark()["point"])
     for volume in image["volumes"]:
         with connect_nbd(volume["nbd_uri"]) as handle:
-            for _ in range(20):
-                handle.pwrite(random.randbytes(20_000), random.randrange(handle.get_size() - 20_000))
-            handle.flush()
+            for offset in random.sample(range(1000, handle.get_size() - 100_000, 100_000), 20):
+                handle.pwrite(random.randbytes(20_000), offset)
     return hash_volumes(image)
 
 
@@ -169,45 +169,60 @@ def test_loss_of_every_disk_withdraws_the_history_and_copies_again(cluster):
     assert cluster.get_group_status()["resync_bytes_total"] > 0
 
 
-def flip_bits(directory):
-    """Flips one bit in the middle of the data of every file in a stopped appliance's copies, except their state."""
-    for path in sorted(directory.glob("copies/*/*/**/*")):
-        content = path.read_bytes() if path.is_file() else b""
-        data_offsets = [offset for offset in range(0, len(content), 512) if any(content[offset : offset + 16])]
-        if len(data_offsets) > 64:
-            offset = data_offsets[len(data_offsets) // 2]
-            with open(path, "r+b") as file:
-                file.seek(offset)
-                file.write(bytes([content[offset] ^ 1]))
+def flip_bits(cluster, name, pattern):
+    """Flips one bit in the middle of the data of each large file of a copy that matches `pattern`.
+
+    Returns the path, the offset and the new byte of each.
+    """
+    flips = []
+    for path in sorted(Path(cluster.get_node(name)["data_directory"]).glob(f"copies/*/{pattern}")):
+        with contextlib.suppress(FileNotFoundError, IsADirectoryError), open(path, "r+b") as file:
+            content = file.read()
+            data_offsets = [offset for offset in range(0, len(content), 512) if any(content[offset : offset + 16])]
+            if len(data_offsets) > 64:
+                offset = data_offsets[len(data_offsets) // 2]
+                flips.append((path, offset, bytes([content[offset] ^ 1])))
+                os.pwrite(file.fileno(), flips[-1][2], offset)
+    assert flips
+    return flips
+
+
+def is_flip_present(path, offset, flipped_byte):
+    with contextlib.suppress(FileNotFoundError), open(path, "rb") as file:
+        return os.pread(file.fileno(), 1, offset) == flipped_byte
+    return False
 
 
 @pytest.mark.parametrize("is_running", [True, False])
-def test_flipped_bits_are_never_returned_and_are_repaired(start_cluster, is_running):
+def test_flipped_bits_in_any_file_are_never_returned(start_cluster, is_running):
     cluster = start_cluster(journal_size="16MiB", volume_size="4MiB")
     cluster.run_load(count=500)
     image_hashes = open_written_image(cluster)
     cluster.run_load(count=600, **BULK_WRITES)
-    point = cluster.create_bookmark()["point"]
+    point = cluster.create_bookmark(hold="1h")["point"]
+    wait_for_degraded(cluster, False)
     if not is_running:
         cluster.stop_nodes("recovery0")
-    flip_bits(Path(cluster.get_node("recovery0")["data_directory"]))
+    flip_bits(cluster, "recovery0", "**/*")
     if not is_running:
         cluster.start_nodes("recovery0")
-
     cluster.check_point(point, all_acknowledged=True)
     assert hash_open_image(cluster) == image_hashes
     assert cluster.run_admin_command("verify", "group0")["ok"]
     wait_until(lambda: {"copy_repaired", "copy_damaged"} & set(list_event_kinds(cluster)), "an event about the damage")
 
-    def count_repairs():
-        return sum(entry["repair_count"] for entry in cluster.get_group_status(site="recovery")["copies"])
 
-    def has_scrub_found_nothing():
-        repair_count = count_repairs()
-        time.sleep(20)  # Longer than the pause between two scrub passes.
-        return count_repairs() == repair_count
-
-    wait_until(has_scrub_found_nothing, "a scrub pass without repairs", timeout_seconds=240)
+@pytest.mark.parametrize(
+    "pattern, event_kind", [("journal/segment-*", "copy_repaired"), ("overlays/*/slot*", "copy_damaged")]
+)
+def test_scrub_repairs_damage_that_no_client_reads(start_cluster, pattern, event_kind):
+    cluster = start_cluster(volume_size="4MiB")
+    cluster.run_load(count=200, **BULK_WRITES)
+    point = cluster.create_bookmark()["point"]
+    image_hashes = open_written_image(cluster)
+    flips = flip_bits(cluster, "recovery0", pattern)
+    wait_until(lambda: not any(is_flip_present(*flip) for flip in flips), "the repair of every flipped bit")
+    wait_until(lambda: event_kind in list_event_kinds(cluster), f"an event of kind={event_kind}")
     check_alone(cluster, "recovery0", [point], image_hashes)
 
 
