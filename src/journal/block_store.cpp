@@ -7,7 +7,7 @@ namespace {
 
 constexpr uint64_t kDataFileBytes = uint64_t{1} << 40;
 constexpr size_t kMaximumModifiedSectors = 16384;
-// Small, frequent commits tend to rewrite the same blocks, and are faster if both slots stay allocated.
+// Punching a hole can cost a device request, so shorter extents stay allocated for the next write to them.
 constexpr uint64_t kMinimumDeallocatedBytes = 16 * kBlockBytes;
 constexpr std::array kSlots{BlockState::kFirstSlot, BlockState::kSecondSlot};
 
@@ -293,10 +293,8 @@ Status BlockStore::commit_changes() {
 }
 
 Status BlockStore::deallocate_blocks(BlockState slot, const std::vector<Extent>& addresses) {
-  uint64_t total_bytes = 0;
-  for (const Extent extent : addresses) total_bytes += extent.length;
-  if (total_bytes < kMinimumDeallocatedBytes) return {};
   for (const Extent extent : addresses) {
+    if (extent.length < kMinimumDeallocatedBytes) continue;
     for (const Extent part : split_extent(extent, kDataFileBytes)) {
       ASSIGN_OR_RETURN(const auto file, get_data_file(slot, part.offset).open(OpenMode::kCreateIfMissing));
       RETURN_IF_ERROR(file->write_zeros({part.offset % kDataFileBytes, part.length}, /*may_deallocate=*/true));

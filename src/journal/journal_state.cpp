@@ -1,6 +1,7 @@
 #include "journal/journal_state.h"
 
 #include "journal/log_writer.h"
+#include "journal/staged_writer.h"
 #include "protocol/stream_summary.h"
 
 namespace tidemark::journal {
@@ -35,6 +36,7 @@ Status JournalState::load() {
   ASSIGN_OR_RETURN(Layout layout, decode_layout(manifest));
   ASSIGN_OR_RETURN(auto replica, BlockStore::open(directory_.get_subdirectory(kReplicaName), make_damage_handler()));
   RETURN_IF_ERROR(reconcile_directory(layout));
+  if (layout.applying_segment_count != 0) RETURN_IF_ERROR(StagedWriter(directory_, layout, *replica).recover());
   update_view([&](View& view, pb::StreamSummary&) {
     view = {.layout = std::make_shared<Layout>(std::move(layout)), .replica = replica, .damage_log = damage_log_};
   });

@@ -1,6 +1,7 @@
 #include "journal/trimmer.h"
 
 #include "journal/image_reader.h"
+#include "journal/staged_writer.h"
 
 namespace tidemark::journal {
 namespace {
@@ -61,10 +62,10 @@ class BlockCopier {
   }
 
   // Changes the replica from the image at `since` to the image at `at`.
-  Status apply_to_replica(Gsn since, Gsn at) {
+  Status apply_to_replica(Gsn since, Gsn at, StagedWriter& staged_writer) {
     return visit_changes(since, at, [&](const std::vector<Extent>& changed) -> Status {
       ASSIGN_OR_RETURN(const std::vector<Piece> pieces, reader_.resolve(at, get_block_bounds(changed)));
-      return apply_pieces(pieces);
+      return apply_pieces(pieces, staged_writer);
     });
   }
 
@@ -100,9 +101,9 @@ class BlockCopier {
     return store.write(volume_id_, extent.offset, bytes, WriteMode::kAtomic);
   }
 
-  // A block that can keep bytes of the replica is written atomically, since readers and a repeated trim need those.
-  // Others are written in place: nothing reads them until the trim has finished.
-  Status apply_pieces(const std::vector<Piece>& pieces) {
+  // A block that can keep bytes of the replica is staged, since readers and a repeated trim need those. Others may
+  // be torn: nothing reads them until the trim has finished.
+  Status apply_pieces(const std::vector<Piece>& pieces, StagedWriter& staged_writer) {
     BlockStore& replica = *view_.replica;
     ExtentSet whole_blocks;
     ExtentSet partial_blocks;
@@ -120,8 +121,11 @@ class BlockCopier {
         }
       }
     }
-    RETURN_IF_ERROR(write_to_replica(pieces, whole_blocks, WriteMode::kInPlace));
-    return write_to_replica(pieces, partial_blocks, WriteMode::kAtomic);
+    RETURN_IF_ERROR(copy_blocks(pieces, whole_blocks, [&](uint64_t offset, ByteSpan bytes) {
+      return replica.write(volume_id_, offset, bytes, WriteMode::kInPlace);
+    }));
+    return copy_blocks(pieces, partial_blocks,
+                       [&](uint64_t offset, ByteSpan bytes) { return staged_writer.write(volume_id_, offset, bytes); });
   }
 
   Result<std::vector<Extent>> list_zero_blocks(const Piece& piece) const {
@@ -146,12 +150,13 @@ class BlockCopier {
     return {};
   }
 
-  Status write_to_replica(const std::vector<Piece>& pieces, const ExtentSet& blocks, WriteMode mode) {
+  template <typename Writer>
+  Status copy_blocks(const std::vector<Piece>& pieces, const ExtentSet& blocks, Writer write) {
     for (const Extent extent : blocks.list_extents()) {
       for (const Extent part : split_extent(extent, kCopyBytes)) {
         const MutableByteSpan bytes = get_buffer(part.length);
         RETURN_IF_ERROR(reader_.read_pieces(pieces, part.offset, bytes));
-        RETURN_IF_ERROR(view_.replica->write(volume_id_, part.offset, bytes, mode));
+        RETURN_IF_ERROR(write(part.offset, bytes));
       }
     }
     return {};
@@ -246,10 +251,11 @@ Status Trimmer::apply_and_release(const View& trim_view) {
   auto view_layout = std::make_shared<Layout>(*view.layout);
   view_layout->pins = layout.pins;
   view.layout = std::move(view_layout);
+  StagedWriter staged_writer(state_.get_directory(), layout, *view.replica);
   for (const VolumeId volume_id : layout.volume_ids) {
-    RETURN_IF_ERROR(BlockCopier(view, volume_id).apply_to_replica(layout.applied_gsn, last_gsn));
+    RETURN_IF_ERROR(BlockCopier(view, volume_id).apply_to_replica(layout.applied_gsn, last_gsn, staged_writer));
   }
-  RETURN_IF_ERROR(view.replica->flush());
+  RETURN_IF_ERROR(staged_writer.flush());
 
   layout.applied_gsn = last_gsn;
   layout.applying_segment_count = 0;
