@@ -49,10 +49,9 @@ std::optional<Duration> compute_lag(const pb::GroupSpec& spec, const GroupObserv
   if (!observation.source) return std::nullopt;
   const auto has_unknown_lag = [](const pb::SourceReport::Host& host) { return host.report().is_lag_unknown(); };
   if (std::ranges::any_of(observation.source->hosts(), has_unknown_lag)) return std::nullopt;
-  const Duration host_lag = compute_host_lag(observation);
-  if ((spec.settings().is_paused() || spec.has_restore()) && host_lag == 0us) return host_lag;
-  // A source coordinator that has restarted does not know how long a silent host has been lagging.
-  return point_lag ? std::optional(std::max(host_lag, *point_lag)) : std::nullopt;
+
+  // A splitter or source coordinator that has restarted does not know the age of earlier writes.
+  return point_lag ? std::optional(std::max(compute_host_lag(observation), *point_lag)) : std::nullopt;
 }
 
 std::string_view get_state_name(const pb::GroupSpec& spec, const GroupObservation& observation) {

@@ -18,6 +18,7 @@ class ApplianceDirectory {
 
   // The first call starts the registration. The next listing counts as changed.
   void set_inventory(pb::HostInventory inventory);
+  void set_volume_size(const std::string& name, uint64_t size_bytes);
   bool has_listing() const { return listing_.has_value(); }
 
   // The coordinator at `address` does not answer, so the listing may be outdated, or its source may be the appliance

@@ -85,6 +85,8 @@ Task<Status> Stream::grow_volume(StreamVolume& member, uint64_t size_bytes) {
     CO_ASSIGN_OR_RETURN(has_data, co_await volume.get_file().has_data(added));
   }
   CO_RETURN_IF_ERROR(co_await volume.grow(size_bytes));
+  // A group that adds the volume later takes its size from the inventory.
+  host_.directory.set_volume_size(volume.get_name(), size_bytes);
   problem_.clear();
   if (has_data || !writer_.is_recording())
     writer_.mark_unverified(member, ExtentSet(added), pb::GAP_REASON_INITIAL_COPY);

@@ -30,7 +30,7 @@ class PointChecker {
   // Returns a tick before which every acknowledged write is in the image at `point`, which has been checked.
   Tick get_earliest_tick(Gsn point) const { return points_.at(point).earliest_tick; }
   void forget_offers() { offered_ranges_.clear(); }
-  Gsn get_newest_offer() const { return offered_ranges_.empty() ? Gsn() : offered_ranges_.rbegin()->second; }
+
   // Records that an admin result has named `point` as offered.
   void record_offer(Gsn point) { record_range(point, point); }
 

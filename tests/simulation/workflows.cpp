@@ -77,7 +77,7 @@ bool is_protected(const Simulation& simulation, const std::string& name) {
 Task<> remove_volume(Simulation& simulation) {
   const std::string& name = simulation.settings.volumes.back().name;
   if (simulation.protected_volumes.size() == 1 || simulation.protected_volumes.erase(name) == 0) co_return;
-  const Gsn newest_offer = simulation.checker.get_newest_offer();
+  const Gsn newest_offer = co_await simulation.create_bookmark();
   simulation.add_protected_volumes({newest_offer.term, newest_offer.index + 1}, {});
   while (is_protected(simulation, name)) {
     std::ignore = co_await simulation.deployment.execute("volume.remove", {{"volume", name}});
