@@ -25,6 +25,8 @@ struct AdminRequest {
   std::string operation;
   Json arguments = Json::object();
   std::string principal;  // The caller's certificate name. The transport has checked its role.
+  // Set by the AdminService, and the same in every attempt of an operation that is repeated for a new coordinator.
+  uint64_t operation_id = 0;
 };
 
 struct ArgumentSpec {

@@ -12,9 +12,16 @@ constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kPingInterval = 1s;
 constexpr Duration kPingTimeout = 4s;
 constexpr Duration kOperationTimeout = 24h * 30;
+constexpr Duration kElectionTimeout = 3s;
 constexpr size_t kRecentRequestCount = 64;
 
 bool is_read_only(const AdminOperation& operation) { return operation.http_method == "GET"; }
+
+// The handlers of these operations recognize an operation_id that an earlier coordinator has begun or finished.
+bool is_resumable(const AdminOperation& operation) {
+  constexpr std::array kNames = {"bookmark.create", "image.open", "failover", "rollback", "failback"};
+  return std::ranges::count(kNames, operation.name) != 0;
+}
 
 Site get_target_site(const AdminOperation& operation, const AdminRequest& request, Site own_site) {
   if (operation.site) return *operation.site;
@@ -60,14 +67,26 @@ void AdminService::add_handler(const std::string& operation, Handler handler) {
 
 Task<Result<Json>> AdminService::execute(AdminRequest request) {
   CO_ASSIGN_OR_RETURN(const AdminOperation* operation, validate_admin_request(request));
+  request.operation_id = runtime_.generate_random();
   co_return co_await run_in_scope(tasks_, route_request(*operation, std::move(request)));
 }
 
 Task<Result<Json>> AdminService::route_request(const AdminOperation& operation, AdminRequest request) {
-  const MonotonicTime deadline = runtime_.get_monotonic_time() + kRoutingTimeout;
+  MonotonicTime deadline = runtime_.get_monotonic_time() + kRoutingTimeout;
+  const auto get_leader_revision = [this, key = kLeaderPrefix + request.get_argument("group")] {
+    return mirror_.get_value<pb::LeaderRecord>(key).revision;
+  };
   while (true) {
+    const int64_t leader_revision = get_leader_revision();
     Result<Json> result = co_await try_route_request(operation, request);
     if (result) co_return result;
+    if (is_resumable(operation) && operation.site == config_.site && result.error().code == ErrorCode::kUnavailable &&
+        co_await wait_until(runtime_, mirror_.get_change_signal(), kElectionTimeout,
+                            [&] { return get_leader_revision() != leader_revision; })) {
+      TIDEMARK_PROBE("admin_operation_resumed");
+      deadline = runtime_.get_monotonic_time() + kRoutingTimeout;
+      continue;
+    }
     const bool may_repeat =
         is_read_only(operation) ? is_retryable(result.error()) : result.error().code == ErrorCode::kWrongNode;
     if (!may_repeat) co_return result;
@@ -123,6 +142,7 @@ Task<Result<Json>> AdminService::forward_request(RpcCaller& route, const AdminRe
   message.set_principal(request.principal);
   message.set_request_id(runtime_.generate_random());
   message.set_is_routed(is_routed);
+  message.set_operation_id(request.operation_id);
   co_return co_await wait_for_first(call_operation(route, std::move(message)), fail_on_silence(runtime_, route));
 }
 
@@ -155,7 +175,8 @@ Task<Result<Json>> AdminService::run_handler(const AdminOperation& operation, Ad
 }
 
 Task<Result<Json>> AdminService::run_forwarded_request(const pb::RunAdminOperation& message) {
-  AdminRequest request{.operation = message.operation(), .principal = message.principal()};
+  AdminRequest request{
+      .operation = message.operation(), .principal = message.principal(), .operation_id = message.operation_id()};
   CO_ASSIGN_OR_RETURN(request.arguments, parse_json_object(message.arguments_json()));
   CO_ASSIGN_OR_RETURN(const AdminOperation* operation, validate_admin_request(request));
   if (message.is_routed()) co_return co_await run_handler(*operation, std::move(request));

@@ -62,9 +62,11 @@ Json describe_bookmark(const std::string& name, Point point) {
 
 }  // namespace
 
-void add_bookmark(GroupContext& group, GroupDraft& draft, const std::string& name, Point point, Duration hold) {
+void add_bookmark(GroupContext& group, GroupDraft& draft, const std::string& name, Point point, Duration hold,
+                  uint64_t operation_id) {
   pb::BookmarkRecord record;
   record.set_name(name);
+  record.set_operation_id(operation_id);
   *record.mutable_point() = to_proto(point);
   if (hold > Duration::zero()) {
     record.set_hold_end_us((group.store.get_elapsed_time() + hold).count());
@@ -77,6 +79,10 @@ void add_bookmark(GroupContext& group, GroupDraft& draft, const std::string& nam
 
 Task<Result<Json>> create_bookmark(GroupContext& group, AdminRequest request) {
   const std::string name = request.get_argument("name");
+  if (const Bookmark existing = group.store.get_bookmark(name);
+      existing.exists() && existing->operation_id() == request.operation_id) {
+    co_return describe_bookmark(name, from_proto(existing->point()));
+  }
   CO_RETURN_IF_ERROR(check_name_is_available(group, name));
   CO_ASSIGN_OR_RETURN(const Duration hold, parse_duration_argument(request, "hold", Duration::zero()));
   CO_ASSIGN_OR_RETURN(const Duration timeout, parse_duration_argument(request, "timeout", kDefaultBookmarkTimeout));
@@ -91,7 +97,7 @@ Task<Result<Json>> create_bookmark(GroupContext& group, AdminRequest request) {
     RETURN_IF_ERROR(check_name_is_available(group, name));
     if (hold > Duration::zero()) RETURN_IF_ERROR(check_hold_is_allowed(group, *draft.retention));
     RETURN_IF_ERROR(reserve_bookmark_slot(group, draft));
-    add_bookmark(group, draft, name, point, hold);
+    add_bookmark(group, draft, name, point, hold, request.operation_id);
     return {};
   }));
   co_return describe_bookmark(name, point);

@@ -10,7 +10,8 @@ Task<Result<Json>> list_bookmarks(GroupContext& group, AdminRequest request);
 Task<Result<Json>> delete_bookmark(GroupContext& group, AdminRequest request);
 
 // Adds a bookmark of the offered `point` to `draft`, regardless of the limits. A zero `hold` adds no pin.
-void add_bookmark(GroupContext& group, GroupDraft& draft, const std::string& name, Point point, Duration hold);
+void add_bookmark(GroupContext& group, GroupDraft& draft, const std::string& name, Point point, Duration hold,
+                  uint64_t operation_id = 0);
 
 // Adds the release of every hold that has ended to `draft`.
 void release_expired_holds(const GroupContext& group, GroupDraft& draft);

@@ -4,6 +4,7 @@
 #include "coordinator/fencing.h"
 #include "coordinator/point_resolver.h"
 #include "coordinator/restore_steps.h"
+#include "coordinator/workflow_command.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -103,7 +104,7 @@ void serve_at_source(GroupDraft& draft) {
 
 }  // namespace
 
-Task<Status> begin_failback(GroupContext& group) {
+Task<Status> begin_failback(GroupContext& group, uint64_t operation_id) {
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
   const uint64_t restore_id = group.runtime.generate_random();
   co_return co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
@@ -111,6 +112,7 @@ Task<Status> begin_failback(GroupContext& group) {
       return make_error(ErrorCode::kFailedPrecondition, "group={} is not failed over, so there is nothing to fail back",
                         group.get_name());
     }
+    record_command(draft, operation_id);
     if (draft.spec->has_restore()) {
       draft.state.edit_value().mutable_restore()->set_is_suspended(false);
       return {};
@@ -135,7 +137,7 @@ Task<Result<Json>> resume_failback(GroupContext& group) {
   }
   if (get_phase() == pb::Restore::PHASE_COPY) CO_RETURN_IF_ERROR(co_await start_last_round(group));
   co_await wait_for_restore_round(group);
-  CO_ASSIGN_OR_RETURN(Json result, co_await finish_restore(group, serve_at_source));
+  CO_ASSIGN_OR_RETURN(Json result, co_await finish_restore(group, Json::object(), serve_at_source));
   group.record_event("failed_back",
                      fmt::format("the source site serves generation={}", group.store.get_spec()->generation()));
   co_return result;

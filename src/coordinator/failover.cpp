@@ -11,6 +11,7 @@
 #include "coordinator/point_resolver.h"
 #include "coordinator/restore_steps.h"
 #include "coordinator/stream_calls.h"
+#include "coordinator/workflow_command.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
@@ -130,7 +131,7 @@ Task<Status> fence_and_resolve(GroupContext& group) {
   co_return resolved;
 }
 
-Task<Status> begin_generation(GroupContext& group, pb::Cut cut, Point first_point) {
+Task<Status> begin_generation(GroupContext& group, pb::Cut cut, Point first_point, Json result) {
   const auto spec = group.store.get_spec();
   pb::BeginGeneration request;
   request.set_generation(spec->generation());
@@ -139,7 +140,8 @@ Task<Status> begin_generation(GroupContext& group, pb::Cut cut, Point first_poin
   for (pb::BeginGeneration& entry : requests)
     *entry.mutable_target() = to_proto(get_stream_gsn(cut, entry.stream_id()));
   CO_RETURN_IF_ERROR(co_await call_primaries(group.appliance, std::move(requests), kStepTimeout));
-  co_return co_await group.store.commit_change([](GroupDraft& draft) -> Status {
+  co_return co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
+    record_command_result(draft, result);
     remove_failover(draft);
     remove_pin(draft.retention.edit_value(), kFloorPin);
     draft.spec.edit_value().set_serving_site(pb::SERVING_SITE_RECOVERY);
@@ -149,25 +151,24 @@ Task<Status> begin_generation(GroupContext& group, pb::Cut cut, Point first_poin
   });
 }
 
-// Waits until every volume's writer has opened a range under the recovery site's sequencer.
-Task<Json> describe_failover_when_serving(GroupContext& group, Point point) {
+}  // namespace
+
+Task<Json> add_served_volumes(GroupContext& group, Json result) {
+  // A point of a later term shows that every volume's writer has opened a range under the recovery site's sequencer.
   const uint64_t base_term = get_generation_base(group.store.get_spec()->generation());
   const bool has_point = co_await wait_until(group.runtime, group.changed, kServingTimeout, [&] {
     return group.copies.get_points().find_latest_point().value_or(Point{}).gsn.term > base_term;
   });
   const std::vector<StreamId> stream_ids = list_served_streams(*group.store.get_spec());
   const bool is_serving = has_point && co_await wait_for_primaries(group, stream_ids, kServingTimeout);
-  Json result =
-      describe_point(ResolvedPoint{point, is_serving ? "" : "some volumes are not served yet; see `group status`"});
+  if (!is_serving) result["warnings"] = {"some volumes are not served yet; see `group status`"};
   result["volumes"] = describe_served_volumes(group);
   result["excluded_volumes"] = list_volumes_outside(*group.store.get_spec(), stream_ids);
   co_return result;
 }
 
-}  // namespace
-
 Task<Result<FailoverPlan>> plan_failover(GroupContext& group, AdminRequest request) {
-  FailoverPlan plan{.is_planned = request.has_flag("planned")};
+  FailoverPlan plan{.is_planned = request.has_flag("planned"), .operation_id = request.operation_id};
   const std::string when = request.find_argument("at").value_or(kLatestPointName);
   if (plan.is_planned && when != kLatestPointName) {
     co_return make_error(ErrorCode::kInvalidArgument, "a planned failover keeps every write, so at={} does not apply",
@@ -187,7 +188,7 @@ Task<std::optional<Json>> find_finished_failover(GroupContext& group, FailoverPl
       std::ranges::any_of(plan.excluded_hosts, is_served)) {
     co_return std::nullopt;
   }
-  Json result = co_await describe_failover_when_serving(group, {});
+  Json result = co_await add_served_volumes(group, Json::object());
   result.update(describe_point(group.copies.get_points().find_latest_point().value_or(Point{})));
   co_return result;
 }
@@ -201,6 +202,7 @@ Task<Status> begin_failover(GroupContext& group, FailoverPlan plan) {
     if (plan.is_planned) RETURN_IF_ERROR(check_source_is_replicating(*draft.spec, "a planned failover"));
     if (draft.state->has_failover()) TIDEMARK_PROBE("coordinator_failover_superseded");
     set_pin(draft.retention.edit_value(), make_pin(kFailoverPin, point, plan.excluded_hosts));
+    record_command(draft, plan.operation_id);
     pb::FailoverIntent& intent = *draft.state.edit_value().mutable_failover() = {};
     intent.set_id(group.runtime.generate_random());
     intent.mutable_excluded_hosts()->Add(plan.excluded_hosts.begin(), plan.excluded_hosts.end());
@@ -220,11 +222,11 @@ Task<Result<Json>> resume_failover(GroupContext& group) {
   if (!group.store.get_state()->failover().has_first_point()) CO_RETURN_IF_ERROR(co_await fence_and_resolve(group));
   const pb::FailoverIntent intent = group.store.get_state()->failover();
   const pb::Cut cut = find_pin(*group.store.get_retention(), kFailoverPin)->cut();
-  CO_RETURN_IF_ERROR(co_await begin_generation(group, cut, from_proto(intent.first_point())));
   const Point point = from_proto(cut.overrides().empty() ? intent.target() : intent.first_point());
+  CO_RETURN_IF_ERROR(co_await begin_generation(group, cut, from_proto(intent.first_point()), describe_point(point)));
   group.record_event("failed_over", fmt::format("the recovery site serves point={} in generation={}", point.gsn,
                                                 group.store.get_spec()->generation()));
-  co_return co_await describe_failover_when_serving(group, point);
+  co_return co_await add_served_volumes(group, describe_point(point));
 }
 
 }  // namespace tidemark::coordinator

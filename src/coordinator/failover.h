@@ -14,6 +14,7 @@ struct FailoverPlan {
   HostSet excluded_hosts;
   std::optional<Point> target;  // nullopt for `latest`.
   bool is_planned = false;
+  uint64_t operation_id = 0;
 };
 
 // Validates `request` and resolves its point. It changes nothing.
@@ -21,6 +22,9 @@ Task<Result<FailoverPlan>> plan_failover(GroupContext& group, AdminRequest reque
 
 // Returns the result of `plan` if the group is already in the state that it would produce.
 Task<std::optional<Json>> find_finished_failover(GroupContext& group, FailoverPlan plan);
+
+// Waits until the volumes serve I/O, and returns `result` with their URIs.
+Task<Json> add_served_volumes(GroupContext& group, Json result);
 
 // Commits the intent, in place of any failover or restore in progress.
 Task<Status> begin_failover(GroupContext& group, FailoverPlan plan);

@@ -18,6 +18,10 @@ constexpr Duration kListingTimeout = 3s;
 
 using Image = Versioned<pb::ImageRecord>;
 
+Image get_image(const ApplianceContext& appliance, const std::string& image_id) {
+  return appliance.mirror.get_value<pb::ImageRecord>(kImagePrefix + image_id);
+}
+
 std::vector<Image> list_images_by_point(const GroupStore& store) {
   std::vector<Image> images = store.list_images();
   std::ranges::sort(images, {}, [](const Image& image) { return from_proto(image->point().gsn()); });
@@ -41,11 +45,10 @@ bool takes_space_on(const GroupContext& group, const pb::ImageRecord& image, con
 
 Task<Status> delete_image_record(ApplianceContext& appliance, std::string image_id) {
   CO_RETURN_IF_ERROR(co_await appliance.mirror.synchronize());
-  const auto get_image = [&] { return appliance.mirror.get_value<pb::ImageRecord>(kImagePrefix + image_id); };
-  if (!get_image().exists()) {
+  if (!get_image(appliance, image_id).exists()) {
     co_return make_error(ErrorCode::kNotFound, "image={} is not open; see `image list`", image_id);
   }
-  for (Image image = get_image(); image.exists(); image = get_image()) {
+  for (Image image = get_image(appliance, image_id); image.exists(); image = get_image(appliance, image_id)) {
     Status status = co_await commit_until_decided(appliance.runtime, appliance.mirror,
                                                   {{image.get_condition()}, {make_delete(image.key)}});
     if (!has_error_code(status, ErrorCode::kConflict)) co_return status;
@@ -53,36 +56,48 @@ Task<Status> delete_image_record(ApplianceContext& appliance, std::string image_
   co_return Status{};
 }
 
-}  // namespace
-
-Task<Result<Json>> open_image(GroupContext& group, AdminRequest request) {
+// Commits the image's record and pin. Returns the warning about its point, if there is one.
+Task<Result<std::string>> create_image(GroupContext& group, AdminRequest request, std::string image_id) {
   const std::string when = request.get_argument("at");
   CO_ASSIGN_OR_RETURN(const HostSet excluded_hosts, parse_excluded_hosts(request, *group.store.get_spec()));
-  CO_ASSIGN_OR_RETURN(ResolvedPoint resolved, co_await resolve_point(group, when, excluded_hosts));
-  pb::ImageRecord image;
-  image.set_id(format_id(group.runtime.generate_random()));
-  image.set_group(group.get_name());
-  std::vector<StreamId> stream_ids;
+  CO_ASSIGN_OR_RETURN(const ResolvedPoint resolved, co_await resolve_point(group, when, excluded_hosts));
   CO_RETURN_IF_ERROR(co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
     const OfferedPoints& points = group.copies.get_points();
-    if (when == kLatestPointName) resolved.point = points.find_latest_point(excluded_hosts).value_or(resolved.point);
-    RETURN_IF_ERROR(check_point_is_offered(group, resolved.point.gsn, excluded_hosts));
+    const Point point =
+        when == kLatestPointName ? points.find_latest_point(excluded_hosts).value_or(resolved.point) : resolved.point;
+    RETURN_IF_ERROR(check_point_is_offered(group, point.gsn, excluded_hosts));
     RETURN_IF_ERROR(check_space_for_pin(group));
     if (group.store.list_images().size() >= kMaximumImageCount) {
       return make_error(ErrorCode::kLimitExceeded, "group={} has reached the limit of {} open images; close one",
                         group.get_name(), kMaximumImageCount);
     }
-    stream_ids = points.list_streams_at(resolved.point.gsn, excluded_hosts);
-    *image.mutable_point() = to_proto(resolved.point);
-    image.mutable_stream_ids()->Assign(stream_ids.begin(), stream_ids.end());
-    set_pin(draft.retention.edit_value(), make_pin(kImagePinPrefix + image.id(), resolved.point, excluded_hosts));
-    draft.other_keys.writes.push_back(make_put(kImagePrefix + image.id(), image));
+    pb::ImageRecord image;
+    image.set_id(image_id);
+    image.set_group(group.get_name());
+    *image.mutable_point() = to_proto(point);
+    for (const StreamId stream_id : points.list_streams_at(point.gsn, excluded_hosts)) image.add_stream_ids(stream_id);
+    set_pin(draft.retention.edit_value(), make_pin(kImagePinPrefix + image_id, point, excluded_hosts));
+    draft.other_keys.writes.push_back(make_put(kImagePrefix + image_id, image));
     return {};
   }));
-  if (!co_await wait_for_primaries(group, stream_ids, kCopyTimeout)) {
-    resolved.warning = "some volumes have no available copy; `image list` has their URIs once an appliance returns";
+  co_return resolved.warning;
+}
+
+}  // namespace
+
+Task<Result<Json>> open_image(GroupContext& group, AdminRequest request) {
+  const std::string image_id = format_id(request.operation_id);
+  std::string warning;
+  if (!get_image(group.appliance, image_id).exists()) {
+    CO_ASSIGN_OR_RETURN(warning, co_await create_image(group, std::move(request), image_id));
   }
-  co_return describe_image(group, image, resolved.warning);
+  const Image image = get_image(group.appliance, image_id);
+  if (!image.exists())
+    co_return make_error(ErrorCode::kNotFound, "image={} was closed while it was being opened", image_id);
+  if (!co_await wait_for_primaries(group, {image->stream_ids().begin(), image->stream_ids().end()}, kCopyTimeout)) {
+    warning = "some volumes have no available copy; `image list` has their URIs once an appliance returns";
+  }
+  co_return describe_image(group, *image, warning);
 }
 
 Task<Result<Json>> list_images(GroupContext& group, AdminRequest /*request*/) {
@@ -108,8 +123,7 @@ void release_closed_images(const GroupContext& group, GroupDraft& draft) {
   const auto retention = group.store.get_retention();
   for (const Pin& pin : retention->pins()) {
     if (!pin.name().starts_with(kImagePinPrefix)) continue;
-    const std::string key = kImagePrefix + pin.name().substr(kImagePinPrefix.size());
-    if (!group.appliance.mirror.get_value<pb::ImageRecord>(key).exists()) {
+    if (!get_image(group.appliance, pin.name().substr(kImagePinPrefix.size())).exists()) {
       remove_pin(draft.retention.edit_value(), pin.name());
     }
   }

@@ -5,6 +5,7 @@
 #include "coordinator/exports.h"
 #include "coordinator/host_progress.h"
 #include "coordinator/point_resolver.h"
+#include "coordinator/workflow_command.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
@@ -157,21 +158,25 @@ Task<> wait_for_restore_round(GroupContext& group) {
   while (!list_unfinished_hosts(group).empty()) co_await group.changed.wait();
 }
 
-Task<Result<Json>> finish_restore(GroupContext& group, std::function<void(GroupDraft&)> finish) {
+Task<Result<Json>> finish_restore(GroupContext& group, Json result, std::function<void(GroupDraft&)> finish) {
   const auto spec = group.store.get_spec();
   const pb::HostReport::RestoreProgress progress = sum_restore_progress(group, *spec);
+  result.update({{"bytes_transferred", progress.transferred_bytes()},
+                 {"untouched_volumes", list_volumes_outside(*spec, list_restored_streams(*spec))},
+                 {"saved_paths", std::vector(progress.saved_paths().begin(), progress.saved_paths().end())}});
   CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
     finish(draft);
     remove_restore(draft);
+    record_command_result(draft, result);
     draft.state.edit_value().set_tail_rule(pb::CoordinatorState::TAIL_RULE_SYNC_SESSIONS);
     return {};
   }));
-  Json result = {{"bytes_transferred", progress.transferred_bytes()},
-                 {"untouched_volumes", list_volumes_outside(*spec, list_restored_streams(*spec))},
-                 {"saved_paths", std::vector(progress.saved_paths().begin(), progress.saved_paths().end())}};
-  const HostSet hosts = list_restored_hosts(*spec);
+  co_return co_await wait_for_production(group, list_restored_hosts(*spec), std::move(result));
+}
+
+Task<Json> wait_for_production(GroupContext& group, HostSet hosts, Json result) {
   const HostSet pending_hosts = co_await wait_for_hosts_to_apply_spec(group, hosts, kResumptionTimeout);
-  HostSet other_hosts = list_active_hosts(*spec);
+  HostSet other_hosts = list_active_hosts(*group.store.get_spec());
   std::erase_if(other_hosts, [&](const std::string& host) { return hosts.contains(host); });
   if (!pending_hosts.empty()) {
     result["warnings"] = {fmt::format("hosts={} are restored but do not serve yet", format_names(pending_hosts))};

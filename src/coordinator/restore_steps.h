@@ -30,8 +30,12 @@ Task<Status> confirm_restore(GroupContext& group, Duration absence_timeout);
 // Waits without limit until every host has finished the current round.
 Task<> wait_for_restore_round(GroupContext& group);
 
-// Commits `finish`, which removes the restore, and waits until production serves again. Returns the fields that the
-// results of rollback and failback share.
-Task<Result<Json>> finish_restore(GroupContext& group, std::function<void(GroupDraft&)> finish);
+// Removes the restore in one transaction with `finish`, and waits until production serves again. Returns `result` with
+// the fields that the results of rollback and failback share.
+Task<Result<Json>> finish_restore(GroupContext& group, Json result, std::function<void(GroupDraft&)> finish);
+
+// Waits until `hosts` serve their restored volumes and offer a point, and returns `result`, with a warning after a
+// timeout.
+Task<Json> wait_for_production(GroupContext& group, HostSet hosts, Json result);
 
 }  // namespace tidemark::coordinator

@@ -4,6 +4,7 @@
 #include "coordinator/final_cut.h"
 #include "coordinator/point_resolver.h"
 #include "coordinator/restore_steps.h"
+#include "coordinator/workflow_command.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -48,6 +49,7 @@ Task<Status> begin_rollback(GroupContext& group, AdminRequest request) {
   const uint64_t restore_id = group.runtime.generate_random();
   co_return co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
     RETURN_IF_ERROR(check_rollback_is_possible(*draft.spec));
+    record_command(draft, request.operation_id);
     if (draft.spec->has_restore() && from_proto(draft.spec->restore().cut().point()) == point.gsn) return {};
     RETURN_IF_ERROR(check_source_is_replicating(*draft.spec, "a rollback"));
     RETURN_IF_ERROR(check_point_is_offered(group, point.gsn, {}));
@@ -67,16 +69,16 @@ Task<Result<Json>> resume_rollback(GroupContext& group) {
   CO_RETURN_IF_ERROR(co_await group.copies.refresh_summaries(stream_ids));
   const pb::RestoreIntent intent = group.store.get_state()->restore();
   const Point point = from_proto(intent.point());
-  CO_ASSIGN_OR_RETURN(Json result, co_await finish_restore(group, [&](GroupDraft& draft) {
-                        const OfferedPoints& points = group.copies.get_points();
-                        raise_floor(draft.retention.edit_value(), points, points.find_latest_point().value_or(point),
-                                    stream_ids);
-                      }));
+  Json fields = describe_point(point);
+  fields["undo_bookmark"] = intent.undo_bookmark();
+  fields["undo_is_complete"] = intent.is_undo_complete();
+  const auto record_reverts = [&](GroupDraft& draft) {
+    const OfferedPoints& points = group.copies.get_points();
+    raise_floor(draft.retention.edit_value(), points, points.find_latest_point().value_or(point), stream_ids);
+  };
+  CO_ASSIGN_OR_RETURN(Json result, co_await finish_restore(group, std::move(fields), record_reverts));
   group.record_event("rolled_back", fmt::format("production equals point={}; bookmark={} undoes it", point.gsn,
                                                 intent.undo_bookmark()));
-  result.update(describe_point(point));
-  result["undo_bookmark"] = intent.undo_bookmark();
-  result["undo_is_complete"] = intent.is_undo_complete();
   co_return result;
 }
 

@@ -10,19 +10,23 @@ namespace {
 
 // A trim releases at least this fraction of the size limit, which bounds the rate of etcd writes.
 constexpr uint64_t kTrimStepDivisor = 64;
+constexpr uint64_t kMaximumHeadroomDivisor = 2;
 
 }  // namespace
 
 std::optional<LogSegment> choose_segment_to_trim(JournalFootprint footprint, uint64_t size_limit_bytes,
                                                  uint64_t headroom_bytes, std::optional<Gsn> latest) {
-  const uint64_t threshold_bytes = size_limit_bytes - std::min(headroom_bytes, size_limit_bytes / 2);
+  const uint64_t threshold_bytes = size_limit_bytes - std::min(headroom_bytes, size_limit_bytes / kMaximumHeadroomDivisor);
   if (footprint.retained_bytes <= threshold_bytes) return std::nullopt;
   const uint64_t target_bytes = threshold_bytes - size_limit_bytes / kTrimStepDivisor;
   std::ranges::sort(footprint.segments, {}, &LogSegment::last_gsn);
   std::optional<LogSegment> chosen;
   for (const LogSegment& segment : footprint.segments) {
-    const bool passes_latest = latest && segment.last_gsn > *latest;
-    if (footprint.retained_bytes <= (passes_latest ? size_limit_bytes : target_bytes)) break;
+    if (footprint.retained_bytes <= target_bytes) break;
+    if (latest && segment.last_gsn > *latest) {
+      if (footprint.retained_bytes <= size_limit_bytes) break;
+      latest.reset();
+    }
     footprint.retained_bytes -= std::min(segment.bytes, footprint.retained_bytes);
     chosen = segment;
   }

@@ -18,6 +18,8 @@ constexpr Duration kLabelTimeout = 200ms;
 constexpr Duration kGrowthWindow = 250ms;
 // The expected time from a copy's report until the copies have released what was trimmed in response.
 constexpr Duration kTrimLatency = 60ms;
+// The time constant with which the headroom shrinks again after a trim came too late.
+constexpr Duration kHeadroomWindow = 2s;
 // Reports come faster when the journal turns over within this time.
 constexpr Duration kFastTurnoverTime = 2s;
 // The achieved window exceeds the retention by at most one sample interval.
@@ -59,18 +61,25 @@ void Trimmer::observe_growth(uint64_t retained_bytes) {
   if (previous_retained_bytes_ && retained_bytes > *previous_retained_bytes_) {
     recent_growth_bytes_ += retained_bytes - *previous_retained_bytes_;
   }
+  extra_headroom_bytes_ *= std::exp(-to_seconds(now - growth_time_) / to_seconds(kHeadroomWindow));
   growth_time_ = now;
   previous_retained_bytes_ = retained_bytes;
   const uint64_t size_limit_bytes = group_.store.get_spec()->settings().journal_size_bytes();
+  if (retained_bytes > size_limit_bytes) {
+    // The copies now delay appends, so the growth understates the demand.
+    extra_headroom_bytes_ = std::min<double>(extra_headroom_bytes_ + recent_growth_bytes_ / 2, size_limit_bytes / 2.0);
+  }
   group_.copies.set_fast_polling(recent_growth_bytes_ * (kFastTurnoverTime / kGrowthWindow) > size_limit_bytes);
 }
 
 Task<std::optional<Point>> Trimmer::choose_size_target(JournalFootprint footprint) {
   const OfferedPoints& points = group_.copies.get_points();
-  const std::optional<Point> latest = points.find_latest_point();
+  std::optional<Point> latest = points.find_latest_point();
+  // One that trimming has passed is pinned already.
+  if (latest && latest->gsn < from_proto(group_.store.get_retention()->trim_point())) latest.reset();
   const std::optional<Point> newest = points.find_newest_label();
-  const auto headroom_bytes =
-      static_cast<uint64_t>(recent_growth_bytes_ * kTrimLatency.count() / kGrowthWindow.count());
+  const double predicted_bytes = recent_growth_bytes_ * kTrimLatency.count() / kGrowthWindow.count();
+  const auto headroom_bytes = static_cast<uint64_t>(predicted_bytes + extra_headroom_bytes_);
   const std::optional<LogSegment> segment =
       choose_segment_to_trim(std::move(footprint), group_.store.get_spec()->settings().journal_size_bytes(),
                              headroom_bytes, latest ? std::optional(latest->gsn) : std::nullopt);

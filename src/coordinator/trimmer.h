@@ -31,6 +31,7 @@ class Trimmer {
   GroupContext& group_;
   // The journal's growth, as a sum that decays exponentially.
   double recent_growth_bytes_ = 0;
+  double extra_headroom_bytes_ = 0;  // Likewise decays.
   MonotonicTime growth_time_;
   std::optional<uint64_t> previous_retained_bytes_;
   TaskScope tasks_;

@@ -3,7 +3,9 @@
 #include "base/log.h"
 #include "coordinator/failback.h"
 #include "coordinator/failover.h"
+#include "coordinator/restore_steps.h"
 #include "coordinator/rollback.h"
+#include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -22,6 +24,7 @@ Task<Result<Json>> resume_workflow(GroupContext& group) {
 WorkflowRunner::WorkflowRunner(GroupContext& group) : group_(group) { tasks_.spawn(resume_pending_workflows()); }
 
 Task<Result<Json>> WorkflowRunner::fail_over(AdminRequest request) {
+  if (has_begun(request)) co_return co_await await_earlier_attempt();
   CO_ASSIGN_OR_RETURN(FailoverPlan plan, co_await plan_failover(group_, std::move(request)));
   if (std::optional<Json> result = co_await find_finished_failover(group_, plan)) co_return std::move(*result);
   const bool replaces_running_workflow = !plan.is_planned;
@@ -29,11 +32,30 @@ Task<Result<Json>> WorkflowRunner::fail_over(AdminRequest request) {
 }
 
 Task<Result<Json>> WorkflowRunner::roll_back(AdminRequest request) {
-  return begin_and_await(begin_rollback(group_, std::move(request)), false);
+  if (has_begun(request)) co_return co_await await_earlier_attempt();
+  co_return co_await begin_and_await(begin_rollback(group_, std::move(request)), false);
 }
 
-Task<Result<Json>> WorkflowRunner::fail_back(AdminRequest /*request*/) {
-  return begin_and_await(begin_failback(group_), false);
+Task<Result<Json>> WorkflowRunner::fail_back(AdminRequest request) {
+  if (has_begun(request)) co_return co_await await_earlier_attempt();
+  co_return co_await begin_and_await(begin_failback(group_, request.operation_id), false);
+}
+
+bool WorkflowRunner::has_begun(const AdminRequest& request) const {
+  const auto state = group_.store.get_state();
+  return state->last_command().operation_id() == request.operation_id &&
+         (get_pending_workflow_id() != 0 || !state->last_command().result_json().empty());
+}
+
+Task<Result<Json>> WorkflowRunner::await_earlier_attempt() {
+  if (execution_) co_return co_await await_execution(execution_);
+  if (get_pending_workflow_id() != 0) co_return co_await await_execution(start_execution());
+  TIDEMARK_PROBE("coordinator_stored_result_returned");
+  CO_ASSIGN_OR_RETURN(Json result, parse_json_object(group_.store.get_state()->last_command().result_json()));
+  const auto spec = group_.store.get_spec();
+  if (spec->serving_site() == pb::SERVING_SITE_RECOVERY)
+    co_return co_await add_served_volumes(group_, std::move(result));
+  co_return co_await wait_for_production(group_, list_active_hosts(*spec), std::move(result));
 }
 
 uint64_t WorkflowRunner::get_pending_workflow_id() const {
@@ -66,6 +88,10 @@ Task<Result<Json>> WorkflowRunner::begin_and_await(Task<Status> begin, bool repl
     while (execution_ && execution_->workflow_id != get_pending_workflow_id()) co_await execution_->finished.wait();
     execution = execution_ ? execution_ : start_execution();
   }
+  co_return co_await await_execution(execution);
+}
+
+Task<Result<Json>> WorkflowRunner::await_execution(std::shared_ptr<Execution> execution) {
   while (!execution->result) co_await execution->finished.wait();
   co_return *execution->result;
 }

@@ -115,6 +115,23 @@ def test_rollback_resumes_after_a_kill(cluster, victim):
     assert hash_production(cluster) == point_hashes
 
 
+def test_rollback_command_outlives_its_coordinator(cluster):
+    point, _ = write_and_bookmark(cluster)
+    cluster.run_load(fill=True, write_size="256KiB")
+    newest_point, newest_hashes = write_and_bookmark(cluster)
+    roll_back(cluster, point)
+    cluster.set_link(bandwidth="4MB/s")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        rollback = executor.submit(roll_back, cluster, newest_point)
+        wait_until(lambda: get_recovery_status(cluster).get("restore", {}).get("transferred_bytes"), "progress")
+        coordinator = get_recovery_status(cluster)["recovery_coordinator"]
+        cluster.run_admin_command("appliance", "drain", coordinator, site="recovery")
+        wait_until(lambda: get_recovery_status(cluster)["recovery_coordinator"] != coordinator, "a new coordinator")
+        cluster.set_link(bandwidth="2GB/s")
+        assert rollback.result()["point"] == newest_point
+    assert hash_production(cluster) == newest_hashes
+
+
 def test_rollback_to_a_point_that_trimming_passes_stays_exact(start_cluster):
     cluster = start_cluster(retention="5s")
     cluster.run_load(fill=True, write_size="256KiB")

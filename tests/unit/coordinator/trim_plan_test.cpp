@@ -35,9 +35,9 @@ TEST(SizeTrimTest, LeavesHeadroomOfAtMostHalfTheLimit) {
   EXPECT_EQ(choose_index(10, 100 * kSegmentBytes, Gsn{1, 10}), 6);
 }
 
-TEST(SizeTrimTest, PassesTheLatestPointOnlyToMeetTheLimitItself) {
+TEST(SizeTrimTest, PassesTheLatestPointOnlyAboveTheLimitItself) {
   EXPECT_EQ(choose_index(12, 4 * kSegmentBytes, Gsn{1, 2}), 2);
-  EXPECT_EQ(choose_index(16, 4 * kSegmentBytes, Gsn{1, 2}), 6);
+  EXPECT_EQ(choose_index(16, 4 * kSegmentBytes, Gsn{1, 2}), 11);
 }
 
 TEST(AgeTrimTest, ChoosesTheNewestSampleThatHasReachedTheRetention) {
