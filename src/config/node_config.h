@@ -15,7 +15,8 @@ enum class Site : uint8_t { kSource, kRecovery };
 
 constexpr std::string_view get_site_name(Site site) { return site == Site::kSource ? "source" : "recovery"; }
 
-// The node that compresses records for the link and the journal.
+// The node that compresses records for the link and the journal. kRelay takes that work off the hosts but costs more
+// CPU in total, so it is not the default; choose it when host CPU is scarce (journal/speed.md).
 enum class CompressionStage : uint8_t { kRelay, kSplitter };
 
 struct VolumeConfig {
@@ -34,7 +35,7 @@ struct SplitterConfig {
   std::vector<VolumeConfig> volumes;
   uint64_t buffer_bytes = 256 * kMebibyte;
   Duration grant_timeout = 70ms;
-  CompressionStage compression_stage = CompressionStage::kRelay;
+  CompressionStage compression_stage = CompressionStage::kSplitter;
 };
 
 struct ApplianceConfig {

@@ -161,7 +161,7 @@ TEST_F(ConfigFileTest, WrittenTextLoadsUnchanged) {
   splitter.data_directory = "/srv/\"quoted\" \\ été\n";
   splitter.buffer_bytes = 5'000'001;
   splitter.grant_timeout = 1500us;
-  splitter.compression_stage = CompressionStage::kSplitter;
+  splitter.compression_stage = CompressionStage::kRelay;
   const SplitterConfig loaded = load_splitter_config(write_file(format_splitter_config(splitter))).value();
   EXPECT_EQ(loaded.data_directory, splitter.data_directory);
   EXPECT_EQ(loaded.buffer_bytes, splitter.buffer_bytes);
