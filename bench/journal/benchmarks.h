@@ -21,6 +21,7 @@ struct LayoutOptions {
   std::string distribution;  // "zipf" or "uniform".
   uint64_t written_bytes = 0;
   bool has_cold_cache = false;
+  uint64_t pin_count = 0;  // For "log": pins at the end of the initial fill, as open test images hold them.
 };
 
 // Measures CPU time and disk I/O per write at steady state, for StreamJournal or for a redo and undo log prototype.

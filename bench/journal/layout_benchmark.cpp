@@ -28,18 +28,20 @@ class CopyLayout {
 
 class LogLayout final : public CopyLayout {
  public:
-  LogLayout(FileSystem& file_system, const std::string& directory)
+  LogLayout(FileSystem& file_system, const std::string& directory, uint64_t pin_count)
       : journal_(unwrap_result(StreamJournal::open(file_system, directory, make_journal_cache(64 * kMebibyte)))) {
     unwrap_result(journal_->append(std::array{BatchSource::make_first_batch()}));
+    for (uint64_t index = 0; index < pin_count; ++index) pins_.insert({1, kBlockCount + index});
   }
 
   void append(std::span<const Batch> batches) override { unwrap_result(journal_->append(batches)); }
   void run_background_work(Gsn trim_point) override {
-    while (unwrap_result(journal_->run_maintenance(trim_point, {}))) continue;
+    while (unwrap_result(journal_->run_maintenance(trim_point, pins_))) continue;
   }
 
  private:
   std::shared_ptr<StreamJournal> journal_;
+  std::set<Gsn> pins_;
 };
 
 // Redo log, undo log and a replica at the head, with every shortcut that the layout allows: both logs overwrite
@@ -150,7 +152,7 @@ void run_layout_benchmark(const LayoutOptions& options) {
   unwrap_result(file_system.remove_path(options.directory));
   std::unique_ptr<CopyLayout> layout;
   if (options.layout == "log") {
-    layout = std::make_unique<LogLayout>(file_system, options.directory);
+    layout = std::make_unique<LogLayout>(file_system, options.directory, options.pin_count);
   } else {
     layout = std::make_unique<UndoLayout>(file_system, options.directory);
   }

@@ -42,6 +42,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_size_option(layout_command, layout.written_bytes);
   layout_command.add_option("--layout", layout.layout)->check(CLI::IsMember({"log", "undo"}));
   layout_command.add_option("--distribution", layout.distribution)->check(CLI::IsMember({"zipf", "uniform"}));
+  layout_command.add_option("--pins", layout.pin_count, "The number of pins that trimming has passed");
   layout_command.add_flag("--cold", layout.has_cold_cache, "Evict the page cache before each background step");
   layout_command.callback([&] { run_layout_benchmark(layout); });
 
