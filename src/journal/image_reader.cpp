@@ -7,6 +7,7 @@ namespace {
 
 // Per run or block store.
 constexpr size_t kMaximumListedExtents = 4096;
+constexpr size_t kMinimumContiguousReadBytes = 16 * kBlockBytes;
 
 }  // namespace
 
@@ -131,7 +132,15 @@ Result<IndexEntry> ImageReader::find_entry(const IndexKey& key) const {
 }
 
 Status ImageReader::read(Gsn at, uint64_t offset, MutableByteSpan destination) const {
-  ASSIGN_OR_RETURN(const std::vector<Piece> pieces, resolve(at, {offset, destination.size()}));
+  ASSIGN_OR_RETURN(std::vector<Piece> pieces, resolve(at, {offset, destination.size()}));
+  const auto is_in_replica = [&](const Piece& piece) { return piece.store == view_.replica.get(); };
+  uint64_t replica_bytes = 0;
+  for (const Piece& piece : pieces) replica_bytes += is_in_replica(piece) ? piece.extent.length : 0;
+  // Skipping the superseded blocks would defeat the kernel's read-ahead. During a trim they may be torn.
+  if (pieces.size() > 1 && replica_bytes >= std::max(kMinimumContiguousReadBytes, destination.size() / 4) &&
+      view_.layout->applying_segment_count == 0 && view_.replica->read(volume_id_, offset, destination)) {
+    std::erase_if(pieces, is_in_replica);
+  }
   return read_pieces(pieces, offset, destination);
 }
 
