@@ -117,7 +117,7 @@ void LocalVolume::unprotect() {
 }
 
 Task<Status> LocalVolume::grow(uint64_t size_bytes) {
-  if (!is_refused()) CO_RETURN_IF_ERROR(co_await file_.grow(size_bytes));
+  if (!is_refused()) CO_RETURN_IF_ERROR(co_await run_in_scope(tasks_, file_.grow(size_bytes)));
   get_state().set_size_bytes(size_bytes);
   store_.get_intents().resize(size_bytes);
   co_return Status();
@@ -147,7 +147,7 @@ Task<Status> LocalVolume::prepare_replacement(OpenMode mode) {
   store_.discard_content_evidence();
   CO_RETURN_IF_ERROR(co_await store_.store());
   CO_RETURN_IF_ERROR(co_await file_.open(mode));
-  co_return co_await file_.grow(get_size());
+  co_return co_await run_in_scope(tasks_, file_.grow(get_size()));
 }
 
 void LocalVolume::accept_content() {
@@ -198,7 +198,8 @@ Task<Status> LocalVolume::overwrite(LocalWrite write) {
 
 Task<Status> LocalVolume::record_clean_stop() {
   if (!file_.is_open()) co_return Status();
-  co_await file_.wait_for_current_writes();
+  // A write or resize that outlived its caller would change the recorded attributes.
+  co_await tasks_.wait_until_empty();
   CO_RETURN_IF_ERROR(co_await file_.sync());
   if (!is_protected() || is_refused()) co_return Status();
   CO_RETURN_IF_ERROR(co_await refresh_fingerprints());

@@ -9,7 +9,12 @@ namespace {
 
 // The open image keeps the point offered, so that a restore with an unknown outcome can be repeated.
 Task<std::optional<OpenImage>> open_restore_target(Simulation& simulation) {
-  const std::optional<Gsn> point = co_await simulation.checker.draw_offered_point();
+  std::optional<Gsn> point = co_await simulation.checker.draw_offered_point();
+  // A full disk revokes images, but not holds.
+  if (point && simulation.settings.faults.contains("disk_full")) {
+    point = co_await simulation.create_bookmark({{"hold", "1h"}});
+    co_await simulation.sleep_up_to(2s);
+  }
   if (!point || *point < simulation.oldest_restorable_point) co_return std::nullopt;
   co_return co_await simulation.checker.open_image(format_gsn(*point));
 }
