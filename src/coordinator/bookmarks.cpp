@@ -13,8 +13,6 @@ namespace {
 
 constexpr Duration kDefaultBookmarkTimeout = 60s;
 
-using Bookmark = Versioned<pb::BookmarkRecord>;
-
 Gsn get_bookmark_gsn(const Bookmark& bookmark) { return from_proto(bookmark->point().gsn()); }
 
 Status check_name_is_available(const GroupContext& group, const std::string& name) {
@@ -40,9 +38,8 @@ Status check_hold_is_allowed(const GroupContext& group, const pb::Retention& ret
 
 // At the limit, deletes the oldest bookmark whose point is trimmed.
 Status reserve_bookmark_slot(GroupContext& group, GroupDraft& draft) {
-  std::vector<Bookmark> bookmarks = group.store.list_bookmarks();
+  const std::vector<Bookmark> bookmarks = list_bookmarks_by_point(group.store);
   if (bookmarks.size() < kMaximumBookmarkCount) return {};
-  std::ranges::sort(bookmarks, {}, get_bookmark_gsn);
   const auto trimmed = std::ranges::find_if(bookmarks, [&](const Bookmark& bookmark) {
     return !group.copies.get_points().is_offered(get_bookmark_gsn(bookmark));
   });
@@ -50,7 +47,7 @@ Status reserve_bookmark_slot(GroupContext& group, GroupDraft& draft) {
     return make_error(ErrorCode::kLimitExceeded, "group={} has reached the limit of {} bookmarks; delete one",
                       group.get_name(), kMaximumBookmarkCount);
   }
-  draft.other_keys.writes.push_back(make_delete(trimmed->key));
+  remove_bookmark(draft, *trimmed);
   return {};
 }
 
@@ -105,10 +102,8 @@ Task<Result<Json>> create_bookmark(GroupContext& group, AdminRequest request) {
 
 Task<Result<Json>> list_bookmarks(GroupContext& group, AdminRequest /*request*/) {
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
-  std::vector<Bookmark> bookmarks = group.store.list_bookmarks();
-  std::ranges::sort(bookmarks, {}, get_bookmark_gsn);
   Json entries = Json::array();
-  for (const Bookmark& bookmark : bookmarks) {
+  for (const Bookmark& bookmark : list_bookmarks_by_point(group.store)) {
     Json entry = describe_bookmark(bookmark->name(), from_proto(bookmark->point()));
     entry["offered"] = group.copies.get_points().is_offered(get_bookmark_gsn(bookmark));
     const Duration remaining_hold = Duration(bookmark->hold_end_us()) - group.store.get_elapsed_time();
@@ -125,11 +120,21 @@ Task<Result<Json>> delete_bookmark(GroupContext& group, AdminRequest request) {
     if (!bookmark.exists()) {
       return make_error(ErrorCode::kNotFound, "bookmark={} does not exist in group={}", name, group.get_name());
     }
-    draft.other_keys.writes.push_back(make_delete(bookmark.key));
-    remove_pin(draft.retention.edit_value(), kBookmarkPinPrefix + name);
+    remove_bookmark(draft, bookmark);
     return {};
   }));
   co_return Json{{"name", name}};
+}
+
+void remove_bookmark(GroupDraft& draft, const Bookmark& bookmark) {
+  draft.other_keys.writes.push_back(make_delete(bookmark.key));
+  remove_pin(draft.retention.edit_value(), kBookmarkPinPrefix + bookmark->name());
+}
+
+std::vector<Bookmark> list_bookmarks_by_point(const GroupStore& store) {
+  std::vector<Bookmark> bookmarks = store.list_bookmarks();
+  std::ranges::sort(bookmarks, {}, get_bookmark_gsn);
+  return bookmarks;
 }
 
 void release_expired_holds(const GroupContext& group, GroupDraft& draft) {

@@ -15,6 +15,8 @@ namespace {
 
 constexpr Duration kMaintenanceInterval = 1s;
 constexpr Duration kRebalancingInterval = 5s;
+// A change of coordinator loses at most this much of the elapsed time that ages points and holds.
+constexpr Duration kElapsedTimeSaveInterval = 5min;
 constexpr Duration kDetailsLifetime = 500ms;
 // For this long after its start, a coordinator delays a status until the copies and the source site have reported.
 constexpr Duration kStartupTimeout = 1500ms;
@@ -109,6 +111,8 @@ Task<Status> RecoveryCoordinator::run_maintenance_pass(bool should_rebalance) {
     release_closed_images(group_, draft);
     release_expired_holds(group_, draft);
     drop_trimmed_definitions(draft);
+    if (group_.store.get_elapsed_time() >= Duration(draft.state->elapsed_us()) + kElapsedTimeSaveInterval)
+      draft.state.edit_value();
     return {};
   }));
   CO_RETURN_IF_ERROR(co_await admit_joining_streams(group_));

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kAbsenceTimeout = 8s;
 constexpr Duration kUndoPointTimeout = 15s;
 constexpr Duration kUndoHold = 24h;
+constexpr size_t kMaximumUndoBookmarkCount = 16;
+constexpr std::string_view kUndoBookmarkPrefix = "before-rollback-";
 
 Status check_rollback_is_possible(const pb::GroupSpec& spec) {
   if (spec.serving_site() == pb::SERVING_SITE_SOURCE) return {};
@@ -19,6 +21,18 @@ Status check_rollback_is_possible(const pb::GroupSpec& spec) {
                     "group={} is failed over; `failover {} --at WHEN` returns the served volumes to a point, and "
                     "`failback` returns them to the source site",
                     spec.name(), spec.name());
+}
+
+// Returns the bookmark's name. At the limit, it replaces the oldest undo bookmark.
+std::string add_undo_bookmark(GroupContext& group, GroupDraft& draft, Point point) {
+  const std::string name = fmt::format("{}{}", kUndoBookmarkPrefix, point.gsn);
+  std::vector<Bookmark> bookmarks = list_bookmarks_by_point(group.store);
+  std::erase_if(bookmarks, [&](const Bookmark& bookmark) {
+    return !bookmark->name().starts_with(kUndoBookmarkPrefix) || bookmark->name() == name;
+  });
+  if (bookmarks.size() >= kMaximumUndoBookmarkCount) remove_bookmark(draft, bookmarks.front());
+  add_bookmark(group, draft, name, point, kUndoHold);
+  return name;
 }
 
 // Bookmarks the state before the rollback, and lets the hosts overwrite it.
@@ -30,9 +44,8 @@ Task<Status> start_overwriting(GroupContext& group) {
   co_return co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
     pb::RestoreIntent& intent = *draft.state.edit_value().mutable_restore();
     if (const std::optional<Point> latest = group.copies.get_points().find_latest_point()) {
-      intent.set_undo_bookmark(fmt::format("before-rollback-{}", latest->gsn));
+      intent.set_undo_bookmark(add_undo_bookmark(group, draft, *latest));
       intent.set_is_undo_complete(captured.has_value());
-      add_bookmark(group, draft, intent.undo_bookmark(), *latest, kUndoHold);
     }
     draft.state.edit_value().set_tail_rule(pb::CoordinatorState::TAIL_RULE_NONE);
     start_restore_round(draft, pb::Restore::PHASE_OVERWRITE, *find_pin(*draft.retention, kRestorePin));

@@ -16,7 +16,8 @@ constexpr uint64_t kMaximumHeadroomDivisor = 2;
 
 std::optional<LogSegment> choose_segment_to_trim(JournalFootprint footprint, uint64_t size_limit_bytes,
                                                  uint64_t headroom_bytes, std::optional<Gsn> latest) {
-  const uint64_t threshold_bytes = size_limit_bytes - std::min(headroom_bytes, size_limit_bytes / kMaximumHeadroomDivisor);
+  const uint64_t threshold_bytes =
+      size_limit_bytes - std::min(headroom_bytes, size_limit_bytes / kMaximumHeadroomDivisor);
   if (footprint.retained_bytes <= threshold_bytes) return std::nullopt;
   const uint64_t target_bytes = threshold_bytes - size_limit_bytes / kTrimStepDivisor;
   std::ranges::sort(footprint.segments, {}, &LogSegment::last_gsn);

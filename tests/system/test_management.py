@@ -2,16 +2,7 @@
 
 import pytest
 
-from harness import CommandError, connect_nbd, hash_volumes, wait_until
-
-
-def hash_point(cluster, when, group="group0"):
-    with cluster.open_image(when, group) as image:
-        return hash_volumes(image)
-
-
-def hash_new_point(cluster, group="group0"):
-    return hash_point(cluster, cluster.create_bookmark(group=group)["point"], group)
+from harness import CommandError, connect_nbd, wait_until
 
 
 def count_streams_by_appliance(cluster):
@@ -32,10 +23,10 @@ def test_deleted_group_releases_its_volumes_to_new_groups(cluster):
     cluster.run_load(count=500)
     cluster.run_admin_command("group", "create", "group0", "host0:host0-vol0", "host1:host1-vol0", mode="sync")
     cluster.run_admin_command("group", "create", "other", "host0", "host1", journal_copies=3)
-    assert hash_new_point(cluster) | hash_new_point(cluster, "other") == hash_volumes(cluster.get_status())
+    assert cluster.hash_new_point() | cluster.hash_new_point("other") == cluster.hash_production()
     assert cluster.run_admin_command("image", "list", "group0")["images"] == []
     with pytest.raises(CommandError, match="does not exist"):
-        hash_point(cluster, "old")
+        cluster.hash_point("old")
     cluster.wait_for_group_status(mode="sync")
     cluster.wait_for_group_status("other", journal_copies=2, configured_journal_copies=3, degraded=False)
 
@@ -55,7 +46,7 @@ def test_older_points_keep_their_volumes_and_sizes(start_cluster, mode):
 
     def write_and_record_point(absent_names):
         cluster.run_load(count=200)
-        hashes = {name: value for name, value in hash_volumes(cluster.get_status()).items() if name not in absent_names}
+        hashes = {name: value for name, value in cluster.hash_production().items() if name not in absent_names}
         snapshots[cluster.create_bookmark()["point"]] = hashes
 
     write_and_record_point([])
@@ -76,7 +67,7 @@ def test_older_points_keep_their_volumes_and_sizes(start_cluster, mode):
 
     cluster.run_admin_command("volume", "add", "group0", "host1", "host0:host0-vol0")
     write_and_record_point([])
-    assert {point: hash_point(cluster, point) for point in snapshots} == snapshots
+    assert {point: cluster.hash_point(point) for point in snapshots} == snapshots
 
 
 def test_rollback_leaves_a_volume_that_was_added_later(cluster):
@@ -85,10 +76,10 @@ def test_rollback_leaves_a_volume_that_was_added_later(cluster):
     point = cluster.create_bookmark()["point"]
     cluster.run_admin_command("volume", "add", "group0", "host1:host1-vol1")
     cluster.run_load(count=300)
-    expected_hashes = hash_volumes(cluster.get_status()) | hash_point(cluster, point)
+    expected_hashes = cluster.hash_production() | cluster.hash_point(point)
     rollback = cluster.run_admin_command("rollback", "group0", at=point, yes=True)
     assert rollback["untouched_volumes"] == ["host1-vol1"]
-    assert hash_volumes(cluster.get_status()) == hash_new_point(cluster) == expected_hashes
+    assert cluster.hash_production() == cluster.hash_new_point() == expected_hashes
 
 
 def test_removed_streams_release_their_space_once_trimmed(start_cluster):
@@ -96,15 +87,15 @@ def test_removed_streams_release_their_space_once_trimmed(start_cluster):
     for name in ["host1-vol0", "host1-vol1"]:
         cluster.run_admin_command("volume", "remove", "group0", name, yes=True)
     wait_until(lambda: count_streams_by_appliance(cluster) == {"recovery0": 1, "recovery1": 1}, "one stream")
-    assert list(hash_new_point(cluster)) == ["host0-vol0", "host0-vol1"]
+    assert list(cluster.hash_new_point()) == ["host0-vol0", "host0-vol1"]
 
 
 def test_pause_tracks_writes_until_resume(cluster):
     cluster.run_admin_command("group", "pause", "group0")
     cluster.run_load(count=500)
     assert cluster.get_group_status()["state"] == "paused"
-    paused_hashes = hash_point(cluster, "latest")
-    assert paused_hashes != hash_volumes(cluster.get_status())
+    paused_hashes = cluster.hash_point("latest")
+    assert paused_hashes != cluster.hash_production()
     cluster.run_admin_command("group", "resume", "group0")
     cluster.check_replication()
 
@@ -124,7 +115,7 @@ def test_drained_appliance_hands_over_its_history_and_is_refilled_afterwards(sta
     cluster = start_cluster(appliances=3, hosts=3)
     cluster.run_load(count=500)
     point = cluster.create_bookmark()["point"]
-    point_hashes = hash_volumes(cluster.get_status())
+    point_hashes = cluster.hash_production()
     load = cluster.start_load(rate=300)
     cluster.run_admin_command("appliance", "drain", "recovery0", site="recovery")
     wait_until(lambda: count_streams_by_appliance(cluster) == {"recovery1": 3, "recovery2": 3}, "the drain")
@@ -133,7 +124,7 @@ def test_drained_appliance_hands_over_its_history_and_is_refilled_afterwards(sta
     assert load.stop_load()["error_replies"] == 0
     cluster.kill_nodes("recovery1")
     cluster.check_replication()
-    assert hash_point(cluster, point) == point_hashes
+    assert cluster.hash_point(point) == point_hashes
 
 
 def test_removed_appliance_is_replaced_at_once(start_cluster):

@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from harness import check_image, hash_volumes, parse_point
+from harness import check_image, hash_volumes, is_offered, parse_point
 
 # A point's time label and the instant of its cut differ only by scheduling delay.
 TIME_TOLERANCE_SECONDS = 1
@@ -24,10 +24,6 @@ def check_sampled_points(cluster, start_point):
         for point in cluster.sample_points(SAMPLED_POINT_COUNT, after=start_point)
     ]
     assert len(set(visible_counts)) > SAMPLED_POINT_COUNT // 4
-
-
-def is_offered(points, point):
-    return any(parse_point(r["first"]) <= parse_point(point) <= parse_point(r["last"]) for r in points["ranges"])
 
 
 def check_consecutive_points(cluster, start_point):

@@ -4,18 +4,13 @@ import time
 
 import pytest
 
-from harness import CommandError, check_image, hash_volumes, parse_point, wait_until
+from harness import CommandError, check_image, hash_volumes, is_offered, parse_point, wait_until
 
 JOURNAL_BYTES = 64 << 20
 EXIT_STATUS_POINT_NOT_OFFERED = 3
 # Incompressible 64 KiB writes, so that the journal grows by what is written.
 BULK_WRITES = {"write_size": "64KiB", "compressible_percent": 0, "log_fraction": 0}
 WRITES_PER_JOURNAL = JOURNAL_BYTES // (64 << 10)
-
-
-def is_offered(cluster, point):
-    ranges = cluster.list_points()["ranges"]
-    return any(parse_point(entry["first"]) <= parse_point(point) <= parse_point(entry["last"]) for entry in ranges)
 
 
 def turn_journal_over(cluster, turnover_count, **options):
@@ -73,7 +68,7 @@ def test_images_and_held_bookmarks_outlive_journal_turnovers_and_an_appliance(st
     cluster.run_load(images[0]["volumes"], count=100)
     expected_hashes = {image["image"]: hash_volumes(image) for image in images}
     held_point = cluster.create_bookmark("held", hold="1h")["point"]
-    production_hashes = hash_volumes(cluster.get_status())
+    production_hashes = cluster.hash_production()
 
     turn_journal_over(cluster, 4)
     wait_until(lambda: parse_point(cluster.get_group_status()["oldest_point"]) > parse_point(held_point), "trimming")
@@ -88,17 +83,20 @@ def test_images_and_held_bookmarks_outlive_journal_turnovers_and_an_appliance(st
     for image in images:
         cluster.run_admin_command("image", "close", image["image"])
     cluster.run_admin_command("bookmark", "delete", "group0", "held")
-    wait_until(lambda: not any(is_offered(cluster, point) for point in [held_point, images[0]["point"]]), "no pins")
+    wait_until(
+        lambda: not any(is_offered(cluster.list_points(), point) for point in [held_point, images[0]["point"]]),
+        "no pins",
+    )
 
 
 def test_hold_ends_after_its_duration(start_cluster):
     cluster = start_cluster(retention="2s")
     held_point = cluster.create_bookmark("held", hold="12s")["point"]
     wait_until(lambda: parse_point(cluster.get_group_status()["oldest_point"]) > parse_point(held_point), "trimming")
-    is_held = is_offered(cluster, held_point)
+    is_held = is_offered(cluster.list_points(), held_point)
     (bookmark,) = cluster.run_admin_command("bookmark", "list", "group0")["bookmarks"]
     assert is_held or bookmark["hold_remaining_seconds"] == 0
-    wait_until(lambda: not is_offered(cluster, held_point), "the end of the hold")
+    wait_until(lambda: not is_offered(cluster.list_points(), held_point), "the end of the hold")
 
 
 def test_age_trims_old_points_but_never_the_newest(start_cluster):
@@ -106,7 +104,7 @@ def test_age_trims_old_points_but_never_the_newest(start_cluster):
     cluster.run_load(count=500)
     start_time = time.monotonic()
     point = cluster.create_bookmark()["point"]
-    wait_until(lambda: not is_offered(cluster, point), "trimming by age")
+    wait_until(lambda: not is_offered(cluster.list_points(), point), "trimming by age")
     assert time.monotonic() - start_time >= 4
     assert not cluster.get_group_status()["retention_shortfall"]
 

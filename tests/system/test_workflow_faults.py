@@ -9,13 +9,8 @@ from harness import CommandError, check_image, hash_volumes, wait_until
 EXIT_STATUS_POINT_NOT_OFFERED = 3
 
 
-def write_and_bookmark(cluster):
-    cluster.run_load(count=300)
-    return cluster.create_bookmark()["point"], hash_volumes(cluster.get_status())
-
-
 def test_failover_replaces_a_suspended_coordinator_that_later_changes_nothing(cluster):
-    write_and_bookmark(cluster)
+    cluster.write_and_bookmark()
     coordinator = cluster.get_group_status(site="recovery")["recovery_coordinator"]
     cluster.kill_site("source")
     cluster.suspend_nodes(coordinator)
@@ -27,7 +22,7 @@ def test_failover_replaces_a_suspended_coordinator_that_later_changes_nothing(cl
 
 
 def test_rollback_is_cancelled_while_the_link_is_down(cluster):
-    point, _ = write_and_bookmark(cluster)
+    point, _ = cluster.write_and_bookmark()
     cluster.run_load(count=300)
     cluster.set_link(down=True)
     with pytest.raises(CommandError, match="unreachable"):
@@ -39,14 +34,14 @@ def test_rollback_is_cancelled_while_the_link_is_down(cluster):
 
 def test_rollback_overwrites_blocks_that_were_never_replicated(start_cluster):
     cluster = start_cluster(splitter_buffer="4MiB", hosts=1, rtt="200ms")
-    point, point_hashes = write_and_bookmark(cluster)
+    point, point_hashes = cluster.write_and_bookmark()
     cluster.set_link(down=True)
     cluster.run_load(fill=True, write_size="256KiB", compressible_percent=0)
     cluster.set_link(up=True, bandwidth="1MB/s")
     cluster.wait_for_group_status(site="recovery", state="resyncing")
     rollback = cluster.run_admin_command("rollback", "group0", at=point, yes=True)
     assert not rollback["undo_is_complete"]
-    assert hash_volumes(cluster.get_status()) == point_hashes
+    assert cluster.hash_production() == point_hashes
     with cluster.open_image(cluster.create_bookmark()["point"]) as image:
         assert hash_volumes(image) == point_hashes
 
@@ -76,7 +71,7 @@ def test_failover_replaces_a_rollback_that_lost_a_host(start_cluster):
 
 
 def test_failback_without_the_source_site_is_cancelled_and_the_volumes_stay_served(cluster):
-    write_and_bookmark(cluster)
+    cluster.write_and_bookmark()
     cluster.kill_site("source")
     failover = cluster.fail_over()
     with pytest.raises(CommandError, match="source site is unreachable"):
@@ -99,7 +94,7 @@ def test_points_continue_without_the_recovery_sites_etcd(cluster):
 
 def test_loss_of_one_hosts_only_copy_keeps_the_other_hosts_history(start_cluster):
     cluster = start_cluster(journal_copies=1, retention="2s")
-    write_and_bookmark(cluster)
+    cluster.write_and_bookmark()
     point = cluster.create_bookmark("held", hold="1h")["point"]
     image = cluster.run_admin_command("image", "open", "group0", at=point)
     image_hashes = hash_volumes(image)

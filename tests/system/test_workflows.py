@@ -19,25 +19,6 @@ def fail_back(cluster):
     return cluster.run_admin_command("failback", "group0", yes=True)
 
 
-def hash_production(cluster):
-    return hash_volumes(cluster.get_status())
-
-
-def hash_point(cluster, when):
-    with cluster.open_image(when) as image:
-        return hash_volumes(image)
-
-
-def write_and_bookmark(cluster, write_count=500):
-    """Returns a new point and the hashes of its volumes."""
-    cluster.run_load(count=write_count)
-    return cluster.create_bookmark()["point"], hash_production(cluster)
-
-
-def assert_replica_equals_production(cluster):
-    assert hash_point(cluster, cluster.create_bookmark()["point"]) == hash_production(cluster)
-
-
 def get_recovery_status(cluster):
     return cluster.get_group_status(site="recovery")
 
@@ -61,45 +42,45 @@ def is_write_refused(volume):
 def test_rollback_moves_only_differences_and_can_be_undone(start_cluster, mode):
     cluster = start_cluster(mode=mode)
     cluster.run_load(fill=True, write_size="256KiB")
-    point, point_hashes = write_and_bookmark(cluster)
+    point, point_hashes = cluster.write_and_bookmark()
     cluster.run_load(count=100)
-    newest_hashes = hash_production(cluster)
+    newest_hashes = cluster.hash_production()
 
     rollback = roll_back(cluster, point)
     assert rollback["point"] == point
     assert 0 < rollback["bytes_transferred"] < 16 << 20
-    assert hash_production(cluster) == point_hashes
-    assert hash_point(cluster, "latest") == point_hashes
+    assert cluster.hash_production() == point_hashes
+    assert cluster.hash_point("latest") == point_hashes
     assert any("rollback" in gap["reason"] for gap in cluster.list_points()["gaps"])
 
     roll_back(cluster, rollback["undo_bookmark"])
-    assert hash_production(cluster) == newest_hashes
-    assert hash_point(cluster, point) == point_hashes
+    assert cluster.hash_production() == newest_hashes
+    assert cluster.hash_point(point) == point_hashes
     cluster.run_load(count=100)
-    assert_replica_equals_production(cluster)
+    assert cluster.hash_new_point() == cluster.hash_production()
     cluster.wait_for_group_status(state="replicating", mode=mode)
 
 
 def test_rollback_is_cancelled_by_a_client_or_an_absent_host(cluster):
-    point, _ = write_and_bookmark(cluster)
-    _, newest_hashes = write_and_bookmark(cluster)
+    point, _ = cluster.write_and_bookmark()
+    _, newest_hashes = cluster.write_and_bookmark()
     with connect_nbd(cluster.get_volumes(host="host1")[0]["nbd_uri"]):
         with pytest.raises(CommandError, match="host1"):
             roll_back(cluster, point)
-    assert hash_production(cluster) == newest_hashes
+    assert cluster.hash_production() == newest_hashes
 
     cluster.kill_nodes("host0")
     with pytest.raises(CommandError, match="host0"):
         roll_back(cluster, point)
     cluster.start_nodes("host0")
     cluster.create_bookmark()
-    assert hash_production(cluster) == newest_hashes
+    assert cluster.hash_production() == newest_hashes
 
 
 @pytest.mark.parametrize("victim", ["coordinator", "host0", "source0"])
 def test_rollback_resumes_after_a_kill(cluster, victim):
     cluster.run_load(fill=True, write_size="256KiB")
-    point, point_hashes = write_and_bookmark(cluster)
+    point, point_hashes = cluster.write_and_bookmark()
     cluster.run_load(fill=True, write_size="256KiB")
     cluster.create_bookmark()
     cluster.set_link(bandwidth="4MB/s")
@@ -111,14 +92,14 @@ def test_rollback_resumes_after_a_kill(cluster, victim):
         cluster.start_nodes(name)
         cluster.set_link(bandwidth="2GB/s")
         cluster.wait_for_group_status(site="recovery", state="replicating")
-    assert hash_point(cluster, cluster.create_bookmark()["point"]) == point_hashes
-    assert hash_production(cluster) == point_hashes
+    assert cluster.hash_new_point() == point_hashes
+    assert cluster.hash_production() == point_hashes
 
 
 def test_rollback_command_outlives_its_coordinator(cluster):
-    point, _ = write_and_bookmark(cluster)
+    point, _ = cluster.write_and_bookmark()
     cluster.run_load(fill=True, write_size="256KiB")
-    newest_point, newest_hashes = write_and_bookmark(cluster)
+    newest_point, newest_hashes = cluster.write_and_bookmark()
     roll_back(cluster, point)
     cluster.set_link(bandwidth="4MB/s")
     with concurrent.futures.ThreadPoolExecutor() as executor:
@@ -129,27 +110,27 @@ def test_rollback_command_outlives_its_coordinator(cluster):
         wait_until(lambda: get_recovery_status(cluster)["recovery_coordinator"] != coordinator, "a new coordinator")
         cluster.set_link(bandwidth="2GB/s")
         assert rollback.result()["point"] == newest_point
-    assert hash_production(cluster) == newest_hashes
+    assert cluster.hash_production() == newest_hashes
 
 
 def test_rollback_to_a_point_that_trimming_passes_stays_exact(start_cluster):
     cluster = start_cluster(retention="5s")
     cluster.run_load(fill=True, write_size="256KiB")
     point = cluster.create_bookmark("target", hold="1h")["point"]
-    point_hashes = hash_production(cluster)
+    point_hashes = cluster.hash_production()
     cluster.run_load(fill=True, write_size="256KiB")
     wait_until(lambda: parse_point(get_recovery_status(cluster)["oldest_point"]) > parse_point(point), "trimming")
     roll_back(cluster, point)
     cluster.run_admin_command("bookmark", "delete", "group0", "target")
     restored_point = cluster.create_bookmark()["point"]
-    assert hash_point(cluster, "latest") == point_hashes
+    assert cluster.hash_point("latest") == point_hashes
     wait_until(lambda: parse_point(get_recovery_status(cluster)["oldest_point"]) > parse_point(restored_point), "trim")
-    assert hash_point(cluster, "latest") == hash_production(cluster) == point_hashes
+    assert cluster.hash_point("latest") == cluster.hash_production() == point_hashes
 
 
 def test_failover_is_repeatable_and_keeps_the_history(cluster):
-    first_point, first_hashes = write_and_bookmark(cluster)
-    second_point, second_hashes = write_and_bookmark(cluster)
+    first_point, first_hashes = cluster.write_and_bookmark()
+    second_point, second_hashes = cluster.write_and_bookmark()
     cluster.kill_site("source")
     failover = cluster.fail_over(at=first_point)
     assert hash_volumes(failover) == first_hashes
@@ -162,12 +143,12 @@ def test_failover_is_repeatable_and_keeps_the_history(cluster):
 
     assert hash_volumes(cluster.fail_over(at=second_point)) == second_hashes
     assert hash_volumes(cluster.fail_over(at=served_point)) == served_hashes
-    assert hash_point(cluster, first_point) == first_hashes
+    assert cluster.hash_point(first_point) == first_hashes
 
 
 @pytest.mark.parametrize("is_killed_first", [True, False])
 def test_failed_over_volumes_tolerate_the_loss_of_the_coordinator(cluster, is_killed_first):
-    write_and_bookmark(cluster)
+    cluster.write_and_bookmark()
     cluster.kill_site("source")
     if is_killed_first:
         kill_coordinator(cluster)
@@ -181,8 +162,8 @@ def test_failed_over_volumes_tolerate_the_loss_of_the_coordinator(cluster, is_ki
 
 
 def test_failover_resumes_after_the_recovery_site_restarts(cluster):
-    point, point_hashes = write_and_bookmark(cluster)
-    write_and_bookmark(cluster)
+    point, point_hashes = cluster.write_and_bookmark()
+    cluster.write_and_bookmark()
     coordinator = get_recovery_status(cluster)["recovery_coordinator"]
     (other_appliance,) = set(cluster.get_node_names(role="appliance", site="recovery")) - {coordinator}
     cluster.kill_site("source")
@@ -217,7 +198,7 @@ def test_planned_failover_is_cancelled_by_a_silent_host(cluster):
 def test_round_trips_copy_only_differences(start_cluster, mode):
     cluster = start_cluster(mode=mode)
     cluster.run_load(fill=True, write_size="256KiB")
-    first_point, first_hashes = write_and_bookmark(cluster)
+    first_point, first_hashes = cluster.write_and_bookmark()
     for write_count in [100, 0, 100]:
         failover = cluster.fail_over()
         if write_count:
@@ -230,11 +211,11 @@ def test_round_trips_copy_only_differences(start_cluster, mode):
         cluster.check_replication()
         status = cluster.wait_for_group_status(site="recovery", state="replicating", mode=mode)
         assert status["resync_bytes_total"] - initial_resync_bytes < 8 << 20
-    assert hash_point(cluster, first_point) == first_hashes
+    assert cluster.hash_point(first_point) == first_hashes
 
 
 def test_failback_saves_unreplicated_writes_and_waits_for_clients(cluster):
-    write_and_bookmark(cluster)
+    cluster.write_and_bookmark()
     cluster.set_link(down=True)
     unreplicated_data = b"unreplicated...." * (BLOCK_BYTES // 16)
     with connect_nbd(cluster.get_volumes(host="host0")[0]["nbd_uri"]) as handle:
@@ -257,7 +238,7 @@ def test_failback_saves_unreplicated_writes_and_waits_for_clients(cluster):
 
 def test_failback_to_a_rebuilt_source_site(cluster):
     cluster.run_admin_command("group", "set-mode", "group0", "sync")
-    write_and_bookmark(cluster)
+    cluster.write_and_bookmark()
     source_nodes = cluster.get_node_names(site="source")
     cluster.kill_site("source")
     cluster.run_load(cluster.fail_over()["volumes"], count=300)
@@ -278,7 +259,7 @@ def test_failback_to_a_rebuilt_source_site(cluster):
 
 
 def test_host_excluded_at_failover_is_untouched_by_failback(cluster):
-    write_and_bookmark(cluster)
+    cluster.write_and_bookmark()
     excluded_hashes = hash_volumes({"volumes": cluster.get_volumes(host="host1")})
     cluster.kill_nodes("host1")
     cluster.run_load(cluster.get_volumes(host="host0"), count=300)
@@ -297,6 +278,6 @@ def test_host_excluded_at_failover_is_untouched_by_failback(cluster):
 
     assert fail_back(cluster)["untouched_volumes"] == list(excluded_hashes)
     cluster.start_nodes("host1")
-    assert_replica_equals_production(cluster)
-    assert hash_production(cluster) == served_hashes | excluded_hashes
-    assert hash_point(cluster, served_point) == served_hashes
+    assert cluster.hash_new_point() == cluster.hash_production()
+    assert cluster.hash_production() == served_hashes | excluded_hashes
+    assert cluster.hash_point(served_point) == served_hashes

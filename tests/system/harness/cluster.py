@@ -14,6 +14,7 @@ from typing import Iterator
 from .checker import check_image
 from .commands import CommandError, Json, run_tidemark
 from .load import Load, run_load
+from .volumes import hash_volumes
 from .waiting import wait_until
 
 DEFAULT_GROUP = "group0"
@@ -23,6 +24,11 @@ def parse_point(point: str) -> tuple[int, int]:
     """Converts "TERM.INDEX" to a pair that compares in point order."""
     term, index = point.split(".")
     return int(term), int(index)
+
+
+def is_offered(points: Json, point: str) -> bool:
+    """Whether `point` is in one of the ranges of a `point list` result."""
+    return any(parse_point(r["first"]) <= parse_point(point) <= parse_point(r["last"]) for r in points["ranges"])
 
 
 def parse_time(text: str) -> float:
@@ -210,6 +216,21 @@ class Cluster:
         """Like start_load, but waits for the end (pass `count`, `duration` or `fill`) and tolerates no failure."""
         self.loads.append(run_load(self.directory, volumes or self.get_volumes(), **options))
         return self.loads[-1]
+
+    def hash_production(self) -> dict[str, str]:
+        return hash_volumes(self.get_status())
+
+    def hash_point(self, at: str, group: str = DEFAULT_GROUP) -> dict[str, str]:
+        with self.open_image(at, group) as image:
+            return hash_volumes(image)
+
+    def hash_new_point(self, group: str = DEFAULT_GROUP) -> dict[str, str]:
+        return self.hash_point(self.create_bookmark(group=group)["point"], group)
+
+    def write_and_bookmark(self, write_count: int = 500) -> tuple[str, dict[str, str]]:
+        """Writes to the production volumes, and returns a new point and their hashes."""
+        self.run_load(count=write_count)
+        return self.create_bookmark()["point"], self.hash_production()
 
     def check_point(self, at: str = "latest", group: str = DEFAULT_GROUP, **options: object) -> Json:
         """Opens an image and checks it against all of `loads`; `options` are those of check_image."""
