@@ -28,6 +28,9 @@ old or empty disk. `docs/copies.md` describes the result.
   copy was alone. The scrub now covers them.
 - **Losing every copy always started an empty history.** For a failed-over group that would erase the only data because of an
   unmounted disk. Found by review; it now waits for the operator.
+- **Only a sole member wrote checkpoints.** If both disks went back to before an open image's point, the image was read with
+  older content and no error. Found by review. Refusing reads outside the covered ranges would work only until trimming passes
+  the point, so a new pin now causes a checkpoint.
 - **A suspended primary stalled writes for 4.2 s** although the backup took over in 0.6 s. The first guess was the takeover
   timeout, which is also 4 s. The cause was that both of a relay's directory polls had rotated onto the suspended appliance.
 

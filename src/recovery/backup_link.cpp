@@ -79,7 +79,10 @@ Task<> BackupLink::run() {
     const MonotonicTime start_time = context_.get_time();
     const Status status = co_await run_session();
     if (is_current() && context_.get_time() - start_time > kStableSessionDuration) retry_delay_ = {};
+    // A rebuild suspends trimming. One that fails on a full disk or on corrupt data is likely to fail again.
+    const bool is_rebuild_failing = snapshot_ && !is_retryable(status.error());
     end_session(status.error());
+    if (is_rebuild_failing) co_await sleep_for(context_.runtime, context_.get_time() - start_time);
     retry_delay_ = std::clamp(retry_delay_ * 2, kMinimumRetryDelay, kMaximumRetryDelay);
     co_await sleep_for(context_.runtime, retry_delay_);
   }

@@ -13,6 +13,10 @@ constexpr uint32_t kBulkConnectionCount = 4;
 
 std::string get_lost_key_prefix(StreamId stream_id) { return kLostCopyPrefix + format_id(stream_id) + "/"; }
 
+Versioned<pb::Retention> get_retention(const CopyContext& context) {
+  return context.appliance.mirror.get_value<pb::Retention>(kRetentionPrefix + context.identity.group);
+}
+
 }  // namespace
 
 CopyContext::CopyContext(CopyResources& shared_resources, CopyIdentity copy_identity)
@@ -34,6 +38,15 @@ Versioned<pb::CopySet> CopyContext::get_copy_set() const {
 
 Versioned<pb::CopyProgress> CopyContext::get_checkpoint() const {
   return appliance.mirror.get_value<pb::CopyProgress>(kCheckpointPrefix + format_id(identity.stream_id));
+}
+
+Gsn CopyContext::get_trim_cut() const { return get_stream_gsn(get_retention(*this)->trim_cut(), identity.stream_id); }
+
+std::set<Gsn> CopyContext::list_pins() const {
+  const auto retention = get_retention(*this);
+  std::set<Gsn> pins;
+  for (const pb::Retention::Pin& pin : retention->pins()) pins.insert(get_stream_gsn(pin.cut(), identity.stream_id));
+  return pins;
 }
 
 std::vector<std::string> CopyContext::list_placement() const {

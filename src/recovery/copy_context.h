@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -64,6 +65,9 @@ class CopyContext {
   Versioned<pb::GroupSpec> get_group_spec() const;
   Versioned<pb::CopySet> get_copy_set() const;
   Versioned<pb::CopyProgress> get_checkpoint() const;
+  // This stream's part of the group's pb::Retention. Two calls without a suspension between them see one value.
+  Gsn get_trim_cut() const;
+  std::set<Gsn> list_pins() const;
   // The appliances that should hold the stream, the preferred primary first.
   std::vector<std::string> list_placement() const;
   bool is_declared_lost(const std::string& appliance_name) const;

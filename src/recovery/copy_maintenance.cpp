@@ -63,12 +63,8 @@ Task<Result<bool>> CopyMaintenance::run_step() {
 }
 
 CopyMaintenance::Inputs CopyMaintenance::read_inputs() const {
-  const StreamId stream_id = context_.identity.stream_id;
-  const auto retention = context_.appliance.mirror.get_value<pb::Retention>(kRetentionPrefix + context_.identity.group);
-  Inputs inputs{store_.get_durable_position(),
-                std::min(get_stream_gsn(retention->trim_cut(), stream_id), store_.get_committed_gsn())};
-  for (const pb::Retention::Pin& pin : retention->pins()) inputs.pins.insert(get_stream_gsn(pin.cut(), stream_id));
-  return inputs;
+  return {store_.get_durable_position(), std::min(context_.get_trim_cut(), store_.get_committed_gsn()),
+          context_.list_pins()};
 }
 
 void CopyMaintenance::update_segment_size(const pb::GroupSpec& spec) {

@@ -14,7 +14,8 @@ constexpr Duration kCheckpointInterval = 1s;
 CopySetUpdater::CopySetUpdater(CopyContext& context, const CopyStore& store, Replicator& replicator)
     : context_(context), store_(store), replicator_(replicator) {
   tasks_.spawn(maintain_members());
-  tasks_.spawn(maintain_checkpoint());
+  tasks_.spawn(checkpoint_sole_member());
+  tasks_.spawn(checkpoint_pins());
 }
 
 Task<> CopySetUpdater::maintain_members() {
@@ -105,18 +106,40 @@ pb::CopyProgress CopySetUpdater::get_committed_progress() const {
   return progress;
 }
 
-Task<> CopySetUpdater::maintain_checkpoint() {
+Task<> CopySetUpdater::checkpoint_sole_member() {
   while (true) {
     co_await sleep_for(context_.runtime, kCheckpointInterval);
-    const auto copy_set = context_.get_copy_set();
-    if (copy_set->view() != replicator_.get_view() || copy_set->in_sync_size() != 1 || !store_.is_ready()) continue;
-    const auto checkpoint = context_.get_checkpoint();
-    const pb::CopyProgress progress = get_committed_progress();
-    if (get_rank(progress) <= get_rank(*checkpoint)) continue;
-    const Status committed =
-        co_await context_.appliance.mirror.commit({{copy_set.get_condition()}, {make_put(checkpoint.key, progress)}});
-    if (!committed) spdlog::debug("checkpoint_failed error={}", committed.error().message);
+    if (context_.get_copy_set()->in_sync_size() == 1) co_await write_checkpoint();
   }
+}
+
+Task<> CopySetUpdater::checkpoint_pins() {
+  while (true) {
+    const std::set<Gsn> pins = context_.list_pins();
+    const Gsn pinned_gsn = pins.empty() ? Gsn() : std::min(*pins.rbegin(), replicator_.get_committed_gsn());
+    if (pinned_gsn > from_proto(context_.get_checkpoint()->committed_gsn())) {
+      co_await write_checkpoint();
+      co_await sleep_for(context_.runtime, kCheckpointInterval);
+    } else {
+      co_await context_.control_changed.wait();
+    }
+  }
+}
+
+Task<> CopySetUpdater::write_checkpoint() {
+  const auto copy_set = context_.get_copy_set();
+  if (copy_set->view() != replicator_.get_view() || !replicator_.is_established() || !store_.is_ready()) co_return;
+  const auto checkpoint = context_.get_checkpoint();
+  pb::CopyProgress progress = get_committed_progress();
+  // A backup may not have stored the primary's overlay version yet.
+  if (copy_set->in_sync_size() > 1) progress.clear_overlay_version();
+  if (get_rank(progress) <= get_rank(*checkpoint) &&
+      from_proto(progress.committed_gsn()) <= from_proto(checkpoint->committed_gsn())) {
+    co_return;
+  }
+  const Status committed =
+      co_await context_.appliance.mirror.commit({{copy_set.get_condition()}, {make_put(checkpoint.key, progress)}});
+  if (!committed) spdlog::debug("checkpoint_failed error={}", committed.error().message);
 }
 
 }  // namespace tidemark

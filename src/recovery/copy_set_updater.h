@@ -1,4 +1,4 @@
-// A primary's changes to the in-sync set within its view, and its checkpoint while it is the sole member.
+// A primary's changes to the in-sync set within its view, and to the stream's checkpoint.
 #pragma once
 
 #include <map>
@@ -9,7 +9,8 @@
 
 namespace tidemark {
 
-// Uses etcd only when the set must change or the primary is the sole member; commits never wait for a checkpoint.
+// Uses etcd only when the set must change, the primary is the sole member, or a pin is new. Commits never wait for a
+// checkpoint.
 class CopySetUpdater {
  public:
   CopySetUpdater(CopyContext& context, const CopyStore& store, Replicator& replicator);
@@ -28,7 +29,10 @@ class CopySetUpdater {
   void update_links(const Versioned<pb::CopySet>& copy_set);
   Plan plan_members(const pb::CopySet& copy_set) const;
   Task<Status> commit_plan(Versioned<pb::CopySet> copy_set, Plan plan, Transaction transaction);
-  Task<> maintain_checkpoint();
+  Task<> checkpoint_sole_member();
+  // If every disk went back to before a pin, the image at that pin would otherwise be read with older content.
+  Task<> checkpoint_pins();
+  Task<> write_checkpoint();
   pb::CopyProgress get_committed_progress() const;
 
   CopyContext& context_;

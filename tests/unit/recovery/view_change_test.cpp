@@ -136,6 +136,21 @@ TEST_F(ViewChangeTest, SoleMemberWithAnOldDiskStartsANewHistory) {
   expect_new_history(history_id);
 }
 
+TEST_F(ViewChangeTest, DisksThatAllPrecedeAPinStartANewHistory) {
+  const uint64_t history_id = get_copy_set().history_id();
+  write_blocks(5);
+  const std::map<std::string, MemoryFileSystem::Snapshot> old_disks{{"a", save_disk("a")}, {"b", save_disk("b")}};
+  write_blocks(5);
+  trim_log({get_last_gsn()});
+  world_.scheduler.run_for(50ms);
+  for (const auto& [name, disk] : old_disks) crash_node(name);
+  for (const auto& [name, disk] : old_disks) {
+    replace_disk(name, disk);
+    start_node(name);
+  }
+  expect_new_history(history_id);
+}
+
 TEST_F(ViewChangeTest, LossOfEveryDiskStartsANewHistory) {
   const uint64_t history_id = get_copy_set().history_id();
   write_blocks(5);
