@@ -72,7 +72,8 @@ Task<> BatchSender::encode_in_job(BatchHeader header, BatchBuilder builder, Code
   BufferChain bytes = co_await run_job(
       host_.runtime, [header, builder = std::move(builder), codec] { return encode_batch(header, builder, codec); });
   Entry& entry = *find_entry(header.sequence);
-  if (codec != Codec::kNone) entry.charge.shrink_to(get_total_size(bytes));
+  // Compression at most doubles the buffer's capacity, so that the overflow threshold stays predictable.
+  if (codec != Codec::kNone) entry.charge.shrink_to(std::max(get_total_size(bytes), entry.charge.get_bytes() / 2));
   set_encoded_bytes(entry, std::move(bytes));
 }
 

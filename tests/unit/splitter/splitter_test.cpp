@@ -313,6 +313,20 @@ TEST_F(SplitterTest, CompressionInSplitterShrinksBatches) {
   EXPECT_LT(site.link_bytes, kMebibyte / 10);
 }
 
+TEST_F(SplitterTest, CompressibleWritesOverflowAtTwiceBufferSize) {
+  site.is_link_up = false;
+  for (uint64_t written_bytes = 0; written_bytes < 2 * config.buffer_bytes; written_bytes += kMebibyte) {
+    ASSERT_TRUE(wait_for_write(start_write(0, 1, kMebibyte)));
+    world.scheduler.run_for(10ms);
+  }
+  world.scheduler.run_for(1s);
+  EXPECT_EQ(site.last_report.streams(0).state(), pb::STREAM_STATE_TRACKING);
+  site.is_link_up = true;
+  wait_for_replication();
+  EXPECT_EQ(get_last_gap_reason(), pb::GAP_REASON_OVERFLOW);
+  EXPECT_EQ(get_resync_bytes(), kMebibyte);
+}
+
 TEST_F(SplitterTest, IdleHostSendsFewRequestsAndLeavesItsDiskAlone) {
   write_block(0, 1);
   world.scheduler.run_for(1min);

@@ -1,0 +1,60 @@
+# The splitter's write path
+
+## Local write first, GSN second
+
+The starting design requested the GSN in parallel with the local write. A watermark then has to stop below every write whose
+local result is still unknown, and a failed write already has a GSN. Here a write becomes a record only after it has
+succeeded locally. The order of records is the order on the disk, and the rule "no watermark passes a failed write" holds
+by construction. A cached 8 KiB write takes about 3 µs and the grant request leaves at the end of the loop iteration anyway,
+so nothing is lost; a write that goes to a worker thread pays the two waits in sequence.
+
+## No range lock for resync reads
+
+A resync read of 512 KiB of scattered blocks can span the whole volume, and locking that span would stall clients for the
+length of up to 128 cold reads. Instead the read registers a watch, and the bytes that clients wrote meanwhile are cut out
+of the resync records, because those writes have records or dirty marks of their own.
+
+Two variants were rejected on paper. Marking such blocks dirty again never ends on a hot log block. Cutting the bytes out
+and opening a range at once is wrong: the covering write may be unacknowledged and unnumbered, so the range would open
+with neither version of the block. The same holds when a recorded write clears dirty bits. Both now require the write's
+GSN before a range opens.
+
+## Write-intent regions
+
+Regions are 16 MiB or 1/8192 of the volume, so the bitmap is 1 KiB and the whole state is one write and one `fdatasync`.
+With 4 MiB regions, a 100 GB volume at 1,000 uniform writes/s would touch a region every 25 s, and most writes would wait
+for the state file. Large regions cost hashing after a crash, not link traffic: 16 bytes per 4 KiB that holds data.
+
+## Old disks after a crash
+
+Comparing only the blocks outside the marked regions finds nothing in the likeliest case, a small or busy volume whose
+regions are all marked. A modification time that is newer than a heartbeat would find it, but a clock jump would then refuse
+a good disk. The state therefore holds the hashes of up to 8 recently written, flushed blocks, and the volume is refused if
+none matches. Only the write that overwrites the last intact one waits for the state file, so there is no false alarm and
+about one wait per 5 s.
+
+## Overflow
+
+The first version admitted a record whenever there was space. In sustained overload each commit then admits a few writes per
+connection, and each of them retains a 256 KiB receive buffer that the accounting does not see. This was found by reading,
+not measured. A volume now keeps dropping until a quarter of the buffer is free.
+
+A burst at a tenth of the reference scale (8 hosts, 32 MiB buffers, a 200 MB/s link, 123 MB/s of base load, 10 s at 300 MB/s,
+incompressible; one run each on a shared machine): points resumed 10.3 s after the burst with uniform addresses and 5.3 s
+with zipf. Sending every byte would take 13 s; dirty tracking sends an overwritten block once.
+
+## Resending
+
+| Attempt | Result with 8 MiB at 100 KB/s and 800 ms, in simulated time |
+|---|---|
+| Duplicate the oldest batch after a stall only if its relay answers no probe; copies wait 5 s for a missing predecessor | 21.5 MB on the link, not finished after 200 s |
+| Copies wait 60 s | 10.0 MB |
+| The silence timeout follows the probes' round trip, not the lowest latency of the last 20 s | Under 9.4 MB, the test's bound |
+
+The wrong guess was that the splitter's own timeouts caused the resends. Most came from the copy, which discarded a batch
+whose predecessor was queued in another relay.
+
+## Bugs that the simulation found
+
+- After a crash the lag was counted from the restart, so a lagging group looked healthy. It is now reported as unknown.
+- A failback reset the volumes' old-disk counters but not the writer's, so the next restart refused a good disk.
