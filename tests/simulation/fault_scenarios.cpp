@@ -124,9 +124,11 @@ Task<> stop_and_silence_host(Simulation& simulation) {
   UndoGuard fault = co_await host.stop_cleanly();
   co_await simulation.sleep_up_to(2s);
   co_await check_new_bookmark(simulation);
-  fault.reset();
-  co_await simulation.sleep(2s);
+  // The coordinator keeps covering for a host that restarts but cannot attach, so that host must not write.
+  fault = partition_network(simulation, host.get_name(), "*");
+  co_await simulation.sleep(6s);
   co_await check_new_bookmark(simulation);
+  fault.reset(); co_await simulation.sleep(2s); co_await check_new_bookmark(simulation);
 
   fault = partition_network(simulation, host.get_name(), "*");
   co_await wait_for_reason(simulation, host.get_name());
