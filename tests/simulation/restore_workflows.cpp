@@ -37,8 +37,16 @@ Task<> prepare_rollback(Simulation& simulation, Image target) {
   simulation.overwritten_volumes = list_keys(target);
 }
 
-Task<> attempt_operation(Simulation& simulation, std::string operation, Json arguments) {
-  std::ignore = co_await simulation.deployment.execute(std::move(operation), std::move(arguments));
+Task<> attempt_rollback(Simulation& simulation, Gsn point) {
+  std::ignore = co_await simulation.deployment.execute("rollback", {{"at", format_gsn(point)}});
+}
+
+Task<> attempt_mode_change(Simulation& simulation) {
+  simulation.workload->set_synchronous(false);
+  simulation.is_synchronous = !simulation.is_synchronous;
+  const Json arguments = {{"mode", simulation.is_synchronous ? "sync" : "async"}, {"timeout", "3s"}};
+  const Result<Json> status = co_await simulation.deployment.execute("group.set_mode", arguments);
+  if (status && status->at("mode") == "sync") simulation.workload->set_synchronous(true);
 }
 
 Task<Result<std::shared_ptr<VolumeConnection>>> connect_to_served_volume(Deployment& deployment, std::string name) {
@@ -106,13 +114,10 @@ class FailoverRun {
   Task<> start_disaster() {
     const uint64_t percentile = random_.draw_below(100);
     if (percentile < 35) {
-      simulation_.workload->set_synchronous(false);
-      simulation_.is_synchronous = !simulation_.is_synchronous;
-      interrupted_operations_.spawn(attempt_operation(
-          simulation_, "group.set_mode", {{"mode", simulation_.is_synchronous ? "sync" : "async"}, {"timeout", "3s"}}));
+      interrupted_operations_.spawn(attempt_mode_change(simulation_));
     } else if (const auto target = percentile < 45 ? co_await open_restore_target(simulation_) : std::nullopt) {
       co_await prepare_rollback(simulation_, target->content);
-      interrupted_operations_.spawn(attempt_operation(simulation_, "rollback", {{"at", format_gsn(target->point)}}));
+      interrupted_operations_.spawn(attempt_rollback(simulation_, target->point));
     }
     co_await simulation_.sleep_up_to(
         random_.draw_choice<Duration>({300ms, 300ms + 12 * simulation_.settings.wan_latency}));

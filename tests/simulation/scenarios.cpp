@@ -58,8 +58,9 @@ void configure_trim_race(Settings& settings, SeededRandom& random) {
 
 void configure_synchronous_failover(Settings& settings, SeededRandom& random) {
   set_host_count(settings, random, settings.host_count);
-  settings.is_synchronous = true;
-  settings.faults = draw_subset(random, {"kill", "power_loss", "partition", "suspend", "clean_stop", "message"});
+  settings.is_synchronous = random.draw_boolean(0.8);
+  settings.faults =
+      draw_subset(random, {"link_down", "kill", "power_loss", "partition", "suspend", "clean_stop", "message"});
   settings.workflows = {"failover"};
   settings.mean_burst_interval = 40ms;
 }

@@ -55,7 +55,7 @@ Settings draw_settings(SeededRandom& random) {
   settings.uses_zstd = random.draw_boolean(0.15);
   settings.buffer_bytes = random.draw_choice({128 * kKibibyte, 512 * kKibibyte, 4 * kMebibyte});
   settings.cache_bytes = random.draw_choice({kMebibyte, 64 * kMebibyte});
-  settings.compression_stage = random.draw_boolean(0.25) ? CompressionStage::kSplitter : CompressionStage::kRelay;
+  settings.compression_stage = random.draw_boolean(0.6) ? CompressionStage::kSplitter : CompressionStage::kRelay;
   settings.wan_latency = random.draw_choice<Duration>({1ms, 20ms, 20ms, 20ms, 100ms});
   settings.local_jitter = random.draw_choice<Duration>({50us, 50us, 500us, 3ms});
   settings.maximum_job_delay = random.draw_choice<Duration>({200us, 200us, 2ms, 10ms});
