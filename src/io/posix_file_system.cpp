@@ -98,8 +98,11 @@ class PosixFile final : public File {
   Status sync() override {
     if (is_in_memory_) return {};
     const WorkerPool::BlockingRegion region;
-    if (fdatasync(descriptor_.get()) != 0) return make_file_error("fdatasync", path_);
-    return {};
+    if (fdatasync(descriptor_.get()) == 0) return {};
+    const int error_number = errno;
+    // Linux marks the unwritten pages clean and keeps them, so a restarted process would take them for durable data.
+    posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED);
+    return make_file_error("fdatasync", path_, error_number);
   }
 
   Result<std::optional<Extent>> find_next_data(uint64_t offset) override {
