@@ -29,11 +29,12 @@ LOCAL_CLUSTER_OPTIONS = {
     "lag_limit": "5s",
     **NORMAL_LINK,
 }
-CYCLE_SECONDS = 300
+CYCLE_SECONDS = 120
 UNIT_SECONDS = {"s": 1, "m": 60, "h": 3600}
 EXTERNAL_HELP = """\
 Checks a group on separate machines, into which you inject the faults. Send SIGUSR1 once the source site is lost, and
-restart that site within two minutes; SIGUSR2 while no fault is in force; and SIGTERM to end the run."""
+restart that site within two minutes; SIGUSR2 while no fault is in force; after that, SIGHUP for a rollback; and
+SIGTERM to end the run."""
 
 
 class ExternalCluster(Cluster):
@@ -61,7 +62,9 @@ def run_cycle(audit: GroupAudit, injector: FaultInjector, fault_seconds: float) 
     time.sleep(fault_seconds / 2)
     with injector.suspend_faults():
         audit.check_healing()
-    time.sleep(fault_seconds / 2)
+    time.sleep(fault_seconds / 4)
+    audit.roll_back()
+    time.sleep(fault_seconds / 4)
     with injector.lose_source_site():
         audit.fail_over()
     audit.fail_back()
@@ -84,7 +87,7 @@ def run_local(arguments: argparse.Namespace, directory: Path, report: Report) ->
 
 def run_external(arguments: argparse.Namespace, directory: Path, report: Report) -> None:
     signal_numbers: queue.SimpleQueue[int] = queue.SimpleQueue()
-    for signal_number in [signal.SIGUSR1, signal.SIGUSR2, signal.SIGTERM]:
+    for signal_number in [signal.SIGUSR1, signal.SIGUSR2, signal.SIGHUP, signal.SIGTERM]:
         signal.signal(signal_number, lambda number, frame: signal_numbers.put(number))
     with ExternalCluster(directory, arguments.config) as cluster:
         settings = AuditSettings(arguments.mode, arguments.rate, arguments.seed, arguments.volatile_cache)
@@ -96,6 +99,8 @@ def run_external(arguments: argparse.Namespace, directory: Path, report: Report)
             if received_number == signal.SIGUSR1:
                 audit.fail_over()
                 audit.fail_back()
+            elif received_number == signal.SIGHUP:
+                audit.roll_back()
             else:
                 audit.check_healing()
         audit.stop_production()

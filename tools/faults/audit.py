@@ -1,4 +1,4 @@
-"""Loads one group and checks it, through healing, failover and failback."""
+"""Loads one group and checks it, through healing, rollback, failover and failback."""
 
 import itertools
 import shutil
@@ -79,11 +79,14 @@ class GroupAudit:
                     raise Violation(f"the content of held bookmark={name} at point={image['point']} changed")
             self._client.delete_object("bookmark", "delete", self._client.group, name)
 
-    def _compare_with_production(self) -> None:
-        def create_bookmark() -> Json:
-            return self._client.cluster.create_bookmark(f"held-{time.monotonic_ns()}", self._client.group, hold="24h")
+    def _create_bookmark(self, hold: str | None = None) -> Json:
+        def attempt_creation() -> Json:
+            return self._client.cluster.create_bookmark(f"audit-{time.monotonic_ns()}", self._client.group, hold=hold)
 
-        name = self._client.retry_operation("bookmark create", create_bookmark)["name"]
+        return self._client.retry_operation("bookmark create", attempt_creation)
+
+    def _compare_with_production(self) -> None:
+        name = self._create_bookmark(hold="24h")["name"]
         with self._client.open_image(name) as image:
             self._history.check_image("healed", image, all_acknowledged=True)
             hashes = self._client.read_images(hash_volumes, image)
@@ -94,6 +97,20 @@ class GroupAudit:
             self._client.cluster.run_admin_command("verify", self._client.group)
         except CommandError as error:
             raise Violation(f"verify failed on a healthy group: {error}")
+
+    def roll_back(self) -> None:
+        """Returns production to the held bookmark of the last check_healing."""
+        assert self._held_bookmark, "check_healing must precede roll_back"
+        name, expected_hashes = self._held_bookmark
+        self.stop_production()
+        rollback = self._client.run_command("rollback", self._client.group, at=name, yes=True)
+        log_event(f"rolled_back point={rollback['point']}")
+        if self._client.read_images(hash_volumes, self._production) != expected_hashes:
+            raise Violation(f"production differs from bookmark={name} after the rollback")
+        self._client.delete_object("bookmark", "delete", self._client.group, rollback["undo_bookmark"])
+        self._report.add_count("rollbacks")
+        self._begin_history(self._production, self._create_bookmark()["point"])
+        self._start_production()
 
     def fail_over(self) -> None:
         """Call this once the source site is lost. Checks the failed-over volumes, writes to them and checks again."""
@@ -106,15 +123,15 @@ class GroupAudit:
         required_before_ns = time.monotonic_ns() if is_synchronous else self._checks.monitor.get_required_before_ns()
         self._history.check_image("failover", failover, acknowledged_before_ns=required_before_ns)
         self._report.add_count("failovers")
-        self._begin_history(failover)
+        self._begin_history(failover, failover["point"])
         self._write_failed_over_volumes(failover)
 
-    def _begin_history(self, failover: Json) -> None:
-        """An asynchronous failover drops acknowledged writes, so later images are compared with its result."""
-        directory = self._client.cluster.directory / f"{self._client.group}-failover-image"
+    def _begin_history(self, image: Json, point: str) -> None:
+        """Rollback and asynchronous failover drop acknowledged writes, so later images are compared with `image`."""
+        directory = self._client.cluster.directory / f"{self._client.group}-initial-image"
         shutil.rmtree(directory, ignore_errors=True)
-        initial_image = self._client.save_image(failover, directory)
-        self._history = History(self._client, self._settings.has_volatile_cache, initial_image, failover["point"])
+        initial_image = self._client.save_image(image, directory)
+        self._history = History(self._client, self._settings.has_volatile_cache, initial_image, point)
 
     def _write_failed_over_volumes(self, failover: Json) -> None:
         load = self._history.start_load(failover["volumes"], FAILED_OVER_WRITES_PER_SECOND, next(self._load_seeds))

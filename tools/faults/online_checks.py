@@ -69,8 +69,12 @@ class OnlineChecks:
 
     def _list_ranges(self) -> list[Json]:
         """Returns the offered ranges that the history describes."""
-        initial_point = parse_point(self._history.initial_point)
-        return [entry for entry in self._client.list_points()["ranges"] if parse_point(entry["first"]) > initial_point]
+        initial_point = self._history.initial_point
+        return [
+            {"first": max(entry["first"], initial_point, key=parse_point), "last": entry["last"]}
+            for entry in self._client.list_points()["ranges"]
+            if parse_point(entry["last"]) > parse_point(initial_point)
+        ]
 
     def _require_trimmed(self, point: str, error: PointNotOfferedError) -> None:
         if is_offered(point, self._client.list_points()):

@@ -62,13 +62,16 @@ def fill_disk(machine: Machine) -> None:
 
 
 def has_redundancy(machine: Machine) -> bool:
-    groups = machine.layout.run_admin_command("group", "list", "--site", "recovery").get("groups")
+    if machine.nodes[0].site == "recovery":
+        groups = machine.layout.run_admin_command("group", "list", "--site", "recovery").get("groups")
+        if not groups or any(group.get("degraded") is not False for group in groups):
+            return False
     try:
         members = [node for node in machine.nodes if node.role == "etcd"]
         health = [entry["health"] for node in members for entry in machine.run_etcdctl(node, "endpoint", "health")]
     except subprocess.CalledProcessError:
         return False
-    return bool(groups and all(group.get("degraded") is False for group in groups) and all(health))
+    return all(health)
 
 
 def replace_disk(machine: Machine) -> None:

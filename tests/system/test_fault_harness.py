@@ -1,0 +1,41 @@
+"""Short runs of the fault harness behind scripts/check-faults."""
+
+import json
+import os
+import subprocess
+import sys
+
+import pytest
+
+from harness import get_binary_path
+from harness.commands import REPOSITORY_DIRECTORY
+
+
+def run_fault_harness(scratch_directory, *options, **environment):
+    """Returns the report. The harness's log goes to the test's standard error."""
+    command = [sys.executable, "-m", "tools.faults", "--directory", scratch_directory, "--rate", "500", *options]
+    python_path = f"{REPOSITORY_DIRECTORY}:{REPOSITORY_DIRECTORY / 'tests/system'}"
+    environment = os.environ | environment | {"PYTHONPATH": python_path}
+    with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE) as process:
+        try:
+            report = json.loads(process.communicate()[0])
+        finally:
+            process.terminate()  # Unlike SIGKILL, this stops its nodes.
+    assert process.returncode == (0 if report["ok"] else 1)
+    return report
+
+
+@pytest.mark.parametrize("mode", ["async", "sync"])
+def test_promises_hold_under_random_faults(scratch_directory, mode):
+    report = run_fault_harness(scratch_directory, "--duration", "20s", "--mode", mode)
+    assert report["violations"] == []
+    assert report["faults"] > 0
+    assert [report[name] for name in ["rollbacks", "failovers", "failbacks", "healing_checks"]] == [1, 1, 1, 2]
+
+
+def test_harness_detects_broken_ordering(scratch_directory):
+    (scratch_directory / "tidemark").symlink_to(get_binary_path("tidemark-broken-ordering"))
+    for name in ["tidemark-load", "tidemark-check"]:
+        (scratch_directory / name).symlink_to(get_binary_path(name))
+    report = run_fault_harness(scratch_directory, "--duration", "20s", TIDEMARK_BUILD_DIRECTORY=str(scratch_directory))
+    assert any('"order"' in violation for violation in report["violations"])
