@@ -176,12 +176,19 @@ Socket::~Socket() = default;
 
 Task<Result<size_t>> Socket::read_some(MutableByteSpan destination) {
   while (true) {
-    co_await descriptor_->wait_until_readable();
-    const ssize_t count = recv(descriptor_->get(), destination.data(), destination.size(), 0);
-    if (count > 0) co_return count;
-    if (count == 0) co_return make_error(ErrorCode::kUnavailable, "connection with peer={} was closed", peer_address_);
-    if (!is_transient(errno)) co_return make_connection_error(errno);
+    co_await wait_until_readable();
+    if (Result<size_t> byte_count = try_read(destination); !byte_count || *byte_count > 0) co_return byte_count;
   }
+}
+
+Signal::Awaiter Socket::wait_until_readable() { return descriptor_->wait_until_readable(); }
+
+Result<size_t> Socket::try_read(MutableByteSpan destination) {
+  const ssize_t count = recv(descriptor_->get(), destination.data(), destination.size(), 0);
+  if (count > 0) return count;
+  if (count == 0) return make_error(ErrorCode::kUnavailable, "connection with peer={} was closed", peer_address_);
+  if (is_transient(errno)) return 0;
+  return make_connection_error(errno);
 }
 
 Task<Status> Socket::write_all(std::span<const ByteSpan> parts) {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "base/synchronization.h"
 #include "base/time.h"
 #include "io/byte_stream.h"
 #include "io/file_descriptor.h"
@@ -26,6 +27,10 @@ class Socket final : public ByteStream {
   Task<Result<size_t>> read_some(MutableByteSpan destination) override;
   Task<Status> write_all(std::span<const ByteSpan> parts) override;
   void shut_down() override;
+
+  // The two steps of read_some, for a caller that has no buffer while it waits. try_read returns 0 if no data is ready.
+  Signal::Awaiter wait_until_readable();
+  Result<size_t> try_read(MutableByteSpan destination);
 
   // True if a read would find data, the end of the stream or an error.
   bool is_readable() const;

@@ -13,6 +13,11 @@ constexpr size_t kTransferBytes = 256 * kKibibyte;
 // RFC 8446, section 5.5, allows 2^24.5 records per AES-GCM key.
 constexpr uint64_t kRecordsPerKey = uint64_t{1} << 23;
 
+// A stream holds a buffer only while it has ciphertext, and the streams of a thread pass one spare buffer per direction
+// among them. It stays in the CPU's cache, and an idle connection has none.
+thread_local Buffer spare_input_buffer;
+thread_local std::vector<uint8_t> spare_output_buffer;
+
 }  // namespace
 
 std::string take_tls_error_reason() {
@@ -23,8 +28,7 @@ std::string take_tls_error_reason() {
   return reason != nullptr ? reason : "unknown error";
 }
 
-TlsStream::TlsStream(std::unique_ptr<Socket> socket)
-    : socket_(std::move(socket)), session_(nullptr, SSL_free), input_buffer_(Buffer::allocate(kTransferBytes)) {}
+TlsStream::TlsStream(std::unique_ptr<Socket> socket) : socket_(std::move(socket)), session_(nullptr, SSL_free) {}
 
 TlsStream::~TlsStream() = default;
 
@@ -54,6 +58,7 @@ int TlsStream::read_ciphertext(BIO* bio, char* destination, size_t capacity, siz
 
 int TlsStream::write_ciphertext(BIO* bio, const char* source, size_t size, size_t* byte_count) {
   std::vector<uint8_t>& output = static_cast<TlsStream*>(BIO_get_data(bio))->unsent_output_;
+  if (output.empty()) output.swap(spare_output_buffer);
   const ByteSpan bytes = to_bytes({source, size});
   output.insert(output.end(), bytes.begin(), bytes.end());
   *byte_count = size;
@@ -114,7 +119,7 @@ Task<Result<size_t>> TlsStream::read_some(MutableByteSpan destination) {
       // Unlike SSL_get_error, this does not depend on the thread's error queue being empty.
       if (!SSL_want_read(session_.get())) co_return make_session_error(SSL_get_error(session_.get(), result));
     }
-    if (unread_input_.empty()) CO_RETURN_IF_ERROR(co_await receive_ciphertext());
+    CO_RETURN_IF_ERROR(co_await receive_ciphertext());
   }
 }
 
@@ -153,17 +158,23 @@ Task<Status> TlsStream::send_close_notification() {
 }
 
 Task<Status> TlsStream::receive_ciphertext() {
-  CO_ASSIGN_OR_RETURN(const size_t byte_count, co_await socket_->read_some(input_buffer_.get_span()));
-  unread_input_ = input_buffer_.get_span().first(byte_count);
+  while (unread_input_.empty()) {
+    if (!input_buffer_.empty()) spare_input_buffer = std::exchange(input_buffer_, {});
+    co_await socket_->wait_until_readable();
+    input_buffer_ =
+        spare_input_buffer.empty() ? Buffer::allocate(kTransferBytes) : std::exchange(spare_input_buffer, {});
+    CO_ASSIGN_OR_RETURN(const size_t byte_count, socket_->try_read(input_buffer_.get_span()));
+    unread_input_ = input_buffer_.get_span().first(byte_count);
+  }
   co_return {};
 }
 
 Task<Status> TlsStream::send_ciphertext() {
-  output_in_flight_.swap(unsent_output_);
-  const Status status = co_await write_bytes(*socket_, output_in_flight_);
-  output_in_flight_.clear();
-  // Reusing one allocation keeps it in the cache.
-  if (unsent_output_.empty()) output_in_flight_.swap(unsent_output_);
+  // A concurrent read may append an alert to unsent_output_.
+  std::vector<uint8_t> output = std::exchange(unsent_output_, {});
+  const Status status = co_await write_bytes(*socket_, output);
+  output.clear();
+  if (output.capacity() > spare_output_buffer.capacity()) output.swap(spare_output_buffer);
   co_return status;
 }
 

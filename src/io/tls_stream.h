@@ -60,7 +60,6 @@ class TlsStream final : public ByteStream {
   ByteSpan unread_input_;                // Within input_buffer_.
   std::vector<uint8_t> partial_record_;  // Plaintext, gathered from small parts.
   std::vector<uint8_t> unsent_output_;
-  std::vector<uint8_t> output_in_flight_;  // Separate, because a concurrent read may append an alert.
   uint64_t record_count_ = 0;
 };
 
