@@ -3,6 +3,7 @@
 #include <list>
 #include <thread>
 
+#include "io/background_thread.h"
 #include "io/channel_framing.h"
 #include "io/event_loop.h"
 #include "io/stream_server.h"
@@ -27,7 +28,7 @@ class IoThread {
  public:
   IoThread()
       : thread_([this] {
-          pthread_setname_np(pthread_self(), "io");
+          configure_background_thread("io");
           loop_.run_until(is_stopped_);
         }) {}
   ~IoThread() {

@@ -1,6 +1,6 @@
 #include "io/worker_pool.h"
 
-#include <pthread.h>
+#include "io/background_thread.h"
 
 namespace tidemark {
 namespace {
@@ -59,7 +59,7 @@ void WorkerPool::wake_worker_if_needed(std::unique_lock<std::mutex>& lock) {
 }
 
 void WorkerPool::run_worker(Worker& worker) {
-  pthread_setname_np(pthread_self(), "worker");
+  configure_background_thread("worker");
   current_pool = this;
   std::unique_lock lock(mutex_);
   while (!is_stopping_) {
