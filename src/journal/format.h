@@ -41,7 +41,7 @@ std::string encode_array(const std::vector<T>& elements) {
 template <FixedLayout T>
 std::vector<T> decode_array(std::string_view bytes) {
   std::vector<T> elements(bytes.size() / sizeof(T));
-  std::copy_n(bytes.data(), elements.size() * sizeof(T), reinterpret_cast<char*>(elements.data()));
+  std::copy_n(bytes.begin(), elements.size() * sizeof(T), reinterpret_cast<char*>(elements.data()));
   return elements;
 }
 
