@@ -2,10 +2,14 @@
 
 import json
 import random
+import re
+import shutil
+import subprocess
+from pathlib import Path
 
 import pytest
 
-from harness import hash_volumes, run_command
+from harness import get_binary_path, hash_volumes, run_command, wait_until
 
 VOLUME_BYTES = 16 << 20
 
@@ -79,3 +83,29 @@ def test_clients_on_a_test_image_are_isolated(small_cluster, scratch_directory):
     with small_cluster.open_image(small_cluster.create_bookmark()["point"]) as image:
         run_clients(image["volumes"][0]["nbd_uri"], scratch_directory)
     small_cluster.check_replication()
+
+
+def test_libnbd_and_qemu_connect_with_tls(small_cluster, scratch_directory):
+    host = small_cluster.get_node("host0")
+    volume_name = small_cluster.get_volumes(host="host0")[0]["name"]
+    credentials = small_cluster.directory / "credentials"
+    pki = scratch_directory / "pki"
+    pki.mkdir()
+    for source, target in [("authority.crt", "ca-cert"), ("admin.crt", "client-cert"), ("admin.key", "client-key")]:
+        shutil.copy(credentials / source, pki / f"{target}.pem")
+
+    # The deployment has its own loopback address, which its certificates name, so the port is free.
+    ip_address, port = small_cluster.get_node("source0")["address"].split(":")[0], 10809
+    config_path = Path(host["config"])
+    small_cluster.stop_nodes("host0")
+    config_path.write_text(re.sub("nbd_address = .*", f'nbd_address = "{ip_address}:{port}"', config_path.read_text()))
+    with subprocess.Popen([get_binary_path("tidemark"), "splitter", "--config", config_path]) as splitter:
+        try:
+            uri = f"nbds://{ip_address}:{port}/{volume_name}?tls-certificates={pki}"
+            assert json.loads(wait_until(lambda: run_command("nbdinfo", "--json", uri), "the NBD server"))["TLS"]
+            tls_object = f"tls-creds-x509,id=tls,endpoint=client,dir={pki}"
+            image = f"driver=nbd,host={ip_address},port={port},export={volume_name},tls-creds=tls"
+            commands = ["-c", "write -P 7 1 1M", "-c", "read -P 7 1 1M"]
+            assert "failed" not in run_command("qemu-io", "--object", tls_object, *commands, "--image-opts", image)
+        finally:
+            splitter.terminate()
