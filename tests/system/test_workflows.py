@@ -168,8 +168,8 @@ def test_failover_resumes_after_the_recovery_site_restarts(cluster):
     (other_appliance,) = set(cluster.get_node_names(role="appliance", site="recovery")) - {coordinator}
     cluster.kill_site("source")
     with concurrent.futures.ThreadPoolExecutor() as executor:
-        executor.submit(cluster.fail_over, at=point)
         cluster.suspend_nodes(other_appliance)
+        executor.submit(cluster.fail_over, at=point)
         cluster.wait_for_group_status(site="recovery", state="failed_over")
         cluster.kill_nodes(coordinator, other_appliance)
     cluster.start_nodes(coordinator, other_appliance)
