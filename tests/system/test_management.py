@@ -87,7 +87,7 @@ def test_removed_streams_release_their_space_once_trimmed(start_cluster):
     for name in ["host1-vol0", "host1-vol1"]:
         cluster.run_admin_command("volume", "remove", "group0", name, yes=True)
     wait_until(lambda: count_streams_by_appliance(cluster) == {"recovery0": 1, "recovery1": 1}, "one stream")
-    assert list(cluster.hash_new_point()) == ["host0-vol0", "host0-vol1"]
+    assert list(cluster.hash_new_point(hold="1h")) == ["host0-vol0", "host0-vol1"]
 
 
 def test_pause_tracks_writes_until_resume(cluster):

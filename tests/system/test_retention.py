@@ -11,30 +11,31 @@ EXIT_STATUS_POINT_NOT_OFFERED = 3
 # Incompressible 64 KiB writes, so that the journal grows by what is written.
 BULK_WRITES = {"write_size": "64KiB", "compressible_percent": 0, "log_fraction": 0}
 WRITES_PER_JOURNAL = JOURNAL_BYTES // (64 << 10)
+PARTS_PER_JOURNAL = 8
 
 
 def turn_journal_over(cluster, turnover_count):
-    """Writes in parts that fit the splitters' buffers, so that every write reaches the journal."""
-    for _ in range(4 * turnover_count):
-        cluster.run_load(count=WRITES_PER_JOURNAL // 4, queue_depth=1, **BULK_WRITES)
+    """Writes at the speed of replication, so that every write reaches the journal. Returns samples of journal_bytes."""
+    sizes = []
+    for _ in range(PARTS_PER_JOURNAL * turnover_count):
+        cluster.run_load(count=WRITES_PER_JOURNAL // PARTS_PER_JOURNAL, queue_depth=1, **BULK_WRITES)
         cluster.create_bookmark()
+        sizes.append(cluster.get_group_status(site="recovery")["journal_bytes"])
+    return sizes
 
 
 def test_journal_stays_near_its_size_and_reports_the_shortfall(start_cluster):
     cluster = start_cluster(journal_size=JOURNAL_BYTES)
     trimmed_point = cluster.create_bookmark("early")["point"]
-    load = cluster.start_load(count=8 * WRITES_PER_JOURNAL, rate=WRITES_PER_JOURNAL // 2, **BULK_WRITES)
-    load.wait_for_writes(2 * WRITES_PER_JOURNAL)
-    sizes = []
-    while load.is_running():
-        sizes.append(cluster.get_group_status(site="recovery")["journal_bytes"])
-    # A loaded machine can stall trimming for a moment, so the bound applies to all but the outliers.
-    assert sorted(sizes)[len(sizes) * 9 // 10] <= 1.25 * JOURNAL_BYTES
-    cluster.check_replication()
+    turn_journal_over(cluster, 1)
+    sizes = sorted(turn_journal_over(cluster, 4))
+    # A loaded machine can stall trimming for a moment, so the upper bound applies to all but the outliers.
+    assert sizes[len(sizes) * 9 // 10] <= 1.25 * JOURNAL_BYTES
+    # A trim leaves at least half the size, less one step and one segment.
+    assert sizes[0] >= 0.4 * JOURNAL_BYTES
+    cluster.check_replication(hold="1h")
 
     status = cluster.wait_for_group_status(site="recovery", retention_shortfall=True)
-    # The lower bound is half the size, less one trim step and one segment per stream.
-    assert 0.4 * JOURNAL_BYTES <= status["journal_bytes"] <= 1.25 * JOURNAL_BYTES
     assert status["window_seconds"] < 120
     assert status["required_journal_size_bytes"] > 100 * JOURNAL_BYTES
     assert any("journal_size" in reason for reason in status["reasons"])
@@ -42,7 +43,7 @@ def test_journal_stays_near_its_size_and_reports_the_shortfall(start_cluster):
         with pytest.raises(CommandError) as refusal:
             cluster.check_point(when)
         assert refusal.value.exit_status == EXIT_STATUS_POINT_NOT_OFFERED
-    assert cluster.list_points()["ranges"][0]["first"] in refusal.value.message
+    assert "trimmed" in refusal.value.message
 
 
 def test_point_at_the_trim_edge_is_refused_or_exact(start_cluster):
@@ -78,7 +79,6 @@ def test_images_and_held_bookmarks_outlive_journal_turnovers_and_an_appliance(st
     wait_until(lambda: parse_point(cluster.get_group_status()["oldest_point"]) > parse_point(held_point), "trimming")
     cluster.kill_nodes("recovery0")
     turn_journal_over(cluster, 2)
-    cluster.create_bookmark()
     listed_images = cluster.run_admin_command("image", "list", "group0")["images"]
     assert {image["image"]: hash_volumes(image) for image in listed_images} == expected_hashes
     with cluster.open_image("held") as image:

@@ -94,7 +94,7 @@ def test_points_continue_without_the_recovery_sites_etcd(cluster):
 
 def test_loss_of_one_hosts_only_copy_keeps_the_other_hosts_history(start_cluster):
     cluster = start_cluster(journal_copies=1, retention="2s")
-    cluster.write_and_bookmark()
+    cluster.run_load(count=300)
     point = cluster.create_bookmark("held", hold="1h")["point"]
     image = cluster.run_admin_command("image", "open", "group0", at=point)
     image_hashes = hash_volumes(image)
@@ -104,7 +104,7 @@ def test_loss_of_one_hosts_only_copy_keeps_the_other_hosts_history(start_cluster
     cluster.kill_nodes("recovery0")
     cluster.replace_data_directory("recovery0")
     cluster.start_nodes("recovery0")
-    cluster.check_replication()
+    cluster.check_replication(hold="1h")
 
     with pytest.raises(CommandError) as refusal:
         cluster.check_point("held")

@@ -224,8 +224,8 @@ class Cluster:
         with self.open_image(at, group) as image:
             return hash_volumes(image)
 
-    def hash_new_point(self, group: str = DEFAULT_GROUP) -> dict[str, str]:
-        return self.hash_point(self.create_bookmark(group=group)["point"], group)
+    def hash_new_point(self, group: str = DEFAULT_GROUP, hold: str | None = None) -> dict[str, str]:
+        return self.hash_point(self.create_bookmark(group=group, hold=hold)["point"], group)
 
     def write_and_bookmark(self, write_count: int = 500) -> tuple[str, dict[str, str]]:
         """Writes to the production volumes, and returns a new point and their hashes."""
@@ -237,8 +237,11 @@ class Cluster:
         with self.open_image(at, group) as image:
             return check_image(image, self.loads, **options)
 
-    def check_replication(self, group: str = DEFAULT_GROUP, **options: object) -> Json:
-        """Checks that a new bookmark holds every write acknowledged so far. The loads may still be running."""
+    def check_replication(self, group: str = DEFAULT_GROUP, hold: str | None = None, **options: object) -> Json:
+        """Checks that a new bookmark holds every write acknowledged so far. The loads may still be running.
+
+        Pass `hold` if trimming could pass the bookmark before its image is open.
+        """
         start_ns = time.monotonic_ns()
-        point = self.create_bookmark(group=group)["point"]
+        point = self.create_bookmark(group=group, hold=hold)["point"]
         return self.check_point(point, group, acknowledged_before_ns=start_ns, **options)
