@@ -58,14 +58,14 @@ def parse_duration(text: str) -> float:
     return float(text[:-1]) * UNIT_SECONDS[text[-1]]
 
 
-def run_cycle(audit: GroupAudit, injector: FaultInjector, fault_seconds: float) -> None:
+def run_cycle(audit: GroupAudit, injector: FaultInjector, fault_seconds: float, is_source_killed: bool) -> None:
     time.sleep(fault_seconds / 2)
     with injector.suspend_faults():
         audit.check_healing()
     time.sleep(fault_seconds / 4)
     audit.roll_back()
     time.sleep(fault_seconds / 4)
-    with injector.lose_source_site():
+    with injector.kill_source_site() if is_source_killed else injector.isolate_source_site():
         audit.fail_over()
     audit.fail_back()
     with injector.suspend_faults():
@@ -80,8 +80,8 @@ def run_local(arguments: argparse.Namespace, directory: Path, report: Report) ->
         audit = GroupAudit(GroupClient(cluster, "group0", report), cluster.get_volumes(), settings)
         cycle_count = math.ceil(arguments.duration / CYCLE_SECONDS)
         with FaultInjector(cluster, report, arguments.seed) as injector:
-            for _ in range(cycle_count):
-                run_cycle(audit, injector, arguments.duration / cycle_count)
+            for remaining_count in range(cycle_count, 0, -1):
+                run_cycle(audit, injector, arguments.duration / cycle_count, is_source_killed=remaining_count % 2 == 1)
         audit.stop_production()
 
 

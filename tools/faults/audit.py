@@ -50,6 +50,9 @@ class GroupAudit:
 
     def stop_production(self) -> None:
         self._stop_load(self._load)
+        self._stop_checks()
+
+    def _stop_checks(self) -> None:
         self._checks.stop_checks()
         self._client.close_all_images()
 
@@ -113,10 +116,11 @@ class GroupAudit:
         self._start_production()
 
     def fail_over(self) -> None:
-        """Call this once the source site is lost. Checks the failed-over volumes, writes to them and checks again."""
-        self.stop_production()
+        """Checks the failed-over volumes, writes to them and checks again. The old source may still be running."""
+        self._stop_checks()
         failover = self._client.run_command("failover", self._client.group, yes=True)
         log_event(f"failed_over point={failover['point']}")
+        self._stop_load(self._load)
         if parse_point(failover["point"]) < parse_point(self._checks.latest_point):
             raise Violation(f"failover chose point={failover['point']} before latest={self._checks.latest_point}")
         is_synchronous = self._settings.mode == "sync"

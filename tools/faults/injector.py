@@ -69,13 +69,23 @@ class FaultInjector:
             yield
 
     @contextlib.contextmanager
-    def lose_source_site(self) -> Iterator[None]:
+    def isolate_source_site(self) -> Iterator[None]:
+        """Cuts the link, so that the source site keeps serving its clients. Other faults continue."""
+        with self._withhold_nodes({node["name"] for node in self._nodes if node["role"] == "link"}):
+            log_event("source_site_isolated")
+            self._cluster.set_link(down=True)
+            yield
+            self._cluster.set_link(up=True)
+            log_event("source_site_reconnected")
+
+    @contextlib.contextmanager
+    def kill_source_site(self) -> Iterator[None]:
         """Kills the source site, at once or in two steps, and restarts it afterwards. Other faults continue."""
         names = [node["name"] for node in self._nodes if node["site"] == "source"]
         with self._withhold_nodes(set(names)):
             self._random.shuffle(names)
             first_count = self._random.choice([len(names), self._random.randrange(1, len(names))])
-            log_event(f"source_site_lost first_nodes={names[:first_count]}")
+            log_event(f"source_site_killed first_nodes={names[:first_count]}")
             self._cluster.kill_nodes(*names[:first_count])
             time.sleep(self._random.uniform(0, 2))
             self._cluster.kill_nodes(*names[first_count:])
