@@ -11,9 +11,12 @@ constexpr Duration kOtherSiteDelay = 1s;
 constexpr Duration kConnectTimeout = 8s;
 constexpr Duration kSecondSiteTimeout = 1s;
 constexpr Duration kProbeInterval = 1s;
-// After a failed probe a GET request moves to another appliance, but the outcome of any other request is lost.
+// A change is given longer, because only a repeatable one can move to another appliance after a failed probe.
 constexpr Duration kReadProbeTimeout = 3s;
 constexpr Duration kWriteProbeTimeout = 20s;
+constexpr const char* kUnknownOutcomeAdvice =
+    "; the outcome is unknown, so check `tidemark group status` and `tidemark event list` before you repeat the "
+    "command";
 
 // Operations have no time limit, so a second connection tells a slow operation from a suspended or cut-off appliance.
 Task<Result<HttpResponse>> wait_for_server_failure(Runtime& runtime, HttpClient& server, Duration probe_timeout) {
@@ -92,9 +95,11 @@ Task<Result<Json>> AdminClient::execute(std::string operation_name, Json argumen
   const Site site = operation->site.value_or(arguments.value("site", "") == "source" ? Site::kSource : Site::kRecovery);
   const AnswerMerger merge = find_answer_merger(operation_name, arguments);
   const bool asks_both_sites = merge && has_endpoints(Site::kSource) && has_endpoints(Site::kRecovery);
+  add_operation_id(*operation, arguments, runtime_->generate_random());
   CO_ASSIGN_OR_RETURN(HttpRequest request, encode_admin_request(*operation, std::move(arguments)));
-  Result<Json> result = co_await (asks_both_sites ? query_both_sites(merge, std::move(request))
-                                                  : send_request(std::move(request), site, SiteSelection::kPreferred));
+  Result<Json> result = co_await (
+      asks_both_sites ? query_both_sites(merge, std::move(request))
+                      : send_request(std::move(request), site, SiteSelection::kPreferred, operation->is_repeatable()));
   if (result && has_status_warnings(*operation)) {
     add_expiry_warnings(*result, {{"this client", runtime_->get_credentials().get_expiry_time()}},
                         runtime_->get_wall_time());
@@ -105,16 +110,16 @@ Task<Result<Json>> AdminClient::execute(std::string operation_name, Json argumen
 Task<Result<Json>> AdminClient::create_dashboard_link(Site site, bool is_read_only) {
   return send_request(
       {.method = "POST", .target = "/v1/login-links", .body = serialize_json({{"read_only", is_read_only}})}, site,
-      SiteSelection::kPreferred);
+      SiteSelection::kPreferred, /*is_repeatable=*/true);
 }
 
 Task<Result<Json>> AdminClient::query_both_sites(AnswerMerger merge, HttpRequest request) {
   SiteAnswers answers;
   TaskScope queries;
   queries.spawn(
-      store_answer(send_request(request, Site::kSource, SiteSelection::kOnly), answers.source, answers.changed));
-  queries.spawn(
-      store_answer(send_request(request, Site::kRecovery, SiteSelection::kOnly), answers.recovery, answers.changed));
+      store_answer(send_request(request, Site::kSource, SiteSelection::kOnly, true), answers.source, answers.changed));
+  queries.spawn(store_answer(send_request(request, Site::kRecovery, SiteSelection::kOnly, true), answers.recovery,
+                             answers.changed));
   while (!is_conclusive(answers) && !is_success(answers.source) && !is_success(answers.recovery)) {
     co_await answers.changed.wait();
   }
@@ -122,24 +127,29 @@ Task<Result<Json>> AdminClient::query_both_sites(AnswerMerger merge, HttpRequest
   co_return combine_answers(merge, answers);
 }
 
-Task<Result<Json>> AdminClient::send_request(HttpRequest request, Site site, SiteSelection selection) {
-  const bool is_repeatable = request.method == "GET";
+Task<Result<Json>> AdminClient::send_request(HttpRequest request, Site site, SiteSelection selection,
+                                             bool is_repeatable) {
+  const bool is_read_only = request.method == "GET";
   std::vector<RaceCandidate> candidates = list_candidates(site, selection);
+  std::optional<Error> loss_error;  // Of the previous attempt, which may have taken effect.
   while (true) {
-    CO_ASSIGN_OR_RETURN(const RaceWinner winner, co_await race_connections(*runtime_, candidates, kConnectTimeout));
+    const Result<RaceWinner> winner = co_await race_connections(*runtime_, candidates, kConnectTimeout);
+    if (!winner) co_return std::unexpected(loss_error.value_or(winner.error()));
     const Result<HttpResponse> response = co_await wait_for_first(
-        winner.connection->send_request(request),
-        wait_for_server_failure(*runtime_, *winner.server, is_repeatable ? kReadProbeTimeout : kWriteProbeTimeout));
-    if (response) co_return decode_result(*response);
+        winner->connection->send_request(request),
+        wait_for_server_failure(*runtime_, *winner->server, is_read_only ? kReadProbeTimeout : kWriteProbeTimeout));
+    if (response) {
+      Result<Json> result = decode_result(*response);
+      if (loss_error && has_error_code(result, ErrorCode::kUnavailable)) co_return std::unexpected(*loss_error);
+      co_return result;
+    }
     // In TLS 1.3, the refusal of a client certificate arrives after the handshake, in place of the response.
     if (response.error().code != ErrorCode::kUnavailable) co_return std::unexpected(response.error());
-    std::erase_if(candidates, [&winner](const RaceCandidate& candidate) { return candidate.server == winner.server; });
-    if (is_repeatable && !candidates.empty()) continue;
-    co_return make_error(ErrorCode::kUnavailable, "the appliance at {} was lost during the request ({}){}",
-                         winner.server->get_address(), response.error().message,
-                         is_repeatable ? ""
-                                       : "; the outcome is unknown, so check `tidemark group status` and `tidemark "
-                                         "event list` before you repeat the command");
+    loss_error = Error{ErrorCode::kUnavailable, fmt::format("the appliance at {} was lost during the request ({}){}",
+                                                            winner->server->get_address(), response.error().message,
+                                                            is_read_only ? "" : kUnknownOutcomeAdvice)};
+    std::erase_if(candidates, [&winner](const RaceCandidate& candidate) { return candidate.server == winner->server; });
+    if (!is_repeatable || candidates.empty()) co_return std::unexpected(*loss_error);
   }
 }
 

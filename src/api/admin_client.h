@@ -45,7 +45,7 @@ class AdminClient {
   AdminClient() = default;
 
   Task<Result<Json>> query_both_sites(AnswerMerger merge, HttpRequest request);
-  Task<Result<Json>> send_request(HttpRequest request, Site site, SiteSelection selection);
+  Task<Result<Json>> send_request(HttpRequest request, Site site, SiteSelection selection, bool is_repeatable);
   std::vector<RaceCandidate> list_candidates(Site site, SiteSelection selection) const;
   bool has_endpoints(Site site) const;
 

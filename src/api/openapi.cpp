@@ -41,7 +41,7 @@ Json describe_operation(const AdminOperation& operation, const Json& result_sche
   Json description = {
       {"operationId", operation.name},
       {"summary", operation.summary},
-      {"description", operation.http_method == "GET" ? "Needs the viewer or admin role." : "Needs the admin role."}};
+      {"description", operation.is_read_only() ? "Needs the viewer or admin role." : "Needs the admin role."}};
   description["responses"]["200"] = {{"description", "The operation has finished."},
                                      {"content", describe_json_content(make_reference("schemas/" + schema_name))}};
   description["responses"]["default"] = make_reference("responses/Error");

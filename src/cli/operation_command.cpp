@@ -18,7 +18,7 @@ const std::vector<std::string> kLeadingFields = {
     "state",        "mode",        "lagging",        "lag_seconds",   "degraded", "reasons", "warnings",
     "latest_point", "latest_time", "window_seconds", "journal_bytes", "first",    "last",    "first_time",
     "last_time",    "after",       "before",         "ranges",        "gaps",     "kind",    "principal",
-    "volume", "offset", "length", "alive", "draining", "nbd_uri", "host"};
+    "volume",       "offset",      "length",         "alive",         "draining", "nbd_uri", "host"};
 
 Json collect_arguments(const OperationCommand& definition, const Arguments& arguments) {
   Json values = Json::object();
@@ -98,7 +98,7 @@ Command create_command(OperationCommand definition) {
                   .description = definition.description,
                   .parameters = definition.parameters,
                   .examples = definition.examples};
-  if (operation->http_method == "GET") {
+  if (operation->is_read_only()) {
     command.parameters.push_back({"--watch", ValueType::kFlag, "Repeat every second until interrupted"});
   } else {
     // Scripts may pass --yes to any command that changes something.

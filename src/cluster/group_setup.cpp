@@ -10,6 +10,8 @@ namespace tidemark::cluster {
 namespace {
 
 constexpr Duration kRequestTimeout = 30s;
+// How long `up` lets the groups of restarted nodes resume. A cut link or a long resync must not make it fail.
+constexpr Duration kResumptionTimeout = 5s;
 
 Result<Json> execute_operation(AdminClient& client, const std::string& operation, const Json& arguments) {
   SystemRuntime& runtime = client.get_runtime();
@@ -42,19 +44,24 @@ Status create_group(AdminClient& client, const Layout& layout, const std::string
   return {};
 }
 
-// A new group must be fully healthy. An existing one may be in any state that the operator has put it in.
-bool is_group_ready(const Json& status, bool is_new) {
+enum class Readiness : uint8_t {
+  kOffersPoint,  // In any state that the operator or a fault has put the group in.
+  kCurrent,      // And neither site reports lag.
+  kHealthy,      // And it replicates to every copy.
+};
+
+bool is_group_ready(const Json& status, Readiness readiness) {
   const Json state = status.value("state", Json());
   if (status.value("latest_point", Json()).is_null()) return false;
   if (status.value("mode", Json()) == "sync_pending" && state != "failed_over") return false;
-  return !is_new || (state == "replicating" && status.value("degraded", Json()) == false &&
-                     status.value("lagging", Json()) == false);
+  if (readiness >= Readiness::kCurrent && status.value("lagging", Json()) != false) return false;
+  return readiness < Readiness::kHealthy || (state == "replicating" && status.value("degraded", Json()) == false);
 }
 
-Status check_groups_are_ready(AdminClient& client, size_t new_group_count) {
+Status check_groups_are_ready(AdminClient& client, size_t new_group_count, Readiness readiness) {
   for (const Site site : kSites) {
     // After a failover, the source site may know nothing of a group.
-    if (site == Site::kSource && new_group_count == 0) continue;
+    if (site == Site::kSource && readiness == Readiness::kOffersPoint) continue;
     ASSIGN_OR_RETURN(const Json list, execute_operation(client, "group.list", {{"site", get_site_name(site)}}));
     const Json groups = list.value("groups", Json::array());
     if (groups.size() < new_group_count) {
@@ -62,7 +69,7 @@ Status check_groups_are_ready(AdminClient& client, size_t new_group_count) {
                         groups.size());
     }
     for (const Json& status : groups) {
-      if (is_group_ready(status, new_group_count > 0)) continue;
+      if (is_group_ready(status, readiness)) continue;
       return make_error(ErrorCode::kUnavailable, "a group is not ready at the {} site: {}", get_site_name(site),
                         serialize_json(status));
     }
@@ -88,7 +95,13 @@ Result<std::string> set_up_groups(Layout& layout, const Json& settings,
     }
     RETURN_IF_ERROR(layout.record_group_creation());
   }
-  RETURN_IF_ERROR(wait_for([&] { return check_groups_are_ready(*client, new_groups.size()); }));
+  const Readiness readiness = new_groups.empty() ? Readiness::kOffersPoint : Readiness::kHealthy;
+  RETURN_IF_ERROR(wait_for([&] { return check_groups_are_ready(*client, new_groups.size(), readiness); }));
+  if (new_groups.empty()) {
+    const auto resumption_deadline = std::min(deadline, std::chrono::steady_clock::now() + kResumptionTimeout);
+    std::ignore = wait_for_check(layout, {}, resumption_deadline,
+                                 [&] { return check_groups_are_ready(*client, 0, Readiness::kCurrent); });
+  }
   ASSIGN_OR_RETURN(const Json link, client->get_runtime().run_until_complete(
                                         client->create_dashboard_link(Site::kRecovery, /*is_read_only=*/false)));
   return link.value("url", "");

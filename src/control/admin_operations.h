@@ -14,7 +14,14 @@ enum class OperationTarget : uint8_t {
   kGroupCoordinator,  // Of the group in the `group` argument.
 };
 
+// The idempotency key of the operations that have this argument: a number that all attempts of one command share.
+inline constexpr const char* kOperationIdArgument = "operation_id";
+
 struct AdminOperation {
+  bool is_read_only() const { return http_method == "GET"; }
+  // Whether a request with an unknown outcome may be sent again.
+  bool is_repeatable() const { return is_read_only() || arguments.contains(kOperationIdArgument); }
+
   std::string_view name;
   // GET operations change nothing and are open to viewers. The others need the admin role and are recorded as events.
   std::string_view http_method;
@@ -27,6 +34,8 @@ struct AdminOperation {
   // types them ("64MiB", "5m ago"); flags are "true" or "false".
   std::string_view arguments;
   std::string_view summary;
+  // It can discard data, so its start is recorded as an event too.
+  bool is_destructive = false;
 };
 
 std::span<const AdminOperation> list_admin_operations();

@@ -37,6 +37,13 @@ std::vector<std::string> AdminRequest::get_list_argument(const std::string& name
   return arguments.value(name, std::vector<std::string>());
 }
 
+uint64_t AdminRequest::get_operation_id() const { return parse_count(get_argument(kOperationIdArgument)).value_or(0); }
+
+void add_operation_id(const AdminOperation& operation, Json& arguments, uint64_t operation_id) {
+  if (operation.arguments.contains(kOperationIdArgument))
+    arguments.emplace(kOperationIdArgument, std::to_string(operation_id));
+}
+
 Result<const AdminOperation*> validate_admin_request(const AdminRequest& request) {
   const AdminOperation* operation = find_admin_operation(request.operation);
   if (operation == nullptr) return make_error(ErrorCode::kNotFound, "unknown operation={:?}", request.operation);
@@ -58,6 +65,8 @@ Result<const AdminOperation*> validate_admin_request(const AdminRequest& request
     }
   }
   if (const auto group = request.find_argument("group")) RETURN_IF_ERROR(validate_name("group", *group));
+  if (const auto operation_id = request.find_argument(kOperationIdArgument))
+    RETURN_IF_ERROR(parse_count(*operation_id));
   if (const auto site = request.find_argument("site"); site && *site != "source" && *site != "recovery") {
     return make_error(ErrorCode::kInvalidArgument, "site={:?} is neither source nor recovery", *site);
   }

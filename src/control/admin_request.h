@@ -21,12 +21,12 @@ struct AdminRequest {
   std::string get_argument(const std::string& name) const { return find_argument(name).value_or(""); }
   std::vector<std::string> get_list_argument(const std::string& name) const;
   bool has_flag(const std::string& name) const { return get_argument(name) == "true"; }
+  // For the handlers of operations with a kOperationIdArgument.
+  uint64_t get_operation_id() const;
 
   std::string operation;
   Json arguments = Json::object();
   std::string principal;  // The caller's certificate name. The transport has checked its role.
-  // Set by the AdminService, and the same in every attempt of an operation that is repeated for a new coordinator.
-  uint64_t operation_id = 0;
 };
 
 struct ArgumentSpec {
@@ -36,6 +36,9 @@ struct ArgumentSpec {
 
 // Returns the arguments of `operation` by name, path placeholders included.
 std::map<std::string, ArgumentSpec> list_argument_specs(const AdminOperation& operation);
+
+// Adds `operation_id` to `arguments` if the operation takes one and the caller has chosen none.
+void add_operation_id(const AdminOperation& operation, Json& arguments, uint64_t operation_id);
 
 // Checks the arguments against the operation's row, and returns that row.
 Result<const AdminOperation*> validate_admin_request(const AdminRequest& request);

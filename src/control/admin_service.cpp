@@ -12,15 +12,11 @@ constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kPingInterval = 1s;
 constexpr Duration kPingTimeout = 4s;
 constexpr Duration kOperationTimeout = 24h * 30;
-constexpr Duration kElectionTimeout = 3s;
 constexpr size_t kRecentRequestCount = 64;
 
-bool is_read_only(const AdminOperation& operation) { return operation.http_method == "GET"; }
-
-// The handlers of these operations recognize an operation_id that an earlier coordinator has begun or finished.
-bool is_resumable(const AdminOperation& operation) {
-  constexpr std::array kNames = {"bookmark.create", "image.open", "failover", "rollback", "failback"};
-  return std::ranges::count(kNames, operation.name) != 0;
+bool may_repeat(const AdminOperation& operation, const Error& error) {
+  if (operation.is_read_only()) return is_retryable(error);
+  return error.code == ErrorCode::kWrongNode || (operation.is_repeatable() && error.code == ErrorCode::kUnavailable);
 }
 
 Site get_target_site(const AdminOperation& operation, const AdminRequest& request, Site own_site) {
@@ -67,33 +63,47 @@ void AdminService::add_handler(const std::string& operation, Handler handler) {
 
 Task<Result<Json>> AdminService::execute(AdminRequest request) {
   CO_ASSIGN_OR_RETURN(const AdminOperation* operation, validate_admin_request(request));
-  request.operation_id = runtime_.generate_random();
+  add_operation_id(*operation, request.arguments, runtime_.generate_random());
   co_return co_await run_in_scope(tasks_, route_request(*operation, std::move(request)));
 }
 
 Task<Result<Json>> AdminService::route_request(const AdminOperation& operation, AdminRequest request) {
-  MonotonicTime deadline = runtime_.get_monotonic_time() + kRoutingTimeout;
-  const auto get_leader_revision = [this, key = kLeaderPrefix + request.get_argument("group")] {
-    return mirror_.get_value<pb::LeaderRecord>(key).revision;
+  const bool is_audited =
+      !operation.is_read_only() && get_target_site(operation, request, config_.site) == config_.site;
+  if (is_audited && operation.is_destructive) record_request(request, "started");
+  Result<Json> result = co_await route_until_answered(operation, request);
+  if (is_audited) record_request(request, result ? "succeeded" : "failed: " + result.error().message);
+  co_return result;
+}
+
+void AdminService::record_request(const AdminRequest& request, std::string_view outcome) {
+  Json arguments = request.arguments;
+  arguments.erase(kOperationIdArgument);
+  events_.record_event(request.get_argument("group"), request.operation,
+                       fmt::format("{} {}", serialize_json(arguments), outcome), request.principal);
+}
+
+Task<Result<Json>> AdminService::route_until_answered(const AdminOperation& operation, const AdminRequest& request) {
+  const auto get_leader_revision = [&] {
+    return mirror_.get_value<pb::LeaderRecord>(kLeaderPrefix + request.get_argument("group")).revision;
   };
+  // The timeout runs from the first failure under the current coordinator, which can be hours after the start.
+  std::optional<int64_t> failed_leader_revision;
+  MonotonicTime deadline;
+  bool may_have_begun = false;
   while (true) {
     const int64_t leader_revision = get_leader_revision();
     Result<Json> result = co_await try_route_request(operation, request);
-    if (result) co_return result;
-    if (is_resumable(operation) && operation.site == config_.site && result.error().code == ErrorCode::kUnavailable &&
-        co_await wait_until(runtime_, mirror_.get_change_signal(), kElectionTimeout,
-                            [&] { return get_leader_revision() != leader_revision; })) {
-      TIDEMARK_PROBE("admin_operation_resumed");
+    if (result || !may_repeat(operation, result.error())) co_return result;
+    if (operation.is_destructive && result.error().code != ErrorCode::kWrongNode) may_have_begun = true;
+    if (std::exchange(failed_leader_revision, leader_revision) != leader_revision) {
       deadline = runtime_.get_monotonic_time() + kRoutingTimeout;
-      continue;
     }
-    const bool may_repeat =
-        is_read_only(operation) ? is_retryable(result.error()) : result.error().code == ErrorCode::kWrongNode;
-    if (!may_repeat) co_return result;
-    if (runtime_.get_monotonic_time() >= deadline) {
-      co_return make_error(ErrorCode::kUnavailable, "the {} site cannot run operation={} now: {}",
+    if (runtime_.get_monotonic_time() >= deadline && get_leader_revision() == leader_revision) {
+      co_return make_error(ErrorCode::kUnavailable, "the {} site cannot run operation={} now: {}{}",
                            get_site_name(get_target_site(operation, request, config_.site)), operation.name,
-                           result.error().message);
+                           result.error().message,
+                           may_have_begun ? "; it may have begun, so check `tidemark group status`" : "");
     }
     co_await sleep_for(runtime_, kRetryDelay);
   }
@@ -142,7 +152,6 @@ Task<Result<Json>> AdminService::forward_request(RpcCaller& route, const AdminRe
   message.set_principal(request.principal);
   message.set_request_id(runtime_.generate_random());
   message.set_is_routed(is_routed);
-  message.set_operation_id(request.operation_id);
   co_return co_await wait_for_first(call_operation(route, std::move(message)), fail_on_silence(runtime_, route));
 }
 
@@ -164,19 +173,11 @@ Task<Result<Json>> AdminService::run_handler(const AdminOperation& operation, Ad
     co_return make_error(ErrorCode::kInvalidArgument, "the {} site does not serve operation={}",
                          get_site_name(config_.site), operation.name);
   }
-  Result<Json> result = co_await handler->second(request);
-  if (!is_read_only(operation) && !has_error_code(result, ErrorCode::kWrongNode)) {
-    events_.record_event(request.get_argument("group"), request.operation,
-                         fmt::format("{} {}", serialize_json(request.arguments),
-                                     result ? "succeeded" : "failed: " + result.error().message),
-                         request.principal);
-  }
-  co_return result;
+  co_return co_await handler->second(std::move(request));
 }
 
 Task<Result<Json>> AdminService::run_forwarded_request(const pb::RunAdminOperation& message) {
-  AdminRequest request{
-      .operation = message.operation(), .principal = message.principal(), .operation_id = message.operation_id()};
+  AdminRequest request{.operation = message.operation(), .principal = message.principal()};
   CO_ASSIGN_OR_RETURN(request.arguments, parse_json_object(message.arguments_json()));
   CO_ASSIGN_OR_RETURN(const AdminOperation* operation, validate_admin_request(request));
   if (message.is_routed()) co_return co_await run_handler(*operation, std::move(request));

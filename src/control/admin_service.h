@@ -15,7 +15,8 @@ namespace tidemark {
 
 class AdminService {
  public:
-  // A handler that returns kWrongNode must have changed nothing; the operation is then routed again.
+  // A handler that returns kWrongNode must have changed nothing; the operation is then routed again. A
+  // repeatable operation is also routed again after kUnavailable, so its handler must recognize the operation id.
   using Handler = std::function<Task<Result<Json>>(AdminRequest)>;
 
   AdminService(Runtime& runtime, const ApplianceConfig& config, ControlMirror& mirror, Router& router, EventLog& events,
@@ -37,6 +38,8 @@ class AdminService {
   };
 
   Task<Result<Json>> route_request(const AdminOperation& operation, AdminRequest request);
+  void record_request(const AdminRequest& request, std::string_view outcome);
+  Task<Result<Json>> route_until_answered(const AdminOperation& operation, const AdminRequest& request);
   Task<Result<Json>> try_route_request(const AdminOperation& operation, const AdminRequest& request);
   Task<Result<std::string>> find_group_coordinator(const std::string& group);
   Task<Result<Json>> forward_request(RpcCaller& route, const AdminRequest& request, bool is_routed);

@@ -76,16 +76,23 @@ void add_bookmark(GroupContext& group, GroupDraft& draft, const std::string& nam
 
 Task<Result<Json>> create_bookmark(GroupContext& group, AdminRequest request) {
   const std::string name = request.get_argument("name");
-  if (const Bookmark existing = group.store.get_bookmark(name);
-      existing.exists() && existing->operation_id() == request.operation_id) {
-    co_return describe_bookmark(name, from_proto(existing->point()));
-  }
+  // An earlier attempt of this operation may have finished, or may still be running.
+  const auto find_created_point = [&]() -> std::optional<Point> {
+    const Bookmark bookmark = group.store.get_bookmark(name);
+    if (!bookmark.exists() || bookmark->operation_id() != request.get_operation_id()) return std::nullopt;
+    return from_proto(bookmark->point());
+  };
+  if (const auto created_point = find_created_point()) co_return describe_bookmark(name, *created_point);
   CO_RETURN_IF_ERROR(check_name_is_available(group, name));
   CO_ASSIGN_OR_RETURN(const Duration hold, parse_duration_argument(request, "hold", Duration::zero()));
   CO_ASSIGN_OR_RETURN(const Duration timeout, parse_duration_argument(request, "timeout", kDefaultBookmarkTimeout));
   CO_ASSIGN_OR_RETURN(const Point captured, co_await capture_point(group, {}, timeout));
   Point point;
   CO_RETURN_IF_ERROR(co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
+    if (const auto created_point = find_created_point()) {
+      point = *created_point;
+      return {};
+    }
     const OfferedPoints& points = group.copies.get_points();
     const Point latest = points.find_latest_point().value_or(captured);
     // A small journal can trim the captured point at once. A later point of its term also holds the writes.
@@ -94,7 +101,7 @@ Task<Result<Json>> create_bookmark(GroupContext& group, AdminRequest request) {
     RETURN_IF_ERROR(check_name_is_available(group, name));
     if (hold > Duration::zero()) RETURN_IF_ERROR(check_hold_is_allowed(group, *draft.retention));
     RETURN_IF_ERROR(reserve_bookmark_slot(group, draft));
-    add_bookmark(group, draft, name, point, hold, request.operation_id);
+    add_bookmark(group, draft, name, point, hold, request.get_operation_id());
     return {};
   }));
   co_return describe_bookmark(name, point);

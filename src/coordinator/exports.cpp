@@ -8,6 +8,9 @@
 namespace tidemark::coordinator {
 namespace {
 
+constexpr Duration kPingTimeout = 1s;
+constexpr Duration kPingRetryDelay = 50ms;
+
 // Lists the volumes in the order of their identifiers, which is the order in which they were added.
 Json describe_volumes(const GroupContext& group, const std::set<StreamId>& stream_ids, Gsn point,
                       const std::function<std::string(const std::string&)>& get_export_name) {
@@ -30,6 +33,19 @@ Json describe_volumes(const GroupContext& group, const std::set<StreamId>& strea
   Json volumes = Json::array();
   for (auto& [volume_id, entry] : entries) volumes.push_back(std::move(entry));
   return volumes;
+}
+
+// A client of a suspended appliance waits forever, and the failure detector needs half a second to notice one.
+Task<bool> ping_primaries(GroupContext& group, std::vector<StreamId> stream_ids) {
+  std::set<std::string> primaries;
+  for (const StreamId stream_id : stream_ids) primaries.insert(group.store.get_copy_set(stream_id)->primary());
+  std::vector<Task<Result<pb::Ping::Reply>>> pings;
+  for (const std::string& primary : primaries) {
+    pings.push_back(
+        group.appliance.router.get_appliance_route(Site::kRecovery, primary).call(pb::Ping(), kPingTimeout));
+  }
+  const std::vector<Result<pb::Ping::Reply>> replies = co_await wait_for_all(std::move(pings));
+  co_return std::ranges::all_of(replies, [](const auto& reply) { return reply.has_value(); });
 }
 
 }  // namespace
@@ -67,9 +83,16 @@ std::vector<std::string> list_volumes_outside(const pb::GroupSpec& spec, const s
 }
 
 Task<bool> wait_for_primaries(GroupContext& group, std::vector<StreamId> stream_ids, Duration timeout) {
-  co_return co_await wait_until(group.runtime, group.changed, timeout, [&] {
+  const MonotonicTime deadline = group.runtime.get_monotonic_time() + timeout;
+  const auto are_served = [&] {
     return std::ranges::all_of(stream_ids, [&](StreamId stream_id) { return group.copies.is_served(stream_id); });
-  });
+  };
+  for (MonotonicTime now = deadline - timeout; now < deadline; now = group.runtime.get_monotonic_time()) {
+    if (!co_await wait_until(group.runtime, group.changed, deadline - now, are_served)) break;
+    if (co_await ping_primaries(group, stream_ids) && are_served()) co_return true;
+    co_await sleep_for(group.runtime, kPingRetryDelay);
+  }
+  co_return false;
 }
 
 }  // namespace tidemark::coordinator

@@ -168,7 +168,7 @@ Task<Json> add_served_volumes(GroupContext& group, Json result) {
 }
 
 Task<Result<FailoverPlan>> plan_failover(GroupContext& group, AdminRequest request) {
-  FailoverPlan plan{.is_planned = request.has_flag("planned"), .operation_id = request.operation_id};
+  FailoverPlan plan{.is_planned = request.has_flag("planned"), .operation_id = request.get_operation_id()};
   const std::string when = request.find_argument("at").value_or(kLatestPointName);
   if (plan.is_planned && when != kLatestPointName) {
     co_return make_error(ErrorCode::kInvalidArgument, "a planned failover keeps every write, so at={} does not apply",

@@ -62,6 +62,7 @@ Task<Result<std::string>> create_image(GroupContext& group, AdminRequest request
   CO_ASSIGN_OR_RETURN(const HostSet excluded_hosts, parse_excluded_hosts(request, *group.store.get_spec()));
   CO_ASSIGN_OR_RETURN(const ResolvedPoint resolved, co_await resolve_point(group, when, excluded_hosts));
   CO_RETURN_IF_ERROR(co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
+    if (get_image(group.appliance, image_id).exists()) return {};  // A concurrent attempt of this operation was faster.
     const OfferedPoints& points = group.copies.get_points();
     const Point point =
         when == kLatestPointName ? points.find_latest_point(excluded_hosts).value_or(resolved.point) : resolved.point;
@@ -86,7 +87,7 @@ Task<Result<std::string>> create_image(GroupContext& group, AdminRequest request
 }  // namespace
 
 Task<Result<Json>> open_image(GroupContext& group, AdminRequest request) {
-  const std::string image_id = format_id(request.operation_id);
+  const std::string image_id = format_id(request.get_operation_id() ^ group.store.get_group_id());
   std::string warning;
   if (!get_image(group.appliance, image_id).exists()) {
     CO_ASSIGN_OR_RETURN(warning, co_await create_image(group, std::move(request), image_id));

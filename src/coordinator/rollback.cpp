@@ -62,7 +62,7 @@ Task<Status> begin_rollback(GroupContext& group, AdminRequest request) {
   const uint64_t restore_id = group.runtime.generate_random();
   co_return co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
     RETURN_IF_ERROR(check_rollback_is_possible(*draft.spec));
-    record_command(draft, request.operation_id);
+    record_command(draft, request.get_operation_id());
     if (draft.spec->has_restore() && from_proto(draft.spec->restore().cut().point()) == point.gsn) return {};
     RETURN_IF_ERROR(check_source_is_replicating(*draft.spec, "a rollback"));
     RETURN_IF_ERROR(check_point_is_offered(group, point.gsn, {}));

@@ -1,6 +1,7 @@
 // Records which command a workflow answers, so that a new coordinator can answer it too.
 #pragma once
 
+#include "control/operation_history.h"
 #include "coordinator/group_store.h"
 
 namespace tidemark::coordinator {
@@ -8,7 +9,7 @@ namespace tidemark::coordinator {
 // Call this in the transaction that commits the command's intent.
 inline void record_command(GroupDraft& draft, uint64_t operation_id) {
   pb::WorkflowCommand& command = *draft.state.edit_value().mutable_last_command();
-  command.set_operation_id(operation_id);
+  add_operation(*command.mutable_operation_ids(), operation_id);
   command.clear_result_json();
 }
 

@@ -1,6 +1,7 @@
 #include "coordinator/workflow_runner.h"
 
 #include "base/log.h"
+#include "control/operation_history.h"
 #include "coordinator/failback.h"
 #include "coordinator/failover.h"
 #include "coordinator/restore_steps.h"
@@ -24,7 +25,7 @@ Task<Result<Json>> resume_workflow(GroupContext& group) {
 WorkflowRunner::WorkflowRunner(GroupContext& group) : group_(group) { tasks_.spawn(resume_pending_workflows()); }
 
 Task<Result<Json>> WorkflowRunner::fail_over(AdminRequest request) {
-  if (has_begun(request)) co_return co_await await_earlier_attempt();
+  if (has_begun(request)) co_return co_await await_earlier_attempt(request.get_operation_id());
   CO_ASSIGN_OR_RETURN(FailoverPlan plan, co_await plan_failover(group_, std::move(request)));
   if (std::optional<Json> result = co_await find_finished_failover(group_, plan)) co_return std::move(*result);
   const bool replaces_running_workflow = !plan.is_planned;
@@ -32,26 +33,34 @@ Task<Result<Json>> WorkflowRunner::fail_over(AdminRequest request) {
 }
 
 Task<Result<Json>> WorkflowRunner::roll_back(AdminRequest request) {
-  if (has_begun(request)) co_return co_await await_earlier_attempt();
+  if (has_begun(request)) co_return co_await await_earlier_attempt(request.get_operation_id());
   co_return co_await begin_and_await(begin_rollback(group_, std::move(request)), false);
 }
 
 Task<Result<Json>> WorkflowRunner::fail_back(AdminRequest request) {
-  if (has_begun(request)) co_return co_await await_earlier_attempt();
-  co_return co_await begin_and_await(begin_failback(group_, request.operation_id), false);
+  if (has_begun(request)) co_return co_await await_earlier_attempt(request.get_operation_id());
+  co_return co_await begin_and_await(begin_failback(group_, request.get_operation_id()), false);
 }
 
 bool WorkflowRunner::has_begun(const AdminRequest& request) const {
-  const auto state = group_.store.get_state();
-  return state->last_command().operation_id() == request.operation_id &&
-         (get_pending_workflow_id() != 0 || !state->last_command().result_json().empty());
+  return contains_operation(group_.store.get_state()->last_command().operation_ids(), request.get_operation_id());
 }
 
-Task<Result<Json>> WorkflowRunner::await_earlier_attempt() {
+// An attempt never begins the workflow again: it may come from an appliance that was suspended while its client went
+// on.
+Task<Result<Json>> WorkflowRunner::await_earlier_attempt(uint64_t operation_id) {
+  const pb::WorkflowCommand command = group_.store.get_state()->last_command();
+  if (!is_newest_operation(command.operation_ids(), operation_id) ||
+      (!execution_ && get_pending_workflow_id() == 0 && command.result_json().empty())) {
+    co_return make_error(
+        ErrorCode::kFailedPrecondition,
+        "the operation on group={} was cancelled or followed by another; see `group status` and `event list`",
+        group_.get_name());
+  }
   if (execution_) co_return co_await await_execution(execution_);
   if (get_pending_workflow_id() != 0) co_return co_await await_execution(start_execution());
   TIDEMARK_PROBE("coordinator_stored_result_returned");
-  CO_ASSIGN_OR_RETURN(Json result, parse_json_object(group_.store.get_state()->last_command().result_json()));
+  CO_ASSIGN_OR_RETURN(Json result, parse_json_object(command.result_json()));
   const auto spec = group_.store.get_spec();
   if (spec->serving_site() == pb::SERVING_SITE_RECOVERY)
     co_return co_await add_served_volumes(group_, std::move(result));

@@ -33,9 +33,9 @@ class WorkflowRunner {
   Task<> resume_pending_workflows();
   // Returns 0 if there is nothing to execute.
   uint64_t get_pending_workflow_id() const;
-  // Whether an earlier attempt of `request` has committed an intent that is pending or has succeeded.
+  // Whether an earlier attempt of `request` has committed an intent.
   bool has_begun(const AdminRequest& request) const;
-  Task<Result<Json>> await_earlier_attempt();
+  Task<Result<Json>> await_earlier_attempt(uint64_t operation_id);
   Task<Result<Json>> begin_and_await(Task<Status> begin, bool replaces_running_workflow);
   std::shared_ptr<Execution> start_execution();
   static Task<Result<Json>> await_execution(std::shared_ptr<Execution> execution);

@@ -22,6 +22,7 @@ Transaction make_removal_step(const ControlMirror& mirror, const Versioned<pb::G
   Transaction transaction{.conditions = {spec.get_condition()}};
   const std::vector<Transaction::Write> final_writes = {
       make_delete(spec.key), make_delete(kLeaderPrefix + spec->name()), make_delete(kOrderingPrefix + spec->name()),
+      make_delete(kReportPrefix + spec->name()),
       make_put(kDeletedGroupPrefix + format_id(spec->id()), make_placeholder(spec->name(), spec->id()))};
   for (const auto& attachment : mirror.list_values<pb::AttachmentRecord>(get_attachment_prefix(spec->name()))) {
     if (transaction.writes.size() + final_writes.size() == kMaximumTransactionOperations) return transaction;

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "control/group_status.h"
+#include "control/operation_history.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark {
@@ -53,6 +54,19 @@ Task<Status> commit_mode(SourceGroupState& state, uint32_t expected_revision, pb
   ordering.set_mode(mode);
   ordering.set_mode_revision(expected_revision + 1);
   ordering.mutable_stopped_hosts()->Assign(stopped_hosts.begin(), stopped_hosts.end());
+  co_return co_await state.commit({{stored.get_condition()}, {make_put(stored.key, ordering)}});
+}
+
+// A request that is repeated after a coordinator change must not undo a later one.
+Task<Status> register_operation(SourceGroupState& state, uint64_t operation_id) {
+  const auto lock = co_await state.ordering_mutex.acquire();
+  const auto stored = state.get_ordering();
+  if (is_newest_operation(stored->mode_operation_ids(), operation_id)) co_return Status();
+  if (contains_operation(stored->mode_operation_ids(), operation_id)) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "a later `group set-mode` replaced this one");
+  }
+  pb::OrderingRecord ordering = *stored;
+  add_operation(*ordering.mutable_mode_operation_ids(), operation_id);
   co_return co_await state.commit({{stored.get_condition()}, {make_put(stored.key, ordering)}});
 }
 
@@ -134,6 +148,7 @@ Task<Status> change_mode(SourceGroupState& state, AdminRequest request) {
       co_return make_error(ErrorCode::kFailedPrecondition, "host={} is not stopped: it is reporting", host);
     }
   }
+  CO_RETURN_IF_ERROR(co_await register_operation(state, request.get_operation_id()));
   if (mode == "sync") co_return co_await enter_sync_mode(state, timeout);
   co_return co_await leave_sync_mode(state, stopped_hosts);
 }

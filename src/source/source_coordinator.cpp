@@ -3,6 +3,7 @@
 #include "control/group_status.h"
 #include "protocol/group_spec.h"
 #include "source/mode_change.h"
+#include "source/source_keys.h"
 
 namespace tidemark {
 namespace {
@@ -12,8 +13,11 @@ constexpr Duration kTermCheckInterval = 1s;
 constexpr Duration kBusyExchangeInterval = 40ms;
 constexpr Duration kIdleExchangeInterval = 250ms;
 constexpr Duration kExchangeTimeout = 3s;
-// How long `group status` waits for a fresh report before it answers from the last one.
-constexpr Duration kStatusRefreshTimeout = 250ms;
+// How long `group status` waits for a fresh report before it answers from the last one. This covers an election at the
+// recovery site. It does not wait once that site has been silent for kExchangeTimeout.
+constexpr Duration kStatusRefreshTimeout = 600ms;
+constexpr Duration kReportStorageInterval = 30s;
+constexpr Duration kStatusCommitTimeout = 500ms;
 constexpr Duration kHostGrantTimeout = 1s;
 
 }  // namespace
@@ -23,6 +27,7 @@ SourceCoordinator::SourceCoordinator(ApplianceContext& context, Leadership leade
   tasks_.spawn(maintain_term());
   tasks_.spawn(maintain_proxies());
   tasks_.spawn(exchange_reports());
+  tasks_.spawn(store_reports());
   tasks_.spawn(complete_mode_changes(state_));
 }
 
@@ -47,15 +52,50 @@ Task<Result<Json>> SourceCoordinator::get_status() {
   const uint64_t exchange_count = started_exchange_count_;
   is_exchange_requested_ = true;
   exchange_requested_.notify_all();
-  co_await wait_until(runtime, state_.reports_changed, kStatusRefreshTimeout,
-                      [&] { return finished_exchange_count_ > exchange_count; });
+  co_await wait_until(runtime, state_.reports_changed, kStatusRefreshTimeout, [&] {
+    return successful_exchange_number_ > exchange_count ||
+           runtime.get_monotonic_time() - state_.recovery_report_time > kExchangeTimeout;
+  });
   if (!state_.get_ordering().exists()) co_return make_error(ErrorCode::kWrongNode, "the group is still being created");
-  co_return build_group_status(*state_.get_spec(),
-                               {.site = Site::kSource,
-                                .source = state_.build_report(),
-                                .recovery = state_.recovery_report,
-                                .remote_silence = runtime.get_monotonic_time() - state_.recovery_report_time,
-                                .remote_report_age = runtime.get_monotonic_time() - earliest_report_time_});
+  const Versioned<pb::RecoveryReport> stored = get_stored_report();
+  Json status = build_group_status(
+      *state_.get_spec(), {.site = Site::kSource,
+                           .source = state_.build_report(),
+                           .recovery = state_.recovery_report || !stored.exists() ? state_.recovery_report : *stored,
+                           .remote_silence = runtime.get_monotonic_time() - state_.recovery_report_time,
+                           .remote_report_age = runtime.get_monotonic_time() - earliest_report_time_});
+  if (state_.recovery_report && state_.recovery_report->resync_bytes_total() > stored->resync_bytes_total()) {
+    // No later coordinator may show a lower total, but status stays available without etcd.
+    std::ignore = co_await run_with_timeout(runtime, kStatusCommitTimeout, store_report());
+  }
+  co_return status;
+}
+
+Versioned<pb::RecoveryReport> SourceCoordinator::get_stored_report() const {
+  return state_.context.mirror.get_value<pb::RecoveryReport>(kReportPrefix + state_.leadership.group);
+}
+
+Task<Status> SourceCoordinator::store_report() {
+  const auto lock = co_await report_mutex_.acquire();
+  const Versioned<pb::RecoveryReport> stored = get_stored_report();
+  const pb::RecoveryReport& report = *state_.recovery_report;
+  pb::RecoveryReport record;
+  if (report.has_latest_point()) *record.mutable_latest_point() = report.latest_point();
+  record.set_is_degraded(report.is_degraded());
+  record.set_journal_bytes(report.journal_bytes());
+  record.set_resync_bytes_total(report.resync_bytes_total());
+  record.set_point_age_us(-1);
+  co_return co_await state_.commit({{stored.get_condition()}, {make_put(stored.key, record)}});
+}
+
+// Lets a coordinator that starts while the link is down show the last known state of the recovery site.
+Task<> SourceCoordinator::store_reports() {
+  while (true) {
+    while (!state_.recovery_report || !state_.recovery_report->has_latest_point())
+      co_await state_.reports_changed.wait();
+    std::ignore = co_await store_report();
+    co_await sleep_for(state_.context.runtime, kReportStorageInterval);
+  }
 }
 
 Task<Result<Json>> SourceCoordinator::set_mode(AdminRequest request) {
@@ -124,8 +164,8 @@ Task<> SourceCoordinator::exchange_reports() {
   while (true) {
     is_exchange_requested_ = false;
     const uint64_t exchange_number = ++started_exchange_count_;
-    const Status status = co_await exchange_report();
-    finished_exchange_count_ = exchange_number;
+    const Status status = co_await wait_for_first(exchange_report(), fail_on_peer_change());
+    if (status) successful_exchange_number_ = exchange_number;
     state_.reports_changed.notify_all();
     if (!status) co_await sleep_for(runtime, kRetryDelay);
     const auto spec = state_.get_spec();
@@ -136,6 +176,15 @@ Task<> SourceCoordinator::exchange_reports() {
     co_await wait_until(runtime, exchange_requested_, is_busy ? kBusyExchangeInterval : kIdleExchangeInterval,
                         [this] { return is_exchange_requested_; });
   }
+}
+
+// A call to a suspended coordinator would otherwise keep its successor without reports until kExchangeTimeout.
+Task<Status> SourceCoordinator::fail_on_peer_change() {
+  Router& router = state_.context.router;
+  const auto find_peer = [&] { return router.find_coordinator(Site::kRecovery, state_.leadership.group); };
+  const std::string peer = find_peer();
+  while (find_peer() == peer) co_await router.get_remote_change_signal().wait();
+  co_return make_error(ErrorCode::kUnavailable, "appliance={} no longer coordinates the group", peer);
 }
 
 Task<Status> SourceCoordinator::exchange_report() {
@@ -151,10 +200,10 @@ Task<Status> SourceCoordinator::exchange_report() {
   previous_reply_time_us_ = reply.reply_time_us();
   earliest_report_time_ = request_time;
   pb::RecoveryReport& report = *reply.mutable_report();
-  if (state_.recovery_report) {
-    // A new recovery coordinator reports partial sums until it has heard from every stream.
-    report.set_resync_bytes_total(std::max(report.resync_bytes_total(), state_.recovery_report->resync_bytes_total()));
-  }
+  // A new recovery coordinator reports partial sums until it has heard from every stream.
+  const uint64_t previous_resync_bytes =
+      (state_.recovery_report ? *state_.recovery_report : *get_stored_report()).resync_bytes_total();
+  report.set_resync_bytes_total(std::max(report.resync_bytes_total(), previous_resync_bytes));
   state_.recovery_report = std::move(report);
   state_.recovery_report_time = state_.context.runtime.get_monotonic_time();
   if (!reply.has_spec()) co_return Status();

@@ -31,17 +31,22 @@ class SourceCoordinator : public GroupCoordinator {
   Task<Status> commit_new_term();
   Task<> maintain_proxies();
   Task<> exchange_reports();
+  Task<Status> fail_on_peer_change();
   Task<Status> exchange_report();
+  Versioned<pb::RecoveryReport> get_stored_report() const;
+  Task<Status> store_report();
+  Task<> store_reports();
   Task<Status> store_spec(pb::GroupSpec spec);
 
   SourceGroupState state_;
   uint64_t started_exchange_count_ = 0;
-  uint64_t finished_exchange_count_ = 0;
+  uint64_t successful_exchange_number_ = 0;
   int64_t previous_reply_time_us_ = 0;
   MonotonicTime earliest_report_time_ = state_.start_time;  // When the recovery report can have been built.
   bool is_exchange_requested_ = false;
   Signal exchange_requested_;
   std::map<std::string, CoverageProxy> proxies_;
+  Semaphore report_mutex_;
   TaskScope tasks_;
 };
 

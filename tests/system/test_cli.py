@@ -86,7 +86,8 @@ def test_confirmation_names_the_point_and_is_recorded(cluster):
     cluster.run_admin_command("verify", "group0")
     wait_until(lambda: {"rollback", "verify"} <= set(list_event_kinds(cluster)), "the events of both sites")
     events = cluster.run_admin_command("event", "list")["events"]
-    assert [event["principal"] for event in events if event["kind"] == "rollback"] == ["admin"]
+    outcomes = [(event["principal"], event["message"].split()[-1]) for event in events if event["kind"] == "rollback"]
+    assert sorted(outcomes) == [("admin", "started"), ("admin", "succeeded")]
 
 
 def test_watch_shows_changes(cluster):
@@ -127,7 +128,7 @@ def test_commands_skip_suspended_and_dead_appliances(cluster):
     assert status["site"] == "recovery" and "source site did not answer" in " ".join(status["warnings"])
 
 
-def test_change_is_not_repeated_after_its_appliance_is_lost(cluster):
+def test_outcome_is_reported_as_unknown_after_every_appliance_is_lost(cluster):
     cluster.set_link(down=True)
     with start_command(cluster, "bookmark", "create", "group0", "lost", "--json") as process:
         assert "bookmark" in process.stderr.readline()  # Progress: the request is running.

@@ -86,12 +86,27 @@ TEST_F(CommandLineTest, PassesWordsAfterTheSeparatorUnchanged) {
 }
 
 TEST_F(CommandLineTest, UsageErrorsExitWith2AndPrintOneJsonError) {
-  for (const std::string line :
-       {"", "frobnicate", "group", "group frobnicate", "group status", "group status a b", "group status a -- b",
-        "group status db --frobnicate", "group status db --site moon", "group status ../db", "group status \xff",
-        "group set-mode db fast", "image open db", "image open db --at ''", "image open db --at a --at b",
-        "point writes db --after 1.1 --limit -1", "cluster up --dir d --volume-size 5parsecs", "failover db --yes=false",
-        "bisect db --good a --bad b", "group create db", "rollback db --at"}) {
+  for (const std::string line : {"",
+                                 "frobnicate",
+                                 "group",
+                                 "group frobnicate",
+                                 "group status",
+                                 "group status a b",
+                                 "group status a -- b",
+                                 "group status db --frobnicate",
+                                 "group status db --site moon",
+                                 "group status ../db",
+                                 "group status \xff",
+                                 "group set-mode db fast",
+                                 "image open db",
+                                 "image open db --at ''",
+                                 "image open db --at a --at b",
+                                 "point writes db --after 1.1 --limit -1",
+                                 "cluster up --dir d --volume-size 5parsecs",
+                                 "failover db --yes=false",
+                                 "bisect db --good a --bad b",
+                                 "group create db",
+                                 "rollback db --at"}) {
     EXPECT_EQ(run_line(boost::trim_copy("--json " + line)), 2) << line;
     EXPECT_EQ(Json::parse(output_stream.str())["error"]["code"], "invalid_argument") << line;
     EXPECT_EQ(command_name, "") << line;
@@ -99,7 +114,8 @@ TEST_F(CommandLineTest, UsageErrorsExitWith2AndPrintOneJsonError) {
 }
 
 TEST_F(CommandLineTest, MapsErrorsToExitStatuses) {
-  for (const auto& [code, exit_status] : {std::pair(ErrorCode::kNotFound, 1), std::pair(ErrorCode::kPointNotOffered, 3)}) {
+  for (const auto& [code, exit_status] :
+       {std::pair(ErrorCode::kNotFound, 1), std::pair(ErrorCode::kPointNotOffered, 3)}) {
     next_output = make_error(code, "cause\033[2J");
     EXPECT_EQ(run_line("host list"), exit_status);
     EXPECT_EQ(output_stream.str(), "");
@@ -125,6 +141,7 @@ TEST_F(CommandLineTest, EveryOperationHasACommandWithAllOfItsArguments) {
     const auto command = std::ranges::find(commands, operation.summary, &Command::summary);
     ASSERT_NE(command, commands.end()) << operation.name;
     std::map<std::string, ArgumentSpec> specs = list_argument_specs(operation);
+    specs.erase(kOperationIdArgument);  // The client chooses it.
     for (const Parameter& parameter : command->parameters) {
       if (parameter.name == "--config" || parameter.name == "--yes" || parameter.name == "--watch") continue;
       const auto spec = specs.extract(get_argument_name(parameter));
