@@ -52,7 +52,11 @@ uint64_t choose_epoch(const SourceGroupState& state, uint64_t previous_epoch, ui
 pb::OrderingRecord update_ordering(const SourceGroupState& state, const std::string& host,
                                    const pb::AttachHost& request) {
   pb::OrderingRecord ordering = *state.get_ordering();
-  if (request.minimum_mode_revision() > ordering.mode_revision()) {
+  // A host knows a mode that etcd does not if etcd's data was replaced. That must never end synchronous mode.
+  const bool has_lost_sync_mode = request.minimum_mode_revision() >= ordering.mode_revision() &&
+                                  request.mode() != pb::MODE_ASYNC && ordering.mode() == pb::MODE_ASYNC;
+  if (has_lost_sync_mode) ordering.set_mode(pb::MODE_SYNC);
+  if (has_lost_sync_mode || request.minimum_mode_revision() > ordering.mode_revision()) {
     ordering.set_mode_revision(request.minimum_mode_revision() + 1);
   }
   if (!state.is_source_serving()) {

@@ -39,7 +39,9 @@ std::optional<Transaction> find_next_change(const ControlMirror& mirror, const p
   for (const auto& group : directory.groups()) {
     const auto spec = mirror.get_value<pb::GroupSpec>(kGroupPrefix + group.name());
     const auto tombstone = mirror.get_value<pb::GroupSpec>(kDeletedGroupPrefix + format_id(group.id()));
-    if (spec.exists() || tombstone.exists()) continue;
+    if (tombstone.exists() || spec->id() == group.id()) continue;
+    // A recovery site that has lost its etcd cannot list the previous group of this name as deleted.
+    if (spec.exists()) return make_removal_step(mirror, spec);
     return Transaction{{spec.get_condition(), tombstone.get_condition()},
                        {make_put(spec.key, make_placeholder(group.name(), group.id()))}};
   }

@@ -102,6 +102,7 @@ Task<Status> GroupSession::attach() {
     request.set_minimum_epoch(minimum_epoch_);
     request.set_minimum_term(std::max(pipeline.get_highest_gsn().term, pipeline.get_required_term()));
     request.set_minimum_mode_revision(member_.get_record().mode_revision());
+    request.set_mode(member_.get_record().mode());
   }
   auto reply = co_await call_coordinator(*attach_request_, kAttachTimeout);
   if (!reply) co_return Status();

@@ -199,3 +199,34 @@ def test_appliance_that_resumes_does_not_repeat_a_finished_command(start_cluster
     cluster.resume_nodes("recovery0")
     wait_until_healthy(cluster)
     model.check_replication(cluster)
+
+
+def test_older_data_of_the_whole_source_site_keeps_synchronous_mode(start_cluster):
+    cluster = start_cluster(volume_size="4MiB")
+    model = VolumeModel(cluster.get_volumes())
+    cluster.stop_cluster()
+    saved_directories = {name: cluster.save_data_directory(name) for name in cluster.get_node_names(site="source")}
+    cluster.start_cluster()
+    cluster.run_admin_command("group", "set-mode", "group0", "sync")
+    cluster.kill_site("source")
+    for name, saved_directory in saved_directories.items():
+        cluster.replace_data_directory(name, saved_directory)
+    cluster.start_cluster()
+    model.write_blocks()
+    cluster.wait_for_group_status(site="source", mode="sync")
+    model.write_blocks()
+    cluster.kill_site("source")
+    assert hash_volumes(cluster.fail_over()) == model.get_hashes()
+
+
+def test_group_is_created_again_after_the_recovery_site_was_emptied(start_cluster):
+    cluster = start_cluster(volume_size="4MiB")
+    model = VolumeModel(cluster.get_volumes())
+    model.write_blocks()
+    cluster.kill_site("recovery")
+    for name in cluster.get_node_names(site="recovery"):
+        cluster.replace_data_directory(name)
+    cluster.start_cluster()
+    model.write_blocks()
+    wait_until(lambda: cluster.run_admin_command("group", "create", "group0", "host0", "host1"), "the new group")
+    model.check_replication(cluster)
