@@ -131,6 +131,7 @@ Task<Result<Json>> AdminClient::send_request(HttpRequest request, Site site, Sit
                                              bool is_repeatable) {
   const bool is_read_only = request.method == "GET";
   std::vector<RaceCandidate> candidates = list_candidates(site, selection);
+  if (!is_read_only) co_await prefer_ready_server(*runtime_, list_candidates(site, SiteSelection::kOnly), candidates);
   std::optional<Error> loss_error;  // Of the previous attempt, which may have taken effect.
   while (true) {
     const Result<RaceWinner> winner = co_await race_connections(*runtime_, candidates, kConnectTimeout);

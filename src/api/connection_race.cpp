@@ -23,6 +23,26 @@ Task<> connect_candidate(Runtime& runtime, HttpClient& server, Duration timeout,
   state.changed.notify_all();
 }
 
+constexpr Duration kReadinessTimeout = 2s;
+constexpr Duration kReadyServerHeadStart = 1s;
+
+struct ReadinessRace {
+  HttpClient* winner = nullptr;
+  size_t failure_count = 0;
+  Signal changed;
+};
+
+Task<> probe_readiness(Runtime& runtime, HttpClient& server, Duration start_delay, ReadinessRace& race) {
+  co_await sleep_for(runtime, start_delay);
+  const Result<HttpResponse> response = co_await server.send_request({.target = "/readyz"});
+  if (!response || response->status != 200) {
+    ++race.failure_count;
+  } else if (race.winner == nullptr) {
+    race.winner = &server;
+  }
+  race.changed.notify_all();
+}
+
 }  // namespace
 
 Task<Result<RaceWinner>> race_connections(Runtime& runtime, std::vector<RaceCandidate> candidates, Duration timeout) {
@@ -39,6 +59,24 @@ Task<Result<RaceWinner>> race_connections(Runtime& runtime, std::vector<RaceCand
   while (!is_settled()) co_await state.changed.wait();
   if (state.winner) co_return std::move(*state.winner);
   co_return make_error(state.error_code, "no appliance accepted a connection: {}", fmt::join(state.failures, "; "));
+}
+
+Task<> prefer_ready_server(Runtime& runtime, std::vector<RaceCandidate> servers,
+                           std::vector<RaceCandidate>& candidates) {
+  if (servers.size() < 2) co_return;
+  ReadinessRace race;
+  TaskScope probes;
+  Duration start_delay{};
+  for (const RaceCandidate& server : servers) {
+    probes.spawn(probe_readiness(runtime, *server.server, start_delay, race));
+    start_delay += server.start_delay;
+  }
+  co_await wait_until(runtime, race.changed, kReadinessTimeout,
+                      [&] { return race.winner != nullptr || race.failure_count == servers.size(); });
+  const auto winner = std::ranges::find(candidates, race.winner, &RaceCandidate::server);
+  if (winner == candidates.end()) co_return;
+  std::rotate(candidates.begin(), winner, winner + 1);
+  candidates[1].start_delay = kReadyServerHeadStart;
 }
 
 }  // namespace tidemark

@@ -20,6 +20,10 @@ bool has_point(const GroupObservation& observation) {
   return observation.recovery && observation.recovery->has_latest_point();
 }
 
+bool has_history(const GroupObservation& observation) {
+  return has_point(observation) || (observation.recovery && observation.recovery->is_latest_point_unknown());
+}
+
 bool is_joining(const pb::GroupSpec& spec, StreamId stream_id) {
   const pb::StreamSpec* stream = find_stream(spec, stream_id);
   return stream == nullptr || stream->is_joining();
@@ -58,7 +62,7 @@ std::string_view get_state_name(const pb::GroupSpec& spec, const GroupObservatio
   if (is_failed_over(spec)) return "failed_over";
   if (spec.has_restore()) return "rolling_back";
   if (spec.settings().is_paused()) return "paused";
-  if (observation.recovery && !has_point(observation)) return "initializing";
+  if (observation.recovery && !has_history(observation)) return "initializing";
   pb::StreamState worst_state = pb::STREAM_STATE_REPLICATING;
   for (const auto& host : (observation.source ? *observation.source : pb::SourceReport::default_instance()).hosts()) {
     for (const auto& stream : host.report().streams()) {
@@ -66,7 +70,7 @@ std::string_view get_state_name(const pb::GroupSpec& spec, const GroupObservatio
     }
   }
   if (worst_state >= pb::STREAM_STATE_TRACKING) return "tracking";
-  if (worst_state == pb::STREAM_STATE_INITIALIZING && !has_point(observation)) return "initializing";
+  if (worst_state == pb::STREAM_STATE_INITIALIZING && !has_history(observation)) return "initializing";
   return worst_state == pb::STREAM_STATE_REPLICATING ? "replicating" : "resyncing";
 }
 
@@ -160,7 +164,7 @@ void add_recovery_fields(const pb::RecoveryReport& recovery, Json& status, Reaso
     const Point point = from_proto(recovery.latest_point());
     status["latest_point"] = format_gsn(point.gsn);
     status["latest_time"] = format_time(point.time);
-  } else {
+  } else if (!recovery.is_latest_point_unknown()) {
     reasons.emplace_back("no point is offered yet");
   }
   status["degraded"] = recovery.is_degraded();

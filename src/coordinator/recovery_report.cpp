@@ -205,6 +205,7 @@ pb::RecoveryReport build_recovery_report(GroupContext& group, const std::string&
   if (const std::optional<Point> latest = points.find_latest_point(); latest && points.list_unknown_streams().empty()) {
     *report.mutable_latest_point() = to_proto(*latest);
   }
+  report.set_is_latest_point_unknown(state->has_offered_point() && !points.list_unknown_streams().empty());
   report.set_highest_mode_revision(state->highest_mode_revision());
   report.set_point_age_us(group.copies.get_point_age().value_or(-1us).count());
   report.set_journal_bytes(group.copies.get_footprint().total_bytes);

@@ -1,7 +1,9 @@
 """The command-line contract while nodes are killed, suspended or restarted with other data."""
 
 import concurrent.futures
+import re
 import time
+from pathlib import Path
 
 import pytest
 
@@ -230,3 +232,28 @@ def test_group_is_created_again_after_the_recovery_site_was_emptied(start_cluste
     model.write_blocks()
     wait_until(lambda: cluster.run_admin_command("group", "create", "group0", "host0", "host1"), "the new group")
     model.check_replication(cluster)
+
+
+def test_changes_avoid_an_appliance_that_is_cut_off_from_etcd(start_cluster):
+    cluster = start_cluster(volume_size="4MiB")
+    image = cluster.run_admin_command("image", "open", "group0", at="latest")
+    cluster.stop_nodes("recovery0")
+    config_path = Path(cluster.get_node("recovery0")["config"])
+    endpoints = f'etcd_endpoints = ["{cluster.get_node("recovery-etcd0")["api_address"]}"]'
+    config_path.write_text(re.sub(r"etcd_endpoints = \[[^]]*\]", endpoints, config_path.read_text()))
+    cluster.wait_for_group_status(site="recovery", recovery_coordinator="recovery1")
+    cluster.start_nodes("recovery0")
+    wait_until_healthy(cluster)
+    cluster.kill_nodes("recovery-etcd0")
+    wait_until(cluster.create_bookmark, "a new etcd leader")
+    assert cluster.run_admin_command("image", "close", image["image"]) == {"image": image["image"]}
+
+
+def test_group_without_a_reachable_copy_is_not_initializing(start_cluster):
+    cluster = start_cluster(volume_size="4MiB", journal_copies=1, retention="1s")
+    first_point = get_checked_status(cluster)["oldest_point"]
+    wait_until(lambda: get_checked_status(cluster)["oldest_point"] != first_point, "a history with a trim point")
+    cluster.kill_nodes(get_checked_status(cluster)["recovery_coordinator"])
+    for site in SITES:
+        status = cluster.wait_for_group_status(site=site, latest_point=None)
+        assert (status["state"], status["lagging"], status["degraded"]) == ("replicating", True, True), status
