@@ -58,3 +58,35 @@ whose predecessor was queued in another relay.
 
 - After a crash the lag was counted from the restart, so a lagging group looked healthy. It is now reported as unknown.
 - A failback reset the volumes' old-disk counters but not the writer's, so the next restart refused a good disk.
+
+## One host's ceiling
+
+At `be7d370`, on an idle 32-vCPU machine with tmpfs and 8 KiB writes from `tidemark-load`, three runs each:
+
+| | Single-host group | Two-host group, one host writing |
+|---|---|---|
+| 8 volumes at queue depth 32, writes/s | 108,000 to 128,000 | 98,000 to 111,000 |
+| Queue depth 1, p50 | 97 to 122 µs | 276 to 297 µs |
+| Queue depth 1, p99 | 650 to 800 µs | 810 to 970 µs |
+
+The aim was 150,000 writes/s. In a profile of the runtime's thread, two thirds of the time are system calls: `pwritev` 34%,
+`recv` 18%, `sendmsg` 11%. In `journal/baseline.md`, one `nbdkit --threads 1` process reaches 116,000.
+
+Commit `c8c9469` (branch `shared-write-jobs`) hands a volume's writes of one loop iteration to a worker thread when the host
+exceeds 40,000 writes/s. It lost. The figures are from three alternating runs on a machine with a load average of about 80,
+with 4 volumes at queue depth 64; it was not measured on an idle one.
+
+| | Inline | Shared jobs |
+|---|---|---|
+| Writes/s | 72,000 to 79,000 | 57,000 to 62,000 |
+| Runtime thread per write, user + system | 2.9 + 6.2 µs | 4.7 + 5.1 µs |
+| Whole process per write | 17 µs | 22 µs |
+
+The system time fell by a third of the expected amount, and the user time rose by more. Probable causes, not isolated: four
+more coroutine frames per write, a linear scan of the writes in progress, and zipf's hot blocks waiting for each other.
+
+## Bulk transfers
+
+`bench/run bulk` at `be7d370` on the idle machine, three runs: resync 1,520 to 1,590 MB/s and rollback 1,290 MB/s, both including
+their start, over a 2 GB/s link. An earlier figure of 220 MB/s for the resync came from a machine with a load average of 50
+to 90.
