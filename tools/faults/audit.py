@@ -40,6 +40,7 @@ class GroupAudit:
 
     def _start_production(self) -> None:
         self._load = self._history.start_load(self._production["volumes"], self._settings.rate, next(self._load_seeds))
+        self._load.wait_for_writes(1, AVAILABILITY_TIMEOUT_SECONDS)  # It fails if it is stopped while connecting.
         self._checks = OnlineChecks(self._client, self._history)
 
     def _stop_load(self, load: Load) -> None:
