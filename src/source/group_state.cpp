@@ -92,6 +92,8 @@ pb::SourceReport SourceGroupState::build_report() const {
     host.set_silence_us(get_silence(name).count());
     if (const auto session = sessions.find(name); session != sessions.end()) {
       *host.mutable_report() = session->second.report;
+    } else {
+      host.mutable_report()->set_is_lag_unknown(true);
     }
     // A write that was missing at the last report has aged since, and a silent host may have written at any time.
     if (host.report().lag_us() > 0 || host.presence() == pb::SourceReport::PRESENCE_SILENT) {

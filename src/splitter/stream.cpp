@@ -40,7 +40,8 @@ void Stream::add_volume(LocalVolume& volume) {
   const pb::GapReason reason = volume.was_stopped_cleanly() ? pb::GAP_REASON_HOST_RESTART : pb::GAP_REASON_HOST_CRASH;
   writer_.set_gap_reason(reason);
   writer_.mark_unverified(member, volume.get_store().get_intents().get_marked_extents(), reason);
-  if (!is_new && !member.is_clean()) writer_.note_unprotected_write(kUnknownWriteTime);
+  // Even the committed writes of an earlier run may be in no offered point yet.
+  if (!is_new) writer_.note_unprotected_write(kUnknownWriteTime);
   is_initializing_ = is_initializing_ || (is_new && !member.is_clean());
 }
 

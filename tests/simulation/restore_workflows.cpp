@@ -199,6 +199,8 @@ class FailoverRun {
   Task<> fail_back() {
     // Fenced splitters may hold requests without limit, so their clients are abandoned instead of drained.
     simulation_.workload.reset();
+    // Nothing else keeps an abandoned write from reaching an excluded volume later.
+    if (!excluded_host_.empty()) deployment_.get_node(excluded_host_).crash(CrashKind::kKill).reset();
     simulation_.overwritten_volumes.insert(served_volumes_.begin(), served_volumes_.end());
     const uint32_t generation = begin_generation(simulation_.protected_volumes);
     if (random_.draw_boolean()) co_await workload_->disconnect();
