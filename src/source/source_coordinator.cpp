@@ -204,6 +204,11 @@ Task<Status> SourceCoordinator::exchange_report() {
   const uint64_t previous_resync_bytes =
       (state_.recovery_report ? *state_.recovery_report : *get_stored_report()).resync_bytes_total();
   report.set_resync_bytes_total(std::max(report.resync_bytes_total(), previous_resync_bytes));
+  // The hosts measure their lag against the highest point, which a new recovery coordinator may not have seen yet.
+  if (state_.recovery_report && report.has_latest_point() &&
+      from_proto(report.latest_point().gsn()) < from_proto(state_.recovery_report->latest_point().gsn())) {
+    *report.mutable_latest_point() = state_.recovery_report->latest_point();
+  }
   state_.recovery_report = std::move(report);
   state_.recovery_report_time = state_.context.runtime.get_monotonic_time();
   if (!reply.has_spec()) co_return Status();

@@ -350,9 +350,9 @@ std::function<void()> MemoryFileSystem::flip_bit(const std::string& path, uint64
   FileContent& content = get_inode(path).content;
   TIDEMARK_CHECK(offset < content.get_size(), "offset={} is past the end of path={}", offset, path);
   content.flip_bit(offset, bit_index);
-  // An append may extend the sector, so only its existing bytes are compared.
-  const uint64_t start = round_down(offset, FileContent::kSectorBytes);
-  std::vector<uint8_t> damaged_bytes(std::min(FileContent::kSectorBytes, content.get_size() - start));
+  constexpr uint64_t kComparedBytes = 8;
+  const uint64_t start = round_down(offset, kComparedBytes);
+  std::vector<uint8_t> damaged_bytes(std::min(kComparedBytes, content.get_size() - start));
   content.read(start, damaged_bytes);
   return [this, inode = find_inode(path), offset, bit_index, start, damaged_bytes] {
     const std::lock_guard undo_lock(mutex_);
