@@ -136,6 +136,13 @@ class DiskJournal final : public StreamJournal {
     return run_exclusively([&] { return scrubber_.scrub_next(maximum_bytes); });
   }
 
+  bool has_index_damage() override {
+    const auto view = state_.get_view();
+    return std::ranges::any_of(view->layout->runs, [this](const IndexRun& run) {
+      return state_.get_damage_log().is_run_damaged(run.descriptor.id);
+    });
+  }
+
   std::optional<std::string> get_repair_request() override {
     const std::scoped_lock lock(settings_mutex_);
     return make_repair_request(*state_.get_view(), settings_);

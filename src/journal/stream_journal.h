@@ -93,6 +93,8 @@ class StreamJournal {
   // or apply_repair fails with an error that is not retryable, the copy needs a rebuild. get_repair_request does no
   // I/O.
   virtual std::optional<std::string> get_repair_request() = 0;
+  // Whether run_maintenance has a damaged index to rebuild, which needs no other copy. Does no I/O.
+  virtual bool has_index_damage() = 0;
   virtual Result<Buffer> read_repair_data(const std::string& request) = 0;
   virtual Status apply_repair(const std::string& request, const Buffer& data) = 0;
 

@@ -97,7 +97,7 @@ bool CopyMaintenance::is_trimming_behind() {
 }
 
 Task<Result<bool>> CopyMaintenance::maintain_journal() {
-  if (!has_pending_work_ && read_inputs() == inputs_) co_return false;
+  if (!has_pending_work_ && !store_.has_index_damage() && read_inputs() == inputs_) co_return false;
   const auto slot = co_await context_.resources.maintenance_slots.acquire();
   // The inputs are read after every wait, so that they cannot outlive a truncation or a rebuild.
   const auto access = co_await store_.acquire_shared_access();

@@ -268,8 +268,9 @@ Task<Result<Buffer>> CopyStore::run_query(pb::QueryCopy query) {
   if (has_error_code(result, ErrorCode::kCorruption) && !query.has_repair_request()) {
     context_.log_changed.notify_all();
     // Maintenance repairs the damage that the journal has recorded. Any other, as in an overlay, needs a rebuild.
-    if (!has_repair_request()) result = co_await run_with_files(execute);
-    if (has_error_code(result, ErrorCode::kCorruption) && !has_repair_request()) mark_damaged(result.error());
+    const auto is_repairable = [this] { return has_repair_request() || has_index_damage(); };
+    if (!is_repairable()) result = co_await run_with_files(execute);
+    if (has_error_code(result, ErrorCode::kCorruption) && !is_repairable()) mark_damaged(result.error());
   }
   // An overlay is deleted only after the mirror has lost its image, so this check follows the read.
   const std::string& image_id = get_queried_image_id(query);

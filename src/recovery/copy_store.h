@@ -62,6 +62,7 @@ class CopyStore {
   pb::CopyProgress get_progress() const;
 
   bool has_repair_request() const;
+  bool has_index_damage() const { return is_ready() && files_->get_journal().has_index_damage(); }
   // Damage that the other copies cannot repair; cleared by `erase`.
   const std::optional<Error>& get_damage() const { return damage_; }
   void mark_damaged(Error error);
