@@ -27,6 +27,7 @@ images check the id inside their transaction.
 | A successor of a suspended recovery coordinator showed no `sequencer` until the source's 3 s call expired | The call ends when the directory names another coordinator. |
 | An older copy of the whole source etcd turned a synchronous group asynchronous | A host's newer synchronous mode wins at its attach. |
 | A group that was created again at an emptied recovery site never replicated | The source site drops the group of the same name with another id. |
+| The same still failed once: the new etcd had reached the old one's revision, so the source site took its directory as unchanged | The directory version includes a sum of random ids. |
 | 64 MiB of patterned writes did not overflow a 4 MiB buffer | A compressed batch is charged at least half of its size. |
 
 **Two cores.** Gaps and elections without a fault were expected, and did not appear: 3 hosts, six Python writers at 7 MB/s

@@ -12,6 +12,7 @@ constexpr Duration kDirectoryHold = 1s;
 constexpr Duration kDirectoryTimeout = 4s;
 // A lower version is accepted when no appliance has confirmed the current one for this long: etcd was replaced.
 constexpr Duration kVersionLifetime = 3s;
+constexpr uint64_t kVersionsPerRevision = 1 << 24;
 
 class UnknownRoute : public RpcCaller {
  public:
@@ -79,11 +80,15 @@ std::string Router::find_primary(StreamId stream_id) const {
 }
 
 uint64_t Router::get_directory_version() const {
-  int64_t version = 0;
+  int64_t revision = 0;
   for (const auto* prefix : {&kAppliancePrefix, &kGroupPrefix, &kLeaderPrefix, &kCopySetPrefix}) {
-    version = std::max(version, mirror_.get_prefix_revision(*prefix));
+    revision = std::max(revision, mirror_.get_prefix_revision(*prefix));
   }
-  return version;
+  // A replaced etcd can reach the same revision with other content, so the low bits derive from its random ids.
+  uint64_t id_sum = 0;
+  for (const auto& spec : mirror_.list_values<pb::GroupSpec>(kGroupPrefix)) id_sum += spec->id();
+  for (const auto& leader : mirror_.list_values<pb::LeaderRecord>(kLeaderPrefix)) id_sum += leader->incarnation();
+  return static_cast<uint64_t>(revision) * kVersionsPerRevision + id_sum % kVersionsPerRevision;
 }
 
 pb::GetSiteDirectory::Reply Router::build_directory() const {
