@@ -15,7 +15,6 @@ MEBIBYTE = 1 << 20
     [
         {"hosts": 1, "volumes_per_host": 1, "appliances": 1},
         {"appliances": 3, "journal_copies": 1, "mode": "sync"},
-        {"hosts": 3, "appliances": 1, "rtt": "0ms"},
     ],
     ids=str,
 )

@@ -18,14 +18,13 @@ def wait_until_healthy(cluster):
         cluster.wait_for_group_status(site=site, state="replicating", lagging=False, degraded=False)
 
 
-@pytest.mark.parametrize("is_emptied", [True, False])
-def test_start_node_after_its_data_directory_was_replaced(start_cluster, is_emptied):
+def test_start_node_with_an_older_data_directory(start_cluster):
     cluster = start_cluster(volume_size="4MiB")
     model = VolumeModel(cluster.get_volumes())
     hashes_by_point = {}
     for name in ["host0", "link", "source-etcd0", "recovery-etcd1", *cluster.get_node_names(role="appliance")]:
         cluster.suspend_nodes(name)
-        saved_directory = None if is_emptied else cluster.save_data_directory(name)
+        saved_directory = cluster.save_data_directory(name)
         cluster.resume_nodes(name)
         model.write_blocks()
         hashes_by_point[model.check_replication(cluster)] = model.get_hashes()

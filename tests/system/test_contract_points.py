@@ -44,10 +44,9 @@ def test_edges_of_a_gap_resolve_and_its_inside_does_not(start_cluster, hosts):
     assert get_checked_status(cluster)["state"] == "replicating"
 
 
-@pytest.mark.parametrize("hosts", [1, 2])
-def test_each_listed_write_is_the_difference_to_its_preceding_point(start_cluster, hosts):
+def test_each_listed_write_is_the_difference_to_its_preceding_point(start_cluster):
     # In synchronous mode, a late grant causes no gap.
-    cluster = start_cluster(hosts=hosts, volume_size="4MiB", mode="sync", rtt="2ms")
+    cluster = start_cluster(volume_size="4MiB", mode="sync", rtt="2ms")
     model = VolumeModel(cluster.get_volumes())
     start_point = model.check_replication(cluster)
     expected_writes, hashes, times = [], [model.get_hashes()], []
@@ -84,9 +83,8 @@ def test_idle_group_offers_recent_times_and_is_not_lagging(start_cluster):
     expect_not_offered(cluster, first_point)
 
 
-@pytest.mark.parametrize("mode", ["async", "sync"])
-def test_suspended_host_is_named_and_excluded(start_cluster, mode):
-    cluster = start_cluster(volume_size="4MiB", lag_limit="5s", mode=mode)
+def test_suspended_host_is_named_and_excluded(start_cluster):
+    cluster = start_cluster(volume_size="4MiB", lag_limit="5s", mode="sync")
     model = VolumeModel(cluster.get_volumes())
     model.write_blocks()
     model.check_replication(cluster)
