@@ -61,6 +61,9 @@ record in 256 is encoded first as a sample; the synthetic half-compressible load
 | Sequential read of the newest image, cached, MB/s | 475 to 642 | 807 |
 | Sequential read of the replica, cached, MB/s | 4,100 to 9,600 | 5,900 |
 
+Replayed over NBD into a local cluster at 40 MB/s, `journal_bytes` grew by 0.364 per written byte. That is flattered, because the
+last segments of the warm-up were re-encoded in the same interval.
+
 Incompressible 8 KiB writes stay under 1.05 even with one batch per write (`journal_scale_test.cpp`).
 
 ## Costs
