@@ -144,6 +144,21 @@ TEST_F(JournalScaleTest, ReportsBoundedCandidatesAndReleasesEverything) {
   EXPECT_TRUE(has_error_code(journal->read_batches({1, 499}, 1), ErrorCode::kTrimmed));
 }
 
+TEST_F(JournalScaleTest, DeletesLargePinInBoundedSteps) {
+  constexpr uint64_t kWriteBytes = 20 * kMebibyte;
+  for (const uint8_t fill : {1, 2}) {
+    add_write(0, std::vector<uint8_t>(kWriteBytes, fill));
+    ASSERT_OK(append_batch());
+  }
+  ASSERT_OK(finish_maintenance({1, 2}, {{1, 1}}));
+  const uint64_t used_bytes = file_system.get_used_bytes();
+  ASSERT_EQ(journal->run_maintenance({1, 2}, {}), true);
+  EXPECT_TRUE(has_error_code(read_word({1, 1}, 0), ErrorCode::kTrimmed));
+  EXPECT_LT(used_bytes - file_system.get_used_bytes(), kWriteBytes / 2);
+  ASSERT_OK(finish_maintenance({1, 2}));
+  EXPECT_GE(used_bytes - file_system.get_used_bytes(), kWriteBytes);
+}
+
 TEST_F(JournalScaleTest, StoresIncompressibleWritesWithSmallOverhead) {
   EXPECT_LT(measure_space(1000, kPageBytes), 1.05);
 }
