@@ -38,13 +38,14 @@ Seed numbers are omitted because they replay only on the commit that failed.
 | Both copies stayed degraded for good | A read that found a damaged index marked the copy for a rebuild from the other, whose index was damaged too | The index is rebuilt locally |
 | `verify` never returned | The call waited on the connection of a host that had lost power and returned on another | It fails when the connection is replaced |
 | An offered point was refused as "after the latest" | A deposed coordinator answered from its last view | It confirms its view before refusing |
+| Older offered points vanished | With a stale mirror, a deposed primary's summary looked like a truncation, and a reply to an earlier request then refilled only the last range | Lower views and such replies are ignored |
 | `lagging: false` over writes older than the limit | A restarted splitter, with or without dirty blocks, started its lag at zero | Unknown until a new point is offered |
 | The same | A new source coordinator counted a host's silence from its own start | Unknown until the host reports; a stalled latest point counts as lag |
 | The same | A detached host counted as zero before a point contained its writes | It lags until then |
 | The same | A resumed appliance took a report that had waited in its socket for a fresh one | Reports echo the previous reply's time |
 | The same | A new recovery coordinator reported an older point than the one that the hosts had measured against (inferred from the log, not confirmed on the seed) | The source site never lowers it |
 
-No seed on unmodified code produced a wrong byte, an inconsistent image or a lost synchronous write. Five of the twelve
+No seed on unmodified code produced a wrong byte, an inconsistent image or a lost synchronous write. Five of the thirteen
 rows are about lag: the age of a write lives only in memory, so every restart of a process on its path was a way to
 forget it. The first fix exempted paused groups from the stalled-point rule, and a later seed showed that this was wrong.
 

@@ -174,7 +174,7 @@ Task<Result<pb::WatchCopies::Reply>> CopyMonitor::fetch_report(std::string appli
   }
   RpcCaller& route = appliance_.router.get_appliance_route(Site::kRecovery, appliance);
   CO_ASSIGN_OR_RETURN(pb::WatchCopies::Reply reply, co_await route.call(request, hold + kReplyTimeout));
-  co_await apply_summaries(reply);
+  co_await apply_summaries(request, reply);
   co_return reply;
 }
 
@@ -197,12 +197,20 @@ Task<> CopyMonitor::adopt_history_ids(const pb::WatchCopies::Reply& reply) {
   if (co_await appliance_.mirror.synchronize()) co_await record_history_ids(appliance_, store_);
 }
 
-Task<> CopyMonitor::apply_summaries(const pb::WatchCopies::Reply& reply) {
+Task<> CopyMonitor::apply_summaries(const pb::WatchCopies& request, const pb::WatchCopies::Reply& reply) {
   co_await adopt_history_ids(reply);
   const Semaphore::Reservation lock = co_await apply_mutex_.acquire();
   get_points();
   for (const CopyReport& copy : reply.copies()) {
     if (!is_from_current_primary(copy) || !has_adopted_history(copy)) continue;
+    // While the mirror is stale, a deposed primary passes for the current one.
+    if (copy.view() < views_[copy.stream_id()]) continue;
+    // The reply omits ranges that have been forgotten since the request.
+    const auto known_range = request.known_ranges().find(copy.stream_id());
+    if (known_range != request.known_ranges().end() &&
+        from_proto(known_range->second) > points_.get_last_covered_gsn(copy.stream_id())) {
+      continue;
+    }
     const bool is_new_view = std::exchange(views_[copy.stream_id()], copy.view()) != copy.view();
     // This summary omits the ranges that were known, so only the next one can replace them.
     if (is_new_view && points_.forget_if_truncated(copy.stream_id(), copy.summary())) continue;

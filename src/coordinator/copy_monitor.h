@@ -61,7 +61,7 @@ class CopyMonitor {
   Task<> follow_placement();
   Task<> watch_appliance(std::string appliance);
   Task<Result<pb::WatchCopies::Reply>> fetch_report(std::string appliance, uint64_t known_version, Duration hold);
-  Task<> apply_summaries(const pb::WatchCopies::Reply& reply);
+  Task<> apply_summaries(const pb::WatchCopies& request, const pb::WatchCopies::Reply& reply);
   Task<> adopt_history_ids(const pb::WatchCopies::Reply& reply);
   bool has_adopted_history(const CopyReport& copy) const;
   bool is_from_current_primary(const CopyReport& copy) const;

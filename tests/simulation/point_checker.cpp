@@ -62,7 +62,7 @@ Task<std::optional<OpenImage>> PointChecker::open_image(std::string when, std::s
     spdlog::info("simulation_image_unreadable image={} error={}", image.id, content.error().message);
     co_await sleep_for(deployment_.get_runtime(), kRetryInterval);
     const Result<Json> volumes = co_await find_image_volumes(image.id);
-    if (has_error_code(volumes, ErrorCode::kNotFound)) co_return std::nullopt;
+    if (has_error_code(volumes, ErrorCode::kNotFound)) co_return co_await open_image(when, excluded_host);
     if (volumes) content = co_await read_image(*volumes);
   }
   image.content = std::move(*content);
