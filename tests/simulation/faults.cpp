@@ -262,7 +262,7 @@ Task<> flip_bits(Simulation& simulation) {
   }
   for (int count = 0; count < 200 && simulation.deployment.has_redundant_copies(); ++count)
     co_await simulation.sleep(20ms);
-  flips.clear();
+  while (!flips.empty()) flips.pop_back();
   co_await wait_for_repair(simulation);
 }
 
