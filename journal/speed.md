@@ -1,0 +1,115 @@
+# End-to-end speed
+
+The target for `bench/run headline` is 300,000 writes/s at no more than half of QEMU's CPU per write. The
+[baseline](baseline.md) sustained 200,000 writes/s at 104 CPU seconds per million writes, which is 104 µs per write.
+
+Unless stated otherwise, figures come from an otherwise idle 32-vCPU AMD EPYC virtual machine on a host with other tenants.
+Profiles (`perf record -g`) come from a machine of the same kind with a load average of 40 to 120, so only their proportions are used.
+
+## What the profile showed
+
+- **Thread wakeups dominate at low rates.** `finish_task_switch` and the wakeup path were 16 to 21% of the splitter, and the caches are cold
+  after each switch. A splitter with 6,000 writes/s used 35% of a core. The same build costs 124 µs per write at 75,000 writes/s and
+  79 µs at 253,000, because busy threads find more work per wakeup.
+- **Then memory copies.** Otherwise the profile is flat, except for LZ4. Each TLS hop makes three copies on each side.
+- **First touch of memory** (`post_alloc_hook`) was up to 50% of the recovery site while the journal first filled.
+
+## Each change by itself
+
+Commit `f1d4af8` with one change undone at a time, in three alternating rounds, with volumes and a journal below the headline's:
+
+```
+bench/run --rate 200000 --duration 4 --journal-gb 1.2 --cluster volume-size=16777216
+```
+
+Every run sustained the rate and passed the restore check. The unchanged build's own runs span 4.8 µs, so only two differences exceed the
+noise: batch size and the compression stage.
+
+| Variant | CPU µs per write, by round | Median against unchanged | Host p50 in µs, by round |
+|---|---|---|---|
+| Unchanged | 89.3, 91.7, 94.1 | | 1012, 1008, 1114 |
+| Compression in the relay | 96.7, 98.0, 96.9 | **+5.2** | 1335, 1303, 1180 |
+| Batches of 512 KiB or 5 ms, not 1 MiB or 20 ms | 94.5, 96.5, 100.8 | **+4.8** | 1704, 1204, 1450 |
+| io_uring as Asio's backend, not epoll | 93.2, 95.3, 93.9 | +2.2 | 1180, 1221, 1171 |
+| LZ4 acceleration 1, not 4 | 90.3, 93.6, 96.0 | +1.9 | 1147, 975, 1130 |
+| OpenSSL's AES-GCM, not intel-ipsec-mb | 93.5, 91.9, 93.8 | +1.8 | 2097, 1090, 1090 |
+| glibc's allocator, not jemalloc with two arenas | 93.8, 93.4, 90.0 | +1.7 | 1270, 1106, 971 |
+| Background threads without `SCHED_BATCH` | 91.8, 93.4, 93.0 | +1.3 | 1122, 1020, 1090 |
+| Trimming reads whole segments, not only headers | 90.8, 92.6, 94.2 | +0.9 | 1122, 983, 1073 |
+| Up to four overlapping grant requests at any interval | 90.9, 91.9, 96.8 | +0.2 | 1417, 1098, 1253 |
+| TLS buffers per connection, not per thread | 90.8, 93.0, 90.1 | -0.9 | 1081, 1090, 954 |
+
+- **Compression stage.** In the splitter, it costs the hosts 1.6 µs per write (35.5 against 33.9) and saves the relays 7.7 µs, because TLS and
+  TCP carry half the bytes. Incompressible data was not compared; there it can only cost the hosts. `compression_stage = "relay"` remains.
+- **epoll stays.** The io_uring variant defines `BOOST_ASIO_HAS_IO_URING` and `BOOST_ASIO_DISABLE_EPOLL` for `tidemark_io`. It replaces only
+  the readiness waits; submitting the reads and writes themselves through the ring was not built, nor was direct I/O.
+- **`SCHED_BATCH`** was meant for the tail at queue depth 1, where a woken worker preempted the runtime thread for a whole batch. On the
+  shared machine, in three alternating runs, p99 went from 860, 1163 and 750 µs to 244, 518 and 262 µs in a multi-host group. In a single-host
+  group it was inconclusive: 391, 475 and 532 against 311, 643 and 422 µs.
+- **Shared TLS buffers** gain no time. They stay because an idle connection no longer retains 512 KiB.
+
+## The headline over time
+
+Each row is one search with 6 s trials.
+
+| Build | Sustained writes/s | CPU µs per write | Lag p99 |
+|---|---|---|---|
+| Baseline, jemalloc preloaded | 200,000 | 104 | 137 ms |
+| Fewer grant requests, larger batches, jemalloc | 205,000 | 93 | 87 ms |
+| Compression in the splitter, LZ4 acceleration, header scan, two arenas | 268,000 | 79 | 172 ms |
+
+**The rate target is missed.** Offered 300,000 writes/s on the smaller layout above, `f1d4af8` achieved 251,000, 264,000 and 253,000, at 77 to
+81 µs per write. The CPU target is met only if QEMU costs its reference figure of 170 µs; the baseline's run of the peers measured 137.
+
+## The limit
+
+The load is zipf-distributed over volumes too, so the busiest host receives 26% of it. At 310,000 offered writes/s the runtime threads of
+the two busiest splitters ran 85% of the time and waited for a CPU the rest, at about 66,000 writes/s or 12.7 µs per write. About a
+quarter of that is `recv`, a quarter `pwrite` and a third user space. The load generator and the link shaper share the machine, and most
+threads waited for a CPU about as long as they ran. With equally loaded volumes (`--load volume-skew=0`) the hosts achieved 349,000
+writes/s, but the recovery site fell behind (p99 lag 3.2 s).
+
+The roofline estimate of 76 µs per write assumes no wakeups, cached data and OpenSSL's AES-GCM.
+
+## AES-GCM
+
+One core, 16 KiB records, three alternating runs on the shared machine:
+
+| Library | GB/s |
+|---|---|
+| OpenSSL 3.0 | 2.9, 3.8, 3.6 |
+| libgcrypt 1.10 | 4.1, 4.2, 4.0 |
+| intel-ipsec-mb 1.3 (VAES) | 17.2, 17.1, 16.7 |
+
+Kernel TLS is not available in this kernel. A record layer of our own would also save two copies per side, but would replace audited
+protocol code, so only the cipher is replaced, through a provider. The baseline already has it.
+
+## LZ4 acceleration
+
+Microseconds and output bytes per 8 KiB block; the best of 7 runs on the shared machine:
+
+| Data | 1 | 2 | **4** | 8 |
+|---|---|---|---|---|
+| The load generator's, 50% compressible | 7.4, 4,227 | 5.6, 4,227 | 4.0, 4,229 | 2.9, 4,235 |
+| Executables | 21.7, 4,235 | 19.5, 4,374 | 16.9, 4,609 | 13.2, 4,978 |
+| Random | 3.1 | 2.9 | 2.8 | 2.4 |
+
+The generator's data flatters acceleration: real data pays in link bytes. 4 costs 9% there, and 8 would cost 18%. The journal re-encodes
+sealed segments when it has time, so its space suffers less.
+
+## Failures and wrong guesses
+
+- **The faster cipher hardly shows end to end.** The microbenchmark predicted about 6 µs per write, and the comparison found 1.8, within the noise.
+  The cause was not isolated; the cipher may mostly overlap with cache misses. Unless another machine shows more, the provider is not
+  worth its dependency.
+- **The allocator did not change the baseline.** At 200,000 writes/s, glibc cost 104.1 µs, jemalloc 104.0 and mimalloc 108.9 (one run
+  each), although `malloc` and `free` were a tenth of the splitter's profile. The guess was that saturated threads hid the gain, but the later
+  comparison is within the noise too.
+- **The first runs with `--rate` measured memory allocation.** The journal was still filling, the recovery site cost 59 µs per write instead
+  of 36, and the buffers overflowed. The benchmark now fills the journal first.
+- **Huge pages** (`MALLOC_CONF=thp:always`) gave 235,000 instead of 220,000 writes/s under overload, in one run. They are not enabled: a
+  fault can then compact memory on a production host's write path. That latency was not measured.
+- **Compressed buffer accounting** at first let 64 MiB of patterned writes fit in a 4 MiB buffer, so the limit could not be reached. A batch
+  is now charged at least half of its size.
+- **Reading the busiest NBD socket in a job** was considered and not built. Workers waited 0.8 ms per wakeup on the saturated machine,
+  and processing one read takes 0.3 ms. It needs a dedicated reader thread with several buffers.
