@@ -10,6 +10,8 @@ namespace tidemark {
 namespace {
 
 constexpr int kMaximumVolumesPerHost = 4096;
+// With fewer relays, sparing the sequencer would cost too much of the site's throughput.
+constexpr int kMinimumRelayCount = 4;
 constexpr Duration kMaximumHold = 1s;
 
 Task<Status> store_inventory(ApplianceContext& context, const pb::HostInventory& inventory) {
@@ -31,6 +33,13 @@ Status validate_inventory(const pb::HostInventory& inventory, const PeerIdentity
   return validate_name("host", inventory.host());
 }
 
+// Grants would queue behind relayed batches on the sequencer's network interface, and every write waits for its grant.
+void omit_relay(const std::string& sequencer_address, pb::RegisterHost::Reply& reply) {
+  auto& addresses = *reply.mutable_relay_addresses();
+  const auto address = std::ranges::find(addresses, sequencer_address);
+  if (address != addresses.end() && addresses.size() > kMinimumRelayCount) addresses.erase(address);
+}
+
 void add_group(const ApplianceContext& context, const pb::GroupSpec& spec, const std::string& host,
                pb::RegisterHost::Reply& reply) {
   const ControlMirror& mirror = context.mirror;
@@ -41,6 +50,7 @@ void add_group(const ApplianceContext& context, const pb::GroupSpec& spec, const
     group.set_id(spec.id());
     const std::string coordinator = context.router.find_coordinator(Site::kSource, spec.name());
     group.set_coordinator_address(mirror.get_value<pb::ApplianceRecord>(kAppliancePrefix + coordinator)->address());
+    if (list_active_hosts(spec).size() > 1) omit_relay(group.coordinator_address(), reply);
   } else if (mirror.get_value<pb::AttachmentRecord>(get_attachment_prefix(spec.name()) + host).exists()) {
     reply.add_released_group_ids(spec.id());
   }
