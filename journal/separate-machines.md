@@ -10,3 +10,19 @@ machines' traffic goes through user-space tunnels on their own cores.
 - 400 hosts, 6,000 volumes, 100 groups, 20,000 writes/s: lag p50 0.95 s and p99 1.8 s, `group list` up to 1.4 s. The
   protocol thread of every appliance was saturated, by messages and not by bytes: each stream sent up to 50 watermarks a
   second, and each group polled each recovery appliance about as often.
+
+## Second set of runs
+
+The same layout with 8 cores on every machine and files on tmpfs. One run each.
+
+- Watermarks every 50 ms instead of 20, slower polls, and delivery pings only on a congested link: 400 hosts went from a p99 lag of
+  1.8 s to 0.52 s, and `group list` from 1.4 s to 0.52 s. The changes were not measured separately.
+- Host latency at 120,000 to 150,000 writes/s was p50 8 to 12 ms and p99 40 to 55 ms, with grant timeouts and so with gaps. The
+  sequencer's appliance was also a relay, and grants queued behind 1 MiB batches on its network interface. Hosts now leave it out
+  when at least four other relays remain: p50 4 ms, p99 7 to 10 ms, no write over 37 ms, at 150,000 writes/s.
+- In that last run an appliance was killed at each site after 12 s. Commits averaged 148,600 writes/s with no resync, but lag rose
+  to 17 s. The cause was not isolated. The likely one is that a survivor's share exceeded its 430 MB/s, since a dead primary's
+  streams all move to few backups. Next: measure lag without the kill, and per-stream commit rates after it.
+- Overloaded with one copy per stream, 1, 2, 4 and 8 appliances committed 15,300, 43,500, 107,000 and 227,800 writes/s. That is more
+  than linear because one pair of these machines carries only about 128 MB/s at 40 ms, and the pairs grow quadratically.
+- A wrong turn: two runs showed "no sequencer". The run script had failed to stop the previous deployment's processes.

@@ -72,7 +72,7 @@ At `be7d370`, on an idle 32-vCPU machine with tmpfs and 8 KiB writes from `tidem
 The aim was 150,000 writes/s. In a profile of the runtime's thread, two thirds of the time are system calls: `pwritev` 34%,
 `recv` 18%, `sendmsg` 11%. In `journal/baseline.md`, one `nbdkit --threads 1` process reaches 116,000.
 
-Commit `c8c9469` (branch `shared-write-jobs`) hands a volume's writes of one loop iteration to a worker thread when the host
+Commit `c8c9469` hands a volume's writes of one loop iteration to a worker thread when the host
 exceeds 40,000 writes/s. It lost. The figures are from three alternating runs on a machine with a load average of about 80,
 with 4 volumes at queue depth 64; it was not measured on an idle one.
 
