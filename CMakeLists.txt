@@ -43,7 +43,7 @@ add_module(coordinator tidemark_control tidemark_nbd tidemark_sequencer)
 add_module(appliance tidemark_coordinator tidemark_recovery tidemark_source)
 add_module(api tidemark_control Boost::url prometheus-cpp::core)
 embed_web_assets(tidemark_api)
-add_module(cluster tidemark_api)
+add_module(cluster tidemark_api tidemark_nbd)
 add_module(cli tidemark_appliance tidemark_cluster tidemark_splitter)
 
 add_executable(tidemark src/main.cpp)

@@ -9,7 +9,7 @@ from typing import Callable, Iterator, TypeVar
 from harness import Cluster, Json, check_image, get_binary_path, parse_time, run_command
 
 from .environment import FULL_SITE_LAYOUT, SMALL_SITE_LAYOUT, Environment, verify_restore
-from .throughput import fill_journal, search_highest_rate, measure_rate
+from .throughput import fill_journal, measure_rate, search_highest_rate
 
 READ_IMAGE_COUNT = 4
 SEQUENCER_ADDRESS = "127.0.0.1:7400"
@@ -88,7 +88,8 @@ def run_image_readers(environment: Environment) -> Json:
             exit_stack.enter_context(read_image_continuously(image))
         fill_journal(environment, cluster)
         result = search_highest_rate(environment, lambda rate: measure_rate(environment, cluster, rate))
-        return result | {"restore": verify_restore(cluster)}
+        result["restore"] = verify_restore(cluster)
+    return result
 
 
 def run_sequencer(environment: Environment) -> Json:

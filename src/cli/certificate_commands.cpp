@@ -56,9 +56,9 @@ void add_certificate_commands(CommandList& commands) {
   commands.push_back(
       {.name = "certificate issue",
        .summary = "Issue or renew the certificate of a node or a person",
-       .description =
-           "Writes NAME.crt, NAME.key and authority.crt (for etcd, also etcd-authority.crt), replacing earlier ones. A running daemon loads them "
-           "on SIGHUP. An admin can do everything, and a viewer can only read.",
+       .description = "Writes NAME.crt, NAME.key and authority.crt (for etcd, also etcd-authority.crt), replacing "
+                      "earlier ones. A running daemon loads them "
+                      "on SIGHUP. An admin can do everything, and a viewer can only read.",
        .parameters = {{.name = "ROLE",
                        .description = "What the holder may do",
                        .choices = {cluster::kCertificateRoles.begin(), cluster::kCertificateRoles.end()},

@@ -42,14 +42,14 @@ Output create_host_list_output(const Json& result) {
 }
 
 Output create_event_list_output(const Json& result) {
-  return {result, format_table(result.at("events"), {"time", "group", "kind", "principal", "message"}) + format_warnings(result)};
+  return {result, format_table(result.at("events"), {"time", "group", "kind", "principal", "message"}) +
+                      format_warnings(result)};
 }
 
 std::vector<OperationCommand> list_site_definitions() {
   const Parameter site = create_default_site_parameter("The site");
   return {
-      {.operation = "host.list",
-       .examples = {"tidemark host list"}, .create_output = create_host_list_output},
+      {.operation = "host.list", .examples = {"tidemark host list"}, .create_output = create_host_list_output},
       {.operation = "appliance.list",
        .description = "An appliance joins its site when it starts.",
        .parameters = {site},
@@ -71,7 +71,8 @@ std::vector<OperationCommand> list_site_definitions() {
        .describe_loss = describe_copy_loss},
       {.operation = "event.list",
        .description = "Newest first. Every command that changes something is an event, with the name in its caller's "
-                      "certificate.", .parameters = {create_site_parameter("List only this site's events"),
+                      "certificate.",
+       .parameters = {create_site_parameter("List only this site's events"),
                       {"--group", ValueType::kName, "List only this group's events"},
                       {"--limit", ValueType::kCount, "The most events to list", "100"}},
        .examples = {"tidemark event list --group db"},

@@ -74,7 +74,8 @@ bool report_size(OSSL_PARAM* parameters, const char* name, size_t value) {
 
 int get_algorithm_parameters(OSSL_PARAM* parameters) {
   return report_size(parameters, OSSL_CIPHER_PARAM_MODE, EVP_CIPH_GCM_MODE) &&
-         report_size(parameters, OSSL_CIPHER_PARAM_AEAD, 1) && report_size(parameters, OSSL_CIPHER_PARAM_CUSTOM_IV, 1) &&
+         report_size(parameters, OSSL_CIPHER_PARAM_AEAD, 1) &&
+         report_size(parameters, OSSL_CIPHER_PARAM_CUSTOM_IV, 1) &&
          report_size(parameters, OSSL_CIPHER_PARAM_BLOCK_SIZE, 1) &&
          report_size(parameters, OSSL_CIPHER_PARAM_KEYLEN, kKeyBytes) &&
          report_size(parameters, OSSL_CIPHER_PARAM_IVLEN, kNonceBytes);

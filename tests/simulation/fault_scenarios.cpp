@@ -128,7 +128,9 @@ Task<> stop_and_silence_host(Simulation& simulation) {
   fault = partition_network(simulation, host.get_name(), "*");
   co_await simulation.sleep(6s);
   co_await check_new_bookmark(simulation);
-  fault.reset(); co_await simulation.sleep(2s); co_await check_new_bookmark(simulation);
+  fault.reset();
+  co_await simulation.sleep(2s);
+  co_await check_new_bookmark(simulation);
 
   fault = partition_network(simulation, host.get_name(), "*");
   co_await wait_for_reason(simulation, host.get_name());

@@ -27,7 +27,8 @@ TEST(StatusMergeTest, IgnoresASourceSiteThatMissedAFailoverOrFailback) {
   const Json failed_over = {{"state", "failed_over"}};
   EXPECT_EQ(merge_group_status(create_status("source"), create_status("recovery", failed_over)),
             create_status("recovery", failed_over));
-  EXPECT_EQ(merge_group_status(create_status("source", failed_over), create_status("recovery")), create_status("recovery"));
+  EXPECT_EQ(merge_group_status(create_status("source", failed_over), create_status("recovery")),
+            create_status("recovery"));
 }
 
 TEST(StatusMergeTest, ListHasTheRecoverySitesGroupsAndReplacesUnknownEntries) {

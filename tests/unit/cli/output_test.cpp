@@ -12,16 +12,19 @@ using testing::HasSubstr;
 TEST(TableTest, FormatsUnitsAndOrdersFields) {
   const Json object = Json::parse(R"({"journal_bytes": 1048576, "state": "paused", "lag_seconds": null,
       "reasons": ["first", "second\n\u001b"], "hosts": [{"alive": true, "name": "db1"}, {"name": "database2"}]})");
-  EXPECT_EQ(format_object(object, {"state", "name"}), "state:    paused\n"
-                                                      "journal:  " + format_size(kMebibyte) + "\n"
-                                                      "lag:      -\n"
-                                                      "reasons:  first\n"
-                                                      "          second ?\n"
-                                                      "\n"
-                                                      "hosts:\n"
-                                                      "NAME       ALIVE\n"
-                                                      "db1        yes\n"
-                                                      "database2  -\n");
+  EXPECT_EQ(format_object(object, {"state", "name"}),
+            "state:    paused\n"
+            "journal:  " +
+                format_size(kMebibyte) +
+                "\n"
+                "lag:      -\n"
+                "reasons:  first\n"
+                "          second ?\n"
+                "\n"
+                "hosts:\n"
+                "NAME       ALIVE\n"
+                "db1        yes\n"
+                "database2  -\n");
 }
 
 TEST(ProgressTest, MeasuresAgainstThePeakOfTheRemainingBytes) {
@@ -49,8 +52,9 @@ TEST(GroupCheckTest, UsesMonitoringExitStatuses) {
 }
 
 TEST(GroupCheckTest, LaggingGroupOutranksUnknownOne) {
-  const Output output = evaluate_health(
-      Json{{"groups", {create_status({{"lagging", true}, {"reasons", {"link is down"}}}), create_status({{"state", "unknown"}})}}});
+  const Output output = evaluate_health(Json{
+      {"groups",
+       {create_status({{"lagging", true}, {"reasons", {"link is down"}}}), create_status({{"state", "unknown"}})}}});
   EXPECT_THAT(output.text, testing::StartsWith("CRITICAL: db is replicating (link is down)"));
 }
 

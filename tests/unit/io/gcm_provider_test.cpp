@@ -36,7 +36,8 @@ Record generate_record(size_t payload_bytes) {
 std::optional<Record> apply_cipher(const char* property_query, bool is_encrypting, Record record) {
   const std::unique_ptr<EVP_CIPHER, decltype(&EVP_CIPHER_free)> cipher(
       EVP_CIPHER_fetch(nullptr, "AES-128-GCM", property_query), EVP_CIPHER_free);
-  const std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> owner(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free);
+  const std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> owner(EVP_CIPHER_CTX_new(),
+                                                                              EVP_CIPHER_CTX_free);
   EVP_CIPHER_CTX* context = owner.get();
   int length = 0;
   const bool is_accepted =
@@ -54,7 +55,8 @@ TEST(GcmProviderTest, AgreesWithOpenSslForEveryRecordSize) {
     const Record plaintext = generate_record(payload_bytes);
     const Record expected = apply_cipher("provider=default", true, plaintext).value();
     ASSERT_TRUE(apply_cipher(load_gcm_provider(), true, plaintext) == expected) << payload_bytes;
-    ASSERT_TRUE(apply_cipher(load_gcm_provider(), false, expected).value().payload == plaintext.payload) << payload_bytes;
+    ASSERT_TRUE(apply_cipher(load_gcm_provider(), false, expected).value().payload == plaintext.payload)
+        << payload_bytes;
   }
 }
 
