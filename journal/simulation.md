@@ -37,7 +37,7 @@ Seed numbers are omitted because they replay only on the commit that failed.
 | A volume that was grown, removed and added again shrank | The inventory kept the size from the splitter's start | Growth republishes it |
 | Both copies stayed degraded for good | A read that found a damaged index marked the copy for a rebuild from the other, whose index was damaged too | The index is rebuilt locally |
 | `verify` never returned | The call waited on the connection of a host that had lost power and returned on another | It fails when the connection is replaced |
-| An offered point was refused as "after the latest" | A deposed coordinator answered from its last view | It confirms its view before refusing |
+| An offered point was refused | A deposed coordinator answered from its last view | It confirms its view before refusing a point that is too new or seems unpinned |
 | Older offered points vanished | With a stale mirror, a deposed primary's summary looked like a truncation, and a reply to an earlier request then refilled only the last range | Lower views and such replies are ignored |
 | `lagging: false` over writes older than the limit | A restarted splitter, with or without dirty blocks, started its lag at zero | Unknown until a new point is offered |
 | The same | A new source coordinator counted a host's silence from its own start | Unknown until the host reports; a stalled latest point counts as lag |
@@ -80,3 +80,23 @@ scenarios. **Not tried:** `open_after_term_switch`, `watermark_after_records`, `
 `proxy_reads_first`, `fence_epoch_before_hash`, `restart_reads_term`, `attach_before_grant`, `attach_reads_term`,
 `compare_before_serving`, `ordered_mode_revisions`, `stop_at_epoch_end`, `start_reads_mode`, `removal_checks_generation`
 and `newest_common_session`.
+
+## Seeds run
+
+All on a shared 32-core machine; a `random` seed took about 0.2 s of CPU and simulated about 21 s.
+
+| Run | Result |
+|---|---|
+| `random`, 125,000 seeds across successive commits | 15 failed. Each was traced to a row above or to the harness. |
+| The last 60,000 of them, on one commit (f7108e5) | 3 failed: one stale refusal of a pinned point, and two bit flips that the harness had not undone. All three pass with their fixes, after which only 200 seeds were run. |
+| Each other scenario except the retention ones, 200 seeds | All passed. |
+| ASan and UBSan, 600 `random` seeds and 12 seeds of 12 other scenarios, on an earlier commit (ae84fca) | No report. |
+
+100,000 seeds on one commit without a failure have not been run. A sweep of 5,000 `random` seeds reaches about 90 of the
+103 probes; `splitter_dirty_blocks_coarsened` and `relay_memory_exhausted` need more data than a seed writes.
+
+**`retention_24h` fails its last check.** Every second of the window resolves, 50 sampled ones restore exactly and etcd
+stays under 1 MiB, but two nearly idle streams hold 78 MB of journal, against the scenario's bound of 64 MiB. The writes
+explain about a tenth of that, so the rest is presumably the idle watermark batches, two a second per stream. The run
+took 2.6 minutes with `kScrubPassInterval` temporarily raised to 1 h. Unpatched, it had not finished after 15 minutes of
+CPU, of which 85% was the scrub, which reads the whole journal again 10 s after each pass.

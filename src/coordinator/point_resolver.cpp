@@ -85,6 +85,9 @@ std::vector<Point> list_recorded_labels(const GroupStore& store) {
 Task<Result<ResolvedPoint>> resolve_gsn(GroupContext& group, Gsn gsn, HostSet excluded_hosts) {
   CO_RETURN_IF_ERROR(co_await wait_for_latest_point(group, excluded_hosts, kArrivalTimeout,
                                                     [&](Point latest) { return latest.gsn >= gsn; }));
+  // A stale mirror may lack the pin that keeps the point offered.
+  if (!check_point_is_offered(group, gsn, excluded_hosts))
+    CO_RETURN_IF_ERROR(co_await group.appliance.mirror.synchronize());
   CO_RETURN_IF_ERROR(check_point_is_offered(group, gsn, excluded_hosts));
   const OfferedPoints& points = group.copies.get_points();
   const OfferedRange range = *points.find_range_at_or_before(gsn, excluded_hosts);

@@ -52,11 +52,11 @@ Task<> run_past_retention(Simulation& simulation) {
   }
   const bool is_retained = (co_await simulation.checker.check_point(format_simulated_time(retention / 2))).has_value();
   TIDEMARK_CHECK(!is_retained, "a point far older than the retention is still offered");
+  check_etcd_size(simulation, Site::kSource);
+  check_etcd_size(simulation, Site::kRecovery);
   const Json status = co_await simulation.deployment.wait_for_status(Site::kRecovery, is_healthy);
   TIDEMARK_CHECK(status.at("journal_bytes") < kMaximumJournalBytes, "journal_bytes={}",
                  status.at("journal_bytes").dump());
-  check_etcd_size(simulation, Site::kSource);
-  check_etcd_size(simulation, Site::kRecovery);
 }
 
 }  // namespace tidemark::simulation
