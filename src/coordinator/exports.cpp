@@ -40,6 +40,7 @@ Task<bool> ping_primaries(GroupContext& group, std::vector<StreamId> stream_ids)
   std::set<std::string> primaries;
   for (const StreamId stream_id : stream_ids) primaries.insert(group.store.get_copy_set(stream_id)->primary());
   std::vector<Task<Result<pb::Ping::Reply>>> pings;
+  pings.reserve(primaries.size());
   for (const std::string& primary : primaries) {
     pings.push_back(
         group.appliance.router.get_appliance_route(Site::kRecovery, primary).call(pb::Ping(), kPingTimeout));
