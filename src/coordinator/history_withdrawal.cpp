@@ -68,6 +68,28 @@ Task<Status> record_history_ids(ApplianceContext& appliance, GroupStore& store) 
   co_return Status{};
 }
 
+std::vector<std::string> withdraw_lost_pins(GroupDraft& draft, const OfferedPoints& points,
+                                            const std::vector<Versioned<pb::ImageRecord>>& images) {
+  for (int index = 0; index < draft.retention->pins_size(); ++index) {
+    const Pin& pin = draft.retention->pins(index);
+    if (!pin.cut().overrides().empty()) continue;  // Such a cut is never offered as a point.
+    const std::vector<StreamId> stream_ids =
+        points.list_streams_lacking(from_proto(pin.cut().point()), to_host_set(pin.excluded_hosts()));
+    for (const std::string& host : list_stream_hosts(*draft.spec, stream_ids)) {
+      draft.retention.edit_value().mutable_pins(index)->add_excluded_hosts(host);
+    }
+  }
+  std::vector<std::string> revoked_image_ids;
+  for (const Versioned<pb::ImageRecord>& image : images) {
+    const std::vector<StreamId> stream_ids = points.list_streams_lacking(from_proto(image->point().gsn()));
+    if (image->is_revoked() || std::ranges::find_first_of(stream_ids, image->stream_ids()) == stream_ids.end())
+      continue;
+    revoke_image(draft, image);
+    revoked_image_ids.push_back(image->id());
+  }
+  return revoked_image_ids;
+}
+
 void exclude_stream(pb::StreamSpec& stream, uint32_t generation, pb::CoordinatorState& state) {
   stream.set_is_excluded(true);
   if (state.exclusions().empty() || state.exclusions().rbegin()->generation() != generation) {

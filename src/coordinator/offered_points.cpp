@@ -167,6 +167,18 @@ std::vector<StreamId> OfferedPoints::list_streams_at(Gsn point, const HostSet& e
   return stream_ids;
 }
 
+std::vector<StreamId> OfferedPoints::list_streams_lacking(Gsn point, const HostSet& excluded_hosts) const {
+  std::vector<StreamId> stream_ids;
+  for (const Stream* stream : select_streams(get_interval(point), excluded_hosts)) {
+    if (!stream->summary) continue;
+    const auto covering = std::ranges::lower_bound(stream->ranges, point, {}, get_last_gsn);
+    if (covering == stream->ranges.end() || (covering != stream->ranges.begin() && !covering->contains(point))) {
+      stream_ids.push_back(stream->id);
+    }
+  }
+  return stream_ids;
+}
+
 OfferedRange OfferedPoints::clip_range(OfferedRange range, const Interval& interval) const {
   // The bounds of an interval have no label. The label of the range's end is not earlier than their grant.
   if (range.first.gsn < interval.first) range.first = {interval.first, range.last.time};
@@ -221,7 +233,7 @@ std::optional<OfferedRange> OfferedPoints::search_forward(const Interval& interv
 
 bool OfferedPoints::is_pin_offered(const PinnedPoint& pin, const HostSet& excluded_hosts) const {
   const StreamList streams = select_streams(get_interval(pin.point.gsn), excluded_hosts);
-  return !streams.empty() &&
+  return !streams.empty() && list_streams_lacking(pin.point.gsn, excluded_hosts).empty() &&
          std::ranges::none_of(streams, [&](const Stream* stream) { return pin.excluded_hosts.contains(stream->host); });
 }
 

@@ -49,6 +49,9 @@ class OfferedPoints {
   std::vector<StreamId> list_unknown_streams(const HostSet& excluded_hosts = {}) const;
   // Returns the streams of the image at `point`.
   std::vector<StreamId> list_streams_at(Gsn point, const HostSet& excluded_hosts = {}) const;
+  // Returns the streams of the image at `point` whose summary omits it, other than by trimming. For a point that was
+  // offered, these are the streams that have been truncated below it.
+  std::vector<StreamId> list_streams_lacking(Gsn point, const HostSet& excluded_hosts = {}) const;
 
   // These return the range that contains `gsn`, or else the nearest one on that side. A range ends where the set of
   // required streams changes.

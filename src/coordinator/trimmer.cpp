@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "coordinator/history_withdrawal.h"
 #include "coordinator/pins.h"
 #include "coordinator/point_resolver.h"
 
@@ -40,9 +41,11 @@ Task<> Trimmer::trim_continuously() {
     JournalFootprint footprint = group_.copies.get_footprint();
     observe_growth(footprint.retained_bytes);
     const std::optional<TrimTarget> target = co_await choose_target(std::move(footprint));
-    // A failure means that this coordinator is about to be destroyed.
-    std::ignore = co_await group_.store.commit_change([&](GroupDraft& draft) -> Status {
+    std::vector<std::string> revoked_image_ids;
+    const Status committed = co_await group_.store.commit_change([&](GroupDraft& draft) -> Status {
+      revoked_image_ids.clear();
       if (!group_.copies.get_points().list_unknown_streams().empty()) return {};
+      revoked_image_ids = withdraw_lost_pins(draft, group_.copies.get_points(), group_.store.list_images());
       if (target) {
         apply_target(draft, *target);
       } else {
@@ -51,6 +54,11 @@ Task<> Trimmer::trim_continuously() {
       sample_age(draft);
       return {};
     });
+    if (!committed) continue;  // This coordinator is about to be destroyed.
+    for (const std::string& image_id : revoked_image_ids) {
+      group_.record_event("image_revoked",
+                          fmt::format("image={} was revoked because a stale disk lacks its point", image_id));
+    }
     if (target) previous_retained_bytes_ = group_.copies.get_footprint().retained_bytes;
   }
 }

@@ -226,14 +226,14 @@ Task<Status> Primary::write_volume(pb::AccessVolume request, Buffer data) {
     CO_ASSIGN_OR_RETURN(FailoverWriter* const writer, find_failover_writer(request.generation()));
     co_return co_await writer->write({request.volume_id(), extent, std::move(data)});
   }
-  CO_ASSIGN_OR_RETURN(pb::OverlayId overlay_id, context_.find_overlay_id(request.image_id(), request.volume_id()));
+  CO_ASSIGN_OR_RETURN(pb::OverlayId overlay_id, find_image_overlay(request));
   co_return co_await image_writer_.write({std::move(overlay_id), extent, std::move(data)});
 }
 
 Task<Result<Buffer>> Primary::read_volume(pb::AccessVolume request) {
   const bool is_failed_over = request.image_id().empty();
   const auto check_export = [&]() -> Result<pb::OverlayId> {
-    if (!is_failed_over) return context_.find_overlay_id(request.image_id(), request.volume_id());
+    if (!is_failed_over) return find_image_overlay(request);
     RETURN_IF_ERROR(find_failover_writer(request.generation()));
     pb::OverlayId head;
     head.set_volume_id(request.volume_id());
@@ -249,6 +249,14 @@ Task<Result<Buffer>> Primary::read_volume(pb::AccessVolume request) {
   CO_RETURN_IF_ERROR(check_export());
   if (is_failed_over && has_error_code(result, ErrorCode::kTrimmed)) result.error().code = ErrorCode::kUnavailable;
   co_return result;
+}
+
+Result<pb::OverlayId> Primary::find_image_overlay(const pb::AccessVolume& request) const {
+  ASSIGN_OR_RETURN(pb::OverlayId overlay_id, context_.find_overlay_id(request.image_id(), request.volume_id()));
+  if (!replicator_.lacks_point(from_proto(overlay_id.at()))) return overlay_id;
+  // Retryable, because this primary may be deposed. Otherwise the coordinator revokes the image.
+  return make_error(ErrorCode::kUnavailable, "the copy on appliance={} lacks point={} of image={}",
+                    context_.get_appliance_name(), from_proto(overlay_id.at()), request.image_id());
 }
 
 Result<FailoverWriter*> Primary::find_failover_writer(uint32_t generation) {

@@ -45,6 +45,8 @@ class Primary {
   Task<Result<Buffer>> query_backup(std::string backup, pb::QueryCopy query);
   Task<Status> write_volume(pb::AccessVolume request, Buffer data);
   Task<Result<Buffer>> read_volume(pb::AccessVolume request);
+  // Fails unless the image is open and the stream has its point, which a stale disk may have lost.
+  Result<pb::OverlayId> find_image_overlay(const pb::AccessVolume& request) const;
   Result<FailoverWriter*> find_failover_writer(uint32_t generation);
   Task<> follow_serving_site();
 

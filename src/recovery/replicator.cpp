@@ -171,6 +171,13 @@ Task<Status> Replicator::update_overlays(std::vector<OverlayWrite> writes, bool 
   co_return Status();
 }
 
+bool Replicator::lacks_point(Gsn gsn) const {
+  const auto& ranges = window_.committed.ranges();
+  const auto covering = std::ranges::partition_point(
+      ranges, [gsn](const pb::CoverageRange& range) { return from_proto(range.last().gsn()) < gsn; });
+  return covering == ranges.end() || (covering != ranges.begin() && from_proto(covering->first().gsn()) > gsn);
+}
+
 pb::StreamSummary Replicator::copy_committed_summary(Gsn first_range_end) {
   return copy_summary_suffix(window_.committed, first_range_end);
 }

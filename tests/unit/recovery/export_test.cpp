@@ -75,6 +75,33 @@ TEST_F(ExportTest, ImageWritesSurviveARestartWithOneOldDisk) {
   EXPECT_TRUE(has_expected_content(*device));
 }
 
+TEST_F(ExportTest, ImageAtAPointThatStaleDisksLackIsNotServed) {
+  constexpr Gsn kLostPoint{kTerm, 55};
+  const auto stale_disk_a = save_disk("a");
+  const auto stale_disk_b = save_disk("b");
+  write_blocks(10);
+  create_image("image1", kLostPoint);
+  const auto device = open_device("c", "image/image1/volume0");
+  ASSERT_TRUE(read_volume(*device) == make_image(kLostPoint));
+  const uint64_t history_id = get_copy_set().history_id();
+  for (const char* name : {"a", "b"}) crash_node(name);
+  replace_disk("a", stale_disk_a);
+  replace_disk("b", stale_disk_b);
+  for (const char* name : {"a", "b"}) start_node(name);
+  EXPECT_TRUE(has_expected_content(*open_device("c", kImageExport)));
+  ASSERT_EQ(get_copy_set().history_id(), history_id);
+  EXPECT_FALSE(run_task(device->read({0, kBlockBytes})));
+  EXPECT_FALSE(run_task(device->write(0, make_block(1000), false)));
+
+  // The next range starts above the lost point, so highest_gsn passes it.
+  ASSERT_TRUE(open_epoch(2));
+  BatchHeader header{.stream_id = kStreamId, .epoch = 2, .sequence = 1};
+  set_watermark(header, {{kTerm, 70}}, {{kTerm, 80}});
+  ASSERT_TRUE(run_task(append_batch(BatchBuilder().build(header))));
+  EXPECT_FALSE(run_task(device->read({0, kBlockBytes})));
+  EXPECT_TRUE(has_expected_content(*open_device("c", kImageExport)));
+}
+
 TEST_F(ExportTest, DeposedPrimaryServesNoStaleRead) {
   const auto stale_device = open_device("a", kImageExport);
   const auto device = open_device("c", kImageExport);
