@@ -15,27 +15,28 @@ PARTS_PER_JOURNAL = 8
 
 
 def turn_journal_over(cluster, turnover_count):
-    """Writes at the speed of replication, so that every write reaches the journal. Returns samples of journal_bytes."""
-    sizes = []
+    """Writes at the speed of replication, so that every write reaches the journal."""
     for _ in range(PARTS_PER_JOURNAL * turnover_count):
         cluster.run_load(count=WRITES_PER_JOURNAL // PARTS_PER_JOURNAL, queue_depth=1, **BULK_WRITES)
         cluster.create_bookmark()
-        sizes.append(cluster.get_group_status(site="recovery")["journal_bytes"])
-    return sizes
 
 
 def test_journal_stays_near_its_size_and_reports_the_shortfall(start_cluster):
     cluster = start_cluster(journal_size=JOURNAL_BYTES)
     trimmed_point = cluster.create_bookmark("early")["point"]
-    turn_journal_over(cluster, 1)
-    sizes = sorted(turn_journal_over(cluster, 4))
-    # A loaded machine can stall trimming for a moment, so the upper bound applies to all but the outliers.
-    assert sizes[len(sizes) * 9 // 10] <= 1.25 * JOURNAL_BYTES
+    load = cluster.start_load(count=8 * WRITES_PER_JOURNAL, rate=WRITES_PER_JOURNAL // 2, **BULK_WRITES)
+    load.wait_for_writes(2 * WRITES_PER_JOURNAL)
+    sizes = []
+    while load.is_running():
+        sizes.append(cluster.get_group_status(site="recovery")["journal_bytes"])
+    # A loaded machine can stall trimming for a moment, so the bound applies to all but the outliers.
+    assert sorted(sizes)[len(sizes) * 9 // 10] <= 1.25 * JOURNAL_BYTES
     # A trim leaves at least half the size, less one step and one segment.
-    assert sizes[0] >= 0.4 * JOURNAL_BYTES
+    assert min(sizes) >= 0.4 * JOURNAL_BYTES
     cluster.check_replication(hold="1h")
 
     status = cluster.wait_for_group_status(site="recovery", retention_shortfall=True)
+    assert 0.5 * JOURNAL_BYTES <= status["journal_bytes"] <= 1.25 * JOURNAL_BYTES
     assert status["window_seconds"] < 120
     assert status["required_journal_size_bytes"] > 100 * JOURNAL_BYTES
     assert any("journal_size" in reason for reason in status["reasons"])
@@ -43,7 +44,7 @@ def test_journal_stays_near_its_size_and_reports_the_shortfall(start_cluster):
         with pytest.raises(CommandError) as refusal:
             cluster.check_point(when)
         assert refusal.value.exit_status == EXIT_STATUS_POINT_NOT_OFFERED
-    assert "trimmed" in refusal.value.message
+    assert cluster.list_points()["ranges"][0]["first"] in refusal.value.message
 
 
 def test_point_at_the_trim_edge_is_refused_or_exact(start_cluster):
