@@ -24,7 +24,7 @@ The harness was written from the promises and the command-line contract, by a mo
 ## Findings
 
 No run found a violation of P1 to P5. The first run on separate machines (18 minutes, 13.2 million writes, 2,053 images) showed
-these limits of availability:
+these limits of availability, of which the first two were then fixed:
 
 - An appliance that the admin client reached, but that was cut off from its site's etcd quorum, received and failed every
   retry, although two healthy appliances existed.
@@ -33,6 +33,15 @@ these limits of availability:
   hosts but not its own site, or when relays cannot reach a primary copy that its own site still reaches. The group was
   flagged as lagging.
 - With the recovery disks near saturation, backups left the in-sync set for a second or two without an injected fault.
+
+The harness itself had three faults. Their fixes came after the runs that showed them, and the last two have not been run on
+separate machines since:
+
+- A load that was stopped while it connected failed, and that was reported as a violation.
+- The final run reported one violation: a test image's point was refused as trimmed. The image had been revoked for a full disk
+  0.26 s earlier, just after the harness had checked for that. It now checks after the refusal.
+- The injector did not restart a splitter that was still draining after SIGTERM. It stayed down for 76 s, which explains the
+  final run's longest gap, and delayed that group's last failover until the source site was back.
 
 ## The code against the specifications
 

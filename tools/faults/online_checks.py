@@ -7,7 +7,7 @@ import threading
 import time
 from typing import Callable
 
-from harness import CommandError, Json, hash_volumes, parse_point
+from harness import CommandError, Json, Load, hash_volumes, parse_point
 
 from .group_client import AVAILABILITY_TIMEOUT_SECONDS, GroupClient, ImageRevokedError, PointNotOfferedError
 from .history import History
@@ -169,10 +169,16 @@ class OnlineChecks:
                 load.kill_load()
             else:
                 self._client.report.add_count("test_image_writes", load.stop_load()["acknowledged_writes"])
-            self._client.read_images(lambda _: None, image)  # A revoked image no longer pins its point.
-            with self._client.open_image(image["point"]) as unwritten_image:
-                if self._client.read_images(hash_volumes, unwritten_image) != expected_hashes:
-                    raise Violation(f"the content of point={image['point']} changed while a test image was written")
-                image_history = History(self._client, initial_image=unwritten_image)
-                image_history.loads = writer.loads
-                image_history.check_image("test_image", image, all_acknowledged=True)
+            try:
+                self._compare_with_unwritten_image(image, writer.loads, expected_hashes)
+            except PointNotOfferedError:
+                self._client.read_images(lambda _: None, image)  # Raises if it was revoked, which ends its pin.
+                raise
+
+    def _compare_with_unwritten_image(self, image: Json, loads: list[Load], expected_hashes: dict[str, str]) -> None:
+        with self._client.open_image(image["point"]) as unwritten_image:
+            if self._client.read_images(hash_volumes, unwritten_image) != expected_hashes:
+                raise Violation(f"the content of point={image['point']} changed while a test image was written")
+            history = History(self._client, initial_image=unwritten_image)
+            history.loads = loads
+            history.check_image("test_image", image, all_acknowledged=True)

@@ -54,6 +54,11 @@ class Machine:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal_number)
 
+    def wait_for_exit(self, node: Node) -> None:
+        pid = self._find_process(node.name)
+        while pid and self._find_process(node.name) == pid:
+            time.sleep(0.05)
+
     def start_nodes(self, roles: list[str] = ROLES) -> None:
         with self._lock_processes():
             for node in self.nodes:
@@ -100,8 +105,7 @@ class Machine:
             for node in self.nodes:
                 self.signal_node(node, signal.SIGKILL)
             for node in self.nodes:
-                while self._find_process(node.name):
-                    time.sleep(0.05)
+                self.wait_for_exit(node)
                 (self.log_directory / f"{node.name}.erased").touch()
                 shutil.rmtree(self.layout.get_node_directory(node), ignore_errors=True)
             os.sync()
