@@ -113,3 +113,16 @@ sealed segments when it has time, so its space suffers less.
   is now charged at least half of its size.
 - **Reading the busiest NBD socket in a job** was considered and not built. Workers waited 0.8 ms per wakeup on the saturated machine,
   and processing one read takes 0.3 ms. It needs a dedicated reader thread with several buffers.
+
+## The full set of scenarios, once
+
+Commit `9914090`, on the development machine after the other work had ended; `docs/performance.md` has the figures. None of the misses
+was profiled. What is known:
+
+- The sweep sustained 300,000 writes/s at 62 µs per write, where the benchmark machine's last search had ended at 268,000 and 79 µs.
+  Machine and commit both differ.
+- 40 groups at the peak: etcd used 48 µs per write against 2 for one group, and the recovery appliances 101 against 52. Each group
+  had 100 MB of journal, so trimming ran constantly and published its trim point through etcd; the append throttle is the suspect.
+- The compressible burst: lag reached 20 s. No gap was listed, but the journal is short enough to have trimmed one.
+- FUA on one shared disk: each `fdatasync` of a volume also flushes that volume's other dirty pages, behind both copies' journals.
+- Synchronous mode at queue depth 1 is 4.6 ms above the round trip; its parts were not separated.
