@@ -9,6 +9,7 @@
 #include "splitter/local_volume.h"
 #include "splitter/record_buffer.h"
 #include "splitter/relay_pool.h"
+#include "splitter/write_rate_meter.h"
 
 namespace tidemark::splitter {
 
@@ -26,6 +27,7 @@ struct HostContext {
   RelayPool& relays;
   RecordBuffer buffer;
   std::map<std::string, std::unique_ptr<LocalVolume>> volumes;
+  WriteRateMeter write_rate;
   CongestionWindow read_window;  // For the ReadExtents requests of restores.
   Signal read_finished;
   // Notified when buffer space is released, and when the conditions for admitting a write change.

@@ -38,10 +38,10 @@ Result<WriteReceipt> record_local_write(LocalVolume& volume, LocalWrite write, S
   return WriteReceipt{member->writer.get_acknowledgements(), ticket, member->id};
 }
 
-Task<Result<WriteReceipt>> write_in_job(Runtime& runtime, LocalVolume& volume, LocalWrite write) {
+Task<Result<WriteReceipt>> write_in_job(Runtime& runtime, LocalVolume& volume, LocalWrite write, bool may_share_job) {
   ++volume.active_write_count;
   const ScopeExit finish([&volume] { --volume.active_write_count; });
-  Status status = co_await volume.get_file().write_in_job(write);
+  Status status = co_await volume.get_file().write_in_job(write, may_share_job);
   co_return record_local_write(volume, std::move(write), std::move(status), runtime.get_monotonic_time());
 }
 
@@ -148,11 +148,14 @@ class VolumeExport final : public BlockDevice {
     AcknowledgementQueue::Entry entry{.extent = write.extent};
 
     Result<WriteReceipt> receipt;
-    if (const MonotonicTime now = host_.runtime.get_monotonic_time(); file_.can_write_inline(write, now)) {
+    const MonotonicTime now = host_.runtime.get_monotonic_time();
+    const bool is_fast = file_.can_write_inline(write, now);
+    if (is_fast && !host_.write_rate.count_write(write.extent.length, now)) {
       Status status = file_.write_inline(write, now);
       receipt = record_local_write(volume_, std::move(write), std::move(status), now);
     } else {
-      receipt = co_await run_in_scope(volume_.get_tasks(), write_in_job(host_.runtime, volume_, std::move(write)));
+      receipt =
+          co_await run_in_scope(volume_.get_tasks(), write_in_job(host_.runtime, volume_, std::move(write), is_fast));
     }
     if (!receipt) co_return std::unexpected(std::move(receipt).error());
     AcknowledgementQueue* queue = receipt->queue.get();

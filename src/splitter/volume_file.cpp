@@ -16,6 +16,20 @@ constexpr Duration kBlockingWriteTime = 1ms;
 constexpr Duration kBlockingAllowance = 20ms;
 constexpr int kBlockingShareDivisor = 5;
 constexpr Duration kJobPeriod = 500ms;
+// Fewer writes cost the runtime's thread less than waking a worker does.
+constexpr size_t kMinimumSharedWriteCount = 6;
+
+Status apply_write(File& file, const LocalWrite& write) {
+  return write.is_zeros() ? file.write_zeros(write.extent, write.may_deallocate)
+                          : file.write(write.extent.offset, write.data.get_span());
+}
+
+std::vector<Status> apply_writes(File& file, const std::vector<LocalWrite>& writes) {
+  std::vector<Status> results;
+  results.reserve(writes.size());
+  for (const LocalWrite& write : writes) results.push_back(apply_write(file, write));
+  return results;
+}
 
 struct OpenedFile {
   std::shared_ptr<File> file;
@@ -106,7 +120,7 @@ bool VolumeFile::can_write_inline(const LocalWrite& write, MonotonicTime now) co
 Status VolumeFile::write_inline(const LocalWrite& write, MonotonicTime now) {
   if (sync_failure_) return std::unexpected(*sync_failure_);
   notify_watches(write.extent);
-  Status status = file_->write(write.extent.offset, write.data.get_span());
+  Status status = apply_write(*file_, write);
   has_unsynced_writes_ = true;
   account_blocking_time(now);
   return status;
@@ -123,7 +137,7 @@ void VolumeFile::account_blocking_time(MonotonicTime start_time) {
   next_inline_time_ = now + kJobPeriod;
 }
 
-Task<Status> VolumeFile::write_in_job(LocalWrite write) {
+Task<Status> VolumeFile::write_in_job(LocalWrite write, bool may_share_job) {
   if (sync_failure_) co_return std::unexpected(*sync_failure_);
   notify_watches(write.extent);
   const auto entry = job_writes_.insert(job_writes_.end(), {++last_job_serial_, write.extent});
@@ -133,10 +147,33 @@ Task<Status> VolumeFile::write_in_job(LocalWrite write) {
     has_unsynced_writes_ = true;
     write_finished_.notify_all();
   });
-  co_return co_await run_job(runtime_, [file = file_, write = std::move(write)] {
-    return write.is_zeros() ? file->write_zeros(write.extent, write.may_deallocate)
-                            : file->write(write.extent.offset, write.data.get_span());
-  });
+  if (!may_share_job) {
+    co_return co_await run_job(runtime_,
+                               [file = file_, write = std::move(write)] { return apply_write(*file, write); });
+  }
+  if (!next_shared_job_) {
+    next_shared_job_ = std::make_shared<SharedJob>();
+    tasks_.spawn(run_shared_job(next_shared_job_));
+  }
+  const std::shared_ptr<SharedJob> job = next_shared_job_;
+  const size_t index = job->writes.size();
+  job->writes.push_back(std::move(write));
+  co_await job->finished.wait();
+  co_return std::move(job->results[index]);
+}
+
+Task<> VolumeFile::run_shared_job(std::shared_ptr<SharedJob> job) {
+  co_await sleep_for(runtime_, 0us);
+  next_shared_job_.reset();
+  if (job->writes.size() < kMinimumSharedWriteCount) {
+    const MonotonicTime start_time = runtime_.get_monotonic_time();
+    job->results = apply_writes(*file_, job->writes);
+    account_blocking_time(start_time);
+  } else {
+    job->results = co_await run_job(
+        runtime_, [file = file_, writes = std::move(job->writes)] { return apply_writes(*file, writes); });
+  }
+  job->finished.notify_all();
 }
 
 void VolumeFile::notify_watches(Extent extent) {

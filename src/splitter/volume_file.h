@@ -58,7 +58,8 @@ class VolumeFile {
   // Small writes run on the runtime's thread, unless such writes have recently blocked it.
   bool can_write_inline(const LocalWrite& write, MonotonicTime now) const;
   Status write_inline(const LocalWrite& write, MonotonicTime now);
-  Task<Status> write_in_job(LocalWrite write);
+  // With `may_share_job`, the writes of one event-loop iteration run together: in one job, or inline if they are few.
+  Task<Status> write_in_job(LocalWrite write, bool may_share_job = false);
 
   bool has_write_in_progress(Extent extent) const;
   std::vector<Extent> list_writes_in_progress() const;
@@ -82,6 +83,13 @@ class VolumeFile {
     Extent extent;
   };
 
+  struct SharedJob {
+    std::vector<LocalWrite> writes;
+    std::vector<Status> results;  // Empty until the job has finished.
+    Signal finished;
+  };
+
+  Task<> run_shared_job(std::shared_ptr<SharedJob> job);
   void notify_watches(Extent extent);
   void account_blocking_time(MonotonicTime start_time);
   Task<Status> sync_file();
@@ -99,7 +107,9 @@ class VolumeFile {
   Duration blocked_time_{};
   MonotonicTime last_blocking_time_;
   MonotonicTime next_inline_time_ = MonotonicTime::min();
+  std::shared_ptr<SharedJob> next_shared_job_;
   GroupCommit sync_;
+  TaskScope tasks_;
 };
 
 }  // namespace tidemark::splitter

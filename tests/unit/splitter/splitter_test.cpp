@@ -165,6 +165,23 @@ TEST_F(SplitterTest, OverlapOrder) {
   }
 }
 
+TEST_F(SplitterTest, WritesAtHighRateShareJobsAndKeepTheirOrderAndResults) {
+  constexpr uint64_t kWriteCount = 3000;
+  write_block(0, 1);
+  disk.set_faults({.write_error_probability = 0.01});
+  std::vector<PendingWrite> results;
+  for (uint64_t index = 0; index < kWriteCount; ++index) {
+    results.push_back(start_write(index * 7 % 1024 * kBlock / 2, static_cast<uint8_t>(index)));
+  }
+  world.scheduler.run_until_complete(writes.wait_until_empty());
+  disk.set_faults({});
+  const auto failure_count =
+      std::ranges::count_if(results, [this](const auto& write) { return !wait_for_write(write); });
+  EXPECT_THAT(failure_count, testing::AllOf(testing::Gt(0), testing::Lt(kWriteCount / 10)));
+  wait_for_replication();
+  EXPECT_EQ(site.copy.summary.write_count_total(), 1 + kWriteCount - failure_count);
+}
+
 TEST_F(SplitterTest, ErrorMarksDirty) {
   write_block(0, 1);
   disk.set_faults({.write_error_probability = 1});
