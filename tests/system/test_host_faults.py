@@ -37,12 +37,14 @@ def test_killed_splitter_resyncs_only_differences(start_cluster):
     load.wait_for_writes(500)
     cluster.set_link(down=True)
     load.wait_for_writes(200)
-    # A surviving relay would still deliver the batches that it holds.
-    victims = [*cluster.get_node_names(role="appliance", site="source"), "host0"]
-    cluster.kill_nodes(*victims)
+    # The link still delivers what the relays have sent, so only writes after their end are certain to need a resync.
+    relays = cluster.get_node_names(role="appliance", site="source")
+    cluster.kill_nodes(*relays)
+    load.wait_for_writes(200)
+    cluster.kill_nodes("host0")
     load.stop_load()
     cluster.set_link(up=True)
-    cluster.start_nodes(*victims)
+    cluster.start_nodes(*relays, "host0")
 
     assert hash_new_image(cluster) == hash_volumes(cluster.get_status())
     cluster.check_replication()
