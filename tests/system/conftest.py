@@ -13,7 +13,9 @@ from harness import Cluster
 
 SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
 MINIMUM_SHARED_MEMORY_BYTES = 8 << 30
+NODE_LOG_PATTERN = "*/logs/*.log"
 LOG_TAIL_LINE_COUNT = 40
+SANITIZER_OPTION_VARIABLES = ["ASAN_OPTIONS", "TSAN_OPTIONS", "UBSAN_OPTIONS"]
 DEFAULT_CLUSTER_OPTIONS = {"volume_size": "16MiB", "splitter_buffer": "32MiB"}
 
 scratch_directory_key = pytest.StashKey[Path]()
@@ -29,7 +31,7 @@ def pytest_runtest_makereport(item):
     """Attaches the end of every node's log to the report of a failed test."""
     report = (yield).get_result()
     if report.failed and scratch_directory_key in item.stash:
-        for path in sorted(item.stash[scratch_directory_key].glob("*/logs/*.log")):
+        for path in sorted(item.stash[scratch_directory_key].glob(NODE_LOG_PATTERN)):
             if "etcd" not in path.name:
                 lines = path.read_text(errors="replace").splitlines()[-LOG_TAIL_LINE_COUNT:]
                 report.sections.append((str(path), "\n".join(lines)))
@@ -43,16 +45,39 @@ def choose_scratch_root():
     return tempfile.gettempdir()
 
 
+@pytest.fixture(autouse=True)
+def sanitizer_report_directory(tmp_path_factory, monkeypatch):
+    """Fails the test if any process that it started, daemons included, wrote a sanitizer report."""
+    directory = tmp_path_factory.mktemp("sanitizer-reports")
+    for name in SANITIZER_OPTION_VARIABLES:
+        monkeypatch.setenv(name, f"print_stacktrace=1:{os.environ.get(name, '')}:log_path={directory}/report")
+    yield directory
+    if reports := [path.read_text(errors="replace") for path in sorted(directory.iterdir())]:
+        pytest.fail("\n".join(reports), pytrace=False)
+
+
+def find_failed_checks(directory):
+    """The lines that TIDEMARK_CHECK and std::terminate wrote to the nodes' logs before they aborted."""
+    return [
+        f"{path}: {line}"
+        for path in sorted(directory.glob(NODE_LOG_PATTERN))
+        for line in path.read_text(errors="replace").splitlines()
+        if ": check failed: " in line or line.startswith("terminate called")
+    ]
+
+
 @pytest.fixture
 def scratch_directory(request):
-    """An empty directory whose path is short enough for Unix sockets."""
+    """An empty directory whose path is short enough for Unix sockets. Fails the test if a node in it aborted."""
     directory = Path(tempfile.mkdtemp(prefix="tidemark-test-", dir=choose_scratch_root()))
     request.node.stash[scratch_directory_key] = directory
     yield directory
+    failed_checks = find_failed_checks(directory)
     if os.environ.get("TIDEMARK_KEEP_TEST_DIRECTORIES"):
         print(f"kept directory={directory}")
     else:
         shutil.rmtree(directory)
+    assert not failed_checks
 
 
 @pytest.fixture
