@@ -16,6 +16,7 @@ from typing import Any
 
 from .deployment import Layout, create_deployment
 from .faults import FAULTS
+from .history_access import IMAGE_POSITIONS, measure_image, measure_restart
 from .machine import ROLES, Machine
 
 STATUS_INTERVAL_SECONDS = 0.2
@@ -94,6 +95,16 @@ def observe_groups(layout: Layout, arguments: argparse.Namespace) -> None:
     print(json.dumps(summary))
 
 
+def print_image_times(layout: Layout, arguments: argparse.Namespace) -> None:
+    """On a recovery machine: times opening an image of group0, random reads and sequential reads. Needs nbdcopy."""
+    print(json.dumps(measure_image(get_machine(layout, arguments), "group0", arguments.position)))
+
+
+def print_restart_times(layout: Layout, arguments: argparse.Namespace) -> None:
+    """On a recovery machine: kills its appliance, and times its return to group0. Needs nbdcopy."""
+    print(json.dumps(measure_restart(get_machine(layout, arguments), "group0")))
+
+
 def create_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(prog="python3 -m tools.machines", description=__doc__)
     parser.add_argument("directory", type=Path, help="holds the layout, certificates and configuration files")
@@ -118,11 +129,14 @@ def create_parser() -> argparse.ArgumentParser:
 
     start = add_command("start", start_nodes)
     fault = add_command("inject-fault", inject_fault)
-    for command in [start, fault, add_command("import-nbd", import_nbd_sockets)]:
+    image = add_command("measure-image", print_image_times)
+    restart = add_command("measure-restart", print_restart_times)
+    for command in [start, fault, image, restart, add_command("import-nbd", import_nbd_sockets)]:
         command.add_argument("log_directory", type=Path, help="receives NODE.log and NODE.pid")
     start.add_argument("--roles", nargs="+", choices=ROLES, default=ROLES)
     start.add_argument("--export-nbd", action="store_true", help="forward NBD over TCP, without TLS or authentication")
     fault.add_argument("kind", choices=FAULTS)
+    image.add_argument("position", choices=IMAGE_POSITIONS)
     create = add_command("create-groups", create_groups)
     create.add_argument("group_count", type=int)
     create.add_argument("options", nargs="*", help="for `group create`, after --")

@@ -1,0 +1,96 @@
+"""Times access to a group's history. Runs on a recovery machine, whose appliance serves every export."""
+
+import json
+import re
+import signal
+import subprocess
+import sys
+import time
+from typing import Any
+
+from .deployment import Layout
+from .machine import Machine
+
+Json = dict[str, Any]
+# The share of the newest offered range that precedes the point.
+IMAGE_POSITIONS = {"oldest": 0.0, "middle": 0.5, "newest": 1.0}
+RANDOM_READ_COUNT = 2000
+SEQUENTIAL_READ_VOLUME_COUNT = 8
+
+
+def run_checked_command(layout: Layout, *arguments: str) -> Json:
+    result = layout.run_admin_command(*arguments)
+    if "error" in result:
+        sys.exit(result["error"]["message"])
+    return result
+
+
+def select_point(layout: Layout, group: str, position: str) -> str:
+    points = run_checked_command(layout, "point", "list", group)["ranges"][-1]
+    term, first_index = map(int, points["first"].split("."))
+    last_index = int(points["last"].split(".")[1])
+    return f"{term}.{first_index + round((last_index - first_index) * IMAGE_POSITIONS[position])}"
+
+
+def list_local_exports(machine: Machine, image: Json) -> list[Json]:
+    """Returns the image's volumes, with URIs that name this machine's appliance."""
+    socket_path = machine.layout.get_socket_path(machine.nodes[0])
+    return [
+        volume | {"nbd_uri": re.sub("socket=.*", f"socket={socket_path}", volume["nbd_uri"])}
+        for volume in image["volumes"]
+    ]
+
+
+def measure_random_reads(volumes: list[Json]) -> Json:
+    """One read at a time, which is a rate far below the latency's inverse; addresses are uniform."""
+    options = ["--read-fraction=1", "--log-fraction=0", "--volume-skew=0", "--block-skew=0", "--rate=100"]
+    command = ["tidemark-load", "--volumes=-", f"--count={RANDOM_READ_COUNT}", *options]
+    output = subprocess.check_output(command, input=json.dumps({"volumes": volumes}), text=True)
+    latency: Json = json.loads(output)["read_latency"]
+    return latency
+
+
+def measure_sequential_reads(volumes: list[Json], volume_bytes: int) -> int:
+    """Returns the bytes per second of copying volumes, one after another."""
+    start_time = time.monotonic()
+    for volume in volumes:
+        subprocess.run(["nbdcopy", "--no-extents", volume["nbd_uri"], "null:"], check=True)
+    return round(len(volumes) * volume_bytes / (time.monotonic() - start_time))
+
+
+def measure_image(machine: Machine, group: str, position: str) -> Json:
+    layout = machine.layout
+    point = select_point(layout, group, position)
+    start_time = time.monotonic()
+    image = run_checked_command(layout, "image", "open", group, "--at", point)
+    open_seconds = round(time.monotonic() - start_time, 3)
+    volumes = list_local_exports(machine, image)
+    try:
+        sampled_volumes = volumes[:: max(1, len(volumes) // SEQUENTIAL_READ_VOLUME_COUNT)]
+        return {
+            "journal_bytes": run_checked_command(layout, "group", "status", group)["journal_bytes"],
+            "open_seconds": open_seconds,
+            "random_read_latency": measure_random_reads(volumes),
+            "sequential_bytes_per_second": measure_sequential_reads(sampled_volumes, layout.volume_bytes),
+        }
+    finally:
+        run_checked_command(layout, "image", "close", image["image"])
+
+
+def measure_restart(machine: Machine, group: str) -> Json:
+    """Kills and starts this machine's appliance, and waits until it serves a volume of a new image."""
+    appliance = machine.nodes[0]
+    image = run_checked_command(machine.layout, "image", "open", group, "--at", "latest")
+    machine.signal_node(appliance, signal.SIGKILL)
+    machine.wait_for_exit(appliance)
+    start_time = time.monotonic()
+    machine.start_nodes(["appliance"])
+    command = ["nbdcopy", list_local_exports(machine, image)[0]["nbd_uri"], "null:"]
+    while subprocess.run(command, stderr=subprocess.DEVNULL).returncode != 0:
+        time.sleep(0.02)
+    result = {"serving_seconds": round(time.monotonic() - start_time, 3)}
+    while machine.layout.run_admin_command("group", "status", group, "--site", "recovery").get("degraded") is not False:
+        time.sleep(0.05)
+    result["in_sync_seconds"] = round(time.monotonic() - start_time, 3)
+    run_checked_command(machine.layout, "image", "close", image["image"])
+    return result
