@@ -22,14 +22,19 @@ Relay::Relay(ApplianceContext& context) : context_(context), memory_(kMemoryLimi
   }
 }
 
-Result<Relay::Destination> Relay::find_destination(const Buffer& body, const PeerIdentity& peer) {
-  if (const int64_t revision = context_.mirror.get_prefix_revision(kGroupPrefix); revision != streams_revision_) {
-    streams_revision_ = revision;
-    streams_.clear();
-    for (const auto& spec : context_.mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
-      for (const pb::StreamSpec& stream : spec->streams()) streams_[stream.id()] = {spec.value, stream.host()};
-    }
+void Relay::refresh_groups() {
+  const int64_t revision = context_.mirror.get_prefix_revision(kGroupPrefix);
+  if (std::exchange(groups_revision_, revision) == revision) return;
+  streams_.clear();
+  bandwidth_limits_.clear();
+  for (const auto& spec : context_.mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
+    bandwidth_limits_[spec->id()] = spec->settings().bandwidth_limit_bytes_per_second();
+    for (const pb::StreamSpec& stream : spec->streams()) streams_[stream.id()] = {spec.value, stream.host()};
   }
+}
+
+Result<Relay::Destination> Relay::find_destination(const Buffer& body, const PeerIdentity& peer) {
+  refresh_groups();
   // Every stream request has stream_id as field 1.
   ASSIGN_OR_RETURN(const auto request, parse_message<pb::AppendBatch>(body.get_span()));
   const auto stream = streams_.find(request.stream_id());
@@ -84,28 +89,26 @@ Task<Result<IncomingMessage>> Relay::send_batch(Destination destination, Buffer 
     batch =
         co_await run_job(context_.runtime, [input = std::move(batch), codec] { return compress_batch(input, codec); });
   }
-  co_await wait_for_bandwidth(*destination.spec, batch.get_bytes().size());
+  const uint64_t group_id = destination.spec->id();
+  BandwidthLimiter& limiter =
+      limiters_.try_emplace(group_id, context_.runtime, std::bind_front(&Relay::get_bandwidth_share, this, group_id))
+          .first->second;
+  co_await limiter.wait_for_admission(batch.get_bytes().size());
   WanLink& link = links_
                       .try_emplace(destination.primary, context_.runtime, context_.router, destination.primary,
                                    context_.config.wan_connection_count)
                       .first->second;
   OutgoingMessage request{std::move(body), {batch.get_bytes()}};
-  co_return co_await link.send_batch(destination.spec->id(), header.sync_revision != 0, std::move(request));
+  co_return co_await link.send_batch(group_id, header.sync_revision != 0, std::move(request));
 }
 
 // Splitters spread their batches evenly, so each relay enforces an equal share of the group's limit.
-Task<> Relay::wait_for_bandwidth(const pb::GroupSpec& spec, uint64_t bytes) {
-  const uint64_t limit = spec.settings().bandwidth_limit_bytes_per_second();
-  if (limit == 0) {
-    next_send_times_.erase(spec.id());
-    co_return;
-  }
-  const size_t relay_count = std::max<size_t>(context_.membership.list_available_appliances().size(), 1);
-  const MonotonicTime now = context_.runtime.get_monotonic_time();
-  MonotonicTime& next_send_time = next_send_times_[spec.id()];
-  const MonotonicTime send_time = std::max(next_send_time, now);
-  next_send_time = send_time + Duration(bytes * relay_count * Duration(1s).count() / limit);
-  if (send_time > now) co_await sleep_for(context_.runtime, send_time - now);
+uint64_t Relay::get_bandwidth_share(uint64_t group_id) {
+  refresh_groups();
+  const auto limit = bandwidth_limits_.find(group_id);
+  if (limit == bandwidth_limits_.end() || limit->second == 0) return 0;
+  return std::max<uint64_t>(limit->second / std::max<size_t>(context_.membership.list_available_appliances().size(), 1),
+                            1);
 }
 
 // A suspended primary never answers, but it is replaced.

@@ -8,6 +8,7 @@
 #include "control/appliance_context.h"
 #include "protocol/batch.h"
 #include "protocol/group.pb.h"
+#include "relay/bandwidth_limiter.h"
 #include "relay/wan_link.h"
 
 namespace tidemark {
@@ -28,19 +29,22 @@ class Relay {
     std::string primary;
   };
 
+  // Rebuilds streams_ and bandwidth_limits_ if a group has changed.
+  void refresh_groups();
   // Checks that `peer` may touch the request's stream.
   Result<Destination> find_destination(const Buffer& body, const PeerIdentity& peer);
   Task<Result<Buffer>> forward_request(MethodId method_id, Buffer body, CallContext& call);
   Task<Result<IncomingMessage>> send_request(Destination destination, MethodId method_id, Buffer body);
   Task<Result<IncomingMessage>> send_batch(Destination destination, Buffer body, Buffer payload);
-  Task<> wait_for_bandwidth(const pb::GroupSpec& spec, uint64_t bytes);
+  uint64_t get_bandwidth_share(uint64_t group_id);
   Task<Result<IncomingMessage>> fail_on_primary_change(StreamId stream_id, std::string primary);
 
   ApplianceContext& context_;
   std::map<StreamId, StreamEntry> streams_;
-  int64_t streams_revision_ = 0;
+  std::map<uint64_t, uint64_t> bandwidth_limits_;  // Bytes per second, by group id.
+  int64_t groups_revision_ = 0;
   uint32_t read_count_ = 0;
-  std::map<uint64_t, MonotonicTime> next_send_times_;  // By group id.
+  std::map<uint64_t, BandwidthLimiter> limiters_;  // By group id.
   Semaphore memory_;
   std::map<std::string, WanLink> links_;
 };

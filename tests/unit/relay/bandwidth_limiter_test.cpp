@@ -1,0 +1,61 @@
+#include "relay/bandwidth_limiter.h"
+
+#include <gtest/gtest.h>
+
+#include "support/simulated_runtime.h"
+
+namespace tidemark {
+namespace {
+
+constexpr uint64_t kBatchBytes = 1'000'000;
+
+class BandwidthLimiterTest : public testing::Test {
+ protected:
+  Task<> send_batch() {
+    co_await limiter.wait_for_admission(kBatchBytes);
+    ++admitted_count;
+  }
+
+  void start_batches(int batch_count) {
+    for (int index = 0; index < batch_count; ++index) senders.spawn(send_batch());
+  }
+
+  SimulatedWorld world;
+  MemoryFileSystem disk;
+  SimulatedRuntime runtime{world, disk, {.name = "relay", .site = "source"}};
+  uint64_t bytes_per_second = kBatchBytes;
+  BandwidthLimiter limiter{runtime, [this] { return bytes_per_second; }};
+  int admitted_count = 0;
+  TaskScope senders;
+};
+
+TEST_F(BandwidthLimiterTest, AdmitsBatchesAtTheLimit) {
+  start_batches(100);
+  world.scheduler.run_for(9500ms);
+  EXPECT_EQ(admitted_count, 10);
+}
+
+TEST_F(BandwidthLimiterTest, RaisedOrRemovedLimitAppliesToWaitingBatches) {
+  bytes_per_second = 1000;
+  start_batches(100);
+  world.scheduler.run_for(10s);
+  EXPECT_EQ(admitted_count, 1);
+  bytes_per_second = 10 * kBatchBytes;
+  world.scheduler.run_for(2s);
+  EXPECT_NEAR(admitted_count, 22, 3);
+  bytes_per_second = 0;
+  world.scheduler.run_for(300ms);
+  EXPECT_EQ(admitted_count, 100);
+}
+
+TEST_F(BandwidthLimiterTest, CancelledBatchesConsumeNoBandwidth) {
+  start_batches(100);
+  world.scheduler.run_for(500ms);
+  senders.cancel_all();
+  start_batches(1);
+  world.scheduler.run_for(1s);
+  EXPECT_EQ(admitted_count, 2);
+}
+
+}  // namespace
+}  // namespace tidemark
