@@ -138,7 +138,7 @@ Reply create_error_reply(const Request& request, const Error& error, const Negot
   if (!session.has_structured_replies) return create_simple_reply(request, error_number);
   // QEMU drops the connection on an error chunk above 1000 bytes.
   constexpr size_t kMaximumMessageBytes = 512;
-  const std::string_view message = std::string_view(error.message).substr(0, kMaximumMessageBytes);
+  const std::string_view message = truncate_string(error.message, kMaximumMessageBytes);
   return create_structured_reply(request, kChunkError, Buffer::copy_from(to_bytes(message)), Uint32(error_number),
                                  Uint16(message.size()));
 }

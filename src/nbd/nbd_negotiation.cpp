@@ -138,6 +138,8 @@ class Negotiation {
   void handle_start_tls() {
     if (tls_policy_ == TlsPolicy::kUnsupported) {
       add_reply(kReplyErrorPolicy, "this server has no TLS certificate");
+    } else if ((client_flags_ & kFlagFixedNewstyle) == 0) {
+      add_reply(kReplyErrorPolicy, "TLS requires fixed newstyle negotiation");
     } else if (tls_policy_ == TlsPolicy::kEstablished) {
       add_reply(kReplyErrorInvalid, "TLS is already established");
     } else {
@@ -158,7 +160,7 @@ class Negotiation {
     if (!device) {
       const bool is_denied = device.error().code == ErrorCode::kPermissionDenied;
       co_return add_reply(is_denied ? kReplyErrorPolicy : kReplyErrorUnknown,
-                          device.error().message.substr(0, kMaximumStringBytes));
+                          truncate_string(device.error().message, kMaximumStringBytes));
     }
     add_reply(kReplyInfo, encode_fields(Uint16(kInfoExport), describe_export(**device)));
     add_reply(kReplyInfo, encode_fields(Uint16(kInfoBlockSize), Uint32(kMinimumBlockBytes),

@@ -137,6 +137,14 @@ struct BlockDescriptor {
   Uint32 state;
 };
 
+// Strings must be valid UTF-8, so this removes whole code points.
+inline std::string_view truncate_string(std::string_view text, size_t maximum_bytes) {
+  if (text.size() <= maximum_bytes) return text;
+  const auto is_continuation_byte = [](char byte) { return (static_cast<uint8_t>(byte) & 0xc0) == 0x80; };
+  while (maximum_bytes > 0 && is_continuation_byte(text[maximum_bytes])) --maximum_bytes;
+  return text.substr(0, maximum_bytes);
+}
+
 // Appends wire-format structures to a byte container.
 template <typename Container, typename... Fields>
 void append_fields(Container& bytes, const Fields&... fields) {

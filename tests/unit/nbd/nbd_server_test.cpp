@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <libnbd.h>
 
+#include "nbd/nbd_commands.h"
 #include "nbd/nbd_uri.h"
 #include "support/memory_export_catalog.h"
 #include "support/system_runtime_fixture.h"
@@ -163,6 +164,27 @@ TEST_F(NbdServerTest, NonLoopbackAddressRequiresAnAdministrativeCertificate) {
   ASSERT_TRUE(client);
   expect_round_trip(client, {5, 3 * kMebibyte});
   run_on_worker([&] { EXPECT_EQ(nbd_shutdown(client.get(), 0), 0) << nbd_get_error(); });
+}
+
+TEST_F(NbdServerTest, RefusesTlsWithoutFixedNewstyleNegotiation) {
+  const std::string address = find_free_address();
+  start_server(address);
+  const std::unique_ptr<Socket> socket = connect_socket(address);
+  nbd::Greeting greeting;
+  ASSERT_TRUE(run_task(read_exactly(*socket, get_object_bytes(greeting))));
+  std::string request;
+  nbd::append_fields(request, nbd::Uint32(0), nbd::OptionHeader{nbd::kOptionMagic, nbd::kOptionStartTls, 0});
+  ASSERT_TRUE(run_task(write_bytes(*socket, to_bytes(request))));
+  nbd::OptionReplyHeader reply{};
+  ASSERT_TRUE(run_task(read_exactly(*socket, get_object_bytes(reply))));
+  EXPECT_EQ(reply.type, nbd::kReplyErrorPolicy);
+}
+
+TEST(NbdReplyTest, TruncatesAnErrorMessageAtACodePointBoundary) {
+  const std::string prefix(511, 'x');
+  const nbd::Reply reply =
+      nbd::create_error_reply({}, {ErrorCode::kIoError, prefix + "\u20ac"}, {.has_structured_replies = true});
+  EXPECT_EQ(to_text(reply.payload.get_span()), prefix);
 }
 
 TEST_F(NbdServerTest, DrainAnswersStartedRequestsAndBoundsTheirNumber) {
