@@ -208,6 +208,8 @@ Task<Status> Socket::write_all(std::span<const ByteSpan> parts) {
   co_return {};
 }
 
+void Socket::try_write(ByteSpan bytes) { send(descriptor_->get(), bytes.data(), bytes.size(), MSG_NOSIGNAL); }
+
 void Socket::shut_down() { shutdown(descriptor_->get(), SHUT_RDWR); }
 
 bool Socket::is_readable() const {

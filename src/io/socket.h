@@ -31,6 +31,8 @@ class Socket final : public ByteStream {
   // The two steps of read_some, for a caller that has no buffer while it waits. try_read returns 0 if no data is ready.
   Signal::Awaiter wait_until_readable();
   Result<size_t> try_read(MutableByteSpan destination);
+  // Writes as much of `bytes` as the socket accepts now, and ignores errors. For the last bytes of a connection.
+  void try_write(ByteSpan bytes);
 
   // True if a read would find data, the end of the stream or an error.
   bool is_readable() const;

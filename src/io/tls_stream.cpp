@@ -30,7 +30,13 @@ std::string take_tls_error_reason() {
 
 TlsStream::TlsStream(std::unique_ptr<Socket> socket) : socket_(std::move(socket)), session_(nullptr, SSL_free) {}
 
-TlsStream::~TlsStream() = default;
+// RFC 8446, section 6: a connection ends with close_notify, or with the alert that a failed read has produced.
+TlsStream::~TlsStream() {
+  if (!session_ || is_record_incomplete_) return;
+  if (SSL_is_init_finished(session_.get()) == 1) SSL_shutdown(session_.get());
+  ERR_clear_error();
+  if (!unsent_output_.empty()) socket_->try_write(unsent_output_);
+}
 
 const BIO_METHOD* TlsStream::get_buffer_method() {
   static const BIO_METHOD* const method = [] {
@@ -172,7 +178,9 @@ Task<Status> TlsStream::receive_ciphertext() {
 Task<Status> TlsStream::send_ciphertext() {
   // A concurrent read may append an alert to unsent_output_.
   std::vector<uint8_t> output = std::exchange(unsent_output_, {});
+  is_record_incomplete_ = true;
   const Status status = co_await write_bytes(*socket_, output);
+  is_record_incomplete_ = !status;
   output.clear();
   if (output.capacity() > spare_output_buffer.capacity()) output.swap(spare_output_buffer);
   co_return status;

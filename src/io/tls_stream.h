@@ -23,6 +23,7 @@ enum class ClientCertificate : uint8_t { kRequired, kOptional };
 class TlsStream final : public ByteStream {
  public:
   explicit TlsStream(std::unique_ptr<Socket> socket);
+  // Sends the closing alert if the socket accepts it at once.
   ~TlsStream() override;
 
   // Call one of these first. If `expected_host` is given, the server's certificate must name it. A server's refusal of
@@ -61,6 +62,7 @@ class TlsStream final : public ByteStream {
   std::vector<uint8_t> partial_record_;  // Plaintext, gathered from small parts.
   std::vector<uint8_t> unsent_output_;
   uint64_t record_count_ = 0;
+  bool is_record_incomplete_ = false;  // A write to the socket is in progress, has failed or was cancelled.
 };
 
 }  // namespace tidemark

@@ -128,6 +128,19 @@ TEST_F(SystemNetworkTest, ClosesOnAnOversizedMessage) {
   EXPECT_EQ(server_error->code, ErrorCode::kLimitExceeded);
 }
 
+TEST_F(SystemNetworkTest, EndsTheTlsSessionWithCloseNotify) {
+  const auto stream = connect_after_preamble(runtime->get_credentials());
+  accepted_channels.clear();
+  EXPECT_THAT(run_task(read_message(*stream)).error().message, HasSubstr("TLS session"));
+}
+
+TEST_F(SystemNetworkTest, AnswersACorruptRecordWithAnAlert) {
+  const auto stream = connect_after_preamble(runtime->get_credentials());
+  const std::string record = std::string("\x17\x03\x03\x00\x20", 5) + std::string(0x20, 'x');
+  ASSERT_TRUE(run_task(write_bytes(stream->get_socket(), to_bytes(record))));
+  EXPECT_THAT(run_task(read_message(*stream)).error().message, HasSubstr("alert bad record mac"));
+}
+
 TEST_F(SystemNetworkTest, ClosesWhenThePeerStopsReading) {
   const auto stream = connect_after_preamble(runtime->get_credentials());
   const Buffer message = Buffer::allocate_zeros(32 * kMebibyte);
