@@ -61,7 +61,7 @@ class FileSystem {
   virtual ~FileSystem() = default;
 
   virtual Result<std::shared_ptr<File>> open_file(const std::string& path, OpenMode mode) = 0;
-  // Creates missing parents too. The new directories are durable on return.
+  // Creates missing parents too. The directory is durable on return, also if it existed.
   virtual Status create_directories(const std::string& path) = 0;
   // Returns the entry names in ascending order.
   virtual Result<std::vector<std::string>> list_directory(const std::string& path) = 0;

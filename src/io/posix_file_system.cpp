@@ -225,8 +225,14 @@ Result<std::shared_ptr<File>> PosixFileSystem::open_file(const std::string& path
 }
 
 Status PosixFileSystem::create_directories(const std::string& path) {
+  if (path.empty()) return {};
   std::error_code error;
-  if (path.empty() || std::filesystem::is_directory(path, error)) return {};
+  if (std::filesystem::is_directory(path, error)) {
+    // Its creator may be another thread that has not synced yet, or a process that was killed before it did. Only a
+    // parent that is writable can hold such an entry.
+    const std::string parent = path + "/..";
+    return access(parent.c_str(), R_OK | W_OK) == 0 ? sync_directory(parent) : Status();
+  }
   const std::string parent = std::filesystem::path(path).parent_path();
   RETURN_IF_ERROR(create_directories(parent));
   if (mkdir(path.c_str(), S_IRWXU) != 0) {

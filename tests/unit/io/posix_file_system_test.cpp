@@ -1,7 +1,22 @@
 #include <gmock/gmock.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include "base/units.h"
 #include "support/system_runtime_fixture.h"
+
+namespace {
+
+thread_local ino_t last_synced_inode = 0;
+
+}  // namespace
+
+// Replaces the C library's function in this test program.
+extern "C" int fsync(int descriptor) {  // NOLINT(readability-inconsistent-declaration-parameter-name)
+  struct stat status{};
+  if (fstat(descriptor, &status) == 0) last_synced_inode = status.st_ino;
+  return static_cast<int>(syscall(SYS_fsync, descriptor));
+}
 
 namespace tidemark {
 namespace {
@@ -62,6 +77,15 @@ TEST_F(PosixFileSystemTest, LockIsExclusiveUntilTheFileIsClosed) {
   EXPECT_TRUE(has_error_code(open_file()->lock_exclusively(), ErrorCode::kFailedPrecondition));
   first.reset();
   EXPECT_TRUE(open_file()->lock_exclusively());
+}
+
+TEST_F(PosixFileSystemTest, SyncsTheEntryOfADirectoryThatAKilledProcessCreated) {
+  std::filesystem::create_directory(directory / "unsynced");
+  last_synced_inode = 0;
+  ASSERT_TRUE(file_system.create_directories(directory / "unsynced"));
+  struct stat parent_status{};
+  ASSERT_EQ(stat(directory.c_str(), &parent_status), 0);
+  EXPECT_EQ(last_synced_inode, parent_status.st_ino);
 }
 
 TEST_F(PosixFileSystemTest, ManagesPrivateDirectories) {
