@@ -12,6 +12,8 @@ struct WriteReceipt {
   std::shared_ptr<AcknowledgementQueue> queue;
   uint64_t ticket = 0;
   VolumeId volume_id = 0;
+  // Shows a job's write to reads until the write's own coroutine has resumed.
+  std::unique_ptr<AcknowledgementQueue::Entry> interim_entry;
 };
 
 Status check_servable(const HostContext& host, const LocalVolume& volume) {
@@ -42,7 +44,15 @@ Task<Result<WriteReceipt>> write_in_job(Runtime& runtime, LocalVolume& volume, L
   ++volume.active_write_count;
   const ScopeExit finish([&volume] { --volume.active_write_count; });
   Status status = co_await volume.get_file().write_in_job(write);
-  co_return record_local_write(volume, std::move(write), std::move(status), runtime.get_monotonic_time());
+  const Extent extent = write.extent;
+  Result<WriteReceipt> receipt =
+      record_local_write(volume, std::move(write), std::move(status), runtime.get_monotonic_time());
+  if (receipt && receipt->queue && !receipt->queue->is_decided(receipt->ticket)) {
+    receipt->interim_entry = std::make_unique<AcknowledgementQueue::Entry>(
+        AcknowledgementQueue::Entry{.ticket = receipt->ticket, .volume_id = receipt->volume_id, .extent = extent});
+    receipt->queue->add_entry(*receipt->interim_entry);
+  }
+  co_return receipt;
 }
 
 class VolumeExport final : public BlockDevice {
@@ -60,7 +70,11 @@ class VolumeExport final : public BlockDevice {
   uint64_t get_size() const override { return size_bytes_; }
 
   Task<Result<Buffer>> read(Extent extent) override {
-    // A client must not act on a write that could still be missing from a later point.
+    if (file_.has_write_in_progress(extent)) co_await file_.wait_for_current_writes();
+    CO_RETURN_IF_ERROR(check_usable());
+    Result<Buffer> data = co_await file_.read(extent);
+    // A client must not act on a write that could still be missing from a later point. A read in a job can also see the
+    // writes that began after it, so this check follows the read.
     if (file_.has_write_in_progress(extent)) co_await file_.wait_for_current_writes();
     if (const StreamVolume* member = volume_.membership) {
       const std::shared_ptr<AcknowledgementQueue> queue = member->writer.get_acknowledgements();
@@ -71,7 +85,7 @@ class VolumeExport final : public BlockDevice {
       }
     }
     CO_RETURN_IF_ERROR(check_usable());
-    co_return co_await file_.read(extent);
+    co_return data;
   }
 
   Task<Status> write(uint64_t offset, Buffer data, bool force_unit_access) override {

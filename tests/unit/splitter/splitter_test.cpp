@@ -155,6 +155,22 @@ TEST_F(SplitterTest, ReadWaitsForUnnumberedOverlappingWrite) {
   EXPECT_EQ(world.scheduler.run_until_complete(read.wait_for_value())->data()[0], 7);
 }
 
+// Each round has other job delays, and the read starts either before or after the write.
+TEST_F(SplitterTest, ReadInAJobOrBehindAJobNeverReturnsAnUnnumberedWrite) {
+  for (uint8_t value = 1; value <= 20; ++value) {
+    site.is_holding_grants = true;
+    const Promise<Result<Buffer>> read;
+    const bool is_read_first = value % 2 == 0;
+    if (is_read_first) writes.spawn(detail::fulfill_promise(device->read({0, kMebibyte}), read));
+    const PendingWrite write = start_write(0, value, is_read_first ? kBlock : kMebibyte);
+    if (!is_read_first) writes.spawn(detail::fulfill_promise(device->read({0, kBlock}), read));
+    const Result<Buffer> data = world.scheduler.run_until_complete(read.wait_for_value());
+    world.scheduler.run_for(1us);
+    EXPECT_TRUE(data->data()[0] != value || write.has_value()) << "round=" << int{value};
+    wait_for_replication();
+  }
+}
+
 TEST_F(SplitterTest, OverlapOrder) {
   runtime->set_job_delays({.maximum_delay = 5ms});
   for (uint8_t round = 0; round < 10; ++round) {
