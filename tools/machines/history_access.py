@@ -12,7 +12,7 @@ from .deployment import Layout
 from .machine import Machine
 
 Json = dict[str, Any]
-# The share of the newest offered range that precedes the point.
+# The share of the offered points that precede the image.
 IMAGE_POSITIONS = {"oldest": 0.0, "middle": 0.5, "newest": 1.0}
 RANDOM_READ_COUNT = 2000
 SEQUENTIAL_READ_VOLUME_COUNT = 8
@@ -26,10 +26,16 @@ def run_checked_command(layout: Layout, *arguments: str) -> Json:
 
 
 def select_point(layout: Layout, group: str, position: str) -> str:
-    points = run_checked_command(layout, "point", "list", group)["ranges"][-1]
-    term, first_index = map(int, points["first"].split("."))
-    last_index = int(points["last"].split(".")[1])
-    return f"{term}.{first_index + round((last_index - first_index) * IMAGE_POSITIONS[position])}"
+    ranges = []
+    for entry in run_checked_command(layout, "point", "list", group)["ranges"]:
+        term, first_index = entry["first"].split(".")
+        ranges.append((term, range(int(first_index), int(entry["last"].split(".")[1]) + 1)))
+    offset = round((sum(len(indexes) for _, indexes in ranges) - 1) * IMAGE_POSITIONS[position])
+    for term, indexes in ranges:
+        if offset < len(indexes):
+            return f"{term}.{indexes[offset]}"
+        offset -= len(indexes)
+    sys.exit(f"group={group} offers no point")
 
 
 def list_local_exports(machine: Machine, image: Json) -> list[Json]:
@@ -42,7 +48,7 @@ def list_local_exports(machine: Machine, image: Json) -> list[Json]:
 
 
 def measure_random_reads(volumes: list[Json]) -> Json:
-    """One read at a time, which is a rate far below the latency's inverse; addresses are uniform."""
+    """Reads 8 KiB at uniform addresses, at a rate that leaves the reads independent."""
     options = ["--read-fraction=1", "--log-fraction=0", "--volume-skew=0", "--block-skew=0", "--rate=100"]
     command = ["tidemark-load", "--volumes=-", f"--count={RANDOM_READ_COUNT}", *options]
     output = subprocess.check_output(command, input=json.dumps({"volumes": volumes}), text=True)
