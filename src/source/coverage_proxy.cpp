@@ -1,26 +1,18 @@
 #include "source/coverage_proxy.h"
 
 #include "base/log.h"
+#include "control/primary_call.h"
 #include "protocol/group_spec.h"
 #include "protocol/stream.pb.h"
 
 namespace tidemark {
 namespace {
 
-constexpr Duration kCallTimeout = 3s;
-constexpr Duration kRetryDelay = 100ms;
+// A failed call ends the epoch, which leaves a gap, so it is repeated through a long outage of the link.
+constexpr Duration kCallTimeout = 24h * 30;
 constexpr Duration kRestartDelay = 500ms;
 constexpr Duration kIdleInterval = 500ms;
 constexpr Duration kBusyInterval = 20ms;
-
-template <typename Request>
-Task<ReplyResult<Request>> call_primary(ApplianceContext& context, Request request, BufferChain payload = {}) {
-  while (true) {
-    auto reply = co_await context.router.get_primary_route(request.stream_id()).call(request, kCallTimeout, payload);
-    if (reply || !is_retryable(reply.error())) co_return reply;
-    co_await sleep_for(context.runtime, kRetryDelay);
-  }
-}
 
 }  // namespace
 
@@ -90,7 +82,7 @@ Task<Status> CoverageProxy::open_streams(const pb::AttachmentRecord& attachment)
     pb::OpenEpoch request;
     request.set_stream_id(stream.id());
     request.set_epoch(attachment.epoch());
-    CO_ASSIGN_OR_RETURN(const auto reply, co_await call_primary(state_.context, request));
+    CO_ASSIGN_OR_RETURN(const auto reply, co_await call_primary(state_.context, request, kCallTimeout));
     const auto& ranges = reply.summary().ranges();
     if (reply.summary().position().epoch() == attachment.epoch() && !ranges.empty() &&
         from_proto(ranges.rbegin()->last().gsn()) >= from_proto(attachment.highest_gsn())) {
@@ -106,7 +98,7 @@ Task<Status> CoverageProxy::append_watermark(BatchHeader header) {
     pb::AppendBatch request;
     request.set_stream_id(stream_id);
     header.stream_id = stream_id;
-    calls.push_back(call_primary(state_.context, request, BatchBuilder().encode(header)));
+    calls.push_back(call_primary(state_.context, request, kCallTimeout, BatchBuilder().encode(header)));
   }
   for (const auto& reply : co_await wait_for_all(std::move(calls))) {
     if (!reply) co_return std::unexpected(reply.error());

@@ -35,6 +35,11 @@ Task<Status> SourceGroupState::commit(Transaction transaction) {
   return context.mirror.commit(std::move(transaction));
 }
 
+Task<bool> SourceGroupState::wait_until(Duration timeout, std::function<bool()> predicate) {
+  return wait_for_first(tidemark::wait_until(context.runtime, reports_changed, timeout, predicate),
+                        tidemark::wait_until(context.runtime, context.mirror.get_change_signal(), timeout, predicate));
+}
+
 Sequencer* SourceGroupState::find_sequencer() const {
   return sequencer && sequencer->get_term() == get_ordering()->term() ? sequencer.get() : nullptr;
 }

@@ -1,6 +1,7 @@
 // What the parts of a source coordinator share: the group's records in etcd, its sequencer and the latest reports.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -34,6 +35,9 @@ class SourceGroupState {
   // Commits only while this coordinator leads the group.
   Task<Status> commit(Transaction transaction);
 
+  // Evaluates `predicate` after each change of the reports or of the mirror. Returns false if `timeout` elapses first.
+  Task<bool> wait_until(Duration timeout, std::function<bool()> predicate);
+
   // Returns nullptr unless this coordinator sequences the committed term. Valid until the caller suspends.
   Sequencer* find_sequencer() const;
   // Gives `ordering` a term above `minimum_term` and every term known here, in the specification's generation.
@@ -60,7 +64,6 @@ class SourceGroupState {
 
  private:
   std::optional<Duration> compute_detached_lag(const std::string& host) const;
-
   Duration get_silence(const std::string& host) const;
 
   std::string spec_key_;

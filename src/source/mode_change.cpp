@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kDefaultTimeout = 60s;
 constexpr Duration kReachabilityTimeout = 2s;
 constexpr Duration kConfirmationTimeout = 10s;
-constexpr Duration kPollInterval = 20ms;
+constexpr Duration kRetryDelay = 20ms;
 
 using Hosts = std::vector<std::string>;
 
@@ -70,22 +70,12 @@ Task<Status> register_operation(SourceGroupState& state, uint64_t operation_id) 
   co_return co_await state.commit({{stored.get_condition()}, {make_put(stored.key, ordering)}});
 }
 
-Task<bool> wait_for_condition(SourceGroupState& state, Duration timeout, std::function<bool()> predicate) {
-  Runtime& runtime = state.context.runtime;
-  const MonotonicTime deadline = runtime.get_monotonic_time() + timeout;
-  while (!predicate()) {
-    if (runtime.get_monotonic_time() >= deadline) co_return false;
-    co_await sleep_for(runtime, kPollInterval);
-  }
-  co_return true;
-}
-
 Task<Status> enter_sync_mode(SourceGroupState& state, Duration timeout) {
   if (state.get_ordering()->mode() != pb::MODE_SYNC) {
     CO_RETURN_IF_ERROR(co_await commit_mode(state, state.get_ordering()->mode_revision(), pb::MODE_SYNC));
   }
   Hosts hosts;
-  const bool is_in_force = co_await wait_for_condition(state, timeout, [&] {
+  const bool is_in_force = co_await state.wait_until(timeout, [&] {
     hosts = list_hosts_without_sync(*state.get_spec(), state.recovery_report.value_or(pb::RecoveryReport()),
                                     state.get_ordering()->mode_revision());
     return hosts.empty();
@@ -103,7 +93,7 @@ Task<Status> leave_sync_mode(SourceGroupState& state, Hosts stopped_hosts) {
   ordering.mutable_stopped_hosts()->Assign(stopped_hosts.begin(), stopped_hosts.end());
   const MonotonicTime start_time = state.context.runtime.get_monotonic_time();
   Hosts hosts;
-  const bool are_reachable = co_await wait_for_condition(state, kReachabilityTimeout, [&] {
+  const bool are_reachable = co_await state.wait_until(kReachabilityTimeout, [&] {
     hosts = list_blocking_hosts(state, ordering, [&](const std::string& host) {
       return state.sessions.contains(host) && state.sessions.at(host).report_time > start_time;
     });
@@ -111,7 +101,7 @@ Task<Status> leave_sync_mode(SourceGroupState& state, Hosts stopped_hosts) {
   });
   if (!are_reachable) co_return make_unreachable_error(hosts);
   CO_RETURN_IF_ERROR(co_await commit_mode(state, ordering.mode_revision(), pb::MODE_LEAVING_SYNC, stopped_hosts));
-  co_await wait_for_condition(state, kConfirmationTimeout * 2, [&] {
+  co_await state.wait_until(kConfirmationTimeout * 2, [&] {
     if (state.get_ordering()->mode() != pb::MODE_LEAVING_SYNC) return true;
     hosts = list_unconfirmed_hosts(state, *state.get_ordering());
     return false;
@@ -119,7 +109,7 @@ Task<Status> leave_sync_mode(SourceGroupState& state, Hosts stopped_hosts) {
   if (state.get_ordering()->mode() != pb::MODE_ASYNC) co_return make_unreachable_error(hosts);
   // The change is committed; this only lets the hosts resume before the command returns.
   ordering.set_mode_revision(state.get_ordering()->mode_revision());
-  co_await wait_for_condition(state, kReachabilityTimeout,
+  co_await state.wait_until(kReachabilityTimeout,
                               [&] { return list_unconfirmed_hosts(state, ordering).empty(); });
   co_return Status();
 }
@@ -158,13 +148,13 @@ Task<> complete_mode_changes(SourceGroupState& state) {
     while (state.get_ordering()->mode() != pb::MODE_LEAVING_SYNC)
       co_await state.context.mirror.get_change_signal().wait();
     const auto ordering = state.get_ordering();
-    const bool is_confirmed = co_await wait_for_condition(state, kConfirmationTimeout, [&] {
+    const bool is_confirmed = co_await state.wait_until(kConfirmationTimeout, [&] {
       return state.get_ordering()->mode_revision() != ordering->mode_revision() ||
              list_unconfirmed_hosts(state, *ordering).empty();
     });
     if (!is_confirmed) TIDEMARK_PROBE("leaving_sync_cancelled");
     if (!co_await commit_mode(state, ordering->mode_revision(), is_confirmed ? pb::MODE_ASYNC : pb::MODE_SYNC)) {
-      co_await sleep_for(state.context.runtime, kPollInterval);
+      co_await sleep_for(state.context.runtime, kRetryDelay);
     }
   }
 }
