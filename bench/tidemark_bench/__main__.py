@@ -21,6 +21,7 @@ SCENARIOS: dict[str, Callable[[Environment], Json]] = {
     "sync": latency.run_synchronous,
     "sizes": latency.run_sizes,
     "peak": full_site.run_peak,
+    "peak-40-groups": full_site.run_peak_with_forty_groups,
     "burst": full_site.run_burst,
     "incompressible-burst": full_site.run_incompressible_burst,
     "appliance-loss": full_site.run_appliance_loss,

@@ -29,18 +29,37 @@ def get_peak_options(environment: Environment, **options: object) -> Json:
     return {"rate": rate, "compressible_percent": 0} | options | environment.load_overrides
 
 
-def run_peak(environment: Environment) -> Json:
-    """The peak for 10 minutes, as one group and as 40, beside unreplicated nbdkit."""
+def summarize_peak(trial: Json, nbdkit: Json) -> Json:
+    """The figures that have targets. An excess is Tidemark's latency minus nbdkit's."""
+    summary = {name: trial[name] for name in ["writes_per_second", "lag_p99_ms", "lag_max_ms", "gap_count"]}
+    for kind in ["write", "log_write"]:
+        for quantile in ["p99", "p999"]:
+            field = f"{kind}_{quantile}_us"
+            summary[f"{kind}_{quantile}_excess_us"] = trial[field] - nbdkit[field]
+    return summary
+
+
+def measure_peak(environment: Environment, group_count: int) -> Json:
     duration_seconds = (environment.duration_seconds or PEAK_SECONDS) + WARMUP_SECONDS
     options = get_peak_options(environment, duration=min(duration_seconds, UNREPLICATED_SECONDS))
-    results = {"nbdkit": measure_nbdkit(environment, FULL_SITE_LAYOUT, **options)}
-    for name, group_count in [("one_group", 1), ("forty_groups", 40)]:
-        journal_size = environment.journal_size_bytes // group_count
-        with environment.start_cluster(FULL_SITE_LAYOUT, groups=group_count, journal_size=journal_size) as cluster:
-            results[name] = run_trial(cluster, None, **get_peak_options(environment, duration=duration_seconds))
-            results[name]["restore"] = verify_restore(cluster)
-        report_progress(name, results[name])
-    return results
+    nbdkit = measure_nbdkit(environment, FULL_SITE_LAYOUT, **options)
+    report_progress("nbdkit", nbdkit)
+    journal_size = environment.journal_size_bytes // group_count
+    with environment.start_cluster(FULL_SITE_LAYOUT, groups=group_count, journal_size=journal_size) as cluster:
+        trial = run_trial(cluster, None, **get_peak_options(environment, duration=duration_seconds))
+        report_progress("tidemark", trial)
+        restore = verify_restore(cluster)
+    return {"nbdkit": nbdkit, "tidemark": trial, "restore": restore, "summary": summarize_peak(trial, nbdkit)}
+
+
+def run_peak(environment: Environment) -> Json:
+    """The peak for 10 minutes as one group, beside unreplicated nbdkit."""
+    return measure_peak(environment, group_count=1)
+
+
+def run_peak_with_forty_groups(environment: Environment) -> Json:
+    """The same with one group per host; the groups share the journal size equally."""
+    return measure_peak(environment, group_count=40)
 
 
 def inject_burst(environment: Environment, cluster: Cluster, peak_load: Load, compressible_percent: int) -> Json:
