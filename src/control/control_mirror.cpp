@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kWatchCheckInterval = 2s;
+constexpr Duration kConfirmationLifetime = kWatchCheckInterval + 1s;
 constexpr Duration kWatchDelayLimit = 500ms;
 // Matches no key, so reading it returns only the store's revision.
 constexpr const char* kEmptyPrefix = "none/";
@@ -15,6 +16,10 @@ constexpr const char* kEmptyPrefix = "none/";
 
 ControlMirror::ControlMirror(Runtime& runtime, ControlStore& store) : runtime_(runtime), store_(store) {
   tasks_.spawn(check_watch());
+}
+
+bool ControlMirror::is_current() const {
+  return is_loaded() && runtime_.get_monotonic_time() < confirmation_time_ + kConfirmationLifetime;
 }
 
 int64_t ControlMirror::get_prefix_revision(const std::string& prefix) const {
@@ -52,6 +57,7 @@ Task<> ControlMirror::check_watch() {
     if (!status && was_reachable) spdlog::warn("etcd_unavailable error={:?}", status.error().message);
     if (status && !was_reachable) spdlog::info("etcd_available");
     was_reachable = status.has_value();
+    if (status) confirmation_time_ = runtime_.get_monotonic_time();
     co_await sleep_for(runtime_, status ? kWatchCheckInterval : kRetryDelay);
   }
 }
@@ -90,6 +96,7 @@ Task<Status> ControlMirror::reload() {
     co_return Status();
   }
   watch_tasks_.cancel_all();
+  confirmation_time_ = runtime_.get_monotonic_time();
   entries_.clear();
   reload_revision_ = snapshot.revision;
   apply_changes(std::move(snapshot));

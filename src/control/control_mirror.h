@@ -40,6 +40,8 @@ class ControlMirror {
 
   // Until then the mirror is empty, which says nothing about the store.
   bool is_loaded() const { return revision_ != 0; }
+  // Whether the store has confirmed the mirror's revision within the last few seconds.
+  bool is_current() const;
   int64_t get_revision() const { return revision_; }
   // Returns a revision since which no key under `prefix`, a first path component with its slash, has changed.
   int64_t get_prefix_revision(const std::string& prefix) const;
@@ -105,6 +107,7 @@ class ControlMirror {
   std::map<std::string, Entry> entries_;
   int64_t revision_ = 0;
   int64_t reload_revision_ = 0;
+  MonotonicTime confirmation_time_;
   std::map<std::string, int64_t> prefix_revisions_;
   Signal changed_;
   TaskScope watch_tasks_;

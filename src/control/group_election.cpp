@@ -56,6 +56,7 @@ Task<> GroupElection::follow_leaders() {
 
 bool GroupElection::needs_leader(const std::string& group, const pb::LeaderRecord& leader) const {
   if (leader.appliance() == context_.config.name) return !is_own_record(leader);
+  if (context_.membership.is_disconnected_from_etcd(leader.appliance())) return true;
   if (context_.membership.is_alive(leader.appliance())) {
     const auto is_draining = [this](const std::string& name) {
       return context_.mirror.get_value<pb::ApplianceRecord>(kAppliancePrefix + name)->is_draining();
@@ -71,8 +72,9 @@ bool GroupElection::needs_leader(const std::string& group, const pb::LeaderRecor
 // Candidates are ranked by rendezvous hashing, which spreads the groups over the appliances. Draining ones come last.
 std::optional<size_t> GroupElection::find_candidate_rank(const std::string& group) const {
   std::vector<std::tuple<bool, ContentHash, std::string>> candidates;
-  for (const pb::ApplianceRecord& record : context_.membership.list_appliances()) {
-    if (!context_.membership.is_alive(record.name())) continue;
+  const Membership& membership = context_.membership;
+  for (const pb::ApplianceRecord& record : membership.list_appliances()) {
+    if (!membership.is_alive(record.name()) || membership.is_disconnected_from_etcd(record.name())) continue;
     candidates.emplace_back(record.is_draining(), compute_content_hash(to_bytes(group + "/" + record.name())),
                             record.name());
   }

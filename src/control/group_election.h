@@ -22,8 +22,9 @@ class GroupCoordinator {
   virtual ~GroupCoordinator() = default;
 };
 
-// Claims the groups under kGroupPrefix that have no live leader. It creates a coordinator for each group that this
-// process leads, and destroys it when the leadership or the group ends. Enter a coordinator with run_in_scope.
+// Claims the groups under kGroupPrefix that have no live leader with access to etcd. It creates a coordinator for each
+// group that this process leads, and destroys it when the leadership or the group ends. Enter a coordinator with
+// run_in_scope.
 class GroupElection {
  public:
   using Factory = std::function<std::unique_ptr<GroupCoordinator>(Leadership)>;

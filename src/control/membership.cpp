@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kPingInterval = 125ms;
 // A peer fails after two consecutive timeouts, so that a pause of this process does not count against it.
 constexpr Duration kPingTimeout = 250ms;
+// Exceeds the difference between the times at which two appliances notice the start or end of an etcd outage.
+constexpr Duration kEtcdFailureTimeout = 5s;
 constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kUnregisteredDowntime = 24h;
 
@@ -45,6 +47,12 @@ Duration Membership::get_downtime(const std::string& name) const {
   return peer == peers_.end() ? kUnregisteredDowntime : runtime_.get_monotonic_time() - *peer->second.failure_time;
 }
 
+bool Membership::is_disconnected_from_etcd(const std::string& name) const {
+  const auto peer = peers_.find(name);
+  return peer != peers_.end() && peer->second.etcd_failure_time &&
+         runtime_.get_monotonic_time() >= *peer->second.etcd_failure_time + kEtcdFailureTimeout;
+}
+
 std::map<std::string, WallTime> Membership::list_certificate_expiry_times() const {
   std::map<std::string, WallTime> times = {{config_.name, runtime_.get_network().get_certificate_expiry_time()}};
   for (const auto& [name, peer] : peers_) {
@@ -56,6 +64,7 @@ std::map<std::string, WallTime> Membership::list_certificate_expiry_times() cons
 Task<ReplyResult<pb::Ping>> Membership::answer_ping() {
   pb::Ping::Reply reply;
   reply.set_certificate_expiry_time_us(to_microseconds(runtime_.get_network().get_certificate_expiry_time()));
+  reply.set_has_stale_mirror(!mirror_.is_current());
   co_return reply;
 }
 
@@ -98,6 +107,11 @@ Task<> Membership::monitor_peer(std::string name) {
     auto reply = co_await client.call(pb::Ping(), kPingTimeout);
     if (!reply) reply = co_await client.call(pb::Ping(), kPingTimeout);
     if (reply) peer.certificate_expiry_time = to_wall_time(reply->certificate_expiry_time_us());
+    if (!reply || !reply->has_stale_mirror() || !mirror_.is_current()) {
+      peer.etcd_failure_time.reset();
+    } else if (!peer.etcd_failure_time) {
+      peer.etcd_failure_time = runtime_.get_monotonic_time();
+    }
     if (reply && peer.failure_time) {
       spdlog::info("appliance_reachable appliance={}", name);
       peer.failure_time.reset();

@@ -30,6 +30,8 @@ class Membership {
   bool is_alive(const std::string& name) const;
   // How long `name` has not been alive; zero while it is.
   Duration get_downtime(const std::string& name) const;
+  // Whether `name` answers pings but has not reached etcd for several seconds, during which this appliance has.
+  bool is_disconnected_from_etcd(const std::string& name) const;
   // By name: this appliance and those that have answered a ping.
   std::map<std::string, WallTime> list_certificate_expiry_times() const;
   // Notified when is_alive or an appliance record changes.
@@ -38,6 +40,7 @@ class Membership {
  private:
   struct Peer {
     std::optional<MonotonicTime> failure_time;
+    std::optional<MonotonicTime> etcd_failure_time;
     std::optional<WallTime> certificate_expiry_time;
   };
 

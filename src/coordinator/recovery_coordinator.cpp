@@ -62,13 +62,19 @@ Task<Result<Json>> RecoveryCoordinator::get_status() {
   co_return status;
 }
 
+// One that cannot reach its etcd keeps running, and reports the hosts that have left it as silent.
+bool RecoveryCoordinator::is_deposed_source_coordinator(const std::string& appliance) const {
+  const std::string coordinator = group_.appliance.router.find_coordinator(Site::kSource, group_.get_name());
+  return !appliance.empty() && !coordinator.empty() && appliance != coordinator;
+}
+
 Task<ReplyResult<pb::ExchangeGroupState>> RecoveryCoordinator::exchange_state(pb::ExchangeGroupState request) {
   if (request.group_id() != group_.store.get_group_id()) {
     co_return make_error(ErrorCode::kNotFound, "group={} with group_id={:x} was deleted", request.group(),
                          request.group_id());
   }
   const MonotonicTime now = group_.runtime.get_monotonic_time();
-  if (request.has_report()) {
+  if (request.has_report() && !is_deposed_source_coordinator(request.sender())) {
     group_.source_report = std::move(*request.mutable_report());
     group_.source_report_time = now;
     // An echo of another coordinator's clock is ignored unless it is plausible on this one.

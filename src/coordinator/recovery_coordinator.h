@@ -26,6 +26,7 @@ class RecoveryCoordinator : public GroupCoordinator {
   Task<Status> run_maintenance_pass(bool should_rebalance);
   void record_source_mode(GroupDraft& draft) const;
   bool has_every_report();
+  bool is_deposed_source_coordinator(const std::string& appliance) const;
 
   GroupContext group_;
   Trimmer trimmer_{group_};

@@ -93,6 +93,10 @@ Task<ReplyResult<pb::RegisterHost>> register_host(ApplianceContext& context, pb:
   if (!context.mirror.is_loaded()) {
     co_return make_error(ErrorCode::kUnavailable, "appliance={} has not reached etcd yet", context.config.name);
   }
+  // The listing may name a deposed coordinator, so a host that has one keeps it and asks another appliance.
+  if (!context.mirror.is_current() && request.known_version() != 0) {
+    co_return make_error(ErrorCode::kUnavailable, "appliance={} has lost contact with etcd", context.config.name);
+  }
   CO_RETURN_IF_ERROR(co_await store_inventory(context, request.inventory()));
   const MonotonicTime deadline =
       context.runtime.get_monotonic_time() + std::min(Duration(request.hold_us()), kMaximumHold);

@@ -191,6 +191,7 @@ Task<Status> SourceCoordinator::exchange_report() {
   pb::ExchangeGroupState request;
   request.set_group(state_.leadership.group);
   request.set_group_id(state_.leadership.group_id);
+  request.set_sender(state_.context.config.name);
   request.set_known_spec_revision(state_.get_spec()->revision());
   if (state_.get_ordering().exists()) *request.mutable_report() = state_.build_report();
   RpcCaller& route = state_.context.router.get_coordinator_route(Site::kRecovery, request.group());

@@ -115,6 +115,26 @@ Task<> fail_source_appliances(Simulation& simulation) {
                  "the failure of a source appliance caused a resync");
 }
 
+Task<> isolate_source_coordinator(Simulation& simulation) {
+  co_await simulation.wait_until_healthy();
+  const std::string name = (co_await simulation.deployment.wait_for_status(Site::kSource, is_healthy)).at("sequencer");
+  std::vector<UndoGuard> partitions;
+  partitions.push_back(partition_network(simulation, name, simulation.deployment.get_etcd(Site::kSource).get_name()));
+  if (simulation.random.draw_boolean()) {
+    for (const Node* peer : simulation.deployment.list_appliances(Site::kSource)) {
+      if (peer->get_name() != name) partitions.push_back(partition_network(simulation, name, peer->get_name()));
+    }
+  }
+  co_await simulation.sleep(15s);
+  for (int count = 0; count < 20; ++count) {
+    const Json status = (co_await simulation.deployment.get_status(Site::kRecovery)).value();
+    TIDEMARK_CHECK(is_healthy(status) && status.at("sequencer") != name, "appliance={} is isolated, and status={}",
+                   name, status.dump());
+    co_await simulation.sleep(100ms);
+  }
+  co_await check_new_bookmark(simulation);
+}
+
 Task<> stop_and_silence_host(Simulation& simulation) {
   Node& host = *simulation.deployment.list_hosts().back();
   simulation.may_requests_fail = true;

@@ -13,6 +13,8 @@ Task<> interrupt_resyncs(Simulation& simulation);
 Task<> fail_over_during_resync(Simulation& simulation);
 // Kills, suspends or isolates source appliances. There must be no resync, and no write may wait for long.
 Task<> fail_source_appliances(Simulation& simulation);
+// The source coordinator loses its etcd, and in half of the seeds its peers, but not the hosts. Points must resume.
+Task<> isolate_source_coordinator(Simulation& simulation);
 // A cleanly stopped host must not hold back the group. A silent one must be named, and can be excluded.
 Task<> stop_and_silence_host(Simulation& simulation);
 // A host that returns with an old or empty volume must be refused until the operator chooses a side.

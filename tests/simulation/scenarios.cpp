@@ -86,6 +86,12 @@ void configure_source_failures(Settings& settings, SeededRandom& random) {
   settings.maximum_job_delay = 200us;
 }
 
+void configure_isolated_coordinator(Settings& settings, SeededRandom& random) {
+  configure_source_failures(settings, random);
+  set_host_count(settings, random, 3);
+  settings.active_duration = 30s;
+}
+
 void configure_several_hosts(Settings& settings, SeededRandom& random) {
   set_host_count(settings, random, random.draw_between(2, 3));
 }
@@ -115,6 +121,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"interrupted_resync", configure_overflow, interrupt_resyncs},
     {"failover_during_resync", configure_overflow, fail_over_during_resync},
     {"source_failure", configure_source_failures, fail_source_appliances},
+    {"isolated_coordinator", configure_isolated_coordinator, isolate_source_coordinator},
     {"stopped_host", configure_several_hosts, stop_and_silence_host},
     {"old_volume", keep_settings, replace_host_volume},
     {"lost_appliance", configure_spare_appliance, lose_appliance},

@@ -92,6 +92,21 @@ TEST_F(GroupElectionTest, KeepsItsLeaderWithoutAnEtcdQuorum) {
   world.scheduler.run_for(30s);
   EXPECT_EQ(list_leaders(), leaders);
   EXPECT_TRUE(execute_status(get_other_node(leaders.front())));
+  etcd.set_quorum(true);
+  world.scheduler.run_for(30s);
+  EXPECT_EQ(list_leaders(), leaders);
+}
+
+TEST_F(GroupElectionTest, ReplacesALeaderThatCannotReachEtcd) {
+  Node* old_leader = list_leaders().front();
+  const std::string name = old_leader->context.config.name;
+  world.network.block_traffic(name, etcd.get_name());
+  world.scheduler.run_for(10s);
+  EXPECT_NE(execute_status(get_other_node(old_leader)).value()["name"], name);
+  world.network.unblock_traffic(name, etcd.get_name());
+  world.scheduler.run_for(10s);
+  ASSERT_EQ(list_leaders().size(), 1);
+  EXPECT_NE(list_leaders().front(), old_leader);
 }
 
 TEST_F(GroupElectionTest, MovesOffADrainingAppliance) {
