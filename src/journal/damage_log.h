@@ -7,7 +7,7 @@
 #include <set>
 #include <string>
 
-#include "journal/segment.h"
+#include "journal/frame_scanner.h"
 
 namespace tidemark::journal {
 

@@ -36,11 +36,12 @@ uint32_t compute_located_checksum(uint64_t owner_id, uint64_t location, ByteSpan
   return compute_crc32c(bytes, compute_crc32c(get_object_bytes(prefix)));
 }
 
-Status check_format_version(uint16_t version, std::string_view source) {
-  if (version == kFormatVersion) return {};
-  return make_error(ErrorCode::kIncompatibleVersion,
-                    "{} has format_version={}, but this program reads format_version={}; run the release that wrote it",
-                    source, version, kFormatVersion);
+Status check_format_version(uint16_t version, std::string_view source, uint16_t highest_version) {
+  if (version >= 1 && version <= highest_version) return {};
+  return make_error(
+      ErrorCode::kIncompatibleVersion,
+      "{} has format_version={}, but this program reads up to format_version={}; run the release that wrote it", source,
+      version, highest_version);
 }
 
 Buffer encode_message(const google::protobuf::MessageLite& message) {

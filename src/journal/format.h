@@ -15,6 +15,7 @@
 
 namespace tidemark::journal {
 
+// Of every file and message except segments.
 inline constexpr uint16_t kFormatVersion = 1;
 inline constexpr uint64_t kBlockBytes = 4096;
 inline constexpr Extent kWholeVolume{0, uint64_t{1} << 63};
@@ -49,7 +50,7 @@ std::vector<T> decode_array(std::string_view bytes) {
 uint32_t compute_located_checksum(uint64_t owner_id, uint64_t location, ByteSpan bytes);
 
 // Returns kIncompatibleVersion for an unknown version. The checksum over `version` must have been verified.
-Status check_format_version(uint16_t version, std::string_view source);
+Status check_format_version(uint16_t version, std::string_view source, uint16_t highest_version = kFormatVersion);
 
 // A message between copies: checksum, format version, then the protobuf encoding.
 Buffer encode_message(const google::protobuf::MessageLite& message);

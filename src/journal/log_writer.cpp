@@ -28,6 +28,7 @@ Result<ReplayedSegment> replay_segment(const Directory& directory, uint32_t segm
   ASSIGN_OR_RETURN(const FileAttributes attributes, file->get_attributes());
   ASSIGN_OR_RETURN(SegmentPrologue prologue, read_segment_prologue(*segment.file, segment_id));
   segment.descriptor = describe_empty_segment(segment_id, prologue);
+  segment.version = prologue.header.version;
 
   std::vector<IndexEntry> entries;
   std::vector<Frame> damaged_frames;
@@ -145,11 +146,8 @@ Status LogWriter::append(std::span<const Batch> batches) {
   const std::scoped_lock lock(mutex_);
   RETURN_IF_ERROR(write_status_);
   while (!batches.empty()) {
+    if (is_active_segment_full()) RETURN_IF_ERROR(store_failure(seal_active_segment()));
     const LogSpan& total = active_.segment.descriptor.total;
-    if (!active_.segment.is_empty() &&
-        (total.end_offset >= segment_bytes_ || total.record_count >= kMaximumSegmentRecords)) {
-      RETURN_IF_ERROR(store_failure(seal_active_segment()));
-    }
     const uint64_t limit_offset = std::min<uint64_t>(segment_bytes_, total.end_offset + kMaximumCommitBytes);
     pb::StreamSummary summary = summary_;
     size_t count = 0;
@@ -163,6 +161,16 @@ Status LogWriter::append(std::span<const Batch> batches) {
     batches = batches.subspan(count);
   }
   return {};
+}
+
+// The duration counts from the end of the first span, so that a short retention does not create tiny files.
+bool LogWriter::is_active_segment_full() const {
+  const Segment& segment = active_.segment;
+  if (segment.is_empty()) return false;
+  const LogSpan& total = segment.descriptor.total;
+  const Duration duration = to_wall_time(total.last_time_us) - to_wall_time(segment.spans.front().last_time_us);
+  return total.end_offset >= segment_bytes_ || total.record_count >= kMaximumSegmentRecords ||
+         duration > segment_duration_.load();
 }
 
 Status LogWriter::check_records(const Batch& batch) const {
@@ -188,16 +196,15 @@ Status LogWriter::check_records(const Batch& batch) const {
 Status LogWriter::write_batches(std::span<const Batch> batches, pb::StreamSummary summary_after) {
   Segment& segment = active_.segment;
   const uint64_t begin_offset = segment.descriptor.total.end_offset;
-  std::vector<FrameHeader> frame_headers(batches.size());
-  std::vector<ByteSpan> sources;
+  BufferChain frame_bytes;
   std::vector<IndexEntry> entries;
-  for (size_t index = 0; index < batches.size(); ++index) {
-    const Frame frame{segment.descriptor.total.end_offset, batches[index]};
-    frame_headers[index] = make_frame_header(segment.descriptor.id, frame.offset, frame.batch);
-    sources.push_back(get_object_bytes(frame_headers[index]));
-    sources.push_back(batches[index].get_bytes().get_span());
+  for (const Batch& batch : batches) {
+    const Frame frame = segment.make_next_frame(batch);
+    encode_frame(segment.descriptor.id, frame, frame_bytes);
     segment.add_frame(frame, entries);
   }
+  std::vector<ByteSpan> sources;
+  for (const Buffer& bytes : frame_bytes) sources.push_back(bytes.get_span());
   // Completing the last page keeps the kernel from reading the old content of a recycled file.
   static constexpr std::array<uint8_t, kBlockBytes> kPadding{};
   const uint64_t end_offset = segment.descriptor.total.end_offset;

@@ -31,6 +31,7 @@ class LogWriter {
   Status recover();
   Status append(std::span<const Batch> batches);
   void set_segment_bytes(uint64_t segment_bytes);
+  void set_segment_duration(Duration duration) { segment_duration_ = duration; }
   // Makes `append` fail with `error`.
   void record_failure(const Error& error);
 
@@ -44,6 +45,7 @@ class LogWriter {
 
  private:
   // These require mutex_.
+  bool is_active_segment_full() const;
   Status check_records(const Batch& batch) const;
   Status write_batches(std::span<const Batch> batches, pb::StreamSummary summary_after);
   Status seal_active_segment();
@@ -55,6 +57,7 @@ class LogWriter {
 
   JournalState& state_;
   std::atomic<uint64_t> segment_bytes_ = 64 * kMebibyte;
+  std::atomic<Duration> segment_duration_ = Duration::max();
 
   std::mutex mutex_;
   WritableSegment active_;

@@ -107,18 +107,18 @@ Result<bool> is_worth_reencoding(const View& view, const Segment& segment) {
 Result<Segment> write_reencoded_frames(const View& view, const Segment& source, Segment target, File& file) {
   RecordEncoder encoder(view);
   std::vector<IndexEntry> entries;
-  std::string buffered_bytes;
+  BufferChain buffered_frames;
+  uint64_t written_offset = target.descriptor.total.end_offset;
   const SegmentDescriptor& descriptor = source.descriptor;
   for (FrameScanner scanner(source, descriptor.start.end_offset, descriptor.total.end_offset); !scanner.has_ended();) {
     ASSIGN_OR_RETURN(const Frame original, scanner.read_frame());
     ASSIGN_OR_RETURN(Batch batch, encoder.encode_batch(original.batch));
-    const Frame frame{target.descriptor.total.end_offset, std::move(batch)};
+    const Frame frame = target.make_next_frame(std::move(batch));
     target.add_frame(frame, entries);
-    buffered_bytes += to_text(get_object_bytes(make_frame_header(descriptor.id, frame.offset, frame.batch)));
-    buffered_bytes += to_text(frame.batch.get_bytes().get_span());
-    if (buffered_bytes.size() < kWriteBufferBytes && !scanner.has_ended()) continue;
-    RETURN_IF_ERROR(file.write(frame.get_end_offset() - buffered_bytes.size(), to_bytes(buffered_bytes)));
-    buffered_bytes.clear();
+    encode_frame(descriptor.id, frame, buffered_frames);
+    if (frame.get_end_offset() - written_offset < kWriteBufferBytes && !scanner.has_ended()) continue;
+    RETURN_IF_ERROR(file.write(written_offset, concatenate_buffers(std::exchange(buffered_frames, {})).get_span()));
+    written_offset = frame.get_end_offset();
   }
   target.add_entries(std::move(entries));
   return target;

@@ -95,29 +95,43 @@ Result<Batch> restore_batch_data(const View& view, const std::string& peer_bytes
   return assemble_batch(batch.get_header(), records);
 }
 
-// The reply has the span's batches, or only its last ones if the peer has trimmed the others.
+// Returns the frames of `batches`, which are all of `span`, as a segment of `version` stores them.
+Buffer encode_span(const DamagedSpan& span, const std::vector<Batch>& batches, uint16_t version) {
+  const LogSpan start{.end_offset = span.file_extent.offset};
+  Segment segment{.descriptor = {.start = start, .total = start}, .version = version};
+  std::vector<IndexEntry> entries;
+  BufferChain frame_bytes;
+  for (const Batch& batch : batches) {
+    const Frame frame = segment.make_next_frame(batch);
+    encode_frame(span.segment_id, frame, frame_bytes);
+    segment.add_frame(frame, entries);
+  }
+  return concatenate_buffers(frame_bytes);
+}
+
+// The span's size tells the segment's version, whose header an append may be rewriting.
+Status rewrite_span(const DamagedSpan& span, const std::vector<Batch>& batches, File& file) {
+  for (uint16_t version = kSegmentVersion; version > 0; --version) {
+    const Buffer bytes = encode_span(span, batches, version);
+    if (bytes.size() == span.file_extent.length && batches.back().get_header().get_position() == span.last) {
+      return file.write(span.file_extent.offset, bytes.get_span());
+    }
+  }
+  return make_error(ErrorCode::kCorruption, "the peer's batches after position={} do not encode to size_bytes={}",
+                    span.after, span.file_extent.length);
+}
+
+// The reply has the span's batches, or only its last ones if the peer has trimmed the others. In that case the damage
+// is in a record's data, and no header is rewritten.
 Status replace_batches(const View& view, const DamagedSpan& span, const pb::RepairReply& reply) {
   ASSIGN_OR_RETURN(const auto file, view.get_segment_by_id(span.segment_id).file->open());
   std::vector<Batch> batches;
-  uint64_t total_bytes = 0;
   for (const std::string& bytes : reply.batches()) {
     ASSIGN_OR_RETURN(Batch batch, restore_batch_data(view, bytes, *file));
-    total_bytes += sizeof(FrameHeader) + batch.get_bytes().size();
     batches.push_back(std::move(batch));
   }
-  uint64_t offset = span.file_extent.get_end() - total_bytes;
-  const bool fits = reply.has_floor_image() ? total_bytes < span.file_extent.length : offset == span.file_extent.offset;
-  if (!fits || batches.back().get_header().get_position() != span.last) {
-    return make_error(ErrorCode::kCorruption, "the peer's batches after position={} have size_bytes={}, expected {}",
-                      span.after, total_bytes, span.file_extent.length);
-  }
+  if (!reply.has_floor_image()) RETURN_IF_ERROR(rewrite_span(span, batches, *file));
   TIDEMARK_PROBE("journal_batches_repaired");
-  for (const Batch& batch : batches) {
-    const FrameHeader header = make_frame_header(span.segment_id, offset, batch);
-    RETURN_IF_ERROR(
-        file->write_vector(offset, std::array<ByteSpan, 2>{get_object_bytes(header), batch.get_bytes().get_span()}));
-    offset += sizeof(header) + batch.get_bytes().size();
-  }
   return file->sync();
 }
 

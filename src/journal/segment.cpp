@@ -3,14 +3,14 @@
 #include "base/checksum.h"
 #include "base/units.h"
 #include "journal/delta_codec.h"
+#include "journal/frame_scanner.h"
 
 namespace tidemark::journal {
 namespace {
 
 constexpr uint64_t kSpanBytes = 256 * kKibibyte;
-constexpr uint64_t kScanWindowBytes = 256 * kKibibyte;
-// Holds the record table of a full batch of 4 KiB writes.
-constexpr uint64_t kHeaderScanWindowBytes = 16 * kKibibyte;
+// Bounds the batches that a search by time or GSN expands.
+constexpr uint32_t kMaximumSpanWatermarks = 128;
 
 uint32_t compute_header_checksum(uint32_t segment_id, const SegmentHeader& header) {
   return compute_located_checksum(segment_id, 0, get_object_bytes(header).subspan(sizeof(header.checksum)));
@@ -29,30 +29,6 @@ void extend_span(LogSpan& span, const Frame& frame, const std::vector<Point>& la
     span.last_time_us = to_microseconds(label.time);
     span.maximum_time_us = std::max(span.maximum_time_us, span.last_time_us);
   }
-}
-
-bool has_revert_record(const Batch& batch) {
-  for (uint32_t index = 0; index < batch.get_header().record_count; ++index) {
-    if (batch.get_record_header(index).type == RecordType::kRevert) return true;
-  }
-  return false;
-}
-
-Status verify_revert_records(const Batch& batch) {
-  return has_revert_record(batch) ? batch.verify_stored_bytes() : Status();
-}
-
-// Returns the batch that starts with `prefix`, with the rest uninitialized, if that holds only data of data records.
-std::optional<Batch> parse_batch_prefix(ByteSpan prefix, size_t batch_bytes) {
-  BatchHeader header;
-  if (prefix.size() < sizeof(header)) return std::nullopt;
-  std::memcpy(&header, prefix.data(), sizeof(header));
-  if (prefix.size() < sizeof(header) + header.record_count * sizeof(RecordHeader)) return std::nullopt;
-  Buffer bytes = Buffer::allocate(batch_bytes);
-  std::ranges::copy(prefix, bytes.data());
-  Result<Batch> batch = Batch::parse(std::move(bytes));
-  if (!batch || has_revert_record(*batch)) return std::nullopt;
-  return *std::move(batch);
 }
 
 Result<std::vector<LogSpan>> load_footer(const Segment& segment) {
@@ -80,12 +56,26 @@ Segment Segment::open(const Directory& directory, const SegmentDescriptor& descr
   return {descriptor, std::make_shared<CachedFile>(directory, format_numbered_name(kSegmentPrefix, descriptor.id))};
 }
 
-void Segment::add_frame(const Frame& frame, std::vector<IndexEntry>& entries) {
+bool Segment::is_at_span_boundary() const {
   const uint64_t span_begin = spans.size() < 2 ? descriptor.start.end_offset : spans[spans.size() - 2].end_offset;
-  if (spans.empty() || frame.offset - span_begin >= kSpanBytes) {
+  return spans.empty() || descriptor.total.end_offset - span_begin >= kSpanBytes ||
+         span_watermark_count == kMaximumSpanWatermarks;
+}
+
+Frame Segment::make_next_frame(Batch batch) const {
+  Frame frame{descriptor.total.end_offset, std::move(batch)};
+  if (version > 1 && !is_at_span_boundary()) frame.watermark = make_watermark_frame(last_header, frame.batch);
+  return frame;
+}
+
+void Segment::add_frame(const Frame& frame, std::vector<IndexEntry>& entries) {
+  if (is_at_span_boundary()) {
     spans.push_back(descriptor.total.get_empty_successor());
     descriptor.span_count = static_cast<uint32_t>(spans.size());
+    span_watermark_count = 0;
   }
+  if (frame.watermark) ++span_watermark_count;
+  last_header = frame.batch.get_header();
   const std::vector<Point> labels = list_labels(frame.batch, descriptor.total.last_gsn);
   extend_span(spans.back(), frame, labels);
   extend_span(descriptor.total, frame, labels);
@@ -120,11 +110,6 @@ void Segment::add_run(std::shared_ptr<const MemoryRun> run) {
   runs.push_back(std::move(run));
 }
 
-FrameHeader make_frame_header(uint32_t segment_id, uint64_t offset, const Batch& batch) {
-  const BatchHeader& header = batch.get_header();
-  return {header.total_bytes, compute_located_checksum(segment_id, offset, get_object_bytes(header.checksum))};
-}
-
 Status write_segment_header(File& file, uint32_t segment_id, SegmentHeader header) {
   header.checksum = compute_header_checksum(segment_id, header);
   return file.write(0, get_object_bytes(header));
@@ -147,7 +132,7 @@ Result<SegmentPrologue> read_segment_prologue(const CachedFile& file, uint32_t s
       prologue.header.magic != kSegmentMagic) {
     return make_error(ErrorCode::kCorruption, "checksum mismatch in the header of path={}", file.get_path());
   }
-  RETURN_IF_ERROR(check_format_version(prologue.header.version, file.get_path()));
+  RETURN_IF_ERROR(check_format_version(prologue.header.version, file.get_path(), kSegmentVersion));
   const Buffer summary = Buffer::allocate(prologue.header.summary_bytes);
   RETURN_IF_ERROR(file.read(kSummaryOffset, summary.get_span()));
   RETURN_IF_ERROR(decode_message(summary.get_span(), "the summary of path=" + file.get_path(), prologue.summary));
@@ -197,68 +182,6 @@ Result<std::vector<LogSpan>> load_spans(const Segment& segment) {
   }
   spans.insert(spans.begin(), segment.descriptor.start);
   return spans;
-}
-
-Status FrameScanner::fill_window(size_t needed_bytes) {
-  if (window_.size() >= needed_bytes) return {};
-  // The next frame header is included, so that a large batch costs one read.
-  const uint64_t window_bytes = content_ == Content::kAll ? kScanWindowBytes : kHeaderScanWindowBytes;
-  const uint64_t size = std::min(end_offset_ - offset_, std::max(window_bytes, needed_bytes + sizeof(FrameHeader)));
-  const Buffer window = Buffer::allocate(size);
-  std::ranges::copy(window_.get_span(), window.data());
-  RETURN_IF_ERROR(file_->read(offset_ + window_.size(), window.get_span().subspan(window_.size())));
-  window_ = window;
-  return {};
-}
-
-Result<Batch> FrameScanner::read_batch(size_t batch_bytes) {
-  if (content_ == Content::kHeaders && window_.size() < sizeof(FrameHeader) + batch_bytes) {
-    if (auto batch = parse_batch_prefix(window_.get_span().subspan(sizeof(FrameHeader)), batch_bytes)) return *batch;
-  }
-  RETURN_IF_ERROR(fill_window(sizeof(FrameHeader) + batch_bytes));
-  return Batch::parse(window_.get_slice(sizeof(FrameHeader), batch_bytes));
-}
-
-Result<Frame> FrameScanner::read_frame() {
-  const auto reject = [&](std::string_view cause) {
-    return make_error(ErrorCode::kCorruption, "invalid frame at offset={} of path={}: {}", offset_, file_->get_path(),
-                      cause);
-  };
-  FrameHeader header;
-  if (offset_ + sizeof(header) > end_offset_) return reject("its header is truncated");
-  RETURN_IF_ERROR(fill_window(sizeof(header)));
-  std::memcpy(&header, window_.data(), sizeof(header));
-  const uint64_t frame_bytes = sizeof(header) + header.batch_bytes;
-  if (header.batch_bytes > kMaximumBatchBytes || offset_ + frame_bytes > end_offset_) {
-    return reject("its length exceeds the segment");
-  }
-  Result<Batch> batch = read_batch(header.batch_bytes);
-  if (has_error_code(batch, ErrorCode::kCorruption)) return reject(batch.error().message);
-  RETURN_IF_ERROR(batch);
-  if (header.checksum != make_frame_header(segment_id_, offset_, *batch).checksum) return reject("checksum mismatch");
-  if (const Status status = verify_revert_records(*batch); !status) return reject(status.error().message);
-
-  Frame frame{offset_, *std::move(batch)};
-  offset_ += frame_bytes;
-  window_ = window_.get_suffix(std::min(frame_bytes, window_.size()));
-  return frame;
-}
-
-Result<Segment> rescan_segment(const Segment& segment, uint64_t* failed_offset) {
-  const SegmentDescriptor& descriptor = segment.descriptor;
-  Segment rescanned{{.id = descriptor.id, .start = descriptor.start, .total = descriptor.start}, segment.file};
-  std::vector<IndexEntry> entries;
-  entries.reserve(descriptor.total.record_count);
-  if (const auto file = segment.file->open()) (*file)->prefetch({0, descriptor.total.end_offset});
-  FrameScanner scanner(segment, descriptor.start.end_offset, descriptor.total.end_offset,
-                       FrameScanner::Content::kHeaders);
-  while (!scanner.has_ended()) {
-    if (failed_offset != nullptr) *failed_offset = scanner.get_offset();
-    ASSIGN_OR_RETURN(const Frame frame, scanner.read_frame());
-    rescanned.add_frame(frame, entries);
-  }
-  rescanned.add_entries(std::move(entries));
-  return rescanned;
 }
 
 }  // namespace tidemark::journal

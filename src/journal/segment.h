@@ -1,4 +1,4 @@
-// A log segment: its file format, its description in memory, and sequential scans of its batches.
+// A log segment: its file format and its description in memory.
 #pragma once
 
 #include <memory>
@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "journal/format.h"
+#include "journal/frame.h"
 #include "journal/index_entry.h"
 #include "journal/journal_cache.h"
 #include "protocol/batch.h"
@@ -15,6 +16,8 @@ namespace tidemark::journal {
 
 inline constexpr std::string_view kSegmentPrefix = "segment-";
 inline constexpr uint32_t kSegmentMagic = 0x47534d54;  // "TMSG"
+// Version 2 added watermark frames.
+inline constexpr uint16_t kSegmentVersion = 2;
 // The stream summary before the segment's first batch is stored here, and the frames follow it.
 inline constexpr uint64_t kSummaryOffset = 512;
 
@@ -22,16 +25,10 @@ inline constexpr uint64_t kSummaryOffset = 512;
 struct SegmentHeader {
   uint32_t checksum = 0;
   uint32_t magic = kSegmentMagic;
-  uint16_t version = kFormatVersion;
+  uint16_t version = kSegmentVersion;
   uint16_t has_successor = 0;  // Set once the next segment's file is durable.
   uint32_t summary_bytes = 0;
   uint64_t durable_end_offset = 0;  // An invalid frame below this offset is damage, not a torn write.
-};
-
-// Precedes each batch. The checksum binds the batch to this segment and offset, since files are recycled.
-struct FrameHeader {
-  uint32_t batch_bytes = 0;
-  uint32_t checksum = 0;
 };
 
 // Summarizes consecutive batches. A label is the point of a record or watermark that raised the highest GSN.
@@ -60,18 +57,14 @@ struct Revert {
   Gsn target;
 };
 
-struct Frame {
-  uint64_t get_end_offset() const { return offset + sizeof(FrameHeader) + batch.get_bytes().size(); }
-
-  uint64_t offset = 0;
-  Batch batch;
-};
-
 // Immutable once it is shared.
 struct Segment {
   static Segment open(const Directory& directory, const SegmentDescriptor& descriptor);
 
   bool is_empty() const { return descriptor.total.end_offset == descriptor.start.end_offset; }
+  // Whether the next frame begins a span, where a scan can start.
+  bool is_at_span_boundary() const;
+  Frame make_next_frame(Batch batch) const;
   // Extends the segment by `frame`, and appends the frame's index entries to `entries`.
   void add_frame(const Frame& frame, std::vector<IndexEntry>& entries);
   // Adds the entries of the newest frames to `runs`.
@@ -85,6 +78,11 @@ struct Segment {
   std::vector<LogSpan> spans;
   std::vector<std::shared_ptr<const MemoryRun>> runs;  // Oldest first, with geometrically decreasing sizes.
   std::vector<Revert> reverts;
+
+  // These determine how the next frame is stored.
+  uint16_t version = kSegmentVersion;
+  uint32_t span_watermark_count = 0;  // The watermark frames in the last span.
+  BatchHeader last_header;
 };
 
 struct SegmentPrologue {
@@ -92,7 +90,6 @@ struct SegmentPrologue {
   pb::StreamSummary summary;
 };
 
-FrameHeader make_frame_header(uint32_t segment_id, uint64_t offset, const Batch& batch);
 Status write_segment_header(File& file, uint32_t segment_id, SegmentHeader header);
 // Writes an empty segment that continues `prologue.summary` to `file`, and sets `prologue.header`. The result refers to
 // the path that the caller renames the file to.
@@ -108,39 +105,5 @@ std::vector<Point> list_labels(const Batch& batch, Gsn highest_gsn);
 Status write_segment_footer(const Segment& segment);
 // Returns `descriptor.start` followed by the segment's spans.
 Result<std::vector<LogSpan>> load_spans(const Segment& segment);
-
-// Reads the frames in [begin_offset, end_offset) of a segment. It verifies everything but the data of data records.
-class FrameScanner {
- public:
-  // With kHeaders, the stored bytes of data records may be left uninitialized.
-  enum class Content : uint8_t { kAll, kHeaders };
-
-  FrameScanner(const Segment& segment, uint64_t begin_offset, uint64_t end_offset, Content content = Content::kAll)
-      : file_(segment.file),
-        segment_id_(segment.descriptor.id),
-        offset_(begin_offset),
-        end_offset_(end_offset),
-        content_(content) {}
-
-  bool has_ended() const { return offset_ >= end_offset_; }
-  uint64_t get_offset() const { return offset_; }
-  // Does not advance on an error.
-  Result<Frame> read_frame();
-
- private:
-  Status fill_window(size_t needed_bytes);
-  Result<Batch> read_batch(size_t batch_bytes);
-
-  std::shared_ptr<const CachedFile> file_;
-  uint32_t segment_id_;
-  uint64_t offset_;
-  uint64_t end_offset_;
-  Content content_;
-  Buffer window_;  // Starts at offset_.
-};
-
-// Returns an indexed segment as it was before indexing, by scanning it, and prefetches its data. On an error,
-// `failed_offset` is the offset of the frame that could not be read.
-Result<Segment> rescan_segment(const Segment& segment, uint64_t* failed_offset = nullptr);
 
 }  // namespace tidemark::journal

@@ -78,6 +78,7 @@ class DiskJournal final : public StreamJournal {
   pb::StreamSummary get_summary() override { return state_.get_summary(); }
   JournalUsage get_usage() override { return measure_usage(*state_.get_view()); }
   void set_segment_bytes(uint64_t segment_bytes) override { log_writer_.set_segment_bytes(segment_bytes); }
+  void set_segment_duration(Duration duration) override { log_writer_.set_segment_duration(duration); }
 
   Status read(VolumeId volume_id, Gsn at, uint64_t offset, MutableByteSpan destination) override {
     RETURN_IF_ERROR(check_extent({offset, destination.size()}));

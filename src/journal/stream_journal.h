@@ -71,11 +71,12 @@ class StreamJournal {
   // Returns the batches that follow `after`, at least one if there is any. kTrimmed if they have left the log.
   virtual Result<std::vector<Batch>> read_batches(StreamPosition after, size_t maximum_bytes) = 0;
 
-  // These three do no I/O and may be called on the runtime's thread.
+  // These four do no I/O and may be called on the runtime's thread.
   virtual pb::StreamSummary get_summary() = 0;
   virtual JournalUsage get_usage() = 0;
-  // Sets the size at which a log segment is sealed, which is the granularity of trimming.
+  // A log segment is the unit of trimming. It is sealed at this size, or when its time labels span this duration.
   virtual void set_segment_bytes(uint64_t segment_bytes) = 0;
+  virtual void set_segment_duration(Duration duration) = 0;
 
   virtual Status read(VolumeId volume_id, Gsn at, uint64_t offset, MutableByteSpan destination) = 0;
   // These three are described in stream.proto.

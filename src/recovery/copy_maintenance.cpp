@@ -13,8 +13,8 @@ constexpr Duration kRetryDelay = 500ms;
 constexpr uint64_t kScrubStepBytes = 4 * kMebibyte;
 constexpr Duration kScrubStepInterval = 250ms;
 constexpr Duration kScrubPassInterval = 10s;
-// One unsealed segment per stream then takes 1/32 of the group's journal.
-constexpr uint64_t kSegmentsPerStream = 32;
+// One unsealed segment per stream then takes 1/32 of the group's journal, and of its retention.
+constexpr int kSegmentsPerStream = 32;
 constexpr uint64_t kMinimumSegmentBytes = 64 * kKibibyte;
 constexpr uint64_t kMaximumSegmentBytes = 64 * kMebibyte;
 // Appends are delayed when more than this fraction of the log, and of the stream's share of the journal, is trimmable.
@@ -71,8 +71,9 @@ void CopyMaintenance::update_segment_size(const pb::GroupSpec& spec) {
   const uint64_t stream_count =
       std::ranges::count_if(spec.streams(), [](const auto& stream) { return is_active(stream); });
   share_bytes_ = spec.settings().journal_size_bytes() / std::max<uint64_t>(stream_count, 1);
-  store_.get_files().get_journal().set_segment_bytes(
-      std::clamp(share_bytes_ / kSegmentsPerStream, kMinimumSegmentBytes, kMaximumSegmentBytes));
+  StreamJournal& journal = store_.get_files().get_journal();
+  journal.set_segment_bytes(std::clamp(share_bytes_ / kSegmentsPerStream, kMinimumSegmentBytes, kMaximumSegmentBytes));
+  journal.set_segment_duration(Duration(spec.settings().retention_us()) / kSegmentsPerStream);
 }
 
 CopyMaintenance::LogSize CopyMaintenance::measure_log() const {

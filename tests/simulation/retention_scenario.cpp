@@ -7,7 +7,7 @@ constexpr int kSampleCount = 50;
 // Checking the window takes simulated time, during which its oldest seconds expire.
 constexpr Duration kWindowMargin = 30s;
 constexpr uint64_t kMaximumEtcdBytes = kMebibyte;
-constexpr uint64_t kMaximumJournalBytes = 64 * kMebibyte;
+constexpr uint64_t kMaximumJournalBytes = 16 * kMebibyte;
 
 std::string format_simulated_time(Duration time) { return format_time(SimulatedRuntime::kInitialWallTime + time); }
 

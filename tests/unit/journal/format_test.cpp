@@ -1,4 +1,4 @@
-// Opens the journal in samples/format-1, which an earlier build wrote, and refuses files of an unknown version.
+// Opens the journals in samples/, which earlier builds wrote, and refuses files of an unknown version.
 #include <filesystem>
 #include <fstream>
 
@@ -20,6 +20,8 @@ constexpr uint64_t kTrimmedIndex = 2;
 constexpr uint64_t kZerosIndex = 6;
 constexpr uint64_t kRevertIndex = 7;
 constexpr uint64_t kLastIndex = 9;
+// From format 2 on, this many batches without records follow.
+constexpr uint64_t kIdleBatchCount = 3;
 
 // The write at `index` covers 8 KiB from 100 + 512 * index with text that is the same for every write but one byte.
 Extent get_sample_extent(uint64_t index) { return {100 + 512 * index, 8 * kKibibyte}; }
@@ -48,24 +50,25 @@ Batch make_sample_batch(uint64_t index) {
     builder.add_revert(point, kPin);
   } else if (index == kZerosIndex) {
     builder.add_zeros(point, kVolumeId, extent);
-  } else {
+  } else if (index <= kLastIndex) {
     const std::vector<uint8_t> image = compute_sample_image(index);
     builder.add_write(point, kVolumeId, extent.offset,
                       Buffer::copy_from(ByteSpan(image).subspan(extent.offset, extent.length)));
   }
   BatchHeader header{.stream_id = 1, .epoch = 3, .sequence = index, .term_id = 4};
   set_watermark(header, {kPin, to_wall_time(1000)}, point);
+  if (index > kLastIndex) return builder.build(header);
   return compress_batch(builder.build(header), index % 2 == 0 ? Codec::kLz4 : Codec::kNone);
 }
 
 // Run this with --gtest_also_run_disabled_tests to add the sample of a new format version.
 TEST(FormatSampleWriter, DISABLED_WritesSampleOfCurrentVersion) {
   PosixFileSystem file_system;
-  const std::string directory = fmt::format("{}/format-{}", TIDEMARK_SAMPLES_DIRECTORY, journal::kFormatVersion);
+  const std::string directory = fmt::format("{}/format-{}", TIDEMARK_SAMPLES_DIRECTORY, journal::kSegmentVersion);
   ASSERT_FALSE(std::filesystem::exists(directory));
   const auto journal = StreamJournal::open(file_system, directory, make_journal_cache(kMebibyte)).value();
   ASSERT_OK(journal->append(std::array{make_epoch_batch(1, 3)}));
-  for (uint64_t index = 1; index <= kLastIndex; ++index) {
+  for (uint64_t index = 1; index <= kLastIndex + kIdleBatchCount; ++index) {
     journal->set_segment_bytes(index == 5 || index == 8 ? 1 : kMebibyte);
     ASSERT_OK(journal->append(std::array{make_sample_batch(index)}));
     const Gsn trim_point = index >= kTrimmedIndex ? Gsn{kPin.term, kTrimmedIndex} : Gsn();
@@ -73,10 +76,10 @@ TEST(FormatSampleWriter, DISABLED_WritesSampleOfCurrentVersion) {
   }
 }
 
-class FormatTest : public testing::Test {
+class FormatTest : public testing::TestWithParam<int> {
  protected:
   void SetUp() override {
-    const std::filesystem::path sample = TIDEMARK_SAMPLES_DIRECTORY "/format-1";
+    const std::filesystem::path sample = fmt::format("{}/format-{}", TIDEMARK_SAMPLES_DIRECTORY, GetParam());
     for (const auto& entry : std::filesystem::recursive_directory_iterator(sample)) {
       if (entry.is_directory()) continue;
       const std::filesystem::path path = "/copy" / entry.path().lexically_relative(sample);
@@ -98,13 +101,13 @@ class FormatTest : public testing::Test {
     return {};
   }
 
-  // Gives the first `Header` of a file the next format version and a valid checksum over `checked_bytes`.
+  // Gives the first `Header` of a file an unknown format version and a valid checksum over `checked_bytes`.
   template <typename Header>
   void raise_version(const std::string& path, uint64_t owner_id, size_t checked_bytes = sizeof(Header)) {
     const auto file = file_system.open_file(path, OpenMode::kExisting).value();
     std::vector<uint8_t> bytes(checked_bytes);
     ASSERT_OK(file->read(0, bytes));
-    ++bytes[offsetof(Header, version)];
+    bytes[offsetof(Header, version)] = journal::kSegmentVersion + 1;
     const uint32_t checksum = journal::compute_located_checksum(owner_id, 0, ByteSpan(bytes).subspan(sizeof(uint32_t)));
     std::ranges::copy(journal::get_object_bytes(checksum), bytes.begin());
     ASSERT_OK(file->write(0, bytes));
@@ -116,22 +119,52 @@ class FormatTest : public testing::Test {
     ASSERT_OK(write_checksummed_file(file_system, path, content.get_span()));
   }
 
+  void expect_batches(uint64_t last_index) {
+    const std::vector<Batch> batches = journal->read_batches({3, kTrimmedIndex}, kMebibyte).value();
+    ASSERT_EQ(batches.size(), last_index - kTrimmedIndex);
+    for (uint64_t index = kLastIndex + 1; index <= last_index; ++index) {
+      EXPECT_EQ(to_text(batches[index - kTrimmedIndex - 1].get_bytes().get_span()),
+                to_text(make_sample_batch(index).get_bytes().get_span()));
+    }
+  }
+
+  const uint64_t last_stored_index = kLastIndex + (GetParam() == 1 ? 0 : kIdleBatchCount);
   MemoryFileSystem file_system;
   std::shared_ptr<StreamJournal> journal;
 };
 
-TEST_F(FormatTest, ReadsAndTrimsStoredSample) {
+INSTANTIATE_TEST_SUITE_P(Versions, FormatTest, testing::Range(1, journal::kSegmentVersion + 1));
+
+TEST_P(FormatTest, ReadsAndTrimsStoredSample) {
   ASSERT_OK(check_sample());
-  EXPECT_EQ(from_proto(journal->get_summary().position()), (StreamPosition{3, kLastIndex}));
+  EXPECT_EQ(from_proto(journal->get_summary().position()), (StreamPosition{3, last_stored_index}));
   EXPECT_EQ(journal->scrub_next(UINT64_MAX), true);
-  EXPECT_EQ(journal->read_batches({3, kTrimmedIndex}, kMebibyte)->size(), kLastIndex - kTrimmedIndex);
+  expect_batches(last_stored_index);
   while (journal->run_maintenance({kPin.term, kLastIndex}, {}).value()) continue;
   std::vector<uint8_t> image(kVolumeBytes);
   ASSERT_OK(journal->read(kVolumeId, kMaximumGsn, 0, image));
   EXPECT_EQ(image, compute_sample_image(kLastIndex));
 }
 
-TEST_F(FormatTest, RefusesUnknownVersionInEachKindOfFile) {
+TEST_P(FormatTest, ExtendsAndRepairsStoredActiveSegment) {
+  ASSERT_OK(check_sample());
+  const uint64_t last_index = last_stored_index + kIdleBatchCount;
+  for (uint64_t index = last_stored_index + 1; index <= last_index; ++index) {
+    ASSERT_OK(journal->append(std::array{make_sample_batch(index)}));
+  }
+  ASSERT_OK(check_sample());
+  file_system.restore_snapshot("/peer", file_system.take_snapshot("/copy"));
+  const auto peer = StreamJournal::open(file_system, "/peer", make_journal_cache(kMebibyte)).value();
+
+  const auto file = file_system.open_file("/copy/segment-0000000004", OpenMode::kExisting).value();
+  ASSERT_OK(file->write(file->get_attributes()->size_bytes - 1, std::array<uint8_t, 1>{0xff}));
+  ASSERT_TRUE(has_error_code(journal->scrub_next(UINT64_MAX), ErrorCode::kCorruption));
+  const std::string request = journal->get_repair_request().value();
+  ASSERT_OK(journal->apply_repair(request, peer->read_repair_data(request).value()));
+  expect_batches(last_index);
+}
+
+TEST_P(FormatTest, RefusesUnknownVersionInEachKindOfFile) {
   const MemoryFileSystem::Snapshot intact = file_system.take_snapshot("/copy");
   const std::vector<std::function<void()>> modifications{
       [&] { raise_metadata_version("/copy/manifest"); }, [&] { raise_metadata_version("/copy/pin-2.1/chunks"); },

@@ -142,8 +142,10 @@ TEST_F(JournalRepairTest, DetectsEveryLostTruncatedOrZeroedFile) {
       file_system.restore_snapshot(JournalHarness::kDirectory, intact);
       const auto file = file_system.open_file(path, OpenMode::kExisting).value();
       const uint64_t size_bytes = file->get_attributes()->size_bytes;
+      // Bytes past the end read as zeros, which is all that a small index run has after its first items.
+      const uint64_t kept_bytes = std::min<uint64_t>(size_bytes / 2, path.contains("index-") ? 32 : 600);
       ASSERT_OK(fault == "lost"        ? file_system.remove_path(path)
-                : fault == "truncated" ? file->resize(std::min<uint64_t>(size_bytes / 2, 600))
+                : fault == "truncated" ? file->resize(kept_bytes)
                                        : file->write_zeros({0, size_bytes}, true));
       Status status = harness->open();
       if (status) {

@@ -168,6 +168,27 @@ TEST_F(JournalScaleTest, StoresSmallChangesAsDeltas) {
   EXPECT_LT(measure_space(4000, 100), 0.25);
 }
 
+// Two watermarks per second for 2 hours, with a retention of 1 hour.
+TEST_F(JournalScaleTest, IdleStreamStaysSmallAndKeepsEveryLabel) {
+  constexpr uint64_t kRetainedCount = 7200;
+  const auto get_point = [](uint64_t index) { return Point{{1, index}, WallTime(index * 500ms)}; };
+  journal->set_segment_bytes(64 * kMebibyte);
+  journal->set_segment_duration(2min);
+  while (last_index < 2 * kRetainedCount - 1) {
+    BatchHeader header{.epoch = 1, .sequence = ++last_sequence, .state_counter = last_index / 10};
+    set_watermark(header, get_point(1), get_point(++last_index));
+    ASSERT_OK(journal->append(std::array{BatchBuilder().build(header)}));
+    if (last_index > kRetainedCount) ASSERT_OK(finish_maintenance({1, last_index - kRetainedCount}));
+  }
+  ASSERT_OK(open());
+  EXPECT_LT(journal->get_usage().log_bytes, 17 * kRetainedCount);
+  for (uint64_t index = kRetainedCount; index <= last_index; index += 7) {
+    pb::FindLabel request;
+    request.set_time_us(to_microseconds(get_point(index).time + 1ms));
+    ASSERT_EQ(from_proto(journal->find_label(request)->preceding().gsn()), get_point(index).gsn);
+  }
+}
+
 TEST_F(JournalScaleTest, RejectsInvalidBatchesAndStaysWritable) {
   const auto build_batch = [&] { return std::exchange(builder, {}).build({.epoch = 1, .sequence = 2, .term = 1}); };
   add_write(0, encode_word(1));

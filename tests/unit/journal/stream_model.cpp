@@ -65,7 +65,10 @@ Batch StreamModel::generate_batch(std::optional<Gsn> revert_target) {
   std::vector<Point> labels;
   BatchBuilder builder;
   if (revert_target) operations.push_back({.point = grant_point(), .revert_target = revert_target});
-  for (uint64_t count = random_.draw_below(5); count > 0; --count) operations.push_back(generate_write());
+  // Batches without records come in runs, as from an idle host.
+  const bool stays_idle = batches_.back().operations.empty() && random_.draw_boolean(0.4);
+  for (uint64_t count = stays_idle ? 0 : random_.draw_below(5); count > 0; --count)
+    operations.push_back(generate_write());
   for (const Operation& operation : operations) {
     const uint16_t flags = operation.is_resync ? kResyncFlag : 0;
     labels.push_back(operation.point);
