@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import json
 import os
+import select
 import shutil
 import signal
 import subprocess
@@ -55,9 +56,10 @@ class Machine:
                 os.kill(pid, signal_number)
 
     def wait_for_exit(self, node: Node) -> None:
-        pid = self._find_process(node.name)
-        while pid and self._find_process(node.name) == pid:
-            time.sleep(0.05)
+        """Waits for every thread, because the last one to exit closes the listening sockets."""
+        if pid := self._find_process(node.name):
+            with contextlib.suppress(ProcessLookupError), open(os.pidfd_open(pid), "rb") as process:
+                select.select([process], [], [])
 
     def start_nodes(self, roles: list[str] = ROLES) -> None:
         with self._lock_processes():
