@@ -37,7 +37,7 @@ def copy_image(directory, volumes, **fields):
 
 
 def read_records(load):
-    """Returns the history's records by write identifier."""
+    """Returns the records of the history's plain writes (those without flags) by write identifier."""
     history = load.history_path.read_bytes()
     (records_offset,) = struct.unpack_from("<Q", history, 32)
     return {
@@ -45,8 +45,14 @@ def read_records(load):
         for write_id, (issue, acknowledge, address, count, log) in enumerate(
             struct.iter_unpack("<qqQII", history[records_offset:])
         )
-        if issue
+        if issue and count < 2**23
     }
+
+
+def replace_times(load, record, issue_ns, acknowledge_ns):
+    times = struct.pack("<qq", record.issue_ns, record.acknowledge_ns)
+    history = load.history_path.read_bytes()
+    load.history_path.write_bytes(history.replace(times, struct.pack("<qq", issue_ns, acknowledge_ns)))
 
 
 def read_range(volume, offset, length):
@@ -71,6 +77,7 @@ def get_violation_kinds(image, loads, **options):
         {"rate": 5000},
         {"rate": 5000, "threads": 2, "fua_logs": True, "read_fraction": 0.3, "compressible_percent": 0},
         {"queue_depth": 16, "write_size": ["512:5", "8KiB:5", "1MiB:0.1"], "compressible_percent": 100},
+        {"queue_depth": 16, "write_size": ["512", "8KiB"], "flush_fraction": 0.1, "zero_fraction": 0.3},
     ],
 )
 def test_complete_image_passes(scratch_directory, volumes, options):
@@ -168,12 +175,80 @@ def test_interleaved_concurrent_writes_fail(scratch_directory, volumes):
     loads.append(run_load(scratch_directory, [volume], **options))
     # Delaying the first acknowledgement makes the two writes concurrent, so either may win.
     (record,) = read_records(loads[0]).values()
-    history = loads[0].history_path.read_bytes()
-    times = struct.pack("<qq", record.issue_ns, record.acknowledge_ns)
-    loads[0].history_path.write_bytes(history.replace(times, struct.pack("<qq", record.issue_ns, time.monotonic_ns())))
+    replace_times(loads[0], record, record.issue_ns, time.monotonic_ns())
     check_image({"volumes": [volume]}, loads, all_acknowledged=True)
     write_range(volume, 0, first_half)
     assert get_violation_kinds({"volumes": [volume]}, loads) == {"interleaved_writes"}
+
+
+def write_first_block(scratch_directory, volume, **options):
+    """Writes the first 8 KiB, by default once."""
+    options = {"count": 1, "queue_depth": 1, "log_fraction": 0} | options
+    return run_load(scratch_directory, [volume], working_set="8KiB", **options)
+
+
+def test_lost_zeros_fail(scratch_directory, volumes):
+    image = {"volumes": volumes[:1]}
+    loads = [write_first_block(scratch_directory, volumes[0])]
+    data = read_range(volumes[0], 0, 8192)
+    loads.append(write_first_block(scratch_directory, volumes[0], zero_fraction=1))
+    check_image(image, loads, all_acknowledged=True)
+    write_range(volumes[0], 0, data)
+    check_image(image, loads)
+    assert get_violation_kinds(image, loads, all_acknowledged=True) == {"lost_write"}
+
+
+def test_zeros_explain_only_earlier_writes_in_later_cuts(scratch_directory, volumes):
+    image = {"volumes": volumes[:3]}
+    loads = [write_first_block(scratch_directory, volume) for volume in volumes[:3]]
+    loads.append(write_first_block(scratch_directory, volumes[0], zero_fraction=1))
+    loads.append(write_first_block(scratch_directory, volumes[0]))
+    write_range(volumes[0], 0, bytes(8192))
+    check_image(image, loads)
+    assert get_violation_kinds(image, loads, all_acknowledged=True) == {"lost_write"}
+    # Without the third write, the cut precedes the zeros, so the first write is missing too.
+    write_range(volumes[2], 0, bytes(8192))
+    assert get_violation_kinds(image, loads) == {"order"}
+
+
+def test_zeros_replace_initial_content_only_if_recorded(scratch_directory, volumes):
+    image = {"volumes": volumes[:1]}
+    write_range(volumes[0], 0, b"x" * 16384)
+    initial = copy_image(scratch_directory / "initial", volumes[:1])
+    loads = [write_first_block(scratch_directory, volumes[0], zero_fraction=1)]
+    check_image(image, loads, initial=initial, all_acknowledged=True)
+    write_range(volumes[0], 8192, bytes(SECTOR_BYTES))
+    assert get_violation_kinds(image, loads, initial=initial) == {"content"}
+
+
+def test_volatile_cache_may_lose_only_unflushed_writes(scratch_directory, volumes):
+    image = {"volumes": volumes[:1]}
+    unflushed_load = write_first_block(scratch_directory, volumes[0], volatile_cache=True)
+    write_range(volumes[0], 0, bytes(4096))
+    assert check_image(image, [unflushed_load], all_acknowledged=True)["absent_unflushed_writes"] == 1
+    for options in [{"flush_fraction": 0.5}, {"log_fraction": 0.5, "fua_logs": True}]:
+        load = write_first_block(scratch_directory, volumes[0], volatile_cache=True, count=50, **options)
+        check_image(image, [load], all_acknowledged=True)
+        write_range(volumes[0], 0, bytes(8192))
+        assert get_violation_kinds(image, [load], all_acknowledged=True) == {"lost_write"}
+
+
+def test_volatile_cache_explains_no_loss_in_an_earlier_cut(scratch_directory, volumes):
+    volume = volumes[0]
+    options = {"fill": True, "queue_depth": 1, "working_set": "40KiB", "volatile_cache": True}
+    loads = [run_load(scratch_directory, [volume], **options)]
+    write_range(volume, 0, bytes(8192))
+    check_image({"volumes": [volume]}, loads, all_acknowledged=True)
+    # The absence of a later write in another volume alone leaves the cut after the disconnection.
+    loads.append(write_first_block(scratch_directory, volumes[1]))
+    write_range(volumes[1], 0, bytes(8192))
+    check_image({"volumes": volumes[:2]}, loads)
+    # Moving that write to the time of the third one puts the cut before the disconnection.
+    (record,) = read_records(loads[1]).values()
+    third_record = sorted(read_records(loads[0]).values())[2]
+    replace_times(loads[1], record, third_record.issue_ns, third_record.acknowledge_ns)
+    write_range(volume, 3 * 8192, bytes(2 * 8192))
+    assert get_violation_kinds({"volumes": volumes[:2]}, loads) == {"order"}
 
 
 def test_initial_content_must_be_declared(scratch_directory, volumes):

@@ -1,5 +1,6 @@
 #include "check/cut_check.h"
 
+#include <algorithm>
 #include <unordered_map>
 
 namespace tools {
@@ -10,6 +11,9 @@ struct Bound {
   int64_t time_ns;
   WriteNumber number = kNoWrite;
 };
+
+// A write that failed, or whose server died, may have been applied in part. Zeros may be those of another request.
+bool must_be_atomic(const Write& write) { return write.acknowledge_ns != kNever && !write.is_zeros; }
 
 void check_bounds(Bound lower, Bound upper, const CutRequirements& requirements, const WriteIndex& index,
                   ViolationLog& violations) {
@@ -41,34 +45,72 @@ void CutCheck::add_volume(const std::string& name, const SectorMap& sectors) {
   const auto entry = index_.get_writes_by_volume().find(name);
   if (entry == index_.get_writes_by_volume().end()) return;
   std::vector<Overwrite> overwrites;
-  for (const WriteNumber number : entry->second) classify_write(number, sectors, overwrites);
+  const ZeroIndex zeros(name, sectors, index_);
+  for (const WriteNumber number : entry->second) classify_write(number, sectors, zeros, overwrites);
   check_overwrite_order(overwrites);
 }
 
-void CutCheck::classify_write(WriteNumber number, const SectorMap& sectors, std::vector<Overwrite>& overwrites) {
+void CutCheck::classify_write(WriteNumber number, const SectorMap& sectors, const ZeroIndex& zeros,
+                              std::vector<Overwrite>& overwrites) {
   const Write write = index_.get_write(number);
   const size_t previous_overwrite_count = overwrites.size();
+  const std::vector<WriteNumber>& holders = sectors.holders;
+  WriteState& state = states_[number];
+  state.is_checked = true;
   // The image can predate the growth of its volume.
-  WriteState state{.is_checked = true, .is_visible = false, .is_missing = write.end_sector > sectors.size()};
-  for (uint64_t sector = write.first_sector; sector < std::min(write.end_sector, sectors.size()); ++sector) {
-    const WriteNumber holder = sectors[sector];
-    if (sector > write.first_sector && holder == sectors[sector - 1]) continue;
+  int64_t explained_ns = write.end_sector > holders.size() ? kNever : 0;
+  for (uint64_t sector = write.first_sector; sector < std::min(write.end_sector, holders.size()); ++sector) {
+    const WriteNumber holder = holders[sector];
     if (holder == number) {
       state.is_visible = true;
+    } else if (sectors.is_zero[sector]) {
+      if (!write.is_zeros) explained_ns = std::max(explained_ns, zeros.find_overwrite_time_ns(sector, write.issue_ns));
+    } else if (sector > write.first_sector && holder == holders[sector - 1] && !sectors.is_zero[sector - 1]) {
+      continue;
     } else if (index_.get_write(holder).acknowledge_ns < write.issue_ns) {
-      state.is_missing = true;
+      explained_ns = kNever;
     } else {
       overwrites.emplace_back(number, holder);
     }
   }
-  states_[number] = state;
-  // A write that failed, or whose server died, may have been applied in part.
-  const bool must_be_atomic = state.is_visible && write.acknowledge_ns != kNeverAcknowledged;
-  if (!must_be_atomic) overwrites.resize(previous_overwrite_count);
-  if (must_be_atomic && state.is_missing) {
-    violations_.add_violation("torn_write",
-                              [&] { return "the image holds only part of " + index_.describe_write(number); });
+  if (!state.is_visible || !must_be_atomic(write) || index_.find_loss_time_ns(number)) {
+    overwrites.resize(previous_overwrite_count);
   }
+  if (explained_ns > write.issue_ns) record_absence(number, write, explained_ns);
+}
+
+void CutCheck::record_absence(WriteNumber number, const Write& write, int64_t explained_ns) {
+  if (const auto loss_time_ns = index_.find_loss_time_ns(number)) {
+    if (explained_ns == kNever && write.acknowledge_ns != kNever) ++absent_unflushed_count_;
+    explained_ns = std::min(explained_ns, *loss_time_ns);
+  }
+  if (explained_ns == kNever) {
+    states_[number].is_missing = true;
+    return;
+  }
+  // A write that is invisible and explained by the time of its acknowledgement excludes no instant.
+  if (explained_ns <= write.acknowledge_ns && !states_[number].is_visible) return;
+  const std::lock_guard lock(absences_mutex_);
+  absences_.push_back({write.acknowledge_ns, explained_ns, number});
+}
+
+// Finds the latest instant that no write excludes, and marks the absent writes that are not explained by then.
+void CutCheck::resolve_absences() {
+  int64_t instant_ns = kNever;
+  for (WriteNumber number = 0; number < states_.size(); ++number) {
+    if (states_[number].is_missing) instant_ns = std::min(instant_ns, index_.get_write(number).acknowledge_ns);
+  }
+  std::ranges::sort(absences_, std::greater(), &Absence::acknowledge_ns);
+  for (const Absence& absence : absences_) {
+    if (instant_ns < absence.explained_ns) instant_ns = std::min(instant_ns, absence.acknowledge_ns);
+  }
+  for (const Absence& absence : absences_) states_[absence.number].is_missing = instant_ns < absence.explained_ns;
+}
+
+void CutCheck::check_atomicity(WriteNumber number, const Write& write) {
+  if (!states_[number].is_missing || !must_be_atomic(write)) return;
+  violations_.add_violation("torn_write",
+                            [&] { return "the image holds only part of " + index_.describe_write(number); });
 }
 
 // Overlapping writes must have been applied in one order in all sectors, so the overwrite graph must be acyclic.
@@ -111,8 +153,9 @@ void CutCheck::check_dependency(WriteNumber number, const Write& write) {
 }
 
 nlohmann::json CutCheck::finish_check(const CutRequirements& requirements) {
+  resolve_absences();
   Bound lower{0};
-  Bound upper{kNeverAcknowledged};
+  Bound upper{kNever};
   uint64_t checked_count = 0;
   uint64_t visible_count = 0;
   uint64_t missing_count = 0;
@@ -124,6 +167,7 @@ nlohmann::json CutCheck::finish_check(const CutRequirements& requirements) {
     if (state.is_visible) {
       ++visible_count;
       if (write.issue_ns > lower.time_ns) lower = {write.issue_ns, number};
+      check_atomicity(number, write);
       check_dependency(number, write);
     }
     if (state.is_missing) {
@@ -138,6 +182,7 @@ nlohmann::json CutCheck::finish_check(const CutRequirements& requirements) {
   return {{"checked_writes", checked_count},
           {"visible_writes", visible_count},
           {"missing_writes", missing_count},
+          {"absent_unflushed_writes", absent_unflushed_count_.load()},
           {"checked_dependencies", dependency_count_},
           {"cut_after_monotonic_ns", format_bound(lower)},
           {"cut_before_monotonic_ns", format_bound(upper)}};

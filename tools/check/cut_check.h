@@ -5,11 +5,18 @@
 // write was issued before T and every missing write was acknowledged after T, so such a T exists when
 //
 //   latest issue time of a visible write  <=  earliest acknowledgement time of a missing write.
+//
+// Two things can explain an absent write in later cuts only: a trim or write-zeroes request for the sectors that are
+// zero, and a volatile cache that lost it. Such a write excludes the instants from its acknowledgement until that
+// explanation, and it is missing if the latest instant that no write excludes precedes the explanation.
 #pragma once
 
+#include <atomic>
+#include <mutex>
 #include <vector>
 
 #include "check/volume_scan.h"
+#include "check/zero_index.h"
 
 namespace tools {
 
@@ -39,13 +46,27 @@ class CutCheck {
   // A visible write, and a write that replaced part of it.
   using Overwrite = std::pair<WriteNumber, WriteNumber>;
 
-  void classify_write(WriteNumber number, const SectorMap& sectors, std::vector<Overwrite>& overwrites);
+  // A write that is missing from cuts before `explained_ns`.
+  struct Absence {
+    int64_t acknowledge_ns;
+    int64_t explained_ns;
+    WriteNumber number;
+  };
+
+  void classify_write(WriteNumber number, const SectorMap& sectors, const ZeroIndex& zeros,
+                      std::vector<Overwrite>& overwrites);
+  void record_absence(WriteNumber number, const Write& write, int64_t explained_ns);
+  void resolve_absences();
+  void check_atomicity(WriteNumber number, const Write& write);
   void check_overwrite_order(const std::vector<Overwrite>& overwrites);
   void check_dependency(WriteNumber number, const Write& write);
 
   const WriteIndex& index_;
   ViolationLog& violations_;
   std::vector<WriteState> states_;
+  std::mutex absences_mutex_;
+  std::vector<Absence> absences_;
+  std::atomic<uint64_t> absent_unflushed_count_ = 0;
   uint64_t dependency_count_ = 0;
 };
 

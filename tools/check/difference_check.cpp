@@ -1,6 +1,7 @@
 #include "check/difference_check.h"
 
 #include <algorithm>
+#include <set>
 #include <sstream>
 
 namespace tools {
@@ -35,27 +36,36 @@ DifferenceCheck::DifferenceCheck(const nlohmann::json& listing, const std::strin
 
 void DifferenceCheck::compare_volume(const std::string& name, const SectorMap& previous,
                                      const SectorMap& current) const {
-  if (previous.size() != current.size()) throw_error("volume={} has different sizes in the two images", name);
-  std::vector<const ListedWrite*> last_writes(current.size());
+  const size_t sector_count = current.holders.size();
+  if (previous.holders.size() != sector_count) throw_error("volume={} has different sizes in the two images", name);
+  std::vector<const ListedWrite*> last_writes(sector_count);
   if (const auto entry = writes_by_volume_.find(name); entry != writes_by_volume_.end()) {
     for (const ListedWrite& listed : entry->second) {
-      if (listed.end_sector > current.size())
-        throw_error("the write at point={} exceeds volume={}", listed.point, name);
+      if (listed.end_sector > sector_count) throw_error("the write at point={} exceeds volume={}", listed.point, name);
       std::fill(last_writes.begin() + listed.first_sector, last_writes.begin() + listed.end_sector, &listed);
     }
   }
-  for (uint64_t sector = 0; sector < current.size(); ++sector) {
+  std::set<std::pair<uint64_t, uint64_t>> zeroed_extents;
+  for (const WriteNumber number : index_.get_zero_writes(name)) {
+    const Write write = index_.get_write(number);
+    zeroed_extents.emplace(write.first_sector, write.end_sector);
+  }
+  for (uint64_t sector = 0; sector < sector_count; ++sector) {
     const ListedWrite* listed = last_writes[sector];
-    const bool has_changed = previous[sector] != current[sector];
+    const bool has_changed = previous.holders[sector] != current.holders[sector];
     if (listed == nullptr && !has_changed) continue;
-    const Write write = index_.get_write(current[sector]);
-    if (listed != nullptr && has_changed && write.first_sector == listed->first_sector &&
-        write.end_sector == listed->end_sector) {
-      continue;
+    if (listed != nullptr) {
+      const Write write = index_.get_write(current.holders[sector]);
+      const std::pair extent(listed->first_sector, listed->end_sector);
+      if (current.is_zero[sector] ? zeroed_extents.contains(extent)
+                                  : has_changed && std::pair(write.first_sector, write.end_sector) == extent) {
+        continue;
+      }
     }
     violations_.add_violation("difference", [&] {
       return fmt::format("the sector at offset={} of volume={} went from {} to {}, but {}", sector * kSectorBytes, name,
-                         index_.describe_write(previous[sector]), index_.describe_write(current[sector]),
+                         index_.describe_write(previous.holders[sector]),
+                         index_.describe_write(current.holders[sector]),
                          listed == nullptr ? "no listed write covers it"
                                            : "the write listed at point=" + listed->point + " covers it");
     });

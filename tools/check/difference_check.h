@@ -18,7 +18,7 @@ class DifferenceCheck {
   size_t get_listed_count() const { return listed_count_; }
 
   // A sector must have changed exactly if a listed write covers it, and must then hold a recorded write with the
-  // offset and length of the last such entry. Thread-safe.
+  // offset and length of the last such entry. Only a trim or write-zeroes request may leave it unchanged. Thread-safe.
   void compare_volume(const std::string& name, const SectorMap& previous, const SectorMap& current) const;
 
  private:

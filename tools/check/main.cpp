@@ -55,7 +55,7 @@ int64_t parse_utc_time_ns(const std::string& text) {
 
 CutRequirements create_requirements(const CheckOptions& options, const Image& image, const WriteIndex& index) {
   CutRequirements requirements{.acknowledged_before_ns = options.acknowledged_before_ns};
-  if (options.requires_all_acknowledged) requirements.acknowledged_before_ns = kNeverAcknowledged;
+  if (options.requires_all_acknowledged) requirements.acknowledged_before_ns = kNever;
   if (options.time_tolerance_seconds) {
     const int64_t label_ns = index.convert_to_monotonic_ns(parse_utc_time_ns(image.document.at("time")));
     const int64_t tolerance_ns = convert_to_nanoseconds(*options.time_tolerance_seconds);
@@ -93,7 +93,7 @@ nlohmann::json check_image(const CheckOptions& options) {
     const VolumeDescription& volume = image.volumes[volume_index];
     const VolumeDescription* initial_volume = initial.find_volume(volume.name);
     const SectorMap sectors = scan_volume(volume, initial_volume, index, violations);
-    checked_bytes += sectors.size() * kSectorBytes;
+    checked_bytes += sectors.holders.size() * kSectorBytes;
     cut_check.add_volume(volume.name, sectors);
     if (!difference_check) return;
     const VolumeDescription* previous_volume = previous.find_volume(volume.name);

@@ -3,12 +3,14 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 
 namespace tools {
 namespace {
 
 constexpr size_t kChunkBytes = 1 << 20;
+constexpr std::array<std::byte, kSectorBytes> kZeroSector{};
 
 // Reads through NBD if the volume has a URI, and otherwise from its file.
 class VolumeReader {
@@ -55,6 +57,19 @@ class VolumeReader {
   uint64_t size_bytes_ = 0;
 };
 
+// Per sector: its first trim or write-zeroes request, or kNoWrite.
+std::vector<WriteNumber> find_first_zero_writes(const std::string& name, size_t sector_count, const WriteIndex& index) {
+  std::vector<WriteNumber> first_writes(sector_count, kNoWrite);
+  for (const WriteNumber number : index.get_zero_writes(name)) {
+    const Write write = index.get_write(number);
+    for (uint64_t sector = write.first_sector; sector < std::min(write.end_sector, sector_count); ++sector) {
+      WriteNumber& first = first_writes[sector];
+      if (first == kNoWrite || write.issue_ns < index.get_write(first).issue_ns) first = number;
+    }
+  }
+  return first_writes;
+}
+
 }  // namespace
 
 SectorMap scan_volume(const VolumeDescription& volume, const VolumeDescription* initial, const WriteIndex& index,
@@ -63,19 +78,24 @@ SectorMap scan_volume(const VolumeDescription& volume, const VolumeDescription* 
   std::optional<VolumeReader> initial_reader;
   if (initial != nullptr) initial_reader.emplace(*initial);
   const uint64_t volume_hash = hash_volume_name(volume.name);
-  SectorMap sectors((reader.get_size() + kSectorBytes - 1) / kSectorBytes, kNoWrite);
+  const size_t sector_count = (reader.get_size() + kSectorBytes - 1) / kSectorBytes;
+  SectorMap sectors{find_first_zero_writes(volume.name, sector_count, index), std::vector<bool>(sector_count)};
   std::vector<std::byte> content(kChunkBytes);
   std::vector<std::byte> initial_content(kChunkBytes);
-  for (uint64_t sector = 0; sector < sectors.size(); ++sector) {
+  for (uint64_t sector = 0; sector < sector_count; ++sector) {
     const uint64_t offset = sector * kSectorBytes;
     const size_t position = offset % kChunkBytes;
     if (position == 0) {
       reader.read_range(offset, content);
       if (initial_reader) initial_reader->read_range(offset, initial_content);
     }
+    sectors.is_zero[sector] = std::memcmp(&content[position], kZeroSector.data(), kSectorBytes) == 0;
     if (const auto number = index.identify_sector({volume_hash, sector}, &content[position])) {
-      sectors[sector] = *number;
-    } else if (std::memcmp(&content[position], &initial_content[position], kSectorBytes) != 0) {
+      sectors.holders[sector] = *number;
+    } else if (std::memcmp(&content[position], &initial_content[position], kSectorBytes) == 0) {
+      sectors.holders[sector] = kNoWrite;
+    } else if (!sectors.is_zero[sector] || sectors.holders[sector] == kNoWrite) {
+      sectors.holders[sector] = kNoWrite;
       violations.add_violation("content", [&] {
         return fmt::format("the sector at offset={} of volume={} is neither a recorded write nor the initial content",
                            offset, volume.name);

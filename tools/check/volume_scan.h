@@ -9,8 +9,13 @@
 
 namespace tools {
 
-// Per sector: the write that it holds, or kNoWrite for the initial content.
-using SectorMap = std::vector<WriteNumber>;
+// Both vectors are indexed by sector.
+struct SectorMap {
+  // The write that the sector holds, or kNoWrite for the initial content. Zeros do not name their write, so zeros that
+  // replaced other initial content count as the first trim or write-zeroes request of the sector.
+  std::vector<WriteNumber> holders;
+  std::vector<bool> is_zero;
+};
 
 // Reads every byte of `volume`. The initial content is that of `initial`, or zeros if it is null or shorter. A sector
 // that holds anything else is a "content" violation.

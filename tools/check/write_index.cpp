@@ -3,21 +3,64 @@
 #include <algorithm>
 
 namespace tools {
+namespace {
+
+// What the later records of a connection show about its earlier writes.
+struct ConnectionSuffix {
+  int64_t alive_ns = 0;    // The server answered a request that was issued at this time.
+  int64_t flushed_ns = 0;  // Writes that were acknowledged before this time are durable.
+};
+
+}  // namespace
 
 WriteIndex::WriteIndex(const std::vector<std::string>& history_paths) {
   for (const std::string& path : history_paths) {
     const IndexedHistory& history = histories_.emplace_back(path, number_limit_);
-    const std::span<const WriteRecord> records = history.reader.get_records();
-    number_limit_ += records.size();
+    number_limit_ += history.reader.get_records().size();
     if (number_limit_ > UINT32_MAX) throw_error("the histories exceed the limit of {} writes", UINT32_MAX);
-    std::vector<std::vector<WriteNumber>*> volume_writes;
-    for (const auto& name : history.reader.get_volume_names()) volume_writes.push_back(&writes_by_volume_[name]);
-    for (uint32_t write_id = 0; write_id < records.size(); ++write_id) {
-      const WriteRecord& record = records[write_id];
-      if (record.issue_ns.load(std::memory_order_acquire) == 0) continue;
-      volume_writes.at(record.volume_index)->push_back(history.base_number + write_id);
+    index_history(history);
+  }
+}
+
+// Reads from the newest record to the oldest, which yields a prefix of each volume's records while the history grows.
+// The end of the history counts as a disconnection, since the load may not have noticed one yet.
+void WriteIndex::index_history(const IndexedHistory& history) {
+  const std::vector<std::string>& names = history.reader.get_volume_names();
+  std::vector<std::vector<WriteNumber>*> volume_writes;
+  for (const auto& name : names) volume_writes.push_back(&writes_by_volume_[name]);
+  std::vector<ConnectionSuffix> suffixes(names.size());
+  const std::span<const WriteRecord> records = history.reader.get_records();
+  for (size_t write_id = records.size(); write_id-- > 0;) {
+    const WriteRecord& record = records[write_id];
+    const int64_t issue_ns = record.issue_ns.load(std::memory_order_acquire);
+    if (issue_ns == 0) continue;
+    const int64_t acknowledge_ns = record.acknowledge_ns;
+    ConnectionSuffix& suffix = suffixes.at(record.volume_index);
+    if (acknowledge_ns != 0) suffix.alive_ns = std::max(suffix.alive_ns, issue_ns);
+    if (record.kind == RecordKind::kDisconnection) {
+      suffix = {};
+    } else if (record.kind == RecordKind::kFlush) {
+      if (acknowledge_ns != 0) suffix.flushed_ns = std::max(suffix.flushed_ns, issue_ns);
+    } else {
+      const WriteNumber number = history.base_number + write_id;
+      volume_writes[record.volume_index]->push_back(number);
+      if (record.kind == RecordKind::kZeros) zero_writes_by_volume_[names[record.volume_index]].push_back(number);
+      const bool is_durable = acknowledge_ns != 0 && (record.is_fua != 0 || acknowledge_ns < suffix.flushed_ns);
+      if (history.reader.get_header().has_volatile_cache != 0 && !is_durable) loss_times_ns_[number] = suffix.alive_ns;
     }
   }
+}
+
+std::span<const WriteNumber> WriteIndex::get_zero_writes(const std::string& volume_name) const {
+  const auto entry = zero_writes_by_volume_.find(volume_name);
+  if (entry == zero_writes_by_volume_.end()) return {};
+  return entry->second;
+}
+
+std::optional<int64_t> WriteIndex::find_loss_time_ns(WriteNumber number) const {
+  const auto entry = loss_times_ns_.find(number);
+  if (entry == loss_times_ns_.end()) return std::nullopt;
+  return entry->second;
 }
 
 const WriteIndex::IndexedHistory& WriteIndex::find_history(WriteNumber number) const {
@@ -30,10 +73,11 @@ Write WriteIndex::get_write(WriteNumber number) const {
   const WriteRecord& record = history.reader.get_records()[number - history.base_number];
   const int64_t acknowledge_ns = record.acknowledge_ns;
   return {.issue_ns = record.issue_ns,
-          .acknowledge_ns = acknowledge_ns == 0 ? kNeverAcknowledged : acknowledge_ns,
+          .acknowledge_ns = acknowledge_ns == 0 ? kNever : acknowledge_ns,
           .first_sector = record.first_sector,
           .end_sector = record.first_sector + uint64_t{record.sector_count},
-          .dependency = record.dependency_id == kNoWrite ? kNoWrite : history.base_number + record.dependency_id};
+          .dependency = record.dependency_id == kNoWrite ? kNoWrite : history.base_number + record.dependency_id,
+          .is_zeros = record.kind == RecordKind::kZeros};
 }
 
 std::string WriteIndex::describe_write(WriteNumber number) const {
@@ -41,11 +85,11 @@ std::string WriteIndex::describe_write(WriteNumber number) const {
   const IndexedHistory& history = find_history(number);
   const uint32_t write_id = number - history.base_number;
   const Write write = get_write(number);
-  return fmt::format(
-      "write(history={} id={} volume={} offset={} length={} issue_ns={} acknowledge_ns={})", history.reader.get_path(),
-      write_id, history.reader.get_volume_names()[history.reader.get_records()[write_id].volume_index],
-      write.first_sector * kSectorBytes, (write.end_sector - write.first_sector) * kSectorBytes, write.issue_ns,
-      write.acknowledge_ns == kNeverAcknowledged ? "unknown" : std::to_string(write.acknowledge_ns));
+  return fmt::format("{}(history={} id={} volume={} offset={} length={} issue_ns={} acknowledge_ns={})",
+                     write.is_zeros ? "zeros" : "write", history.reader.get_path(), write_id,
+                     history.reader.get_volume_names()[history.reader.get_records()[write_id].volume_index],
+                     write.first_sector * kSectorBytes, (write.end_sector - write.first_sector) * kSectorBytes,
+                     write.issue_ns, write.acknowledge_ns == kNever ? "unknown" : std::to_string(write.acknowledge_ns));
 }
 
 std::optional<WriteNumber> WriteIndex::identify_sector(SectorAddress address, const std::byte* sector) const {

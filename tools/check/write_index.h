@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "common/content.h"
@@ -15,8 +16,9 @@ namespace tools {
 // Numbers the writes of all histories. kNoWrite stands for the initial content.
 using WriteNumber = uint32_t;
 
-// The acknowledgement time of a write whose outcome is unknown: it may take effect at any later time, or never.
-constexpr int64_t kNeverAcknowledged = INT64_MAX;
+// Later than all times. A write with this acknowledgement time has an unknown outcome: it may take effect at any time
+// after its issue, or never.
+constexpr int64_t kNever = INT64_MAX;
 
 struct Write {
   int64_t issue_ns = 0;
@@ -24,6 +26,7 @@ struct Write {
   uint64_t first_sector = 0;
   uint64_t end_sector = 0;
   WriteNumber dependency = kNoWrite;
+  bool is_zeros = false;
 };
 
 // The writes of several histories, which must come from one machine, since they share its monotonic clock. All methods
@@ -34,7 +37,13 @@ class WriteIndex {
 
   // One more than the largest write number.
   size_t get_number_limit() const { return number_limit_; }
+  // Includes trim and write-zeroes requests.
   const std::map<std::string, std::vector<WriteNumber>>& get_writes_by_volume() const { return writes_by_volume_; }
+  // Only the trim and write-zeroes requests.
+  std::span<const WriteNumber> get_zero_writes(const std::string& volume_name) const;
+
+  // If a volatile cache may have lost this write, the earliest time at which it can have done so.
+  std::optional<int64_t> find_loss_time_ns(WriteNumber number) const;
 
   // For kNoWrite, a write that precedes all others.
   Write get_write(WriteNumber number) const;
@@ -53,10 +62,13 @@ class WriteIndex {
     WriteNumber base_number;
   };
 
+  void index_history(const IndexedHistory& history);
   const IndexedHistory& find_history(WriteNumber number) const;
 
   std::deque<IndexedHistory> histories_;
   std::map<std::string, std::vector<WriteNumber>> writes_by_volume_;
+  std::map<std::string, std::vector<WriteNumber>> zero_writes_by_volume_;
+  std::unordered_map<WriteNumber, int64_t> loss_times_ns_;
   size_t number_limit_ = 0;
 };
 

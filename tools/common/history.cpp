@@ -9,7 +9,7 @@
 namespace tools {
 namespace {
 
-constexpr std::array<char, 8> kMagic = {'T', 'M', 'H', 'I', 'S', 'T', '0', '1'};
+constexpr std::array<char, 8> kMagic = {'T', 'M', 'H', 'I', 'S', 'T', '0', '2'};
 constexpr size_t kPageBytes = 4096;
 constexpr size_t kMaximumFileBytes = (size_t{1} << 32) * sizeof(WriteRecord) + (size_t{1} << 30);
 
@@ -35,7 +35,7 @@ FileMapping::FileMapping(const FileDescriptor& file, size_t length, int protecti
 FileMapping::~FileMapping() { munmap(bytes_.data(), bytes_.size()); }
 
 HistoryWriter::HistoryWriter(const std::string& path, uint64_t run_id, uint32_t compressible_percent,
-                             const std::vector<std::string>& volume_names)
+                             bool has_volatile_cache, const std::vector<std::string>& volume_names)
     : file_(check_system_call(open(path.c_str(), O_RDWR | O_CREAT | O_TRUNC, 0644), "cannot create " + path)),
       mapping_(file_, kMaximumFileBytes, PROT_READ | PROT_WRITE) {
   std::string names;
@@ -49,7 +49,8 @@ HistoryWriter::HistoryWriter(const std::string& path, uint64_t run_id, uint32_t 
                                      .realtime_offset_ns = read_clock_ns(CLOCK_REALTIME) - read_clock_ns(),
                                      .records_offset = records_offset,
                                      .compressible_percent = compressible_percent,
-                                     .volume_count = static_cast<uint32_t>(volume_names.size())};
+                                     .volume_count = static_cast<uint32_t>(volume_names.size()),
+                                     .has_volatile_cache = has_volatile_cache ? 1U : 0U};
   records_ = reinterpret_cast<WriteRecord*>(base + records_offset);
 }
 

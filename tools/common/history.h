@@ -1,8 +1,8 @@
-// The record of every write of one tidemark-load run. The file is a shared mapping and a record is stored before its
-// write is sent, so the history is valid while the run continues and after it is killed.
+// The record of every write, flush and disconnection of one tidemark-load run. The file is a shared mapping and a
+// record is stored before its request is sent, so the history is valid while the run continues and after it is killed.
 //
 // Layout, little-endian: HistoryHeader; the volume names, each ended by a newline; padding up to `records_offset`;
-// an array of WriteRecord indexed by write_id.
+// an array of WriteRecord indexed by write_id. One volume's records are in the order of their issue.
 #pragma once
 
 #include <array>
@@ -28,6 +28,14 @@ struct HistoryHeader {
   uint64_t records_offset;
   uint32_t compressible_percent;
   uint32_t volume_count;
+  uint32_t has_volatile_cache;  // 1: at a disconnection, the server may lose the writes that were not flushed.
+};
+
+enum class RecordKind : uint8_t {
+  kData,
+  kZeros,  // A trim or write-zeroes request.
+  kFlush,
+  kDisconnection,
 };
 
 // Times are CLOCK_MONOTONIC.
@@ -36,7 +44,9 @@ struct WriteRecord {
   std::atomic<int64_t> acknowledge_ns;  // Read from the clock after a successful reply. 0: the outcome is unknown.
   uint64_t first_sector : 48;
   uint64_t volume_index : 16;
-  uint32_t sector_count;
+  uint32_t sector_count : 23;
+  uint32_t is_fua : 1;
+  RecordKind kind : 8;
   uint32_t dependency_id;  // The write whose acknowledgement caused this one, or kNoWrite.
 };
 static_assert(sizeof(WriteRecord) == 32);
@@ -60,7 +70,7 @@ class HistoryWriter {
  public:
   static constexpr uint32_t kChunkRecordCount = 4096;
 
-  HistoryWriter(const std::string& path, uint64_t run_id, uint32_t compressible_percent,
+  HistoryWriter(const std::string& path, uint64_t run_id, uint32_t compressible_percent, bool has_volatile_cache,
                 const std::vector<std::string>& volume_names);
 
   // Allocates the records of the kChunkRecordCount write identifiers that start at `first_id`.

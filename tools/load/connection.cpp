@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <cstring>
+#include <utility>
 
 namespace tools {
 namespace {
@@ -18,6 +19,9 @@ constexpr uint32_t kSimpleReplyMagic = 0x67446698;
 constexpr uint16_t kFlagFua = 1;
 constexpr uint16_t kCommandRead = 0;
 constexpr uint16_t kCommandWrite = 1;
+constexpr uint16_t kCommandFlush = 3;
+constexpr uint16_t kCommandTrim = 4;
+constexpr uint16_t kCommandWriteZeroes = 6;
 
 struct [[gnu::packed]] Request {
   uint32_t magic;
@@ -33,6 +37,23 @@ struct SimpleReply {
   uint32_t error;
   uint64_t cookie;
 };
+
+uint16_t get_command(OperationKind kind) {
+  switch (kind) {
+    case OperationKind::kDataWrite:
+    case OperationKind::kLogWrite:
+      return kCommandWrite;
+    case OperationKind::kRead:
+      return kCommandRead;
+    case OperationKind::kFlush:
+      return kCommandFlush;
+    case OperationKind::kTrim:
+      return kCommandTrim;
+    case OperationKind::kWriteZeroes:
+      return kCommandWriteZeroes;
+  }
+  std::unreachable();
+}
 
 bool is_transient_error() { return errno == EAGAIN || errno == EINTR; }
 
@@ -95,20 +116,20 @@ size_t Connection::encode_batch(std::span<std::byte> scratch) {
     }
     const uint32_t cookie = free_cookies_.back();
     free_cookies_.pop_back();
-    Operation& operation = in_flight_[cookie] = backlog_.front();
+    Operation& operation = in_flight_[cookie].emplace(backlog_.front());
     backlog_.pop_front();
-    const bool is_read = operation.kind == OperationKind::kRead;
     const Request request{.magic = htobe32(kRequestMagic),
                           .flags = htobe16(operation.is_fua ? kFlagFua : 0),
-                          .command = htobe16(is_read ? kCommandRead : kCommandWrite),
+                          .command = htobe16(get_command(operation.kind)),
                           .cookie = cookie,
                           .offset = htobe64(operation.offset),
                           .length = htobe32(operation.length)};
     std::memcpy(&scratch[size], &request, sizeof(request));
     size += sizeof(request);
-    if (is_read) continue;
-    handler_.prepare_write(operation, scratch.subspan(size, operation.length));
-    size += operation.length;
+    if (operation.kind == OperationKind::kRead) continue;
+    const auto payload = scratch.subspan(size, operation.has_payload() ? operation.length : 0);
+    handler_.prepare_request(operation, payload);
+    size += payload.size();
   }
   return size;
 }
@@ -142,14 +163,13 @@ ssize_t Connection::parse_replies(std::span<const std::byte> bytes) {
   while (bytes.size() - position >= sizeof(SimpleReply)) {
     SimpleReply reply{};
     std::memcpy(&reply, &bytes[position], sizeof(reply));
-    if (be32toh(reply.magic) != kSimpleReplyMagic || reply.cookie >= in_flight_.size() ||
-        in_flight_[reply.cookie].length == 0) {
+    if (be32toh(reply.magic) != kSimpleReplyMagic || reply.cookie >= in_flight_.size() || !in_flight_[reply.cookie]) {
       return -1;
     }
-    const Operation operation = in_flight_[reply.cookie];
+    const Operation operation = *in_flight_[reply.cookie];
     const size_t data_bytes = operation.kind == OperationKind::kRead && reply.error == 0 ? operation.length : 0;
     if (bytes.size() - position < sizeof(reply) + data_bytes) break;
-    in_flight_[reply.cookie].length = 0;
+    in_flight_[reply.cookie].reset();
     free_cookies_.push_back(reply.cookie);
     handler_.finish_operation(operation, reply.error == 0 ? Outcome::kSucceeded : Outcome::kErrorReply,
                               bytes.subspan(position + sizeof(reply), data_bytes));
@@ -161,8 +181,8 @@ ssize_t Connection::parse_replies(std::span<const std::byte> bytes) {
 void Connection::disconnect() {
   handle_.reset();
   socket_ = -1;
-  for (const Operation& operation : std::exchange(in_flight_, {})) {
-    if (operation.length > 0) handler_.finish_operation(operation, Outcome::kUnanswered, {});
+  for (const auto& operation : std::exchange(in_flight_, {})) {
+    if (operation) handler_.finish_operation(*operation, Outcome::kUnanswered, {});
   }
   for (const Operation& operation : std::exchange(backlog_, {})) {
     handler_.finish_operation(operation, Outcome::kNotIssued, {});

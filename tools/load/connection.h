@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <deque>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -19,8 +20,8 @@ class OperationHandler {
  public:
   virtual ~OperationHandler() = default;
 
-  // Called just before a write is sent. Assigns its write_id and fills `payload`.
-  virtual void prepare_write(Operation& operation, std::span<std::byte> payload) = 0;
+  // Called just before any request but a read is sent. Assigns its write_id and fills `payload`, which may be empty.
+  virtual void prepare_request(Operation& operation, std::span<std::byte> payload) = 0;
 
   // Called exactly once per queued operation. `data` holds the result of a successful read.
   virtual void finish_operation(const Operation& operation, Outcome outcome, std::span<const std::byte> data) = 0;
@@ -67,7 +68,7 @@ class Connection {
   uint64_t export_size_ = 0;
   std::string handshake_error_ = "the server did not complete the handshake";
   std::deque<Operation> backlog_;
-  std::vector<Operation> in_flight_;  // Indexed by NBD cookie. A free entry has length 0.
+  std::vector<std::optional<Operation>> in_flight_;  // Indexed by NBD cookie.
   std::vector<uint32_t> free_cookies_;
   std::vector<std::byte> unsent_;
   size_t unsent_offset_ = 0;

@@ -91,6 +91,10 @@ void add_workload_options(CLI::App& app, LoadOptions& options, RawOptions& raw) 
   app.add_flag("--fua-logs", options.has_fua_logs, "Set FUA on log writes");
   app.add_option("--read-fraction", options.read_fraction, "Share of operations that are reads")
       ->check(CLI::Range(0.0, 1.0));
+  app.add_option("--flush-fraction", options.flush_fraction, "Share of operations that are flushes")
+      ->check(CLI::Range(0.0, 1.0));
+  app.add_option("--zero-fraction", options.zero_fraction, "Share of operations that are trim or write-zeroes requests")
+      ->check(CLI::Range(0.0, 1.0));
   app.add_option("--seed", options.seed, "Seed of addresses and arrival times; the data is new in every run");
 }
 
@@ -98,6 +102,9 @@ void finish_options(LoadOptions& options, const RawOptions& raw) {
   std::ranges::transform(raw.write_sizes, std::back_inserter(options.write_sizes), parse_write_size);
   std::ranges::transform(raw.phases, std::back_inserter(options.phases), parse_phase);
   if (options.phases.empty()) options.phases = {{raw.duration_seconds, raw.operations_per_second}};
+  if (options.flush_fraction + options.zero_fraction > (1 - options.read_fraction) * (1 - 2 * options.log_fraction)) {
+    throw CLI::ValidationError("--flush-fraction and --zero-fraction exceed the share that reads and log writes leave");
+  }
   if (options.is_fill && options.queue_depth == 0) options.queue_depth = kFillQueueDepth;
   if (options.thread_count == 0) {
     const double peak_rate = std::ranges::max(options.phases, {}, &Phase::operations_per_second).operations_per_second;
@@ -131,7 +138,8 @@ int run_load(const LoadOptions& options) {
   if (!options.history_path.empty()) {
     std::vector<std::string> names;
     std::ranges::transform(volumes, std::back_inserter(names), &VolumeDescription::name);
-    run.history = &history.emplace(options.history_path, run.run_id, options.compressible_percent, names);
+    run.history = &history.emplace(options.history_path, run.run_id, options.compressible_percent,
+                                   options.has_volatile_cache, names);
   }
   std::deque<Worker> workers;
   for (auto& partition : partition_volumes(volumes, options)) workers.emplace_back(run, std::move(partition));
@@ -165,6 +173,8 @@ int main(int argc, char** argv) try {
       ->required();
   app.add_option("--group", options.group, "Use only this group's volumes");
   app.add_option("--history", options.history_path, "File that receives the history (32 bytes per write)");
+  app.add_flag("--volatile-cache", options.has_volatile_cache,
+               "Record that the servers may lose unflushed writes at a disconnection, as after a power loss");
   tools::add_schedule_options(app, options, raw);
   tools::add_workload_options(app, options, raw);
   try {

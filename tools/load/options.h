@@ -34,6 +34,9 @@ struct LoadOptions {
   double log_fraction = 0.1;
   bool has_fua_logs = false;
   double read_fraction = 0;
+  double flush_fraction = 0;
+  double zero_fraction = 0;
+  bool has_volatile_cache = false;
   uint32_t thread_count = 0;
   uint32_t batch_interval_us = 200;
   double warmup_seconds = 0;
@@ -42,6 +45,8 @@ struct LoadOptions {
   uint64_t seed = 1;
 
   bool is_closed_loop() const { return queue_depth > 0; }
+  // The share of all operations that are log writes, and also of those that are their dependent writes.
+  double get_log_share() const { return log_fraction * (1 - read_fraction); }
 };
 
 }  // namespace tools

@@ -56,6 +56,7 @@ void LoadStatistics::merge_from(const LoadStatistics& other) {
   writes.merge_from(other.writes);
   log_writes.merge_from(other.log_writes);
   reads.merge_from(other.reads);
+  flushes.merge_from(other.flushes);
   measured_write_bytes += other.measured_write_bytes;
   acknowledged_writes += other.acknowledged_writes;
   indeterminate_writes += other.indeterminate_writes;
@@ -87,6 +88,7 @@ nlohmann::json LoadStatistics::summarize_run(double measured_seconds) const {
           {"write_latency", writes.summarize_latency()},
           {"log_write_latency", log_writes.summarize_latency()},
           {"read_latency", reads.summarize_latency()},
+          {"flush_latency", flushes.summarize_latency()},
           {"acknowledged_writes", acknowledged_writes},
           {"indeterminate_writes", indeterminate_writes},
           {"error_replies", error_replies},

@@ -34,9 +34,10 @@ struct SecondStatistics {
 
 // The histograms and measured_write_bytes omit operations scheduled during the warm-up.
 struct LoadStatistics {
-  LatencyHistogram writes;  // Includes the log writes.
+  LatencyHistogram writes;  // Includes the log writes, and trim and write-zeroes requests.
   LatencyHistogram log_writes;
   LatencyHistogram reads;
+  LatencyHistogram flushes;
   uint64_t measured_write_bytes = 0;
   uint64_t acknowledged_writes = 0;
   uint64_t indeterminate_writes = 0;  // Issued, and never answered.

@@ -21,6 +21,11 @@ double sum_shares(const std::vector<AssignedVolume>& volumes) {
   return std::transform_reduce(volumes.begin(), volumes.end(), 0.0, std::plus(), std::mem_fn(&AssignedVolume::share));
 }
 
+RecordKind get_record_kind(const Operation& operation) {
+  if (!operation.is_write()) return RecordKind::kFlush;
+  return operation.has_payload() ? RecordKind::kData : RecordKind::kZeros;
+}
+
 }  // namespace
 
 Worker::Worker(LoadRun& run, std::vector<AssignedVolume> volumes)
@@ -189,6 +194,7 @@ void Worker::watch_socket(uint32_t volume, int epoll_operation) {
 void Worker::handle_disconnection(uint32_t volume) {
   ++statistics_.disconnections;
   states_[volume].connection.disconnect();
+  record_issue({.volume = volume, .write_id = allocate_write_id()}, RecordKind::kDisconnection);
 }
 
 uint32_t Worker::allocate_write_id() {
@@ -201,16 +207,21 @@ uint32_t Worker::allocate_write_id() {
   return next_write_id_++;
 }
 
-void Worker::prepare_write(Operation& operation, std::span<std::byte> payload) {
+void Worker::prepare_request(Operation& operation, std::span<std::byte> payload) {
   operation.write_id = allocate_write_id();
-  const uint64_t first_sector = operation.offset / kSectorBytes;
-  generate_content({states_[operation.volume].name_hash, first_sector}, {run_.run_id, operation.write_id},
-                   options_.compressible_percent, payload);
+  generate_content({states_[operation.volume].name_hash, operation.offset / kSectorBytes},
+                   {run_.run_id, operation.write_id}, options_.compressible_percent, payload);
+  record_issue(operation, get_record_kind(operation));
+}
+
+void Worker::record_issue(const Operation& operation, RecordKind kind) {
   if (run_.history == nullptr) return;
   WriteRecord& record = run_.history->get_record(operation.write_id);
-  record.first_sector = first_sector;
+  record.first_sector = operation.offset / kSectorBytes;
   record.volume_index = volumes_[operation.volume].history_index;
   record.sector_count = operation.length / kSectorBytes;
+  record.is_fua = operation.is_fua ? 1 : 0;
+  record.kind = kind;
   record.dependency_id = operation.dependency_id;
   record.issue_ns.store(read_clock_ns(), std::memory_order_release);
 }
@@ -232,7 +243,7 @@ void Worker::finish_operation(const Operation& operation, Outcome outcome, std::
       ++statistics_.error_replies;
       break;
     case Outcome::kUnanswered:
-      if (operation.kind != OperationKind::kRead) ++statistics_.indeterminate_writes;
+      if (operation.is_write()) ++statistics_.indeterminate_writes;
       break;
     case Outcome::kNotIssued:
       ++statistics_.skipped_operations;
@@ -252,13 +263,17 @@ void Worker::record_success(const Operation& operation, int64_t now_ns) {
   if (run_.history != nullptr) {
     run_.history->get_record(operation.write_id).acknowledge_ns.store(now_ns, std::memory_order_relaxed);
   }
+  if (operation.kind == OperationKind::kFlush) {
+    if (is_measured) statistics_.flushes.record_latency(latency_ns);
+    return;
+  }
   ++statistics_.acknowledged_writes;
   statistics_.seconds.resize((now_ns - run_.start_ns) / kNanosecondsPerSecond + 1);
   SecondStatistics& second = statistics_.seconds.back();
   ++second.write_count;
   second.maximum_latency_ns = std::max(second.maximum_latency_ns, latency_ns);
   if (!is_measured) return;
-  statistics_.measured_write_bytes += operation.length;
+  if (operation.has_payload()) statistics_.measured_write_bytes += operation.length;
   statistics_.writes.record_latency(latency_ns);
   if (operation.kind == OperationKind::kLogWrite) statistics_.log_writes.record_latency(latency_ns);
 }

@@ -46,7 +46,7 @@ class Worker : private OperationHandler {
     bool is_filled = false;
   };
 
-  void prepare_write(Operation& operation, std::span<std::byte> payload) override;
+  void prepare_request(Operation& operation, std::span<std::byte> payload) override;
   void finish_operation(const Operation& operation, Outcome outcome, std::span<const std::byte> data) override;
 
   bool is_generating() const;
@@ -62,6 +62,7 @@ class Worker : private OperationHandler {
   void watch_socket(uint32_t volume, int epoll_operation);
   void handle_disconnection(uint32_t volume);
   uint32_t allocate_write_id();
+  void record_issue(const Operation& operation, RecordKind kind);
   void record_success(const Operation& operation, int64_t now_ns);
   void verify_read(const Operation& operation, std::span<const std::byte> data);
 

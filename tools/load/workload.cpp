@@ -88,6 +88,10 @@ std::optional<Operation> Workload::create_operation(uint32_t volume, int64_t sch
     if (operation.length == 0) return std::nullopt;
   } else {
     operation.kind = draw_kind();
+    if (operation.kind == OperationKind::kFlush) {
+      operation.length = 0;
+      return operation;
+    }
     if (operation.kind != OperationKind::kLogWrite) {
       operation.offset = draw_offset(volume, operation.length);
       return operation;
@@ -115,10 +119,18 @@ double Workload::draw_interarrival_factor() { return -std::log1p(-random_.draw_f
 
 OperationKind Workload::draw_kind() {
   // Dependent writes are not drawn, so the drawn operations are 1 - log_share of all operations.
-  const double log_share = options_.log_fraction * (1 - options_.read_fraction);
+  const double log_share = options_.get_log_share();
   const double value = random_.draw_fraction() * (1 - log_share);
-  if (value < options_.read_fraction) return OperationKind::kRead;
-  return value < options_.read_fraction + log_share ? OperationKind::kLogWrite : OperationKind::kDataWrite;
+  double cumulative_share = 0;
+  for (const auto& [kind, share] : {std::pair(OperationKind::kRead, options_.read_fraction),
+                                    {OperationKind::kLogWrite, log_share},
+                                    {OperationKind::kFlush, options_.flush_fraction},
+                                    {OperationKind::kTrim, options_.zero_fraction / 2},
+                                    {OperationKind::kWriteZeroes, options_.zero_fraction / 2}}) {
+    cumulative_share += share;
+    if (value < cumulative_share) return kind;
+  }
+  return OperationKind::kDataWrite;
 }
 
 uint64_t Workload::draw_offset(uint32_t volume, uint32_t length) {
