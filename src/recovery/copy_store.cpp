@@ -100,6 +100,8 @@ Task<Status> CopyStore::open() {
   const auto load = [directory = directory_,
                      cache = context_.resources.journal_cache](FileSystem& file_system) -> Result<Contents> {
     ASSIGN_OR_RETURN(auto state, read_copy_state(file_system, directory));
+    // After a kill or a failed sync, the state may be only in the page cache, and its view is about to be checkpointed.
+    RETURN_IF_ERROR(write_copy_state(file_system, directory, state));
     ASSIGN_OR_RETURN(auto files, CopyFiles::open(file_system, directory, cache));
     return Contents{std::move(state), std::move(files)};
   };

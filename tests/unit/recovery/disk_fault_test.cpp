@@ -57,6 +57,24 @@ TEST_F(DiskFaultTest, SoleMemberAcknowledgesNothingWhileSyncsFail) {
   expect_copies(1, get_last_gsn());
 }
 
+TEST_F(DiskFaultTest, SoleMemberCheckpointsNoViewThatIsOnlyInThePageCache) {
+  crash_node("b");
+  write_blocks(5);
+  MemoryFileSystem& disk = get_node("a").disk;
+  const std::vector<std::string> paths = disk.list_files(kDataDirectory);
+  const auto state_path = std::ranges::find_if(paths, [](const std::string& path) { return path.ends_with("/state"); });
+  ASSERT_NE(state_path, paths.end());
+  crash_node("a");
+  disk.set_faults({.sync_error_probability = 1, .path_prefix = *state_path});
+  start_node("a");
+  world_.scheduler.run_for(10s);
+  crash_node("a");
+  disk.set_faults({});
+  start_node("a");
+  expect_copies(1, get_last_gsn());
+  EXPECT_FALSE(has_event("history_lost"));
+}
+
 TEST_F(DiskFaultTest, ScrubRepairsEachCopyFromTheOther) {
   write_blocks(200);
   trim_log();
