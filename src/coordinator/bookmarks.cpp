@@ -96,7 +96,8 @@ Task<Result<Json>> create_bookmark(GroupContext& group, AdminRequest request) {
     const OfferedPoints& points = group.copies.get_points();
     const Point latest = points.find_latest_point().value_or(captured);
     // A small journal can trim the captured point at once. A later point of its term also holds the writes.
-    point = !points.is_offered(captured.gsn) && latest.gsn.term == captured.gsn.term ? latest : captured;
+    const bool is_later_in_term = latest.gsn.term == captured.gsn.term && latest.gsn > captured.gsn;
+    point = is_later_in_term && !points.is_offered(captured.gsn) ? latest : captured;
     RETURN_IF_ERROR(check_point_is_offered(group, point.gsn, {}));
     RETURN_IF_ERROR(check_name_is_available(group, name));
     if (hold > Duration::zero()) RETURN_IF_ERROR(check_hold_is_allowed(group, *draft.retention));

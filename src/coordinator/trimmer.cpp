@@ -41,6 +41,11 @@ Task<> Trimmer::trim_continuously() {
     JournalFootprint footprint = group_.copies.get_footprint();
     observe_growth(footprint.retained_bytes);
     const std::optional<TrimTarget> target = co_await choose_target(std::move(footprint));
+    // The commit pins the latest point if it passes it. A newer one that was offered meanwhile would be lost.
+    std::optional<Semaphore::Reservation> freeze;
+    if (target && target->point.gsn > group_.copies.get_points().find_latest_point().value_or(Point{}).gsn) {
+      freeze = co_await group_.copies.freeze_points();
+    }
     std::vector<std::string> revoked_image_ids;
     const Status committed = co_await group_.store.commit_change([&](GroupDraft& draft) -> Status {
       revoked_image_ids.clear();
