@@ -107,13 +107,23 @@ Task<ReplyResult<pb::SyncHost>> sync_host(SourceGroupState& state, std::shared_p
   const std::string host = connection->get_peer().name;
   CO_RETURN_IF_ERROR(check_epoch(state, host, request.epoch()));
   Runtime& runtime = state.context.runtime;
-  const Duration hold = std::min(Duration(request.hold_us()), request.report().lag_us() > 0 ? kLaggingHold : kIdleHold);
-  state.sessions[host] = {runtime.get_monotonic_time(), std::move(*request.mutable_report()), std::move(connection)};
+  Duration hold = std::min(Duration(request.hold_us()), request.report().lag_us() > 0 ? kLaggingHold : kIdleHold);
+  const MonotonicTime now = runtime.get_monotonic_time();
+  MonotonicTime build_time =
+      request.has_previous_reply_time_us() ? MonotonicTime(Duration(request.previous_reply_time_us())) : now;
+  if (build_time < state.start_time || build_time > now) {
+    // The report follows no reply of this coordinator, so its age is unknown. The next one will.
+    request.mutable_report()->set_is_lag_unknown(true);
+    build_time = now;
+    hold = 0us;
+  }
+  state.sessions[host] = {now, build_time, std::move(*request.mutable_report()), std::move(connection)};
   state.reports_changed.notify_all();
   const auto has_new_assignment = [&] { return get_assignment_version(state) != request.known_version(); };
   co_await wait_until(runtime, state.context.mirror.get_change_signal(), hold, has_new_assignment);
   CO_RETURN_IF_ERROR(check_epoch(state, host, request.epoch()));
   pb::SyncHost::Reply reply;
+  reply.set_reply_time_us(runtime.get_monotonic_time().time_since_epoch().count());
   if (has_new_assignment()) *reply.mutable_assignment() = build_assignment(state, host);
   if (state.recovery_report && state.recovery_report->has_latest_point()) {
     *reply.mutable_latest_point() = state.recovery_report->latest_point().gsn();
@@ -130,7 +140,8 @@ Task<ReplyResult<pb::DetachHost>> detach_host(SourceGroupState& state, std::stri
   *attachment.mutable_highest_gsn() = request.highest_gsn();
   CO_RETURN_IF_ERROR(co_await state.commit({{previous.get_condition()}, {make_put(previous.key, attachment)}}));
   if (const auto session = state.sessions.extract(host)) {
-    state.detached_write_times[host] = session.mapped().report_time - Duration(session.mapped().report.lag_us());
+    state.detached_write_times[host] =
+        session.mapped().earliest_build_time - Duration(session.mapped().report.lag_us());
   }
   state.context.events.record_event(request.group(), "host_stopped", fmt::format("host {} stopped cleanly", host));
   co_return pb::DetachHost::Reply();

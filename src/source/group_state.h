@@ -17,7 +17,8 @@ namespace tidemark {
 
 // What a host last sent to this coordinator.
 struct HostSession {
-  MonotonicTime report_time;
+  MonotonicTime report_time;  // Of its arrival.
+  MonotonicTime earliest_build_time;
   pb::HostReport report;
   std::shared_ptr<RpcConnection> connection;
 };

@@ -37,6 +37,7 @@ GroupSession::GroupSession(HostContext& host, pb::GroupRecord record)
 void GroupSession::set_coordinator(const std::string& address) {
   if (address == coordinator_address_) return;
   coordinator_address_ = address;
+  previous_reply_time_us_ = 0;
   member_.get_context().pipeline.set_coordinator(address);
   interrupted_.notify_all();
 }
@@ -125,6 +126,7 @@ Task<Status> GroupSession::exchange_report() {
   request.set_epoch(epoch_);
   request.set_known_version(assignment_.version());
   request.set_hold_us(kReportHold.count());
+  request.set_previous_reply_time_us(previous_reply_time_us_);
   *request.mutable_report() = member_.build_report();
   auto reply = co_await call_coordinator(std::move(request), kReportTimeout);
   if (!reply) co_return Status();
@@ -134,6 +136,7 @@ Task<Status> GroupSession::exchange_report() {
     co_return Status();
   }
   CO_RETURN_IF_ERROR(*reply);
+  previous_reply_time_us_ = (*reply)->reply_time_us();
   member_.get_context().lag.note_offered_point(from_proto((*reply)->latest_point()));
   const pb::Assignment& assignment = (*reply)->assignment();
   if (assignment.version() > assignment_.version() && assignment.spec().id() == member_.get_record().id()) {

@@ -39,6 +39,7 @@ class GroupSession {
   bool is_assignment_applied_ = false;
   uint64_t epoch_ = 0;  // 0 while a new attachment is needed.
   uint64_t minimum_epoch_ = 0;
+  int64_t previous_reply_time_us_ = 0;            // See pb::SyncHost.
   std::optional<pb::AttachHost> attach_request_;  // Repeated until it is answered.
   MonotonicTime next_attach_time_ = MonotonicTime::min();
   Signal interrupted_;
