@@ -5,6 +5,7 @@
 
 #include "control/site.pb.h"
 #include "protocol/group.pb.h"
+#include "simulation/call_delays.h"
 #include "simulation/history.h"
 #include "simulation/settings.h"
 #include "simulation/volume_connection.h"
@@ -21,6 +22,7 @@ class Deployment {
   Deployment(SimulatedWorld& world, const Settings& settings);
 
   SimulatedNetwork& get_network() { return world_.network; }
+  CallTracker& get_calls() { return calls_; }
   SimulatedEtcd& get_etcd(Site site) { return site == Site::kSource ? source_etcd_ : recovery_etcd_; }
   // The runtime of clients and operators, which no fault affects.
   Runtime& get_runtime() { return client_runtime_; }
@@ -66,6 +68,7 @@ class Deployment {
 
   SimulatedWorld& world_;
   const Settings& settings_;
+  CallTracker calls_{world_.network};
   SimulatedEtcd source_etcd_;
   SimulatedEtcd recovery_etcd_;
   MemoryFileSystem client_disk_;

@@ -172,7 +172,6 @@ Task<> PointChecker::check_listed_write() {
   TIDEMARK_CHECK(ids.size() == 1, "the extent of {} holds write_count={} at its point", write.dump(), ids.size());
 }
 
-// P1 in asynchronous mode: without the flag, the latest point holds every write that is older than the limit.
 Task<> PointChecker::check_lag_flag() {
   const Tick request_tick = counter_.take_tick();
   const Result<Json> status = co_await deployment_.get_status(random_.draw_choice({Site::kSource, Site::kRecovery}));

@@ -47,6 +47,8 @@ class PointChecker {
   Task<std::optional<Gsn>> draw_offered_point();
   // Runs one of the checks below, or checks one offered point.
   Task<> run_random_check();
+  // P1 in asynchronous mode: without the flag, the latest point holds every write that is older than the limit.
+  Task<> check_lag_flag();
   // Checks the first and the last point of a sample of the ranges.
   Task<> check_range_ends();
   // Checks that every point that was ever offered is still offered or is below the trim point.
@@ -62,7 +64,6 @@ class PointChecker {
 
   Task<> check_neighboring_points();
   Task<> check_listed_write();
-  Task<> check_lag_flag();
   Task<RangeMap> list_ranges();
   Task<Result<Image>> read_image(Json volumes);
   Task<Result<Json>> find_image_volumes(std::string image_id);

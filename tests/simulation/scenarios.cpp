@@ -1,5 +1,6 @@
 #include "simulation/scenarios.h"
 
+#include "simulation/delay_scenarios.h"
 #include "simulation/fault_scenarios.h"
 #include "simulation/faults.h"
 #include "simulation/random_schedule.h"
@@ -10,12 +11,6 @@ namespace tidemark::simulation {
 namespace {
 
 void keep_settings(Settings& /*settings*/, SeededRandom& /*random*/) {}
-
-void set_host_count(Settings& settings, SeededRandom& random, size_t host_count, uint64_t maximum_size_bytes = 0) {
-  settings.host_count = host_count;
-  settings.volumes = draw_volumes(random, host_count, maximum_size_bytes);
-  settings.volumes.back().is_initially_protected = true;
-}
 
 void configure_random(Settings& settings, SeededRandom& random) {
   settings.faults = draw_subset(random, list_fault_names());
@@ -122,6 +117,8 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"failover_during_resync", configure_overflow, fail_over_during_resync},
     {"source_failure", configure_source_failures, fail_source_appliances},
     {"isolated_coordinator", configure_isolated_coordinator, isolate_source_coordinator},
+    {"delayed_report", configure_delayed_report, delay_host_report},
+    {"delayed_trim", configure_delayed_trim, delay_trim_commit},
     {"stopped_host", configure_several_hosts, stop_and_silence_host},
     {"old_volume", keep_settings, replace_host_volume},
     {"lost_appliance", configure_spare_appliance, lose_appliance},

@@ -68,6 +68,12 @@ Settings draw_settings(SeededRandom& random) {
   return settings;
 }
 
+void set_host_count(Settings& settings, SeededRandom& random, size_t host_count, uint64_t maximum_size_bytes) {
+  settings.host_count = host_count;
+  settings.volumes = draw_volumes(random, host_count, maximum_size_bytes);
+  settings.volumes.back().is_initially_protected = true;
+}
+
 NameSet draw_subset(SeededRandom& random, const NameSet& names) {
   const double probability = random.draw_choice({0.15, 0.3, 0.6});
   NameSet subset;

@@ -59,6 +59,8 @@ struct Settings {
 Settings draw_settings(SeededRandom& random);
 // A `maximum_size_bytes` above a few MiB gives sparse volumes.
 std::vector<VolumeLayout> draw_volumes(SeededRandom& random, size_t host_count, uint64_t maximum_size_bytes);
+// Draws the volumes again, and protects all of them from the start.
+void set_host_count(Settings& settings, SeededRandom& random, size_t host_count, uint64_t maximum_size_bytes = 0);
 // Returns a subset of `names`. Its density varies, so that some seeds concentrate on a few.
 NameSet draw_subset(SeededRandom& random, const NameSet& names);
 

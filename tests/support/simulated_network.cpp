@@ -9,10 +9,6 @@ namespace {
 constexpr Duration kRetransmissionInterval = 200ms;
 constexpr int kHandshakeRoundTrips = 3;
 
-bool matches_pattern(const NodeIdentity& node, const std::string& pattern) {
-  return pattern == "*" || pattern == node.name || pattern == node.site;
-}
-
 }  // namespace
 
 // One end of a connection. A packet is a message, or nullopt for the closure.
@@ -21,6 +17,7 @@ struct SimulatedNetwork::Endpoint {
   NodeIdentity peer_identity;
   ProcessPointer process;
   std::weak_ptr<Endpoint> peer;
+  uint64_t connection_id = 0;
   // Shared, so that a callback survives the destruction of its channel.
   std::shared_ptr<std::function<void(Buffer)>> on_message;
   std::function<void(Error)> on_close;
@@ -55,7 +52,7 @@ class SimulatedNetwork::SimulatedChannel final : public Channel {
   void send(BufferChain message) override {
     TIDEMARK_CHECK(get_total_size(message) <= kMaximumMessageBytes, "message_bytes={}", get_total_size(message));
     if (endpoint_->is_closed || endpoint_->process->is_dead()) return;
-    network_.send_packet(endpoint_, concatenate_buffers(message));
+    network_.send_message(endpoint_, concatenate_buffers(message));
   }
 
   const PeerIdentity& get_peer() const override { return peer_identity_; }
@@ -120,13 +117,13 @@ void SimulatedNetwork::unblock_traffic(const std::string& sender, const std::str
 
 bool SimulatedNetwork::is_blocked(const NodeIdentity& sender, const NodeIdentity& receiver) const {
   return sender.name != receiver.name && std::ranges::any_of(blocked_routes_, [&](const auto& route) {
-           return matches_pattern(sender, route.first) && matches_pattern(receiver, route.second);
+           return sender.matches_pattern(route.first) && receiver.matches_pattern(route.second);
          });
 }
 
 void SimulatedNetwork::reset_channels(const std::string& first, const std::string& second, double probability) {
   for (const EndpointPointer& endpoint : list_endpoints()) {
-    if (!matches_pattern(endpoint->identity, first) || !matches_pattern(endpoint->peer_identity, second) ||
+    if (!endpoint->identity.matches_pattern(first) || !endpoint->peer_identity.matches_pattern(second) ||
         !scheduler_.get_random().draw_boolean(probability)) {
       continue;
     }
@@ -184,6 +181,7 @@ std::unique_ptr<Channel> SimulatedNetwork::create_connection(const NodeIdentity&
   const auto client = std::make_shared<Endpoint>(identity, listener.identity, process);
   const auto server = std::make_shared<Endpoint>(listener.identity, identity, listener.process, client);
   client->peer = server;
+  client->connection_id = server->connection_id = ++connection_count_;
   endpoints_.insert(endpoints_.end(), {client, server});
   scheduler_.schedule(0us, server->process, [this, address, client, server] {
     auto channel = std::make_unique<SimulatedChannel>(*this, server, client);
@@ -191,6 +189,12 @@ std::unique_ptr<Channel> SimulatedNetwork::create_connection(const NodeIdentity&
     if (entry != listeners_.end()) entry->second.on_accept(std::move(channel));
   });
   return std::make_unique<SimulatedChannel>(*this, client, server);
+}
+
+void SimulatedNetwork::send_message(const EndpointPointer& sender, const Buffer& message) {
+  if (!interceptor_) return send_packet(sender, message);
+  interceptor_({sender->identity, sender->peer_identity, sender->connection_id, message,
+                [this, sender, message] { send_packet(sender, message); }});
 }
 
 void SimulatedNetwork::send_packet(const EndpointPointer& sender, std::optional<Buffer> message) {

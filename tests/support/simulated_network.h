@@ -11,6 +11,11 @@
 namespace tidemark {
 
 struct NodeIdentity {
+  // `pattern` is a node name, a site name or "*".
+  bool matches_pattern(const std::string& pattern) const {
+    return pattern == "*" || pattern == name || pattern == site;
+  }
+
   std::string name;
   Role role = Role::kAppliance;
   std::string site = "source";
@@ -30,6 +35,14 @@ struct LinkConditions {
 // As with TCP, a partition holds messages back until it ends. Must outlive the processes that use it.
 class SimulatedNetwork {
  public:
+  struct InterceptedMessage {
+    const NodeIdentity& sender;
+    const NodeIdentity& receiver;
+    uint64_t connection_id = 0;
+    Buffer bytes;
+    Callback transmit;  // Sends the message. It may be called later, or never.
+  };
+
   explicit SimulatedNetwork(Scheduler& scheduler) : scheduler_(scheduler) {}
   SimulatedNetwork(const SimulatedNetwork&) = delete;
 
@@ -38,6 +51,9 @@ class SimulatedNetwork {
 
   void set_local_conditions(const LinkConditions& conditions) { local_conditions_ = conditions; }
   void set_wan_conditions(const LinkConditions& conditions) { wan_conditions_ = conditions; }
+
+  // While one is set, it decides when each message is sent.
+  void set_interceptor(std::function<void(InterceptedMessage)> interceptor) { interceptor_ = std::move(interceptor); }
 
   // `sender` and `receiver` are each a node name, a site name or "*". Each call needs its own unblock_traffic.
   void block_traffic(const std::string& sender, const std::string& receiver);
@@ -67,6 +83,7 @@ class SimulatedNetwork {
   Task<Result<std::unique_ptr<Channel>>> connect(NodeIdentity identity, ProcessPointer process, std::string address);
   std::unique_ptr<Channel> create_connection(const NodeIdentity& identity, const ProcessPointer& process,
                                              const std::string& address);
+  void send_message(const EndpointPointer& sender, const Buffer& message);
   void send_packet(const EndpointPointer& sender, std::optional<Buffer> message);
   void schedule_arrival(const EndpointPointer& receiver, Duration delay, std::optional<Buffer> message);
   void schedule_delivery(const EndpointPointer& receiver, Duration delay);
@@ -80,6 +97,8 @@ class SimulatedNetwork {
   std::map<std::string, ListenerEntry> listeners_;
   std::map<std::string, NodeIdentity> address_owners_;  // Kept after the listener has closed.
   std::list<std::weak_ptr<Endpoint>> endpoints_;
+  uint64_t connection_count_ = 0;
+  std::function<void(InterceptedMessage)> interceptor_;
 };
 
 }  // namespace tidemark

@@ -1,0 +1,74 @@
+#include "simulation/delay_scenarios.h"
+
+#include "protocol/host.pb.h"
+#include "protocol/stream.pb.h"
+
+namespace tidemark::simulation {
+namespace {
+
+constexpr Duration kPollInterval = 20ms;
+
+Task<> check_latest_point_ascends(Simulation& simulation) {
+  Gsn previous;
+  while (true) {
+    const Result<Json> status = co_await simulation.deployment.get_status(Site::kRecovery);
+    if (status && !status->at("latest_point").is_null()) {
+      const Gsn latest = get_point(status->at("latest_point"));
+      TIDEMARK_CHECK(latest >= previous, "latest_point={} follows latest_point={}", latest, previous);
+      previous = latest;
+    }
+    co_await simulation.sleep(kPollInterval);
+  }
+}
+
+}  // namespace
+
+void configure_delayed_report(Settings& settings, SeededRandom& random) {
+  set_host_count(settings, random, 1);
+  settings.recovery_appliance_count = settings.journal_copies = 1;
+  settings.is_synchronous = false;
+  settings.lag_limit = 2s;
+  settings.wan_latency = 1ms;
+}
+
+Task<> delay_host_report(Simulation& simulation) {
+  co_await simulation.wait_until_healthy();
+  CallDelay reports(simulation.deployment.get_calls(), {get_method_id<pb::SyncHost>()});
+  CallDelay batches(simulation.deployment.get_calls(), {get_method_id<pb::AppendBatch>(), "host0"});
+  while (batches.get_held_count() == 0) co_await simulation.sleep(1ms);
+  co_await simulation.workload->write_every_volume();
+  co_await simulation.sleep(simulation.settings.lag_limit + 100ms);
+  // The latest point advances, but not to these writes, and the report was built before they lagged.
+  batches.release_oldest();
+  reports.release_oldest();
+  for (int count = 0; count < 20; ++count) {
+    co_await simulation.sleep(kPollInterval);
+    co_await simulation.checker.check_lag_flag();
+  }
+}
+
+void configure_delayed_trim(Settings& settings, SeededRandom& random) {
+  set_host_count(settings, random, 2);
+  settings.is_synchronous = false;
+  settings.retention = 1s;
+  settings.buffer_bytes = 64 * kMebibyte;
+}
+
+Task<> delay_trim_commit(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  co_await simulation.wait_until_healthy();
+  TaskScope checks;
+  checks.spawn(check_latest_point_ascends(simulation));
+  deployment.get_etcd(Site::kRecovery).set_conditions({.maximum_latency = 400ms});
+  // The stream of host1 advances one batch at a time, seconds behind the other, whose age moves the trim point.
+  for (int round = 0; round < 5; ++round) {
+    CallDelay batches(deployment.get_calls(), {get_method_id<pb::AppendBatch>(), "host1"});
+    for (int count = 0; count < 12; ++count) {
+      co_await simulation.sleep_up_to(1s);
+      if (batches.get_held_count() > 0) batches.release_oldest();
+    }
+  }
+  deployment.get_etcd(Site::kRecovery).set_conditions({});
+}
+
+}  // namespace tidemark::simulation

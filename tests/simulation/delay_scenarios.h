@@ -1,0 +1,16 @@
+// Directed schedules in which delayed messages or commits must not make status or the latest point untrue.
+#pragma once
+
+#include "simulation/simulation.h"
+
+namespace tidemark::simulation {
+
+// A host's report that arrives late must not clear the lag flag.
+void configure_delayed_report(Settings& settings, SeededRandom& random);
+Task<> delay_host_report(Simulation& simulation);
+
+// The latest point must not move backwards when a stream catches up while a trim that passes it is being committed.
+void configure_delayed_trim(Settings& settings, SeededRandom& random);
+Task<> delay_trim_commit(Simulation& simulation);
+
+}  // namespace tidemark::simulation
