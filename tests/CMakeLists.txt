@@ -31,10 +31,10 @@ foreach(module ${modules})
   add_test(NAME ${module}_test COMMAND ${module}_test)
 endforeach()
 
-# These tests use real sockets, with certificates from the cluster module.
-foreach(module control io nbd)
-  target_link_libraries(${module}_test PRIVATE tidemark_cluster)
-endforeach()
+# These tests use real sockets with TLS, and control_test also starts etcd.
+target_link_libraries(control_test PRIVATE tidemark_cluster)
+target_link_libraries(io_test PRIVATE tidemark_certificates)
+target_link_libraries(nbd_test PRIVATE tidemark_certificates)
 pkg_check_modules(LIBNBD REQUIRED IMPORTED_TARGET libnbd)
 target_link_libraries(nbd_test PRIVATE PkgConfig::LIBNBD)
 

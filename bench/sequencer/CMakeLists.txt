@@ -1,2 +1,2 @@
 add_executable(tidemark-sequencer-bench main.cpp)
-target_link_libraries(tidemark-sequencer-bench PRIVATE tidemark_cluster tidemark_sequencer)
+target_link_libraries(tidemark-sequencer-bench PRIVATE tidemark_certificates tidemark_sequencer)

@@ -4,7 +4,7 @@
 #include <list>
 #include <thread>
 
-#include "cluster/certificates.h"
+#include "certificates/authority.h"
 #include "io/system_runtime.h"
 #include "rpc/client.h"
 #include "rpc/server.h"
@@ -43,9 +43,9 @@ void run_clients(const TlsFiles& tls, const std::string& address, const std::ato
 }
 
 Result<double> measure_request_rate(const std::string& directory, const std::string& address) {
-  RETURN_IF_ERROR(cluster::create_authority(directory));
+  RETURN_IF_ERROR(create_authority(directory));
   ASSIGN_OR_RETURN(const TlsFiles tls,
-                   cluster::issue_certificate(directory, {.role = "appliance", .name = "sequencer"}, directory));
+                   issue_certificate(directory, {.role = "appliance", .name = "sequencer"}, directory));
   ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create(tls));
   Sequencer sequencer(*runtime, 1, 1);
   uint64_t request_count = 0;

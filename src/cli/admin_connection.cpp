@@ -2,8 +2,8 @@
 
 #include <cstdlib>
 
-#include "cluster/files.h"
 #include "config/config_file.h"
+#include "io/local_files.h"
 
 namespace tidemark::cli {
 namespace {
@@ -13,7 +13,7 @@ constexpr const char* kSystemConfigPath = "/etc/tidemark/client.toml";
 Result<std::string> find_config_path(const Arguments& arguments) {
   if (arguments.is_given("--config")) return arguments.get_text("--config");
   if (const char* path = std::getenv("TIDEMARK_CONFIG"); path != nullptr && *path != '\0') return path;
-  if (cluster::is_existing_path(kSystemConfigPath)) return kSystemConfigPath;
+  if (is_existing_path(kSystemConfigPath)) return kSystemConfigPath;
   return make_error(ErrorCode::kInvalidArgument,
                     "no client configuration: pass --config FILE, set TIDEMARK_CONFIG, or create {}",
                     kSystemConfigPath);

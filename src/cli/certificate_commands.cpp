@@ -1,7 +1,7 @@
 #include "cli/certificate_commands.h"
 
+#include "certificates/authority.h"
 #include "cli/table.h"
-#include "cluster/certificates.h"
 
 namespace tidemark::cli {
 namespace {
@@ -20,23 +20,23 @@ Parameter create_validity_parameter(Duration default_validity) {
 }
 
 Result<Output> run_create_authority(const Arguments& arguments) {
-  ASSIGN_OR_RETURN(const std::string path, cluster::create_authority(arguments.get_text("--authority-dir"),
-                                                                     arguments.get_duration("--validity")));
+  ASSIGN_OR_RETURN(const std::string path,
+                   create_authority(arguments.get_text("--authority-dir"), arguments.get_duration("--validity")));
   const Json result = {{"authority", path}};
   return Output{result, format_object(result)};
 }
 
 Result<Output> run_issue(const Arguments& arguments) {
-  const cluster::CertificateRequest request{.role = arguments.get_text("ROLE"),
-                                            .name = arguments.get_text("NAME"),
-                                            .hosts = arguments.get_list("--host"),
-                                            .validity = arguments.get_duration("--validity")};
+  const CertificateRequest request{.role = arguments.get_text("ROLE"),
+                                   .name = arguments.get_text("NAME"),
+                                   .hosts = arguments.get_list("--host"),
+                                   .validity = arguments.get_duration("--validity")};
   if (request.hosts.empty() && (request.role == "appliance" || request.role == "etcd")) {
     return make_error(ErrorCode::kInvalidArgument, "the {} role needs --host, because clients verify the server's name",
                       request.role);
   }
-  ASSIGN_OR_RETURN(const TlsFiles files, cluster::issue_certificate(arguments.get_text("--authority-dir"), request,
-                                                                    arguments.get_text("--output-dir")));
+  ASSIGN_OR_RETURN(const TlsFiles files, issue_certificate(arguments.get_text("--authority-dir"), request,
+                                                           arguments.get_text("--output-dir")));
   const Json result = {
       {"authority", files.authority_path}, {"certificate", files.certificate_path}, {"key", files.key_path}};
   return Output{result, format_object(result)};
@@ -50,7 +50,7 @@ void add_certificate_commands(CommandList& commands) {
        .summary = "Create the certificate authority of a deployment",
        .description = "Whoever has its key can issue any role, so keep the directory off the nodes. An "
                       "existing authority is never replaced.",
-       .parameters = {create_authority_parameter(), create_validity_parameter(cluster::kDefaultAuthorityValidity)},
+       .parameters = {create_authority_parameter(), create_validity_parameter(kDefaultAuthorityValidity)},
        .examples = {"tidemark certificate create-authority --authority-dir authority"},
        .run = run_create_authority});
   commands.push_back(
@@ -61,7 +61,7 @@ void add_certificate_commands(CommandList& commands) {
                       "on SIGHUP. An admin can do everything, and a viewer can only read.",
        .parameters = {{.name = "ROLE",
                        .description = "What the holder may do",
-                       .choices = {cluster::kCertificateRoles.begin(), cluster::kCertificateRoles.end()},
+                       .choices = {kCertificateRoles.begin(), kCertificateRoles.end()},
                        .is_required = true},
                       {.name = "NAME",
                        .type = ValueType::kName,
@@ -73,7 +73,7 @@ void add_certificate_commands(CommandList& commands) {
                        .description = "A DNS name or IP address at which clients reach the holder",
                        .value_name = "HOST",
                        .is_repeated = true},
-                      create_validity_parameter(cluster::kDefaultCertificateValidity)},
+                      create_validity_parameter(kDefaultCertificateValidity)},
        .examples = {"tidemark certificate issue splitter db1 --authority-dir authority --output-dir db1",
                     "tidemark certificate issue appliance recovery0 --host dr0.example.com --authority-dir authority"},
        .run = run_issue});

@@ -20,9 +20,9 @@ Parameter create_node_parameter() {
   return {.name = "NAME", .type = ValueType::kName, .description = "A node of `cluster status`", .is_required = true};
 }
 
-cluster::Path get_directory(const Arguments& arguments) {
+Path get_directory(const Arguments& arguments) {
   std::error_code ignored_error;  // Using the path reports the consequence.
-  const cluster::Path path = std::filesystem::absolute(arguments.get_text("--dir"), ignored_error).lexically_normal();
+  const Path path = std::filesystem::absolute(arguments.get_text("--dir"), ignored_error).lexically_normal();
   return path.has_filename() ? path : path.parent_path();
 }
 
@@ -83,7 +83,7 @@ Result<Output> run_link(const Arguments& arguments) {
 }
 
 Result<Output> run_down(const Arguments& arguments) {
-  const cluster::Path directory = get_directory(arguments);
+  const Path directory = get_directory(arguments);
   ASSIGN_OR_RETURN(const Json status, cluster::stop_cluster(directory));
   return Output{status, fmt::format("All nodes are stopped. Their data stays in {}.\n", directory.native())};
 }

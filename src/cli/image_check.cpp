@@ -1,12 +1,13 @@
 #include "cli/image_check.h"
 
-#include <spawn.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <boost/algorithm/string.hpp>
 #include <csignal>
 #include <cstring>
+
+#include "io/child_process.h"
 
 namespace tidemark::cli {
 namespace {
@@ -34,35 +35,6 @@ std::vector<std::string> build_environment(const Json& image) {
   return variables;
 }
 
-std::vector<char*> get_null_terminated_pointers(std::vector<std::string>& strings) {
-  std::vector<char*> pointers(strings.size() + 1);
-  std::ranges::transform(strings, pointers.begin(), [](std::string& text) { return text.data(); });
-  return pointers;
-}
-
-Result<pid_t> spawn_check(std::vector<std::string> command, std::vector<std::string> environment) {
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, STDERR_FILENO, STDOUT_FILENO);
-  // This process ignores SIGPIPE, and the command must not inherit that.
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  sigset_t default_signals;
-  sigemptyset(&default_signals);
-  sigaddset(&default_signals, SIGPIPE);
-  posix_spawnattr_setsigdefault(&attributes, &default_signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGDEF);
-  pid_t pid = 0;
-  const int error =
-      posix_spawnp(&pid, command.front().c_str(), &actions, &attributes, get_null_terminated_pointers(command).data(),
-                   get_null_terminated_pointers(environment).data());
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error != 0)
-    return make_error(ErrorCode::kFailedPrecondition, "cannot run {:?}: {}", command.front(), std::strerror(error));
-  return pid;
-}
-
 Task<> forward_termination_signal(SystemRuntime& runtime, pid_t pid, bool& is_interrupted) {
   co_await runtime.wait_for_termination_signal();
   is_interrupted = true;
@@ -77,7 +49,8 @@ Task<Result<bool>> run_image_check(SystemRuntime& runtime, std::vector<std::stri
       boost::replace_all(word, '{' + volume.value("name", "") + '}', volume.value("nbd_uri", ""));
     }
   }
-  CO_ASSIGN_OR_RETURN(const pid_t pid, spawn_check(std::move(command), build_environment(image)));
+  CO_ASSIGN_OR_RETURN(const pid_t pid, spawn_process(std::move(command), {.output_descriptor = STDERR_FILENO,
+                                                                          .environment = build_environment(image)}));
   bool is_interrupted = false;
   TaskScope forwarder;
   forwarder.spawn(forward_termination_signal(runtime, pid, is_interrupted));

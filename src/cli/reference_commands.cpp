@@ -6,7 +6,7 @@
 
 #include "api/openapi.h"
 #include "cli/help.h"
-#include "cluster/files.h"
+#include "io/local_files.h"
 
 namespace tidemark::cli {
 namespace {
@@ -120,8 +120,8 @@ Result<Output> write_manual_pages(const CommandList& commands, const Arguments& 
   std::map<std::string, std::string> pages = {{"tidemark", format_program_page(commands)}};
   for (const Command* command : list_subcommands(commands, ""))
     pages[get_page_name(*command)] = format_command_page(*command);
-  RETURN_IF_ERROR(cluster::create_private_directory(directory));
-  for (const auto& [name, text] : pages) RETURN_IF_ERROR(cluster::write_text_file(directory / (name + ".1"), text));
+  RETURN_IF_ERROR(create_private_directory(directory));
+  for (const auto& [name, text] : pages) RETURN_IF_ERROR(write_text_file(directory / (name + ".1"), text));
   return Output{{{"page_count", pages.size()}}};
 }
 

@@ -7,8 +7,9 @@
 #include <thread>
 
 #include "base/log.h"
-#include "cluster/certificates.h"
+#include "certificates/authority.h"
 #include "cluster/process.h"
+#include "io/child_process.h"
 #include "io/http_client.h"
 
 namespace tidemark::cluster {
@@ -179,7 +180,7 @@ Status run_etcd_member(const Layout& layout, const Node& member) {
   RETURN_IF_ERROR(state);
   // With one scheduler thread per core, the six members waste CPU on a large machine.
   setenv("GOMAXPROCS", "2", /*overwrite=*/0);
-  return execute_command(create_etcd_command(layout, member, *state));
+  return std::unexpected(execute_command(create_etcd_command(layout, member, *state)));
 }
 
 Status check_etcd_member(const Layout& layout, const Node& member) {

@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/files.h"
+#include "cluster/json_file.h"
 #include "config/node_config.h"
 
 namespace tidemark::cluster {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "base/time.h"
+#include "cluster/json_file.h"
 #include "cluster/link_shaper.h"
 #include "cluster/process.h"
 

@@ -1,5 +1,6 @@
 #include "cluster/link_shaper.h"
 
+#include <arpa/inet.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/epoll.h>
@@ -10,6 +11,8 @@
 
 #include "base/check.h"
 #include "base/log.h"
+#include "io/address.h"
+#include "io/socket.h"
 
 namespace tidemark::cluster {
 namespace {
@@ -28,6 +31,15 @@ void configure_socket(const FileDescriptor& socket) {
   // Loopback has no congestion. Reno is always available, and does not spend CPU on pacing as BBR does.
   constexpr std::string_view kAlgorithm = "reno";
   setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
+}
+
+Result<sockaddr_in> parse_ipv4_address(const std::string& address) {
+  ASSIGN_OR_RETURN(const HostAndPort parts, parse_host_and_port(address));
+  sockaddr_in result{.sin_family = AF_INET, .sin_port = htons(parts.port)};
+  if (inet_pton(AF_INET, parts.host.c_str(), &result.sin_addr) != 1) {
+    return make_error(ErrorCode::kInvalidArgument, "address=\"{}\" is not of the form A.B.C.D:PORT", address);
+  }
+  return result;
 }
 
 FileDescriptor create_event() {
@@ -173,7 +185,7 @@ Result<std::unique_ptr<LinkShaper>> LinkShaper::start_shaper(const std::vector<L
                                                              const LinkSettings& settings) {
   std::unique_ptr<LinkShaper> shaper(new LinkShaper());
   for (const LinkRoute& route : routes) {
-    ASSIGN_OR_RETURN(FileDescriptor listener, create_listener(route.listen_address));
+    ASSIGN_OR_RETURN(FileDescriptor listener, open_listener(route.listen_address));
     ASSIGN_OR_RETURN(const sockaddr_in target, parse_ipv4_address(route.target_address));
     const bool is_outbound = route.is_target_at_recovery_site;
     shaper->routes_.push_back({std::move(listener), target, is_outbound ? shaper->to_recovery_ : shaper->to_source_,

@@ -2,13 +2,16 @@
 // While the link is down nothing is delivered and no connection is reset, as when a cable is cut.
 #pragma once
 
+#include <netinet/in.h>
+
 #include <list>
 #include <memory>
 #include <thread>
 #include <vector>
 
+#include "base/result.h"
 #include "cluster/link_flow.h"
-#include "cluster/sockets.h"
+#include "io/file_descriptor.h"
 
 namespace tidemark::cluster {
 

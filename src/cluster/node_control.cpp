@@ -6,7 +6,7 @@
 
 #include "base/log.h"
 #include "cluster/etcd_member.h"
-#include "cluster/sockets.h"
+#include "io/socket.h"
 
 namespace tidemark::cluster {
 namespace {

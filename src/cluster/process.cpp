@@ -2,13 +2,14 @@
 
 #include <fcntl.h>
 #include <poll.h>
-#include <spawn.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <iterator>
 #include <sstream>
+
+#include "io/child_process.h"
 
 namespace tidemark::cluster {
 namespace {
@@ -47,40 +48,6 @@ std::string format_pid_file(int pid, const ProcessState& state) {
                      read_text_file("/proc/sys/kernel/random/boot_id").value_or(""));
 }
 
-std::vector<char*> create_argument_vector(const Command& command) {
-  std::vector<char*> arguments;
-  arguments.reserve(command.size() + 1);
-  for (const std::string& argument : command) arguments.push_back(const_cast<char*>(argument.c_str()));
-  arguments.push_back(nullptr);
-  return arguments;
-}
-
-// The child inherits no descriptor but `output`, and no signal mask or disposition.
-Result<int> spawn_process(const Command& command, const FileDescriptor& output) {
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, output.get(), STDOUT_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, output.get(), STDERR_FILENO);
-  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  sigset_t signals;
-  sigemptyset(&signals);
-  posix_spawnattr_setsigmask(&attributes, &signals);
-  sigfillset(&signals);
-  posix_spawnattr_setsigdefault(&attributes, &signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF | POSIX_SPAWN_SETSID);
-  pid_t pid = 0;
-  const int error_number = posix_spawnp(&pid, command.front().c_str(), &actions, &attributes,
-                                        create_argument_vector(command).data(), environ);
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  errno = error_number;
-  if (error_number != 0) return make_system_error("start", command.front());
-  return pid;
-}
-
 }  // namespace
 
 Process Process::find_recorded(const Path& pid_path) {
@@ -98,8 +65,8 @@ Process Process::find_recorded(const Path& pid_path) {
 
 Result<Process> Process::start_detached(const Command& command, const Path& log_path, const Path& pid_path) {
   const FileDescriptor log(open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
-  if (!log.is_valid()) return make_system_error("open", log_path.native());
-  ASSIGN_OR_RETURN(const int pid, spawn_process(command, log));
+  if (!log.is_valid()) return make_file_error("open", log_path.native());
+  ASSIGN_OR_RETURN(const int pid, spawn_process(command, {.output_descriptor = log.get(), .is_detached = true}));
   const std::string record = format_pid_file(pid, read_process_state(pid).value_or(ProcessState()));
   if (Status status = write_text_file(pid_path, record); !status) {
     kill(pid, SIGKILL);  // No later command could find it.
@@ -119,11 +86,6 @@ void Process::send_signal(int signal_number) const {
 bool Process::wait_for_exit(Duration timeout) const {
   pollfd request{.fd = pidfd_.get(), .events = POLLIN};
   return !pidfd_.is_valid() || poll(&request, 1, static_cast<int>(std::max(timeout, Duration()) / 1ms)) > 0;
-}
-
-Status execute_command(const Command& command) {
-  execvp(command.front().c_str(), create_argument_vector(command).data());
-  return make_system_error("execute", command.front());
 }
 
 }  // namespace tidemark::cluster

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "cluster/files.h"
+#include "io/local_files.h"
 
 namespace tidemark::cluster {
 
@@ -35,8 +35,5 @@ class Process {
   int pid_ = 0;
   FileDescriptor pidfd_;
 };
-
-// Replaces this process with `command`. Returns only on failure.
-Status execute_command(const Command& command);
 
 }  // namespace tidemark::cluster

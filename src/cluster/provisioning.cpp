@@ -1,14 +1,12 @@
 #include "cluster/provisioning.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include <random>
 
-#include "cluster/certificates.h"
+#include "certificates/authority.h"
 #include "cluster/etcd_member.h"
 #include "cluster/link_node.h"
 #include "config/config_file.h"
+#include "io/socket.h"
 
 namespace tidemark::cluster {
 namespace {
@@ -32,7 +30,7 @@ Status validate_count(std::string_view option, uint64_t count, uint64_t maximum)
 Status check_ports_are_free(const Layout& layout) {
   const Manifest& manifest = layout.get_manifest();
   for (uint32_t port = manifest.first_port; port < layout.get_end_port(); ++port) {
-    RETURN_IF_ERROR(create_listener(fmt::format("{}:{}", manifest.loopback_address, port)));
+    RETURN_IF_ERROR(open_listener(fmt::format("{}:{}", manifest.loopback_address, port)));
   }
   return {};
 }
@@ -66,14 +64,13 @@ Status issue_certificates(const Layout& layout) {
 }
 
 Status create_volume_file(const Path& path, uint64_t size_bytes) {
-  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
-  if (!file.is_valid()) return make_system_error("create", path.native());
-  if (const uint64_t existing_bytes = lseek(file.get(), 0, SEEK_END); existing_bytes > size_bytes) {
+  ASSIGN_OR_RETURN(const auto file, PosixFileSystem().open_file(path, OpenMode::kCreateIfMissing));
+  ASSIGN_OR_RETURN(const FileAttributes attributes, file->get_attributes());
+  if (attributes.size_bytes > size_bytes) {
     return make_error(ErrorCode::kAlreadyExists, "{} exists with size={}, which exceeds --volume-size {}",
-                      path.native(), existing_bytes, size_bytes);
+                      path.native(), attributes.size_bytes, size_bytes);
   }
-  if (ftruncate(file.get(), static_cast<off_t>(size_bytes)) != 0) return make_system_error("resize", path.native());
-  return {};
+  return file->resize(size_bytes);
 }
 
 SplitterConfig create_splitter_config(const Layout& layout, const Node& node, uint64_t buffer_bytes) {

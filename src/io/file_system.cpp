@@ -16,14 +16,18 @@ ChecksumBytes compute_trailer(ByteSpan content) { return std::bit_cast<ChecksumB
 
 }  // namespace
 
-Status write_checksummed_file(FileSystem& file_system, const std::string& path, ByteSpan content) {
+Status replace_file(FileSystem& file_system, const std::string& path, std::span<const ByteSpan> parts) {
   const std::string temporary_path = path + ".tmp";
   ASSIGN_OR_RETURN(const auto file, file_system.open_file(temporary_path, OpenMode::kTruncate));
-  const ChecksumBytes trailer = compute_trailer(content);
-  RETURN_IF_ERROR(file->write_vector(0, std::array<ByteSpan, 2>{content, trailer}));
+  RETURN_IF_ERROR(file->write_vector(0, parts));
   RETURN_IF_ERROR(file->sync());
   RETURN_IF_ERROR(file_system.rename_path(temporary_path, path));
   return file_system.sync_directory(std::filesystem::path(path).parent_path());
+}
+
+Status write_checksummed_file(FileSystem& file_system, const std::string& path, ByteSpan content) {
+  const ChecksumBytes trailer = compute_trailer(content);
+  return replace_file(file_system, path, std::array<ByteSpan, 2>{content, trailer});
 }
 
 Result<Buffer> read_checksummed_file(FileSystem& file_system, const std::string& path) {

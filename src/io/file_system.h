@@ -72,7 +72,9 @@ class FileSystem {
   virtual Result<DiskSpace> get_disk_space(const std::string& path) = 0;
 };
 
-// Replaces the file at `path` atomically and durably with `content` and a checksum.
+// Replaces the file at `path` atomically and durably with the concatenation of `parts`.
+Status replace_file(FileSystem& file_system, const std::string& path, std::span<const ByteSpan> parts);
+// Like replace_file, with `content` and a checksum.
 Status write_checksummed_file(FileSystem& file_system, const std::string& path, ByteSpan content);
 // Returns the content that write_checksummed_file stored, kNotFound or kCorruption.
 Result<Buffer> read_checksummed_file(FileSystem& file_system, const std::string& path);

@@ -24,13 +24,6 @@ constexpr uint64_t kPrefetchStepBytes = 128 * kKibibyte;
 // A multiple of every device's logical block size, which fallocate on a block device requires.
 constexpr uint64_t kZeroingAlignmentBytes = 4096;
 
-std::unexpected<Error> make_file_error(std::string_view operation, const std::string& path, int error_number = errno) {
-  ErrorCode code = ErrorCode::kIoError;
-  if (error_number == ENOENT) code = ErrorCode::kNotFound;
-  if (error_number == ENOSPC || error_number == EDQUOT || error_number == EFBIG) code = ErrorCode::kNoSpace;
-  return make_error(code, "{} failed for path={}: {}", operation, path, std::system_category().message(error_number));
-}
-
 class PosixFile final : public File {
  public:
   PosixFile(std::string path, FileDescriptor descriptor, bool is_block_device, bool is_in_memory)
@@ -206,6 +199,13 @@ int get_open_flags(OpenMode mode) {
 }
 
 }  // namespace
+
+std::unexpected<Error> make_file_error(std::string_view operation, const std::string& path, int error_number) {
+  ErrorCode code = ErrorCode::kIoError;
+  if (error_number == ENOENT) code = ErrorCode::kNotFound;
+  if (error_number == ENOSPC || error_number == EDQUOT || error_number == EFBIG) code = ErrorCode::kNoSpace;
+  return make_error(code, "{} failed for path={}: {}", operation, path, std::system_category().message(error_number));
+}
 
 Result<std::shared_ptr<File>> PosixFileSystem::open_file(const std::string& path, OpenMode mode) {
   FileDescriptor descriptor(open(path.c_str(), get_open_flags(mode), S_IRUSR | S_IWUSR));

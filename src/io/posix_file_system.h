@@ -1,9 +1,14 @@
 // The FileSystem of a real process: regular files and block devices, through the page cache.
 #pragma once
 
+#include <cerrno>
+
 #include "io/file_system.h"
 
 namespace tidemark {
+
+// Describes the failed system call `operation`, with the error codes of FileSystem.
+std::unexpected<Error> make_file_error(std::string_view operation, const std::string& path, int error_number = errno);
 
 // Stateless, and usable without a runtime.
 class PosixFileSystem final : public FileSystem {

@@ -114,13 +114,18 @@ Task<Result<FileDescriptor>> connect_endpoint(EventLoop& loop, tcp::endpoint end
   co_return polled.release();
 }
 
-Result<FileDescriptor> bind_tcp_socket(EventLoop& loop, const std::string& address) {
+Result<tcp::endpoint> resolve_address_blocking(const std::string& address) {
   ASSIGN_OR_RETURN(const HostAndPort target, parse_host_and_port(address));
   boost::system::error_code error;
-  const auto results = tcp::resolver(loop.get_context())
-                           .resolve(target.host, std::to_string(target.port), tcp::resolver::numeric_service, error);
+  asio::io_context context;
+  const auto results =
+      tcp::resolver(context).resolve(target.host, std::to_string(target.port), tcp::resolver::numeric_service, error);
   ASSIGN_OR_RETURN(const auto endpoints, convert_resolver_results(target.host, error, results));
-  const tcp::endpoint& endpoint = endpoints.front();
+  return endpoints.front();
+}
+
+Result<FileDescriptor> bind_tcp_socket(const std::string& address) {
+  ASSIGN_OR_RETURN(const tcp::endpoint endpoint, resolve_address_blocking(address));
   FileDescriptor descriptor = open_tcp_socket(endpoint);
   if (!descriptor.is_valid() || bind(descriptor.get(), endpoint.data(), endpoint.size()) != 0) {
     return make_socket_error("listen on", address, errno);
@@ -230,10 +235,25 @@ std::unexpected<Error> Socket::make_connection_error(int error_number) const {
                     std::system_category().message(error_number));
 }
 
-Result<std::unique_ptr<ListeningSocket>> ListeningSocket::open(EventLoop& loop, const std::string& address) {
+Result<FileDescriptor> open_listener(const std::string& address) {
   const std::optional<std::string> path = get_unix_socket_path(address);
-  ASSIGN_OR_RETURN(FileDescriptor descriptor, path ? bind_unix_socket(*path) : bind_tcp_socket(loop, address));
+  ASSIGN_OR_RETURN(FileDescriptor descriptor, path ? bind_unix_socket(*path) : bind_tcp_socket(address));
   if (listen(descriptor.get(), SOMAXCONN) != 0) return make_socket_error("listen on", address, errno);
+  return descriptor;
+}
+
+bool is_listening(const std::string& address) {
+  asio::io_context context;
+  boost::system::error_code error;
+  if (const std::optional<std::string> path = get_unix_socket_path(address)) {
+    return !asio::local::stream_protocol::socket(context).connect(*path, error);
+  }
+  const Result<tcp::endpoint> endpoint = resolve_address_blocking(address);
+  return endpoint && !tcp::socket(context).connect(*endpoint, error);
+}
+
+Result<std::unique_ptr<ListeningSocket>> ListeningSocket::open(EventLoop& loop, const std::string& address) {
+  ASSIGN_OR_RETURN(FileDescriptor descriptor, open_listener(address));
   return std::make_unique<ListeningSocket>(loop, std::move(descriptor), address);
 }
 

@@ -49,6 +49,11 @@ class Socket final : public ByteStream {
   std::string peer_address_;
 };
 
+// Returns the non-blocking descriptor of a ListeningSocket, for a caller without an event loop.
+Result<FileDescriptor> open_listener(const std::string& address);
+// Whether `address` accepts a connection. It blocks, so it is meant for local addresses.
+bool is_listening(const std::string& address);
+
 class ListeningSocket {
  public:
   // `address` is "unix:PATH" or "HOST:PORT". A Unix socket has mode 0660, replaces a stale one, and is removed on

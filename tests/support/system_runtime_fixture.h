@@ -4,11 +4,11 @@
 #include <gtest/gtest.h>
 #include <netinet/in.h>
 
-#include "cluster/certificates.h"
+#include "certificates/authority.h"
 #include "io/file_descriptor.h"
 #include "io/socket.h"
 #include "io/system_runtime.h"
-#include "unit/cluster/temporary_directory.h"
+#include "support/temporary_directory.h"
 
 namespace tidemark {
 
@@ -31,7 +31,7 @@ inline std::string find_free_address() {
 }
 
 // `runtime` has the appliance certificate "node".
-class SystemRuntimeFixture : public cluster::TemporaryDirectoryTest {
+class SystemRuntimeFixture : public TemporaryDirectoryTest {
  protected:
   static constexpr Duration kTimeout = 60s;
 
@@ -41,10 +41,10 @@ class SystemRuntimeFixture : public cluster::TemporaryDirectoryTest {
   }
 
   TlsFiles issue_certificate(const std::string& role, const std::string& name,
-                             Duration validity = cluster::kDefaultCertificateValidity,
+                             Duration validity = kDefaultCertificateValidity,
                              const std::string& authority = "authority") {
-    if (!std::filesystem::exists(directory / authority)) get_value(cluster::create_authority(directory / authority));
-    TlsFiles files = get_value(cluster::issue_certificate(
+    if (!std::filesystem::exists(directory / authority)) get_value(create_authority(directory / authority));
+    TlsFiles files = get_value(tidemark::issue_certificate(
         directory / authority, {.role = role, .name = name, .hosts = {"127.0.0.1"}, .validity = validity},
         directory / name));
     files.authority_path = directory / "authority" / "authority.crt";

@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <future>
 #include <random>
 
@@ -15,11 +16,15 @@ namespace {
 constexpr uint64_t kUnlimitedBytesPerSecond = 1'000'000'000'000;
 constexpr Duration kTimeout = 60s;
 
-std::string get_local_address(const FileDescriptor& socket) {
+sockaddr_in get_socket_address(const FileDescriptor& socket) {
   sockaddr_in address{};
   socklen_t length = sizeof(address);
   getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address), &length);
-  return fmt::format("127.0.0.1:{}", ntohs(address.sin_port));
+  return address;
+}
+
+std::string get_local_address(const FileDescriptor& socket) {
+  return fmt::format("127.0.0.1:{}", ntohs(get_socket_address(socket).sin_port));
 }
 
 // Binds a free port with SO_REUSEADDR. Until it listens, it reserves the port and refuses connections.
@@ -69,7 +74,7 @@ class LinkShaperTest : public testing::Test {
 
   FileDescriptor connect_client() {
     FileDescriptor client(socket(AF_INET, SOCK_STREAM, 0));
-    const sockaddr_in address = parse_ipv4_address(get_local_address(entry)).value();
+    const sockaddr_in address = get_socket_address(entry);
     EXPECT_EQ(connect(client.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)), 0);
     return client;
   }

@@ -2,7 +2,7 @@
 
 #include <csignal>
 
-#include "temporary_directory.h"
+#include "support/temporary_directory.h"
 
 namespace tidemark::cluster {
 namespace {

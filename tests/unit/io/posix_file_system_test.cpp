@@ -23,7 +23,7 @@ namespace {
 
 using std::filesystem::perms;
 
-class PosixFileSystemTest : public cluster::TemporaryDirectoryTest {
+class PosixFileSystemTest : public TemporaryDirectoryTest {
  protected:
   std::shared_ptr<File> open_file() {
     return get_value(file_system.open_file(directory / "file", OpenMode::kCreateIfMissing));

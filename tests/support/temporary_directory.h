@@ -2,15 +2,15 @@
 
 #include <gtest/gtest.h>
 
-#include "cluster/files.h"
+#include "io/local_files.h"
 
-namespace tidemark::cluster {
+namespace tidemark {
 
 // A test with an empty directory on the real file system.
 class TemporaryDirectoryTest : public testing::Test {
  protected:
   void SetUp() override {
-    std::string path = testing::TempDir() + "tidemark-cluster-XXXXXX";
+    std::string path = testing::TempDir() + "tidemark-test-XXXXXX";
     ASSERT_NE(mkdtemp(path.data()), nullptr);
     directory = path;
   }
@@ -19,4 +19,4 @@ class TemporaryDirectoryTest : public testing::Test {
   Path directory;
 };
 
-}  // namespace tidemark::cluster
+}  // namespace tidemark

@@ -11,7 +11,7 @@
 #include "base/time.h"
 #include "io/tls_files.h"
 
-namespace tidemark::cluster {
+namespace tidemark {
 
 // The values of a certificate's OU. Tidemark itself refuses "etcd" certificates.
 inline constexpr std::array<std::string_view, 5> kCertificateRoles = {"splitter", "appliance", "admin", "viewer",
@@ -44,4 +44,4 @@ TlsFiles get_certificate_paths(const std::string& output_directory, const std::s
 Result<TlsFiles> issue_certificate(const std::string& authority_directory, const CertificateRequest& request,
                                    const std::string& output_directory);
 
-}  // namespace tidemark::cluster
+}  // namespace tidemark

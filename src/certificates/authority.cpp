@@ -1,4 +1,4 @@
-#include "cluster/certificates.h"
+#include "certificates/authority.h"
 
 #include <arpa/inet.h>
 #include <openssl/err.h>
@@ -9,9 +9,9 @@
 #include <memory>
 
 #include "base/units.h"
-#include "cluster/files.h"
+#include "io/local_files.h"
 
-namespace tidemark::cluster {
+namespace tidemark {
 namespace {
 
 constexpr const char* kAuthorityName = "authority";
@@ -210,4 +210,4 @@ Result<TlsFiles> issue_certificate(const std::string& authority_directory, const
   return paths;
 }
 
-}  // namespace tidemark::cluster
+}  // namespace tidemark

@@ -1,12 +1,12 @@
-#include "cluster/certificates.h"
+#include "certificates/authority.h"
 
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
 #include "io/tls_credentials.h"
-#include "temporary_directory.h"
+#include "support/temporary_directory.h"
 
-namespace tidemark::cluster {
+namespace tidemark {
 namespace {
 
 class CertificatesTest : public TemporaryDirectoryTest {
@@ -71,4 +71,4 @@ TEST_F(CertificatesTest, ForeignAuthorityInTheOutputDirectoryIsKept) {
 }
 
 }  // namespace
-}  // namespace tidemark::cluster
+}  // namespace tidemark
