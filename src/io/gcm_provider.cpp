@@ -12,6 +12,7 @@
 
 #include <algorithm>
 #include <array>
+#include <memory>
 
 #include "base/check.h"
 
@@ -173,9 +174,13 @@ int initialize_provider(const OSSL_CORE_HANDLE* /*core*/, const OSSL_DISPATCH* /
 }  // namespace
 
 const char* load_gcm_provider() {
-  static const bool is_loaded = OSSL_PROVIDER_add_builtin(nullptr, "tidemark", initialize_provider) == 1 &&
-                                OSSL_PROVIDER_try_load(nullptr, "tidemark", /*retain_fallbacks=*/1) != nullptr;
-  TIDEMARK_CHECK(is_loaded, "cannot load the AES-GCM provider");
+  // Its destructor runs before OpenSSL's exit handler, which was registered earlier.
+  static const std::unique_ptr<OSSL_PROVIDER, decltype(&OSSL_PROVIDER_unload)> provider(
+      OSSL_PROVIDER_add_builtin(nullptr, "tidemark", initialize_provider) == 1
+          ? OSSL_PROVIDER_try_load(nullptr, "tidemark", /*retain_fallbacks=*/1)
+          : nullptr,
+      OSSL_PROVIDER_unload);
+  TIDEMARK_CHECK(provider != nullptr, "cannot load the AES-GCM provider");
   return "?provider=tidemark";
 }
 
