@@ -9,7 +9,8 @@ watermark list in every message.
 A **stream** groups one host's volumes instead. A host fails, attaches and is excluded as a whole, so nothing is lost:
 coverage was already the same for all volumes of a host, except when one of them overflowed, and then the group has a gap
 anyway. The reference deployment has 40 streams. The cost is placement granularity, which is why a host's volumes are
-split into several streams when there are fewer hosts than appliances.
+split into several streams when there are fewer hosts than appliances. That rule first counted the hosts of the group;
+[full-site.md](full-site.md) says why it now counts those of the site.
 
 The **batch** is the unit of sending, resending, commit and storage. Copies store the bytes that they receive, so catch-up
 is a copy of batches, and the summary of a stream (ranges, sync sessions, epochs) is a pure function of them.

@@ -75,9 +75,9 @@ std::optional<CopyMove> Placement::find_rebalancing_move(const std::vector<const
   return move;
 }
 
-size_t choose_stream_count(size_t volume_count, size_t host_count, size_t appliance_count) {
-  if (host_count >= appliance_count) return 1;
-  return std::min(volume_count, (2 * appliance_count + host_count - 1) / host_count);
+size_t choose_stream_count(size_t volume_count, size_t site_host_count, size_t appliance_count) {
+  if (site_host_count >= appliance_count) return 1;
+  return std::min(volume_count, (2 * appliance_count + site_host_count - 1) / site_host_count);
 }
 
 bool has_copy_on(const pb::StreamSpec& stream, const std::string& appliance) {

@@ -50,8 +50,9 @@ class Placement {
   std::map<std::string, Load> loads_;
 };
 
-// Returns the number of streams among which a host's `volume_count` volumes are divided.
-size_t choose_stream_count(size_t volume_count, size_t host_count, size_t appliance_count);
+// Returns the number of streams among which a host's `volume_count` volumes are divided. One is enough if
+// the site's hosts, in whichever groups, can load every appliance; each further stream makes the batches smaller.
+size_t choose_stream_count(size_t volume_count, size_t site_host_count, size_t appliance_count);
 
 bool has_copy_on(const pb::StreamSpec& stream, const std::string& appliance);
 

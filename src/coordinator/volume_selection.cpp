@@ -40,7 +40,8 @@ Task<Result<HostInventories>> fetch_registered_inventories(ApplianceContext& app
   }
   HostInventories inventories;
   for (const pb::HostInventory& inventory : reply->inventories()) {
-    if (hosts.erase(inventory.host()) > 0) inventories[inventory.host()] = inventory;
+    hosts.erase(inventory.host());
+    inventories[inventory.host()] = inventory;
   }
   if (hosts.empty()) co_return inventories;
   co_return make_error(ErrorCode::kNotFound, "hosts={} have not registered; start their splitters and see `host list`",
@@ -149,12 +150,10 @@ Status add_streams(const ApplianceContext& appliance, const std::vector<std::str
   if (appliance_count == 0) {
     return make_error(ErrorCode::kFailedPrecondition, "every recovery appliance is draining; see `appliance list`");
   }
-  HostSet hosts = list_active_hosts(spec);
-  for (const auto& [host, volumes] : volumes_by_host) hosts.insert(host);
   Placement placement = create_placement(appliance, spec);
   for (const auto& [host, volumes] : volumes_by_host) {
     const int first_index = spec.streams_size();
-    const size_t stream_count = choose_stream_count(volumes.size(), hosts.size(), appliance_count);
+    const size_t stream_count = choose_stream_count(volumes.size(), inventories.size(), appliance_count);
     for (size_t index = 0; index < stream_count; ++index) {
       pb::StreamSpec& stream = *spec.add_streams();
       stream.set_id(appliance.runtime.generate_random());

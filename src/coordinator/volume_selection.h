@@ -11,7 +11,7 @@ namespace tidemark::coordinator {
 
 using HostInventories = std::map<std::string, pb::HostInventory>;
 
-// Asks the source site for the hosts that `selectors` name, and waits briefly for those that have not registered.
+// Asks the source site for all of its hosts, and waits briefly for those in `selectors` that have not registered.
 Task<Result<HostInventories>> fetch_inventories(ApplianceContext& appliance, std::vector<std::string> selectors);
 
 // Appends placed streams for the selected volumes to `spec`. A selector is HOST:VOLUME, or HOST for all of its volumes
