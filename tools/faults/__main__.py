@@ -18,6 +18,7 @@ from .group_client import GroupClient
 from .injector import FaultInjector
 from .local_faults import NORMAL_LINK
 from .report import Report, log_event
+from .upgrade import check_upgrades
 
 LOCAL_CLUSTER_OPTIONS = {
     "hosts": 4,
@@ -30,11 +31,12 @@ LOCAL_CLUSTER_OPTIONS = {
     **NORMAL_LINK,
 }
 CYCLE_SECONDS = 120
+FAILOVER_KINDS = ["killed", "isolated", "planned"]
 UNIT_SECONDS = {"s": 1, "m": 60, "h": 3600}
 EXTERNAL_HELP = """\
 Checks a group on separate machines, into which you inject the faults. Send SIGUSR1 once the source site is lost, and
-restart that site within two minutes; SIGUSR2 while no fault is in force; after that, SIGHUP for a rollback; and
-SIGTERM to end the run."""
+restart that site within two minutes; SIGUSR2 while no fault is in force; after that, SIGHUP for a rollback;
+SIGRTMIN for a planned failover and its failback; and SIGTERM to end the run."""
 
 
 class ExternalCluster(Cluster):
@@ -58,52 +60,62 @@ def parse_duration(text: str) -> float:
     return float(text[:-1]) * UNIT_SECONDS[text[-1]]
 
 
-def run_cycle(audit: GroupAudit, injector: FaultInjector, fault_seconds: float, is_source_killed: bool) -> None:
+def run_cycle(audit: GroupAudit, injector: FaultInjector, fault_seconds: float, failover_kind: str) -> None:
     time.sleep(fault_seconds / 2)
     with injector.suspend_faults():
         audit.check_healing()
     time.sleep(fault_seconds / 4)
     audit.roll_back()
     time.sleep(fault_seconds / 4)
-    with injector.kill_source_site() if is_source_killed else injector.isolate_source_site():
-        audit.fail_over()
+    if failover_kind == "planned":
+        audit.fail_over(is_planned=True)
+    else:
+        with injector.kill_source_site() if failover_kind == "killed" else injector.isolate_source_site():
+            audit.fail_over()
     audit.fail_back()
     with injector.suspend_faults():
         audit.check_healing()
 
 
 def run_local(arguments: argparse.Namespace, directory: Path, report: Report) -> None:
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
     with Cluster(directory) as cluster:
         cluster.start_cluster(mode=arguments.mode, **LOCAL_CLUSTER_OPTIONS)
-        settings = AuditSettings(arguments.mode, arguments.rate, arguments.seed)
+        settings = AuditSettings(arguments.mode, arguments.rate, arguments.seed, arguments.change_mode)
         audit = GroupAudit(GroupClient(cluster, "group0", report), cluster.get_volumes(), settings)
         cycle_count = math.ceil(arguments.duration / CYCLE_SECONDS)
         with FaultInjector(cluster, report, arguments.seed) as injector:
-            for remaining_count in range(cycle_count, 0, -1):
-                run_cycle(audit, injector, arguments.duration / cycle_count, is_source_killed=remaining_count % 2 == 1)
+            for index in reversed(range(cycle_count)):
+                run_cycle(
+                    audit, injector, arguments.duration / cycle_count, FAILOVER_KINDS[index % len(FAILOVER_KINDS)]
+                )
         audit.stop_production()
 
 
 def run_external(arguments: argparse.Namespace, directory: Path, report: Report) -> None:
     signal_numbers: queue.SimpleQueue[int] = queue.SimpleQueue()
-    for signal_number in [signal.SIGUSR1, signal.SIGUSR2, signal.SIGHUP, signal.SIGTERM]:
+    for signal_number in [signal.SIGUSR1, signal.SIGUSR2, signal.SIGHUP, signal.SIGRTMIN, signal.SIGTERM]:
         signal.signal(signal_number, lambda number, frame: signal_numbers.put(number))
     with ExternalCluster(directory, arguments.config) as cluster:
-        settings = AuditSettings(arguments.mode, arguments.rate, arguments.seed, arguments.volatile_cache)
+        settings = AuditSettings(
+            arguments.mode, arguments.rate, arguments.seed, arguments.change_mode, arguments.volatile_cache
+        )
         client = GroupClient(cluster, arguments.group, report)
         hosts = {host["name"] for host in cluster.get_group_status(arguments.group)["hosts"]}
         volumes = [volume for volume in json.load(arguments.volumes)["volumes"] if volume["host"] in hosts]
         audit = GroupAudit(client, volumes, settings)
         while (received_number := signal_numbers.get()) != signal.SIGTERM:
-            if received_number == signal.SIGUSR1:
-                audit.fail_over()
+            if received_number in [signal.SIGUSR1, signal.SIGRTMIN]:
+                audit.fail_over(is_planned=received_number == signal.SIGRTMIN)
                 audit.fail_back()
             elif received_number == signal.SIGHUP:
                 audit.roll_back()
             else:
                 audit.check_healing()
         audit.stop_production()
+
+
+def run_upgrades(arguments: argparse.Namespace, directory: Path, report: Report) -> None:
+    check_upgrades(arguments.old_executable.resolve(), directory, report)
 
 
 def create_parser() -> argparse.ArgumentParser:
@@ -113,10 +125,15 @@ def create_parser() -> argparse.ArgumentParser:
     parser.set_defaults(run=run_local)
     parser.add_argument("--duration", type=parse_duration, default="5m", help="the time under load and faults")
     parser.add_argument("--mode", choices=["async", "sync"], default="async", help="the group's mode")
+    parser.add_argument("--change-mode", action="store_true", help="switch between the modes every few seconds")
     parser.add_argument("--seed", type=int, default=1, help="of the faults and the load")
     parser.add_argument("--rate", type=int, default=2000, help="operations per second")
     parser.add_argument("--directory", default="/var/tmp", help="receives a subdirectory, which is kept on failure")
-    external = parser.add_subparsers().add_parser("external", help="check other machines", description=EXTERNAL_HELP)
+    commands = parser.add_subparsers()
+    upgrade = commands.add_parser("upgrade", help="check that this build serves the data of an earlier one")
+    upgrade.set_defaults(run=run_upgrades)
+    upgrade.add_argument("old_executable", type=Path, help="the earlier build's tidemark")
+    external = commands.add_parser("external", help="check other machines", description=EXTERNAL_HELP)
     external.set_defaults(run=run_external)
     external.add_argument("group")
     external.add_argument("--config", type=Path, required=True, help="the admin client's configuration")
@@ -129,6 +146,7 @@ def main() -> None:
     arguments = create_parser().parse_args()
     directory = Path(tempfile.mkdtemp(prefix="faults-", dir=arguments.directory))
     log_event(f"run_started directory={directory} mode={arguments.mode} seed={arguments.seed}")
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     report = Report()
     with report.record_failure("run"):
         arguments.run(arguments, directory, report)

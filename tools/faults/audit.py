@@ -9,6 +9,7 @@ from harness import CommandError, Json, Load, hash_volumes, parse_point, wait_un
 
 from .group_client import AVAILABILITY_TIMEOUT_SECONDS, GroupClient
 from .history import History
+from .mode_changer import ModeChanger
 from .online_checks import OnlineChecks
 from .report import Violation, log_event
 from .status_monitor import SITES
@@ -22,6 +23,7 @@ class AuditSettings:
     mode: str
     rate: int
     seed: int
+    has_mode_changes: bool
     has_volatile_cache: bool = False
 
 
@@ -34,19 +36,24 @@ class GroupAudit:
         self._production = {"volumes": volumes}
         self._settings = settings
         self._load_seeds = itertools.count(settings.seed)
-        self._history = History(client, settings.has_volatile_cache)
+        self._history = History(client)
         self._held_bookmark: tuple[str, dict[str, str]] | None = None
         self._start_production()
 
     def _start_production(self) -> None:
-        self._load = self._history.start_load(self._production["volumes"], self._settings.rate, next(self._load_seeds))
+        volumes, settings = self._production["volumes"], self._settings
+        self._load = self._history.start_load(
+            volumes, settings.rate, next(self._load_seeds), settings.has_volatile_cache
+        )
         self._load.wait_for_writes(1, AVAILABILITY_TIMEOUT_SECONDS)  # It fails if it is stopped while connecting.
-        self._checks = OnlineChecks(self._client, self._history)
+        self._checks = OnlineChecks(self._client, self._history, sorted({volume["host"] for volume in volumes}))
+        self._mode_changer = ModeChanger(self._client) if settings.has_mode_changes else None
 
     def _stop_load(self, load: Load) -> None:
         summary = load.stop_load()  # Fails if a read returned corrupt data.
         for name in ["acknowledged_writes", "indeterminate_writes", "error_replies"]:
             self._report.add_count(name, summary[name])
+        self._report.add_count("flushes", summary["flush_latency"]["count"])
         self._report.record_maximum("longest_stall_seconds", summary["write_latency"]["max_us"] / 1e6)
 
     def stop_production(self) -> None:
@@ -54,12 +61,17 @@ class GroupAudit:
         self._stop_checks()
 
     def _stop_checks(self) -> None:
+        if self._mode_changer:
+            self._mode_changer.stop_changes()
         self._checks.stop_checks()
         self._client.close_all_images()
 
     def check_healing(self) -> None:
         """With no fault in force, the group must become healthy under load, and equal production."""
         start_time = time.monotonic()
+        if self._mode_changer:
+            self._mode_changer.stop_changes()
+            self._client.run_command("group", "set-mode", self._client.group, self._settings.mode)
         healthy_fields = {"state": "replicating", "mode": self._settings.mode, "lagging": False, "degraded": False}
         for site in SITES:
             self._client.cluster.wait_for_group_status(
@@ -90,10 +102,13 @@ class GroupAudit:
         return self._client.retry_operation("bookmark create", attempt_creation)
 
     def _compare_with_production(self) -> None:
+        self._client.flush_volumes(self._production)  # The next history begins with this content.
         name = self._create_bookmark(hold="24h")["name"]
         with self._client.open_image(name) as image:
-            self._history.check_image("healed", image, all_acknowledged=True)
+            result = self._history.check_image("healed", image, all_acknowledged=True)
+            self._report.add_count("lost_unflushed_writes", result["absent_unflushed_writes"])
             hashes = self._client.read_images(hash_volumes, image)
+            self._begin_history(image, image["point"])
         if hashes != self._client.read_images(hash_volumes, self._production):
             raise Violation(f"bookmark={name} at point={image['point']} differs from idle production")
         self._held_bookmark = (name, hashes)
@@ -111,32 +126,43 @@ class GroupAudit:
         log_event(f"rolled_back point={rollback['point']}")
         if self._client.read_images(hash_volumes, self._production) != expected_hashes:
             raise Violation(f"production differs from bookmark={name} after the rollback")
+        if rollback["undo_is_complete"]:
+            with self._client.open_image(rollback["undo_bookmark"]) as image:
+                self._history.check_image("undo_bookmark", image, all_acknowledged=True)
         self._client.delete_object("bookmark", "delete", self._client.group, rollback["undo_bookmark"])
         self._report.add_count("rollbacks")
         self._begin_history(self._production, self._create_bookmark()["point"])
         self._start_production()
 
-    def fail_over(self) -> None:
+    def fail_over(self, is_planned: bool = False) -> None:
         """Checks the failed-over volumes, writes to them and checks again. The old source may still be running."""
         self._stop_checks()
-        failover = self._client.run_command("failover", self._client.group, yes=True)
-        log_event(f"failed_over point={failover['point']}")
+        failover = self._client.run_command("failover", self._client.group, planned=is_planned, yes=True)
+        log_event(f"failed_over point={failover['point']} is_planned={is_planned}")
         self._stop_load(self._load)
         if parse_point(failover["point"]) < parse_point(self._checks.latest_point):
             raise Violation(f"failover chose point={failover['point']} before latest={self._checks.latest_point}")
-        is_synchronous = self._settings.mode == "sync"
-        required_before_ns = time.monotonic_ns() if is_synchronous else self._checks.monitor.get_required_before_ns()
-        self._history.check_image("failover", failover, acknowledged_before_ns=required_before_ns)
+        if is_planned:
+            self._history.check_image("planned_failover", failover, all_acknowledged=True)
+        else:
+            self._history.check_image("failover", failover, acknowledged_before_ns=self._get_required_before_ns())
         self._report.add_count("failovers")
         self._begin_history(failover, failover["point"])
         self._write_failed_over_volumes(failover)
 
+    def _get_required_before_ns(self) -> int:
+        """An unplanned failover must hold the writes that were acknowledged before this time."""
+        unflagged_ns = self._checks.monitor.get_required_before_ns()
+        if self._mode_changer:
+            return max(unflagged_ns, self._mode_changer.get_required_before_ns())
+        return time.monotonic_ns() if self._settings.mode == "sync" else unflagged_ns
+
     def _begin_history(self, image: Json, point: str) -> None:
-        """Rollback and asynchronous failover drop acknowledged writes, so later images are compared with `image`."""
+        """Later images are compared with `image`, since rollback and failover drop writes. It also speeds up checks."""
         directory = self._client.cluster.directory / f"{self._client.group}-initial-image"
         shutil.rmtree(directory, ignore_errors=True)
         initial_image = self._client.save_image(image, directory)
-        self._history = History(self._client, self._settings.has_volatile_cache, initial_image, point)
+        self._history = History(self._client, initial_image, point)
 
     def _write_failed_over_volumes(self, failover: Json) -> None:
         load = self._history.start_load(failover["volumes"], FAILED_OVER_WRITES_PER_SECOND, next(self._load_seeds))

@@ -79,8 +79,8 @@ class GroupClient:
             self.delete_object("image", "close", image["image"])
 
     @contextlib.contextmanager
-    def open_image(self, at: str) -> Iterator[Json]:
-        image = self.run_command("image", "open", self.group, at=at)
+    def open_image(self, at: str, **options: object) -> Iterator[Json]:
+        image = self.run_command("image", "open", self.group, at=at, **options)
         try:
             yield image
         finally:
@@ -106,6 +106,14 @@ class GroupClient:
             return read(*images)
 
         return self.retry_operation(f"read points={[image.get('point') for image in images]}", attempt_read)
+
+    def flush_volumes(self, image: Json) -> None:
+        def attempt_flush(current_image: Json) -> None:
+            for volume in current_image["volumes"]:
+                with connect_nbd(volume["nbd_uri"]) as handle:
+                    handle.flush()
+
+        self.read_images(attempt_flush, image)
 
     def save_image(self, image: Json, directory: Path) -> Json:
         """Copies `image` to files in `directory`, and returns it in a form that tidemark-check accepts."""

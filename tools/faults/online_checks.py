@@ -7,7 +7,7 @@ import threading
 import time
 from typing import Callable
 
-from harness import CommandError, Json, Load, hash_volumes, parse_point
+from harness import CommandError, Json, Load, hash_volumes, is_offered, parse_point
 
 from .group_client import AVAILABILITY_TIMEOUT_SECONDS, GroupClient, ImageRevokedError, PointNotOfferedError
 from .history import History
@@ -20,12 +20,6 @@ TEST_IMAGE_WRITES_PER_SECOND = 200
 TEST_IMAGE_SECONDS = 20
 
 
-def is_offered(point: str, points: Json) -> bool:
-    return any(
-        parse_point(entry["first"]) <= parse_point(point) <= parse_point(entry["last"]) for entry in points["ranges"]
-    )
-
-
 def offset_point(point: str, index_count: int) -> str:
     term, index = parse_point(point)
     return f"{term}.{index + index_count}"
@@ -34,14 +28,17 @@ def offset_point(point: str, index_count: int) -> str:
 class OnlineChecks:
     """Runs each check in its own thread, from construction until stop_checks."""
 
-    def __init__(self, client: GroupClient, history: History) -> None:
+    def __init__(self, client: GroupClient, history: History, hosts: list[str]) -> None:
         self._client = client
         self._history = history
+        self._hosts = hosts
         self._checked_boundaries: set[str] = set()
         self._stop_event = threading.Event()
         self.monitor = StatusMonitor(client)
         self.latest_point = history.initial_point
         checks = [self.check_latest, self.check_bookmark, self.check_writes, self.check_gap, self.check_test_image]
+        if len(hosts) > 1:
+            checks.append(self.check_excluded_host)
         self._threads = [self._start_thread(check.__name__, check, CHECK_INTERVAL_SECONDS) for check in checks]
         for site in SITES:
             sample_status = functools.partial(self.monitor.sample_status, site)
@@ -77,7 +74,7 @@ class OnlineChecks:
         ]
 
     def _require_trimmed(self, point: str, error: PointNotOfferedError) -> None:
-        if is_offered(point, self._client.list_points()):
+        if is_offered(self._client.list_points(), point):
             raise Violation(f"point={point} is listed as offered, but was refused: {error}")
 
     def check_latest(self) -> None:
@@ -88,6 +85,14 @@ class OnlineChecks:
                 raise Violation(f"latest went back from point={self.latest_point} to point={image['point']}")
             self.latest_point = image["point"]
             self._history.check_image("latest", image, acknowledged_before_ns=required_before_ns)
+
+    def check_excluded_host(self) -> None:
+        """P2: without one host, `latest` is a consistent cut of the other hosts' volumes, and no older."""
+        host, latest_point = random.choice(self._hosts), self.latest_point
+        with self._client.open_image("latest", exclude_host=host) as image:
+            if parse_point(image["point"]) < parse_point(latest_point):
+                raise Violation(f"latest without host={host} is point={image['point']}, before point={latest_point}")
+            self._history.check_image("excluded_host", image, partial=True)
 
     def check_bookmark(self) -> None:
         """P3: a bookmark holds every write that was acknowledged before the command began."""

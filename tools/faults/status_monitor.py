@@ -1,4 +1,4 @@
-"""Samples `group status`, for the check of the lag flag."""
+"""Samples `group status`, for the checks of the lag flag and of the counters."""
 
 import subprocess
 import time
@@ -6,7 +6,7 @@ import time
 from harness import CommandError, parse_point
 
 from .group_client import GroupClient
-from .report import log_event
+from .report import Violation, log_event
 
 SITES = ["source", "recovery"]
 LOGGED_FIELDS = ["state", "mode", "lagging", "degraded"]
@@ -19,6 +19,7 @@ class StatusMonitor:
     def __init__(self, client: GroupClient) -> None:
         self._client = client
         self._required_before_ns = dict.fromkeys(SITES, 0)
+        self._resync_bytes = dict.fromkeys(SITES, 0)
         self._logged_fields: dict[str, object] = {}
         self._latest_point = (0, 0)
         self._latest_point_time = time.monotonic()
@@ -43,6 +44,11 @@ class StatusMonitor:
             log_event(f"status site={site} {fields} point={status['latest_point']} reasons={status['reasons']}")
         if site == "recovery":
             self._record_gap(status["latest_point"])
+        previous_bytes, self._resync_bytes[site] = self._resync_bytes[site], status["resync_bytes_total"]
+        if self._resync_bytes[site] < previous_bytes:
+            raise Violation(
+                f"resync_bytes_total fell from {previous_bytes} to {self._resync_bytes[site]} at site={site}"
+            )
 
     def _record_gap(self, point: str | None) -> None:
         self._client.report.record_maximum("longest_gap_seconds", time.monotonic() - self._latest_point_time)

@@ -1,0 +1,151 @@
+"""Checks that this build serves everything that an earlier build stored."""
+
+import itertools
+from pathlib import Path
+from typing import Callable
+
+from harness import Cluster, Json, check_image, hash_volumes, parse_point, wait_until
+
+from .history import WORKLOAD_OPTIONS
+from .report import Report, Violation, log_event
+
+GROUP = "group0"
+CLUSTER_OPTIONS = {"hosts": 3, "appliances": 3, "volume_size": "8MiB", "journal_size": "16MiB"}
+SAMPLED_POINT_COUNT = 10
+LISTED_WRITE_COUNT = 100_000
+
+
+def require_equal(description: str, actual: object, expected: object) -> None:
+    if actual != expected:
+        raise Violation(f"{description}: actual={actual} expected={expected}")
+
+
+def write_volumes(cluster: Cluster, image: Json | None = None) -> None:
+    """Writes to `image` (default: production)."""
+    volumes = image["volumes"] if image else None
+    cluster.run_load(volumes, count=2000, rate=4000, seed=len(cluster.loads), **WORKLOAD_OPTIONS)
+
+
+def wait_for_health(cluster: Cluster, mode: str) -> None:
+    for site in ["source", "recovery"]:
+        cluster.wait_for_group_status(site=site, state="replicating", mode=mode, lagging=False, degraded=False)
+
+
+def store_history(cluster: Cluster, mode: str) -> None:
+    """Leaves pins below the trim point, written test images, revert records, a second generation and a crash gap."""
+    write_volumes(cluster)
+    pinned_point = cluster.create_bookmark("held", hold="24h")["point"]
+    write_volumes(cluster, cluster.run_admin_command("image", "open", GROUP, at="held"))
+
+    def has_trimming_passed_pin() -> bool:
+        write_volumes(cluster)
+        return parse_point(cluster.get_group_status(site="recovery")["oldest_point"]) > parse_point(pinned_point)
+
+    wait_until(has_trimming_passed_pin, f"the trimming of point={pinned_point}")
+    cluster.run_admin_command("group", "update", GROUP, journal_size="10GB")
+    cluster.run_admin_command("rollback", GROUP, at="held", yes=True)
+    write_volumes(cluster)
+    write_volumes(cluster, cluster.fail_over())
+    cluster.run_admin_command("failback", GROUP, yes=True)
+    write_volumes(cluster)
+    cluster.kill_nodes("host1")
+    cluster.start_nodes("host1")
+    wait_for_health(cluster, mode)
+    write_volumes(cluster)
+    cluster.create_bookmark("unheld")
+    write_volumes(cluster, cluster.run_admin_command("image", "open", GROUP, at="unheld"))
+
+
+def describe_stored_data(cluster: Cluster, points: list[str]) -> Json:
+    images = cluster.run_admin_command("image", "list", GROUP)["images"]
+    bookmarks = cluster.run_admin_command("bookmark", "list", GROUP)["bookmarks"]
+    return {
+        **{f"point={point}": cluster.hash_point(point) for point in points},
+        **{f"write={write['point']}": write for write in cluster.list_writes(points[0], LISTED_WRITE_COUNT)["writes"]},
+        **{f"image={image['image']}": (image["point"], hash_volumes(image)) for image in images},
+        **{f"bookmark={entry['name']}": (entry["point"], cluster.hash_point(entry["name"])) for entry in bookmarks},
+    }
+
+
+def upgrade_after_stop(old: Cluster, new: Cluster, mode: str) -> dict[str, str]:
+    """Like the next three functions, returns the hashes that production must have afterwards."""
+    hashes = old.hash_production()
+    old.stop_cluster()
+    new.start_cluster()
+    return hashes
+
+
+def upgrade_after_crash(old: Cluster, new: Cluster, mode: str) -> dict[str, str]:
+    old.set_link(down=mode == "async", up=mode == "sync")
+    write_volumes(old)
+    hashes = old.hash_production()
+    old.kill_nodes(*old.get_node_names())
+    new.start_nodes(*new.get_node_names(role="link"))
+    new.set_link(up=True)
+    new.start_cluster()
+    return hashes
+
+
+def upgrade_while_failed_over(old: Cluster, new: Cluster, mode: str) -> dict[str, str]:
+    failover = old.fail_over()
+    write_volumes(old, failover)
+    hashes = hash_volumes(failover)
+    old.stop_cluster()
+    new.start_cluster()
+    new.run_admin_command("failback", GROUP, yes=True)
+    return hashes
+
+
+def upgrade_one_node_at_a_time(old: Cluster, new: Cluster, mode: str) -> dict[str, str]:
+    load = new.start_load(new.get_volumes(), rate=500, **WORKLOAD_OPTIONS)
+    for name in old.get_node_names(role="appliance") + old.get_node_names(role="splitter"):
+        old.stop_nodes(name)
+        new.start_nodes(name)
+        wait_for_health(new, mode)
+        load.wait_for_writes(100)
+    load.stop_load()
+    with new.open_image("unheld") as initial_image:
+        check_image(new.get_status(), [load], initial=initial_image, all_acknowledged=True)
+    return new.hash_production()
+
+
+Upgrade = Callable[[Cluster, Cluster, str], dict[str, str]]
+UPGRADES = [upgrade_after_stop, upgrade_after_crash, upgrade_while_failed_over, upgrade_one_node_at_a_time]
+
+
+def check_upgrade(old: Cluster, new: Cluster, mode: str, upgrade: Upgrade) -> None:
+    """`old` and `new` are the same deployment, run by different executables."""
+    old.start_cluster(mode=mode, **CLUSTER_OPTIONS)
+    store_history(old, mode)
+    points = old.sample_points(SAMPLED_POINT_COUNT, after=old.get_group_status(site="recovery")["oldest_point"])
+    expected_data = describe_stored_data(old, points)
+    expected_hashes = upgrade(old, new, mode)
+    wait_for_health(new, mode)
+    require_equal("production", new.hash_production(), expected_hashes)
+    require_equal("a new point", new.hash_new_point(), expected_hashes)
+    write_volumes(new)
+    actual_data = describe_stored_data(new, points)
+    for name, expected_value in expected_data.items():
+        require_equal(name, actual_data.get(name), expected_value)
+
+    new.run_admin_command("group", "update", GROUP, journal_size=CLUSTER_OPTIONS["journal_size"], yes=True)
+    wait_until(
+        lambda: parse_point(new.get_group_status(site="recovery")["oldest_point"]) > parse_point(points[0]),
+        f"the trimming of point={points[0]}",
+    )
+    require_equal("a new point after trimming", new.hash_new_point(), new.hash_production())
+    new.run_admin_command("rollback", GROUP, at="held", yes=True)
+    require_equal("production after a rollback", new.hash_production(), expected_data["bookmark=held"][1])
+    wait_for_health(new, mode)
+    new.run_admin_command("verify", GROUP)
+
+
+def check_upgrades(old_binary_path: Path, directory: Path, report: Report) -> None:
+    for index, (upgrade, mode) in enumerate(itertools.product(UPGRADES, ["async", "sync"])):
+        cluster_directory = directory / str(index)
+        cluster_directory.mkdir()
+        log_event(f"upgrade_started kind={upgrade.__name__} mode={mode} directory={cluster_directory}")
+        with report.record_failure(f"{upgrade.__name__} mode={mode}"):
+            with Cluster(cluster_directory, old_binary_path) as old, Cluster(cluster_directory) as new:
+                check_upgrade(old, new, mode, upgrade)
+            report.add_count("upgrades")
