@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/copy_restarts.h"
 #include "coordinator/history_withdrawal.h"
 #include "protocol/group_spec.h"
 
@@ -25,15 +26,13 @@ CopyMonitor::CopyMonitor(ApplianceContext& appliance, GroupStore& store, Signal&
 const OfferedPoints& CopyMonitor::get_points() {
   const auto spec = store_.get_spec();
   const auto state = store_.get_state();
-  if (spec.revision != spec_revision_ || state.revision != state_revision_) {
-    points_.set_streams(*spec, *state);
-    spec_revision_ = spec.revision;
-    state_revision_ = state.revision;
-  }
-  if (const auto retention = store_.get_retention(); retention.revision != retention_revision_) {
-    points_.set_retention(*retention);
-    retention_revision_ = retention.revision;
-  }
+  const auto retention = store_.get_retention();
+  const bool have_streams_changed = spec.revision != spec_revision_ || state.revision != state_revision_;
+  if (have_streams_changed) points_.set_streams(*spec, *state);
+  if (have_streams_changed || retention.revision != retention_revision_) points_.set_retention(*retention);
+  spec_revision_ = spec.revision;
+  state_revision_ = state.revision;
+  retention_revision_ = retention.revision;
   return points_;
 }
 
@@ -181,7 +180,8 @@ Task<Result<pb::WatchCopies::Reply>> CopyMonitor::fetch_report(std::string appli
 bool CopyMonitor::has_adopted_history(const CopyReport& copy) const {
   const auto state = store_.get_state();
   const auto history = state->history_ids().find(copy.stream_id());
-  return history != state->history_ids().end() && history->second == copy.history_id();
+  return history != state->history_ids().end() && history->second == copy.history_id() &&
+         copy.restart_view() <= get_adoption(*store_.get_retention(), copy.stream_id()).restart_view();
 }
 
 bool CopyMonitor::is_from_current_primary(const CopyReport& copy) const {
@@ -194,7 +194,8 @@ Task<> CopyMonitor::adopt_history_ids(const pb::WatchCopies::Reply& reply) {
   };
   if (std::ranges::none_of(reply.copies(), is_new_history)) co_return;
   // After a failure the summaries are ignored, and the next report repeats this.
-  if (co_await appliance_.mirror.synchronize()) co_await record_history_ids(appliance_, store_);
+  if (co_await appliance_.mirror.synchronize())
+    co_await adopt_histories(appliance_, store_, [this]() -> const OfferedPoints& { return get_points(); });
 }
 
 Task<> CopyMonitor::apply_summaries(const pb::WatchCopies& request, const pb::WatchCopies::Reply& reply) {
@@ -211,9 +212,7 @@ Task<> CopyMonitor::apply_summaries(const pb::WatchCopies& request, const pb::Wa
         from_proto(known_range->second) > points_.get_last_covered_gsn(copy.stream_id())) {
       continue;
     }
-    const bool is_new_view = std::exchange(views_[copy.stream_id()], copy.view()) != copy.view();
-    // This summary omits the ranges that were known, so only the next one can replace them.
-    if (is_new_view && points_.forget_if_truncated(copy.stream_id(), copy.summary())) continue;
+    views_[copy.stream_id()] = copy.view();
     points_.apply_summary(copy.stream_id(), copy.summary());
   }
   if (const std::optional<Point> latest = points_.find_latest_point()) {

@@ -32,9 +32,8 @@ bool needs_replacement(const GroupContext& group, StreamId stream_id, const std:
   if (!record.exists() || record->is_draining()) return true;
   if (appliance.membership.is_alive(name)) return false;
   if (appliance.mirror.get_value<pb::TransactionMarker>(get_lost_copy_key(stream_id, name)).exists()) return true;
-  // The appliance may have the only copy of committed data, and a replacement would have nothing to rebuild from.
-  const bool is_indispensable =
-      is_in_sync(*group.store.get_copy_set(stream_id), name) && !group.copies.is_served(stream_id);
+  // The appliance may have the only copy, in sync or not, and a replacement would have nothing to rebuild from.
+  const bool is_indispensable = group.store.get_copy_set(stream_id).exists() && !group.copies.is_served(stream_id);
   return !is_indispensable && appliance.membership.get_downtime(name) >= kReplacementDowntime;
 }
 
@@ -181,7 +180,9 @@ Task<Result<Json>> declare_copies_lost(GroupContext& group, AdminRequest request
   for (const pb::StreamSpec& stream : spec->streams()) {
     const CopyReport* copy = group.copies.find_copy(stream.id(), name);
     const bool is_healthy = copy != nullptr && copy->is_in_sync();
-    if (!is_healthy && is_in_sync(*group.store.get_copy_set(stream.id()), name)) stream_ids.push_back(stream.id());
+    const bool is_awaited = is_in_sync(*group.store.get_copy_set(stream.id()), name) ||
+                            (has_copy_on(stream, name) && !group.copies.is_served(stream.id()));
+    if (!is_healthy && is_awaited) stream_ids.push_back(stream.id());
   }
   if (stream_ids.empty()) {
     co_return make_error(ErrorCode::kFailedPrecondition, "no stream of group={} is waiting for appliance={}",

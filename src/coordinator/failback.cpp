@@ -37,7 +37,7 @@ uint64_t sum_written_bytes(GroupContext& group) {
 
 Task<Status> run_copy_rounds(GroupContext& group) {
   // A host relies on the previous round's pin until it has finished the current round.
-  co_await wait_for_restore_round(group);
+  CO_RETURN_IF_ERROR(co_await wait_for_restore_round(group));
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
   for (int round_index = 0; round_index < kMaximumCopyRounds; ++round_index) {
     const uint64_t initial_written_bytes = sum_written_bytes(group);
@@ -46,7 +46,7 @@ Task<Status> run_copy_rounds(GroupContext& group) {
       start_restore_round(draft, pb::Restore::PHASE_COPY, make_pin(kRestorePin, point));
       return {};
     }));
-    co_await wait_for_restore_round(group);
+    CO_RETURN_IF_ERROR(co_await wait_for_restore_round(group));
     if (sum_written_bytes(group) < initial_written_bytes + kCutoverBytes) break;
     TIDEMARK_PROBE("coordinator_failback_round_repeated");
   }
@@ -136,7 +136,7 @@ Task<Result<Json>> resume_failback(GroupContext& group) {
     CO_RETURN_IF_ERROR(co_await stop_serving(group));
   }
   if (get_phase() == pb::Restore::PHASE_COPY) CO_RETURN_IF_ERROR(co_await start_last_round(group));
-  co_await wait_for_restore_round(group);
+  CO_RETURN_IF_ERROR(co_await wait_for_restore_round(group));
   CO_ASSIGN_OR_RETURN(Json result, co_await finish_restore(group, Json::object(), serve_at_source));
   group.record_event("failed_back",
                      fmt::format("the source site serves generation={}", group.store.get_spec()->generation()));

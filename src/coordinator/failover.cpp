@@ -131,6 +131,28 @@ Task<Status> fence_and_resolve(GroupContext& group) {
   co_return resolved;
 }
 
+// Continues a failover whose cut is resolved. An old disk may have lost a fence, or the cut itself.
+Task<Status> confirm_resolved_cut(GroupContext& group) {
+  if (!is_pin_lost(*group.store.get_retention(), kFailoverPin)) {
+    co_return co_await fence_streams(group, list_served_streams(*group.store.get_spec()));
+  }
+  TIDEMARK_PROBE("coordinator_failover_target_lost");
+  CO_RETURN_IF_ERROR(co_await group.store.commit_change([](GroupDraft& draft) -> Status {
+    remove_failover(draft);
+    return {};
+  }));
+  co_return make_error(ErrorCode::kPointNotOffered,
+                       "the target of the failover of group={} was lost with a replaced disk; the group stays fenced: "
+                       "repeat the failover at another point",
+                       group.get_name());
+}
+
+// False if an old disk lacks the stream's first batch of the generation.
+bool has_generation_begun(GroupContext& group, StreamId stream_id) {
+  const pb::StreamSummary* summary = group.copies.get_points().find_summary(stream_id);
+  return summary == nullptr || get_generation(summary->highest_gsn().term()) >= group.store.get_spec()->generation();
+}
+
 Task<Status> begin_generation(GroupContext& group, pb::Cut cut, Point first_point, Json result) {
   const auto spec = group.store.get_spec();
   pb::BeginGeneration request;
@@ -185,7 +207,8 @@ Task<std::optional<Json>> find_finished_failover(GroupContext& group, FailoverPl
   const HostSet served_hosts = list_stream_hosts(*spec, list_served_streams(*spec));
   const auto is_served = [&](const std::string& host) { return served_hosts.contains(host); };
   if (plan.target || spec->serving_site() != pb::SERVING_SITE_RECOVERY ||
-      std::ranges::any_of(plan.excluded_hosts, is_served)) {
+      std::ranges::any_of(plan.excluded_hosts, is_served) ||
+      !std::ranges::all_of(list_served_streams(*spec), std::bind_front(has_generation_begun, std::ref(group)))) {
     co_return std::nullopt;
   }
   Json result = co_await add_served_volumes(group, Json::object());
@@ -219,7 +242,8 @@ Task<Status> begin_failover(GroupContext& group, FailoverPlan plan) {
 
 Task<Result<Json>> resume_failover(GroupContext& group) {
   if (group.store.get_state()->failover().is_draining()) CO_RETURN_IF_ERROR(co_await drain_source(group));
-  if (!group.store.get_state()->failover().has_first_point()) CO_RETURN_IF_ERROR(co_await fence_and_resolve(group));
+  const bool is_resolved = group.store.get_state()->failover().has_first_point();
+  CO_RETURN_IF_ERROR(co_await (is_resolved ? confirm_resolved_cut(group) : fence_and_resolve(group)));
   const pb::FailoverIntent intent = group.store.get_state()->failover();
   const pb::Cut cut = find_pin(*group.store.get_retention(), kFailoverPin)->cut();
   const Point point = from_proto(cut.overrides().empty() ? intent.target() : intent.first_point());

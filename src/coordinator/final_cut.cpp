@@ -1,8 +1,10 @@
 #include "coordinator/final_cut.h"
 
+#include <algorithm>
 #include <map>
 
 #include "base/check.h"
+#include "control/copy_restarts.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -30,6 +32,11 @@ pb::Cut compute_final_cut(const OfferedPoints& points, const pb::CoordinatorStat
   const Pin* floor = find_pin(retention, kFloorPin);
   pb::Cut cut;
   *cut.mutable_point() = to_proto(latest);
+  // The other streams' tails may depend on a write that an old disk has lost.
+  const auto has_lost_tail = [&](StreamId stream_id) {
+    return from_proto(get_adoption(retention, stream_id).highest_lost_gsn()) > latest;
+  };
+  if (std::ranges::any_of(stream_ids, has_lost_tail)) return cut;
   for (const StreamId stream_id : stream_ids) {
     const pb::StreamSummary& summary = *points.find_summary(stream_id);
     if (from_proto(summary.last_write().gsn()) <= latest) continue;

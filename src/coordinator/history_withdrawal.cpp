@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/copy_restarts.h"
 #include "coordinator/pins.h"
 
 namespace tidemark::coordinator {
@@ -41,53 +42,114 @@ std::vector<StreamId> update_history_ids(GroupDraft& draft, const GroupStore& st
   return lost_stream_ids;
 }
 
+bool is_stream_pinned(const Pin& pin, const pb::StreamSpec& stream, const OfferedPoints& points) {
+  return pin.cut().overrides().contains(stream.id()) ||
+         std::ranges::count(points.list_streams_at(from_proto(pin.cut().point()), to_host_set(pin.excluded_hosts())),
+                            stream.id()) > 0;
+}
+
+struct Withdrawal {
+  std::vector<StreamId> lost_stream_ids;       // They have a new history.
+  std::vector<StreamId> truncated_stream_ids;  // They have restarted without some committed batches.
+  std::vector<std::string> revoked_image_ids;
+};
+
+Withdrawal withdraw_lost_data(GroupDraft& draft, const GroupStore& store, const OfferedPoints& points) {
+  Withdrawal withdrawal{.lost_stream_ids = update_history_ids(draft, store)};
+  std::map<StreamId, Gsn> kept_gsns;
+  for (int index = 0; index < draft.spec->streams_size(); ++index) {
+    const StreamId stream_id = draft.spec->streams(index).id();
+    const auto copy_set = store.get_copy_set(stream_id);
+    const bool is_lost = std::ranges::count(withdrawal.lost_stream_ids, stream_id) > 0;
+    if (const auto kept_gsn = find_unadopted_gsn(*copy_set, get_adoption(*draft.retention, stream_id))) {
+      kept_gsns[stream_id] = *kept_gsn;
+      const bool is_truncated =
+          adopt_restarts(draft.retention.edit_value(), draft.spec->streams(index), *copy_set, points);
+      if (is_truncated && !is_lost) withdrawal.truncated_stream_ids.push_back(stream_id);
+    }
+    if (!is_lost) continue;
+    kept_gsns[stream_id] = {};
+    withdraw_stream(draft, *draft.spec.edit_value().mutable_streams(index));
+  }
+  for (const Versioned<pb::ImageRecord>& image : store.list_images()) {
+    const auto lacks_point = [&](StreamId stream_id) {
+      return kept_gsns.contains(stream_id) && kept_gsns.at(stream_id) < from_proto(image->point().gsn());
+    };
+    if (image->is_revoked() || std::ranges::none_of(image->stream_ids(), lacks_point)) continue;
+    revoke_image(draft, image);
+    withdrawal.revoked_image_ids.push_back(image->id());
+  }
+  return withdrawal;
+}
+
+void record_events(ApplianceContext& appliance, const GroupStore& store, const Withdrawal& withdrawal) {
+  const auto record_event = [&](std::string kind, std::string message) {
+    appliance.events.record_event(store.get_group_name(), std::move(kind), std::move(message));
+  };
+  const auto format_hosts = [&](const std::vector<StreamId>& stream_ids) {
+    return format_names(list_stream_hosts(*store.get_spec(), stream_ids));
+  };
+  if (!withdrawal.lost_stream_ids.empty()) {
+    record_event("history_withdrawn",
+                 fmt::format("every copy of volumes of hosts={} was lost; the points and test images that include them "
+                             "are withdrawn",
+                             format_hosts(withdrawal.lost_stream_ids)));
+  }
+  if (!withdrawal.truncated_stream_ids.empty()) {
+    TIDEMARK_PROBE("coordinator_summary_truncated");
+    record_event(
+        "history_truncated",
+        fmt::format("volumes of hosts={} have restarted from an old disk; the points that it lacks are withdrawn",
+                    format_hosts(withdrawal.truncated_stream_ids)));
+  }
+  for (const std::string& image_id : withdrawal.revoked_image_ids) {
+    record_event("image_revoked", fmt::format("image={} was revoked because no copy has its point", image_id));
+  }
+}
+
 }  // namespace
 
-Task<Status> record_history_ids(ApplianceContext& appliance, GroupStore& store) {
-  std::vector<StreamId> lost_stream_ids;
+Task<Status> adopt_histories(ApplianceContext& appliance, GroupStore& store,
+                             std::function<const OfferedPoints&()> get_points) {
+  Withdrawal withdrawal;
   CO_RETURN_IF_ERROR(co_await store.commit_change([&](GroupDraft& draft) -> Status {
-    lost_stream_ids = update_history_ids(draft, store);
-    if (lost_stream_ids.empty()) return {};
-    const auto is_lost = [&](StreamId stream_id) { return std::ranges::count(lost_stream_ids, stream_id) > 0; };
-    draft.state.edit_value().set_withdrawal_time_us(to_microseconds(appliance.runtime.get_wall_time()));
-    for (pb::StreamSpec& stream : *draft.spec.edit_value().mutable_streams()) {
-      if (is_lost(stream.id())) withdraw_stream(draft, stream);
-    }
-    for (const Versioned<pb::ImageRecord>& image : store.list_images()) {
-      if (std::ranges::any_of(image->stream_ids(), is_lost)) revoke_image(draft, image);
+    withdrawal = withdraw_lost_data(draft, store, get_points());
+    if (!withdrawal.lost_stream_ids.empty()) {
+      draft.state.edit_value().set_withdrawal_time_us(to_microseconds(appliance.runtime.get_wall_time()));
     }
     return {};
   }));
-  if (!lost_stream_ids.empty()) {
-    appliance.events.record_event(
-        store.get_group_name(), "history_withdrawn",
-        fmt::format("every copy of volumes of hosts={} was lost; the points and test images that include them are "
-                    "withdrawn",
-                    format_names(list_stream_hosts(*store.get_spec(), lost_stream_ids))));
-  }
+  record_events(appliance, store, withdrawal);
   co_return Status{};
 }
 
-std::vector<std::string> withdraw_lost_pins(GroupDraft& draft, const OfferedPoints& points,
-                                            const std::vector<Versioned<pb::ImageRecord>>& images) {
-  for (int index = 0; index < draft.retention->pins_size(); ++index) {
-    const Pin& pin = draft.retention->pins(index);
-    if (!pin.cut().overrides().empty()) continue;  // Such a cut is never offered as a point.
-    const std::vector<StreamId> stream_ids =
-        points.list_streams_lacking(from_proto(pin.cut().point()), to_host_set(pin.excluded_hosts()));
-    for (const std::string& host : list_stream_hosts(*draft.spec, stream_ids)) {
-      draft.retention.edit_value().mutable_pins(index)->add_excluded_hosts(host);
-    }
+bool adopt_restarts(pb::Retention& retention, const pb::StreamSpec& stream, const pb::CopySet& copy_set,
+                    const OfferedPoints& points) {
+  pb::Retention::Adoption& adoption = (*retention.mutable_adoptions())[stream.id()];
+  const Gsn kept_gsn = find_unadopted_gsn(copy_set, adoption).value_or(kMaximumGsn);
+  adoption.set_restart_view(get_newest_restart(copy_set).view());
+  std::set<Gsn> lost_gsns;
+  for (const pb::Gsn& gsn : adoption.lost_gsns()) {
+    if (is_gsn_pinned(retention, stream.id(), from_proto(gsn))) lost_gsns.insert(from_proto(gsn));
   }
-  std::vector<std::string> revoked_image_ids;
-  for (const Versioned<pb::ImageRecord>& image : images) {
-    const std::vector<StreamId> stream_ids = points.list_streams_lacking(from_proto(image->point().gsn()));
-    if (image->is_revoked() || std::ranges::find_first_of(stream_ids, image->stream_ids()) == stream_ids.end())
-      continue;
-    revoke_image(draft, image);
-    revoked_image_ids.push_back(image->id());
+  const pb::StreamSummary* summary = points.find_summary(stream.id());
+  Gsn committed_gsn = summary == nullptr ? Gsn() : from_proto(summary->highest_gsn());
+  for (Pin& pin : *retention.mutable_pins()) {
+    const Gsn gsn = get_stream_gsn(pin.cut(), stream.id());
+    if (gsn <= kept_gsn) continue;
+    // Also for a pin that excludes the host, which it may do because another of the host's streams has lost it.
+    lost_gsns.insert(gsn);
+    if (!is_stream_pinned(pin, stream, points)) continue;
+    committed_gsn = std::max(committed_gsn, gsn);
+    // A workflow continues without a stream that has a new history; see withdraw_stream.
+    if (!kept_gsn.is_zero()) pin.set_is_lost(true);
+    add_unique_element(*pin.mutable_excluded_hosts(), stream.host());
   }
-  return revoked_image_ids;
+  adoption.clear_lost_gsns();
+  for (const Gsn gsn : lost_gsns) *adoption.add_lost_gsns() = to_proto(gsn);
+  if (committed_gsn <= kept_gsn) return false;
+  *adoption.mutable_highest_lost_gsn() = to_proto(std::max(committed_gsn, from_proto(adoption.highest_lost_gsn())));
+  return true;
 }
 
 void exclude_stream(pb::StreamSpec& stream, uint32_t generation, pb::CoordinatorState& state) {

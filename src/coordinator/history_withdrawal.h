@@ -1,5 +1,7 @@
-// Tracks the identity of each stream's history, and withdraws what depended on a history that was lost.
+// Tracks each stream's history and restarts, and withdraws what depended on data that was lost.
 #pragma once
+
+#include <functional>
 
 #include "coordinator/group_store.h"
 #include "coordinator/offered_points.h"
@@ -9,12 +11,14 @@ namespace tidemark::coordinator {
 // Records the history_id of each stream's copy set in the coordinator's state. If one has changed, the same transaction
 // stops offering the pinned points that include the stream, revokes its test images and leaves it out of a failover or
 // restore, so that nothing reads the empty stream as if it were the lost one.
-Task<Status> record_history_ids(ApplianceContext& appliance, GroupStore& store);
+// It also adopts each stream's new restarts. `get_points` returns points that agree with the store's current values.
+Task<Status> adopt_histories(ApplianceContext& appliance, GroupStore& store,
+                             std::function<const OfferedPoints&()> get_points);
 
-// Withdraws the pins at points that a stream has lost by returning with a stale disk, and revokes the test images among
-// them. It must precede trimming, which erases the evidence. Returns the ids of the revoked images.
-std::vector<std::string> withdraw_lost_pins(GroupDraft& draft, const OfferedPoints& points,
-                                            const std::vector<Versioned<pb::ImageRecord>>& images);
+// Adopts the stream's restarts in `copy_set`: marks the pins above them as lost, and stops offering those with the
+// stream. Returns whether the stream is known to have lost committed batches.
+bool adopt_restarts(pb::Retention& retention, const pb::StreamSpec& stream, const pb::CopySet& copy_set,
+                    const OfferedPoints& points);
 
 // Leaves `stream` out of the current generation: its points, its served volumes and its failback.
 void exclude_stream(pb::StreamSpec& stream, uint32_t generation, pb::CoordinatorState& state);

@@ -4,6 +4,7 @@
 #include <iterator>
 
 #include "base/check.h"
+#include "control/copy_restarts.h"
 #include "coordinator/gap_reasons.h"
 #include "protocol/group_spec.h"
 #include "protocol/stream_summary.h"
@@ -85,6 +86,11 @@ void OfferedPoints::set_retention(const pb::Retention& retention) {
     }
   }
   for (auto& [stream_id, stream] : streams_) {
+    const uint64_t restart_view = get_adoption(retention, stream_id).restart_view();
+    if (std::exchange(stream.restart_view, restart_view) != restart_view) {
+      stream.summary.reset();
+      stream.ranges.clear();
+    }
     if (stream.ranges.empty()) continue;
     const auto first_retained = std::ranges::lower_bound(stream.ranges.begin(), std::prev(stream.ranges.end()),
                                                          trim_point_.gsn, {}, get_last_gsn);
@@ -108,16 +114,6 @@ void OfferedPoints::apply_summary(StreamId stream_id, const pb::StreamSummary& s
   }
   stream.summary = summary;
   stream.summary->clear_ranges();
-}
-
-bool OfferedPoints::forget_if_truncated(StreamId stream_id, const pb::StreamSummary& summary) {
-  const pb::StreamSummary* current = find_summary(stream_id);
-  if (current == nullptr || find_common_position(*current, summary) == from_proto(current->position())) return false;
-  TIDEMARK_PROBE("coordinator_summary_truncated");
-  Stream& stream = streams_.at(stream_id);
-  stream.summary.reset();
-  stream.ranges.clear();
-  return true;
 }
 
 const pb::StreamSummary* OfferedPoints::find_summary(StreamId stream_id) const {
@@ -164,18 +160,6 @@ OfferedPoints::StreamList OfferedPoints::select_streams(const Interval& interval
 std::vector<StreamId> OfferedPoints::list_streams_at(Gsn point, const HostSet& excluded_hosts) const {
   std::vector<StreamId> stream_ids;
   for (const Stream* stream : select_streams(get_interval(point), excluded_hosts)) stream_ids.push_back(stream->id);
-  return stream_ids;
-}
-
-std::vector<StreamId> OfferedPoints::list_streams_lacking(Gsn point, const HostSet& excluded_hosts) const {
-  std::vector<StreamId> stream_ids;
-  for (const Stream* stream : select_streams(get_interval(point), excluded_hosts)) {
-    if (!stream->summary) continue;
-    const auto covering = std::ranges::lower_bound(stream->ranges, point, {}, get_last_gsn);
-    if (covering == stream->ranges.end() || (covering != stream->ranges.begin() && !covering->contains(point))) {
-      stream_ids.push_back(stream->id);
-    }
-  }
   return stream_ids;
 }
 
@@ -233,7 +217,7 @@ std::optional<OfferedRange> OfferedPoints::search_forward(const Interval& interv
 
 bool OfferedPoints::is_pin_offered(const PinnedPoint& pin, const HostSet& excluded_hosts) const {
   const StreamList streams = select_streams(get_interval(pin.point.gsn), excluded_hosts);
-  return !streams.empty() && list_streams_lacking(pin.point.gsn, excluded_hosts).empty() &&
+  return !streams.empty() &&
          std::ranges::none_of(streams, [&](const Stream* stream) { return pin.excluded_hosts.contains(stream->host); });
 }
 

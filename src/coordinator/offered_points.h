@@ -31,12 +31,10 @@ class OfferedPoints {
  public:
   // Forgets the streams that `spec` lacks, and the summaries of those whose history in `state` has changed.
   void set_streams(const pb::GroupSpec& spec, const pb::CoordinatorState& state);
+  // Forgets the summaries of the streams of which `retention` has adopted another restart.
   void set_retention(const pb::Retention& retention);
   // `summary` may omit the ranges that end below get_last_covered_gsn. One older than the current is ignored.
   void apply_summary(StreamId stream_id, const pb::StreamSummary& summary);
-  // Makes the stream unknown, and returns true, if `summary` from a later primary lacks batches of the current one.
-  // That happens when a sole copy returns with a disk that is newer than its last checkpoint, but not current.
-  bool forget_if_truncated(StreamId stream_id, const pb::StreamSummary& summary);
 
   // Returns the newest summary without its ranges, or nullptr.
   const pb::StreamSummary* find_summary(StreamId stream_id) const;
@@ -49,9 +47,6 @@ class OfferedPoints {
   std::vector<StreamId> list_unknown_streams(const HostSet& excluded_hosts = {}) const;
   // Returns the streams of the image at `point`.
   std::vector<StreamId> list_streams_at(Gsn point, const HostSet& excluded_hosts = {}) const;
-  // Returns the streams of the image at `point` whose summary omits it, other than by trimming. For a point that was
-  // offered, these are the streams that have been truncated below it.
-  std::vector<StreamId> list_streams_lacking(Gsn point, const HostSet& excluded_hosts = {}) const;
 
   // These return the range that contains `gsn`, or else the nearest one on that side. A range ends where the set of
   // required streams changes.
@@ -72,6 +67,7 @@ class OfferedPoints {
     StreamId id = 0;
     std::string host;
     uint64_t history_id = 0;
+    uint64_t restart_view = 0;
     std::optional<pb::StreamSummary> summary;
     std::vector<CoveredRange> ranges;
   };

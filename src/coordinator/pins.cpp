@@ -25,13 +25,22 @@ void remove_pin(pb::Retention& retention, std::string_view name) {
   erase_elements(*retention.mutable_pins(), [&](const Pin& pin) { return pin.name() == name; });
 }
 
+bool is_gsn_pinned(const pb::Retention& retention, StreamId stream_id, Gsn gsn) {
+  return std::ranges::any_of(retention.pins(),
+                             [&](const Pin& pin) { return get_stream_gsn(pin.cut(), stream_id) == gsn; });
+}
+
+bool is_pin_lost(const pb::Retention& retention, std::string_view name) {
+  const Pin* pin = find_pin(retention, name);
+  return pin != nullptr && pin->is_lost();
+}
+
 Status check_cut_is_readable(const pb::Retention& retention, const pb::Cut& cut,
                              const std::vector<StreamId>& stream_ids) {
   for (const StreamId stream_id : stream_ids) {
     const Gsn gsn = get_stream_gsn(cut, stream_id);
     const Gsn trim_gsn = get_stream_gsn(retention.trim_cut(), stream_id);
-    const auto is_at_gsn = [&](const Pin& pin) { return get_stream_gsn(pin.cut(), stream_id) == gsn; };
-    if (gsn < trim_gsn && std::ranges::none_of(retention.pins(), is_at_gsn)) {
+    if (gsn < trim_gsn && !is_gsn_pinned(retention, stream_id, gsn)) {
       return make_error(ErrorCode::kTrimmed, "gsn={} precedes trim_point={} of stream={:x} and is not pinned", gsn,
                         trim_gsn, stream_id);
     }

@@ -29,6 +29,11 @@ const Pin* find_pin(const pb::Retention& retention, std::string_view name);
 void set_pin(pb::Retention& retention, Pin pin);
 void remove_pin(pb::Retention& retention, std::string_view name);
 
+bool is_gsn_pinned(const pb::Retention& retention, StreamId stream_id, Gsn gsn);
+
+// Whether the pin exists, and a stream has restarted below it.
+bool is_pin_lost(const pb::Retention& retention, std::string_view name);
+
 // Returns kTrimmed unless each stream's part of `cut` is at or above the trim cut, or pinned.
 Status check_cut_is_readable(const pb::Retention& retention, const pb::Cut& cut,
                              const std::vector<StreamId>& stream_ids);

@@ -131,11 +131,12 @@ void add_history_reasons(GroupContext& group, const pb::GroupSpec& spec, pb::Rec
 std::string describe_workflow(const pb::GroupSpec& spec, const pb::CoordinatorState& state) {
   if (state.has_failover())
     return state.failover().is_draining() ? "a planned failover is draining" : "a failover is in progress";
-  if (state.restore().is_suspended()) return "failback is suspended: disconnect the clients and run `failback` again";
-  if (spec.has_restore()) {
-    return spec.restore().kind() == pb::Restore::KIND_ROLLBACK ? "a rollback is in progress"
-                                                               : "a failback is in progress";
+  const bool is_rollback = spec.restore().kind() == pb::Restore::KIND_ROLLBACK;
+  if (state.restore().is_suspended()) {
+    return is_rollback ? "the rollback has lost its target: run `rollback` to an earlier point"
+                       : "failback is suspended: disconnect the clients and run `failback` again";
   }
+  if (spec.has_restore()) return is_rollback ? "a rollback is in progress" : "a failback is in progress";
   return spec.serving_site() == pb::SERVING_SITE_NONE ? "no site serves the volumes: repeat the failover" : "";
 }
 

@@ -27,6 +27,26 @@ HostSet list_unfinished_hosts(const GroupContext& group) {
   });
 }
 
+// A host copies the difference between the previous round's cut and the current one.
+bool is_cut_lost(const GroupContext& group) {
+  const auto retention = group.store.get_retention();
+  return is_pin_lost(*retention, kRestorePin) || is_pin_lost(*retention, kPreviousRestorePin);
+}
+
+Task<Status> abandon_lost_cut(GroupContext& group) {
+  TIDEMARK_PROBE("coordinator_restore_target_lost");
+  const bool is_rollback = group.store.get_spec()->restore().kind() == pb::Restore::KIND_ROLLBACK;
+  CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
+    // The hosts must keep refusing clients while their volumes are partly overwritten.
+    is_rollback ? draft.state.edit_value().mutable_restore()->set_is_suspended(true) : remove_restore(draft);
+    return {};
+  }));
+  co_return make_error(
+      ErrorCode::kPointNotOffered, "the point to which group={} was being restored was lost with a replaced disk; {}",
+      group.get_name(),
+      is_rollback ? "its volumes stay closed: run `rollback` to an earlier point" : "run `failback` again");
+}
+
 // Returns an empty string if no host has refused.
 std::string find_refusal(const GroupContext& group) {
   if (!group.source_report) return "";
@@ -46,6 +66,7 @@ Task<std::string> wait_for_confirmations(GroupContext& group, Duration absence_t
   const MonotonicTime start_time = group.runtime.get_monotonic_time();
   MonotonicTime presence_time = start_time;
   while (true) {
+    if (is_cut_lost(group)) co_return "its point was lost with a replaced disk";
     if (std::string refusal = find_refusal(group); !refusal.empty()) co_return refusal;
     const HostSet unfinished_hosts = list_unfinished_hosts(group);
     if (unfinished_hosts.empty()) co_return "";
@@ -95,6 +116,7 @@ void add_restore(GroupDraft& draft, uint64_t id, pb::Restore::Kind kind, Point p
   pb::Restore& restore = *draft.spec.edit_value().mutable_restore();
   restore.set_id(id);
   restore.set_kind(kind);
+  restore.clear_skipped_stream_ids();
   for (const pb::StreamSpec& stream : draft.spec->streams()) {
     if (is_active(stream) && std::ranges::count(stream_ids, stream.id()) == 0)
       restore.add_skipped_stream_ids(stream.id());
@@ -154,8 +176,12 @@ Task<Status> confirm_restore(GroupContext& group, Duration absence_timeout) {
                        reason);
 }
 
-Task<> wait_for_restore_round(GroupContext& group) {
-  while (!list_unfinished_hosts(group).empty()) co_await group.changed.wait();
+Task<Status> wait_for_restore_round(GroupContext& group) {
+  while (!list_unfinished_hosts(group).empty()) {
+    if (is_cut_lost(group)) co_return co_await abandon_lost_cut(group);
+    co_await group.changed.wait();
+  }
+  co_return Status{};
 }
 
 Task<Result<Json>> finish_restore(GroupContext& group, Json result, std::function<void(GroupDraft&)> finish) {

@@ -27,8 +27,9 @@ std::vector<StreamId> list_restored_streams(const pb::GroupSpec& spec);
 // Waits for every host's confirmation. If one refuses, or is absent for `absence_timeout`, cancels the restore and
 // returns kFailedPrecondition naming it.
 Task<Status> confirm_restore(GroupContext& group, Duration absence_timeout);
-// Waits without limit until every host has finished the current round.
-Task<> wait_for_restore_round(GroupContext& group);
+// Waits without limit until every host has finished the current round. If an old disk has lost the round's cut, it
+// suspends a rollback or cancels a failback, and returns kPointNotOffered.
+Task<Status> wait_for_restore_round(GroupContext& group);
 
 // Removes the restore in one transaction with `finish`, and waits until production serves again. Returns `result` with
 // the fields that the results of rollback and failback share.

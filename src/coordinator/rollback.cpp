@@ -35,6 +35,23 @@ std::string add_undo_bookmark(GroupContext& group, GroupDraft& draft, Point poin
   return name;
 }
 
+// Continues a rollback that has lost its target, to `point`. The hosts overwrite the blocks that have changed since
+// `point`, which include those that they have already overwritten only if it is earlier.
+Status replace_lost_target(GroupContext& group, GroupDraft& draft, Point point) {
+  const Gsn lost_gsn = from_proto(draft.spec->restore().cut().point());
+  if (point.gsn > lost_gsn) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "group={} is partly rolled back to point={}; choose an earlier one", group.get_name(), lost_gsn);
+  }
+  RETURN_IF_ERROR(check_point_is_offered(group, point.gsn, {}));
+  for (const std::string& name : {kRestorePin, kPreviousRestorePin}) remove_pin(draft.retention.edit_value(), name);
+  add_restore(draft, draft.spec->restore().id(), pb::Restore::KIND_ROLLBACK, point,
+              group.copies.get_points().list_streams_at(point.gsn));
+  draft.spec.edit_value().mutable_restore()->set_phase(pb::Restore::PHASE_OVERWRITE);
+  draft.state.edit_value().mutable_restore()->set_is_suspended(false);
+  return {};
+}
+
 // Bookmarks the state before the rollback, and lets the hosts overwrite it.
 Task<Status> start_overwriting(GroupContext& group) {
   // A group that is resyncing offers no new point. The newest older one is then the only way back.
@@ -63,6 +80,7 @@ Task<Status> begin_rollback(GroupContext& group, AdminRequest request) {
   co_return co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
     RETURN_IF_ERROR(check_rollback_is_possible(*draft.spec));
     record_command(draft, request.get_operation_id());
+    if (draft.state->restore().is_suspended()) return replace_lost_target(group, draft, point);
     if (draft.spec->has_restore() && from_proto(draft.spec->restore().cut().point()) == point.gsn) return {};
     RETURN_IF_ERROR(check_source_is_replicating(*draft.spec, "a rollback"));
     RETURN_IF_ERROR(check_point_is_offered(group, point.gsn, {}));
@@ -77,7 +95,7 @@ Task<Result<Json>> resume_rollback(GroupContext& group) {
     CO_RETURN_IF_ERROR(co_await confirm_restore(group, kAbsenceTimeout));
     CO_RETURN_IF_ERROR(co_await start_overwriting(group));
   }
-  co_await wait_for_restore_round(group);
+  CO_RETURN_IF_ERROR(co_await wait_for_restore_round(group));
   const std::vector<StreamId> stream_ids = list_restored_streams(*group.store.get_spec());
   CO_RETURN_IF_ERROR(co_await group.copies.refresh_summaries(stream_ids));
   const pb::RestoreIntent intent = group.store.get_state()->restore();

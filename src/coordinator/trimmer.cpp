@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "coordinator/history_withdrawal.h"
 #include "coordinator/pins.h"
 #include "coordinator/point_resolver.h"
 
@@ -46,11 +45,8 @@ Task<> Trimmer::trim_continuously() {
     if (target && target->point.gsn > group_.copies.get_points().find_latest_point().value_or(Point{}).gsn) {
       freeze = co_await group_.copies.freeze_points();
     }
-    std::vector<std::string> revoked_image_ids;
     const Status committed = co_await group_.store.commit_change([&](GroupDraft& draft) -> Status {
-      revoked_image_ids.clear();
       if (!group_.copies.get_points().list_unknown_streams().empty()) return {};
-      revoked_image_ids = withdraw_lost_pins(draft, group_.copies.get_points(), group_.store.list_images());
       if (target) {
         apply_target(draft, *target);
       } else {
@@ -60,10 +56,6 @@ Task<> Trimmer::trim_continuously() {
       return {};
     });
     if (!committed) continue;  // This coordinator is about to be destroyed.
-    for (const std::string& image_id : revoked_image_ids) {
-      group_.record_event("image_revoked",
-                          fmt::format("image={} was revoked because a stale disk lacks its point", image_id));
-    }
     if (target) previous_retained_bytes_ = group_.copies.get_footprint().retained_bytes;
   }
 }

@@ -222,8 +222,10 @@ void drop_trimmed_definitions(GroupDraft& draft) {
   for (pb::StreamSpec& stream : *spec.mutable_streams()) drop_trimmed_volumes(stream, oldest);
   erase_elements(*spec.mutable_streams(), [&](const pb::StreamSpec& stream) {
     const bool is_unused = stream.volumes().empty() || (stream.is_joining() && !is_active(stream));
-    if (is_unused) draft.state.edit_value().mutable_history_ids()->erase(stream.id());
-    return is_unused;
+    if (!is_unused) return false;
+    draft.state.edit_value().mutable_history_ids()->erase(stream.id());
+    draft.retention.edit_value().mutable_adoptions()->erase(stream.id());
+    return true;
   });
   // Only removals were made, so the size shows whether there was one.
   if (spec.ByteSizeLong() == draft.spec->ByteSizeLong()) return;

@@ -3,6 +3,7 @@
 #include <google/protobuf/empty.pb.h>
 
 #include "base/log.h"
+#include "control/copy_restarts.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark {
@@ -47,6 +48,23 @@ std::set<Gsn> CopyContext::list_pins() const {
   std::set<Gsn> pins;
   for (const pb::Retention::Pin& pin : retention->pins()) pins.insert(get_stream_gsn(pin.cut(), identity.stream_id));
   return pins;
+}
+
+pb::Retention::Adoption CopyContext::get_adoption() const {
+  return tidemark::get_adoption(*get_retention(*this), identity.stream_id);
+}
+
+bool CopyContext::may_have_lost(Gsn gsn) const {
+  const auto retention = get_retention(*this);
+  const pb::Retention::Adoption& adoption = tidemark::get_adoption(*retention, identity.stream_id);
+  if (gsn > find_unadopted_gsn(*get_copy_set(), adoption).value_or(kMaximumGsn)) return true;
+  if (std::ranges::none_of(adoption.lost_gsns(), [gsn](const pb::Gsn& lost) { return from_proto(lost) == gsn; })) {
+    return false;
+  }
+  // A writer that had not seen the commit has resent the batches if the point was offered and pinned again.
+  return std::ranges::none_of(retention->pins(), [&](const pb::Retention::Pin& pin) {
+    return pin.excluded_hosts().empty() && get_stream_gsn(pin.cut(), identity.stream_id) == gsn;
+  });
 }
 
 std::vector<std::string> CopyContext::list_placement() const {

@@ -68,6 +68,9 @@ class CopyContext {
   // This stream's part of the group's pb::Retention. Two calls without a suspension between them see one value.
   Gsn get_trim_cut() const;
   std::set<Gsn> list_pins() const;
+  pb::Retention::Adoption get_adoption() const;
+  // Whether a restart may have lost the image at `gsn`; see control/copy_restarts.h.
+  bool may_have_lost(Gsn gsn) const;
   // The appliances that should hold the stream, the preferred primary first.
   std::vector<std::string> list_placement() const;
   bool is_declared_lost(const std::string& appliance_name) const;

@@ -183,6 +183,15 @@ void limit_query_gsn(pb::QueryCopy& query, Gsn committed_gsn) {
   if (pb::Gsn* gsn = find_query_gsn(query)) *gsn = to_proto(std::min(from_proto(*gsn), committed_gsn));
 }
 
+std::vector<Gsn> list_queried_images(const pb::QueryCopy& query) {
+  if (query.has_list_changed_extents()) {
+    return {from_proto(query.list_changed_extents().since()), from_proto(query.list_changed_extents().at())};
+  }
+  if (query.has_hash_extents()) return {from_proto(query.hash_extents().at())};
+  if (query.has_read_extents()) return {from_proto(query.read_extents().at())};
+  return {};
+}
+
 const std::string& get_queried_image_id(const pb::QueryCopy& query) {
   return query.has_read_range() ? query.read_range().image_id() : query.list_data_extents().image_id();
 }

@@ -14,8 +14,7 @@ constexpr Duration kCheckpointInterval = 1s;
 CopySetUpdater::CopySetUpdater(CopyContext& context, const CopyStore& store, Replicator& replicator)
     : context_(context), store_(store), replicator_(replicator) {
   tasks_.spawn(maintain_members());
-  tasks_.spawn(checkpoint_sole_member());
-  tasks_.spawn(checkpoint_pins());
+  tasks_.spawn(checkpoint_periodically());
 }
 
 Task<> CopySetUpdater::maintain_members() {
@@ -106,23 +105,11 @@ pb::CopyProgress CopySetUpdater::get_committed_progress() const {
   return progress;
 }
 
-Task<> CopySetUpdater::checkpoint_sole_member() {
+Task<> CopySetUpdater::checkpoint_periodically() {
   while (true) {
     co_await sleep_for(context_.runtime, kCheckpointInterval);
-    if (context_.get_copy_set()->in_sync_size() == 1) co_await write_checkpoint();
-  }
-}
-
-Task<> CopySetUpdater::checkpoint_pins() {
-  while (true) {
-    const std::set<Gsn> pins = context_.list_pins();
-    const Gsn pinned_gsn = pins.empty() ? Gsn() : std::min(*pins.rbegin(), replicator_.get_committed_gsn());
-    if (pinned_gsn > from_proto(context_.get_checkpoint()->committed_gsn())) {
-      co_await write_checkpoint();
-      co_await sleep_for(context_.runtime, kCheckpointInterval);
-    } else {
-      co_await context_.control_changed.wait();
-    }
+    const bool is_failed_over = is_served_at_recovery_site(*context_.get_group_spec(), context_.identity.stream_id);
+    if (is_failed_over || context_.get_copy_set()->in_sync_size() == 1) co_await write_checkpoint();
   }
 }
 
@@ -133,10 +120,7 @@ Task<> CopySetUpdater::write_checkpoint() {
   pb::CopyProgress progress = get_committed_progress();
   // A backup may not have stored the primary's overlay version yet.
   if (copy_set->in_sync_size() > 1) progress.clear_overlay_version();
-  if (get_rank(progress) <= get_rank(*checkpoint) &&
-      from_proto(progress.committed_gsn()) <= from_proto(checkpoint->committed_gsn())) {
-    co_return;
-  }
+  if (get_rank(progress) <= get_rank(*checkpoint)) co_return;
   const Status committed =
       co_await context_.appliance.mirror.commit({{copy_set.get_condition()}, {make_put(checkpoint.key, progress)}});
   if (!committed) spdlog::debug("checkpoint_failed error={}", committed.error().message);

@@ -9,8 +9,8 @@
 
 namespace tidemark {
 
-// Uses etcd only when the set must change, the primary is the sole member, or a pin is new. Commits never wait for a
-// checkpoint.
+// Uses etcd only when the set must change, the primary is the sole member, or the group is failed over. Commits never
+// wait for a checkpoint.
 class CopySetUpdater {
  public:
   CopySetUpdater(CopyContext& context, const CopyStore& store, Replicator& replicator);
@@ -29,9 +29,7 @@ class CopySetUpdater {
   void update_links(const Versioned<pb::CopySet>& copy_set);
   Plan plan_members(const pb::CopySet& copy_set) const;
   Task<Status> commit_plan(Versioned<pb::CopySet> copy_set, Plan plan, Transaction transaction);
-  Task<> checkpoint_sole_member();
-  // If every disk went back to before a pin, the image at that pin would otherwise be read with older content.
-  Task<> checkpoint_pins();
+  Task<> checkpoint_periodically();
   Task<> write_checkpoint();
   pb::CopyProgress get_committed_progress() const;
 

@@ -259,7 +259,6 @@ pb::CopyProgress CopyStore::get_progress() const {
   progress.set_history_id(state_.history_id());
   progress.set_view(state_.view());
   *progress.mutable_position() = to_proto(durable_position_);
-  *progress.mutable_committed_gsn() = to_proto(get_committed_gsn());
   progress.set_overlay_version(state_.overlay_version());
   return progress;
 }

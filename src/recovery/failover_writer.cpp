@@ -1,6 +1,7 @@
 #include "recovery/failover_writer.h"
 
 #include "base/log.h"
+#include "control/copy_restarts.h"
 #include "protocol/compression.h"
 #include "protocol/stream_summary.h"
 
@@ -49,7 +50,9 @@ Task<Status> FailoverWriter::enqueue_write(Write write) {
 
 Task<> FailoverWriter::run() {
   status_ = check_serving();
-  position_ = {store_.get_tail_position().epoch + 1, 0};
+  // The view keeps the epoch distinct from those that a replaced disk has lost, which a copy outside the set may hold.
+  position_ = {
+      std::max(store_.get_tail_position().epoch + 1, get_generation_base(generation_) + replicator_.get_view()), 0};
   if (status_) status_ = replicator_.append(make_epoch_batch(context_.identity.stream_id, position_.epoch));
   // Another primary may choose the same epoch until this batch is committed.
   while (status_ && !co_await replicator_.wait_for_commit(position_)) continue;
@@ -113,14 +116,17 @@ Task<Status> FailoverWriter::write_batch() {
 BatchHeader FailoverWriter::make_header(Point first_granted, Point last_granted, uint64_t term_id) const {
   BatchHeader header{
       .stream_id = context_.identity.stream_id, .epoch = position_.epoch, .sequence = position_.sequence + 1};
-  // A range of this term continues across primaries: what the previous one left uncommitted was never acknowledged.
+  // A range of this term continues across primaries: what the previous one left uncommitted was never acknowledged. It
+  // ends at a restart, whose disk may lack writes that were.
   const auto& ranges = store_.get_tail().ranges();
   const Point previous_first = ranges.empty() ? Point() : from_proto(ranges.rbegin()->first());
-  set_watermark(header, previous_first.gsn.term == first_granted.gsn.term ? previous_first : first_granted,
-                last_granted);
+  const bool is_same_term = previous_first.gsn.term == first_granted.gsn.term;
+  const bool has_restarted =
+      previous_first.gsn <= from_proto(get_newest_restart(*context_.get_copy_set()).highest_gsn());
+  set_watermark(header, is_same_term && !has_restarted ? previous_first : first_granted, last_granted);
   header.term_id = term_id;
-  header.gap_reason = previous_first.gsn.term == get_generation_base(generation_) ? pb::GAP_REASON_FAILOVER
-                                                                                  : pb::GAP_REASON_TERM_CHANGE;
+  header.gap_reason = is_same_term ? pb::GAP_REASON_COPY_CHANGE : pb::GAP_REASON_TERM_CHANGE;
+  if (previous_first.gsn.term == get_generation_base(generation_)) header.gap_reason = pb::GAP_REASON_FAILOVER;
   return header;
 }
 

@@ -8,9 +8,9 @@ namespace {
 
 // Verifying a smaller batch costs less than passing it to a worker thread.
 constexpr size_t kInlineVerificationBytes = 64 * kKibibyte;
-// Trimming can pass the committed head while it is being read.
 // On a slow link, the relays' queues can differ by this much, and a discarded batch would cross the link again.
 constexpr Duration kPredecessorTimeout = 60s;
+// Trimming can pass the committed head while it is being read.
 constexpr int kHeadReadAttempts = 4;
 
 Result<Batch> parse_and_verify_batch(Buffer payload) {
@@ -115,6 +115,7 @@ Task<ReplyResult<pb::BeginGeneration>> Primary::begin_generation(pb::BeginGenera
     co_return std::unexpected(make_epoch_error(position.epoch));
   }
   if (tail_position < position) {
+    CO_RETURN_IF_ERROR(check_gsn_is_held(from_proto(request.target())));
     const Point first_point = from_proto(request.first_point());
     BatchHeader header{.gap_reason = pb::GAP_REASON_FAILOVER,
                        .stream_id = context_.identity.stream_id,
@@ -132,6 +133,7 @@ Task<ReplyResult<pb::BeginGeneration>> Primary::begin_generation(pb::BeginGenera
 Task<Result<uint64_t>> Primary::prepare_query(pb::QueryCopy& query) {
   const uint64_t barrier = replicator_.request_barrier();
   if (!replicator_.is_established()) CO_RETURN_IF_ERROR(co_await replicator_.wait_for_barrier(barrier));
+  for (const Gsn gsn : list_queried_images(query)) CO_RETURN_IF_ERROR(check_gsn_is_held(gsn));
   query.set_stream_id(context_.identity.stream_id);
   query.set_history_id(replicator_.get_history_id());
   query.set_view(replicator_.get_view());
@@ -251,12 +253,18 @@ Task<Result<Buffer>> Primary::read_volume(pb::AccessVolume request) {
   co_return result;
 }
 
+Status Primary::check_gsn_is_held(Gsn gsn) const {
+  if (gsn == kMaximumGsn || !context_.may_have_lost(gsn) || replicator_.covers_gsn(gsn)) return {};
+  TIDEMARK_PROBE("copy_lost_point_refused");
+  // Retryable, because this primary may be deposed. Otherwise the coordinator ends the operation.
+  return make_error(ErrorCode::kUnavailable, "the copy on appliance={} has restarted from a disk that lacks point={}",
+                    context_.get_appliance_name(), gsn);
+}
+
 Result<pb::OverlayId> Primary::find_image_overlay(const pb::AccessVolume& request) const {
   ASSIGN_OR_RETURN(pb::OverlayId overlay_id, context_.find_overlay_id(request.image_id(), request.volume_id()));
-  if (!replicator_.lacks_point(from_proto(overlay_id.at()))) return overlay_id;
-  // Retryable, because this primary may be deposed. Otherwise the coordinator revokes the image.
-  return make_error(ErrorCode::kUnavailable, "the copy on appliance={} lacks point={} of image={}",
-                    context_.get_appliance_name(), from_proto(overlay_id.at()), request.image_id());
+  RETURN_IF_ERROR(check_gsn_is_held(from_proto(overlay_id.at())));
+  return overlay_id;
 }
 
 Result<FailoverWriter*> Primary::find_failover_writer(uint32_t generation) {

@@ -45,7 +45,9 @@ class Primary {
   Task<Result<Buffer>> query_backup(std::string backup, pb::QueryCopy query);
   Task<Status> write_volume(pb::AccessVolume request, Buffer data);
   Task<Result<Buffer>> read_volume(pb::AccessVolume request);
-  // Fails unless the image is open and the stream has its point, which a stale disk may have lost.
+  // Fails if a stale disk has lost the image at `gsn`. kMaximumGsn, the head, always passes.
+  Status check_gsn_is_held(Gsn gsn) const;
+  // Fails unless the image is open and its point is held.
   Result<pb::OverlayId> find_image_overlay(const pb::AccessVolume& request) const;
   Result<FailoverWriter*> find_failover_writer(uint32_t generation);
   Task<> follow_serving_site();

@@ -171,11 +171,11 @@ Task<Status> Replicator::update_overlays(std::vector<OverlayWrite> writes, bool 
   co_return Status();
 }
 
-bool Replicator::lacks_point(Gsn gsn) const {
+bool Replicator::covers_gsn(Gsn gsn) const {
   const auto& ranges = window_.committed.ranges();
   const auto covering = std::ranges::partition_point(
       ranges, [gsn](const pb::CoverageRange& range) { return from_proto(range.last().gsn()) < gsn; });
-  return covering == ranges.end() || (covering != ranges.begin() && from_proto(covering->first().gsn()) > gsn);
+  return covering != ranges.end() && from_proto(covering->first().gsn()) <= gsn;
 }
 
 pb::StreamSummary Replicator::copy_committed_summary(Gsn first_range_end) {

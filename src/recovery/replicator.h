@@ -55,8 +55,8 @@ class Replicator {
   uint64_t get_history_id() const { return window_.history_id; }
   StreamPosition get_committed_position() const { return window_.get_committed_position(); }
   Gsn get_committed_gsn() const { return from_proto(window_.committed.highest_gsn()); }
-  // Returns true if the committed coverage ranges omit `gsn`, other than by trimming.
-  bool lacks_point(Gsn gsn) const;
+  // Whether a committed coverage range that has not been trimmed contains `gsn`.
+  bool covers_gsn(Gsn gsn) const;
   // See copy_summary_suffix.
   pb::StreamSummary copy_committed_summary(Gsn first_range_end);
 

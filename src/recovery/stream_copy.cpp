@@ -1,6 +1,7 @@
 #include "recovery/stream_copy.h"
 
 #include "base/log.h"
+#include "control/copy_restarts.h"
 
 namespace tidemark {
 namespace {
@@ -12,6 +13,8 @@ constexpr Duration kReopenDelay = 500ms;
 constexpr Duration kDeadPrimaryTimeout = 250ms;
 // ...or from any primary.
 constexpr Duration kSilentPrimaryTimeout = 4s;
+// A copy outside the set checks whether the members are lost after this long without a message from a primary.
+constexpr Duration kOrphanTimeout = 1s;
 // How long a backup must have been current before it replaces a primary that is running.
 constexpr Duration kHandoverDelay = 1s;
 
@@ -77,9 +80,12 @@ Task<Status> StreamCopy::update_role() {
   if (copy_set->view() < highest_view_) co_return Status();
 
   std::optional<ViewProposal> proposal;
-  if (!contains_name(copy_set->in_sync(), context_.get_appliance_name())) {
-    proposal = propose_creation(context_, copy_set);
-  } else if (!is_reconciled()) {
+  const bool is_member = contains_name(copy_set->in_sync(), context_.get_appliance_name());
+  if (!copy_set.exists()) {
+    proposal = propose_creation(context_);
+  } else if (!is_member && context_.get_time() - last_contact_time_ < kOrphanTimeout) {
+    co_return Status();
+  } else if (!is_member || !is_reconciled()) {
     CO_ASSIGN_OR_RETURN(proposal, co_await propose_reconciliation(context_, *copy_set, store_.get_progress()));
   } else if (auto reason = find_takeover_reason(*copy_set)) {
     TIDEMARK_PROBE("copy_backup_took_over");
@@ -130,10 +136,13 @@ std::optional<std::string> StreamCopy::find_takeover_reason(const pb::CopySet& c
 }
 
 Task<Status> StreamCopy::start_view(Versioned<pb::CopySet> previous_set, ViewProposal proposal) {
-  const pb::CopySet& copy_set = proposal.copy_set;
+  pb::CopySet& copy_set = proposal.copy_set;
   const bool is_new_history = copy_set.history_id() != previous_set->history_id();
-  // Otherwise the stream is new, or its creation was interrupted.
-  const bool was_history_served = previous_set->in_sync_size() > 1 || context_.get_checkpoint().exists();
+  if (previous_set.exists() && (is_new_history || proposal.is_salvage || !is_reconciled())) {
+    add_restart(copy_set, context_.get_adoption(),
+                is_new_history ? Gsn() : from_proto(store_.get_tail().highest_gsn()));
+  }
+  const bool was_served = was_history_served(context_, *previous_set);
   Transaction transaction{{previous_set.get_condition()}, {make_put(previous_set.key, copy_set)}};
   context_.add_lost_key_deletions(transaction);
   if (is_new_history) {
@@ -149,10 +158,14 @@ Task<Status> StreamCopy::start_view(Versioned<pb::CopySet> previous_set, ViewPro
 
   spdlog::info("view_started stream={} view={} members={} reason={}", format_id(context_.identity.stream_id),
                copy_set.view(), fmt::join(copy_set.in_sync(), ","), proposal.reason);
-  if (is_new_history && was_history_served) {
+  if (is_new_history && was_served) {
     TIDEMARK_PROBE("copy_history_lost");
     context_.record_event("history_lost",
                           "the history is withdrawn and an initial copy starts, because " + proposal.reason);
+  } else if (proposal.is_salvage && was_served) {
+    context_.record_event("copy_salvaged",
+                          fmt::format("the stream continues from the older copy on appliance={}, because {}",
+                                      copy_set.primary(), proposal.reason));
   } else if (previous_set.exists() && previous_set->primary() != copy_set.primary()) {
     context_.record_event("primary_changed",
                           fmt::format("appliance={} is the primary, because {}", copy_set.primary(), proposal.reason));
@@ -260,6 +273,7 @@ pb::WatchCopies::Reply::Copy StreamCopy::build_report(Gsn first_range_end) {
   report.set_stream_id(context_.identity.stream_id);
   report.set_view(primary_ ? primary_->get_replicator().get_view() : copy_set->view());
   report.set_history_id(store_.get_progress().history_id());
+  report.set_restart_view(get_newest_restart(*copy_set).view());
   report.set_problem(describe_problem(*copy_set));
   report.set_repair_count(maintenance_.get_repair_count());
   if (!store_.is_ready()) return report;

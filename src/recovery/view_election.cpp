@@ -1,5 +1,7 @@
 #include "recovery/view_election.h"
 
+#include <ranges>
+
 namespace tidemark {
 namespace {
 
@@ -20,19 +22,59 @@ ViewProposal propose_new_history(CopyContext& context, pb::CopySet copy_set, std
   return make_proposal(context, std::move(copy_set), {context.get_appliance_name()}, std::move(reason));
 }
 
-// Returns `progress` if it can hold everything that was committed, and otherwise the lowest rank.
-pb::CopyProgress validate_progress(const CopyContext& context, const pb::CopySet& copy_set, pb::CopyProgress progress) {
+// The progress of the copies that have answered a poll, by appliance. That of another history is empty.
+using ProgressMap = std::map<std::string, pb::CopyProgress>;
+
+pb::CopyProgress validate_history(const pb::CopySet& copy_set, pb::CopyProgress progress) {
+  return progress.history_id() == copy_set.history_id() ? std::move(progress) : pb::CopyProgress();
+}
+
+// Whether a member with `progress` can hold everything that was committed.
+bool is_complete(const CopyContext& context, const pb::CopyProgress& progress) {
+  if (progress.view() == 0) return false;
   const auto checkpoint = context.get_checkpoint();
-  if (progress.history_id() != copy_set.history_id() || progress.view() == 0) return {};
-  if (checkpoint->history_id() == copy_set.history_id() && get_rank(progress) < get_rank(*checkpoint)) {
-    TIDEMARK_PROBE("copy_behind_checkpoint");
-    return {};
+  if (checkpoint->history_id() != progress.history_id() || get_rank(progress) >= get_rank(*checkpoint)) return true;
+  TIDEMARK_PROBE("copy_behind_checkpoint");
+  return false;
+}
+
+// Of copies with equal progress, the previous primary wins, and then the highest name.
+const std::string& find_most_recent_copy(const pb::CopySet& copy_set, const ProgressMap& copies) {
+  return std::ranges::max_element(copies, {},
+                                  [&](const auto& entry) {
+                                    const auto& [name, progress] = entry;
+                                    return std::tuple(get_rank(progress), progress.history_id() != 0,
+                                                      name == copy_set.primary(), name);
+                                  })
+      ->first;
+}
+
+// Adds the progress of those of `names` that `copies` lacks. Returns false if one of them is a reconciled member.
+Task<Result<bool>> poll_copies(CopyContext& context, const pb::CopySet& copy_set, std::vector<std::string> names,
+                               ProgressMap& copies) {
+  Status reachability;
+  for (const std::string& name : names) {
+    if (copies.contains(name)) continue;
+    const auto reply = co_await poll_member(context, name, copy_set.view());
+    if (reply && reply->is_reconciled() && contains_name(copy_set.in_sync(), name)) co_return false;
+    if (reply) {
+      copies[name] = validate_history(copy_set, reply->progress());
+    } else if (context.is_declared_lost(name)) {
+      TIDEMARK_PROBE("copy_declared_lost");
+    } else {
+      TIDEMARK_PROBE("copy_waiting_for_member");
+      reachability = make_error(ErrorCode::kUnavailable,
+                                "waiting to reconcile with the copy on appliance={}; start that appliance, or declare "
+                                "it lost with `tidemark copy declare-lost {} {}`",
+                                name, context.identity.group, name);
+    }
   }
-  return progress;
+  CO_RETURN_IF_ERROR(reachability);
+  co_return true;
 }
 
 // After a failover no other site has the data, so only the operator may give up on the disks' return.
-Status check_history_is_replaceable(const CopyContext& context, const pb::CopySet& copy_set) {
+Status check_loss_is_acceptable(const CopyContext& context, const pb::CopySet& copy_set) {
   const auto is_declared_lost = [&](const std::string& member) { return context.is_declared_lost(member); };
   if (context.get_group_spec()->serving_site() == pb::SERVING_SITE_SOURCE ||
       std::ranges::all_of(copy_set.in_sync(), is_declared_lost)) {
@@ -41,11 +83,35 @@ Status check_history_is_replaceable(const CopyContext& context, const pb::CopySe
   return make_error(
       ErrorCode::kUnavailable,
       "the copies on appliances={} are empty, corrupt or old, and the group is failed over; restore their "
-      "disks, or discard the data with `tidemark copy declare-lost {} APPLIANCE` for each",
+      "disks, or give up what they lack with `tidemark copy declare-lost {} APPLIANCE` for each",
       fmt::join(copy_set.in_sync(), ","), context.identity.group);
 }
 
+// No member is complete. `copies` has the members that have answered, and this copy.
+Task<Result<std::optional<ViewProposal>>> propose_salvage(CopyContext& context, pb::CopySet copy_set,
+                                                          ProgressMap copies) {
+  if (was_history_served(context, copy_set)) {
+    CO_ASSIGN_OR_RETURN(const bool is_vacant,
+                        co_await poll_copies(context, copy_set, context.list_placement(), copies));
+    if (!is_vacant) co_return std::nullopt;
+  }
+  CO_RETURN_IF_ERROR(check_loss_is_acceptable(context, copy_set));
+  const std::string& own_name = context.get_appliance_name();
+  if (find_most_recent_copy(copy_set, copies) != own_name) co_return std::nullopt;
+  if (copies.at(own_name).history_id() == 0) {
+    co_return propose_new_history(context, copy_set, "every copy is empty, corrupt or declared lost");
+  }
+  TIDEMARK_PROBE("copy_salvaged");
+  ViewProposal proposal = make_proposal(context, copy_set, {own_name}, "every more recent copy was lost");
+  proposal.is_salvage = true;
+  co_return proposal;
+}
+
 }  // namespace
+
+bool was_history_served(const CopyContext& context, const pb::CopySet& copy_set) {
+  return copy_set.in_sync_size() > 1 || context.get_checkpoint().exists();
+}
 
 ViewProposal propose_takeover(const CopyContext& context, const pb::CopySet& copy_set, std::string reason) {
   std::vector<std::string> members(copy_set.in_sync().begin(), copy_set.in_sync().end());
@@ -56,17 +122,10 @@ ViewProposal propose_takeover(const CopyContext& context, const pb::CopySet& cop
   return make_proposal(context, copy_set, members, std::move(reason));
 }
 
-std::optional<ViewProposal> propose_creation(CopyContext& context, const Versioned<pb::CopySet>& copy_set) {
-  const Membership& membership = context.appliance.membership;
-  for (const std::string& member : copy_set->in_sync()) {
-    if (!context.is_declared_lost(member) || membership.is_alive(member)) return std::nullopt;
-  }
+std::optional<ViewProposal> propose_creation(CopyContext& context) {
   for (const std::string& candidate : context.list_placement()) {
-    if (candidate == context.get_appliance_name()) {
-      return propose_new_history(context, *copy_set,
-                                 copy_set.exists() ? "every in-sync copy was declared lost" : "the stream is new");
-    }
-    if (membership.get_downtime(candidate) < kCreationDowntime) break;
+    if (candidate == context.get_appliance_name()) return propose_new_history(context, {}, "the stream is new");
+    if (context.appliance.membership.get_downtime(candidate) < kCreationDowntime) break;
   }
   return std::nullopt;
 }
@@ -82,40 +141,19 @@ Task<ReplyResult<pb::GetCopyProgress>> poll_member(CopyContext& context, std::st
 Task<Result<std::optional<ViewProposal>>> propose_reconciliation(CopyContext& context, pb::CopySet copy_set,
                                                                  pb::CopyProgress own_progress) {
   const std::string& own_name = context.get_appliance_name();
-  // Of copies with equal progress, the previous primary wins, and then the highest name.
-  const auto get_claim = [&](const std::string& member, const pb::CopyProgress& progress) {
-    return std::tuple(get_rank(validate_progress(context, copy_set, progress)), member == copy_set.primary(), member);
-  };
-  std::vector<std::string> members{own_name};
-  bool is_winner = true;
-  Status reachability;
-  for (const std::string& member : copy_set.in_sync()) {
-    if (member == own_name) continue;
-    const auto reply = co_await poll_member(context, member, copy_set.view());
-    if (reply && reply->is_reconciled()) co_return std::nullopt;
-    if (reply) {
-      members.push_back(member);
-      is_winner = is_winner && get_claim(own_name, own_progress) > get_claim(member, reply->progress());
-    } else if (context.is_declared_lost(member)) {
-      TIDEMARK_PROBE("copy_declared_lost");
-    } else {
-      TIDEMARK_PROBE("copy_waiting_for_member");
-      reachability = make_error(ErrorCode::kUnavailable,
-                                "waiting to reconcile with the copy on appliance={}; start that appliance, or declare "
-                                "it lost with `tidemark copy declare-lost {} {}`",
-                                member, context.identity.group, member);
-    }
-  }
-  CO_RETURN_IF_ERROR(reachability);
-  if (!is_winner) co_return std::nullopt;
-  if (validate_progress(context, copy_set, own_progress).history_id() == 0) {
-    CO_RETURN_IF_ERROR(check_history_is_replaceable(context, copy_set));
-    co_return propose_new_history(context, copy_set,
-                                  "every in-sync copy is empty, corrupt or older than its checkpoint");
-  }
+  const std::vector<std::string> members(copy_set.in_sync().begin(), copy_set.in_sync().end());
+  ProgressMap copies{{own_name, validate_history(copy_set, std::move(own_progress))}};
+  CO_ASSIGN_OR_RETURN(const bool is_vacant, co_await poll_copies(context, copy_set, members, copies));
+  if (!is_vacant) co_return std::nullopt;
+  ProgressMap complete_members = copies;
+  std::erase_if(complete_members, [&](const auto& entry) {
+    return !contains_name(members, entry.first) || !is_complete(context, entry.second);
+  });
+  if (complete_members.empty()) co_return co_await propose_salvage(context, std::move(copy_set), std::move(copies));
+  if (find_most_recent_copy(copy_set, complete_members) != own_name) co_return std::nullopt;
   TIDEMARK_PROBE("copy_reconciled_after_restart");
-  std::ranges::sort(members);
-  co_return make_proposal(context, copy_set, members, "it has the longest log after a restart");
+  const auto names = std::views::keys(copies);
+  co_return make_proposal(context, copy_set, {names.begin(), names.end()}, "it has the longest log after a restart");
 }
 
 }  // namespace tidemark

@@ -12,22 +12,27 @@ namespace tidemark {
 struct ViewProposal {
   pb::CopySet copy_set;  // Its history_id is new if the stream restarts from empty.
   std::string reason;
+  bool is_salvage = false;  // The copy is known to lack committed data.
 };
 
 inline auto get_rank(const pb::CopyProgress& progress) {
   return std::tuple(progress.view(), from_proto(progress.position()), progress.overlay_version());
 }
 
+// False if the stream is new, or its creation was interrupted.
+bool was_history_served(const CopyContext& context, const pb::CopySet& copy_set);
+
 // Each proposal makes this appliance the primary, and is valid only while the stored set still equals `copy_set`.
 
 // For a reconciled member. A primary that is unreachable leaves the set.
 ViewProposal propose_takeover(const CopyContext& context, const pb::CopySet& copy_set, std::string reason);
 
-// For a copy outside the set: proposes an empty stream if there is no set yet, or if every member is declared lost.
-std::optional<ViewProposal> propose_creation(CopyContext& context, const Versioned<pb::CopySet>& copy_set);
+// For a stream without a copy set: proposes an empty one on the first appliance of the placement that is up.
+std::optional<ViewProposal> propose_creation(CopyContext& context);
 
-// For a member that is not reconciled. Polls the other members, and returns nullopt if one of them should be the
-// primary. The error names a member that it waits for.
+// For a member that is not reconciled, or a copy outside the set whose primary is silent. Polls the other copies, and
+// returns nullopt if one of them should be the primary. If no member can hold everything that was committed, the most
+// recent copy of all continues the stream. The error names a copy that it waits for.
 Task<Result<std::optional<ViewProposal>>> propose_reconciliation(CopyContext& context, pb::CopySet copy_set,
                                                                  pb::CopyProgress own_progress);
 

@@ -5,6 +5,7 @@
 #include "simulation/faults.h"
 #include "simulation/random_schedule.h"
 #include "simulation/retention_scenario.h"
+#include "simulation/stale_disk_scenarios.h"
 #include "simulation/workflows.h"
 
 namespace tidemark::simulation {
@@ -123,6 +124,10 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"old_volume", keep_settings, replace_host_volume},
     {"lost_appliance", configure_spare_appliance, lose_appliance},
     {"lost_history", keep_settings, lose_every_copy},
+    {"stale_pin", configure_stale_disks, lose_pinned_point},
+    {"stale_failover", configure_stale_disks, lose_failover_target},
+    {"stale_rollback", configure_stale_disks, lose_rollback_target},
+    {"stale_served_point", configure_stale_disks, lose_served_point},
     {"unequal_data", keep_settings, modify_production_directly},
     {"retention_5m", configure_retention<5>, run_past_retention},
     {"retention_24h", configure_retention<24 * 60>, run_past_retention},

@@ -2,45 +2,35 @@
 
 #include <gmock/gmock.h>
 
+#include "control/copy_restarts.h"
+#include "coordinator/final_cut.h"
 #include "coordinator/pins.h"
 #include "history_fixture.h"
 
 namespace tidemark::coordinator {
 namespace {
 
-template <typename Message>
-Versioned<Message> make_versioned(const Message& message) {
-  return {"key", std::make_shared<const Message>(message)};
-}
-
-// Stream 1 covers 1.1-1.100. Stream 2 has been truncated to 1.1-1.10, and points 1.5 and 1.15 are pinned.
+// Both streams have covered 1.1-1.100, and points 1.5 and 1.15 are pinned.
 class LostPinTest : public HistoryFixture {
  protected:
   void SetUp() override {
     add_streams(2);
     cover_range(1, 1, 1, 100);
-    cover_range(2, 1, 1, 10);
-    set_pin(retention, make_pin(kBookmarkPinPrefix + "intact", make_point(1, 5)));
-    set_pin(retention, make_pin(kBookmarkPinPrefix + "lost", make_point(1, 15)));
+    cover_range(2, 1, 1, 100);
+    set_pin(retention, make_pin("intact", make_point(1, 5)));
+    set_pin(retention, make_pin("lost", make_point(1, 15)));
   }
 
-  void add_image(const std::string& image_id, uint64_t index, const std::vector<StreamId>& stream_ids) {
-    pb::ImageRecord image;
-    image.set_id(image_id);
-    *image.mutable_point() = to_proto(make_point(1, index));
-    image.mutable_stream_ids()->Add(stream_ids.begin(), stream_ids.end());
-    images_.push_back(make_versioned(image));
+  // Restarts stream 2 from a disk that ends at `last_index`.
+  void restart_stream(uint64_t last_index) {
+    copy_set_.set_view(copy_set_.view() + 1);
+    add_restart(copy_set_, get_adoption(retention, 2), {1, last_index});
   }
 
-  // Returns the ids of the revoked images.
-  std::vector<std::string> commit_withdrawal() {
-    GroupDraft draft{
-        DraftValue(make_versioned(spec)), DraftValue(make_versioned(retention)), DraftValue(make_versioned(state)), {}};
-    std::vector<std::string> image_ids = withdraw_lost_pins(draft, points, images_);
-    EXPECT_EQ(draft.other_keys.writes.size(), image_ids.size());
-    retention = *draft.retention;
+  bool commit_adoption() {
+    const bool is_truncated = adopt_restarts(retention, spec.streams(1), copy_set_, points);
     apply_definitions();
-    return image_ids;
+    return is_truncated;
   }
 
   void set_trim_point(uint64_t index) {
@@ -48,35 +38,54 @@ class LostPinTest : public HistoryFixture {
     apply_definitions();
   }
 
-  std::vector<Versioned<pb::ImageRecord>> images_;
+  pb::CopySet copy_set_;
 };
 
-TEST_F(LostPinTest, PinAboveTheSummaryIsNotOfferedBelowTheTrimPoint) {
+TEST_F(LostPinTest, PinAboveTheRestartIsNotOfferedBelowTheTrimPoint) {
   set_trim_point(20);
+  restart_stream(10);
+  EXPECT_TRUE(commit_adoption());
+  cover_range(2, 1, 1, 10);
   EXPECT_EQ(format_ranges(), "1.5-1.5");
+  EXPECT_TRUE(is_pin_lost(retention, "lost"));
+  EXPECT_FALSE(is_pin_lost(retention, "intact"));
 }
 
-TEST_F(LostPinTest, PinInAGapStaysWithdrawnAfterTheGapIsTrimmed) {
-  cover_range(2, 1, 30, 100);
-  commit_withdrawal();
+TEST_F(LostPinTest, PinIsWithdrawnAlthoughTheGapWasTrimmedBeforeTheAdoption) {
   set_trim_point(50);
-  commit_withdrawal();
+  restart_stream(10);
+  restart_stream(100);
+  commit_adoption();
+  cover_range(2, 1, 30, 100);
   EXPECT_EQ(format_ranges(), "1.5-1.5 1.50-1.100");
   EXPECT_TRUE(points.is_offered({1, 15}, {"host2"}));
 }
 
-TEST_F(LostPinTest, OnlyImagesThatIncludeTheTruncatedStreamAtALostPointAreRevoked) {
-  add_image("intact", 10, {1, 2});
-  add_image("lost", 11, {1, 2});
-  add_image("without_host2", 11, {1});
-  EXPECT_THAT(commit_withdrawal(), testing::ElementsAre("lost"));
+TEST_F(LostPinTest, RestartWithoutALossWithdrawsNothing) {
+  set_pin(retention, make_pin("without_host2", make_point(1, 200), {"host2"}));
+  restart_stream(100);
+  EXPECT_FALSE(commit_adoption());
+  for (const char* name : {"intact", "lost", "without_host2"}) EXPECT_FALSE(is_pin_lost(retention, name)) << name;
 }
 
-TEST_F(LostPinTest, StreamWithoutASummaryWithdrawsNothing) {
-  add_stream(3);
-  add_image("intact", 10, {1, 2, 3});
-  EXPECT_THAT(commit_withdrawal(), testing::IsEmpty());
-  EXPECT_THAT(retention.pins(0).excluded_hosts(), testing::IsEmpty());
+TEST_F(LostPinTest, AdoptedRestartDoesNotAffectLaterPins) {
+  restart_stream(10);
+  commit_adoption();
+  set_pin(retention, make_pin("later", make_point(1, 150)));
+  restart_stream(200);
+  commit_adoption();
+  EXPECT_FALSE(is_pin_lost(retention, "later"));
+}
+
+TEST_F(LostPinTest, FailoverUsesNoTailAfterAKnownLoss) {
+  append_write(1, 1, 120);
+  append_write(2, 1, 110);
+  raise_floor(retention, points, make_point(1, 100), {1, 2});
+  ASSERT_EQ(compute_final_cut(points, state, retention, {1, 100}, {1, 2}).overrides().size(), 2);
+  restart_stream(100);
+  commit_adoption();
+  cover_range(2, 1, 1, 100);
+  EXPECT_TRUE(compute_final_cut(points, state, retention, {1, 100}, {1, 2}).overrides().empty());
 }
 
 }  // namespace

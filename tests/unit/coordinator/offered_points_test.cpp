@@ -135,13 +135,14 @@ TEST_F(OfferedPointsTest, ForgetsAStreamWhoseHistoryWasReplaced) {
   EXPECT_EQ(format_ranges(), "1.25-1.28");
 }
 
-TEST_F(OfferedPointsTest, ForgetsAStreamWhoseNewPrimaryLacksCommittedBatches) {
+TEST_F(OfferedPointsTest, ForgetsAStreamWhenItsRestartIsAdopted) {
   add_streams(1);
   cover_range(1, 1, 1, 10);
   const pb::StreamSummary older_summary = summaries[1];
   cover_range(1, 1, 1, 20);
-  EXPECT_FALSE(points.forget_if_truncated(1, summaries[1]));
-  EXPECT_TRUE(points.forget_if_truncated(1, older_summary));
+  (*retention.mutable_adoptions())[1].set_restart_view(2);
+  apply_definitions();
+  EXPECT_THAT(points.list_unknown_streams(), ElementsAre(1));
   points.apply_summary(1, older_summary);
   EXPECT_EQ(format_ranges(), "1.1-1.10");
 }

@@ -91,6 +91,14 @@ void RecoverySiteTest::replace_disk(const std::string& name, const MemoryFileSys
   if (snapshot) disk.restore_snapshot(kDataDirectory, snapshot);
 }
 
+void RecoverySiteTest::restart_on_disks(const SavedDisks& disks) {
+  for (const auto& [name, disk] : disks) crash_node(name);
+  for (const auto& [name, disk] : disks) {
+    replace_disk(name, disk);
+    start_node(name);
+  }
+}
+
 size_t RecoverySiteTest::corrupt_block(const std::string& name, uint64_t version) {
   MemoryFileSystem& disk = get_node(name).disk;
   const Buffer pattern = make_block(version).get_slice(0, 64);

@@ -52,6 +52,10 @@ class RecoverySiteTest : public testing::Test {
   MemoryFileSystem::Snapshot save_disk(const std::string& name);
   // The node must be stopped. A null `snapshot` empties the disk.
   void replace_disk(const std::string& name, const MemoryFileSystem::Snapshot& snapshot = nullptr);
+  using SavedDisks = std::map<std::string, MemoryFileSystem::Snapshot>;
+  SavedDisks save_member_disks() { return {{"a", save_disk("a")}, {"b", save_disk("b")}}; }
+  // Crashes the nodes together, and starts them on `disks`.
+  void restart_on_disks(const SavedDisks& disks);
   // Flips a bit in every stored copy of the block with `version`, and returns their number.
   size_t corrupt_block(const std::string& name, uint64_t version);
 

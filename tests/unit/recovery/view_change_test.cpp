@@ -7,6 +7,16 @@ namespace {
 class ViewChangeTest : public RecoverySiteTest {
  protected:
   bool has_copy_files(const std::string& name) { return get_node(name).disk.list_files(kDataDirectory).size() > 1; }
+  // The images up to `last_gsn` are exact, and a later one is refused.
+  void expect_salvaged_history(Gsn last_gsn) {
+    expect_copies(get_copy_set().in_sync_size(), last_gsn);
+    pb::ReadExtents request;
+    *request.mutable_at() = to_proto(get_last_gsn());
+    EXPECT_FALSE(run_task(call_primary(request, {}, 5s)));
+    wait_for_condition("the event", [&] { return has_event("copy_salvaged"); });
+    EXPECT_FALSE(has_event("history_lost"));
+  }
+
   void expect_new_history(uint64_t old_history_id) {
     const auto reply = open_epoch(position_.epoch + 1);
     ASSERT_TRUE(reply);
@@ -123,31 +133,52 @@ TEST_F(ViewChangeTest, SoleMemberRestartsWithItsData) {
   expect_copies(1, get_last_gsn());
 }
 
-TEST_F(ViewChangeTest, SoleMemberWithAnOldDiskStartsANewHistory) {
-  const uint64_t history_id = get_copy_set().history_id();
+TEST_F(ViewChangeTest, SoleMemberWithAnOldDiskServesOnlyThePointsThatItHolds) {
+  write_blocks(2);
   crash_node("b");
-  write_blocks(5);
+  write_blocks(3);
   const auto old_disk = save_disk("a");
   write_blocks(5);
   world_.scheduler.run_for(3s);
-  crash_node("a");
-  replace_disk("a", old_disk);
-  start_node("a");
-  expect_new_history(history_id);
+  restart_on_disks({{"a", old_disk}});
+  wait_for_problem("a", "appliance=b");
+  start_node("b");
+  wait_for_members("a", {"a", "b"});
+  expect_salvaged_history({kTerm, 5});
 }
 
-TEST_F(ViewChangeTest, DisksThatAllPrecedeAPinStartANewHistory) {
+TEST_F(ViewChangeTest, CopyOutsideTheSetContinuesWhenTheSoleMemberIsEmpty) {
+  write_blocks(5);
+  crash_node("b");
+  write_blocks(5);
+  restart_on_disks({{"a", nullptr}});
+  world_.scheduler.run_for(20s);
+  wait_for_problem("a", "appliance=b");
+  start_node("b");
+  wait_for_members("a", {"a", "b"});
+  expect_salvaged_history({kTerm, 5});
+}
+
+TEST_F(ViewChangeTest, RunningCopyOutsideTheSetContinuesWhenTheSoleMemberIsDeclaredLost) {
+  write_blocks(5);
+  world_.network.block_traffic("*", "b");
+  write_blocks(5);
+  crash_node("a");
+  world_.network.reset_channels("a", "b");
+  world_.network.unblock_traffic("*", "b");
+  wait_for_problem("b", "declare-lost");
+  declare_lost("a");
+  wait_for_members("b", {"b"});
+  expect_salvaged_history({kTerm, 5});
+}
+
+TEST_F(ViewChangeTest, DeclaringTheCopyOutsideTheSetLostStartsANewHistory) {
   const uint64_t history_id = get_copy_set().history_id();
+  crash_node("b");
   write_blocks(5);
-  const std::map<std::string, MemoryFileSystem::Snapshot> old_disks{{"a", save_disk("a")}, {"b", save_disk("b")}};
-  write_blocks(5);
-  trim_log({get_last_gsn()});
-  world_.scheduler.run_for(50ms);
-  for (const auto& [name, disk] : old_disks) crash_node(name);
-  for (const auto& [name, disk] : old_disks) {
-    replace_disk(name, disk);
-    start_node(name);
-  }
+  restart_on_disks({{"a", nullptr}});
+  wait_for_problem("a", "appliance=b");
+  declare_lost("b");
   expect_new_history(history_id);
 }
 

@@ -1,0 +1,35 @@
+#include "control/copy_restarts.h"
+
+#include <algorithm>
+
+namespace tidemark {
+
+const pb::Retention::Adoption& get_adoption(const pb::Retention& retention, StreamId stream_id) {
+  const auto entry = retention.adoptions().find(stream_id);
+  return entry == retention.adoptions().end() ? pb::Retention::Adoption::default_instance() : entry->second;
+}
+
+const pb::CopySet::Restart& get_newest_restart(const pb::CopySet& copy_set) {
+  return copy_set.restarts().empty() ? pb::CopySet::Restart::default_instance() : *copy_set.restarts().rbegin();
+}
+
+void add_restart(pb::CopySet& copy_set, const pb::Retention::Adoption& adoption, Gsn highest_gsn) {
+  auto& restarts = *copy_set.mutable_restarts();
+  const auto is_redundant = [&](const pb::CopySet::Restart& restart) {
+    return restart.view() <= adoption.restart_view() || from_proto(restart.highest_gsn()) >= highest_gsn;
+  };
+  restarts.erase(std::remove_if(restarts.begin(), restarts.end(), is_redundant), restarts.end());
+  pb::CopySet::Restart& restart = *restarts.Add();
+  restart.set_view(copy_set.view());
+  *restart.mutable_highest_gsn() = to_proto(highest_gsn);
+}
+
+std::optional<Gsn> find_unadopted_gsn(const pb::CopySet& copy_set, const pb::Retention::Adoption& adoption) {
+  // add_restart keeps the GSNs ascending.
+  for (const pb::CopySet::Restart& restart : copy_set.restarts()) {
+    if (restart.view() > adoption.restart_view()) return from_proto(restart.highest_gsn());
+  }
+  return std::nullopt;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,244 @@
+#include "simulation/stale_disk_scenarios.h"
+
+#include "coordinator/coordinator.pb.h"
+#include "coordinator/keys.h"
+#include "simulation/faults.h"
+
+namespace tidemark::simulation {
+namespace {
+
+// The recovery site's disks, as they were at construction.
+class DiskSnapshots {
+ public:
+  explicit DiskSnapshots(Simulation& simulation) : simulation_(simulation) {
+    for (Node* node : appliances_) snapshots_.push_back(node->get_disk().take_snapshot(Node::kDataDirectory));
+  }
+
+  // Kills the appliances and replaces their disks. They restart when the result is destroyed.
+  [[nodiscard]] std::vector<UndoGuard> restore_disks() {
+    std::vector<UndoGuard> outages = crash_nodes(appliances_, CrashKind::kKill);
+    for (size_t index = 0; index < appliances_.size(); ++index) {
+      appliances_[index]->get_disk().restore_snapshot(Node::kDataDirectory, snapshots_[index]);
+    }
+    simulation_.checker.forget_offers();
+    return outages;
+  }
+
+ private:
+  Simulation& simulation_;
+  const std::vector<Node*> appliances_ = simulation_.deployment.list_appliances(Site::kRecovery);
+  std::vector<MemoryFileSystem::Snapshot> snapshots_;
+};
+
+Task<OpenImage> check_held_bookmark(Simulation& simulation) {
+  const Gsn point = co_await simulation.create_bookmark({{"hold", "1h"}});
+  co_return (co_await simulation.checker.check_point(format_gsn(point))).value();
+}
+
+// A point that the snapshots hold, and a later one that they lack and that nothing pins yet.
+struct StaleHistory {
+  OpenImage retained_image;
+  DiskSnapshots snapshots;
+  Gsn lost_point;
+  Image lost_content;
+};
+
+// Leaves the workload paused.
+Task<StaleHistory> prepare_stale_history(Simulation& simulation) {
+  simulation.may_requests_fail = true;
+  simulation.may_requests_stall = true;
+  co_await simulation.wait_until_healthy();
+  OpenImage retained_image = co_await check_held_bookmark(simulation);
+  co_await simulation.sleep(2s);
+  DiskSnapshots snapshots(simulation);
+  co_await simulation.workload->write_every_volume();
+  co_await simulation.workload->pause();
+  const Gsn lost_point = co_await simulation.create_bookmark();
+  co_return StaleHistory{std::move(retained_image), std::move(snapshots), lost_point, simulation.read_production()};
+}
+
+// Returns the first error.
+Task<Result<Image>> read_volumes(Simulation& simulation, Json volumes) {
+  Image image;
+  for (const Json& volume : volumes) {
+    CO_ASSIGN_OR_RETURN(const auto connection, co_await simulation.deployment.open_volume(volume));
+    CO_ASSIGN_OR_RETURN(image[volume.at("name")], co_await connection->read_volume());
+  }
+  co_return image;
+}
+
+void check_content(const Image& actual, const Image& expected, std::string_view source) {
+  for (const auto& [volume, content] : actual) {
+    TIDEMARK_CHECK(content == expected.at(volume), "volume={} of {} differs from the image at its point", volume,
+                   source);
+  }
+}
+
+bool is_failover_resolved(Deployment& deployment) {
+  const std::string key = coordinator::get_state_key(deployment.get_spec().id());
+  pb::CoordinatorState state;
+  state.ParseFromString(deployment.get_etcd(Site::kRecovery).read_prefix(key).entries.at(0).value);
+  return state.failover().has_first_point();
+}
+
+Task<> attempt_operation(Deployment& deployment, std::string operation, Gsn point) {
+  std::ignore = co_await deployment.execute(operation, {{"at", format_gsn(point)}});
+}
+
+// Runs `operation` at the lost point, and restores the disks when `has_begun` holds.
+Task<> interrupt_operation(Simulation& simulation, StaleHistory& history, std::string operation,
+                           std::function<bool()> has_begun) {
+  TaskScope scope;
+  scope.spawn(attempt_operation(simulation.deployment, operation, history.lost_point));
+  while (!has_begun() && !scope.is_empty()) co_await simulation.sleep(100us);
+  co_await simulation.sleep_up_to(simulation.random.draw_choice<Duration>({1us, 1ms, 20ms}));
+  history.snapshots.restore_disks().clear();
+  co_await scope.wait_until_empty();
+}
+
+// Starts a new history of production, after a restore whose intermediate states are not modelled.
+void resume_production(Simulation& simulation) {
+  History& history = simulation.add_history(simulation.read_production());
+  simulation.checker.set_history(simulation.deployment.get_spec().generation(), &history);
+  simulation.create_production_workload();
+  simulation.workload->resume();
+}
+
+Task<> fail_back(Simulation& simulation) {
+  while (simulation.deployment.get_spec().serving_site() != pb::SERVING_SITE_SOURCE) {
+    std::ignore = co_await simulation.deployment.execute("failback");
+    co_await simulation.sleep(kRetryInterval);
+  }
+  resume_production(simulation);
+}
+
+// Returns nullopt if the recovery site does not serve every volume.
+Task<std::optional<Image>> read_served_volumes(Simulation& simulation) {
+  const Json status = co_await simulation.deployment.wait_for_status(Site::kRecovery, [](const Json&) { return true; });
+  if (!status.contains("volumes")) co_return std::nullopt;
+  Result<Image> image = co_await read_volumes(simulation, status.at("volumes"));
+  co_return image ? std::optional(std::move(*image)) : std::nullopt;
+}
+
+// A failed-over stream whose disks precede its checkpoint waits for this.
+Task<> declare_awaited_copies_lost(Simulation& simulation) {
+  while (true) {
+    co_await simulation.sleep(5s);
+    for (const Node* node : simulation.deployment.list_appliances(Site::kRecovery)) {
+      std::ignore = co_await simulation.deployment.execute("copy.declare_lost", {{"appliance", node->get_name()}});
+    }
+  }
+}
+
+Task<> write_served_volumes(Simulation& simulation, Json volumes) {
+  for (const Json& volume : volumes) {
+    const auto connection = (co_await simulation.deployment.open_volume(volume)).value();
+    (co_await connection->write_cells({0, 1}, simulation.counter.take_write_id(), true)).value();
+  }
+}
+
+}  // namespace
+
+void configure_stale_disks(Settings& settings, SeededRandom& random) {
+  settings.recovery_appliance_count = random.draw_between(2, 3);
+  settings.journal_copies = 2;
+  settings.journal_size_bytes = 100 * kGibibyte;
+  settings.retention = 24h;
+  settings.active_duration = 2min;
+  for (VolumeLayout& layout : settings.volumes) layout.is_initially_protected = true;
+}
+
+Task<> lose_pinned_point(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  StaleHistory history = co_await prepare_stale_history(simulation);
+  const std::string point = format_gsn(history.lost_point);
+  const Json image = co_await deployment.execute_until_success("image.open", {{"at", point}});
+  simulation.workload->resume();
+  if (simulation.random.draw_boolean()) {
+    co_await deployment.execute_until_success("group.update", {{"retention", "1s"}});
+    while (deployment.get_trim_point() <= history.lost_point) co_await simulation.sleep(10ms);
+  }
+  history.snapshots.restore_disks().clear();
+  for (int count = 0; count < 20; ++count) {
+    const Result<Image> content = co_await read_volumes(simulation, image.at("volumes"));
+    if (content) check_content(*content, history.lost_content, "the test image");
+    co_await simulation.sleep_up_to(500ms);
+  }
+  co_await check_held_bookmark(simulation);
+  const Json images = co_await deployment.execute_until_success("image.list");
+  TIDEMARK_CHECK(images.at("images").at(0).at("revoked") == true, "the image at lost point={} is open", point);
+  const bool is_offered = (co_await simulation.checker.check_point(point)).has_value();
+  TIDEMARK_CHECK(!is_offered, "lost point={} is offered", point);
+  const bool is_retained =
+      (co_await simulation.checker.check_point(format_gsn(history.retained_image.point))).has_value();
+  TIDEMARK_CHECK(is_retained, "point={} is on the disks but was withdrawn", history.retained_image.point);
+}
+
+Task<> lose_failover_target(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  StaleHistory history = co_await prepare_stale_history(simulation);
+  simulation.checker.set_history(1, nullptr);
+  simulation.overwritten_volumes = simulation.protected_volumes;
+  const bool awaits_resolution = simulation.random.draw_boolean();
+  co_await interrupt_operation(simulation, history, "failover", [&] {
+    return awaits_resolution ? is_failover_resolved(deployment) : deployment.get_spec().generation() > 0;
+  });
+  co_await simulation.sleep(30s);
+  if (const std::optional<Image> served = co_await read_served_volumes(simulation)) {
+    check_content(*served, history.lost_content, "the interrupted failover");
+  }
+  const Json result =
+      co_await deployment.execute_until_success("failover", {{"at", format_gsn(history.retained_image.point)}});
+  check_content((co_await read_volumes(simulation, result.at("volumes"))).value(), history.retained_image.content,
+                "the repeated failover");
+  co_await fail_back(simulation);
+}
+
+Task<> lose_rollback_target(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  StaleHistory history = co_await prepare_stale_history(simulation);
+  simulation.workload->resume();
+  co_await simulation.workload->write_every_volume();
+  co_await simulation.workload->pause();
+  const Image previous_content = simulation.read_production();
+  simulation.checker.set_history(0, nullptr);
+  simulation.overwritten_volumes = simulation.protected_volumes;
+  const auto phase = simulation.random.draw_choice({pb::Restore::PHASE_PREPARE, pb::Restore::PHASE_OVERWRITE});
+  co_await interrupt_operation(simulation, history, "rollback", [&] {
+    const pb::GroupSpec spec = deployment.get_spec();
+    return spec.has_restore() && spec.restore().phase() == phase;
+  });
+  co_await simulation.sleep(30s);
+  if (!deployment.get_spec().has_restore() && simulation.read_production() != previous_content) {
+    check_content(simulation.read_production(), history.lost_content, "the interrupted rollback");
+  }
+  co_await deployment.execute_until_success("rollback", {{"at", format_gsn(history.retained_image.point)}});
+  check_content(simulation.read_production(), history.retained_image.content, "the repeated rollback");
+  resume_production(simulation);
+  simulation.checker.set_history(0, nullptr);  // The generation's points now belong to two histories.
+}
+
+Task<> lose_served_point(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  simulation.may_requests_fail = true;
+  simulation.may_requests_stall = true;
+  co_await simulation.wait_until_healthy();
+  co_await simulation.workload->pause();
+  simulation.checker.set_history(1, nullptr);
+  simulation.overwritten_volumes = simulation.protected_volumes;
+  const Json failover = co_await deployment.execute_until_success("failover");
+  co_await simulation.sleep(2s);
+  DiskSnapshots snapshots(simulation);
+  co_await write_served_volumes(simulation, failover.at("volumes"));
+  const Gsn lost_point = co_await simulation.create_bookmark();
+  snapshots.restore_disks().clear();
+  TaskScope scope;
+  scope.spawn(declare_awaited_copies_lost(simulation));
+  co_await simulation.create_bookmark();
+  scope.cancel_all();
+  const bool is_offered = (co_await simulation.checker.check_point(format_gsn(lost_point))).has_value();
+  TIDEMARK_CHECK(!is_offered, "lost point={} is offered", lost_point);
+  co_await fail_back(simulation);
+}
+
+}  // namespace tidemark::simulation

@@ -1,0 +1,19 @@
+// Schedules in which the disks of all recovery appliances are replaced by older copies of themselves.
+#pragma once
+
+#include "simulation/simulation.h"
+
+namespace tidemark::simulation {
+
+void configure_stale_disks(Settings& settings, SeededRandom& random);
+
+// A test image and a held bookmark at a lost point must be withdrawn, also if trimming has passed them.
+Task<> lose_pinned_point(Simulation& simulation);
+// A failover in progress must serve its target exactly, or fail. It can then be repeated at another point.
+Task<> lose_failover_target(Simulation& simulation);
+// Likewise for a rollback.
+Task<> lose_rollback_target(Simulation& simulation);
+// A point of a failed-over group must not be offered again with other content.
+Task<> lose_served_point(Simulation& simulation);
+
+}  // namespace tidemark::simulation
