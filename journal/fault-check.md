@@ -31,8 +31,9 @@ these limits of availability, of which the first two were then fixed:
 - While two recovery appliances were cut off from each other, a group with history reported `initializing` for 9 s.
 - A partial partition can stop the points for as long as it lasts: for example, when the sequencer's machine reaches the
   hosts but not its own site, or when relays cannot reach a primary copy that its own site still reaches. The group was
-  flagged as lagging. The first case was fixed later: an appliance without etcd refuses to list coordinators, and loses its
-  groups to peers that have etcd (scenario `isolated_coordinator`).
+  flagged as lagging. Both cases were fixed later: an appliance without etcd refuses to list coordinators, and loses its
+  groups to peers that have etcd (scenario `isolated_coordinator`), and a recovery appliance without the link loses its
+  roles to peers that have it (`partial_link`).
 - With the recovery disks near saturation, backups left the in-sync set for a second or two without an injected fault.
 
 The harness itself had three faults. Their fixes came after the runs that showed them, and the last two have not been run on

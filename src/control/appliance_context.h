@@ -23,7 +23,7 @@ struct ApplianceContext {
   RpcDispatcher dispatcher;
   RpcClientPool clients{runtime, dispatcher};
   Membership membership{runtime, config, mirror, dispatcher, clients};
-  Router router{runtime, config, mirror, dispatcher, clients};
+  Router router{runtime, config, mirror, membership, dispatcher, clients};
   EventLog events{runtime, config, mirror};
   AdminService admin{runtime, config, mirror, router, events, dispatcher};
 };

@@ -54,9 +54,15 @@ Task<> GroupElection::follow_leaders() {
   }
 }
 
+// A source coordinator sequences without the other site, and its replacement would leave a gap.
+bool GroupElection::is_disconnected(const std::string& appliance) const {
+  return context_.membership.is_disconnected_from_etcd(appliance) ||
+         (context_.config.site == Site::kRecovery && context_.membership.is_disconnected_from_remote_site(appliance));
+}
+
 bool GroupElection::needs_leader(const std::string& group, const pb::LeaderRecord& leader) const {
   if (leader.appliance() == context_.config.name) return !is_own_record(leader);
-  if (context_.membership.is_disconnected_from_etcd(leader.appliance())) return true;
+  if (is_disconnected(leader.appliance())) return true;
   if (context_.membership.is_alive(leader.appliance())) {
     const auto is_draining = [this](const std::string& name) {
       return context_.mirror.get_value<pb::ApplianceRecord>(kAppliancePrefix + name)->is_draining();
@@ -74,7 +80,7 @@ std::optional<size_t> GroupElection::find_candidate_rank(const std::string& grou
   std::vector<std::tuple<bool, ContentHash, std::string>> candidates;
   const Membership& membership = context_.membership;
   for (const pb::ApplianceRecord& record : membership.list_appliances()) {
-    if (!membership.is_alive(record.name()) || membership.is_disconnected_from_etcd(record.name())) continue;
+    if (!membership.is_alive(record.name()) || is_disconnected(record.name())) continue;
     candidates.emplace_back(record.is_draining(), compute_content_hash(to_bytes(group + "/" + record.name())),
                             record.name());
   }

@@ -22,7 +22,7 @@ class GroupCoordinator {
   virtual ~GroupCoordinator() = default;
 };
 
-// Claims the groups under kGroupPrefix that have no live leader with access to etcd. It creates a coordinator for each
+// Claims the groups under kGroupPrefix that have no live and connected leader. It creates a coordinator for each
 // group that this process leads, and destroys it when the leadership or the group ends. Enter a coordinator with
 // run_in_scope.
 class GroupElection {
@@ -51,6 +51,7 @@ class GroupElection {
   Task<> follow_leaders();
   Task<> claim_groups();
   bool is_own_record(const pb::LeaderRecord& leader) const;
+  bool is_disconnected(const std::string& appliance) const;
   bool needs_leader(const std::string& group, const pb::LeaderRecord& leader) const;
   std::optional<size_t> find_candidate_rank(const std::string& group) const;
   bool should_claim(const std::string& group, const pb::LeaderRecord& leader);

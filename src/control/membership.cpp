@@ -9,8 +9,10 @@ namespace {
 constexpr Duration kPingInterval = 125ms;
 // A peer fails after two consecutive timeouts, so that a pause of this process does not count against it.
 constexpr Duration kPingTimeout = 250ms;
-// Exceeds the difference between the times at which two appliances notice the start or end of an etcd outage.
-constexpr Duration kEtcdFailureTimeout = 5s;
+// Exceeds the difference between the times at which two appliances notice the start or end of an outage of etcd or
+// of the link.
+constexpr Duration kDisconnectionTimeout = 5s;
+constexpr Duration kRemoteReplyLifetime = 5s;
 constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kUnregisteredDowntime = 24h;
 
@@ -47,10 +49,23 @@ Duration Membership::get_downtime(const std::string& name) const {
   return peer == peers_.end() ? kUnregisteredDowntime : runtime_.get_monotonic_time() - *peer->second.failure_time;
 }
 
+bool Membership::has_lasted(std::optional<MonotonicTime> failure_time) const {
+  return failure_time && runtime_.get_monotonic_time() >= *failure_time + kDisconnectionTimeout;
+}
+
 bool Membership::is_disconnected_from_etcd(const std::string& name) const {
   const auto peer = peers_.find(name);
-  return peer != peers_.end() && peer->second.etcd_failure_time &&
-         runtime_.get_monotonic_time() >= *peer->second.etcd_failure_time + kEtcdFailureTimeout;
+  return peer != peers_.end() && has_lasted(peer->second.etcd_failure_time);
+}
+
+bool Membership::is_disconnected_from_remote_site(const std::string& name) const {
+  const auto peer = peers_.find(name);
+  return peer != peers_.end() && has_lasted(peer->second.remote_failure_time);
+}
+
+bool Membership::has_remote_contact(const std::string& name) const {
+  if (const auto peer = peers_.find(name); peer != peers_.end()) return !peer->second.lacks_remote_contact;
+  return runtime_.get_monotonic_time() < remote_reply_time_ + kRemoteReplyLifetime;
 }
 
 std::map<std::string, WallTime> Membership::list_certificate_expiry_times() const {
@@ -65,6 +80,7 @@ Task<ReplyResult<pb::Ping>> Membership::answer_ping() {
   pb::Ping::Reply reply;
   reply.set_certificate_expiry_time_us(to_microseconds(runtime_.get_network().get_certificate_expiry_time()));
   reply.set_has_stale_mirror(!mirror_.is_current());
+  reply.set_lacks_remote_contact(!has_remote_contact(config_.name));
   co_return reply;
 }
 
@@ -98,6 +114,15 @@ Task<Status> Membership::register_appliance() {
   co_return co_await mirror_.commit({{stored.get_condition()}, {make_put(stored.key, record)}});
 }
 
+void Membership::record_contacts(Peer& peer, const pb::Ping::Reply& reply) {
+  const auto update_failure_time = [this](std::optional<MonotonicTime>& time, bool has_failed) {
+    time = has_failed ? std::optional(time.value_or(runtime_.get_monotonic_time())) : std::nullopt;
+  };
+  update_failure_time(peer.etcd_failure_time, reply.has_stale_mirror() && mirror_.is_current());
+  update_failure_time(peer.remote_failure_time, reply.lacks_remote_contact() && has_remote_contact(config_.name));
+  peer.lacks_remote_contact = reply.lacks_remote_contact();
+}
+
 Task<> Membership::monitor_peer(std::string name) {
   Peer& peer = peers_.at(name);
   while (true) {
@@ -107,11 +132,7 @@ Task<> Membership::monitor_peer(std::string name) {
     auto reply = co_await client.call(pb::Ping(), kPingTimeout);
     if (!reply) reply = co_await client.call(pb::Ping(), kPingTimeout);
     if (reply) peer.certificate_expiry_time = to_wall_time(reply->certificate_expiry_time_us());
-    if (!reply || !reply->has_stale_mirror() || !mirror_.is_current()) {
-      peer.etcd_failure_time.reset();
-    } else if (!peer.etcd_failure_time) {
-      peer.etcd_failure_time = runtime_.get_monotonic_time();
-    }
+    record_contacts(peer, reply.value_or(pb::Ping::Reply()));
     if (reply && peer.failure_time) {
       spdlog::info("appliance_reachable appliance={}", name);
       peer.failure_time.reset();

@@ -30,8 +30,13 @@ class Membership {
   bool is_alive(const std::string& name) const;
   // How long `name` has not been alive; zero while it is.
   Duration get_downtime(const std::string& name) const;
-  // Whether `name` answers pings but has not reached etcd for several seconds, during which this appliance has.
+  // These two: whether `name` answers pings but has lacked that contact for several seconds, while this appliance had
+  // it.
   bool is_disconnected_from_etcd(const std::string& name) const;
+  bool is_disconnected_from_remote_site(const std::string& name) const;
+  // Whether `name`, which may be this appliance, had recent replies from the other site when it last reported.
+  bool has_remote_contact(const std::string& name) const;
+  void note_remote_reply() { remote_reply_time_ = runtime_.get_monotonic_time(); }
   // By name: this appliance and those that have answered a ping.
   std::map<std::string, WallTime> list_certificate_expiry_times() const;
   // Notified when is_alive or an appliance record changes.
@@ -41,6 +46,8 @@ class Membership {
   struct Peer {
     std::optional<MonotonicTime> failure_time;
     std::optional<MonotonicTime> etcd_failure_time;
+    std::optional<MonotonicTime> remote_failure_time;
+    bool lacks_remote_contact = false;
     std::optional<WallTime> certificate_expiry_time;
   };
 
@@ -48,12 +55,15 @@ class Membership {
   Task<> maintain_records();
   Task<Status> register_appliance();
   Task<> monitor_peer(std::string name);
+  void record_contacts(Peer& peer, const pb::Ping::Reply& reply);
+  bool has_lasted(std::optional<MonotonicTime> failure_time) const;
 
   Runtime& runtime_;
   const ApplianceConfig& config_;
   ControlMirror& mirror_;
   RpcClientPool& clients_;
   uint64_t incarnation_;
+  MonotonicTime remote_reply_time_ = runtime_.get_monotonic_time();
   std::map<std::string, Peer> peers_;
   Signal changed_;
   TaskScope tasks_;

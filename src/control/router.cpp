@@ -29,9 +29,9 @@ RpcCaller& get_unknown_route() {
 
 }  // namespace
 
-Router::Router(Runtime& runtime, const ApplianceConfig& config, ControlMirror& mirror, RpcDispatcher& dispatcher,
-               RpcClientPool& clients)
-    : runtime_(runtime), config_(config), mirror_(mirror), clients_(clients) {
+Router::Router(Runtime& runtime, const ApplianceConfig& config, ControlMirror& mirror, Membership& membership,
+               RpcDispatcher& dispatcher, RpcClientPool& clients)
+    : runtime_(runtime), config_(config), mirror_(mirror), membership_(membership), clients_(clients) {
   dispatcher.add_handler<pb::GetSiteDirectory>(Access::kAppliances, [this](pb::GetSiteDirectory request, CallContext&) {
     return serve_directory(std::move(request));
   });
@@ -149,6 +149,7 @@ Task<> Router::poll_remote_directory(std::string address) {
   auto directory = co_await clients_.get_client(address, ChannelClass::kControl).call(request, kDirectoryTimeout);
   if (!directory) co_return;
   remote_address_ = address;
+  membership_.note_remote_reply();
   if (directory->version() == remote_directory_.version()) {
     remote_confirmation_time_ = runtime_.get_monotonic_time();
   } else if (directory->version() != request.known_version()) {

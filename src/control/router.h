@@ -6,6 +6,7 @@
 
 #include "config/node_config.h"
 #include "control/control_mirror.h"
+#include "control/membership.h"
 #include "control/site.pb.h"
 #include "protocol/gsn.h"
 #include "rpc/client.h"
@@ -17,8 +18,8 @@ namespace tidemark {
 // router.
 class Router {
  public:
-  Router(Runtime& runtime, const ApplianceConfig& config, ControlMirror& mirror, RpcDispatcher& dispatcher,
-         RpcClientPool& clients);
+  Router(Runtime& runtime, const ApplianceConfig& config, ControlMirror& mirror, Membership& membership,
+         RpcDispatcher& dispatcher, RpcClientPool& clients);
 
   RpcCaller& get_appliance_route(Site site, const std::string& name,
                                  ChannelClass channel_class = ChannelClass::kControl, uint32_t connection_index = 0);
@@ -46,6 +47,7 @@ class Router {
   Runtime& runtime_;
   const ApplianceConfig& config_;
   ControlMirror& mirror_;
+  Membership& membership_;
   RpcClientPool& clients_;
   std::string remote_address_;
   pb::GetSiteDirectory::Reply remote_directory_;

@@ -127,6 +127,13 @@ std::optional<std::string> StreamCopy::find_takeover_reason(const pb::CopySet& c
   if (session_->is_takeover_requested()) {
     return fmt::format("the disk of appliance={} is full, stalled or damaged", primary);
   }
+  const Membership& membership = context_.appliance.membership;
+  if (membership.is_disconnected_from_remote_site(primary)) {
+    return fmt::format("appliance={} does not reach the source site", primary);
+  }
+  if (membership.has_remote_contact(primary) && !membership.has_remote_contact(context_.get_appliance_name())) {
+    return std::nullopt;
+  }
   const std::vector<std::string> placement = context_.list_placement();
   if (std::ranges::find(placement, context_.get_appliance_name()) < std::ranges::find(placement, primary)) {
     TIDEMARK_PROBE("copy_primary_role_handed_over");

@@ -135,6 +135,16 @@ Task<> isolate_source_coordinator(Simulation& simulation) {
   co_await check_new_bookmark(simulation);
 }
 
+Task<> cut_link_of_one_appliance(Simulation& simulation) {
+  co_await simulation.wait_until_healthy();
+  const std::vector<Node*> appliances = simulation.deployment.list_appliances(Site::kRecovery);
+  const Node* node = simulation.random.draw_element(appliances);
+  const UndoGuard partition = partition_network(simulation, node->get_name(), "source");
+  co_await simulation.sleep(10s);
+  co_await simulation.wait_until_healthy();
+  co_await check_new_bookmark(simulation);
+}
+
 Task<> stop_and_silence_host(Simulation& simulation) {
   Node& host = *simulation.deployment.list_hosts().back();
   simulation.may_requests_fail = true;

@@ -15,6 +15,8 @@ Task<> fail_over_during_resync(Simulation& simulation);
 Task<> fail_source_appliances(Simulation& simulation);
 // The source coordinator loses its etcd, and in half of the seeds its peers, but not the hosts. Points must resume.
 Task<> isolate_source_coordinator(Simulation& simulation);
+// One recovery appliance loses the link, but not its own site. Points must resume on the other copies.
+Task<> cut_link_of_one_appliance(Simulation& simulation);
 // A cleanly stopped host must not hold back the group. A silent one must be named, and can be excluded.
 Task<> stop_and_silence_host(Simulation& simulation);
 // A host that returns with an old or empty volume must be refused until the operator chooses a side.

@@ -120,6 +120,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"isolated_coordinator", configure_isolated_coordinator, isolate_source_coordinator},
     {"delayed_report", configure_delayed_report, delay_host_report},
     {"delayed_trim", configure_delayed_trim, delay_trim_commit},
+    {"partial_link", configure_spare_appliance, cut_link_of_one_appliance},
     {"stopped_host", configure_several_hosts, stop_and_silence_host},
     {"old_volume", keep_settings, replace_host_volume},
     {"lost_appliance", configure_spare_appliance, lose_appliance},
