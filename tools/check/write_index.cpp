@@ -27,6 +27,7 @@ WriteIndex::WriteIndex(const std::vector<std::string>& history_paths) {
 void WriteIndex::index_history(const IndexedHistory& history) {
   const std::vector<std::string>& names = history.reader.get_volume_names();
   std::vector<std::vector<WriteNumber>*> volume_writes;
+  volume_writes.reserve(names.size());
   for (const auto& name : names) volume_writes.push_back(&writes_by_volume_[name]);
   std::vector<ConnectionSuffix> suffixes(names.size());
   const std::span<const WriteRecord> records = history.reader.get_records();

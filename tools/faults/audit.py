@@ -11,7 +11,7 @@ from .group_client import AVAILABILITY_TIMEOUT_SECONDS, GroupClient
 from .history import History
 from .mode_changer import ModeChanger
 from .online_checks import OnlineChecks
-from .report import Violation, log_event
+from .report import LOGGED_INTERRUPTION_SECONDS, Violation, log_event
 from .status_monitor import SITES
 
 FAILED_OVER_WRITE_COUNT = 2000
@@ -55,6 +55,13 @@ class GroupAudit:
             self._report.add_count(name, summary[name])
         self._report.add_count("flushes", summary["flush_latency"]["count"])
         self._report.record_maximum("longest_stall_seconds", summary["write_latency"]["max_us"] / 1e6)
+        start_age_seconds = (time.monotonic_ns() - summary["start_monotonic_ns"]) / 1e9
+        stalls = {
+            round(start_age_seconds - index): round(second["max_us"] / 1e6, 1)
+            for index, second in enumerate(summary["timeline"])
+            if second["max_us"] / 1e6 > LOGGED_INTERRUPTION_SECONDS
+        }
+        log_event(f"load_stopped stall_seconds_by_age_seconds={stalls}")
 
     def stop_production(self) -> None:
         self._stop_load(self._load)

@@ -10,6 +10,9 @@ from typing import Iterator
 
 from harness import Json
 
+# Longer stalls and gaps are logged, so that each can be compared with the faults at its time.
+LOGGED_INTERRUPTION_SECONDS = 5
+
 
 class Violation(Exception):
     """The product broke a promise."""

@@ -6,7 +6,7 @@ import time
 from harness import CommandError, parse_point
 
 from .group_client import GroupClient
-from .report import Violation, log_event
+from .report import LOGGED_INTERRUPTION_SECONDS, Violation, log_event
 
 SITES = ["source", "recovery"]
 LOGGED_FIELDS = ["state", "mode", "lagging", "degraded"]
@@ -51,6 +51,9 @@ class StatusMonitor:
             )
 
     def _record_gap(self, point: str | None) -> None:
-        self._client.report.record_maximum("longest_gap_seconds", time.monotonic() - self._latest_point_time)
+        gap_seconds = time.monotonic() - self._latest_point_time
+        self._client.report.record_maximum("longest_gap_seconds", gap_seconds)
         if point and parse_point(point) > self._latest_point:
+            if gap_seconds > LOGGED_INTERRUPTION_SECONDS:
+                log_event(f"gap_ended seconds={gap_seconds:.1f} point={point}")
             self._latest_point, self._latest_point_time = parse_point(point), time.monotonic()
