@@ -37,10 +37,6 @@ Result<std::string> convert_https_endpoint(const std::string& endpoint) {
   return convert_tcp_address(address);
 }
 
-bool is_wildcard_address(const std::string& address) {
-  return address.starts_with("0.0.0.0:") || address.starts_with("[::]:");
-}
-
 void read_nbd_address(TableReader& reader, std::string& target, KeyPresence presence) {
   reader.read_text("nbd_address", target, presence, [&reader](const std::string& address) -> Result<std::string> {
     const std::optional<std::string> socket_path = get_unix_socket_path(address);

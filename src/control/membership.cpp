@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "control/keys.h"
+#include "io/address.h"
 
 namespace tidemark {
 namespace {
@@ -108,7 +109,7 @@ Task<Status> Membership::register_appliance() {
   record.set_name(config_.name);
   record.set_address(config_.address);
   record.set_wan_address(config_.wan_address);
-  record.set_api_address(config_.api_address);
+  record.set_api_address(get_advertised_address(config_.api_address, config_.address));
   record.set_nbd_address(config_.nbd_address);
   if (record.SerializeAsString() == stored->SerializeAsString()) co_return Status();
   co_return co_await mirror_.commit({{stored.get_condition()}, {make_put(stored.key, record)}});

@@ -33,4 +33,13 @@ bool is_local_address(std::string_view address) {
   return error ? parsed->host == "localhost" : ip_address.is_loopback();
 }
 
+bool is_wildcard_address(std::string_view address) {
+  return address.starts_with("0.0.0.0:") || address.starts_with("[::]:");
+}
+
+std::string get_advertised_address(const std::string& listen_address, const std::string& node_address) {
+  if (!is_wildcard_address(listen_address)) return listen_address;
+  return node_address.substr(0, node_address.rfind(':')) + listen_address.substr(listen_address.rfind(':'));
+}
+
 }  // namespace tidemark

@@ -23,4 +23,10 @@ std::optional<std::string> get_unix_socket_path(std::string_view address);
 // True for a Unix socket, a numeric loopback address and "localhost".
 bool is_local_address(std::string_view address);
 
+// True if the host is 0.0.0.0 or [::], which a server can listen on but no client can connect to.
+bool is_wildcard_address(std::string_view address);
+
+// Returns `listen_address`, with the host of `node_address` if its own is a wildcard. Both must be HOST:PORT.
+std::string get_advertised_address(const std::string& listen_address, const std::string& node_address);
+
 }  // namespace tidemark
