@@ -28,6 +28,7 @@ const OfferedPoints& CopyMonitor::get_points() {
   const auto state = store_.get_state();
   const auto retention = store_.get_retention();
   const bool have_streams_changed = spec.revision != spec_revision_ || state.revision != state_revision_;
+  if (spec.revision != spec_revision_) log_budget_.configure(*spec);
   if (have_streams_changed) points_.set_streams(*spec, *state);
   if (have_streams_changed || retention.revision != retention_revision_) points_.set_retention(*retention);
   spec_revision_ = spec.revision;
@@ -145,6 +146,7 @@ Task<> CopyMonitor::watch_appliance(std::string appliance) {
   while (appliances_.contains(appliance)) {
     Result<pb::WatchCopies::Reply> reply = co_await fetch_report(appliance, known_version, kWatchHold);
     known_version = reply ? reply->version() : 0;
+    update_log_budget(appliance, reply ? *reply : pb::WatchCopies::Reply::default_instance());
     if (reply) {
       store_report(appliance, std::move(*reply));
     } else {
@@ -169,6 +171,8 @@ Task<Result<pb::WatchCopies::Reply>> CopyMonitor::fetch_report(std::string appli
     for (const CopyReport& copy : report->reply.copies()) {
       if (!copy.has_summary()) continue;
       (*request.mutable_known_ranges())[copy.stream_id()] = to_proto(points.get_last_covered_gsn(copy.stream_id()));
+      // Only the requests of watch_appliance are sequential, so that each reply confirms the last limit.
+      if (known_version != 0) (*request.mutable_log_limits())[copy.stream_id()] = log_budget_.issue_limit(copy.stream_id());
     }
   }
   RpcCaller& route = appliance_.router.get_appliance_route(Site::kRecovery, appliance);
@@ -220,6 +224,22 @@ Task<> CopyMonitor::apply_summaries(const pb::WatchCopies& request, const pb::Wa
     if (points_.list_unknown_streams().empty()) latest_gsn_ = latest->gsn;
   } else if (points_.list_unknown_streams().empty()) {
     latest_gsn_ = Gsn{};
+  }
+}
+
+void CopyMonitor::update_log_budget(const std::string& appliance, const pb::WatchCopies::Reply& reply) {
+  std::set<StreamId> served_stream_ids;
+  for (const CopyReport& copy : reply.copies()) {
+    if (!copy.has_log_demand()) continue;
+    served_stream_ids.insert(copy.stream_id());
+    log_budget_.record_demand(copy.stream_id(), copy.log_demand(), appliance_.runtime.get_monotonic_time());
+  }
+  const auto previous = reports_.find(appliance);
+  if (previous == reports_.end()) return;
+  for (const CopyReport& copy : previous->second.reply.copies()) {
+    if (copy.has_log_demand() && !served_stream_ids.contains(copy.stream_id())) {
+      log_budget_.forget_demand(copy.stream_id());
+    }
   }
 }
 

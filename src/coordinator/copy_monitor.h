@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "coordinator/group_store.h"
+#include "coordinator/log_budget.h"
 #include "coordinator/offered_points.h"
 #include "coordinator/trim_plan.h"
 
@@ -65,12 +66,15 @@ class CopyMonitor {
   Task<> adopt_history_ids(const pb::WatchCopies::Reply& reply);
   bool has_adopted_history(const CopyReport& copy) const;
   bool is_from_current_primary(const CopyReport& copy) const;
+  // `reply` replaces the appliance's stored report, and is empty if the request has failed.
+  void update_log_budget(const std::string& appliance, const pb::WatchCopies::Reply& reply);
   void store_report(const std::string& appliance, pb::WatchCopies::Reply reply);
 
   ApplianceContext& appliance_;
   GroupStore& store_;
   Signal& changed_;
   OfferedPoints points_;
+  LogBudget log_budget_;
   int64_t spec_revision_ = -1;
   int64_t state_revision_ = -1;
   int64_t retention_revision_ = -1;

@@ -60,10 +60,6 @@ void BackupLink::charge_appended_bytes(uint64_t appended_bytes) {
       std::max(append_credit_bytes_ - static_cast<int64_t>(appended_bytes), -kMaximumAppendCreditBytes);
 }
 
-bool BackupLink::should_delay_appends() const {
-  return is_replaying_log() ? append_credit_bytes_ < 0 : is_current() && is_trimming_behind_;
-}
-
 void BackupLink::forward_overlay_update(const std::vector<OverlayWrite>& writes, uint64_t version, bool must_flush) {
   if (phase_ == Phase::kOverlays) sender_->send_overlay_update(writes, 0, false);
   if (phase_ == Phase::kLog) sender_->send_overlay_update(writes, version, must_flush);
@@ -142,6 +138,7 @@ Task<Result<StreamPosition>> BackupLink::align_log(const pb::StartSession::Reply
 Task<Result<StreamPosition>> BackupLink::send_snapshot() {
   TIDEMARK_PROBE("copy_rebuilt_from_snapshot");
   phase_ = Phase::kSnapshot;
+  snapshot_time_ = context_.get_time();
   CO_ASSIGN_OR_RETURN(
       snapshot_, co_await store_.run_with_files([](CopyFiles& files) { return files.get_journal().open_snapshot(); }));
   pb::Replicate message;
@@ -263,7 +260,7 @@ void BackupLink::send_batches(const std::vector<Batch>& batches, StreamPosition 
   const Acknowledgement sent{end_position, sent_barrier_};
   sender_->send(std::move(message), std::move(payload), [this, sent, earned_credit_bytes](const auto& reply) {
     append_credit_bytes_ = std::min(append_credit_bytes_ + earned_credit_bytes, kMaximumAppendCreditBytes);
-    is_trimming_behind_ = reply.is_trimming_behind();
+    trim_backlog_bytes_ = reply.trim_backlog_bytes();
     if (sent.barrier > 0) record_acknowledgement(sent);
     context_.log_changed.notify_all();
   });

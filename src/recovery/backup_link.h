@@ -36,9 +36,12 @@ class BackupLink {
 
   // While a backup replays the log, appends may take only part of its rate, so that it catches up under any load.
   bool is_replaying_log() const { return phase_ == Phase::kLog && !is_required(); }
-  bool is_receiving_history() const { return phase_ != Phase::kIdle && !is_current(); }
   void charge_appended_bytes(uint64_t appended_bytes);
-  bool should_delay_appends() const;
+  bool should_delay_appends() const { return is_replaying_log() && append_credit_bytes_ < 0; }
+
+  uint64_t get_trim_backlog_bytes() const { return is_current() ? trim_backlog_bytes_ : 0; }
+  // For how long a rebuild of the backup has been suspending the primary's trimming.
+  Duration get_snapshot_age() const { return snapshot_ ? context_.get_time() - snapshot_time_ : Duration(); }
 
   // The caller holds the window's overlay_mutex.
   void forward_overlay_update(const std::vector<OverlayWrite>& writes, uint64_t version, bool must_flush);
@@ -75,11 +78,12 @@ class BackupLink {
   // The current session.
   Phase phase_ = Phase::kIdle;
   bool is_joining_ = false;
-  bool is_trimming_behind_ = false;
+  uint64_t trim_backlog_bytes_ = 0;
   int64_t append_credit_bytes_ = 0;
   uint64_t sent_barrier_ = 0;
   Acknowledgement acknowledgement_;
   std::shared_ptr<SnapshotReader> snapshot_;  // Retains the log after the snapshot until the backup has it.
+  MonotonicTime snapshot_time_;
   std::optional<SessionSender> sender_;
   TaskScope tasks_;
 };

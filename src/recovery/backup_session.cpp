@@ -63,7 +63,7 @@ Task<ReplyResult<pb::Replicate>> BackupSession::apply_in_order(pb::Replicate req
   CO_RETURN_IF_ERROR(co_await store_.wait_for_appends());
   pb::Replicate::Reply reply;
   *reply.mutable_position() = to_proto(store_.get_durable_position());
-  reply.set_is_trimming_behind(maintenance_.is_trimming_behind());
+  reply.set_trim_backlog_bytes(maintenance_.get_recent_backlog_bytes());
   co_return reply;
 }
 

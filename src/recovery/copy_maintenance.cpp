@@ -17,9 +17,7 @@ constexpr Duration kScrubPassInterval = 10s;
 constexpr int kSegmentsPerStream = 32;
 constexpr uint64_t kMinimumSegmentBytes = 64 * kKibibyte;
 constexpr uint64_t kMaximumSegmentBytes = 64 * kMebibyte;
-// Appends are delayed when more than this fraction of the log, and of the stream's share of the journal, is trimmable.
-constexpr uint64_t kTrimBacklogDivisor = 8;
-constexpr Duration kMeasurementInterval = 2ms;
+constexpr Duration kMeasurementInterval = 1ms;
 
 }  // namespace
 
@@ -62,39 +60,39 @@ Task<Result<bool>> CopyMaintenance::run_step() {
   co_return false;
 }
 
+Gsn CopyMaintenance::read_trim_point() const { return std::min(context_.get_trim_cut(), store_.get_committed_gsn()); }
+
 CopyMaintenance::Inputs CopyMaintenance::read_inputs() const {
-  return {store_.get_durable_position(), std::min(context_.get_trim_cut(), store_.get_committed_gsn()),
-          context_.list_pins()};
+  return {store_.get_durable_position(), read_trim_point(), context_.list_pins()};
 }
 
 void CopyMaintenance::update_segment_size(const pb::GroupSpec& spec) {
   const uint64_t stream_count =
       std::ranges::count_if(spec.streams(), [](const auto& stream) { return is_active(stream); });
-  share_bytes_ = spec.settings().journal_size_bytes() / std::max<uint64_t>(stream_count, 1);
+  const uint64_t share_bytes = spec.settings().journal_size_bytes() / std::max<uint64_t>(stream_count, 1);
   StreamJournal& journal = store_.get_files().get_journal();
-  journal.set_segment_bytes(std::clamp(share_bytes_ / kSegmentsPerStream, kMinimumSegmentBytes, kMaximumSegmentBytes));
+  journal.set_segment_bytes(std::clamp(share_bytes / kSegmentsPerStream, kMinimumSegmentBytes, kMaximumSegmentBytes));
   journal.set_segment_duration(Duration(spec.settings().retention_us()) / kSegmentsPerStream);
 }
 
 CopyMaintenance::LogSize CopyMaintenance::measure_log() const {
+  if (!store_.is_ready()) return {};
   const JournalUsage usage = store_.get_files().get_journal().get_usage();
-  const Gsn trim_point = read_inputs().trim_point;
   LogSize size{.total_bytes = usage.log_bytes};
+  if (!problem_.empty() || context_.resources.is_reserve_exhausted) return size;
+  const Gsn trim_point = read_trim_point();
   for (const TrimCandidate& candidate : usage.candidates) {
-    if (candidate.last_gsn <= trim_point) size.trimmable_bytes += candidate.bytes;
+    if (candidate.last_gsn <= trim_point) size.backlog_bytes += candidate.bytes;
   }
   return size;
 }
 
-bool CopyMaintenance::is_trimming_behind() {
-  if (!store_.is_ready() || !problem_.empty() || context_.resources.is_reserve_exhausted) return false;
+uint64_t CopyMaintenance::get_recent_backlog_bytes() {
   if (context_.get_time() >= next_measurement_time_) {
     next_measurement_time_ = context_.get_time() + kMeasurementInterval;
-    const LogSize size = measure_log();
-    const uint64_t limit_bytes = std::max(size.total_bytes, share_bytes_) / kTrimBacklogDivisor;
-    is_trimming_behind_ = size.trimmable_bytes > limit_bytes && size.total_bytes > size_before_trim_bytes_;
+    recent_backlog_bytes_ = measure_log().backlog_bytes;
   }
-  return is_trimming_behind_;
+  return recent_backlog_bytes_;
 }
 
 Task<Result<bool>> CopyMaintenance::maintain_journal() {
@@ -103,7 +101,6 @@ Task<Result<bool>> CopyMaintenance::maintain_journal() {
   // The inputs are read after every wait, so that they cannot outlive a truncation or a rebuild.
   const auto access = co_await store_.acquire_shared_access();
   CO_RETURN_IF_ERROR(store_.check_ready());
-  const LogSize size = measure_log();
   inputs_ = read_inputs();
   store_.trim_tail(inputs_.trim_point);
   has_pending_work_ = true;
@@ -117,7 +114,6 @@ Task<Result<bool>> CopyMaintenance::maintain_journal() {
     co_return has_more_work;
   }
   has_pending_work_ = *has_more_work;
-  if (size.trimmable_bytes > 0) size_before_trim_bytes_ = size.total_bytes;
   co_return has_more_work;
 }
 

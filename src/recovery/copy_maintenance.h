@@ -12,13 +12,16 @@ namespace tidemark {
 // Runs in every role, while the store is ready.
 class CopyMaintenance {
  public:
+  struct LogSize {
+    uint64_t total_bytes = 0;
+    uint64_t backlog_bytes = 0;  // At or below the trim point. 0 while trimming is failing.
+  };
+
   CopyMaintenance(CopyContext& context, CopyStore& store);
 
-  // Whether the log holds so much that may be trimmed that appends should be delayed. Appends may still
-  // refill what the last step released, so a large backlog halves their rate and does not stop them.
-  bool is_trimming_behind();
-  // The stream's equal share of the group's journal_size.
-  uint64_t get_share_bytes() const { return share_bytes_; }
+  LogSize measure_log() const;
+  // The backlog as it was at most a few milliseconds ago.
+  uint64_t get_recent_backlog_bytes();
   uint64_t get_repair_count() const { return repair_count_; }
   // The trim point that was last passed to the journal.
   Gsn get_trim_point() const { return inputs_.trim_point; }
@@ -35,11 +38,6 @@ class CopyMaintenance {
     std::set<Gsn> pins;
   };
 
-  struct LogSize {
-    uint64_t total_bytes = 0;
-    uint64_t trimmable_bytes = 0;
-  };
-
   Task<> run();
   // These two return whether more work is pending.
   Task<Result<bool>> run_step();
@@ -49,17 +47,15 @@ class CopyMaintenance {
   Task<Status> repair_damage(std::string request);
   Task<Status> scrub_if_due();
   Task<> remove_closed_overlays();
+  Gsn read_trim_point() const;
   Inputs read_inputs() const;
   void update_segment_size(const pb::GroupSpec& spec);
-  LogSize measure_log() const;
 
   CopyContext& context_;
   CopyStore& store_;
   Inputs inputs_;
   bool has_pending_work_ = true;
-  uint64_t share_bytes_ = 0;
-  uint64_t size_before_trim_bytes_ = 0;
-  bool is_trimming_behind_ = false;
+  uint64_t recent_backlog_bytes_ = 0;
   MonotonicTime next_measurement_time_;
   uint64_t repair_count_ = 0;
   std::string problem_;

@@ -58,7 +58,8 @@ Task<> FailoverWriter::run() {
   while (status_ && !co_await replicator_.wait_for_commit(position_)) continue;
   while (status_) {
     while (queue_.empty() && !needs_watermark_) co_await work_added_.wait();
-    if (co_await replicator_.wait_for_credit(!queue_.empty())) status_ = co_await write_batch();
+    // The batch does not exist yet, so it is charged as a full one.
+    if (co_await replicator_.wait_for_credit(queue_.empty() ? 0 : kBatchDataBytes)) status_ = co_await write_batch();
   }
   spdlog::info("failover_writer_stopped stream={} reason={}", format_id(context_.identity.stream_id),
                status_.error().message);

@@ -91,7 +91,7 @@ Task<Status> Primary::append_in_order(Batch batch) {
     }
   }
   if (store_.get_tail_position() == predecessor) {
-    CO_RETURN_IF_ERROR(co_await replicator_.wait_for_credit(batch.get_header().record_count > 0));
+    CO_RETURN_IF_ERROR(co_await replicator_.wait_for_credit(batch.get_bytes().size() - sizeof(BatchHeader)));
     if (store_.get_tail_position() == predecessor) co_return replicator_.append(batch);
   }
   if (store_.get_tail_position().epoch != position.epoch) co_return std::unexpected(make_epoch_error(position.epoch));

@@ -6,21 +6,15 @@
 namespace tidemark {
 namespace {
 
-// Uncommitted batches cannot be trimmed, so they may take only a fraction of the stream's share of the journal.
-constexpr uint64_t kWindowShareDivisor = 8;
-constexpr uint64_t kMinimumWindowBytes = 2 * kMebibyte;
-constexpr uint64_t kMaximumWindowBytes = 128 * kMebibyte;
-// Per batch, while trimming or a catch-up needs appends to slow down.
-constexpr Duration kMaximumAppendDelay = 100ms;
-constexpr Duration kAppendDelayStep = 3ms;
-constexpr Duration kLoggedDelay = 1s;
+constexpr uint64_t kMaximumUncommittedBytes = 128 * kMebibyte;
 constexpr Duration kFullDiskTimeout = 1s;
 
 }  // namespace
 
 Replicator::Replicator(CopyContext& context, CopyStore& store, CopyMaintenance& maintenance,
                        const pb::CopySet& copy_set)
-    : context_(context), store_(store), maintenance_(maintenance) {
+    : context_(context), store_(store), maintenance_(maintenance),
+ throttle_(context, maintenance, window_, links_, [this] { request_barrier(); }) {
   window_.view = copy_set.view();
   window_.history_id = copy_set.history_id();
   window_.committed = store.get_tail();
@@ -56,30 +50,8 @@ Error Replicator::classify_read_error(Error error) const {
   return error;
 }
 
-bool Replicator::should_delay_appends() const {
-  bool is_log_retained = false;
-  for (const auto& [backup, link] : links_) {
-    if (link.should_delay_appends()) return true;
-    is_log_retained = is_log_retained || link.is_receiving_history();
-  }
-  // A rebuild stops trimming, however slow the appends are.
-  return maintenance_.is_trimming_behind() && !is_log_retained;
-}
-
-Task<> Replicator::delay_append() {
-  TIDEMARK_PROBE("copy_append_delayed");
-  const MonotonicTime start_time = context_.get_time();
-  do {
-    request_barrier();  // The backups' replies carry their state.
-    co_await sleep_for(context_.runtime, kAppendDelayStep);
-  } while (should_delay_appends() && context_.get_time() - start_time < kMaximumAppendDelay);
-  unlogged_delay_ += context_.get_time() - start_time;
-  if (unlogged_delay_ < kLoggedDelay) co_return;
-  spdlog::warn("appends_delayed stream={} delay_ms={} cause=\"trimming or a catch-up is slower than replication\"",
-               format_id(context_.identity.stream_id), std::exchange(unlogged_delay_, {}) / 1ms);
-}
-
-Task<Status> Replicator::wait_for_credit(bool has_records) {
+Task<Status> Replicator::wait_for_credit(uint64_t record_bytes) {
+  const bool has_records = record_bytes != 0;
   if (!context_.resources.has_space_for_batch(has_records)) {
     TIDEMARK_PROBE("copy_credit_withheld_for_full_disk");
     if (!co_await wait_until(context_.runtime, context_.control_changed, kFullDiskTimeout,
@@ -87,17 +59,17 @@ Task<Status> Replicator::wait_for_credit(bool has_records) {
       co_return make_error(ErrorCode::kUnavailable, "the disk of appliance={} is full", context_.get_appliance_name());
     }
   }
-  if (has_records && should_delay_appends()) co_await delay_append();
-  const uint64_t window_bytes =
-      std::clamp(maintenance_.get_share_bytes() / kWindowShareDivisor, kMinimumWindowBytes, kMaximumWindowBytes);
-  if (window_.uncommitted_bytes < window_bytes) co_return Status();
-  co_return co_await wait_for_backups([&] { return window_.uncommitted_bytes < window_bytes; });
+  const auto has_window_room = [this] { return window_.uncommitted_bytes < kMaximumUncommittedBytes; };
+  if (!has_window_room()) CO_RETURN_IF_ERROR(co_await wait_for_backups(has_window_room));
+  if (!has_records) co_return Status();
+  co_return co_await throttle_.wait_for_room(record_bytes);
 }
 
 Status Replicator::append(const Batch& batch) {
   RETURN_IF_ERROR(store_.append(batch));
   window_.uncommitted_batches.push_back(batch);
   window_.uncommitted_bytes += batch.get_bytes().size();
+  throttle_.record_append(batch.get_bytes().size());
   for (auto& [backup, link] : links_) link.charge_appended_bytes(batch.get_bytes().size());
   window_.changed.notify_all();
   return {};

@@ -7,28 +7,27 @@
 #include <string>
 #include <vector>
 
-#include "recovery/backup_link.h"
-#include "recovery/copy_maintenance.h"
+#include "recovery/append_throttle.h"
 
 namespace tidemark {
 
 // Lives for one view. The store must be drained and have `view` in its state.
 class Replicator {
  public:
-  using Links = std::map<std::string, BackupLink>;
-
   Replicator(CopyContext& context, CopyStore& store, CopyMaintenance& maintenance, const pb::CopySet& copy_set);
 
   // Keeps a link to every other appliance in `members` or `placement`. Commits wait for those in `members`.
   void update_links(const std::set<std::string>& members, const std::vector<std::string>& placement);
-  const Links& get_links() const { return links_; }
+  const BackupLinks& get_links() const { return links_; }
   std::vector<std::string> list_current_backups() const;
 
   // Makes a media error retryable while a backup exists from which it can be repaired.
   Error classify_read_error(Error error) const;
 
-  // Applies backpressure before a batch is appended. kUnavailable if the disk is full or commits have stalled.
-  Task<Status> wait_for_credit(bool has_records);
+  // Applies backpressure before a batch with `record_bytes` of records is appended. kUnavailable if the disk is full,
+  // or if commits or trimming have stalled.
+  Task<Status> wait_for_credit(uint64_t record_bytes);
+  AppendThrottle& get_throttle() { return throttle_; }
   // The batch must follow the store's tail.
   Status append(const Batch& batch);
   // Notified when a batch is appended or a barrier is requested.
@@ -63,8 +62,6 @@ class Replicator {
  private:
   Task<> follow_acknowledgements();
   void advance_commit();
-  bool should_delay_appends() const;
-  Task<> delay_append();
   Task<Status> wait_for_backups(std::function<bool()> predicate);
 
   CopyContext& context_;
@@ -73,10 +70,10 @@ class Replicator {
   ReplicationWindow window_;
   uint64_t confirmed_barrier_ = 0;
   uint64_t session_counter_ = 0;
-  Duration unlogged_delay_{};
   Gsn summary_trim_point_;
   Signal committed_;
-  Links links_;
+  BackupLinks links_;
+  AppendThrottle throttle_;
   TaskScope tasks_;
 };
 

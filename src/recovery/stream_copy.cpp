@@ -294,6 +294,7 @@ pb::WatchCopies::Reply::Copy StreamCopy::build_report(Gsn first_range_end) {
   if (!primary_ || !primary_->get_replicator().is_established()) return report;
 
   *report.mutable_summary() = primary_->get_replicator().copy_committed_summary(first_range_end);
+  *report.mutable_log_demand() = primary_->get_replicator().get_throttle().measure_demand();
   for (const TrimCandidate& candidate : usage.candidates) {
     pb::WatchCopies::Reply::TrimCandidate& entry = *report.add_candidates();
     *entry.mutable_last_gsn() = to_proto(candidate.last_gsn);

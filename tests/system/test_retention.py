@@ -11,14 +11,20 @@ EXIT_STATUS_POINT_NOT_OFFERED = 3
 # Incompressible 64 KiB writes, so that the journal grows by what is written.
 BULK_WRITES = {"write_size": "64KiB", "compressible_percent": 0, "log_fraction": 0}
 WRITES_PER_JOURNAL = JOURNAL_BYTES // (64 << 10)
-PARTS_PER_JOURNAL = 8
 
 
-def turn_journal_over(cluster, turnover_count):
-    """Writes at the speed of replication, so that every write reaches the journal."""
-    for _ in range(PARTS_PER_JOURNAL * turnover_count):
-        cluster.run_load(count=WRITES_PER_JOURNAL // PARTS_PER_JOURNAL, queue_depth=1, **BULK_WRITES)
-        cluster.create_bookmark()
+def sample_journal_during_turnovers(cluster, turnover_count):
+    """Returns samples of journal_bytes, taken until the journal has received `turnover_count` times its size."""
+    sizes = []
+
+    def sample_received_bytes():
+        status = cluster.get_group_status(site="recovery")
+        sizes.append(status["journal_bytes"])
+        return status["replicated_bytes_total"]
+
+    expected_bytes = sample_received_bytes() + turnover_count * JOURNAL_BYTES
+    wait_until(lambda: sample_received_bytes() >= expected_bytes, "the journal to turn over", 240, interval_seconds=0)
+    return sizes
 
 
 def test_journal_stays_near_its_size_and_reports_the_shortfall(start_cluster):
@@ -29,8 +35,7 @@ def test_journal_stays_near_its_size_and_reports_the_shortfall(start_cluster):
     sizes = []
     while load.is_running():
         sizes.append(cluster.get_group_status(site="recovery")["journal_bytes"])
-    # A loaded machine can stall trimming for a moment, so the bound applies to all but the outliers.
-    assert sorted(sizes)[len(sizes) * 9 // 10] <= 1.25 * JOURNAL_BYTES
+    assert max(sizes) <= 1.25 * JOURNAL_BYTES
     # A trim leaves at least half the size, less one step and one segment.
     assert min(sizes) >= 0.4 * JOURNAL_BYTES
     cluster.check_replication(hold="1h")
@@ -45,6 +50,16 @@ def test_journal_stays_near_its_size_and_reports_the_shortfall(start_cluster):
             cluster.check_point(when)
         assert refusal.value.exit_status == EXIT_STATUS_POINT_NOT_OFFERED
     assert cluster.list_points()["ranges"][0]["first"] in refusal.value.message
+
+
+@pytest.mark.parametrize("host_count", [1, 4])
+def test_journal_stays_within_its_bound_at_full_load(start_cluster, host_count):
+    cluster = start_cluster(journal_size=JOURNAL_BYTES, hosts=host_count)
+    load = cluster.start_load(queue_depth=16, **BULK_WRITES)
+    sizes = sample_journal_during_turnovers(cluster, 12)
+    load.stop_load()
+    assert JOURNAL_BYTES / 2 <= max(sizes) <= 1.25 * JOURNAL_BYTES
+    cluster.check_replication(hold="1h")
 
 
 def test_point_at_the_trim_edge_is_refused_or_exact(start_cluster):
@@ -76,14 +91,17 @@ def test_images_and_held_bookmarks_outlive_journal_turnovers_and_an_appliance(st
     held_point = cluster.create_bookmark("held", hold="1h")["point"]
     production_hashes = cluster.hash_production()
 
-    turn_journal_over(cluster, 4)
+    load = cluster.start_load(queue_depth=16, **BULK_WRITES)
+    sample_journal_during_turnovers(cluster, 4)
     wait_until(lambda: parse_point(cluster.get_group_status()["oldest_point"]) > parse_point(held_point), "trimming")
     cluster.kill_nodes("recovery0")
-    turn_journal_over(cluster, 2)
+    sample_journal_during_turnovers(cluster, 2)
     listed_images = cluster.run_admin_command("image", "list", "group0")["images"]
     assert {image["image"]: hash_volumes(image) for image in listed_images} == expected_hashes
     with cluster.open_image("held") as image:
         assert hash_volumes(image) == production_hashes
+    load.stop_load()
+    cluster.check_replication(hold="1h")
 
     for image in images:
         cluster.run_admin_command("image", "close", image["image"])

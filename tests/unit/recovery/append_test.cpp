@@ -65,6 +65,35 @@ TEST_F(AppendTest, CommitsNothingWithoutTheBackupUntilEtcdHasRemovedIt) {
   EXPECT_THAT(get_copy_set().in_sync(), testing::ElementsAre("a"));
 }
 
+class LogLimitTest : public RecoverySiteTest {
+ protected:
+  void SetUp() override {
+    RecoverySiteTest::SetUp();
+    write_blocks(20);
+    request_.set_group(kGroup);
+    (*request_.mutable_log_limits())[kStreamId] = get_report("a").log_demand().occupied_bytes() + kBlockBytes / 2;
+    ASSERT_TRUE(run_task(get_client("a").call(request_, 1s)));
+  }
+
+  pb::WatchCopies request_;
+};
+
+TEST_F(LogLimitTest, BatchWaitsForATrimWhileTheCoordinatorRepeatsTheLimit) {
+  const Batch batch = make_batch();
+  for (int attempt = 0; attempt < 8; ++attempt) {
+    ASSERT_FALSE(run_task(append_batch(batch, 0s)));
+    EXPECT_GT(run_task(get_client("a").call(request_, 1s))->copies(0).log_demand().waiting_bytes(), 0);
+  }
+  trim_log();
+  EXPECT_TRUE(run_task(append_batch(batch, 0s)));
+  EXPECT_NE(get_report("a").log_demand().limit_bytes(), 0);
+}
+
+TEST_F(LogLimitTest, LimitEndsWhenTheCoordinatorIsSilent) {
+  EXPECT_TRUE(run_task(append_batch(make_batch(), 5s)));
+  EXPECT_EQ(get_report("a").log_demand().limit_bytes(), 0);
+}
+
 TEST_F(AppendTest, ReadExtentsReturnsDataAndZerosRecords) {
   write_blocks(1);
   pb::ReadExtents request;

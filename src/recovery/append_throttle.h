@@ -1,0 +1,51 @@
+// Delays a primary's appends: to keep its log within the coordinator's limit, and to let a backup catch up.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+
+#include "recovery/backup_link.h"
+#include "recovery/copy_maintenance.h"
+
+namespace tidemark {
+
+using BackupLinks = std::map<std::string, BackupLink>;
+
+// Lives for one view, and starts without a limit. The arguments must outlive it.
+class AppendThrottle {
+ public:
+  // `poll_backups` makes the backups report their state.
+  AppendThrottle(CopyContext& context, CopyMaintenance& maintenance, const ReplicationWindow& window,
+                 const BackupLinks& links, std::function<void()> poll_backups);
+
+  // 0 removes the limit.
+  void set_log_limit(uint64_t limit_bytes);
+  pb::LogDemand measure_demand();
+
+  // Returns when a batch of `batch_bytes` may be appended, or kUnavailable after kHandlerTimeout.
+  Task<Status> wait_for_room(uint64_t batch_bytes);
+  void record_append(uint64_t batch_bytes) { occupied_bytes_ += batch_bytes; }
+
+ private:
+  // Updates occupied_bytes_, and returns the largest backlog of trimming among the copies.
+  uint64_t measure_logs();
+  // Returns 0 if there is none.
+  uint64_t get_effective_limit() const;
+  bool has_log_room(uint64_t batch_bytes);
+  bool is_backup_catching_up() const;
+  void log_delay(Duration delay);
+
+  CopyContext& context_;
+  CopyMaintenance& maintenance_;
+  const ReplicationWindow& window_;
+  const BackupLinks& links_;
+  const std::function<void()> poll_backups_;
+  uint64_t limit_bytes_ = 0;
+  MonotonicTime limit_time_;
+  uint64_t occupied_bytes_ = 0;  // At the last measurement, plus the appends since.
+  uint64_t waiting_bytes_ = 0;
+  Duration unlogged_delay_{};
+};
+
+}  // namespace tidemark
