@@ -1,44 +1,23 @@
 #include "certificates/authority.h"
 
 #include <arpa/inet.h>
-#include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
 #include <algorithm>
-#include <memory>
 
 #include "base/units.h"
+#include "certificates/x509.h"
 #include "io/local_files.h"
 
 namespace tidemark {
 namespace {
 
-constexpr const char* kAuthorityName = "authority";
 constexpr int kSerialNumberBits = 127;
 constexpr std::chrono::seconds kBackdating = std::chrono::days(1);
 
-template <auto FreeFunction>
-struct Deleter {
-  void operator()(auto* object) const { FreeFunction(object); }
-};
-using Bio = std::unique_ptr<BIO, Deleter<BIO_free>>;
-using Certificate = std::unique_ptr<X509, Deleter<X509_free>>;
-using Key = std::unique_ptr<EVP_PKEY, Deleter<EVP_PKEY_free>>;
-
-struct Credentials {
-  Certificate certificate;
-  Key key;
-};
-
 // An X.509 extension or subject field: its OpenSSL identifier and its textual value.
 using Fields = std::vector<std::pair<int, std::string>>;
-
-std::unexpected<Error> make_openssl_error(std::string_view operation) {
-  const char* reason = ERR_reason_error_string(ERR_get_error());
-  ERR_clear_error();
-  return make_error(ErrorCode::kInvalidArgument, "cannot {}: {}", operation, reason != nullptr ? reason : "no details");
-}
 
 bool set_subject(X509* certificate, const Fields& subject) {
   return std::ranges::all_of(subject, [&](const auto& field) {
@@ -83,13 +62,9 @@ Result<Credentials> create_credentials(const Fields& subject, Fields extensions,
   return credentials;
 }
 
-// `encode` writes PEM text into a BIO and returns whether it succeeded.
-Status write_pem_file(const std::string& path, const auto& encode) {
-  const Bio memory(BIO_new(BIO_s_mem()));
-  if (!encode(memory.get())) return make_openssl_error("encode " + path);
-  char* text = nullptr;
-  const size_t length = BIO_get_mem_data(memory.get(), &text);
-  return write_text_file(path, {text, length});
+Status write_pem_file(const std::string& path, const PemEncoder& encoder) {
+  ASSIGN_OR_RETURN(const std::string text, encode_pem(encoder));
+  return write_text_file(path, text);
 }
 
 // The certificate of `intermediate`, if there is one, follows the holder's own, so that peers can build the chain.
@@ -102,19 +77,6 @@ Status write_credentials(const TlsFiles& paths, const Credentials& credentials,
     return PEM_write_bio_X509(output, credentials.certificate.get()) == 1 &&
            (intermediate == nullptr || PEM_write_bio_X509(output, intermediate->certificate.get()) == 1);
   });
-}
-
-Result<Credentials> read_authority(const TlsFiles& paths) {
-  ASSIGN_OR_RETURN(const std::string certificate_text, read_text_file(paths.certificate_path));
-  ASSIGN_OR_RETURN(const std::string key_text, read_text_file(paths.key_path));
-  const auto open_text = [](const std::string& text) { return Bio(BIO_new_mem_buf(text.c_str(), -1)); };
-  Credentials authority{Certificate(PEM_read_bio_X509(open_text(certificate_text).get(), nullptr, nullptr, nullptr)),
-                        Key(PEM_read_bio_PrivateKey(open_text(key_text).get(), nullptr, nullptr, nullptr))};
-  if (!authority.certificate || !authority.key ||
-      X509_check_private_key(authority.certificate.get(), authority.key.get()) != 1) {
-    return make_openssl_error("load the authority " + paths.certificate_path);
-  }
-  return authority;
 }
 
 Status copy_authority_certificate(const std::string& name, const std::string& authority_directory,
@@ -196,7 +158,7 @@ Result<TlsFiles> issue_certificate(const std::string& authority_directory, const
   const bool has_etcd_access = request.role == "appliance" || request.role == "etcd";
   const char* issuer_name = has_etcd_access ? kEtcdAuthorityName : kAuthorityName;
   ASSIGN_OR_RETURN(const Credentials authority,
-                   read_authority(get_certificate_paths(authority_directory, issuer_name)));
+                   read_credentials(get_certificate_paths(authority_directory, issuer_name)));
   const Fields subject = {{NID_organizationalUnitName, request.role}, {NID_commonName, request.name}};
   ASSIGN_OR_RETURN(const Credentials credentials,
                    create_credentials(subject, extensions, request.validity, &authority));

@@ -17,6 +17,8 @@ namespace tidemark {
 inline constexpr std::array<std::string_view, 5> kCertificateRoles = {"splitter", "appliance", "admin", "viewer",
                                                                       "etcd"};
 
+inline constexpr const char* kAuthorityName = "authority";
+
 // etcd accepts every certificate of the authority that it trusts, and its JSON gateway fails if it is told to require a
 // name too. So etcd trusts only this intermediate authority, which signs appliance and etcd certificates and no others.
 inline constexpr const char* kEtcdAuthorityName = "etcd-authority";

@@ -1,6 +1,7 @@
 #include "cli/certificate_commands.h"
 
 #include "certificates/authority.h"
+#include "certificates/revocation.h"
 #include "cli/table.h"
 
 namespace tidemark::cli {
@@ -42,6 +43,13 @@ Result<Output> run_issue(const Arguments& arguments) {
   return Output{result, format_object(result)};
 }
 
+Result<Output> run_revoke(const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const std::string path,
+                   revoke_certificate(arguments.get_text("--authority-dir"), arguments.get_text("FILE")));
+  return Output{{{"authority", path}},
+                fmt::format("Revoked. It takes effect on each node that reloads a copy of {}.\n", path)};
+}
+
 }  // namespace
 
 void add_certificate_commands(CommandList& commands) {
@@ -77,6 +85,16 @@ void add_certificate_commands(CommandList& commands) {
        .examples = {"tidemark certificate issue splitter db1 --authority-dir authority --output-dir db1",
                     "tidemark certificate issue appliance recovery0 --host dr0.example.com --authority-dir authority"},
        .run = run_issue});
+  commands.push_back(
+      {.name = "certificate revoke",
+       .summary = "Revoke the certificate of a person or a splitter",
+       .description = "Adds it to the revocation list in the authority's authority.crt. Copy that file to every node "
+                      "and send SIGHUP, after which new connections are refused. Restart the appliances one at a time "
+                      "to end open connections and dashboard sessions.",
+       .parameters = {{.name = "FILE", .type = ValueType::kPath, .description = "The certificate", .is_required = true},
+                      create_authority_parameter()},
+       .examples = {"tidemark certificate revoke alice/alice.crt --authority-dir authority"},
+       .run = run_revoke});
 }
 
 }  // namespace tidemark::cli

@@ -48,10 +48,20 @@ std::unexpected<Error> make_load_error(std::string_view kind, const std::string&
                     take_tls_error_reason());
 }
 
+// An authority has no revocation list until it revokes a certificate.
+int accept_missing_revocation_list(int is_valid, X509_STORE_CTX* verification) {
+  if (X509_STORE_CTX_get_error(verification) != X509_V_ERR_UNABLE_TO_GET_CRL) return is_valid;
+  X509_STORE_CTX_set_error(verification, X509_V_OK);
+  return 1;
+}
+
 Status load_files(SSL_CTX* context, const TlsFiles& files) {
   if (SSL_CTX_load_verify_file(context, files.authority_path.c_str()) != 1) {
     return make_load_error("authority", files.authority_path);
   }
+  // The authority's file also holds its revocation list.
+  X509_STORE_set_flags(SSL_CTX_get_cert_store(context), X509_V_FLAG_CRL_CHECK);
+  X509_STORE_set_verify_cb(SSL_CTX_get_cert_store(context), accept_missing_revocation_list);
   // With this list, a browser offers only certificates of this authority.
   SSL_CTX_set_client_CA_list(context, SSL_load_client_CA_file(files.authority_path.c_str()));
   if (SSL_CTX_use_certificate_chain_file(context, files.certificate_path.c_str()) != 1) {

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness import CommandError, get_binary_path, run_command, run_tidemark, wait_until
-from harness.https import issue_certificate, send_request, write_client_config
+from harness.https import get_credentials_directory, issue_certificate, send_request, write_client_config
 
 
 def get_daemon_names(cluster):
@@ -45,6 +45,27 @@ def test_missing_foreign_and_expired_certificates_are_refused(cluster, scratch_d
             send_request(cluster, credentials, "POST", "/v1/groups/group0/pause")
         assert_refused(cluster, credentials, "group", "pause", "group0")
     assert cluster.get_group_status()["state"] != "paused"
+
+
+def test_revoked_certificates_are_refused_after_a_reload(cluster):
+    directory = get_credentials_directory(cluster)
+    revoked_credentials = [issue_certificate(cluster, "admin", name) for name in ["alice", "bob"]]
+    for credentials in [*revoked_credentials, revoked_credentials[0]]:
+        run_tidemark("certificate", "revoke", credentials["certificate"], authority_dir=directory)
+    for name in ["recovery0", "authority", "etcd-authority"]:
+        with pytest.raises(CommandError, match="only a new authority"):
+            run_tidemark("certificate", "revoke", directory / f"{name}.crt", authority_dir=directory)
+    names = get_daemon_names(cluster)
+    cluster.signal_nodes(signal.SIGHUP, *names)
+    wait_until(lambda: all("certificate_reloaded" in cluster.read_log(name) for name in names), "the reloads")
+    for credentials in revoked_credentials:
+        assert_refused(cluster, credentials, "group", "pause", "group0")
+    assert send_request(cluster, issue_certificate(cluster, "admin", "alice"), "GET", "/v1/groups").status == 200
+
+    cluster.stop_cluster()
+    cluster.start_cluster()
+    cluster.run_load(count=100)
+    cluster.check_replication()
 
 
 @pytest.mark.parametrize("role", ["splitter", "appliance"])

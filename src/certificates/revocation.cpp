@@ -1,0 +1,64 @@
+#include "certificates/revocation.h"
+
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+
+#include "certificates/authority.h"
+#include "certificates/x509.h"
+#include "io/local_files.h"
+
+namespace tidemark {
+namespace {
+
+using RevocationList = std::unique_ptr<X509_CRL, Deleter<X509_CRL_free>>;
+
+constexpr std::string_view kListHeader = "-----BEGIN " PEM_STRING_X509_CRL "-----";
+
+// The list is valid from the authority's start and never expires, so that no clock skew makes a node refuse everyone.
+RevocationList create_empty_list(const X509* authority) {
+  RevocationList list(X509_CRL_new());
+  const bool is_complete = list && X509_CRL_set_version(list.get(), X509_CRL_VERSION_2) == 1 &&
+                           X509_CRL_set_issuer_name(list.get(), X509_get_subject_name(authority)) == 1 &&
+                           X509_CRL_set1_lastUpdate(list.get(), X509_get0_notBefore(authority)) == 1;
+  return is_complete ? std::move(list) : nullptr;
+}
+
+bool add_entry(X509_CRL* list, X509* certificate) {
+  if (X509_CRL_get0_by_cert(list, nullptr, certificate) != 0) return true;
+  std::unique_ptr<X509_REVOKED, Deleter<X509_REVOKED_free>> entry(X509_REVOKED_new());
+  const std::unique_ptr<ASN1_TIME, Deleter<ASN1_TIME_free>> now(X509_gmtime_adj(nullptr, 0));
+  return entry && now && X509_REVOKED_set_serialNumber(entry.get(), X509_get_serialNumber(certificate)) == 1 &&
+         X509_REVOKED_set_revocationDate(entry.get(), now.get()) == 1 &&
+         X509_CRL_add0_revoked(list, entry.release()) == 1;
+}
+
+}  // namespace
+
+Result<std::string> revoke_certificate(const std::string& authority_directory, const std::string& certificate_path) {
+  const TlsFiles paths = get_certificate_paths(authority_directory, kAuthorityName);
+  ASSIGN_OR_RETURN(const Credentials authority, read_credentials(paths));
+  ASSIGN_OR_RETURN(const Certificate certificate, read_certificate(certificate_path));
+  if (X509_verify(certificate.get(), authority.key.get()) != 1 || X509_check_ca(certificate.get()) != 0) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "path={} is not a splitter, admin or viewer certificate of {}; only a new authority invalidates "
+                      "an appliance or etcd certificate",
+                      certificate_path, paths.certificate_path);
+  }
+  // Concurrent calls must not lose an entry. The key file is never replaced, so it can carry the lock.
+  ASSIGN_OR_RETURN(const FileDescriptor lock, lock_file(paths.key_path));
+  ASSIGN_OR_RETURN(const std::string text, read_text_file(paths.certificate_path));
+  const RevocationList list =
+      text.contains(kListHeader)
+          ? RevocationList(PEM_read_bio_X509_CRL(open_pem_text(text).get(), nullptr, nullptr, nullptr))
+          : create_empty_list(authority.certificate.get());
+  if (!list || !add_entry(list.get(), certificate.get()) ||
+      X509_CRL_sign(list.get(), authority.key.get(), EVP_sha256()) <= 0) {
+    return make_openssl_error("update the revocation list in path=" + paths.certificate_path);
+  }
+  ASSIGN_OR_RETURN(const std::string list_text,
+                   encode_pem([&list](BIO* output) { return PEM_write_bio_X509_CRL(output, list.get()) == 1; }));
+  RETURN_IF_ERROR(write_text_file(paths.certificate_path, text.substr(0, text.find(kListHeader)) + list_text));
+  return paths.certificate_path;
+}
+
+}  // namespace tidemark

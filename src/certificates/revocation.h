@@ -1,0 +1,15 @@
+// The authority's certificate revocation list. It follows the certificate in authority.crt, so every node that loads
+// that file enforces it.
+#pragma once
+
+#include <string>
+
+#include "base/result.h"
+
+namespace tidemark {
+
+// Adds the splitter, admin or viewer certificate in the file `certificate_path` to the list, unless it is there
+// already, and returns the path of authority.crt. Other roles are refused, because etcd would still accept them.
+Result<std::string> revoke_certificate(const std::string& authority_directory, const std::string& certificate_path);
+
+}  // namespace tidemark
