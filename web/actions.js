@@ -50,8 +50,27 @@ export function createRollbackAction(group, selection) {
   };
 }
 
+/** Only a silent host holds back the points, so only those are offered for exclusion. */
+function listFailoverOptions(hosts) {
+  return [
+    { label: "Planned: first stop and drain the production volumes, so that no write is missing", isPlanned: true },
+    ...hosts
+      .filter((host) => host.presence === "silent")
+      .map(({ name }) => ({ label: `Omit the volumes of the silent host ${name}`, excludedHost: name })),
+  ];
+}
+
+function createFailoverRequest(selection, options) {
+  const excludedHosts = options.flatMap((option) => option.excludedHost ?? []);
+  return {
+    at: selection?.point ?? "latest",
+    ...(options.some((option) => option.isPlanned) && { planned: true }),
+    ...(excludedHosts.length > 0 && { exclude_hosts: excludedHosts }),
+  };
+}
+
 /** Without a `selection`, the point is chosen after fencing, so that it holds every synchronous write. */
-export function createFailoverAction(group, selection) {
+export function createFailoverAction(group, selection, hosts = []) {
   const loss = selection
     ? `Every write after ${describePoint(selection)} will be missing.`
     : "It uses the latest point. Writes that have not reached the recovery site will be missing.";
@@ -59,7 +78,8 @@ export function createFailoverAction(group, selection) {
     title: "Fail over",
     description: `Serves ${group} at the recovery site, and its production volumes will refuse writes. ${loss}`,
     confirmationText: group,
-    run: () => postResource(getGroupPath(group, "/failover"), { at: selection?.point ?? "latest" }),
+    options: selection ? [] : listFailoverOptions(hosts),
+    run: (options) => postResource(getGroupPath(group, "/failover"), createFailoverRequest(selection, options)),
     renderResult: (result) => renderOutcome(result, `The recovery site serves ${describePoint(result)}.`),
   };
 }

@@ -19,6 +19,7 @@ async function sendRequest(path, options) {
 export function getResource(path, parameters = {}) {
   const query = Object.entries(parameters).map(([name, value]) => `${name}=${encodeURIComponent(value)}`);
   const target = query.length > 0 ? `${path}?${query.join("&")}` : path;
+  // @ts-expect-error: TypeScript 4.8 does not declare AbortSignal.timeout.
   return sendRequest(target, { method: "GET", signal: AbortSignal.timeout(READ_TIMEOUT_MS) });
 }
 

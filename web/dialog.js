@@ -5,10 +5,12 @@ import { describeElement, renderChildren } from "./dom.js";
 
 /**
  * `action` has a `title`, a `description`, `run` (returns a promise) and optionally `renderResult`. If it has a
- * `confirmationText`, the operator must type that text first.
+ * `confirmationText`, the operator must type that text first. Each of its `options` is a checkbox with a `label`, and
+ * `run` receives the checked ones.
  */
 export function confirmAction(action) {
-  const dialog = document.getElementById("dialog");
+  const dialog = document.querySelector("dialog");
+  const checkedOptions = new Set();
   const state = { typedText: "", isRunning: false, error: null, result: null };
   const closeButton = (label) =>
     describeElement("button", { type: "button", onclick: () => dialog.close(), disabled: state.isRunning }, label);
@@ -27,7 +29,7 @@ export function confirmAction(action) {
     if (state.isRunning || !isConfirmed()) return;
     updateState({ isRunning: true, error: null });
     try {
-      const result = await action.run();
+      const result = await action.run([...checkedOptions]);
       if (action.renderResult) updateState({ isRunning: false, result });
       else dialog.close();
     } catch (error) {
@@ -35,6 +37,12 @@ export function confirmAction(action) {
     }
     // The browser lets a second Escape close any dialog, and the outcome must still be seen.
     if (!dialog.open && (state.result || state.error)) dialog.showModal();
+  }
+
+  function renderOption(option) {
+    const onchange = (event) => (event.target.checked ? checkedOptions.add(option) : checkedOptions.delete(option));
+    const checkbox = describeElement("input", { type: "checkbox", onchange, disabled: state.isRunning });
+    return describeElement("label", { class: "option" }, checkbox, option.label);
   }
 
   function renderForm() {
@@ -47,6 +55,7 @@ export function confirmAction(action) {
       "form",
       { onsubmit: runAction },
       describeElement("p", null, action.description),
+      action.options?.map(renderOption),
       action.confirmationText &&
         describeElement(
           "label",

@@ -2,6 +2,7 @@
 
 const UNKNOWN = "–";
 const SIZE_UNITS = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
+/** @type {[string, number][]} */
 const DURATION_UNITS = [
   ["d", 86400],
   ["h", 3600],

@@ -108,10 +108,11 @@ export class GroupView extends View {
   }
 
   renderHeading(status) {
+    const failover = createFailoverAction(this.group, null, status?.hosts);
     const button =
       status?.state === "failed_over"
         ? this.renderActionButton("Fail back", createFailbackAction(this.group), "caution")
-        : this.renderActionButton("Fail over to latest", createFailoverAction(this.group), "caution");
+        : this.renderActionButton("Fail over to latest", failover, "caution");
     return describeElement(
       "div",
       { class: "heading" },

@@ -22,7 +22,9 @@ export class PointPicker {
   pendingWork = Promise.resolve();
 
   constructor(group, isAdmin, requestRender) {
-    Object.assign(this, { group, isAdmin, requestRender });
+    this.group = group;
+    this.isAdmin = isAdmin;
+    this.requestRender = requestRender;
     this.timeline = new Timeline({
       onSelect: (when) => this.selectPoint(when),
       onSelectGap: (interval) =>

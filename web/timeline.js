@@ -45,7 +45,10 @@ export class Timeline {
 
   /** `onSelect` receives a point or an RFC 3339 time, and `onSelectGap` an interval. */
   constructor({ onSelect, onSelectGap, onStep, requestRender }) {
-    Object.assign(this, { onSelect, onSelectGap, onStep, requestRender });
+    this.onSelect = onSelect;
+    this.onSelectGap = onSelectGap;
+    this.onStep = onStep;
+    this.requestRender = requestRender;
   }
 
   getFullView() {

@@ -58,7 +58,7 @@ class Dashboard:
 
     def confirm_action(self, label, typed_text):
         assert not self.find_button(label, "dialog").is_enabled()
-        self.find_element("dialog input").send_keys(typed_text)
+        self.find_element("dialog input[autocomplete]").send_keys(typed_text)
         self.click_button(label, "dialog")
 
     def list_script_errors(self):
@@ -175,6 +175,30 @@ def test_recovery_operations_need_confirmation_and_use_the_selected_point(cluste
         dashboard.wait_for_text(outcome, "dialog")
         dashboard.click_button("Close", "dialog")
     assert hash_volumes(cluster.get_status()) == expected_hashes
+
+
+def fail_over_with_option(dashboard, option_text):
+    dashboard.click_button("Fail over to latest")
+    dashboard.driver.find_element("xpath", f"//dialog//label[contains(., '{option_text}')]").click()
+    dashboard.confirm_action("Fail over", "group0")
+    dashboard.wait_for_text("The recovery site serves point", "dialog")
+
+
+def test_planned_failover_keeps_the_writes_in_flight(cluster, dashboard):
+    dashboard.sign_in(cluster, "#/groups/group0")
+    cluster.set_link(bandwidth="1MB/s")
+    write_blocks(cluster, 1000)
+    expected_hashes = cluster.hash_production()
+    fail_over_with_option(dashboard, "Planned")
+    assert hash_volumes(cluster.get_group_status()) == expected_hashes
+
+
+def test_failover_can_omit_a_silent_host(cluster, dashboard):
+    dashboard.sign_in(cluster, "#/groups/group0")
+    cluster.kill_nodes("host1")
+    dashboard.wait_for_text("silent", "[aria-label='Hosts']")
+    fail_over_with_option(dashboard, "silent host host1")
+    assert [volume["name"] for volume in cluster.get_group_status()["volumes"]] == ["host0-vol0", "host0-vol1"]
 
 
 def test_viewer_has_no_operations_and_markup_stays_text(cluster, dashboard):
