@@ -3,7 +3,6 @@
 
 #include <boost/intrusive/list.hpp>
 #include <coroutine>
-#include <functional>
 
 namespace tidemark {
 
@@ -20,9 +19,6 @@ class ReadyQueue {
  public:
   static ReadyQueue& get_current();
 
-  // `callback` is called when run_ready_tasks needs to be scheduled. It must not run it inline.
-  void set_schedule_callback(std::function<void()> callback) { schedule_callback_ = std::move(callback); }
-
   // Moves every element of `waiters` to the queue.
   void append(WaiterList& waiters);
 
@@ -31,8 +27,6 @@ class ReadyQueue {
 
  private:
   WaiterList ready_;
-  std::function<void()> schedule_callback_;
-  bool is_running_ = false;
 };
 
 }  // namespace tidemark
