@@ -1,9 +1,13 @@
 #include "cli/cluster_commands.h"
 
+#include <boost/algorithm/string.hpp>
+
 #include "cli/table.h"
 #include "cluster/etcd_member.h"
 #include "cluster/launcher.h"
 #include "cluster/node_control.h"
+#include "coordinator/admin_limits.h"
+#include "coordinator/arguments.h"
 
 namespace tidemark::cli {
 namespace {
@@ -26,11 +30,16 @@ Path get_directory(const Arguments& arguments) {
   return path.has_filename() ? path : path.parent_path();
 }
 
+std::string quote_for_shell(const std::string& text) {
+  if (boost::all(text, boost::is_alnum() || boost::is_any_of("/._-"))) return text;
+  return '\'' + boost::replace_all_copy(text, "'", R"('\'')") + '\'';
+}
+
 Result<Output> format_cluster_status(const Result<Json>& status) {
   RETURN_IF_ERROR(status);
   std::string text = format_table(status->at("nodes"), {"name", "role", "site", "pid", "running", "log"}) + '\n' +
                      format_table(status->at("volumes"), {"name", "group", "size_bytes", "nbd_uri"}) + '\n' +
-                     fmt::format("export TIDEMARK_CONFIG={}\n", status->value("config", ""));
+                     fmt::format("export TIDEMARK_CONFIG={}\n", quote_for_shell(status->value("config", "")));
   if (status->contains("dashboard")) text += fmt::format("Dashboard: {}\n", status->value("dashboard", ""));
   return Output{*status, text};
 }
@@ -56,6 +65,22 @@ Result<Json> create_group_settings(const Arguments& arguments) {
               {"lag_limit", arguments.get_text("--lag-limit")}};
 }
 
+// The coordinator would refuse these too, but only after every node has started.
+Status validate_groups(const cluster::StartOptions& options) {
+  const cluster::Manifest& manifest = options.provisioning.manifest;
+  if (manifest.volume_size_bytes > coordinator::kMaximumVolumeBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "--volume-size {} exceeds {}", manifest.volume_size_bytes,
+                      format_size(coordinator::kMaximumVolumeBytes));
+  }
+  const uint64_t hosts_per_group = (manifest.host_count + manifest.group_count - 1) / manifest.group_count;
+  if (const uint64_t count = hosts_per_group * manifest.volumes_per_host; count > coordinator::kMaximumVolumeCount) {
+    return make_error(ErrorCode::kInvalidArgument, "a group would have {} volumes, and the limit is {}; raise --groups",
+                      count, coordinator::kMaximumVolumeCount);
+  }
+  RETURN_IF_ERROR(coordinator::parse_settings({.arguments = options.group_settings}, {}));
+  return {};
+}
+
 Result<Output> run_up(const Arguments& arguments) {
   cluster::StartOptions options{
       .provisioning = {.manifest = {.host_count = arguments.get_count("--hosts"),
@@ -68,6 +93,8 @@ Result<Output> run_up(const Arguments& arguments) {
                        .splitter_buffer_bytes = arguments.get_size("--splitter-buffer")},
       .timeout = arguments.get_duration("--timeout")};
   ASSIGN_OR_RETURN(options.group_settings, create_group_settings(arguments));
+  RETURN_IF_ERROR(cluster::validate_provisioning_options(options.provisioning));
+  RETURN_IF_ERROR(validate_groups(options));
   return format_cluster_status(cluster::start_cluster(get_directory(arguments), options));
 }
 

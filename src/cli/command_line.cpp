@@ -155,7 +155,7 @@ int get_exit_status(const Error& error) {
 int run_command_line(const CommandList& commands, Words words, std::ostream& output_stream,
                      std::ostream& error_stream) {
   const CommandLine line = split_command_line(commands, words);
-  const bool prints_json = line.has_word("--json");
+  const bool prints_json = line.has_word("--json") || line.has_word("--json=true");
   const Result<Output> output = run_command(commands, line);
   if (!output) {
     error_stream << "tidemark: " << replace_control_characters(output.error().message) << '\n';

@@ -1,5 +1,7 @@
 #include "cli/daemon_commands.h"
 
+#include <csignal>
+
 #include "api/api_server.h"
 #include "appliance/appliance.h"
 #include "base/log.h"
@@ -25,6 +27,7 @@ Task<> drain_nbd_server(Runtime& runtime, NbdServer& server) {
 
 // Peers would refuse a wrong certificate too, but with a less helpful message.
 Result<std::unique_ptr<SystemRuntime>> create_daemon_runtime(const TlsFiles& tls, Role role, const std::string& name) {
+  std::ignore = std::signal(SIGPIPE, SIG_IGN);  // A daemon outlives the reader of its log.
   ASSIGN_OR_RETURN(auto runtime, SystemRuntime::create(tls));
   ASSIGN_OR_RETURN(const PeerIdentity identity, runtime->get_credentials().get_identity());
   if (identity.role != role || identity.name != name) {
@@ -80,8 +83,22 @@ ApiBackend create_api_backend(ApplianceContext& context) {
           .list_appliance_expiry_times = [&context] { return context.membership.list_certificate_expiry_times(); }};
 }
 
+// A second process must fail before it registers in etcd, where it would displace the first one. A directory that is
+// unusable for another reason is not fatal: the appliance reports it, retries, and serves its other roles meanwhile.
+Result<std::shared_ptr<File>> lock_data_directory(FileSystem& file_system, const std::string& directory) {
+  if (!file_system.create_directories(directory)) return nullptr;
+  const auto file = file_system.open_file(directory + "/appliance.lock", OpenMode::kCreateIfMissing);
+  if (!file) return nullptr;
+  RETURN_IF_ERROR((*file)->lock_exclusively());
+  return *file;
+}
+
 Task<Status> serve_appliance(SystemRuntime& runtime, ApplianceConfig config) {
   runtime.handle_signals();
+  std::shared_ptr<File> lock;
+  if (config.site == Site::kRecovery) {
+    CO_ASSIGN_OR_RETURN(lock, lock_data_directory(runtime.get_file_system(), config.data_directory));
+  }
   const std::unique_ptr<ControlStore> store = create_etcd_store(runtime, config.etcd_endpoints);
   CO_ASSIGN_OR_RETURN(const auto appliance, Appliance::start(runtime, config, *store));
   std::unique_ptr<NbdServer> nbd_server;

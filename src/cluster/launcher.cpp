@@ -45,6 +45,12 @@ Result<Layout> load_or_provision(const Path& directory, const ProvisioningOption
   return has_error_code(layout, ErrorCode::kNotFound) ? provision_cluster(directory, options) : layout;
 }
 
+// The configuration files hold absolute paths, and TOML is UTF-8.
+Status validate_directory(const Path& directory) {
+  if (Json::parse(serialize_json(directory)) == directory.native()) return {};
+  return make_error(ErrorCode::kInvalidArgument, "--dir {:?} is not valid UTF-8", directory.native());
+}
+
 // Starts the stopped nodes of `roles` together, and waits until they serve.
 Status start_stage(const Layout& layout, std::initializer_list<NodeRole> roles, Clock::time_point deadline) {
   std::vector<Node> nodes;
@@ -57,7 +63,7 @@ Status start_stage(const Layout& layout, std::initializer_list<NodeRole> roles, 
 
 Result<Json> start_cluster(const Path& directory, const StartOptions& options) {
   const auto deadline = Clock::now() + options.timeout;
-  RETURN_IF_ERROR(validate_provisioning_options(options.provisioning));
+  RETURN_IF_ERROR(validate_directory(directory));
   RETURN_IF_ERROR(create_private_directory(directory));
   ASSIGN_OR_RETURN(FileDescriptor lock, lock_cluster(directory));
   ASSIGN_OR_RETURN(Layout layout, load_or_provision(directory, options.provisioning));

@@ -10,7 +10,7 @@
 namespace tidemark::cluster {
 
 struct StartOptions {
-  ProvisioningOptions provisioning;      // Ignored for an existing cluster.
+  ProvisioningOptions provisioning;      // Already validated. Ignored for an existing cluster.
   Json group_settings = Json::object();  // Arguments of the group.create operation. Ignored once the groups exist.
   Duration timeout{};
 };

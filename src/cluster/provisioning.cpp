@@ -143,6 +143,11 @@ Status validate_provisioning_options(const ProvisioningOptions& options) {
     return make_error(ErrorCode::kInvalidArgument, "--volume-size {} is not a positive multiple of {} bytes",
                       manifest.volume_size_bytes, kSectorBytes);
   }
+  if (options.splitter_buffer_bytes < kMinimumMemoryBytes || options.splitter_buffer_bytes > kMaximumMemoryBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "--splitter-buffer {} is not between {} and {}",
+                      options.splitter_buffer_bytes, format_size(kMinimumMemoryBytes),
+                      format_size(kMaximumMemoryBytes));
+  }
   return validate_link_config(create_link_config(options, {}));
 }
 

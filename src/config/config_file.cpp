@@ -9,7 +9,7 @@ namespace {
 constexpr auto kRequired = KeyPresence::kRequired;
 constexpr auto kOptional = KeyPresence::kOptional;
 
-constexpr ValueRange<uint64_t> kMemoryBytesRange{kMebibyte, 1024 * kGibibyte};
+constexpr ValueRange<uint64_t> kMemoryBytesRange{kMinimumMemoryBytes, kMaximumMemoryBytes};
 constexpr ValueRange<Duration> kGrantTimeoutRange{1ms, 10s};
 constexpr ValueRange<uint32_t> kWanConnectionCountRange{1, 64};
 constexpr size_t kMaximumVolumeCount = 4096;

@@ -11,6 +11,10 @@
 
 namespace tidemark {
 
+// The range of buffer_size and cache_size.
+inline constexpr uint64_t kMinimumMemoryBytes = kMebibyte;
+inline constexpr uint64_t kMaximumMemoryBytes = 1024 * kGibibyte;
+
 Result<SplitterConfig> load_splitter_config(const std::string& path);
 Result<ApplianceConfig> load_appliance_config(const std::string& path);
 Result<ClientConfig> load_client_config(const std::string& path);

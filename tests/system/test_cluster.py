@@ -2,6 +2,7 @@
 
 import base64
 import json
+import os
 import ssl
 import time
 import urllib.request
@@ -9,7 +10,16 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, CommandError, check_image, connect_nbd, run_tidemark, wait_until
+from harness import (
+    Cluster,
+    CommandError,
+    check_image,
+    connect_nbd,
+    get_binary_path,
+    run_command,
+    run_tidemark,
+    wait_until,
+)
 
 
 def call_etcd(cluster, member, target, request, certificate_name="source0"):
@@ -168,13 +178,40 @@ def test_etcd_refuses_splitter_and_admin_certificates(cluster):
 
 @pytest.mark.parametrize(
     "options",
-    [{"hosts": 0}, {"groups": 3}, {"volume_size": 1000}, {"journal_copies": 3}, {"bandwidth": 0}, {"mode": "fast"}],
+    [
+        {"hosts": 0},
+        {"groups": 3},
+        {"volume_size": 1000},
+        {"journal_copies": 3},
+        {"bandwidth": 0},
+        {"mode": "fast"},
+        {"splitter_buffer": "1KiB"},
+        {"journal_size": "1KiB"},
+        {"retention": "0s"},
+        {"volume_size": "1PiB"},
+        {"hosts": 5, "volumes_per_host": 1000},
+    ],
 )
 def test_invalid_options_create_nothing(scratch_directory, options):
     with pytest.raises(CommandError) as failure:
         run_tidemark("cluster", "up", dir=scratch_directory / "cluster", **options)
     assert failure.value.exit_status == 2
     assert not (scratch_directory / "cluster").exists()
+
+
+def test_directory_name_must_be_utf8(scratch_directory):
+    with pytest.raises(CommandError, match="not valid UTF-8"):
+        run_tidemark("cluster", "up", dir=scratch_directory / os.fsdecode(b"\xff"))
+    assert list(scratch_directory.iterdir()) == []
+
+
+def test_printed_export_line_works_in_a_shell(scratch_directory):
+    with Cluster(scratch_directory / "it's $here") as cluster:
+        cluster.start_cluster(hosts=1, appliances=1, volume_size="4MiB")
+        line = run_command(get_binary_path("tidemark"), "cluster", "status", "--dir", cluster.directory).splitlines()[
+            -1
+        ]
+        assert run_command("sh", "-c", f"{line}; printenv TIDEMARK_CONFIG") == f"{cluster.config_path}\n"
 
 
 def test_commands_on_a_directory_without_a_cluster_fail(scratch_directory):
