@@ -266,6 +266,18 @@ Status BlockStore::flush() {
   return record_failure(commit_changes());
 }
 
+Status BlockStore::release_chunk(const ChunkDescriptor& chunk) {
+  if (chunk.chunk_number == ChunkDescriptor::kZeroChunk) return {};
+  RETURN_IF_ERROR(write_zeros(chunk.volume_id, {chunk.offset, kChunkBytes}));
+  RETURN_IF_ERROR(flush());
+  // A flush frees only long extents.
+  const std::scoped_lock lock(write_mutex_);
+  for (const BlockState slot : kSlots) {
+    RETURN_IF_ERROR(deallocate_blocks(slot, {{get_address(chunk.chunk_number, 0), kChunkBytes}}));
+  }
+  return measure_allocated_bytes();
+}
+
 Status BlockStore::scrub_directory() {
   RETURN_IF_ERROR(flush());
   const std::scoped_lock lock(write_mutex_);

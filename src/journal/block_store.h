@@ -52,6 +52,8 @@ class BlockStore {
   Status write(VolumeId volume_id, uint64_t offset, ByteSpan source, WriteMode mode);
   Status write_zeros(VolumeId volume_id, Extent extent);
   Status flush();
+  // Durably makes the chunk zeros and frees all of its data.
+  Status release_chunk(const ChunkDescriptor& chunk);
   // Flushes, then rewrites the chunk directory if its file is damaged.
   Status scrub_directory();
 

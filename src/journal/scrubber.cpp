@@ -1,13 +1,19 @@
 #include "journal/scrubber.h"
 
+#include <utility>
+
 namespace tidemark::journal {
 namespace {
 
 constexpr uint32_t kScrubPages = 64;
+constexpr std::string_view kCursorName = "scrub";
+constexpr uint64_t kCursorIntervalBytes = 64 * kMebibyte;
 
 }  // namespace
 
 Result<bool> Scrubber::scrub_next(uint64_t maximum_bytes) {
+  if (!std::exchange(has_loaded_cursor_, true)) load_cursor();
+  if (unsaved_bytes_ >= kCursorIntervalBytes) save_cursor();
   const std::shared_ptr<const View> view = state_.get_view();
   uint64_t scrubbed_bytes = 0;
   while (phase_ != Phase::kManifest) {
@@ -17,11 +23,36 @@ Result<bool> Scrubber::scrub_next(uint64_t maximum_bytes) {
                                                         : &Scrubber::scrub_pin;
     ASSIGN_OR_RETURN(const uint64_t unit_bytes, (this->*scrub_unit)(*view));
     scrubbed_bytes += unit_bytes;
+    unsaved_bytes_ += unit_bytes;
     if (unit_bytes != 0 && scrubbed_bytes >= maximum_bytes) return false;
   }
   begin_phase(Phase::kSegments);
+  unsaved_bytes_ = 0;
+  RETURN_IF_ERROR(state_.get_directory().file_system.remove_path(state_.get_directory().get_path(kCursorName)));
   RETURN_IF_ERROR(scrub_manifest(*view));
   return true;
+}
+
+void Scrubber::load_cursor() {
+  const Directory& directory = state_.get_directory();
+  pb::ScrubCursor cursor;
+  if (!read_metadata_file(directory.file_system, directory.get_path(kCursorName), cursor)) return;
+  phase_ = static_cast<Phase>(std::min<uint32_t>(cursor.phase(), std::to_underlying(Phase::kManifest)));
+  object_id_ = cursor.object_id();
+  position_ = cursor.position();
+  pin_ = from_proto(cursor.pin());
+}
+
+void Scrubber::save_cursor() {
+  pb::ScrubCursor cursor;
+  cursor.set_phase(std::to_underlying(phase_));
+  cursor.set_object_id(object_id_);
+  cursor.set_position(position_);
+  *cursor.mutable_pin() = to_proto(pin_);
+  // After a failure, a restart only repeats more of the pass.
+  const Directory& directory = state_.get_directory();
+  std::ignore = write_metadata_file(directory.file_system, directory.get_path(kCursorName), cursor);
+  unsaved_bytes_ = 0;
 }
 
 uint64_t Scrubber::begin_phase(Phase phase) {

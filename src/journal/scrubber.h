@@ -11,6 +11,7 @@ class Scrubber {
   Scrubber(JournalState& state, LogWriter& log_writer) : state_(state), log_writer_(log_writer) {}
 
   // Returns true when a pass has ended. On kCorruption the damage is recorded, and the next call continues after it.
+  // A long pass saves its position, and resumes from there when the journal is opened again.
   Result<bool> scrub_next(uint64_t maximum_bytes);
 
  private:
@@ -25,6 +26,8 @@ class Scrubber {
   Result<std::optional<uint64_t>> scrub_store_sector(BlockStore& store);
   Status scrub_manifest(const View& view);
   uint64_t begin_phase(Phase phase);
+  void load_cursor();
+  void save_cursor();
 
   JournalState& state_;
   LogWriter& log_writer_;
@@ -32,6 +35,8 @@ class Scrubber {
   uint64_t object_id_ = 0;  // A segment, run or volume.
   uint64_t position_ = 0;   // A span index, page index or volume offset.
   Gsn pin_;
+  bool has_loaded_cursor_ = false;
+  uint64_t unsaved_bytes_ = 0;
   std::optional<uint32_t> end_segment_id_;  // Fixed when a pass begins, so that appends do not prolong it.
 };
 

@@ -6,6 +6,7 @@
 #include "journal/scrubber.h"
 #include "journal/snapshot.h"
 #include "journal/trimmer.h"
+#include "journal/volume_releaser.h"
 
 namespace tidemark {
 namespace journal {
@@ -79,6 +80,9 @@ class DiskJournal final : public StreamJournal {
   JournalUsage get_usage() override { return measure_usage(*state_.get_view()); }
   void set_segment_bytes(uint64_t segment_bytes) override { log_writer_.set_segment_bytes(segment_bytes); }
   void set_segment_duration(Duration duration) override { log_writer_.set_segment_duration(duration); }
+  void set_retained_volumes(std::set<VolumeId> volume_ids) override {
+    volume_releaser_.set_retained_volumes(std::move(volume_ids));
+  }
 
   Status read(VolumeId volume_id, Gsn at, uint64_t offset, MutableByteSpan destination) override {
     RETURN_IF_ERROR(check_extent({offset, destination.size()}));
@@ -127,6 +131,9 @@ class DiskJournal final : public StreamJournal {
       if (may_trim) {
         RETURN_IF_ERROR(trimmer_.release_pins(pins));
         ASSIGN_OR_RETURN(has_trimmed, trimmer_.trim(trim_point, pins));
+        if (!has_trimmed) {
+          ASSIGN_OR_RETURN(has_trimmed, volume_releaser_.release_next_chunks());
+        }
       }
       ASSIGN_OR_RETURN(const bool has_deleted, trimmer_.delete_released_pin());
       return has_indexed || has_merged || has_rebuilt || has_trimmed || has_deleted;
@@ -190,6 +197,7 @@ class DiskJournal final : public StreamJournal {
   Indexer indexer_{state_};
   Trimmer trimmer_{state_, log_writer_, indexer_};
   Scrubber scrubber_{state_, log_writer_};
+  VolumeReleaser volume_releaser_{state_};
   Status maintenance_status_;
   const std::shared_ptr<const void> trim_suspension_ = std::make_shared<bool>();  // Shared with each snapshot reader.
 

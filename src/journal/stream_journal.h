@@ -77,6 +77,8 @@ class StreamJournal {
   // A log segment is the unit of trimming. It is sealed at this size, or when its time labels span this duration.
   virtual void set_segment_bytes(uint64_t segment_bytes) = 0;
   virtual void set_segment_duration(Duration duration) = 0;
+  // Lets run_maintenance free the replica's blocks of every other volume, once its records have left the log.
+  virtual void set_retained_volumes(std::set<VolumeId> volume_ids) = 0;
 
   virtual Status read(VolumeId volume_id, Gsn at, uint64_t offset, MutableByteSpan destination) = 0;
   // These three are described in stream.proto.

@@ -9,10 +9,7 @@ namespace {
 constexpr Duration kMinimumIdleDelay = 10ms;
 constexpr Duration kIdleInterval = 500ms;
 constexpr Duration kRetryDelay = 500ms;
-// Together, at most 16 MiB/s for all copies of an appliance.
-constexpr uint64_t kScrubStepBytes = 4 * kMebibyte;
-constexpr Duration kScrubStepInterval = 250ms;
-constexpr Duration kScrubPassInterval = 10s;
+constexpr Duration kRecheckInterval = 10s;
 // One unsealed segment per stream then takes 1/32 of the group's journal, and of its retention.
 constexpr int kSegmentsPerStream = 32;
 constexpr uint64_t kMinimumSegmentBytes = 64 * kKibibyte;
@@ -21,11 +18,7 @@ constexpr Duration kMeasurementInterval = 1ms;
 
 }  // namespace
 
-CopyMaintenance::CopyMaintenance(CopyContext& context, CopyStore& store)
-    : context_(context),
-      store_(store),
-      next_journal_scrub_time_(context.get_time() + kScrubPassInterval),
-      next_overlay_scrub_time_(next_journal_scrub_time_) {
+CopyMaintenance::CopyMaintenance(CopyContext& context, CopyStore& store) : context_(context), store_(store) {
   tasks_.spawn(run());
   tasks_.spawn(remove_closed_overlays());
 }
@@ -53,10 +46,11 @@ Task<Result<bool>> CopyMaintenance::run_step() {
     co_return false;
   }
   update_segment_size(*spec);
+  recheck_if_due(*spec);
   if (co_await repair_if_due()) co_return true;
   CO_ASSIGN_OR_RETURN(const bool has_more_work, co_await maintain_journal());
   if (has_more_work) co_return true;
-  CO_RETURN_IF_ERROR(co_await scrub_if_due());
+  CO_RETURN_IF_ERROR(co_await scrubber_.scrub_if_due());
   co_return false;
 }
 
@@ -160,30 +154,16 @@ Task<Status> CopyMaintenance::repair_damage(std::string request) {
   co_return std::unexpected(error);
 }
 
-Task<Status> CopyMaintenance::scrub_if_due() {
-  const MonotonicTime now = context_.get_time();
-  // The journal and the overlays take turns, so that neither delays the other's pass.
-  const bool is_journal_next = next_journal_scrub_time_ <= next_overlay_scrub_time_;
-  MonotonicTime& due_time = is_journal_next ? next_journal_scrub_time_ : next_overlay_scrub_time_;
-  if (now < due_time || store_.get_damage()) co_return Status();
-  // Reserving a step gives the appliance's copies equal turns.
-  if (!scrub_step_time_) {
-    scrub_step_time_ = std::max(now, context_.resources.next_scrub_time);
-    context_.resources.next_scrub_time = *scrub_step_time_ + kScrubStepInterval;
-  }
-  if (now < *scrub_step_time_) co_return Status();
-  scrub_step_time_.reset();
-  const Result<bool> has_pass_ended = co_await store_.run_with_files([is_journal_next](CopyFiles& files) {
-    return is_journal_next ? files.get_journal().scrub_next(kScrubStepBytes) : files.scrub_overlays(kScrubStepBytes);
-  });
-  due_time = context_.get_time() + (has_pass_ended.value_or(false) ? kScrubPassInterval : 0us);
-  // The end of a snapshot, and damage to the index, create work without changing the inputs.
+// The end of a snapshot and the removal of a volume create work without changing the inputs.
+void CopyMaintenance::recheck_if_due(const pb::GroupSpec& spec) {
+  if (context_.get_time() < next_recheck_time_) return;
+  next_recheck_time_ = context_.get_time() + kRecheckInterval;
   has_pending_work_ = true;
-  if (!is_journal_next && has_error_code(has_pass_ended, ErrorCode::kCorruption)) {
-    store_.mark_damaged(has_pass_ended.error());
-  }
-  CO_RETURN_IF_ERROR(has_pass_ended);
-  co_return Status();
+  const pb::StreamSpec* stream = find_stream(spec, context_.identity.stream_id);
+  if (stream == nullptr) return;
+  std::set<VolumeId> volume_ids;
+  for (const pb::VolumeSpec& volume : stream->volumes()) volume_ids.insert(volume.id());
+  store_.get_files().get_journal().set_retained_volumes(std::move(volume_ids));
 }
 
 Task<> CopyMaintenance::remove_closed_overlays() {

@@ -1,11 +1,10 @@
 // A copy's background work: indexing, trimming, scrubbing, repair, and deleting the overlays of closed images.
 #pragma once
 
-#include <optional>
 #include <set>
 #include <string>
 
-#include "recovery/copy_store.h"
+#include "recovery/copy_scrubber.h"
 
 namespace tidemark {
 
@@ -45,10 +44,10 @@ class CopyMaintenance {
   // Returns whether it repaired something.
   Task<bool> repair_if_due();
   Task<Status> repair_damage(std::string request);
-  Task<Status> scrub_if_due();
   Task<> remove_closed_overlays();
   Gsn read_trim_point() const;
   Inputs read_inputs() const;
+  void recheck_if_due(const pb::GroupSpec& spec);
   void update_segment_size(const pb::GroupSpec& spec);
 
   CopyContext& context_;
@@ -61,9 +60,8 @@ class CopyMaintenance {
   std::string problem_;
   std::string repair_problem_;
   MonotonicTime next_repair_time_;
-  MonotonicTime next_journal_scrub_time_;
-  std::optional<MonotonicTime> scrub_step_time_;
-  MonotonicTime next_overlay_scrub_time_;
+  MonotonicTime next_recheck_time_;
+  CopyScrubber scrubber_{context_, store_};
   TaskScope tasks_;
 };
 

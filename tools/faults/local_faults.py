@@ -139,7 +139,7 @@ def flip_byte(path: Path, generator: random.Random) -> None:
 
 
 def flip_bytes(context: FaultContext, names: list[str]) -> None:
-    """Keeps the other copies intact until the scrub, and then a restart, have had the chance to find the damage."""
+    """Keeps the other copies intact until reads, a restart and the scrub after it could have found the damage."""
     context.wait_for_redundancy()
     data_directory = context.cluster.get_node(names[0])["data_directory"]
     paths = sorted(Path(parent, name) for parent, _, file_names in os.walk(data_directory) for name in file_names)
@@ -147,6 +147,7 @@ def flip_bytes(context: FaultContext, names: list[str]) -> None:
         flip_byte(path, context.random)
     context.heal_event.wait(SCRUB_SECONDS)
     kill_nodes(context, names[:1])
+    context.heal_event.wait(SCRUB_SECONDS)
     context.wait_for_redundancy()
 
 

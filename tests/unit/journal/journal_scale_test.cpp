@@ -189,6 +189,27 @@ TEST_F(JournalScaleTest, IdleStreamStaysSmallAndKeepsEveryLabel) {
   }
 }
 
+TEST_F(JournalScaleTest, ScrubResumesAnInterruptedPassAfterReopening) {
+  constexpr uint64_t kStepBytes = 4 * kMebibyte;
+  const std::vector<uint8_t> data(kMebibyte, 1);
+  for (uint64_t offset = 0; offset < 80 * kMebibyte; offset += data.size()) {
+    add_write(offset, data);
+    ASSERT_OK(append_batch());
+  }
+  ASSERT_OK(finish_maintenance({1, last_index}));
+  const auto finish_pass = [&] {
+    int step_count = 1;
+    while (!journal->scrub_next(kStepBytes).value()) ++step_count;
+    return step_count;
+  };
+  const int full_step_count = finish_pass();
+  for (int count = 0; count < full_step_count - 2; ++count) ASSERT_OK(journal->scrub_next(kStepBytes));
+  ASSERT_OK(open());
+  EXPECT_LT(finish_pass(), full_step_count / 2);
+  ASSERT_OK(open());
+  EXPECT_EQ(finish_pass(), full_step_count);
+}
+
 TEST_F(JournalScaleTest, RejectsInvalidBatchesAndStaysWritable) {
   const auto build_batch = [&] { return std::exchange(builder, {}).build({.epoch = 1, .sequence = 2, .term = 1}); };
   add_write(0, encode_word(1));
