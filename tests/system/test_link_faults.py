@@ -5,13 +5,9 @@ import os
 import pytest
 
 from harness import CommandError, check_image, connect_nbd, hash_volumes, parse_point, wait_until
+from harness.processes import get_resident_bytes
 
 MEBIBYTE = 1 << 20
-
-
-def get_resident_bytes(pid):
-    with open(f"/proc/{pid}/statm") as file:
-        return int(file.read().split()[1]) * os.sysconf("SC_PAGE_SIZE")
 
 
 def test_short_link_cut_is_absorbed_by_buffer(cluster):

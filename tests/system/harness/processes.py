@@ -18,4 +18,6 @@ def get_cpu_seconds(pid: int) -> float:
 
 
 def get_resident_bytes(pid: int) -> int:
-    return int(read_process_fields(pid)[21]) * os.sysconf("SC_PAGE_SIZE")
+    """Excludes ThreadSanitizer's shadow memory, which is two bytes for each byte that the program has touched."""
+    resident_bytes = int(read_process_fields(pid)[21]) * os.sysconf("SC_PAGE_SIZE")
+    return resident_bytes // 3 if b"__tsan_init" in Path(f"/proc/{pid}/exe").read_bytes() else resident_bytes
