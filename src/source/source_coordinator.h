@@ -1,12 +1,11 @@
-// The source site's coordinator of one group: it keeps the term current, sequences, and exchanges reports with the
-// recovery site.
+// The source site's coordinator of one group: it keeps the term current, sequences, and covers for stopped hosts.
 #pragma once
 
 #include <map>
 #include <string>
 
 #include "source/coverage_proxy.h"
-#include "source/group_state.h"
+#include "source/report_exchange.h"
 
 namespace tidemark {
 
@@ -22,7 +21,7 @@ class SourceCoordinator : public GroupCoordinator {
   ReplyResult<pb::RequestGrant> grant_locally(const pb::RequestGrant& request);
   // Also reaches a self-sequenced host.
   Task<ReplyResult<pb::RequestGrant>> request_grant(pb::RequestGrant request);
-  Task<Result<Json>> get_status();
+  Task<Result<Json>> get_status() { return reports_.get_status(); }
   Task<Result<Json>> set_mode(AdminRequest request);
 
  private:
@@ -30,23 +29,10 @@ class SourceCoordinator : public GroupCoordinator {
   bool needs_new_term() const;
   Task<Status> commit_new_term();
   Task<> maintain_proxies();
-  Task<> exchange_reports();
-  Task<Status> fail_on_peer_change();
-  Task<Status> exchange_report();
-  Versioned<pb::RecoveryReport> get_stored_report() const;
-  Task<Status> store_report();
-  Task<> store_reports();
-  Task<Status> store_spec(pb::GroupSpec spec);
 
   SourceGroupState state_;
-  uint64_t started_exchange_count_ = 0;
-  uint64_t successful_exchange_number_ = 0;
-  int64_t previous_reply_time_us_ = 0;
-  MonotonicTime earliest_report_time_ = state_.start_time;  // When the recovery report can have been built.
-  bool is_exchange_requested_ = false;
-  Signal exchange_requested_;
+  ReportExchange reports_{state_};
   std::map<std::string, CoverageProxy> proxies_;
-  Semaphore report_mutex_;
   TaskScope tasks_;
 };
 

@@ -1,0 +1,149 @@
+#include "source/report_exchange.h"
+
+#include "control/group_status.h"
+#include "source/source_keys.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kBusyExchangeInterval = 40ms;
+constexpr Duration kIdleExchangeInterval = 250ms;
+constexpr Duration kExchangeTimeout = 3s;
+// How long `group status` waits for a fresh report before it answers from the last one. This covers an election at the
+// recovery site. It does not wait once that site has been silent for kExchangeTimeout.
+constexpr Duration kStatusRefreshTimeout = 600ms;
+constexpr Duration kReportStorageInterval = 30s;
+constexpr Duration kStatusCommitTimeout = 500ms;
+
+}  // namespace
+
+ReportExchange::ReportExchange(SourceGroupState& state) : state_(state) {
+  tasks_.spawn(exchange_reports());
+  tasks_.spawn(store_reports());
+}
+
+Task<Result<Json>> ReportExchange::get_status() {
+  Runtime& runtime = state_.context.runtime;
+  const uint64_t exchange_count = started_exchange_count_;
+  is_exchange_requested_ = true;
+  exchange_requested_.notify_all();
+  co_await wait_until(runtime, state_.reports_changed, kStatusRefreshTimeout, [&] {
+    return successful_exchange_number_ > exchange_count ||
+           runtime.get_monotonic_time() - state_.recovery_report_time > kExchangeTimeout;
+  });
+  if (!state_.get_ordering().exists()) co_return make_error(ErrorCode::kWrongNode, "the group is still being created");
+  const Versioned<pb::RecoveryReport> stored = get_stored_report();
+  Json status = build_group_status(
+      *state_.get_spec(), {.site = Site::kSource,
+                           .source = state_.build_report(),
+                           .recovery = state_.recovery_report || !stored.exists() ? state_.recovery_report : *stored,
+                           .remote_silence = runtime.get_monotonic_time() - state_.recovery_report_time,
+                           .remote_report_age = runtime.get_monotonic_time() - earliest_report_time_});
+  if (state_.recovery_report && state_.recovery_report->resync_bytes_total() > stored->resync_bytes_total()) {
+    // No later coordinator may show a lower total, but status stays available without etcd.
+    std::ignore = co_await run_with_timeout(runtime, kStatusCommitTimeout, store_report());
+  }
+  co_return status;
+}
+
+Versioned<pb::RecoveryReport> ReportExchange::get_stored_report() const {
+  return state_.context.mirror.get_value<pb::RecoveryReport>(kReportPrefix + state_.leadership.group);
+}
+
+Task<Status> ReportExchange::store_report() {
+  const auto lock = co_await report_mutex_.acquire();
+  const Versioned<pb::RecoveryReport> stored = get_stored_report();
+  const pb::RecoveryReport& report = *state_.recovery_report;
+  pb::RecoveryReport record;
+  if (report.has_latest_point()) *record.mutable_latest_point() = report.latest_point();
+  record.set_is_degraded(report.is_degraded());
+  record.set_journal_bytes(report.journal_bytes());
+  record.set_resync_bytes_total(report.resync_bytes_total());
+  record.set_point_age_us(-1);
+  co_return co_await state_.commit({{stored.get_condition()}, {make_put(stored.key, record)}});
+}
+
+// Lets a coordinator that starts while the link is down show the last known state of the recovery site.
+Task<> ReportExchange::store_reports() {
+  while (true) {
+    while (!state_.recovery_report || !state_.recovery_report->has_latest_point())
+      co_await state_.reports_changed.wait();
+    std::ignore = co_await store_report();
+    co_await sleep_for(state_.context.runtime, kReportStorageInterval);
+  }
+}
+
+Task<> ReportExchange::exchange_reports() {
+  Runtime& runtime = state_.context.runtime;
+  while (true) {
+    is_exchange_requested_ = false;
+    const uint64_t exchange_number = ++started_exchange_count_;
+    const Status status = co_await wait_for_first(exchange_report(), fail_on_peer_change());
+    if (status) successful_exchange_number_ = exchange_number;
+    state_.reports_changed.notify_all();
+    if (!status) co_await sleep_for(runtime, kRetryDelay);
+    const auto spec = state_.get_spec();
+    const bool is_busy =
+        !state_.recovery_report || !state_.recovery_report->has_latest_point() || spec->has_restore() ||
+        spec->is_quiesced() ||
+        std::ranges::any_of(state_.sessions, [](const auto& entry) { return entry.second.report.lag_us() > 0; });
+    co_await wait_until(runtime, exchange_requested_, is_busy ? kBusyExchangeInterval : kIdleExchangeInterval,
+                        [this] { return is_exchange_requested_; });
+  }
+}
+
+// A call to a suspended coordinator would otherwise keep its successor without reports until kExchangeTimeout.
+Task<Status> ReportExchange::fail_on_peer_change() {
+  Router& router = state_.context.router;
+  const auto find_peer = [&] { return router.find_coordinator(Site::kRecovery, state_.leadership.group); };
+  const std::string peer = find_peer();
+  while (find_peer() == peer) co_await router.get_remote_change_signal().wait();
+  co_return make_error(ErrorCode::kUnavailable, "appliance={} no longer coordinates the group", peer);
+}
+
+Task<Status> ReportExchange::exchange_report() {
+  pb::ExchangeGroupState request;
+  request.set_group(state_.leadership.group);
+  request.set_group_id(state_.leadership.group_id);
+  request.set_sender(state_.context.config.name);
+  request.set_known_spec_revision(state_.get_spec()->revision());
+  if (state_.get_ordering().exists()) *request.mutable_report() = state_.build_report();
+  RpcCaller& route = state_.context.router.get_coordinator_route(Site::kRecovery, request.group());
+  request.set_previous_reply_time_us(previous_reply_time_us_);
+  const MonotonicTime request_time = state_.context.runtime.get_monotonic_time();
+  CO_ASSIGN_OR_RETURN(auto reply, co_await route.call(request, kExchangeTimeout));
+  previous_reply_time_us_ = reply.reply_time_us();
+  earliest_report_time_ = request_time;
+  pb::RecoveryReport& report = *reply.mutable_report();
+  // A new recovery coordinator reports partial sums until it has heard from every stream.
+  const uint64_t previous_resync_bytes =
+      (state_.recovery_report ? *state_.recovery_report : *get_stored_report()).resync_bytes_total();
+  report.set_resync_bytes_total(std::max(report.resync_bytes_total(), previous_resync_bytes));
+  // The hosts measure their lag against the highest point, which a new recovery coordinator may not have seen yet.
+  if (state_.recovery_report && report.has_latest_point() &&
+      from_proto(report.latest_point().gsn()) < from_proto(state_.recovery_report->latest_point().gsn())) {
+    *report.mutable_latest_point() = state_.recovery_report->latest_point();
+  }
+  state_.recovery_report = std::move(report);
+  state_.recovery_report_time = state_.context.runtime.get_monotonic_time();
+  if (!reply.has_spec()) co_return Status();
+  is_exchange_requested_ = true;
+  co_return co_await store_spec(std::move(*reply.mutable_spec()));
+}
+
+Task<Status> ReportExchange::store_spec(pb::GroupSpec spec) {
+  const auto stored = state_.get_spec();
+  if (spec.id() != stored->id() || spec.revision() <= stored->revision()) co_return Status();
+  Transaction transaction{{stored.get_condition()}, {make_put(stored.key, spec)}};
+  if (const auto ordering = state_.get_ordering(); !ordering.exists()) {
+    pb::OrderingRecord initial_ordering;
+    initial_ordering.set_mode(spec.settings().initial_mode());
+    initial_ordering.set_mode_revision(state_.recovery_report->highest_mode_revision() + 1);
+    transaction.conditions.push_back(ordering.get_condition());
+    transaction.writes.push_back(make_put(ordering.key, initial_ordering));
+  }
+  co_return co_await state_.commit(std::move(transaction));
+}
+
+}  // namespace tidemark
