@@ -86,6 +86,7 @@ void configure_isolated_coordinator(Settings& settings, SeededRandom& random) {
   configure_source_failures(settings, random);
   set_host_count(settings, random, 3);
   settings.active_duration = 30s;
+  settings.lag_limit = 5s;  // The normal lag over the slowest link is near the smallest limit.
 }
 
 void configure_several_hosts(Settings& settings, SeededRandom& random) {
