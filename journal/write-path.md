@@ -25,14 +25,6 @@ Regions are 16 MiB or 1/8192 of the volume, so the bitmap is 1 KiB and the whole
 With 4 MiB regions, a 100 GB volume at 1,000 uniform writes/s would touch a region every 25 s, and most writes would wait
 for the state file. Large regions cost hashing after a crash, not link traffic: 16 bytes per 4 KiB that holds data.
 
-## Old disks after a crash
-
-Comparing only the blocks outside the marked regions finds nothing in the likeliest case, a small or busy volume whose
-regions are all marked. A modification time that is newer than a heartbeat would find it, but a clock jump would then refuse
-a good disk. The state therefore holds the hashes of up to 8 recently written, flushed blocks, and the volume is refused if
-none matches. Only the write that overwrites the last intact one waits for the state file, so there is no false alarm and
-about one wait per 5 s.
-
 ## Overflow
 
 The first version admitted a record whenever there was space. In sustained overload each commit then admits a few writes per

@@ -17,7 +17,7 @@ if(TARGET PkgConfig::JEMALLOC)
 endif()
 foreach(scenario delayed_report delayed_trim
                  random coverage dirty_mark_race zero_race large_volumes trim_race sync_failover handshake_restart
-                 interrupted_resync failover_during_resync source_failure stopped_host old_volume lost_appliance
+                 interrupted_resync failover_during_resync source_failure stopped_host old_volume stale_volume lost_appliance
                  isolated_coordinator partial_link lost_history stale_pin stale_failover stale_rollback stale_served_point unequal_data retention_5m)
   add_test(NAME simulation_${scenario} COMMAND tidemark-simulation --scenario ${scenario} --seeds 1..16 --jobs 1)
 endforeach()

@@ -47,6 +47,18 @@ class File {
   virtual Status lock_exclusively() = 0;
 };
 
+// A small file whose content survives a crash of the process, but reads as zeros after the page cache may have been
+// lost. Calls do not fail or block, and must not run concurrently. A crash can tear the write in progress only.
+class VolatileFile {
+ public:
+  static constexpr uint64_t kSizeBytes = 4032;
+
+  virtual ~VolatileFile() = default;
+
+  virtual void read(uint64_t offset, MutableByteSpan destination) = 0;
+  virtual void write(uint64_t offset, ByteSpan source) = 0;
+};
+
 enum class OpenMode : uint8_t { kExisting, kCreateIfMissing, kTruncate };
 
 struct DiskSpace {
@@ -61,6 +73,8 @@ class FileSystem {
   virtual ~FileSystem() = default;
 
   virtual Result<std::shared_ptr<File>> open_file(const std::string& path, OpenMode mode) = 0;
+  // Creates the file if it is missing.
+  virtual Result<std::unique_ptr<VolatileFile>> open_volatile_file(const std::string& path) = 0;
   // Creates missing parents too. The directory is durable on return, also if it existed.
   virtual Status create_directories(const std::string& path) = 0;
   // Returns the entry names in ascending order.

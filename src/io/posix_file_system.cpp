@@ -14,6 +14,7 @@
 #include "base/units.h"
 #include "io/file_descriptor.h"
 #include "io/io_vector.h"
+#include "io/mapped_volatile_file.h"
 #include "io/worker_pool.h"
 
 namespace tidemark {
@@ -222,6 +223,12 @@ Result<std::shared_ptr<File>> PosixFileSystem::open_file(const std::string& path
   // The node of a block device is itself on a tmpfs.
   const bool is_in_memory = !is_block_device && file_system_status.f_type == TMPFS_MAGIC;
   return std::make_shared<PosixFile>(path, std::move(descriptor), is_block_device, is_in_memory);
+}
+
+Result<std::unique_ptr<VolatileFile>> PosixFileSystem::open_volatile_file(const std::string& path) {
+  const FileDescriptor descriptor(open(path.c_str(), get_open_flags(OpenMode::kCreateIfMissing), S_IRUSR | S_IWUSR));
+  if (!descriptor.is_valid()) return make_file_error("open", path);
+  return map_volatile_file(path, descriptor);
 }
 
 Status PosixFileSystem::create_directories(const std::string& path) {

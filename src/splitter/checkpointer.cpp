@@ -13,12 +13,18 @@ constexpr Duration kMaximumRenewalInterval = 5s;
 // Beyond a burst of this many, there is at most one renewal per kRenewalCost.
 constexpr int kRenewalBurstCount = 8;
 constexpr Duration kRenewalCost = 1s;
+// Regardless of the limits above, a write that a client has flushed is part of the evidence after this time.
+constexpr Duration kFlushRenewalInterval = 250ms;
 // A region is unmarked after one to two intervals without a write.
 constexpr Duration kUnmarkInterval = 10s;
 
 void log_checkpoint_error(const Status& status, const StreamWriter& writer) {
   if (status || is_retryable(status.error())) return;
   spdlog::warn("checkpoint_failed stream={:x} error={}", writer.get_stream_id(), status.error().message);
+}
+
+bool can_refresh_fingerprints(const StreamVolume& member) {
+  return !member.volume.is_refused() && !member.volume.get_file().get_sync_failure();
 }
 
 }  // namespace
@@ -32,6 +38,7 @@ Task<Status> store_states(const std::vector<StreamVolume*>& members) {
 
 Checkpointer::Checkpointer(HostContext& host, StreamWriter& writer) : host_(host), writer_(writer) {
   tasks_.spawn(renew_evidence_after_writes());
+  tasks_.spawn(renew_evidence_after_flushes());
   tasks_.spawn(unmark_regions_periodically());
 }
 
@@ -68,19 +75,32 @@ Task<> Checkpointer::renew_evidence_after_writes() {
     }
     const bool has_paused = writer_.get_write_count() == write_count;
     interval = has_paused ? kInitialRenewalInterval : std::min(2 * interval, kMaximumRenewalInterval);
-    log_checkpoint_error(co_await renew_evidence(), writer_);
+    log_checkpoint_error(co_await renew_evidence(writer_.list_volumes(), has_paused), writer_);
     const MonotonicTime now = runtime.get_monotonic_time();
     budget_time = std::max(budget_time, now) + kRenewalCost;
     co_await sleep_for(runtime, std::max(budget_time - now - kRenewalBurstCount * kRenewalCost, 0us));
   }
 }
 
-Task<Status> Checkpointer::renew_evidence() {
-  for (StreamVolume* member : std::vector(writer_.list_volumes())) {
-    LocalVolume& volume = member->volume;
-    if (!member->is_member() || volume.is_refused() || volume.get_file().get_sync_failure()) continue;
-    CO_RETURN_IF_ERROR(co_await volume.refresh_fingerprints());
+Task<> Checkpointer::renew_evidence_after_flushes() {
+  const auto has_new_writes = [](const StreamVolume* member) { return member->volume.has_new_writes(); };
+  while (true) {
+    while (std::ranges::none_of(writer_.list_volumes(), has_new_writes)) co_await writer_.get_written_signal().wait();
+    co_await sleep_for(host_.runtime, kFlushRenewalInterval);
+    std::vector<StreamVolume*> members = writer_.list_volumes();
+    std::erase_if(members, [](const StreamVolume* member) {
+      return !member->volume.has_flushed_writes() || !can_refresh_fingerprints(*member);
+    });
+    if (!members.empty()) log_checkpoint_error(co_await renew_evidence(std::move(members), /*is_idle=*/false), writer_);
   }
+}
+
+Task<Status> Checkpointer::renew_evidence(std::vector<StreamVolume*> members, bool is_idle) {
+  std::vector<Task<Status>> refreshes;
+  for (StreamVolume* member : members) {
+    if (can_refresh_fingerprints(*member)) refreshes.push_back(member->volume.refresh_fingerprints(is_idle));
+  }
+  CO_RETURN_IF_ERROR(co_await run_all(std::move(refreshes)));
   // The counter advances only in an open epoch; otherwise an old disk could catch up with the recovery site's.
   if (!writer_.is_recording()) co_return co_await store_states(writer_.list_volumes());
   update_committed_position();

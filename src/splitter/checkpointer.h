@@ -17,7 +17,8 @@ class Checkpointer {
 
  private:
   Task<> renew_evidence_after_writes();
-  Task<Status> renew_evidence();
+  Task<> renew_evidence_after_flushes();
+  Task<Status> renew_evidence(std::vector<StreamVolume*> members, bool is_idle);
   Task<> unmark_regions_periodically();
   Task<Status> unmark_idle_regions();
 

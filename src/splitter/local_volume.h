@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <set>
 
 #include "config/node_config.h"
 #include "protocol/gsn.h"
@@ -48,8 +49,14 @@ class LocalVolume {
 
   // Remembers a client write as a candidate for the next fingerprints.
   void note_write(const LocalWrite& write);
-  // Syncs the file and replaces the fingerprints in memory, if there are new candidates.
-  Task<Status> refresh_fingerprints();
+  // A client has asked for its writes to be durable.
+  void note_flush() { has_flush_request_ = has_flush_request_ || has_new_writes(); }
+  // These two refer to the time since the last refresh_fingerprints.
+  bool has_new_writes() const { return recent_write_count_ != 0 || has_recent_zeros_; }
+  bool has_flushed_writes() const { return has_flush_request_; }
+  // Syncs the file and replaces the fingerprints in memory, if there are new candidates. While `is_idle`, an overwrite
+  // that waits for the state file is rare, so every fingerprint is required to match.
+  Task<Status> refresh_fingerprints(bool is_idle);
 
   // For restores: marks the write's regions durably, then writes.
   Task<Status> overwrite(LocalWrite write);
@@ -73,16 +80,26 @@ class LocalVolume {
 
   // Returns the cause for a refusal, or an empty string.
   Task<Result<std::string>> find_old_disk_sign();
+  Task<Result<bool>> check_fingerprints();
+  Task<Result<bool>> check_logged_writes();
+  Task<> open_write_log();
+  void reset_write_log();
+  std::set<Extent> take_recent_blocks();
   Task<Result<std::vector<pb::VolumeState::Fingerprint>>> compute_fingerprints(std::vector<Extent> blocks);
 
+  Runtime& runtime_;
   VolumeConfig config_;
   VolumeFile file_;
   VolumeStateStore store_;
   std::string refusal_cause_;
-  bool was_blank_without_state_ = false;
   bool was_stopped_cleanly_ = false;
   std::array<uint64_t, kFingerprintCount> recent_offsets_{};
   uint64_t recent_write_count_ = 0;
+  bool has_recent_zeros_ = false;
+  bool has_flush_request_ = false;
+  // The blocks of the last refresh_fingerprints, if the volume was not idle then.
+  std::set<Extent> provisional_blocks_;
+  Semaphore refresh_mutex_;
   TaskScope tasks_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "protocol/group_spec.h"
+#include "splitter/old_disk_check.h"
 
 namespace tidemark::splitter {
 namespace {
@@ -11,14 +12,6 @@ constexpr Duration kRetryDelay = 200ms;
 
 // A stream that dropped a record this recently is reported as tracking, not as resyncing.
 constexpr Duration kRecentDropPeriod = 1s;
-
-// Whether the recovery site still has everything that it committed up to `position`.
-bool contains_position(const pb::StreamSummary& summary, StreamPosition position) {
-  return position.epoch == 0 || position == from_proto(summary.position()) ||
-         std::ranges::any_of(summary.previous_epochs(), [position](const pb::StreamPosition& end) {
-           return end.epoch() == position.epoch && end.sequence() >= position.sequence;
-         });
-}
 
 Task<> store_released_state(LocalVolume& volume) {
   const Status status = co_await volume.get_store().store();
@@ -194,7 +187,7 @@ Task<Status> Stream::start_recording(pb::OpenEpoch::Reply reply, Duration round_
   group_.pipeline.raise_floor(from_proto(summary.highest_gsn()), summary.term_id());
   if (summary.sync_sessions().empty()) writer_.get_acknowledgements()->release_until_first_session();
   for (StreamVolume* member : std::vector(writer_.list_volumes())) {
-    CO_RETURN_IF_ERROR(co_await check_for_old_disk(*member, summary));
+    CO_RETURN_IF_ERROR(co_await check_against_recovery_site(host_, *member, reply));
   }
   is_blocked_ = !find_blocker().empty();
   host_.changed.notify_all();
@@ -210,47 +203,17 @@ Task<Status> Stream::start_recording(pb::OpenEpoch::Reply reply, Duration round_
   co_return Status();
 }
 
-Task<Status> Stream::check_for_old_disk(StreamVolume& member, const pb::StreamSummary& summary) {
-  LocalVolume& volume = member.volume;
-  const uint64_t state_counter = volume.get_state().state_counter();
-  if (volume.is_refused()) co_return Status();
-  if (state_counter != 0 && state_counter < summary.state_counter()) {
-    volume.refuse(fmt::format("its state has state_counter={}, and the recovery site has seen {}", state_counter,
-                              summary.state_counter()));
-  }
-  if (!volume.get_state().was_blank() || summary.state_counter() == 0) co_return Status();
-  const RemoteVolume remote(host_, get_id(), member.id);
-  for (uint64_t offset = 0; offset < volume.get_size() && member.is_member() && !volume.is_refused();) {
-    CO_ASSIGN_OR_RETURN(const auto listing,
-                        co_await remote.list_changes(kMaximumGsn, {}, {offset, volume.get_size() - offset}));
-    if (!listing.extents.is_empty() && member.is_member()) {
-      volume.refuse("it was empty and had no state file, but the recovery site has data");
-    }
-    offset = listing.end_offset;
-  }
-  co_return Status();
-}
-
 void Stream::adopt_history(StreamVolume& member, const pb::OpenEpoch::Reply& reply) {
   pb::VolumeState& state = member.volume.get_state();
-  std::optional<pb::GapReason> reason;
-  if (reply.summary().ranges().empty()) {
-    reason = pb::GAP_REASON_INITIAL_COPY;
-  } else if (state.generation() != get_generation(epoch_)) {
-    reason = pb::GAP_REASON_FAILBACK;
-  } else if ((state.history_id() != 0 && state.history_id() != reply.history_id()) ||
-             !contains_position(reply.summary(), from_proto(state.committed_position()))) {
-    TIDEMARK_PROBE("splitter_recovery_site_behind");
-    reason = pb::GAP_REASON_COPY_CHANGE;
-  }
-  if (reason) {
+  if (const std::optional<pb::GapReason> reason = find_history_change(state, reply)) {
     writer_.mark_unverified(member, ExtentSet({0, member.volume.get_size()}), *reason);
     writer_.set_gap_reason(*reason);
   }
   state.set_generation(get_generation(epoch_));
   state.set_history_id(reply.history_id());
   *state.mutable_committed_position() = reply.summary().position();
-  state.clear_was_blank();
+  state.clear_is_new_to_stream();
+  state.clear_must_compare_unmarked_regions();
 }
 
 pb::StreamState Stream::get_state() const {

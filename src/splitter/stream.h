@@ -46,7 +46,6 @@ class Stream {
   Task<> run_epoch();
   Task<pb::OpenEpoch::Reply> call_open_epoch(uint64_t epoch);
   Task<Status> start_recording(pb::OpenEpoch::Reply reply, Duration round_trip);
-  Task<Status> check_for_old_disk(StreamVolume& member, const pb::StreamSummary& summary);
   void adopt_history(StreamVolume& member, const pb::OpenEpoch::Reply& reply);
 
   HostContext& host_;

@@ -53,6 +53,7 @@ void StreamWriter::start_recording(uint64_t epoch, Duration round_trip, Gsn high
   committed_position_ = {epoch, 0};
   committed_gsn_ = highest_gsn;
   is_rejected_ = false;
+  log_sent_gsn(highest_gsn);
   sender_.emplace(host_, stream_id_, epoch, round_trip,
                   BatchSender::Callbacks{.on_commit = [this](uint64_t sequence) { handle_commit(sequence); },
                                          .on_rejection =
@@ -349,6 +350,7 @@ void StreamWriter::send_batch() {
     content_.range_number = range_count_;
     content_.last_gsn = std::max(content_.last_gsn, watermark->last.gsn);
   }
+  if (!builder_.is_empty()) log_sent_gsn(content_.last_gsn);
   content_.last_ticket = get_numbered_ticket();
   content_.session_number = acknowledgements_->get_session_number();
   RecordBuffer::Charge charge = charge_.split(content_.charged_bytes);
@@ -358,6 +360,10 @@ void StreamWriter::send_batch() {
   last_seal_time_ = host_.runtime.get_monotonic_time();
   seal_deadline_ = MonotonicTime::max();
   seal_timer_.reset();
+}
+
+void StreamWriter::log_sent_gsn(Gsn gsn) {
+  for (StreamVolume* member : members_) member->volume.get_file().get_write_log().set_sent_gsn(gsn);
 }
 
 void StreamWriter::handle_commit(uint64_t sequence) {

@@ -172,6 +172,7 @@ class StreamWriter final : public GrantConsumer {
 
   void schedule_seal();
   void send_batch();
+  void log_sent_gsn(Gsn gsn);
   void handle_commit(uint64_t sequence);
   void release_extents(const std::vector<RecordedExtent>& extents, bool is_discarded);
 

@@ -99,6 +99,7 @@ class VolumeExport final : public BlockDevice {
 
   Task<Status> flush() override {
     CO_RETURN_IF_ERROR(check_usable());
+    volume_.note_flush();
     co_return co_await file_.sync();
   }
 
@@ -179,6 +180,7 @@ class VolumeExport final : public BlockDevice {
     bool is_durable = false;
     while (true) {
       if (sync_round == 0 && (needs_sync || (queue != nullptr && !queue->is_asynchronous()))) {
+        volume_.note_flush();
         sync_round = file_.request_sync();
       }
       if (queue != nullptr && !queue->is_decided(entry.ticket)) {

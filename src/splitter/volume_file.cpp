@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "base/checksum.h"
 #include "base/log.h"
 #include "base/units.h"
 
@@ -33,6 +34,16 @@ Result<OpenedFile> open_volume_file(FileSystem& file_system, const std::string& 
   }
   ASSIGN_OR_RETURN(const FileAttributes attributes, file->get_attributes());
   return OpenedFile{std::move(file), attributes};
+}
+
+// Returns the checksum for the write log.
+Result<std::optional<uint32_t>> apply_write(File& file, const LocalWrite& write) {
+  if (write.is_zeros()) {
+    RETURN_IF_ERROR(file.write_zeros(write.extent, write.may_deallocate));
+    return std::nullopt;
+  }
+  RETURN_IF_ERROR(file.write(write.extent.offset, write.data.get_span()));
+  return compute_crc32c(write.data.get_span());
 }
 
 }  // namespace
@@ -105,8 +116,9 @@ bool VolumeFile::can_write_inline(const LocalWrite& write, MonotonicTime now) co
 
 Status VolumeFile::write_inline(const LocalWrite& write, MonotonicTime now) {
   if (sync_failure_) return std::unexpected(*sync_failure_);
-  notify_watches(write.extent);
+  note_write_start(write.extent);
   Status status = file_->write(write.extent.offset, write.data.get_span());
+  if (status) write_log_.append_finish(write.extent, compute_crc32c(write.data.get_span()));
   has_unsynced_writes_ = true;
   account_blocking_time(now);
   return status;
@@ -125,7 +137,7 @@ void VolumeFile::account_blocking_time(MonotonicTime start_time) {
 
 Task<Status> VolumeFile::write_in_job(LocalWrite write) {
   if (sync_failure_) co_return std::unexpected(*sync_failure_);
-  notify_watches(write.extent);
+  note_write_start(write.extent);
   const auto entry = job_writes_.insert(job_writes_.end(), {++last_job_serial_, write.extent});
   // The completion callback of a cancelled job cannot reach this object, so callers run this task to its end.
   const ScopeExit finish([this, entry] {
@@ -133,13 +145,14 @@ Task<Status> VolumeFile::write_in_job(LocalWrite write) {
     has_unsynced_writes_ = true;
     write_finished_.notify_all();
   });
-  co_return co_await run_job(runtime_, [file = file_, write = std::move(write)] {
-    return write.is_zeros() ? file->write_zeros(write.extent, write.may_deallocate)
-                            : file->write(write.extent.offset, write.data.get_span());
-  });
+  CO_ASSIGN_OR_RETURN(const std::optional<uint32_t> data_checksum,
+                      co_await run_job(runtime_, [file = file_, write = std::move(write)] { return apply_write(*file, write); }));
+  if (!sync_failure_) write_log_.append_finish(entry->extent, data_checksum);
+  co_return Status();
 }
 
-void VolumeFile::notify_watches(Extent extent) {
+void VolumeFile::note_write_start(Extent extent) {
+  write_log_.append_start(extent);
   for (WriteWatch& watch : watches_) watch.note_write(extent);
 }
 
@@ -164,6 +177,7 @@ Task<Status> VolumeFile::sync_file() {
   const Status status = co_await run_job(runtime_, [file = file_] { return file->sync(); });
   if (status) co_return status;
   TIDEMARK_PROBE("splitter_local_sync_failed");
+  write_log_.append_start({0, attributes_.size_bytes});  // The unsynced writes may be lost.
   spdlog::error("volume_sync_failed path={} error={}", path_, status.error().message);
   sync_failure_ = Error{ErrorCode::kIoError,
                         fmt::format("path={} accepts no writes after a failed fdatasync ({}); repair the disk and "

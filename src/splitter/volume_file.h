@@ -6,6 +6,7 @@
 #include "io/runtime.h"
 #include "splitter/extent_set.h"
 #include "splitter/group_commit.h"
+#include "splitter/write_log.h"
 
 namespace tidemark::splitter {
 
@@ -49,6 +50,8 @@ class VolumeFile {
   // As of the last `open` or `grow`; zeros while the file is not open.
   const FileAttributes& get_attributes() const { return attributes_; }
   const std::optional<Error>& get_sync_failure() const { return sync_failure_; }
+  // Every write is appended to it.
+  WriteLog& get_write_log() { return write_log_; }
 
   // The remaining methods require an open file.
   const std::shared_ptr<File>& get_handle() const { return file_; }
@@ -82,7 +85,7 @@ class VolumeFile {
     Extent extent;
   };
 
-  void notify_watches(Extent extent);
+  void note_write_start(Extent extent);
   void account_blocking_time(MonotonicTime start_time);
   Task<Status> sync_file();
 
@@ -91,6 +94,7 @@ class VolumeFile {
   std::shared_ptr<File> file_;
   FileAttributes attributes_;
   std::optional<Error> sync_failure_;
+  WriteLog write_log_;
   bool has_unsynced_writes_ = true;  // A previous process may have left some.
   std::list<JobWrite> job_writes_;   // In ascending order of serial.
   uint64_t last_job_serial_ = 0;

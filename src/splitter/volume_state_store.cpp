@@ -11,9 +11,9 @@ VolumeStateStore::VolumeStateStore(Runtime& runtime, const std::string& path)
       evidence_(1),
       commit_([this] { return write_state(); }) {}
 
-Task<Result<bool>> VolumeStateStore::load() {
+Task<Status> VolumeStateStore::load() {
   CO_ASSIGN_OR_RETURN(LoadedState loaded, co_await run_job(runtime_, [file = file_] { return file->load(); }));
-  if (!loaded.state) co_return false;
+  if (!loaded.state) co_return Status();
   state_ = std::move(*loaded.state);
   if (loaded.has_invalid_slot) {
     TIDEMARK_PROBE("splitter_state_slot_invalid");
@@ -25,7 +25,7 @@ Task<Result<bool>> VolumeStateStore::load() {
   }
   intents_.load(state_);
   add_content_evidence();
-  co_return true;
+  co_return Status();
 }
 
 void VolumeStateStore::reset(pb::VolumeState state) {
@@ -34,35 +34,50 @@ void VolumeStateStore::reset(pb::VolumeState state) {
   add_content_evidence();
 }
 
-bool VolumeStateStore::try_prepare_write(Extent extent, bool is_zeros) {
-  if (!state_.has_group()) return true;
-  const bool is_marked = intents_.mark(extent);
-  const auto is_overwritten = [extent](Extent fingerprint) { return fingerprint.overlaps(extent); };
-  bool refutes_evidence = false;
-  for (ContentEvidence& evidence : evidence_) {
-    std::vector<Extent>& intact = evidence.intact_fingerprints;
-    if ((is_zeros && evidence.has_durable_data) || (!intact.empty() && std::ranges::all_of(intact, is_overwritten))) {
-      refutes_evidence = true;
-    } else {
-      std::erase_if(intact, is_overwritten);
-    }
-  }
-  if (refutes_evidence && (!state_.fingerprints().empty() || (is_zeros && state_.has_durable_data()))) {
-    TIDEMARK_PROBE("splitter_write_waits_for_fingerprint_removal");
-    state_.clear_fingerprints();
-    if (is_zeros) state_.clear_has_durable_data();
-    add_content_evidence();
-  }
-  return is_marked && !refutes_evidence;
+bool VolumeStateStore::ContentEvidence::is_refuted_by(Extent extent, bool is_zeros) const {
+  if (is_zeros && has_durable_data) return true;
+  const auto overwritten_count =
+      std::ranges::count_if(intact_fingerprints, [extent](Extent block) { return block.overlaps(extent); });
+  return overwritten_count != 0 && (must_match_all || overwritten_count == std::ssize(intact_fingerprints));
 }
 
-void VolumeStateStore::set_fingerprints(const std::vector<pb::VolumeState::Fingerprint>& fingerprints) {
+bool VolumeStateStore::try_prepare_write(Extent extent, bool is_zeros) {
+  if (!state_.has_group()) return true;
+  bool may_start = intents_.mark(extent);
+  if (evidence_.back().is_refuted_by(extent, is_zeros)) withdraw_refuted_claims(extent, is_zeros);
+  for (ContentEvidence& evidence : evidence_) {
+    if (evidence.is_refuted_by(extent, is_zeros)) {
+      may_start = false;
+    } else {
+      std::erase_if(evidence.intact_fingerprints, [extent](Extent block) { return block.overlaps(extent); });
+    }
+  }
+  return may_start;
+}
+
+void VolumeStateStore::withdraw_refuted_claims(Extent extent, bool is_zeros) {
+  TIDEMARK_PROBE("splitter_write_waits_for_fingerprint_removal");
+  auto& fingerprints = *state_.mutable_fingerprints();
+  const auto removed = std::ranges::remove_if(fingerprints, [&](const pb::VolumeState::Fingerprint& fingerprint) {
+    const Extent block = from_proto(fingerprint.extent());
+    return block.overlaps(extent) || std::ranges::count(evidence_.back().intact_fingerprints, block) == 0;
+  });
+  fingerprints.erase(removed.begin(), removed.end());
+  state_.clear_must_match_every_fingerprint();
+  if (fingerprints.empty()) state_.set_has_outdated_fingerprints(true);
+  if (is_zeros) state_.clear_has_durable_data();
+  add_content_evidence();
+}
+
+void VolumeStateStore::set_fingerprints(const std::vector<pb::VolumeState::Fingerprint>& fingerprints, bool must_match_all) {
   state_.mutable_fingerprints()->Assign(fingerprints.begin(), fingerprints.end());
+  state_.set_must_match_every_fingerprint(must_match_all);
   state_.set_has_durable_data(true);
   add_content_evidence();
 }
 
 void VolumeStateStore::discard_content_evidence() {
+  state_.clear_missing_write();
   state_.clear_clean_stop();
   state_.clear_fingerprints();
   state_.clear_has_durable_data();
@@ -70,7 +85,7 @@ void VolumeStateStore::discard_content_evidence() {
 }
 
 void VolumeStateStore::add_content_evidence() {
-  ContentEvidence evidence{.version = evidence_.back().version + 1, .has_durable_data = state_.has_durable_data()};
+  ContentEvidence evidence{.version = evidence_.back().version + 1, .must_match_all = state_.must_match_every_fingerprint(), .has_durable_data = state_.has_durable_data()};
   for (const auto& fingerprint : state_.fingerprints()) {
     evidence.intact_fingerprints.push_back(from_proto(fingerprint.extent()));
   }

@@ -15,8 +15,8 @@ class VolumeStateStore {
  public:
   VolumeStateStore(Runtime& runtime, const std::string& path);
 
-  // Returns whether the file held a state. Evidence that may be outdated is discarded, and the whole volume is marked.
-  Task<Result<bool>> load();
+  // A missing file leaves the state empty. Evidence that may be outdated is discarded, and the whole volume is marked.
+  Task<Status> load();
   // Concurrent calls share one write.
   Task<Status> store() { return commit_.run_round(); }
 
@@ -32,17 +32,22 @@ class VolumeStateStore {
   bool try_prepare_write(Extent extent, bool is_zeros);
 
   // The blocks must be durable, non-zero, and not written since they were hashed.
-  void set_fingerprints(const std::vector<pb::VolumeState::Fingerprint>& fingerprints);
+  // With `must_match_all`, the first write to any of them waits for a `store`; otherwise only a write to the last one.
+  void set_fingerprints(const std::vector<pb::VolumeState::Fingerprint>& fingerprints, bool must_match_all);
   void discard_content_evidence();
 
  private:
   // The claims about the volume's content of one state that is, or may soon be, the stored one.
   struct ContentEvidence {
+    bool is_refuted_by(Extent extent, bool is_zeros) const;
+
     uint64_t version = 0;
     std::vector<Extent> intact_fingerprints;
+    bool must_match_all = false;
     bool has_durable_data = false;
   };
 
+  void withdraw_refuted_claims(Extent extent, bool is_zeros);
   void add_content_evidence();
   Task<Status> write_state();
 

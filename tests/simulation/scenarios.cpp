@@ -6,6 +6,7 @@
 #include "simulation/random_schedule.h"
 #include "simulation/retention_scenario.h"
 #include "simulation/stale_disk_scenarios.h"
+#include "simulation/stale_volume_scenario.h"
 #include "simulation/workflows.h"
 
 namespace tidemark::simulation {
@@ -124,6 +125,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"partial_link", configure_spare_appliance, cut_link_of_one_appliance},
     {"stopped_host", configure_several_hosts, stop_and_silence_host},
     {"old_volume", keep_settings, replace_host_volume},
+    {"stale_volume", keep_settings, restore_stale_volume},
     {"lost_appliance", configure_spare_appliance, lose_appliance},
     {"lost_history", keep_settings, lose_every_copy},
     {"stale_pin", configure_stale_disks, lose_pinned_point},

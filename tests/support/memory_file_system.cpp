@@ -14,6 +14,9 @@ struct MemoryFileSystem::Inode {
   FileContent content;
   int64_t modification_time_ns = 0;
   const File* lock_holder = nullptr;
+  // The content of a VolatileFile, which is valid while the file system has this power_loss_count_.
+  std::vector<uint8_t> volatile_bytes;
+  uint64_t power_loss_count = 0;
 };
 
 namespace {
@@ -48,7 +51,8 @@ uint64_t sum_allocated_bytes(const Inode& inode) {
 std::shared_ptr<Inode> copy_tree(const Inode& inode) {
   auto copy = std::make_shared<Inode>(Inode{.is_directory = inode.is_directory,
                                             .content = inode.content,
-                                            .modification_time_ns = inode.modification_time_ns});
+                                            .modification_time_ns = inode.modification_time_ns,
+.volatile_bytes = inode.volatile_bytes, .power_loss_count = inode.power_loss_count});
   copy->content.sync();
   for (const auto& [name, child] : inode.entries) copy->entries[name] = copy_tree(*child);
   copy->durable_entries = copy->entries;
@@ -187,6 +191,28 @@ class MemoryFileSystem::OpenFile final : public File {
   bool holds_lock_ = false;
 };
 
+class MemoryFileSystem::OpenVolatileFile final : public VolatileFile {
+ public:
+  OpenVolatileFile(MemoryFileSystem& owner, std::shared_ptr<Inode> inode)
+      : owner_(owner), inode_(std::move(inode)), boot_count_(owner.boot_count_) {}
+
+  void read(uint64_t offset, MutableByteSpan destination) override {
+    const std::lock_guard lock(owner_.mutex_);
+    std::ranges::copy(ByteSpan(inode_->volatile_bytes).subspan(offset, destination.size()), destination.begin());
+  }
+
+  void write(uint64_t offset, ByteSpan source) override {
+    const std::lock_guard lock(owner_.mutex_);
+    if (owner_.is_halted_ || boot_count_ != owner_.boot_count_) return;
+    std::ranges::copy(source, MutableByteSpan(inode_->volatile_bytes).subspan(offset, source.size()).begin());
+  }
+
+ private:
+  MemoryFileSystem& owner_;
+  std::shared_ptr<Inode> inode_;
+  uint64_t boot_count_;
+};
+
 MemoryFileSystem::MemoryFileSystem(uint64_t seed)
     : random_(seed), root_(std::make_shared<Inode>(Inode{.is_directory = true})) {}
 
@@ -205,6 +231,15 @@ Result<std::shared_ptr<File>> MemoryFileSystem::open_file(const std::string& pat
   auto file = std::make_shared<OpenFile>(*this, path, inode);
   if (mode == OpenMode::kTruncate && inode->content.get_size() > 0) RETURN_IF_ERROR(file->resize(0));
   return file;
+}
+
+Result<std::unique_ptr<VolatileFile>> MemoryFileSystem::open_volatile_file(const std::string& path) {
+  const std::lock_guard lock(mutex_);
+  RETURN_IF_ERROR(open_file(path, OpenMode::kCreateIfMissing));
+  std::shared_ptr<Inode> inode = find_inode(path);
+  if (std::exchange(inode->power_loss_count, power_loss_count_) != power_loss_count_) inode->volatile_bytes.clear();
+  inode->volatile_bytes.resize(VolatileFile::kSizeBytes);
+  return std::make_unique<OpenVolatileFile>(*this, std::move(inode));
 }
 
 Status MemoryFileSystem::create_directories(const std::string& path) {
@@ -311,6 +346,7 @@ void MemoryFileSystem::lose_power(PowerLossMode mode) {
     inode.entries = inode.durable_entries;
     inode.content.lose_power(mode, random_);
   });
+  ++power_loss_count_;
   restart();
 }
 

@@ -30,6 +30,7 @@ class MemoryFileSystem final : public FileSystem {
   explicit MemoryFileSystem(uint64_t seed = 0);
 
   Result<std::shared_ptr<File>> open_file(const std::string& path, OpenMode mode) override;
+  Result<std::unique_ptr<VolatileFile>> open_volatile_file(const std::string& path) override;
   Status create_directories(const std::string& path) override;
   Result<std::vector<std::string>> list_directory(const std::string& path) override;
   Status rename_path(const std::string& old_path, const std::string& new_path) override;
@@ -70,6 +71,7 @@ class MemoryFileSystem final : public FileSystem {
 
  private:
   class OpenFile;
+  class OpenVolatileFile;
 
   // Binds `name` in `directory` to `inode`, or removes it if `inode` is null.
   struct EntryChange {
@@ -103,6 +105,7 @@ class MemoryFileSystem final : public FileSystem {
   std::function<void()> on_halt_;
   bool is_halted_ = false;
   uint64_t boot_count_ = 0;
+  uint64_t power_loss_count_ = 0;
 };
 
 }  // namespace tidemark

@@ -28,6 +28,15 @@ def hash_new_image(cluster):
         return hash_volumes(image)
 
 
+def check_refusal(cluster, volume, good_hashes):
+    reason = wait_for_reason(cluster, volume["name"])
+    assert "--keep recovery" in reason and "--keep production" in reason
+    with pytest.raises(nbd.Error), connect_nbd(volume["nbd_uri"]):
+        pass
+    with cluster.open_image() as image:
+        assert hash_volumes(image) == good_hashes
+
+
 def test_killed_splitter_resyncs_only_differences(start_cluster):
     cluster = start_cluster(volume_size="64MiB")
     cluster.run_load(fill=True)
@@ -158,13 +167,47 @@ def test_missing_state_file_causes_comparison_not_copy(cluster):
     cluster.kill_nodes("host0")
     volume = cluster.get_volumes(host="host0")[0]
     get_state_path(volume).unlink()
+    cluster.replace_data_directory("host0")
+    cluster.start_nodes("host0")
+    good_hashes = hash_new_image(cluster)
+    assert good_hashes == hash_volumes(cluster.get_status())
+    assert cluster.get_group_status()["resync_bytes_total"] == resync_bytes_before
+
+    cluster.kill_nodes("host0")
+    get_state_path(volume).unlink()
     with open(volume["path"], "r+b") as file:
         file.seek(MEBIBYTE)
         file.write(os.urandom(4096))
-    cluster.replace_data_directory("host0")
     cluster.start_nodes("host0")
+    check_refusal(cluster, volume, good_hashes)
+    cluster.run_admin_command("volume", "accept", "group0", volume["name"], keep="production", yes=True)
     assert hash_new_image(cluster) == hash_volumes(cluster.get_status())
     assert cluster.get_group_status()["resync_bytes_total"] - resync_bytes_before == 4096
+
+
+@pytest.mark.parametrize("suffixes", [[""], ["", ".tidemark"], ["", ".tidemark", ".tidemark.writes"]])
+def test_copy_without_last_write_is_refused_after_kill(cluster, suffixes):
+    volume, busy_volume = cluster.get_volumes(host="host0")
+    with connect_nbd(volume["nbd_uri"]) as handle:
+        handle.pwrite(os.urandom(4096), 0)
+        # Continuous writes postpone the checkpoints.
+        load = cluster.start_load([busy_volume], rate=500)
+        load.wait_for_writes(1000)
+        old_files = {volume["path"] + suffix: Path(volume["path"] + suffix).read_bytes() for suffix in suffixes}
+        last_write = os.urandom(4096)
+        handle.pwrite(last_write, MEBIBYTE)
+    cluster.create_bookmark()
+    cluster.kill_nodes("host0")
+    load.stop_load()
+    for path, content in old_files.items():
+        Path(path).write_bytes(content)
+    cluster.start_nodes("host0")
+
+    assert "--keep recovery" in wait_for_reason(cluster, volume["name"])
+    cluster.run_admin_command("volume", "accept", "group0", volume["name"], keep="recovery", yes=True)
+    assert hash_new_image(cluster) == hash_volumes(cluster.get_status())
+    with connect_nbd(volume["nbd_uri"]) as handle:
+        assert handle.pread(4096, MEBIBYTE) == last_write
 
 
 def replace_with_old_file(volume, saved_directory):
@@ -219,12 +262,7 @@ def test_old_disk_is_refused_until_operator_chooses(cluster, scratch_directory, 
     getattr(cluster, stop)("host0")
     replace_volume(volume, scratch_directory)
     cluster.start_nodes("host0")
-    reason = wait_for_reason(cluster, volume["name"])
-    assert "--keep recovery" in reason and "--keep production" in reason
-    with pytest.raises(nbd.Error), connect_nbd(volume["nbd_uri"]):
-        pass
-    with cluster.open_image() as image:
-        assert hash_volumes(image) == good_hashes
+    check_refusal(cluster, volume, good_hashes)
 
     cluster.run_admin_command("volume", "accept", "group0", volume["name"], keep=keep, yes=True)
     hashes = hash_new_image(cluster)

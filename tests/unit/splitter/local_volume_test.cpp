@@ -42,13 +42,18 @@ class LocalVolumeTest : public testing::Test {
     volume->note_write(write);
   }
 
-  void renew_evidence() {
-    ASSERT_TRUE(run_task(volume->refresh_fingerprints()) && run_task(volume->get_store().store()));
+  void renew_evidence(bool is_idle = false) {
+    ASSERT_TRUE(run_task(volume->refresh_fingerprints(is_idle)) && run_task(volume->get_store().store()));
   }
 
   void stop_cleanly() {
     ASSERT_TRUE(run_task(volume->record_clean_stop()));
     volume.reset();
+  }
+
+  void crash_process() {
+    volume.reset();
+    disk.restart();
   }
 
   void lose_power() {
@@ -103,6 +108,61 @@ TEST_F(LocalVolumeTest, OldFileAfterCrashIsRefused) {
   EXPECT_THAT(get_refusal_after_restart(), HasSubstr("recently written"));
 }
 
+TEST_F(LocalVolumeTest, FileWithoutLastUnflushedWriteIsRefusedAfterProcessCrashAndAfterLaterReboot) {
+  write_block(0, 1);
+  const auto old_file = disk.take_snapshot(kPath);
+  write_block(0, 2);
+  const auto current_file = disk.take_snapshot(kPath);
+  crash_process();
+  EXPECT_EQ(get_refusal_after_restart(), "");
+  crash_process();
+  disk.restore_snapshot(kPath, old_file);
+  EXPECT_THAT(get_refusal_after_restart(), HasSubstr("lacks the recent write at offset=0"));
+  lose_power();
+  EXPECT_THAT(get_refusal_after_restart(), HasSubstr("lacks the recent write at offset=0"));
+  crash_process();
+  disk.restore_snapshot(kPath, current_file);
+  EXPECT_EQ(get_refusal_after_restart(), "");
+}
+
+TEST_F(LocalVolumeTest, FileWithoutLastTrimIsRefusedAfterProcessCrash) {
+  write_block(0, 1);
+  const auto old_file = disk.take_snapshot(kPath);
+  ASSERT_TRUE(run_task(volume->overwrite({.extent = {0, 8192}})));
+  crash_process();
+  disk.restore_snapshot(kPath, old_file);
+  EXPECT_THAT(get_refusal_after_restart(), HasSubstr("lacks the recent write"));
+}
+
+TEST_F(LocalVolumeTest, WritesLostWithPageCacheCauseNoRefusal) {
+  write_block(0, 1);
+  volume.reset();
+  disk.lose_power(PowerLossMode::kDropAll);
+  EXPECT_EQ(get_refusal_after_restart(), "");
+}
+
+TEST_F(LocalVolumeTest, FailedOverwriteCausesNoRefusal) {
+  write_block(0, 1);
+  disk.set_faults({.write_error_probability = 1});
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    EXPECT_FALSE(run_task(volume->overwrite({.extent = {0, 4096}, .data = Buffer::allocate_zeros(4096)})));
+  }
+  disk.set_faults({});
+  crash_process();
+  EXPECT_EQ(get_refusal_after_restart(), "");
+}
+
+TEST_F(LocalVolumeTest, IdleVolumeWithoutOneFlushedWriteIsRefusedAfterPowerLoss) {
+  write_block(0, 1);
+  const auto old_file = disk.take_snapshot(kPath);
+  write_block(4096, 2);
+  renew_evidence();
+  renew_evidence();
+  lose_power();
+  disk.restore_snapshot(kPath, old_file);
+  EXPECT_THAT(get_refusal_after_restart(), HasSubstr("recently written"));
+}
+
 TEST_F(LocalVolumeTest, EmptyFileAfterCrashIsRefusedWithoutFingerprints) {
   const auto empty_file = disk.take_snapshot(kPath);
   write_block(0, 1);
@@ -116,7 +176,7 @@ TEST_F(LocalVolumeTest, EmptyFileAfterCrashIsRefusedWithoutFingerprints) {
 TEST_F(LocalVolumeTest, OverwrittenFingerprintsCauseNoRefusal) {
   for (uint8_t round = 0; round < 20; ++round) {
     for (uint64_t block = 0; block < 3; ++block) write_block(block * 4096, 1 + 2 * round);
-    renew_evidence();
+    renew_evidence(round % 4 < 2);
     for (uint64_t block = 0; block < 3; ++block) {
       write_block(block * 4096, 2 + 2 * round);
       if (round % 2 == 0) ASSERT_TRUE(run_task(volume->get_file().sync()));

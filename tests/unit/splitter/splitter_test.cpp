@@ -10,7 +10,10 @@
 namespace tidemark::splitter {
 namespace {
 
+using testing::HasSubstr;
+
 constexpr const char* kPath = "/volume";
+constexpr const char* kStatePath = "/volume.tidemark";
 constexpr uint64_t kBlock = 4096;
 
 class SplitterTest : public testing::Test {
@@ -30,7 +33,17 @@ class SplitterTest : public testing::Test {
   void start_splitter() {
     runtime.emplace(world, disk, NodeIdentity{.name = "host0", .role = Role::kSplitter});
     splitter = *world.scheduler.run_until_complete(Splitter::start(*runtime, config));
-    device = *world.scheduler.run_until_complete(splitter->open_export("data"));
+    device = world.scheduler.run_until_complete(splitter->open_export("data")).value_or(nullptr);
+  }
+
+  // Returns the reported problem, after checking that the volume is not served and the recovery copy is untouched.
+  std::string restart_and_get_refusal() {
+    const std::vector<uint8_t> image = site.build_image();
+    start_splitter();
+    world.scheduler.run_for(5s);
+    EXPECT_EQ(device, nullptr);
+    EXPECT_TRUE(site.build_image() == image);
+    return site.last_report.streams(0).problem();
   }
 
   void kill_splitter() {
@@ -214,6 +227,61 @@ TEST_F(SplitterTest, CrashResendsOnlyDifferencesAndReportsUnknownLag) {
   EXPECT_EQ(get_last_gap_reason(), pb::GAP_REASON_HOST_CRASH);
   world.scheduler.run_for(1s);
   EXPECT_FALSE(site.last_report.is_lag_unknown());
+}
+
+TEST_F(SplitterTest, OldVolumeWithItsStateAndLogIsRefusedAfterOneCommittedWrite) {
+  write_block(0, 1);
+  world.scheduler.run_for(1s);
+  std::map<std::string, MemoryFileSystem::Snapshot> old_files;
+  for (const std::string& path : disk.list_files("/")) old_files[path] = disk.take_snapshot(path);
+  write_block(kBlock, 2);
+  ASSERT_TRUE(world.scheduler.run_until([&] { return site.list_records().size() == 2; }));
+  kill_splitter();
+  for (const auto& [path, snapshot] : old_files) disk.restore_snapshot(path, snapshot);
+  EXPECT_THAT(restart_and_get_refusal(), HasSubstr("its write log ends at"));
+  kill_splitter();
+  disk.lose_power();
+  EXPECT_THAT(restart_and_get_refusal(), HasSubstr("older than the recovery copy"));
+}
+
+TEST_F(SplitterTest, VolumeWithoutStateFileIsRefusedOnlyIfItDiffers) {
+  write_block(0, 1);
+  const auto old_file = disk.take_snapshot(kPath);
+  write_block(0, 2);
+  stop_splitter();
+  ASSERT_TRUE(disk.remove_path(kStatePath));
+  start_splitter();
+  wait_for_replication();
+  EXPECT_EQ(get_resync_bytes(), 0);
+  stop_splitter();
+  ASSERT_TRUE(disk.remove_path(kStatePath));
+  disk.restore_snapshot(kPath, old_file);
+  EXPECT_THAT(restart_and_get_refusal(), HasSubstr("state file was missing"));
+}
+
+TEST_F(SplitterTest, VolumeHalfSecondOldIsRefusedAfterPowerLossUnderFlushingLoad) {
+  MemoryFileSystem::Snapshot old_file;
+  for (uint64_t index = 0; index < 1000; ++index) {
+    if (index == 950) old_file = disk.take_snapshot(kPath);
+    ASSERT_TRUE(wait_for_write(start_write(index * kBlock, 1, kBlock, true)));
+    world.scheduler.run_for(10ms);
+  }
+  kill_splitter();
+  world.scheduler.run_for(1s);
+  disk.lose_power();
+  disk.restore_snapshot(kPath, old_file);
+  EXPECT_THAT(restart_and_get_refusal(), HasSubstr("recently written and flushed"));
+}
+
+TEST_F(SplitterTest, OldVolumeIsRefusedAfterPowerLossThatLeftNoFingerprint) {
+  write_block(0, 1);
+  const auto old_file = disk.take_snapshot(kPath);
+  write_block(0, 0);
+  world.scheduler.run_for(1min);  // The region is no longer marked.
+  kill_splitter();
+  disk.lose_power();
+  disk.restore_snapshot(kPath, old_file);
+  EXPECT_THAT(restart_and_get_refusal(), HasSubstr("differs from the recovery copy at offset=0"));
 }
 
 TEST_F(SplitterTest, AttachExceptionAppliesAfterCrash) {

@@ -1,0 +1,39 @@
+# Telling an old production disk from a crashed one
+
+After a crash the splitter resyncs from production. If the volume was replaced by an older copy, that removes acknowledged
+writes from every later point. The first version had only fingerprints that were renewed every 5 s under load, of which one
+in eight had to match, and it trusted any file that had data but no state file.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Compare the marked regions with the recovery site's older versions | Rejected on paper. A block that holds an earlier version is either stale or was rewritten by an uncommitted write (a trim, a bitmap bit that toggles back). The recovery site cannot tell them apart, so a plain crash could be refused. |
+| A modification time newer than a heartbeat | Rejected on paper: a clock jump refuses a good disk, and block devices have none. |
+| Store a fingerprint durably before each flush returns | Exact, but a FUA write would take two `fdatasync` calls in sequence, and three when it rewrites a log's last block. A snapshot of the whole disk would defeat it anyway. Not built. |
+| A log of recent writes in the page cache | **Chosen** for process crashes. It needs no sync, because it is lost exactly when the unflushed writes are. |
+| Renew the fingerprints within 250 ms of a client's flush, and require all of them once the volume is idle | **Chosen** for power loss. |
+
+## Fingerprints
+
+Comparing only the blocks outside the marked regions finds nothing in the likeliest case, a small or busy volume whose
+regions are all marked. The state therefore holds the hashes of up to 8 recently written, flushed blocks. Under load one of
+them has to match, so only the write that overwrites the last intact one waits for the state file.
+
+## The write log
+
+A `pwrite` per entry would add two system calls to the busiest thread, so the log is a shared mapping. Its cost is one CRC32C
+of data that is still in the CPU's cache. A start entry precedes each write, so a crash in mid-write refutes nothing.
+
+The boot identifier alone was the first plan. It is wrong when a file system loses its cache while the kernel runs on (a
+detached disk that is mounted again): the log on the disk is then an arbitrary older version. Mount identifiers change with
+every start of a sandboxed service, so the log is instead trusted only if `mincore` finds its page still cached.
+
+A log that is put back with its volume agrees with it. The log therefore also holds the newest GSN that the stream has sent,
+written before the batch leaves, and the recovery site must not have a later record.
+
+## Without evidence
+
+Fingerprints are withdrawn when clients overwrite them. A power loss at that moment used to let a copy of any age pass, and
+its differences outside the marked regions were never compared: healthy status over unequal data. Such a start now compares
+the unmarked regions, where any difference proves an old disk.

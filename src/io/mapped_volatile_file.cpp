@@ -1,0 +1,110 @@
+#include "io/mapped_volatile_file.h"
+
+#include <sys/mman.h>
+
+#include <atomic>
+#include <csignal>
+#include <cstring>
+#include <fstream>
+#include <mutex>
+
+#include "base/check.h"
+
+namespace tidemark {
+namespace {
+
+constexpr const char* kBootIdPath = "/proc/sys/kernel/random/boot_id";
+constexpr size_t kFileBytes = 4096;
+constexpr size_t kHeaderBytes = kFileBytes - VolatileFile::kSizeBytes;  // The boot identifier, padded with zeros.
+
+// The mapping that this thread is accessing, for the signal handler.
+thread_local std::atomic<void*> accessed_mapping = nullptr;
+struct sigaction previous_bus_action;
+
+// The faulting instruction runs again after the return, on anonymous memory or with the previous handler.
+void handle_bus_error(int signal_number) {
+  void* mapping = accessed_mapping.load(std::memory_order_relaxed);
+  if (mapping == nullptr ||
+      mmap(mapping, kFileBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) == MAP_FAILED) {
+    sigaction(signal_number, &previous_bus_action, nullptr);
+  }
+}
+
+void install_bus_error_handler() {
+  struct sigaction action{};
+  action.sa_handler = handle_bus_error;
+  sigaction(SIGBUS, &action, &previous_bus_action);
+}
+
+class MappedVolatileFile final : public VolatileFile {
+ public:
+  explicit MappedVolatileFile(void* mapping) : mapping_(static_cast<uint8_t*>(mapping)) {}
+  MappedVolatileFile(const MappedVolatileFile&) = delete;
+  ~MappedVolatileFile() override { munmap(mapping_, kFileBytes); }
+
+  void read(uint64_t offset, MutableByteSpan destination) override {
+    copy_bytes(destination.data(), get_address(offset, destination.size()), destination.size());
+  }
+
+  void write(uint64_t offset, ByteSpan source) override {
+    copy_bytes(get_address(offset, source.size()), source.data(), source.size());
+  }
+
+  bool is_cached() const {
+    unsigned char residency = 0;
+    return mincore(mapping_, kFileBytes, &residency) == 0 && (residency & 1) != 0;
+  }
+
+ private:
+  uint8_t* get_address(uint64_t offset, size_t length) const {
+    TIDEMARK_CHECK(offset + length <= kSizeBytes, "offset={} length={} exceeds a volatile file", offset, length);
+    return mapping_ + kHeaderBytes + offset;
+  }
+
+  void copy_bytes(void* destination, const void* source, size_t length) const {
+    accessed_mapping.store(mapping_, std::memory_order_relaxed);
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    std::memcpy(destination, source, length);
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    accessed_mapping.store(nullptr, std::memory_order_relaxed);
+  }
+
+  uint8_t* mapping_;
+};
+
+Result<std::string> build_empty_content() {
+  std::string content;
+  if (!std::getline(std::ifstream(kBootIdPath), content) || content.empty() || content.size() > kHeaderBytes) {
+    return make_error(ErrorCode::kIoError, "path={} holds no boot identifier", kBootIdPath);
+  }
+  content.resize(kFileBytes);
+  return content;
+}
+
+bool has_same_header(const FileDescriptor& descriptor, const std::string& expected_content) {
+  std::string content(kFileBytes, '\0');
+  return pread(descriptor.get(), content.data(), kFileBytes, 0) == kFileBytes &&
+         content.compare(0, kHeaderBytes, expected_content, 0, kHeaderBytes) == 0;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<VolatileFile>> map_volatile_file(const std::string& path, const FileDescriptor& descriptor) {
+  static std::once_flag handler_flag;
+  std::call_once(handler_flag, install_bus_error_handler);
+  const auto make_mapping_error = [&path](std::string_view operation, int error_number) {
+    return make_error(ErrorCode::kIoError, "{} failed for path={}: {}", operation, path,
+                      std::system_category().message(error_number));
+  };
+  ASSIGN_OR_RETURN(const std::string empty_content, build_empty_content());
+  void* mapping = mmap(nullptr, kFileBytes, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor.get(), 0);
+  if (mapping == MAP_FAILED) return make_mapping_error("mmap", errno);
+  auto file = std::make_unique<MappedVolatileFile>(mapping);
+  // A page that is not cached may be outdated: its file system can have been mounted again after losing its cache.
+  if (file->is_cached() && has_same_header(descriptor, empty_content)) return file;
+  const ssize_t written_bytes = pwrite(descriptor.get(), empty_content.data(), kFileBytes, 0);
+  if (written_bytes != kFileBytes) return make_mapping_error("write", written_bytes < 0 ? errno : ENOSPC);
+  return file;
+}
+
+}  // namespace tidemark
