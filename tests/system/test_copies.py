@@ -33,7 +33,8 @@ def list_event_kinds(cluster):
 
 def open_written_image(cluster):
     """Opens a test image, writes to it, and returns the hashes of its volumes."""
-    image = cluster.run_admin_command("image", "open", "group0", at=cluster.create_bookmark()["point"])
+    cluster.create_bookmark()  # Trimming may pass this point before the next command, but never the latest one.
+    image = cluster.run_admin_command("image", "open", "group0", at="latest")
     for volume in image["volumes"]:
         with connect_nbd(volume["nbd_uri"]) as handle:
             for offset in random.sample(range(1000, handle.get_size() - 100_000, 100_000), 20):
