@@ -14,6 +14,7 @@ namespace tidemark {
 namespace {
 
 constexpr int kSerialNumberBits = 127;
+constexpr Duration kMaximumValidity = std::chrono::days(1000 * 365);  // X.509 has four-digit years.
 constexpr std::chrono::seconds kBackdating = std::chrono::days(1);
 
 // An X.509 extension or subject field: its OpenSSL identifier and its textual value.
@@ -45,7 +46,10 @@ bool add_extensions(X509* certificate, X509* issuer, const Fields& extensions) {
 // Creates a key and its certificate, which is self-signed if `authority` is null.
 Result<Credentials> create_credentials(const Fields& subject, Fields extensions, Duration validity,
                                        const Credentials* authority) {
-  if (validity < 1s) return make_error(ErrorCode::kInvalidArgument, "a certificate's validity must be at least 1s");
+  if (validity < 1s || validity > kMaximumValidity) {
+    return make_error(ErrorCode::kInvalidArgument, "validity={} is not between 1s and {}", format_duration(validity),
+                      format_duration(kMaximumValidity));
+  }
   Credentials credentials{Certificate(X509_new()), Key(EVP_EC_gen("P-256"))};
   const Credentials& issuer = authority != nullptr ? *authority : credentials;
   X509* certificate = credentials.certificate.get();

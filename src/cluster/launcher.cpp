@@ -67,6 +67,7 @@ Result<Json> start_cluster(const Path& directory, const StartOptions& options) {
   RETURN_IF_ERROR(create_private_directory(directory));
   ASSIGN_OR_RETURN(FileDescriptor lock, lock_cluster(directory));
   ASSIGN_OR_RETURN(Layout layout, load_or_provision(directory, options.provisioning));
+  RETURN_IF_ERROR(layout.check_directory_is_original());
   // Any order works, but this one spares the nodes their reconnection delays.
   RETURN_IF_ERROR(start_stage(layout, {NodeRole::kEtcd, NodeRole::kLink}, deadline));
   RETURN_IF_ERROR(start_stage(layout, {NodeRole::kAppliance}, deadline));
@@ -80,6 +81,7 @@ Result<Json> start_cluster(const Path& directory, const StartOptions& options) {
 
 Result<Json> start_node(const Path& directory, const std::string& name, Duration timeout) {
   ASSIGN_OR_RETURN(const Layout layout, Layout::load_layout(directory));
+  RETURN_IF_ERROR(layout.check_directory_is_original());
   ASSIGN_OR_RETURN(const Node node, layout.find_node(name));
   ASSIGN_OR_RETURN(FileDescriptor lock, lock_cluster(directory));
   ASSIGN_OR_RETURN(const std::vector<Node> started_nodes, start_stopped_nodes(layout, {node}));

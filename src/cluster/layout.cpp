@@ -35,7 +35,18 @@ Result<Layout> Layout::load_layout(const Path& directory) {
                       directory.native(), directory.native());
   }
   RETURN_IF_ERROR(manifest);
+  if (manifest->group_count == 0) {
+    return make_error(ErrorCode::kCorruption, "{} has no group_count", (directory / kManifestFileName).native());
+  }
   return Layout(directory, *manifest);
+}
+
+Status Layout::check_directory_is_original() const {
+  std::error_code ignored_error;
+  if (manifest_.directory.empty() || std::filesystem::equivalent(manifest_.directory, directory_, ignored_error))
+    return {};
+  return make_error(ErrorCode::kFailedPrecondition, "{} was moved or copied from {}, and its nodes can run only there",
+                    directory_.native(), manifest_.directory);
 }
 
 Status Layout::save_manifest() const { return write_json_file(directory_ / kManifestFileName, manifest_); }

@@ -24,10 +24,11 @@ struct Manifest {
   std::string loopback_address;
   uint32_t first_port = 0;
   bool has_groups = false;  // Set once `cluster up` has created all groups.
+  std::string directory;    // Where it was created. Empty in a manifest of version 0.1.0.
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Manifest, host_count, volumes_per_host, volume_size_bytes, group_count,
-                                   appliance_count, loopback_address, first_port, has_groups)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Manifest, host_count, volumes_per_host, volume_size_bytes, group_count,
+                                                appliance_count, loopback_address, first_port, has_groups, directory)
 
 enum class NodeRole : uint8_t { kEtcd, kLink, kAppliance, kSplitter };
 
@@ -59,6 +60,8 @@ class Layout {
 
   // kNotFound if `directory` holds no cluster.
   static Result<Layout> load_layout(const Path& directory);
+  // The configuration files hold absolute paths, so the nodes of a copied directory would use the original's volumes.
+  Status check_directory_is_original() const;
   Status save_manifest() const;
   Status record_group_creation();
 

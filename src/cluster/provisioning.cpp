@@ -36,6 +36,7 @@ Status check_ports_are_free(const Layout& layout) {
 }
 
 Result<Layout> choose_addresses(const Path& directory, Manifest manifest) {
+  manifest.directory = directory;
   std::random_device entropy;
   std::uniform_int_distribution<int> octet(1, 254);
   for (int attempt = 1;; ++attempt) {

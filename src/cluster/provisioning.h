@@ -6,7 +6,7 @@
 namespace tidemark::cluster {
 
 struct ProvisioningOptions {
-  Manifest manifest;  // Its addresses are chosen by provision_cluster.
+  Manifest manifest;  // Its addresses and directory are set by provision_cluster.
   Duration round_trip{};
   uint64_t link_bytes_per_second = 0;
   uint64_t splitter_buffer_bytes = 0;

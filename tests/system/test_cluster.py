@@ -3,6 +3,7 @@
 import base64
 import json
 import os
+import shutil
 import ssl
 import time
 import urllib.request
@@ -197,6 +198,16 @@ def test_invalid_options_create_nothing(scratch_directory, options):
         run_tidemark("cluster", "up", dir=scratch_directory / "cluster", **options)
     assert failure.value.exit_status == 2
     assert not (scratch_directory / "cluster").exists()
+
+
+def test_copied_directory_does_not_start_on_the_original_volumes(cluster, scratch_directory):
+    cluster.stop_cluster()
+    with Cluster(shutil.copytree(cluster.directory, scratch_directory / "copy")) as copy:
+        for command in [["up"], ["start-node", "host0"]]:
+            with pytest.raises(CommandError, match="was moved or copied"):
+                copy.run_cluster_command(*command)
+    (scratch_directory / "link").symlink_to(cluster.directory)
+    Cluster(scratch_directory / "link").start_cluster()
 
 
 def test_directory_name_must_be_utf8(scratch_directory):
