@@ -40,6 +40,8 @@ class File {
   virtual Status resize(uint64_t size_bytes) = 0;
   // fdatasync. After a failure, writes since the last successful sync may be lost even if a later sync succeeds.
   virtual Status sync() = 0;
+  // Drops the pages that no sync would write, so that reads no longer return the writes that a failed sync has lost.
+  virtual Status evict_cached_pages() = 0;
   // Returns the first extent at or after `offset` that may hold data; everything before it reads as zeros.
   virtual Result<std::optional<Extent>> find_next_data(uint64_t offset) = 0;
   virtual Result<FileAttributes> get_attributes() = 0;

@@ -46,6 +46,12 @@ class PosixFile final : public File {
     return read_available(offset, destination, get_non_blocking_flags()) == destination.size();
   }
 
+  Status evict_cached_pages() override {
+    const int error_number = posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED);
+    if (error_number != 0) return make_file_error("posix_fadvise", path_, error_number);
+    return {};
+  }
+
   // The kernel truncates each request to the device's read-ahead size, which is 128 KiB by default.
   void prefetch(Extent extent) override {
     if (is_in_memory_) return;
@@ -95,7 +101,7 @@ class PosixFile final : public File {
     if (fdatasync(descriptor_.get()) == 0) return {};
     const int error_number = errno;
     // Linux marks the unwritten pages clean and keeps them, so a restarted process would take them for durable data.
-    posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED);
+    std::ignore = evict_cached_pages();
     return make_file_error("fdatasync", path_, error_number);
   }
 

@@ -29,6 +29,8 @@ Status BlockTable::load() {
   if (allocated_chunk_count_ > 0) {
     ASSIGN_OR_RETURN(const auto file, file_.open());
     RETURN_IF_ERROR(file->sync());
+    // That does not write the pages of a commit whose own sync failed, so the store continues without that commit.
+    RETURN_IF_ERROR(file->evict_cached_pages());
   }
   return directory_.sync();
 }

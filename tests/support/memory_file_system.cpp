@@ -141,6 +141,13 @@ class MemoryFileSystem::OpenFile final : public File {
     return {};
   }
 
+  Status evict_cached_pages() override {
+    const std::lock_guard lock(owner_.mutex_);
+    RETURN_IF_ERROR(check_open());
+    inode_->content.evict_abandoned_pages();
+    return {};
+  }
+
   Result<std::optional<Extent>> find_next_data(uint64_t offset) override {
     const std::lock_guard lock(owner_.mutex_);
     RETURN_IF_ERROR(check_open());

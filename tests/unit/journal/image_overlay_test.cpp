@@ -50,6 +50,24 @@ class ImageOverlayTest : public testing::Test {
   std::shared_ptr<ImageOverlay> overlay;
 };
 
+TEST_F(ImageOverlayTest, FlushedBlockSurvivesAFailedTableSyncAndALaterPowerLoss) {
+  const auto write_block = [this](uint8_t value) { return overlay->write(kWindow.offset, Image(kBlockBytes, value)); };
+  ASSERT_OK(write_block(1));
+  ASSERT_OK(overlay->flush());
+  const Image flushed_image = read_window();
+  file_system.set_faults({.sync_error_probability = 1, .path_prefix = "/overlay/table"});
+  ASSERT_OK(write_block(2));
+  ASSERT_FALSE(overlay->flush());
+  file_system.set_faults({});
+  ASSERT_OK(open());
+  // This write must not reuse the slot that the table on the disk selects.
+  ASSERT_OK(write_block(3));
+  for (const std::string& path : file_system.list_files("/overlay")) file_system.write_back(path);
+  file_system.lose_power(PowerLossMode::kDropAll);
+  ASSERT_OK(open());
+  EXPECT_EQ(read_window(), flushed_image);
+}
+
 TEST_F(ImageOverlayTest, EachBlockHoldsFlushedOrLaterContentAfterPowerLoss) {
   Image image(kWindow.length);
   ASSERT_OK(read_base(kWindow.offset, image));
