@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "protocol/group_spec.h"
+#include "protocol/sync_mode.h"
 
 namespace tidemark {
 namespace {
@@ -84,7 +85,7 @@ std::string_view get_mode_name(const pb::GroupSpec& spec, const GroupObservation
   }
   if (!observation.recovery) return "sync_pending";
   const uint32_t revision =
-      observation.source ? observation.source->mode_revision() : observation.recovery->highest_mode_revision();
+      observation.source ? get_session_revision(*observation.source) : observation.recovery->highest_mode_revision();
   const std::vector<std::string> hosts = list_hosts_without_sync(spec, *observation.recovery, revision);
   if (hosts.empty()) return "sync";
   reasons.push_back(fmt::format("synchronous mode is not yet in force on {}", fmt::join(hosts, ", ")));
@@ -221,12 +222,13 @@ Json build_group_status(const pb::GroupSpec& spec, const GroupObservation& obser
 }
 
 std::vector<std::string> list_hosts_without_sync(const pb::GroupSpec& spec, const pb::RecoveryReport& recovery,
-                                                 uint32_t mode_revision) {
+                                                 uint32_t session_revision) {
   std::set<std::string> hosts;
   for (const pb::StreamSpec& stream : spec.streams()) {
     if (!is_required_at(stream, kMaximumGsn)) continue;
     const auto revision = recovery.sync_revisions().find(stream.id());
-    if (revision == recovery.sync_revisions().end() || revision->second != mode_revision) hosts.insert(stream.host());
+    if (revision == recovery.sync_revisions().end() || revision->second != session_revision)
+      hosts.insert(stream.host());
   }
   return {hosts.begin(), hosts.end()};
 }

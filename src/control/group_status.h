@@ -20,8 +20,8 @@ struct GroupObservation {
 
 Json build_group_status(const pb::GroupSpec& spec, const GroupObservation& observation);
 
-// Returns the hosts whose required streams have no committed sync session of `mode_revision`.
+// Returns the hosts whose required streams have no committed sync session of `session_revision`.
 std::vector<std::string> list_hosts_without_sync(const pb::GroupSpec& spec, const pb::RecoveryReport& recovery,
-                                                 uint32_t mode_revision);
+                                                 uint32_t session_revision);
 
 }  // namespace tidemark

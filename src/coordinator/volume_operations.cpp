@@ -9,6 +9,7 @@
 #include "coordinator/restore_steps.h"
 #include "coordinator/volume_selection.h"
 #include "protocol/group_spec.h"
+#include "protocol/sync_mode.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -46,7 +47,7 @@ bool is_ready_to_join(GroupContext& group, const pb::StreamSpec& stream) {
   const OfferedPoints& points = group.copies.get_points();
   if (points.get_last_covered_gsn(stream.id()).is_zero()) return false;
   const auto is_current_session = [&](const pb::SyncSession& session) {
-    return !session.has_ended() && session.revision() == group.source_report->mode_revision();
+    return !session.has_ended() && session.revision() == get_session_revision(*group.source_report);
   };
   if (group.source_report->mode() == pb::MODE_SYNC &&
       std::ranges::none_of(points.find_summary(stream.id())->sync_sessions(), is_current_session)) {

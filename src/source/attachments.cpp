@@ -25,6 +25,7 @@ pb::Assignment build_assignment(const SourceGroupState& state, const std::string
       streams.end());
   assignment.set_mode(ordering->mode());
   assignment.set_mode_revision(ordering->mode_revision());
+  assignment.set_session_revision(ordering->session_revision());
   assignment.set_term(ordering->term());
   assignment.set_term_id(ordering->term_id());
   assignment.set_is_self_sequenced(ordering->sequencer_host() == host);
@@ -58,6 +59,7 @@ pb::OrderingRecord update_ordering(const SourceGroupState& state, const std::str
   if (has_lost_sync_mode) ordering.set_mode(pb::MODE_SYNC);
   if (has_lost_sync_mode || request.minimum_mode_revision() > ordering.mode_revision()) {
     ordering.set_mode_revision(request.minimum_mode_revision() + 1);
+    ordering.clear_session_revision();
   }
   if (!state.is_source_serving()) {
     if (ordering.sequencer_host() == host) ordering.clear_sequencer_host();

@@ -4,6 +4,7 @@
 #include "control/primary_call.h"
 #include "protocol/group_spec.h"
 #include "protocol/stream.pb.h"
+#include "protocol/sync_mode.h"
 
 namespace tidemark {
 namespace {
@@ -62,7 +63,7 @@ Task<Status> CoverageProxy::run_epoch() {
         if (last.gsn.term != first.gsn.term) first = last;
         set_watermark(header, first, last);
         header.term_id = grant.term_id();
-        header.sync_revision = ordering->mode() == pb::MODE_SYNC ? ordering->mode_revision() : 0;
+        header.sync_revision = ordering->mode() == pb::MODE_SYNC ? get_session_revision(*ordering) : 0;
         ++header.sequence;
         CO_RETURN_IF_ERROR(co_await append_watermark(header));
         TIDEMARK_PROBE("proxy_watermark_committed");

@@ -5,6 +5,7 @@
 #include "control/group_status.h"
 #include "control/operation_history.h"
 #include "protocol/group_spec.h"
+#include "protocol/sync_mode.h"
 
 namespace tidemark {
 namespace {
@@ -51,6 +52,8 @@ Task<Status> commit_mode(SourceGroupState& state, uint32_t expected_revision, pb
     co_return make_error(ErrorCode::kConflict, "the mode was changed concurrently; repeat the command");
   }
   pb::OrderingRecord ordering = *stored;
+  const bool stays_synchronous = stored->mode() != pb::MODE_ASYNC && mode != pb::MODE_ASYNC;
+  ordering.set_session_revision(stays_synchronous ? get_session_revision(*stored) : 0);
   ordering.set_mode(mode);
   ordering.set_mode_revision(expected_revision + 1);
   ordering.mutable_stopped_hosts()->Assign(stopped_hosts.begin(), stopped_hosts.end());
@@ -77,7 +80,7 @@ Task<Status> enter_sync_mode(SourceGroupState& state, Duration timeout) {
   Hosts hosts;
   const bool is_in_force = co_await state.wait_until(timeout, [&] {
     hosts = list_hosts_without_sync(*state.get_spec(), state.recovery_report.value_or(pb::RecoveryReport()),
-                                    state.get_ordering()->mode_revision());
+                                    get_session_revision(*state.get_ordering()));
     return hosts.empty();
   });
   if (is_in_force) co_return Status();
@@ -109,8 +112,7 @@ Task<Status> leave_sync_mode(SourceGroupState& state, Hosts stopped_hosts) {
   if (state.get_ordering()->mode() != pb::MODE_ASYNC) co_return make_unreachable_error(hosts);
   // The change is committed; this only lets the hosts resume before the command returns.
   ordering.set_mode_revision(state.get_ordering()->mode_revision());
-  co_await state.wait_until(kReachabilityTimeout,
-                              [&] { return list_unconfirmed_hosts(state, ordering).empty(); });
+  co_await state.wait_until(kReachabilityTimeout, [&] { return list_unconfirmed_hosts(state, ordering).empty(); });
   co_return Status();
 }
 

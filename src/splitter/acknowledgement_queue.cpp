@@ -4,12 +4,13 @@
 
 namespace tidemark::splitter {
 
-bool AcknowledgementQueue::set_mode(pb::Mode mode, uint32_t revision) {
+bool AcknowledgementQueue::set_mode(pb::Mode mode, uint32_t revision, uint32_t session_revision) {
   if (revision < revision_ || (revision == revision_ && mode == mode_)) return false;
   const bool was_in_session = is_in_session();
   end_session();
   mode_ = mode;
   revision_ = revision;
+  session_revision_ = session_revision;
   // A stream that enters MODE_SYNC from MODE_ASYNC stays asynchronous until its session begins.
   if (mode == pb::MODE_ASYNC) policy_ = Policy::kAsynchronous;
   if (mode == pb::MODE_LEAVING_SYNC) policy_ = Policy::kHeld;

@@ -23,7 +23,7 @@ class AcknowledgementQueue {
   };
 
   // Older revisions are ignored. A newer one ends the sync session. Returns whether a session ended.
-  bool set_mode(pb::Mode mode, uint32_t revision);
+  bool set_mode(pb::Mode mode, uint32_t revision, uint32_t session_revision);
   // Holds every write in MODE_SYNC until a session begins, because the source coordinator may have begun one.
   void hold_until_session();
   // The stream has never had a session, so no final point includes it: writes need not wait for the first one.
@@ -38,7 +38,7 @@ class AcknowledgementQueue {
   bool is_asynchronous() const { return policy_ == Policy::kAsynchronous; }
   bool is_in_session() const { return policy_ == Policy::kSynchronous; }
   // For batch headers: 0 outside a session.
-  uint32_t get_session_revision() const { return is_in_session() ? revision_ : 0; }
+  uint32_t get_session_revision() const { return is_in_session() ? session_revision_ : 0; }
   // Distinguishes the sessions of this object; 0 outside a session.
   uint64_t get_session_number() const { return is_in_session() ? session_count_ : 0; }
 
@@ -66,6 +66,7 @@ class AcknowledgementQueue {
 
   pb::Mode mode_ = pb::MODE_ASYNC;
   uint32_t revision_ = 0;
+  uint32_t session_revision_ = 0;  // See protocol/sync_mode.h.
   Policy policy_ = Policy::kAsynchronous;
   uint64_t session_count_ = 0;
   uint64_t released_ticket_ = 0;

@@ -88,6 +88,7 @@ void GroupMember::update_record(const pb::Assignment& assignment) {
   if (assignment.mode_revision() >= record_.mode_revision()) {
     record_.set_mode(assignment.mode());
     record_.set_mode_revision(assignment.mode_revision());
+    record_.set_session_revision(assignment.session_revision());
   }
   record_.set_is_detached(false);
   record_.set_is_quiesced(spec.is_quiesced());

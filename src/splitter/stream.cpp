@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "protocol/group_spec.h"
+#include "protocol/sync_mode.h"
 #include "splitter/old_disk_check.h"
 
 namespace tidemark::splitter {
@@ -22,7 +23,7 @@ Task<> store_released_state(LocalVolume& volume) {
 
 Stream::Stream(HostContext& host, GroupContext& group, StreamId stream_id, const pb::GroupRecord& record)
     : host_(host), group_(group), writer_(host, group, stream_id), checkpointer_(host, writer_) {
-  writer_.set_mode(record.mode(), record.mode_revision());
+  writer_.set_mode(record.mode(), record.mode_revision(), get_session_revision(record));
   writer_.get_acknowledgements()->hold_until_session();
   writer_.set_suspended(record.restore_id() != 0);
 }
@@ -104,7 +105,7 @@ void Stream::release_volumes() {
 
 void Stream::apply_settings(const pb::GroupRecord& record, bool is_paused, bool is_suspended) {
   writer_.set_suspended(is_suspended);
-  writer_.set_mode(record.mode(), record.mode_revision());
+  writer_.set_mode(record.mode(), record.mode_revision(), get_session_revision(record));
   if (!std::exchange(has_spec_, true)) writer_.get_acknowledgements()->hold_until_session();
   writer_.set_paused(is_paused);
   update_resynchronizer();

@@ -94,9 +94,9 @@ void StreamWriter::stop_recording() {
   host_.changed.notify_all();
 }
 
-void StreamWriter::set_mode(pb::Mode mode, uint32_t revision) {
+void StreamWriter::set_mode(pb::Mode mode, uint32_t revision, uint32_t session_revision) {
   // A batch without the revision ends the session at the recovery site.
-  if (acknowledgements_->set_mode(mode, revision)) send_batch();
+  if (acknowledgements_->set_mode(mode, revision, session_revision)) send_batch();
   if (group_.pipeline.is_timed_out()) handle_grant_timeout();
   set_paused(is_pause_requested_);
   begin_session_if_needed();

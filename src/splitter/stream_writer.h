@@ -53,7 +53,7 @@ class StreamWriter final : public GrantConsumer {
   bool is_rejected() const { return is_rejected_; }
   bool is_stalled() const { return sender_ && sender_->is_stalled(); }
 
-  void set_mode(pb::Mode mode, uint32_t revision);
+  void set_mode(pb::Mode mode, uint32_t revision, uint32_t session_revision);
   // Pausing applies only while the stream acknowledges asynchronously.
   void set_paused(bool is_paused);
   bool is_paused() const { return is_pause_requested_ && acknowledgements_->is_asynchronous(); }

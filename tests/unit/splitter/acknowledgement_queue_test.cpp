@@ -9,7 +9,7 @@ namespace {
 class AcknowledgementQueueTest : public testing::Test {
  protected:
   void begin_session(uint32_t revision) {
-    queue.set_mode(pb::MODE_SYNC, revision);
+    queue.set_mode(pb::MODE_SYNC, revision, revision);
     queue.begin_session();
   }
 
@@ -23,7 +23,7 @@ TEST_F(AcknowledgementQueueTest, AsynchronousWriteWaitsForItsRelease) {
 }
 
 TEST_F(AcknowledgementQueueTest, StaysAsynchronousUntilSessionBegins) {
-  queue.set_mode(pb::MODE_SYNC, 1);
+  queue.set_mode(pb::MODE_SYNC, 1, 1);
   queue.release(1);
   EXPECT_TRUE(queue.is_decided(1));
   EXPECT_TRUE(queue.needs_session());
@@ -54,7 +54,7 @@ TEST_F(AcknowledgementQueueTest, BeginInEveryEpoch) {
 TEST_F(AcknowledgementQueueTest, HoldAfterEnd) {
   begin_session(1);
   const uint64_t session = queue.get_session_number();
-  EXPECT_TRUE(queue.set_mode(pb::MODE_LEAVING_SYNC, 2));
+  EXPECT_TRUE(queue.set_mode(pb::MODE_LEAVING_SYNC, 2, 2));
   queue.note_commit(session, 1);
   EXPECT_FALSE(queue.is_decided(1));
   EXPECT_EQ(queue.get_session_revision(), 0);
@@ -63,17 +63,17 @@ TEST_F(AcknowledgementQueueTest, HoldAfterEnd) {
 TEST_F(AcknowledgementQueueTest, TwoPhaseLeave) {
   begin_session(1);
   queue.release(1);
-  queue.set_mode(pb::MODE_LEAVING_SYNC, 2);
+  queue.set_mode(pb::MODE_LEAVING_SYNC, 2, 2);
   EXPECT_FALSE(queue.is_decided(1));
-  queue.set_mode(pb::MODE_ASYNC, 3);
+  queue.set_mode(pb::MODE_ASYNC, 3, 3);
   EXPECT_TRUE(queue.is_decided(1));
 }
 
 TEST_F(AcknowledgementQueueTest, CancelledLeaveHoldsUntilNextSession) {
   begin_session(1);
   queue.release(1);
-  queue.set_mode(pb::MODE_LEAVING_SYNC, 2);
-  queue.set_mode(pb::MODE_SYNC, 3);
+  queue.set_mode(pb::MODE_LEAVING_SYNC, 2, 2);
+  queue.set_mode(pb::MODE_SYNC, 3, 3);
   queue.release_until_first_session();
   EXPECT_FALSE(queue.is_decided(1));
   EXPECT_TRUE(queue.needs_session());
@@ -81,19 +81,19 @@ TEST_F(AcknowledgementQueueTest, CancelledLeaveHoldsUntilNextSession) {
 
 TEST_F(AcknowledgementQueueTest, OrderedModeRevisions) {
   begin_session(4);
-  EXPECT_FALSE(queue.set_mode(pb::MODE_ASYNC, 3));
+  EXPECT_FALSE(queue.set_mode(pb::MODE_ASYNC, 3, 3));
   EXPECT_EQ(queue.get_session_revision(), 4);
 }
 
 TEST_F(AcknowledgementQueueTest, CompareBeforeServing) {
-  queue.set_mode(pb::MODE_SYNC, 1);
+  queue.set_mode(pb::MODE_SYNC, 1, 1);
   queue.hold_until_session();
   queue.release(1);
   EXPECT_FALSE(queue.is_decided(1));
 }
 
 TEST_F(AcknowledgementQueueTest, InitialCopyDoesNotHoldWrites) {
-  queue.set_mode(pb::MODE_SYNC, 1);
+  queue.set_mode(pb::MODE_SYNC, 1, 1);
   queue.hold_until_session();
   queue.release(1);
   queue.release_until_first_session();
