@@ -3,6 +3,7 @@
 #include "simulation/delay_scenarios.h"
 #include "simulation/fault_scenarios.h"
 #include "simulation/faults.h"
+#include "simulation/ordering_scenarios.h"
 #include "simulation/random_schedule.h"
 #include "simulation/retention_scenario.h"
 #include "simulation/stale_disk_scenarios.h"
@@ -74,7 +75,11 @@ void configure_coverage(Settings& settings, SeededRandom& random) {
   settings.faults.insert(random.draw_choice<std::string>({"clean_stop", "partition", "message"}));
 }
 
-void configure_handshakes(Settings& settings, SeededRandom& /*random*/) { settings.active_duration = 5min; }
+void configure_handshakes(Settings& settings, SeededRandom& /*random*/) {
+  settings.active_duration = 5min;
+  // A host outside the group has no handshake, and needs minutes for the events that the schedule counts.
+  settings.volumes.back().is_initially_protected = true;
+}
 
 void configure_source_failures(Settings& settings, SeededRandom& random) {
   settings.source_appliance_count = random.draw_between(2, 3);
@@ -120,6 +125,11 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"failover_during_resync", configure_overflow, fail_over_during_resync},
     {"source_failure", configure_source_failures, fail_source_appliances},
     {"isolated_coordinator", configure_isolated_coordinator, isolate_source_coordinator},
+    {"deposed_proxy", configure_deposed_coordinator, return_host_past_deposed_coordinator},
+    {"deposed_sequencer", configure_deposed_coordinator, return_host_to_deposed_coordinator},
+    {"late_batch", configure_late_batch, deliver_late_batch},
+    {"sync_restart", configure_synchronous_restart, restart_synchronous_host},
+    {"final_point", configure_final_point, fail_over_during_mode_change},
     {"delayed_report", configure_delayed_report, delay_host_report},
     {"delayed_trim", configure_delayed_trim, delay_trim_commit},
     {"partial_link", configure_spare_appliance, cut_link_of_one_appliance},

@@ -1,0 +1,211 @@
+#include "simulation/ordering_scenarios.h"
+
+#include "protocol/host.pb.h"
+#include "protocol/stream.pb.h"
+#include "simulation/faults.h"
+#include "simulation/restore_workflows.h"
+#include "simulation/workflows.h"
+
+namespace tidemark::simulation {
+namespace {
+
+struct Succession {
+  std::string deposed;
+  std::string successor;
+  std::vector<UndoGuard> partitions;
+};
+
+void configure_busy_hosts(Settings& settings, SeededRandom& random, size_t host_count) {
+  set_host_count(settings, random, host_count);
+  settings.buffer_bytes = 64 * kMebibyte;
+  settings.journal_size_bytes = 100 * kGibibyte;
+  settings.retention = 24h;
+  settings.wan_latency = 1ms;
+  settings.worker_count = 4;
+  settings.mean_burst_interval = 40ms;
+}
+
+Task<> start_heavy_load(Simulation& simulation) {
+  simulation.may_requests_fail = true;
+  simulation.may_requests_stall = true;
+  co_await simulation.wait_until_healthy();
+  if (simulation.is_synchronous) co_await set_mode(simulation, true);
+  simulation.workload->set_heavy(true);
+}
+
+// Cuts the coordinator off from etcd and from the other appliance, so that it keeps running without its leadership.
+Task<Succession> depose_coordinator(Simulation& simulation) {
+  const Json status = co_await simulation.deployment.wait_for_status(Site::kSource, is_healthy);
+  Succession succession{.deposed = status.at("sequencer")};
+  succession.successor = succession.deposed == "source0" ? "source1" : "source0";
+  for (const std::string& peer : {succession.successor, simulation.deployment.get_etcd(Site::kSource).get_name()}) {
+    succession.partitions.push_back(partition_network(simulation, succession.deposed, peer));
+  }
+  co_return succession;
+}
+
+Task<> check_latest_points(Simulation& simulation) {
+  for (int count = 0; count < 15; ++count) {
+    co_await simulation.sleep(200ms);
+    co_await simulation.checker.check_point("latest");
+  }
+}
+
+// The link must have been down for long enough that no acknowledgement is still on its way.
+Task<> check_nothing_is_acknowledged(Simulation& simulation, Duration duration) {
+  const Tick initial_tick = simulation.workload->get_last_synchronous_tick();
+  co_await simulation.sleep(duration);
+  TIDEMARK_CHECK(simulation.workload->get_last_synchronous_tick() == initial_tick,
+                 "a write was acknowledged in synchronous mode while the link was down");
+}
+
+Task<UndoGuard> cut_link_and_settle(Simulation& simulation) {
+  UndoGuard partition = partition_network(simulation, "source", "recovery");
+  co_await simulation.sleep(200ms);
+  co_return partition;
+}
+
+// Unlike set_mode, it makes one attempt.
+Task<> request_mode(Simulation& simulation, std::string mode) {
+  std::ignore = co_await simulation.deployment.execute("group.set_mode", {{"mode", mode}, {"timeout", "1s"}});
+}
+
+}  // namespace
+
+void configure_deposed_coordinator(Settings& settings, SeededRandom& random) {
+  configure_busy_hosts(settings, random, 2);
+  settings.source_appliance_count = 2;
+  settings.is_synchronous = false;
+}
+
+Task<> return_host_past_deposed_coordinator(Simulation& simulation) {
+  co_await start_heavy_load(simulation);
+  UndoGuard outage = co_await simulation.deployment.get_node("host0").stop_cleanly();
+  co_await simulation.create_bookmark();
+  Succession succession = co_await depose_coordinator(simulation);
+  // Only the deposed coordinator and host1 reach the recovery site, so nothing fences the stream of host0.
+  succession.partitions.push_back(partition_network(simulation, "host0", succession.deposed));
+  succession.partitions.push_back(partition_network(simulation, "host1", succession.successor));
+  succession.partitions.push_back(partition_network(simulation, "recovery", succession.successor));
+  outage.reset();
+  co_await simulation.sleep(1s);
+  co_await check_latest_points(simulation);
+}
+
+Task<> return_host_to_deposed_coordinator(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  co_await start_heavy_load(simulation);
+  const Succession succession = co_await depose_coordinator(simulation);
+  const std::string& successor = succession.successor;
+  UndoGuard partition = partition_network(simulation, "host0", succession.deposed);
+  const UndoGuard other_partition = partition_network(simulation, "host1", succession.deposed);
+  // The deposed coordinator must not receive the operator's requests.
+  UndoGuard suspension = deployment.get_node(succession.deposed).suspend();
+  co_await simulation.create_bookmark();
+
+  std::optional<CallDelay> grants;
+  if (simulation.random.draw_boolean()) {
+    co_await set_mode(simulation, true);
+  } else {
+    Node& host = deployment.get_node("host0");
+    UndoGuard outage = simulation.random.draw_boolean() ? host.crash(CrashKind::kKill) : co_await host.stop_cleanly();
+    grants.emplace(deployment.get_calls(), CallPattern{get_method_id<pb::RequestGrant>(), "host0", successor});
+    outage.reset();
+    while (grants->get_held_count() == 0) co_await simulation.sleep(1ms);
+  }
+  const UndoGuard link_outage = simulation.is_synchronous ? co_await cut_link_and_settle(simulation) : nullptr;
+  suspension.reset();
+  partition = partition_network(simulation, "host0", successor);
+  deployment.get_network().reset_channels("host0", "*");
+  co_await (simulation.is_synchronous ? check_nothing_is_acknowledged(simulation, 3s)
+                                      : check_latest_points(simulation));
+}
+
+void configure_late_batch(Settings& settings, SeededRandom& random) {
+  configure_busy_hosts(settings, random, settings.host_count);
+  settings.is_synchronous = false;
+}
+
+Task<> deliver_late_batch(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  co_await start_heavy_load(simulation);
+  std::optional<CallDelay> batches;
+  batches.emplace(deployment.get_calls(), CallPattern{get_method_id<pb::AppendBatch>(), "source", "recovery"});
+  co_await simulation.sleep(200ms);
+  {
+    const CallDelay openings(deployment.get_calls(), {get_method_id<pb::OpenEpoch>(), "source", "recovery"});
+    UndoGuard outage = deployment.get_node("host0").crash(CrashKind::kPowerLoss);
+    // No later write may hide a block that the comparison has missed.
+    co_await simulation.workload->disconnect();
+    outage.reset();
+    co_await simulation.sleep_up_to(1500ms);
+    batches.reset();
+    co_await simulation.sleep(100ms);
+  }
+}
+
+void configure_synchronous_restart(Settings& settings, SeededRandom& random) {
+  configure_busy_hosts(settings, random, settings.host_count);
+  settings.is_synchronous = true;
+}
+
+Task<> restart_synchronous_host(Simulation& simulation) {
+  SeededRandom& random = simulation.random;
+  Node& host = simulation.deployment.get_node("host0");
+  co_await start_heavy_load(simulation);
+  UndoGuard outage = random.draw_boolean(0.3)
+                         ? co_await host.stop_cleanly()
+                         : host.crash(random.draw_choice({CrashKind::kKill, CrashKind::kPowerLoss}));
+  const UndoGuard link_outage = co_await cut_link_and_settle(simulation);
+  const UndoGuard partition = random.draw_boolean() ? partition_network(simulation, "host0", "*") : nullptr;
+  outage.reset();
+  co_await check_nothing_is_acknowledged(simulation, 6s);
+}
+
+void configure_final_point(Settings& settings, SeededRandom& random) {
+  configure_busy_hosts(settings, random, 3);
+  settings.is_synchronous = true;
+  // The workers do not wait long for the hosts that cannot acknowledge.
+  settings.worker_count = 8;
+}
+
+Task<> fail_over_during_mode_change(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  co_await start_heavy_load(simulation);
+  // The latest point stays behind the writes of the other hosts.
+  std::list<CallDelay> delays;
+  delays.emplace_back(deployment.get_calls(), CallPattern{get_method_id<pb::AppendBatch>(), "host2"});
+  co_await simulation.sleep(1s);
+  simulation.workload->set_synchronous(false);
+  simulation.is_synchronous = false;
+
+  enum class Step : uint8_t { kStillInSession, kRestarted, kEnteringAgain };
+  const Step step = simulation.random.draw_choice({Step::kStillInSession, Step::kRestarted, Step::kEnteringAgain});
+  if (step == Step::kStillInSession) {
+    delays.emplace_back(deployment.get_calls(),
+                        CallPattern{get_method_id<pb::SyncHost>(), "host1", "*", CallPhase::kReply});
+  }
+  UndoGuard outage;
+  if (step == Step::kRestarted) outage = deployment.get_node("host1").crash(CrashKind::kKill);
+  {
+    std::optional<CallDelay> openings;
+    if (outage) openings.emplace(deployment.get_calls(), CallPattern{get_method_id<pb::OpenEpoch>(), "host1"});
+    outage.reset();
+    if (step != Step::kStillInSession) co_await set_mode(simulation, false);
+  }
+  TaskScope scope;
+  if (step != Step::kRestarted) scope.spawn(request_mode(simulation, step == Step::kStillInSession ? "async" : "sync"));
+  co_await simulation.sleep(3s);
+
+  const uint32_t generation = deployment.get_spec().generation();
+  scope.spawn(fail_over_and_back(simulation));
+  // A planned failover waits for the delayed host.
+  for (int count = 0; count < 20 && deployment.get_spec().generation() == generation; ++count) {
+    co_await simulation.sleep(kRetryInterval);
+  }
+  co_await simulation.sleep(kRetryInterval);
+  delays.clear();
+  co_await scope.wait_until_empty();
+}
+
+}  // namespace tidemark::simulation

@@ -1,0 +1,27 @@
+// Directed schedules for the rules of ordering and of synchronous mode that random faults rarely put to the test.
+#pragma once
+
+#include "simulation/simulation.h"
+
+namespace tidemark::simulation {
+
+// Two hosts and two source appliances, for the next two schedules.
+void configure_deposed_coordinator(Settings& settings, SeededRandom& random);
+// A deposed coordinator must stop covering for a stopped host that returns through its successor.
+Task<> return_host_past_deposed_coordinator(Simulation& simulation);
+// A host that goes back to a deposed coordinator must adopt neither its term nor its mode.
+Task<> return_host_to_deposed_coordinator(Simulation& simulation);
+
+// A batch that arrives after its host has lost power must not escape the comparison that follows the restart.
+void configure_late_batch(Settings& settings, SeededRandom& random);
+Task<> deliver_late_batch(Simulation& simulation);
+
+// A host that restarts in synchronous mode acknowledges nothing without the recovery site, whatever it can reach.
+void configure_synchronous_restart(Settings& settings, SeededRandom& random);
+Task<> restart_synchronous_host(Simulation& simulation);
+
+// Fails over to a final point far above the latest point, while the hosts are at different steps of a mode change.
+void configure_final_point(Settings& settings, SeededRandom& random);
+Task<> fail_over_during_mode_change(Simulation& simulation);
+
+}  // namespace tidemark::simulation
