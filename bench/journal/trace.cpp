@@ -2,7 +2,7 @@
 
 #include <fstream>
 
-#include "journal/extent_set.h"
+#include "journal/extents.h"
 #include "support.h"
 
 namespace tidemark::bench {

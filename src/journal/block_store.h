@@ -10,7 +10,7 @@
 #include <span>
 
 #include "journal/block_table.h"
-#include "journal/extent_set.h"
+#include "journal/extents.h"
 
 namespace tidemark::journal {
 

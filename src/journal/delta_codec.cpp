@@ -1,7 +1,7 @@
 #include "journal/delta_codec.h"
 
 #include "base/checksum.h"
-#include "journal/extent_set.h"
+#include "journal/extents.h"
 #include "journal/format.h"
 #include "protocol/compression.h"
 

@@ -5,7 +5,7 @@
 #include <tuple>
 #include <vector>
 
-#include "journal/extent_set.h"
+#include "journal/extents.h"
 #include "protocol/batch.h"
 
 namespace tidemark::journal {

@@ -4,7 +4,7 @@
 #include <bitset>
 #include <map>
 
-#include "splitter/extent_set.h"
+#include "base/extent_set.h"
 
 namespace tidemark::splitter {
 

@@ -3,8 +3,8 @@
 
 #include <bitset>
 
+#include "base/extent_set.h"
 #include "base/units.h"
-#include "splitter/extent_set.h"
 #include "splitter/volume_state.pb.h"
 
 namespace tidemark::splitter {

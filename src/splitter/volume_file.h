@@ -3,8 +3,8 @@
 
 #include <list>
 
+#include "base/extent_set.h"
 #include "io/runtime.h"
-#include "splitter/extent_set.h"
 #include "splitter/group_commit.h"
 #include "splitter/write_log.h"
 

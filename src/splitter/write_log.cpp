@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "base/extent_set.h"
 #include "base/units.h"
-#include "splitter/extent_set.h"
 
 namespace tidemark::splitter {
 namespace {

@@ -3,7 +3,7 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include "journal/delta_codec.h"
-#include "journal/extent_set.h"
+#include "journal/extents.h"
 #include "protocol/compression.h"
 #include "protocol/stream_summary.h"
 
@@ -167,7 +167,7 @@ Status JournalHarness::check_changed_extents(StreamJournal& checked, Gsn since, 
     request.set_volume_id(window.volume_id);
     *request.mutable_at() = to_proto(at);
     *request.mutable_since() = to_proto(since);
-    journal::ExtentSet unlisted(window.extent);
+    ExtentSet unlisted(window.extent);
     for (Extent range = window.extent; range.length != 0;) {
       *request.mutable_extent() = to_proto(range);
       ASSIGN_OR_RETURN(const pb::ListChangedExtents::Reply reply, checked.list_changed_extents(request));

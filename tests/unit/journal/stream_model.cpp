@@ -1,6 +1,6 @@
 #include "stream_model.h"
 
-#include "journal/extent_set.h"
+#include "journal/extents.h"
 #include "protocol/compression.h"
 #include "protocol/stream_summary.h"
 

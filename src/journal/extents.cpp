@@ -1,0 +1,21 @@
+#include "journal/extents.h"
+
+namespace tidemark::journal {
+
+std::vector<Extent> split_extent(Extent extent, uint64_t unit) {
+  std::vector<Extent> parts;
+  for (uint64_t offset = extent.offset; offset < extent.get_end(); offset = parts.back().get_end()) {
+    parts.push_back(make_extent(offset, std::min(extent.get_end(), round_down(offset, unit) + unit)));
+  }
+  return parts;
+}
+
+void append_extent(std::vector<Extent>& extents, Extent extent) {
+  if (!extents.empty() && extents.back().get_end() == extent.offset) {
+    extents.back().length += extent.length;
+  } else {
+    extents.push_back(extent);
+  }
+}
+
+}  // namespace tidemark::journal
