@@ -86,6 +86,15 @@ def test_point_at_the_trim_edge_is_refused_or_exact(start_cluster):
 
     wait_until(check_oldest_point, "8 exact images at the trim edge", timeout_seconds=240)
 
+    load.stop_load()
+    cluster.create_bookmark()
+
+    def check_stationary_edge():
+        """Once trimming has caught up, the oldest point itself opens. Until then it can be refused."""
+        return cluster.check_point(cluster.get_group_status(site="recovery")["oldest_point"], time_tolerance=5)
+
+    wait_until(check_stationary_edge, "an exact image of oldest_point")
+
 
 def test_images_and_held_bookmarks_outlive_journal_turnovers_and_an_appliance(start_cluster):
     cluster = start_cluster(journal_size=JOURNAL_BYTES, volume_size="8MiB")
