@@ -1,10 +1,14 @@
 #include <CLI/CLI.hpp>
+#include <future>
 
 #include "benchmarks.h"
+#include "io/worker_pool.h"
 #include "support.h"
 
 namespace tidemark::bench {
 namespace {
+
+constexpr size_t kWorkerCount = 8;
 
 // The benchmarks delete their directory, so they get a new one inside the given one.
 void add_directory_option(CLI::App& command, std::string& directory) {
@@ -67,13 +71,22 @@ int run_command_line(int argument_count, char** arguments) {
   return EXIT_SUCCESS;
 }
 
+// As in an appliance, a journal call then has other workers to share its work with.
+int run_in_worker(std::function<int()> function) {
+  std::packaged_task<int()> task(std::move(function));
+  std::future<int> result = task.get_future();
+  WorkerPool pool(kWorkerCount, kWorkerCount);
+  pool.submit_job(std::move(task));
+  return result.get();
+}
+
 }  // namespace
 }  // namespace tidemark::bench
 
 int main(int argument_count, char** arguments) {
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   try {
-    return tidemark::bench::run_command_line(argument_count, arguments);
+    return tidemark::bench::run_in_worker([&] { return tidemark::bench::run_command_line(argument_count, arguments); });
   } catch (const std::exception& error) {
     std::fprintf(stderr, "error: %s\n", error.what());
     return EXIT_FAILURE;

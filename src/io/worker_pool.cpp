@@ -31,6 +31,8 @@ WorkerPool::~WorkerPool() {
   for (Worker& worker : workers_) worker.thread.join();
 }
 
+WorkerPool* WorkerPool::find_current() { return current_pool; }
+
 void WorkerPool::submit_job(Callback job) {
   std::unique_lock lock(mutex_);
   jobs_.push_back(std::move(job));

@@ -30,6 +30,8 @@ class WorkerPool {
   WorkerPool(size_t concurrency, size_t thread_limit) : concurrency_(concurrency), thread_limit_(thread_limit) {}
   ~WorkerPool();
 
+  // Returns nullptr unless the calling thread is a worker.
+  static WorkerPool* find_current();
   void submit_job(Callback job);
 
  private:

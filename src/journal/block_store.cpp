@@ -105,7 +105,7 @@ Status BlockStore::load_sector(VolumeId volume_id, uint64_t offset, LocatedSecto
   }
   sector.address = get_address(*chunk_number, sector_offset);
   damaged_extent = {sector_offset, kSectorCoverageBytes};
-  ASSIGN_OR_RETURN(sector.entries, table_.read_sector(sector.address / kSectorCoverageBytes));
+  ASSIGN_OR_RETURN(sector.entries, table_.read_sector(sector.address / kSectorCoverageBytes, sector.page));
   return {};
 }
 
@@ -150,8 +150,29 @@ Status BlockStore::read_blocks(const LocatedSector& sector, Extent blocks, Mutab
                     damaged_extent.offset, file.get_path());
 }
 
+template <typename Predicate>
+Status BlockStore::filter_extents(VolumeId volume_id, std::span<const Extent> extents, Predicate predicate,
+                                  std::vector<Extent>& matches) {
+  uint64_t cursor = 0;  // A second attempt continues here.
+  return run_optimistic_read(volume_id, [&](Extent& damaged_extent) -> Status {
+    LocatedSector sector;
+    for (const Extent extent : extents) {
+      for (cursor = std::max(cursor, extent.offset); cursor < extent.get_end();) {
+        RETURN_IF_ERROR(load_sector(volume_id, cursor, sector, damaged_extent));
+        const uint64_t limit = std::min(extent.get_end(), sector.offset + kSectorCoverageBytes);
+        const Extent run = make_extent(cursor, find_run_end(sector.entries, cursor, limit));
+        if (predicate(sector.entries.states[get_entry_index(cursor)])) append_extent(matches, run);
+        cursor = run.get_end();
+      }
+    }
+    return {};
+  });
+}
+
 Result<ExtentListing> BlockStore::list_extents(VolumeId volume_id, Extent range, BlockFilter filter,
                                                size_t maximum_count) {
+  const auto matches_filter = [filter](BlockState state) {
+ return filter == BlockFilter::kData ? has_data(state) : state != BlockState::kAbsent; };
   ExtentListing listing{.next_offset = range.offset};
   while (listing.next_offset < range.get_end() && listing.extents.size() < maximum_count) {
     const std::optional<ChunkDescriptor> chunk = table_.find_next_chunk(volume_id, listing.next_offset);
@@ -161,7 +182,7 @@ Result<ExtentListing> BlockStore::list_extents(VolumeId volume_id, Extent range,
     }
     const Extent part = intersect_extents(range, {chunk->offset, kChunkBytes});
     if (chunk->chunk_number != ChunkDescriptor::kZeroChunk) {
-      RETURN_IF_ERROR(list_in_chunk(volume_id, part, filter, listing.extents));
+      RETURN_IF_ERROR(filter_extents(volume_id, {&part, 1}, matches_filter, listing.extents));
     } else if (filter == BlockFilter::kDataAndZeros) {
       append_extent(listing.extents, part);
     }
@@ -170,21 +191,10 @@ Result<ExtentListing> BlockStore::list_extents(VolumeId volume_id, Extent range,
   return listing;
 }
 
-Status BlockStore::list_in_chunk(VolumeId volume_id, Extent range, BlockFilter filter, std::vector<Extent>& extents) {
-  for (const Extent part : split_extent(range, kSectorCoverageBytes)) {
-    LocatedSector sector;
-    RETURN_IF_ERROR(run_optimistic_read(volume_id, [&](Extent& damaged_extent) {
-      sector.offset = UINT64_MAX;
-      return load_sector(volume_id, part.offset, sector, damaged_extent);
-    }));
-    for (uint64_t cursor = part.offset; cursor < part.get_end();) {
-      const BlockState state = sector.entries.states[get_entry_index(cursor)];
-      const Extent run = make_extent(cursor, find_run_end(sector.entries, cursor, part.get_end()));
-      if (filter == BlockFilter::kData ? has_data(state) : state != BlockState::kAbsent) append_extent(extents, run);
-      cursor = run.get_end();
-    }
-  }
-  return {};
+Result<std::vector<Extent>> BlockStore::list_absent_extents(VolumeId volume_id, std::span<const Extent> extents) {
+  std::vector<Extent> absent;
+  RETURN_IF_ERROR(filter_extents(volume_id, extents, [](BlockState state) { return state == BlockState::kAbsent; }, absent));
+  return absent;
 }
 
 Status BlockStore::write(VolumeId volume_id, uint64_t offset, ByteSpan source, WriteMode mode) {

@@ -42,6 +42,8 @@ class BlockStore {
   // `maximum_count` extents.
   Result<ExtentListing> list_extents(VolumeId volume_id, Extent range, BlockFilter filter,
                                      size_t maximum_count = SIZE_MAX);
+  // Returns the absent parts of `extents`, which are ascending and block-aligned.
+  Result<std::vector<Extent>> list_absent_extents(VolumeId volume_id, std::span<const Extent> extents);
   std::optional<ChunkDescriptor> find_next_chunk(VolumeId volume_id, uint64_t offset) const {
     return table_.find_next_chunk(volume_id, offset);
   }
@@ -63,6 +65,7 @@ class BlockStore {
     uint64_t offset = UINT64_MAX;
     uint64_t address = 0;
     TableSector entries;
+    BlockTable::SectorPage page;
   };
 
   // Runs `attempt(Extent& damaged_extent)`. Since a concurrent writer can cause a checksum mismatch, a mismatch is
@@ -73,7 +76,10 @@ class BlockStore {
   Status read_in_sector(const LocatedSector& sector, uint64_t offset, MutableByteSpan destination,
                         Extent& damaged_extent);
   Status read_blocks(const LocatedSector& sector, Extent blocks, MutableByteSpan destination, Extent& damaged_extent);
-  Status list_in_chunk(VolumeId volume_id, Extent range, BlockFilter filter, std::vector<Extent>& extents);
+  // Appends the parts of the ascending `extents` whose state satisfies `predicate` to `matches`.
+  template <typename Predicate>
+  Status filter_extents(VolumeId volume_id, std::span<const Extent> extents, Predicate predicate,
+ std::vector<Extent>& matches);
 
   // These require write_mutex_. An empty `source` stands for zeros.
   Status write_in_sector(VolumeId volume_id, Extent extent, ByteSpan source, WriteMode mode);

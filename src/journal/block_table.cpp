@@ -48,15 +48,36 @@ std::optional<uint32_t> BlockTable::find_chunk_number(VolumeId volume_id, uint64
   return chunk->chunk_number;
 }
 
-Result<TableSector> BlockTable::read_sector(uint64_t sector_number) const {
+// The modified sectors are copied before the file is read, since a commit may move them there meanwhile.
+Status BlockTable::load_page(uint64_t first_sector_number, SectorPage& page) const {
+  std::vector<std::pair<size_t, TableSector>> modified;
   {
     const std::scoped_lock lock(mutex_);
-    const auto iterator = modified_sectors_.find(sector_number);
-    if (iterator != modified_sectors_.end()) return iterator->second.current;
+    for (auto entry = modified_sectors_.lower_bound(first_sector_number);
+         entry != modified_sectors_.end() && entry->first < first_sector_number + SectorPage::kSectorCount; ++entry) {
+      modified.emplace_back(entry->first - first_sector_number, entry->second.current);
+    }
   }
-  TableSector sector;
-  RETURN_IF_ERROR(file_.read(sector_number * sizeof(sector), get_mutable_object_bytes(sector)));
+  page.first_sector_number.reset();
+  if (modified.size() < SectorPage::kSectorCount) {
+    RETURN_IF_ERROR(file_.read(first_sector_number * sizeof(TableSector), get_mutable_object_bytes(page.sectors)));
+  }
+  page.is_modified.fill(false);
+  for (const auto& [index, sector] : modified) {
+    page.sectors.at(index) = sector;
+    page.is_modified.at(index) = true;
+  }
+  page.first_sector_number = first_sector_number;
+  return {};
+}
+
+Result<TableSector> BlockTable::read_sector(uint64_t sector_number, SectorPage& page) const {
+  const size_t index = sector_number % SectorPage::kSectorCount;
+  if (page.first_sector_number != sector_number - index) RETURN_IF_ERROR(load_page(sector_number - index, page));
+  const TableSector& sector = page.sectors.at(index);
+  if (page.is_modified.at(index)) return sector;
   if (sector.checksum != compute_sector_checksum(sector_number, sector)) {
+    page.first_sector_number.reset();
     return make_error(ErrorCode::kCorruption, "checksum mismatch in sector_number={} of path={}", sector_number,
                       file_.get_path());
   }
@@ -85,10 +106,11 @@ void BlockTable::add_zero_chunk(VolumeId volume_id, uint64_t offset) {
   is_directory_modified_ = true;
 }
 
-Result<BlockTable::ModifiedSector> BlockTable::read_for_update(uint64_t sector_number) const {
+Result<BlockTable::ModifiedSector> BlockTable::read_for_update(uint64_t sector_number) {
   const auto iterator = modified_sectors_.find(sector_number);
   if (iterator != modified_sectors_.end()) return iterator->second;
-  ASSIGN_OR_RETURN(const TableSector sector, read_sector(sector_number));
+  if (!update_page_) update_page_ = std::make_unique<SectorPage>();
+  ASSIGN_OR_RETURN(const TableSector sector, read_sector(sector_number, *update_page_));
   return ModifiedSector{sector, sector.states};
 }
 
@@ -98,6 +120,7 @@ void BlockTable::update_sector(uint64_t sector_number, const ModifiedSector& sec
 }
 
 Status BlockTable::commit() {
+  update_page_.reset();
   if (!modified_sectors_.empty()) RETURN_IF_ERROR(write_modified_sectors());
   if (is_directory_modified_) {
     RETURN_IF_ERROR(directory_.sync());  // The table file may be new.

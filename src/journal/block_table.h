@@ -51,6 +51,15 @@ class BlockTable {
     std::array<BlockState, kBlocksPerSector> committed_states{};
   };
 
+  // Neighbouring sectors as they were at one moment, so that an ascending scan needs one read for all of them.
+  struct SectorPage {
+    static constexpr uint64_t kSectorCount = 8;
+
+    std::optional<uint64_t> first_sector_number;
+    std::array<TableSector, kSectorCount> sectors;
+    std::array<bool, kSectorCount> is_modified{};  // Those have no checksum yet.
+  };
+
   explicit BlockTable(const Directory& directory) : directory_(directory), file_(directory, "table") {}
 
   Status create();
@@ -60,14 +69,15 @@ class BlockTable {
   std::optional<ChunkDescriptor> find_next_chunk(VolumeId volume_id, uint64_t offset) const;
   std::optional<uint32_t> find_chunk_number(VolumeId volume_id, uint64_t offset) const;
   // `sector_number` is chunk_number * kSectorsPerChunk plus the sector's index in its chunk.
-  Result<TableSector> read_sector(uint64_t sector_number) const;
+  // `page` is reloaded unless it has the sector.
+  Result<TableSector> read_sector(uint64_t sector_number, SectorPage& page) const;
 
   uint32_t get_allocated_chunk_count() const { return allocated_chunk_count_; }
   // Returns the number of the chunk that contains `offset`, allocating it if it has no storage.
   uint32_t allocate_chunk(VolumeId volume_id, uint64_t offset);
   // The chunk must have no storage.
   void add_zero_chunk(VolumeId volume_id, uint64_t offset);
-  Result<ModifiedSector> read_for_update(uint64_t sector_number) const;
+  Result<ModifiedSector> read_for_update(uint64_t sector_number);
   void update_sector(uint64_t sector_number, const ModifiedSector& sector);
   const std::map<uint64_t, ModifiedSector>& get_modified_sectors() const { return modified_sectors_; }
   Status commit();
@@ -75,6 +85,7 @@ class BlockTable {
   Status scrub_directory();
 
  private:
+  Status load_page(uint64_t first_sector_number, SectorPage& page) const;
   Status write_modified_sectors();
   Status write_directory();
 
@@ -82,6 +93,7 @@ class BlockTable {
   const CachedFile file_;
   uint32_t allocated_chunk_count_ = 0;
   bool is_directory_modified_ = false;
+  std::unique_ptr<SectorPage> update_page_;  // Of read_for_update, until the next commit.
 
   mutable std::mutex mutex_;  // Held to change the maps, and by the thread-safe methods to read them.
   std::map<std::pair<VolumeId, uint64_t>, uint32_t> chunk_numbers_;

@@ -1,5 +1,6 @@
 #include "journal/image_reader.h"
 
+#include "io/parallel_for.h"
 #include "journal/record_reader.h"
 
 namespace tidemark::journal {
@@ -8,6 +9,26 @@ namespace {
 // Per run or block store.
 constexpr size_t kMaximumListedExtents = 4096;
 constexpr size_t kMinimumContiguousReadBytes = 16 * kBlockBytes;
+constexpr size_t kMinimumBulkReadBytes = 32 * kBlockBytes;
+// A read is divided into parallel parts of about this many decoded records, where a delta counts as kDeltaCost.
+constexpr size_t kRecordsPerParallelPart = 16;
+constexpr size_t kDeltaCost = 4;
+
+// Returns the offsets at which parts of similar cost begin, followed by the end of `range`.
+std::vector<uint64_t> list_part_bounds(const std::vector<Piece>& pieces, Extent range) {
+  std::vector<uint64_t> bounds{range.offset};
+  size_t cost = 0;
+  for (const Piece& piece : pieces) {
+    if (piece.store != nullptr || piece.is_zeros()) continue;
+    if (cost >= kRecordsPerParallelPart) {
+      bounds.push_back(piece.extent.offset);
+      cost = 0;
+    }
+    cost += piece.is_delta() ? kDeltaCost : 1;
+  }
+  bounds.push_back(range.get_end());
+  return bounds;
+}
 
 }  // namespace
 
@@ -116,7 +137,7 @@ Status ImageReader::read_pieces(std::span<const Piece> pieces, uint64_t offset, 
     }
   }
   if (!base_pieces.empty()) RETURN_IF_ERROR(read_pieces(base_pieces, offset, destination));
-  RETURN_IF_ERROR(read_records(view_, std::move(record_reads)));
+  RETURN_IF_ERROR(read_records(view_, std::move(record_reads), destination.size() >= kMinimumBulkReadBytes));
   for (const auto& [store, extents] : extents_by_store) {
     RETURN_IF_ERROR(store->read(volume_id_, extents, offset, destination));
   }
@@ -141,7 +162,10 @@ Status ImageReader::read(Gsn at, uint64_t offset, MutableByteSpan destination) c
       view_.layout->applying_segment_count == 0 && view_.replica->read(volume_id_, offset, destination)) {
     std::erase_if(pieces, is_in_replica);
   }
-  return read_pieces(pieces, offset, destination);
+  const std::vector<uint64_t> bounds = list_part_bounds(pieces, {offset, destination.size()});
+  return run_in_parallel(bounds.size() - 1, [&](size_t index) {
+    return read_pieces(pieces, bounds[index], destination.subspan(bounds[index] - offset, bounds[index + 1] - bounds[index]));
+  });
 }
 
 // Two images differ only in the records between them, where a revert among those moves the lower bound down to its

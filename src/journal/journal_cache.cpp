@@ -22,13 +22,21 @@ CachedFile::~CachedFile() {
 }
 
 Result<std::shared_ptr<File>> CachedFile::open(OpenMode mode) const {
-  if (is_kept_open_) return kept_file_;
-  if (auto file = cache_->files_.find(id_, 0)) return *std::move(file);
+  {
+    const std::scoped_lock lock(mutex_);
+    if (std::shared_ptr<File> file = file_.lock()) return file;
+  }
   auto file = file_system_.open_file(path_, mode);
   if (has_error_code(file, ErrorCode::kNotFound)) {
     return make_error(ErrorCode::kCorruption, "path={} is missing", path_);
   }
-  if (file) cache_->files_.insert(id_, 0, *file, 1);
+  RETURN_IF_ERROR(file);
+  {
+    const std::scoped_lock lock(mutex_);
+    if (std::shared_ptr<File> concurrently_opened = file_.lock()) return concurrently_opened;
+    file_ = *file;
+  }
+  cache_->files_.insert(id_, 0, *file, 1);
   return file;
 }
 
@@ -38,10 +46,15 @@ Status CachedFile::read(uint64_t offset, MutableByteSpan destination) const {
 }
 
 Status CachedFile::keep_open() const {
-  if (is_kept_open_) return {};
-  ASSIGN_OR_RETURN(kept_file_, open());
-  is_kept_open_ = true;
+  ASSIGN_OR_RETURN(std::shared_ptr<File> file, open());
+  const std::scoped_lock lock(mutex_);
+  kept_file_ = std::move(file);
   return {};
+}
+
+void CachedFile::record_cache_miss(uint64_t cost_bytes, uint64_t size_bytes) const {
+  if (miss_cost_bytes_.fetch_add(cost_bytes) % size_bytes + cost_bytes < size_bytes) return;
+  if (const auto file = open()) (*file)->prefetch({0, size_bytes});
 }
 
 void CachedFile::insert_page(uint64_t page_index, const Buffer& page) const {

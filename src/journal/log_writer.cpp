@@ -11,8 +11,8 @@ constexpr uint64_t kMaximumSegmentBytes = 256 * kMebibyte;
 constexpr uint64_t kMaximumSegmentRecords = 128 * 1024;
 // Bounds one write and sync, and so the amount by which a segment exceeds its size.
 constexpr uint64_t kMaximumCommitBytes = 64 * kMebibyte;
-constexpr size_t kMaximumSpareCount = 8;
-constexpr size_t kLiveSegmentsPerSpare = 8;
+constexpr size_t kMaximumSpareCount = 16;
+constexpr size_t kLiveSegmentsPerSpare = 4;
 constexpr StreamPosition kLastPosition{UINT64_MAX, UINT64_MAX};
 
 struct ReplayedSegment {

@@ -1,7 +1,7 @@
 #include "journal/trimmer.h"
 
-#include "journal/image_reader.h"
-#include "journal/staged_writer.h"
+#include "io/parallel_for.h"
+#include "journal/block_copier.h"
 
 namespace tidemark::journal {
 namespace {
@@ -9,7 +9,6 @@ namespace {
 constexpr uint64_t kMaximumTrimBytes = 256 * kMebibyte;
 constexpr uint64_t kMaximumTrimRecords = 512 * 1024;
 constexpr uint64_t kDeletionStepBytes = 8 * kMebibyte;
-constexpr uint64_t kCopyBytes = kSectorCoverageBytes;
 
 size_t count_due_segments(const Layout& layout, Gsn trim_point) {
   size_t count = 0;
@@ -26,152 +25,17 @@ size_t count_due_segments(const Layout& layout, Gsn trim_point) {
   return count;
 }
 
-// Calls `visit(listing)` for successive parts of `range`, which `list(remaining_range)` lists.
-template <typename Lister, typename Visitor>
-Status visit_listings(Extent range, Lister list, Visitor visit) {
-  while (range.length != 0) {
-    ASSIGN_OR_RETURN(const ExtentListing listing, list(range));
-    if (!listing.extents.empty()) RETURN_IF_ERROR(visit(listing.extents));
-    range = make_extent(listing.next_offset, range.get_end());
-  }
-  return {};
+// Each pin has its own files, so they are written in parallel.
+Status preserve_pins(const View& trim_view, const Layout& layout, Gsn last_gsn) {
+  const std::vector<std::pair<Gsn, std::shared_ptr<BlockStore>>> pins(layout.pins.begin(), layout.pins.lower_bound(last_gsn));
+  return run_in_parallel(pins.size(), [&](size_t index) -> Status {
+    const auto& [pin, store] = pins[index];
+    for (const VolumeId volume_id : layout.volume_ids) {
+      RETURN_IF_ERROR(preserve_pin(trim_view, volume_id, pin, *store, last_gsn));
+    }
+    return store->flush();
+  });
 }
-
-Extent get_block_bounds(const std::vector<Extent>& extents) {
-  return round_outwards(make_extent(extents.front().offset, extents.back().get_end()), kBlockBytes);
-}
-
-// Writes blocks of one volume's image to a block store.
-class BlockCopier {
- public:
-  BlockCopier(const View& view, VolumeId volume_id) : view_(view), volume_id_(volume_id), reader_(view, volume_id) {}
-
-  // Gives `store` the blocks of the image at `pin` that change in (since, at] and that it lacks.
-  Status preserve_pin(Gsn pin, BlockStore& store, Gsn since, Gsn at) {
-    return visit_changes(since, at, [&](const std::vector<Extent>& changed) -> Status {
-      ExtentSet missing;
-      for (const Extent extent : changed) missing.add(round_outwards(extent, kBlockBytes));
-      for (const Extent extent : missing.list_extents()) {
-        ASSIGN_OR_RETURN(const ExtentListing present,
-                         store.list_extents(volume_id_, extent, BlockFilter::kDataAndZeros));
-        for (const Extent part : present.extents) missing.remove(part);
-      }
-      for (const Extent extent : missing.list_extents()) RETURN_IF_ERROR(copy_sparse_extent(pin, extent, store));
-      return {};
-    });
-  }
-
-  // Changes the replica from the image at `since` to the image at `at`.
-  Status apply_to_replica(Gsn since, Gsn at, StagedWriter& staged_writer) {
-    return visit_changes(since, at, [&](const std::vector<Extent>& changed) -> Status {
-      ASSIGN_OR_RETURN(const std::vector<Piece> pieces, reader_.resolve(at, get_block_bounds(changed)));
-      return apply_pieces(pieces, staged_writer);
-    });
-  }
-
- private:
-  template <typename Visitor>
-  Status visit_changes(Gsn since, Gsn at, Visitor visit) {
-    return visit_listings(
-        kWholeVolume, [&](Extent range) { return reader_.list_changed_extents(since, at, range); }, visit);
-  }
-
-  // A long extent is usually a discard, so only its data is read.
-  Status copy_sparse_extent(Gsn at, Extent extent, BlockStore& store) {
-    if (extent.length <= kCopyBytes) return copy_extent(at, extent, store);
-    ExtentSet zeros(extent);
-    RETURN_IF_ERROR(visit_listings(
-        extent, [&](Extent range) { return reader_.list_data_extents(at, range); },
-        [&](const std::vector<Extent>& data_extents) -> Status {
-          ExtentSet blocks;
-          for (const Extent data : data_extents) blocks.add(round_outwards(data, kBlockBytes));
-          for (const Extent data : blocks.list_extents()) {
-            zeros.remove(data);
-            for (const Extent part : split_extent(data, kCopyBytes)) RETURN_IF_ERROR(copy_extent(at, part, store));
-          }
-          return {};
-        }));
-    for (const Extent part : zeros.list_extents()) RETURN_IF_ERROR(store.write_zeros(volume_id_, part));
-    return {};
-  }
-
-  Status copy_extent(Gsn at, Extent extent, BlockStore& store) {
-    const MutableByteSpan bytes = get_buffer(extent.length);
-    RETURN_IF_ERROR(reader_.read(at, extent.offset, bytes));
-    return store.write(volume_id_, extent.offset, bytes, WriteMode::kAtomic);
-  }
-
-  // A block that can keep bytes of the replica is staged, since readers and a repeated trim need those. Others may
-  // be torn: nothing reads them until the trim has finished.
-  Status apply_pieces(const std::vector<Piece>& pieces, StagedWriter& staged_writer) {
-    BlockStore& replica = *view_.replica;
-    ExtentSet whole_blocks;
-    ExtentSet partial_blocks;
-    for (const Piece& piece : pieces) {
-      if (piece.store != &replica) whole_blocks.add(round_outwards(piece.extent, kBlockBytes));
-    }
-    for (const Piece& piece : pieces) {
-      if (piece.store == &replica || piece.is_delta()) {
-        whole_blocks.remove(round_outwards(piece.extent, kBlockBytes), [&](Extent part) { partial_blocks.add(part); });
-      } else if (piece.is_zeros() || (piece.store != nullptr && piece.extent.length > kCopyBytes)) {
-        ASSIGN_OR_RETURN(const std::vector<Extent> zeros, list_zero_blocks(piece));
-        for (const Extent extent : zeros) {
-          whole_blocks.remove(extent);
-          RETURN_IF_ERROR(clear_replica_blocks(extent));
-        }
-      }
-    }
-    RETURN_IF_ERROR(copy_blocks(pieces, whole_blocks, [&](uint64_t offset, ByteSpan bytes) {
-      return replica.write(volume_id_, offset, bytes, WriteMode::kInPlace);
-    }));
-    return copy_blocks(pieces, partial_blocks,
-                       [&](uint64_t offset, ByteSpan bytes) { return staged_writer.write(volume_id_, offset, bytes); });
-  }
-
-  Result<std::vector<Extent>> list_zero_blocks(const Piece& piece) const {
-    const Extent blocks = round_inwards(piece.extent, kBlockBytes);
-    ExtentSet zeros(blocks);
-    if (piece.store != nullptr) {
-      ASSIGN_OR_RETURN(const ExtentListing data, piece.store->list_extents(volume_id_, blocks, BlockFilter::kData));
-      for (const Extent extent : data.extents) zeros.remove(extent);
-    }
-    return zeros.list_extents();
-  }
-
-  // Absent blocks of the replica read as zeros, so chunks that do not exist are not created.
-  Status clear_replica_blocks(Extent extent) {
-    while (extent.length != 0) {
-      const std::optional<ChunkDescriptor> chunk = view_.replica->find_next_chunk(volume_id_, extent.offset);
-      if (!chunk || chunk->volume_id != volume_id_ || chunk->offset >= extent.get_end()) break;
-      const Extent part = intersect_extents(extent, {chunk->offset, kChunkBytes});
-      RETURN_IF_ERROR(view_.replica->write_zeros(volume_id_, part));
-      extent = make_extent(part.get_end(), extent.get_end());
-    }
-    return {};
-  }
-
-  template <typename Writer>
-  Status copy_blocks(const std::vector<Piece>& pieces, const ExtentSet& blocks, Writer write) {
-    for (const Extent extent : blocks.list_extents()) {
-      for (const Extent part : split_extent(extent, kCopyBytes)) {
-        const MutableByteSpan bytes = get_buffer(part.length);
-        RETURN_IF_ERROR(reader_.read_pieces(pieces, part.offset, bytes));
-        RETURN_IF_ERROR(write(part.offset, bytes));
-      }
-    }
-    return {};
-  }
-
-  MutableByteSpan get_buffer(size_t size) {
-    if (buffer_.size() < size) buffer_ = Buffer::allocate(size);
-    return buffer_.get_span().first(size);
-  }
-
-  const View& view_;
-  const VolumeId volume_id_;
-  const ImageReader reader_;
-  Buffer buffer_;
-};
 
 }  // namespace
 
@@ -216,14 +80,7 @@ Result<bool> Trimmer::trim(Gsn trim_point, const std::set<Gsn>& pins) {
     TIDEMARK_PROBE("journal_trim_passed_pin");
     ASSIGN_OR_RETURN(layout.pins[pin], state_.create_pin_store(pin));
   }
-  for (const auto& [pin, store] : layout.pins) {
-    if (pin >= last_gsn) break;
-    for (const VolumeId volume_id : layout.volume_ids) {
-      const Gsn since = std::max(pin, layout.applied_gsn);
-      RETURN_IF_ERROR(BlockCopier(trim_view, volume_id).preserve_pin(pin, *store, since, last_gsn));
-    }
-    RETURN_IF_ERROR(store->flush());
-  }
+  RETURN_IF_ERROR(preserve_pins(trim_view, layout, last_gsn));
   layout.floor_gsn = std::max(layout.floor_gsn, last_gsn);
   RETURN_IF_ERROR(state_.commit_layout(std::move(layout)));
   state_.wait_for_readers();
@@ -253,7 +110,7 @@ Status Trimmer::apply_and_release(const View& trim_view) {
   view.layout = std::move(view_layout);
   StagedWriter staged_writer(state_.get_directory(), layout, *view.replica);
   for (const VolumeId volume_id : layout.volume_ids) {
-    RETURN_IF_ERROR(BlockCopier(view, volume_id).apply_to_replica(layout.applied_gsn, last_gsn, staged_writer));
+    RETURN_IF_ERROR(apply_to_replica(view, volume_id, last_gsn, staged_writer));
   }
   RETURN_IF_ERROR(staged_writer.flush());
 

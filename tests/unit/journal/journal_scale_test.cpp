@@ -1,7 +1,9 @@
 // Sizes that the model test does not reach, concurrency, and space.
 #include <atomic>
+#include <future>
 #include <thread>
 
+#include "io/worker_pool.h"
 #include "journal_harness.h"
 #include "protocol/compression.h"
 #include "protocol/stream_summary.h"
@@ -257,6 +259,27 @@ TEST(JournalSnapshotTest, UnfinishedSnapshotOpensAsEmptyJournal) {
   const auto target = StreamJournal::open(harness.file_system, "/target", harness.cache).value();
   EXPECT_EQ(from_proto(target->get_summary().position()), StreamPosition());
   EXPECT_EQ(target->get_usage().replica_bytes, 0);
+}
+
+// In a worker, pins are preserved and large reads are decoded by several threads.
+TEST(JournalConcurrencyTest, MatchesModelWithParallelWork) {
+  std::promise<Status> status;
+  WorkerPool pool(4, 4);
+  const auto run_model = [] -> Status {
+    JournalHarness harness(11);
+    RETURN_IF_ERROR(harness.open());
+    for (int round = 0; round < 8; ++round) {
+      harness.trim_point = harness.model.get_highest_gsn();
+      RETURN_IF_ERROR(harness.append_batches(100));
+      harness.pins.insert(harness.model.get_highest_gsn());
+      RETURN_IF_ERROR(harness.finish_maintenance());
+      RETURN_IF_ERROR(harness.check_journal(*harness.journal));
+    }
+    return {};
+  };
+  pool.submit_job([&] { status.set_value(run_model()); });
+  const Status result = status.get_future().get();
+  ASSERT_OK(result);
 }
 
 // Readers check pins and random points while one thread appends and another trims, re-encodes and scrubs.
