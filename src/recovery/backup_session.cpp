@@ -109,6 +109,7 @@ Task<Status> BackupSession::append_batches(const pb::Replicate::Append& append, 
   if (!append.is_current() || is_current_) co_return Status();
 
   CO_RETURN_IF_ERROR(co_await store_.wait_for_appends());
+  CO_RETURN_IF_ERROR(co_await store_.discard_previous_copy());
   CO_RETURN_IF_ERROR(co_await store_.store_state(view_));
   is_current_ = is_reconciled_ = true;
   current_since_ = context_.get_time();
@@ -131,7 +132,7 @@ Task<Status> BackupSession::update_overlays(const pb::OverlayUpdate& update, Buf
 
 Task<Status> BackupSession::begin_rebuild() {
   is_reconciled_ = false;
-  CO_RETURN_IF_ERROR(co_await store_.erase());
+  CO_RETURN_IF_ERROR(co_await store_.set_aside());
   co_return co_await store_.begin_snapshot();
 }
 

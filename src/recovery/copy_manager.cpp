@@ -4,19 +4,13 @@
 
 #include "base/log.h"
 #include "protocol/group_spec.h"
+#include "recovery/copy_directory.h"
 
 namespace tidemark {
 namespace {
 
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kMinimumUpdateInterval = 5ms;
-constexpr Duration kDiskPollInterval = 500ms;
-// Below this much available space, the appends of one interval could exhaust the reserve.
-constexpr uint64_t kLowSpaceBytes = 2 * kGibibyte;
-constexpr Duration kLowSpacePollInterval = 20ms;
-// The reserve is left for trimming, view changes and failover. Appends resume at one and a half times the reserve.
-constexpr uint64_t kMaximumReserveBytes = 512 * kMebibyte;
-constexpr uint64_t kReserveDivisor = 64;
 constexpr size_t kIdLength = 16;
 
 std::optional<uint64_t> parse_id(std::string_view text) {
@@ -37,7 +31,8 @@ Result<DataDirectory> lock_and_list_copies(FileSystem& file_system, const std::s
   ASSIGN_OR_RETURN(result.lock_file, file_system.open_file(directory + "/lock", OpenMode::kCreateIfMissing));
   RETURN_IF_ERROR(result.lock_file->lock_exclusively());
   ASSIGN_OR_RETURN(const auto names, file_system.list_directory(directory));
-  for (const std::string_view name : names) {
+  for (std::string_view name : names) {
+    if (name.ends_with(kPreviousCopySuffix)) name.remove_suffix(kPreviousCopySuffix.size());
     if (name.size() != 2 * kIdLength + 1) continue;
     const auto group_id = parse_id(name.substr(0, kIdLength));
     const auto stream_id = parse_id(name.substr(kIdLength + 1));
@@ -90,8 +85,7 @@ Task<> CopyManager::run() {
     spdlog::error("data_directory_unusable path={} error={}", copies_directory_, opened.error().message);
     co_await sleep_for(context_.runtime, kRetryDelay);
   }
-  co_await update_disk_space();
-  tasks_.spawn(monitor_disk());
+  co_await disk_monitor_.start();
   while (true) {
     const int64_t revision = context_.mirror.get_revision();
     if (context_.mirror.is_loaded()) update_copies();
@@ -148,7 +142,7 @@ Task<> CopyManager::delete_copy(StreamId stream_id) {
   // This repeats a failed erase, and covers a copy that was not running.
   const Status status = co_await run_job(
       context_.runtime, [&file_system = context_.runtime.get_file_system(), directory = get_copy_directory(stream_id)] {
-        return remove_copy_directory(file_system, directory);
+        return remove_copy(file_system, directory);
       });
   if (status) {
     spdlog::info("copy_deleted stream={}", format_id(stream_id));
@@ -169,32 +163,6 @@ Task<> CopyManager::follow_liveness() {
     co_await context_.membership.get_change_signal().wait();
     notify_copies();
   }
-}
-
-Task<> CopyManager::monitor_disk() {
-  while (true) {
-    const bool is_space_low = resources_.disk_space.available_bytes < kLowSpaceBytes;
-    co_await sleep_for(context_.runtime, is_space_low ? kLowSpacePollInterval : kDiskPollInterval);
-    co_await update_disk_space();
-  }
-}
-
-Task<> CopyManager::update_disk_space() {
-  const Result<DiskSpace> space =
-      co_await run_job(context_.runtime, [&file_system = context_.runtime.get_file_system(), path = copies_directory_] {
-        return file_system.get_disk_space(path);
-      });
-  if (!space) co_return;
-  resources_.disk_space = *space;
-  const uint64_t reserve_bytes = std::min(space->total_bytes / kReserveDivisor, kMaximumReserveBytes);
-  resources_.is_reserve_exhausted = space->available_bytes < reserve_bytes / 4;
-  const bool is_full = space->available_bytes < (resources_.is_disk_full ? reserve_bytes * 3 / 2 : reserve_bytes);
-  if (std::exchange(resources_.is_disk_full, is_full) == is_full) co_return;
-  context_.events.record_event(
-      "", is_full ? "disk_full" : "disk_space_recovered",
-      fmt::format("{} has {} available", copies_directory_, format_size(space->available_bytes)));
-  for (auto& [group, report_state] : resources_.reports) report_state.mark_changed();
-  notify_copies();
 }
 
 }  // namespace tidemark

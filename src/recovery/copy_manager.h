@@ -1,4 +1,4 @@
-// The stream copies of one recovery appliance: creates and deletes them as etcd directs, and monitors their disk.
+// The stream copies of one recovery appliance: creates and deletes them as etcd directs.
 #pragma once
 
 #include <map>
@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "recovery/disk_monitor.h"
 #include "recovery/stream_copy.h"
 
 namespace tidemark {
@@ -34,8 +35,6 @@ class CopyManager {
   bool is_obsolete(StreamId stream_id, uint64_t group_id, const pb::GroupSpec* spec) const;
   Task<> delete_copy(StreamId stream_id);
   Task<> follow_liveness();
-  Task<> monitor_disk();
-  Task<> update_disk_space();
   void notify_copies();
   std::string get_copy_directory(StreamId stream_id) const;
 
@@ -46,6 +45,7 @@ class CopyManager {
   std::map<StreamId, uint64_t> group_ids_;  // Of every copy that runs or has a directory.
   std::set<StreamId> deleting_streams_;
   Copies copies_;
+  DiskMonitor disk_monitor_{resources_, copies_directory_, [this] { notify_copies(); }};
   TaskScope tasks_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "protocol/stream_summary.h"
+#include "recovery/copy_directory.h"
 #include "recovery/copy_query.h"
 #include "recovery/copy_state_file.h"
 
@@ -10,17 +11,10 @@ namespace {
 
 constexpr Duration kErrorEventInterval = 1min;
 constexpr Duration kStalledAppendThreshold = 5s;
+// A rebuild keeps the old data if this multiple of its size is available.
+constexpr uint64_t kRebuildSpaceFactor = 2;
 
 }  // namespace
-
-Status remove_copy_directory(FileSystem& file_system, const std::string& directory) {
-  RETURN_IF_ERROR(file_system.remove_path(get_state_path(directory)));
-  const Status synced = file_system.sync_directory(directory);
-  if (has_error_code(synced, ErrorCode::kNotFound)) return {};
-  RETURN_IF_ERROR(synced);
-  RETURN_IF_ERROR(file_system.remove_path(directory));
-  return file_system.sync_directory(directory.substr(0, directory.rfind('/')));
-}
 
 CopyStore::CopyStore(CopyContext& context, std::string directory)
     : context_(context), directory_(std::move(directory)) {}
@@ -37,6 +31,7 @@ void CopyStore::close(Error error) {
     next_error_event_time_ = context_.get_time() + kErrorEventInterval;
     context_.record_event("copy_disk_error", error.message);
   }
+  if (error.code == ErrorCode::kNoSpace) context_.resources.has_write_lacked_space = true;
   failure_ = std::move(error);
   queued_batches_.clear();
   context_.control_changed.notify_all();
@@ -82,6 +77,7 @@ Task<Status> CopyStore::run_replacement(std::function<Result<Contents>(FileSyste
   damage_.reset();
   state_ = std::move(contents->state);
   files_ = std::move(contents->files);
+  has_previous_copy_ = contents->has_previous_copy;
   overlay_version_ = state_.overlay_version();
   exact_overlay_version_ = 0;
   load_tail();
@@ -106,6 +102,7 @@ Task<Status> CopyStore::open() {
     return Contents{std::move(state), std::move(files)};
   };
   return replace_contents([load, directory = directory_](FileSystem& file_system) -> Result<Contents> {
+    RETURN_IF_ERROR(restore_previous_copy(file_system, directory));
     Result<Contents> contents = load(file_system);
     if (has_error_code(contents, ErrorCode::kCorruption)) {
       TIDEMARK_PROBE("copy_corrupt_at_open");
@@ -125,9 +122,51 @@ Task<Status> CopyStore::drain() {
 
 Task<Status> CopyStore::erase() {
   return replace_contents([directory = directory_](FileSystem& file_system) -> Result<Contents> {
-    RETURN_IF_ERROR(remove_copy_directory(file_system, directory));
+    RETURN_IF_ERROR(remove_copy(file_system, directory));
     return Contents();
   });
+}
+
+Task<Status> CopyStore::set_aside() {
+  if (has_previous_copy_) {
+    return replace_contents([directory = directory_](FileSystem& file_system) -> Result<Contents> {
+      RETURN_IF_ERROR(remove_copy_directory(file_system, directory));
+      return Contents{.has_previous_copy = true};
+    });
+  }
+  if (!is_ready()) return erase();
+  const JournalUsage usage = files_->get_journal().get_usage();
+  const uint64_t used_bytes = usage.log_bytes + usage.replica_bytes + usage.pin_bytes + files_->get_overlay_bytes();
+  if (context_.resources.disk_space.available_bytes < kRebuildSpaceFactor * used_bytes) return erase();
+  return replace_contents([directory = directory_](FileSystem& file_system) -> Result<Contents> {
+    RETURN_IF_ERROR(set_copy_aside(file_system, directory));
+    return Contents{.has_previous_copy = true};
+  });
+}
+
+Task<Status> CopyStore::discard_previous_copy() { co_return co_await run_in_scope(tasks_, invalidate_previous_copy()); }
+
+Task<Status> CopyStore::invalidate_previous_copy() {
+  const auto access = co_await acquire_shared_access();
+  if (!has_previous_copy_) co_return Status();
+  const Status status = co_await run_job(
+      context_.runtime, [&file_system = context_.runtime.get_file_system(), path = directory_ + kPreviousCopySuffix] {
+        return invalidate_copy_directory(file_system, path);
+      });
+  CO_RETURN_IF_ERROR(close_on_error(status));
+  has_previous_copy_ = false;
+  tasks_.spawn(remove_previous_copy());
+  co_return Status();
+}
+
+// It can take longer than commits wait for a backup. After a failure, the next `open` repeats it.
+Task<> CopyStore::remove_previous_copy() {
+  const auto access = co_await acquire_shared_access();
+  if (has_previous_copy_) co_return;  // Another rebuild has begun.
+  std::ignore = co_await run_job(
+      context_.runtime, [&file_system = context_.runtime.get_file_system(), path = directory_ + kPreviousCopySuffix] {
+        return remove_copy_directory(file_system, path);
+      });
 }
 
 Task<Status> CopyStore::run_snapshot_job(std::function<Status(std::unique_ptr<SnapshotWriter>&)> function) {
@@ -158,16 +197,17 @@ Task<Status> CopyStore::write_snapshot_chunk(Buffer chunk) {
 Task<Status> CopyStore::finish_creation(uint64_t history_id) {
   const auto finish_snapshot = [](auto& writer) { return writer ? writer->finish() : Status(); };
   CO_RETURN_IF_ERROR(co_await run_in_scope(tasks_, run_snapshot_job(finish_snapshot)));
-  co_return co_await replace_contents([history_id, directory = directory_, cache = context_.resources.journal_cache](
-                                          FileSystem& file_system) -> Result<Contents> {
-    Contents contents;
-    contents.state.set_history_id(history_id);
-    RETURN_IF_ERROR(file_system.create_directories(CopyFiles::get_journal_directory(directory)));
-    ASSIGN_OR_RETURN(contents.files, CopyFiles::open(file_system, directory, cache));
-    RETURN_IF_ERROR(write_copy_state(file_system, directory, contents.state));
-    RETURN_IF_ERROR(file_system.sync_directory(directory));
-    return contents;
-  });
+  co_return co_await replace_contents(
+      [history_id, has_previous_copy = has_previous_copy_, directory = directory_,
+       cache = context_.resources.journal_cache](FileSystem& file_system) -> Result<Contents> {
+        Contents contents{.has_previous_copy = has_previous_copy};
+        contents.state.set_history_id(history_id);
+        RETURN_IF_ERROR(file_system.create_directories(CopyFiles::get_journal_directory(directory)));
+        ASSIGN_OR_RETURN(contents.files, CopyFiles::open(file_system, directory, cache));
+        RETURN_IF_ERROR(write_copy_state(file_system, directory, contents.state));
+        RETURN_IF_ERROR(file_system.sync_directory(directory));
+        return contents;
+      });
 }
 
 Status CopyStore::append(Batch batch) {

@@ -32,6 +32,11 @@ class CopyStore {
   Task<Status> drain();
   // Deletes all data and leaves the store blank.
   Task<Status> erase();
+  // Leaves the store blank for a rebuild. If there is room, the old data is kept as the *previous copy*, to which
+  // `open` returns until `discard_previous_copy`.
+  Task<Status> set_aside();
+  bool has_previous_copy() const { return has_previous_copy_; }
+  Task<Status> discard_previous_copy();
   // These three fill a blank store. Without chunks, the result is an empty stream.
   Task<Status> begin_snapshot();
   Task<Status> write_snapshot_chunk(Buffer chunk);
@@ -91,6 +96,7 @@ class CopyStore {
   struct Contents {
     pb::StoredCopyState state;
     std::shared_ptr<CopyFiles> files;  // nullptr if the store is blank.
+    bool has_previous_copy = false;
   };
 
   template <typename Function, typename T = std::invoke_result_t<Function&, CopyFiles&>>
@@ -104,6 +110,8 @@ class CopyStore {
   Task<Status> run_replacement(std::function<Result<Contents>(FileSystem&)> load);
   Task<Status> run_snapshot_job(std::function<Status(std::unique_ptr<SnapshotWriter>&)> function);
   Task<Status> run_truncation(StreamPosition last);
+  Task<Status> invalidate_previous_copy();
+  Task<> remove_previous_copy();
   // A failure of `change` closes the store.
   Task<Status> change_overlays(std::function<Status(CopyFiles&)> change);
   Task<Status> run_overlay_change(std::function<Status(CopyFiles&)> change);
@@ -117,6 +125,7 @@ class CopyStore {
   MonotonicTime next_error_event_time_;
   std::optional<Error> damage_;
   pb::StoredCopyState state_;
+  bool has_previous_copy_ = false;
   std::shared_ptr<CopyFiles> files_;
   std::shared_ptr<std::unique_ptr<SnapshotWriter>> snapshot_writer_;
 
@@ -132,8 +141,5 @@ class CopyStore {
   Semaphore access_{kExclusiveAccess};  // One unit is shared access.
   TaskScope tasks_;
 };
-
-// Deletes a copy's directory in an order that leaves no copy that looks usable after a crash. Blocks.
-Status remove_copy_directory(FileSystem& file_system, const std::string& directory);
 
 }  // namespace tidemark

@@ -58,8 +58,11 @@ Task<> FailoverWriter::run() {
   while (status_ && !co_await replicator_.wait_for_commit(position_)) continue;
   while (status_) {
     while (queue_.empty() && !needs_watermark_) co_await work_added_.wait();
+    // The failover waits for the first watermark, so a full disk must not withhold it.
+    const bool is_first_watermark = position_.sequence == 0 && queue_.empty();
     // The batch does not exist yet, so it is charged as a full one.
-    if (co_await replicator_.wait_for_credit(queue_.empty() ? 0 : kBatchDataBytes)) status_ = co_await write_batch();
+    if (is_first_watermark || co_await replicator_.wait_for_credit(queue_.empty() ? 0 : kBatchDataBytes))
+      status_ = co_await write_batch();
   }
   spdlog::info("failover_writer_stopped stream={} reason={}", format_id(context_.identity.stream_id),
                status_.error().message);

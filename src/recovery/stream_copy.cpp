@@ -67,6 +67,8 @@ Task<> StreamCopy::run() {
 
 Task<Status> StreamCopy::update_role() {
   if (store_.is_closed()) CO_RETURN_IF_ERROR(co_await reopen_store());
+  if (context_.resources.is_disk_full && store_.has_previous_copy())
+    CO_RETURN_IF_ERROR(co_await store_.discard_previous_copy());
   const auto copy_set = context_.get_copy_set();
   if (copy_set->view() > highest_view_) {
     highest_view_ = copy_set->view();
@@ -85,6 +87,10 @@ Task<Status> StreamCopy::update_role() {
     proposal = propose_creation(context_);
   } else if (!is_member && context_.get_time() - last_contact_time_ < kOrphanTimeout) {
     co_return Status();
+  } else if (store_.has_previous_copy()) {
+    // Without a source the rebuild cannot finish, and the previous copy may be the most recent one left.
+    if (co_await has_reconciled_member(context_, *copy_set)) co_return Status();
+    co_return co_await reopen_store();
   } else if (!is_member || !is_reconciled()) {
     CO_ASSIGN_OR_RETURN(proposal, co_await propose_reconciliation(context_, *copy_set, store_.get_progress()));
   } else if (auto reason = find_takeover_reason(*copy_set)) {
@@ -250,7 +256,7 @@ ReplyResult<pb::GetCopyProgress> StreamCopy::get_progress(const pb::GetCopyProgr
     resigned_view_ = request.view();
     context_.control_changed.notify_all();
   }
-  if (store_.is_closed()) {
+  if (store_.is_closed() || store_.has_previous_copy()) {
     return make_error(ErrorCode::kUnavailable, "the copy on appliance={} is not open", context_.get_appliance_name());
   }
   pb::GetCopyProgress::Reply reply;

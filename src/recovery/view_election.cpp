@@ -138,6 +138,12 @@ Task<ReplyResult<pb::GetCopyProgress>> poll_member(CopyContext& context, std::st
   co_return co_await context.get_route(member, ChannelClass::kControl).call(request, kPollTimeout);
 }
 
+Task<bool> has_reconciled_member(CopyContext& context, pb::CopySet copy_set) {
+  ProgressMap copies{{context.get_appliance_name(), {}}};
+  const std::vector<std::string> members(copy_set.in_sync().begin(), copy_set.in_sync().end());
+  co_return !(co_await poll_copies(context, copy_set, members, copies)).value_or(true);
+}
+
 Task<Result<std::optional<ViewProposal>>> propose_reconciliation(CopyContext& context, pb::CopySet copy_set,
                                                                  pb::CopyProgress own_progress) {
   const std::string& own_name = context.get_appliance_name();

@@ -36,6 +36,9 @@ std::optional<ViewProposal> propose_creation(CopyContext& context);
 Task<Result<std::optional<ViewProposal>>> propose_reconciliation(CopyContext& context, pb::CopySet copy_set,
                                                                  pb::CopyProgress own_progress);
 
+// Whether another member answers a poll as reconciled.
+Task<bool> has_reconciled_member(CopyContext& context, pb::CopySet copy_set);
+
 // Asks `member` for its progress, which also tells it that this appliance is not the primary of `view`.
 Task<ReplyResult<pb::GetCopyProgress>> poll_member(CopyContext& context, std::string member, uint64_t view);
 

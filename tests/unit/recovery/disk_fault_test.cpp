@@ -32,6 +32,23 @@ TEST_F(DiskFaultTest, FullDisksWithholdCreditAndStillServeReads) {
   EXPECT_TRUE(run_task(append_batch(batch)));
 }
 
+// The fences cross a page boundary of the log, whatever its length is.
+TEST_F(DiskFaultTest, FailoverSucceedsWithoutAnyFreeSpace) {
+  write_blocks(10);
+  world_.scheduler.run_for(1s);
+  for (const char* name : {"a", "b"}) fill_disk(name);
+  for (const char* name : {"a", "b"}) wait_for_problem(name, "full");
+  constexpr uint32_t kGeneration = 50;
+  for (uint32_t generation = 1; generation < kGeneration; ++generation) {
+    ASSERT_TRUE(open_epoch(get_generation_base(generation))) << "generation=" << generation;
+  }
+  fail_over(kGeneration, get_last_gsn());
+  EXPECT_TRUE(read_volume(*open_device("c", "group/group0/volume0")) == make_image(get_last_gsn()));
+  wait_for_condition("a point of the recovery site's sequencer", [&] {
+    return get_report(get_copy_set().primary()).summary().highest_gsn().term() > get_generation_base(kGeneration);
+  });
+}
+
 TEST_F(DiskFaultTest, CopyWithFailingSyncsLeavesTheSetAndReturns) {
   for (const auto& [failing, healthy] : {std::pair("a", "b"), std::pair("b", "a")}) {
     get_node(failing).disk.set_faults({.sync_error_probability = 1});

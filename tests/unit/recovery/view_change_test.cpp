@@ -1,4 +1,6 @@
 // The recovery cases of docs/copies.md that concern crashes, partitions, replaced disks and placement.
+#include <algorithm>
+
 #include "recovery_site.h"
 
 namespace tidemark {
@@ -6,7 +8,11 @@ namespace {
 
 class ViewChangeTest : public RecoverySiteTest {
  protected:
-  bool has_copy_files(const std::string& name) { return get_node(name).disk.list_files(kDataDirectory).size() > 1; }
+  static constexpr size_t kApplianceFileCount = 2;  // The lock and the reserve.
+
+  bool has_copy_files(const std::string& name) {
+    return get_node(name).disk.list_files(kDataDirectory).size() > kApplianceFileCount;
+  }
   // The images up to `last_gsn` are exact, and a later one is refused.
   void expect_salvaged_history(Gsn last_gsn) {
     expect_copies(get_copy_set().in_sync_size(), last_gsn);
@@ -121,6 +127,46 @@ TEST_F(ViewChangeTest, CopyBehindTheTrimPointIsRebuilt) {
   start_node("b");
   wait_for_members("a", {"a", "b"});
   expect_copies(2, get_last_gsn());
+}
+
+// The rebuild of "b" stops after each number of disk mutations in turn, and "a" is then lost for good.
+class InterruptedRebuildTest : public ViewChangeTest, public testing::WithParamInterface<int> {};
+
+TEST_P(InterruptedRebuildTest, LeavesTheOldCopyOrTheNewOne) {
+  write_blocks(5);
+  crash_node("b");
+  write_blocks(300);
+  trim_log();
+  start_node("b");
+  MemoryFileSystem& disk = get_node("b").disk;
+  const uint64_t last_mutation_count = disk.get_mutation_count() + GetParam();
+  world_.scheduler.run_until([&] { return disk.get_mutation_count() >= last_mutation_count; }, 2s);
+  crash_node("a");
+  if (GetParam() % 2 == 0) {
+    crash_node("b");
+    start_node("b");
+  }
+  world_.scheduler.run_for(5s);
+  declare_lost("a");
+  wait_for_members("b", {"b"});
+  const Gsn last_gsn = from_proto(get_report("b").summary().highest_gsn());
+  EXPECT_THAT(last_gsn.index, testing::AnyOf(5, last_index_));
+  expect_copies(1, last_gsn);
+}
+
+INSTANTIATE_TEST_SUITE_P(Steps, InterruptedRebuildTest, testing::Range(1, 90, 3));
+
+TEST_F(ViewChangeTest, FinishedRebuildDeletesTheOldCopy) {
+  write_blocks(5);
+  crash_node("b");
+  write_blocks(300);
+  trim_log();
+  start_node("b");
+  wait_for_members("a", {"a", "b"});
+  wait_for_condition("the deletion", [&] {
+    return std::ranges::none_of(get_node("b").disk.list_files(kDataDirectory),
+                                [](const std::string& path) { return path.contains(".previous"); });
+  });
 }
 
 TEST_F(ViewChangeTest, SoleMemberRestartsWithItsData) {

@@ -1,0 +1,25 @@
+// Removes, sets aside and restores the directory of a copy. Every function blocks, and is safe to interrupt: a
+// directory holds a copy only while it has a state file.
+#pragma once
+
+#include <string>
+
+#include "io/file_system.h"
+
+namespace tidemark {
+
+// Appended to the name of a copy's directory while a rebuild keeps it.
+inline const std::string kPreviousCopySuffix = ".previous";
+
+// Durably removes the state file, which is quick.
+Status invalidate_copy_directory(FileSystem& file_system, const std::string& directory);
+Status remove_copy_directory(FileSystem& file_system, const std::string& directory);
+// Also removes the previous copy.
+Status remove_copy(FileSystem& file_system, const std::string& directory);
+
+// Makes `directory` the previous copy, in place of any other.
+Status set_copy_aside(FileSystem& file_system, const std::string& directory);
+// Replaces `directory` with the previous copy, if there is one.
+Status restore_previous_copy(FileSystem& file_system, const std::string& directory);
+
+}  // namespace tidemark

@@ -1,0 +1,94 @@
+#include "recovery/disk_monitor.h"
+
+#include "base/log.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Duration kPollInterval = 500ms;
+// Below this much available space, the appends of one interval could exhaust the reserve.
+constexpr uint64_t kLowSpaceBytes = 2 * kGibibyte;
+constexpr Duration kLowSpacePollInterval = 20ms;
+// The reserve is left for trimming, view changes and failover. Appends resume at one and a half times the reserve.
+constexpr uint64_t kMaximumReserveBytes = 512 * kMebibyte;
+constexpr uint64_t kReserveDivisor = 64;
+// The file is freed in steps, because whatever has filled the disk may take what the first one frees.
+constexpr uint64_t kReserveFileBytes = 2 * kMebibyte;
+constexpr uint64_t kReserveFileStepBytes = 256 * kKibibyte;
+
+Result<std::shared_ptr<File>> open_reserve_file(FileSystem& file_system, const std::string& directory) {
+  return file_system.open_file(directory + "/reserve", OpenMode::kCreateIfMissing);
+}
+
+Status fill_reserve_file(FileSystem& file_system, const std::string& directory) {
+  ASSIGN_OR_RETURN(const auto file, open_reserve_file(file_system, directory));
+  ASSIGN_OR_RETURN(const FileAttributes attributes, file->get_attributes());
+  if (attributes.size_bytes >= kReserveFileBytes) return {};
+  RETURN_IF_ERROR(file->write(0, std::vector<uint8_t>(kReserveFileBytes, UINT8_MAX)));
+  RETURN_IF_ERROR(file->sync());
+  return file_system.sync_directory(directory);
+}
+
+Status shrink_reserve_file(FileSystem& file_system, const std::string& directory) {
+  ASSIGN_OR_RETURN(const DiskSpace space, file_system.get_disk_space(directory));
+  if (space.available_bytes >= kReserveFileStepBytes) return {};
+  TIDEMARK_PROBE("copy_reserve_file_used");
+  ASSIGN_OR_RETURN(const auto file, open_reserve_file(file_system, directory));
+  ASSIGN_OR_RETURN(const FileAttributes attributes, file->get_attributes());
+  RETURN_IF_ERROR(file->resize(attributes.size_bytes - std::min(attributes.size_bytes, kReserveFileStepBytes)));
+  return file->sync();
+}
+
+}  // namespace
+
+DiskMonitor::DiskMonitor(CopyResources& resources, std::string directory, std::function<void()> on_change)
+    : resources_(resources),
+      runtime_(resources.appliance.runtime),
+      directory_(std::move(directory)),
+      on_change_(std::move(on_change)) {}
+
+Task<> DiskMonitor::start() {
+  co_await measure_space();
+  tasks_.spawn(measure_periodically());
+}
+
+Task<> DiskMonitor::measure_periodically() {
+  while (true) {
+    const bool is_space_low = resources_.disk_space.available_bytes < kLowSpaceBytes;
+    co_await sleep_for(runtime_, is_space_low ? kLowSpacePollInterval : kPollInterval);
+    co_await measure_space();
+    co_await update_reserve_file();
+  }
+}
+
+Task<> DiskMonitor::measure_space() {
+  const Result<DiskSpace> space = co_await run_job(
+      runtime_,
+      [&file_system = runtime_.get_file_system(), path = directory_] { return file_system.get_disk_space(path); });
+  if (!space) co_return;
+  resources_.disk_space = *space;
+  const uint64_t reserve_bytes = std::min(space->total_bytes / kReserveDivisor, kMaximumReserveBytes);
+  resources_.is_reserve_exhausted = space->available_bytes < reserve_bytes / 4;
+  const bool is_full = space->available_bytes < (resources_.is_disk_full ? reserve_bytes * 3 / 2 : reserve_bytes);
+  if (std::exchange(resources_.is_disk_full, is_full) == is_full) co_return;
+  resources_.appliance.events.record_event(
+      "", is_full ? "disk_full" : "disk_space_recovered",
+      fmt::format("{} has {} available", directory_, format_size(space->available_bytes)));
+  for (auto& [group, report_state] : resources_.reports) report_state.mark_changed();
+  on_change_();
+}
+
+Task<> DiskMonitor::update_reserve_file() {
+  const bool should_shrink = std::exchange(resources_.has_write_lacked_space, false);
+  const bool should_fill = !is_reserve_file_full_ && !resources_.is_disk_full &&
+                           resources_.disk_space.available_bytes >= 2 * kReserveFileBytes;
+  if (!should_shrink && !should_fill) co_return;
+  const Status status =
+      co_await run_job(runtime_, [&file_system = runtime_.get_file_system(), path = directory_, should_shrink] {
+        return should_shrink ? shrink_reserve_file(file_system, path) : fill_reserve_file(file_system, path);
+      });
+  is_reserve_file_full_ = status && !should_shrink;
+  if (!status) spdlog::debug("reserve_file_unusable error={}", status.error().message);
+}
+
+}  // namespace tidemark

@@ -1,0 +1,35 @@
+// Follows the free space of the disk that holds an appliance's copies.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "recovery/copy_context.h"
+
+namespace tidemark {
+
+// Keeps the disk fields of CopyResources current. Since other programs can fill the disk, it also keeps a *reserve
+// file*, and frees part of it when a write has failed for lack of space, so that a failover can still fence the
+// streams.
+class DiskMonitor {
+ public:
+  // Calls `on_change` when the disk becomes full, or no longer is.
+  DiskMonitor(CopyResources& resources, std::string directory, std::function<void()> on_change);
+
+  // The directory must exist. Returns after the first measurement.
+  Task<> start();
+
+ private:
+  Task<> measure_periodically();
+  Task<> measure_space();
+  Task<> update_reserve_file();
+
+  CopyResources& resources_;
+  Runtime& runtime_;
+  const std::string directory_;
+  const std::function<void()> on_change_;
+  bool is_reserve_file_full_ = false;
+  TaskScope tasks_;
+};
+
+}  // namespace tidemark
