@@ -128,6 +128,7 @@ bool adopt_restarts(pb::Retention& retention, const pb::StreamSpec& stream, cons
   pb::Retention::Adoption& adoption = (*retention.mutable_adoptions())[stream.id()];
   const Gsn kept_gsn = find_unadopted_gsn(copy_set, adoption).value_or(kMaximumGsn);
   adoption.set_restart_view(get_newest_restart(copy_set).view());
+  *adoption.mutable_kept_gsn() = to_proto(kept_gsn);
   std::set<Gsn> lost_gsns;
   for (const pb::Gsn& gsn : adoption.lost_gsns()) {
     if (is_gsn_pinned(retention, stream.id(), from_proto(gsn))) lost_gsns.insert(from_proto(gsn));

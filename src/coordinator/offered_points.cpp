@@ -36,6 +36,15 @@ class Intersection {
 
 }  // namespace
 
+void OfferedPoints::Stream::truncate(Gsn kept_gsn) {
+  if (!summary) return;
+  has_restarted = true;
+  summary->clear_position();  // A fence may be lost too.
+  *summary->mutable_highest_gsn() = to_proto(std::min(from_proto(summary->highest_gsn()), kept_gsn));
+  std::erase_if(ranges, [&](const CoveredRange& range) { return range.first.gsn > kept_gsn; });
+  if (!ranges.empty()) ranges.back().last.gsn = std::min(ranges.back().last.gsn, kept_gsn);
+}
+
 void OfferedPoints::set_streams(const pb::GroupSpec& spec, const pb::CoordinatorState& state) {
   std::map<StreamId, Stream> previous_streams = std::exchange(streams_, {});
   for (const pb::StreamSpec& stream : spec.streams()) {
@@ -86,10 +95,9 @@ void OfferedPoints::set_retention(const pb::Retention& retention) {
     }
   }
   for (auto& [stream_id, stream] : streams_) {
-    const uint64_t restart_view = get_adoption(retention, stream_id).restart_view();
-    if (std::exchange(stream.restart_view, restart_view) != restart_view) {
-      stream.summary.reset();
-      stream.ranges.clear();
+    const pb::Retention::Adoption& adoption = get_adoption(retention, stream_id);
+    if (std::exchange(stream.restart_view, adoption.restart_view()) != adoption.restart_view()) {
+      stream.truncate(from_proto(adoption.kept_gsn()));
     }
     if (stream.ranges.empty()) continue;
     const auto first_retained = std::ranges::lower_bound(stream.ranges.begin(), std::prev(stream.ranges.end()),
@@ -102,7 +110,11 @@ void OfferedPoints::apply_summary(StreamId stream_id, const pb::StreamSummary& s
   const auto entry = streams_.find(stream_id);
   if (entry == streams_.end()) return;
   Stream& stream = entry->second;
-  if (stream.summary && from_proto(summary.position()) <= from_proto(stream.summary->position())) return;
+  if (std::exchange(stream.has_restarted, false)) {
+    stream.ranges.clear();
+  } else if (stream.summary && from_proto(summary.position()) <= from_proto(stream.summary->position())) {
+    return;
+  }
   for (const pb::CoverageRange& range : summary.ranges()) {
     const CoveredRange covered{{from_proto(range.first()), from_proto(range.last()), range.term_id()},
                                range.preceding_gap_reason()};
@@ -123,7 +135,8 @@ const pb::StreamSummary* OfferedPoints::find_summary(StreamId stream_id) const {
 
 Gsn OfferedPoints::get_last_covered_gsn(StreamId stream_id) const {
   const auto entry = streams_.find(stream_id);
-  return entry == streams_.end() || entry->second.ranges.empty() ? Gsn{} : entry->second.ranges.back().last.gsn;
+  if (entry == streams_.end() || entry->second.ranges.empty() || entry->second.has_restarted) return {};
+  return entry->second.ranges.back().last.gsn;
 }
 
 std::optional<Point> OfferedPoints::find_newest_label() const {

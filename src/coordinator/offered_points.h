@@ -31,14 +31,15 @@ class OfferedPoints {
  public:
   // Forgets the streams that `spec` lacks, and the summaries of those whose history in `state` has changed.
   void set_streams(const pb::GroupSpec& spec, const pb::CoordinatorState& state);
-  // Forgets the summaries of the streams of which `retention` has adopted another restart.
+  // If `retention` has adopted another restart of a stream, its points above the restart are no longer offered, and its
+  // next summary replaces the current one.
   void set_retention(const pb::Retention& retention);
   // `summary` may omit the ranges that end below get_last_covered_gsn. One older than the current is ignored.
   void apply_summary(StreamId stream_id, const pb::StreamSummary& summary);
 
   // Returns the newest summary without its ranges, or nullptr.
   const pb::StreamSummary* find_summary(StreamId stream_id) const;
-  // Returns zero if the stream has no range.
+  // Returns zero if the stream has no range, or has not reported since its restart.
   Gsn get_last_covered_gsn(StreamId stream_id) const;
   // Returns the highest labelled GSN of any stream, which is at or above every offered point.
   std::optional<Point> find_newest_label() const;
@@ -64,10 +65,13 @@ class OfferedPoints {
     pb::GapReason preceding_gap_reason = pb::GAP_REASON_UNKNOWN;
   };
   struct Stream {
+    void truncate(Gsn kept_gsn);
+
     StreamId id = 0;
     std::string host;
     uint64_t history_id = 0;
     uint64_t restart_view = 0;
+    bool has_restarted = false;  // Since `summary`.
     std::optional<pb::StreamSummary> summary;
     std::vector<CoveredRange> ranges;
   };

@@ -135,14 +135,16 @@ TEST_F(OfferedPointsTest, ForgetsAStreamWhoseHistoryWasReplaced) {
   EXPECT_EQ(format_ranges(), "1.25-1.28");
 }
 
-TEST_F(OfferedPointsTest, ForgetsAStreamWhenItsRestartIsAdopted) {
+TEST_F(OfferedPointsTest, OffersOnlyWhatAnAdoptedRestartHasKept) {
   add_streams(1);
   cover_range(1, 1, 1, 10);
   const pb::StreamSummary older_summary = summaries[1];
   cover_range(1, 1, 1, 20);
   (*retention.mutable_adoptions())[1].set_restart_view(2);
+  *(*retention.mutable_adoptions())[1].mutable_kept_gsn() = to_proto(Gsn{1, 12});
   apply_definitions();
-  EXPECT_THAT(points.list_unknown_streams(), ElementsAre(1));
+  EXPECT_EQ(format_ranges(), "1.1-1.12");
+  EXPECT_TRUE(points.list_unknown_streams().empty());
   points.apply_summary(1, older_summary);
   EXPECT_EQ(format_ranges(), "1.1-1.10");
 }

@@ -207,11 +207,12 @@ TEST_F(ViewChangeTest, CopyOutsideTheSetContinuesWhenTheSoleMemberIsEmpty) {
 
 TEST_F(ViewChangeTest, RunningCopyOutsideTheSetContinuesWhenTheSoleMemberIsDeclaredLost) {
   write_blocks(5);
-  world_.network.block_traffic("*", "b");
+  get_node("b").process->runtime.suspend();
+  world_.network.block_traffic("a", "b");
   write_blocks(5);
   crash_node("a");
   world_.network.reset_channels("a", "b");
-  world_.network.unblock_traffic("*", "b");
+  get_node("b").process->runtime.resume();
   wait_for_problem("b", "declare-lost");
   declare_lost("a");
   wait_for_members("b", {"b"});
