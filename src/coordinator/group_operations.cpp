@@ -1,5 +1,6 @@
 #include "coordinator/group_operations.h"
 
+#include "control/tombstones.h"
 #include "coordinator/admin_limits.h"
 #include "coordinator/arguments.h"
 #include "coordinator/copy_placement.h"
@@ -73,13 +74,11 @@ Status check_group_can_be_deleted(const pb::GroupSpec& spec) {
 
 // The keys that do not fit in one transaction are left to the KeySweeper.
 Transaction build_deletion(const ControlMirror& mirror, const Versioned<pb::GroupSpec>& spec) {
-  pb::GroupSpec tombstone;
-  tombstone.set_name(spec->name());
-  tombstone.set_id(spec->id());
   const auto marker = mirror.get_value<pb::TransactionMarker>(get_marker_key(spec->id()));
-  Transaction transaction{{spec.get_condition(), marker.get_condition()},
-                          {make_put(kDeletedGroupPrefix + format_id(spec->id()), tombstone), make_delete(spec.key),
-                           make_delete(kLeaderPrefix + spec->name()), make_delete(kRetentionPrefix + spec->name())}};
+  Transaction transaction{{spec.get_condition(), marker.get_condition()}, build_tombstone_writes(mirror, *spec)};
+  for (const std::string& key : {spec.key, kLeaderPrefix + spec->name(), kRetentionPrefix + spec->name()}) {
+    transaction.writes.push_back(make_delete(key));
+  }
   for (const auto& image : mirror.list_values<pb::ImageRecord>(kImagePrefix)) {
     if (image->group() == spec->name()) transaction.writes.push_back(make_delete(image.key));
   }

@@ -1,5 +1,6 @@
 #include "source/group_discovery.h"
 
+#include "control/tombstones.h"
 #include "protocol/group.pb.h"
 #include "source/source.pb.h"
 #include "source/source_keys.h"
@@ -20,10 +21,10 @@ pb::GroupSpec make_placeholder(const std::string& name, uint64_t id) {
 // The attachments go first, in as many transactions as they need.
 Transaction make_removal_step(const ControlMirror& mirror, const Versioned<pb::GroupSpec>& spec) {
   Transaction transaction{.conditions = {spec.get_condition()}};
-  const std::vector<Transaction::Write> final_writes = {
-      make_delete(spec.key), make_delete(kLeaderPrefix + spec->name()), make_delete(kOrderingPrefix + spec->name()),
-      make_delete(kReportPrefix + spec->name()),
-      make_put(kDeletedGroupPrefix + format_id(spec->id()), make_placeholder(spec->name(), spec->id()))};
+  std::vector<Transaction::Write> final_writes = build_tombstone_writes(mirror, *spec);
+  for (const std::string& prefix : {kGroupPrefix, kLeaderPrefix, kOrderingPrefix, kReportPrefix}) {
+    final_writes.push_back(make_delete(prefix + spec->name()));
+  }
   for (const auto& attachment : mirror.list_values<pb::AttachmentRecord>(get_attachment_prefix(spec->name()))) {
     if (transaction.writes.size() + final_writes.size() == kMaximumTransactionOperations) return transaction;
     transaction.writes.push_back(make_delete(attachment.key));
