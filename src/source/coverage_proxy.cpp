@@ -14,6 +14,24 @@ constexpr Duration kCallTimeout = 24h * 30;
 constexpr Duration kRestartDelay = 500ms;
 constexpr Duration kIdleInterval = 500ms;
 constexpr Duration kBusyInterval = 20ms;
+constexpr Duration kPositionCheckInterval = 3s;
+
+// A stream whose disks went back in time would wait for the lost batches forever.
+Task<Status> append_to_stream(ApplianceContext& context, BatchHeader header) {
+  pb::AppendBatch request;
+  request.set_stream_id(header.stream_id);
+  pb::OpenEpoch probe;  // Epoch 0 only reads the summary.
+  probe.set_stream_id(header.stream_id);
+  while (true) {
+    const auto reply = co_await call_primary(context, request, kPositionCheckInterval, BatchBuilder().encode(header));
+    if (reply) co_return Status();
+    if (!is_retryable(reply.error())) co_return std::unexpected(reply.error());
+    CO_ASSIGN_OR_RETURN(const auto state, co_await call_primary(context, probe, kCallTimeout));
+    if (from_proto(state.summary().position()) < StreamPosition{header.epoch, header.sequence - 1}) {
+      co_return make_error(ErrorCode::kFailedPrecondition, "stream={:x} has lost committed batches", header.stream_id);
+    }
+  }
+}
 
 }  // namespace
 
@@ -94,16 +112,12 @@ Task<Status> CoverageProxy::open_streams(const pb::AttachmentRecord& attachment)
 }
 
 Task<Status> CoverageProxy::append_watermark(BatchHeader header) {
-  std::vector<Task<ReplyResult<pb::AppendBatch>>> calls;
+  std::vector<Task<Status>> calls;
   for (const StreamId stream_id : stream_ids_) {
-    pb::AppendBatch request;
-    request.set_stream_id(stream_id);
     header.stream_id = stream_id;
-    calls.push_back(call_primary(state_.context, request, kCallTimeout, BatchBuilder().encode(header)));
+    calls.push_back(append_to_stream(state_.context, header));
   }
-  for (const auto& reply : co_await wait_for_all(std::move(calls))) {
-    if (!reply) co_return std::unexpected(reply.error());
-  }
+  for (const Status& status : co_await wait_for_all(std::move(calls))) CO_RETURN_IF_ERROR(status);
   co_return Status();
 }
 
