@@ -19,9 +19,8 @@ inline bool is_newest_operation(const OperationHistory& history, uint64_t operat
   return !history.empty() && *history.rbegin() == operation_id;
 }
 
-inline void add_operation(OperationHistory& history, uint64_t operation_id) {
-  constexpr int kMaximumOperationCount = 16;
-  if (history.size() == kMaximumOperationCount) history.erase(history.begin());
+inline void add_operation(OperationHistory& history, uint64_t operation_id, int maximum_count = 16) {
+  if (history.size() >= maximum_count) history.erase(history.begin());
   history.Add(operation_id);
 }
 

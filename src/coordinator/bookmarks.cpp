@@ -4,6 +4,7 @@
 
 #include "coordinator/admin_limits.h"
 #include "coordinator/arguments.h"
+#include "coordinator/command_record.h"
 #include "coordinator/disk_space.h"
 #include "coordinator/pins.h"
 #include "coordinator/point_resolver.h"
@@ -101,6 +102,7 @@ Task<Result<Json>> create_bookmark(GroupContext& group, AdminRequest request) {
     RETURN_IF_ERROR(check_point_is_offered(group, point.gsn, {}));
     RETURN_IF_ERROR(check_name_is_available(group, name));
     if (hold > Duration::zero()) RETURN_IF_ERROR(check_hold_is_allowed(group, *draft.retention));
+    RETURN_IF_ERROR(record_creation(draft, request.get_operation_id()));
     RETURN_IF_ERROR(reserve_bookmark_slot(group, draft));
     add_bookmark(group, draft, name, point, hold, request.get_operation_id());
     return {};

@@ -1,10 +1,10 @@
 #include "coordinator/failback.h"
 
+#include "coordinator/command_record.h"
 #include "coordinator/exports.h"
 #include "coordinator/fencing.h"
 #include "coordinator/point_resolver.h"
 #include "coordinator/restore_steps.h"
-#include "coordinator/workflow_command.h"
 
 namespace tidemark::coordinator {
 namespace {

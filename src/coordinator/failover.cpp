@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/arguments.h"
+#include "coordinator/command_record.h"
 #include "coordinator/exports.h"
 #include "coordinator/fencing.h"
 #include "coordinator/final_cut.h"
@@ -11,7 +12,6 @@
 #include "coordinator/point_resolver.h"
 #include "coordinator/restore_steps.h"
 #include "coordinator/stream_calls.h"
-#include "coordinator/workflow_command.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {

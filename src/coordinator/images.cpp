@@ -4,6 +4,7 @@
 
 #include "coordinator/admin_limits.h"
 #include "coordinator/arguments.h"
+#include "coordinator/command_record.h"
 #include "coordinator/disk_space.h"
 #include "coordinator/exports.h"
 #include "coordinator/history_withdrawal.h"
@@ -72,6 +73,7 @@ Task<Result<std::string>> create_image(GroupContext& group, AdminRequest request
       return make_error(ErrorCode::kLimitExceeded, "group={} has reached the limit of {} open images; close one",
                         group.get_name(), kMaximumImageCount);
     }
+    RETURN_IF_ERROR(record_creation(draft, request.get_operation_id()));
     pb::ImageRecord image;
     image.set_id(image_id);
     image.set_group(group.get_name());

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "coordinator/command_record.h"
 #include "coordinator/exports.h"
 #include "coordinator/host_progress.h"
 #include "coordinator/point_resolver.h"
-#include "coordinator/workflow_command.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {

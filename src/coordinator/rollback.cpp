@@ -1,10 +1,10 @@
 #include "coordinator/rollback.h"
 
 #include "coordinator/bookmarks.h"
+#include "coordinator/command_record.h"
 #include "coordinator/final_cut.h"
 #include "coordinator/point_resolver.h"
 #include "coordinator/restore_steps.h"
-#include "coordinator/workflow_command.h"
 
 namespace tidemark::coordinator {
 namespace {
