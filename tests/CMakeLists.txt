@@ -18,9 +18,12 @@ endif()
 foreach(scenario delayed_report delayed_trim deposed_proxy deposed_sequencer late_batch sync_restart final_point
                  random coverage dirty_mark_race zero_race large_volumes trim_race sync_failover handshake_restart
                  interrupted_resync failover_during_resync source_failure stopped_host old_volume stale_volume lost_appliance
-                 isolated_coordinator partial_link lost_history stale_pin stale_failover stale_rollback stale_served_point unequal_data retention_5m)
+                 isolated_coordinator partial_link lost_history stale_pin stale_failover stale_rollback
+                 stale_served_point stale_stopped_host late_retry failback_rounds unequal_data retention_5m)
   add_test(NAME simulation_${scenario} COMMAND tidemark-simulation --scenario ${scenario} --seeds 1..16 --jobs 1)
 endforeach()
+
+add_test(NAME simulation_count_limits COMMAND tidemark-simulation --scenario count_limits --seeds 1..1 --jobs 1)
 
 # tests/unit/<module> becomes the executable <module>_test.
 file(GLOB modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)

@@ -1,5 +1,6 @@
 #include "simulation/scenarios.h"
 
+#include "simulation/admin_scenarios.h"
 #include "simulation/delay_scenarios.h"
 #include "simulation/fault_scenarios.h"
 #include "simulation/faults.h"
@@ -142,6 +143,10 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"stale_failover", configure_stale_disks, lose_failover_target},
     {"stale_rollback", configure_stale_disks, lose_rollback_target},
     {"stale_served_point", configure_stale_disks, lose_served_point},
+    {"stale_stopped_host", configure_stale_disks, lose_stopped_host_watermarks},
+    {"late_retry", keep_settings, repeat_deleted_creations},
+    {"count_limits", configure_count_limits, reach_count_limits},
+    {"failback_rounds", configure_failback_rounds, fail_back_under_load},
     {"unequal_data", keep_settings, modify_production_directly},
     {"retention_5m", configure_retention<5>, run_past_retention},
     {"retention_24h", configure_retention<24 * 60>, run_past_retention},

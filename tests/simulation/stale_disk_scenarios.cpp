@@ -153,6 +153,8 @@ Task<> lose_pinned_point(Simulation& simulation) {
   StaleHistory history = co_await prepare_stale_history(simulation);
   const std::string point = format_gsn(history.lost_point);
   const Json image = co_await deployment.execute_until_success("image.open", {{"at", point}});
+  const Json retained_arguments = {{"at", format_gsn(history.retained_image.point)}};
+  const Json retained_image = co_await deployment.execute_until_success("image.open", retained_arguments);
   simulation.workload->resume();
   if (simulation.random.draw_boolean()) {
     co_await deployment.execute_until_success("group.update", {{"retention", "1s"}});
@@ -165,8 +167,11 @@ Task<> lose_pinned_point(Simulation& simulation) {
     co_await simulation.sleep_up_to(500ms);
   }
   co_await check_held_bookmark(simulation);
-  const Json images = co_await deployment.execute_until_success("image.list");
-  TIDEMARK_CHECK(images.at("images").at(0).at("revoked") == true, "the image at lost point={} is open", point);
+  const Json images = (co_await deployment.execute_until_success("image.list")).at("images");
+  TIDEMARK_CHECK(images.at(0).at("revoked") == false && images.at(1).at("revoked") == true,
+                 "not exactly the image at lost point={} is revoked: {}", point, images.dump());
+  check_content((co_await read_volumes(simulation, retained_image.at("volumes"))).value(),
+                history.retained_image.content, "the test image that the disks hold");
   const bool is_offered = (co_await simulation.checker.check_point(point)).has_value();
   TIDEMARK_CHECK(!is_offered, "lost point={} is offered", point);
   const bool is_retained =
@@ -239,6 +244,19 @@ Task<> lose_served_point(Simulation& simulation) {
   const bool is_offered = (co_await simulation.checker.check_point(format_gsn(lost_point))).has_value();
   TIDEMARK_CHECK(!is_offered, "lost point={} is offered", lost_point);
   co_await fail_back(simulation);
+}
+
+Task<> lose_stopped_host_watermarks(Simulation& simulation) {
+  simulation.may_requests_fail = true;
+  simulation.may_requests_stall = true;
+  co_await simulation.wait_until_healthy();
+  co_await check_held_bookmark(simulation);
+  const UndoGuard outage = co_await simulation.deployment.list_hosts().back()->stop_cleanly();
+  co_await check_held_bookmark(simulation);
+  DiskSnapshots snapshots(simulation);
+  co_await simulation.sleep(2s);
+  snapshots.restore_disks().clear();
+  co_await check_held_bookmark(simulation);
 }
 
 }  // namespace tidemark::simulation

@@ -15,5 +15,7 @@ Task<> lose_failover_target(Simulation& simulation);
 Task<> lose_rollback_target(Simulation& simulation);
 // A point of a failed-over group must not be offered again with other content.
 Task<> lose_served_point(Simulation& simulation);
+// A cleanly stopped host must not hold back the group after its streams have lost some watermarks.
+Task<> lose_stopped_host_watermarks(Simulation& simulation);
 
 }  // namespace tidemark::simulation
