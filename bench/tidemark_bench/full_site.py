@@ -1,6 +1,8 @@
 """The scenarios on the full site: 40 hosts, 600 volumes and 8 appliances per site."""
 
+import contextlib
 import time
+from typing import Iterator
 
 from harness import Cluster, Json, Load, parse_time, wait_until
 
@@ -13,6 +15,7 @@ from .environment import (
     verify_restore,
 )
 from .peers import measure_nbdkit
+from .throughput import fill_journal
 from .trial import WARMUP_SECONDS, read_cpu_seconds, run_trial, summarize_latency
 
 PEAK_SECONDS = 600
@@ -27,6 +30,15 @@ FAULT_DELAY_SECONDS = 4
 def get_peak_options(environment: Environment, **options: object) -> Json:
     rate = environment.rate or FULL_SITE_PEAK_RATE
     return {"rate": rate, "compressible_percent": 0} | options | environment.load_overrides
+
+
+@contextlib.contextmanager
+def start_full_site(environment: Environment, group_count: int = 1) -> Iterator[Cluster]:
+    """Yields a deployment whose journals are full. The groups share the journal size equally."""
+    journal_size = environment.journal_size_bytes // group_count
+    with environment.start_cluster(FULL_SITE_LAYOUT, groups=group_count, journal_size=journal_size) as cluster:
+        fill_journal(environment, cluster)
+        yield cluster
 
 
 def summarize_peak(trial: Json, nbdkit: Json) -> Json:
@@ -44,8 +56,7 @@ def measure_peak(environment: Environment, group_count: int) -> Json:
     options = get_peak_options(environment, duration=min(duration_seconds, UNREPLICATED_SECONDS))
     nbdkit = measure_nbdkit(environment, FULL_SITE_LAYOUT, **options)
     report_progress("nbdkit", nbdkit)
-    journal_size = environment.journal_size_bytes // group_count
-    with environment.start_cluster(FULL_SITE_LAYOUT, groups=group_count, journal_size=journal_size) as cluster:
+    with start_full_site(environment, group_count) as cluster:
         trial = run_trial(cluster, None, **get_peak_options(environment, duration=duration_seconds))
         report_progress("tidemark", trial)
         restore = verify_restore(cluster)
@@ -58,7 +69,7 @@ def run_peak(environment: Environment) -> Json:
 
 
 def run_peak_with_forty_groups(environment: Environment) -> Json:
-    """The same with one group per host; the groups share the journal size equally."""
+    """The same with one group per host."""
     return measure_peak(environment, group_count=40)
 
 
@@ -91,7 +102,7 @@ def inject_burst(environment: Environment, cluster: Cluster, peak_load: Load, co
 
 
 def measure_burst(environment: Environment, compressible_percent: int) -> Json:
-    with environment.start_cluster(FULL_SITE_LAYOUT) as cluster:
+    with start_full_site(environment) as cluster:
         result = run_trial(
             cluster,
             lambda load: inject_burst(environment, cluster, load, compressible_percent),
@@ -130,7 +141,7 @@ def measure_appliance_loss(environment: Environment, cluster: Cluster, name: str
 
 def run_appliance_loss(environment: Environment) -> Json:
     """SIGKILL of a relay, of the sequencer's appliance and of a recovery appliance, each at the peak."""
-    with environment.start_cluster(FULL_SITE_LAYOUT) as cluster:
+    with start_full_site(environment) as cluster:
         sequencer = cluster.get_group_status()["sequencer"]
         relay = next(name for name in cluster.get_node_names(role="appliance", site="source") if name != sequencer)
         victims = {"relay": relay, "sequencer": sequencer, "recovery_appliance": "recovery0"}
