@@ -1,6 +1,7 @@
 #include "control/group_election.h"
 
 #include "base/log.h"
+#include "io/ticks.h"
 #include "protocol/group.pb.h"
 
 namespace tidemark {
@@ -118,8 +119,9 @@ Task<> GroupElection::claim_groups() {
     std::erase_if(vacancy_times_, [&](const auto& entry) {
       return !mirror.get_value<pb::GroupSpec>(kGroupPrefix + entry.first).exists();
     });
-    co_await wait_for_signal(context_.runtime, context_.membership.get_change_signal(),
-                             vacancy_times_.empty() ? kIdleInterval : kVacancyInterval);
+    co_await wait_for_signal(
+        context_.runtime, context_.membership.get_change_signal(),
+        vacancy_times_.empty() ? get_time_until_tick(context_.runtime, kIdleInterval) : kVacancyInterval);
   }
 }
 

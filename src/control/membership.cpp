@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "control/keys.h"
 #include "io/address.h"
+#include "io/ticks.h"
 
 namespace tidemark {
 namespace {
@@ -143,7 +144,7 @@ Task<> Membership::monitor_peer(std::string name) {
       peer.failure_time = runtime_.get_monotonic_time();
       changed_.notify_all();
     }
-    co_await sleep_for(runtime_, kPingInterval);
+    co_await sleep_for(runtime_, get_time_until_tick(runtime_, kPingInterval));
   }
   peers_.erase(name);
   changed_.notify_all();

@@ -7,7 +7,8 @@
 namespace tidemark {
 namespace {
 
-constexpr Duration kHeartbeatInterval = 500ms;
+// Longer than the interval of an idle stream's watermarks, which then replace the heartbeats.
+constexpr Duration kHeartbeatInterval = 600ms;
 // A required backup is removed after this long without an acknowledgement...
 constexpr Duration kStallTimeout = 3s;
 // ...or after this long if it also fails the failure detector, or this long after its session has failed.

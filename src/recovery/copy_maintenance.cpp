@@ -1,6 +1,7 @@
 #include "recovery/copy_maintenance.h"
 
 #include "base/log.h"
+#include "io/ticks.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark {
@@ -31,7 +32,8 @@ Task<> CopyMaintenance::run() {
       const bool is_repair_due = store_.has_repair_request() && repair_problem_.empty() && !store_.get_damage();
       co_await sleep_for(context_.runtime, is_repair_due ? kMinimumIdleDelay : kRetryDelay);
     } else if (!*has_more_work) {
-      if (read_inputs() == inputs_) co_await wait_for_signal(context_.runtime, context_.log_changed, kIdleInterval);
+      const Duration timeout = get_time_until_tick(context_.runtime, kIdleInterval);
+      if (read_inputs() == inputs_) co_await wait_for_signal(context_.runtime, context_.log_changed, timeout);
       co_await sleep_for(context_.runtime, kMinimumIdleDelay);
     }
   }
@@ -171,7 +173,7 @@ Task<> CopyMaintenance::remove_closed_overlays() {
     return context_.find_overlay_id(overlay_id.image_id(), overlay_id.volume_id()).has_value();
   };
   while (true) {
-    co_await sleep_for(context_.runtime, kIdleInterval);
+    co_await sleep_for(context_.runtime, get_time_until_tick(context_.runtime, kIdleInterval));
     if (!store_.is_ready()) continue;
     std::vector<pb::OverlayId> overlay_ids = store_.get_files().list_overlays();
     std::erase_if(overlay_ids, is_open);

@@ -1,6 +1,7 @@
 #include "recovery/copy_set_updater.h"
 
 #include "base/log.h"
+#include "io/ticks.h"
 #include "recovery/view_election.h"
 
 namespace tidemark {
@@ -25,7 +26,8 @@ Task<> CopySetUpdater::maintain_members() {
     if (!status) {
       co_await sleep_for(context_.runtime, kPollInterval);
     } else if (context_.get_copy_set().revision == revision) {
-      co_await wait_for_signal(context_.runtime, context_.control_changed, kPollInterval);
+      co_await wait_for_signal(context_.runtime, context_.control_changed,
+                               get_time_until_tick(context_.runtime, kPollInterval));
     }
   }
 }
@@ -107,7 +109,7 @@ pb::CopyProgress CopySetUpdater::get_committed_progress() const {
 
 Task<> CopySetUpdater::checkpoint_periodically() {
   while (true) {
-    co_await sleep_for(context_.runtime, kCheckpointInterval);
+    co_await sleep_for(context_.runtime, get_time_until_tick(context_.runtime, kCheckpointInterval));
     const bool is_failed_over = is_served_at_recovery_site(*context_.get_group_spec(), context_.identity.stream_id);
     if (is_failed_over || context_.get_copy_set()->in_sync_size() == 1) co_await write_checkpoint();
   }

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "control/copy_restarts.h"
+#include "io/ticks.h"
 
 namespace tidemark {
 namespace {
@@ -58,7 +59,8 @@ Task<> StreamCopy::run() {
     const bool is_resolved = status || has_error_code(status, ErrorCode::kConflict);
     context_.set_problem(problem_, is_resolved ? "" : status.error().message);
     if (status) {
-      co_await wait_for_signal(context_.runtime, context_.control_changed, kPollInterval);
+      co_await wait_for_signal(context_.runtime, context_.control_changed,
+                               get_time_until_tick(context_.runtime, kPollInterval));
     } else {
       co_await sleep_for(context_.runtime, kRetryDelay);
     }

@@ -1,5 +1,7 @@
 #include "sequencer/sequencer.h"
 
+#include "io/ticks.h"
+
 namespace tidemark {
 namespace {
 
@@ -27,7 +29,7 @@ Result<pb::RequestGrant::Reply> Sequencer::grant(uint32_t count, bool is_activit
 
 Task<> Sequencer::wait_for_activity(Gsn after, Duration hold) {
   if (last_activity_ > after || after.term < term_) co_return;
-  co_await wait_for_signal(runtime_, activity_, std::min(hold, kMaximumHold));
+  co_await wait_for_signal(runtime_, activity_, get_time_until_tick(runtime_, std::min(hold, kMaximumHold)));
 }
 
 }  // namespace tidemark

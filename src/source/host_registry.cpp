@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "io/ticks.h"
 #include "protocol/group_spec.h"
 #include "source/source.pb.h"
 #include "source/source_keys.h"
@@ -99,7 +100,8 @@ Task<ReplyResult<pb::RegisterHost>> register_host(ApplianceContext& context, pb:
   }
   CO_RETURN_IF_ERROR(co_await store_inventory(context, request.inventory()));
   const MonotonicTime deadline =
-      context.runtime.get_monotonic_time() + std::min(Duration(request.hold_us()), kMaximumHold);
+      context.runtime.get_monotonic_time() +
+      get_time_until_tick(context.runtime, std::min(Duration(request.hold_us()), kMaximumHold));
   while (true) {
     pb::RegisterHost::Reply reply = build_directory(context, call.peer.name);
     const Duration remaining = deadline - context.runtime.get_monotonic_time();
