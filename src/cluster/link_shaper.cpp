@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -150,6 +151,7 @@ class LinkShaper::Shard {
   }
 
   void run_loop() {
+    prctl(PR_SET_TIMERSLACK, 1000);  // The default slack of 50 us would lengthen every delay.
     std::array<epoll_event, 256> events{};
     std::unique_lock lock(mutex_);
     while (!is_stopping_) {

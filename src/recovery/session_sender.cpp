@@ -1,5 +1,7 @@
 #include "recovery/session_sender.h"
 
+#include "rpc/channel_selection.h"
+
 namespace tidemark {
 namespace {
 
@@ -53,8 +55,8 @@ Task<> SessionSender::call_backup(pb::Replicate message, BufferChain payload, Re
   const uint64_t payload_bytes = get_total_size(payload);
   in_flight_bytes_ += payload_bytes;
   ++in_flight_count_;
-  const auto reply =
-      co_await context_.get_route(backup_, ChannelClass::kBulk).call(message, kCopyCallTimeout, std::move(payload));
+  RpcCaller& route = context_.get_route(backup_, select_channel_class(payload));
+  const auto reply = co_await route.call(message, kCopyCallTimeout, std::move(payload));
   const bool had_room = has_room();
   in_flight_bytes_ -= payload_bytes;
   --in_flight_count_;

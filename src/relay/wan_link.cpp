@@ -2,6 +2,7 @@
 
 #include "base/units.h"
 #include "protocol/stream.pb.h"
+#include "rpc/channel_selection.h"
 
 namespace tidemark {
 namespace {
@@ -24,13 +25,16 @@ WanLink::WanLink(Runtime& runtime, Router& router, std::string appliance, uint32
       appliance_(std::move(appliance)),
       connections_(connection_count, {kInitialWindowBytes}) {}
 
-RpcCaller& WanLink::get_route(uint32_t connection_index) {
-  return router_.get_appliance_route(Site::kRecovery, appliance_, ChannelClass::kBulk, connection_index);
+RpcCaller& WanLink::get_route(uint32_t connection_index, ChannelClass channel_class) {
+  return router_.get_appliance_route(Site::kRecovery, appliance_, channel_class, connection_index);
 }
 
 Task<Result<IncomingMessage>> WanLink::call_append(uint32_t connection_index, OutgoingMessage request) {
   const MonotonicTime start_time = runtime_.get_monotonic_time();
-  auto reply = co_await get_route(connection_index)
+  // A scheduled batch must share its connection with the ping that measures its delivery.
+  const bool is_scheduled = connection_index < connections_.size();
+  const ChannelClass channel_class = is_scheduled ? ChannelClass::kBulk : select_channel_class(request.payload);
+  auto reply = co_await get_route(connection_index, channel_class)
                    .call_raw(get_method_id<pb::AppendBatch>(), std::move(request), kBatchTimeout);
   if (reply) record_delay(runtime_.get_monotonic_time() - start_time);
   co_return reply;
@@ -101,7 +105,7 @@ void WanLink::admit_batches() {
 
 Task<> WanLink::measure_delivery(uint32_t connection_index, uint64_t bytes) {
   const MonotonicTime start_time = runtime_.get_monotonic_time();
-  const auto reply = co_await get_route(connection_index).call(pb::Ping(), kBatchTimeout);
+  const auto reply = co_await get_route(connection_index, ChannelClass::kBulk).call(pb::Ping(), kBatchTimeout);
   if (reply) adjust_window(connections_[connection_index], bytes, runtime_.get_monotonic_time() - start_time);
   release_window(connection_index, bytes);
 }

@@ -31,7 +31,7 @@ class WanLink {
     Signal admitted;
   };
 
-  RpcCaller& get_route(uint32_t connection_index);
+  RpcCaller& get_route(uint32_t connection_index, ChannelClass channel_class);
   Task<uint32_t> wait_for_admission(uint64_t group_id, uint64_t bytes);
   Task<Result<IncomingMessage>> call_append(uint32_t connection_index, OutgoingMessage request);
   void release_window(uint32_t connection_index, uint64_t bytes);

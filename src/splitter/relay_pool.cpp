@@ -2,6 +2,8 @@
 
 #include "base/log.h"
 #include "control/site.pb.h"
+#include "protocol/stream.pb.h"
+#include "rpc/channel_selection.h"
 
 namespace tidemark::splitter {
 namespace {
@@ -26,7 +28,10 @@ Task<Result<IncomingMessage>> RelayClient::call_raw(MethodId method_id, Outgoing
 }
 
 Task<Result<IncomingMessage>> RelayClient::run_call(MethodId method_id, OutgoingMessage request, Duration timeout) {
-  auto reply = co_await bulk_client_.call_raw(method_id, std::move(request), timeout);
+  const bool is_small_batch =
+      method_id == get_method_id<pb::AppendBatch>() && select_channel_class(request.payload) == ChannelClass::kControl;
+  RpcClient& client = is_small_batch ? control_client_ : bulk_client_;
+  auto reply = co_await client.call_raw(method_id, std::move(request), timeout);
   is_suspected_ = !reply && is_retryable(reply.error());
   if (!is_suspected_) last_answer_time_ = last_reply_time_ = runtime_.get_monotonic_time();
   co_return reply;
