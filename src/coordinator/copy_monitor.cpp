@@ -11,15 +11,15 @@ namespace {
 
 constexpr Duration kWatchHold = 1s;
 constexpr Duration kReplyTimeout = 2s;
-constexpr Duration kPollDelay = 40ms;
-constexpr Duration kFastPollDelay = 3ms;
+constexpr Duration kMaximumPollDelay = 40ms;
+constexpr Duration kMinimumPollDelay = 3ms;
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kPlacementCheckInterval = 500ms;
 
 }  // namespace
 
 CopyMonitor::CopyMonitor(ApplianceContext& appliance, GroupStore& store, Signal& changed)
-    : appliance_(appliance), store_(store), changed_(changed) {
+    : appliance_(appliance), store_(store), changed_(changed), poll_delay_(kMaximumPollDelay) {
   tasks_.spawn(follow_placement());
 }
 
@@ -122,6 +122,11 @@ Task<Result<uint32_t>> CopyMonitor::refresh_summaries(std::vector<StreamId> stre
   co_return client_count;
 }
 
+void CopyMonitor::set_poll_delay(double seconds) {
+  const std::chrono::duration<double> delay(std::min(seconds, to_seconds(kMaximumPollDelay)));
+  poll_delay_ = std::max(std::chrono::round<Duration>(delay), kMinimumPollDelay);
+}
+
 Task<> CopyMonitor::follow_placement() {
   while (true) {
     const auto spec = store_.get_spec();
@@ -153,8 +158,7 @@ Task<> CopyMonitor::watch_appliance(std::string appliance) {
       reports_.erase(appliance);
     }
     changed_.notify_all();
-    const Duration poll_delay = is_polling_fast_ ? kFastPollDelay : kPollDelay;
-    co_await sleep_for(appliance_.runtime, reply ? poll_delay : kRetryDelay);
+    co_await sleep_for(appliance_.runtime, reply ? poll_delay_ : kRetryDelay);
   }
   reports_.erase(appliance);
   watched_appliances_.erase(appliance);

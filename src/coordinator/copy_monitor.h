@@ -50,8 +50,8 @@ class CopyMonitor {
   // No further point becomes offered while the reservation is held.
   Task<Semaphore::Reservation> freeze_points() { return apply_mutex_.acquire(); }
 
-  // Shortens the delay between reports while the journal turns over quickly.
-  void set_fast_polling(bool is_enabled) { is_polling_fast_ = is_enabled; }
+  // Sets the delay between an appliance's reports, within fixed bounds.
+  void set_poll_delay(double seconds);
 
  private:
   struct StreamUsage {
@@ -85,7 +85,7 @@ class CopyMonitor {
   std::map<std::string, ApplianceReport> reports_;
   std::map<StreamId, StreamUsage> usages_;  // From each stream's last known primary.
   std::map<StreamId, uint64_t> views_;      // Of each stream's last summary.
-  bool is_polling_fast_ = false;
+  Duration poll_delay_;
   Semaphore apply_mutex_;
   TaskScope tasks_;
 };

@@ -8,18 +8,19 @@
 namespace tidemark::coordinator {
 namespace {
 
-// A trim releases at least this fraction of the size limit, which bounds the rate of etcd writes.
-constexpr uint64_t kTrimStepDivisor = 64;
+// A trim releases between these fractions of the size limit, beyond the excess.
+constexpr uint64_t kSmallestStepDivisor = 64;
+constexpr uint64_t kLargestStepDivisor = 8;
 constexpr uint64_t kMaximumHeadroomDivisor = 2;
 
 }  // namespace
 
 std::optional<LogSegment> choose_segment_to_trim(JournalFootprint footprint, uint64_t size_limit_bytes,
-                                                 uint64_t headroom_bytes, std::optional<Gsn> latest) {
+                                                 TrimPace pace, std::optional<Gsn> latest) {
   const uint64_t threshold_bytes =
-      size_limit_bytes - std::min(headroom_bytes, size_limit_bytes / kMaximumHeadroomDivisor);
+      size_limit_bytes - std::min(pace.headroom_bytes, size_limit_bytes / kMaximumHeadroomDivisor);
   if (footprint.retained_bytes <= threshold_bytes) return std::nullopt;
-  const uint64_t target_bytes = threshold_bytes - size_limit_bytes / kTrimStepDivisor;
+  const uint64_t target_bytes = threshold_bytes - std::clamp(pace.step_bytes, size_limit_bytes / kSmallestStepDivisor, size_limit_bytes / kLargestStepDivisor);
   std::ranges::sort(footprint.segments, {}, &LogSegment::last_gsn);
   std::optional<LogSegment> chosen;
   for (const LogSegment& segment : footprint.segments) {

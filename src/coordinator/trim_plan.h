@@ -22,11 +22,17 @@ struct JournalFootprint {
   std::vector<LogSegment> segments;  // Those of the retained bytes that trimming can release.
 };
 
-// Returns the segment whose last GSN should become the trim point, or nullopt if the journal fits. `headroom_bytes` is
-// the growth expected before a trim takes effect. The result passes `latest`, which then needs a pin, only if the
+// How a journal's growth shapes its trims.
+struct TrimPace {
+  uint64_t headroom_bytes = 0;  // The growth expected before a trim takes effect.
+  uint64_t step_bytes = 0;      // The growth during the preferred interval between two trims.
+};
+
+// Returns the segment whose last GSN should become the trim point, or nullopt if the journal fits.
+// The result passes `latest`, which then needs a pin, only if the
 // journal would otherwise exceed `size_limit_bytes` itself.
 std::optional<LogSegment> choose_segment_to_trim(JournalFootprint footprint, uint64_t size_limit_bytes,
-                                                 uint64_t headroom_bytes, std::optional<Gsn> latest);
+                                                 TrimPace pace, std::optional<Gsn> latest);
 
 // Returns the newest sampled point that is at least `retention` old.
 std::optional<Point> find_expired_point(const pb::CoordinatorState& state, Duration elapsed, Duration retention);

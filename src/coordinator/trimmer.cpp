@@ -20,8 +20,10 @@ constexpr Duration kGrowthWindow = 250ms;
 constexpr Duration kTrimLatency = 60ms;
 // The time constant with which the headroom shrinks again after a trim came too late.
 constexpr Duration kHeadroomWindow = 2s;
-// Reports come faster when the journal turns over within this time.
-constexpr Duration kFastTurnoverTime = 2s;
+// Each trim is an etcd transaction that every appliance of the site receives.
+constexpr Duration kPreferredTrimInterval = 400ms;
+// The copies report at least this often per turnover of the journal.
+constexpr double kReportsPerTurnover = 128;
 // The achieved window exceeds the retention by at most one sample interval.
 constexpr int kAgeSamplesPerRetention = 64;
 constexpr Duration kMinimumAgeSampleInterval = 1s;
@@ -74,7 +76,12 @@ void Trimmer::observe_growth(uint64_t retained_bytes) {
     // The copies now delay appends, so the growth understates the demand.
     extra_headroom_bytes_ = std::min<double>(extra_headroom_bytes_ + recent_growth_bytes_ / 2, size_limit_bytes / 2.0);
   }
-  group_.copies.set_fast_polling(recent_growth_bytes_ * (kFastTurnoverTime / kGrowthWindow) > size_limit_bytes);
+  const double turnover_seconds = to_seconds(kGrowthWindow) * size_limit_bytes / (recent_growth_bytes_ + 1);
+  group_.copies.set_poll_delay(turnover_seconds / kReportsPerTurnover);
+}
+
+uint64_t Trimmer::predict_growth_bytes(Duration duration) const {
+  return static_cast<uint64_t>(recent_growth_bytes_ * to_seconds(duration) / to_seconds(kGrowthWindow));
 }
 
 Task<std::optional<Point>> Trimmer::choose_size_target(JournalFootprint footprint) {
@@ -83,11 +90,11 @@ Task<std::optional<Point>> Trimmer::choose_size_target(JournalFootprint footprin
   // One that trimming has passed is pinned already.
   if (latest && latest->gsn < from_proto(group_.store.get_retention()->trim_point())) latest.reset();
   const std::optional<Point> newest = points.find_newest_label();
-  const double predicted_bytes = recent_growth_bytes_ * kTrimLatency.count() / kGrowthWindow.count();
-  const auto headroom_bytes = static_cast<uint64_t>(predicted_bytes + extra_headroom_bytes_);
+  const TrimPace pace{.headroom_bytes = predict_growth_bytes(kTrimLatency) + static_cast<uint64_t>(extra_headroom_bytes_),
+                      .step_bytes = predict_growth_bytes(kPreferredTrimInterval)};
   const std::optional<LogSegment> segment =
       choose_segment_to_trim(std::move(footprint), group_.store.get_spec()->settings().journal_size_bytes(),
-                             headroom_bytes, latest ? std::optional(latest->gsn) : std::nullopt);
+                             pace, latest ? std::optional(latest->gsn) : std::nullopt);
   if (!segment || !newest) co_return std::nullopt;
   if (segment->last_gsn >= newest->gsn) co_return newest;
   const Result<WallTime> time =

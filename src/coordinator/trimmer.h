@@ -24,6 +24,7 @@ class Trimmer {
   Task<std::optional<TrimTarget>> choose_target(JournalFootprint footprint);
   Task<std::optional<Point>> choose_size_target(JournalFootprint footprint);
   void observe_growth(uint64_t retained_bytes);
+  uint64_t predict_growth_bytes(Duration duration) const;
   void apply_target(GroupDraft& draft, const TrimTarget& target);
   void refresh_retention(GroupDraft& draft);
   void sample_age(GroupDraft& draft);

@@ -22,7 +22,7 @@ JournalFootprint make_footprint(uint64_t segment_count) {
 }
 
 uint64_t choose_index(uint64_t segment_count, uint64_t headroom_bytes, std::optional<Gsn> latest) {
-  const auto segment = choose_segment_to_trim(make_footprint(segment_count), kLimitBytes, headroom_bytes, latest);
+  const auto segment = choose_segment_to_trim(make_footprint(segment_count), kLimitBytes, {headroom_bytes}, latest);
   return segment ? segment->last_gsn.index : 0;
 }
 
@@ -33,6 +33,16 @@ TEST(SizeTrimTest, ReleasesTheOldestSegmentsOfAllStreams) { EXPECT_EQ(choose_ind
 TEST(SizeTrimTest, LeavesHeadroomOfAtMostHalfTheLimit) {
   EXPECT_EQ(choose_index(10, 2 * kSegmentBytes, Gsn{1, 10}), 3);
   EXPECT_EQ(choose_index(10, 100 * kSegmentBytes, Gsn{1, 10}), 6);
+}
+
+TEST(SizeTrimTest, TakesLargerStepsOfAtMostAnEighthUnderFastGrowth) {
+  const auto choose_index_for_step = [](uint64_t step_segment_count) {
+    const TrimPace pace{.step_bytes = step_segment_count * kSegmentBytes};
+    return choose_segment_to_trim(make_footprint(65), 64 * kSegmentBytes, pace, Gsn{1, 65})->last_gsn.index;
+  };
+  EXPECT_EQ(choose_index_for_step(0), 2);
+  EXPECT_EQ(choose_index_for_step(4), 5);
+  EXPECT_EQ(choose_index_for_step(100), 9);
 }
 
 TEST(SizeTrimTest, PassesTheLatestPointOnlyAboveTheLimitItself) {
