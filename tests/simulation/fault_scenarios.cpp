@@ -56,12 +56,12 @@ Task<> interrupt_handshakes(Simulation& simulation) {
   constexpr uint64_t kStepCount = 25;
   const std::vector<Node*> nodes = simulation.deployment.list_nodes();
   Node& subject = *simulation.random.draw_element(nodes);
-  Node& victim = simulation.random.draw_boolean() ? subject : *simulation.random.draw_element(nodes);
+  Node& crashed_node = simulation.random.draw_boolean() ? subject : *simulation.random.draw_element(nodes);
   const uint64_t first_step = 1 + (simulation.random.draw_below(8) * kStepCount);
   for (uint64_t step = first_step; step < first_step + kStepCount; ++step) {
     subject.crash(CrashKind::kKill).reset();
     co_await subject.wait_for_daemon_events(step);
-    victim.crash(draw_crash_kind(simulation)).reset();
+    crashed_node.crash(draw_crash_kind(simulation)).reset();
     co_await simulation.sleep_up_to(1s);
     if (step % 5 == 0) co_await run_checks(simulation, 1);
   }

@@ -1,4 +1,4 @@
-"""Silent, stalled and garbage clients are refused in bounded memory, and replication continues."""
+"""Silent, stalled and malformed clients are refused in bounded memory, and replication continues."""
 
 import contextlib
 import http.client
@@ -71,20 +71,24 @@ def loaded_cluster(cluster):
     cluster.check_replication()
 
 
-def test_garbage_is_refused_on_every_port(loaded_cluster):
-    garbage = random.Random(1).randbytes(100_000)
+def test_random_bytes_are_refused_on_every_port(loaded_cluster):
+    random_bytes = random.Random(1).randbytes(100_000)
     nbd_uri = loaded_cluster.get_volumes()[0]["nbd_uri"]
     oversized_option = NBD_CLIENT_FLAGS + b"IHAVEOPT" + struct.pack(">II", 7, 0xFFFFFFFF)
-    for data in [garbage, NBD_CLIENT_FLAGS + garbage, oversized_option]:
+    for data in [random_bytes, NBD_CLIENT_FLAGS + random_bytes, oversized_option]:
         assert len(send_until_closed(connect_nbd_socket(nbd_uri), data)) == len(b"NBDMAGICIHAVEOPT\0\3")
 
     for node in loaded_cluster.get_nodes(role="appliance"):
         for address in [node["address"], node["api_address"]]:
-            assert PREAMBLE not in send_until_closed(connect_tcp(address), garbage)
+            assert PREAMBLE not in send_until_closed(connect_tcp(address), random_bytes)
         assert send_until_closed(connect_tls(loaded_cluster, node["address"], None), PREAMBLE) == b""
-        for data in [garbage, PREAMBLE + b"\xff" * 4, PREAMBLE + struct.pack("<I", len(garbage)) + garbage]:
+        for data in [
+            random_bytes,
+            PREAMBLE + b"\xff" * 4,
+            PREAMBLE + struct.pack("<I", len(random_bytes)) + random_bytes,
+        ]:
             assert send_until_closed(connect_tls(loaded_cluster, node["address"], "host0"), data) == PREAMBLE
-        reply = send_until_closed(connect_tls(loaded_cluster, node["api_address"], None), garbage)
+        reply = send_until_closed(connect_tls(loaded_cluster, node["api_address"], None), random_bytes)
         assert reply.startswith(b"HTTP/1.1 400")
 
 

@@ -143,12 +143,12 @@ def test_lost_source_appliance_causes_no_resync(start_cluster, fault, is_sequenc
     load.wait_for_writes(500)
     status = cluster.get_group_status()
     appliances = cluster.get_node_names(role="appliance", site="source")
-    victim = next(name for name in appliances if (name == status["sequencer"]) == is_sequencer)
-    getattr(cluster, fault)(victim)
+    lost_appliance = next(name for name in appliances if (name == status["sequencer"]) == is_sequencer)
+    getattr(cluster, fault)(lost_appliance)
     load.wait_for_writes(1000)
     cluster.check_replication()
     if fault == "suspend_nodes":
-        cluster.resume_nodes(victim)
+        cluster.resume_nodes(lost_appliance)
         load.wait_for_writes(1000)
         cluster.check_replication()
 

@@ -77,8 +77,8 @@ def test_rollback_is_cancelled_by_a_client_or_an_absent_host(cluster):
     assert cluster.hash_production() == newest_hashes
 
 
-@pytest.mark.parametrize("victim", ["coordinator", "host0", "source0"])
-def test_rollback_resumes_after_a_kill(cluster, victim):
+@pytest.mark.parametrize("killed_node", ["coordinator", "host0", "source0"])
+def test_rollback_resumes_after_a_kill(cluster, killed_node):
     cluster.run_load(fill=True, write_size="256KiB")
     point, point_hashes = cluster.write_and_bookmark()
     cluster.run_load(fill=True, write_size="256KiB")
@@ -87,7 +87,7 @@ def test_rollback_resumes_after_a_kill(cluster, victim):
     with concurrent.futures.ThreadPoolExecutor() as executor:
         executor.submit(roll_back, cluster, point)
         wait_until(lambda: get_recovery_status(cluster).get("restore", {}).get("transferred_bytes"), "progress")
-        name = get_recovery_status(cluster)["recovery_coordinator"] if victim == "coordinator" else victim
+        name = get_recovery_status(cluster)["recovery_coordinator"] if killed_node == "coordinator" else killed_node
         cluster.kill_nodes(name)
         cluster.start_nodes(name)
         cluster.set_link(bandwidth="2GB/s")
