@@ -35,7 +35,7 @@ std::string quote_for_shell(const std::string& text) {
   return '\'' + boost::replace_all_copy(text, "'", R"('\'')") + '\'';
 }
 
-Result<Output> format_cluster_status(const Result<Json>& status) {
+Result<Output> create_status_output(const Result<Json>& status) {
   RETURN_IF_ERROR(status);
   std::string text = format_table(status->at("nodes"), {"name", "role", "site", "pid", "running", "log"}) + '\n' +
                      format_table(status->at("volumes"), {"name", "group", "size_bytes", "nbd_uri"}) + '\n' +
@@ -44,7 +44,7 @@ Result<Output> format_cluster_status(const Result<Json>& status) {
   return Output{*status, text};
 }
 
-Result<Output> format_result(const Result<Json>& result) {
+Result<Output> create_object_output(const Result<Json>& result) {
   RETURN_IF_ERROR(result);
   return Output{*result, format_object(*result)};
 }
@@ -95,7 +95,7 @@ Result<Output> run_up(const Arguments& arguments) {
   ASSIGN_OR_RETURN(options.group_settings, create_group_settings(arguments));
   RETURN_IF_ERROR(cluster::validate_provisioning_options(options.provisioning));
   RETURN_IF_ERROR(validate_groups(options));
-  return format_cluster_status(cluster::start_cluster(get_directory(arguments), options));
+  return create_status_output(cluster::start_cluster(get_directory(arguments), options));
 }
 
 Result<Output> run_link(const Arguments& arguments) {
@@ -106,7 +106,7 @@ Result<Output> run_link(const Arguments& arguments) {
   if (arguments.is_given("--down") || arguments.is_given("--up")) change.is_up = arguments.is_given("--up");
   if (arguments.is_given("--rtt")) change.round_trip = arguments.get_duration("--rtt");
   if (arguments.is_given("--bandwidth")) change.bytes_per_second = arguments.get_rate("--bandwidth");
-  return format_result(cluster::change_link(get_directory(arguments), change));
+  return create_object_output(cluster::change_link(get_directory(arguments), change));
 }
 
 Result<Output> run_down(const Arguments& arguments) {
@@ -160,7 +160,7 @@ Command create_status_command() {
           .parameters = {create_directory_parameter()},
           .examples = {"tidemark cluster status --dir /tmp/demo --json"},
           .run = [](const Arguments& arguments) {
-            return format_cluster_status(cluster::get_cluster_status(get_directory(arguments)));
+            return create_status_output(cluster::get_cluster_status(get_directory(arguments)));
           }};
 }
 
@@ -176,8 +176,8 @@ Command create_start_node_command() {
                      {"--timeout", ValueType::kDuration, "How long to wait until the node accepts connections", "2m"}},
       .examples = {"tidemark cluster start-node --dir /tmp/demo recovery0"},
       .run = [](const Arguments& arguments) {
-        return format_result(cluster::start_node(get_directory(arguments), arguments.get_text("NAME"),
-                                                 arguments.get_duration("--timeout")));
+        return create_object_output(cluster::start_node(get_directory(arguments), arguments.get_text("NAME"),
+                                                        arguments.get_duration("--timeout")));
       }};
 }
 

@@ -160,10 +160,16 @@ def test_concurrent_commands_all_succeed(cluster):
         ("event list --site r", "recovery"),
     ],
 )
-def test_bash_completion(line, expected_words):
-    script = run_command(get_binary_path("tidemark"), "completion", "bash")
+@pytest.mark.parametrize("shell", ["bash", "zsh"])
+def test_completion(scratch_directory, shell, line, expected_words):
+    script = run_command(get_binary_path("tidemark"), "completion", shell)
+    if shell == "zsh":
+        script += "emulate -L sh; setopt kshglob noshglob braceexpand\n"  # As bashcompinit does before its call.
     script += f'COMP_WORDS=(tidemark {line}); COMP_CWORD={len(line.split())}; _tidemark; echo "${{COMPREPLY[@]}}"'
-    assert run_command("bash", "-c", script).strip() == expected_words
+    words = run_command("env", f"HOME={scratch_directory}", shell, "-c", script).split()
+    if shell == "zsh":  # It leaves the filtering by prefix to its completion system.
+        words = [word for word in words if word.startswith(line.split()[-1])]
+    assert words == expected_words.split()
 
 
 def test_failure_to_write_the_result_is_an_error():

@@ -1,0 +1,119 @@
+#include "cli/daemons.h"
+
+#include <csignal>
+
+#include "api/api_server.h"
+#include "appliance/appliance.h"
+#include "base/log.h"
+#include "config/config_file.h"
+#include "control/etcd_store.h"
+#include "io/http_server.h"
+#include "nbd/nbd_server.h"
+#include "splitter/splitter.h"
+
+namespace tidemark::cli {
+namespace {
+
+constexpr Duration kDrainTimeout = 2s;
+
+// A synchronous write waits without limit while the recovery site is unreachable, so draining must be bounded.
+Task<> drain_nbd_server(Runtime& runtime, NbdServer& server) {
+  const auto drain = [](NbdServer& drained_server) -> Task<Status> {
+    co_await drained_server.drain();
+    co_return Status();
+  };
+  if (!co_await run_with_timeout(runtime, kDrainTimeout, drain(server))) spdlog::warn("nbd_drain_timed_out");
+}
+
+Task<Status> add_configured_volumes(Splitter& splitter, std::string config_path) {
+  CO_ASSIGN_OR_RETURN(SplitterConfig config, load_splitter_config(config_path));
+  co_return co_await splitter.add_volumes(std::move(config.volumes));
+}
+
+Task<> reload_volumes(Splitter& splitter, std::string config_path, std::shared_ptr<Semaphore> mutex) {
+  const Semaphore::Reservation reservation = co_await mutex->acquire();
+  if (const Status status = co_await add_configured_volumes(splitter, config_path); status) {
+    spdlog::info("configuration_reloaded path={:?}", config_path);
+  } else {
+    spdlog::error("configuration_reload_failed error={:?}", status.error().message);
+  }
+}
+
+ApiBackend create_api_backend(ApplianceContext& context) {
+  return {.execute_operation = [&context](AdminRequest request) { return context.admin.execute(std::move(request)); },
+          .check_readiness = [&context] { return context.mirror.synchronize(); },
+          .list_appliance_expiry_times = [&context] { return context.membership.list_certificate_expiry_times(); }};
+}
+
+// A second process must fail before it registers in etcd, where it would displace the first one. A directory that is
+// unusable for another reason is not fatal: the appliance reports it, retries, and serves its other roles meanwhile.
+Result<std::shared_ptr<File>> lock_data_directory(FileSystem& file_system, const std::string& directory) {
+  if (!file_system.create_directories(directory)) return nullptr;
+  const auto file = file_system.open_file(directory + "/appliance.lock", OpenMode::kCreateIfMissing);
+  if (!file) return nullptr;
+  RETURN_IF_ERROR((*file)->lock_exclusively());
+  return *file;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<SystemRuntime>> create_daemon_runtime(const TlsFiles& tls, Role role, const std::string& name) {
+  std::ignore = std::signal(SIGPIPE, SIG_IGN);  // A daemon outlives the reader of its log.
+  ASSIGN_OR_RETURN(auto runtime, SystemRuntime::create(tls));
+  ASSIGN_OR_RETURN(const PeerIdentity identity, runtime->get_credentials().get_identity());
+  if (identity.role != role || identity.name != name) {
+    return make_error(
+        ErrorCode::kPermissionDenied,
+        "{0} is the certificate of {1} {2:?}, but this is {3} {4:?}; run `tidemark certificate issue {3} {4}`",
+        tls.certificate_path, get_role_name(identity.role), identity.name, get_role_name(role), name);
+  }
+  return runtime;
+}
+
+Task<Status> serve_splitter(SystemRuntime& runtime, SplitterConfig config, std::string config_path) {
+  std::function<void()> on_reload = [] {};
+  runtime.handle_signals([&on_reload] { on_reload(); });
+  CO_ASSIGN_OR_RETURN(const auto splitter, co_await Splitter::start(runtime, config));
+  const auto nbd_server = NbdServer::start(runtime, config.nbd_address, *splitter);
+  if (nbd_server) {
+    TaskScope reloads;
+    on_reload = [&, mutex = std::make_shared<Semaphore>()] {
+      reloads.spawn(reload_volumes(*splitter, config_path, mutex));
+    };
+    spdlog::info("splitter_started name={} nbd_address={:?} version={}", config.name, config.nbd_address,
+                 TIDEMARK_VERSION);
+    co_await runtime.wait_for_termination_signal();
+    on_reload = [] {};
+    co_await reloads.wait_until_empty();
+    co_await drain_nbd_server(runtime, **nbd_server);
+  }
+  CO_RETURN_IF_ERROR(co_await splitter->stop());
+  if (!nbd_server) co_return std::unexpected(nbd_server.error());
+  // Delivers the errors of the writes that stopping has failed.
+  co_await drain_nbd_server(runtime, **nbd_server);
+  co_return Status();
+}
+
+Task<Status> serve_appliance(SystemRuntime& runtime, ApplianceConfig config) {
+  runtime.handle_signals();
+  std::shared_ptr<File> lock;
+  if (config.site == Site::kRecovery) {
+    CO_ASSIGN_OR_RETURN(lock, lock_data_directory(runtime.get_file_system(), config.data_directory));
+  }
+  const std::unique_ptr<ControlStore> store = create_etcd_store(runtime, config.etcd_endpoints);
+  CO_ASSIGN_OR_RETURN(const auto appliance, Appliance::start(runtime, config, *store));
+  std::unique_ptr<NbdServer> nbd_server;
+  if (ExportCatalog* catalog = appliance->get_export_catalog()) {
+    CO_ASSIGN_OR_RETURN(nbd_server, NbdServer::start(runtime, config.nbd_address, *catalog));
+  }
+  ApiServer api(runtime, config.name, config.site, create_api_backend(appliance->get_context()));
+  CO_ASSIGN_OR_RETURN(const auto http_server, start_http_server(runtime, config.api_address,
+                                                                std::bind_front(&ApiServer::handle_request, &api)));
+  spdlog::info("appliance_started name={} site={} api_address={} version={}", config.name, get_site_name(config.site),
+               config.api_address, TIDEMARK_VERSION);
+  co_await runtime.wait_for_termination_signal();
+  if (nbd_server) co_await drain_nbd_server(runtime, *nbd_server);
+  co_return Status();
+}
+
+}  // namespace tidemark::cli
