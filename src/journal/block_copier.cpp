@@ -1,6 +1,7 @@
 #include "journal/block_copier.h"
 
 #include "journal/image_reader.h"
+#include "journal/lost_data.h"
 
 namespace tidemark::journal {
 namespace {
@@ -78,9 +79,13 @@ class BlockCopier {
   }
 
   Status copy_extent(Gsn at, Extent extent, BlockStore& store) {
-    const MutableByteSpan bytes = get_buffer(extent.length);
-    RETURN_IF_ERROR(reader_.read(at, extent.offset, bytes));
-    return store.write(volume_id_, extent.offset, bytes, WriteMode::kAtomic);
+    const auto copy = [&](Extent blocks) -> Status {
+      const MutableByteSpan bytes = get_buffer(blocks.length);
+      RETURN_IF_ERROR(reader_.read(at, blocks.offset, bytes));
+      return store.write(volume_id_, blocks.offset, bytes, WriteMode::kAtomic);
+    };
+    return copy_readable_blocks(*view_.damage_log, extent, copy,
+                                [&](Extent block) { return store.mark_lost(volume_id_, block); });
   }
 
   // A block that can keep bytes of the replica is staged, since readers and a repeated trim need those. Others may
@@ -134,11 +139,15 @@ class BlockCopier {
 
   template <typename Writer>
   Status copy_blocks(const std::vector<Piece>& pieces, const ExtentSet& blocks, Writer write) {
+    const auto copy = [&](Extent part) -> Status {
+      const MutableByteSpan bytes = get_buffer(part.length);
+      RETURN_IF_ERROR(reader_.read_pieces(pieces, part.offset, bytes));
+      return write(part.offset, bytes);
+    };
+    const auto mark_lost = [&](Extent block) { return view_.replica->mark_lost(volume_id_, block); };
     for (const Extent extent : blocks.list_extents()) {
       for (const Extent part : split_extent(extent, kCopyBytes)) {
-        const MutableByteSpan bytes = get_buffer(part.length);
-        RETURN_IF_ERROR(reader_.read_pieces(pieces, part.offset, bytes));
-        RETURN_IF_ERROR(write(part.offset, bytes));
+        RETURN_IF_ERROR(copy_readable_blocks(*view_.damage_log, part, copy, mark_lost));
       }
     }
     return {};

@@ -1,6 +1,7 @@
 #include "journal/block_store.h"
 
 #include "base/checksum.h"
+#include "journal/stream_journal.h"
 
 namespace tidemark::journal {
 namespace {
@@ -116,6 +117,9 @@ Status BlockStore::read_in_sector(const LocatedSector& sector, uint64_t offset, 
     const Extent run = make_extent(cursor, find_run_end(sector.entries, cursor, end));
     const MutableByteSpan bytes = destination.subspan(cursor - offset, run.length);
     const Extent blocks = round_outwards(run, kBlockBytes);
+    if (sector.entries.states[get_entry_index(cursor)] == BlockState::kLost) {
+      return make_error(kLostDataError, "the block at offset={} was lost to corruption", blocks.offset);
+    }
     if (!has_data(sector.entries.states[get_entry_index(cursor)])) {
       std::ranges::fill(bytes, 0);
     } else if (blocks == run) {
@@ -172,7 +176,8 @@ Status BlockStore::filter_extents(VolumeId volume_id, std::span<const Extent> ex
 Result<ExtentListing> BlockStore::list_extents(VolumeId volume_id, Extent range, BlockFilter filter,
                                                size_t maximum_count) {
   const auto matches_filter = [filter](BlockState state) {
- return filter == BlockFilter::kData ? has_data(state) : state != BlockState::kAbsent; };
+    return filter == BlockFilter::kData ? has_data(state) || state == BlockState::kLost : state != BlockState::kAbsent;
+  };
   ExtentListing listing{.next_offset = range.offset};
   while (listing.next_offset < range.get_end() && listing.extents.size() < maximum_count) {
     const std::optional<ChunkDescriptor> chunk = table_.find_next_chunk(volume_id, listing.next_offset);
@@ -193,7 +198,8 @@ Result<ExtentListing> BlockStore::list_extents(VolumeId volume_id, Extent range,
 
 Result<std::vector<Extent>> BlockStore::list_absent_extents(VolumeId volume_id, std::span<const Extent> extents) {
   std::vector<Extent> absent;
-  RETURN_IF_ERROR(filter_extents(volume_id, extents, [](BlockState state) { return state == BlockState::kAbsent; }, absent));
+  RETURN_IF_ERROR(
+      filter_extents(volume_id, extents, [](BlockState state) { return state == BlockState::kAbsent; }, absent));
   return absent;
 }
 
@@ -223,7 +229,17 @@ Status BlockStore::write_zeros(VolumeId volume_id, Extent extent) {
   return {};
 }
 
-Status BlockStore::write_in_sector(VolumeId volume_id, Extent extent, ByteSpan source, WriteMode mode) {
+Status BlockStore::mark_lost(VolumeId volume_id, Extent extent) {
+  const std::scoped_lock lock(write_mutex_);
+  RETURN_IF_ERROR(write_status_);
+  for (const Extent part : split_extent(extent, kSectorCoverageBytes)) {
+    RETURN_IF_ERROR(write_in_sector(volume_id, part, {}, WriteMode::kAtomic, BlockState::kLost));
+  }
+  return {};
+}
+
+Status BlockStore::write_in_sector(VolumeId volume_id, Extent extent, ByteSpan source, WriteMode mode,
+                                   BlockState empty_state) {
   TIDEMARK_CHECK(round_outwards(extent, kBlockBytes) == extent, "offset={} length={}", extent.offset, extent.length);
   const uint64_t address = get_address(table_.allocate_chunk(volume_id, extent.offset), extent.offset);
   Result<BlockTable::ModifiedSector> sector = table_.read_for_update(address / kSectorCoverageBytes);
@@ -240,7 +256,7 @@ Status BlockStore::write_in_sector(VolumeId volume_id, Extent extent, ByteSpan s
     const size_t index = get_entry_index(extent.offset + done_bytes);
     const ByteSpan block = source.empty() ? source : source.subspan(done_bytes, kBlockBytes);
     const bool is_zero = is_all_zeros(block);
-    const BlockState state = is_zero ? BlockState::kZeros : choose_slot(sector->committed_states[index], mode);
+    const BlockState state = is_zero ? empty_state : choose_slot(sector->committed_states[index], mode);
     if (!is_zero && state != sector->current.states[index]) allocated_bytes_ += kBlockBytes;
     sector->current.states[index] = state;
     sector->current.block_checksums[index] = is_zero ? 0 : compute_crc32c(block);

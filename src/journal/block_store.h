@@ -53,6 +53,8 @@ class BlockStore {
   // Offsets and lengths are multiples of kBlockBytes. A write that covers a damaged table sector replaces it.
   Status write(VolumeId volume_id, uint64_t offset, ByteSpan source, WriteMode mode);
   Status write_zeros(VolumeId volume_id, Extent extent);
+  // Reads of the blocks fail with kLostDataError until they are written again. They are listed as data.
+  Status mark_lost(VolumeId volume_id, Extent extent);
   Status flush();
   // Durably makes the chunk zeros and frees all of its data.
   Status release_chunk(const ChunkDescriptor& chunk);
@@ -79,10 +81,11 @@ class BlockStore {
   // Appends the parts of the ascending `extents` whose state satisfies `predicate` to `matches`.
   template <typename Predicate>
   Status filter_extents(VolumeId volume_id, std::span<const Extent> extents, Predicate predicate,
- std::vector<Extent>& matches);
+                        std::vector<Extent>& matches);
 
-  // These require write_mutex_. An empty `source` stands for zeros.
-  Status write_in_sector(VolumeId volume_id, Extent extent, ByteSpan source, WriteMode mode);
+  // These require write_mutex_. Without `source`, the blocks get `empty_state`.
+  Status write_in_sector(VolumeId volume_id, Extent extent, ByteSpan source, WriteMode mode,
+                         BlockState empty_state = BlockState::kZeros);
   Status write_data(BlockState slot, uint64_t address, ByteSpan source);
   Status commit_changes();
   Status deallocate_blocks(BlockState slot, const std::vector<Extent>& addresses);

@@ -19,9 +19,11 @@ inline constexpr uint64_t kSectorsPerChunk = 64;
 inline constexpr uint64_t kSectorCoverageBytes = kBlocksPerSector * kBlockBytes;
 inline constexpr uint64_t kChunkBytes = kSectorsPerChunk * kSectorCoverageBytes;
 
-enum class BlockState : uint8_t { kAbsent = 0, kZeros = 1, kFirstSlot = 2, kSecondSlot = 3 };
+enum class BlockState : uint8_t { kAbsent = 0, kZeros = 1, kFirstSlot = 2, kSecondSlot = 3, kLost = 4 };
 
-constexpr bool has_data(BlockState state) { return state >= BlockState::kFirstSlot; }
+constexpr bool has_data(BlockState state) {
+  return state == BlockState::kFirstSlot || state == BlockState::kSecondSlot;
+}
 
 // A disk sector, so that it is written atomically.
 struct TableSector {

@@ -64,6 +64,17 @@ void DamageLog::remove_segment_damage(uint32_t first_segment_id, uint32_t end_se
   });
 }
 
+std::vector<VolumeExtent> DamageLog::take_block_damages() {
+  const std::scoped_lock lock(mutex_);
+  std::vector<VolumeExtent> extents;
+  const auto is_in_store = [](const Damage& damage) { return damage.blocks && !damage.span; };
+  for (const Damage& damage : damages_) {
+    if (is_in_store(damage)) extents.push_back(*damage.blocks);
+  }
+  std::erase_if(damages_, is_in_store);
+  return extents;
+}
+
 void DamageLog::record_run_damage(uint64_t run_id) {
   const std::scoped_lock lock(mutex_);
   damaged_run_ids_.insert(run_id);

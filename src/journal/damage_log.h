@@ -1,6 +1,7 @@
 // The checksum mismatches that a journal has found and not yet repaired. It is not stored: scrubbing finds them again.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <mutex>
 #include <optional>
@@ -48,6 +49,16 @@ class DamageLog {
   // Removes the damage of segments in [first_segment_id, end_segment_id).
   void remove_segment_damage(uint32_t first_segment_id, uint32_t end_segment_id);
 
+  // Removes and returns the damage of block stores.
+  std::vector<VolumeExtent> take_block_damages();
+
+  // See lost_data.h.
+  void set_accepts_losses(bool accepts_losses) { accepts_losses_ = accepts_losses; }
+  bool accepts_losses() const { return accepts_losses_; }
+  void record_loss() { has_loss_in_pass_ = true; }
+  void end_scrub_pass() { has_loss_in_previous_pass_ = has_loss_in_pass_.exchange(false); }
+  bool has_recent_loss() const { return has_loss_in_pass_ || has_loss_in_previous_pass_; }
+
   // A damaged index run is rebuilt from the log.
   void record_run_damage(uint64_t run_id);
   bool is_run_damaged(uint64_t run_id) const;
@@ -56,6 +67,9 @@ class DamageLog {
  private:
   void add_damage(Damage damage);
 
+  std::atomic<bool> accepts_losses_ = false;
+  std::atomic<bool> has_loss_in_pass_ = false;
+  std::atomic<bool> has_loss_in_previous_pass_ = false;
   mutable std::mutex mutex_;
   std::deque<Damage> damages_;
   uint64_t next_damage_id_ = 1;

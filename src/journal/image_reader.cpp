@@ -2,6 +2,7 @@
 
 #include "io/parallel_for.h"
 #include "journal/record_reader.h"
+#include "journal/stream_journal.h"
 
 namespace tidemark::journal {
 namespace {
@@ -124,6 +125,9 @@ Status ImageReader::read_pieces(std::span<const Piece> pieces, uint64_t offset, 
     const MutableByteSpan bytes = destination.subspan(part.offset - offset, part.length);
     if (piece->is_zeros()) {
       std::ranges::fill(bytes, 0);
+    } else if (piece->store == nullptr && piece->entry.is_lost()) {
+      return make_error(kLostDataError, "the record gsn={} at offset={} was lost to corruption", piece->entry.key.gsn,
+                        part.offset);
     } else if (piece->store == nullptr) {
       record_reads.push_back({piece->entry, part.offset, bytes});
     } else {
@@ -164,7 +168,8 @@ Status ImageReader::read(Gsn at, uint64_t offset, MutableByteSpan destination) c
   }
   const std::vector<uint64_t> bounds = list_part_bounds(pieces, {offset, destination.size()});
   return run_in_parallel(bounds.size() - 1, [&](size_t index) {
-    return read_pieces(pieces, bounds[index], destination.subspan(bounds[index] - offset, bounds[index + 1] - bounds[index]));
+    return read_pieces(pieces, bounds[index],
+                       destination.subspan(bounds[index] - offset, bounds[index + 1] - bounds[index]));
   });
 }
 

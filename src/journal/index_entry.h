@@ -29,9 +29,14 @@ struct IndexKey {
 // The GSN of the image that a delta record at `gsn` is based on.
 constexpr Gsn get_predecessor(Gsn gsn) { return {gsn.term, gsn.index - 1}; }
 
+// The data_checksum of a zeros record that stands for lost data; see lost_data.h.
+inline constexpr uint32_t kLostRecordChecksum = UINT32_MAX;
+
 // A data or zeros record. It has all that is needed to read and verify the record's data.
 struct IndexEntry {
-  bool is_zeros() const { return stored_length == 0; }
+  bool has_data() const { return stored_length != 0; }
+  bool is_lost() const { return !has_data() && checksum == kLostRecordChecksum; }
+  bool is_zeros() const { return !has_data() && !is_lost(); }
   // Has the fields that decode_record needs.
   RecordHeader make_record_header() const;
   bool operator<(const IndexEntry& other) const { return key < other.key; }

@@ -1,5 +1,6 @@
 #include "journal/log_queries.h"
 
+#include "journal/lost_data.h"
 #include "journal/reencoder.h"
 
 namespace tidemark::journal {
@@ -27,6 +28,20 @@ Status visit_frames(const View& view, size_t first_index, Predicate is_relevant,
   return {};
 }
 
+// Returns the frame's batch as another copy can append it.
+Result<Batch> export_batch(const View& view, const Segment& segment, const Frame& frame) {
+  Status status = verify_frame_data(frame, segment, *view.damage_log);
+  if (status) {
+    Result<Batch> batch = expand_deltas(view, frame.batch);
+    if (batch) return batch;
+    status = std::unexpected(batch.error());
+  }
+  if (!is_loss(*view.damage_log, status)) return std::unexpected(status.error());
+  TIDEMARK_PROBE("journal_records_lost");
+  ASSIGN_OR_RETURN(const Batch marked, mark_lost_records(view, frame.batch));
+  return expand_deltas(view, marked);
+}
+
 void store_last_label(const LogSpan& span, pb::FindLabel::Reply& reply) {
   if (span.has_labels()) *reply.mutable_preceding() = to_proto(Point{span.last_gsn, to_wall_time(span.last_time_us)});
 }
@@ -45,8 +60,7 @@ Result<std::vector<Batch>> read_batches(const View& view, StreamPosition after, 
                                [&](const Segment& segment, const Frame& frame) -> Result<bool> {
                                  if (frame.batch.get_header().get_position() <= after) return true;
 
-                                 RETURN_IF_ERROR(verify_frame_data(frame, segment, *view.damage_log));
-                                 ASSIGN_OR_RETURN(Batch batch, expand_deltas(view, frame.batch));
+                                 ASSIGN_OR_RETURN(Batch batch, export_batch(view, segment, frame));
                                  total_bytes += batch.get_bytes().size();
                                  if (!batches.empty() && total_bytes > maximum_bytes) return false;
                                  batches.push_back(std::move(batch));

@@ -5,6 +5,7 @@
 #include "journal/delta_codec.h"
 #include "journal/image_reader.h"
 #include "journal/record_reader.h"
+#include "journal/stream_journal.h"
 #include "protocol/compression.h"
 
 namespace tidemark::journal {
@@ -62,7 +63,7 @@ class RecordEncoder {
 
   // Returns the bytes that re-encoding the record of `entry` would save.
   Result<uint64_t> measure_saving(const IndexEntry& entry) {
-    if (entry.is_zeros() || entry.delta_depth != 0) return 0;
+    if (!entry.has_data() || entry.delta_depth != 0) return 0;
     const MutableByteSpan data = data_buffer_.get_span().first(entry.key.length);
     RETURN_IF_ERROR(read_records(view_, {{entry, entry.key.offset, data}}));
     EncodedRecord record{entry.make_record_header()};
@@ -83,6 +84,11 @@ class RecordEncoder {
   const Buffer base_buffer_ = Buffer::allocate(kMaximumRecordDataBytes);
   std::map<std::pair<Gsn, uint64_t>, uint8_t> new_depths_;
 };
+
+template <typename T>
+bool is_unreadable(const Result<T>& result) {
+  return has_error_code(result, ErrorCode::kCorruption) || has_error_code(result, kLostDataError);
+}
 
 Result<bool> is_worth_reencoding(const View& view, const Segment& segment) {
   const uint64_t record_count = segment.descriptor.total.record_count;
@@ -137,10 +143,10 @@ Result<bool> Reencoder::try_reencode(uint32_t segment_id, Gsn trim_point) {
   }
   // Damage is left to the readers and the scrubber.
   Result<bool> is_worthwhile = is_worth_reencoding(*view, segment);
-  if (has_error_code(is_worthwhile, ErrorCode::kCorruption)) return false;
+  if (is_unreadable(is_worthwhile)) return false;
   if (!is_worthwhile || !*is_worthwhile) return is_worthwhile;
   const Status status = rewrite_segment(*view, segment);
-  if (has_error_code(status, ErrorCode::kCorruption)) return false;
+  if (is_unreadable(status)) return false;
   RETURN_IF_ERROR(status);
 
   TIDEMARK_PROBE("journal_segment_reencoded");

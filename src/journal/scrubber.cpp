@@ -2,6 +2,9 @@
 
 #include <utility>
 
+#include "journal/lost_data.h"
+#include "journal/stream_journal.h"
+
 namespace tidemark::journal {
 namespace {
 
@@ -29,6 +32,7 @@ Result<bool> Scrubber::scrub_next(uint64_t maximum_bytes) {
   begin_phase(Phase::kSegments);
   unsaved_bytes_ = 0;
   RETURN_IF_ERROR(state_.get_directory().file_system.remove_path(state_.get_directory().get_path(kCursorName)));
+  view->damage_log->end_scrub_pass();
   RETURN_IF_ERROR(scrub_manifest(*view));
   return true;
 }
@@ -91,6 +95,7 @@ Result<uint64_t> Scrubber::scrub_segment_span(const View& view) {
   for (FrameScanner scanner(segment, extent.offset, extent.get_end()); !scanner.has_ended();) {
     ASSIGN_OR_RETURN(const Frame frame, read_frame_or_record_damage(scanner, segment, *view.damage_log));
     if (Status frame_status = verify_frame_data(frame, segment, *view.damage_log); !frame_status) status = frame_status;
+    if (has_lost_record(frame.batch)) view.damage_log->record_loss();
   }
   RETURN_IF_ERROR(status);
   return extent.length;
@@ -151,7 +156,14 @@ Result<std::optional<uint64_t>> Scrubber::scrub_store_sector(BlockStore& store) 
   uint64_t bytes = sizeof(TableSector);
   if (data.extents.empty()) return bytes;
   const Buffer buffer = Buffer::allocate(range.length);
-  RETURN_IF_ERROR(store.read(chunk->volume_id, data.extents, range.offset, buffer.get_span()));
+  Status status = store.read(chunk->volume_id, data.extents, range.offset, buffer.get_span());
+  if (has_error_code(status, kLostDataError)) {
+    const auto verify = [&](Extent part) {
+      return store.read(chunk->volume_id, part.offset, buffer.get_span().first(part.length));
+    };
+    status = copy_readable_blocks(state_.get_damage_log(), range, verify, [](Extent) { return Status(); });
+  }
+  RETURN_IF_ERROR(status);
   for (const Extent extent : data.extents) bytes += extent.length;
   return bytes;
 }

@@ -2,6 +2,7 @@
 
 #include "base/units.h"
 #include "journal/journal_state.h"
+#include "journal/lost_data.h"
 
 namespace tidemark {
 namespace journal {
@@ -15,7 +16,7 @@ constexpr uint64_t kListingCostBytes = 4 * kKibibyte;
 class StoreSnapshotReader final : public SnapshotReader {
  public:
   StoreSnapshotReader(const View& view, pb::StreamSummary summary, std::shared_ptr<const void> trim_suspension)
-      : trim_suspension_(std::move(trim_suspension)) {
+      : trim_suspension_(std::move(trim_suspension)), damage_log_(view.damage_log) {
     Layout layout = *view.layout;
     layout.first_tail_segment_id = 1;
     layout.segments.clear();
@@ -71,11 +72,19 @@ class StoreSnapshotReader final : public SnapshotReader {
       for (const Extent extent : present.extents) zeros.add(extent);
     }
     uint64_t data_bytes = 0;
+    const auto add_data = [&](Extent extent) -> Status {
+      std::string bytes(extent.length, 0);
+      RETURN_IF_ERROR(store->read(volume_id_, extent.offset, {reinterpret_cast<uint8_t*>(bytes.data()), bytes.size()}));
+      add_extent(extent).set_data(std::move(bytes));
+      return {};
+    };
+    const auto add_lost_block = [&](Extent block) -> Status {
+      add_extent(block).set_is_lost(true);
+      return {};
+    };
     for (const Extent extent : data.extents) {
       zeros.remove(extent);
-      std::string& bytes = *add_extent(extent).mutable_data();
-      bytes.resize(extent.length);
-      RETURN_IF_ERROR(store->read(volume_id_, extent.offset, {reinterpret_cast<uint8_t*>(bytes.data()), bytes.size()}));
+      RETURN_IF_ERROR(copy_readable_blocks(*damage_log_, extent, add_data, add_lost_block));
       data_bytes += extent.length;
     }
     for (const Extent extent : zeros.list_extents()) add_extent(extent);
@@ -83,6 +92,7 @@ class StoreSnapshotReader final : public SnapshotReader {
   }
 
   const std::shared_ptr<const void> trim_suspension_;
+  const std::shared_ptr<DamageLog> damage_log_;
   pb::SnapshotChunk::Header header_;
   // The stores that remain to be read, by pin; the replica has none.
   std::vector<std::pair<std::optional<Gsn>, std::shared_ptr<BlockStore>>> stores_;
@@ -138,6 +148,7 @@ class StoreSnapshotWriter final : public SnapshotWriter {
       return make_error(ErrorCode::kInvalidArgument, "invalid snapshot blocks at offset={} with length={}",
                         extent.offset, extent.length);
     }
+    if (blocks.is_lost()) return store->second->mark_lost(blocks.volume_id(), extent);
     if (blocks.data().empty()) return store->second->write_zeros(blocks.volume_id(), extent);
     return store->second->write(blocks.volume_id(), extent.offset, to_bytes(blocks.data()), WriteMode::kInPlace);
   }

@@ -2,6 +2,7 @@
 
 #include "journal/image_reader.h"
 #include "journal/log_queries.h"
+#include "journal/lost_data.h"
 #include "journal/repair.h"
 #include "journal/scrubber.h"
 #include "journal/snapshot.h"
@@ -88,7 +89,9 @@ class DiskJournal final : public StreamJournal {
     RETURN_IF_ERROR(check_extent({offset, destination.size()}));
     const JournalState::ReadGuard guard = state_.acquire_view();
     RETURN_IF_ERROR(guard.view->check_readable(at));
-    return ImageReader(*guard.view, volume_id).read(at, offset, destination);
+    Status status = ImageReader(*guard.view, volume_id).read(at, offset, destination);
+    if (is_loss(state_.get_damage_log(), status)) status.error().code = kLostDataError;
+    return status;
   }
 
   Result<pb::ListChangedExtents::Reply> list_changed_extents(const pb::ListChangedExtents& request) override {
@@ -122,6 +125,7 @@ class DiskJournal final : public StreamJournal {
         const std::scoped_lock lock(settings_mutex_);
         settings_ = {trim_point, pins};
       }
+      RETURN_IF_ERROR(mark_damaged_blocks(*state_.get_view()));
       const bool may_trim = !has_snapshot_reader();
       if (may_trim) RETURN_IF_ERROR(log_writer_.seal_if_passed(trim_point));
       ASSIGN_OR_RETURN(const bool has_indexed, indexer_.index_sealed_segments(trim_point));
@@ -164,6 +168,9 @@ class DiskJournal final : public StreamJournal {
     return run_exclusively(
         [&] { return journal::apply_repair(state_, settings_, !has_snapshot_reader(), request, data); });
   }
+
+  void set_accepts_losses(bool accepts_losses) override { state_.get_damage_log().set_accepts_losses(accepts_losses); }
+  bool has_lost_data() override { return state_.get_damage_log().has_recent_loss(); }
 
   Result<std::unique_ptr<SnapshotReader>> open_snapshot() override {
     return run_exclusively([&]() -> Result<std::unique_ptr<SnapshotReader>> {

@@ -18,6 +18,9 @@ namespace tidemark {
 class JournalCache;
 std::shared_ptr<JournalCache> make_journal_cache(uint64_t capacity_bytes);
 
+// The error of a read of data that was corrupt and had no other copy. Neither a repair nor a rebuild brings it back.
+inline constexpr ErrorCode kLostDataError = ErrorCode::kFailedPrecondition;
+
 // A prefix of the log that one trim can release.
 struct TrimCandidate {
   Gsn last_gsn;
@@ -100,6 +103,12 @@ class StreamJournal {
   virtual bool has_index_damage() = 0;
   virtual Result<Buffer> read_repair_data(const std::string& request) = 0;
   virtual Status apply_repair(const std::string& request, const Buffer& data) = 0;
+
+  // While losses are accepted, corrupt data is marked as lost, so that it stops neither trimming nor read_batches nor
+  // a snapshot. These two do no I/O.
+  virtual void set_accepts_losses(bool accepts_losses) = 0;
+  // Whether lost data was met since the previous scrub pass began.
+  virtual bool has_lost_data() = 0;
 
   virtual Result<std::unique_ptr<SnapshotReader>> open_snapshot() = 0;
 };

@@ -109,6 +109,7 @@ Task<Status> BackupLink::run_session() {
   request.set_session_number(++session_counter_);
   CO_ASSIGN_OR_RETURN(auto backup_state,
                       co_await context_.get_route(backup_, ChannelClass::kBulk).call(request, kHandlerTimeout));
+  supports_lost_data_ = backup_state.supports_lost_data();
   sender_.emplace(context_, backup_, backup_state.session_id(), window_.changed);
   CO_ASSIGN_OR_RETURN(const StreamPosition position, co_await align_log(backup_state));
   if (snapshot_) backup_state.Clear();
@@ -136,19 +137,27 @@ Task<Result<StreamPosition>> BackupLink::align_log(const pb::StartSession::Reply
   co_return *common_position;
 }
 
+template <typename Function, typename T>
+Task<T> BackupLink::read_history(Function read) {
+  T result = co_await store_.run_with_files(std::move(read));
+  if (has_error_code(result, ErrorCode::kCorruption)) store_.set_blocks_backup(true);
+  if (!store_.is_ready() || !store_.get_files().get_journal().has_lost_data() || supports_lost_data_) co_return result;
+  co_return make_error(ErrorCode::kIncompatibleVersion, "appliance={} must be upgraded to store lost blocks", backup_);
+}
+
 Task<Result<StreamPosition>> BackupLink::send_snapshot() {
   TIDEMARK_PROBE("copy_rebuilt_from_snapshot");
   phase_ = Phase::kSnapshot;
   snapshot_time_ = context_.get_time();
-  CO_ASSIGN_OR_RETURN(
-      snapshot_, co_await store_.run_with_files([](CopyFiles& files) { return files.get_journal().open_snapshot(); }));
+  CO_ASSIGN_OR_RETURN(snapshot_,
+                      co_await read_history([](CopyFiles& files) { return files.get_journal().open_snapshot(); }));
   pb::Replicate message;
   message.mutable_begin_rebuild();
   sender_->send(message);
   message.mutable_snapshot_chunk();
   while (true) {
-    CO_ASSIGN_OR_RETURN(Buffer chunk, co_await store_.run_with_files(
-                                          [snapshot = snapshot_](CopyFiles&) { return snapshot->read_chunk(); }));
+    CO_ASSIGN_OR_RETURN(Buffer chunk,
+                        co_await read_history([snapshot = snapshot_](CopyFiles&) { return snapshot->read_chunk(); }));
     if (chunk.empty()) break;
     CO_RETURN_IF_ERROR(co_await sender_->wait_for_room());
     sender_->send(message, {std::move(chunk)});
@@ -209,7 +218,7 @@ Task<Status> BackupLink::send_log(StreamPosition sent_position) {
 Task<Result<std::vector<Batch>>> BackupLink::read_committed_batches(StreamPosition after) {
   TIDEMARK_PROBE("copy_caught_up_from_log");
   const StreamPosition committed_position = window_.get_committed_position();
-  auto batches = co_await store_.run_with_files(
+  auto batches = co_await read_history(
       [after](CopyFiles& files) { return files.get_journal().read_batches(after, kMessageBytes); });
   if (has_error_code(batches, ErrorCode::kTrimmed)) {
     TIDEMARK_PROBE("copy_behind_trim_point");
@@ -269,6 +278,7 @@ void BackupLink::send_batches(const std::vector<Batch>& batches, StreamPosition 
 
 void BackupLink::record_acknowledgement(Acknowledgement acknowledgement) {
   if (!is_current()) {
+    store_.set_blocks_backup(false);
     snapshot_.reset();
     failure_time_.reset();
     context_.control_changed.notify_all();

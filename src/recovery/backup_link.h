@@ -52,6 +52,9 @@ class BackupLink {
   Task<> run();
   Task<Status> run_session();
   void end_session(const Error& error);
+  // Runs `read(CopyFiles&)` in a job.
+  template <typename Function, typename T = std::invoke_result_t<Function&, CopyFiles&>>
+  Task<T> read_history(Function read);
   // These return the position at which the backup's log then ends.
   Task<Result<StreamPosition>> align_log(const pb::StartSession::Reply& backup_state);
   Task<Result<StreamPosition>> send_snapshot();
@@ -78,6 +81,7 @@ class BackupLink {
   // The current session.
   Phase phase_ = Phase::kIdle;
   bool is_joining_ = false;
+  bool supports_lost_data_ = false;
   uint64_t trim_backlog_bytes_ = 0;
   int64_t append_credit_bytes_ = 0;
   uint64_t sent_barrier_ = 0;

@@ -24,6 +24,7 @@ BackupSession::BackupSession(CopyContext& context, CopyStore& store, CopyMainten
       view_(request.view()),
       session_number_(request.session_number()) {
   start_reply_.set_session_id(context.runtime.generate_random());
+  start_reply_.set_supports_lost_data(true);
   if (!store.is_ready()) return;
   start_reply_.set_history_id(store.get_progress().history_id());
   *start_reply_.mutable_summary() = store.copy_tail_suffix();

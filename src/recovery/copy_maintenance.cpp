@@ -49,6 +49,7 @@ Task<Result<bool>> CopyMaintenance::run_step() {
   }
   update_segment_size(*spec);
   recheck_if_due(*spec);
+  update_loss_state();
   if (co_await repair_if_due()) co_return true;
   CO_ASSIGN_OR_RETURN(const bool has_more_work, co_await maintain_journal());
   if (has_more_work) co_return true;
@@ -154,6 +155,31 @@ Task<Status> CopyMaintenance::repair_damage(std::string request) {
   const bool is_same_damage = store_.is_ready() && store_.get_files().get_journal().get_repair_request() == request;
   if (is_same_damage && !is_retryable(status.error())) store_.mark_damaged(error);
   co_return std::unexpected(error);
+}
+
+// Giving up corrupt data is final, so it waits while a copy that is down might still have it.
+bool CopyMaintenance::has_no_repair_source() const {
+  const std::string& own_name = context_.get_appliance_name();
+  if (!std::ranges::equal(context_.get_copy_set()->in_sync(), std::array{own_name})) return false;
+  const std::vector<std::string> placement = context_.list_placement();
+  const auto is_alive = [this](const std::string& name) { return context_.appliance.membership.is_alive(name); };
+  return placement == std::vector{own_name} || (store_.blocks_backup() && std::ranges::all_of(placement, is_alive));
+}
+
+void CopyMaintenance::update_loss_state() {
+  StreamJournal& journal = store_.get_files().get_journal();
+  const bool accepts_losses = store_.has_repair_request() && has_no_repair_source();
+  journal.set_accepts_losses(accepts_losses);
+  has_pending_work_ = has_pending_work_ || accepts_losses;
+  if (journal.has_lost_data() == !loss_problem_.empty()) return;
+  context_.set_problem(
+      loss_problem_,
+      loss_problem_.empty()
+          ? fmt::format("corrupt blocks had no other copy and are unreadable at some points; `tidemark verify {}` "
+                        "sends them again for new points",
+                        context_.identity.group)
+          : "");
+  if (!loss_problem_.empty()) context_.record_event("blocks_lost", loss_problem_);
 }
 
 // The end of a snapshot and the removal of a volume create work without changing the inputs.

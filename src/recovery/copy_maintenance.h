@@ -26,6 +26,8 @@ class CopyMaintenance {
   Gsn get_trim_point() const { return inputs_.trim_point; }
   // Empty unless the last step or repair failed.
   const std::string& get_problem() const { return repair_problem_.empty() ? problem_ : repair_problem_; }
+  // Empty unless some blocks are lost.
+  const std::string& get_loss_problem() const { return loss_problem_; }
 
  private:
   // What determines the journal's pending work.
@@ -48,6 +50,8 @@ class CopyMaintenance {
   Gsn read_trim_point() const;
   Inputs read_inputs() const;
   void recheck_if_due(const pb::GroupSpec& spec);
+  bool has_no_repair_source() const;
+  void update_loss_state();
   void update_segment_size(const pb::GroupSpec& spec);
 
   CopyContext& context_;
@@ -59,6 +63,7 @@ class CopyMaintenance {
   uint64_t repair_count_ = 0;
   std::string problem_;
   std::string repair_problem_;
+  std::string loss_problem_;
   MonotonicTime next_repair_time_;
   MonotonicTime next_recheck_time_;
   CopyScrubber scrubber_{context_, store_};

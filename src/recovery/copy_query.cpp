@@ -38,6 +38,25 @@ Result<Buffer> serialize_result(const Result<Reply>& reply) {
   return serialize_message(*reply);
 }
 
+// Uses `buffer` for the bytes at `offset`. The hash of a lost block matches no content, so that a comparison resends
+// it.
+Status append_hashes(StreamJournal& journal, const pb::HashExtents& request, uint64_t offset, MutableByteSpan buffer,
+                     std::vector<uint8_t>& hashes) {
+  const auto read = [&](uint64_t start, MutableByteSpan bytes) {
+    return journal.read(request.volume_id(), from_proto(request.at()), offset + start, bytes);
+  };
+  const Status buffer_status = read(0, buffer);
+  for (uint64_t start = 0; start < buffer.size(); start += request.block_bytes()) {
+    const MutableByteSpan block =
+        buffer.subspan(start, std::min<uint64_t>(request.block_bytes(), buffer.size() - start));
+    const Status status = has_error_code(buffer_status, kLostDataError) ? read(start, block) : buffer_status;
+    if (!has_error_code(status, kLostDataError)) RETURN_IF_ERROR(status);
+    const ContentHash hash = status ? compute_content_hash(block) : ContentHash{};
+    hashes.insert(hashes.end(), hash.begin(), hash.end());
+  }
+  return {};
+}
+
 Result<Buffer> hash_extents(StreamJournal& journal, const pb::HashExtents& request) {
   const uint64_t block_bytes = request.block_bytes();
   if (block_bytes == 0 || block_bytes > kMaximumHashedBytes) {
@@ -50,13 +69,7 @@ Result<Buffer> hash_extents(StreamJournal& journal, const pb::HashExtents& reque
   for (const pb::Extent& extent : request.extents()) {
     for (uint64_t read_offset = 0; read_offset < extent.length(); read_offset += buffer.size()) {
       const MutableByteSpan bytes = buffer.get_span().first(std::min(buffer.size(), extent.length() - read_offset));
-      RETURN_IF_ERROR(
-          journal.read(request.volume_id(), from_proto(request.at()), extent.offset() + read_offset, bytes));
-      for (uint64_t offset = 0; offset < bytes.size(); offset += block_bytes) {
-        const ContentHash hash =
-            compute_content_hash(bytes.subspan(offset, std::min(block_bytes, bytes.size() - offset)));
-        hashes.insert(hashes.end(), hash.begin(), hash.end());
-      }
+      RETURN_IF_ERROR(append_hashes(journal, request, extent.offset() + read_offset, bytes, hashes));
     }
   }
   return Buffer::copy_from(hashes);

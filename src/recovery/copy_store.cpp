@@ -75,6 +75,7 @@ Task<Status> CopyStore::run_replacement(std::function<Result<Contents>(FileSyste
   }
   failure_.reset();
   damage_.reset();
+  blocks_backup_ = false;
   state_ = std::move(contents->state);
   files_ = std::move(contents->files);
   has_previous_copy_ = contents->has_previous_copy;

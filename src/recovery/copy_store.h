@@ -71,6 +71,9 @@ class CopyStore {
   // Damage that the other copies cannot repair; cleared by `erase`.
   const std::optional<Error>& get_damage() const { return damage_; }
   void mark_damaged(Error error);
+  // Call this when corrupt data has kept a copy outside the set from catching up, and with false when one has.
+  void set_blocks_backup(bool blocks_backup) { blocks_backup_ = blocks_backup; }
+  bool blocks_backup() const { return blocks_backup_; }
   void close(Error error);
 
   // Runs `function(CopyFiles&)` in a job, concurrently with appends and other such functions. It returns a Result and
@@ -124,6 +127,7 @@ class CopyStore {
   std::optional<Error> failure_ = Error{ErrorCode::kUnavailable, "the copy is being opened"};
   MonotonicTime next_error_event_time_;
   std::optional<Error> damage_;
+  bool blocks_backup_ = false;
   pb::StoredCopyState state_;
   bool has_previous_copy_ = false;
   std::shared_ptr<CopyFiles> files_;

@@ -2,10 +2,11 @@
 
 import json
 import os
+from pathlib import Path
 
 import pytest
 
-from harness import CommandError, hash_volumes
+from harness import CommandError, connect_nbd, hash_volumes, wait_until
 
 MEBIBYTE = 1 << 20
 
@@ -49,3 +50,31 @@ def test_change_behind_splitter_is_found_and_resynced(cluster, is_hole):
     with cluster.open_image(cluster.create_bookmark()["point"]) as image:
         assert hash_volumes(image) == hash_volumes(cluster.get_status())
     assert verify_group(cluster)["ok"]
+
+
+def flip_stored_block(cluster, block):
+    """Flips a bit of `block`, which is incompressible, in the log of whichever recovery appliance has it."""
+    for name in ["recovery0", "recovery1"]:
+        for path in Path(cluster.get_node(name)["data_directory"]).glob("copies/*/journal/segment-*"):
+            if (offset := path.read_bytes().find(block)) >= 0:
+                with open(path, "r+b") as file:
+                    os.pwrite(file.fileno(), bytes([block[0] ^ 1]), offset)
+                return name
+    raise AssertionError("no log has the block")
+
+
+def test_block_that_is_corrupt_on_its_only_copy_is_resent(start_cluster):
+    cluster = start_cluster(journal_copies=1)
+    volume = cluster.get_volumes()[0]
+    block = os.urandom(4096)
+    with connect_nbd(volume["nbd_uri"]) as handle:
+        handle.pwrite(block, MEBIBYTE)
+    cluster.create_bookmark()
+    damaged_appliance = flip_stored_block(cluster, block)
+
+    cluster.run_admin_command("group", "update", "group0", journal_copies=2)
+    wait_until(lambda: "unreadable" in str(cluster.get_group_status(site="recovery")["reasons"]), "the lost block")
+    cluster.wait_for_group_status(site="recovery", degraded=False)
+    assert {(entry["offset"], entry["length"]) for entry in verify_group(cluster)["mismatches"]} == {(MEBIBYTE, 4096)}
+    cluster.kill_nodes(damaged_appliance)
+    assert cluster.hash_new_point() == cluster.hash_production()
