@@ -78,6 +78,7 @@ def get_violation_kinds(image, loads, **options):
         {"rate": 5000, "threads": 2, "fua_logs": True, "read_fraction": 0.3, "compressible_percent": 0},
         {"queue_depth": 16, "write_size": ["512:5", "8KiB:5", "1MiB:0.1"], "compressible_percent": 100},
         {"queue_depth": 16, "write_size": ["512", "8KiB"], "flush_fraction": 0.1, "zero_fraction": 0.3},
+        {"queue_depth": 16, "read_fraction": 0.3, "fresh_reads": True},
     ],
 )
 def test_complete_image_passes(scratch_directory, volumes, options):
@@ -126,6 +127,18 @@ def test_load_reconnects_and_records_indeterminate_writes(scratch_directory, ser
     unanswered_count = sum(record.acknowledge_ns == 0 for record in read_records(load).values())
     assert summary["indeterminate_writes"] == unanswered_count > 0
     check_image({"volumes": server.volumes}, [load], all_acknowledged=True)
+
+
+def test_load_detects_stale_reads(scratch_directory, volumes):
+    options = {"rate": 2000, "read_fraction": 0.5, "working_set": "8KiB", "fresh_reads": True}
+    with Load(scratch_directory, volumes[:1], **options) as load:
+        load.wait_for_writes(10)
+        old_data = read_range(volumes[0], 0, SECTOR_BYTES)
+        for _ in range(100):
+            load.wait_for_writes(10)
+            write_range(volumes[0], 0, old_data)
+        with pytest.raises(RuntimeError, match='"stale_reads":[1-9]'):
+            load.stop_load()
 
 
 def test_earlier_cut_passes_until_later_writes_are_required(scratch_directory, volumes):

@@ -50,9 +50,10 @@ class GroupAudit:
         self._mode_changer = ModeChanger(self._client) if settings.has_mode_changes else None
 
     def _stop_load(self, load: Load) -> None:
-        summary = load.stop_load()  # Fails if a read returned corrupt data.
+        summary = load.stop_load()  # Fails if a read returned corrupt or replaced data.
         for name in ["acknowledged_writes", "indeterminate_writes", "error_replies"]:
             self._report.add_count(name, summary[name])
+        self._report.add_count("reads", summary["read_latency"]["count"])
         self._report.add_count("flushes", summary["flush_latency"]["count"])
         self._report.record_maximum("longest_stall_seconds", summary["write_latency"]["max_us"] / 1e6)
         start_age_seconds = (time.monotonic_ns() - summary["start_monotonic_ns"]) / 1e9

@@ -11,7 +11,7 @@ import nbd  # type: ignore[import]
 from harness import Cluster, CommandError, Json, connect_nbd
 from harness.volumes import CHUNK_BYTES
 
-from .report import Report, log_event
+from .report import Report, Violation, log_event
 
 Result = TypeVar("Result")
 
@@ -90,7 +90,9 @@ class GroupClient:
         """Updates a test image or a failover result, whose URIs change when an appliance is lost."""
         if "image" in image:
             images = self.cluster.run_admin_command("image", "list", self.group)["images"]
-            (current_image,) = [entry for entry in images if entry["image"] == image["image"]]
+            current_image = next((entry for entry in images if entry["image"] == image["image"]), None)
+            if current_image is None:
+                raise Violation(f"`image list` omits the open image={image['image']}")
             if current_image.get("revoked"):
                 raise ImageRevokedError(image["image"])
             image["volumes"] = current_image["volumes"]

@@ -9,6 +9,7 @@ from .group_client import AVAILABILITY_TIMEOUT_SECONDS, GroupClient
 WORKLOAD_OPTIONS = {
     "write_size": ["512:2", "4KiB:10", "8KiB:80", "64KiB:2", "1MiB:0.05"],
     "read_fraction": 0.05,
+    "fresh_reads": True,
     "flush_fraction": 0.005,
     "zero_fraction": 0.02,
     "fua_logs": True,

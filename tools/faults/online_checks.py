@@ -102,6 +102,9 @@ class OnlineChecks:
             point = self._client.cluster.create_bookmark(name, self._client.group, timeout="5s")["point"]
         except (CommandError, subprocess.TimeoutExpired):
             return  # A fault can stop the points for longer than the timeout.
+        bookmarks = self._client.run_command("bookmark", "list", self._client.group)["bookmarks"]
+        if (name, point) not in [(entry["name"], entry["point"]) for entry in bookmarks]:
+            raise Violation(f"`bookmark list` omits the new bookmark={name} at point={point}")
         self._check_point("bookmark", point, acknowledged_before_ns=start_ns)
         self._client.delete_object("bookmark", "delete", self._client.group, name)
 

@@ -41,7 +41,8 @@ class StatusMonitor:
         fields = {name: status[name] for name in LOGGED_FIELDS}
         if self._logged_fields.get(site) != fields:
             self._logged_fields[site] = fields
-            log_event(f"status site={site} {fields} point={status['latest_point']} reasons={status['reasons']}")
+            reasons = [reason for reason in status["reasons"] if not reason.startswith("journal_size=")]
+            log_event(f"status site={site} {fields} point={status['latest_point']} reasons={reasons}")
         if site == "recovery":
             self._record_gap(status["latest_point"])
         previous_bytes, self._resync_bytes[site] = self._resync_bytes[site], status["resync_bytes_total"]

@@ -157,7 +157,7 @@ int run_load(const LoadOptions& options) {
   summary["start_monotonic_ns"] = run.start_ns;
   summary["end_monotonic_ns"] = end_ns;
   std::cout << summary << '\n';
-  return total.corrupt_reads == 0 ? 0 : 1;
+  return total.corrupt_reads == 0 && total.stale_reads == 0 ? 0 : 1;
 }
 
 }  // namespace
@@ -172,7 +172,11 @@ int main(int argc, char** argv) try {
                  "JSON from `cluster status`, `image open` or `failover`; - is stdin")
       ->required();
   app.add_option("--group", options.group, "Use only this group's volumes");
-  app.add_option("--history", options.history_path, "File that receives the history (32 bytes per write)");
+  auto* history =
+      app.add_option("--history", options.history_path, "File that receives the history (32 bytes per write)");
+  app.add_flag("--fresh-reads", options.requires_fresh_reads,
+               "Fail if a read returns replaced data of this run; uses memory of 1/32 of the volumes' size")
+      ->needs(history);
   app.add_flag("--volatile-cache", options.has_volatile_cache,
                "Record that the servers may lose unflushed writes at a disconnection, as after a power loss");
   tools::add_schedule_options(app, options, raw);

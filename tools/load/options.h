@@ -37,6 +37,7 @@ struct LoadOptions {
   double flush_fraction = 0;
   double zero_fraction = 0;
   bool has_volatile_cache = false;
+  bool requires_fresh_reads = false;
   uint32_t thread_count = 0;
   uint32_t batch_interval_us = 200;
   double warmup_seconds = 0;

@@ -63,6 +63,7 @@ void LoadStatistics::merge_from(const LoadStatistics& other) {
   error_replies += other.error_replies;
   skipped_operations += other.skipped_operations;
   corrupt_reads += other.corrupt_reads;
+  stale_reads += other.stale_reads;
   disconnections += other.disconnections;
   seconds.resize(std::max(seconds.size(), other.seconds.size()));
   for (size_t index = 0; index < other.seconds.size(); ++index) {
@@ -94,6 +95,7 @@ nlohmann::json LoadStatistics::summarize_run(double measured_seconds) const {
           {"error_replies", error_replies},
           {"skipped_operations", skipped_operations},
           {"corrupt_reads", corrupt_reads},
+          {"stale_reads", stale_reads},
           {"disconnections", disconnections},
           {"timeline", timeline}};
 }

@@ -44,6 +44,7 @@ struct LoadStatistics {
   uint64_t error_replies = 0;
   uint64_t skipped_operations = 0;  // Never issued: no connection, a full backlog, or the end of the run.
   uint64_t corrupt_reads = 0;
+  uint64_t stale_reads = 0;
   uint64_t disconnections = 0;
   std::vector<SecondStatistics> seconds;
 

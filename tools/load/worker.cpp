@@ -195,6 +195,7 @@ void Worker::handle_disconnection(uint32_t volume) {
   ++statistics_.disconnections;
   states_[volume].connection.disconnect();
   record_issue({.volume = volume, .write_id = allocate_write_id()}, RecordKind::kDisconnection);
+  if (options_.has_volatile_cache) states_[volume].freshness = {};
 }
 
 uint32_t Worker::allocate_write_id() {
@@ -261,7 +262,9 @@ void Worker::record_success(const Operation& operation, int64_t now_ns) {
     return;
   }
   if (run_.history != nullptr) {
-    run_.history->get_record(operation.write_id).acknowledge_ns.store(now_ns, std::memory_order_relaxed);
+    WriteRecord& record = run_.history->get_record(operation.write_id);
+    record.acknowledge_ns.store(now_ns, std::memory_order_relaxed);
+    if (options_.requires_fresh_reads) states_[operation.volume].freshness.add_acknowledged_write(record);
   }
   if (operation.kind == OperationKind::kFlush) {
     if (is_measured) statistics_.flushes.record_latency(latency_ns);
@@ -278,13 +281,23 @@ void Worker::record_success(const Operation& operation, int64_t now_ns) {
   if (operation.kind == OperationKind::kLogWrite) statistics_.log_writes.record_latency(latency_ns);
 }
 
+bool Worker::is_stale(const Operation& read, uint64_t sector, uint32_t write_id) const {
+  const int64_t acknowledge_ns = run_.history->get_record(write_id).acknowledge_ns;
+  return acknowledge_ns != 0 && states_[read.volume].freshness.is_replaced(sector, acknowledge_ns, read.scheduled_ns);
+}
+
 // Only the sectors that this run wrote can be verified.
 void Worker::verify_read(const Operation& operation, std::span<const std::byte> data) {
   for (size_t position = 0; position < data.size(); position += kSectorBytes) {
     const SectorAddress address{states_[operation.volume].name_hash, (operation.offset + position) / kSectorBytes};
     const SectorTag tag = decode_sector_tag(address, &data[position]);
-    if (tag.run_id == run_.run_id && !is_sector_intact(address, tag, options_.compressible_percent, &data[position])) {
+    if (tag.run_id != run_.run_id) continue;
+    if (!is_sector_intact(address, tag, options_.compressible_percent, &data[position])) {
       ++statistics_.corrupt_reads;
+      return;
+    }
+    if (options_.requires_fresh_reads && is_stale(operation, address.sector, tag.write_id)) {
+      ++statistics_.stale_reads;
       return;
     }
   }

@@ -6,6 +6,7 @@
 
 #include "common/history.h"
 #include "load/connection.h"
+#include "load/freshness.h"
 #include "load/schedule.h"
 #include "load/statistics.h"
 #include "load/workload.h"
@@ -44,6 +45,7 @@ class Worker : private OperationHandler {
     bool is_send_requested = false;
     bool is_polling_output = false;
     bool is_filled = false;
+    FreshnessTracker freshness{};
   };
 
   void prepare_request(Operation& operation, std::span<std::byte> payload) override;
@@ -64,6 +66,7 @@ class Worker : private OperationHandler {
   uint32_t allocate_write_id();
   void record_issue(const Operation& operation, RecordKind kind);
   void record_success(const Operation& operation, int64_t now_ns);
+  bool is_stale(const Operation& read, uint64_t sector, uint32_t write_id) const;
   void verify_read(const Operation& operation, std::span<const std::byte> data);
 
   LoadRun& run_;
