@@ -42,6 +42,9 @@ class File {
   virtual Status sync() = 0;
   // Drops the pages that no sync would write, so that reads no longer return the writes that a failed sync has lost.
   virtual Status evict_cached_pages() = 0;
+  // Like sync, but only `extents` need become durable. Each open File reports a failed writeback once, so concurrent
+  // syncs of one file need separate File objects.
+  virtual Status sync_extents(std::span<const Extent> extents) = 0;
   // Returns the first extent at or after `offset` that may hold data; everything before it reads as zeros.
   virtual Result<std::optional<Extent>> find_next_data(uint64_t offset) = 0;
   virtual Result<FileAttributes> get_attributes() = 0;

@@ -5,6 +5,7 @@
 #include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/ioctl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/uio.h>
@@ -27,11 +28,14 @@ constexpr uint64_t kZeroingAlignmentBytes = 4096;
 
 class PosixFile final : public File {
  public:
-  PosixFile(std::string path, FileDescriptor descriptor, bool is_block_device, bool is_in_memory)
+  PosixFile(std::string path, FileDescriptor descriptor, bool is_block_device, int64_t file_system_type)
       : path_(std::move(path)),
         descriptor_(std::move(descriptor)),
         is_block_device_(is_block_device),
-        is_in_memory_(is_in_memory) {}
+        // The node of a block device is itself on a tmpfs.
+        is_in_memory_(!is_block_device && file_system_type == TMPFS_MAGIC),
+        can_sync_extents_(is_block_device || file_system_type == EXT4_SUPER_MAGIC ||
+                          file_system_type == XFS_SUPER_MAGIC) {}
 
   Status read(uint64_t offset, MutableByteSpan destination) override {
     const size_t cached_bytes = read_available(offset, destination, get_non_blocking_flags());
@@ -98,11 +102,30 @@ class PosixFile final : public File {
   Status sync() override {
     if (is_in_memory_) return {};
     const WorkerPool::BlockingRegion region;
-    if (fdatasync(descriptor_.get()) == 0) return {};
-    const int error_number = errno;
-    // Linux marks the unwritten pages clean and keeps them, so a restarted process would take them for durable data.
-    std::ignore = evict_cached_pages();
-    return make_file_error("fdatasync", path_, error_number);
+    return fdatasync(descriptor_.get()) == 0 ? Status() : handle_sync_failure("fdatasync");
+  }
+
+  // No system call syncs several ranges, but msync syncs one. Where `can_sync_extents_` holds, that also commits the
+  // whole file's metadata and flushes the device's cache, which completes the writeback of the others.
+  Status sync_extents(std::span<const Extent> extents) override {
+    if (!can_sync_extents_ || extents.empty()) return sync();
+    const WorkerPool::BlockingRegion region;
+    constexpr unsigned kStartFlags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE;
+    for (const unsigned flags : {kStartFlags, kStartFlags | SYNC_FILE_RANGE_WAIT_AFTER}) {
+      for (const Extent extent : extents) {
+        if (sync_file_range(descriptor_.get(), static_cast<off_t>(extent.offset), static_cast<off_t>(extent.length),
+                            flags) != 0) {
+          return handle_sync_failure("sync_file_range");
+        }
+      }
+    }
+    const uint64_t page_bytes = sysconf(_SC_PAGESIZE);
+    void* page = mmap(nullptr, page_bytes, PROT_READ, MAP_SHARED, descriptor_.get(),
+                      static_cast<off_t>(round_down(extents.front().offset, page_bytes)));
+    if (page == MAP_FAILED) return sync();
+    Status status = msync(page, page_bytes, MS_SYNC) == 0 ? Status() : handle_sync_failure("msync");
+    munmap(page, page_bytes);
+    return status;
   }
 
   Result<std::optional<Extent>> find_next_data(uint64_t offset) override {
@@ -149,6 +172,13 @@ class PosixFile final : public File {
   }
 
  private:
+  Status handle_sync_failure(std::string_view operation) {
+    const int error_number = errno;
+    // Linux marks the unwritten pages clean and keeps them, so a restarted process would take them for durable data.
+    std::ignore = evict_cached_pages();
+    return make_file_error(operation, path_, error_number);
+  }
+
   // tmpfs rejects RWF_NOWAIT.
   int get_non_blocking_flags() const { return is_in_memory_ ? 0 : RWF_NOWAIT; }
 
@@ -197,6 +227,7 @@ class PosixFile final : public File {
   const FileDescriptor descriptor_;
   const bool is_block_device_;
   const bool is_in_memory_;
+  const bool can_sync_extents_;
 };
 
 int get_open_flags(OpenMode mode) {
@@ -226,9 +257,7 @@ Result<std::shared_ptr<File>> PosixFileSystem::open_file(const std::string& path
   if (!is_block_device && !S_ISREG(status.st_mode)) {
     return make_error(ErrorCode::kIoError, "path={} is neither a regular file nor a block device", path);
   }
-  // The node of a block device is itself on a tmpfs.
-  const bool is_in_memory = !is_block_device && file_system_status.f_type == TMPFS_MAGIC;
-  return std::make_shared<PosixFile>(path, std::move(descriptor), is_block_device, is_in_memory);
+  return std::make_shared<PosixFile>(path, std::move(descriptor), is_block_device, file_system_status.f_type);
 }
 
 Result<std::unique_ptr<VolatileFile>> PosixFileSystem::open_volatile_file(const std::string& path) {

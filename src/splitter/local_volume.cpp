@@ -241,7 +241,9 @@ Task<Status> LocalVolume::refresh_fingerprints(bool is_idle) {
   ExtentSet watched;
   for (const Extent block : blocks) watched.add(block);
   const VolumeFile::WriteWatch watch(file_, std::move(watched));
-  CO_RETURN_IF_ERROR(co_await file_.sync());
+  uint64_t sync_round = 0;
+  for (const Extent block : blocks) sync_round = file_.request_extent_sync(block);
+  CO_RETURN_IF_ERROR(co_await file_.wait_for_extent_sync(sync_round));
   CO_ASSIGN_OR_RETURN(auto fingerprints, co_await compute_fingerprints({blocks.begin(), blocks.end()}));
   std::erase_if(fingerprints, [&watch](const Fingerprint& fingerprint) {
     return watch.get_written().overlaps(from_proto(fingerprint.extent()));

@@ -54,8 +54,8 @@ class LocalVolume {
   // These two refer to the time since the last refresh_fingerprints.
   bool has_new_writes() const { return recent_write_count_ != 0 || has_recent_zeros_; }
   bool has_flushed_writes() const { return has_flush_request_; }
-  // Syncs the file and replaces the fingerprints in memory, if there are new candidates. While `is_idle`, an overwrite
-  // that waits for the state file is rare, so every fingerprint is required to match.
+  // Syncs the new candidates, if there are any, and makes them the fingerprints in memory. While `is_idle`, an
+  // overwrite that waits for the state file is rare, so every fingerprint is required to match.
   Task<Status> refresh_fingerprints(bool is_idle);
 
   // For restores: marks the write's regions durably, then writes.

@@ -181,13 +181,13 @@ class VolumeExport final : public BlockDevice {
     while (true) {
       if (sync_round == 0 && (needs_sync || (queue != nullptr && !queue->is_asynchronous()))) {
         volume_.note_flush();
-        sync_round = file_.request_sync();
+        sync_round = file_.request_extent_sync(entry.extent);
       }
       if (queue != nullptr && !queue->is_decided(entry.ticket)) {
         queue->add_entry(entry);
         co_await entry.decided.wait();
       } else if (sync_round != 0 && !is_durable) {
-        CO_RETURN_IF_ERROR(co_await file_.wait_for_sync(sync_round));
+        CO_RETURN_IF_ERROR(co_await file_.wait_for_extent_sync(sync_round));
         is_durable = true;
       } else {
         co_return queue != nullptr ? queue->get_outcome(entry.ticket) : Status();

@@ -17,23 +17,27 @@ constexpr Duration kBlockingWriteTime = 1ms;
 constexpr Duration kBlockingAllowance = 20ms;
 constexpr int kBlockingShareDivisor = 5;
 constexpr Duration kJobPeriod = 500ms;
+// Beyond this many separate extents, one fdatasync of the whole file is cheaper.
+constexpr size_t kMaximumSyncExtentCount = 64;
 
 struct OpenedFile {
   std::shared_ptr<File> file;
+  std::shared_ptr<File> extent_sync_file;
   FileAttributes attributes;
 };
 
 Result<OpenedFile> open_volume_file(FileSystem& file_system, const std::string& path, OpenMode mode,
-                                    std::shared_ptr<File> file) {
-  if (!file) {
+                                    OpenedFile opened) {
+  if (!opened.file) {
     const std::string directory = std::filesystem::path(path).parent_path();
     if (mode != OpenMode::kExisting) RETURN_IF_ERROR(file_system.create_directories(directory));
-    ASSIGN_OR_RETURN(file, file_system.open_file(path, mode));
-    RETURN_IF_ERROR(file->lock_exclusively());
+    ASSIGN_OR_RETURN(opened.file, file_system.open_file(path, mode));
+    RETURN_IF_ERROR(opened.file->lock_exclusively());
+    ASSIGN_OR_RETURN(opened.extent_sync_file, file_system.open_file(path, OpenMode::kExisting));
     if (mode != OpenMode::kExisting) RETURN_IF_ERROR(file_system.sync_directory(directory));
   }
-  ASSIGN_OR_RETURN(const FileAttributes attributes, file->get_attributes());
-  return OpenedFile{std::move(file), attributes};
+  ASSIGN_OR_RETURN(opened.attributes, opened.file->get_attributes());
+  return opened;
 }
 
 // Returns the checksum for the write log.
@@ -83,14 +87,19 @@ void VolumeFile::WriteWatch::note_write(Extent extent) {
 }
 
 VolumeFile::VolumeFile(Runtime& runtime, std::string path)
-    : runtime_(runtime), path_(std::move(path)), sync_([this] { return sync_file(); }) {}
+    : runtime_(runtime),
+      path_(std::move(path)),
+      sync_([this] { return sync_file(); }),
+      extent_sync_([this] { return sync_requested_extents(); }) {}
 
 Task<Status> VolumeFile::open(OpenMode mode) {
-  CO_ASSIGN_OR_RETURN(OpenedFile opened, co_await run_job(runtime_, [file_system = &runtime_.get_file_system(),
-                                                                     path = path_, mode, file = file_] {
-                        return open_volume_file(*file_system, path, mode, file);
+  CO_ASSIGN_OR_RETURN(OpenedFile opened,
+                      co_await run_job(runtime_, [file_system = &runtime_.get_file_system(), path = path_, mode,
+                                                  current = OpenedFile{file_, extent_sync_file_}] {
+                        return open_volume_file(*file_system, path, mode, current);
                       }));
   file_ = std::move(opened.file);
+  extent_sync_file_ = std::move(opened.extent_sync_file);
   attributes_ = opened.attributes;
   co_return Status();
 }
@@ -145,8 +154,9 @@ Task<Status> VolumeFile::write_in_job(LocalWrite write) {
     has_unsynced_writes_ = true;
     write_finished_.notify_all();
   });
-  CO_ASSIGN_OR_RETURN(const std::optional<uint32_t> data_checksum,
-                      co_await run_job(runtime_, [file = file_, write = std::move(write)] { return apply_write(*file, write); }));
+  CO_ASSIGN_OR_RETURN(
+      const std::optional<uint32_t> data_checksum,
+      co_await run_job(runtime_, [file = file_, write = std::move(write)] { return apply_write(*file, write); }));
   if (!sync_failure_) write_log_.append_finish(entry->extent, data_checksum);
   co_return Status();
 }
@@ -174,8 +184,29 @@ Task<> VolumeFile::wait_for_current_writes() {
 Task<Status> VolumeFile::sync_file() {
   if (sync_failure_) co_return std::unexpected(*sync_failure_);
   if (!std::exchange(has_unsynced_writes_, false)) co_return Status();
-  const Status status = co_await run_job(runtime_, [file = file_] { return file->sync(); });
-  if (status) co_return status;
+  co_return note_sync_result(co_await run_job(runtime_, [file = file_] { return file->sync(); }));
+}
+
+uint64_t VolumeFile::request_extent_sync(Extent extent) {
+  if (!requested_extents_.empty() && requested_extents_.back().get_end() == extent.offset) {
+    requested_extents_.back().length += extent.length;
+  } else if (requested_extents_.size() <= kMaximumSyncExtentCount) {
+    requested_extents_.push_back(extent);
+  }
+  return extent_sync_.request_round();
+}
+
+Task<Status> VolumeFile::sync_requested_extents() {
+  if (sync_failure_) co_return std::unexpected(*sync_failure_);
+  co_return note_sync_result(
+      co_await run_job(runtime_, [file = extent_sync_file_, extents = std::exchange(requested_extents_, {})] {
+        return extents.size() > kMaximumSyncExtentCount ? file->sync() : file->sync_extents(extents);
+      }));
+}
+
+Status VolumeFile::note_sync_result(const Status& status) {
+  if (sync_failure_) return std::unexpected(*sync_failure_);
+  if (status) return {};
   TIDEMARK_PROBE("splitter_local_sync_failed");
   write_log_.append_start({0, attributes_.size_bytes});  // The unsynced writes may be lost.
   spdlog::error("volume_sync_failed path={} error={}", path_, status.error().message);
@@ -183,7 +214,7 @@ Task<Status> VolumeFile::sync_file() {
                         fmt::format("path={} accepts no writes after a failed fdatasync ({}); repair the disk and "
                                     "restart the splitter",
                                     path_, status.error().message)};
-  co_return std::unexpected(*sync_failure_);
+  return std::unexpected(*sync_failure_);
 }
 
 Task<Result<Buffer>> VolumeFile::read(Extent extent) {

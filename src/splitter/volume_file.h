@@ -70,9 +70,10 @@ class VolumeFile {
   Task<> wait_for_current_writes();
 
   // Makes the finished writes durable. Concurrent requests share one fdatasync.
-  uint64_t request_sync() { return sync_.request_round(); }
-  Task<Status> wait_for_sync(uint64_t round) { return sync_.wait_for_round(round); }
   Task<Status> sync() { return sync_.run_round(); }
+  // The same for the finished writes to `extent`. It waits neither for the other dirty pages nor for `sync`.
+  uint64_t request_extent_sync(Extent extent);
+  Task<Status> wait_for_extent_sync(uint64_t round) { return extent_sync_.wait_for_round(round); }
 
   Task<Result<Buffer>> read(Extent extent);
   Task<Result<Buffer>> read_extents(std::vector<Extent> extents);
@@ -88,10 +89,13 @@ class VolumeFile {
   void note_write_start(Extent extent);
   void account_blocking_time(MonotonicTime start_time);
   Task<Status> sync_file();
+  Task<Status> sync_requested_extents();
+  Status note_sync_result(const Status& status);
 
   Runtime& runtime_;
   std::string path_;
   std::shared_ptr<File> file_;
+  std::shared_ptr<File> extent_sync_file_;  // The same file; see File::sync_extents.
   FileAttributes attributes_;
   std::optional<Error> sync_failure_;
   WriteLog write_log_;
@@ -103,7 +107,9 @@ class VolumeFile {
   Duration blocked_time_{};
   MonotonicTime last_blocking_time_;
   MonotonicTime next_inline_time_ = MonotonicTime::min();
+  std::vector<Extent> requested_extents_;
   GroupCommit sync_;
+  GroupCommit extent_sync_;
 };
 
 }  // namespace tidemark::splitter

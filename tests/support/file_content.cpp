@@ -75,6 +75,14 @@ void FileContent::sync() {
   older_sizes_.clear();
 }
 
+void FileContent::sync_extent(Extent extent) {
+  auto page = unsynced_pages_.lower_bound(extent.offset / kPageBytes);
+  while (page != unsynced_pages_.end() && page->first * kPageBytes < extent.get_end()) {
+    page = page->second.is_abandoned ? std::next(page) : unsynced_pages_.erase(page);
+  }
+  older_sizes_.clear();
+}
+
 void FileContent::abandon_unsynced_pages() {
   for (auto& [page_index, page] : unsynced_pages_) page.is_abandoned = true;
 }

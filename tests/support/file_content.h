@@ -37,6 +37,8 @@ class FileContent {
   void resize(uint64_t size_bytes);
 
   void sync();
+  // Syncs the pages of `extent` and the size.
+  void sync_extent(Extent extent);
   // As Linux does after a failed fdatasync: the pages stay readable, but no later sync writes them unless they are
   // modified again.
   void abandon_unsynced_pages();

@@ -14,6 +14,7 @@ struct MemoryFileSystem::Inode {
   FileContent content;
   int64_t modification_time_ns = 0;
   const File* lock_holder = nullptr;
+  uint64_t sync_error_count = 0;
   // The content of a VolatileFile, which is valid while the file system has this power_loss_count_.
   std::vector<uint8_t> volatile_bytes;
   uint64_t power_loss_count = 0;
@@ -52,7 +53,8 @@ std::shared_ptr<Inode> copy_tree(const Inode& inode) {
   auto copy = std::make_shared<Inode>(Inode{.is_directory = inode.is_directory,
                                             .content = inode.content,
                                             .modification_time_ns = inode.modification_time_ns,
-.volatile_bytes = inode.volatile_bytes, .power_loss_count = inode.power_loss_count});
+                                            .volatile_bytes = inode.volatile_bytes,
+                                            .power_loss_count = inode.power_loss_count});
   copy->content.sync();
   for (const auto& [name, child] : inode.entries) copy->entries[name] = copy_tree(*child);
   copy->durable_entries = copy->entries;
@@ -131,13 +133,15 @@ class MemoryFileSystem::OpenFile final : public File {
 
   Status sync() override {
     const std::lock_guard lock(owner_.mutex_);
-    RETURN_IF_ERROR(check_open());
-    RETURN_IF_ERROR(owner_.begin_mutation(path_));
-    if (owner_.draw_fault(path_, owner_.faults_.sync_error_probability)) {
-      inode_->content.abandon_unsynced_pages();
-      return make_injected_error("sync");
-    }
+    RETURN_IF_ERROR(begin_sync());
     inode_->content.sync();
+    return {};
+  }
+
+  Status sync_extents(std::span<const Extent> extents) override {
+    const std::lock_guard lock(owner_.mutex_);
+    RETURN_IF_ERROR(begin_sync());
+    for (const Extent extent : extents) inode_->content.sync_extent(extent);
     return {};
   }
 
@@ -180,6 +184,19 @@ class MemoryFileSystem::OpenFile final : public File {
     return owner_.check_running(path_);
   }
 
+  // As on Linux, every file that was open during a failure reports it once.
+  Status begin_sync() {
+    RETURN_IF_ERROR(check_open());
+    RETURN_IF_ERROR(owner_.begin_mutation(path_));
+    if (owner_.draw_fault(path_, owner_.faults_.sync_error_probability)) {
+      inode_->content.abandon_unsynced_pages();
+      ++inode_->sync_error_count;
+    }
+    if (std::exchange(sync_error_count_, inode_->sync_error_count) != inode_->sync_error_count)
+      return make_injected_error("sync");
+    return {};
+  }
+
   Status begin_modification() {
     RETURN_IF_ERROR(check_open());
     RETURN_IF_ERROR(owner_.begin_mutation(path_));
@@ -195,6 +212,7 @@ class MemoryFileSystem::OpenFile final : public File {
   std::string path_;
   std::shared_ptr<Inode> inode_;
   uint64_t boot_count_;
+  uint64_t sync_error_count_ = inode_->sync_error_count;
   bool holds_lock_ = false;
 };
 

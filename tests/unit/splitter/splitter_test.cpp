@@ -98,6 +98,12 @@ class SplitterTest : public testing::Test {
     ASSERT_TRUE(site.build_image(site.get_covered_gsn()) == production);
   }
 
+  uint8_t read_production_byte(uint64_t offset) const {
+    uint8_t byte = 0;
+    disk.get_content(kPath).read(offset, {&byte, 1});
+    return byte;
+  }
+
   pb::GapReason get_last_gap_reason() const { return site.copy.summary.ranges().rbegin()->preceding_gap_reason(); }
   uint64_t get_resync_bytes() const { return site.copy.summary.resync_bytes_total(); }
 
@@ -409,6 +415,25 @@ TEST_F(SplitterTest, CompressibleWritesOverflowAtTwiceBufferSize) {
   wait_for_replication();
   EXPECT_EQ(get_last_gap_reason(), pb::GAP_REASON_OVERFLOW);
   EXPECT_EQ(get_resync_bytes(), kMebibyte);
+}
+
+TEST_F(SplitterTest, FuaWriteIsDurableWithoutSyncingOtherWrites) {
+  write_block(0, 1);
+  ASSERT_TRUE(wait_for_write(start_write(kBlock, 2, kBlock, true)));
+  kill_splitter();
+  disk.lose_power(PowerLossMode::kDropAll);
+  EXPECT_EQ(read_production_byte(0), 0);
+  EXPECT_EQ(read_production_byte(kBlock), 2);
+}
+
+TEST_F(SplitterTest, ManyScatteredFuaWritesAreDurable) {
+  std::vector<PendingWrite> pending_writes;
+  for (uint64_t index = 0; index < 200; ++index)
+    pending_writes.push_back(start_write(2 * index * kBlock, 1, kBlock, true));
+  for (const PendingWrite& write : pending_writes) ASSERT_TRUE(wait_for_write(write));
+  kill_splitter();
+  disk.lose_power(PowerLossMode::kDropAll);
+  for (uint64_t index = 0; index < 200; ++index) ASSERT_EQ(read_production_byte(2 * index * kBlock), 1);
 }
 
 TEST_F(SplitterTest, IdleHostSendsFewRequestsAndLeavesItsDiskAlone) {

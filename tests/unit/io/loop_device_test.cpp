@@ -1,0 +1,76 @@
+// Syncs of a real block device: a loop device, whose backing file can refuse writes.
+#include <fcntl.h>
+#include <gtest/gtest.h>
+#include <linux/loop.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+
+#include "base/checksum.h"
+#include "io/file_descriptor.h"
+#include "io/posix_file_system.h"
+
+namespace tidemark {
+namespace {
+
+struct LoopDevice {
+  std::string path;
+  FileDescriptor descriptor;  // Closing it detaches the device.
+};
+
+std::optional<LoopDevice> attach_loop_device(const FileDescriptor& backing_file) {
+  const FileDescriptor control(open("/dev/loop-control", O_RDWR | O_CLOEXEC));
+  const std::string path = fmt::format("/dev/loop{}", ioctl(control.get(), LOOP_CTL_GET_FREE));
+  FileDescriptor descriptor(open(path.c_str(), O_RDWR | O_CLOEXEC));
+  const loop_config config{.fd = static_cast<uint32_t>(backing_file.get()), .info = {.lo_flags = LO_FLAGS_AUTOCLEAR}};
+  if (ioctl(descriptor.get(), LOOP_CONFIGURE, &config) != 0) return std::nullopt;
+  return LoopDevice{path, std::move(descriptor)};
+}
+
+class LoopDeviceTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(ftruncate(backing_file.get(), 1 << 20), 0);
+    device = attach_loop_device(backing_file);
+    if (!device) GTEST_SKIP() << "this process cannot attach a loop device";
+    file = file_system.open_file(device->path, OpenMode::kExisting).value();
+  }
+
+  void refuse_writes() const { ASSERT_EQ(fcntl(backing_file.get(), F_ADD_SEALS, F_SEAL_WRITE), 0); }
+
+  FileDescriptor backing_file{memfd_create("backing_file", MFD_CLOEXEC | MFD_ALLOW_SEALING)};
+  std::optional<LoopDevice> device;
+  PosixFileSystem file_system;
+  std::shared_ptr<File> file;
+  std::vector<uint8_t> block = std::vector<uint8_t>(4096, 1);
+};
+
+TEST_F(LoopDeviceTest, UnwrittenPagesLeaveTheCacheAfterFailedSync) {
+  refuse_writes();
+  ASSERT_TRUE(file->write(0, block));
+  ASSERT_TRUE(has_error_code(file->sync(), ErrorCode::kIoError));
+  ASSERT_TRUE(file->read(0, block));
+  EXPECT_TRUE(is_all_zeros(block));
+}
+
+TEST_F(LoopDeviceTest, FailureThatOneFileReportedAlsoFailsExtentSyncOfAnother) {
+  const std::shared_ptr<File> other_file = file_system.open_file(device->path, OpenMode::kExisting).value();
+  refuse_writes();
+  ASSERT_TRUE(file->write(0, block));
+  ASSERT_FALSE(file->sync());
+  EXPECT_FALSE(other_file->sync_extents({{Extent{0, 4096}}}));
+}
+
+TEST_F(LoopDeviceTest, ExtentSyncWritesItsExtents) {
+  const std::vector<Extent> extents{{512 << 10, 4096}, {(64 << 10) + 512, 4096}};
+  for (const Extent extent : extents) ASSERT_TRUE(file->write(extent.offset, block));
+  ASSERT_TRUE(file->sync_extents(extents));
+  for (const Extent extent : extents) {
+    std::vector<uint8_t> stored(extent.length);
+    ASSERT_EQ(pread(backing_file.get(), stored.data(), stored.size(), static_cast<off_t>(extent.offset)),
+              stored.size());
+    EXPECT_EQ(stored, block);
+  }
+}
+
+}  // namespace
+}  // namespace tidemark
