@@ -16,7 +16,7 @@ if(TARGET PkgConfig::JEMALLOC)
   target_link_libraries(tidemark-simulation PRIVATE PkgConfig::JEMALLOC)
 endif()
 foreach(scenario delayed_report delayed_trim deposed_proxy deposed_sequencer late_batch sync_restart final_point
-                 random coverage dirty_mark_race zero_race large_volumes trim_race sync_failover handshake_restart
+                 random coverage dirty_mark_race zero_race spilling large_volumes trim_race sync_failover handshake_restart
                  interrupted_resync failover_during_resync source_failure stopped_host old_volume stale_volume lost_appliance
                  isolated_coordinator partial_link lost_history stale_pin stale_failover stale_rollback
                  stale_served_point stale_stopped_host late_retry failback_rounds unequal_data retention_5m)

@@ -90,7 +90,8 @@ Result<Output> run_up(const Arguments& arguments) {
                                     .appliance_count = arguments.get_count("--appliances")},
                        .round_trip = arguments.get_duration("--rtt"),
                        .link_bytes_per_second = arguments.get_rate("--bandwidth"),
-                       .splitter_buffer_bytes = arguments.get_size("--splitter-buffer")},
+                       .splitter_buffer_bytes = arguments.get_size("--splitter-buffer"),
+                       .splitter_spill_bytes = arguments.get_size("--splitter-spill")},
       .timeout = arguments.get_duration("--timeout")};
   ASSIGN_OR_RETURN(options.group_settings, create_group_settings(arguments));
   RETURN_IF_ERROR(cluster::validate_provisioning_options(options.provisioning));
@@ -146,6 +147,8 @@ Command create_up_command() {
                      {"--retention", ValueType::kDuration, "How long history is kept", "24h"},
                      {"--journal-copies", ValueType::kCount, "Copies of each volume at the recovery site", "2"},
                      {"--splitter-buffer", ValueType::kSize, "Memory for each host's unreplicated writes", "256MiB"},
+                     {"--splitter-spill", ValueType::kSize, "Disk space for each host's writes beyond that memory",
+                      "0"},
                      {"--lag-limit", ValueType::kDuration, "Lag at which a group is flagged", "30s"},
                      {"--timeout", ValueType::kDuration, "How long to wait for the groups", "5m"}},
       .examples = {"tidemark cluster up --dir /tmp/demo",

@@ -74,13 +74,14 @@ Status create_volume_file(const Path& path, uint64_t size_bytes) {
   return file->resize(size_bytes);
 }
 
-SplitterConfig create_splitter_config(const Layout& layout, const Node& node, uint64_t buffer_bytes) {
+SplitterConfig create_splitter_config(const Layout& layout, const Node& node, const ProvisioningOptions& options) {
   SplitterConfig config{.name = node.name,
                         .data_directory = layout.get_data_directory(node),
                         .nbd_address = node.nbd_address,
                         .appliances = layout.select_addresses(NodeRole::kAppliance, Site::kSource, &Node::peer_address),
                         .tls = get_certificate_paths(layout.get_credentials_directory(), node.name),
-                        .buffer_bytes = buffer_bytes};
+                        .buffer_bytes = options.splitter_buffer_bytes,
+                        .spill_bytes = options.splitter_spill_bytes};
   for (const Volume& volume : layout.get_volumes()) {
     if (volume.host == node.name) config.volumes.push_back({.name = volume.name, .path = volume.path});
   }
@@ -118,7 +119,7 @@ LinkConfig create_link_config(const ProvisioningOptions& options, const std::vec
 
 Status write_configuration(const Layout& layout, const ProvisioningOptions& options) {
   for (const Node& node : layout.select_nodes(NodeRole::kSplitter)) {
-    const SplitterConfig config = create_splitter_config(layout, node, options.splitter_buffer_bytes);
+    const SplitterConfig config = create_splitter_config(layout, node, options);
     RETURN_IF_ERROR(write_text_file(layout.get_config_path(node), format_splitter_config(config)));
   }
   const std::vector<Node> appliances = layout.select_nodes(NodeRole::kAppliance);
@@ -143,6 +144,10 @@ Status validate_provisioning_options(const ProvisioningOptions& options) {
   if (manifest.volume_size_bytes == 0 || manifest.volume_size_bytes % kSectorBytes != 0) {
     return make_error(ErrorCode::kInvalidArgument, "--volume-size {} is not a positive multiple of {} bytes",
                       manifest.volume_size_bytes, kSectorBytes);
+  }
+  if (options.splitter_spill_bytes > kMaximumMemoryBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "--splitter-spill {} exceeds {}", options.splitter_spill_bytes,
+                      format_size(kMaximumMemoryBytes));
   }
   if (options.splitter_buffer_bytes < kMinimumMemoryBytes || options.splitter_buffer_bytes > kMaximumMemoryBytes) {
     return make_error(ErrorCode::kInvalidArgument, "--splitter-buffer {} is not between {} and {}",

@@ -34,6 +34,10 @@ struct SplitterConfig {
   TlsFiles tls;
   std::vector<VolumeConfig> volumes;
   uint64_t buffer_bytes = 256 * kMebibyte;
+  // Disk space in `data_directory` for batches beyond the buffer. It keeps every point through a longer burst or link
+  // cut. It is off because it writes the host's load to disk twice, and lag recovers later than after a resync, which
+  // sends an overwritten block once. Turn it on where every point matters more than lag; see journal/spilling.md.
+  uint64_t spill_bytes = 0;
   Duration grant_timeout = 70ms;
   CompressionStage compression_stage = CompressionStage::kSplitter;
 };

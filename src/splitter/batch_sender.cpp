@@ -26,6 +26,14 @@ constexpr uint32_t kMaximumStallDoublings = 3;
 // A batch above this size has at most one duplicate at a time.
 constexpr uint64_t kLargeBatchBytes = 2 * kMebibyte;
 
+// Spilled batches return to memory when they are among the next ones to be sent, within each of these limits.
+constexpr size_t kReadAheadBatchCount = 8;
+constexpr uint64_t kMaximumReadAheadBytes = 4 * kMebibyte;
+constexpr uint64_t kReadAheadBufferDivisor = 64;
+// The memory that a spilled batch retains, here and in the stream's list of uncommitted extents.
+constexpr uint64_t kSpilledBatchBytes = 512;
+constexpr uint64_t kSpilledRecordBytes = 64;
+
 BufferChain encode_batch(const BatchHeader& header, const BatchBuilder& builder, Codec codec) {
   if (codec == Codec::kNone || builder.is_empty()) return builder.encode(header);
   return {build_compressed_batch(builder, header, codec).get_bytes()};
@@ -48,8 +56,10 @@ uint64_t BatchSender::send(BatchHeader header, BatchBuilder builder, Codec codec
   header.stream_id = stream_id_;
   header.epoch = epoch_;
   header.sequence = ++last_sequence_;
-  Entry& entry = entries_.emplace_back(
-      Entry{.sequence = header.sequence, .charge = std::move(charge), .size_bytes = builder.get_encoded_bytes()});
+  Entry& entry = entries_.emplace_back(Entry{.sequence = header.sequence,
+                                             .charge = std::move(charge),
+                                             .record_count = builder.get_record_count(),
+                                             .size_bytes = builder.get_encoded_bytes()});
   unsent_bytes_ += entry.size_bytes;
   if (entry.size_bytes <= (codec == Codec::kNone ? kMaximumInlineEncodingBytes : kMaximumInlineCompressionBytes)) {
     set_encoded_bytes(entry, encode_batch(header, builder, codec));
@@ -83,6 +93,45 @@ void BatchSender::set_encoded_bytes(Entry& entry, BufferChain bytes) {
   unsent_bytes_ += entry.size_bytes;
   entry.bytes = std::move(bytes);
   send_ready_batches();
+  if (entry.relay == nullptr && host_.buffer.should_spill() &&
+      unsent_bytes_ > entry.size_bytes + get_read_ahead_bytes() && host_.spill_file.has_room(entry.size_bytes)) {
+    tasks_.spawn(spill_batch(entry.sequence));
+  }
+}
+
+uint64_t BatchSender::get_read_ahead_bytes() const {
+  return std::min(kMaximumReadAheadBytes, host_.buffer.get_capacity_bytes() / kReadAheadBufferDivisor);
+}
+
+Task<> BatchSender::spill_batch(uint64_t sequence) {
+  Result<SpillFile::AllocationPointer> allocation = co_await host_.spill_file.store(find_entry(sequence)->bytes);
+  Entry* entry = find_entry(sequence);
+  if (!allocation || entry == nullptr || entry->relay != nullptr) co_return;
+  TIDEMARK_PROBE("splitter_batch_spilled");
+  entry->spilled = std::move(*allocation);
+  entry->bytes.clear();
+  entry->charge.shrink_to(kSpilledBatchBytes + entry->record_count * kSpilledRecordBytes);
+  load_upcoming_batches();
+  host_.changed.notify_all();
+}
+
+void BatchSender::load_upcoming_batches() {
+  uint64_t upcoming_bytes = 0;
+  const size_t end_index = std::min(entries_.size(), sent_count_ + kReadAheadBatchCount);
+  for (size_t index = sent_count_; index < end_index && upcoming_bytes <= get_read_ahead_bytes(); ++index) {
+    upcoming_bytes += entries_[index].size_bytes;
+    if (entries_[index].spilled) tasks_.spawn(load_batch(entries_[index].sequence));
+  }
+}
+
+// The entry cannot be sent, and so not be committed, before this ends.
+Task<> BatchSender::load_batch(uint64_t sequence) {
+  Entry& entry = *find_entry(sequence);
+  entry.charge.add(entry.size_bytes);
+  Result<Buffer> bytes = co_await host_.spill_file.take(std::move(entry.spilled));
+  if (!bytes) co_return reject(bytes.error());
+  entry.bytes = {std::move(*bytes)};
+  send_ready_batches();
 }
 
 void BatchSender::send_ready_batches() {
@@ -100,6 +149,7 @@ void BatchSender::send_ready_batches() {
     entry.first_send_time = host_.runtime.get_monotonic_time();
     start_call(entry);
   }
+  load_upcoming_batches();
   if (sent_count_ > 0 && watchdog_.is_empty()) watchdog_.spawn(watch_for_stalls());
 }
 

@@ -12,7 +12,7 @@ namespace tidemark::splitter {
 
 // Keeps each batch until it is committed. A failed call is repeated through another relay. When commits stall and the
 // oldest batch's relay answers no probe, only that batch is duplicated, with exponential backoff; the rest of the
-// relay's batches follow if the duplicate wins.
+// relay's batches follow if the duplicate wins. Unsent batches move to the spill file while the buffer is half full.
 class BatchSender {
  public:
   // The callbacks must not destroy the sender. After `on_rejection`, nothing more is sent.
@@ -37,7 +37,9 @@ class BatchSender {
   struct Entry {
     uint64_t sequence = 0;
     RecordBuffer::Charge charge;
-    BufferChain bytes;  // Empty until it is encoded.
+    BufferChain bytes;  // Empty until it is encoded, and while it is spilled.
+    SpillFile::AllocationPointer spilled;
+    uint64_t record_count = 0;
     uint64_t size_bytes = 0;
     MonotonicTime first_send_time;
     MonotonicTime send_time;       // Of the last call.
@@ -50,6 +52,11 @@ class BatchSender {
   Entry* find_entry(uint64_t sequence);
   Task<> encode_in_job(BatchHeader header, BatchBuilder builder, Codec codec);
   void set_encoded_bytes(Entry& entry, BufferChain bytes);
+
+  uint64_t get_read_ahead_bytes() const;
+  Task<> spill_batch(uint64_t sequence);
+  void load_upcoming_batches();
+  Task<> load_batch(uint64_t sequence);
 
   void send_ready_batches();
   void start_call(Entry& entry);

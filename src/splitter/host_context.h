@@ -9,6 +9,7 @@
 #include "splitter/local_volume.h"
 #include "splitter/record_buffer.h"
 #include "splitter/relay_pool.h"
+#include "splitter/spill_file.h"
 
 namespace tidemark::splitter {
 
@@ -25,6 +26,7 @@ struct HostContext {
   ApplianceDirectory& directory;
   RelayPool& relays;
   RecordBuffer buffer;
+  SpillFile spill_file;
   std::map<std::string, std::unique_ptr<LocalVolume>> volumes;
   CongestionWindow read_window;  // For the ReadExtents requests of restores.
   Signal read_finished;

@@ -68,6 +68,9 @@ class RecordBuffer {
     return is_full() || (volume_bytes != 0 && used_bytes_ >= capacity_bytes_ / 4 * 3);
   }
 
+  // The upper half absorbs the writes that arrive while the disk is busy.
+  bool should_spill() const { return used_bytes_ >= capacity_bytes_ / 2; }
+
   // A resync uses the lower half. If other streams are stalled and hold more, a stream that buffers little proceeds.
   bool has_room_for_resync(uint64_t stream_bytes) const {
     return used_bytes_ < capacity_bytes_ / 2 ||

@@ -24,7 +24,13 @@ class HostSplitter final : public Splitter {
         clients_(runtime, dispatcher_),
         relays_(runtime, clients_),
         directory_(runtime, clients_, config_.appliances, [this](const auto& listing) { apply_listing(listing); }),
-        host_{runtime, config_, clients_, directory_, relays_, RecordBuffer(config_.buffer_bytes)} {
+        host_{runtime,
+              config_,
+              clients_,
+              directory_,
+              relays_,
+              RecordBuffer(config_.buffer_bytes),
+              SpillFile(runtime, config_.data_directory, config_.spill_bytes)} {
     relays_.set_addresses(config_.appliances);
     dispatcher_.add_handler<pb::RequestGrant>(Access::kAppliances, [this](pb::RequestGrant request, CallContext&) {
       return serve_grant(std::move(request));

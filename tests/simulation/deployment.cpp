@@ -165,6 +165,7 @@ void Deployment::add_host(const std::string& name) {
                         .nbd_address = name + ":10809",
                         .appliances = list_addresses(Site::kSource),
                         .buffer_bytes = settings_.buffer_bytes,
+                        .spill_bytes = settings_.spill_bytes,
                         .compression_stage = settings_.compression_stage};
   for (const VolumeLayout& layout : settings_.volumes) {
     const std::string path = get_volume_path(layout);

@@ -76,6 +76,14 @@ void configure_coverage(Settings& settings, SeededRandom& random) {
   settings.faults.insert(random.draw_choice<std::string>({"clean_stop", "partition", "message"}));
 }
 
+void configure_spilling(Settings& settings, SeededRandom& random) {
+  configure_overflow(settings, random);
+  settings.spill_bytes = random.draw_choice({256 * kKibibyte, 64 * kMebibyte});
+  settings.mean_burst_interval = 40ms;
+  settings.faults = draw_subset(random, {"kill", "power_loss", "clean_stop", "disk_error", "slow_disk", "message"});
+  settings.faults.insert("link_down");
+}
+
 void configure_handshakes(Settings& settings, SeededRandom& /*random*/) {
   settings.active_duration = 5min;
   // A host outside the group has no handshake, and needs minutes for the events that the schedule counts.
@@ -117,6 +125,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"random", configure_random, run_random_schedule},
     {"coverage", configure_coverage, run_random_schedule},
     {"dirty_mark_race", configure_dirty_mark_race, run_random_schedule},
+    {"spilling", configure_spilling, run_random_schedule},
     {"zero_race", configure_zero_race, run_random_schedule},
     {"large_volumes", configure_large_volumes, run_random_schedule},
     {"trim_race", configure_trim_race, run_random_schedule},

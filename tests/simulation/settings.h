@@ -34,6 +34,7 @@ struct Settings {
   Duration lag_limit = 5s;
   bool uses_zstd = false;
   uint64_t buffer_bytes = 4 * kMebibyte;
+  uint64_t spill_bytes = 0;
   uint64_t cache_bytes = 64 * kMebibyte;
   CompressionStage compression_stage = CompressionStage::kRelay;
   Duration wan_latency = 20ms;
