@@ -9,7 +9,7 @@ from typing import Callable
 
 from harness import Json
 
-from . import bulk, full_site, latency, peers, recovery, throughput
+from . import bulk, disk, full_site, latency, peers, recovery, throughput
 from .environment import Environment
 
 SCENARIOS: dict[str, Callable[[Environment], Json]] = {
@@ -24,8 +24,10 @@ SCENARIOS: dict[str, Callable[[Environment], Json]] = {
     "peak-40-groups": full_site.run_peak_with_forty_groups,
     "burst": full_site.run_burst,
     "incompressible-burst": full_site.run_incompressible_burst,
+    "link-cut": full_site.run_link_cut,
     "appliance-loss": full_site.run_appliance_loss,
     "idle": full_site.run_idle,
+    "disk": disk.run_disk,
     "bulk": bulk.run_bulk,
     "recovery-times": recovery.run_recovery_times,
     "image-readers": recovery.run_image_readers,
@@ -48,6 +50,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("scenario", nargs="?", default="headline", choices=SCENARIOS, metavar="SCENARIO")
     parser.add_argument("--data-directory", type=Path, default="/dev/shm", help="holds all files (default: /dev/shm)")
     parser.add_argument("--journal-gb", type=float, default=4, help="journal size, so that it fills (default: 4)")
+    parser.add_argument("--memory-gb", type=float, help="for `disk`: memory that is left to processes and caches")
     parser.add_argument("--duration", type=float, help="measured seconds of each trial")
     parser.add_argument("--rate", type=int, help="writes per second, instead of the scenario's rate or search")
     for option, help_text in [
@@ -68,6 +71,7 @@ def main() -> None:
         journal_size_bytes=round(arguments.journal_gb * 1e9),
         duration_seconds=arguments.duration,
         rate=arguments.rate,
+        memory_bytes=round(arguments.memory_gb * 1e9) if arguments.memory_gb else None,
         cluster_overrides=dict(arguments.cluster),
         load_overrides=dict(arguments.load),
     )

@@ -19,13 +19,14 @@ from .environment import (
 )
 
 CHUNK_BYTES = 1 << 20
+RELEASE_SECONDS = 3  # For the hosts to learn that their group was deleted.
 
 
-def measure_transfer(name: str, transfer: Callable[[], int], excluded_seconds: float = 0) -> Json:
+def measure_transfer(name: str, transfer: Callable[[], int]) -> Json:
     """`transfer` returns the number of bytes that it moved."""
     start_seconds = time.monotonic()
     byte_count = transfer()
-    seconds = time.monotonic() - start_seconds - excluded_seconds
+    seconds = time.monotonic() - start_seconds
     result = {
         "bytes": byte_count,
         "seconds": round(seconds, 2),
@@ -37,7 +38,7 @@ def measure_transfer(name: str, transfer: Callable[[], int], excluded_seconds: f
 
 def write_random_file(path: Path, size_bytes: int) -> int:
     chunk = os.urandom(CHUNK_BYTES)  # It repeats at a distance that exceeds LZ4's window of 64 KiB.
-    with open(path, "wb") as file:
+    with open(path, "r+b") as file:
         for _ in range(size_bytes // CHUNK_BYTES):
             file.write(chunk)
         file.flush()
@@ -51,22 +52,22 @@ def write_random_files(paths: list[Path], size_bytes: int) -> int:
 
 
 def measure_initial_copy(environment: Environment) -> Json:
-    """`cluster up` on volume files that hold data, less its time on empty ones. Writing them measures the disk."""
+    """From `group create` to the first point. Writing the volumes' data measures the disk."""
     options = environment.get_cluster_options(SMALL_SITE_LAYOUT)
     with environment.create_directory() as directory, Cluster(directory) as cluster:
-        start_seconds = time.monotonic()
         volumes = cluster.start_cluster(**options)["volumes"]
-        startup_seconds = time.monotonic() - start_seconds
-        relative_paths = [Path(volume["path"]).relative_to(directory) for volume in volumes]
-    with environment.create_directory() as directory, Cluster(directory) as cluster:
-        paths = [directory / path for path in relative_paths]
-        paths[0].parent.mkdir()
+        hosts = cluster.get_node_names(role="splitter")
+        cluster.run_admin_command("group", "delete", "group0", yes=True)
+        paths = [Path(volume["path"]) for volume in volumes]
         result = measure_transfer("disk_write", lambda: write_random_files(paths, options["volume_size"]))
+        time.sleep(RELEASE_SECONDS)
 
         def copy_volumes() -> int:
-            return sum(volume["size_bytes"] for volume in cluster.start_cluster(**options)["volumes"])
+            cluster.run_admin_command("group", "create", "group0", *hosts, journal_size=options["journal_size"])
+            wait_for_replication(cluster)
+            return sum(volume["size_bytes"] for volume in volumes)
 
-        result |= measure_transfer("initial_copy", copy_volumes, startup_seconds)
+        result |= measure_transfer("initial_copy", copy_volumes)
         with cluster.open_image() as image:
             if hash_volumes(image) != hash_volumes(cluster.get_status()):
                 raise AssertionError("the image after the initial copy differs from production")

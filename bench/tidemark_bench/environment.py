@@ -31,6 +31,7 @@ class Environment:
     journal_size_bytes: int
     duration_seconds: float | None
     rate: int | None
+    memory_bytes: int | None
     cluster_overrides: Json
     load_overrides: Json
 

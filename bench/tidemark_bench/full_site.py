@@ -23,6 +23,7 @@ UNREPLICATED_SECONDS = 30
 BURST_BYTES_PER_SECOND = 3_000_000_000
 BURST_WRITE_BYTES = 64 << 10
 BURST_SECONDS = 20
+LINK_CUT_SECONDS = 20
 RESUME_TIMEOUT_SECONDS = 180
 FAULT_DELAY_SECONDS = 4
 
@@ -76,7 +77,8 @@ def run_peak_with_forty_groups(environment: Environment) -> Json:
 def inject_burst(environment: Environment, cluster: Cluster, peak_load: Load, compressible_percent: int) -> Json:
     """Raises the total to the burst rate, then waits for a point from after the burst while the peak continues."""
     time.sleep(FAULT_DELAY_SECONDS)
-    extra_bytes_per_second = BURST_BYTES_PER_SECOND - (environment.rate or FULL_SITE_PEAK_RATE) * WRITE_BYTES
+    peak_rate = environment.rate or FULL_SITE_PEAK_RATE  # A lower one scales the burst too.
+    extra_bytes_per_second = BURST_BYTES_PER_SECOND * peak_rate // FULL_SITE_PEAK_RATE - peak_rate * WRITE_BYTES
     burst_load = cluster.start_load(
         rate=extra_bytes_per_second // BURST_WRITE_BYTES,
         duration=environment.duration_seconds or BURST_SECONDS,
@@ -85,20 +87,24 @@ def inject_burst(environment: Environment, cluster: Cluster, peak_load: Load, co
         seed=2,
         threads=4,
     )
-    result = {"burst": summarize_latency(burst_load.wait_for_summary())}
+    return {"burst": summarize_latency(burst_load.wait_for_summary())} | measure_catch_up(cluster, peak_load)
+
+
+def measure_catch_up(cluster: Cluster, peak_load: Load) -> Json:
+    """Waits for a point from after this call, then ends the load."""
     end_time = time.time()
 
-    def has_point_after_burst() -> bool:
+    def has_new_point() -> bool:
         return parse_time(cluster.list_points()["ranges"][-1]["last_time"]) > end_time
 
     try:
-        wait_until(has_point_after_burst, "a point after the burst", RESUME_TIMEOUT_SECONDS)
+        wait_until(has_new_point, "a point after the fault", RESUME_TIMEOUT_SECONDS)
         resume_seconds = round(time.time() - end_time, 1)
     except TimeoutError:
         resume_seconds = None
     time.sleep(1)  # The lag sampler sees the gap once it has ended.
     peak_load.stop_load()
-    return result | {"seconds_until_points_resume": resume_seconds}
+    return {"seconds_until_points_resume": resume_seconds}
 
 
 def measure_burst(environment: Environment, compressible_percent: int) -> Json:
@@ -121,6 +127,23 @@ def run_burst(environment: Environment) -> Json:
 def run_incompressible_burst(environment: Environment) -> Json:
     """The same burst with incompressible data, which exceeds the link; the peak continues afterwards."""
     return measure_burst(environment, compressible_percent=0)
+
+
+def run_link_cut(environment: Environment) -> Json:
+    """The link is down for 20 s at the peak, with data that compresses 2:1."""
+
+    def cut_link(cluster: Cluster, peak_load: Load) -> Json:
+        time.sleep(FAULT_DELAY_SECONDS)
+        cluster.set_link(down=True)
+        time.sleep(environment.duration_seconds or LINK_CUT_SECONDS)
+        cluster.set_link(up=True)
+        return measure_catch_up(cluster, peak_load)
+
+    with environment.start_cluster(FULL_SITE_LAYOUT) as cluster:
+        options = get_peak_options(environment, compressible_percent=50)
+        return run_trial(cluster, lambda load: cut_link(cluster, load), **options) | {
+            "restore": verify_restore(cluster)
+        }
 
 
 def measure_appliance_loss(environment: Environment, cluster: Cluster, name: str) -> Json:

@@ -42,13 +42,15 @@ def measure_rate(environment: Environment, cluster: Cluster, rate: int, **load_o
     return trial
 
 
-def search_highest_rate(environment: Environment, run_rate: Callable[[int], Json]) -> Json:
+def search_highest_rate(
+    environment: Environment, run_rate: Callable[[int], Json], first_rate: int = FIRST_RATE
+) -> Json:
     """Raises the rate until it is not sustained, then bisects. Returns the best trial, or the only one of --rate."""
     if environment.rate:
         return run_rate(environment.rate)
     best_trial: Json = {"offered_rate": 0, "is_sustained": False}
     failed_rate = None
-    rate = FIRST_RATE
+    rate = first_rate
     while rate >= MINIMUM_RATE:
         trial = run_rate(rate)
         if trial["is_sustained"]:
