@@ -33,6 +33,10 @@ def read_link_bytes(cluster: Cluster) -> int:
     return int(traffic["to_recovery_bytes"] + traffic["to_source_bytes"])
 
 
+def read_resync_bytes(cluster: Cluster, groups: list[str]) -> int:
+    return sum(cluster.get_group_status(group, "recovery")["resync_bytes_total"] for group in groups)
+
+
 def summarize_latency(summary: Json) -> Json:
     """The fields of a tidemark-load summary that every scenario reports."""
     result = {}
@@ -80,6 +84,7 @@ def run_trial(cluster: Cluster, during_load: Callable[[Load], Json] | None = Non
     groups = list_groups(cluster)
     journal_meter = JournalMeter(cluster, groups)
     initial_link_bytes = read_link_bytes(cluster)
+    initial_resync_bytes = read_resync_bytes(cluster, groups)
     initial_cpu_seconds = read_cpu_seconds(cluster)
     with LagSampler(cluster, groups) as sampler:
         load = cluster.start_load(warmup=WARMUP_SECONDS, **load_options)
@@ -96,6 +101,8 @@ def run_trial(cluster: Cluster, during_load: Callable[[Load], Json] | None = Non
     return {
         **summarize_latency(summary),
         **sampler.summarize_lag(begin_seconds + WARMUP_SECONDS, end_seconds),
+        # A small journal can trim a gap before the lag sampler sees it.
+        "resync_bytes": read_resync_bytes(cluster, groups) - initial_resync_bytes,
         "cpu_seconds_per_million_writes": round(sum(cpu_per_million.values()), 1),
         "cpu_seconds_per_million_writes_by_role": cpu_per_million,
         "link_bytes_per_write": round((read_link_bytes(cluster) - initial_link_bytes) / write_count),
