@@ -9,7 +9,7 @@ import nbd
 import pytest
 
 from harness import Cluster, connect_nbd, get_binary_path, hash_volumes
-from harness.contract import SITES, TIME_PATTERN, VolumeModel, expect_failure, get_checked_status, hash_point
+from harness.contract import SITES, TIME_PATTERN, VolumeModel, expect_failure, get_checked_status
 
 VOLUME_BYTES = 4 << 20
 
@@ -88,5 +88,5 @@ def test_refusals_change_nothing(cluster):
         for site in [*SITES, None]:
             assert get_checked_status(cluster, site)["state"] == "replicating"
     model.write_blocks()
-    assert hash_point(cluster, cluster.create_bookmark()["name"]) == model.get_hashes()
+    assert cluster.hash_point(cluster.create_bookmark()["name"]) == model.get_hashes()
     assert not any("rollback" in gap["reason"] for gap in cluster.list_points()["gaps"])

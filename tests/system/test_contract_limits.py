@@ -5,7 +5,7 @@ import time
 import pytest
 
 from harness import hash_volumes, wait_until
-from harness.contract import SITES, VolumeModel, expect_not_offered, get_checked_status, hash_point, list_checked_points
+from harness.contract import SITES, VolumeModel, expect_not_offered, get_checked_status, list_checked_points
 
 MEBIBYTE = 1 << 20
 
@@ -114,7 +114,7 @@ def test_lag_flag_and_states_follow_an_overflow_at_both_sites(start_cluster):
     time.sleep(max(0, flag_deadline - time.monotonic()))
     for site in [*SITES, None]:
         assert get_checked_status(cluster, site)["lagging"]
-    assert hash_point(cluster, point) == hashes
+    assert cluster.hash_point(point) == hashes
 
     cluster.set_link(up=True, bandwidth="1MB/s")
 

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness import hash_volumes, parse_point, wait_until
-from harness.contract import SITES, VolumeModel, get_checked_status, hash_point, list_checked_points
+from harness.contract import SITES, VolumeModel, get_checked_status, list_checked_points
 
 MEBIBYTE = 1 << 20
 
@@ -36,7 +36,7 @@ def test_start_node_with_an_older_data_directory(start_cluster):
     model.write_blocks()
     model.check_replication(cluster)
     for point, hashes in hashes_by_point.items():
-        assert hash_point(cluster, point) == hashes
+        assert cluster.hash_point(point) == hashes
     assert cluster.run_admin_command("verify", "group0")["ok"] is True
 
 
@@ -99,7 +99,7 @@ def test_commands_succeed_right_after_an_appliance_is_suspended(start_cluster, n
         listing = executor.submit(cluster.run_admin_command, "image", "list", "group0")
         results = [
             executor.submit(cluster.create_bookmark),
-            executor.submit(hash_point, cluster, "latest"),
+            executor.submit(cluster.hash_point, "latest"),
             executor.submit(list_checked_points, cluster),
             executor.submit(cluster.run_admin_command, "verify", "group0"),
             executor.submit(cluster.run_admin_command, "group", "set-mode", "group0", "async"),
@@ -126,7 +126,7 @@ def test_bookmark_outlasts_the_loss_of_each_appliance(start_cluster):
             time.sleep(0.5)
             cluster.kill_nodes(name)
             cluster.set_link(up=True)
-        assert hash_point(cluster, bookmark.result()["name"]) == model.get_hashes()
+        assert cluster.hash_point(bookmark.result()["name"]) == model.get_hashes()
         cluster.start_nodes(name)
 
 

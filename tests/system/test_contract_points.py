@@ -7,7 +7,7 @@ import pytest
 
 from harness import hash_volumes, parse_point, wait_until
 from harness.contract import SITES, TIME_PATTERN, VolumeModel, expect_failure, expect_not_offered
-from harness.contract import get_checked_status, hash_point, list_checked_points
+from harness.contract import get_checked_status, list_checked_points
 
 
 def shift_time(text, microseconds):
@@ -64,9 +64,9 @@ def test_each_listed_write_is_the_difference_to_its_preceding_point(start_cluste
     for index, write in enumerate(writes):
         assert TIME_PATTERN.fullmatch(write["time"])
         for at in [shift_point(write["point"], -1), shift_time(write["time"], -1)]:
-            assert hash_point(cluster, at) == hashes[index]
+            assert cluster.hash_point(at) == hashes[index]
         for at in [write["point"], write["time"], times[index]]:
-            assert hash_point(cluster, at) == hashes[index + 1]
+            assert cluster.hash_point(at) == hashes[index + 1]
 
 
 def test_idle_group_offers_recent_times_and_is_not_lagging(start_cluster):
@@ -78,7 +78,7 @@ def test_idle_group_offers_recent_times_and_is_not_lagging(start_cluster):
     for site in SITES:
         cluster.wait_for_group_status(site=site, lagging=False, reasons=[])
     for at in ["0s ago", "1s ago", "latest"]:
-        assert wait_until(lambda: hash_point(cluster, at), f"an image at={at}") == model.get_hashes()
+        assert wait_until(lambda: cluster.hash_point(at), f"an image at={at}") == model.get_hashes()
     wait_until(lambda: parse_point(cluster.list_points()["ranges"][0]["first"]) > parse_point(first_point), "trimming")
     expect_not_offered(cluster, first_point)
 
@@ -97,14 +97,14 @@ def test_suspended_host_is_named_and_excluded(start_cluster):
     for site in SITES:
         status = get_checked_status(cluster, site)
         assert status["lagging"] and any("host1" in reason for reason in status["reasons"]), status
-    assert hash_point(cluster, "latest") == complete_hashes
-    wait_until(lambda: hash_point(cluster, "latest", exclude_host="host1") == model.get_hashes("host0"), "the writes")
+    assert cluster.hash_point("latest") == complete_hashes
+    wait_until(lambda: cluster.hash_point("latest", exclude_host="host1") == model.get_hashes("host0"), "the writes")
     with cluster.open_image(exclude_host="host1") as image:
         expect_failure(3, cluster.run_admin_command, "image", "open", "group0", at=image["point"])
     model.volumes = cluster.fail_over(exclude_host="host1")["volumes"]
     assert hash_volumes({"volumes": model.volumes}) == model.get_hashes("host0")
     model.write_blocks(host="host0")
-    assert hash_point(cluster, cluster.create_bookmark()["point"]) == model.get_hashes("host0")
+    assert cluster.hash_point(cluster.create_bookmark()["point"]) == model.get_hashes("host0")
     cluster.resume_nodes("host1")
     cluster.run_admin_command("failback", "group0", yes=True)
     model.volumes = cluster.get_volumes()
@@ -132,7 +132,7 @@ def test_points_increase_and_stay_offered_across_workflows(start_cluster, hosts,
         assert command == "failback" or result["point"] == point
         model.volumes = result["volumes"] if command == "failover" else cluster.get_volumes()
         assert hash_volumes({"volumes": model.volumes}) == hashes
-        assert hash_point(cluster, "latest") == hashes, command
+        assert cluster.hash_point("latest") == hashes, command
         status = get_checked_status(cluster)
         assert status["state"] == ("failed_over" if command == "failover" else "replicating"), (command, status)
         assert parse_point(status["latest_point"]) > parse_point(history[-1][0]), command
@@ -140,5 +140,5 @@ def test_points_increase_and_stay_offered_across_workflows(start_cluster, hosts,
         record_point()
     list_checked_points(cluster)
     for point, _, hashes in history:
-        assert hash_point(cluster, point) == hashes
+        assert cluster.hash_point(point) == hashes
     assert cluster.run_admin_command("verify", "group0")["ok"] is True

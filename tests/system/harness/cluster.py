@@ -220,8 +220,8 @@ class Cluster:
     def hash_production(self) -> dict[str, str]:
         return hash_volumes(self.get_status())
 
-    def hash_point(self, at: str, group: str = DEFAULT_GROUP) -> dict[str, str]:
-        with self.open_image(at, group) as image:
+    def hash_point(self, at: str, group: str = DEFAULT_GROUP, **options: object) -> dict[str, str]:
+        with self.open_image(at, group, **options) as image:
             return hash_volumes(image)
 
     def hash_new_point(self, group: str = DEFAULT_GROUP, hold: str | None = None) -> dict[str, str]:

@@ -8,7 +8,7 @@ from typing import Callable
 
 from .cluster import DEFAULT_GROUP, Cluster, parse_point
 from .commands import CommandError, Json
-from .volumes import connect_nbd, hash_volumes
+from .volumes import connect_nbd
 
 SITES = ["source", "recovery"]
 BLOCK_BYTES = 4096
@@ -75,11 +75,6 @@ def expect_not_offered(cluster: Cluster, at: str, *nearest_points: str) -> None:
         assert set(nearest_points) <= set(re.findall(r"\d+\.\d+", message)), message
 
 
-def hash_point(cluster: Cluster, at: str, group: str = DEFAULT_GROUP, **options: object) -> Hashes:
-    with cluster.open_image(at, group, **options) as image:
-        return hash_volumes(image)
-
-
 class VolumeModel:
     """The expected content of `volumes`, which start as zeros. Assign `volumes` when their URIs change."""
 
@@ -112,5 +107,5 @@ class VolumeModel:
     def check_replication(self, cluster: Cluster, group: str = DEFAULT_GROUP) -> str:
         """Checks that a new bookmark equals the model, and returns its point."""
         point: str = cluster.create_bookmark(group=group)["point"]
-        assert hash_point(cluster, point, group) == self.get_hashes(), f"point={point} differs from the model"
+        assert cluster.hash_point(point, group) == self.get_hashes(), f"point={point} differs from the model"
         return point
