@@ -53,6 +53,11 @@ bool is_conclusive(const SiteAnswers& answers) {
          (is_success(answers.recovery) && is_recovery_status_authoritative(**answers.recovery));
 }
 
+bool is_from_unconfirmed_coordinator(const Result<Json>& result) {
+  const std::string text = result ? serialize_json(result->value("warnings", Json())) : result.error().message;
+  return text.contains(kUnconfirmedCoordinatorText);
+}
+
 // Returns an empty function if one site's answer is the result.
 AnswerMerger find_answer_merger(const std::string& operation, const Json& arguments) {
   if (arguments.contains("site")) return {};
@@ -127,11 +132,21 @@ Task<Result<Json>> AdminClient::query_both_sites(AnswerMerger merge, HttpRequest
   co_return combine_answers(merge, answers);
 }
 
+// Looking for an appliance that reaches etcd costs a round trip, so a read does that only after a doubtful answer.
 Task<Result<Json>> AdminClient::send_request(HttpRequest request, Site site, SiteSelection selection,
                                              bool is_repeatable) {
   const bool is_read_only = request.method == "GET";
+  Result<Json> result = co_await send_to_any_appliance(request, site, selection, is_repeatable, !is_read_only);
+  if (!is_from_unconfirmed_coordinator(result)) co_return result;
+  co_return co_await send_to_any_appliance(std::move(request), site, selection, is_repeatable, true);
+}
+
+Task<Result<Json>> AdminClient::send_to_any_appliance(HttpRequest request, Site site, SiteSelection selection,
+                                                      bool is_repeatable, bool prefers_ready_appliance) {
+  const bool is_read_only = request.method == "GET";
   std::vector<RaceCandidate> candidates = list_candidates(site, selection);
-  if (!is_read_only) co_await prefer_ready_server(*runtime_, list_candidates(site, SiteSelection::kOnly), candidates);
+  if (prefers_ready_appliance)
+    co_await prefer_ready_server(*runtime_, list_candidates(site, SiteSelection::kOnly), candidates);
   std::optional<Error> loss_error;  // Of the previous attempt, which may have taken effect.
   while (true) {
     const Result<RaceWinner> winner = co_await race_connections(*runtime_, candidates, kConnectTimeout);

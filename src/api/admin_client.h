@@ -46,6 +46,8 @@ class AdminClient {
 
   Task<Result<Json>> query_both_sites(AnswerMerger merge, HttpRequest request);
   Task<Result<Json>> send_request(HttpRequest request, Site site, SiteSelection selection, bool is_repeatable);
+  Task<Result<Json>> send_to_any_appliance(HttpRequest request, Site site, SiteSelection selection, bool is_repeatable,
+                                           bool prefers_ready_appliance);
   std::vector<RaceCandidate> list_candidates(Site site, SiteSelection selection) const;
   bool has_endpoints(Site site) const;
 

@@ -43,6 +43,9 @@ void add_operation_id(const AdminOperation& operation, Json& arguments, uint64_t
 // Checks the arguments against the operation's row, and returns that row.
 Result<const AdminOperation*> validate_admin_request(const AdminRequest& request);
 
+// Part of the error, or of a status's warning, when the answering coordinator may have been replaced.
+inline constexpr std::string_view kUnconfirmedCoordinatorText = "cannot confirm that it still coordinates";
+
 // Replaces invalid UTF-8 instead of throwing.
 std::string serialize_json(const Json& value, int indent = -1);
 Result<Json> parse_json_object(std::string_view text);

@@ -1,6 +1,7 @@
 #include "control/admin_service.h"
 
 #include "control/keys.h"
+#include "control/mirror_confirmation.h"
 #include "protocol/group.pb.h"
 
 namespace tidemark {
@@ -173,7 +174,29 @@ Task<Result<Json>> AdminService::run_handler(const AdminOperation& operation, Ad
     co_return make_error(ErrorCode::kInvalidArgument, "the {} site does not serve operation={}",
                          get_site_name(config_.site), operation.name);
   }
+  if (operation.is_read_only() && operation.target != OperationTarget::kAnyAppliance) {
+    co_return co_await run_coordinator_read(handler->second, std::move(request));
+  }
   co_return co_await handler->second(std::move(request));
+}
+
+// A change fails its leadership guard in etcd, but nothing else would stop a replaced coordinator from answering a
+// read.
+Task<Result<Json>> AdminService::run_coordinator_read(const Handler& handler, AdminRequest request) {
+  const std::string group = request.get_argument("group");
+  const bool is_confirmed = co_await confirm_mirror(runtime_, config_, mirror_, router_);
+  if (router_.find_coordinator(config_.site, group) != config_.name) {
+    co_return make_error(ErrorCode::kWrongNode, "appliance={} does not coordinate group={}", config_.name, group);
+  }
+  if (is_confirmed) co_return co_await handler(std::move(request));
+  TIDEMARK_PROBE("admin_coordinator_unconfirmed");
+  const std::string problem = fmt::format("appliance={} {} group={}, because it does not reach etcd", config_.name,
+                                          kUnconfirmedCoordinatorText, group);
+  // An operator needs the status most during an outage.
+  if (request.operation != "group.status") co_return std::unexpected(Error{ErrorCode::kUnavailable, problem});
+  CO_ASSIGN_OR_RETURN(Json status, co_await handler(std::move(request)));
+  status["warnings"].push_back(problem + "; this status may be out of date");
+  co_return status;
 }
 
 Task<Result<Json>> AdminService::run_forwarded_request(const pb::RunAdminOperation& message) {

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "control/keys.h"
+#include "control/mirror_confirmation.h"
 #include "io/address.h"
 #include "io/ticks.h"
 
@@ -82,6 +83,7 @@ Task<ReplyResult<pb::Ping>> Membership::answer_ping() {
   pb::Ping::Reply reply;
   reply.set_certificate_expiry_time_us(to_microseconds(runtime_.get_network().get_certificate_expiry_time()));
   reply.set_has_stale_mirror(!mirror_.is_current());
+  reply.set_coordination_revision(get_coordination_revision(mirror_));
   reply.set_lacks_remote_contact(!has_remote_contact(config_.name));
   co_return reply;
 }

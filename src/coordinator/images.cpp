@@ -109,8 +109,6 @@ Task<Result<Json>> list_images(GroupContext& group, AdminRequest /*request*/) {
     stream_ids.insert(stream_ids.end(), image->stream_ids().begin(), image->stream_ids().end());
   }
   co_await wait_for_primaries(group, std::move(stream_ids), kListingTimeout);
-  // An image may just have been closed through another appliance. Without etcd, the last known list is still useful.
-  std::ignore = co_await run_with_timeout(group.runtime, kListingTimeout, group.appliance.mirror.synchronize());
   Json entries = Json::array();
   for (const Image& image : list_images_by_point(group.store)) entries.push_back(describe_image(group, *image));
   co_return Json{{"images", std::move(entries)}};

@@ -19,9 +19,10 @@ struct Node {
   Node(SimulatedWorld& world, SimulatedEtcd& etcd, const std::string& name)
       : runtime(world, disk, {.name = name}),
         store(etcd.create_client(runtime)),
-        context(runtime, {.name = name, .address = name + ":1"}, *store) {
+        context(runtime, {.name = name, .site = Site::kRecovery, .address = name + ":1"}, *store) {
     EXPECT_TRUE(server.listen(context.config.address));
     context.admin.add_handler("group.status", std::bind_front(&Node::get_status, this));
+    context.admin.add_handler("image.list", std::bind_front(&Node::get_status, this));
   }
   ~Node() {
     context.dispatcher.cancel_handlers();
@@ -107,6 +108,23 @@ TEST_F(GroupElectionTest, ReplacesALeaderThatCannotReachEtcd) {
   world.scheduler.run_for(10s);
   ASSERT_EQ(list_leaders().size(), 1);
   EXPECT_NE(list_leaders().front(), old_leader);
+}
+
+TEST_F(GroupElectionTest, ReplacedLeaderAnswersNoReadAndFlagsItsStatus) {
+  Node* old_leader = list_leaders().front();
+  const auto list_images = [&] {
+    return world.scheduler.run_until_complete(old_leader->context.admin.execute({"image.list", {{"group", "group"}}}));
+  };
+  etcd.set_quorum(false);
+  EXPECT_TRUE(list_images());
+  EXPECT_FALSE(execute_status(*old_leader).value().contains("warnings"));
+  etcd.set_quorum(true);
+  world.network.block_traffic(old_leader->context.config.name, "*");
+  world.network.block_traffic("*", old_leader->context.config.name);
+  world.scheduler.run_for(2s);
+  ASSERT_EQ(list_leaders().size(), 2);
+  EXPECT_TRUE(has_error_code(list_images(), ErrorCode::kUnavailable));
+  EXPECT_TRUE(execute_status(*old_leader).value().at("warnings").dump().contains(kUnconfirmedCoordinatorText));
 }
 
 TEST_F(GroupElectionTest, MovesOffADrainingAppliance) {

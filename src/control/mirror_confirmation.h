@@ -1,0 +1,16 @@
+// Shows that an appliance's mirror is recent enough to answer a reading operation, with or without etcd.
+#pragma once
+
+#include "control/control_mirror.h"
+#include "control/router.h"
+
+namespace tidemark {
+
+// Returns true if the mirror holds every change of a coordinator or an image that completed before the call. Without
+// etcd, every other appliance of the site must answer that it has seen no later one.
+Task<bool> confirm_mirror(Runtime& runtime, const ApplianceConfig& config, ControlMirror& mirror, Router& router);
+
+// Returns a revision at or after the last such change in `mirror`, or INT64_MAX if it is not loaded.
+int64_t get_coordination_revision(const ControlMirror& mirror);
+
+}  // namespace tidemark
