@@ -110,15 +110,10 @@ class PosixFile final : public File {
   Status sync_extents(std::span<const Extent> extents) override {
     if (!can_sync_extents_ || extents.empty()) return sync();
     const WorkerPool::BlockingRegion region;
+    // Starting all of them first overlaps their writeback, but the kernel throttles it like background writeback.
     constexpr unsigned kStartFlags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE;
-    for (const unsigned flags : {kStartFlags, kStartFlags | SYNC_FILE_RANGE_WAIT_AFTER}) {
-      for (const Extent extent : extents) {
-        if (sync_file_range(descriptor_.get(), static_cast<off_t>(extent.offset), static_cast<off_t>(extent.length),
-                            flags) != 0) {
-          return handle_sync_failure("sync_file_range");
-        }
-      }
-    }
+    if (extents.size() > 1) RETURN_IF_ERROR(write_back_extents(extents, kStartFlags));
+    RETURN_IF_ERROR(write_back_extents(extents, kStartFlags | SYNC_FILE_RANGE_WAIT_AFTER));
     const uint64_t page_bytes = sysconf(_SC_PAGESIZE);
     void* page = mmap(nullptr, page_bytes, PROT_READ, MAP_SHARED, descriptor_.get(),
                       static_cast<off_t>(round_down(extents.front().offset, page_bytes)));
@@ -172,6 +167,16 @@ class PosixFile final : public File {
   }
 
  private:
+  Status write_back_extents(std::span<const Extent> extents, unsigned flags) {
+    for (const Extent extent : extents) {
+      if (sync_file_range(descriptor_.get(), static_cast<off_t>(extent.offset), static_cast<off_t>(extent.length),
+                          flags) != 0) {
+        return handle_sync_failure("sync_file_range");
+      }
+    }
+    return {};
+  }
+
   Status handle_sync_failure(std::string_view operation) {
     const int error_number = errno;
     // Linux marks the unwritten pages clean and keeps them, so a restarted process would take them for durable data.
