@@ -3,8 +3,10 @@
 import contextlib
 import json
 import mmap
+import os
 import re
 import subprocess
+import time
 from pathlib import Path
 from typing import Iterator
 
@@ -13,7 +15,9 @@ from harness import Cluster, Json
 from .environment import SMALL_SITE_LAYOUT, WRITE_BYTES, Environment, fill_volumes, report_progress, verify_restore
 from .throughput import measure_rate, search_highest_rate
 
-FIRST_RATE = 10_000
+FIRST_RATE = 15_000
+IDLE_BYTES_PER_SECOND = 20_000_000
+IDLE_TIMEOUT_SECONDS = 20
 FIO_OPTIONS = ["--size=2g", "--runtime=4", "--time_based", "--direct=1", "--group_reporting", "--output-format=json"]
 FIO_JOBS = {
     "sequential_writes": ["--rw=write", "--bs=1m", "--ioengine=libaio", "--iodepth=8", "--fdatasync=64"],
@@ -45,11 +49,27 @@ def limit_available_memory(limit_bytes: int | None) -> Iterator[None]:
         yield
 
 
-def search_on_disk(environment: Environment, cluster: Cluster, has_fua_logs: bool) -> Json:
-    load_options = {"fua_logs": True} if has_fua_logs else {}
-    return search_highest_rate(
-        environment, lambda rate: measure_rate(environment, cluster, rate, **load_options), FIRST_RATE
-    )
+def read_written_bytes() -> int:
+    """Counts all disks of the machine."""
+    return int(re.findall(r"pgpgout (\d+)", Path("/proc/vmstat").read_text())[0]) * 1024
+
+
+def wait_for_idle_disk() -> None:
+    """The trimming and writeback that an earlier trial left behind would otherwise count against the next one."""
+    for _ in range(IDLE_TIMEOUT_SECONDS):
+        initial_bytes = read_written_bytes()
+        os.sync()
+        time.sleep(1)
+        if read_written_bytes() - initial_bytes < IDLE_BYTES_PER_SECOND:
+            return
+
+
+def search_on_disk(environment: Environment, cluster: Cluster, **load_options: object) -> Json:
+    def run_rate(rate: int) -> Json:
+        wait_for_idle_disk()
+        return measure_rate(environment, cluster, rate, **load_options)
+
+    return search_highest_rate(environment, run_rate, FIRST_RATE)
 
 
 def run_disk(environment: Environment) -> Json:
@@ -58,6 +78,6 @@ def run_disk(environment: Environment) -> Json:
     with limit_available_memory(environment.memory_bytes), environment.start_cluster(SMALL_SITE_LAYOUT) as cluster:
         # The second fill makes the journal trim, which allocates the replica files.
         fill_volumes(cluster)
-        result["without_fua"] = search_on_disk(environment, cluster, has_fua_logs=False)
-        result["with_fua"] = search_on_disk(environment, cluster, has_fua_logs=True)
+        result["without_fua"] = search_on_disk(environment, cluster)
+        result["with_fua"] = search_on_disk(environment, cluster, fua_logs=True)
         return result | {"restore": verify_restore(cluster)}

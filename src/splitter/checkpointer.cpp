@@ -1,7 +1,7 @@
 #include "splitter/checkpointer.h"
 
 #include "base/log.h"
-#include "splitter/volume_comparer.h"
+#include "base/run_all.h"
 
 namespace tidemark::splitter {
 namespace {
@@ -83,13 +83,13 @@ Task<> Checkpointer::renew_evidence_after_writes() {
 }
 
 Task<> Checkpointer::renew_evidence_after_flushes() {
-  const auto has_new_writes = [](const StreamVolume* member) { return member->volume.has_new_writes(); };
+  const auto has_new_writes = [](const StreamVolume* member) { return member->volume.get_evidence().has_new_writes(); };
   while (true) {
     while (std::ranges::none_of(writer_.list_volumes(), has_new_writes)) co_await writer_.get_written_signal().wait();
     co_await sleep_for(host_.runtime, kFlushRenewalInterval);
     std::vector<StreamVolume*> members = writer_.list_volumes();
     std::erase_if(members, [](const StreamVolume* member) {
-      return !member->volume.has_flushed_writes() || !can_refresh_fingerprints(*member);
+      return !member->volume.get_evidence().has_flushed_writes() || !can_refresh_fingerprints(*member);
     });
     if (!members.empty()) log_checkpoint_error(co_await renew_evidence(std::move(members), /*is_idle=*/false), writer_);
   }
@@ -98,7 +98,8 @@ Task<> Checkpointer::renew_evidence_after_flushes() {
 Task<Status> Checkpointer::renew_evidence(std::vector<StreamVolume*> members, bool is_idle) {
   std::vector<Task<Status>> refreshes;
   for (StreamVolume* member : members) {
-    if (can_refresh_fingerprints(*member)) refreshes.push_back(member->volume.refresh_fingerprints(is_idle));
+    if (can_refresh_fingerprints(*member))
+      refreshes.push_back(member->volume.get_evidence().refresh_fingerprints(is_idle));
   }
   CO_RETURN_IF_ERROR(co_await run_all(std::move(refreshes)));
   // The counter advances only in an open epoch; otherwise an old disk could catch up with the recovery site's.

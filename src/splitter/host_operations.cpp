@@ -47,7 +47,7 @@ Task<Result<uint64_t>> accept_volume(HostContext& host, Stream& stream, StreamVo
   const ScopeExit finish([&volume] { volume.is_being_accepted = false; });
   if (!keeps_recovery) CO_RETURN_IF_ERROR(co_await volume.get_file().open(OpenMode::kExisting));
   member.writer.mark_unverified(member, ExtentSet({0, volume.get_size()}), pb::GAP_REASON_HOST_RESTART);
-  CO_RETURN_IF_ERROR(co_await volume.prepare_replacement(OpenMode::kCreateIfMissing));
+  CO_RETURN_IF_ERROR(co_await volume.prepare_replacement());
   CopyProgress progress;
   if (keeps_recovery) {
     Semaphore slots(kConcurrentSliceCount);

@@ -1,5 +1,7 @@
 #include "splitter/image_copier.h"
 
+#include "base/run_all.h"
+
 namespace tidemark::splitter {
 namespace {
 

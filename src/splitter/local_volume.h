@@ -1,13 +1,9 @@
 // One configured volume: its file, its state, and whether its content can be trusted.
 #pragma once
 
-#include <array>
-#include <set>
-
 #include "config/node_config.h"
 #include "protocol/gsn.h"
-#include "splitter/volume_file.h"
-#include "splitter/volume_state_store.h"
+#include "splitter/volume_evidence.h"
 
 namespace tidemark::splitter {
 
@@ -25,6 +21,7 @@ class LocalVolume {
   const VolumeConfig& get_config() const { return config_; }
   VolumeFile& get_file() { return file_; }
   VolumeStateStore& get_store() { return store_; }
+  VolumeEvidence& get_evidence() { return evidence_; }
   pb::VolumeState& get_state() { return store_.get_state(); }
   const pb::VolumeState& get_state() const { return store_.get_state(); }
   bool is_protected() const { return get_state().has_group(); }
@@ -43,20 +40,9 @@ class LocalVolume {
   Error get_refusal() const;
   void refuse(std::string cause);
   // Opens or creates the file with the volume's size, and durably discards the evidence about its content.
-  Task<Status> prepare_replacement(OpenMode mode);
+  Task<Status> prepare_replacement();
   // Declares the file's content the stream's source: the next epoch adopts the recovery site's counter and history.
   void accept_content();
-
-  // Remembers a client write as a candidate for the next fingerprints.
-  void note_write(const LocalWrite& write);
-  // A client has asked for its writes to be durable.
-  void note_flush() { has_flush_request_ = has_flush_request_ || has_new_writes(); }
-  // These two refer to the time since the last refresh_fingerprints.
-  bool has_new_writes() const { return recent_write_count_ != 0 || has_recent_zeros_; }
-  bool has_flushed_writes() const { return has_flush_request_; }
-  // Syncs the new candidates, if there are any, and makes them the fingerprints in memory. While `is_idle`, an
-  // overwrite that waits for the state file is rare, so every fingerprint is required to match.
-  Task<Status> refresh_fingerprints(bool is_idle);
 
   // For restores: marks the write's regions durably, then writes.
   Task<Status> overwrite(LocalWrite write);
@@ -76,30 +62,12 @@ class LocalVolume {
   bool is_being_accepted = false;
 
  private:
-  static constexpr size_t kFingerprintCount = 8;
-
-  // Returns the cause for a refusal, or an empty string.
-  Task<Result<std::string>> find_old_disk_sign();
-  Task<Result<bool>> check_fingerprints();
-  Task<Result<bool>> check_logged_writes();
-  Task<> open_write_log();
-  void reset_write_log();
-  std::set<Extent> take_recent_blocks();
-  Task<Result<std::vector<pb::VolumeState::Fingerprint>>> compute_fingerprints(std::vector<Extent> blocks);
-
-  Runtime& runtime_;
   VolumeConfig config_;
   VolumeFile file_;
   VolumeStateStore store_;
+  VolumeEvidence evidence_;
   std::string refusal_cause_;
   bool was_stopped_cleanly_ = false;
-  std::array<uint64_t, kFingerprintCount> recent_offsets_{};
-  uint64_t recent_write_count_ = 0;
-  bool has_recent_zeros_ = false;
-  bool has_flush_request_ = false;
-  // The blocks of the last refresh_fingerprints, if the volume was not idle then.
-  std::set<Extent> provisional_blocks_;
-  Semaphore refresh_mutex_;
   TaskScope tasks_;
 };
 

@@ -1,6 +1,7 @@
 #include "splitter/restore_round.h"
 
 #include "base/log.h"
+#include "base/run_all.h"
 #include "splitter/saved_writes.h"
 
 namespace tidemark::splitter {
@@ -101,7 +102,7 @@ Task<Status> RestoreRound::fail_back_volume(StreamVolume& member, Semaphore& slo
   ImageCopier copier(comparer, target, progress_);
   if (is_first_round) {
     volume.get_state().mutable_failback()->clear_restore_id();
-    CO_RETURN_IF_ERROR(co_await volume.prepare_replacement(OpenMode::kCreateIfMissing));
+    CO_RETURN_IF_ERROR(co_await volume.prepare_replacement());
     CO_RETURN_IF_ERROR(co_await copier.copy_volume());
   } else if (from_proto(failback.copied_gsn()) != target) {
     CO_RETURN_IF_ERROR(co_await copier.copy_changes(from_proto(failback.copied_gsn()), target));

@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/log.h"
+#include "base/run_all.h"
 
 namespace tidemark::splitter {
 namespace {

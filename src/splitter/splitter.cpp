@@ -1,6 +1,7 @@
 #include "splitter/splitter.h"
 
 #include "base/log.h"
+#include "base/run_all.h"
 #include "splitter/group_session.h"
 #include "splitter/host_operations.h"
 #include "splitter/volume_export.h"

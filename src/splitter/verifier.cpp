@@ -1,6 +1,7 @@
 #include "splitter/verifier.h"
 
 #include "base/log.h"
+#include "base/run_all.h"
 
 namespace tidemark::splitter {
 namespace {

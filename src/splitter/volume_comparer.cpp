@@ -59,11 +59,6 @@ Task<> run_visitor(Task<Status> visit, Semaphore::Reservation slot, Status& firs
 
 }  // namespace
 
-Task<Status> run_all(std::vector<Task<Status>> tasks) {
-  for (Status& status : co_await wait_for_all(std::move(tasks))) CO_RETURN_IF_ERROR(std::move(status));
-  co_return Status();
-}
-
 VolumeComparer::VolumeComparer(HostContext& host, StreamVolume& member, Semaphore& slots)
     : host_(host), member_(member), remote_(host, member.writer.get_stream_id(), member.id), slots_(slots) {}
 

@@ -21,9 +21,6 @@ struct CopyDifferences {
   ExtentSet extents;
 };
 
-// Runs `tasks` concurrently and returns the first error, after all have finished.
-Task<Status> run_all(std::vector<Task<Status>> tasks);
-
 // The volume's file must be open. It may be written during a comparison; the result for such blocks is unspecified.
 class VolumeComparer {
  public:

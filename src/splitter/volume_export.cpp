@@ -35,7 +35,7 @@ Result<WriteReceipt> record_local_write(LocalVolume& volume, LocalWrite write, S
     return std::unexpected(std::move(status).error());
   }
   if (member == nullptr) return WriteReceipt();
-  volume.note_write(write);
+  volume.get_evidence().note_write(write);
   const uint64_t ticket = member->writer.record_write(*member, std::move(write), now);
   return WriteReceipt{member->writer.get_acknowledgements(), ticket, member->id};
 }
@@ -99,7 +99,7 @@ class VolumeExport final : public BlockDevice {
 
   Task<Status> flush() override {
     CO_RETURN_IF_ERROR(check_usable());
-    volume_.note_flush();
+    volume_.get_evidence().note_flush();
     co_return co_await file_.sync();
   }
 
@@ -180,7 +180,7 @@ class VolumeExport final : public BlockDevice {
     bool is_durable = false;
     while (true) {
       if (sync_round == 0 && (needs_sync || (queue != nullptr && !queue->is_asynchronous()))) {
-        volume_.note_flush();
+        volume_.get_evidence().note_flush();
         sync_round = file_.request_extent_sync(entry.extent);
       }
       if (queue != nullptr && !queue->is_decided(entry.ticket)) {

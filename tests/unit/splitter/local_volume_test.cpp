@@ -39,11 +39,12 @@ class LocalVolumeTest : public testing::Test {
     const LocalWrite write{.extent = {offset, 4096}, .data = Buffer::allocate(4096)};
     std::ranges::fill(write.data.get_span(), value);
     ASSERT_TRUE(run_task(volume->overwrite(write)));
-    volume->note_write(write);
+    volume->get_evidence().note_write(write);
   }
 
   void renew_evidence(bool is_idle = false) {
-    ASSERT_TRUE(run_task(volume->refresh_fingerprints(is_idle)) && run_task(volume->get_store().store()));
+    ASSERT_TRUE(run_task(volume->get_evidence().refresh_fingerprints(is_idle)) &&
+                run_task(volume->get_store().store()));
   }
 
   void stop_cleanly() {

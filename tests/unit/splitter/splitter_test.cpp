@@ -290,6 +290,20 @@ TEST_F(SplitterTest, OldVolumeIsRefusedAfterPowerLossThatLeftNoFingerprint) {
   EXPECT_THAT(restart_and_get_refusal(), HasSubstr("differs from the recovery copy at offset=0"));
 }
 
+TEST_F(SplitterTest, VolumeWithoutLastWriteOfEarlierCrashIsRefusedAfterPowerLoss) {
+  write_block(0, 1);
+  world.scheduler.run_for(1s);
+  const auto old_file = disk.take_snapshot(kPath);
+  write_block(kBlock, 2);
+  kill_splitter();
+  start_splitter();
+  world.scheduler.run_for(1min);  // The region is no longer marked.
+  kill_splitter();
+  disk.lose_power();
+  disk.restore_snapshot(kPath, old_file);
+  EXPECT_THAT(restart_and_get_refusal(), HasSubstr("differs from the recovery copy at offset=4096"));
+}
+
 TEST_F(SplitterTest, AttachExceptionAppliesAfterCrash) {
   kill_splitter();
   site.is_reachable = false;

@@ -1,0 +1,177 @@
+#include "splitter/volume_evidence.h"
+
+#include <filesystem>
+
+#include "base/checksum.h"
+#include "base/log.h"
+#include "splitter/dirty_blocks.h"
+
+namespace tidemark::splitter {
+namespace {
+
+using Fingerprint = pb::VolumeState::Fingerprint;
+
+Result<std::unique_ptr<VolatileFile>> open_log_file(FileSystem& file_system, const std::string& path) {
+  RETURN_IF_ERROR(file_system.create_directories(std::filesystem::path(path).parent_path()));
+  return file_system.open_volatile_file(path);
+}
+
+}  // namespace
+
+Task<> VolumeEvidence::open_write_log(std::string path) {
+  auto log_file = co_await run_job(
+      runtime_, [file_system = &runtime_.get_file_system(), path] { return open_log_file(*file_system, path); });
+  if (log_file) {
+    file_.get_write_log().open(std::move(*log_file), get_state().write_log_id());
+    if (!get_state().has_group() || get_state().write_log_id() == 0) reset_write_log();
+  } else {
+    spdlog::warn("write_log_unavailable error={}", log_file.error().message);
+  }
+}
+
+void VolumeEvidence::reset_write_log() {
+  WriteLog& log = file_.get_write_log();
+  get_state().set_write_log_id(log.is_open() ? static_cast<uint32_t>(runtime_.generate_random()) | 1 : 0);
+  log.reset(get_state().write_log_id());
+}
+
+Task<Result<std::string>> VolumeEvidence::find_old_disk_sign() {
+  const pb::VolumeState& state = get_state();
+  const FileAttributes& attributes = file_.get_attributes();
+  if (!file_.is_open()) co_return "the file is missing";
+  if (state.is_partly_overwritten()) co_return "copying it from the recovery site was interrupted";
+  if (state.is_behind_recovery_site()) co_return "its state file is older than the recovery copy";
+  if (attributes.size_bytes < state.size_bytes()) {
+    co_return fmt::format("it has size_bytes={} instead of {}", attributes.size_bytes, state.size_bytes());
+  }
+  if (state.has_clean_stop() && !attributes.is_block_device &&
+      (attributes.size_bytes != state.clean_stop().size_bytes() ||
+       attributes.modification_time_ns != state.clean_stop().modification_time_ns())) {
+    co_return "its size or modification time changed while the splitter was stopped";
+  }
+  if (state.has_durable_data()) {
+    CO_ASSIGN_OR_RETURN(const bool has_data, co_await file_.has_data({0, get_state().size_bytes()}));
+    if (!has_data) co_return "it is empty, but it held data";
+  }
+  // A crashed process may have overwritten fingerprinted blocks in the page cache only.
+  CO_RETURN_IF_ERROR(co_await file_.sync());
+  CO_ASSIGN_OR_RETURN(const bool has_fingerprinted_blocks, co_await check_fingerprints());
+  if (!has_fingerprinted_blocks) co_return "it lacks blocks that were recently written and flushed";
+  CO_ASSIGN_OR_RETURN(const bool has_logged_writes, co_await check_logged_writes());
+  if (has_logged_writes) co_return std::string();
+  co_return fmt::format("it lacks the recent write at offset={}", state.missing_write().extent().offset());
+}
+
+Task<Result<bool>> VolumeEvidence::check_logged_writes() {
+  std::vector<WriteLog::FinishedWrite> writes = file_.get_write_log().list_current_writes();
+  if (get_state().has_missing_write()) writes.push_back(get_state().missing_write());
+  for (const WriteLog::FinishedWrite& write : writes) {
+    CO_ASSIGN_OR_RETURN(const bool is_present, co_await run_job(runtime_, [file = file_.get_handle(), write] {
+                          return has_finished_write(*file, write);
+                        }));
+    if (is_present) continue;
+    *get_state().mutable_missing_write() = write;
+    co_return false;
+  }
+  get_state().clear_missing_write();
+  co_return true;
+}
+
+Task<Result<bool>> VolumeEvidence::check_fingerprints() {
+  const pb::VolumeState& state = get_state();
+  if (state.fingerprints().empty()) co_return true;
+  std::vector<Extent> blocks;
+  for (const Fingerprint& stored : state.fingerprints()) blocks.push_back(from_proto(stored.extent()));
+  CO_ASSIGN_OR_RETURN(std::vector<Fingerprint> intact, co_await compute_fingerprints(std::move(blocks)));
+  std::erase_if(intact, [&state](const Fingerprint& current) {
+    return std::ranges::none_of(state.fingerprints(), [&current](const Fingerprint& stored) {
+      return stored.extent().offset() == current.extent().offset() && stored.hash() == current.hash();
+    });
+  });
+  const bool must_match_all = state.must_match_every_fingerprint();
+  if (std::ssize(intact) < (must_match_all ? state.fingerprints_size() : 1)) co_return false;
+  store_.set_fingerprints(intact, must_match_all);
+  co_return true;
+}
+
+Task<Result<std::vector<Fingerprint>>> VolumeEvidence::compute_fingerprints(std::vector<Extent> blocks) {
+  CO_ASSIGN_OR_RETURN(const Buffer data, co_await file_.read_extents(blocks));
+  std::vector<Fingerprint> fingerprints;
+  uint64_t position = 0;
+  for (const Extent block : blocks) {
+    const ByteSpan bytes = data.get_span().subspan(position, block.length);
+    position += block.length;
+    if (is_all_zeros(bytes)) continue;
+    Fingerprint& fingerprint = fingerprints.emplace_back();
+    *fingerprint.mutable_extent() = to_proto(block);
+    fingerprint.set_hash(std::string(to_text(compute_content_hash(bytes))));
+  }
+  co_return fingerprints;
+}
+
+void VolumeEvidence::note_write(const LocalWrite& write) {
+  if (write.is_zeros()) {
+    has_recent_zeros_ = true;
+  } else {
+    recent_offsets_[recent_write_count_++ % kFingerprintCount] = write.extent.offset;
+  }
+}
+
+std::set<Extent> VolumeEvidence::take_recent_blocks() {
+  std::set<Extent> blocks;
+  for (uint64_t index = 0; index < std::min<uint64_t>(recent_write_count_, kFingerprintCount); ++index) {
+    const uint64_t offset = round_down(recent_offsets_[index], kBlockBytes);
+    if (offset < get_state().size_bytes())
+      blocks.insert({offset, std::min(kBlockBytes, get_state().size_bytes() - offset)});
+  }
+  recent_write_count_ = 0;
+  has_recent_zeros_ = has_flush_request_ = false;
+  return blocks;
+}
+
+Task<Status> VolumeEvidence::refresh_fingerprints(bool is_idle) {
+  const Semaphore::Reservation lock = co_await refresh_mutex_.acquire();
+  if (!has_new_writes() && provisional_blocks_.empty()) co_return Status();
+  is_idle = is_idle || !has_new_writes();
+  const std::set<Extent> blocks = has_new_writes() ? take_recent_blocks() : provisional_blocks_;
+  provisional_blocks_ = blocks;
+  ExtentSet watched;
+  for (const Extent block : blocks) watched.add(block);
+  const VolumeFile::WriteWatch watch(file_, std::move(watched));
+  uint64_t sync_round = 0;
+  for (const Extent block : blocks) sync_round = file_.request_extent_sync(block);
+  CO_RETURN_IF_ERROR(co_await file_.wait_for_extent_sync(sync_round));
+  CO_ASSIGN_OR_RETURN(auto fingerprints, co_await compute_fingerprints({blocks.begin(), blocks.end()}));
+  std::erase_if(fingerprints, [&watch](const Fingerprint& fingerprint) {
+    return watch.get_written().overlaps(from_proto(fingerprint.extent()));
+  });
+  if (is_idle) provisional_blocks_.clear();
+  if (!get_state().has_group()) co_return Status();
+  get_state().set_has_outdated_fingerprints(fingerprints.empty());
+  if (!fingerprints.empty()) store_.set_fingerprints(fingerprints, is_idle);
+  co_return Status();
+}
+
+void VolumeEvidence::note_start() {
+  pb::VolumeState& state = get_state();
+  const bool is_unchanged = state.has_clean_stop() && !file_.get_attributes().is_block_device;
+  if (state.has_outdated_fingerprints() && !is_unchanged && file_.get_write_log().list_current_writes().empty()) {
+    state.set_must_compare_unmarked_regions(true);
+  }
+  // The last writes before a crash have no fingerprints, and their regions will be unmarked.
+  if (!state.has_clean_stop() && store_.get_intents().has_marks()) state.set_has_outdated_fingerprints(true);
+  state.clear_clean_stop();
+  if (!file_.get_write_log().is_open()) state.clear_write_log_id();
+}
+
+Task<Status> VolumeEvidence::note_clean_stop() {
+  CO_RETURN_IF_ERROR(co_await refresh_fingerprints(/*is_idle=*/true));
+  CO_RETURN_IF_ERROR(co_await file_.open(OpenMode::kExisting));
+  get_state().mutable_clean_stop()->set_size_bytes(file_.get_attributes().size_bytes);
+  get_state().mutable_clean_stop()->set_modification_time_ns(file_.get_attributes().modification_time_ns);
+  // The next writer may be another host, or a version without a write log.
+  get_state().clear_write_log_id();
+  co_return Status();
+}
+
+}  // namespace tidemark::splitter

@@ -1,0 +1,61 @@
+// What a host records about a volume's content, by which it recognizes an old copy of the volume at its next start.
+#pragma once
+
+#include <array>
+#include <set>
+
+#include "splitter/volume_file.h"
+#include "splitter/volume_state_store.h"
+
+namespace tidemark::splitter {
+
+// It changes the state in memory only. Use it on the runtime's thread only; `file` and `store` must outlive it.
+class VolumeEvidence {
+ public:
+  VolumeEvidence(Runtime& runtime, VolumeFile& file, VolumeStateStore& store)
+      : runtime_(runtime), file_(file), store_(store) {}
+
+  // Requires the loaded state. If `path` cannot be created, as in a full directory, the volume has no write log.
+  Task<> open_write_log(std::string path);
+  // Discards the logged writes. The state must be stored before the next write.
+  void reset_write_log();
+  // Returns the cause for a refusal, or an empty string. The volume must be protected.
+  Task<Result<std::string>> find_old_disk_sign();
+  // No sign was found, and the volume will be written after the state is stored.
+  void note_start();
+  // The file is synced, and no write follows.
+  Task<Status> note_clean_stop();
+
+  // Remembers a client write as a candidate for the next fingerprints.
+  void note_write(const LocalWrite& write);
+  // A client has asked for its writes to be durable.
+  void note_flush() { has_flush_request_ = has_flush_request_ || has_new_writes(); }
+  // These two refer to the time since the last refresh_fingerprints.
+  bool has_new_writes() const { return recent_write_count_ != 0 || has_recent_zeros_; }
+  bool has_flushed_writes() const { return has_flush_request_; }
+  // Syncs the new candidates, if there are any, and makes them the fingerprints. While `is_idle`, an overwrite that
+  // waits for the state file is rare, so every fingerprint is required to match.
+  Task<Status> refresh_fingerprints(bool is_idle);
+
+ private:
+  static constexpr size_t kFingerprintCount = 8;
+
+  pb::VolumeState& get_state() { return store_.get_state(); }
+  // These two return whether the volume passes.
+  Task<Result<bool>> check_fingerprints();
+  Task<Result<bool>> check_logged_writes();
+  std::set<Extent> take_recent_blocks();
+  Task<Result<std::vector<pb::VolumeState::Fingerprint>>> compute_fingerprints(std::vector<Extent> blocks);
+
+  Runtime& runtime_;
+  VolumeFile& file_;
+  VolumeStateStore& store_;
+  std::array<uint64_t, kFingerprintCount> recent_offsets_{};
+  uint64_t recent_write_count_ = 0;
+  bool has_recent_zeros_ = false;
+  bool has_flush_request_ = false;
+  std::set<Extent> provisional_blocks_;  // Of the last refresh_fingerprints, if the volume was not idle then.
+  Semaphore refresh_mutex_;
+};
+
+}  // namespace tidemark::splitter
