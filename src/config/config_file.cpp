@@ -10,6 +10,8 @@ constexpr auto kRequired = KeyPresence::kRequired;
 constexpr auto kOptional = KeyPresence::kOptional;
 
 constexpr ValueRange<uint64_t> kMemoryBytesRange{kMinimumMemoryBytes, kMaximumMemoryBytes};
+// The minimum holds the largest batch.
+constexpr ValueRange<uint64_t> kApplianceBufferBytesRange{64 * kMebibyte, kMaximumMemoryBytes};
 constexpr ValueRange<Duration> kGrantTimeoutRange{1ms, 10s};
 constexpr ValueRange<uint32_t> kWanConnectionCountRange{1, 64};
 constexpr size_t kMaximumVolumeCount = 4096;
@@ -141,6 +143,7 @@ void read_appliance(TableReader& reader, ApplianceConfig& config) {
   reader.read_list("etcd_endpoints", config.etcd_endpoints, kRequired, convert_https_endpoint);
   reader.read_list("remote_appliances", config.remote_appliances, kRequired, convert_tcp_address);
   reader.read_count("wan_connections", config.wan_connection_count, kWanConnectionCountRange);
+  reader.read_size("buffer_size", config.buffer_bytes, kApplianceBufferBytesRange);
   reader.read_size("cache_size", config.cache_bytes, kMemoryBytesRange);
   read_tls_files(reader, config.tls);
 }

@@ -70,6 +70,7 @@ std::string format_appliance_config(const ApplianceConfig& config) {
   text += format_list_line("etcd_endpoints", config.etcd_endpoints);
   text += format_list_line("remote_appliances", config.remote_appliances);
   text += fmt::format("wan_connections = {}\n", config.wan_connection_count);
+  text += format_text_line("buffer_size", format_exact_size(config.buffer_bytes));
   text += format_text_line("cache_size", format_exact_size(config.cache_bytes));
   return text + format_tls_table(config.tls);
 }

@@ -56,6 +56,7 @@ struct ApplianceConfig {
   TlsFiles tls;
   uint32_t wan_connection_count = 4;  // Per recovery appliance.
   uint64_t cache_bytes = 256 * kMebibyte;
+  uint64_t buffer_bytes = kGibibyte;  // For batches that are not committed yet.
 };
 
 struct ClientConfig {

@@ -40,11 +40,11 @@ struct CopyResources {
   ApplianceContext& appliance;
   std::shared_ptr<JournalCache> journal_cache;
   DiskSpace disk_space;
-  bool is_disk_full = false;            // Less than the reserve is available.
-  bool is_reserve_exhausted = false;    // Less than a quarter of it is; maintenance stops.
-  bool has_write_lacked_space = false;  // Cleared by the DiskMonitor.
-  Semaphore append_memory{kGibibyte};   // Bytes of received batches that are not yet committed.
-  Semaphore maintenance_slots{4};       // Leaves worker threads for appends and reads.
+  bool is_disk_full = false;                               // Less than the reserve is available.
+  bool is_reserve_exhausted = false;                       // Less than a quarter of it is; maintenance stops.
+  bool has_write_lacked_space = false;                     // Cleared by the DiskMonitor.
+  Semaphore append_memory{appliance.config.buffer_bytes};  // Bytes of received batches that are not yet committed.
+  Semaphore maintenance_slots{4};                          // Leaves worker threads for appends and reads.
   MonotonicTime next_scrub_time;
   std::map<std::string, GroupReportState> reports;  // By group name. Entries are never removed.
 };

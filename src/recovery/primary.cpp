@@ -80,12 +80,9 @@ Task<ReplyResult<pb::AppendBatch>> Primary::append_batch(Buffer payload) {
 Task<Status> Primary::append_in_order(Batch batch) {
   const StreamPosition position = batch.get_header().get_position();
   const StreamPosition predecessor{position.epoch, position.sequence - 1};
-  const auto is_decidable = [&] {
-    return store_.get_tail_position().epoch != position.epoch || store_.get_tail_position() >= predecessor;
-  };
-  if (!is_decidable()) {
+  if (store_.get_tail_position().epoch == position.epoch && store_.get_tail_position() < predecessor) {
     TIDEMARK_PROBE("copy_batch_reordered");
-    if (!co_await wait_until(context_.runtime, replicator_.get_append_signal(), kPredecessorTimeout, is_decidable)) {
+    if (!co_await replicator_.wait_for_tail(predecessor, kPredecessorTimeout)) {
       co_return make_error(ErrorCode::kUnavailable, "position={} is waiting for the batch after position={}", position,
                            store_.get_tail_position());
     }

@@ -71,8 +71,17 @@ Status Replicator::append(const Batch& batch) {
   window_.uncommitted_bytes += batch.get_bytes().size();
   throttle_.record_append(batch.get_bytes().size());
   for (auto& [backup, link] : links_) link.charge_appended_bytes(batch.get_bytes().size());
+  while (!tail_signals_.empty() && tail_signals_.begin()->first <= store_.get_tail_position()) {
+    tail_signals_.extract(tail_signals_.begin()).mapped()->notify_all();
+  }
   window_.changed.notify_all();
   return {};
+}
+
+Task<bool> Replicator::wait_for_tail(StreamPosition position, Duration timeout) {
+  const std::shared_ptr<Signal> signal = tail_signals_.try_emplace(position, std::make_shared<Signal>()).first->second;
+  co_return co_await wait_until(context_.runtime, *signal, timeout,
+                                [&] { return store_.get_tail_position() >= position; });
 }
 
 Task<> Replicator::follow_acknowledgements() {

@@ -30,8 +30,8 @@ class Replicator {
   AppendThrottle& get_throttle() { return throttle_; }
   // The batch must follow the store's tail.
   Status append(const Batch& batch);
-  // Notified when a batch is appended or a barrier is requested.
-  Signal& get_append_signal() { return window_.changed; }
+  // Waits until the store's tail is at or after `position`. Returns false if `timeout` elapses first.
+  Task<bool> wait_for_tail(StreamPosition position, Duration timeout);
   bool has_uncommitted_batches() const { return !window_.uncommitted_batches.empty(); }
   bool is_committed(StreamPosition position) const;
   // kUnavailable after kHandlerTimeout.
@@ -72,6 +72,8 @@ class Replicator {
   uint64_t session_counter_ = 0;
   Gsn summary_trim_point_;
   Signal committed_;
+  // By the awaited position, so that an append wakes only its successor among hundreds of waiting batches.
+  std::map<StreamPosition, std::shared_ptr<Signal>> tail_signals_;
   BackupLinks links_;
   AppendThrottle throttle_;
   TaskScope tasks_;

@@ -6,14 +6,13 @@
 namespace tidemark {
 namespace {
 
-constexpr uint64_t kMemoryLimitBytes = kGibibyte;
 constexpr Duration kRequestTimeout = 120s;
 // A smaller batch is compressed faster than a worker thread wakes up.
 constexpr size_t kInlineCompressionBytes = 32 * kKibibyte;
 
 }  // namespace
 
-Relay::Relay(ApplianceContext& context) : context_(context), memory_(kMemoryLimitBytes) {
+Relay::Relay(ApplianceContext& context) : context_(context), memory_(context.config.buffer_bytes) {
   for (const MethodId method_id :
        {get_method_id<pb::OpenEpoch>(), get_method_id<pb::AppendBatch>(), get_method_id<pb::ListChangedExtents>(),
         get_method_id<pb::HashExtents>(), get_method_id<pb::ReadExtents>()}) {
@@ -74,7 +73,7 @@ Task<Result<IncomingMessage>> Relay::send_batch(Destination destination, Buffer 
   if (!reservation) {
     TIDEMARK_PROBE("relay_memory_exhausted");
     co_return make_error(ErrorCode::kUnavailable, "relay={} holds limit_bytes={} of batches", context_.config.name,
-                         kMemoryLimitBytes);
+                         context_.config.buffer_bytes);
   }
   CO_ASSIGN_OR_RETURN(Batch batch, Batch::parse(std::move(payload)));
   const BatchHeader header = batch.get_header();
