@@ -17,7 +17,7 @@ void run_scale_benchmark(const ScaleOptions& options);
 
 struct LayoutOptions {
   std::string directory;
-  std::string layout;        // "log" or "undo".
+  std::string layout;        // One copy: "log" or "undo". Two copies: "undo-pair" or "undo-shipped".
   std::string distribution;  // "zipf" or "uniform".
   uint64_t written_bytes = 0;
   bool has_cold_cache = false;

@@ -9,6 +9,7 @@
 #include "journal/format.h"
 #include "journal/index_entry.h"
 #include "journal/stream_journal.h"
+#include "shipping.h"
 #include "support.h"
 #include "trace.h"
 
@@ -161,12 +162,16 @@ void run_replay_benchmark(const ReplayOptions& options) {
   Gsn trim_point;
   double written_bytes = 0;
   double maintenance_seconds = 0;
+  FileShipper shipper(file_system, options.directory);
   std::vector<Batch> batches;
   uint64_t pending_bytes = 0;
   const auto commit_batches = [&] {
     unwrap_result(journal->append(std::exchange(batches, {})));
     pending_bytes = 0;
-    return run_maintenance(trim_point);
+    shipper.skip_appended_segments();
+    const double cpu_seconds = run_maintenance(trim_point);
+    if (written_bytes != 0) shipper.ship_new_files();
+    return cpu_seconds;
   };
   // Each write is a batch. The warm-up is trimmed, so that the log holds the measured writes only.
   read_trace(options.capture_directory, [&](const TraceWrite& write) {
@@ -190,6 +195,7 @@ void run_replay_benchmark(const ReplayOptions& options) {
   fmt::print("{:.3f} journal bytes per written byte; maintenance {:.0f} MB per CPU second\n",
              static_cast<double>(journal->get_usage().log_bytes) / written_bytes,
              written_bytes * 1e-6 / maintenance_seconds);
+  shipper.print_costs(maintenance_seconds);
   fmt::print("sequential read of the newest image: {:.0f} MB/s\n", verify_images(*journal, images));
   const Stopwatch trim_stopwatch;
   const double trim_cpu_seconds = run_maintenance(source.get_last_gsn());

@@ -5,6 +5,7 @@
 #include "journal/block_store.h"
 #include "journal/stream_journal.h"
 #include "protocol/compression.h"
+#include "shipping.h"
 #include "support.h"
 
 namespace tidemark::bench {
@@ -17,7 +18,7 @@ constexpr uint64_t kBatchBytes = 512 * kKibibyte;
 constexpr uint64_t kStepBytes = 128 * kMebibyte;  // Of written data: one 64 MiB segment.
 constexpr uint64_t kBatchesPerCommit = 4;
 
-// One copy of one volume.
+// The storage of one volume.
 class CopyLayout {
  public:
   virtual ~CopyLayout() = default;
@@ -64,24 +65,51 @@ class UndoLayout final : public CopyLayout {
   }
 
   void run_background_work(Gsn) override {
-    std::map<uint64_t, Record> newest_records;
-    for (const Batch& batch : unapplied_batches_) {
-      for (const Record& record : batch.list_records()) {
-        const auto [previous, is_first] = newest_records.try_emplace(record.header.offset, record);
-        if (is_first) continue;
-        write_undo(previous->second.stored_bytes);
-        previous->second = record;
-      }
-    }
+    apply_redo(compute_undo([this](ByteSpan bytes) { store_undo(bytes); }));
+  }
+
+  using NewestRecords = std::map<uint64_t, Record>;  // By offset.
+
+  // Passes the undo log of the unapplied batches to `consume`, in parts.
+  NewestRecords compute_undo(const std::function<void(ByteSpan)>& consume) {
+    std::vector<uint8_t> buffer;
+    const auto add_undo = [&](ByteSpan bytes) {
+      buffer.insert(buffer.end(), bytes.begin(), bytes.end());
+      if (buffer.size() < kMebibyte) return;
+      consume(buffer);
+      buffer.clear();
+    };
+    NewestRecords newest_records = find_newest_records(add_undo);
     const Buffer block = Buffer::allocate(kWriteBytes);
     for (const auto& [offset, record] : newest_records) {
       unwrap_result(replica_->read(0, offset, block.get_span()));
       BatchSource before_image(Codec::kLz4);
       before_image.add_write(0, offset, block);
-      write_undo(before_image.take_batch().get_bytes().get_span());
+      add_undo(before_image.take_batch().get_bytes().get_span());
     }
-    flush_undo();
+    consume(buffer);
+    return newest_records;
+  }
+
+  NewestRecords find_newest_records(const std::function<void(ByteSpan)>& visit_superseded) const {
+    NewestRecords newest_records;
+    for (const Batch& batch : unapplied_batches_) {
+      for (const Record& record : batch.list_records()) {
+        const auto [previous, is_first] = newest_records.try_emplace(record.header.offset, record);
+        if (!is_first) visit_superseded(std::exchange(previous->second, record).stored_bytes);
+      }
+    }
+    return newest_records;
+  }
+
+  void store_undo(ByteSpan bytes) {
+    unwrap_result(undo_file_->write(undo_offset_, bytes));
+    undo_offset_ = (undo_offset_ + bytes.size()) % (kHistoryBytes / 2);
+  }
+
+  void apply_redo(const NewestRecords& newest_records) {
     unwrap_result(undo_file_->sync());
+    const Buffer block = Buffer::allocate(kWriteBytes);
     for (const auto& [offset, record] : newest_records) {
       unwrap_result(decode_record(record, block.get_span()));
       unwrap_result(replica_->write(0, offset, block.get_span(), journal::WriteMode::kInPlace));
@@ -92,24 +120,45 @@ class UndoLayout final : public CopyLayout {
   }
 
  private:
-  void write_undo(ByteSpan bytes) {
-    undo_buffer_.insert(undo_buffer_.end(), bytes.begin(), bytes.end());
-    if (undo_buffer_.size() >= kMebibyte) flush_undo();
-  }
-
-  void flush_undo() {
-    unwrap_result(undo_file_->write(undo_offset_, undo_buffer_));
-    undo_offset_ = (undo_offset_ + undo_buffer_.size()) % (kHistoryBytes / 2);
-    undo_buffer_.clear();
-  }
-
   std::shared_ptr<journal::BlockStore> replica_;
   std::shared_ptr<File> redo_file_;
   std::shared_ptr<File> undo_file_;
   uint64_t redo_offset_ = 0;
   uint64_t undo_offset_ = 0;
   std::vector<Batch> unapplied_batches_;
-  std::vector<uint8_t> undo_buffer_;
+};
+
+// Two copies with undo logs. The backup computes its own, or receives the primary's.
+class UndoPair final : public CopyLayout {
+ public:
+  UndoPair(FileSystem& file_system, const std::string& directory, bool ships_undo)
+      : primary_(file_system, directory + "/primary"),
+        backup_(file_system, directory + "/backup"),
+        ships_undo_(ships_undo) {}
+
+  void append(std::span<const Batch> batches) override {
+    primary_.append(batches);
+    backup_.append(batches);
+  }
+
+  void run_background_work(Gsn trim_point) override {
+    if (!ships_undo_) {
+      primary_.run_background_work(trim_point);
+      backup_.run_background_work(trim_point);
+      return;
+    }
+    primary_.apply_redo(primary_.compute_undo([this](ByteSpan bytes) {
+      primary_.store_undo(bytes);
+      backup_.store_undo(channel_.transfer(bytes).get_span());
+    }));
+    backup_.apply_redo(backup_.find_newest_records([](ByteSpan) {}));
+  }
+
+ private:
+  UndoLayout primary_;
+  UndoLayout backup_;
+  const bool ships_undo_;
+  ShippingChannel channel_;
 };
 
 struct Cost {
@@ -153,8 +202,10 @@ void run_layout_benchmark(const LayoutOptions& options) {
   std::unique_ptr<CopyLayout> layout;
   if (options.layout == "log") {
     layout = std::make_unique<LogLayout>(file_system, options.directory, options.pin_count);
-  } else {
+  } else if (options.layout == "undo") {
     layout = std::make_unique<UndoLayout>(file_system, options.directory);
+  } else {
+    layout = std::make_unique<UndoPair>(file_system, options.directory, options.layout == "undo-shipped");
   }
   BatchSource source(Codec::kLz4);
   const BlockGenerator generator(kWriteBytes, 0.5);

@@ -44,7 +44,8 @@ int run_command_line(int argument_count, char** arguments) {
   CLI::App& layout_command = *application.add_subcommand("layout", "CPU time and disk I/O per write while trimming");
   add_directory_option(layout_command, layout.directory);
   add_size_option(layout_command, layout.written_bytes);
-  layout_command.add_option("--layout", layout.layout)->check(CLI::IsMember({"log", "undo"}));
+  layout_command.add_option("--layout", layout.layout)
+      ->check(CLI::IsMember({"log", "undo", "undo-pair", "undo-shipped"}));
   layout_command.add_option("--distribution", layout.distribution)->check(CLI::IsMember({"zipf", "uniform"}));
   layout_command.add_option("--pins", layout.pin_count, "The number of pins that trimming has passed");
   layout_command.add_flag("--cold", layout.has_cold_cache, "Evict the page cache before each background step");

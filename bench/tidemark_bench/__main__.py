@@ -9,7 +9,7 @@ from typing import Callable
 
 from harness import Json
 
-from . import bulk, disk, full_site, latency, peers, recovery, throughput
+from . import bulk, disk, full_site, image_reads, latency, peers, recovery, throughput
 from .environment import Environment
 
 SCENARIOS: dict[str, Callable[[Environment], Json]] = {
@@ -30,6 +30,7 @@ SCENARIOS: dict[str, Callable[[Environment], Json]] = {
     "disk": disk.run_disk,
     "bulk": bulk.run_bulk,
     "recovery-times": recovery.run_recovery_times,
+    "image-reads": image_reads.run_image_reads,
     "image-readers": recovery.run_image_readers,
     "sequencer": recovery.run_sequencer,
 }
