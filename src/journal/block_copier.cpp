@@ -47,6 +47,17 @@ class BlockCopier {
     });
   }
 
+  // `source` is read only where `store` lacks blocks, since a repair replaces damaged blocks in `store` only.
+  Status inherit_blocks(Gsn pin, BlockStore& store, BlockStore& source, Extent range) {
+    ASSIGN_OR_RETURN(const std::vector<Extent> absent, store.list_absent_extents(volume_id_, {&range, 1}));
+    for (const Extent extent : absent) {
+      ASSIGN_OR_RETURN(const ExtentListing present,
+                       source.list_extents(volume_id_, extent, BlockFilter::kDataAndZeros));
+      for (const Extent part : present.extents) RETURN_IF_ERROR(copy_sparse_extent(pin, part, store));
+    }
+    return {};
+  }
+
   Status apply_to_replica(Gsn since, Gsn at, StagedWriter& staged_writer) {
     return visit_changes(since, at, [&](const std::vector<Extent>& changed) -> Status {
       ASSIGN_OR_RETURN(const std::vector<Piece> pieces, reader_.resolve(at, get_block_bounds(changed)));
@@ -166,8 +177,12 @@ class BlockCopier {
 
 }  // namespace
 
-Status preserve_pin(const View& view, VolumeId volume_id, Gsn pin, BlockStore& store, Gsn last_gsn) {
-  return BlockCopier(view, volume_id).preserve_pin(pin, store, std::max(pin, view.layout->applied_gsn), last_gsn);
+Status preserve_pin(const View& view, VolumeId volume_id, Gsn pin, BlockStore& store, Gsn end_gsn) {
+  return BlockCopier(view, volume_id).preserve_pin(pin, store, std::max(pin, view.layout->applied_gsn), end_gsn);
+}
+
+Status inherit_blocks(const View& view, const ChunkDescriptor& chunk, BlockStore& source, Gsn pin, BlockStore& store) {
+  return BlockCopier(view, chunk.volume_id).inherit_blocks(pin, store, source, {chunk.offset, kChunkBytes});
 }
 
 Status apply_to_replica(const View& view, VolumeId volume_id, Gsn last_gsn, StagedWriter& staged_writer) {

@@ -11,10 +11,10 @@ namespace {
 constexpr size_t kChecksumBytes = sizeof(uint32_t);
 
 // Leaves the first `prefix_bytes` of the result for the caller.
-Buffer encode_versioned(const google::protobuf::MessageLite& message, size_t prefix_bytes) {
-  Buffer bytes = Buffer::allocate(prefix_bytes + sizeof(kFormatVersion) + message.ByteSizeLong());
-  std::memcpy(bytes.data() + prefix_bytes, &kFormatVersion, sizeof(kFormatVersion));
-  message.SerializeWithCachedSizesToArray(bytes.data() + prefix_bytes + sizeof(kFormatVersion));
+Buffer encode_versioned(const google::protobuf::MessageLite& message, uint16_t version, size_t prefix_bytes) {
+  Buffer bytes = Buffer::allocate(prefix_bytes + sizeof(version) + message.ByteSizeLong());
+  std::memcpy(bytes.data() + prefix_bytes, &version, sizeof(version));
+  message.SerializeWithCachedSizesToArray(bytes.data() + prefix_bytes + sizeof(version));
   return bytes;
 }
 
@@ -22,7 +22,7 @@ Status decode_versioned(ByteSpan bytes, std::string_view source, google::protobu
   uint16_t version = 0;
   if (bytes.size() >= sizeof(version)) {
     std::memcpy(&version, bytes.data(), sizeof(version));
-    RETURN_IF_ERROR(check_format_version(version, source));
+    RETURN_IF_ERROR(check_format_version(version, source, kChainedPinsVersion));
     const ByteSpan body = bytes.subspan(sizeof(version));
     if (message.ParseFromArray(body.data(), static_cast<int>(body.size()))) return {};
   }
@@ -44,8 +44,8 @@ Status check_format_version(uint16_t version, std::string_view source, uint16_t 
       version, highest_version);
 }
 
-Buffer encode_message(const google::protobuf::MessageLite& message) {
-  Buffer bytes = encode_versioned(message, kChecksumBytes);
+Buffer encode_message(const google::protobuf::MessageLite& message, uint16_t version) {
+  Buffer bytes = encode_versioned(message, version, kChecksumBytes);
   const uint32_t checksum = compute_crc32c(bytes.get_span().subspan(kChecksumBytes));
   std::memcpy(bytes.data(), &checksum, kChecksumBytes);
   return bytes;
@@ -61,8 +61,8 @@ Status decode_message(ByteSpan bytes, std::string_view source, google::protobuf:
 }
 
 Status write_metadata_file(FileSystem& file_system, const std::string& path,
-                           const google::protobuf::MessageLite& message) {
-  return write_checksummed_file(file_system, path, encode_versioned(message, 0).get_span());
+                           const google::protobuf::MessageLite& message, uint16_t version) {
+  return write_checksummed_file(file_system, path, encode_versioned(message, version, 0).get_span());
 }
 
 Status read_metadata_file(FileSystem& file_system, const std::string& path, google::protobuf::MessageLite& message) {

@@ -15,8 +15,9 @@
 
 namespace tidemark::journal {
 
-// Of every file and message except segments.
+// Of every file and message except segments, and those that hold a manifest with several pins.
 inline constexpr uint16_t kFormatVersion = 1;
+inline constexpr uint16_t kChainedPinsVersion = 2;
 inline constexpr uint64_t kBlockBytes = 4096;
 inline constexpr Extent kWholeVolume{0, uint64_t{1} << 63};
 
@@ -53,12 +54,12 @@ uint32_t compute_located_checksum(uint64_t owner_id, uint64_t location, ByteSpan
 Status check_format_version(uint16_t version, std::string_view source, uint16_t highest_version = kFormatVersion);
 
 // A message between copies: checksum, format version, then the protobuf encoding.
-Buffer encode_message(const google::protobuf::MessageLite& message);
+Buffer encode_message(const google::protobuf::MessageLite& message, uint16_t version = kFormatVersion);
 Status decode_message(ByteSpan bytes, std::string_view source, google::protobuf::MessageLite& message);
 
 // Replaces the file atomically and durably.
 Status write_metadata_file(FileSystem& file_system, const std::string& path,
-                           const google::protobuf::MessageLite& message);
+                           const google::protobuf::MessageLite& message, uint16_t version = kFormatVersion);
 // A missing file is kCorruption.
 Status read_metadata_file(FileSystem& file_system, const std::string& path, google::protobuf::MessageLite& message);
 

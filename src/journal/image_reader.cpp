@@ -33,12 +33,17 @@ std::vector<uint64_t> list_part_bounds(const std::vector<Piece>& pieces, Extent 
 
 }  // namespace
 
+void ImageReader::add_pin_layers(Gsn first, Gsn end, std::vector<Layer>& layers) const {
+  for (const auto& [pin, store] : view_.layout->list_pin_stores()) {
+    if (pin >= first && pin < end) layers.push_back({.store = store.get()});
+  }
+}
+
 std::vector<ImageReader::Layer> ImageReader::list_layers(Gsn at, Gsn replica_gsn) const {
   const std::vector<Revert> reverts = view_.list_reverts();
   std::vector<Layer> layers;
   while (true) {
-    const auto pin = view_.layout->pins.find(at);
-    if (pin != view_.layout->pins.end()) layers.push_back({.store = pin->second.get()});
+    if (view_.layout->pins.contains(at)) add_pin_layers(at, kMaximumGsn, layers);
     const auto next_revert = std::ranges::upper_bound(reverts, at, {}, &Revert::gsn);
     if (next_revert == reverts.begin() || std::prev(next_revert)->gsn <= replica_gsn) break;
     layers.push_back({.after = std::prev(next_revert)->gsn, .at = at});
@@ -174,20 +179,16 @@ Status ImageReader::read(Gsn at, uint64_t offset, MutableByteSpan destination) c
 }
 
 // Two images differ only in the records between them, where a revert among those moves the lower bound down to its
-// target, and in the blocks that trimming has moved from such records to the pins at these bounds.
+// target, and in the blocks that trimming has moved from such records to the pins between these bounds.
 Result<ExtentListing> ImageReader::list_changed_extents(Gsn since, Gsn at, Extent range) const {
   if (since == at) return ExtentListing{.next_offset = range.get_end()};
   if (since > at) std::swap(since, at);
-  std::set<Gsn> bounds{since, at};
   const std::vector<Revert> reverts = view_.list_reverts();
-  for (auto revert = reverts.rbegin(); revert != reverts.rend() && revert->gsn > *bounds.begin(); ++revert) {
-    if (revert->gsn <= at) bounds.insert(revert->target);
+  for (auto revert = reverts.rbegin(); revert != reverts.rend() && revert->gsn > since; ++revert) {
+    if (revert->gsn <= at) since = std::min(since, revert->target);
   }
-  std::vector<Layer> layers{{.after = std::max(*bounds.begin(), view_.layout->applied_gsn), .at = at}};
-  for (const Gsn bound : bounds) {
-    const auto pin = view_.layout->pins.find(bound);
-    if (pin != view_.layout->pins.end()) layers.push_back({.store = pin->second.get()});
-  }
+  std::vector<Layer> layers{{.after = std::max(since, view_.layout->applied_gsn), .at = at}};
+  add_pin_layers(since, at, layers);
   return list_layer_extents(layers, range, BlockFilter::kDataAndZeros);
 }
 

@@ -44,6 +44,8 @@ class ImageReader {
     Gsn at;
   };
 
+  // Appends the stores of the pins in [first, end), in ascending order.
+  void add_pin_layers(Gsn first, Gsn end, std::vector<Layer>& layers) const;
   // Returns the layers of the image at `at`, topmost first, over a replica that holds the image at `replica_gsn`.
   std::vector<Layer> list_layers(Gsn at, Gsn replica_gsn) const;
   // Calls `visit(scan_run)` for the runs that overlap `layer`, newest first, until it returns false.

@@ -5,6 +5,14 @@
 #include "protocol/stream_summary.h"
 
 namespace tidemark::journal {
+namespace {
+
+Status write_manifest(const Directory& directory, const pb::JournalManifest& manifest) {
+  return write_metadata_file(directory.file_system, directory.get_path(kManifestName), manifest,
+                             get_manifest_version(manifest));
+}
+
+}  // namespace
 
 std::string format_pin_name(Gsn pin) { return fmt::format("pin-{}", pin); }
 
@@ -23,7 +31,7 @@ Status begin_initialization(const Directory& directory) {
 Status finish_initialization(const Directory& directory, const pb::JournalManifest& manifest,
                              const pb::StreamSummary& summary) {
   RETURN_IF_ERROR(create_segment(directory, manifest.first_tail_segment_id(), summary, std::nullopt));
-  RETURN_IF_ERROR(write_metadata_file(directory.file_system, directory.get_path(kManifestName), manifest));
+  RETURN_IF_ERROR(write_manifest(directory, manifest));
   RETURN_IF_ERROR(directory.file_system.remove_path(directory.get_path(kIncompleteMarkerName)));
   return directory.sync();
 }
@@ -58,11 +66,18 @@ Result<Layout> JournalState::decode_layout(const pb::JournalManifest& manifest) 
   for (const RunDescriptor& descriptor : decode_array<RunDescriptor>(manifest.runs())) {
     layout.runs.push_back(IndexRun::open(directory_, descriptor));
   }
-  for (const Gsn pin : decode_array<Gsn>(manifest.pins())) {
-    ASSIGN_OR_RETURN(layout.pins[pin],
+  ASSIGN_OR_RETURN(layout.pins, open_pin_stores(manifest.pins()));
+  ASSIGN_OR_RETURN(layout.retired_pins, open_pin_stores(manifest.retired_pins()));
+  return layout;
+}
+
+Result<PinStores> JournalState::open_pin_stores(std::string_view encoded_pins) const {
+  PinStores stores;
+  for (const Gsn pin : decode_array<Gsn>(encoded_pins)) {
+    ASSIGN_OR_RETURN(stores[pin],
                      BlockStore::open(directory_.get_subdirectory(format_pin_name(pin)), make_damage_handler()));
   }
-  return layout;
+  return stores;
 }
 
 Status JournalState::reconcile_directory(const Layout& layout) const {
@@ -78,7 +93,7 @@ Status JournalState::reconcile_directory(const Layout& layout) const {
       damage_log_->record_run_damage(run.descriptor.id);
     }
   }
-  for (const auto& [pin, store] : layout.pins) unreferenced.erase(format_pin_name(pin));
+  for (const auto& [pin, store] : layout.list_pin_stores()) unreferenced.erase(format_pin_name(pin));
   for (const std::string& name : unreferenced) {
     const std::optional<uint64_t> segment_id = parse_numbered_name(kSegmentPrefix, name);
     const bool is_obsolete = segment_id ? *segment_id < layout.first_tail_segment_id
@@ -126,7 +141,7 @@ void JournalState::update_view(const std::function<void(View&, pb::StreamSummary
 }
 
 Status JournalState::commit_layout(Layout layout, const std::function<void(View&)>& update) {
-  RETURN_IF_ERROR(write_metadata_file(directory_.file_system, directory_.get_path(kManifestName), layout.encode()));
+  RETURN_IF_ERROR(write_manifest(directory_, layout.encode()));
   const auto shared_layout = std::make_shared<const Layout>(std::move(layout));
   update_view([&](View& view, pb::StreamSummary&) {
     view.layout = shared_layout;

@@ -61,6 +61,7 @@ class JournalState {
 
   BlockStore::DamageHandler make_damage_handler() const;
   Result<Layout> decode_layout(const pb::JournalManifest& manifest) const;
+  Result<PinStores> open_pin_stores(std::string_view encoded_pins) const;
   Status reconcile_directory(const Layout& layout) const;
 
   const Directory directory_;

@@ -74,7 +74,8 @@ Status mark_damaged_blocks(const View& view) {
     view.damage_log->record_loss();
     for (const VolumeExtent& damage : damages) {
       RETURN_IF_ERROR(mark_corrupt_blocks(*view.replica, damage));
-      for (const auto& [pin, store] : view.layout->pins) RETURN_IF_ERROR(mark_corrupt_blocks(*store, damage));
+      for (const auto& [pin, store] : view.layout->list_pin_stores())
+        RETURN_IF_ERROR(mark_corrupt_blocks(*store, damage));
     }
   }
   return {};

@@ -3,7 +3,7 @@
 #include "journal/delta_codec.h"
 #include "journal/image_reader.h"
 #include "journal/log_queries.h"
-#include "journal/trimmer.h"
+#include "journal/pin_releaser.h"
 #include "protocol/compression.h"
 
 namespace tidemark::journal {

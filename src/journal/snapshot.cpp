@@ -25,7 +25,7 @@ class StoreSnapshotReader final : public SnapshotReader {
     std::ranges::copy(view.list_reverts(), std::back_inserter(layout.inherited_reverts));
     *header_.mutable_manifest() = layout.encode();
     *header_.mutable_summary() = std::move(summary);
-    stores_.assign(layout.pins.begin(), layout.pins.end());
+    std::ranges::copy(layout.list_pin_stores(), std::back_inserter(stores_));
     stores_.emplace_back(std::nullopt, view.replica);
   }
 
@@ -39,7 +39,7 @@ class StoreSnapshotReader final : public SnapshotReader {
       bytes += added_bytes + kListingCostBytes;
     }
     chunk.set_is_last(stores_.empty());
-    return encode_message(chunk);
+    return encode_message(chunk, get_manifest_version(chunk.header().manifest()));
   }
 
  private:
@@ -132,7 +132,8 @@ class StoreSnapshotWriter final : public SnapshotWriter {
   Status create_stores(const pb::SnapshotChunk::Header& header) {
     header_ = header;
     stores_[std::string(kReplicaName)];
-    for (const Gsn pin : decode_array<Gsn>(header.manifest().pins())) stores_[format_pin_name(pin)];
+    for (const Gsn pin : decode_array<Gsn>(header.manifest().pins() + header.manifest().retired_pins()))
+      stores_[format_pin_name(pin)];
     for (auto& [name, store] : stores_) {
       ASSIGN_OR_RETURN(store, BlockStore::create(directory_.get_subdirectory(name), [](VolumeId, Extent) {}));
     }

@@ -3,6 +3,7 @@
 #include "journal/image_reader.h"
 #include "journal/log_queries.h"
 #include "journal/lost_data.h"
+#include "journal/pin_releaser.h"
 #include "journal/repair.h"
 #include "journal/scrubber.h"
 #include "journal/snapshot.h"
@@ -33,7 +34,7 @@ Status initialize_if_new(const Directory& directory) {
 
 JournalUsage measure_usage(const View& view) {
   JournalUsage usage{.replica_bytes = view.replica->get_allocated_bytes()};
-  for (const auto& [pin, store] : view.layout->pins) usage.pin_bytes += store->get_allocated_bytes();
+  for (const auto& [pin, store] : view.layout->list_pin_stores()) usage.pin_bytes += store->get_allocated_bytes();
   const size_t segment_count = view.get_segment_count();
   const size_t coarse_count = segment_count - std::min(segment_count, kFineCandidateCount);
   const size_t segments_per_candidate = coarse_count / kFineCandidateCount + 1;
@@ -132,15 +133,17 @@ class DiskJournal final : public StreamJournal {
       ASSIGN_OR_RETURN(const bool has_merged, indexer_.continue_merge());
       ASSIGN_OR_RETURN(const bool has_rebuilt, indexer_.rebuild_damaged_run());
       bool has_trimmed = false;
+      bool has_merged_pin = false;
       if (may_trim) {
-        RETURN_IF_ERROR(trimmer_.release_pins(pins));
+        RETURN_IF_ERROR(pin_releaser_.retire_pins(pins));
         ASSIGN_OR_RETURN(has_trimmed, trimmer_.trim(trim_point, pins));
+        ASSIGN_OR_RETURN(has_merged_pin, pin_releaser_.merge_retired_pin());
         if (!has_trimmed) {
           ASSIGN_OR_RETURN(has_trimmed, volume_releaser_.release_next_chunks());
         }
       }
-      ASSIGN_OR_RETURN(const bool has_deleted, trimmer_.delete_released_pin());
-      return has_indexed || has_merged || has_rebuilt || has_trimmed || has_deleted;
+      ASSIGN_OR_RETURN(const bool has_deleted, pin_releaser_.delete_released_pin());
+      return has_indexed || has_merged || has_rebuilt || has_trimmed || has_merged_pin || has_deleted;
     });
   }
 
@@ -203,6 +206,7 @@ class DiskJournal final : public StreamJournal {
   std::mutex maintenance_mutex_;
   Indexer indexer_{state_};
   Trimmer trimmer_{state_, log_writer_, indexer_};
+  PinReleaser pin_releaser_{state_};
   Scrubber scrubber_{state_, log_writer_};
   VolumeReleaser volume_releaser_{state_};
   Status maintenance_status_;

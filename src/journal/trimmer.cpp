@@ -1,14 +1,13 @@
 #include "journal/trimmer.h"
 
-#include "io/parallel_for.h"
 #include "journal/block_copier.h"
+#include "journal/pin_releaser.h"
 
 namespace tidemark::journal {
 namespace {
 
 constexpr uint64_t kMaximumTrimBytes = 256 * kMebibyte;
 constexpr uint64_t kMaximumTrimRecords = 512 * 1024;
-constexpr uint64_t kDeletionStepBytes = 8 * kMebibyte;
 
 size_t count_due_segments(const Layout& layout, Gsn trim_point) {
   size_t count = 0;
@@ -25,25 +24,21 @@ size_t count_due_segments(const Layout& layout, Gsn trim_point) {
   return count;
 }
 
-// Each pin has its own files, so they are written in parallel.
+// A pin receives what changes up to the next pin. Older pins are durable first, since they read through newer ones.
 Status preserve_pins(const View& trim_view, const Layout& layout, Gsn last_gsn) {
-  const std::vector<std::pair<Gsn, std::shared_ptr<BlockStore>>> pins(layout.pins.begin(), layout.pins.lower_bound(last_gsn));
-  return run_in_parallel(pins.size(), [&](size_t index) -> Status {
-    const auto& [pin, store] = pins[index];
+  for (auto entry = layout.pins.begin(); entry != layout.pins.end() && entry->first < last_gsn; ++entry) {
+    const auto& [pin, store] = *entry;
+    const Gsn end_gsn = std::next(entry) == layout.pins.end() ? last_gsn : std::min(std::next(entry)->first, last_gsn);
+    if (end_gsn <= layout.applied_gsn) continue;
     for (const VolumeId volume_id : layout.volume_ids) {
-      RETURN_IF_ERROR(preserve_pin(trim_view, volume_id, pin, *store, last_gsn));
+      RETURN_IF_ERROR(preserve_pin(trim_view, volume_id, pin, *store, end_gsn));
     }
-    return store->flush();
-  });
+    RETURN_IF_ERROR(store->flush());
+  }
+  return {};
 }
 
 }  // namespace
-
-std::set<Gsn> add_revert_targets(const View& view, std::set<Gsn> pins) {
-  for (const Revert& revert : view.list_reverts()) pins.insert(revert.target);
-  for (const Revert& revert : view.layout->inherited_reverts) pins.insert(revert.target);
-  return pins;
-}
 
 // The on-disk runs can span far more than the trimmed segments, so a trim indexes those again in memory. The scan also
 // brings them into the page cache sequentially.
@@ -126,40 +121,6 @@ Status Trimmer::apply_and_release(const View& trim_view) {
   RETURN_IF_ERROR(indexer_.remove_replaced_runs(*previous));
   state_.get_damage_log().remove_segment_damage(0, trimmed.back()->descriptor.id + 1);
   return log_writer_.release_segments(trimmed);
-}
-
-Status Trimmer::release_pins(const std::set<Gsn>& pins) {
-  const std::shared_ptr<const View> view = state_.get_view();
-  const std::set<Gsn> needed_pins = add_revert_targets(*view, pins);
-  std::vector<Gsn> released_pins;
-  for (const auto& [pin, store] : view->layout->pins) {
-    if (!needed_pins.contains(pin)) released_pins.push_back(pin);
-  }
-  if (released_pins.empty()) return {};
-  Layout layout = *view->layout;
-  for (const Gsn pin : released_pins) layout.pins.erase(pin);
-  RETURN_IF_ERROR(state_.commit_layout(std::move(layout)));
-  state_.wait_for_readers();
-  released_pins_.insert(released_pins_.end(), released_pins.begin(), released_pins.end());
-  return {};
-}
-
-// A pin's files are fragmented, and a file system that discards each extent as it frees it takes seconds to delete one.
-Result<bool> Trimmer::delete_released_pin() {
-  if (released_pins_.empty()) return false;
-  const Directory directory = state_.get_directory().get_subdirectory(format_pin_name(released_pins_.back()));
-  ASSIGN_OR_RETURN(const std::vector<std::string> names, directory.file_system.list_directory(directory.path));
-  for (const std::string& name : names) {
-    ASSIGN_OR_RETURN(const auto file, directory.file_system.open_file(directory.get_path(name), OpenMode::kExisting));
-    ASSIGN_OR_RETURN(const FileAttributes attributes, file->get_attributes());
-    if (attributes.allocated_bytes <= kDeletionStepBytes) continue;
-    const uint64_t step_count = attributes.allocated_bytes / kDeletionStepBytes + 1;
-    RETURN_IF_ERROR(file->resize(attributes.size_bytes - attributes.size_bytes / step_count));
-    return true;
-  }
-  RETURN_IF_ERROR(directory.file_system.remove_path(directory.path));
-  released_pins_.pop_back();
-  return true;
 }
 
 }  // namespace tidemark::journal

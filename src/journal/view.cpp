@@ -1,6 +1,27 @@
 #include "journal/view.h"
 
 namespace tidemark::journal {
+namespace {
+
+std::string encode_pins(const PinStores& stores) {
+  std::vector<Gsn> pins;
+  pins.reserve(stores.size());
+  for (const auto& [pin, store] : stores) pins.push_back(pin);
+  return encode_array(pins);
+}
+
+}  // namespace
+
+uint16_t get_manifest_version(const pb::JournalManifest& manifest) {
+  const bool has_chained_pins = manifest.pins().size() > sizeof(Gsn) || !manifest.retired_pins().empty();
+  return has_chained_pins ? kChainedPinsVersion : kFormatVersion;
+}
+
+PinStores Layout::list_pin_stores() const {
+  PinStores stores = pins;
+  stores.insert(retired_pins.begin(), retired_pins.end());
+  return stores;
+}
 
 pb::JournalManifest Layout::encode() const {
   std::vector<SegmentDescriptor> segment_descriptors;
@@ -9,9 +30,6 @@ pb::JournalManifest Layout::encode() const {
   std::vector<RunDescriptor> run_descriptors;
   run_descriptors.reserve(runs.size());
   for (const IndexRun& run : runs) run_descriptors.push_back(run.descriptor);
-  std::vector<Gsn> pin_gsns;
-  pin_gsns.reserve(pins.size());
-  for (const auto& [gsn, store] : pins) pin_gsns.push_back(gsn);
 
   pb::JournalManifest manifest;
   *manifest.mutable_applied_gsn() = to_proto(applied_gsn);
@@ -20,7 +38,8 @@ pb::JournalManifest Layout::encode() const {
   manifest.set_applying_segment_count(applying_segment_count);
   manifest.set_segments(encode_array(segment_descriptors));
   manifest.set_runs(encode_array(run_descriptors));
-  manifest.set_pins(encode_array(pin_gsns));
+  manifest.set_pins(encode_pins(pins));
+  manifest.set_retired_pins(encode_pins(retired_pins));
   manifest.set_reverts(encode_array(reverts));
   manifest.set_inherited_reverts(encode_array(inherited_reverts));
   manifest.set_patches(encode_array(patches));

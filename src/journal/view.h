@@ -16,6 +16,8 @@ namespace tidemark::journal {
 
 using SegmentList = std::vector<std::shared_ptr<const Segment>>;
 
+using PinStores = std::map<Gsn, std::shared_ptr<BlockStore>>;
+
 // Blocks that a repair took from a copy that had trimmed further: there the replica holds the image at `gsn`.
 struct Patch {
   Extent extent;
@@ -27,6 +29,8 @@ struct Patch {
 // The content of the manifest.
 struct Layout {
   pb::JournalManifest encode() const;
+  // Includes the retired ones.
+  PinStores list_pin_stores() const;
 
   Gsn applied_gsn;  // The replica holds the image at this GSN, except where an unfinished trim has written.
   Gsn floor_gsn;    // Below it, only pins are readable. At least the last GSN of an unfinished trim.
@@ -34,13 +38,18 @@ struct Layout {
   size_t applying_segment_count = 0;  // The segments of an unfinished trim.
   SegmentList segments;               // The indexed segments. Their ids are consecutive.
   std::vector<IndexRun> runs;         // Oldest first.
-  // A pin's store has every block in which its image differs from what the replica and the log below it yield.
-  std::map<Gsn, std::shared_ptr<BlockStore>> pins;
+  // The image at a pin is read from its own store, then from the newer ones in ascending order, including the retired
+  // ones, and then from the log below it and the replica.
+  PinStores pins;
+  PinStores retired_pins;                 // Not readable themselves, and no longer written.
   std::vector<Revert> reverts;            // Of `segments`, ascending.
   std::vector<Revert> inherited_reverts;  // In the log of the snapshot's source; they only keep their targets pinned.
   std::vector<Patch> patches;             // Ascending by GSN.
   std::set<VolumeId> volume_ids;          // Every volume that an indexed record has written.
 };
+
+// The version of a file or message that holds `manifest`. Version 1 readers take a pin's own store for complete.
+uint16_t get_manifest_version(const pb::JournalManifest& manifest);
 
 struct View {
   size_t get_segment_count() const { return layout->segments.size() + tail.size(); }

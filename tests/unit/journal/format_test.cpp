@@ -16,12 +16,14 @@ namespace {
 constexpr VolumeId kVolumeId = 5;
 constexpr uint64_t kVolumeBytes = 16 * kKibibyte;
 constexpr Gsn kPin{2, 1};
-constexpr uint64_t kTrimmedIndex = 2;
 constexpr uint64_t kZerosIndex = 6;
 constexpr uint64_t kRevertIndex = 7;
 constexpr uint64_t kLastIndex = 9;
 // From format 2 on, this many batches without records follow.
 constexpr uint64_t kIdleBatchCount = 3;
+
+// Every earlier index is pinned, so that format 2 has chained pins.
+constexpr uint64_t get_trimmed_index(int version) { return version == 1 ? 2 : 3; }
 
 // The write at `index` covers 8 KiB from 100 + 512 * index with text that is the same for every write but one byte.
 Extent get_sample_extent(uint64_t index) { return {100 + 512 * index, 8 * kKibibyte}; }
@@ -66,13 +68,14 @@ TEST(FormatSampleWriter, DISABLED_WritesSampleOfCurrentVersion) {
   PosixFileSystem file_system;
   const std::string directory = fmt::format("{}/format-{}", TIDEMARK_SAMPLES_DIRECTORY, journal::kSegmentVersion);
   ASSERT_FALSE(std::filesystem::exists(directory));
+  constexpr uint64_t kTrimmedIndex = get_trimmed_index(journal::kSegmentVersion);
   const auto journal = StreamJournal::open(file_system, directory, make_journal_cache(kMebibyte)).value();
   ASSERT_OK(journal->append(std::array{make_epoch_batch(1, 3)}));
   for (uint64_t index = 1; index <= kLastIndex + kIdleBatchCount; ++index) {
     journal->set_segment_bytes(index == 5 || index == 8 ? 1 : kMebibyte);
     ASSERT_OK(journal->append(std::array{make_sample_batch(index)}));
     const Gsn trim_point = index >= kTrimmedIndex ? Gsn{kPin.term, kTrimmedIndex} : Gsn();
-    while (journal->run_maintenance(trim_point, {kPin}).value()) continue;
+    while (journal->run_maintenance(trim_point, {kPin, {kPin.term, 2}}).value()) continue;
   }
 }
 
@@ -115,15 +118,16 @@ class FormatTest : public testing::TestWithParam<int> {
 
   void raise_metadata_version(const std::string& path) {
     const Buffer content = read_checksummed_file(file_system, path).value();
-    ++content.data()[0];
+    content.data()[0] = journal::kChainedPinsVersion + 1;
     ASSERT_OK(write_checksummed_file(file_system, path, content.get_span()));
   }
 
   void expect_batches(uint64_t last_index) {
-    const std::vector<Batch> batches = journal->read_batches({3, kTrimmedIndex}, kMebibyte).value();
-    ASSERT_EQ(batches.size(), last_index - kTrimmedIndex);
+    const uint64_t trimmed_index = get_trimmed_index(GetParam());
+    const std::vector<Batch> batches = journal->read_batches({3, trimmed_index}, kMebibyte).value();
+    ASSERT_EQ(batches.size(), last_index - trimmed_index);
     for (uint64_t index = kLastIndex + 1; index <= last_index; ++index) {
-      EXPECT_EQ(to_text(batches[index - kTrimmedIndex - 1].get_bytes().get_span()),
+      EXPECT_EQ(to_text(batches[index - trimmed_index - 1].get_bytes().get_span()),
                 to_text(make_sample_batch(index).get_bytes().get_span()));
     }
   }

@@ -107,6 +107,27 @@ TEST_F(JournalRepairTest, RepairsBlocksAndTables) {
   }
 }
 
+// The peer has released the newer pins already, so it cannot repair their stores.
+TEST_F(JournalRepairTest, RepairsOlderPinFromDamagedRetiredPins) {
+  for (int seed = 0; seed < 12; ++seed) {
+    SCOPED_TRACE(seed);
+    create_copies(seed);
+    for (int count = 0; count < 3; ++count) harness->pins.insert(harness->draw_readable_gsn());
+    later_trim_point = harness->model.get_highest_gsn();
+    trim_peer();
+    ASSERT_OK(harness->finish_maintenance());
+    harness->pins.erase(std::next(harness->pins.begin()), harness->pins.end());
+    trim_peer();
+    for (const std::string& path : list_files(seed % 2 == 0 ? "/slot" : "/table")) {
+      const std::optional<uint64_t> offset = draw_used_offset(*harness, path);
+      if (offset && path.contains("/pin-")) harness->file_system.flip_bit(path, *offset);
+    }
+    expect_exact_or_corruption();
+    ASSERT_OK(repair_all_damage());
+    ASSERT_OK(harness->check_journal(*harness->journal));
+  }
+}
+
 // Damage to a segment's header, or to a batch header that is not indexed or that the peer has trimmed, needs a rebuild.
 TEST_F(JournalRepairTest, RepairsSegments) {
   EXPECT_GE(count_repaired_bit_flips("/segment-", false, 30), 24);

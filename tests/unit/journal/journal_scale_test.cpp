@@ -161,6 +161,44 @@ TEST_F(JournalScaleTest, DeletesLargePinInBoundedSteps) {
   EXPECT_GE(used_bytes - file_system.get_used_bytes(), kWriteBytes);
 }
 
+// Each pin is followed by a write of one word, and the last one also by a write of everything.
+TEST_F(JournalScaleTest, PinsShareBlocksAndSurviveTheReleaseOfNewerPins) {
+  constexpr uint64_t kVolumeBytes = 36 * kMebibyte;
+  constexpr uint64_t kPinCount = 16;
+  constexpr uint64_t kLastOffset = kVolumeBytes - sizeof(uint64_t);
+  const auto fill_volume = [&](uint8_t fill) {
+    add_write(0, std::vector<uint8_t>(kVolumeBytes, fill));
+    return append_batch();
+  };
+  ASSERT_OK(fill_volume(1));
+  std::set<Gsn> pins;
+  while (pins.size() < kPinCount) {
+    pins.insert({1, last_index});
+    add_write(0, encode_word(last_index + 1));
+    ASSERT_OK(append_batch());
+  }
+  ASSERT_OK(fill_volume(2));
+  const Gsn trim_point{1, last_index};
+  ASSERT_OK(finish_maintenance(trim_point, pins));
+  EXPECT_LT(journal->get_usage().pin_bytes, kVolumeBytes * 9 / 8);
+
+  // The journal is reopened in the middle of the merge.
+  const Gsn newest_pin = pins.extract(std::prev(pins.end())).value();
+  ASSERT_EQ(journal->run_maintenance(trim_point, pins), true);
+  ASSERT_OK(open());
+  EXPECT_TRUE(has_error_code(read_word(newest_pin, 0), ErrorCode::kTrimmed));
+  for (const size_t kept_count : {kPinCount - 1, uint64_t{2}}) {
+    pins.erase(std::next(pins.begin(), static_cast<ptrdiff_t>(kept_count)), pins.end());
+    EXPECT_EQ(read_word(*pins.begin(), kLastOffset), 0x0101010101010101);
+    ASSERT_OK(finish_maintenance(trim_point, pins));
+    for (const Gsn pin : pins) {
+      EXPECT_EQ(read_word(pin, 0), pin.index == 1 ? 0x0101010101010101 : pin.index);
+      EXPECT_EQ(read_word(pin, kLastOffset), 0x0101010101010101);
+    }
+    EXPECT_LT(journal->get_usage().pin_bytes, kVolumeBytes * 9 / 8);
+  }
+}
+
 TEST_F(JournalScaleTest, StoresIncompressibleWritesWithSmallOverhead) {
   EXPECT_LT(measure_space(1000, kPageBytes), 1.05);
 }
@@ -261,7 +299,7 @@ TEST(JournalSnapshotTest, UnfinishedSnapshotOpensAsEmptyJournal) {
   EXPECT_EQ(target->get_usage().replica_bytes, 0);
 }
 
-// In a worker, pins are preserved and large reads are decoded by several threads.
+// In a worker, large reads are decoded by several threads.
 TEST(JournalConcurrencyTest, MatchesModelWithParallelWork) {
   std::promise<Status> status;
   WorkerPool pool(4, 4);
