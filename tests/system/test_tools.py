@@ -238,7 +238,7 @@ def test_volatile_cache_may_lose_only_unflushed_writes(scratch_directory, volume
     image = {"volumes": volumes[:1]}
     unflushed_load = write_first_block(scratch_directory, volumes[0], volatile_cache=True)
     write_range(volumes[0], 0, bytes(4096))
-    assert check_image(image, [unflushed_load], all_acknowledged=True)["absent_unflushed_writes"] == 1
+    assert check_image(image, [unflushed_load], all_acknowledged=True)["lost_unflushed_writes"] == 1
     for options in [{"flush_fraction": 0.5}, {"log_fraction": 0.5, "fua_logs": True}]:
         load = write_first_block(scratch_directory, volumes[0], volatile_cache=True, count=50, **options)
         check_image(image, [load], all_acknowledged=True)

@@ -80,18 +80,14 @@ void CutCheck::classify_write(WriteNumber number, const SectorMap& sectors, cons
 }
 
 void CutCheck::record_absence(WriteNumber number, const Write& write, int64_t explained_ns) {
-  if (const auto loss_time_ns = index_.find_loss_time_ns(number)) {
-    if (explained_ns == kNever && write.acknowledge_ns != kNever) ++absent_unflushed_count_;
-    explained_ns = std::min(explained_ns, *loss_time_ns);
-  }
+  const bool needs_cache_loss = explained_ns == kNever;
+  explained_ns = std::min(explained_ns, index_.find_loss_time_ns(number).value_or(kNever));
   if (explained_ns == kNever) {
     states_[number].is_missing = true;
     return;
   }
-  // A write that is invisible and explained by the time of its acknowledgement excludes no instant.
-  if (explained_ns <= write.acknowledge_ns && !states_[number].is_visible) return;
   const std::lock_guard lock(absences_mutex_);
-  absences_.push_back({write.acknowledge_ns, explained_ns, number});
+  absences_.push_back({write.acknowledge_ns, explained_ns, number, needs_cache_loss});
 }
 
 // Finds the latest instant that no write excludes, and marks the absent writes that are not explained by then.
@@ -104,7 +100,10 @@ void CutCheck::resolve_absences() {
   for (const Absence& absence : absences_) {
     if (instant_ns < absence.explained_ns) instant_ns = std::min(instant_ns, absence.acknowledge_ns);
   }
-  for (const Absence& absence : absences_) states_[absence.number].is_missing = instant_ns < absence.explained_ns;
+  for (const Absence& absence : absences_) {
+    states_[absence.number].is_missing = instant_ns < absence.explained_ns;
+    if (absence.needs_cache_loss && absence.acknowledge_ns < instant_ns) ++lost_unflushed_count_;
+  }
 }
 
 void CutCheck::check_atomicity(WriteNumber number, const Write& write) {
@@ -182,7 +181,7 @@ nlohmann::json CutCheck::finish_check(const CutRequirements& requirements) {
   return {{"checked_writes", checked_count},
           {"visible_writes", visible_count},
           {"missing_writes", missing_count},
-          {"absent_unflushed_writes", absent_unflushed_count_.load()},
+          {"lost_unflushed_writes", lost_unflushed_count_},
           {"checked_dependencies", dependency_count_},
           {"cut_after_monotonic_ns", format_bound(lower)},
           {"cut_before_monotonic_ns", format_bound(upper)}};

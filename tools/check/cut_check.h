@@ -11,7 +11,6 @@
 // explanation, and it is missing if the latest instant that no write excludes precedes the explanation.
 #pragma once
 
-#include <atomic>
 #include <mutex>
 #include <vector>
 
@@ -51,6 +50,7 @@ class CutCheck {
     int64_t acknowledge_ns;
     int64_t explained_ns;
     WriteNumber number;
+    bool needs_cache_loss;
   };
 
   void classify_write(WriteNumber number, const SectorMap& sectors, const ZeroIndex& zeros,
@@ -66,7 +66,7 @@ class CutCheck {
   std::vector<WriteState> states_;
   std::mutex absences_mutex_;
   std::vector<Absence> absences_;
-  std::atomic<uint64_t> absent_unflushed_count_ = 0;
+  uint64_t lost_unflushed_count_ = 0;
   uint64_t dependency_count_ = 0;
 };
 

@@ -113,8 +113,7 @@ class GroupAudit:
         self._client.flush_volumes(self._production)  # The next history begins with this content.
         name = self._create_bookmark(hold="24h")["name"]
         with self._client.open_image(name) as image:
-            result = self._history.check_image("healed", image, all_acknowledged=True)
-            self._report.add_count("lost_unflushed_writes", result["absent_unflushed_writes"])
+            self._history.check_image("healed", image, all_acknowledged=True)
             hashes = self._client.read_images(hash_volumes, image)
             self._begin_history(image, image["point"])
         if hashes != self._client.read_images(hash_volumes, self._production):

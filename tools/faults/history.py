@@ -36,8 +36,8 @@ class History:
         self.loads.append(load)
         return load
 
-    def check_image(self, kind: str, image: Json, previous_image: Json | None = None, **options: object) -> Json:
-        """Requires `image` to be an exact consistent cut. `options` and the result are those of harness.check_image."""
+    def check_image(self, kind: str, image: Json, previous_image: Json | None = None, **options: object) -> None:
+        """Requires `image` to be an exact consistent cut. `options` are those of harness.check_image."""
 
         def run_checker(*images: Json) -> Json:
             return check_image(image, self.loads, initial=self._initial_image, previous=previous_image, **options)
@@ -45,4 +45,5 @@ class History:
         result = self._client.read_images(run_checker, *filter(None, [image, previous_image, self._initial_image]))
         self._client.report.add_count("checked_images")
         self._client.report.add_count(f"checked_images.{kind}")
-        return result
+        if result["lost_unflushed_writes"]:
+            self._client.report.add_count("images_with_lost_unflushed_writes")
