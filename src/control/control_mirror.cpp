@@ -9,8 +9,8 @@ constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kWatchCheckInterval = 2s;
 constexpr Duration kConfirmationLifetime = kWatchCheckInterval + 1s;
 constexpr Duration kWatchDelayLimit = 500ms;
-// Matches no key, so reading it returns only the store's revision.
-constexpr const char* kEmptyPrefix = "none/";
+// Its random value tells a new, empty etcd cluster from its predecessor, whose revision it may already have reached.
+constexpr const char* kStoreIdKey = "store/id";
 
 }  // namespace
 
@@ -29,8 +29,8 @@ int64_t ControlMirror::get_prefix_revision(const std::string& prefix) const {
 
 Task<Status> ControlMirror::synchronize() {
   const int64_t initial_revision = revision_;
-  CO_ASSIGN_OR_RETURN(const StoreSnapshot snapshot, co_await store_.read_prefix(kEmptyPrefix));
-  if (!is_loaded() || snapshot.revision < initial_revision) co_return co_await reload();
+  CO_ASSIGN_OR_RETURN(const StoreSnapshot snapshot, co_await store_.read_prefix(kStoreIdKey));
+  if (!is_loaded() || is_from_other_store(snapshot, initial_revision)) co_return co_await reload();
   co_return co_await wait_for_revision(snapshot.revision);
 }
 
@@ -58,8 +58,24 @@ Task<> ControlMirror::check_watch() {
     if (status && !was_reachable) spdlog::info("etcd_available");
     was_reachable = status.has_value();
     if (status) confirmation_time_ = runtime_.get_monotonic_time();
+    if (status && !entries_.contains(kStoreIdKey)) co_await create_store_id();
     co_await sleep_for(runtime_, status ? kWatchCheckInterval : kRetryDelay);
   }
+}
+
+// After a failure, the next check of the watch repeats this.
+Task<> ControlMirror::create_store_id() {
+  Transaction transaction{{{kStoreIdKey, 0}}, {{kStoreIdKey, std::to_string(runtime_.generate_random())}}};
+  std::ignore = co_await store_.commit(std::move(transaction));
+}
+
+// `snapshot` includes kStoreIdKey if it exists, and was requested when the mirror had `initial_revision`.
+bool ControlMirror::is_from_other_store(const StoreSnapshot& snapshot, int64_t initial_revision) const {
+  if (snapshot.revision < initial_revision) return true;
+  const auto known_id = entries_.find(kStoreIdKey);
+  if (known_id == entries_.end() || known_id->second.revision > snapshot.revision) return false;
+  const auto id = std::ranges::find(snapshot.entries, kStoreIdKey, &StoreEntry::key);
+  return id == snapshot.entries.end() || id->value != known_id->second.bytes;
 }
 
 Task<> ControlMirror::follow_changes() {
@@ -67,9 +83,14 @@ Task<> ControlMirror::follow_changes() {
     Result<StoreSnapshot> changes = co_await store_.wait_for_changes(revision_);
     if (changes) {
       apply_changes(std::move(*changes));
-    } else {
-      co_await sleep_for(runtime_, kRetryDelay);
+      continue;
     }
+    // The changes of a new cluster must not be applied to the entries of the old one; check_watch reloads them.
+    Result<StoreSnapshot> snapshot;
+    do {
+      co_await sleep_for(runtime_, kRetryDelay);
+      snapshot = co_await store_.read_prefix(kStoreIdKey);
+    } while (!snapshot || is_from_other_store(*snapshot, revision_));
   }
 }
 
@@ -90,7 +111,8 @@ void ControlMirror::apply_changes(StoreSnapshot changes) {
 Task<Status> ControlMirror::reload() {
   const int64_t initial_revision = revision_;
   CO_ASSIGN_OR_RETURN(StoreSnapshot snapshot, co_await store_.read_prefix(""));
-  if (snapshot.revision < initial_revision) {
+  if (is_from_other_store(snapshot, initial_revision)) {
+    ++replacement_count_;
     spdlog::warn("etcd_replaced revision={} previous_revision={}", snapshot.revision, initial_revision);
   } else if (is_loaded() && snapshot.revision <= revision_) {
     co_return Status();

@@ -36,6 +36,8 @@ inline Transaction::Write make_delete(std::string key) { return {std::move(key),
 // The mirror always shows the store at one revision, which may be stale but decreases only if etcd is replaced.
 class ControlMirror {
  public:
+  using PrefixVersion = std::pair<uint64_t, int64_t>;
+
   ControlMirror(Runtime& runtime, ControlStore& store);
 
   // Until then the mirror is empty, which says nothing about the store.
@@ -45,6 +47,10 @@ class ControlMirror {
   int64_t get_revision() const { return revision_; }
   // Returns a revision since which no key under `prefix`, a first path component with its slash, has changed.
   int64_t get_prefix_revision(const std::string& prefix) const;
+  // Differs from its previous value whenever a key under `prefix` may have changed, also after etcd was replaced.
+  PrefixVersion get_prefix_version(const std::string& prefix) const {
+    return {replacement_count_, get_prefix_revision(prefix)};
+  }
   Signal& get_change_signal() { return changed_; }
 
   template <typename Message>
@@ -99,6 +105,8 @@ class ControlMirror {
   Task<> follow_changes();
   Task<> check_watch();
   void apply_changes(StoreSnapshot changes);
+  Task<> create_store_id();
+  bool is_from_other_store(const StoreSnapshot& snapshot, int64_t initial_revision) const;
   Task<Status> reload();
   Task<Status> wait_for_revision(int64_t revision);
 
@@ -107,6 +115,7 @@ class ControlMirror {
   std::map<std::string, Entry> entries_;
   int64_t revision_ = 0;
   int64_t reload_revision_ = 0;
+  uint64_t replacement_count_ = 0;
   MonotonicTime confirmation_time_;
   std::map<std::string, int64_t> prefix_revisions_;
   Signal changed_;

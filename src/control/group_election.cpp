@@ -28,13 +28,13 @@ bool GroupElection::is_own_record(const pb::LeaderRecord& leader) const {
 
 Task<> GroupElection::follow_leaders() {
   ControlMirror& mirror = context_.mirror;
-  const auto get_revisions = [&] {
-    return std::pair(mirror.get_prefix_revision(kLeaderPrefix), mirror.get_prefix_revision(kGroupPrefix));
+  const auto get_versions = [&] {
+    return std::pair(mirror.get_prefix_version(kLeaderPrefix), mirror.get_prefix_version(kGroupPrefix));
   };
-  std::pair<int64_t, int64_t> revisions;
+  decltype(get_versions()) versions;
   while (true) {
-    while (get_revisions() == revisions) co_await mirror.get_change_signal().wait();
-    revisions = get_revisions();
+    while (get_versions() == versions) co_await mirror.get_change_signal().wait();
+    versions = get_versions();
     std::erase_if(coordinators_, [&](const auto& entry) {
       const auto& [group, group_id, guard] = entry.second.leadership;
       if (mirror.get_value<pb::LeaderRecord>(guard.key).revision == guard.revision &&

@@ -91,7 +91,7 @@ Task<ReplyResult<pb::Ping>> Membership::answer_ping() {
 Task<> Membership::maintain_records() {
   while (!mirror_.is_loaded()) co_await mirror_.get_change_signal().wait();
   while (true) {
-    const int64_t revision = mirror_.get_prefix_revision(kAppliancePrefix);
+    const auto version = mirror_.get_prefix_version(kAppliancePrefix);
     for (const pb::ApplianceRecord& record : list_appliances()) {
       if (record.name() != config_.name && peers_.try_emplace(record.name()).second) {
         tasks_.spawn(monitor_peer(record.name()));
@@ -101,7 +101,7 @@ Task<> Membership::maintain_records() {
       co_await sleep_for(runtime_, kRetryDelay);
       continue;
     }
-    while (mirror_.get_prefix_revision(kAppliancePrefix) == revision) co_await mirror_.get_change_signal().wait();
+    while (mirror_.get_prefix_version(kAppliancePrefix) == version) co_await mirror_.get_change_signal().wait();
     changed_.notify_all();
   }
 }

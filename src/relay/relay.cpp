@@ -22,8 +22,8 @@ Relay::Relay(ApplianceContext& context) : context_(context), memory_(context.con
 }
 
 void Relay::refresh_groups() {
-  const int64_t revision = context_.mirror.get_prefix_revision(kGroupPrefix);
-  if (std::exchange(groups_revision_, revision) == revision) return;
+  const ControlMirror::PrefixVersion version = context_.mirror.get_prefix_version(kGroupPrefix);
+  if (std::exchange(groups_version_, version) == version) return;
   streams_.clear();
   bandwidth_limits_.clear();
   for (const auto& spec : context_.mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {

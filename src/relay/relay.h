@@ -42,7 +42,7 @@ class Relay {
   ApplianceContext& context_;
   std::map<StreamId, StreamEntry> streams_;
   std::map<uint64_t, uint64_t> bandwidth_limits_;  // Bytes per second, by group id.
-  int64_t groups_revision_ = 0;
+  ControlMirror::PrefixVersion groups_version_;
   uint32_t read_count_ = 0;
   std::map<uint64_t, BandwidthLimiter> limiters_;  // By group id.
   Semaphore memory_;

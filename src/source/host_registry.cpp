@@ -41,7 +41,7 @@ void omit_relay(const std::string& sequencer_address, pb::RegisterHost::Reply& r
   if (address != addresses.end() && addresses.size() > kMinimumRelayCount) addresses.erase(address);
 }
 
-void add_group(const ApplianceContext& context, const pb::GroupSpec& spec, const std::string& host,
+void add_group(const ApplianceContext& context, const pb::GroupSpec& spec, const std::string& host, bool is_unlisted,
                pb::RegisterHost::Reply& reply) {
   const ControlMirror& mirror = context.mirror;
   if (std::ranges::any_of(spec.streams(),
@@ -52,17 +52,21 @@ void add_group(const ApplianceContext& context, const pb::GroupSpec& spec, const
     const std::string coordinator = context.router.find_coordinator(Site::kSource, spec.name());
     group.set_coordinator_address(mirror.get_value<pb::ApplianceRecord>(kAppliancePrefix + coordinator)->address());
     if (list_active_hosts(spec).size() > 1) omit_relay(group.coordinator_address(), reply);
-  } else if (mirror.get_value<pb::AttachmentRecord>(get_attachment_prefix(spec.name()) + host).exists()) {
-    reply.add_released_group_ids(spec.id());
+    return;
   }
+  // Revision 0 is a placeholder for a specification that has not arrived from the recovery site.
+  const bool has_attached = mirror.get_value<pb::AttachmentRecord>(get_attachment_prefix(spec.name()) + host).exists();
+  if (spec.revision() != 0 && (has_attached || is_unlisted)) reply.add_released_group_ids(spec.id());
 }
 
-pb::RegisterHost::Reply build_directory(const ApplianceContext& context, const std::string& host) {
+pb::RegisterHost::Reply build_directory(const ApplianceContext& context, const std::string& host,
+                                        const pb::RegisterHost& request) {
   pb::RegisterHost::Reply reply;
   for (const auto& record : context.membership.list_available_appliances()) reply.add_relay_addresses(record.address());
   if (reply.relay_addresses().empty()) reply.add_relay_addresses(context.config.address);
-  for (const auto& spec : context.mirror.list_values<pb::GroupSpec>(kGroupPrefix))
-    add_group(context, *spec, host, reply);
+  for (const auto& spec : context.mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
+    add_group(context, *spec, host, std::ranges::count(request.unlisted_group_ids(), spec->id()) != 0, reply);
+  }
   for (const auto& spec : context.mirror.list_values<pb::GroupSpec>(kDeletedGroupPrefix)) {
     reply.add_released_group_ids(spec->id());
   }
@@ -74,13 +78,12 @@ pb::RegisterHost::Reply build_directory(const ApplianceContext& context, const s
 
 // Returns whether a group or its leader changed within `timeout`.
 Task<bool> wait_for_directory_change(ApplianceContext& context, Duration timeout) {
-  const auto get_revisions = [&] {
-    return std::pair(context.mirror.get_prefix_revision(kGroupPrefix),
-                     context.mirror.get_prefix_revision(kLeaderPrefix));
+  const auto get_versions = [&] {
+    return std::pair(context.mirror.get_prefix_version(kGroupPrefix), context.mirror.get_prefix_version(kLeaderPrefix));
   };
-  const auto revisions = get_revisions();
+  const auto versions = get_versions();
   co_return co_await wait_until(context.runtime, context.mirror.get_change_signal(), timeout,
-                                [&] { return get_revisions() != revisions; });
+                                [&] { return get_versions() != versions; });
 }
 
 Task<bool> wait_for_membership_change(ApplianceContext& context) {
@@ -99,11 +102,14 @@ Task<ReplyResult<pb::RegisterHost>> register_host(ApplianceContext& context, pb:
     co_return make_error(ErrorCode::kUnavailable, "appliance={} has lost contact with etcd", context.config.name);
   }
   CO_RETURN_IF_ERROR(co_await store_inventory(context, request.inventory()));
+  // A replaced etcd has no attachment of a removed host. A current specification without the host releases it too.
+  if (!request.unlisted_group_ids().empty() && !co_await context.mirror.synchronize())
+    request.clear_unlisted_group_ids();
   const MonotonicTime deadline =
       context.runtime.get_monotonic_time() +
       get_time_until_tick(context.runtime, std::min(Duration(request.hold_us()), kMaximumHold));
   while (true) {
-    pb::RegisterHost::Reply reply = build_directory(context, call.peer.name);
+    pb::RegisterHost::Reply reply = build_directory(context, call.peer.name, request);
     const Duration remaining = deadline - context.runtime.get_monotonic_time();
     if (reply.version() != request.known_version() || remaining <= 0us) co_return reply;
     if (!co_await wait_for_first(wait_for_directory_change(context, remaining), wait_for_membership_change(context))) {

@@ -19,6 +19,8 @@ class ApplianceDirectory {
   // The first call starts the registration. The next listing counts as changed.
   void set_inventory(pb::HostInventory inventory);
   void set_volume_size(const std::string& name, uint64_t size_bytes);
+  // For the next requests; see pb::RegisterHost.
+  void set_unlisted_groups(std::vector<uint64_t> group_ids) { unlisted_group_ids_ = std::move(group_ids); }
   bool has_listing() const { return listing_.has_value(); }
 
   // The coordinator at `address` does not answer, so the listing may be outdated, or its source may be the appliance
@@ -36,6 +38,7 @@ class ApplianceDirectory {
   std::function<void(const Listing&)> on_listing_;
   pb::HostInventory inventory_;
   std::optional<Listing> listing_;
+  std::vector<uint64_t> unlisted_group_ids_;
   std::string address_;
   MonotonicTime last_switch_time_;
   TaskScope tasks_;

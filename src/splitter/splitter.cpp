@@ -157,6 +157,13 @@ class HostSplitter final : public Splitter {
       record.set_id(group.id());
       find_or_create_session(record);
     }
+    std::vector<uint64_t> unlisted_group_ids;
+    for (const auto& [group_id, session] : sessions_) {
+      if (std::ranges::count(listing.groups(), group_id, &ApplianceDirectory::Listing::Group::id) == 0) {
+        unlisted_group_ids.push_back(group_id);
+      }
+    }
+    directory_.set_unlisted_groups(std::move(unlisted_group_ids));
   }
 
   Task<> finish_startup() {
