@@ -82,6 +82,13 @@ void raise_floor(pb::Retention& retention, const OfferedPoints& points, Point la
   set_pin(retention, std::move(floor));
 }
 
+void raise_floor_to_final_cut(pb::Retention& retention, const OfferedPoints& points, const pb::CoordinatorState& state,
+                              Point latest) {
+  Pin floor = make_pin(kFloorPin, latest);
+  *floor.mutable_cut() = compute_final_cut(points, state, retention, latest.gsn, points.list_streams_at(latest.gsn));
+  if (!floor.cut().overrides().empty()) set_pin(retention, std::move(floor));
+}
+
 void release_floor(pb::Retention& retention, Gsn latest) {
   const Pin* floor = find_pin(retention, kFloorPin);
   const auto is_contained = [&](const auto& entry) { return from_proto(entry.second) <= latest; };

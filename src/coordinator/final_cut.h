@@ -29,6 +29,11 @@ std::vector<Pin> list_session_pins(const OfferedPoints& points, Point latest, co
 void raise_floor(pb::Retention& retention, const OfferedPoints& points, Point latest,
                  const std::vector<StreamId>& stream_ids);
 
+// Keeps what the sync sessions have acknowledged in every later final cut, before `state` stops using the sessions. The
+// hosts must have stopped writing, and the summaries must be known and from after that.
+void raise_floor_to_final_cut(pb::Retention& retention, const OfferedPoints& points, const pb::CoordinatorState& state,
+                              Point latest);
+
 // Removes the floor once `latest` contains it.
 void release_floor(pb::Retention& retention, Gsn latest);
 

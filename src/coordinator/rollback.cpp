@@ -58,9 +58,16 @@ Task<Status> start_overwriting(GroupContext& group) {
   const Result<Point> captured = co_await capture_point(group, {}, kUndoPointTimeout);
   if (!captured) TIDEMARK_PROBE("coordinator_undo_point_incomplete");
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
+  if (!captured)
+    CO_RETURN_IF_ERROR(co_await group.copies.refresh_summaries(list_restored_streams(*group.store.get_spec())));
   co_return co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
+    const OfferedPoints& points = group.copies.get_points();
+    if (!points.list_unknown_streams().empty()) {
+      return make_error(ErrorCode::kUnavailable, "a stream of group={} has a new history", group.get_name());
+    }
     pb::RestoreIntent& intent = *draft.state.edit_value().mutable_restore();
-    if (const std::optional<Point> latest = group.copies.get_points().find_latest_point()) {
+    if (const std::optional<Point> latest = points.find_latest_point()) {
+      raise_floor_to_final_cut(draft.retention.edit_value(), points, *draft.state, *latest);
       intent.set_undo_bookmark(add_undo_bookmark(group, draft, *latest));
       intent.set_is_undo_complete(captured.has_value());
     }
