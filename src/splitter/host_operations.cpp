@@ -60,7 +60,9 @@ Task<Result<uint64_t>> accept_volume(HostContext& host, Stream& stream, StreamVo
   }
   ++volume.export_generation;
   volume.accept_content();
+  // A write that was acknowledged earlier would be in a volume that the next start refuses again.
   CO_RETURN_IF_ERROR(co_await volume.get_store().store());
+  volume.end_refusal();
   spdlog::info("volume_accepted volume={} keep={}", volume.get_name(), keeps_recovery ? "recovery" : "production");
   stream.retry_blocked_epoch();
   co_return progress.transferred_bytes;

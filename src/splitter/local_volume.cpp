@@ -101,7 +101,6 @@ void LocalVolume::accept_content() {
   state.clear_must_compare_unmarked_regions();
   state.clear_is_behind_recovery_site();
   state.clear_is_partly_overwritten();
-  refusal_cause_.clear();
 }
 
 Task<Status> LocalVolume::overwrite(LocalWrite write) {

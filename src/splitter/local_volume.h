@@ -43,6 +43,7 @@ class LocalVolume {
   Task<Status> prepare_replacement();
   // Declares the file's content the stream's source: the next epoch adopts the recovery site's counter and history.
   void accept_content();
+  void end_refusal() { refusal_cause_.clear(); }
 
   // For restores: marks the write's regions durably, then writes.
   Task<Status> overwrite(LocalWrite write);

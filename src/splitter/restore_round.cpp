@@ -114,6 +114,7 @@ Task<Status> RestoreRound::fail_back_volume(StreamVolume& member, Semaphore& slo
   *failback.mutable_copied_gsn() = to_proto(target);
   *volume.get_state().mutable_failback() = std::move(failback);
   volume.accept_content();
+  volume.end_refusal();
   if (restore_.phase() == pb::Restore::PHASE_OVERWRITE) {
     volume.get_state().set_generation(generation_);
     volume.get_store().get_intents().unmark_all();
