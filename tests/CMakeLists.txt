@@ -15,11 +15,12 @@ target_link_libraries(tidemark-simulation PRIVATE tidemark_simulation)
 if(TARGET PkgConfig::JEMALLOC)
   target_link_libraries(tidemark-simulation PRIVATE PkgConfig::JEMALLOC)
 endif()
-foreach(scenario delayed_report delayed_trim deposed_proxy deposed_sequencer late_batch sync_restart final_point
-                 random coverage dirty_mark_race zero_race spilling large_volumes trim_race sync_failover handshake_restart
-                 interrupted_resync failover_during_resync source_failure stopped_host old_volume stale_volume lost_appliance
-                 isolated_coordinator partial_link lost_history stale_pin stale_failover stale_rollback
-                 stale_served_point stale_stopped_host late_retry failback_rounds unequal_data retention_5m)
+# Every entry of kScenarios is a test, except those that take minutes.
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS simulation/scenarios.cpp)
+file(STRINGS simulation/scenarios.cpp scenarios REGEX "^    {\"[a-z0-9_]+\", ")
+list(TRANSFORM scenarios REPLACE "^    {\"([a-z0-9_]+).*" "\\1")
+list(REMOVE_ITEM scenarios count_limits retention_24h)
+foreach(scenario ${scenarios})
   add_test(NAME simulation_${scenario} COMMAND tidemark-simulation --scenario ${scenario} --seeds 1..16 --jobs 1)
 endforeach()
 

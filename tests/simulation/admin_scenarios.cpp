@@ -81,6 +81,7 @@ void configure_count_limits(Settings& settings, SeededRandom& random) {
   VolumeLayout& layout = settings.volumes.front();
   layout.initial_size_bytes = layout.grown_size_bytes;
   layout.grown_size_bytes += kSizeChangeCount * kSizeStepBytes;
+  layout.size_step_bytes = kSizeStepBytes;
   settings.wan_latency = 1ms;
 }
 

@@ -22,18 +22,23 @@ std::vector<Message> read_messages(const SimulatedEtcd& etcd, const std::string&
 
 }  // namespace
 
+Deployment::Sites::Sites(SimulatedWorld& world)
+    : calls(world.network),
+      source_etcd(world, "source"),
+      recovery_etcd(world, "recovery"),
+      client_runtime(world, client_disk, {.name = "client"}) {}
+
+Deployment::Deployment(const Deployment& other, const Settings& settings)
+    : world_(other.world_), settings_(settings), sites_(other.sites_) {}
+
 Deployment::Deployment(SimulatedWorld& world, const Settings& settings)
-    : world_(world),
-      settings_(settings),
-      source_etcd_(world, "source"),
-      recovery_etcd_(world, "recovery"),
-      client_runtime_(world, client_disk_, {.name = "client"}) {
+    : world_(world), settings_(settings), sites_(std::make_shared<Sites>(world)) {
   world.network.set_wan_conditions(get_normal_wan_conditions());
   for (size_t index = 0; index < settings.host_count; ++index) add_host(fmt::format("host{}", index));
   for (size_t index = 0; index < settings.source_appliance_count; ++index) add_appliance(Site::kSource, index);
   for (size_t index = 0; index < settings.recovery_appliance_count; ++index) add_appliance(Site::kRecovery, index);
   world.network.set_local_conditions(get_normal_local_conditions());
-  for (Node& node : nodes_) node.set_job_delays(get_normal_job_delays());
+  for (Node& node : sites_->nodes) node.set_job_delays(get_normal_job_delays());
 }
 
 LinkConditions Deployment::get_normal_wan_conditions() const {
@@ -41,14 +46,14 @@ LinkConditions Deployment::get_normal_wan_conditions() const {
 }
 
 Node& Deployment::get_node(const std::string& name) {
-  const auto node = std::ranges::find(nodes_, name, &Node::get_name);
-  TIDEMARK_CHECK(node != nodes_.end(), "node={} does not exist", name);
+  const auto node = std::ranges::find(sites_->nodes, name, &Node::get_name);
+  TIDEMARK_CHECK(node != sites_->nodes.end(), "node={} does not exist", name);
   return *node;
 }
 
 std::vector<Node*> Deployment::list_nodes(const std::function<bool(const Node&)>& predicate) {
   std::vector<Node*> nodes;
-  for (Node& node : nodes_) {
+  for (Node& node : sites_->nodes) {
     if (!predicate || predicate(node)) nodes.push_back(&node);
   }
   return nodes;
@@ -99,7 +104,7 @@ Task<Result<std::shared_ptr<VolumeConnection>>> Deployment::open_volume(Json vol
 
 Task<Result<Json>> Deployment::execute(std::string operation, Json arguments) {
   const AdminOperation& definition = *find_admin_operation(operation);
-  if (definition.http_path.contains("{group}")) arguments["group"] = kGroupName;
+  if (definition.http_path.contains("{group}")) arguments["group"] = settings_.group_name;
   Node* node = select_appliance(definition, arguments);
   const auto level = definition.http_method == "GET" ? spdlog::level::debug : spdlog::level::info;
   const std::string request =
@@ -121,7 +126,7 @@ Task<Result<Json>> Deployment::execute_with_retries(std::string operation, Json 
   while (true) {
     Result<Json> result = co_await execute(operation, arguments);
     if (result || result.error().code == final_error) co_return result;
-    co_await sleep_for(client_runtime_, kRetryInterval);
+    co_await sleep_for(sites_->client_runtime, kRetryInterval);
   }
 }
 
@@ -137,7 +142,7 @@ Task<Json> Deployment::wait_for_status(Site site, std::function<bool(const Json&
   while (true) {
     Result<Json> status = co_await get_status(site);
     if (status && predicate(*status)) co_return std::move(*status);
-    co_await sleep_for(client_runtime_, kRetryInterval);
+    co_await sleep_for(sites_->client_runtime, kRetryInterval);
   }
 }
 
@@ -147,16 +152,25 @@ std::string Deployment::format_last_results() const {
   return text;
 }
 
-pb::GroupSpec Deployment::get_spec() const { return read_messages<pb::GroupSpec>(recovery_etcd_, kGroupPrefix).at(0); }
+pb::GroupSpec Deployment::get_spec() const {
+  return read_messages<pb::GroupSpec>(sites_->recovery_etcd, kGroupPrefix + settings_.group_name).at(0);
+}
 
 Gsn Deployment::get_trim_point() const {
-  const auto retentions = read_messages<pb::Retention>(recovery_etcd_, kRetentionPrefix);
+  const auto retentions = read_messages<pb::Retention>(sites_->recovery_etcd, kRetentionPrefix + settings_.group_name);
   return retentions.empty() ? Gsn() : from_proto(retentions.front().trim_point());
 }
 
 bool Deployment::has_redundant_copies() const {
-  return std::ranges::all_of(read_messages<pb::CopySet>(recovery_etcd_, kCopySetPrefix),
+  return std::ranges::all_of(read_messages<pb::CopySet>(sites_->recovery_etcd, kCopySetPrefix),
                              [](const pb::CopySet& copies) { return copies.in_sync_size() > 1; });
+}
+
+std::vector<VolumeLayout> Deployment::list_host_volumes(const std::string& host) const {
+  std::vector<VolumeLayout> layouts = settings_.volumes;
+  layouts.insert(layouts.end(), settings_.second_group_volumes.begin(), settings_.second_group_volumes.end());
+  std::erase_if(layouts, [&](const VolumeLayout& layout) { return layout.host != host; });
+  return layouts;
 }
 
 void Deployment::add_host(const std::string& name) {
@@ -167,19 +181,23 @@ void Deployment::add_host(const std::string& name) {
                         .buffer_bytes = settings_.buffer_bytes,
                         .spill_bytes = settings_.spill_bytes,
                         .compression_stage = settings_.compression_stage};
-  for (const VolumeLayout& layout : settings_.volumes) {
+  for (const VolumeLayout& layout : list_host_volumes(name)) {
     const std::string path = get_volume_path(layout);
-    if (layout.host == name) config.volumes.push_back({layout.name, path, path + ".tidemark", layout.is_write_through});
+    config.volumes.push_back({layout.name, path, path + ".tidemark", layout.is_write_through});
   }
-  MemoryFileSystem& disk =
-      nodes_.emplace_back(world_, source_etcd_, NodeIdentity{name, Role::kSplitter}, config).get_disk();
-  disk.create_directories(kVolumeDirectory).value();
-  for (const VolumeConfig& volume : config.volumes) {
-    const auto file = disk.open_file(volume.path, OpenMode::kCreateIfMissing).value();
-    file->resize(get_layout(volume.name).initial_size_bytes).value();
-    file->sync().value();
+  install_host_disk(
+      sites_->nodes.emplace_back(world_, sites_->source_etcd, NodeIdentity{name, Role::kSplitter}, config), false);
+}
+
+void Deployment::install_host_disk(Node& host, bool are_volumes_grown) {
+  MemoryFileSystem& disk = host.get_disk();
+  MemoryFileSystem new_disk;
+  disk.restore_snapshot(Node::kDataDirectory, new_disk.take_snapshot("/"));
+  for (const VolumeLayout& layout : list_host_volumes(host.get_name())) {
+    const auto file = new_disk.open_file(layout.name, OpenMode::kCreateIfMissing).value();
+    file->resize(are_volumes_grown ? layout.grown_size_bytes : layout.initial_size_bytes).value();
   }
-  disk.sync_directory(kVolumeDirectory).value();
+  disk.restore_snapshot(kVolumeDirectory, new_disk.take_snapshot("/"));
 }
 
 void Deployment::add_appliance(Site site, size_t index) {
@@ -196,8 +214,8 @@ void Deployment::add_appliance(Site site, size_t index) {
                                .remote_appliances = list_addresses(get_other_site(site)),
                                .wan_connection_count = 2,
                                .cache_bytes = settings_.cache_bytes};
-  nodes_.emplace_back(world_, get_etcd(site), NodeIdentity{name, Role::kAppliance, std::string(get_site_name(site))},
-                      config);
+  sites_->nodes.emplace_back(world_, get_etcd(site),
+                             NodeIdentity{name, Role::kAppliance, std::string(get_site_name(site))}, config);
 }
 
 std::vector<std::string> Deployment::list_addresses(Site site) const {

@@ -1,4 +1,4 @@
-// The nodes of both sites, and the admin client that operates their one group.
+// The nodes of both sites, and the admin client that operates one group on them.
 #pragma once
 
 #include <deque>
@@ -12,7 +12,6 @@
 
 namespace tidemark::simulation {
 
-inline const std::string kGroupName = "group0";
 // Between the attempts of an operation that failed.
 inline constexpr Duration kRetryInterval = 200ms;
 
@@ -20,12 +19,14 @@ class Deployment {
  public:
   // `world` and `settings` must outlive the deployment. The nodes are not started.
   Deployment(SimulatedWorld& world, const Settings& settings);
+  // For another group on the nodes of `other`.
+  Deployment(const Deployment& other, const Settings& settings);
 
   SimulatedNetwork& get_network() { return world_.network; }
-  CallTracker& get_calls() { return calls_; }
-  SimulatedEtcd& get_etcd(Site site) { return site == Site::kSource ? source_etcd_ : recovery_etcd_; }
+  CallTracker& get_calls() { return sites_->calls; }
+  SimulatedEtcd& get_etcd(Site site) { return site == Site::kSource ? sites_->source_etcd : sites_->recovery_etcd; }
   // The runtime of clients and operators, which no fault affects.
-  Runtime& get_runtime() { return client_runtime_; }
+  Runtime& get_runtime() { return sites_->client_runtime; }
   LinkConditions get_normal_wan_conditions() const;
   LinkConditions get_normal_local_conditions() const { return {.jitter = settings_.local_jitter}; }
   JobDelays get_normal_job_delays() const { return {.maximum_delay = settings_.maximum_job_delay}; }
@@ -41,6 +42,8 @@ class Deployment {
   VolumeImage read_production(const VolumeLayout& layout);
   // Writes the volume's file directly and durably.
   void write_production(const VolumeLayout& layout, CellRange cells, WriteId id);
+  // Gives the host an empty disk with empty volumes. Its daemon must not be running.
+  void install_host_disk(Node& host, bool are_volumes_grown);
   // Opens an element of the `volumes` array of an admin result.
   Task<Result<std::shared_ptr<VolumeConnection>>> open_volume(Json volume);
 
@@ -61,6 +64,18 @@ class Deployment {
   bool has_redundant_copies() const;
 
  private:
+  struct Sites {
+    explicit Sites(SimulatedWorld& world);
+
+    CallTracker calls;
+    SimulatedEtcd source_etcd;
+    SimulatedEtcd recovery_etcd;
+    MemoryFileSystem client_disk;
+    SimulatedRuntime client_runtime;
+    std::deque<Node> nodes;
+  };
+
+  std::vector<VolumeLayout> list_host_volumes(const std::string& host) const;
   void add_host(const std::string& name);
   void add_appliance(Site site, size_t index);
   std::vector<std::string> list_addresses(Site site) const;
@@ -68,12 +83,7 @@ class Deployment {
 
   SimulatedWorld& world_;
   const Settings& settings_;
-  CallTracker calls_{world_.network};
-  SimulatedEtcd source_etcd_;
-  SimulatedEtcd recovery_etcd_;
-  MemoryFileSystem client_disk_;
-  SimulatedRuntime client_runtime_;
-  std::deque<Node> nodes_;
+  std::shared_ptr<Sites> sites_;
   std::map<std::string, std::string> last_results_;
 };
 

@@ -103,6 +103,36 @@ Task<> isolate_node(Simulation& simulation) {
   co_await wait_for_fault_duration(simulation);
 }
 
+// Each node of a site, its etcd and the other site are on one of two sides.
+Task<> split_site(Simulation& simulation) {
+  const Site site = draw_site(simulation);
+  std::vector<std::string> names = {simulation.deployment.get_etcd(site).get_name()};
+  if (simulation.random.draw_boolean()) names.emplace_back(site == Site::kSource ? "recovery" : "source");
+  for (const Node* node : list_site_nodes(simulation, site)) names.push_back(node->get_name());
+  std::array<std::vector<std::string>, 2> sides;
+  for (const std::string& name : names) simulation.random.draw_element(sides).push_back(name);
+  std::vector<UndoGuard> partitions;
+  for (const std::string& first : sides[0]) {
+    for (const std::string& second : sides[1]) partitions.push_back(partition_network(simulation, first, second));
+  }
+  co_await wait_for_fault_duration(simulation);
+}
+
+Task<> delay_calls(Simulation& simulation) {
+  SeededRandom& random = simulation.random;
+  CallTracker& calls = simulation.deployment.get_calls();
+  if (calls.get_latest_calls().empty()) co_return;
+  CallPattern pattern = random.draw_element(calls.get_latest_calls()).second;
+  if (random.draw_boolean()) pattern.caller = "*";
+  if (random.draw_boolean()) pattern.callee = "*";
+  pattern.phase = random.draw_choice({CallPhase::kRequest, CallPhase::kReply});
+  CallDelay delay(calls, std::move(pattern));
+  do {
+    co_await wait_for_fault_duration(simulation);
+    if (delay.get_held_count() > 0) delay.release_oldest();
+  } while (random.draw_boolean(0.3));
+}
+
 Task<> cut_link(Simulation& simulation) {
   do {
     UndoGuard partition = partition_network(simulation, "source", "recovery");
@@ -147,6 +177,23 @@ Task<> reset_connections(Simulation& simulation) {
 }
 
 Task<> stop_any_etcd(Simulation& simulation) { return stop_etcd(simulation, draw_site(simulation)); }
+
+// The appliances usually restart with it, as when their machines were also the members of the cluster.
+Task<> lose_source_etcd(Simulation& simulation) {
+  // The mode may go back to the last one that the recovery site has recorded.
+  simulation.may_requests_stall = true;
+  for (Simulation* group : simulation.list_groups()) {
+    group->has_lost_mode = true;
+    if (group->workload) group->workload->set_synchronous(false);
+  }
+  std::vector<UndoGuard> outages;
+  if (simulation.random.draw_boolean(0.7)) {
+    outages = crash_nodes(simulation.deployment.list_appliances(Site::kSource), CrashKind::kKill);
+  }
+  spdlog::info("simulation_etcd_erased site=source");
+  simulation.deployment.get_etcd(Site::kSource).erase_data();
+  co_await stop_etcd(simulation, Site::kSource);
+}
 
 Task<> fail_etcd_requests(Simulation& simulation) {
   SeededRandom& random = simulation.random;
@@ -209,16 +256,21 @@ Task<> slow_disk(Simulation& simulation) {
 Task<std::optional<Semaphore::Reservation>> reserve_data_loss(Simulation& simulation) {
   std::optional<Semaphore::Reservation> reservation = simulation.data_loss_lock.try_acquire();
   if (!reservation || simulation.settings.journal_copies < 2) co_return std::nullopt;
-  const Result<Json> status = co_await simulation.deployment.get_status(Site::kRecovery);
-  if (!status || !is_healthy(*status) || !simulation.deployment.has_redundant_copies()) co_return std::nullopt;
+  for (Simulation* group : simulation.list_groups()) {
+    const Result<Json> status = co_await group->deployment.get_status(Site::kRecovery);
+    if (!status || !is_healthy(*status)) co_return std::nullopt;
+  }
+  if (!simulation.deployment.has_redundant_copies()) co_return std::nullopt;
   co_return reservation;
 }
 
 Task<> wait_for_repair(Simulation& simulation) {
   // Status lags behind the fault by less than this.
   co_await simulation.sleep(4s);
-  co_await simulation.deployment.wait_for_status(Site::kRecovery,
-                                                 [](const Json& status) { return status.at("degraded") == false; });
+  for (Simulation* group : simulation.list_groups()) {
+    co_await group->deployment.wait_for_status(Site::kRecovery,
+                                               [](const Json& status) { return status.at("degraded") == false; });
+  }
 }
 
 Task<> replace_disk(Simulation& simulation) {
@@ -282,6 +334,7 @@ const std::map<std::string, Task<> (*)(Simulation&)>& get_faults() {
       {"bit_flip", flip_bits},
       {"clean_stop", stop_host},
       {"clock", step_clock},
+      {"delayed_call", delay_calls},
       {"disk_error", fail_disk_operations},
       {"disk_full", fill_disk},
       {"etcd_down", stop_any_etcd},
@@ -289,6 +342,7 @@ const std::map<std::string, Task<> (*)(Simulation&)>& get_faults() {
       {"kill", kill_node},
       {"link_down", cut_link},
       {"lost_disk", replace_disk},
+      {"lost_etcd", lose_source_etcd},
       {"message", misdeliver_messages},
       {"partition", isolate_node},
       {"power_loss", cut_node_power},
@@ -296,6 +350,7 @@ const std::map<std::string, Task<> (*)(Simulation&)>& get_faults() {
       {"site_power_loss", cut_site_power},
       {"slow_disk", slow_disk},
       {"slow_link", slow_link},
+      {"split_site", split_site},
       {"suspend", suspend_node},
   };
   return faults;

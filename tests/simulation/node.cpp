@@ -62,7 +62,8 @@ UndoGuard Node::crash(CrashKind kind) {
   } else {
     disk_.restart();
   }
-  if (crash_callback_) world_.scheduler.schedule(0us, nullptr, [this, kind] { crash_callback_(kind); });
+  for (const auto& callback : crash_callbacks_)
+    world_.scheduler.schedule(0us, nullptr, std::bind_front(callback, kind));
   return make_undo_guard([this, is_power_loss] {
     if (is_power_loss) world_.network.unblock_traffic("*", get_name());
     --outage_count_;
@@ -92,10 +93,14 @@ Task<> Node::wait_for_daemon_events(uint64_t event_count) {
 
 Task<UndoGuard> Node::stop_cleanly() {
   spdlog::info("simulation_stop node={}", get_name());
-  if (is_running()) {
+  bool is_clean = false;
+  // A second call would return at once.
+  if (is_running() && !std::exchange(is_stopping_, true)) {
     const Status status = co_await run_in_daemon(splitter_->stop());
     spdlog::info("simulation_stopped node={} result={}", get_name(), status ? "ok" : status.error().message);
+    is_clean = status.has_value();
   }
+  has_stopped_cleanly_ = is_clean;
   co_return crash(CrashKind::kKill);
 }
 
@@ -156,6 +161,7 @@ Task<Result<Node::OpenDevice>> Node::open_export(std::string export_name) {
 
 void Node::destroy_daemon() {
   if (!runtime_) return;
+  is_stopping_ = false;
   runtime_->kill();
   calls_.cancel_all();
   devices_.clear();

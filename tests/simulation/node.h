@@ -42,7 +42,7 @@ class Node {
   MemoryFileSystem& get_disk() { return disk_; }
 
   // `callback` runs after each end of the daemon, once the failures of its calls have been delivered.
-  void set_crash_callback(std::function<void(CrashKind)> callback) { crash_callback_ = std::move(callback); }
+  void add_crash_callback(std::function<void(CrashKind)> callback) { crash_callbacks_.push_back(std::move(callback)); }
   void set_wall_clock_offset(Duration offset);
   void set_job_delays(const JobDelays& delays);
 
@@ -59,6 +59,8 @@ class Node {
   Task<UndoGuard> crash_after_mutations(CrashKind kind, uint64_t mutation_count);
   // Hosts only. If another fault interrupts the stop, it ends as a crash.
   Task<UndoGuard> stop_cleanly();
+  // Whether the last stop_cleanly has completed without an error.
+  bool has_stopped_cleanly() const { return has_stopped_cleanly_; }
   [[nodiscard]] UndoGuard suspend();
 
   // These fail with kUnavailable if the daemon does not run or ends during the call.
@@ -103,11 +105,13 @@ class Node {
   NodeIdentity identity_;
   Config config_;
   MemoryFileSystem disk_;
-  std::function<void(CrashKind)> crash_callback_;
+  std::vector<std::function<void(CrashKind)>> crash_callbacks_;
   std::function<void()> on_event_;
   Duration wall_clock_offset_{};
   JobDelays job_delays_;
   bool requires_reboot_ = false;
+  bool is_stopping_ = false;
+  bool has_stopped_cleanly_ = false;
   size_t outage_count_ = 0;
   size_t suspension_count_ = 0;
   std::unique_ptr<Timer> start_timer_;

@@ -2,6 +2,7 @@
 
 #include "protocol/host.pb.h"
 #include "protocol/stream.pb.h"
+#include "recovery/copy.pb.h"
 #include "simulation/faults.h"
 #include "simulation/restore_workflows.h"
 #include "simulation/workflows.h"
@@ -101,7 +102,8 @@ Task<> return_host_to_deposed_coordinator(Simulation& simulation) {
   const UndoGuard other_partition = partition_network(simulation, "host1", succession.deposed);
   // The deposed coordinator must not receive the operator's requests.
   UndoGuard suspension = deployment.get_node(succession.deposed).suspend();
-  co_await simulation.create_bookmark();
+  // The successor takes over meanwhile. Hosts accept the deposed coordinator only for about 3 s.
+  co_await simulation.sleep(1s);
 
   std::optional<CallDelay> grants;
   if (simulation.random.draw_boolean()) {
@@ -112,11 +114,13 @@ Task<> return_host_to_deposed_coordinator(Simulation& simulation) {
     grants.emplace(deployment.get_calls(), CallPattern{get_method_id<pb::RequestGrant>(), "host0", successor});
     outage.reset();
     while (grants->get_held_count() == 0) co_await simulation.sleep(1ms);
+    // The new epoch may or may not be open when the first grant arrives.
+    co_await simulation.sleep_up_to(100ms);
   }
   const UndoGuard link_outage = simulation.is_synchronous ? co_await cut_link_and_settle(simulation) : nullptr;
   suspension.reset();
-  partition = partition_network(simulation, "host0", successor);
-  deployment.get_network().reset_channels("host0", "*");
+  partition.reset();
+  const UndoGuard successor_outage = deployment.get_node(successor).crash(CrashKind::kKill);
   co_await (simulation.is_synchronous ? check_nothing_is_acknowledged(simulation, 3s)
                                       : check_latest_points(simulation));
 }
@@ -160,6 +164,34 @@ Task<> restart_synchronous_host(Simulation& simulation) {
   const UndoGuard partition = random.draw_boolean() ? partition_network(simulation, "host0", "*") : nullptr;
   outage.reset();
   co_await check_nothing_is_acknowledged(simulation, 6s);
+}
+
+void configure_lost_fence(Settings& settings, SeededRandom& random) {
+  configure_synchronous_restart(settings, random);
+  settings.recovery_appliance_count = settings.journal_copies = 2;
+}
+
+Task<> lose_primary_after_fence(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  co_await start_heavy_load(simulation);
+  TaskScope failover;
+  failover.spawn(fail_over_and_back(simulation));
+  while (deployment.get_spec().generation() == 0)
+    co_await deployment.get_etcd(Site::kRecovery).wait_for_change(kGroupPrefix);
+  {
+    // The hosts do not learn of the failover, and the backups do not learn of the fence.
+    const CallDelay specifications(deployment.get_calls(),
+                                   {get_method_id<pb::ExchangeGroupState>(), "*", "*", CallPhase::kReply});
+    std::optional<CallDelay> replication;
+    replication.emplace(deployment.get_calls(), CallPattern{get_method_id<pb::Replicate>()});
+    co_await simulation.sleep(100ms);
+    const CallDelay fences(deployment.get_calls(), {get_method_id<pb::OpenEpoch>(), "recovery"});
+    const std::vector<Node*> appliances = deployment.list_appliances(Site::kRecovery);
+    const UndoGuard outage = simulation.random.draw_element(appliances)->crash(CrashKind::kPowerLoss);
+    replication.reset();
+    co_await simulation.sleep(3s);
+  }
+  co_await failover.wait_until_empty();
 }
 
 void configure_final_point(Settings& settings, SeededRandom& random) {
@@ -206,6 +238,20 @@ Task<> fail_over_during_mode_change(Simulation& simulation) {
   co_await simulation.sleep(kRetryInterval);
   delays.clear();
   co_await scope.wait_until_empty();
+}
+
+Task<> fail_over_during_stalled_rollback(Simulation& simulation) {
+  co_await start_heavy_load(simulation);
+  const Gsn point = co_await simulation.create_bookmark();
+  const OpenImage target = (co_await simulation.checker.open_image(format_gsn(point))).value();
+  co_await simulation.workload->write_every_volume();
+  co_await simulation.create_bookmark();
+  std::optional<CallDelay> batches;
+  batches.emplace(simulation.deployment.get_calls(), CallPattern{get_method_id<pb::AppendBatch>(), "host2"});
+  co_await simulation.sleep(1s);
+  // This releases the writes that wait on host2, so that its clients can disconnect.
+  co_await set_mode(simulation, false);
+  co_await fail_over_during_rollback(simulation, target, [&batches] { batches.reset(); });
 }
 
 }  // namespace tidemark::simulation

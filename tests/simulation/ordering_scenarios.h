@@ -20,8 +20,14 @@ Task<> deliver_late_batch(Simulation& simulation);
 void configure_synchronous_restart(Settings& settings, SeededRandom& random);
 Task<> restart_synchronous_host(Simulation& simulation);
 
+// A failover must not rely on a fence that only the primary has, because the backup can take over without it.
+void configure_lost_fence(Settings& settings, SeededRandom& random);
+Task<> lose_primary_after_fence(Simulation& simulation);
+
 // Fails over to a final point far above the latest point, while the hosts are at different steps of a mode change.
 void configure_final_point(Settings& settings, SeededRandom& random);
 Task<> fail_over_during_mode_change(Simulation& simulation);
+// A rollback that cannot finish must not keep a failover from using that final point.
+Task<> fail_over_during_stalled_rollback(Simulation& simulation);
 
 }  // namespace tidemark::simulation

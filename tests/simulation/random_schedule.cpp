@@ -40,7 +40,7 @@ Task<> inject_aligned_faults(Simulation& simulation, Duration deadline, Site sit
 
 Task<> inject_faults(Simulation& simulation, Duration deadline) {
   const Settings& settings = simulation.settings;
-  if (settings.faults.empty()) co_return;
+  if (settings.faults.empty() || !settings.injects_faults) co_return;
   TaskScope faults;
   if (settings.aligns_faults) {
     for (const std::string& prefix : {kGroupPrefix, kCopySetPrefix, kLeaderPrefix}) {

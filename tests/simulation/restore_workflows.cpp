@@ -46,7 +46,7 @@ Task<> attempt_mode_change(Simulation& simulation) {
   simulation.is_synchronous = !simulation.is_synchronous;
   const Json arguments = {{"mode", simulation.is_synchronous ? "sync" : "async"}, {"timeout", "3s"}};
   const Result<Json> status = co_await simulation.deployment.execute("group.set_mode", arguments);
-  if (status && status->at("mode") == "sync") simulation.workload->set_synchronous(true);
+  if (status && status->at("mode") == "sync") simulation.expect_synchronous_writes();
 }
 
 Task<Result<std::shared_ptr<VolumeConnection>>> connect_to_served_volume(Deployment& deployment, std::string name) {
@@ -68,6 +68,18 @@ class FailoverRun {
         old_history_(simulation.get_history()),
         served_volumes_(simulation.protected_volumes) {}
 
+  // Fails over to the latest point once a rollback to `target` has committed its decision to overwrite.
+  Task<> interrupt_rollback(OpenImage target, std::function<void()> on_failover) {
+    co_await prepare_rollback(simulation_, target.content);
+    interrupted_operations_.spawn(attempt_rollback(simulation_, target.point));
+    while (deployment_.get_spec().restore().phase() != pb::Restore::PHASE_OVERWRITE) co_await simulation_.sleep(1ms);
+    const Image base = co_await fail_over(std::nullopt, false);
+    old_history_.check_image(base, {simulation_.workload->get_last_synchronous_tick(), kNever}, "the failover image");
+    on_failover();
+    co_await interrupted_operations_.wait_until_empty();
+    co_await fail_back();
+  }
+
   Task<> run() {
     simulation_.may_requests_fail = true;
     simulation_.may_requests_stall = true;
@@ -85,6 +97,8 @@ class FailoverRun {
     const Image base = co_await fail_over(std::move(target), is_planned);
     if (is_latest) old_history_.check_image(base, {required_tick, kNever}, "the failover image");
     co_await simulation_.sleep_up_to(2s);
+    const bool serves_every_volume = excluded_host_.empty() && simulation_.list_groups().size() == 1;
+    if (is_source_destroyed_ && serves_every_volume && random_.draw_boolean()) rebuild_source_site();
     disaster_.clear();
     co_await simulation_.sleep_up_to(1s);
     // P1. This includes what the old production has acknowledged synchronously since the failover.
@@ -122,9 +136,25 @@ class FailoverRun {
     co_await simulation_.sleep_up_to(
         random_.draw_choice<Duration>({300ms, 300ms + 12 * simulation_.settings.wan_latency}));
     const uint64_t kind = random_.draw_below(3);
+    is_source_destroyed_ = kind == 0;
     if (kind == 0) disaster_ = crash_nodes(list_site_nodes(simulation_, Site::kSource), CrashKind::kPowerLoss);
     if (kind == 1) disaster_.push_back(partition_network(simulation_, "source", "recovery"));
     co_await simulation_.sleep_up_to(random_.draw_choice<Duration>({1ms, 500ms}));
+  }
+
+  // The site returns with an empty etcd, and some of its hosts with empty disks.
+  void rebuild_source_site() {
+    TIDEMARK_PROBE("simulation_source_site_rebuilt");
+    spdlog::info("simulation_etcd_erased site=source");
+    deployment_.get_etcd(Site::kSource).erase_data();
+    // The old clients ended with their hosts.
+    simulation_.workload->disconnect_permanently();
+    simulation_.overwritten_volumes.insert(served_volumes_.begin(), served_volumes_.end());
+    for (Node* host : deployment_.list_hosts()) {
+      if (!random_.draw_boolean(0.7)) continue;
+      spdlog::info("simulation_disk_replaced node={}", host->get_name());
+      deployment_.install_host_disk(*host, true);
+    }
   }
 
   // Returns the first generation that the next failover or failback can use, and suspends the checks of its content.
@@ -239,6 +269,7 @@ class FailoverRun {
   const History& old_history_;
   NameSet served_volumes_;
   std::string excluded_host_;
+  bool is_source_destroyed_ = false;
   std::vector<UndoGuard> disaster_;
   std::unique_ptr<Workload> workload_;
   TaskScope interrupted_operations_;
@@ -263,6 +294,10 @@ Task<> fail_over_and_back(Simulation& simulation) {
   // Every volume must be part of the new history, and a point must exist.
   if (simulation.protected_volumes.size() < simulation.settings.volumes.size()) co_return;
   if (co_await simulation.checker.draw_offered_point()) co_await FailoverRun(simulation).run();
+}
+
+Task<> fail_over_during_rollback(Simulation& simulation, OpenImage target, std::function<void()> on_failover) {
+  co_await FailoverRun(simulation).interrupt_rollback(std::move(target), std::move(on_failover));
 }
 
 }  // namespace tidemark::simulation

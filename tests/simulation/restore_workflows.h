@@ -10,5 +10,7 @@ Task<> roll_back(Simulation& simulation);
 
 // Fails over, with the source site running, cut off or destroyed, writes at the recovery site, and fails back.
 Task<> fail_over_and_back(Simulation& simulation);
+// Starts a rollback to `target`, fails over to the latest point once the hosts may overwrite, and fails back.
+Task<> fail_over_during_rollback(Simulation& simulation, OpenImage target, std::function<void()> on_failover);
 
 }  // namespace tidemark::simulation

@@ -6,6 +6,7 @@
 #include "simulation/faults.h"
 #include "simulation/ordering_scenarios.h"
 #include "simulation/random_schedule.h"
+#include "simulation/replacement_scenarios.h"
 #include "simulation/retention_scenario.h"
 #include "simulation/stale_disk_scenarios.h"
 #include "simulation/stale_volume_scenario.h"
@@ -19,6 +20,12 @@ void keep_settings(Settings& /*settings*/, SeededRandom& /*random*/) {}
 void configure_random(Settings& settings, SeededRandom& random) {
   settings.faults = draw_subset(random, list_fault_names());
   settings.workflows = draw_subset(random, list_workflow_names());
+  if (random.draw_boolean(0.15)) add_second_group(settings, random);
+}
+
+void configure_two_groups(Settings& settings, SeededRandom& random) {
+  configure_random(settings, random);
+  add_second_group(settings, random);
 }
 
 void configure_overflow(Settings& settings, SeededRandom& random) {
@@ -123,6 +130,7 @@ void configure_retention(Settings& settings, SeededRandom& random) {
 
 constexpr auto kScenarios = std::to_array<Scenario>({
     {"random", configure_random, run_random_schedule},
+    {"two_groups", configure_two_groups, run_random_schedule},
     {"coverage", configure_coverage, run_random_schedule},
     {"dirty_mark_race", configure_dirty_mark_race, run_random_schedule},
     {"spilling", configure_spilling, run_random_schedule},
@@ -139,10 +147,14 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"deposed_sequencer", configure_deposed_coordinator, return_host_to_deposed_coordinator},
     {"late_batch", configure_late_batch, deliver_late_batch},
     {"sync_restart", configure_synchronous_restart, restart_synchronous_host},
+    {"lost_fence", configure_lost_fence, lose_primary_after_fence},
     {"final_point", configure_final_point, fail_over_during_mode_change},
+    {"stalled_rollback", configure_final_point, fail_over_during_stalled_rollback},
     {"delayed_report", configure_delayed_report, delay_host_report},
     {"delayed_trim", configure_delayed_trim, delay_trim_commit},
     {"partial_link", configure_spare_appliance, cut_link_of_one_appliance},
+    {"replaced_etcd", configure_replaced_etcd, replace_source_etcd},
+    {"failed_accept", keep_settings, fail_volume_acceptance},
     {"stopped_host", configure_several_hosts, stop_and_silence_host},
     {"old_volume", keep_settings, replace_host_volume},
     {"stale_volume", keep_settings, restore_stale_volume},

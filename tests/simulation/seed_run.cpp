@@ -27,16 +27,23 @@ class SimulationSink final : public spdlog::sinks::base_sink<spdlog::details::nu
   const Scheduler& scheduler_;
 };
 
-void run_phase(Simulation& simulation, std::string_view phase, Task<> task, Duration timeout) {
+// Runs `start_task` for each group, concurrently.
+void run_phase(Simulation& first, std::string_view phase, const std::function<Task<>(Simulation&)>& start_task,
+               Duration timeout) {
   spdlog::info("simulation_phase name={}", phase);
+  Scheduler& scheduler = first.world.scheduler;
   TaskScope scope;
-  scope.spawn(std::move(task));
-  if (simulation.world.scheduler.run_until([&scope] { return scope.is_empty(); }, timeout)) return;
-  for (const Site site : {Site::kSource, Site::kRecovery}) {
-    std::ignore = simulation.world.scheduler.run_until_complete(simulation.deployment.get_status(site));
+  for (Simulation* group : first.list_groups()) scope.spawn(start_task(*group));
+  if (scheduler.run_until([&scope] { return scope.is_empty(); }, timeout)) return;
+  std::string results;
+  for (Simulation* group : first.list_groups()) {
+    for (const Site site : {Site::kSource, Site::kRecovery}) {
+      std::ignore = scheduler.run_until_complete(group->deployment.get_status(site));
+    }
+    results += fmt::format("\ngroup={}{}", group->settings.group_name, group->deployment.format_last_results());
   }
   TIDEMARK_CHECK(false, "phase={} did not finish within timeout_s={}; the last results were:{}", phase, timeout / 1s,
-                 simulation.deployment.format_last_results());
+                 results);
 }
 
 }  // namespace
@@ -52,9 +59,13 @@ RunSummary run_seed(const RunOptions& options, uint64_t seed) {
   fmt::print(stderr, "seed={} {}\n", seed, format_settings(settings));
 
   Simulation simulation(world, settings);
-  run_phase(simulation, "start", simulation.start(), kRecoveryTimeout);
-  run_phase(simulation, "scenario", options.scenario->run(simulation), settings.active_duration + kRecoveryTimeout);
-  run_phase(simulation, "convergence", simulation.check_convergence(), kRecoveryTimeout);
+  std::optional<Simulation> second_group;
+  if (!settings.second_group_volumes.empty()) {
+    second_group.emplace(simulation, draw_second_group_settings(settings, simulation.random));
+  }
+  run_phase(simulation, "start", &Simulation::start, kRecoveryTimeout);
+  run_phase(simulation, "scenario", options.scenario->run, settings.active_duration + kRecoveryTimeout);
+  run_phase(simulation, "convergence", &Simulation::check_convergence, kRecoveryTimeout);
   spdlog::set_level(spdlog::level::off);
   return {world.scheduler.get_trace_hash(), world.scheduler.get_event_count(), world.scheduler.get_time()};
 }

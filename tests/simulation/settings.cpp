@@ -74,6 +74,27 @@ void set_host_count(Settings& settings, SeededRandom& random, size_t host_count,
   settings.volumes.back().is_initially_protected = true;
 }
 
+void add_second_group(Settings& settings, SeededRandom& random) {
+  settings.second_group_volumes = draw_volumes(random, random.draw_between(1, settings.host_count), 0);
+  for (VolumeLayout& layout : settings.second_group_volumes) layout.name += "-second";
+}
+
+Settings draw_second_group_settings(const Settings& first, SeededRandom& random) {
+  const Settings drawn = draw_settings(random);
+  Settings second = first;
+  second.group_name = "group1";
+  second.volumes = std::exchange(second.second_group_volumes, {});
+  second.injects_faults = false;
+  // Two drains at once could leave no appliance.
+  second.workflows.erase("drain");
+  second.is_synchronous = drawn.is_synchronous;
+  second.journal_size_bytes = drawn.journal_size_bytes;
+  second.retention = drawn.retention;
+  second.lag_limit = drawn.lag_limit;
+  second.mean_burst_interval = drawn.mean_burst_interval;
+  return second;
+}
+
 NameSet draw_subset(SeededRandom& random, const NameSet& names) {
   const double probability = random.draw_choice({0.15, 0.3, 0.6});
   NameSet subset;
@@ -85,12 +106,13 @@ NameSet draw_subset(SeededRandom& random, const NameSet& names) {
 
 std::string format_settings(const Settings& settings) {
   return fmt::format(
-      "hosts={} volumes={} appliances={}+{} copies={} mode={} journal_bytes={} retention_s={} lag_limit_s={} "
+      "hosts={} volumes={}+{} appliances={}+{} copies={} mode={} journal_bytes={} retention_s={} lag_limit_s={} "
       "buffer_bytes={} wan_latency_ms={} active_s={} faults={} workflows={}",
-      settings.host_count, settings.volumes.size(), settings.source_appliance_count, settings.recovery_appliance_count,
-      settings.journal_copies, settings.is_synchronous ? "sync" : "async", settings.journal_size_bytes,
-      settings.retention / 1s, settings.lag_limit / 1s, settings.buffer_bytes, settings.wan_latency / 1ms,
-      to_seconds(settings.active_duration), fmt::join(settings.faults, ","), fmt::join(settings.workflows, ","));
+      settings.host_count, settings.volumes.size(), settings.second_group_volumes.size(),
+      settings.source_appliance_count, settings.recovery_appliance_count, settings.journal_copies,
+      settings.is_synchronous ? "sync" : "async", settings.journal_size_bytes, settings.retention / 1s,
+      settings.lag_limit / 1s, settings.buffer_bytes, settings.wan_latency / 1ms, to_seconds(settings.active_duration),
+      fmt::join(settings.faults, ","), fmt::join(settings.workflows, ","));
 }
 
 }  // namespace tidemark::simulation

@@ -21,10 +21,13 @@ NameSet list_keys(const Map& map) {
 }
 
 struct Settings {
+  std::string group_name = "group0";
   size_t host_count = 2;
   size_t source_appliance_count = 2;
   size_t recovery_appliance_count = 2;
   std::vector<VolumeLayout> volumes;
+  // The volumes of a second group on the same hosts and appliances, if there is one.
+  std::vector<VolumeLayout> second_group_volumes;
   bool has_initial_data = false;
 
   bool is_synchronous = false;
@@ -52,6 +55,8 @@ struct Settings {
   // Whether faults also start right after changes of the control state, when protocols are between two steps.
   bool aligns_faults = false;
   Duration mean_check_interval = 500ms;
+  // The second group is subject to the faults, but only the first injects them.
+  bool injects_faults = true;
   NameSet faults;
   NameSet workflows;
 };
@@ -62,6 +67,9 @@ Settings draw_settings(SeededRandom& random);
 std::vector<VolumeLayout> draw_volumes(SeededRandom& random, size_t host_count, uint64_t maximum_size_bytes);
 // Draws the volumes again, and protects all of them from the start.
 void set_host_count(Settings& settings, SeededRandom& random, size_t host_count, uint64_t maximum_size_bytes = 0);
+void add_second_group(Settings& settings, SeededRandom& random);
+// Draws the second group's own mode, limits and load. Its workflows are those of the first.
+Settings draw_second_group_settings(const Settings& first, SeededRandom& random);
 // Returns a subset of `names`. Its density varies, so that some seeds concentrate on a few.
 NameSet draw_subset(SeededRandom& random, const NameSet& names);
 

@@ -13,11 +13,33 @@ Simulation::Simulation(SimulatedWorld& scheduled_world, Settings drawn_settings)
       checker(deployment, settings, random, counter),
       is_synchronous(settings.is_synchronous),
       may_requests_stall(settings.is_synchronous) {
+  initialize_model();
+}
+
+Simulation::Simulation(Simulation& first, Settings drawn_settings)
+    : world(first.world),
+      settings(std::move(drawn_settings)),
+      random(first.random),
+      counter(world.scheduler),
+      deployment(first.deployment, settings),
+      checker(deployment, settings, random, counter),
+      other_group_(&first),
+      is_synchronous(settings.is_synchronous),
+      may_requests_stall(settings.is_synchronous) {
+  first.other_group_ = this;
+  initialize_model();
+}
+
+std::vector<Simulation*> Simulation::list_groups() {
+  return other_group_ == nullptr ? std::vector{this} : std::vector{this, other_group_};
+}
+
+void Simulation::initialize_model() {
   checker.set_history(0, &add_history({}));
   create_production_workload();
   if (settings.has_initial_data) write_initial_data();
   for (Node* host : deployment.list_hosts()) {
-    host->set_crash_callback([this, host](CrashKind kind) { record_host_crash(host->get_name(), kind); });
+    host->add_crash_callback([this, host](CrashKind kind) { record_host_crash(host->get_name(), kind); });
   }
 }
 
@@ -25,7 +47,7 @@ Task<> Simulation::start() {
   for (Node* node : deployment.list_nodes()) node->start();
   if (random.draw_boolean()) workload->resume();
   NameSet volumes;
-  Json arguments = {{"group", kGroupName},
+  Json arguments = {{"group", settings.group_name},
                     {"mode", settings.is_synchronous ? "sync" : "async"},
                     {"journal_size", std::to_string(settings.journal_size_bytes)},
                     {"retention", fmt::format("{}s", settings.retention / 1s)},
@@ -99,14 +121,15 @@ std::unique_ptr<Workload> Simulation::create_workload(History& history, Workload
 }
 
 void Simulation::create_production_workload() {
-  Workload::Options options{.name = "production",
-                            .connect =
-                                [this](const VolumeLayout& layout) {
-                                  return VolumeConnection::open(deployment.get_node(layout.host), layout.name, layout);
-                                },
-                            .worker_count = settings.worker_count,
-                            .may_fail = [this] { return may_requests_fail; },
-                            .may_stall = [this] { return may_requests_stall; }};
+  Workload::Options options{
+      .name = "production",
+      .connect =
+          [this](const VolumeLayout& layout) {
+            return VolumeConnection::open(deployment.get_node(layout.host), layout.name, layout);
+          },
+      .worker_count = settings.worker_count,
+      .may_fail = [this] { return std::ranges::any_of(list_groups(), &Simulation::may_requests_fail); },
+      .may_stall = [this] { return std::ranges::any_of(list_groups(), &Simulation::may_requests_stall); }};
   for (const VolumeLayout& layout : settings.volumes) options.volumes.insert(layout.name);
   production_history_ = &get_history();
   overwritten_volumes.clear();

@@ -1,4 +1,4 @@
-// One run: a deployment under load, and the state that its faults, workflows and checks share.
+// One group of a run: its deployment under load, and the state that its faults, workflows and checks share.
 #pragma once
 
 #include "simulation/point_checker.h"
@@ -11,6 +11,11 @@ class Simulation {
  public:
   // `scheduled_world` must outlive the simulation.
   Simulation(SimulatedWorld& scheduled_world, Settings drawn_settings);
+  // A second group on the nodes of `first`, which must outlive it.
+  Simulation(Simulation& first, Settings drawn_settings);
+
+  // Every group of the run, including this one.
+  std::vector<Simulation*> list_groups();
 
   // Starts the nodes, creates the group and starts the workload, without waiting for the initial copy.
   Task<> start();
@@ -25,6 +30,8 @@ class Simulation {
   Task<Gsn> create_bookmark(Json arguments = Json::object());
   // Returns whether `verify` found the copies equal to production.
   Task<bool> run_verify();
+  // Has the workload's later acknowledgements count as synchronous, after status has reported that mode.
+  void expect_synchronous_writes() { workload->set_synchronous(!has_lost_mode); }
   void add_protected_volumes(Gsn first_point, const NameSet& volumes);
 
   History& get_history() { return histories_.back(); }
@@ -43,9 +50,11 @@ class Simulation {
   PointChecker checker;
 
  private:
+  void initialize_model();
   void write_initial_data();
   void record_host_crash(const std::string& host, CrashKind kind);
 
+  Simulation* other_group_ = nullptr;
   std::deque<History> histories_;
   History* production_history_ = nullptr;
   size_t bookmark_count_ = 0;
@@ -58,9 +67,11 @@ class Simulation {
   // Rollback and failover use this point or a later one, so that they keep the current volumes and sizes.
   Gsn oldest_restorable_point;
   bool is_synchronous = false;
-  // Set for good by the first event that entitles a running splitter to fail or delay a request.
+  // Set for good by the first event that entitles a running splitter to fail or delay a request of any group.
   bool may_requests_fail = false;
   bool may_requests_stall = false;
+  // Once the source etcd has been lost, the group may be `sync_pending` without an operator's command.
+  bool has_lost_mode = false;
   // Held while one recovery appliance has lost or damaged data, because the fault model allows only one.
   Semaphore data_loss_lock;
 };

@@ -18,7 +18,10 @@ VolumeConnection::VolumeConnection(Node& node, std::string export_name, const Vo
       layout_(layout),
       device_(std::move(device)),
       size_bytes_(device_.handle.lock()->get_size()) {
-  TIDEMARK_CHECK(size_bytes_ == layout.initial_size_bytes || size_bytes_ == layout.grown_size_bytes,
+  const uint64_t step_bytes =
+      layout.size_step_bytes != 0 ? layout.size_step_bytes : layout.grown_size_bytes - layout.initial_size_bytes;
+  TIDEMARK_CHECK(size_bytes_ >= layout.initial_size_bytes && size_bytes_ <= layout.grown_size_bytes &&
+                     (size_bytes_ - layout.initial_size_bytes) % step_bytes == 0,
                  "{} has size_bytes={}", description_, size_bytes_);
 }
 

@@ -44,6 +44,7 @@ struct VolumeLayout {
   std::string host;
   uint64_t initial_size_bytes = 0;  // Contains every region but the last.
   uint64_t grown_size_bytes = 0;
+  uint64_t size_step_bytes = 0;  // If the volume also has sizes in between.
   uint64_t region_bytes = 0;
   std::vector<uint64_t> region_offsets;  // Ascending multiples of 4 KiB.
   bool is_write_through = false;

@@ -43,6 +43,12 @@ Task<> Workload::disconnect() {
   for (Client& client : clients_) client.connection.reset();
 }
 
+void Workload::disconnect_permanently() {
+  workers_.cancel_all();
+  requests_.cancel_all();
+  for (Client& client : clients_) client.connection.reset();
+}
+
 Task<> Workload::write_every_volume() {
   for (Client& client : clients_) {
     const uint64_t initial_count = client.acknowledged_write_count;

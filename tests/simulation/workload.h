@@ -34,6 +34,8 @@ class Workload {
   Task<> pause();
   // Like pause, without the flush.
   Task<> disconnect();
+  // Abandons the requests in flight, and issues no further one.
+  void disconnect_permanently();
   // Waits until every volume has acknowledged a new write.
   Task<> write_every_volume();
   // Reads and checks every volume. The workload must be paused.

@@ -46,20 +46,24 @@ class SimulatedEtcd::Client final : public ControlStore {
     const Promise<Result<int64_t>> outcome;
     const Duration delay =
         is_failing ? random_.draw_duration(0us, etcd_.conditions_.maximum_commit_delay) : draw_latency();
-    etcd_.world_.scheduler.schedule(delay, nullptr, [&etcd = etcd_, outcome, transaction = std::move(transaction)] {
-      if (etcd.has_quorum_) outcome.set_value(etcd.commit(transaction));
-    });
+    etcd_.world_.scheduler.schedule(
+        delay, nullptr,
+        [&etcd = etcd_, erasure_count = etcd_.erasure_count_, outcome, transaction = std::move(transaction)] {
+          if (etcd.has_quorum_ && etcd.erasure_count_ == erasure_count) outcome.set_value(etcd.commit(transaction));
+        });
     if (!is_failing) co_await sleep_for(runtime_, delay);
     if (!outcome.has_value()) co_return co_await fail_request();
     co_return co_await deliver_reply(co_await outcome.wait_for_value());
   }
 
   Task<Result<StoreSnapshot>> wait_for_changes(int64_t after_revision) override {
-    while (etcd_.revision_ <= after_revision) co_await etcd_.changed_.wait();
+    const uint64_t erasure_count = etcd_.erasure_count_;
+    while (etcd_.revision_ <= after_revision && etcd_.erasure_count_ == erasure_count) co_await etcd_.changed_.wait();
     const bool is_stalled = random_.draw_boolean(etcd_.conditions_.watch_stall_probability);
     co_await sleep_for(
         runtime_, is_stalled ? random_.draw_duration(0us, etcd_.conditions_.maximum_commit_delay) : draw_latency());
-    if (!can_receive() || random_.draw_boolean(etcd_.conditions_.watch_failure_probability)) {
+    if (!can_receive() || etcd_.erasure_count_ != erasure_count ||
+        random_.draw_boolean(etcd_.conditions_.watch_failure_probability)) {
       co_return co_await fail_request();
     }
     if (after_revision < etcd_.compacted_revision_) {
@@ -103,6 +107,14 @@ std::unique_ptr<ControlStore> SimulatedEtcd::create_client(SimulatedRuntime& run
 void SimulatedEtcd::compact_history() {
   history_.clear();
   compacted_revision_ = revision_;
+}
+
+void SimulatedEtcd::erase_data() {
+  ++erasure_count_;
+  entries_.clear();
+  revision_ = 1;
+  compact_history();
+  changed_.notify_all();
 }
 
 Task<> SimulatedEtcd::wait_for_change(std::string prefix) {

@@ -35,6 +35,8 @@ class SimulatedEtcd {
   void set_quorum(bool has_quorum) { has_quorum_ = has_quorum; }
   // Discards the history, so that a watch from an older revision fails.
   void compact_history();
+  // Replaces the cluster by a new, empty one. Requests and watches that are in progress fail.
+  void erase_data();
 
   // Returns when a key that starts with `prefix` has changed.
   Task<> wait_for_change(std::string prefix);
@@ -51,6 +53,7 @@ class SimulatedEtcd {
   EtcdConditions conditions_;
   bool has_quorum_ = true;
   std::map<std::string, StoreEntry> entries_;
+  uint64_t erasure_count_ = 0;
   int64_t revision_ = 1;
   int64_t compacted_revision_ = 0;
   std::deque<StoreEntry> history_;

@@ -1,0 +1,63 @@
+#include "simulation/replacement_scenarios.h"
+
+#include "simulation/faults.h"
+
+namespace tidemark::simulation {
+
+void configure_replaced_etcd(Settings& settings, SeededRandom& random) {
+  set_host_count(settings, random, 2);
+  // The last volume is the only one of host1.
+  std::erase_if(settings.volumes, [](const VolumeLayout& layout) { return layout.name == "host1-vol1"; });
+  settings.volumes.back().is_initially_protected = true;
+  settings.is_synchronous = true;
+  settings.workflows = {"remove_volume"};
+}
+
+Task<> replace_source_etcd(Simulation& simulation) {
+  constexpr int kUnrelatedCommitCount = 200;
+  co_await simulation.wait_until_healthy();
+  SimulatedEtcd& etcd = simulation.deployment.get_etcd(Site::kSource);
+  co_await simulation.create_bookmark();
+  const UndoGuard partition = partition_network(simulation, "host1", "*");
+  etcd.erase_data();
+  for (int count = simulation.random.draw_choice({0, 1, 2, kUnrelatedCommitCount}); count > 0; --count) {
+    etcd.commit({.writes = {{"unrelated", "value"}}}).value();
+  }
+  const std::string& volume = simulation.settings.volumes.back().name;
+  simulation.protected_volumes.erase(volume);
+  simulation.add_protected_volumes({}, {});
+  co_await simulation.deployment.execute_until_success("volume.remove", {{"volume", volume}});
+  co_await simulation.wait_until_healthy();
+}
+
+Task<> fail_volume_acceptance(Simulation& simulation) {
+  const VolumeLayout& layout = simulation.settings.volumes.front();
+  const std::string path = Deployment::get_volume_path(layout);
+  Node& host = simulation.deployment.get_node(layout.host);
+  MemoryFileSystem& disk = host.get_disk();
+  simulation.may_requests_stall = true;
+  co_await simulation.wait_until_healthy();
+  const MemoryFileSystem::Snapshot old_volume = disk.take_snapshot(path);
+  co_await simulation.workload->write_every_volume();
+  co_await simulation.workload->pause();
+  co_await simulation.create_bookmark();
+  UndoGuard outage = co_await host.stop_cleanly();
+  co_await simulation.sleep(1ms);
+  simulation.overwritten_volumes = {layout.name};
+  disk.restore_snapshot(path, old_volume);
+  outage.reset();
+  co_await simulation.sleep(3s);
+
+  // An attempt stores the state twice, and either may fail.
+  disk.set_faults({.sync_error_probability = 0.5, .path_prefix = path + ".tidemark"});
+  const Json arguments = {{"volume", layout.name}, {"keep", "recovery"}};
+  while (!co_await simulation.deployment.execute("volume.accept", arguments)) {
+    const bool is_served = (co_await VolumeConnection::open(host, layout.name, layout)).has_value();
+    TIDEMARK_CHECK(!is_served, "volume={} is served although its acceptance failed", layout.name);
+    co_await simulation.sleep(kRetryInterval);
+  }
+  disk.set_faults({});
+  simulation.overwritten_volumes.clear();
+}
+
+}  // namespace tidemark::simulation

@@ -1,0 +1,16 @@
+// Directed schedules in which the source site's etcd or a production volume is replaced.
+#pragma once
+
+#include "simulation/simulation.h"
+
+namespace tidemark::simulation {
+
+// Appliances that keep running must follow a new, empty etcd cluster, also one that has already passed their revision.
+// A host that is removed from the group meanwhile must be released.
+void configure_replaced_etcd(Settings& settings, SeededRandom& random);
+Task<> replace_source_etcd(Simulation& simulation);
+
+// An old volume must stay refused while the operator's choice cannot be stored.
+Task<> fail_volume_acceptance(Simulation& simulation);
+
+}  // namespace tidemark::simulation
