@@ -35,6 +35,7 @@ class IntentBitmap {
   void unmark(const Regions& regions);
   void unmark_all();
 
+  bool has_marks() const { return marked_.any(); }
   ExtentSet get_marked_extents() const;
 
  private:
