@@ -1,5 +1,6 @@
 #include "splitter/old_disk_check.h"
 
+#include "base/checksum.h"
 #include "base/log.h"
 #include "splitter/volume_comparer.h"
 
@@ -20,7 +21,8 @@ bool is_in_same_generation(const pb::VolumeState& state, const pb::StreamSummary
 
 Task<Result<bool>> has_remote_data(const RemoteVolume& remote, uint64_t size_bytes) {
   for (uint64_t offset = 0; offset < size_bytes;) {
-    CO_ASSIGN_OR_RETURN(const auto listing, co_await remote.list_changes(kMaximumGsn, {}, {offset, size_bytes - offset}));
+    CO_ASSIGN_OR_RETURN(const auto listing,
+                        co_await remote.list_changes(kMaximumGsn, {}, {offset, size_bytes - offset}));
     if (!listing.extents.is_empty()) co_return true;
     offset = listing.end_offset;
   }
@@ -32,6 +34,18 @@ ExtentSet list_exempt_extents(LocalVolume& volume) {
   return volume.get_state().is_new_to_stream() ? ExtentSet() : volume.get_store().get_intents().get_marked_extents();
 }
 
+// The next start then refuses the volume without the recovery site, and even if all of its regions are marked.
+Task<Status> store_missing_block(VolumeComparer& comparer, Extent block) {
+  StreamVolume& member = comparer.get_member();
+  CO_ASSIGN_OR_RETURN(const auto writes, co_await comparer.get_remote().read(kMaximumGsn, ExtentSet(block)));
+  if (!member.is_member() || !member.volume.is_refused() || member.volume.is_being_accepted) co_return Status();
+  pb::VolumeState::FinishedWrite& missing_write = *member.volume.get_state().mutable_missing_write();
+  *missing_write.mutable_extent() = to_proto(writes.front().extent);
+  missing_write.set_is_zeros(writes.front().is_zeros());
+  missing_write.set_data_checksum(compute_crc32c(writes.front().data.get_span()));
+  co_return co_await member.volume.get_store().store();
+}
+
 // Fails after refusing the volume, which ends the scan.
 Task<Status> require_equal_slice(VolumeComparer& comparer, ComparisonSlice slice, std::string_view cause) {
   StreamVolume& member = comparer.get_member();
@@ -40,8 +54,9 @@ Task<Status> require_equal_slice(VolumeComparer& comparer, ComparisonSlice slice
   differences.remove(list_exempt_extents(member.volume));
   if (differences.is_empty() || !member.is_member()) co_return Status();
   if (!member.volume.is_refused()) {
-    member.volume.refuse(fmt::format("{}, and it differs from the recovery copy at offset={}", cause,
-                                     differences.get_first().offset));
+    const Extent block = differences.take_prefix(kBlockBytes).get_first();
+    member.volume.refuse(fmt::format("{}, and it differs from the recovery copy at offset={}", cause, block.offset));
+    CO_RETURN_IF_ERROR(co_await store_missing_block(comparer, block));
   }
   co_return std::unexpected(member.volume.get_refusal());
 }

@@ -19,9 +19,6 @@ Task<Status> VolumeStateStore::load() {
     TIDEMARK_PROBE("splitter_state_slot_invalid");
     spdlog::warn("state_slot_invalid volume={}", state_.volume_name());
     state_.clear_marked_regions();
-    state_.clear_clean_stop();
-    state_.clear_fingerprints();
-    state_.clear_has_durable_data();
   }
   intents_.load(state_);
   add_content_evidence();
@@ -69,7 +66,8 @@ void VolumeStateStore::withdraw_refuted_claims(Extent extent, bool is_zeros) {
   add_content_evidence();
 }
 
-void VolumeStateStore::set_fingerprints(const std::vector<pb::VolumeState::Fingerprint>& fingerprints, bool must_match_all) {
+void VolumeStateStore::set_fingerprints(const std::vector<pb::VolumeState::Fingerprint>& fingerprints,
+                                        bool must_match_all) {
   state_.mutable_fingerprints()->Assign(fingerprints.begin(), fingerprints.end());
   state_.set_must_match_every_fingerprint(must_match_all);
   state_.set_has_durable_data(true);
@@ -85,7 +83,9 @@ void VolumeStateStore::discard_content_evidence() {
 }
 
 void VolumeStateStore::add_content_evidence() {
-  ContentEvidence evidence{.version = evidence_.back().version + 1, .must_match_all = state_.must_match_every_fingerprint(), .has_durable_data = state_.has_durable_data()};
+  ContentEvidence evidence{.version = evidence_.back().version + 1,
+                           .must_match_all = state_.must_match_every_fingerprint(),
+                           .has_durable_data = state_.has_durable_data()};
   for (const auto& fingerprint : state_.fingerprints()) {
     evidence.intact_fingerprints.push_back(from_proto(fingerprint.extent()));
   }

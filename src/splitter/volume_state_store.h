@@ -15,7 +15,8 @@ class VolumeStateStore {
  public:
   VolumeStateStore(Runtime& runtime, const std::string& path);
 
-  // A missing file leaves the state empty. Evidence that may be outdated is discarded, and the whole volume is marked.
+  // A missing file leaves the state empty. If a slot is invalid, the whole volume is marked, and the other slot's
+  // evidence applies: it is current after a torn write, and after later damage it can only cause a needless refusal.
   Task<Status> load();
   // Concurrent calls share one write.
   Task<Status> store() { return commit_.run_round(); }

@@ -32,6 +32,9 @@ FakeSite::FakeSite(SimulatedWorld& world) {
   add_handler(&FakeSite::append_batch);
   add_handler(&FakeSite::list_changes);
   add_handler(&FakeSite::hash_extents);
+  for (Appliance& appliance : appliances_) {
+    appliance.dispatcher.add_handler<pb::ReadExtents>(Access::kNodes, std::bind_front(&FakeSite::read_extents, this));
+  }
 }
 
 FakeSite::~FakeSite() {
@@ -188,6 +191,19 @@ Task<ReplyResult<pb::HashExtents>> FakeSite::hash_extents(pb::HashExtents reques
     }
   }
   co_return reply;
+}
+
+Task<ReplyResult<pb::ReadExtents>> FakeSite::read_extents(pb::ReadExtents request, CallContext& context) {
+  CO_RETURN_IF_ERROR(co_await cross_link(0));
+  const Buffer image = Buffer::copy_from(build_image(from_proto(request.at())));
+  BatchBuilder builder;
+  Point point{.gsn = {.term = 1}};
+  for (const pb::Extent& extent : request.extents()) {
+    ++point.gsn.index;
+    builder.add_write(point, request.volume_id(), extent.offset(), image.get_slice(extent.offset(), extent.length()));
+  }
+  context.reply_payload = builder.encode({.stream_id = request.stream_id(), .sequence = 1, .term = point.gsn.term});
+  co_return pb::ReadExtents::Reply();
 }
 
 std::vector<uint8_t> FakeSite::build_image(Gsn at) const {

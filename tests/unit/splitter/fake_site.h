@@ -83,6 +83,7 @@ class FakeSite {
   Task<ReplyResult<pb::AppendBatch>> append_batch(pb::AppendBatch request, Buffer payload);
   Task<ReplyResult<pb::ListChangedExtents>> list_changes(pb::ListChangedExtents request, Buffer payload);
   Task<ReplyResult<pb::HashExtents>> hash_extents(pb::HashExtents request, Buffer payload);
+  Task<ReplyResult<pb::ReadExtents>> read_extents(pb::ReadExtents request, CallContext& context);
   void commit_batch(const Batch& batch);
 
   std::deque<Appliance> appliances_;

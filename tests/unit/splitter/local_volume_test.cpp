@@ -206,6 +206,20 @@ TEST_F(LocalVolumeTest, DamagedStateSlotMarksWholeVolume) {
   }
 }
 
+TEST_F(LocalVolumeTest, OldFileIsRefusedWhicheverStateSlotIsDamaged) {
+  const auto old_file = disk.take_snapshot(kPath);
+  write_block(0, 1);
+  renew_evidence();
+  stop_cleanly();
+  disk.restore_snapshot(kPath, old_file);
+  for (const uint64_t slot_offset : {uint64_t{0}, uint64_t{StateFile::kSlotBytes}}) {
+    lose_power();
+    const auto repair_slot = disk.flip_bit(kStatePath, slot_offset + 100);
+    EXPECT_THAT(get_refusal_after_restart(), HasSubstr("is refused"));
+    repair_slot();
+  }
+}
+
 TEST_F(LocalVolumeTest, StateOfNewerVersionIsRejected) {
   volume.reset();
   const auto file = *disk.open_file(kStatePath, OpenMode::kExisting);

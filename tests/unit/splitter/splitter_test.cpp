@@ -302,6 +302,9 @@ TEST_F(SplitterTest, VolumeWithoutLastWriteOfEarlierCrashIsRefusedAfterPowerLoss
   disk.lose_power();
   disk.restore_snapshot(kPath, old_file);
   EXPECT_THAT(restart_and_get_refusal(), HasSubstr("differs from the recovery copy at offset=4096"));
+  kill_splitter();
+  site.is_link_up = false;
+  EXPECT_THAT(restart_and_get_refusal(), HasSubstr("lacks the recent write at offset=4096"));
 }
 
 TEST_F(SplitterTest, AttachExceptionAppliesAfterCrash) {
