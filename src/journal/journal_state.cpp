@@ -1,11 +1,13 @@
 #include "journal/journal_state.h"
 
-#include "journal/log_writer.h"
+#include "journal/segment_pool.h"
 #include "journal/staged_writer.h"
 #include "protocol/stream_summary.h"
 
 namespace tidemark::journal {
 namespace {
+
+constexpr std::string_view kPinPrefix = "pin-";
 
 Status write_manifest(const Directory& directory, const pb::JournalManifest& manifest) {
   return write_metadata_file(directory.file_system, directory.get_path(kManifestName), manifest,
@@ -14,7 +16,7 @@ Status write_manifest(const Directory& directory, const pb::JournalManifest& man
 
 }  // namespace
 
-std::string format_pin_name(Gsn pin) { return fmt::format("pin-{}", pin); }
+std::string format_pin_name(Gsn pin) { return fmt::format("{}{}", kPinPrefix, pin); }
 
 Status begin_initialization(const Directory& directory) {
   FileSystem& file_system = directory.file_system;
@@ -97,7 +99,7 @@ Status JournalState::reconcile_directory(const Layout& layout) const {
   for (const std::string& name : unreferenced) {
     const std::optional<uint64_t> segment_id = parse_numbered_name(kSegmentPrefix, name);
     const bool is_obsolete = segment_id ? *segment_id < layout.first_tail_segment_id
-                                        : name.starts_with(kRunPrefix) || name.starts_with("pin-") ||
+                                        : name.starts_with(kRunPrefix) || name.starts_with(kPinPrefix) ||
                                               name.starts_with(kSparePrefix) || name.ends_with(".tmp");
     if (is_obsolete) RETURN_IF_ERROR(directory_.file_system.remove_path(directory_.get_path(name)));
   }

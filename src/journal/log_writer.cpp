@@ -1,6 +1,7 @@
 #include "journal/log_writer.h"
 
 #include "journal/delta_codec.h"
+#include "journal/segment_replay.h"
 #include "protocol/stream_summary.h"
 
 namespace tidemark::journal {
@@ -11,48 +12,7 @@ constexpr uint64_t kMaximumSegmentBytes = 256 * kMebibyte;
 constexpr uint64_t kMaximumSegmentRecords = 128 * 1024;
 // Bounds one write and sync, and so the amount by which a segment exceeds its size.
 constexpr uint64_t kMaximumCommitBytes = 64 * kMebibyte;
-constexpr size_t kMaximumSpareCount = 16;
-constexpr size_t kLiveSegmentsPerSpare = 4;
 constexpr StreamPosition kLastPosition{UINT64_MAX, UINT64_MAX};
-
-struct ReplayedSegment {
-  WritableSegment writable;
-  pb::StreamSummary summary;  // After the last batch.
-};
-
-// Reads the segment's valid batches up to position `last`. Damaged data below the durable end is kept and recorded.
-Result<ReplayedSegment> replay_segment(const Directory& directory, uint32_t segment_id, StreamPosition last,
-                                       DamageLog& damage_log) {
-  Segment segment = Segment::open(directory, {.id = segment_id});
-  ASSIGN_OR_RETURN(auto file, segment.file->open());
-  ASSIGN_OR_RETURN(const FileAttributes attributes, file->get_attributes());
-  ASSIGN_OR_RETURN(SegmentPrologue prologue, read_segment_prologue(*segment.file, segment_id));
-  segment.descriptor = describe_empty_segment(segment_id, prologue);
-  segment.version = prologue.header.version;
-
-  std::vector<IndexEntry> entries;
-  std::vector<Frame> damaged_frames;
-  FrameScanner scanner(segment, segment.descriptor.start.end_offset, attributes.size_bytes);
-  while (segment.descriptor.total.last_position < last) {
-    const bool is_durable = scanner.get_offset() < prologue.header.durable_end_offset;
-    const Result<Frame> frame = scanner.read_frame();
-    if (!is_durable && has_error_code(frame, ErrorCode::kCorruption)) break;
-    RETURN_IF_ERROR(frame);
-    if (frame->batch.get_header().get_position() > last) break;
-    if (!frame->batch.verify_stored_bytes()) {
-      if (!is_durable) break;
-      damaged_frames.push_back(*frame);
-    }
-    if (const Status status = validate_next_batch(prologue.summary, frame->batch); !status) {
-      return make_error(ErrorCode::kCorruption, "path={}: {}", segment.file->get_path(), status.error().message);
-    }
-    apply_batch(prologue.summary, frame->batch);
-    segment.add_frame(*frame, entries);
-  }
-  segment.add_entries(std::move(entries));
-  for (const Frame& frame : damaged_frames) std::ignore = verify_frame_data(frame, segment, damage_log);
-  return ReplayedSegment{{std::move(segment), prologue.header, std::move(file)}, std::move(prologue.summary)};
-}
 
 // After a failed sync, the page cache can hold bytes that no later sync writes unless they are written again.
 Status rewrite_unconfirmed_frames(const WritableSegment& writable) {
@@ -86,19 +46,6 @@ Layout unindex_suffix(Layout layout, const SegmentDescriptor& segment) {
 }
 
 }  // namespace
-
-Result<WritableSegment> create_segment(const Directory& directory, uint32_t segment_id,
-                                       const pb::StreamSummary& summary, const std::optional<std::string>& spare_path) {
-  const std::string temporary_path = spare_path.value_or(directory.get_path("segment.tmp"));
-  ASSIGN_OR_RETURN(auto file, directory.file_system.open_file(temporary_path,
-                                                              spare_path ? OpenMode::kExisting : OpenMode::kTruncate));
-  SegmentPrologue prologue{.summary = summary};
-  ASSIGN_OR_RETURN(Segment segment, write_segment_prologue(directory, *file, segment_id, prologue));
-  RETURN_IF_ERROR(file->sync());
-  RETURN_IF_ERROR(directory.file_system.rename_path(temporary_path, segment.file->get_path()));
-  RETURN_IF_ERROR(directory.sync());
-  return WritableSegment{std::move(segment), prologue.header, std::move(file)};
-}
 
 Status LogWriter::recover() {
   const std::scoped_lock lock(mutex_);
@@ -198,11 +145,7 @@ Status LogWriter::write_batches(std::span<const Batch> batches, pb::StreamSummar
   const uint64_t begin_offset = segment.descriptor.total.end_offset;
   BufferChain frame_bytes;
   std::vector<IndexEntry> entries;
-  for (const Batch& batch : batches) {
-    const Frame frame = segment.make_next_frame(batch);
-    encode_frame(segment.descriptor.id, frame, frame_bytes);
-    segment.add_frame(frame, entries);
-  }
+  for (const Batch& batch : batches) segment.add_batch(batch, frame_bytes, entries);
   std::vector<ByteSpan> sources;
   for (const Buffer& bytes : frame_bytes) sources.push_back(bytes.get_span());
   // Completing the last page keeps the kernel from reading the old content of a recycled file.
@@ -228,7 +171,7 @@ Status LogWriter::seal_active_segment() {
   trim_summary(summary_, state_.get_view()->layout->floor_gsn);
   const uint32_t segment_id = active_.segment.descriptor.id;
   ASSIGN_OR_RETURN(WritableSegment next,
-                   create_segment(state_.get_directory(), segment_id + 1, summary_, take_spare_path()));
+                   create_segment(state_.get_directory(), segment_id + 1, summary_, segment_pool_.take_spare_path()));
   active_.header.has_successor = 1;
   RETURN_IF_ERROR(write_segment_header(*active_.file, segment_id, active_.header));
   active_ = std::move(next);
@@ -292,35 +235,6 @@ Status LogWriter::discard_suffix(const View& view, WritableSegment kept, pb::Str
   active_ = std::move(kept);
   summary_ = std::move(summary);
   return reset_segment_end(active_);
-}
-
-Status LogWriter::release_segments(const SegmentList& segments) {
-  const Directory& directory = state_.get_directory();
-  const size_t spare_limit =
-      std::min(kMaximumSpareCount, state_.get_view()->get_segment_count() / kLiveSegmentsPerSpare);
-  for (const auto& segment : segments) {
-    std::unique_lock lock(spares_mutex_);
-    const bool is_recycled = spare_paths_.size() < spare_limit;
-    lock.unlock();
-    if (!is_recycled) {
-      RETURN_IF_ERROR(directory.file_system.remove_path(segment->file->get_path()));
-      continue;
-    }
-    std::string spare_path = directory.get_path(format_numbered_name(kSparePrefix, segment->descriptor.id));
-    RETURN_IF_ERROR(directory.file_system.rename_path(segment->file->get_path(), spare_path));
-    lock.lock();
-    spare_paths_.push_back(std::move(spare_path));
-  }
-  return {};
-}
-
-std::optional<std::string> LogWriter::take_spare_path() {
-  const std::scoped_lock lock(spares_mutex_);
-  if (spare_paths_.empty()) return std::nullopt;
-  TIDEMARK_PROBE("journal_segment_recycled");
-  std::string path = std::move(spare_paths_.back());
-  spare_paths_.pop_back();
-  return path;
 }
 
 Result<pb::StreamSummary> LogWriter::read_start_summary(const Segment& segment) {

@@ -1,4 +1,4 @@
-// The writing end of the log: group commit, sealing, recovery of the tail, truncation and the recycling of files.
+// The writing end of the log: group commit, sealing, recovery of the tail and truncation.
 #pragma once
 
 #include <atomic>
@@ -7,25 +7,14 @@
 
 #include "base/units.h"
 #include "journal/journal_state.h"
+#include "journal/segment_pool.h"
 
 namespace tidemark::journal {
-
-inline constexpr std::string_view kSparePrefix = "spare-";
-
-struct WritableSegment {
-  Segment segment;
-  SegmentHeader header;
-  std::shared_ptr<File> file;
-};
-
-// Atomically and durably creates an empty segment that continues `summary`, from the file at `spare_path` if given.
-Result<WritableSegment> create_segment(const Directory& directory, uint32_t segment_id,
-                                       const pb::StreamSummary& summary, const std::optional<std::string>& spare_path);
 
 // Thread-safe. After a failed write or sync, every method that writes fails.
 class LogWriter {
  public:
-  explicit LogWriter(JournalState& state) : state_(state) {}
+  LogWriter(JournalState& state, SegmentPool& segment_pool) : state_(state), segment_pool_(segment_pool) {}
 
   // Scans the segments that are not indexed, discards a torn tail, and publishes the rest.
   Status recover();
@@ -39,8 +28,6 @@ class LogWriter {
   Status truncate(StreamPosition last);
   // Seals the active segment if `trim_point` is past its start.
   Status seal_if_passed(Gsn trim_point);
-  // Removes the files of trimmed segments, or keeps some for reuse: overwriting a file is faster than extending one.
-  Status release_segments(const SegmentList& segments);
   Result<pb::StreamSummary> read_start_summary(const Segment& segment);
 
  private:
@@ -53,9 +40,8 @@ class LogWriter {
   Status reset_segment_end(WritableSegment& writable) const;
   Status store_failure(Status status);
 
-  std::optional<std::string> take_spare_path();
-
   JournalState& state_;
+  SegmentPool& segment_pool_;
   std::atomic<uint64_t> segment_bytes_ = 64 * kMebibyte;
   std::atomic<Duration> segment_duration_ = Duration::max();
 
@@ -63,9 +49,6 @@ class LogWriter {
   WritableSegment active_;
   pb::StreamSummary summary_;
   Status write_status_;
-
-  std::mutex spares_mutex_;
-  std::vector<std::string> spare_paths_;
 };
 
 }  // namespace tidemark::journal

@@ -119,12 +119,11 @@ Result<Segment> write_reencoded_frames(const View& view, const Segment& source, 
   for (FrameScanner scanner(source, descriptor.start.end_offset, descriptor.total.end_offset); !scanner.has_ended();) {
     ASSIGN_OR_RETURN(const Frame original, scanner.read_frame());
     ASSIGN_OR_RETURN(Batch batch, encoder.encode_batch(original.batch));
-    const Frame frame = target.make_next_frame(std::move(batch));
-    target.add_frame(frame, entries);
-    encode_frame(descriptor.id, frame, buffered_frames);
-    if (frame.get_end_offset() - written_offset < kWriteBufferBytes && !scanner.has_ended()) continue;
+    target.add_batch(std::move(batch), buffered_frames, entries);
+    const uint64_t end_offset = target.descriptor.total.end_offset;
+    if (end_offset - written_offset < kWriteBufferBytes && !scanner.has_ended()) continue;
     RETURN_IF_ERROR(file.write(written_offset, concatenate_buffers(std::exchange(buffered_frames, {})).get_span()));
-    written_offset = frame.get_end_offset();
+    written_offset = end_offset;
   }
   target.add_entries(std::move(entries));
   return target;

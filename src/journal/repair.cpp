@@ -98,14 +98,10 @@ Result<Batch> restore_batch_data(const View& view, const std::string& peer_bytes
 // Returns the frames of `batches`, which are all of `span`, as a segment of `version` stores them.
 Buffer encode_span(const DamagedSpan& span, const std::vector<Batch>& batches, uint16_t version) {
   const LogSpan start{.end_offset = span.file_extent.offset};
-  Segment segment{.descriptor = {.start = start, .total = start}, .version = version};
+  Segment segment{.descriptor = {.id = span.segment_id, .start = start, .total = start}, .version = version};
   std::vector<IndexEntry> entries;
   BufferChain frame_bytes;
-  for (const Batch& batch : batches) {
-    const Frame frame = segment.make_next_frame(batch);
-    encode_frame(span.segment_id, frame, frame_bytes);
-    segment.add_frame(frame, entries);
-  }
+  for (const Batch& batch : batches) segment.add_batch(batch, frame_bytes, entries);
   return concatenate_buffers(frame_bytes);
 }
 

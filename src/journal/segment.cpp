@@ -62,10 +62,11 @@ bool Segment::is_at_span_boundary() const {
          span_watermark_count == kMaximumSpanWatermarks;
 }
 
-Frame Segment::make_next_frame(Batch batch) const {
+void Segment::add_batch(Batch batch, BufferChain& frame_bytes, std::vector<IndexEntry>& entries) {
   Frame frame{descriptor.total.end_offset, std::move(batch)};
   if (version > 1 && !is_at_span_boundary()) frame.watermark = make_watermark_frame(last_header, frame.batch);
-  return frame;
+  encode_frame(descriptor.id, frame, frame_bytes);
+  add_frame(frame, entries);
 }
 
 void Segment::add_frame(const Frame& frame, std::vector<IndexEntry>& entries) {
@@ -123,6 +124,19 @@ Result<Segment> write_segment_prologue(const Directory& directory, File& file, u
   RETURN_IF_ERROR(write_segment_header(file, segment_id, prologue.header));
   RETURN_IF_ERROR(file.write(kSummaryOffset, summary_bytes.get_span()));
   return Segment::open(directory, describe_empty_segment(segment_id, prologue));
+}
+
+Result<WritableSegment> create_segment(const Directory& directory, uint32_t segment_id,
+                                       const pb::StreamSummary& summary, const std::optional<std::string>& spare_path) {
+  const std::string temporary_path = spare_path.value_or(directory.get_path("segment.tmp"));
+  ASSIGN_OR_RETURN(auto file, directory.file_system.open_file(temporary_path,
+                                                              spare_path ? OpenMode::kExisting : OpenMode::kTruncate));
+  SegmentPrologue prologue{.summary = summary};
+  ASSIGN_OR_RETURN(Segment segment, write_segment_prologue(directory, *file, segment_id, prologue));
+  RETURN_IF_ERROR(file->sync());
+  RETURN_IF_ERROR(directory.file_system.rename_path(temporary_path, segment.file->get_path()));
+  RETURN_IF_ERROR(directory.sync());
+  return WritableSegment{std::move(segment), prologue.header, std::move(file)};
 }
 
 Result<SegmentPrologue> read_segment_prologue(const CachedFile& file, uint32_t segment_id) {

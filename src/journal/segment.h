@@ -64,7 +64,8 @@ struct Segment {
   bool is_empty() const { return descriptor.total.end_offset == descriptor.start.end_offset; }
   // Whether the next frame begins a span, where a scan can start.
   bool is_at_span_boundary() const;
-  Frame make_next_frame(Batch batch) const;
+  // Calls add_frame with the next frame, which stores `batch`, and appends the frame's bytes to `frame_bytes`.
+  void add_batch(Batch batch, BufferChain& frame_bytes, std::vector<IndexEntry>& entries);
   // Extends the segment by `frame`, and appends the frame's index entries to `entries`.
   void add_frame(const Frame& frame, std::vector<IndexEntry>& entries);
   // Adds the entries of the newest frames to `runs`.
@@ -85,6 +86,12 @@ struct Segment {
   BatchHeader last_header;
 };
 
+struct WritableSegment {
+  Segment segment;
+  SegmentHeader header;
+  std::shared_ptr<File> file;
+};
+
 struct SegmentPrologue {
   SegmentHeader header;
   pb::StreamSummary summary;
@@ -95,6 +102,9 @@ Status write_segment_header(File& file, uint32_t segment_id, SegmentHeader heade
 // the path that the caller renames the file to.
 Result<Segment> write_segment_prologue(const Directory& directory, File& file, uint32_t segment_id,
                                        SegmentPrologue& prologue);
+// Atomically and durably creates an empty segment that continues `summary`, from the file at `spare_path` if given.
+Result<WritableSegment> create_segment(const Directory& directory, uint32_t segment_id,
+                                       const pb::StreamSummary& summary, const std::optional<std::string>& spare_path);
 Result<SegmentPrologue> read_segment_prologue(const CachedFile& file, uint32_t segment_id);
 SegmentDescriptor describe_empty_segment(uint32_t segment_id, const SegmentPrologue& prologue);
 

@@ -201,11 +201,12 @@ class DiskJournal final : public StreamJournal {
   }
 
   JournalState state_;
-  LogWriter log_writer_{state_};
+  SegmentPool segment_pool_{state_.get_directory()};
+  LogWriter log_writer_{state_, segment_pool_};
 
   std::mutex maintenance_mutex_;
   Indexer indexer_{state_};
-  Trimmer trimmer_{state_, log_writer_, indexer_};
+  Trimmer trimmer_{state_, segment_pool_, indexer_};
   PinReleaser pin_releaser_{state_};
   Scrubber scrubber_{state_, log_writer_};
   VolumeReleaser volume_releaser_{state_};

@@ -1,5 +1,6 @@
 #include "journal/trimmer.h"
 
+#include "base/units.h"
 #include "journal/block_copier.h"
 #include "journal/pin_releaser.h"
 
@@ -120,7 +121,7 @@ Status Trimmer::apply_and_release(const View& trim_view) {
   RETURN_IF_ERROR(state_.commit_layout(std::move(layout)));
   RETURN_IF_ERROR(indexer_.remove_replaced_runs(*previous));
   state_.get_damage_log().remove_segment_damage(0, trimmed.back()->descriptor.id + 1);
-  return log_writer_.release_segments(trimmed);
+  return segment_pool_.release_segments(*state_.get_view(), trimmed);
 }
 
 }  // namespace tidemark::journal

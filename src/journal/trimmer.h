@@ -10,15 +10,15 @@
 #include <set>
 
 #include "journal/indexer.h"
-#include "journal/log_writer.h"
+#include "journal/segment_pool.h"
 
 namespace tidemark::journal {
 
 // Not thread-safe: the caller excludes all other maintenance.
 class Trimmer {
  public:
-  Trimmer(JournalState& state, LogWriter& log_writer, Indexer& indexer)
-      : state_(state), log_writer_(log_writer), indexer_(indexer) {}
+  Trimmer(JournalState& state, SegmentPool& segment_pool, Indexer& indexer)
+      : state_(state), segment_pool_(segment_pool), indexer_(indexer) {}
 
   // Does one bounded trim, and returns whether it found work.
   Result<bool> trim(Gsn trim_point, const std::set<Gsn>& pins);
@@ -30,7 +30,7 @@ class Trimmer {
   Status apply_and_release(const View& trim_view);
 
   JournalState& state_;
-  LogWriter& log_writer_;
+  SegmentPool& segment_pool_;
   Indexer& indexer_;
 };
 

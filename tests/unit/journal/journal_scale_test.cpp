@@ -250,6 +250,20 @@ TEST_F(JournalScaleTest, ScrubResumesAnInterruptedPassAfterReopening) {
   EXPECT_EQ(finish_pass(), full_step_count);
 }
 
+TEST_F(JournalScaleTest, LargeRecycledFilesLeaveAJournalThatHasBecomeSmall) {
+  std::vector<uint8_t> data(256 * kKibibyte);
+  for (const size_t write_bytes : {data.size(), size_t{8}}) {
+    journal->set_segment_bytes(1);
+    for (int count = 0; count < 100; ++count) {
+      std::generate_n(data.begin(), write_bytes, [&] { return random.draw_bits(); });
+      add_write(0, ByteSpan(data).first(write_bytes));
+      ASSERT_OK(append_batch());
+      ASSERT_OK(finish_maintenance(last_index > 16 ? Gsn{1, last_index - 16} : Gsn()));
+    }
+  }
+  EXPECT_LT(file_system.get_used_bytes(), 2 * data.size());
+}
+
 TEST_F(JournalScaleTest, RejectsInvalidBatchesAndStaysWritable) {
   const auto build_batch = [&] { return std::exchange(builder, {}).build({.epoch = 1, .sequence = 2, .term = 1}); };
   add_write(0, encode_word(1));
