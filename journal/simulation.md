@@ -58,28 +58,110 @@ forget it. The first fix exempted paused groups from the stalled-point rule, and
   correct. Flips are now undone when a stream is left with one copy.
 - `group set-mode sync` may return `sync_pending` if a host restarts in the meantime.
 
+## Product bugs found by 100,000 seeds and by the wider simulation
+
+The first 100,800 `random` seeds on one commit had 4 failures with 3 causes. The others came from the directed scenarios and
+the new faults, most of them within their first 50 seeds. Each has a test that fails on most seeds without the fix.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| A sole copy lost its history | After a failed write, its state was read back from the page cache and its view checkpointed. A power loss then made it older than its checkpoint. | The state is rewritten durably when it is read | `DiskFaultTest` |
+| A bookmark named a point without its writes | A point became offered while a trim that passed it was being committed, so it was not pinned and the latest point moved backwards | No point becomes offered during such a commit | `delayed_trim` |
+| `lagging: false` over old writes | A host's report was delayed for 1.8 s and counted as fresh | It echoes the time of the previous reply | `delayed_report` |
+| An inconsistent failover image | Leaving synchronous mode was cancelled. One host had missed it and stayed in its session, the others began sessions of a new revision, and the final point cut them at different times. The models have no such transition. | A cancelled change keeps the sessions' revision | `final_point` |
+| A failover lost synchronous writes | A rollback without an undo point stopped using the sessions when it began to overwrite | It first saves the final point in the floor | `stalled_rollback` |
+| A test image was corrupt | After a failed sync of a block table, a write reused the slot that the table on the disk selects. The real file evicts its pages after a failed sync, so outside the simulation it takes a kill in between. | The table's pages are evicted when it is loaded | `ImageOverlayTest` |
+| A synchronous host was released from its group | A mirror applied a new etcd cluster's changes to the old cluster's entries | A random key identifies the cluster; a placeholder releases no host | `replaced_etcd` |
+| An appliance never registered with a new cluster | The revision of its prefix was the same in both | Change detection counts replacements | `replaced_etcd` |
+| A removed host held its writes for good | Its release depended on an attachment record in the lost etcd | The host asks about the groups that its listing lacks | `replaced_etcd` |
+| A volume was served, and refused again after a restart | `volume accept` ended the refusal before its store failed | It ends afterwards | `failed_accept` |
+
+Two failures were the harness's: `handshake_restart` sometimes restarted a host outside the group, which needs 37 s for 200
+events, and two concurrent clean stops of one host made the second look complete. One was a wrong expectation: after the
+source etcd is lost, hosts begin sessions of a new revision, and a host that is down has none, so the group is
+`sync_pending` and a failover may lack acknowledged writes. Keeping the old revision would be wrong if the lost etcd had
+already left synchronous mode.
+
 ## Rules of the models
 
-Each rule was removed from the product by a temporary patch, and a scenario ran until a seed failed, for at most 300 or
-500 seeds. The number is the first failing seed that was reported.
+The design came with two exhaustive models of 48 rules, each of which is necessary there. Each rule was removed from the
+product by a temporary patch, and a scenario ran until a seed failed. The seed is the first that was reported, on the commit
+of that day. Unless the table says otherwise, the check that failed is the one of an image's consistency.
 
-| Caught by | Rule (seed) |
-|---|---|
-| `coverage`, image check | `request_after_receipt` (143), `unique_term` (156), `open_after_numbering` (4), `close_on_unnumbered_ack` (4), `error_marks_dirty` with `close_on_error` (99), `close_on_crash` (2), `intent_before_send` (188), `drain_before_detach` with `detach_needs_open_range` (153) |
-| `dirty_mark_race`, image check | `overlap_order` (3), `close_on_drop` (1), `resync_range_lock` (1), `open_after_resync_numbering` (7) |
-| An invariant in the product | `open_after_resync` (4), `discard_reordered_grants` with `reject_old_terms` (6), `close_on_term_change` (37), `close_cancels_open` (1) |
-| `stopped_host` | `attach_before_ack` (5) |
-| `sync_failover` | `ack_needs_local_write` (9), `no_async_ack_after_begin` (5), `begin_in_open_range` (217), `stop_at_sync_end` (1), `two_phase_leave` (220), `begin_in_every_epoch` (8), `fence_before_read` (9), `same_begin` (38), `status_after_durable_begin` (41), `ack_needs_every_copy` (69) |
-| `random` | `read_in_sync_copy` (124) |
+### Ordering and coverage
 
-That is 28 of 31 patches. `attach_before_ack`, `same_begin` and `status_after_durable_begin` were missed at first, and
-are caught since a stopped host restarts inside a partition and a mode change precedes some disasters.
+| Rule | Name in the models | Caught by (seed) |
+|---|---|---|
+| A write takes only a GSN that was requested after the write was received. | `request_after_receipt` | `coverage` (143) |
+| Overlapping writes reach the local disk in the order of their records. | `overlap_order` | `dirty_mark_race` (3) |
+| Every sequencer commits a new term. | `unique_term` | `coverage` (156) |
+| A grant of an older term, or not above the highest one received, is discarded. | `reject_old_terms`, `discard_reordered_grants` | An invariant of the product (6) |
+| A host that starts, after a crash or a clean stop, accepts no term below that of its attachment. One line implements both. | `restart_reads_term`, `attach_reads_term` | `deposed_sequencer` (12). Points stop, because the copy rejects the records; without the copy's check, the image is wrong. |
+| A range opens only at a GSN that was requested when every acknowledged write had its GSN. | `open_after_numbering` | `coverage` (4) |
+| Likewise, when no block was dirty. | `open_after_resync` | An invariant of the product (4) |
+| Likewise, when every resync record had its GSN. | `open_after_resync_numbering` | `dirty_mark_race` (7) |
+| Closing a range cancels the requests that could have opened one. | `close_cancels_open` | An invariant of the product (1) |
+| A request that was sent before the host changed to the sequencer's term opens no range. | `open_after_term_switch` | No counterpart; see below. |
+| A watermark follows the records that it covers. | `watermark_after_records` | `coverage` (4) |
+| A watermark covers only writes that have succeeded locally. The patch recorded a write before its local write. | `watermark_after_local_success` | `coverage` (7) |
+| The range closes when a write is acknowledged without a GSN. | `close_on_unnumbered_ack` | `coverage` (4) |
+| It closes when a record is dropped. | `close_on_drop` | `dirty_mark_race` (1) |
+| A failed local write closes it and marks its blocks dirty. | `close_on_error`, `error_marks_dirty` | `coverage` (99) |
+| It closes when the term changes. | `close_on_term_change` | An invariant of the product (37) |
+| It closes when the splitter crashes. | `close_on_crash` | `coverage` (2) |
+| A resync does not send bytes that a write changed during its read. | `resync_range_lock` | `dirty_mark_race` (1) |
+| A region is durably marked before a record in it is sent. | `intent_before_send` | `coverage` (188) |
+| After a crash, the new epoch is open before the marked regions are compared. | `fence_epoch_before_hash` | `late_batch` (5) |
 
-**Not caught** in 500 seeds: `hold_after_end`, `proxy_reads_again` and `proxy_above_detach_gsn`. They need directed
-scenarios. **Not tried:** `open_after_term_switch`, `watermark_after_records`, `watermark_after_local_success`,
-`proxy_reads_first`, `fence_epoch_before_hash`, `restart_reads_term`, `attach_before_grant`, `attach_reads_term`,
-`compare_before_serving`, `ordered_mode_revisions`, `stop_at_epoch_end`, `start_reads_mode`, `removal_checks_generation`
-and `newest_common_session`.
+### Stopped hosts
+
+| Rule | Name in the models | Caught by (seed) |
+|---|---|---|
+| A host detaches only when its ranges are open and its records committed. | `drain_before_detach`, `detach_needs_open_range` | `coverage` (153) |
+| A detached host commits its attachment before it acknowledges a write. | `attach_before_ack` | `stopped_host` (5) |
+| It does so before it requests a GSN. The patch answered an attachment without committing it. | `attach_before_grant` | `stopped_host` (2) |
+| The coordinator covers for a host only from a GSN that it took after it saw the host detached. | `proxy_reads_first` | `stopped_host` (5). Points stop, because the copy rejects the watermark. |
+| It covers only up to a GSN that it took before etcd still showed the host detached. | `proxy_reads_again` | `deposed_proxy` (5) |
+| It covers only above the host's highest GSN. | `proxy_above_detach_gsn` | Holds by construction; see below. |
+
+### Synchronous mode
+
+| Rule | Name in the models | Caught by (seed) |
+|---|---|---|
+| A write is acknowledged only when every in-sync copy has it. | `ack_needs_every_copy` | `sync_failover` (69) |
+| And only when it is durable locally. | `ack_needs_local_write` | `sync_failover` (9) |
+| A session begins inside an open range. | `begin_in_open_range` | `sync_failover` (217) |
+| After that, no write is acknowledged asynchronously, not even an earlier one. | `no_async_ack_after_begin` | `sync_failover` (5) |
+| Every epoch commits a new session before it acknowledges. | `begin_in_every_epoch` | `sync_failover` (8) |
+| Status reports `sync` only when the session of every stream is committed. | `status_after_durable_begin` | `sync_failover` (41) |
+| A host that starts holds its writes until it knows the mode. | `start_reads_mode` | `sync_restart` (5): an acknowledgement without the link |
+| It holds them until it has compared its marked regions and begun a session. | `compare_before_serving` | `sync_restart` (7): likewise |
+| A host ignores an older mode revision. | `ordered_mode_revisions` | `deposed_sequencer` (7): likewise |
+| A host that has ended its session acknowledges nothing, not even a committed write. | `hold_after_end` | `final_point` (3) |
+| No host acknowledges asynchronously until all have ended their sessions. | `two_phase_leave` | `sync_failover` (220) |
+| The final point uses a revision in which every stream has a session. | `same_begin` | `sync_failover` (38) |
+| It uses the newest such revision, also if some streams have a newer one. | `newest_common_session` | `final_point` (4) |
+| It takes each stream only up to its session's end. | `stop_at_sync_end` | `sync_failover` (1) |
+| The end of an epoch ends its session. | `stop_at_epoch_end` | `final_point` (6) |
+| A failover fences a stream before it reads its end. | `fence_before_read` | `sync_failover` (9) |
+| It reads an in-sync copy. | `read_in_sync_copy` | `random` (124) |
+| The copy that it fenced cannot leave the in-sync set unnoticed. Here the fence is a batch that every in-sync copy commits; the patch committed it on the primary alone. | `removal_checks_generation` | `lost_fence` (9) |
+
+The removal of 46 rules is caught. The other two cannot be removed on their own:
+
+- **`open_after_term_switch`.** The model's counterexample numbers a write in the old term while an opening request to the
+  new sequencer is outstanding. Here a host has requests in flight to one sequencer only, and the grant of any later request
+  opens the range itself, so that the change of term closes it and cancels the earlier request (`close_cancels_open`). A
+  patch that kept the requests across both a change of coordinator and a change of term passed 2,000 `coverage` seeds.
+- **`proxy_above_detach_gsn`.** The model's proxy may ask any sequencer. Here it asks only its own coordinator's, whose mirror
+  shows the detachment and the newest term in one order, and it confirms its leadership after each grant. The comparison is
+  kept as a second line of defence. Turned into an assertion, it never failed in 2,000 seeds of `coverage` and `stopped_host`.
+
+Random faults had missed `hold_after_end` and `proxy_reads_again` in 500 seeds. Both need one protocol to stall while the
+others run: with two streams, the latest point itself covers a write that is acknowledged after its session, so a third
+stream must hold it back. `CallDelay`, which holds the messages of one RPC method, made each of these a few lines. A first
+`deposed_sequencer` caught nothing, because its bookmark waited 4 s for the suspended coordinator, and by then no host
+accepts that coordinator's listing.
 
 ## Seeds run
 

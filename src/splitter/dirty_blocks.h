@@ -20,7 +20,7 @@ constexpr Extent expand_to_blocks(Extent extent) {
 // default bound takes 7 MiB and keeps 4 KiB blocks for any 128 GiB of the volume.
 class DirtyBlocks {
  public:
-  explicit DirtyBlocks(size_t maximum_page_count = 65536) : maximum_page_count_(maximum_page_count) {}
+  explicit DirtyBlocks(size_t maximum_page_count) : maximum_page_count_(maximum_page_count) {}
 
   // Adds every block that `extent` touches.
   void add(Extent extent);

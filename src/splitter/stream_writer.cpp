@@ -36,7 +36,8 @@ StreamWriter::~StreamWriter() {
 }
 
 StreamVolume& StreamWriter::add_volume(LocalVolume& volume) {
-  StreamVolume& member = volumes_.emplace_back(volume, *this, volume.get_state().volume_id());
+  StreamVolume& member = volumes_.emplace_back(volume, *this, volume.get_state().volume_id(),
+                                               DirtyBlocks(host_.config.maximum_dirty_page_count));
   volume.membership = &member;
   members_.push_back(&member);
   return member;

@@ -131,10 +131,21 @@ Task<> fail_back_under_load(Simulation& simulation) {
   scope.spawn(run_failback(deployment));
   const VolumeLayout& layout = simulation.settings.volumes.front();
   auto connection = (co_await connect(layout)).value();
+  Node& host = deployment.get_node(layout.host);
+  MemoryFileSystem::Snapshot old_disk;
   // The first round only confirms.
   while (deployment.get_spec().restore().round() <= kCopyRoundCount) {
+    if (!old_disk && deployment.get_spec().restore().round() > 2)
+      old_disk = host.get_disk().take_snapshot(Deployment::kVolumeDirectory);
     co_await write_large_extent(*connection, layout, history);
     co_await simulation.sleep(50ms);
+  }
+  // The host goes back to the end of its first copy round, whose cut is no longer pinned and may be trimmed.
+  if (old_disk && simulation.random.draw_boolean()) {
+    simulation.overwritten_volumes = simulation.protected_volumes;
+    const UndoGuard outage = host.crash(CrashKind::kPowerLoss);
+    host.get_disk().restore_snapshot(Deployment::kVolumeDirectory, old_disk);
+    co_await simulation.sleep(3s);
   }
   connection.reset();
   co_await workload->disconnect();

@@ -5,8 +5,6 @@
 namespace tidemark::simulation {
 namespace {
 
-const std::string kVolumeDirectory = "/volumes";
-
 std::string get_appliance_name(Site site, size_t index) { return fmt::format("{}{}", get_site_name(site), index); }
 
 Site get_other_site(Site site) { return site == Site::kSource ? Site::kRecovery : Site::kSource; }
@@ -179,6 +177,7 @@ void Deployment::add_host(const std::string& name) {
                         .nbd_address = name + ":10809",
                         .appliances = list_addresses(Site::kSource),
                         .buffer_bytes = settings_.buffer_bytes,
+                        .maximum_dirty_page_count = settings_.maximum_dirty_page_count,
                         .spill_bytes = settings_.spill_bytes,
                         .compression_stage = settings_.compression_stage};
   for (const VolumeLayout& layout : list_host_volumes(name)) {
@@ -213,7 +212,8 @@ void Deployment::add_appliance(Site site, size_t index) {
                                .nbd_address = name + ":10809",
                                .remote_appliances = list_addresses(get_other_site(site)),
                                .wan_connection_count = 2,
-                               .cache_bytes = settings_.cache_bytes};
+                               .cache_bytes = settings_.cache_bytes,
+                               .buffer_bytes = settings_.appliance_buffer_bytes};
   sites_->nodes.emplace_back(world_, get_etcd(site),
                              NodeIdentity{name, Role::kAppliance, std::string(get_site_name(site))}, config);
 }

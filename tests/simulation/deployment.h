@@ -17,6 +17,8 @@ inline constexpr Duration kRetryInterval = 200ms;
 
 class Deployment {
  public:
+  static inline const std::string kVolumeDirectory = "/volumes";
+
   // `world` and `settings` must outlive the deployment. The nodes are not started.
   Deployment(SimulatedWorld& world, const Settings& settings);
   // For another group on the nodes of `other`.

@@ -231,6 +231,23 @@ Task<> lose_appliance(Simulation& simulation) {
   co_await run_checks(simulation, 5);
 }
 
+Task<> declare_appliance_lost(Simulation& simulation) {
+  const std::vector<Node*> appliances = simulation.deployment.list_appliances(Site::kRecovery);
+  co_await simulation.wait_until_healthy();
+  const OpenImage old_image = co_await check_new_bookmark(simulation);
+  std::vector<UndoGuard> outages = crash_nodes(appliances, CrashKind::kPowerLoss);
+  const size_t lost_index = simulation.random.draw_below(appliances.size());
+  const UndoGuard lost_outage = std::move(outages[lost_index]);
+  outages.clear();
+  co_await simulation.sleep(5s);
+  // It fails if the appliance holds no copy.
+  std::ignore =
+      co_await simulation.deployment.execute("copy.declare_lost", {{"appliance", appliances[lost_index]->get_name()}});
+  co_await simulation.wait_until_healthy();
+  const bool is_offered = (co_await simulation.checker.check_point(format_gsn(old_image.point))).has_value();
+  TIDEMARK_CHECK(is_offered, "the held bookmark at point={} is not offered", old_image.point);
+}
+
 Task<> lose_every_copy(Simulation& simulation) {
   const std::vector<Node*> appliances = simulation.deployment.list_appliances(Site::kRecovery);
   co_await simulation.wait_until_healthy();

@@ -23,6 +23,8 @@ Task<> stop_and_silence_host(Simulation& simulation);
 Task<> replace_host_volume(Simulation& simulation);
 // A copy that is lost for good must be rebuilt on another appliance, with its history.
 Task<> lose_appliance(Simulation& simulation);
+// After a power loss of the site, copies must wait for an appliance that stays down until it is declared lost.
+Task<> declare_appliance_lost(Simulation& simulation);
 // When every copy is lost, the history must be withdrawn and a new initial copy must start.
 Task<> lose_every_copy(Simulation& simulation);
 // `verify` must report a production volume that was modified without the splitter.

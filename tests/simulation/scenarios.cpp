@@ -20,6 +20,8 @@ void keep_settings(Settings& /*settings*/, SeededRandom& /*random*/) {}
 void configure_random(Settings& settings, SeededRandom& random) {
   settings.faults = draw_subset(random, list_fault_names());
   settings.workflows = draw_subset(random, list_workflow_names());
+  if (random.draw_boolean(0.2)) settings.maximum_dirty_page_count = 2;
+  if (random.draw_boolean(0.2)) settings.appliance_buffer_bytes = 512 * kKibibyte;
   if (random.draw_boolean(0.15)) add_second_group(settings, random);
 }
 
@@ -159,6 +161,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"old_volume", keep_settings, replace_host_volume},
     {"stale_volume", keep_settings, restore_stale_volume},
     {"lost_appliance", configure_spare_appliance, lose_appliance},
+    {"declared_lost", configure_spare_appliance, declare_appliance_lost},
     {"lost_history", keep_settings, lose_every_copy},
     {"stale_pin", configure_stale_disks, lose_pinned_point},
     {"stale_failover", configure_stale_disks, lose_failover_target},

@@ -21,14 +21,14 @@ ExtentSet take_all(DirtyBlocks& blocks) {
 }
 
 TEST(DirtyBlocksTest, UnalignedExtentMarksEveryTouchedBlock) {
-  DirtyBlocks blocks;
+  DirtyBlocks blocks(65536);
   blocks.add({2 * kMebibyte - 1, 2});
   EXPECT_EQ(blocks.get_total_bytes(), 2 * kBlockBytes);
   EXPECT_THAT(take_all(blocks).list_extents(), ElementsAre(Extent{2 * kMebibyte - kBlockBytes, 2 * kBlockBytes}));
 }
 
 TEST(DirtyBlocksTest, PartlyCoveredBlockStaysDirty) {
-  DirtyBlocks blocks;
+  DirtyBlocks blocks(65536);
   blocks.add({0, 3 * kBlockBytes});
   EXPECT_FALSE(blocks.remove_covered({1, kBlockBytes}));
   EXPECT_TRUE(blocks.remove_covered({1, 2 * kBlockBytes}));
@@ -37,7 +37,7 @@ TEST(DirtyBlocksTest, PartlyCoveredBlockStaysDirty) {
 }
 
 TEST(DirtyBlocksTest, BlockMarkedAgainDoesNotStarveOthers) {
-  DirtyBlocks blocks;
+  DirtyBlocks blocks(65536);
   blocks.add({0, 1});
   blocks.add({kGibibyte, 1});
   EXPECT_EQ(blocks.take_next(1).get_first().offset, 0);
