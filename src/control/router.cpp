@@ -1,5 +1,6 @@
 #include "control/router.h"
 
+#include "control/copy_sets.h"
 #include "control/keys.h"
 #include "protocol/group.pb.h"
 
@@ -73,7 +74,7 @@ std::string Router::find_coordinator(Site site, const std::string& group) const 
 
 std::string Router::find_primary(StreamId stream_id) const {
   if (config_.site == Site::kRecovery) {
-    return mirror_.get_value<pb::CopySet>(kCopySetPrefix + format_id(stream_id))->primary();
+    return get_copy_set(mirror_, stream_id)->primary();
   }
   const auto entry = remote_primaries_.find(stream_id);
   return entry == remote_primaries_.end() ? "" : entry->second;

@@ -1,5 +1,6 @@
 #include "control/site_operations.h"
 
+#include "control/copy_sets.h"
 #include "protocol/group.pb.h"
 
 namespace tidemark {
@@ -55,7 +56,7 @@ size_t count_copies(const ApplianceContext& context, const std::string& applianc
   size_t copy_count = 0;
   for (const auto& spec : context.mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
     copy_count += std::ranges::count_if(spec->streams(), [&](const pb::StreamSpec& stream) {
-      const auto copy_set = context.mirror.get_value<pb::CopySet>(kCopySetPrefix + format_id(stream.id()));
+      const auto copy_set = get_copy_set(context.mirror, stream.id());
       return std::ranges::count(stream.appliances(), appliance) + std::ranges::count(copy_set->in_sync(), appliance) !=
              0;
     });

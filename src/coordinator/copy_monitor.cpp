@@ -176,7 +176,8 @@ Task<Result<pb::WatchCopies::Reply>> CopyMonitor::fetch_report(std::string appli
       if (!copy.has_summary()) continue;
       (*request.mutable_known_ranges())[copy.stream_id()] = to_proto(points.get_last_covered_gsn(copy.stream_id()));
       // Only the requests of watch_appliance are sequential, so that each reply confirms the last limit.
-      if (known_version != 0) (*request.mutable_log_limits())[copy.stream_id()] = log_budget_.issue_limit(copy.stream_id());
+      if (known_version != 0)
+        (*request.mutable_log_limits())[copy.stream_id()] = log_budget_.issue_limit(copy.stream_id());
     }
   }
   RpcCaller& route = appliance_.router.get_appliance_route(Site::kRecovery, appliance);
@@ -196,7 +197,7 @@ bool CopyMonitor::is_from_current_primary(const CopyReport& copy) const {
   return copy.has_summary() && copy.view() >= store_.get_copy_set(copy.stream_id())->view();
 }
 
-Task<> CopyMonitor::adopt_history_ids(const pb::WatchCopies::Reply& reply) {
+Task<> CopyMonitor::adopt_new_histories(const pb::WatchCopies::Reply& reply) {
   const auto is_new_history = [&](const CopyReport& copy) {
     return is_from_current_primary(copy) && !has_adopted_history(copy);
   };
@@ -207,7 +208,7 @@ Task<> CopyMonitor::adopt_history_ids(const pb::WatchCopies::Reply& reply) {
 }
 
 Task<> CopyMonitor::apply_summaries(const pb::WatchCopies& request, const pb::WatchCopies::Reply& reply) {
-  co_await adopt_history_ids(reply);
+  co_await adopt_new_histories(reply);
   const Semaphore::Reservation lock = co_await apply_mutex_.acquire();
   get_points();
   for (const CopyReport& copy : reply.copies()) {

@@ -27,8 +27,7 @@ class CopyMonitor {
 
   // The result agrees with the store's current values until the caller suspends.
   const OfferedPoints& get_points();
-  // The time since the newest offered point advanced, or else since this coordinator started.
-  // Returns nullopt until this monitor has seen the point advance.
+  // The time since the newest offered point advanced, or nullopt until this monitor has seen it advance.
   std::optional<Duration> get_point_age() const;
 
   // These two return nullptr if the appliance is down or has not answered the last request.
@@ -63,7 +62,7 @@ class CopyMonitor {
   Task<> watch_appliance(std::string appliance);
   Task<Result<pb::WatchCopies::Reply>> fetch_report(std::string appliance, uint64_t known_version, Duration hold);
   Task<> apply_summaries(const pb::WatchCopies& request, const pb::WatchCopies::Reply& reply);
-  Task<> adopt_history_ids(const pb::WatchCopies::Reply& reply);
+  Task<> adopt_new_histories(const pb::WatchCopies::Reply& reply);
   bool has_adopted_history(const CopyReport& copy) const;
   bool is_from_current_primary(const CopyReport& copy) const;
   // `reply` replaces the appliance's stored report, and is empty if the request has failed.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/copy_sets.h"
 #include "coordinator/pins.h"
 #include "protocol/group_spec.h"
 
@@ -22,16 +23,12 @@ Versioned<pb::ApplianceRecord> get_appliance_record(const ApplianceContext& appl
   return appliance.mirror.get_value<pb::ApplianceRecord>(kAppliancePrefix + name);
 }
 
-bool is_in_sync(const pb::CopySet& copy_set, const std::string& appliance) {
-  return std::ranges::count(copy_set.in_sync(), appliance) > 0;
-}
-
 bool needs_replacement(const GroupContext& group, StreamId stream_id, const std::string& name) {
   const ApplianceContext& appliance = group.appliance;
   const auto record = get_appliance_record(appliance, name);
   if (!record.exists() || record->is_draining()) return true;
   if (appliance.membership.is_alive(name)) return false;
-  if (appliance.mirror.get_value<pb::TransactionMarker>(get_lost_copy_key(stream_id, name)).exists()) return true;
+  if (is_declared_lost(appliance.mirror, stream_id, name)) return true;
   // The appliance may have the only copy, in sync or not, and a replacement would have nothing to rebuild from.
   const bool is_indispensable = group.store.get_copy_set(stream_id).exists() && !group.copies.is_served(stream_id);
   return !is_indispensable && appliance.membership.get_downtime(name) >= kReplacementDowntime;
@@ -77,7 +74,7 @@ std::vector<const pb::StreamSpec*> list_movable_streams(const ApplianceContext& 
     const bool is_movable = spec->serving_site() == pb::SERVING_SITE_SOURCE && !spec->has_restore() &&
                             !groups_with_images.contains(spec->name());
     for (const pb::StreamSpec& stream : spec->streams()) {
-      const auto copy_set = appliance.mirror.get_value<pb::CopySet>(kCopySetPrefix + format_id(stream.id()));
+      const auto copy_set = get_copy_set(appliance.mirror, stream.id());
       const auto is_alive = [&](const std::string& name) { return appliance.membership.is_alive(name); };
       if (!std::ranges::is_permutation(copy_set->in_sync(), stream.appliances()) ||
           !std::ranges::all_of(stream.appliances(), is_alive)) {
@@ -180,8 +177,8 @@ Task<Result<Json>> declare_copies_lost(GroupContext& group, AdminRequest request
   for (const pb::StreamSpec& stream : spec->streams()) {
     const CopyReport* copy = group.copies.find_copy(stream.id(), name);
     const bool is_healthy = copy != nullptr && copy->is_in_sync();
-    const bool is_awaited = is_in_sync(*group.store.get_copy_set(stream.id()), name) ||
-                            (has_copy_on(stream, name) && !group.copies.is_served(stream.id()));
+    const bool is_awaited = contains_name(group.store.get_copy_set(stream.id())->in_sync(), name) ||
+                            (contains_name(stream.appliances(), name) && !group.copies.is_served(stream.id()));
     if (!is_healthy && is_awaited) stream_ids.push_back(stream.id());
   }
   if (stream_ids.empty()) {

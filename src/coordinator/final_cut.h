@@ -5,9 +5,8 @@
 //  - Its entry in the floor pin. The floor is a consistent cut that a workflow has recorded before any later point was
 //    offered: the revert records of a finished rollback, or the fenced heads of volumes that the recovery site served.
 //  - The end of its last sync session of the newest mode revision that every stream has begun. If one session ends
-//  after
-//    the offered point, no host had left synchronous mode when that point was granted, so the point holds everything
-//    that the streams with earlier ends acknowledged.
+//    after the offered point, no host had left synchronous mode when that point was granted, so the point holds
+//    everything that the streams with earlier ends acknowledged.
 #pragma once
 
 #include <vector>

@@ -1,5 +1,7 @@
 #include "coordinator/group_store.h"
 
+#include "control/copy_sets.h"
+
 namespace tidemark::coordinator {
 namespace {
 
@@ -17,7 +19,7 @@ GroupStore::GroupStore(ApplianceContext& appliance, Leadership leadership)
       elapsed_time_origin_(runtime_.get_monotonic_time() - Duration(get_state()->elapsed_us())) {}
 
 Versioned<pb::CopySet> GroupStore::get_copy_set(StreamId stream_id) const {
-  return mirror_.get_value<pb::CopySet>(kCopySetPrefix + format_id(stream_id));
+  return tidemark::get_copy_set(mirror_, stream_id);
 }
 
 std::vector<Versioned<pb::ImageRecord>> GroupStore::list_images() const {

@@ -21,8 +21,4 @@ inline std::string get_bookmark_prefix(uint64_t group_id) {
   return kCoordinatorPrefix + format_id(group_id) + "/bookmarks/";
 }
 
-inline std::string get_lost_copy_key(StreamId stream_id, const std::string& appliance) {
-  return kLostCopyPrefix + format_id(stream_id) + "/" + appliance;
-}
-
 }  // namespace tidemark::coordinator

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "control/copy_sets.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
@@ -45,7 +46,7 @@ std::optional<std::string> Placement::choose_appliance(const pb::StreamSpec& str
   auto best = loads_.end();
   for (size_t step = 0; step < loads_.size(); ++step, ++candidate) {
     if (candidate == loads_.end()) candidate = loads_.begin();
-    if (has_copy_on(stream, candidate->first)) continue;
+    if (contains_name(stream.appliances(), candidate->first)) continue;
     if (best == loads_.end() || get_rank(candidate->second) < get_rank(best->second)) best = candidate;
   }
   return best == loads_.end() ? std::nullopt : std::optional(best->first);
@@ -68,7 +69,8 @@ std::optional<CopyMove> Placement::find_rebalancing_move(const std::vector<const
   const bool prefers_primary = heaviest->second.site_primary_count > lightest->second.site_primary_count;
   std::optional<CopyMove> move;
   for (const pb::StreamSpec* stream : streams) {
-    if (!has_copy_on(*stream, heaviest->first) || has_copy_on(*stream, lightest->first)) continue;
+    if (!contains_name(stream->appliances(), heaviest->first) || contains_name(stream->appliances(), lightest->first))
+      continue;
     move = CopyMove{stream->id(), heaviest->first, lightest->first};
     if ((stream->appliances(0) == heaviest->first) == prefers_primary) break;
   }
@@ -78,10 +80,6 @@ std::optional<CopyMove> Placement::find_rebalancing_move(const std::vector<const
 size_t choose_stream_count(size_t volume_count, size_t site_host_count, size_t appliance_count) {
   if (site_host_count >= appliance_count) return 1;
   return std::min(volume_count, (2 * appliance_count + site_host_count - 1) / site_host_count);
-}
-
-bool has_copy_on(const pb::StreamSpec& stream, const std::string& appliance) {
-  return std::ranges::find(stream.appliances(), appliance) != stream.appliances().end();
 }
 
 }  // namespace tidemark::coordinator

@@ -54,6 +54,4 @@ class Placement {
 // the site's hosts, in whichever groups, can load every appliance; each further stream makes the batches smaller.
 size_t choose_stream_count(size_t volume_count, size_t site_host_count, size_t appliance_count);
 
-bool has_copy_on(const pb::StreamSpec& stream, const std::string& appliance);
-
 }  // namespace tidemark::coordinator

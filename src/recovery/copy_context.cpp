@@ -1,7 +1,5 @@
 #include "recovery/copy_context.h"
 
-#include <google/protobuf/empty.pb.h>
-
 #include "base/log.h"
 #include "control/copy_restarts.h"
 #include "protocol/group_spec.h"
@@ -11,8 +9,6 @@ namespace {
 
 // TLS limits one connection to about one core, so streams are spread over several.
 constexpr uint32_t kBulkConnectionCount = 4;
-
-std::string get_lost_key_prefix(StreamId stream_id) { return kLostCopyPrefix + format_id(stream_id) + "/"; }
 
 Versioned<pb::Retention> get_retention(const CopyContext& context) {
   return context.appliance.mirror.get_value<pb::Retention>(kRetentionPrefix + context.identity.group);
@@ -34,7 +30,7 @@ Versioned<pb::GroupSpec> CopyContext::get_group_spec() const {
 }
 
 Versioned<pb::CopySet> CopyContext::get_copy_set() const {
-  return appliance.mirror.get_value<pb::CopySet>(get_copy_set_key(identity.stream_id));
+  return tidemark::get_copy_set(appliance.mirror, identity.stream_id);
 }
 
 Versioned<pb::CopyProgress> CopyContext::get_checkpoint() const {
@@ -75,14 +71,12 @@ std::vector<std::string> CopyContext::list_placement() const {
 }
 
 bool CopyContext::is_declared_lost(const std::string& appliance_name) const {
-  return appliance.mirror.get_value<google::protobuf::Empty>(get_lost_key_prefix(identity.stream_id) + appliance_name)
-      .exists();
+  return tidemark::is_declared_lost(appliance.mirror, identity.stream_id, appliance_name);
 }
 
 void CopyContext::add_lost_key_deletions(Transaction& transaction) const {
-  for (const auto& declaration :
-       appliance.mirror.list_values<google::protobuf::Empty>(get_lost_key_prefix(identity.stream_id))) {
-    transaction.writes.push_back(make_delete(declaration.key));
+  for (const std::string& key : appliance.mirror.list_keys(get_lost_copy_key(identity.stream_id, ""))) {
+    transaction.writes.push_back(make_delete(key));
   }
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "control/appliance_context.h"
+#include "control/copy_sets.h"
 #include "journal/stream_journal.h"
 #include "protocol/group.pb.h"
 #include "recovery/copy.pb.h"
@@ -94,14 +95,7 @@ class CopyContext {
   Signal log_changed;      // Durability, an acknowledgement, or anything that the manager notifies.
 };
 
-inline std::string get_copy_set_key(StreamId stream_id) { return kCopySetPrefix + format_id(stream_id); }
-
 inline bool is_image_open(const Versioned<pb::ImageRecord>& image) { return image.exists() && !image->is_revoked(); }
-
-template <typename Names>
-bool contains_name(const Names& names, const std::string& name) {
-  return std::find(names.begin(), names.end(), name) != names.end();
-}
 
 // Returns the bulk route that carries a stream's payloads to a recovery appliance.
 RpcCaller& get_bulk_route(ApplianceContext& context, const std::string& appliance_name, StreamId stream_id);

@@ -105,7 +105,7 @@ void CopyManager::update_copies() {
     for (const pb::StreamSpec& stream : spec->streams()) {
       if (copies_.contains(stream.id()) || deleting_streams_.contains(stream.id())) continue;
       if (contains_name(stream.appliances(), own_name) ||
-          contains_name(context_.mirror.get_value<pb::CopySet>(get_copy_set_key(stream.id()))->in_sync(), own_name)) {
+          contains_name(get_copy_set(context_.mirror, stream.id())->in_sync(), own_name)) {
         create_copy(*spec, stream.id());
       }
     }
@@ -131,7 +131,7 @@ bool CopyManager::is_obsolete(StreamId stream_id, uint64_t group_id, const pb::G
   const pb::StreamSpec* stream = find_stream(*spec, stream_id);
   if (stream == nullptr) return true;
   if (stream->appliances().empty() || contains_name(stream->appliances(), context_.config.name)) return false;
-  const auto copy_set = context_.mirror.get_value<pb::CopySet>(get_copy_set_key(stream_id));
+  const auto copy_set = get_copy_set(context_.mirror, stream_id);
   const auto is_member = [&](const std::string& name) { return contains_name(copy_set->in_sync(), name); };
   return !is_member(context_.config.name) && std::ranges::all_of(stream->appliances(), is_member);
 }

@@ -143,7 +143,7 @@ Result<Buffer> list_data_extents(CopyFiles& files, const pb::VolumeRange& range)
     extents.insert(extents.end(), page.begin(), page.end());
     return page.empty() ? bounds.get_end() : page.back().get_end();
   }));
-  return encode_extent_list(merge_extents(std::move(extents), bounds));
+  return encode_extent_list(merge_extents(extents, bounds));
 }
 
 Result<Buffer> list_overlay_extents(CopyFiles& files, const pb::VolumeRange& range) {

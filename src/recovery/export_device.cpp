@@ -62,7 +62,7 @@ Status ExportDevice::check_open() const {
 }
 
 Versioned<pb::CopySet> ExportDevice::get_copy_set() const {
-  return context_.mirror.get_value<pb::CopySet>(get_copy_set_key(target_.stream_id));
+  return tidemark::get_copy_set(context_.mirror, target_.stream_id);
 }
 
 Task<Result<Buffer>> ExportDevice::execute(pb::AccessVolume::Operation operation, Extent extent, Buffer data) {
@@ -82,7 +82,7 @@ Task<Result<Buffer>> ExportDevice::execute(pb::AccessVolume::Operation operation
       context_.runtime.get_monotonic_time() + (is_failed_over() ? kFailedOverRequestTimeout : kImageRequestTimeout);
   while (true) {
     CO_RETURN_IF_ERROR(check_open());
-    Result<Buffer> result = co_await call_primary(request, data);
+    Result<Buffer> result = co_await send_request(request, data);
     if (result || has_error_code(result, ErrorCode::kNoSpace)) co_return result;
     if (!is_retryable(result.error()) || context_.runtime.get_monotonic_time() > deadline) {
       spdlog::warn("export_request_failed export={} offset={} length={} error={}", target_.name, extent.offset,
@@ -94,7 +94,7 @@ Task<Result<Buffer>> ExportDevice::execute(pb::AccessVolume::Operation operation
   }
 }
 
-Task<Result<Buffer>> ExportDevice::call_primary(pb::AccessVolume& request, Buffer data) {
+Task<Result<Buffer>> ExportDevice::send_request(pb::AccessVolume& request, Buffer data) {
   const auto copy_set = get_copy_set();
   request.set_view(copy_set->view());
   request.set_lowest_pending_request_id(*pending_requests_.request_ids.begin());

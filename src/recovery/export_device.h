@@ -46,7 +46,7 @@ class ExportDevice : public BlockDevice {
   void add_to_client_count(int change);
   Status check_open() const;
   Task<Result<Buffer>> execute(pb::AccessVolume::Operation operation, Extent extent, Buffer data = {});
-  Task<Result<Buffer>> call_primary(pb::AccessVolume& request, Buffer data);
+  Task<Result<Buffer>> send_request(pb::AccessVolume& request, Buffer data);
   Task<Result<IncomingMessage>> wait_for_view_change(uint64_t view);
   Versioned<pb::CopySet> get_copy_set() const;
 

@@ -1,27 +1,17 @@
 #include "recovery/extent_list.h"
 
-#include <algorithm>
-
+#include "base/extent_set.h"
 #include "protocol/gsn.h"
 #include "recovery/copy.pb.h"
 #include "rpc/message.h"
 
 namespace tidemark {
 
-std::vector<Extent> merge_extents(std::vector<Extent> extents, Extent bounds) {
-  std::ranges::sort(extents);
-  std::vector<Extent> merged;
-  for (const Extent extent : extents) {
-    const uint64_t offset = std::max(extent.offset, bounds.offset);
-    const uint64_t end = std::min(extent.get_end(), bounds.get_end());
-    if (offset >= end) continue;
-    if (merged.empty() || merged.back().get_end() < offset) {
-      merged.push_back({offset, end - offset});
-    } else {
-      merged.back().length = std::max(merged.back().get_end(), end) - merged.back().offset;
-    }
-  }
-  return merged;
+std::vector<Extent> merge_extents(const std::vector<Extent>& extents, Extent bounds) {
+  ExtentSet merged;
+  for (const Extent extent : extents) merged.add(extent);
+  merged.clip(bounds);
+  return merged.list_extents();
 }
 
 Buffer encode_extent_list(const std::vector<Extent>& extents) {

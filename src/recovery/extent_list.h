@@ -10,7 +10,7 @@
 namespace tidemark {
 
 // Returns the union of `extents` within `bounds`, ascending and without adjacent elements.
-std::vector<Extent> merge_extents(std::vector<Extent> extents, Extent bounds);
+std::vector<Extent> merge_extents(const std::vector<Extent>& extents, Extent bounds);
 
 // The encoding is a serialized pb::ExtentList.
 Buffer encode_extent_list(const std::vector<Extent>& extents);

@@ -60,7 +60,7 @@ Task<Result<std::vector<Extent>>> OverlayTransfer::list_written_extents(pb::Over
     if (!listed.empty()) complete_end = std::min(complete_end, listed.back().get_end());
     extents.insert(extents.end(), listed.begin(), listed.end());
   }
-  co_return merge_extents(std::move(extents), {offset, complete_end - offset});
+  co_return merge_extents(extents, {offset, complete_end - offset});
 }
 
 Task<Status> OverlayTransfer::copy_extent(pb::OverlayId overlay_id, Extent extent) {

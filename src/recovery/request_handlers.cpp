@@ -38,7 +38,7 @@ Task<ReplyResult<pb::WatchCopies>> watch_copies(CopyManager& copies, pb::WatchCo
 }
 
 template <typename Request, Task<ReplyResult<Request>> (Primary::*Method)(Request)>
-Task<ReplyResult<Request>> call_primary(CopyManager& copies, Request request, CallContext& /*call*/) {
+Task<ReplyResult<Request>> run_on_primary(CopyManager& copies, Request request, CallContext& /*call*/) {
   CO_ASSIGN_OR_RETURN(Primary* const primary, copies.find_primary(request.stream_id()));
   co_return co_await primary->run_request((primary->*Method)(std::move(request)));
 }
@@ -115,10 +115,10 @@ void add_handler(RpcDispatcher& dispatcher, CopyManager& copies,
 }  // namespace
 
 void register_copy_handlers(RpcDispatcher& dispatcher, CopyManager& copies) {
-  add_handler(dispatcher, copies, call_primary<pb::OpenEpoch, &Primary::open_epoch>);
+  add_handler(dispatcher, copies, run_on_primary<pb::OpenEpoch, &Primary::open_epoch>);
   add_handler(dispatcher, copies, append_batch);
-  add_handler(dispatcher, copies, call_primary<pb::BeginGeneration, &Primary::begin_generation>);
-  add_handler(dispatcher, copies, call_primary<pb::HashExtents, &Primary::hash_extents>);
+  add_handler(dispatcher, copies, run_on_primary<pb::BeginGeneration, &Primary::begin_generation>);
+  add_handler(dispatcher, copies, run_on_primary<pb::HashExtents, &Primary::hash_extents>);
   add_handler(dispatcher, copies, read_reply<pb::ListChangedExtents, &pb::QueryCopy::mutable_list_changed_extents>);
   add_handler(dispatcher, copies, read_reply<pb::ListWrites, &pb::QueryCopy::mutable_list_writes>);
   add_handler(dispatcher, copies, read_reply<pb::FindLabel, &pb::QueryCopy::mutable_find_label>);

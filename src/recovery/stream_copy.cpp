@@ -19,6 +19,25 @@ constexpr Duration kOrphanTimeout = 1s;
 // How long a backup must have been current before it replaces a primary that is running.
 constexpr Duration kHandoverDelay = 1s;
 
+void record_view_start(const CopyContext& context, const pb::CopySet& previous_set, const ViewProposal& proposal,
+                       bool was_served) {
+  const pb::CopySet& copy_set = proposal.copy_set;
+  spdlog::info("view_started stream={} view={} members={} reason={}", format_id(context.identity.stream_id),
+               copy_set.view(), fmt::join(copy_set.in_sync(), ","), proposal.reason);
+  if (copy_set.history_id() != previous_set.history_id() && was_served) {
+    TIDEMARK_PROBE("copy_history_lost");
+    context.record_event("history_lost",
+                         "the history is withdrawn and an initial copy starts, because " + proposal.reason);
+  } else if (proposal.is_salvage && was_served) {
+    context.record_event("copy_salvaged",
+                         fmt::format("the stream continues from the older copy on appliance={}, because {}",
+                                     copy_set.primary(), proposal.reason));
+  } else if (previous_set.view() != 0 && previous_set.primary() != copy_set.primary()) {
+    context.record_event("primary_changed",
+                         fmt::format("appliance={} is the primary, because {}", copy_set.primary(), proposal.reason));
+  }
+}
+
 }  // namespace
 
 StreamCopy::StreamCopy(CopyResources& resources, CopyIdentity identity, std::string directory)
@@ -83,24 +102,26 @@ Task<Status> StreamCopy::update_role() {
   }
   if (copy_set->view() < highest_view_) co_return Status();
 
-  std::optional<ViewProposal> proposal;
   const bool is_member = contains_name(copy_set->in_sync(), context_.get_appliance_name());
-  if (!copy_set.exists()) {
-    proposal = propose_creation(context_);
-  } else if (!is_member && context_.get_time() - last_contact_time_ < kOrphanTimeout) {
-    co_return Status();
-  } else if (store_.has_previous_copy()) {
+  if (copy_set.exists() && !is_member && context_.get_time() - last_contact_time_ < kOrphanTimeout) co_return Status();
+  if (store_.has_previous_copy()) {
     // Without a source the rebuild cannot finish, and the previous copy may be the most recent one left.
     if (co_await has_reconciled_member(context_, *copy_set)) co_return Status();
     co_return co_await reopen_store();
-  } else if (!is_member || !is_reconciled()) {
-    CO_ASSIGN_OR_RETURN(proposal, co_await propose_reconciliation(context_, *copy_set, store_.get_progress()));
-  } else if (auto reason = find_takeover_reason(*copy_set)) {
-    TIDEMARK_PROBE("copy_backup_took_over");
-    proposal = propose_takeover(context_, *copy_set, std::move(*reason));
   }
+  CO_ASSIGN_OR_RETURN(std::optional<ViewProposal> proposal, co_await propose_view(copy_set, is_member));
   if (!proposal) co_return Status();
   co_return co_await start_view(copy_set, std::move(*proposal));
+}
+
+Task<Result<std::optional<ViewProposal>>> StreamCopy::propose_view(Versioned<pb::CopySet> copy_set, bool is_member) {
+  if (!copy_set.exists()) co_return propose_creation(context_);
+  if (!is_member || !is_reconciled())
+    co_return co_await propose_reconciliation(context_, *copy_set, store_.get_progress());
+  std::optional<std::string> reason = find_takeover_reason(*copy_set);
+  if (!reason) co_return std::nullopt;
+  TIDEMARK_PROBE("copy_backup_took_over");
+  co_return propose_takeover(context_, *copy_set, std::move(*reason));
 }
 
 Task<Status> StreamCopy::reopen_store() {
@@ -171,20 +192,7 @@ Task<Status> StreamCopy::start_view(Versioned<pb::CopySet> previous_set, ViewPro
   }
   CO_RETURN_IF_ERROR(co_await context_.appliance.mirror.commit(std::move(transaction)));
 
-  spdlog::info("view_started stream={} view={} members={} reason={}", format_id(context_.identity.stream_id),
-               copy_set.view(), fmt::join(copy_set.in_sync(), ","), proposal.reason);
-  if (is_new_history && was_served) {
-    TIDEMARK_PROBE("copy_history_lost");
-    context_.record_event("history_lost",
-                          "the history is withdrawn and an initial copy starts, because " + proposal.reason);
-  } else if (proposal.is_salvage && was_served) {
-    context_.record_event("copy_salvaged",
-                          fmt::format("the stream continues from the older copy on appliance={}, because {}",
-                                      copy_set.primary(), proposal.reason));
-  } else if (previous_set.exists() && previous_set->primary() != copy_set.primary()) {
-    context_.record_event("primary_changed",
-                          fmt::format("appliance={} is the primary, because {}", copy_set.primary(), proposal.reason));
-  }
+  record_view_start(context_, *previous_set, proposal, was_served);
   co_return co_await become_primary(copy_set, is_new_history);
 }
 

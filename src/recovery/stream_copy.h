@@ -42,6 +42,7 @@ class StreamCopy {
   Task<> run();
   Task<Status> update_role();
   Task<Status> reopen_store();
+  Task<Result<std::optional<ViewProposal>>> propose_view(Versioned<pb::CopySet> copy_set, bool is_member);
   std::optional<std::string> find_takeover_reason(const pb::CopySet& copy_set) const;
   Task<Status> start_view(Versioned<pb::CopySet> previous_set, ViewProposal proposal);
   Task<Status> become_primary(pb::CopySet copy_set, bool is_new_history);

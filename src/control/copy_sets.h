@@ -1,0 +1,29 @@
+// The keys and queries of a stream's copies that both the copies and their coordinator use.
+#pragma once
+
+#include <algorithm>
+#include <string>
+
+#include "control/control_mirror.h"
+#include "control/keys.h"
+#include "control/site.pb.h"
+
+namespace tidemark {
+
+inline Versioned<pb::CopySet> get_copy_set(const ControlMirror& mirror, StreamId stream_id) {
+  return mirror.get_value<pb::CopySet>(kCopySetPrefix + format_id(stream_id));
+}
+
+// With an empty `appliance`, returns the prefix of the stream's keys.
+inline std::string get_lost_copy_key(StreamId stream_id, const std::string& appliance) {
+  return kLostCopyPrefix + format_id(stream_id) + "/" + appliance;
+}
+
+bool is_declared_lost(const ControlMirror& mirror, StreamId stream_id, const std::string& appliance);
+
+template <typename Names>
+bool contains_name(const Names& names, const std::string& name) {
+  return std::find(names.begin(), names.end(), name) != names.end();
+}
+
+}  // namespace tidemark
