@@ -4,6 +4,7 @@
 
 #include "control/copy_restarts.h"
 #include "coordinator/pins.h"
+#include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -23,6 +24,9 @@ void withdraw_stream(GroupDraft& draft, pb::StreamSpec& stream) {
   }
   if (draft.spec->has_restore()) {
     pb::Restore& restore = *draft.spec.edit_value().mutable_restore();
+    if (is_active(stream) && std::ranges::count(restore.skipped_stream_ids(), stream.id()) == 0) {
+      add_unique_element(*draft.state.edit_value().mutable_restore()->mutable_abandoned_hosts(), stream.host());
+    }
     add_unique_element(*restore.mutable_skipped_stream_ids(), stream.id());
     restore.set_round(restore.round() + 1);
   }

@@ -66,7 +66,9 @@ Task<std::string> wait_for_confirmations(GroupContext& group, Duration absence_t
   const MonotonicTime start_time = group.runtime.get_monotonic_time();
   MonotonicTime presence_time = start_time;
   while (true) {
-    if (is_cut_lost(group)) co_return "its point was lost with a replaced disk";
+    if (is_cut_lost(group) || !group.store.get_state()->restore().abandoned_hosts().empty()) {
+      co_return "its point was lost with a replaced disk";
+    }
     if (std::string refusal = find_refusal(group); !refusal.empty()) co_return refusal;
     const HostSet unfinished_hosts = list_unfinished_hosts(group);
     if (unfinished_hosts.empty()) co_return "";
@@ -190,13 +192,23 @@ Task<Result<Json>> finish_restore(GroupContext& group, Json result, std::functio
   result.update({{"bytes_transferred", progress.transferred_bytes()},
                  {"untouched_volumes", list_volumes_outside(*spec, list_restored_streams(*spec))},
                  {"saved_paths", std::vector(progress.saved_paths().begin(), progress.saved_paths().end())}});
+  HostSet abandoned_hosts;
   CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
+    abandoned_hosts = to_host_set(draft.state->restore().abandoned_hosts());
     finish(draft);
     remove_restore(draft);
-    record_command_result(draft, result);
+    if (abandoned_hosts.empty()) record_command_result(draft, result);
     draft.state.edit_value().set_tail_rule(pb::CoordinatorState::TAIL_RULE_SYNC_SESSIONS);
     return {};
   }));
+  if (!abandoned_hosts.empty()) {
+    const std::string message = fmt::format(
+        "every copy of volumes of hosts={} was lost while group={} was being restored, so they may be partly "
+        "overwritten; the other volumes are restored",
+        format_names(abandoned_hosts), group.get_name());
+    group.record_event("restore_incomplete", message);
+    co_return std::unexpected(Error{ErrorCode::kFailedPrecondition, message});
+  }
   co_return co_await wait_for_production(group, list_restored_hosts(*spec), std::move(result));
 }
 

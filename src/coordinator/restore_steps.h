@@ -32,7 +32,7 @@ Task<Status> confirm_restore(GroupContext& group, Duration absence_timeout);
 Task<Status> wait_for_restore_round(GroupContext& group);
 
 // Removes the restore in one transaction with `finish`, and waits until production serves again. Returns `result` with
-// the fields that the results of rollback and failback share.
+// the fields that the results of rollback and failback share, or kFailedPrecondition if a stream was lost meanwhile.
 Task<Result<Json>> finish_restore(GroupContext& group, Json result, std::function<void(GroupDraft&)> finish);
 
 // Waits until `hosts` serve their restored volumes and offer a point, and returns `result`, with a warning after a

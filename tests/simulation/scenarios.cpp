@@ -166,6 +166,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"stale_pin", configure_stale_disks, lose_pinned_point},
     {"stale_failover", configure_stale_disks, lose_failover_target},
     {"stale_rollback", configure_stale_disks, lose_rollback_target},
+    {"lost_rollback", configure_stale_disks, lose_history_during_rollback},
     {"stale_served_point", configure_stale_disks, lose_served_point},
     {"stale_stopped_host", configure_stale_disks, lose_stopped_host_watermarks},
     {"late_retry", keep_settings, repeat_deleted_creations},

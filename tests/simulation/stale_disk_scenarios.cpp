@@ -96,6 +96,16 @@ Task<> interrupt_operation(Simulation& simulation, StaleHistory& history, std::s
   co_await scope.wait_until_empty();
 }
 
+Task<> check_rollback_result(Simulation& simulation, OpenImage target) {
+  const Json arguments = {{"at", format_gsn(target.point)}, {"operation_id", "1"}};
+  Result<Json> result = make_error(ErrorCode::kUnavailable, "not started");
+  while (has_error_code(result, ErrorCode::kUnavailable)) {
+    result = co_await simulation.deployment.execute("rollback", arguments);
+    co_await simulation.sleep(kRetryInterval);
+  }
+  if (result) check_content(simulation.read_production(), target.content, "the successful rollback");
+}
+
 // Starts a new history of production, after a restore whose intermediate states are not modelled.
 void resume_production(Simulation& simulation) {
   History& history = simulation.add_history(simulation.read_production());
@@ -221,6 +231,28 @@ Task<> lose_rollback_target(Simulation& simulation) {
   check_content(simulation.read_production(), history.retained_image.content, "the repeated rollback");
   resume_production(simulation);
   simulation.checker.set_history(0, nullptr);  // The generation's points now belong to two histories.
+}
+
+Task<> lose_history_during_rollback(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  const StaleHistory history = co_await prepare_stale_history(simulation);
+  simulation.checker.set_history(0, nullptr);
+  simulation.overwritten_volumes = simulation.protected_volumes;
+  const auto phase = simulation.random.draw_choice({pb::Restore::PHASE_PREPARE, pb::Restore::PHASE_OVERWRITE});
+  TaskScope scope;
+  scope.spawn(check_rollback_result(simulation, history.retained_image));
+  while (!deployment.get_spec().has_restore() || deployment.get_spec().restore().phase() != phase)
+    co_await simulation.sleep(100us);
+  const std::vector<Node*> appliances = deployment.list_appliances(Site::kRecovery);
+  std::vector<UndoGuard> outages = crash_nodes(appliances, CrashKind::kKill);
+  for (Node* node : appliances)
+    node->get_disk().restore_snapshot(Node::kDataDirectory, MemoryFileSystem().take_snapshot("/"));
+  outages.clear();
+  simulation.checker.forget_offers();
+  co_await scope.wait_until_empty();
+  co_await simulation.wait_until_healthy();
+  resume_production(simulation);
+  simulation.checker.set_history(0, nullptr);
 }
 
 Task<> lose_served_point(Simulation& simulation) {

@@ -13,6 +13,8 @@ Task<> lose_pinned_point(Simulation& simulation);
 Task<> lose_failover_target(Simulation& simulation);
 // Likewise for a rollback.
 Task<> lose_rollback_target(Simulation& simulation);
+// A rollback that loses every copy must not report success unless production equals its target.
+Task<> lose_history_during_rollback(Simulation& simulation);
 // A point of a failed-over group must not be offered again with other content.
 Task<> lose_served_point(Simulation& simulation);
 // A cleanly stopped host must not hold back the group after its streams have lost some watermarks.
