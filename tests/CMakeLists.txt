@@ -43,6 +43,7 @@ pkg_check_modules(LIBNBD REQUIRED IMPORTED_TARGET libnbd)
 target_link_libraries(nbd_test PRIVATE PkgConfig::LIBNBD)
 
 add_subdirectory(broken_ordering)
+add_subdirectory(skewed_clock)
 
 add_subdirectory(fuzz)
 

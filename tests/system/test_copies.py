@@ -170,6 +170,22 @@ def test_loss_of_every_disk_withdraws_the_history_and_copies_again(cluster):
     assert cluster.get_group_status()["resync_bytes_total"] > 0
 
 
+def test_copy_outside_the_set_is_salvaged_when_the_only_member_is_lost(cluster):
+    old_point, old_hashes = cluster.write_and_bookmark()
+    cluster.kill_nodes("recovery1")
+    lost_point, _ = cluster.write_and_bookmark()
+    cluster.kill_nodes("recovery0")
+    cluster.replace_data_directory("recovery0")
+    cluster.start_nodes("recovery0")
+    wait_for_reason(cluster, "declare-lost group0 recovery1")
+    cluster.start_nodes("recovery1")
+    cluster.check_replication()
+    assert cluster.hash_point(old_point) == old_hashes
+    with pytest.raises(CommandError, match="not offered"):
+        cluster.hash_point(lost_point)
+    assert "copy_salvaged" in list_event_kinds(cluster)
+
+
 def flip_bits(cluster, name, pattern):
     """Flips one bit in the middle of the data of each large file of a copy that matches `pattern`.
 

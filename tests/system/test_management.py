@@ -1,5 +1,7 @@
 """Changing groups, volumes and appliances while history is kept."""
 
+import time
+
 import pytest
 
 from harness import CommandError, connect_nbd, wait_until
@@ -139,3 +141,18 @@ def test_removed_appliance_is_replaced_at_once(start_cluster):
     cluster.wait_for_group_status(site="recovery", degraded=False)
     cluster.kill_nodes("recovery1")
     cluster.check_point(point, all_acknowledged=True)
+
+
+def test_bandwidth_limit_slows_its_group_until_it_is_lifted(cluster):
+    limit_bytes_per_second = 1 << 20
+    written_bytes = 8 << 20
+    cluster.run_admin_command("group", "update", "group0", bandwidth_limit=f"{limit_bytes_per_second}B/s")
+    cluster.create_bookmark()
+    start_time = time.monotonic()
+    cluster.run_load(count=written_bytes >> 16, write_size="64KiB", compressible_percent=0, log_fraction=0)
+    cluster.check_replication()
+    assert time.monotonic() - start_time > written_bytes / limit_bytes_per_second / 2
+    result = cluster.run_admin_command("group", "update", "group0", bandwidth_limit=0)
+    assert result["bandwidth_limit_bytes_per_second"] == 0
+    cluster.run_load(count=100)
+    cluster.check_replication()

@@ -146,6 +146,28 @@ def test_failover_is_repeatable_and_keeps_the_history(cluster):
     assert cluster.hash_point(first_point) == first_hashes
 
 
+@pytest.mark.parametrize("operation", ["rollback", "failover"])
+def test_oldest_point_of_a_trimmed_journal_is_restored_exactly(start_cluster, operation):
+    cluster = start_cluster(journal_size="16MiB")
+    cluster.run_load(count=600, write_size="64KiB", compressible_percent=0, log_fraction=0)
+    cluster.create_bookmark()
+    cluster.wait_for_group_status(site="recovery", retention_shortfall=True)
+
+    def restore_oldest_point():
+        """Trimming may pass the point before the command has pinned it."""
+        point = get_recovery_status(cluster)["oldest_point"]
+        try:
+            expected_hashes = cluster.hash_point(point)
+            result = roll_back(cluster, point) if operation == "rollback" else cluster.fail_over(at=point)
+        except CommandError as error:
+            assert "not offered" in str(error)
+            return False
+        assert hash_volumes(cluster.get_status() if operation == "rollback" else result) == expected_hashes
+        return True
+
+    wait_until(restore_oldest_point, f"a {operation} to the oldest point")
+
+
 @pytest.mark.parametrize("is_killed_first", [True, False])
 def test_failed_over_volumes_tolerate_the_loss_of_the_coordinator(cluster, is_killed_first):
     cluster.write_and_bookmark()
