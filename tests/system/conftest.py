@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import tempfile
+import threading
 from pathlib import Path
 
 import pytest
@@ -22,8 +23,10 @@ scratch_directory_key = pytest.StashKey[Path]()
 
 
 def pytest_configure():
-    # The nodes run in their own sessions, so only the fixtures' teardown stops them.
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    # The nodes run in their own sessions, so only the fixtures' teardown stops them. On a loaded machine, an
+    # xdist worker sometimes runs on another thread, which cannot set a handler.
+    if threading.current_thread() is threading.main_thread():
+        signal.signal(signal.SIGTERM, signal.default_int_handler)
 
 
 @pytest.hookimpl(hookwrapper=True)
