@@ -36,6 +36,9 @@ class Runtime {
   // Runs `job` on a worker thread, then `on_complete` on the runtime's thread. Jobs run concurrently, in any order.
   virtual void submit_job(Callback job, Callback on_complete) = 0;
 
+  // How often the runtime's thread has blocked so far. Preemption does not count.
+  virtual uint64_t count_thread_blocks() { return 0; }
+
   // Outlives every job.
   virtual FileSystem& get_file_system() = 0;
   virtual Network& get_network() = 0;

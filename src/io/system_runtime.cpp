@@ -126,6 +126,12 @@ void SystemRuntime::submit_job(Callback job, Callback on_complete) {
       });
 }
 
+uint64_t SystemRuntime::count_thread_blocks() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_nvcsw;
+}
+
 void SystemRuntime::run_until_complete(Task<> task) {
   bool is_done = false;
   TaskScope scope;

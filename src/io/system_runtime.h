@@ -33,6 +33,7 @@ class SystemRuntime final : public Runtime {
   uint64_t generate_random() override { return random_generator_(); }
   std::unique_ptr<Timer> start_timer(Duration delay, Callback callback) override;
   void submit_job(Callback job, Callback on_complete) override;
+  uint64_t count_thread_blocks() override;
   FileSystem& get_file_system() override { return file_system_; }
   Network& get_network() override { return *network_; }
 

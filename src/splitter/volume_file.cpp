@@ -19,6 +19,9 @@ constexpr int kBlockingShareDivisor = 5;
 constexpr Duration kJobPeriod = 500ms;
 // Beyond this many separate extents, one fdatasync of the whole file is cheaper.
 constexpr size_t kMaximumSyncExtentCount = 64;
+// A preempted write is slow too, and jobs would only add to the load. Telling it from a blocked one costs a system call
+// per write, so that is done only for this long after a slow write.
+constexpr Duration kBlockCountingPeriod = 50ms;
 
 struct OpenedFile {
   std::shared_ptr<File> file;
@@ -126,16 +129,20 @@ bool VolumeFile::can_write_inline(const LocalWrite& write, MonotonicTime now) co
 Status VolumeFile::write_inline(const LocalWrite& write, MonotonicTime now) {
   if (sync_failure_) return std::unexpected(*sync_failure_);
   note_write_start(write.extent);
+  std::optional<uint64_t> initial_block_count;
+  if (now < block_counting_end_time_) initial_block_count = runtime_.count_thread_blocks();
   Status status = file_->write(write.extent.offset, write.data.get_span());
   if (status) write_log_.append_finish(write.extent, compute_crc32c(write.data.get_span()));
   has_unsynced_writes_ = true;
-  account_blocking_time(now);
+  account_blocking_time(now, initial_block_count);
   return status;
 }
 
-void VolumeFile::account_blocking_time(MonotonicTime start_time) {
+void VolumeFile::account_blocking_time(MonotonicTime start_time, std::optional<uint64_t> initial_block_count) {
   const MonotonicTime now = runtime_.get_monotonic_time();
   if (now - start_time < kBlockingWriteTime) return;
+  block_counting_end_time_ = now + kBlockCountingPeriod;
+  if (initial_block_count == runtime_.count_thread_blocks()) return;
   const Duration forgiven_time = (start_time - last_blocking_time_) / kBlockingShareDivisor;
   blocked_time_ = std::max(blocked_time_ - forgiven_time, 0us) + (now - start_time);
   last_blocking_time_ = now;
@@ -148,8 +155,10 @@ Task<Status> VolumeFile::write_in_job(LocalWrite write) {
   if (sync_failure_) co_return std::unexpected(*sync_failure_);
   note_write_start(write.extent);
   const auto entry = job_writes_.insert(job_writes_.end(), {++last_job_serial_, write.extent});
+  job_extents_.add(write.extent);
   // The completion callback of a cancelled job cannot reach this object, so callers run this task to its end.
   const ScopeExit finish([this, entry] {
+    job_extents_.remove(entry->extent);
     job_writes_.erase(entry);
     has_unsynced_writes_ = true;
     write_finished_.notify_all();
@@ -167,7 +176,7 @@ void VolumeFile::note_write_start(Extent extent) {
 }
 
 bool VolumeFile::has_write_in_progress(Extent extent) const {
-  return std::ranges::any_of(job_writes_, [extent](const JobWrite& write) { return write.extent.overlaps(extent); });
+  return !job_writes_.empty() && job_extents_.overlaps(extent);
 }
 
 std::vector<Extent> VolumeFile::list_writes_in_progress() const {

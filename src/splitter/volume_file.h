@@ -87,7 +87,7 @@ class VolumeFile {
   };
 
   void note_write_start(Extent extent);
-  void account_blocking_time(MonotonicTime start_time);
+  void account_blocking_time(MonotonicTime start_time, std::optional<uint64_t> initial_block_count);
   Task<Status> sync_file();
   Task<Status> sync_requested_extents();
   Status note_sync_result(const Status& status);
@@ -101,11 +101,13 @@ class VolumeFile {
   WriteLog write_log_;
   bool has_unsynced_writes_ = true;  // A previous process may have left some.
   std::list<JobWrite> job_writes_;   // In ascending order of serial.
+  ExtentSet job_extents_;            // The union of job_writes_, which are disjoint.
   uint64_t last_job_serial_ = 0;
   Signal write_finished_;
   boost::intrusive::list<WriteWatch, boost::intrusive::constant_time_size<false>> watches_;
   Duration blocked_time_{};
   MonotonicTime last_blocking_time_;
+  MonotonicTime block_counting_end_time_ = MonotonicTime::min();
   MonotonicTime next_inline_time_ = MonotonicTime::min();
   std::vector<Extent> requested_extents_;
   GroupCommit sync_;
