@@ -66,7 +66,14 @@ class PosixFile final : public File {
     }
   }
 
-  Status write(uint64_t offset, ByteSpan source) override { return write_vector(offset, {&source, 1}); }
+  // pwrite is cheaper than pwritev. write_vector continues a short or interrupted write.
+  Status write(uint64_t offset, ByteSpan source) override {
+    const ssize_t count = pwrite(descriptor_.get(), source.data(), source.size(), static_cast<off_t>(offset));
+    if (count == std::ssize(source)) return {};
+    if (count < 0 && errno != EINTR) return make_file_error("write", path_);
+    const size_t written_bytes = std::max<ssize_t>(count, 0);
+    return write_vector(offset + written_bytes, std::array{source.subspan(written_bytes)});
+  }
 
   Status write_vector(uint64_t offset, std::span<const ByteSpan> sources) override {
     IoVector remainder(sources);

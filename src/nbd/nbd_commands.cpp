@@ -70,15 +70,6 @@ Buffer encode_block_descriptors(Extent range, const std::vector<Extent>& data_ex
   return Buffer::copy_from({descriptors.front().length.data(), descriptor_count * sizeof(BlockDescriptor)});
 }
 
-// Returns the operation of a command whose reply has no payload.
-Task<Status> start_modification(const Request& request, Buffer payload, BlockDevice& device) {
-  const bool force_unit_access = (request.flags & kCommandFlagFua) != 0;
-  if (request.command == kCommandWrite) return device.write(request.offset, std::move(payload), force_unit_access);
-  if (request.command == kCommandFlush) return device.flush();
-  const bool may_deallocate = (request.flags & kCommandFlagNoHole) == 0;
-  return device.write_zeros({request.offset, request.length}, may_deallocate, force_unit_access);
-}
-
 }  // namespace
 
 Status validate_request(const Request& request, const NegotiatedExport& session) {
@@ -112,7 +103,11 @@ uint64_t get_payload_bytes(const Request& request) {
   return request.command == kCommandBlockStatus ? kMaximumDescriptorCount * sizeof(BlockDescriptor) : 0;
 }
 
-Task<Reply> execute_request(Request request, Buffer payload, const NegotiatedExport& session) {
+bool is_query(const Request& request) {
+  return request.command == kCommandRead || request.command == kCommandBlockStatus;
+}
+
+Task<Reply> execute_query(Request request, const NegotiatedExport& session) {
   const Extent extent{request.offset, request.length};
   if (request.command == kCommandRead) {
     Result<Buffer> data = co_await session.device->read(extent);
@@ -121,16 +116,24 @@ Task<Reply> execute_request(Request request, Buffer payload, const NegotiatedExp
     if (!session.has_structured_replies) co_return create_simple_reply(request, 0, std::move(*data));
     co_return create_structured_reply(request, kChunkOffsetData, std::move(*data), request.offset);
   }
-  if (request.command == kCommandBlockStatus) {
-    const Result<std::vector<Extent>> data_extents = co_await session.device->list_data_extents(extent);
-    if (!data_extents) co_return create_error_reply(request, data_extents.error(), session);
-    const size_t descriptor_limit = (request.flags & kCommandFlagRequestOne) != 0 ? 1 : kMaximumDescriptorCount;
-    co_return create_structured_reply(request, kChunkBlockStatus,
-                                      encode_block_descriptors(extent, *data_extents, descriptor_limit),
-                                      Uint32(kAllocationContextId));
-  }
-  const Status status = co_await start_modification(request, std::move(payload), *session.device);
-  co_return status ? create_simple_reply(request, 0) : create_error_reply(request, status.error(), session);
+  const Result<std::vector<Extent>> data_extents = co_await session.device->list_data_extents(extent);
+  if (!data_extents) co_return create_error_reply(request, data_extents.error(), session);
+  const size_t descriptor_limit = (request.flags & kCommandFlagRequestOne) != 0 ? 1 : kMaximumDescriptorCount;
+  co_return create_structured_reply(request, kChunkBlockStatus,
+                                    encode_block_descriptors(extent, *data_extents, descriptor_limit),
+                                    Uint32(kAllocationContextId));
+}
+
+Task<Status> execute_modification(const Request& request, Buffer payload, BlockDevice& device) {
+  const bool force_unit_access = (request.flags & kCommandFlagFua) != 0;
+  if (request.command == kCommandWrite) return device.write(request.offset, std::move(payload), force_unit_access);
+  if (request.command == kCommandFlush) return device.flush();
+  const bool may_deallocate = (request.flags & kCommandFlagNoHole) == 0;
+  return device.write_zeros({request.offset, request.length}, may_deallocate, force_unit_access);
+}
+
+Reply create_modification_reply(const Request& request, const Status& status, const NegotiatedExport& session) {
+  return status ? create_simple_reply(request, 0) : create_error_reply(request, status.error(), session);
 }
 
 Reply create_error_reply(const Request& request, const Error& error, const NegotiatedExport& session) {

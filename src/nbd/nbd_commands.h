@@ -19,9 +19,14 @@ Status validate_request(const Request& request, const NegotiatedExport& session)
 // Returns an upper bound on the payload bytes of the valid `request` and its reply.
 uint64_t get_payload_bytes(const Request& request);
 
-// `request` is valid, and `payload` holds the data of a write.
-Task<Reply> execute_request(Request request, Buffer payload, const NegotiatedExport& session);
+// A query has a reply with a payload: a read or a block status request. Every other request is a modification.
+bool is_query(const Request& request);
 
+// These two require a valid `request`. `payload` holds the data of a write.
+Task<Reply> execute_query(Request request, const NegotiatedExport& session);
+Task<Status> execute_modification(const Request& request, Buffer payload, BlockDevice& device);
+
+Reply create_modification_reply(const Request& request, const Status& status, const NegotiatedExport& session);
 Reply create_error_reply(const Request& request, const Error& error, const NegotiatedExport& session);
 
 }  // namespace tidemark::nbd

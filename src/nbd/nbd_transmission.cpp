@@ -11,6 +11,8 @@ constexpr uint64_t kRequestOverheadBytes = 4 * kKibibyte;
 // A connection has this much outside the server's total, so that small requests proceed whatever other clients hold.
 constexpr uint64_t kPrivateMemoryBytes = 256 * kKibibyte;
 
+uint64_t get_reserved_bytes(const Request& request) { return get_payload_bytes(request) + kRequestOverheadBytes; }
+
 // While it exists, the connection holds memory and waits for its client. It is closed if that takes longer than
 // transfer_timeout while other connections wait for memory. Otherwise a paused client keeps its connection.
 class StallGuard {
@@ -75,47 +77,61 @@ class Transmission {
         co_return make_error(ErrorCode::kInvalidArgument, "invalid NBD request magic={:#x}", request.magic.value());
       }
       if (request.command == kCommandDisconnect) co_return {};
-      const Status validity = validate_request(request, session_);
-      CO_RETURN_IF_ERROR(co_await (validity ? start_request(request) : refuse_request(request, validity.error())));
+      if (const Status validity = validate_request(request, session_); !validity) {
+        CO_RETURN_IF_ERROR(co_await refuse_request(request, validity.error()));
+        continue;
+      }
+      // A request that waits for nothing here needs no coroutine frame to start.
+      std::optional<MemoryReservation> memory = try_reserve_memory(get_reserved_bytes(request));
+      if (!memory) memory = co_await reserve_memory(get_reserved_bytes(request));
+      if (request.command == kCommandWrite && input_.get_available_bytes() < request.length) {
+        const StallGuard guard(context_, stream_);
+        CO_RETURN_IF_ERROR(co_await input_.fill(request.length));
+      }
+      requests_.spawn(is_query(request) ? complete_query(request, std::move(*memory))
+                                        : complete_modification(request, take_payload(request), std::move(*memory)));
     }
     co_return send_status_;
   }
 
-  Task<Status> start_request(Request request) {
-    MemoryReservation memory = co_await reserve_memory(get_payload_bytes(request));
-    Buffer payload;
-    if (request.command == kCommandWrite) {
-      if (input_.get_available_bytes() < request.length) {
-        const StallGuard guard(context_, stream_);
-        CO_RETURN_IF_ERROR(co_await input_.fill(request.length));
-      }
-      payload = input_.take_slice(request.length);
-    }
-    requests_.spawn(complete_request(execute_request(request, std::move(payload), session_), std::move(memory)));
-    co_return {};
+  Buffer take_payload(const Request& request) {
+    return request.command == kCommandWrite ? input_.take_slice(request.length) : Buffer();
   }
 
   Task<Status> refuse_request(Request request, Error error) {
     if (request.command == kCommandWrite) CO_RETURN_IF_ERROR(co_await input_.discard(request.length));
-    queue_reply(create_error_reply(request, error, session_), co_await reserve_memory(0));
+    queue_reply(create_error_reply(request, error, session_), co_await reserve_memory(kRequestOverheadBytes));
     co_return {};
   }
 
-  Task<MemoryReservation> reserve_memory(uint64_t payload_bytes) {
-    const uint64_t bytes = payload_bytes + kRequestOverheadBytes;
+  std::optional<MemoryReservation> try_reserve_memory(uint64_t bytes) {
     if (bytes <= kPrivateMemoryBytes) {
-      if (auto reservation = private_memory_.try_acquire(bytes)) co_return MemoryReservation{std::move(*reservation)};
-      // Waiting for the connection's own requests is faster than queueing behind other clients.
-      if (!context_.total_memory.try_acquire(bytes))
-        co_return MemoryReservation{co_await private_memory_.acquire(bytes)};
+      if (auto reservation = private_memory_.try_acquire(bytes)) return MemoryReservation{std::move(*reservation)};
+    }
+    auto connection_share = connection_memory_.try_acquire(bytes);
+    auto server_share = context_.total_memory.try_acquire(bytes);
+    if (!connection_share || !server_share) return std::nullopt;
+    return MemoryReservation{std::move(*connection_share), std::move(*server_share)};
+  }
+
+  Task<MemoryReservation> reserve_memory(uint64_t bytes) {
+    if (auto memory = try_reserve_memory(bytes)) co_return std::move(*memory);
+    // Waiting for the connection's own requests is faster than queueing behind other clients.
+    if (bytes <= kPrivateMemoryBytes && !context_.total_memory.try_acquire(bytes)) {
+      co_return MemoryReservation{co_await private_memory_.acquire(bytes)};
     }
     Semaphore::Reservation connection_share = co_await connection_memory_.acquire(bytes);
     co_return MemoryReservation{std::move(connection_share), co_await context_.total_memory.acquire(bytes)};
   }
 
-  Task<> complete_request(Task<Reply> execution, MemoryReservation memory) {
-    Reply reply = co_await std::move(execution);
+  Task<> complete_query(Request request, MemoryReservation memory) {
+    Reply reply = co_await execute_query(request, session_);
     queue_reply(std::move(reply), std::move(memory));
+  }
+
+  Task<> complete_modification(Request request, Buffer payload, MemoryReservation memory) {
+    const Status status = co_await execute_modification(request, std::move(payload), *session_.device);
+    queue_reply(create_modification_reply(request, status, session_), std::move(memory));
   }
 
   void queue_reply(Reply reply, MemoryReservation memory) {
@@ -123,20 +139,30 @@ class Transmission {
     reply_queued_.notify_all();
   }
 
+  // Consecutive headers form one part, because the kernel copies each part separately.
+  std::span<const ByteSpan> gather_replies() {
+    reply_headers_.clear();
+    reply_headers_.reserve(replies_in_flight_.size() * decltype(Reply::header)::static_capacity);
+    reply_parts_.clear();
+    size_t gathered_bytes = 0;
+    for (const auto& [reply, memory] : replies_in_flight_) {
+      reply_headers_.insert(reply_headers_.end(), reply.header.begin(), reply.header.end());
+      if (reply.payload.empty()) continue;
+      reply_parts_.push_back(ByteSpan(reply_headers_).subspan(std::exchange(gathered_bytes, reply_headers_.size())));
+      reply_parts_.push_back(reply.payload.get_span());
+    }
+    reply_parts_.push_back(ByteSpan(reply_headers_).subspan(gathered_bytes));
+    return reply_parts_;
+  }
+
   // After a failure, it drops the replies.
   Task<> send_replies() {
-    std::vector<ByteSpan> parts;
     while (true) {
       while (queued_replies_.empty()) co_await reply_queued_.wait();
       replies_in_flight_.swap(queued_replies_);
-      parts.clear();
-      for (const auto& [reply, memory] : replies_in_flight_) {
-        parts.emplace_back(reply.header.data(), reply.header.size());
-        parts.push_back(reply.payload.get_span());
-      }
       if (send_status_) {
         const StallGuard guard(context_, stream_);
-        send_status_ = co_await stream_.write_all(parts);
+        send_status_ = co_await stream_.write_all(gather_replies());
         if (!send_status_) stream_.shut_down();
       }
       replies_in_flight_.clear();
@@ -152,6 +178,8 @@ class Transmission {
   Semaphore connection_memory_{context_.limits.connection_bytes};
   std::vector<PendingReply> queued_replies_;
   std::vector<PendingReply> replies_in_flight_;
+  std::vector<uint8_t> reply_headers_;
+  std::vector<ByteSpan> reply_parts_;
   Status send_status_;
   Signal reply_queued_;
   Signal replies_sent_;
