@@ -24,20 +24,31 @@ using asio::posix::stream_descriptor;
 class PolledDescriptor {
  public:
   PolledDescriptor(EventLoop& loop, FileDescriptor descriptor)
-      : descriptor_(loop.get_context(), descriptor.release()) {}
+      : loop_(loop), descriptor_(loop.get_context()), unregistered_(std::move(descriptor)) {}
 
-  int get() { return descriptor_.native_handle(); }
-  FileDescriptor release() { return FileDescriptor(descriptor_.release()); }
+  EventLoop& get_loop() const { return loop_; }
+  int get() { return descriptor_.is_open() ? descriptor_.native_handle() : unregistered_.get(); }
+  FileDescriptor release() {
+    unregister();
+    return std::move(unregistered_);
+  }
+  // Until the next wait, the descriptor's events do not wake the event loop. Pending waits return early.
+  void unregister() {
+    if (descriptor_.is_open()) unregistered_ = FileDescriptor(descriptor_.release());
+  }
   Signal::Awaiter wait_until_readable() { return start_wait(stream_descriptor::wait_read, readable_); }
   Signal::Awaiter wait_until_writable() { return start_wait(stream_descriptor::wait_write, writable_); }
 
  private:
   Signal::Awaiter start_wait(stream_descriptor::wait_type type, const std::shared_ptr<Signal>& signal) {
+    if (!descriptor_.is_open()) descriptor_.assign(unregistered_.release());
     descriptor_.async_wait(type, [signal](const boost::system::error_code& /*error*/) { signal->notify_all(); });
     return signal->wait();
   }
 
+  EventLoop& loop_;
   stream_descriptor descriptor_;
+  FileDescriptor unregistered_;  // Valid exactly when descriptor_ is not open.
   std::shared_ptr<Signal> readable_ = std::make_shared<Signal>();
   std::shared_ptr<Signal> writable_ = std::make_shared<Signal>();
 };
@@ -194,6 +205,11 @@ Result<size_t> Socket::try_read(MutableByteSpan destination) {
   if (count == 0) return make_error(ErrorCode::kUnavailable, "connection with peer={} was closed", peer_address_);
   if (is_transient(errno)) return 0;
   return make_connection_error(errno);
+}
+
+std::unique_ptr<SocketReader> Socket::start_reader(SocketReader::Threshold threshold) {
+  descriptor_->unregister();
+  return std::make_unique<SocketReader>(descriptor_->get_loop(), descriptor_->get(), threshold);
 }
 
 Task<Status> Socket::write_all(std::span<const ByteSpan> parts) {

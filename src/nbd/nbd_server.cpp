@@ -30,6 +30,11 @@ class UpgradableStream final : public ByteStream {
                          get_role_name(peer.role));
   }
 
+  nbd::SocketReaderFactory get_reader_factory() {
+    if (tls_stream_) return nullptr;
+    return [this](SocketReader::Threshold threshold) { return socket_->start_reader(threshold); };
+  }
+
   // GnuTLS clients report an error if the connection ends without close_notify.
   Task<Status> end_tls() {
     if (!tls_stream_) co_return {};
@@ -75,7 +80,7 @@ class SocketNbdServer final : public NbdServer {
 
   Task<Status> serve_client(StreamServer& server, UpgradableStream& stream) {
     CO_ASSIGN_OR_RETURN(NegotiatedExport session, co_await negotiate_export(server, stream));
-    CO_RETURN_IF_ERROR(co_await nbd::serve_requests(context_, stream, std::move(session)));
+    CO_RETURN_IF_ERROR(co_await nbd::serve_requests(context_, stream, std::move(session), stream.get_reader_factory()));
     co_return co_await run_with_timeout(runtime_, context_.limits.transfer_timeout, stream.end_tls());
   }
 

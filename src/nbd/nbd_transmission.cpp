@@ -1,7 +1,6 @@
 #include "nbd/nbd_transmission.h"
 
 #include "nbd/nbd_commands.h"
-#include "nbd/receive_buffer.h"
 
 namespace tidemark::nbd {
 namespace {
@@ -36,8 +35,12 @@ class StallGuard {
 
 class Transmission {
  public:
-  Transmission(TransmissionContext& context, ByteStream& stream, NegotiatedExport session)
-      : context_(context), stream_(stream), session_(std::move(session)) {}
+  Transmission(TransmissionContext& context, ByteStream& stream, NegotiatedExport session,
+               SocketReaderFactory start_reader)
+      : context_(context),
+        stream_(stream),
+        session_(std::move(session)),
+        input_(context.runtime, stream, std::move(start_reader)) {}
 
   Task<Status> run() {
     sender_.spawn(send_replies());
@@ -173,7 +176,7 @@ class Transmission {
   TransmissionContext& context_;
   ByteStream& stream_;
   NegotiatedExport session_;
-  ReceiveBuffer input_{stream_};
+  ReceiveBuffer input_;
   Semaphore private_memory_{kPrivateMemoryBytes};
   Semaphore connection_memory_{context_.limits.connection_bytes};
   std::vector<PendingReply> queued_replies_;
@@ -189,8 +192,9 @@ class Transmission {
 
 }  // namespace
 
-Task<Status> serve_requests(TransmissionContext& context, ByteStream& stream, NegotiatedExport session) {
-  Transmission transmission(context, stream, std::move(session));
+Task<Status> serve_requests(TransmissionContext& context, ByteStream& stream, NegotiatedExport session,
+                            SocketReaderFactory start_reader) {
+  Transmission transmission(context, stream, std::move(session), std::move(start_reader));
   co_return co_await transmission.run();
 }
 

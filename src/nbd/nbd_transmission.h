@@ -4,6 +4,7 @@
 #include "io/runtime.h"
 #include "nbd/nbd_negotiation.h"
 #include "nbd/nbd_server.h"
+#include "nbd/receive_buffer.h"
 
 namespace tidemark::nbd {
 
@@ -21,6 +22,7 @@ struct TransmissionContext {
 
 // Serves requests until the client disconnects, violates the protocol or the server drains. Every started request has
 // finished on return.
-Task<Status> serve_requests(TransmissionContext& context, ByteStream& stream, NegotiatedExport session);
+Task<Status> serve_requests(TransmissionContext& context, ByteStream& stream, NegotiatedExport session,
+                            SocketReaderFactory start_reader = nullptr);
 
 }  // namespace tidemark::nbd

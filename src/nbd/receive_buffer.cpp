@@ -9,24 +9,70 @@ constexpr size_t kChunkBytes = 256 * kKibibyte;
 // With less space, a typical write would take two reads and a copy.
 constexpr size_t kMinimumReadAheadBytes = 9 * kKibibyte;
 
+// 50,000 payloads and 300 MB per second, at which receiving takes about a seventh of the event loop. One request at a
+// time cannot reach that count, so it never pays for the additional thread switch.
+constexpr Duration kRatePeriod = 20ms;
+constexpr uint64_t kBusySliceCount = 1000;
+constexpr uint64_t kBusySliceBytes = 6'000'000;
+
 }  // namespace
 
 Task<Status> ReceiveBuffer::fill(size_t byte_count) {
+  if (start_reader_ && !reader_) start_reader_if_busy();
+  while (reader_ && get_available_bytes() < byte_count) {
+    if (reader_bytes_.is_empty()) reader_bytes_ = co_await reader_->take_bytes();
+    if (reader_bytes_.is_empty()) {
+      reader_.reset();
+    } else {
+      append_reader_bytes(byte_count);
+    }
+  }
+  if (reader_) co_return {};
+
   // Reusing the space of consumed headers keeps a few small slices from retaining many chunks.
   if (begin_ == end_) begin_ = end_ = shared_end_;
   if (chunk_.size() - begin_ < std::max(byte_count, kMinimumReadAheadBytes)) {
-    Buffer chunk = Buffer::allocate(std::max(byte_count, kChunkBytes));
-    const size_t available_bytes = get_available_bytes();
-    copy_to(chunk.get_span().first(available_bytes));
-    chunk_ = std::move(chunk);
-    shared_end_ = begin_ = 0;
-    end_ = available_bytes;
+    move_to_new_chunk(std::max(byte_count, kChunkBytes));
   }
   while (get_available_bytes() < byte_count) {
     CO_ASSIGN_OR_RETURN(const size_t read_bytes, co_await stream_.read_some(chunk_.get_span().subspan(end_)));
     end_ += read_bytes;
   }
   co_return {};
+}
+
+void ReceiveBuffer::start_reader_if_busy() {
+  if (const MonotonicTime now = runtime_.get_monotonic_time(); now >= period_end_time_) {
+    period_end_time_ = now + kRatePeriod;
+    period_slice_count_ = period_slice_bytes_ = 0;
+  }
+  if (period_slice_count_ < kBusySliceCount || period_slice_bytes_ < kBusySliceBytes) return;
+  reader_ = start_reader_({.period = kRatePeriod, .minimum_bytes = kBusySliceBytes / 2});
+}
+
+void ReceiveBuffer::append_reader_bytes(size_t item_bytes) {
+  if (begin_ == end_) {
+    chunk_ = reader_bytes_.chunk;
+    shared_end_ = begin_ = end_ = reader_bytes_.begin;
+  }
+  if (chunk_.data() == reader_bytes_.chunk.data()) {
+    end_ = std::exchange(reader_bytes_, {}).end;
+    return;
+  }
+  if (chunk_.size() - begin_ < item_bytes) move_to_new_chunk(item_bytes);
+  const size_t copied_bytes = std::min(item_bytes - get_available_bytes(), reader_bytes_.end - reader_bytes_.begin);
+  std::copy_n(reader_bytes_.chunk.data() + reader_bytes_.begin, copied_bytes, chunk_.data() + end_);
+  reader_bytes_.begin += copied_bytes;
+  end_ += copied_bytes;
+}
+
+void ReceiveBuffer::move_to_new_chunk(size_t chunk_bytes) {
+  Buffer chunk = Buffer::allocate(chunk_bytes);
+  const size_t available_bytes = get_available_bytes();
+  copy_to(chunk.get_span().first(available_bytes));
+  chunk_ = std::move(chunk);
+  shared_end_ = begin_ = 0;
+  end_ = available_bytes;
 }
 
 Task<Status> ReceiveBuffer::discard(size_t byte_count) {
@@ -48,6 +94,8 @@ Buffer ReceiveBuffer::take_slice(size_t byte_count) {
   Buffer slice = chunk_.get_slice(begin_, byte_count);
   begin_ += byte_count;
   shared_end_ = begin_;
+  ++period_slice_count_;
+  period_slice_bytes_ += byte_count;
   return slice;
 }
 

@@ -1,14 +1,23 @@
 // Buffered reading that hands out payloads without copying them.
 #pragma once
 
+#include <functional>
+
 #include "io/byte_stream.h"
+#include "io/runtime.h"
+#include "io/socket_reader.h"
 
 namespace tidemark::nbd {
 
-// Reads ahead into a chunk, and moves to a new chunk when the next item does not fit.
+using SocketReaderFactory = std::function<std::unique_ptr<SocketReader>(SocketReader::Threshold)>;
+
+// Reads ahead into a chunk, and moves to a new chunk when the next item does not fit. While payloads arrive at a high
+// rate, a SocketReader does the reading; journal/speed.md has the measurements.
 class ReceiveBuffer {
  public:
-  explicit ReceiveBuffer(ByteStream& stream) : stream_(stream) {}
+  // `start_reader` is null if only `stream` can read the bytes, as with TLS.
+  ReceiveBuffer(Runtime& runtime, ByteStream& stream, SocketReaderFactory start_reader)
+      : runtime_(runtime), stream_(stream), start_reader_(std::move(start_reader)) {}
 
   size_t get_available_bytes() const { return end_ - begin_; }
   // Reads until `byte_count` contiguous bytes are available.
@@ -21,12 +30,25 @@ class ReceiveBuffer {
   Buffer take_slice(size_t byte_count);
 
  private:
+  void start_reader_if_busy();
+  // Moves bytes from reader_bytes_ to the available ones, without copying unless the next item spans two chunks.
+  void append_reader_bytes(size_t item_bytes);
+  void move_to_new_chunk(size_t chunk_bytes);
+
+  Runtime& runtime_;
   ByteStream& stream_;
   Buffer chunk_;
   // shared_end_ <= begin_ <= end_. Slices may refer to the bytes before shared_end_.
   size_t shared_end_ = 0;
   size_t begin_ = 0;
   size_t end_ = 0;
+
+  SocketReaderFactory start_reader_;
+  std::unique_ptr<SocketReader> reader_;
+  ReceivedBytes reader_bytes_;  // They follow the available bytes.
+  MonotonicTime period_end_time_;
+  uint64_t period_slice_count_ = 0;
+  uint64_t period_slice_bytes_ = 0;
 };
 
 }  // namespace tidemark::nbd

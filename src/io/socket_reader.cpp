@@ -1,0 +1,109 @@
+#include "io/socket_reader.h"
+
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/socket.h>
+
+#include <array>
+
+#include "base/units.h"
+#include "io/event_loop.h"
+
+namespace tidemark {
+namespace {
+
+constexpr size_t kChunkBytes = 256 * kKibibyte;
+constexpr size_t kMaximumQueuedChunks = 16;
+
+}  // namespace
+
+SocketReader::SocketReader(EventLoop& loop, int descriptor, Threshold threshold)
+    : loop_(loop),
+      descriptor_(descriptor),
+      threshold_(threshold),
+      stop_event_(eventfd(0, EFD_CLOEXEC)),
+      thread_([this] { run_thread(); }) {}
+
+SocketReader::~SocketReader() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  queue_shrunk_.notify_one();
+  // If eventfd has failed, the thread notices is_stopping_ at the end of its period.
+  eventfd_write(stop_event_.get(), 1);
+  thread_.join();
+}
+
+Task<ReceivedBytes> SocketReader::take_bytes() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_consumer_waiting_ = true;
+    if (!queue_.empty() || has_ended_) wake_consumer();
+  }
+  while (true) {
+    co_await changed_->wait();
+    const std::lock_guard lock(mutex_);
+    if (!queue_.empty()) {
+      ReceivedBytes bytes = std::move(queue_.front());
+      queue_.pop_front();
+      if (queue_.size() == kMaximumQueuedChunks / 2) queue_shrunk_.notify_one();
+      co_return bytes;
+    }
+    if (has_ended_) co_return {};
+    is_consumer_waiting_ = true;
+  }
+}
+
+// Requires the mutex.
+void SocketReader::wake_consumer() {
+  if (std::exchange(is_consumer_waiting_, false)) loop_.post([changed = changed_] { changed->notify_all(); });
+}
+
+void SocketReader::run_thread() {
+  pthread_setname_np(pthread_self(), "reader");
+  ReceivedBytes bytes;
+  Clock::time_point period_end = Clock::now() + threshold_.period;
+  uint64_t period_bytes = 0;
+  while (true) {
+    if (bytes.end == bytes.chunk.size()) bytes = {.chunk = Buffer::allocate(kChunkBytes)};
+    const std::optional<size_t> byte_count = receive_bytes(bytes.chunk.get_span().subspan(bytes.end), period_end);
+    if (!byte_count) break;
+    bytes.begin = bytes.end;
+    bytes.end += *byte_count;
+    if (!queue_bytes(bytes)) break;
+    period_bytes += *byte_count;
+    if (const Clock::time_point now = Clock::now(); now >= period_end) {
+      if (std::exchange(period_bytes, 0) < threshold_.minimum_bytes) break;
+      period_end = now + threshold_.period;
+    }
+  }
+  const std::lock_guard lock(mutex_);
+  has_ended_ = true;
+  wake_consumer();
+}
+
+std::optional<size_t> SocketReader::receive_bytes(MutableByteSpan destination, Clock::time_point deadline) {
+  const ssize_t count = recv(descriptor_, destination.data(), destination.size(), 0);
+  if (count > 0) return count;
+  if (count == 0 || (errno != EAGAIN && errno != EINTR)) return std::nullopt;
+  std::array<pollfd, 2> requests{{{.fd = descriptor_, .events = POLLIN}, {.fd = stop_event_.get(), .events = POLLIN}}};
+  const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
+  poll(requests.data(), requests.size(), static_cast<int>(std::max(timeout, 0ms).count()));
+  return 0;
+}
+
+bool SocketReader::queue_bytes(const ReceivedBytes& bytes) {
+  std::unique_lock lock(mutex_);
+  if (bytes.is_empty()) return !is_stopping_;
+  if (!queue_.empty() && queue_.back().chunk.data() == bytes.chunk.data()) {
+    queue_.back().end = bytes.end;
+  } else {
+    queue_.push_back(bytes);
+  }
+  wake_consumer();
+  queue_shrunk_.wait(lock, [this] { return queue_.size() < kMaximumQueuedChunks || is_stopping_; });
+  return !is_stopping_;
+}
+
+}  // namespace tidemark
