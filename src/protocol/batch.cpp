@@ -104,10 +104,17 @@ Status Batch::verify_stored_bytes() const {
   return {};
 }
 
-void BatchBuilder::add_write(Point point, VolumeId volume_id, uint64_t offset, const Buffer& data, uint16_t flags) {
+void BatchBuilder::add_write(Point point, VolumeId volume_id, uint64_t offset, const Buffer& data, uint16_t flags,
+                             uint32_t data_checksum) {
+  if (data.size() > kMaximumRecordDataBytes) data_checksum = 0;
   for (size_t start = 0; start < data.size(); start += kMaximumRecordDataBytes) {
     const auto length = static_cast<uint32_t>(std::min<size_t>(kMaximumRecordDataBytes, data.size() - start));
-    add_record(point, {.offset = offset + start, .volume_id = volume_id, .length = length, .flags = flags},
+    add_record(point,
+               {.offset = offset + start,
+                .volume_id = volume_id,
+                .length = length,
+                .data_checksum = data_checksum,
+                .flags = flags},
                data.get_slice(start, length));
     flags |= kContinuationFlag;
   }
@@ -140,9 +147,10 @@ void BatchBuilder::add_record(Point point, RecordHeader record, Buffer stored_by
 
 Record BatchBuilder::encode_record(size_t record_index) const {
   Record record{records_[record_index], stored_bytes_[record_index].get_span()};
-  if (!record.stored_bytes.empty()) {
-    record.header.data_checksum = record.header.stored_checksum = compute_crc32c(record.stored_bytes);
+  if (record.header.data_checksum == 0 && !record.stored_bytes.empty()) {
+    record.header.data_checksum = compute_crc32c(record.stored_bytes);
   }
+  record.header.stored_checksum = record.header.data_checksum;
   return record;
 }
 

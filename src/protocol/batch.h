@@ -115,7 +115,9 @@ class Batch {
 // job.
 class BatchBuilder {
  public:
-  void add_write(Point point, VolumeId volume_id, uint64_t offset, const Buffer& data, uint16_t flags = 0);
+  // `data_checksum` is the CRC32C of `data`, or 0 if the caller has none.
+  void add_write(Point point, VolumeId volume_id, uint64_t offset, const Buffer& data, uint16_t flags = 0,
+                 uint32_t data_checksum = 0);
   void add_zeros(Point point, VolumeId volume_id, Extent extent, uint16_t flags = 0);
   void add_revert(Point point, Gsn target);
 

@@ -303,7 +303,8 @@ void StreamWriter::append_record(const UnnumberedRecord& record, Point point) {
   if (record.write.is_zeros()) {
     builder_.add_zeros(point, record.member->id, record.write.extent, flags);
   } else {
-    builder_.add_write(point, record.member->id, record.write.extent.offset, record.write.data, flags);
+    builder_.add_write(point, record.member->id, record.write.extent.offset, record.write.data, flags,
+                       record.write.data_checksum);
   }
   content_.extents.push_back({record.member, record.write.extent, charged_bytes});
 }

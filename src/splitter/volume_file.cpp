@@ -126,13 +126,14 @@ bool VolumeFile::can_write_inline(const LocalWrite& write, MonotonicTime now) co
   return !write.is_zeros() && write.extent.length <= kMaximumInlineBytes && now >= next_inline_time_;
 }
 
-Status VolumeFile::write_inline(const LocalWrite& write, MonotonicTime now) {
+Status VolumeFile::write_inline(LocalWrite& write, MonotonicTime now) {
   if (sync_failure_) return std::unexpected(*sync_failure_);
   note_write_start(write.extent);
   std::optional<uint64_t> initial_block_count;
   if (now < block_counting_end_time_) initial_block_count = runtime_.count_thread_blocks();
   Status status = file_->write(write.extent.offset, write.data.get_span());
-  if (status) write_log_.append_finish(write.extent, compute_crc32c(write.data.get_span()));
+  write.data_checksum = compute_crc32c(write.data.get_span());
+  if (status) write_log_.append_finish(write.extent, write.data_checksum);
   has_unsynced_writes_ = true;
   account_blocking_time(now, initial_block_count);
   return status;

@@ -16,6 +16,7 @@ struct LocalWrite {
   Extent extent;
   Buffer data;
   bool may_deallocate = false;
+  uint32_t data_checksum = 0;  // CRC32C of `data`, or 0 if it has not been computed.
 };
 
 // Blocking helpers for jobs. The first returns the concatenated bytes of `extents`. The second returns the ascending
@@ -60,7 +61,8 @@ class VolumeFile {
 
   // Small writes run on the runtime's thread, unless such writes have recently blocked it.
   bool can_write_inline(const LocalWrite& write, MonotonicTime now) const;
-  Status write_inline(const LocalWrite& write, MonotonicTime now);
+  // Sets `write.data_checksum`.
+  Status write_inline(LocalWrite& write, MonotonicTime now);
   Task<Status> write_in_job(LocalWrite write);
 
   bool has_write_in_progress(Extent extent) const;
