@@ -107,7 +107,7 @@ Task<Status> LocalVolume::overwrite(LocalWrite write) {
   get_state().set_has_outdated_fingerprints(true);
   // A cancelled restore may have left a write running.
   while (true) {
-    if (file_.has_write_in_progress(write.extent)) {
+    if (file_.must_delay_write(write.extent)) {
       co_await file_.get_write_finished_signal().wait();
     } else if (!store_.try_prepare_write(write.extent, write.is_zeros())) {
       CO_RETURN_IF_ERROR(co_await store_.store());

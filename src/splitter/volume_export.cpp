@@ -70,12 +70,10 @@ class VolumeExport final : public BlockDevice {
   uint64_t get_size() const override { return size_bytes_; }
 
   Task<Result<Buffer>> read(Extent extent) override {
-    if (file_.has_write_in_progress(extent)) co_await file_.wait_for_current_writes();
     CO_RETURN_IF_ERROR(check_usable());
     Result<Buffer> data = co_await file_.read(extent);
-    // A client must not act on a write that could still be missing from a later point. A read in a job can also see the
-    // writes that began after it, so this check follows the read.
-    if (file_.has_write_in_progress(extent)) co_await file_.wait_for_current_writes();
+    // A client must not act on a write that could still be missing from a later point. A read can wait for writes, so
+    // this check follows it.
     if (const StreamVolume* member = volume_.membership) {
       const std::shared_ptr<AcknowledgementQueue> queue = member->writer.get_acknowledgements();
       AcknowledgementQueue::Entry entry{.ticket = queue->find_undecided_write(member->id, extent)};
@@ -138,7 +136,7 @@ class VolumeExport final : public BlockDevice {
 
   // Returns whether the write may start in this turn.
   bool try_admit(const LocalWrite& write) const {
-    return check_writable(write.extent) && !must_wait_for_admission() && !file_.has_write_in_progress(write.extent) &&
+    return check_writable(write.extent) && !must_wait_for_admission() && !file_.must_delay_write(write.extent) &&
            volume_.get_store().try_prepare_write(write.extent, write.is_zeros());
   }
 
@@ -147,7 +145,7 @@ class VolumeExport final : public BlockDevice {
     CO_RETURN_IF_ERROR(check_writable(extent));
     if (must_wait_for_admission()) {
       co_await host_.changed.wait();
-    } else if (file_.has_write_in_progress(extent)) {
+    } else if (file_.must_delay_write(extent)) {
       TIDEMARK_PROBE("splitter_write_waits_for_overlap");
       co_await file_.get_write_finished_signal().wait();
     } else {

@@ -180,6 +180,11 @@ bool VolumeFile::has_write_in_progress(Extent extent) const {
   return !job_writes_.empty() && job_extents_.overlaps(extent);
 }
 
+bool VolumeFile::must_delay_write(Extent extent) const {
+  return has_write_in_progress(extent) ||
+         std::ranges::any_of(exclusive_reads_, [extent](Extent read) { return read.overlaps(extent); });
+}
+
 std::vector<Extent> VolumeFile::list_writes_in_progress() const {
   std::vector<Extent> extents;
   for (const JobWrite& write : job_writes_) extents.push_back(write.extent);
@@ -227,12 +232,25 @@ Status VolumeFile::note_sync_result(const Status& status) {
   return std::unexpected(*sync_failure_);
 }
 
+// The kernel does not keep a write from changing a page that a read is copying, which would tear a sector. So a read
+// that has met a write is repeated, and only then holds writes back; otherwise reads could starve them.
 Task<Result<Buffer>> VolumeFile::read(Extent extent) {
-  Buffer data = Buffer::allocate(extent.length);
-  if (extent.length <= kMaximumInlineBytes && file_->try_read_cached(extent.offset, data.get_span())) co_return data;
-  CO_RETURN_IF_ERROR(co_await run_job(
-      runtime_, [file = file_, offset = extent.offset, data] { return file->read(offset, data.get_span()); }));
-  co_return data;
+  if (!has_write_in_progress(extent)) {
+    if (extent.length <= kMaximumInlineBytes) {
+      Buffer data = Buffer::allocate(extent.length);
+      if (file_->try_read_cached(extent.offset, data.get_span())) co_return data;
+    }
+    const WriteWatch watch(*this, ExtentSet(extent));
+    Result<Buffer> data = co_await read_extents({extent});
+    if (watch.get_written().is_empty()) co_return data;
+  }
+  const auto entry = exclusive_reads_.insert(exclusive_reads_.end(), extent);
+  const ScopeExit admit_writes([this, entry] {
+    exclusive_reads_.erase(entry);
+    write_finished_.notify_all();
+  });
+  while (has_write_in_progress(extent)) co_await write_finished_.wait();
+  co_return co_await read_extents({extent});
 }
 
 Task<Result<Buffer>> VolumeFile::read_extents(std::vector<Extent> extents) {

@@ -24,7 +24,7 @@ struct LocalWrite {
 Result<Buffer> read_file_extents(File& file, const std::vector<Extent>& extents);
 Result<std::vector<Extent>> list_file_data(File& file, Extent range, size_t maximum_count);
 
-// The caller keeps overlapping writes from running concurrently. After a failed sync, every write and sync fails.
+// The caller starts a write only while must_delay_write is false. After a failed sync, every write and sync fails.
 class VolumeFile {
  public:
   // Collects the writes to `watched` that are in progress at any time during its life.
@@ -65,8 +65,10 @@ class VolumeFile {
   Status write_inline(LocalWrite& write, MonotonicTime now);
   Task<Status> write_in_job(LocalWrite write);
 
-  bool has_write_in_progress(Extent extent) const;
+  // Whether a write to `extent` would overlap another write, or a read that excludes writes.
+  bool must_delay_write(Extent extent) const;
   std::vector<Extent> list_writes_in_progress() const;
+  // Notified when must_delay_write may have become false.
   Signal& get_write_finished_signal() { return write_finished_; }
   // Waits for the writes that are in progress now.
   Task<> wait_for_current_writes();
@@ -77,6 +79,7 @@ class VolumeFile {
   uint64_t request_extent_sync(Extent extent);
   Task<Status> wait_for_extent_sync(uint64_t round) { return extent_sync_.wait_for_round(round); }
 
+  // No write overlaps it in time. read_extents lacks that guarantee, so its callers use a WriteWatch.
   Task<Result<Buffer>> read(Extent extent);
   Task<Result<Buffer>> read_extents(std::vector<Extent> extents);
   Task<Result<std::vector<Extent>>> list_data(Extent range, size_t maximum_count);
@@ -88,6 +91,7 @@ class VolumeFile {
     Extent extent;
   };
 
+  bool has_write_in_progress(Extent extent) const;
   void note_write_start(Extent extent);
   void account_blocking_time(MonotonicTime start_time, std::optional<uint64_t> initial_block_count);
   Task<Status> sync_file();
@@ -105,6 +109,7 @@ class VolumeFile {
   std::list<JobWrite> job_writes_;   // In ascending order of serial.
   ExtentSet job_extents_;            // The union of job_writes_, which are disjoint.
   uint64_t last_job_serial_ = 0;
+  std::list<Extent> exclusive_reads_;
   Signal write_finished_;
   boost::intrusive::list<WriteWatch, boost::intrusive::constant_time_size<false>> watches_;
   Duration blocked_time_{};

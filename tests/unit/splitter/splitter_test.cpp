@@ -190,6 +190,19 @@ TEST_F(SplitterTest, ReadInAJobOrBehindAJobNeverReturnsAnUnnumberedWrite) {
   }
 }
 
+// A simulated read is atomic. Its result shows whether it ran concurrently with the write, which could tear a real one.
+TEST_F(SplitterTest, ReadInAJobIsRepeatedAfterAnOverlappingWrite) {
+  runtime->set_job_delays({.maximum_delay = 5ms});
+  write_block(0, 100);
+  for (uint8_t value = 1; value <= 20; ++value) {
+    const Promise<Result<Buffer>> read;
+    writes.spawn(detail::fulfill_promise(device->read({0, kMebibyte}), read));
+    start_write(0, value, kMebibyte);
+    EXPECT_EQ(world.scheduler.run_until_complete(read.wait_for_value())->data()[0], value);
+    world.scheduler.run_until_complete(writes.wait_until_empty());
+  }
+}
+
 TEST_F(SplitterTest, OverlapOrder) {
   runtime->set_job_delays({.maximum_delay = 5ms});
   for (uint8_t round = 0; round < 10; ++round) {
