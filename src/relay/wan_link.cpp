@@ -12,6 +12,8 @@ constexpr uint64_t kInitialWindowBytes = 2 * kMebibyte;
 constexpr uint64_t kMaximumWindowBytes = 48 * kMebibyte;
 // Smaller batches hold little but a watermark, and are not worth a measurement.
 constexpr uint64_t kUnscheduledBatchBytes = 2 * kKibibyte;
+// Synchronous batches move to the next connection when one has this much more in flight.
+constexpr uint64_t kSynchronousStepBytes = 256 * kKibibyte;
 constexpr Duration kTargetQueueingDelay = 100ms;
 // The minimum delay is that of the last two periods, because the route may change.
 constexpr Duration kMinimumDelayPeriod = 30s;
@@ -23,7 +25,8 @@ WanLink::WanLink(Runtime& runtime, Router& router, std::string appliance, uint32
     : runtime_(runtime),
       router_(router),
       appliance_(std::move(appliance)),
-      connections_(connection_count, {kInitialWindowBytes}) {}
+      connections_(connection_count, {kInitialWindowBytes}),
+      synchronous_bytes_(connection_count) {}
 
 RpcCaller& WanLink::get_route(uint32_t connection_index, ChannelClass channel_class) {
   return router_.get_appliance_route(Site::kRecovery, appliance_, channel_class, connection_index);
@@ -44,10 +47,7 @@ Task<Result<IncomingMessage>> WanLink::send_batch(uint64_t group_id, bool is_syn
   const uint64_t bytes = get_total_size(request.payload);
   const auto connection_count = static_cast<uint32_t>(connections_.size());
   if (bytes < kUnscheduledBatchBytes) co_return co_await call_append(connection_count, std::move(request));
-  if (is_synchronous) {
-    co_return co_await call_append(connection_count + synchronous_batch_count_++ % connection_count,
-                                   std::move(request));
-  }
+  if (is_synchronous) co_return co_await send_synchronous_batch(std::move(request));
   const uint32_t connection_index = co_await wait_for_admission(group_id, bytes);
   // Up to half of the window may wait for commits, which saves the ping on a link that is not congested.
   if (const Connection& connection = connections_[connection_index];
@@ -60,6 +60,17 @@ Task<Result<IncomingMessage>> WanLink::send_batch(uint64_t group_id, bool is_syn
   auto reply = run_in_scope(call_scope, call_append(connection_index, std::move(request)));
   tasks_.spawn(measure_delivery(connection_index, bytes));
   co_return co_await std::move(reply);
+}
+
+// A further connection is used only under load, because opening it costs a write several round trips.
+Task<Result<IncomingMessage>> WanLink::send_synchronous_batch(OutgoingMessage request) {
+  const uint64_t bytes = get_total_size(request.payload);
+  const auto in_flight_bytes = std::ranges::min_element(
+      synchronous_bytes_, {}, [](uint64_t total_bytes) { return total_bytes / kSynchronousStepBytes; });
+  *in_flight_bytes += bytes;
+  const ScopeExit finish([&] { *in_flight_bytes -= bytes; });
+  const auto index = static_cast<uint32_t>(connections_.size() + (in_flight_bytes - synchronous_bytes_.begin()));
+  co_return co_await call_append(index, std::move(request));
 }
 
 void WanLink::release_window(uint32_t connection_index, uint64_t bytes) {

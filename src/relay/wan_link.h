@@ -34,6 +34,7 @@ class WanLink {
   RpcCaller& get_route(uint32_t connection_index, ChannelClass channel_class);
   Task<uint32_t> wait_for_admission(uint64_t group_id, uint64_t bytes);
   Task<Result<IncomingMessage>> call_append(uint32_t connection_index, OutgoingMessage request);
+  Task<Result<IncomingMessage>> send_synchronous_batch(OutgoingMessage request);
   void release_window(uint32_t connection_index, uint64_t bytes);
   void admit_batches();
   void record_delay(Duration delay);
@@ -44,7 +45,7 @@ class WanLink {
   Router& router_;
   std::string appliance_;
   std::vector<Connection> connections_;
-  uint32_t synchronous_batch_count_ = 0;
+  std::vector<uint64_t> synchronous_bytes_;  // In flight on each connection for synchronous batches.
   // Start-time fair queueing: the key is the group's virtual time in bytes.
   std::multimap<uint64_t, QueuedBatch*> queue_;
   std::map<uint64_t, uint64_t> group_virtual_times_;

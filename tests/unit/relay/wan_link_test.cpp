@@ -78,6 +78,18 @@ TEST_F(WanLinkTest, SendsSynchronousBatchesAheadOfTheQueue) {
   EXPECT_GT(batch_counts[2], 10s / 60ms);
 }
 
+TEST_F(WanLinkTest, KeepsSequentialSynchronousBatchesOnOneConnection) {
+  WanLink wide_link(source.runtime, source.context.router, "recovery0", 4);
+  const auto measure_latency = [&] {
+    const MonotonicTime start_time = source.runtime.get_monotonic_time();
+    EXPECT_TRUE(
+        world.scheduler.run_until_complete(wide_link.send_batch(1, true, {{}, {Buffer::allocate_zeros(8192)}})));
+    return source.runtime.get_monotonic_time() - start_time;
+  };
+  EXPECT_GT(measure_latency(), 60ms);
+  for (int count = 0; count < 4; ++count) EXPECT_LT(measure_latency(), 45ms);
+}
+
 TEST_F(WanLinkTest, ReleasesTheWindowOfCancelledBatches) {
   start_senders(1, 400);
   world.scheduler.run_for(1s);
