@@ -12,21 +12,25 @@ Placement::Placement(const std::set<std::string>& appliances) {
   for (const std::string& appliance : appliances) loads_[appliance] = {};
 }
 
-void Placement::count_copy(const std::string& appliance, bool is_primary, bool is_own_group) {
-  const auto entry = loads_.find(appliance);
+void Placement::count_copy(const pb::StreamSpec& stream, int copy_index, bool is_own_group) {
+  const auto entry = loads_.find(stream.appliances(copy_index));
   if (entry == loads_.end()) return;
   Load& load = entry->second;
+  if (copy_index == 0) {
+    ++load.site_primary_count;
+    if (is_own_group) ++load.group_primary_count;
+  } else {
+    ++load.backup_counts[stream.appliances(0)];
+    if (is_own_group) ++load.group_backup_count;
+  }
   ++load.site_copy_count;
-  if (is_primary) ++load.site_primary_count;
-  if (is_own_group) ++load.group_copy_count;
-  if (is_own_group && is_primary) ++load.group_primary_count;
 }
 
 void Placement::count_group(const pb::GroupSpec& spec, bool is_own_group) {
   for (const pb::StreamSpec& stream : spec.streams()) {
     if (!is_active(stream)) continue;
     for (int index = 0; index < stream.appliances_size(); ++index) {
-      count_copy(stream.appliances(index), index == 0, is_own_group);
+      count_copy(stream, index, is_own_group);
     }
   }
 }
@@ -37,11 +41,14 @@ void Placement::count_other_group(const pb::GroupSpec& spec) { count_group(spec,
 std::optional<std::string> Placement::choose_appliance(const pb::StreamSpec& stream) const {
   const bool is_primary = stream.appliances().empty();
   const auto get_rank = [&](const Load& load) {
-    return is_primary ? std::tuple(load.group_primary_count, load.site_primary_count, load.site_copy_count)
-                      : std::tuple(load.group_copy_count - load.group_primary_count, load.group_copy_count,
-                                   load.site_copy_count);
+    if (is_primary)
+      return std::tuple(load.group_primary_count, load.site_primary_count, load.site_copy_count, size_t{0});
+    // A primary's streams get different backups, so that no pair of machines carries all of its traffic.
+    const auto shared = load.backup_counts.find(stream.appliances(0));
+    return std::tuple(load.group_backup_count, load.site_copy_count, load.site_copy_count - load.site_primary_count,
+                      shared == load.backup_counts.end() ? 0 : shared->second);
   };
-  // Ties go to the appliance that follows the stream's last one, so the backups of equal loads form a ring.
+  // Ties go to the appliance that follows the stream's last one.
   auto candidate = is_primary ? loads_.begin() : loads_.upper_bound(*stream.appliances().rbegin());
   auto best = loads_.end();
   for (size_t step = 0; step < loads_.size(); ++step, ++candidate) {
@@ -56,8 +63,8 @@ void Placement::add_copies(pb::StreamSpec& stream, size_t copy_count) {
   while (static_cast<size_t>(stream.appliances_size()) < copy_count) {
     const std::optional<std::string> appliance = choose_appliance(stream);
     if (!appliance) return;
-    count_copy(*appliance, stream.appliances().empty(), true);
     stream.add_appliances(*appliance);
+    count_copy(stream, stream.appliances_size() - 1, true);
   }
 }
 

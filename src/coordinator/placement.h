@@ -38,12 +38,13 @@ class Placement {
  private:
   struct Load {
     size_t group_primary_count = 0;
-    size_t group_copy_count = 0;
+    size_t group_backup_count = 0;
     size_t site_primary_count = 0;
     size_t site_copy_count = 0;
+    std::map<std::string, size_t> backup_counts;  // By the appliance of the primary.
   };
 
-  void count_copy(const std::string& appliance, bool is_primary, bool is_own_group);
+  void count_copy(const pb::StreamSpec& stream, int copy_index, bool is_own_group);
   void count_group(const pb::GroupSpec& spec, bool is_own_group);
   std::optional<std::string> choose_appliance(const pb::StreamSpec& stream) const;
 

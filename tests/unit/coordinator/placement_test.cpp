@@ -49,6 +49,27 @@ TEST(PlacementTest, BalancesPrimariesAndBackups) {
   for (const pb::StreamSpec& stream : spec.streams()) EXPECT_NE(stream.appliances(0), stream.appliances(1));
 }
 
+TEST(PlacementTest, SpreadsTheBackupsOfAPrimary) {
+  Placement placement(make_appliances(8));
+  const pb::GroupSpec spec = place_streams(placement, 40, 2);
+  std::set<std::pair<std::string, std::string>> pairs;
+  for (const pb::StreamSpec& stream : spec.streams()) pairs.emplace(stream.appliances(0), stream.appliances(1));
+  EXPECT_GE(pairs.size(), 36);
+}
+
+TEST(PlacementTest, LeavesNothingToRebalance) {
+  for (size_t appliance_count = 1; appliance_count <= 8; ++appliance_count) {
+    for (size_t stream_count = 1; stream_count <= 40; ++stream_count) {
+      Placement placement(make_appliances(appliance_count));
+      const pb::GroupSpec spec = place_streams(placement, stream_count, 2);
+      std::vector<const pb::StreamSpec*> streams;
+      for (const pb::StreamSpec& stream : spec.streams()) streams.push_back(&stream);
+      EXPECT_FALSE(placement.find_rebalancing_move(streams))
+          << "appliance_count=" << appliance_count << " stream_count=" << stream_count;
+    }
+  }
+}
+
 TEST(PlacementTest, SpreadsGroupsOfOneStream) {
   pb::GroupSpec site;
   for (int group_index = 0; group_index < 16; ++group_index) {
