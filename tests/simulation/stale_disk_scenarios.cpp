@@ -202,8 +202,11 @@ Task<> lose_failover_target(Simulation& simulation) {
   if (const std::optional<Image> served = co_await read_served_volumes(simulation)) {
     check_content(*served, history.lost_content, "the interrupted failover");
   }
+  TaskScope scope;
+  scope.spawn(declare_awaited_copies_lost(simulation));
   const Json result =
       co_await deployment.execute_until_success("failover", {{"at", format_gsn(history.retained_image.point)}});
+  scope.cancel_all();
   check_content((co_await read_volumes(simulation, result.at("volumes"))).value(), history.retained_image.content,
                 "the repeated failover");
   co_await fail_back(simulation);

@@ -95,10 +95,67 @@ class JournalRepairTest : public testing::Test {
     return repaired_count;
   }
 
+  // Every block of the pins and of sampled images is exact or fails as lost. Returns the number that fail.
+  int expect_exact_or_lost(StreamJournal& journal) {
+    std::set<Gsn> points = harness->pins;
+    points.insert({harness->trim_point, harness->draw_readable_gsn(), harness->model.get_highest_gsn()});
+    int lost_count = 0;
+    std::vector<uint8_t> block(4096);
+    for (const Gsn at : points) {
+      for (const VolumeWindow& window : kVolumeWindows) {
+        const std::vector<uint8_t> expected = harness->model.compute_image(window, at);
+        for (uint64_t offset = 0; offset < expected.size(); offset += block.size()) {
+          const Status status = journal.read(window.volume_id, at, window.extent.offset + offset, block);
+          lost_count += status ? 0 : 1;
+          EXPECT_TRUE(status ? std::ranges::equal(block, ByteSpan(expected).subspan(offset, block.size()))
+                             : has_error_code(status, kLostDataError))
+              << fmt::format("gsn={} offset={}", at, offset);
+        }
+      }
+    }
+    return lost_count;
+  }
+
+  // Each attempt can find more damage, which the next one marks as lost.
+  template <typename Operation>
+  std::invoke_result_t<Operation> retry_after_damage(Operation operation) {
+    for (int attempt = 1;; ++attempt) {
+      auto result = operation();
+      if (!has_error_code(result, ErrorCode::kCorruption) || attempt == 20) return result;
+      std::ignore = harness->finish_maintenance();
+    }
+  }
+
   std::optional<JournalHarness> harness;
   std::shared_ptr<StreamJournal> peer;
   Gsn later_trim_point;
 };
+
+TEST_F(JournalRepairTest, DamageWithoutAPeerLosesOnlyItsBlocksAndStopsNothing) {
+  int lost_count = 0;
+  for (int seed = 0; seed < 24 && !HasFailure(); ++seed) {
+    create_copies(seed);
+    const std::vector<std::string> paths = list_files(std::array{"/slot", "/table", "/segment"}[seed % 3]);
+    const std::string path = harness->random.draw_element(paths);
+    SCOPED_TRACE(fmt::format("seed={} path={}", seed, path));
+    if (const auto offset = draw_used_offset(*harness, path)) harness->file_system.flip_bit(path, *offset);
+    harness->journal->set_accepts_losses(true);
+    // A corrupt batch header cannot be copied.
+    const auto early_copy = retry_after_damage([&] { return harness->rebuild_copy("/early"); });
+    if (early_copy) lost_count += expect_exact_or_lost(**early_copy);
+    EXPECT_TRUE(early_copy || path.contains("/segment")) << early_copy.error().message;
+
+    if (seed % 2 == 0) harness->pins.erase(std::prev(harness->pins.end()));
+    ASSERT_OK(harness->append_batches(20));
+    harness->trim_point = harness->model.get_highest_gsn();
+    ASSERT_OK(retry_after_damage([&] { return harness->finish_maintenance(); }));
+    expect_exact_or_lost(*harness->journal);
+    const auto late_copy = retry_after_damage([&] { return harness->rebuild_copy("/late"); });
+    ASSERT_OK(late_copy);
+    expect_exact_or_lost(**late_copy);
+  }
+  EXPECT_GT(lost_count, 0);
+}
 
 TEST_F(JournalRepairTest, RepairsBlocksAndTables) {
   for (const bool has_peer_trimmed : {false, true}) {
