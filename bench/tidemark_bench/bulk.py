@@ -79,11 +79,12 @@ def overwrite_volumes(cluster: Cluster) -> None:
 
 
 def measure_resync(cluster: Cluster) -> Json:
-    cluster.set_link(down=True)
+    """A pause leaves everything to the resync; after a link cut, the buffers would hold a part."""
+    cluster.run_admin_command("group", "pause", "group0")
     overwrite_volumes(cluster)
 
     def resync_volumes() -> int:
-        cluster.set_link(up=True)
+        cluster.run_admin_command("group", "resume", "group0")
         wait_for_replication(cluster)
         return sum(volume["size_bytes"] for volume in cluster.get_volumes())
 
@@ -129,7 +130,6 @@ def measure_rollback(cluster: Cluster) -> Json:
 def run_bulk(environment: Environment) -> Json:
     """Initial copy, resync, rebuild and rollback of 4 GiB, beside the rate at which the disk writes new files."""
     result = measure_initial_copy(environment)
-    # A small buffer leaves nearly everything to the resync.
-    with environment.start_cluster(SMALL_SITE_LAYOUT, splitter_buffer="64MiB") as cluster:
+    with environment.start_cluster(SMALL_SITE_LAYOUT) as cluster:
         result |= measure_resync(cluster) | measure_rebuild(cluster) | measure_rollback(cluster)
         return result | {"restore": verify_restore(cluster)}

@@ -85,6 +85,7 @@ Task<> BatchSender::encode_in_job(BatchHeader header, BatchBuilder builder, Code
   // Compression at most doubles the buffer's capacity, so that the overflow threshold stays predictable.
   if (codec != Codec::kNone) entry.charge.shrink_to(std::max(get_total_size(bytes), entry.charge.get_bytes() / 2));
   set_encoded_bytes(entry, std::move(bytes));
+  host_.changed.notify_all();
 }
 
 void BatchSender::set_encoded_bytes(Entry& entry, BufferChain bytes) {

@@ -50,7 +50,7 @@ Task<Result<uint64_t>> accept_volume(HostContext& host, Stream& stream, StreamVo
   CO_RETURN_IF_ERROR(co_await volume.prepare_replacement());
   CopyProgress progress;
   if (keeps_recovery) {
-    Semaphore slots(kConcurrentSliceCount);
+    ScanSlots slots(ImageCopier::kVisitorCount);
     VolumeComparer comparer(host, member, slots);
     ImageCopier copier(comparer, kMaximumGsn, progress);
     CO_RETURN_IF_ERROR(co_await copier.copy_volume());

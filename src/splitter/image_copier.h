@@ -14,6 +14,8 @@ struct CopyProgress {
 // abandoned copy is replicated or compared later. Nothing is durable before the volume is synced.
 class ImageCopier {
  public:
+  static constexpr uint64_t kVisitorCount = 16;  // For the comparer's ScanSlots.
+
   ImageCopier(VolumeComparer& comparer, Gsn at, CopyProgress& progress)
       : comparer_(comparer), member_(comparer.get_member()), at_(at), progress_(progress) {}
   ImageCopier(const ImageCopier&) = delete;

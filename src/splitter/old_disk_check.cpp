@@ -103,7 +103,7 @@ Task<Status> check_against_recovery_site(HostContext& host, StreamVolume& member
   LocalVolume& volume = member.volume;
   if (!volume.is_refused()) CO_RETURN_IF_ERROR(co_await check_counters(volume, reply.summary()));
   if (volume.is_refused() || !member.is_member()) co_return Status();
-  Semaphore slots(kConcurrentSliceCount);
+  ScanSlots slots;
   VolumeComparer comparer(host, member, slots);
   const pb::VolumeState& state = volume.get_state();
   if (state.is_new_to_stream() && reply.summary().state_counter() != 0) {

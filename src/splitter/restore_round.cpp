@@ -49,7 +49,7 @@ Task<Status> RestoreRound::roll_back_stream(StreamWriter& writer) {
   while (!writer.is_recording()) co_await writer.get_progress_signal().wait();
   const uint64_t epoch = writer.get_committed_position().epoch;
   CO_RETURN_IF_ERROR(co_await writer.wait_for_commit());
-  Semaphore slots(kConcurrentSliceCount);
+  ScanSlots slots(ImageCopier::kVisitorCount);
   std::vector<Task<Status>> copies;
   for (StreamVolume* member : writer.list_volumes()) copies.push_back(roll_back_volume(*member, slots));
   CO_RETURN_IF_ERROR(co_await run_all(std::move(copies)));
@@ -67,7 +67,7 @@ Task<Status> RestoreRound::roll_back_stream(StreamWriter& writer) {
   co_return Status();
 }
 
-Task<Status> RestoreRound::roll_back_volume(StreamVolume& member, Semaphore& slots) {
+Task<Status> RestoreRound::roll_back_volume(StreamVolume& member, ScanSlots& slots) {
   const Gsn target = get_target(member.writer);
   VolumeComparer comparer(host_, member, slots);
   ImageCopier copier(comparer, target, progress_);
@@ -81,7 +81,7 @@ Task<Status> RestoreRound::roll_back_volume(StreamVolume& member, Semaphore& slo
 }
 
 Task<Status> RestoreRound::fail_back_stream(StreamWriter& writer) {
-  Semaphore slots(kConcurrentSliceCount);
+  ScanSlots slots(ImageCopier::kVisitorCount);
   std::vector<Task<Status>> copies;
   for (StreamVolume* member : writer.list_volumes()) copies.push_back(fail_back_volume(*member, slots));
   CO_RETURN_IF_ERROR(co_await run_all(std::move(copies)));
@@ -91,7 +91,7 @@ Task<Status> RestoreRound::fail_back_stream(StreamWriter& writer) {
 
 // The first round compares the whole volume, so it also works on an old, empty or missing file. Later rounds copy what
 // has changed at the recovery site since.
-Task<Status> RestoreRound::fail_back_volume(StreamVolume& member, Semaphore& slots) {
+Task<Status> RestoreRound::fail_back_volume(StreamVolume& member, ScanSlots& slots) {
   LocalVolume& volume = member.volume;
   const Gsn target = get_target(member.writer);
   VolumeComparer comparer(host_, member, slots);

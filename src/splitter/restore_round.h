@@ -21,9 +21,9 @@ class RestoreRound {
  private:
   Task<> restore_stream(Stream& stream);
   Task<Status> roll_back_stream(StreamWriter& writer);
-  Task<Status> roll_back_volume(StreamVolume& member, Semaphore& slots);
+  Task<Status> roll_back_volume(StreamVolume& member, ScanSlots& slots);
   Task<Status> fail_back_stream(StreamWriter& writer);
-  Task<Status> fail_back_volume(StreamVolume& member, Semaphore& slots);
+  Task<Status> fail_back_volume(StreamVolume& member, ScanSlots& slots);
   Task<Status> save_writes(VolumeComparer& comparer);
   Gsn get_target(const StreamWriter& writer) const { return get_stream_gsn(restore_.cut(), writer.get_stream_id()); }
 

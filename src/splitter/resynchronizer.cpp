@@ -11,10 +11,13 @@ constexpr int kConcurrentReadCount = 4;
 constexpr uint64_t kMaximumReadBytes = 512 * kKibibyte;
 // The reads in progress take at most a quarter of the buffer.
 constexpr uint64_t kBufferShareDivisor = 4 * kConcurrentReadCount;
-constexpr uint64_t kMaximumUnsentBytes = 2 * kMebibyte;
+// Resync records that wait to be sent are limited to a share of the congestion window, so that several batches are
+// encoded in parallel on a fast link, and few are queued on a slow one.
+constexpr uint64_t kMinimumUnsentBytes = 2 * kMebibyte;
+constexpr uint64_t kUnsentWindowDivisor = 4;
 // The comparison pauses here, so that the blocks are still cached when they are sent and their bitmap stays exact.
 constexpr uint64_t kMaximumDirtyBacklogBytes = 256 * kMebibyte;
-constexpr Duration kBacklogCheckInterval = 100ms;
+constexpr Duration kBacklogCheckInterval = 50ms;
 constexpr Duration kRetryDelay = 500ms;
 constexpr Duration kRatePeriod = 2s;
 
@@ -135,7 +138,8 @@ Task<> Resynchronizer::send_dirty_blocks() {
     StreamVolume* member = select_dirty_volume();
     if (member == nullptr) {
       co_await writer_.get_marked_signal().wait();
-    } else if (writer_.get_unsent_bytes() >= kMaximumUnsentBytes ||
+    } else if (writer_.get_unsent_bytes() >=
+                   std::max(kMinimumUnsentBytes, writer_.get_window_bytes() / kUnsentWindowDivisor) ||
                !host_.buffer.has_room_for_resync(writer_.get_buffered_bytes())) {
       co_await host_.changed.wait();
     } else if (Status status = co_await send_next_blocks(*member); !status) {

@@ -115,6 +115,7 @@ class StreamWriter final : public GrantConsumer {
   uint64_t get_buffered_bytes() const;
   // The bytes that wait for GSNs, for their batch to be sealed, or for the window.
   uint64_t get_unsent_bytes() const { return charge_.get_bytes() + (sender_ ? sender_->get_unsent_bytes() : 0); }
+  uint64_t get_window_bytes() const { return sender_ ? sender_->get_window_bytes() : 0; }
 
   // Notified after a commit, and when recording starts, stops or is rejected.
   Signal& get_progress_signal() { return progress_; }

@@ -112,7 +112,7 @@ class StreamVerifier {
 
   HostContext& host_;
   StreamWriter& writer_;
-  Semaphore slots_{kConcurrentSliceCount};
+  ScanSlots slots_;
   MonotonicTime last_progress_time_;
   uint64_t compared_bytes_ = 0;
   std::map<std::pair<VolumeId, std::string>, CopyMismatch> mismatches_;  // By volume and appliance.

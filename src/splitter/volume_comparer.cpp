@@ -59,7 +59,7 @@ Task<> run_visitor(Task<Status> visit, Semaphore::Reservation slot, Status& firs
 
 }  // namespace
 
-VolumeComparer::VolumeComparer(HostContext& host, StreamVolume& member, Semaphore& slots)
+VolumeComparer::VolumeComparer(HostContext& host, StreamVolume& member, ScanSlots& slots)
     : host_(host), member_(member), remote_(host, member.writer.get_stream_id(), member.id), slots_(slots) {}
 
 Task<Status> VolumeComparer::scan_data(Gsn at, Extent range, SliceVisitor visitor) {
@@ -83,7 +83,7 @@ Task<Status> VolumeComparer::scan(Gsn since, Gsn until, Extent range, SliceVisit
       slice.span = {offset, (listing.extents.is_empty() ? listing.end_offset : slice.candidates.get_end()) - offset};
       slice.has_remote_data = remote_extents.overlaps(slice.span);
       offset = slice.span.get_end();
-      Semaphore::Reservation slot = co_await slots_.acquire();
+      Semaphore::Reservation slot = co_await slots_.visitors.acquire();
       visits.spawn(run_visitor(visitor(std::move(slice)), std::move(slot), status));
     }
   }
@@ -105,6 +105,7 @@ Task<Status> VolumeComparer::add_local_data(RemoteVolume::ChangeListing& listing
 
 Task<Result<ExtentSet>> VolumeComparer::find_differences(Gsn at, const ComparisonSlice& slice) {
   if (slice.candidates.is_empty()) co_return ExtentSet();
+  const Semaphore::Reservation slot = co_await slots_.comparisons.acquire();
   if (!slice.has_remote_data) {
     co_return co_await run_job(
         host_.runtime, [file = member_.volume.get_file().get_handle(), extents = slice.candidates.list_extents()] {

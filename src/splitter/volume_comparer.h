@@ -6,8 +6,16 @@
 
 namespace tidemark::splitter {
 
-// How many slices one stream's resync, restore or verification handles at a time.
-inline constexpr uint64_t kConcurrentSliceCount = 4;
+// Limits the slices that the scans of one stream's resync, restore or verification handle at a time.
+struct ScanSlots {
+  static constexpr uint64_t kComparisonCount = 4;
+
+  // A visitor that also transfers its slice needs more slots than comparisons to fill the link.
+  explicit ScanSlots(uint64_t visitor_count = kComparisonCount) : visitors(visitor_count) {}
+
+  Semaphore visitors;
+  Semaphore comparisons{kComparisonCount};
+};
 
 // The part of a scan that one hash request covers.
 struct ComparisonSlice {
@@ -26,8 +34,7 @@ class VolumeComparer {
  public:
   using SliceVisitor = std::function<Task<Status>(ComparisonSlice)>;
 
-  // A visitor holds a unit of `slots` while it runs.
-  VolumeComparer(HostContext& host, StreamVolume& member, Semaphore& slots);
+  VolumeComparer(HostContext& host, StreamVolume& member, ScanSlots& slots);
 
   StreamVolume& get_member() const { return member_; }
   const RemoteVolume& get_remote() const { return remote_; }
@@ -48,7 +55,7 @@ class VolumeComparer {
   HostContext& host_;
   StreamVolume& member_;
   RemoteVolume remote_;
-  Semaphore& slots_;
+  ScanSlots& slots_;
 };
 
 }  // namespace tidemark::splitter
