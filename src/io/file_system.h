@@ -45,8 +45,6 @@ class File {
   // Like sync, but only `extents` need become durable. Each open File reports a failed writeback once, so concurrent
   // syncs of one file need separate File objects.
   virtual Status sync_extents(std::span<const Extent> extents) = 0;
-  // Like write, through O_DIRECT if the extent is aligned and the file is on a disk.
-  virtual Status write_direct(uint64_t offset, ByteSpan source) { return write(offset, source); }
   // Returns the first extent at or after `offset` that may hold data; everything before it reads as zeros.
   virtual Result<std::optional<Extent>> find_next_data(uint64_t offset) = 0;
   virtual Result<FileAttributes> get_attributes() = 0;

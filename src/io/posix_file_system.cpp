@@ -130,20 +130,6 @@ class PosixFile final : public File {
     return status;
   }
 
-  Status write_direct(uint64_t offset, ByteSpan source) override {
-    if (is_in_memory_ || (offset | source.size()) % kZeroingAlignmentBytes != 0) return write(offset, source);
-    std::call_once(direct_flag_, [this] {
-      direct_descriptor_ = FileDescriptor(open(path_.c_str(), O_WRONLY | O_DIRECT | O_CLOEXEC));
-    });
-    const std::unique_ptr<void, decltype(&free)> aligned(aligned_alloc(kZeroingAlignmentBytes, source.size()), free);
-    std::memcpy(aligned.get(), source.data(), source.size());
-    const WorkerPool::BlockingRegion region;
-    if (pwrite(direct_descriptor_.get(), aligned.get(), source.size(), static_cast<off_t>(offset)) ==
-        std::ssize(source))
-      return {};
-    return make_file_error("write", path_);
-  }
-
   Result<std::optional<Extent>> find_next_data(uint64_t offset) override {
     if (is_block_device_) {
       ASSIGN_OR_RETURN(const FileAttributes attributes, get_attributes());
@@ -254,8 +240,6 @@ class PosixFile final : public File {
   const bool is_block_device_;
   const bool is_in_memory_;
   const bool can_sync_extents_;
-  std::once_flag direct_flag_;
-  FileDescriptor direct_descriptor_;
 };
 
 int get_open_flags(OpenMode mode) {

@@ -49,7 +49,7 @@ Result<std::optional<uint32_t>> apply_write(File& file, const LocalWrite& write)
     RETURN_IF_ERROR(file.write_zeros(write.extent, write.may_deallocate));
     return std::nullopt;
   }
-  RETURN_IF_ERROR(file.write_direct(write.extent.offset, write.data.get_span()));
+  RETURN_IF_ERROR(file.write(write.extent.offset, write.data.get_span()));
   return compute_crc32c(write.data.get_span());
 }
 
@@ -123,7 +123,7 @@ Task<Status> VolumeFile::grow(uint64_t size_bytes) {
 }
 
 bool VolumeFile::can_write_inline(const LocalWrite& write, MonotonicTime now) const {
-  return !write.is_zeros() && write.extent.length < 4096 && now >= next_inline_time_;
+  return !write.is_zeros() && write.extent.length <= kMaximumInlineBytes && now >= next_inline_time_;
 }
 
 Status VolumeFile::write_inline(LocalWrite& write, MonotonicTime now) {
