@@ -11,17 +11,25 @@ The harness was written from the promises and the command-line contract, by a mo
   one machine and the simulation have no such hop.
 - **The lag flag is checked against images, not against `lag_seconds`.** A sample with `lagging: false` is a claim about
   writes, and the next image of `latest` must honour it.
-- **A new history after each rollback and failover.** Both drop acknowledged writes, so the checked result is copied to files
-  and becomes the next history's initial content. That allows many cycles in one run.
-- **A third group with a write cache.** After a power loss an asynchronous volume may lack acknowledged writes, which the
-  checker cannot tell from a bug. One asynchronous group therefore uses `write_through` and gets every check. The other keeps
-  the default, and must only have valid content and converge to production.
+- **A new history after each rollback, failover and healing check.** The first two drop acknowledged writes, so the checked
+  result is copied to files and becomes the next history's initial content. A check reads its whole history, so this also
+  keeps checks short.
+- **A model of the write cache.** After a power loss an asynchronous volume may lack acknowledged writes. The first harness
+  could not tell that from a bug, and skipped the checks of order and completeness for such groups, which are the default.
+  The history now records flushes, FUA and disconnections. An unflushed write may be absent only from cuts after its
+  connection's last answered request. The time at which the load notices a disconnection would be wrong as that bound: after a
+  silent power loss, the host can restart and offer points earlier. The load cannot tell a power loss from SIGKILL, so one
+  group keeps `write_through` and the strict rule.
+- **Zeros are explained, not attributed.** A zero sector names no write. Attributing it to the likeliest trim would report
+  torn writes where two trims overlap. Instead an absent write excludes the instants from its acknowledgement to the earliest
+  trim that could hide it, and the checker looks for the latest instant that no write excludes. The write cache uses the same
+  intervals.
 - **Disks are replaced, and bytes flipped, only while no copy is missing.** Otherwise the fault could destroy the last copy,
   which no promise covers. On loaded machines this guard skips many replacements.
 - **The load keeps running through a failover.** The first version stopped it first. Its drain took 30 s in synchronous mode,
   so the partition had healed before the failover began, and the split-brain case was not tested.
 
-## Findings
+## Findings of the first round
 
 No run found a violation of P1 to P5. The first run on separate machines (18 minutes, 13.2 million writes, 2,053 images) showed
 these limits of availability, of which the first two were then fixed:
@@ -45,6 +53,24 @@ separate machines since:
 - The injector did not restart a splitter that was still draining after SIGTERM. It stayed down for 76 s, which explains the
   final run's longest gap, and delayed that group's last failover until the source site was back.
 
+## Findings of the second round
+
+The load grew from 3 groups at 5,000 operations/s to 5 groups at 39,000 in total, near the limit of the recovery disks. It
+gained flushes, zeros, mode changes and a single-host group. A run of 19 minutes on the released code (37.8 million writes, 1,588
+images) found no violation. A run of 13 minutes on `2e5d0ef` found two wrong answers, in code that the release also had:
+
+| Finding | Cause | Fix |
+|---|---|---|
+| For the 8 s of a partition, `image list` omitted open images, and `point list` listed trimmed points. | A coordinator that was cut off from its site, but not from the client, answered reads from its old state. | `f701705` |
+| 2 of 74,600 reads of production volumes returned a torn sector. | After a power loss the cache was cold. A read on a worker thread overlapped a later write of the same page. The runs on one machine use tmpfs, where every small read is inline. | `6755e01` |
+
+No image was wrong in either case. Limits of availability under this load:
+
+- A backup that catches up on a saturated disk holds appends to three quarters of its rate. The busiest group then overflowed
+  its buffers, and offered no point for up to 30 s although its primary was healthy.
+- While a rebuild suspended trimming, a journal reached 2.6 times its size. The first run had five journals of 1 GiB on
+  disks of 8 GiB, which filled without an injected fault after one appliance's copies had moved to the other two.
+
 ## The code against the specifications
 
 | Area | Read | Result |
@@ -58,8 +84,3 @@ separate machines since:
 After a failed `fdatasync`, Linux marks the unwritten pages clean and keeps them. The journal rewrites such frames, but a
 restarted splitter would have compared the cached data with the recovery site's and found no difference, until eviction changed
 the volume. `File::sync` now drops the file's cached pages on failure. No test covers this: it needs a failing block device.
-
-## Not covered on real processes
-
-The load issues no FLUSH, trim or zero requests. Torn sectors, failed syncs and changes of mode or membership during faults are
-left to the simulation and the other system tests.
