@@ -6,7 +6,9 @@ namespace tidemark::splitter {
 namespace {
 
 // A batch wakes about thirty threads on its way to both copies, whatever its size.
-constexpr uint64_t kTargetBatchBytes = kMebibyte;
+constexpr uint64_t kTargetBatchBytes = 2 * kMebibyte;
+// While the link is the limit, a batch's transfer time matters more, because it delays every point in the batch.
+constexpr uint64_t kBackloggedBatchBytes = kMebibyte;
 // A lingering batch occupies the buffer without using the link, so a small buffer gets small batches.
 constexpr uint64_t kMinimumBatchesPerBuffer = 32;
 constexpr Duration kAsynchronousLinger = 20ms;
@@ -269,7 +271,7 @@ uint32_t StreamWriter::consume_grant(const Grant& grant, uint32_t used_count) {
   MonotonicTime oldest_write_time = MonotonicTime::max();
   while (used_count < grant.count && !unnumbered_.empty() &&
          unnumbered_.front().first_request_number <= grant.request_number) {
-    if (builder_.get_encoded_bytes() >= target_batch_bytes_) send_batch();
+    if (is_batch_full()) send_batch();
     const UnnumberedRecord& record = unnumbered_.front();
     if (record.kind == RecordKind::kClientWrite) oldest_write_time = std::min(oldest_write_time, record.time);
     append_record(record, grant.get_point(used_count++));
@@ -324,8 +326,13 @@ void StreamWriter::seal_batch() {
   if (!builder_.is_empty() || coverage_.has_unsent_watermark()) send_batch();
 }
 
+bool StreamWriter::is_batch_full() const {
+  const uint64_t batch_bytes = builder_.get_encoded_bytes();
+  return batch_bytes >= target_batch_bytes_ || (batch_bytes >= kBackloggedBatchBytes && sender_->is_backlogged());
+}
+
 void StreamWriter::schedule_seal() {
-  if (builder_.get_encoded_bytes() >= target_batch_bytes_) return send_batch();
+  if (is_batch_full()) return send_batch();
   if (builder_.is_empty() && !coverage_.has_unsent_watermark()) return;
   MonotonicTime deadline = last_seal_time_ + kWatermarkBatchInterval;
   if (!builder_.is_empty()) {

@@ -171,6 +171,7 @@ class StreamWriter final : public GrantConsumer {
   void append_record(const UnnumberedRecord& record, Point point);
   uint64_t get_numbered_ticket() const { return unnumbered_.empty() ? last_ticket_ : unnumbered_.front().ticket - 1; }
 
+  bool is_batch_full() const;
   void schedule_seal();
   void send_batch();
   void log_sent_gsn(Gsn gsn);
