@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "base/checksum.h"
 #include "protocol/compression.h"
 
 namespace tidemark {
@@ -42,6 +43,16 @@ TEST(Batch, SplitsALargeWriteIntoRecordsWithOneGsn) {
   EXPECT_EQ(records[2].header.get_extent(), (Extent{511 + 2 * kMaximumRecordDataBytes, 5}));
   EXPECT_EQ(batch.get_bytes().size(), builder.get_encoded_bytes());
   EXPECT_TRUE(std::ranges::equal(decode_data(batch), data.get_span()));
+}
+
+TEST(Batch, UsesTheChecksumOfAWriteOnlyIfItIsOneRecord) {
+  BatchBuilder builder;
+  builder.add_write(make_point(1), 1, 0, make_data(100, 100), 0, /*data_checksum=*/7);
+  const Buffer large_data = make_data(kMaximumRecordDataBytes + 1, 100);
+  builder.add_write(make_point(2), 1, 0, large_data, 0, compute_crc32c(large_data.get_span()));
+  EXPECT_EQ(builder.encode_record(0).header.data_checksum, 7U);
+  const Record first_part = builder.encode_record(1);
+  EXPECT_EQ(first_part.header.data_checksum, compute_crc32c(first_part.stored_bytes));
 }
 
 TEST(Batch, PreservesARevertTargetThroughCompression) {
