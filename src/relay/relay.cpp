@@ -69,17 +69,21 @@ Task<Result<IncomingMessage>> Relay::send_request(Destination destination, Metho
 }
 
 Task<Result<IncomingMessage>> Relay::send_batch(Destination destination, Buffer body, Buffer payload) {
-  const auto reservation = memory_.try_acquire(payload.size());
-  if (!reservation) {
-    TIDEMARK_PROBE("relay_memory_exhausted");
-    co_return make_error(ErrorCode::kUnavailable, "relay={} holds limit_bytes={} of batches", context_.config.name,
-                         context_.config.buffer_bytes);
-  }
   CO_ASSIGN_OR_RETURN(Batch batch, Batch::parse(std::move(payload)));
   const BatchHeader header = batch.get_header();
   if (header.stream_id != destination.stream_id) {
     co_return make_error(ErrorCode::kInvalidArgument, "batch of stream={:x} was sent to stream={:x}", header.stream_id,
                          destination.stream_id);
+  }
+  const auto reservation = memory_.try_acquire(batch.get_bytes().size());
+  // The batches in memory may all be waiting for a predecessor, so the lowest one of each stream is always admitted.
+  const auto lowest_held = held_batches_.lower_bound({header.stream_id, {}});
+  const auto held = held_batches_.emplace(header.stream_id, header.get_position());
+  const ScopeExit release([this, held] { held_batches_.erase(held); });
+  if (!reservation && lowest_held != held_batches_.end() && *lowest_held <= *held) {
+    TIDEMARK_PROBE("relay_memory_exhausted");
+    co_return make_error(ErrorCode::kUnavailable, "relay={} holds limit_bytes={} of batches", context_.config.name,
+                         context_.config.buffer_bytes);
   }
   const Codec codec = destination.spec->settings().uses_zstd() ? Codec::kZstd : Codec::kLz4;
   if (header.total_bytes <= kInlineCompressionBytes || (header.flags & kCompressionDoneFlag) != 0) {

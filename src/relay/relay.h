@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "control/appliance_context.h"
@@ -46,6 +47,7 @@ class Relay {
   uint32_t read_count_ = 0;
   std::map<uint64_t, BandwidthLimiter> limiters_;  // By group id.
   Semaphore memory_;
+  std::multiset<std::pair<StreamId, StreamPosition>> held_batches_;
   std::map<std::string, WanLink> links_;
 };
 
