@@ -75,7 +75,12 @@ Task<Status> GroupStore::commit_change(Change change) {
 }
 
 Task<Status> GroupStore::commit_change_with_timeout(Change change) {
-  return limit_control_wait(runtime_, commit_change(std::move(change)));
+  return limit_control_wait(runtime_, synchronize_and_commit(std::move(change)));
+}
+
+Task<Status> GroupStore::synchronize_and_commit(Change change) {
+  while (!co_await mirror_.synchronize()) co_await sleep_for(runtime_, kCommitRetryDelay);
+  co_return co_await commit_change(std::move(change));
 }
 
 Task<Status> commit_until_decided(Runtime& runtime, ControlMirror& mirror, Transaction transaction) {

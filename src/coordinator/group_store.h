@@ -60,10 +60,12 @@ class GroupStore {
   // Commits `change` exactly once, under the leadership guard and after the changes that were started earlier. It waits
   // for etcd without limit. If the caller is cancelled, the change may still commit, but not after a later one.
   Task<Status> commit_change(Change change);
-  // As commit_change, but returns kUnavailable after kControlTimeout.
+  // As commit_change, for commands. It returns kUnavailable after kControlTimeout, and first reads etcd, because a
+  // change that writes nothing would otherwise succeed on the outdated values of a deposed coordinator.
   Task<Status> commit_change_with_timeout(Change change);
 
  private:
+  Task<Status> synchronize_and_commit(Change change);
   Transaction build_transaction(GroupDraft draft) const;
 
   Runtime& runtime_;
