@@ -12,6 +12,9 @@ constexpr Duration kWatchDelayLimit = 500ms;
 // Its random value tells a new, empty etcd cluster from its predecessor, whose revision it may already have reached.
 constexpr const char* kStoreIdKey = "store/id";
 
+// Only the cluster with `store_id` has this key, so a condition on it fails on any other.
+std::string get_guard_key(const std::string& store_id) { return "store/guard-" + store_id; }
+
 }  // namespace
 
 ControlMirror::ControlMirror(Runtime& runtime, ControlStore& store) : runtime_(runtime), store_(store) {
@@ -35,6 +38,10 @@ Task<Status> ControlMirror::synchronize() {
 }
 
 Task<Status> ControlMirror::commit(Transaction transaction) {
+  // The revisions in the other conditions can also occur in a new cluster.
+  if (const auto id = entries_.find(kStoreIdKey); id != entries_.end()) {
+    transaction.conditions.push_back({get_guard_key(id->second.bytes), id->second.revision});
+  }
   const Result<int64_t> revision = co_await store_.commit(std::move(transaction));
   if (revision) co_return co_await wait_for_revision(*revision);
   if (revision.error().code == ErrorCode::kConflict) CO_RETURN_IF_ERROR(co_await synchronize());
@@ -65,7 +72,8 @@ Task<> ControlMirror::check_watch() {
 
 // After a failure, the next check of the watch repeats this.
 Task<> ControlMirror::create_store_id() {
-  Transaction transaction{{{kStoreIdKey, 0}}, {{kStoreIdKey, std::to_string(runtime_.generate_random())}}};
+  const std::string store_id = std::to_string(runtime_.generate_random());
+  Transaction transaction{{{kStoreIdKey, 0}}, {{kStoreIdKey, store_id}, {get_guard_key(store_id), ""}}};
   std::ignore = co_await store_.commit(std::move(transaction));
 }
 

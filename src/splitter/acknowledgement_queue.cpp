@@ -5,7 +5,9 @@
 namespace tidemark::splitter {
 
 bool AcknowledgementQueue::set_mode(pb::Mode mode, uint32_t revision, uint32_t session_revision) {
-  if (revision < revision_ || (revision == revision_ && mode == mode_)) return false;
+  // After the source etcd was lost, a revision can recur with other values.
+  const bool is_unchanged = revision == revision_ && mode == mode_ && session_revision == session_revision_;
+  if (revision < revision_ || is_unchanged) return false;
   const bool was_in_session = is_in_session();
   end_session();
   mode_ = mode;

@@ -139,7 +139,9 @@ Task<Status> GroupSession::exchange_report() {
   previous_reply_time_us_ = (*reply)->reply_time_us();
   member_.get_context().lag.note_offered_point(from_proto((*reply)->latest_point()));
   const pb::Assignment& assignment = (*reply)->assignment();
-  if (assignment.version() > assignment_.version() && assignment.spec().id() == member_.get_record().id()) {
+  // Versions start again in a replaced etcd, and an older specification could repeat a restore.
+  if (assignment.version() > assignment_.version() && assignment.spec().id() == member_.get_record().id() &&
+      assignment.spec().revision() >= assignment_.spec().revision()) {
     assignment_ = assignment;
     is_assignment_applied_ = false;
   }

@@ -70,6 +70,15 @@ class GroupElectionTest : public testing::Test {
   std::list<Node> nodes;
 };
 
+TEST_F(GroupElectionTest, MirrorOfAReplacedClusterCommitsNothingToItsSuccessor) {
+  ControlMirror& mirror = nodes.front().context.mirror;
+  etcd.erase_data();
+  const Status status = world.scheduler.run_until_complete(mirror.commit({.writes = {{"stale", "value"}}}));
+  EXPECT_TRUE(has_error_code(status, ErrorCode::kConflict));
+  EXPECT_TRUE(etcd.read_prefix("stale").entries.empty());
+  EXPECT_TRUE(world.scheduler.run_until_complete(mirror.commit({.writes = {{"current", "value"}}})));
+}
+
 TEST_F(GroupElectionTest, RoutesAnOperationToTheOneLeader) {
   ASSERT_EQ(list_leaders().size(), 1);
   for (Node& node : nodes) EXPECT_EQ(execute_status(node).value()["name"], list_leaders().front()->context.config.name);

@@ -16,6 +16,15 @@ class AcknowledgementQueueTest : public testing::Test {
   AcknowledgementQueue queue;
 };
 
+TEST_F(AcknowledgementQueueTest, BeginsAnotherSessionWhenARevisionRecursWithAnotherSessionRevision) {
+  queue.set_mode(pb::MODE_SYNC, 3, 1);
+  queue.begin_session();
+  EXPECT_EQ(queue.get_session_revision(), 1);
+  EXPECT_TRUE(queue.set_mode(pb::MODE_SYNC, 3, 3));
+  queue.begin_session();
+  EXPECT_EQ(queue.get_session_revision(), 3);
+}
+
 TEST_F(AcknowledgementQueueTest, AsynchronousWriteWaitsForItsRelease) {
   queue.release(2);
   EXPECT_TRUE(queue.is_decided(2));
