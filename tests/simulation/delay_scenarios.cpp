@@ -2,6 +2,7 @@
 
 #include "protocol/host.pb.h"
 #include "protocol/stream.pb.h"
+#include "simulation/faults.h"
 
 namespace tidemark::simulation {
 namespace {
@@ -69,6 +70,27 @@ Task<> delay_trim_commit(Simulation& simulation) {
     }
   }
   deployment.get_etcd(Site::kRecovery).set_conditions({});
+}
+
+void configure_deposed_command(Settings& settings, SeededRandom& /*random*/) {
+  settings.recovery_appliance_count = 2;
+  settings.journal_copies = 2;
+  settings.is_synchronous = false;
+}
+
+Task<> resume_through_deposed_coordinator(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  const Json status = co_await deployment.wait_for_status(Site::kRecovery, is_healthy);
+  Node& deposed = deployment.get_node(status.at("recovery_coordinator"));
+  UndoGuard partition = partition_network(simulation, deposed.get_name(), "*");
+  UndoGuard suspension = deposed.suspend();
+  co_await deployment.execute_until_success("group.pause");
+  suspension.reset();
+  const Result<Json> result =
+      co_await deposed.execute({"group.resume", {{"group", simulation.settings.group_name}}, "operator"});
+  TIDEMARK_CHECK(!result, "appliance={} reports that it has resumed the group without etcd", deposed.get_name());
+  partition.reset();
+  co_await deployment.execute_until_success("group.resume");
 }
 
 }  // namespace tidemark::simulation

@@ -13,4 +13,8 @@ Task<> delay_host_report(Simulation& simulation);
 void configure_delayed_trim(Settings& settings, SeededRandom& random);
 Task<> delay_trim_commit(Simulation& simulation);
 
+// A deposed coordinator must not report a command as done because its outdated state needs no change.
+void configure_deposed_command(Settings& settings, SeededRandom& random);
+Task<> resume_through_deposed_coordinator(Simulation& simulation);
+
 }  // namespace tidemark::simulation

@@ -190,13 +190,19 @@ void Deployment::add_host(const std::string& name) {
 
 void Deployment::install_host_disk(Node& host, bool are_volumes_grown) {
   MemoryFileSystem& disk = host.get_disk();
-  MemoryFileSystem new_disk;
-  disk.restore_snapshot(Node::kDataDirectory, new_disk.take_snapshot("/"));
-  for (const VolumeLayout& layout : list_host_volumes(host.get_name())) {
-    const auto file = new_disk.open_file(layout.name, OpenMode::kCreateIfMissing).value();
-    file->resize(are_volumes_grown ? layout.grown_size_bytes : layout.initial_size_bytes).value();
+  for (const std::string& directory : {Node::kDataDirectory, kVolumeDirectory}) {
+    disk.restore_snapshot(directory, MemoryFileSystem().take_snapshot("/"));
   }
-  disk.restore_snapshot(kVolumeDirectory, new_disk.take_snapshot("/"));
+  // The files are created on the host's own disk, whose clock gives them their modification times.
+  disk.restart();
+  disk.set_faults({});
+  disk.set_capacity(std::nullopt);
+  for (const VolumeLayout& layout : list_host_volumes(host.get_name())) {
+    const auto file = disk.open_file(get_volume_path(layout), OpenMode::kCreateIfMissing).value();
+    file->resize(are_volumes_grown ? layout.grown_size_bytes : layout.initial_size_bytes).value();
+    file->sync().value();
+  }
+  disk.sync_directory(kVolumeDirectory).value();
 }
 
 void Deployment::add_appliance(Site site, size_t index) {

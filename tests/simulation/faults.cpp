@@ -183,7 +183,7 @@ Task<> lose_source_etcd(Simulation& simulation) {
   // The mode may go back to the last one that the recovery site has recorded.
   simulation.may_requests_stall = true;
   for (Simulation* group : simulation.list_groups()) {
-    group->has_lost_mode = true;
+    ++group->etcd_loss_count;
     if (group->workload) group->workload->set_synchronous(false);
   }
   std::vector<UndoGuard> outages;

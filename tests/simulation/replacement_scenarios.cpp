@@ -37,6 +37,7 @@ Task<> fail_volume_acceptance(Simulation& simulation) {
   MemoryFileSystem& disk = host.get_disk();
   simulation.may_requests_stall = true;
   co_await simulation.wait_until_healthy();
+  co_await simulation.workload->disconnect();
   const MemoryFileSystem::Snapshot old_volume = disk.take_snapshot(path);
   co_await simulation.workload->write_every_volume();
   co_await simulation.workload->pause();

@@ -20,8 +20,9 @@ void keep_settings(Settings& /*settings*/, SeededRandom& /*random*/) {}
 void configure_random(Settings& settings, SeededRandom& random) {
   settings.faults = draw_subset(random, list_fault_names());
   settings.workflows = draw_subset(random, list_workflow_names());
-  if (random.draw_boolean(0.2)) settings.maximum_dirty_page_count = 2;
-  if (random.draw_boolean(0.2)) settings.appliance_buffer_bytes = 512 * kKibibyte;
+  // A coarse block must fit into the buffer, as it does by far with the real limit.
+  if (settings.buffer_bytes >= 4 * kMebibyte && random.draw_boolean()) settings.maximum_dirty_page_count = 2;
+  if (random.draw_boolean(0.2)) settings.appliance_buffer_bytes = random.draw_choice({64 * kKibibyte, 512 * kKibibyte});
   if (random.draw_boolean(0.15)) add_second_group(settings, random);
 }
 
@@ -93,6 +94,14 @@ void configure_spilling(Settings& settings, SeededRandom& random) {
   settings.faults.insert("link_down");
 }
 
+void configure_full_appliances(Settings& settings, SeededRandom& random) {
+  settings.buffer_bytes = 4 * kMebibyte;
+  settings.appliance_buffer_bytes = 64 * kKibibyte;
+  settings.mean_burst_interval = 40ms;
+  settings.faults = draw_subset(random, {"link_down", "reset", "kill"});
+  settings.faults.insert("message");
+}
+
 void configure_handshakes(Settings& settings, SeededRandom& /*random*/) {
   settings.active_duration = 5min;
   // A host outside the group has no handshake, and needs minutes for the events that the schedule counts.
@@ -137,6 +146,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"dirty_mark_race", configure_dirty_mark_race, run_random_schedule},
     {"spilling", configure_spilling, run_random_schedule},
     {"zero_race", configure_zero_race, run_random_schedule},
+    {"full_appliances", configure_full_appliances, run_random_schedule},
     {"large_volumes", configure_large_volumes, run_random_schedule},
     {"trim_race", configure_trim_race, run_random_schedule},
     {"sync_failover", configure_synchronous_failover, run_random_schedule},
@@ -153,6 +163,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"final_point", configure_final_point, fail_over_during_mode_change},
     {"stalled_rollback", configure_final_point, fail_over_during_stalled_rollback},
     {"delayed_report", configure_delayed_report, delay_host_report},
+    {"deposed_command", configure_deposed_command, resume_through_deposed_coordinator},
     {"delayed_trim", configure_delayed_trim, delay_trim_commit},
     {"partial_link", configure_spare_appliance, cut_link_of_one_appliance},
     {"replaced_etcd", configure_replaced_etcd, replace_source_etcd},

@@ -30,8 +30,11 @@ class Simulation {
   Task<Gsn> create_bookmark(Json arguments = Json::object());
   // Returns whether `verify` found the copies equal to production.
   Task<bool> run_verify();
-  // Has the workload's later acknowledgements count as synchronous, after status has reported that mode.
-  void expect_synchronous_writes() { workload->set_synchronous(!has_lost_mode); }
+  // Has the workload's later acknowledgements count as synchronous, after a command has reported that mode.
+  // `initial_loss_count` is `etcd_loss_count` from before that command.
+  void expect_synchronous_writes(size_t initial_loss_count) {
+    workload->set_synchronous(etcd_loss_count == initial_loss_count);
+  }
   void add_protected_volumes(Gsn first_point, const NameSet& volumes);
 
   History& get_history() { return histories_.back(); }
@@ -70,8 +73,8 @@ class Simulation {
   // Set for good by the first event that entitles a running splitter to fail or delay a request of any group.
   bool may_requests_fail = false;
   bool may_requests_stall = false;
-  // Once the source etcd has been lost, the group may be `sync_pending` without an operator's command.
-  bool has_lost_mode = false;
+  // After each loss of the source etcd, the group may be `sync_pending` without an operator's command.
+  size_t etcd_loss_count = 0;
   // Held while one recovery appliance has lost or damaged data, because the fault model allows only one.
   Semaphore data_loss_lock;
 };

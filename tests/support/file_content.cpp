@@ -83,6 +83,11 @@ void FileContent::sync_extent(Extent extent) {
   older_sizes_.clear();
 }
 
+void FileContent::make_durable() {
+  unsynced_pages_.clear();
+  older_sizes_.clear();
+}
+
 void FileContent::abandon_unsynced_pages() {
   for (auto& [page_index, page] : unsynced_pages_) page.is_abandoned = true;
 }

@@ -37,6 +37,8 @@ class FileContent {
   void resize(uint64_t size_bytes);
 
   void sync();
+  // Like sync, and includes the abandoned pages.
+  void make_durable();
   // Syncs the pages of `extent` and the size.
   void sync_extent(Extent extent);
   // As Linux does after a failed fdatasync: the pages stay readable, but no later sync writes them unless they are

@@ -55,7 +55,7 @@ std::shared_ptr<Inode> copy_tree(const Inode& inode) {
                                             .modification_time_ns = inode.modification_time_ns,
                                             .volatile_bytes = inode.volatile_bytes,
                                             .power_loss_count = inode.power_loss_count});
-  copy->content.sync();
+  copy->content.make_durable();
   for (const auto& [name, child] : inode.entries) copy->entries[name] = copy_tree(*child);
   copy->durable_entries = copy->entries;
   return copy;
