@@ -61,7 +61,7 @@ forget it. The first fix exempted paused groups from the stalled-point rule, and
 ## Product bugs found by 100,000 seeds and by the wider simulation
 
 The first 100,800 `random` seeds on one commit had 4 failures with 3 causes. The others came from the directed scenarios and
-the new faults, most of them within their first 50 seeds. Each has a test that fails on most seeds without the fix.
+the new faults, most of them within their first 50 seeds. The last column names the regression test.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
@@ -74,6 +74,12 @@ the new faults, most of them within their first 50 seeds. Each has a test that f
 | A synchronous host was released from its group | A mirror applied a new etcd cluster's changes to the old cluster's entries | A random key identifies the cluster; a placeholder releases no host | `replaced_etcd` |
 | An appliance never registered with a new cluster | The revision of its prefix was the same in both | Change detection counts replacements | `replaced_etcd` |
 | A removed host held its writes for good | Its release depended on an attachment record in the lost etcd | The host asks about the groups that its listing lacks | `replaced_etcd` |
+| A rollback ran a second time and overwrote later writes | A delayed commit of the old etcd cluster matched the revisions of the new one, and restored an older specification | Every commit compares a key of its cluster, and hosts ignore older specifications | `GroupElectionTest` |
+| A group stayed `sync_pending` | A new etcd cluster reused a mode revision with another session revision | A host begins a new session | `AcknowledgementQueueTest` |
+| `group resume` succeeded, and the group stayed paused | A deposed coordinator's outdated state needed no change, so it never reached etcd | A command reads etcd first | `deposed_command` |
+| Streams stalled for a minute at a time | A relay's memory was full of batches that waited for a predecessor, which it refused | The lowest batch of a stream is always admitted | `full_appliances` |
+| An old volume was served | A torn slot of the state file discarded the evidence in the other one | The evidence stays | `old_volume` workflow |
+| An offered point was refused, in 1 of 600 seeds | A change of that day forgot a restarted stream's summary for a moment | It keeps the summary | `OfferedPointsTest` |
 | A volume was served, and refused again after a restart | `volume accept` ended the refusal before its store failed | It ends afterwards | `failed_accept` |
 
 Two failures were the harness's: `handshake_restart` sometimes restarted a host outside the group, which needs 37 s for 200

@@ -1,6 +1,7 @@
 #include "simulation/replacement_scenarios.h"
 
 #include "simulation/faults.h"
+#include "simulation/old_volume_workflow.h"
 
 namespace tidemark::simulation {
 
@@ -35,18 +36,9 @@ Task<> fail_volume_acceptance(Simulation& simulation) {
   const std::string path = Deployment::get_volume_path(layout);
   Node& host = simulation.deployment.get_node(layout.host);
   MemoryFileSystem& disk = host.get_disk();
-  simulation.may_requests_stall = true;
   co_await simulation.wait_until_healthy();
-  co_await simulation.workload->disconnect();
-  const MemoryFileSystem::Snapshot old_volume = disk.take_snapshot(path);
-  co_await simulation.workload->write_every_volume();
-  co_await simulation.workload->pause();
-  co_await simulation.create_bookmark();
-  UndoGuard outage = co_await host.stop_cleanly();
-  co_await simulation.sleep(1ms);
-  simulation.overwritten_volumes = {layout.name};
-  disk.restore_snapshot(path, old_volume);
-  outage.reset();
+  const bool is_restored = co_await restore_old_volume(simulation);
+  TIDEMARK_CHECK(is_restored, "host={} did not stop cleanly", layout.host);
   co_await simulation.sleep(3s);
 
   // An attempt stores the state twice, and either may fail.

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "protocol/group_spec.h"
+#include "simulation/old_volume_workflow.h"
 #include "simulation/restore_workflows.h"
 
 namespace tidemark::simulation {
@@ -122,58 +123,12 @@ Task<> drain_appliance(Simulation& simulation) {
   co_await simulation.deployment.execute_until_success("appliance.drain", arguments);
 }
 
-Task<> accept_old_volume(Simulation& simulation, const VolumeLayout& layout) {
-  Node& host = simulation.deployment.get_node(layout.host);
-  co_await simulation.sleep_up_to(2s);
-  bool is_served = (co_await VolumeConnection::open(host, layout.name, layout)).has_value();
-  TIDEMARK_CHECK(!is_served, "the old disk of volume={} is served", layout.name);
-  const bool keeps_production = simulation.random.draw_boolean();
-  simulation.checker.begin_restore();
-  if (keeps_production)
-    simulation.get_history().record_restore({{layout.name, simulation.deployment.read_production(layout)}});
-  const Json arguments = {{"volume", layout.name}, {"keep", keeps_production ? "production" : "recovery"}};
-  // A choice whose result was lost cannot be repeated.
-  while (!is_served && !co_await simulation.deployment.execute("volume.accept", arguments)) {
-    co_await simulation.sleep(kRetryInterval);
-    is_served = (co_await VolumeConnection::open(host, layout.name, layout)).has_value();
-  }
-  co_await simulation.workload->read_volumes();
-  co_await simulation.create_bookmark();
-  simulation.checker.end_restore();
-}
-
-// A volume that is replaced by an older copy while its host is stopped must be refused until a side is chosen.
-Task<> restore_old_volume(Simulation& simulation) {
-  const VolumeLayout& layout = simulation.settings.volumes.front();
-  const std::string path = Deployment::get_volume_path(layout);
-  Node& host = simulation.deployment.get_node(layout.host);
-  simulation.may_requests_fail = true;
-  simulation.may_requests_stall = true;
-  const MemoryFileSystem::Snapshot old_volume = host.get_disk().take_snapshot(path);
-  co_await simulation.workload->disconnect();
-  co_await simulation.workload->write_every_volume();
-  co_await simulation.workload->pause();
-  co_await simulation.create_bookmark();
-  UndoGuard outage = co_await host.stop_cleanly();
-  // Otherwise a power loss may have removed the evidence.
-  if (host.has_stopped_cleanly()) {
-    co_await simulation.sleep(1ms);
-    TIDEMARK_PROBE("simulation_volume_replaced");
-    simulation.overwritten_volumes = {layout.name};
-    host.get_disk().restore_snapshot(path, old_volume);
-    outage.reset();
-    co_await accept_old_volume(simulation, layout);
-    simulation.overwritten_volumes.clear();
-  }
-  simulation.workload->resume();
-}
-
 const std::map<std::string, Task<> (*)(Simulation&)>& get_workflows() {
   static const std::map<std::string, Task<> (*)(Simulation&)> workflows = {
       {"add_volume", add_volume},   {"bookmark", check_bookmark},
       {"drain", drain_appliance},   {"failover", fail_over_and_back},
       {"grow_volume", grow_volume}, {"image", write_to_test_image},
-      {"mode", toggle_mode},        {"old_volume", restore_old_volume},
+      {"mode", toggle_mode},        {"old_volume", recover_from_old_volume},
       {"pause", pause_replication}, {"remove_volume", remove_volume},
       {"rollback", roll_back},      {"verify", verify_under_load},
   };

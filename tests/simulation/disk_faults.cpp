@@ -1,0 +1,123 @@
+#include "simulation/disk_faults.h"
+
+#include "base/log.h"
+#include "simulation/fault_choices.h"
+
+namespace tidemark::simulation {
+namespace {
+
+// Disk faults spare the source appliances, which store nothing.
+Node& draw_storage_node(Simulation& simulation) {
+  if (simulation.random.draw_boolean(0.6)) return draw_recovery_appliance(simulation);
+  simulation.may_requests_fail = true;
+  simulation.may_requests_stall = true;
+  return draw_node(simulation, simulation.deployment.list_hosts());
+}
+
+// Returns a reservation if every stream has a second copy, and no other appliance is recovering from data loss.
+Task<std::optional<Semaphore::Reservation>> reserve_data_loss(Simulation& simulation) {
+  std::optional<Semaphore::Reservation> reservation = simulation.data_loss_lock.try_acquire();
+  if (!reservation || simulation.settings.journal_copies < 2) co_return std::nullopt;
+  for (Simulation* group : simulation.list_groups()) {
+    const Result<Json> status = co_await group->deployment.get_status(Site::kRecovery);
+    if (!status || !is_healthy(*status)) co_return std::nullopt;
+  }
+  if (!simulation.deployment.has_redundant_copies()) co_return std::nullopt;
+  co_return reservation;
+}
+
+Task<> wait_for_repair(Simulation& simulation) {
+  // Status lags behind the fault by less than this.
+  co_await simulation.sleep(4s);
+  for (Simulation* group : simulation.list_groups()) {
+    co_await group->deployment.wait_for_status(Site::kRecovery,
+                                               [](const Json& status) { return status.at("degraded") == false; });
+  }
+}
+
+}  // namespace
+
+Task<> fill_disk(Simulation& simulation) {
+  Node& node = draw_storage_node(simulation);
+  spdlog::info("simulation_disk_full node={}", node.get_name());
+  node.get_disk().set_capacity(node.get_disk().get_used_bytes() + simulation.random.draw_below(100 * kKibibyte));
+  co_await wait_for_fault_duration(simulation);
+  node.get_disk().set_capacity(std::nullopt);
+}
+
+Task<> fail_disk_operations(Simulation& simulation) {
+  SeededRandom& random = simulation.random;
+  Node& node = draw_storage_node(simulation);
+
+  const MemoryFileSystem::Faults faults{.read_error_probability = random.draw_choice({0.0, 0.05}),
+                                        .write_error_probability = random.draw_choice({0.0, 0.05, 0.5}),
+                                        .sync_error_probability = random.draw_choice({0.0, 0.05, 0.5})};
+  spdlog::info("simulation_disk_errors node={} read={} write={} sync={}", node.get_name(),
+               faults.read_error_probability, faults.write_error_probability, faults.sync_error_probability);
+  // After a failed sync, a production file's cache and medium differ until a reboot, which no replica can track.
+  const bool needs_reboot = node.is_host() && faults.sync_error_probability > 0;
+  if (needs_reboot) node.require_reboot();
+  node.get_disk().set_faults(faults);
+  co_await wait_for_fault_duration(simulation);
+  node.get_disk().set_faults({});
+  if (needs_reboot) node.crash(CrashKind::kPowerLoss).reset();
+}
+
+Task<> slow_disk(Simulation& simulation) {
+  Node& node = draw_any_node(simulation);
+  simulation.may_requests_stall |= node.is_host();
+  spdlog::info("simulation_slow_disk node={}", node.get_name());
+  node.set_job_delays(
+      {.maximum_delay = simulation.random.draw_choice<Duration>({1ms, 20ms}), .stall_probability = 0.05});
+  node.get_disk().set_faults({.cache_miss_probability = 0.5});
+  co_await simulation.sleep_up_to(5s);
+  node.get_disk().set_faults({});
+  node.set_job_delays(simulation.deployment.get_normal_job_delays());
+}
+
+Task<> replace_disk(Simulation& simulation) {
+  Node& node = draw_recovery_appliance(simulation);
+  const bool is_empty = simulation.random.draw_boolean();
+  const auto snapshot =
+      is_empty ? MemoryFileSystem().take_snapshot("/") : node.get_disk().take_snapshot(Node::kDataDirectory);
+  co_await simulation.sleep_up_to(3s);
+  const auto reservation = co_await reserve_data_loss(simulation);
+  if (!reservation) co_return;
+  TIDEMARK_PROBE("simulation_disk_replaced");
+  UndoGuard outage = node.crash(CrashKind::kKill);
+  spdlog::info("simulation_disk_replaced node={} is_empty={}", node.get_name(), is_empty);
+  node.get_disk().restore_snapshot(Node::kDataDirectory, snapshot);
+  co_await wait_for_fault_duration(simulation);
+  outage.reset();
+  co_await wait_for_repair(simulation);
+}
+
+// Damage that is still latent is undone when the other copy drops out, because that would be a double fault.
+Task<> flip_bits(Simulation& simulation) {
+  const auto reservation = co_await reserve_data_loss(simulation);
+  if (!reservation) co_return;
+  Node& node = draw_recovery_appliance(simulation);
+  MemoryFileSystem& disk = node.get_disk();
+  std::vector<UndoGuard> flips;
+  const std::vector<std::string> paths = disk.list_files(Node::kDataDirectory);
+  for (uint64_t count = simulation.random.draw_between(1, 4); count > 0 && !paths.empty(); --count) {
+    const std::string& path = simulation.random.draw_element(paths);
+    const FileContent content = disk.get_content(path);
+    std::vector<Extent> extents;
+    for (auto extent = content.find_next_data(0); extent; extent = content.find_next_data(extent->get_end())) {
+      extents.push_back(*extent);
+    }
+    if (extents.empty()) continue;
+    const Extent extent = simulation.random.draw_element(extents);
+    const uint64_t offset = extent.offset + simulation.random.draw_below(extent.length);
+    spdlog::info("simulation_bit_flip node={} path={} offset={}", node.get_name(), path, offset);
+    TIDEMARK_PROBE("simulation_bit_flipped");
+    flips.push_back(make_undo_guard(disk.flip_bit(path, offset, simulation.random.draw_below(8))));
+  }
+  for (int count = 0; count < 200 && simulation.deployment.has_redundant_copies(); ++count)
+    co_await simulation.sleep(20ms);
+  while (!flips.empty()) flips.pop_back();
+  co_await wait_for_repair(simulation);
+}
+
+}  // namespace tidemark::simulation

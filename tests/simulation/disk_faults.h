@@ -1,0 +1,14 @@
+// The faults of disks. Each is injected as inject_fault describes.
+#pragma once
+
+#include "simulation/simulation.h"
+
+namespace tidemark::simulation {
+
+Task<> fill_disk(Simulation& simulation);
+Task<> fail_disk_operations(Simulation& simulation);
+Task<> slow_disk(Simulation& simulation);
+Task<> replace_disk(Simulation& simulation);
+Task<> flip_bits(Simulation& simulation);
+
+}  // namespace tidemark::simulation
