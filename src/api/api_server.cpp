@@ -58,6 +58,14 @@ HttpResponse refuse_caller(const PeerIdentity& identity, const RequestTarget& ta
   return encode_result(std::unexpected(error));
 }
 
+// A large site's list takes milliseconds to format and free, for which no grant should wait. At the recovery site, a
+// job could instead wait behind a stalled disk.
+template <typename Formatter>
+Task<std::invoke_result_t<Formatter&>> run_formatter(Runtime& runtime, Site site, Formatter format) {
+  if (site == Site::kRecovery) co_return format();
+  co_return co_await run_job(runtime, std::move(format));
+}
+
 }  // namespace
 
 ApiServer::ApiServer(Runtime& runtime, std::string appliance_name, Site site, ApiBackend backend)
@@ -133,7 +141,7 @@ Task<HttpResponse> ApiServer::serve_operation(HttpRequest request, RequestTarget
     expiry_times.merge(backend_.list_appliance_expiry_times());
     add_expiry_warnings(*result, expiry_times, runtime_.get_wall_time());
   }
-  co_return encode_result(result);
+  co_return co_await run_formatter(runtime_, site_, [result = std::move(result)] { return encode_result(result); });
 }
 
 Task<HttpResponse> ApiServer::serve_readiness() {
@@ -153,10 +161,13 @@ Task<HttpResponse> ApiServer::serve_metrics(PeerIdentity identity) {
     queries.push_back(run_with_timeout(runtime_, kMetricsTimeout,
                                        backend_.execute_operation({operation, Json::object(), identity.name})));
   }
-  const std::vector<Result<Json>> results = co_await wait_for_all(std::move(queries));
-  const MetricsInput input{appliance_name_, site_, backend_.list_appliance_expiry_times(), results[0], results[1]};
+  std::vector<Result<Json>> results = co_await wait_for_all(std::move(queries));
+  MetricsInput input{appliance_name_, site_, backend_.list_appliance_expiry_times(), std::move(results[0]),
+                     std::move(results[1])};
+  std::string body =
+      co_await run_formatter(runtime_, site_, [input = std::move(input)] { return format_metrics(input); });
   co_return HttpResponse{.headers = {{"content-type", "text/plain; version=0.0.4; charset=utf-8"}},
-                         .body = format_metrics(input)};
+                         .body = std::move(body)};
 }
 
 HttpResponse ApiServer::serve_login(const HttpRequest& request, const RequestTarget& target) {

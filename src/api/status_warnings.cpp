@@ -5,6 +5,15 @@ namespace {
 
 constexpr Duration kExpiryWarningPeriod = std::chrono::days(30);
 
+void add_host_expiry_times(const Json& status, ExpiryTimes& expiry_times) {
+  if (!status.contains("hosts")) return;
+  for (const Json& host : status["hosts"]) {
+    const Json text = host.value("certificate_expiry_time", Json());
+    if (!text.is_string()) continue;
+    if (const Result<WallTime> time = parse_time(text.get<std::string>())) expiry_times[host.value("name", "")] = *time;
+  }
+}
+
 }  // namespace
 
 bool has_status_warnings(const AdminOperation& operation) {
@@ -18,13 +27,10 @@ void add_warning(Json& result, const std::string& warning) {
 
 ExpiryTimes list_host_expiry_times(const Json& result) {
   ExpiryTimes expiry_times;
-  for (const Json& status : result.value("groups", Json::array({result}))) {
-    for (const Json& host : status.value("hosts", Json::array())) {
-      const Json text = host.value("certificate_expiry_time", Json());
-      if (!text.is_string()) continue;
-      if (const Result<WallTime> time = parse_time(text.get<std::string>()))
-        expiry_times[host.value("name", "")] = *time;
-    }
+  if (!result.contains("groups")) {
+    add_host_expiry_times(result, expiry_times);
+  } else {
+    for (const Json& status : result["groups"]) add_host_expiry_times(status, expiry_times);
   }
   return expiry_times;
 }

@@ -8,9 +8,13 @@ namespace {
 
 constexpr size_t kDefaultEventLimit = 100;
 constexpr Duration kGroupStatusTimeout = 3s;
+// The statuses of 100 groups at once would occupy the event loop, and so its sequencers, for longer than grant_timeout.
+constexpr Duration kGroupStatusSpacing = 1ms;
 
 // One group without a coordinator must not hide the others.
-Task<Json> get_status_or_placeholder(ApplianceContext& context, std::string group, std::string principal) {
+Task<Json> get_status_or_placeholder(ApplianceContext& context, std::string group, std::string principal,
+                                     Duration delay) {
+  if (delay > 0us) co_await sleep_for(context.runtime, delay);
   Result<Json> status = co_await run_with_timeout(
       context.runtime, kGroupStatusTimeout, context.admin.execute({"group.status", {{"group", group}}, principal}));
   if (status) co_return std::move(*status);
@@ -24,10 +28,12 @@ Task<Json> get_status_or_placeholder(ApplianceContext& context, std::string grou
 Task<Result<Json>> list_groups(ApplianceContext& context, AdminRequest request) {
   std::vector<Task<Json>> statuses;
   for (const auto& spec : context.mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
-    statuses.push_back(get_status_or_placeholder(context, spec->name(), request.principal));
+    const Duration delay = kGroupStatusSpacing * static_cast<int64_t>(statuses.size());
+    statuses.push_back(get_status_or_placeholder(context, spec->name(), request.principal, delay));
   }
-  const std::vector<Json> groups = co_await wait_for_all(std::move(statuses));
-  co_return Json{{"groups", groups}};
+  Json result;
+  result["groups"] = co_await wait_for_all(std::move(statuses));
+  co_return result;
 }
 
 Task<Result<Json>> list_events(ApplianceContext& context, AdminRequest request) {
