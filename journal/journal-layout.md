@@ -49,8 +49,7 @@ batches that follow it.
 - The newest image is the slow one, and that is the image that a failover serves. With 100 GB of history, cold random reads have a p99
   of 1.3 ms against 0.23 ms from the replica, and cold sequential reads reach 514 MB/s against 4,863.
 - Trimming runs at the rate of the writes once the journal is full, on one thread per copy.
-- Each pin has its own copy of the blocks that change. Four pins raised the background CPU from 3.7 to 12.0 µs per write while they were
-  still filling (`--pins 4`, tmpfs, one run on a shared machine). Chaining pins would share blocks, but releasing one would then copy.
+- A pin that trimming has passed costs one more write for each block that changes; see [pins.md](pins.md).
 
 ## Details that measurements or tests decided
 
@@ -63,3 +62,18 @@ batches that follow it.
   therefore truncated 8 MiB at a time between trims.
 - **Repair across trim points.** The first version fetched a span's batches or, if the peer had trimmed any, blocks. The bit-flip test
   found a span that the peer had trimmed in part; a reply now has both.
+
+## The cost per write in a cluster
+
+A profile of the recovery appliances in `bench/run --rate 150000`: maintenance is about 45% of their CPU and the append 12%. Of
+maintenance, more than half is the kernel's `pread` of each surviving record and `pwrite` of its block, which miss the CPU's caches on every
+page; LZ4 and checksums are an eighth.
+
+| Change | Result |
+|---|---|
+| Reading 8 table sectors at a time, and finding an open file without the shared mutex | No gain that `layout` can show: 4.0 to 5.8 µs against 3.7 to 5.4, on a shared machine. Kept for pins and parallel reads |
+| Spare segments up to half of the log, since freeing and allocating pages was 7% | Not measured by itself |
+| These and larger trim steps, which skip more overwritten blocks | 40, 36, 36 µs of recovery CPU per write before, and 37, 35, 33 after ([pins.md](pins.md)) |
+
+A block that is overwritten later in the log cannot be skipped, because the points in between need it. Mapping the replica into memory
+would save the system calls, but turns a full disk or a media error into SIGBUS; it was not tried.

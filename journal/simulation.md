@@ -183,7 +183,7 @@ All on a shared 32-core machine; a `random` seed took about 0.2 s of CPU and sim
 100,000 seeds on one commit without a failure have not been run. A sweep of 5,000 `random` seeds reaches about 90 of the
 103 probes; `splitter_dirty_blocks_coarsened` and `relay_memory_exhausted` need more data than a seed writes.
 
-**`retention_24h` fails its last check.** Every second of the window resolves, 50 sampled ones restore exactly and etcd
+**`retention_24h` first failed its last check** ([idle-journal.md](idle-journal.md) has the fix). Every second of the window resolves, 50 sampled ones restore exactly and etcd
 stays under 1 MiB, but two nearly idle streams hold 78 MB of journal, against the scenario's bound of 64 MiB. The writes
 explain about a tenth of that, so the rest is presumably the idle watermark batches, two a second per stream. The run
 took 2.6 minutes with `kScrubPassInterval` temporarily raised to 1 h. Unpatched, it had not finished after 15 minutes of

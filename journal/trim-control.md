@@ -27,7 +27,7 @@ small differences mean nothing. An asterisk marks a run in which the hosts overf
 | A, and more headroom after each late trim | 0.90, 1.01 | 0.83, 1.36 | 1.28, 2.58* | 1.58, 2.88* |
 | That, counting trimmable and unwritten bytes too | 0.92, 0.97 | 0.91, 1.13 | 1.11, 1.44* | 1.19, 1.66* |
 | That, with headroom of at most a fifth instead of half | 0.90, 1.00 | 1.13, 1.34* | 1.13, 1.38* | 1.14, 1.44* |
-| Adaptive headroom, with the per-stream rule of [append-backpressure.md](append-backpressure.md) instead of A (kept) | 0.93, 1.01 | 0.92, 1.17 | 0.97, 1.25* | 0.96, 1.33* |
+| Adaptive headroom, with the local throttle of [append-backpressure.md](append-backpressure.md) instead of A (the headroom was kept; log limits replaced the throttle) | 0.93, 1.01 | 0.92, 1.17 | 0.97, 1.25* | 0.96, 1.33* |
 
 ## What failed
 

@@ -13,7 +13,7 @@ UNTRIMMED_JOURNAL_SIZE = "100GB"
 WRITE_RATE = 60_000
 # The share of --journal-gb that has been written at each point.
 POINT_DEPTHS = {"replica": 0.0, "old": 0.01, "middle": 0.5, "newest": 1.0}
-CLIENT_OPTIONS = {
+CLIENT_OPTIONS: dict[str, list[str]] = {
     "nbdcopy": [],
     "one_request": ["--connections=1", "--requests=1", "--request-size=1048576"],
 }

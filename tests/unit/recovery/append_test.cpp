@@ -65,6 +65,21 @@ TEST_F(AppendTest, CommitsNothingWithoutTheBackupUntilEtcdHasRemovedIt) {
   EXPECT_THAT(get_copy_set().in_sync(), testing::ElementsAre("a"));
 }
 
+class SmallBufferTest : public RecoverySiteTest {
+ protected:
+  SmallBufferTest() { buffer_bytes_ = kBlockBytes; }
+};
+
+TEST_F(SmallBufferTest, FullBufferAdmitsOnlyTheNextBatch) {
+  const Batch first = make_batch();
+  const Batch second = make_batch();
+  const Batch third = make_batch();
+  EXPECT_TRUE(has_error_code(run_task(append_batch(second, 0s)), ErrorCode::kTimeout));
+  EXPECT_THAT(run_task(append_batch(third, 0s)).error().message, testing::HasSubstr("no memory"));
+  EXPECT_TRUE(run_task(append_batch(first)));
+  EXPECT_TRUE(run_task(append_batch(third)));
+}
+
 class LogLimitTest : public RecoverySiteTest {
  protected:
   void SetUp() override {

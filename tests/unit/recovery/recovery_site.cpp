@@ -5,14 +5,15 @@
 namespace tidemark {
 namespace {
 
-ApplianceConfig make_config(const std::string& name, const std::string& data_directory) {
+ApplianceConfig make_config(const std::string& name, const std::string& data_directory, uint64_t buffer_bytes) {
   const std::string address = name + ":1";
   return {.name = name,
           .site = Site::kRecovery,
           .data_directory = data_directory,
           .listen_address = address,
           .address = address,
-          .wan_address = address};
+          .wan_address = address,
+          .buffer_bytes = buffer_bytes};
 }
 
 Task<ReplyResult<pb::RequestGrant>> grant_gsns(Gsn& last_grant, pb::RequestGrant request) {
@@ -33,7 +34,7 @@ Task<ReplyResult<pb::WaitForActivity>> hold_request(Runtime& runtime, pb::WaitFo
 RecoverySiteTest::Process::Process(RecoverySiteTest& site, MemoryFileSystem& disk, const std::string& name)
     : runtime(site.world_, disk, {.name = name, .site = "recovery"}),
       store(site.etcd_.create_client(runtime)),
-      context(runtime, make_config(name, kDataDirectory), *store) {}
+      context(runtime, make_config(name, kDataDirectory, site.buffer_bytes_), *store) {}
 
 RecoverySiteTest::Process::~Process() {
   runtime.kill();

@@ -113,6 +113,7 @@ class RecoverySiteTest : public testing::Test {
 
   SimulatedWorld world_;
   SimulatedEtcd etcd_{world_, "recovery"};
+  uint64_t buffer_bytes_ = kGibibyte;  // Of the appliances that start next.
   pb::GroupSpec spec_;
   StreamPosition position_;
   uint64_t last_index_ = 0;
