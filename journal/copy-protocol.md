@@ -30,7 +30,7 @@ old or empty disk. `docs/copies.md` describes the result.
   unmounted disk. Found by review; it now waits for the operator.
 - **Only a sole member wrote checkpoints.** If both disks went back to before an open image's point, the image was read with
   older content and no error. Found by review. Refusing reads outside the covered ranges would work only until trimming passes
-  the point, so a new pin now causes a checkpoint.
+  the point, so a new pin caused a checkpoint. That left windows, and [restarts](stale-disks.md) replaced it.
 - **A suspended primary stalled writes for 4.2 s** although the backup took over in 0.6 s. The first guess was the takeover
   timeout, which is also 4 s. The cause was that both of a relay's directory polls had rotated onto the suspended appliance.
 

@@ -27,3 +27,12 @@ cost is one more etcd transaction per restart of a whole stream, and nothing per
 
 The same record makes it safe to continue from any older copy, so a stream whose in-sync copies are all lost is salvaged
 from a copy outside the set, where 0.1.0 erased that copy.
+If the group's trim point has passed such copies, they suspend trimming until their newest common point is pinned; otherwise
+they would apply their logs up to different GSNs, and no consistent image would remain.
+
+## What went wrong
+
+- **Adoption first forgot the stream's summary**, as the old truncation check had. That had been rare and now happened at every
+  restart, so a command that had already waited for the summaries was told that an offered point was not. About 1 seed in 600
+  failed. Adoption now clips the summary and the next report replaces it.
+- **The proxy of a stopped host waited forever** for a lost predecessor. Only the splitter had a check for that.

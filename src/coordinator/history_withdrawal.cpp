@@ -131,14 +131,20 @@ bool adopt_restarts(pb::Retention& retention, const pb::StreamSpec& stream, cons
                     const OfferedPoints& points) {
   pb::Retention::Adoption& adoption = (*retention.mutable_adoptions())[stream.id()];
   const Gsn kept_gsn = find_unadopted_gsn(copy_set, adoption).value_or(kMaximumGsn);
+  const bool is_salvaged = copy_set.salvage_view() > adoption.restart_view();
   adoption.set_restart_view(get_newest_restart(copy_set).view());
   *adoption.mutable_kept_gsn() = to_proto(kept_gsn);
+  if (!kept_gsn.is_zero() && kept_gsn < get_stream_gsn(retention.trim_cut(), stream.id()))
+    adoption.set_suspends_trimming(true);
   std::set<Gsn> lost_gsns;
   for (const pb::Gsn& gsn : adoption.lost_gsns()) {
     if (is_gsn_pinned(retention, stream.id(), from_proto(gsn))) lost_gsns.insert(from_proto(gsn));
   }
   const pb::StreamSummary* summary = points.find_summary(stream.id());
   Gsn committed_gsn = summary == nullptr ? Gsn() : from_proto(summary->highest_gsn());
+  if (is_salvaged) {
+    committed_gsn = std::max(committed_gsn, get_next_gsn(from_proto(get_newest_restart(copy_set).highest_gsn())));
+  }
   for (Pin& pin : *retention.mutable_pins()) {
     const Gsn gsn = get_stream_gsn(pin.cut(), stream.id());
     if (gsn <= kept_gsn) continue;

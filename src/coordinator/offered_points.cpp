@@ -266,6 +266,22 @@ bool OfferedPoints::is_offered(Gsn gsn, const HostSet& excluded_hosts) const {
   return range && range->contains(gsn);
 }
 
+std::optional<Point> OfferedPoints::find_last_common_point() const {
+  const Interval& interval = intervals_.back();
+  Intersection intersection;
+  for (const Stream* stream : interval.streams) {
+    if (stream->ranges.empty()) return std::nullopt;
+    intersection.add_range(stream->ranges.back());
+  }
+  if (interval.streams.empty() || !intersection.has_one_term_id()) return std::nullopt;
+  const OfferedRange& range = intersection.get_range();
+  return range.last.gsn >= std::max(range.first.gsn, interval.first) ? std::optional(range.last) : std::nullopt;
+}
+
+bool OfferedPoints::has_restarted_stream() const {
+  return std::ranges::any_of(streams_, [](const auto& entry) { return entry.second.has_restarted; });
+}
+
 std::vector<OfferedRange> OfferedPoints::list_ranges(const HostSet& excluded_hosts) const {
   std::vector<OfferedRange> ranges;
   Gsn start;

@@ -55,6 +55,10 @@ class OfferedPoints {
   std::optional<OfferedRange> find_range_at_or_after(Gsn gsn, const HostSet& excluded_hosts = {}) const;
   std::optional<Point> find_latest_point(const HostSet& excluded_hosts = {}) const;
   bool is_offered(Gsn gsn, const HostSet& excluded_hosts = {}) const;
+  // Returns the newest point that the last ranges of all streams share, even if it is below the trim point.
+  std::optional<Point> find_last_common_point() const;
+  // Whether some stream has not reported since its restart.
+  bool has_restarted_stream() const;
   // Oldest first, joined across changes of the required streams.
   std::vector<OfferedRange> list_ranges(const HostSet& excluded_hosts = {}) const;
   // Explains the gap between the neighbouring offered points `after` and `before`.

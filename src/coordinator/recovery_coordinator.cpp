@@ -8,6 +8,7 @@
 #include "coordinator/copy_placement.h"
 #include "coordinator/images.h"
 #include "coordinator/recovery_report.h"
+#include "coordinator/salvaged_point.h"
 #include "coordinator/volume_operations.h"
 
 namespace tidemark::coordinator {
@@ -125,7 +126,7 @@ Task<Status> RecoveryCoordinator::run_maintenance_pass(bool should_rebalance) {
   CO_RETURN_IF_ERROR(co_await revoke_image_if_space_is_low(group_));
   CO_RETURN_IF_ERROR(co_await repair_placement(group_));
   if (should_rebalance) CO_RETURN_IF_ERROR(co_await rebalance_placement(group_));
-  co_return Status{};
+  co_return co_await pin_salvaged_point(group_);
 }
 
 Task<> RecoveryCoordinator::maintain_group() {

@@ -37,7 +37,15 @@ Versioned<pb::CopyProgress> CopyContext::get_checkpoint() const {
   return appliance.mirror.get_value<pb::CopyProgress>(kCheckpointPrefix + format_id(identity.stream_id));
 }
 
-Gsn CopyContext::get_trim_cut() const { return get_stream_gsn(get_retention(*this)->trim_cut(), identity.stream_id); }
+Gsn CopyContext::get_trim_cut() const {
+  const auto retention = get_retention(*this);
+  const Gsn trim_gsn = get_stream_gsn(retention->trim_cut(), identity.stream_id);
+  const pb::Retention::Adoption& adoption = tidemark::get_adoption(*retention, identity.stream_id);
+  // A log that ends below the trim cut may hold the only consistent image, which the coordinator has yet to pin.
+  const bool is_suspended =
+      adoption.suspends_trimming() || find_unadopted_gsn(*get_copy_set(), adoption).value_or(kMaximumGsn) < trim_gsn;
+  return is_suspended ? Gsn() : trim_gsn;
+}
 
 std::set<Gsn> CopyContext::list_pins() const {
   const auto retention = get_retention(*this);

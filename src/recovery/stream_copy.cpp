@@ -178,6 +178,7 @@ Task<Status> StreamCopy::start_view(Versioned<pb::CopySet> previous_set, ViewPro
     add_restart(copy_set, context_.get_adoption(),
                 is_new_history ? Gsn() : from_proto(store_.get_tail().highest_gsn()));
   }
+  if (proposal.is_salvage) copy_set.set_salvage_view(copy_set.view());
   const bool was_served = was_history_served(context_, *previous_set);
   Transaction transaction{{previous_set.get_condition()}, {make_put(previous_set.key, copy_set)}};
   context_.add_lost_key_deletions(transaction);

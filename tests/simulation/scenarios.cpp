@@ -178,6 +178,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"stale_failover", configure_stale_disks, lose_failover_target},
     {"stale_rollback", configure_stale_disks, lose_rollback_target},
     {"lost_rollback", configure_stale_disks, lose_history_during_rollback},
+    {"expired_copy", configure_expired_copy, salvage_expired_copy},
     {"stale_served_point", configure_stale_disks, lose_served_point},
     {"stale_stopped_host", configure_stale_disks, lose_stopped_host_watermarks},
     {"late_retry", keep_settings, repeat_deleted_creations},

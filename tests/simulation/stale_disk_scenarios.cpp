@@ -294,4 +294,39 @@ Task<> lose_stopped_host_watermarks(Simulation& simulation) {
   co_await check_held_bookmark(simulation);
 }
 
+void configure_expired_copy(Settings& settings, SeededRandom& random) {
+  configure_stale_disks(settings, random);
+  settings.recovery_appliance_count = 2;
+  settings.retention = 6s;
+}
+
+Task<> salvage_expired_copy(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  const std::vector<Node*> appliances = deployment.list_appliances(Site::kRecovery);
+  simulation.may_requests_fail = true;
+  simulation.may_requests_stall = true;
+  co_await simulation.wait_until_healthy();
+  const Tick required_tick = simulation.counter.take_tick();
+  const Gsn old_point = co_await simulation.create_bookmark();
+  UndoGuard backup_outage = appliances[1]->crash(CrashKind::kKill);
+  co_await simulation.sleep(15s);
+  TIDEMARK_CHECK(deployment.get_trim_point() > old_point, "trimming has not passed point={}", old_point);
+  co_await simulation.workload->pause();
+  UndoGuard link_outage = partition_network(simulation, "source", "recovery");
+  UndoGuard member_outage = appliances[0]->crash(CrashKind::kKill);
+  appliances[0]->get_disk().restore_snapshot(Node::kDataDirectory, MemoryFileSystem().take_snapshot("/"));
+  simulation.checker.forget_offers();
+  member_outage.reset();
+  backup_outage.reset();
+  co_await simulation.sleep(10s);
+
+  simulation.checker.set_history(1, nullptr);
+  simulation.overwritten_volumes = simulation.protected_volumes;
+  const Json result = co_await deployment.execute_until_success("failover");
+  const Image served = (co_await read_volumes(simulation, result.at("volumes"))).value();
+  simulation.get_history().check_image(served, {required_tick, kNever}, "the salvaged image");
+  link_outage.reset();
+  co_await fail_back(simulation);
+}
+
 }  // namespace tidemark::simulation

@@ -20,4 +20,9 @@ Task<> lose_served_point(Simulation& simulation);
 // A cleanly stopped host must not hold back the group after its streams have lost some watermarks.
 Task<> lose_stopped_host_watermarks(Simulation& simulation);
 
+void configure_expired_copy(Settings& settings, SeededRandom& random);
+// When the source site and the only in-sync copies are lost, failover must serve the last image of the copies outside
+// the set, although trimming has passed it.
+Task<> salvage_expired_copy(Simulation& simulation);
+
 }  // namespace tidemark::simulation

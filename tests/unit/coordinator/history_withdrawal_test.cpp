@@ -88,5 +88,14 @@ TEST_F(LostPinTest, FailoverUsesNoTailAfterAKnownLoss) {
   EXPECT_TRUE(compute_final_cut(points, state, retention, {1, 100}, {1, 2}).overrides().empty());
 }
 
+TEST_F(LostPinTest, FailoverUsesNoTailAfterASalvageThatPrecedesTheCoordinator) {
+  append_write(1, 1, 120);
+  raise_floor(retention, points, make_point(1, 100), {1});
+  restart_stream(100);
+  copy_set_.set_salvage_view(copy_set_.view());
+  EXPECT_TRUE(commit_adoption());
+  EXPECT_TRUE(compute_final_cut(points, state, retention, {1, 100}, {1, 2}).overrides().empty());
+}
+
 }  // namespace
 }  // namespace tidemark::coordinator
