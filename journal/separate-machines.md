@@ -26,3 +26,29 @@ The same layout with 8 cores on every machine and files on tmpfs. One run each.
 - Overloaded with one copy per stream, 1, 2, 4 and 8 appliances committed 15,300, 43,500, 107,000 and 227,800 writes/s. That is more
   than linear because one pair of these machines carries only about 128 MB/s at 40 ms, and the pairs grow quadratically.
 - A wrong turn: two runs showed "no sequencer". The run script had failed to stop the previous deployment's processes.
+
+## Third set of runs: the lag at the peak
+
+The same layout on other guests. The suspect was the kill; but 150,000 writes/s fell behind from the first second without one, and
+committed about 105,000/s. No thread was saturated. (Wrong turn: `top -H` showed the event loops at 99%, which was the whole process's
+figure; `perf` showed 15 to 20%.) Sockets between the recovery appliances had megabytes unsent and about 1% of retransmissions.
+
+Plain TCP between the same machines, in MB/s received per recovery machine. The peak needs 154 from each of the two hops.
+
+| Pattern | Slowest | Fastest |
+|---|---|---|
+| Each to its neighbour, 4 connections | 84 | 303 |
+| Each to all 7 others | 178 | 302 |
+| From 7 relays across the link | 329 | 374 |
+| All hops at once, both together | 299 | 428 |
+
+Placement broke ties in a ring, so all backups of an appliance's streams were on its neighbour, and one pair of machines carried them.
+The 40 streams now use 37 pairs instead of 8 (55b0c3a), which also spreads a failed appliance's streams over 4 or 5 survivors. One run then
+committed about 113,000/s. A rotating offset gave all 40 pairs, but left some copy counts two apart, which starts a rebalancing move.
+
+The rest was one guest that lost a quarter of its CPU time to its host. Its five streams fell behind even at 100,000 writes/s, and the
+group's points wait for the slowest stream. Placement counts copies, not load or speed, so it does not move streams off a slow appliance.
+The rebuild, 30 s after the kill, lowered the overloaded commit rate from 105,000 to 90,000/s; it is not paced.
+
+With 400 hosts, every `group list` caused grant timeouts, and so gaps, in the groups sequenced by the appliance that served it: its event
+loop spent about 70 ms on 100 statuses. They now start 1 ms apart, are no longer copied, and are serialized in a job (f5f52e8).

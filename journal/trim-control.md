@@ -7,8 +7,8 @@ takes a report from the copies, a label lookup, an etcd transaction, a watch eve
 
 ## Design
 
-The coordinator trims early by the growth expected in 60 ms, and polls the copies every 3 ms while the journal turns over
-within 2 s. It passes the newest offered point only when the journal exceeds the size itself, because a point that is trimmed
+The coordinator trims early by the growth expected in 60 ms, and polls the copies 128 times per turnover of the journal, every 3 to
+40 ms; [full-site.md](full-site.md) has the size of a step. It passes the newest offered point only when the journal exceeds the size itself, because a point that is trimmed
 before its last watermark arrives is never offered.
 
 Age uses samples of (elapsed monotonic time, point), 64 per retention period. Time labels would be free, but one clock jump
