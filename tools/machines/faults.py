@@ -27,9 +27,10 @@ def hold_fault(description: str) -> None:
 
 def interrupt_node(machine: Machine, signal_number: signal.Signals) -> None:
     node = random.choice(machine.nodes)
-    machine.signal_node(node, signal_number)
-    if signal_number != signal.SIGSTOP:
-        machine.wait_for_exit(node)  # start_nodes skips a node that is still stopping.
+    if signal_number == signal.SIGSTOP:
+        machine.signal_node(node, signal_number)
+    else:
+        machine.end_node(node, signal_number)
     hold_fault(f"signal={signal_number.name} node={node.name}")
     machine.signal_node(node, signal.SIGCONT)
     machine.start_nodes()

@@ -87,8 +87,7 @@ def measure_restart(machine: Machine, group: str) -> Json:
     """Kills and starts this machine's appliance, and waits until it serves a volume of a new image."""
     appliance = machine.nodes[0]
     image = run_checked_command(machine.layout, "image", "open", group, "--at", "latest")
-    machine.signal_node(appliance, signal.SIGKILL)
-    machine.wait_for_exit(appliance)
+    machine.end_node(appliance, signal.SIGKILL)
     start_time = time.monotonic()
     machine.start_nodes(["appliance"])
     command = ["nbdcopy", list_local_exports(machine, image)[0]["nbd_uri"], "null:"]

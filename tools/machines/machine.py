@@ -55,10 +55,14 @@ class Machine:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal_number)
 
-    def wait_for_exit(self, node: Node) -> None:
-        """Waits for every thread, because the last one to exit closes the listening sockets."""
+    def end_node(self, node: Node, signal_number: int) -> None:
+        """Waits for every thread, because the last one to exit closes the listening sockets.
+
+        The process is found before the signal, since its descriptors leave /proc with its first thread.
+        """
         if pid := self._find_process(node.name):
             with contextlib.suppress(ProcessLookupError), open(os.pidfd_open(pid), "rb") as process:
+                signal.pidfd_send_signal(process.fileno(), signal_number)
                 select.select([process], [], [])
 
     def start_nodes(self, roles: list[str] = ROLES) -> None:
@@ -105,9 +109,7 @@ class Machine:
         """Kills the nodes and deletes their data directories."""
         with self._lock_processes():
             for node in self.nodes:
-                self.signal_node(node, signal.SIGKILL)
-            for node in self.nodes:
-                self.wait_for_exit(node)
+                self.end_node(node, signal.SIGKILL)
                 (self.log_directory / f"{node.name}.erased").touch()
                 shutil.rmtree(self.layout.get_node_directory(node), ignore_errors=True)
             os.sync()
