@@ -68,7 +68,7 @@ the new faults, most of them within their first 50 seeds. The last column names 
 | A sole copy lost its history | After a failed write, its state was read back from the page cache and its view checkpointed. A power loss then made it older than its checkpoint. | The state is rewritten durably when it is read | `DiskFaultTest` |
 | A bookmark named a point without its writes | A point became offered while a trim that passed it was being committed, so it was not pinned and the latest point moved backwards | No point becomes offered during such a commit | `delayed_trim` |
 | `lagging: false` over old writes | A host's report was delayed for 1.8 s and counted as fresh | It echoes the time of the previous reply | `delayed_report` |
-| An inconsistent failover image | Leaving synchronous mode was cancelled. One host had missed it and stayed in its session, the others began sessions of a new revision, and the final point cut them at different times. The models have no such transition. | A cancelled change keeps the sessions' revision | `final_point` |
+| An inconsistent failover image | Leaving synchronous mode was cancelled. One host had missed it and stayed in its session, the others began sessions of a new revision, and the final point cut them at different times. The models have no such transition. | A cancelled change keeps the sessions' revision | `final_point_cancelled` |
 | A failover lost synchronous writes | A rollback without an undo point stopped using the sessions when it began to overwrite | It first saves the final point in the floor | `stalled_rollback` |
 | A test image was corrupt | After a failed sync of a block table, a write reused the slot that the table on the disk selects. The real file evicts its pages after a failed sync, so outside the simulation it takes a kill in between. | The table's pages are evicted when it is loaded | `ImageOverlayTest` |
 | A synchronous host was released from its group | A mirror applied a new etcd cluster's changes to the old cluster's entries | A random key identifies the cluster; a placeholder releases no host | `replaced_etcd` |
@@ -143,12 +143,12 @@ of that day. Unless the table says otherwise, the check that failed is the one o
 | A host that starts holds its writes until it knows the mode. | `start_reads_mode` | `sync_restart` (5): an acknowledgement without the link |
 | It holds them until it has compared its marked regions and begun a session. | `compare_before_serving` | `sync_restart` (7): likewise |
 | A host ignores an older mode revision. | `ordered_mode_revisions` | `deposed_sequencer` (7): likewise |
-| A host that has ended its session acknowledges nothing, not even a committed write. | `hold_after_end` | `final_point` (3) |
+| A host that has ended its session acknowledges nothing, not even a committed write. | `hold_after_end` | `final_point_leaving` (5) |
 | No host acknowledges asynchronously until all have ended their sessions. | `two_phase_leave` | `sync_failover` (220) |
 | The final point uses a revision in which every stream has a session. | `same_begin` | `sync_failover` (38) |
-| It uses the newest such revision, also if some streams have a newer one. | `newest_common_session` | `final_point` (4) |
+| It uses the newest such revision, also if some streams have a newer one. | `newest_common_session` | `final_point_reentering` (1) |
 | It takes each stream only up to its session's end. | `stop_at_sync_end` | `sync_failover` (1) |
-| The end of an epoch ends its session. | `stop_at_epoch_end` | `final_point` (6) |
+| The end of an epoch ends its session. | `stop_at_epoch_end` | `final_point_restarted` (1) |
 | A failover fences a stream before it reads its end. | `fence_before_read` | `sync_failover` (9) |
 | It reads an in-sync copy. | `read_in_sync_copy` | `random` (124) |
 | The copy that it fenced cannot leave the in-sync set unnoticed. Here the fence is a batch that every in-sync copy commits; the patch committed it on the primary alone. | `removal_checks_generation` | `lost_fence` (9) |

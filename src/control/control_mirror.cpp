@@ -65,23 +65,27 @@ Task<> ControlMirror::check_watch() {
     if (status && !was_reachable) spdlog::info("etcd_available");
     was_reachable = status.has_value();
     if (status) confirmation_time_ = runtime_.get_monotonic_time();
-    if (status && !entries_.contains(kStoreIdKey)) co_await create_store_id();
     co_await sleep_for(runtime_, status ? kWatchCheckInterval : kRetryDelay);
   }
 }
 
-// After a failure, the next check of the watch repeats this.
-Task<> ControlMirror::create_store_id() {
-  const std::string store_id = std::to_string(runtime_.generate_random());
-  Transaction transaction{{{kStoreIdKey, 0}}, {{kStoreIdKey, store_id}, {get_guard_key(store_id), ""}}};
-  std::ignore = co_await store_.commit(std::move(transaction));
+// Gives a new cluster its identifier first, so that a loaded mirror always knows one.
+Task<Result<StoreSnapshot>> ControlMirror::read_identified_store() {
+  while (true) {
+    CO_ASSIGN_OR_RETURN(StoreSnapshot snapshot, co_await store_.read_prefix(""));
+    if (std::ranges::count(snapshot.entries, kStoreIdKey, &StoreEntry::key) != 0) co_return snapshot;
+    const std::string store_id = std::to_string(runtime_.generate_random());
+    Transaction transaction{{{kStoreIdKey, 0}}, {{kStoreIdKey, store_id}, {get_guard_key(store_id), ""}}};
+    const Result<int64_t> revision = co_await store_.commit(std::move(transaction));
+    if (!revision && revision.error().code != ErrorCode::kConflict) co_return std::unexpected(revision.error());
+  }
 }
 
 // `snapshot` includes kStoreIdKey if it exists, and was requested when the mirror had `initial_revision`.
 bool ControlMirror::is_from_other_store(const StoreSnapshot& snapshot, int64_t initial_revision) const {
-  if (snapshot.revision < initial_revision) return true;
   const auto known_id = entries_.find(kStoreIdKey);
-  if (known_id == entries_.end() || known_id->second.revision > snapshot.revision) return false;
+  if (initial_revision == 0) return false;
+  if (snapshot.revision < initial_revision || known_id == entries_.end()) return true;
   const auto id = std::ranges::find(snapshot.entries, kStoreIdKey, &StoreEntry::key);
   return id == snapshot.entries.end() || id->value != known_id->second.bytes;
 }
@@ -118,7 +122,7 @@ void ControlMirror::apply_changes(StoreSnapshot changes) {
 // Replaces the content with a snapshot and restarts the watch from there.
 Task<Status> ControlMirror::reload() {
   const int64_t initial_revision = revision_;
-  CO_ASSIGN_OR_RETURN(StoreSnapshot snapshot, co_await store_.read_prefix(""));
+  CO_ASSIGN_OR_RETURN(StoreSnapshot snapshot, co_await read_identified_store());
   if (is_from_other_store(snapshot, initial_revision)) {
     ++replacement_count_;
     spdlog::warn("etcd_replaced revision={} previous_revision={}", snapshot.revision, initial_revision);

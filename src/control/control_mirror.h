@@ -105,7 +105,7 @@ class ControlMirror {
   Task<> follow_changes();
   Task<> check_watch();
   void apply_changes(StoreSnapshot changes);
-  Task<> create_store_id();
+  Task<Result<StoreSnapshot>> read_identified_store();
   bool is_from_other_store(const StoreSnapshot& snapshot, int64_t initial_revision) const;
   Task<Status> reload();
   Task<Status> wait_for_revision(int64_t revision);

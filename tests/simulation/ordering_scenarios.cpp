@@ -201,7 +201,7 @@ void configure_final_point(Settings& settings, SeededRandom& random) {
   settings.worker_count = 8;
 }
 
-Task<> fail_over_during_mode_change(Simulation& simulation) {
+Task<> fail_over_during_mode_change(Simulation& simulation, ModeChangeStep step) {
   Deployment& deployment = simulation.deployment;
   co_await start_heavy_load(simulation);
   // The latest point stays behind the writes of the other hosts.
@@ -211,22 +211,21 @@ Task<> fail_over_during_mode_change(Simulation& simulation) {
   simulation.workload->set_synchronous(false);
   simulation.is_synchronous = false;
 
-  enum class Step : uint8_t { kStillInSession, kRestarted, kEnteringAgain };
-  const Step step = simulation.random.draw_choice({Step::kStillInSession, Step::kRestarted, Step::kEnteringAgain});
-  if (step == Step::kStillInSession) {
+  TaskScope scope;
+  if (step == ModeChangeStep::kLeaving || step == ModeChangeStep::kCancelled) {
     delays.emplace_back(deployment.get_calls(),
                         CallPattern{get_method_id<pb::SyncHost>(), "host1", "*", CallPhase::kReply});
+    scope.spawn(request_mode(simulation, "async"));
+    co_await simulation.sleep(2s);
+    if (step == ModeChangeStep::kCancelled) scope.spawn(request_mode(simulation, "sync"));
+  } else if (step == ModeChangeStep::kRestarted) {
+    const CallDelay openings(deployment.get_calls(), {get_method_id<pb::OpenEpoch>(), "host1"});
+    deployment.get_node("host1").crash(CrashKind::kKill).reset();
+    co_await set_mode(simulation, false);
+  } else {
+    co_await set_mode(simulation, false);
+    scope.spawn(request_mode(simulation, "sync"));
   }
-  UndoGuard outage;
-  if (step == Step::kRestarted) outage = deployment.get_node("host1").crash(CrashKind::kKill);
-  {
-    std::optional<CallDelay> openings;
-    if (outage) openings.emplace(deployment.get_calls(), CallPattern{get_method_id<pb::OpenEpoch>(), "host1"});
-    outage.reset();
-    if (step != Step::kStillInSession) co_await set_mode(simulation, false);
-  }
-  TaskScope scope;
-  if (step != Step::kRestarted) scope.spawn(request_mode(simulation, step == Step::kStillInSession ? "async" : "sync"));
   co_await simulation.sleep(3s);
 
   const uint32_t generation = deployment.get_spec().generation();

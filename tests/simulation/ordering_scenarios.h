@@ -26,7 +26,13 @@ Task<> lose_primary_after_fence(Simulation& simulation);
 
 // Fails over to a final point far above the latest point, while the hosts are at different steps of a mode change.
 void configure_final_point(Settings& settings, SeededRandom& random);
-Task<> fail_over_during_mode_change(Simulation& simulation);
+enum class ModeChangeStep : uint8_t {
+  kLeaving,    // One host is still in its session, and the others have ended theirs.
+  kCancelled,  // The same, and the others have begun new ones.
+  kRestarted,  // One host's session ended with its epoch, and the group is asynchronous.
+  kReentering  // The group has left the mode and entered it again, and one stream has no new session.
+};
+Task<> fail_over_during_mode_change(Simulation& simulation, ModeChangeStep step);
 // A rollback that cannot finish must not keep a failover from using that final point.
 Task<> fail_over_during_stalled_rollback(Simulation& simulation);
 

@@ -139,6 +139,11 @@ void configure_retention(Settings& settings, SeededRandom& random) {
   settings.mean_burst_interval = settings.retention / 200;
 }
 
+template <ModeChangeStep kStep>
+Task<> fail_over_at(Simulation& simulation) {
+  return fail_over_during_mode_change(simulation, kStep);
+}
+
 constexpr auto kScenarios = std::to_array<Scenario>({
     {"random", configure_random, run_random_schedule},
     {"two_groups", configure_two_groups, run_random_schedule},
@@ -160,7 +165,10 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"late_batch", configure_late_batch, deliver_late_batch},
     {"sync_restart", configure_synchronous_restart, restart_synchronous_host},
     {"lost_fence", configure_lost_fence, lose_primary_after_fence},
-    {"final_point", configure_final_point, fail_over_during_mode_change},
+    {"final_point_leaving", configure_final_point, fail_over_at<ModeChangeStep::kLeaving>},
+    {"final_point_cancelled", configure_final_point, fail_over_at<ModeChangeStep::kCancelled>},
+    {"final_point_restarted", configure_final_point, fail_over_at<ModeChangeStep::kRestarted>},
+    {"final_point_reentering", configure_final_point, fail_over_at<ModeChangeStep::kReentering>},
     {"stalled_rollback", configure_final_point, fail_over_during_stalled_rollback},
     {"delayed_report", configure_delayed_report, delay_host_report},
     {"deposed_command", configure_deposed_command, resume_through_deposed_coordinator},
