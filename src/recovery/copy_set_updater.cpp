@@ -111,7 +111,10 @@ Task<> CopySetUpdater::checkpoint_periodically() {
   while (true) {
     co_await sleep_for(context_.runtime, get_time_until_tick(context_.runtime, kCheckpointInterval));
     const bool is_failed_over = is_served_at_recovery_site(*context_.get_group_spec(), context_.identity.stream_id);
-    if (is_failed_over || context_.get_copy_set()->in_sync_size() == 1) co_await write_checkpoint();
+    // A failover takes the end of a synchronous stream for its last acknowledged write.
+    const auto& sessions = store_.get_tail().sync_sessions();
+    const bool is_synchronous = !sessions.empty() && !sessions.rbegin()->has_ended();
+    if (is_failed_over || is_synchronous || context_.get_copy_set()->in_sync_size() == 1) co_await write_checkpoint();
   }
 }
 

@@ -198,12 +198,12 @@ Task<> lose_failover_target(Simulation& simulation) {
   co_await interrupt_operation(simulation, history, "failover", [&] {
     return awaits_resolution ? is_failover_resolved(deployment) : deployment.get_spec().generation() > 0;
   });
+  TaskScope scope;
+  scope.spawn(declare_awaited_copies_lost(simulation));
   co_await simulation.sleep(30s);
   if (const std::optional<Image> served = co_await read_served_volumes(simulation)) {
     check_content(*served, history.lost_content, "the interrupted failover");
   }
-  TaskScope scope;
-  scope.spawn(declare_awaited_copies_lost(simulation));
   const Json result =
       co_await deployment.execute_until_success("failover", {{"at", format_gsn(history.retained_image.point)}});
   scope.cancel_all();

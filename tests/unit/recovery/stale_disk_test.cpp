@@ -112,6 +112,16 @@ TEST_F(StaleDiskTest, FailedOverStreamDoesNotCoverItsLostPoints) {
   EXPECT_GT(from_proto(summary.ranges().rbegin()->first().gsn()), lost_point);
 }
 
+TEST_F(StaleDiskTest, SynchronousStreamKnowsThatItsDisksWentBack) {
+  const SavedDisks disks = save_member_disks();
+  const BatchHeader header{.sync_revision = 1, .stream_id = kStreamId, .epoch = 1, .sequence = 1};
+  ASSERT_TRUE(run_task(append_batch(BatchBuilder().build(header))));
+  world_.scheduler.run_for(2s);
+  restart_on_disks(disks);
+  wait_for_members("a", {"a", "b"});
+  EXPECT_GT(get_copy_set().salvage_view(), 0);
+}
+
 TEST_F(StaleDiskTest, FailedOverStreamWaitsForTheOperatorIfItsDisksPrecedeTheCheckpoint) {
   write_blocks(5);
   fail_over(1, get_last_gsn());
