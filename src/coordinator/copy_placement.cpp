@@ -65,14 +65,10 @@ bool needs_repair(const GroupContext& group, const pb::StreamSpec& stream, size_
 // the same list from the same etcd revision, so they agree on a single move.
 std::vector<const pb::StreamSpec*> list_movable_streams(const ApplianceContext& appliance,
                                                         const std::vector<Versioned<pb::GroupSpec>>& specs) {
-  std::set<std::string> groups_with_images;
-  for (const auto& image : appliance.mirror.list_values<pb::ImageRecord>(kImagePrefix))
-    groups_with_images.insert(image->group());
   std::vector<const pb::StreamSpec*> streams;
   for (const auto& spec : specs) {
-    // A move can change the URIs of images and failed-over volumes.
-    const bool is_movable = spec->serving_site() == pb::SERVING_SITE_SOURCE && !spec->has_restore() &&
-                            !groups_with_images.contains(spec->name());
+    // A move would delay the writes of failed-over volumes, or a restore.
+    const bool is_movable = spec->serving_site() == pb::SERVING_SITE_SOURCE && !spec->has_restore();
     for (const pb::StreamSpec& stream : spec->streams()) {
       const auto copy_set = get_copy_set(appliance.mirror, stream.id());
       const auto is_alive = [&](const std::string& name) { return appliance.membership.is_alive(name); };

@@ -97,6 +97,7 @@ void BackupLink::end_session(const Error& error) {
   sent_barrier_ = 0;
   acknowledgement_ = {};
   snapshot_.reset();
+  rebuild_slot_.reset();
   sender_.reset();
   context_.log_changed.notify_all();
   context_.control_changed.notify_all();
@@ -147,6 +148,7 @@ Task<T> BackupLink::read_history(Function read) {
 
 Task<Result<StreamPosition>> BackupLink::send_snapshot() {
   TIDEMARK_PROBE("copy_rebuilt_from_snapshot");
+  rebuild_slot_ = co_await context_.resources.rebuild_slots.acquire();
   phase_ = Phase::kSnapshot;
   snapshot_time_ = context_.get_time();
   CO_ASSIGN_OR_RETURN(snapshot_,
@@ -271,6 +273,8 @@ void BackupLink::send_batches(const std::vector<Batch>& batches, StreamPosition 
   sender_->send(std::move(message), std::move(payload), [this, sent, earned_credit_bytes](const auto& reply) {
     append_credit_bytes_ = std::min(append_credit_bytes_ + earned_credit_bytes, kMaximumAppendCreditBytes);
     trim_backlog_bytes_ = reply.trim_backlog_bytes();
+    // Joining begins with a full pipeline, which a slow disk may need longer than kStallTimeout to write.
+    if (is_joining_ && !is_member_) last_progress_time_ = context_.get_time();
     if (sent.barrier > 0) record_acknowledgement(sent);
     context_.log_changed.notify_all();
   });
@@ -280,6 +284,7 @@ void BackupLink::record_acknowledgement(Acknowledgement acknowledgement) {
   if (!is_current()) {
     store_.set_blocks_backup(false);
     snapshot_.reset();
+    rebuild_slot_.reset();
     failure_time_.reset();
     context_.control_changed.notify_all();
   }

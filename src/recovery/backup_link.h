@@ -88,6 +88,7 @@ class BackupLink {
   Acknowledgement acknowledgement_;
   std::shared_ptr<SnapshotReader> snapshot_;  // Retains the log after the snapshot until the backup has it.
   MonotonicTime snapshot_time_;
+  std::optional<Semaphore::Reservation> rebuild_slot_;
   std::optional<SessionSender> sender_;
   TaskScope tasks_;
 };

@@ -46,6 +46,7 @@ struct CopyResources {
   bool has_write_lacked_space = false;                     // Cleared by the DiskMonitor.
   Semaphore append_memory{appliance.config.buffer_bytes};  // Bytes of received batches that are not yet committed.
   Semaphore maintenance_slots{4};                          // Leaves worker threads for appends and reads.
+  Semaphore rebuild_slots{4};  // Rebuilds from this appliance. Each suspends its stream's trimming until it ends.
   MonotonicTime next_scrub_time;
   std::map<std::string, GroupReportState> reports;  // By group name. Entries are never removed.
 };

@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from harness import CommandError, connect_nbd, wait_until
+from harness import CommandError, connect_nbd, hash_volumes, wait_until
 
 
 def count_streams_by_appliance(cluster):
@@ -118,11 +118,13 @@ def test_drained_appliance_hands_over_its_history_and_is_refilled_afterwards(sta
     cluster.run_load(count=500)
     point = cluster.create_bookmark()["point"]
     point_hashes = cluster.hash_production()
+    image = cluster.run_admin_command("image", "open", "group0", at=point)
     load = cluster.start_load(rate=300)
     cluster.run_admin_command("appliance", "drain", "recovery0", site="recovery")
     wait_until(lambda: count_streams_by_appliance(cluster) == {"recovery1": 3, "recovery2": 3}, "the drain")
     cluster.run_admin_command("appliance", "drain", "recovery0", site="recovery", undo=True)
     wait_until(lambda: list(count_streams_by_appliance(cluster).values()) == [2, 2, 2], "rebalancing")
+    assert hash_volumes(image) == point_hashes
     assert load.stop_load()["error_replies"] == 0
     cluster.kill_nodes("recovery1")
     cluster.check_replication()
