@@ -76,9 +76,3 @@ with 4 volumes at queue depth 64; it was not measured on an idle one.
 
 The system time fell by a third of the expected amount, and the user time rose by more. Probable causes, not isolated: four
 more coroutine frames per write, a linear scan of the writes in progress, and zipf's hot blocks waiting for each other.
-
-## Bulk transfers
-
-`bench/run bulk` at `be7d370` on the idle machine, three runs: resync 1,520 to 1,590 MB/s and rollback 1,290 MB/s, both including
-their start, over a 2 GB/s link. An earlier figure of 220 MB/s for the resync came from a machine with a load average of 50
-to 90.

@@ -458,6 +458,7 @@ TEST_F(SplitterTest, FuaWriteIsDurableWithoutSyncingOtherWrites) {
 
 TEST_F(SplitterTest, ManyScatteredFuaWritesAreDurable) {
   std::vector<PendingWrite> pending_writes;
+  pending_writes.reserve(200);
   for (uint64_t index = 0; index < 200; ++index)
     pending_writes.push_back(start_write(2 * index * kBlock, 1, kBlock, true));
   for (const PendingWrite& write : pending_writes) ASSERT_TRUE(wait_for_write(write));

@@ -1,0 +1,67 @@
+# Production volumes on a disk
+
+With FUA log writes on a disk, FUA writes took seconds. All figures are from `bench/run disk --data-directory /var/tmp --journal-gb 2
+--memory-gb 5` on an otherwise idle 8-vCPU guest. Its one virtio disk has ext4 without a journal, and holds 4 GiB of volumes, two replicas and
+two logs.
+
+## Options
+
+| Design | Commit |
+|---|---|
+| Buffered writes; FUA and each checkpoint call `fdatasync` | `764a7f0` |
+| **Buffered writes; FUA and checkpoints sync only their extents** | Current |
+| Every aligned write with `O_DIRECT` in a job; FUA as above | `318db74`, reverted |
+| `RWF_DSYNC` per FUA write | Not built: it moves the write to a job, and writes do not share a device flush |
+| Early writeback with `sync_file_range` | Not built: an extent sync no longer depends on the volume's other dirty pages |
+
+The extent sync has its own file descriptor, because Linux reports a writeback error once per descriptor: with a shared one, a
+concurrent `fdatasync` could consume the error of a FUA write's page.
+
+## Results
+
+Searches. The last two lines are one change apart; the builds of the others also differ in unrelated commits.
+
+| Design | Sustained writes/s | With FUA logs | Log write p99 at 15,000 offered, with FUA |
+|---|---|---|---|
+| `fdatasync` | 22,500 | 11,900 | 5.0 s |
+| `fdatasync`, disk idle before each trial | 22,500 | 12,700 | 3.0 s |
+| Extent sync, disk idle before each trial | 33,750 and 33,750 | 13,600 and 14,500 | 0.47 and 1.0 s |
+| Extent sync | 33,750 | 13,100 | 1.2 s |
+| Direct I/O | 18,750 | 18,750 | 39 ms |
+
+Three alternating runs at `--rate 18000 --duration 10`, in milliseconds. Trimming is cheaper here than in a search, because the log still holds the
+sequential fill.
+
+| Design | Write p50 | Write p99 | With FUA: log write p50 | Log write p99 |
+|---|---|---|---|---|
+| `fdatasync` | 0.68, 0.47, 0.55 | 3.9, 3.3, 4.1 | 3.8, 1.8, 2.2 | 132, 70, 123 |
+| Extent sync | 0.82, 0.65, 0.51 | 5.9, 4.2, 3.7 | 3.9, 2.3, 2.3 | 103, 68, 63 |
+| Direct I/O | 2.1, 2.8, 2.4 | 36, 40, 39 | 2.6, 4.6, 4.8 | 51, 89, 60 |
+
+Direct I/O wins with FUA logs in a search, probably because the volume has no dirty pages for a sync to meet. It loses everywhere else: it sustains 56% of
+the rate, its p99 is about nine times as high, it absorbs no rewrite, and its overloaded trials had gaps. Buffered writes stay.
+
+## Profile and roofline
+
+Kernel stacks of the splitters' blocked threads at 20,000 writes/s with FUA, as mean thread counts:
+
+| Waiting for | Threads |
+|---|---|
+| The inode's write, which ext4 without a journal adds to every sync | 1.5 |
+| The device flush | 0.7 |
+| The data's writeback | 0.5 |
+| Writeback throttling of the first `sync_file_range` pass, which a single extent now skips | 0.4 |
+
+So a FUA write is three requests in sequence, and each queues behind the recovery site's trimming on the same device. That is the remaining
+miss: 1,400 FUA writes/s against the 27,000 or more that fio gets from the idle disk. A lower I/O priority for trimming was not tried.
+
+At that rate the disk wrote 580 MB/s in 18,000 requests and 2,600 flushes per second, for 164 MB/s of client writes. Without any absorbed rewrite, a
+write costs three random writes (volume and two replicas) and 8.8 KB of sequential log: 44 + 6 µs at 68,000 random writes/s and 1,550 MB/s, or
+20,000 writes/s. Zipf's rewrites let the buffered design exceed that. Its limit is the recovery site: hosts kept 50,000 writes/s while lag grew.
+
+## Wrong guesses
+
+- The whole-volume `fdatasync` was expected to explain the FUA latency. The extent sync gains only 7 to 15% in rate, and
+  shortens the tail under overload three to six times.
+- The rate without FUA was not expected to change. The probable cause is that checkpoints no longer flush every volume each 5 s; the later build's
+  other changes were not separated.
