@@ -194,6 +194,24 @@ Task<> lose_primary_after_fence(Simulation& simulation) {
   co_await failover.wait_until_empty();
 }
 
+Task<> delay_backups_after_failover(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  SimulatedEtcd& etcd = deployment.get_etcd(Site::kRecovery);
+  co_await start_heavy_load(simulation);
+  TaskScope failover;
+  failover.spawn(fail_over_and_back(simulation));
+  while (deployment.get_spec().serving_site() != pb::SERVING_SITE_RECOVERY) co_await etcd.wait_for_change(kGroupPrefix);
+  {
+    const CallDelay replication(deployment.get_calls(), {get_method_id<pb::Replicate>()});
+    co_await simulation.sleep(20ms);
+    // The primaries can neither hear from their backups nor remove them.
+    etcd.set_quorum(false);
+    co_await simulation.sleep(10s);
+    etcd.set_quorum(true);
+  }
+  co_await failover.wait_until_empty();
+}
+
 void configure_final_point(Settings& settings, SeededRandom& random) {
   configure_busy_hosts(settings, random, 3);
   settings.is_synchronous = true;

@@ -23,6 +23,8 @@ Task<> restart_synchronous_host(Simulation& simulation);
 // A failover must not rely on a fence that only the primary has, because the backup can take over without it.
 void configure_lost_fence(Settings& settings, SeededRandom& random);
 Task<> lose_primary_after_fence(Simulation& simulation);
+// A primary that cannot confirm its view when a failover ends must serve the volumes once it can.
+Task<> delay_backups_after_failover(Simulation& simulation);
 
 // Fails over to a final point far above the latest point, while the hosts are at different steps of a mode change.
 void configure_final_point(Settings& settings, SeededRandom& random);

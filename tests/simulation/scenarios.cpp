@@ -4,6 +4,7 @@
 #include "simulation/delay_scenarios.h"
 #include "simulation/fault_scenarios.h"
 #include "simulation/faults.h"
+#include "simulation/lost_block_scenario.h"
 #include "simulation/ordering_scenarios.h"
 #include "simulation/random_schedule.h"
 #include "simulation/replacement_scenarios.h"
@@ -164,6 +165,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"deposed_sequencer", configure_deposed_coordinator, return_host_to_deposed_coordinator},
     {"late_batch", configure_late_batch, deliver_late_batch},
     {"sync_restart", configure_synchronous_restart, restart_synchronous_host},
+    {"unconfirmed_view", configure_lost_fence, delay_backups_after_failover},
     {"lost_fence", configure_lost_fence, lose_primary_after_fence},
     {"final_point_leaving", configure_final_point, fail_over_at<ModeChangeStep::kLeaving>},
     {"final_point_cancelled", configure_final_point, fail_over_at<ModeChangeStep::kCancelled>},
@@ -181,6 +183,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"stale_volume", keep_settings, restore_stale_volume},
     {"lost_appliance", configure_spare_appliance, lose_appliance},
     {"declared_lost", configure_spare_appliance, declare_appliance_lost},
+    {"lost_blocks", configure_lost_blocks, corrupt_only_copy},
     {"lost_history", keep_settings, lose_every_copy},
     {"stale_pin", configure_stale_disks, lose_pinned_point},
     {"stale_failover", configure_stale_disks, lose_failover_target},

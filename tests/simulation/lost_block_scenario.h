@@ -1,0 +1,12 @@
+// Blocks and records of a stream's only copy are corrupt.
+#pragma once
+
+#include "simulation/simulation.h"
+
+namespace tidemark::simulation {
+
+// The copy must still move to another appliance, and `verify` must make new points whole again.
+void configure_lost_blocks(Settings& settings, SeededRandom& random);
+Task<> corrupt_only_copy(Simulation& simulation);
+
+}  // namespace tidemark::simulation
