@@ -30,7 +30,7 @@ The same layout with 8 cores on every machine and files on tmpfs. One run each.
 ## Third set of runs: the lag at the peak
 
 The same layout on other guests. The suspect was the kill; but 150,000 writes/s fell behind from the first second without one, and
-committed about 105,000/s. No thread was saturated. (Wrong turn: `top -H` showed the event loops at 99%, which was the whole process's
+committed about 105,000/s. No thread was saturated. (Wrong turn: `top -H` showed the event loops at 99%, apparently the whole process's
 figure; `perf` showed 15 to 20%.) Sockets between the recovery appliances had megabytes unsent and about 1% of retransmissions.
 
 Plain TCP between the same machines, in MB/s received per recovery machine. The peak needs 154 from each of the two hops.
