@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "cli/daemons.h"
 #include "config/config_file.h"
+#include "io/thread_priority.h"
 
 namespace tidemark::cli {
 namespace {
@@ -12,6 +13,7 @@ Result<Output> run_splitter(const Arguments& arguments) {
   ASSIGN_OR_RETURN(const SplitterConfig config, load_splitter_config(config_path));
   ASSIGN_OR_RETURN(const auto runtime, create_daemon_runtime(config.tls, Role::kSplitter, config.name));
   if (arguments.is_given("--check")) return Output{{{"ok", true}}, "The configuration is valid.\n"};
+  configure_foreground_thread();
   RETURN_IF_ERROR(runtime->run_until_complete(serve_splitter(*runtime, config, config_path)));
   spdlog::info("splitter_stopped name={}", config.name);
   return Output();

@@ -8,6 +8,7 @@
 
 #include "base/units.h"
 #include "io/event_loop.h"
+#include "io/thread_priority.h"
 
 namespace tidemark {
 namespace {
@@ -62,6 +63,7 @@ void SocketReader::wake_consumer() {
 
 void SocketReader::run_thread() {
   pthread_setname_np(pthread_self(), "reader");
+  configure_foreground_thread();
   ReceivedBytes bytes;
   Clock::time_point period_end = Clock::now() + threshold_.period;
   uint64_t period_bytes = 0;

@@ -3,10 +3,10 @@
 #include <list>
 #include <thread>
 
-#include "io/background_thread.h"
 #include "io/channel_framing.h"
 #include "io/event_loop.h"
 #include "io/stream_server.h"
+#include "io/thread_priority.h"
 #include "io/tls_channel.h"
 
 namespace tidemark {

@@ -1,6 +1,6 @@
 #include "io/worker_pool.h"
 
-#include "io/background_thread.h"
+#include "io/thread_priority.h"
 
 namespace tidemark {
 namespace {

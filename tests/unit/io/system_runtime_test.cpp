@@ -3,6 +3,7 @@
 #include <csignal>
 #include <latch>
 
+#include "io/thread_priority.h"
 #include "io/worker_pool.h"
 #include "support/system_runtime_fixture.h"
 
@@ -39,6 +40,22 @@ TEST_F(SystemRuntimeTest, JobsRunOnWorkersAndCompleteOnTheRuntimeThread) {
   }
   ASSERT_TRUE(run_until([&] { return completion_count == kJobCount; }));
   EXPECT_EQ(worker_count, kJobCount);
+}
+
+TEST(ThreadPriorityTest, ForegroundThreadRaisesOnlyItsOwnDefaultPriority) {
+  for (const int requested_value : {0, 19}) {
+    bool is_permitted = false;
+    std::thread([&] { is_permitted = setpriority(PRIO_PROCESS, 0, kForegroundNiceValue) == 0; }).join();
+    std::thread([&] {
+      setpriority(PRIO_PROCESS, 0, requested_value);
+      const int initial_value = getpriority(PRIO_PROCESS, 0);
+      const bool may_raise = initial_value == 0 && sched_getscheduler(0) == SCHED_OTHER &&
+                             std::thread::hardware_concurrency() >= kMinimumForegroundCpuCount;
+      configure_foreground_thread();
+      EXPECT_EQ(getpriority(PRIO_PROCESS, 0), is_permitted && may_raise ? kForegroundNiceValue : initial_value);
+      std::thread([&] { EXPECT_EQ(getpriority(PRIO_PROCESS, 0), initial_value); }).join();
+    }).join();
+  }
 }
 
 TEST(WorkerPoolTest, BlockedJobsDoNotStarveOthers) {
