@@ -2,8 +2,6 @@
 
 #include <boost/asio/post.hpp>
 
-#include "io/ring.h"
-
 namespace tidemark {
 namespace {
 
@@ -14,10 +12,9 @@ constexpr Duration kMaximumDelay = std::chrono::years(100);
 
 EventLoop::EventLoop() : work_guard_(context_.get_executor()), system_timer_(context_) {}
 
-EventLoop::~EventLoop() { clear_ring_loop(*this); }
+EventLoop::~EventLoop() = default;
 
 void EventLoop::run_until(const bool& is_done) {
-  set_ring_loop(*this);
   ReadyQueue& ready_queue = ReadyQueue::get_current();
   ready_queue.run_ready_tasks();
   while (!is_done) {

@@ -16,7 +16,6 @@
 #include "io/file_descriptor.h"
 #include "io/io_vector.h"
 #include "io/mapped_volatile_file.h"
-#include "io/ring.h"
 #include "io/worker_pool.h"
 
 namespace tidemark {
@@ -27,10 +26,8 @@ constexpr uint64_t kPrefetchStepBytes = 128 * kKibibyte;
 // A multiple of every device's logical block size, which fallocate on a block device requires.
 constexpr uint64_t kZeroingAlignmentBytes = 4096;
 
-class PosixFile final : public File, public RingFile {
+class PosixFile final : public File {
  public:
-  int get_descriptor() const override { return descriptor_.get(); }
-
   PosixFile(std::string path, FileDescriptor descriptor, bool is_block_device, int64_t file_system_type)
       : path_(std::move(path)),
         descriptor_(std::move(descriptor)),

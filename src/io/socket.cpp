@@ -12,7 +12,6 @@
 #include "io/address.h"
 #include "io/event_loop.h"
 #include "io/io_vector.h"
-#include "io/ring.h"
 
 namespace tidemark {
 
@@ -192,12 +191,10 @@ Socket::Socket(EventLoop& loop, FileDescriptor descriptor, std::string peer_addr
 Socket::~Socket() = default;
 
 Task<Result<size_t>> Socket::read_some(MutableByteSpan destination) {
-  const int count = co_await run_ring_operation([&](io_uring_sqe* entry) {
-    io_uring_prep_recv(entry, descriptor_->get(), destination.data(), destination.size(), 0);
-  });
-  if (count > 0) co_return count;
-  if (count == 0) co_return make_error(ErrorCode::kUnavailable, "connection with peer={} was closed", peer_address_);
-  co_return make_connection_error(-count);
+  while (true) {
+    co_await wait_until_readable();
+    if (Result<size_t> byte_count = try_read(destination); !byte_count || *byte_count > 0) co_return byte_count;
+  }
 }
 
 Signal::Awaiter Socket::wait_until_readable() { return descriptor_->wait_until_readable(); }
@@ -220,10 +217,14 @@ Task<Status> Socket::write_all(std::span<const ByteSpan> parts) {
   while (!remainder.is_empty()) {
     const std::span<iovec> elements = remainder.get_next_elements();
     const msghdr message{.msg_iov = elements.data(), .msg_iovlen = elements.size()};
-    const int count = co_await run_ring_operation(
-        [&](io_uring_sqe* entry) { io_uring_prep_sendmsg(entry, descriptor_->get(), &message, MSG_NOSIGNAL); });
-    if (count < 0) co_return make_connection_error(-count);
-    remainder.consume_bytes(count);
+    const ssize_t count = sendmsg(descriptor_->get(), &message, MSG_NOSIGNAL);
+    if (count >= 0) {
+      remainder.consume_bytes(count);
+    } else if (is_transient(errno)) {
+      co_await descriptor_->wait_until_writable();
+    } else {
+      co_return make_connection_error(errno);
+    }
   }
   co_return {};
 }

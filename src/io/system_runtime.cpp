@@ -8,7 +8,6 @@
 #include "base/log.h"
 #include "base/units.h"
 #include "io/event_loop.h"
-#include "io/ring.h"
 #include "io/system_network.h"
 #include "io/worker_pool.h"
 
@@ -134,7 +133,6 @@ uint64_t SystemRuntime::count_thread_blocks() {
 }
 
 void SystemRuntime::run_until_complete(Task<> task) {
-  set_ring_loop(*event_loop_);
   bool is_done = false;
   TaskScope scope;
   scope.spawn(run_and_set_flag(std::move(task), is_done));

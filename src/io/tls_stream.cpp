@@ -15,6 +15,7 @@ constexpr uint64_t kRecordsPerKey = uint64_t{1} << 23;
 
 // A stream holds a buffer only while it has ciphertext, and the streams of a thread pass one spare buffer per direction
 // among them. It stays in the CPU's cache, and an idle connection has none.
+thread_local Buffer spare_input_buffer;
 thread_local std::vector<uint8_t> spare_output_buffer;
 
 }  // namespace
@@ -163,10 +164,14 @@ Task<Status> TlsStream::send_close_notification() {
 }
 
 Task<Status> TlsStream::receive_ciphertext() {
-  if (!unread_input_.empty()) co_return {};
-  if (input_buffer_.empty()) input_buffer_ = Buffer::allocate(kTransferBytes);
-  CO_ASSIGN_OR_RETURN(const size_t byte_count, co_await socket_->read_some(input_buffer_.get_span()));
-  unread_input_ = input_buffer_.get_span().first(byte_count);
+  while (unread_input_.empty()) {
+    if (!input_buffer_.empty()) spare_input_buffer = std::exchange(input_buffer_, {});
+    co_await socket_->wait_until_readable();
+    input_buffer_ =
+        spare_input_buffer.empty() ? Buffer::allocate(kTransferBytes) : std::exchange(spare_input_buffer, {});
+    CO_ASSIGN_OR_RETURN(const size_t byte_count, socket_->try_read(input_buffer_.get_span()));
+    unread_input_ = input_buffer_.get_span().first(byte_count);
+  }
   co_return {};
 }
 

@@ -5,7 +5,6 @@
 #include "base/checksum.h"
 #include "base/log.h"
 #include "base/units.h"
-#include "io/ring.h"
 
 namespace tidemark::splitter {
 namespace {
@@ -124,7 +123,6 @@ Task<Status> VolumeFile::grow(uint64_t size_bytes) {
 }
 
 bool VolumeFile::can_write_inline(const LocalWrite& write, MonotonicTime now) const {
-  if (dynamic_cast<RingFile*>(file_.get()) != nullptr) return false;
   return !write.is_zeros() && write.extent.length <= kMaximumInlineBytes && now >= next_inline_time_;
 }
 
@@ -166,16 +164,6 @@ Task<Status> VolumeFile::write_in_job(LocalWrite write) {
     has_unsynced_writes_ = true;
     write_finished_.notify_all();
   });
-  if (const auto* ring_file = dynamic_cast<RingFile*>(file_.get()); ring_file != nullptr && !write.is_zeros()) {
-    const int count = co_await run_ring_operation([&](io_uring_sqe* request) {
-      io_uring_prep_write(request, ring_file->get_descriptor(), write.data.data(), write.data.size(),
-                          write.extent.offset);
-    });
-    if (count != std::ssize(write.data))
-      co_return make_error(ErrorCode::kIoError, "write to path={} returned {}", path_, count);
-    if (!sync_failure_) write_log_.append_finish(write.extent, compute_crc32c(write.data.get_span()));
-    co_return Status();
-  }
   CO_ASSIGN_OR_RETURN(
       const std::optional<uint32_t> data_checksum,
       co_await run_job(runtime_, [file = file_, write = std::move(write)] { return apply_write(*file, write); }));
