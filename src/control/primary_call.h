@@ -7,7 +7,8 @@ namespace tidemark {
 
 // Repeats `request` after a retryable error until `timeout` has elapsed.
 template <typename Request>
-Task<ReplyResult<Request>> call_primary(ApplianceContext& appliance, Request request, Duration timeout, BufferChain payload = {}) {
+Task<ReplyResult<Request>> call_primary(ApplianceContext& appliance, Request request, Duration timeout,
+                                        BufferChain payload = {}) {
   constexpr Duration kAttemptTimeout = 2s;
   constexpr Duration kRetryDelay = 20ms;
   const MonotonicTime deadline = appliance.runtime.get_monotonic_time() + timeout;

@@ -15,12 +15,13 @@ constexpr uint64_t kMaximumHeadroomDivisor = 2;
 
 }  // namespace
 
-std::optional<LogSegment> choose_segment_to_trim(JournalFootprint footprint, uint64_t size_limit_bytes,
-                                                 TrimPace pace, std::optional<Gsn> latest) {
+std::optional<LogSegment> choose_segment_to_trim(JournalFootprint footprint, uint64_t size_limit_bytes, TrimPace pace,
+                                                 std::optional<Gsn> latest) {
   const uint64_t threshold_bytes =
       size_limit_bytes - std::min(pace.headroom_bytes, size_limit_bytes / kMaximumHeadroomDivisor);
   if (footprint.retained_bytes <= threshold_bytes) return std::nullopt;
-  const uint64_t target_bytes = threshold_bytes - std::clamp(pace.step_bytes, size_limit_bytes / kSmallestStepDivisor, size_limit_bytes / kLargestStepDivisor);
+  const uint64_t target_bytes = threshold_bytes - std::clamp(pace.step_bytes, size_limit_bytes / kSmallestStepDivisor,
+                                                             size_limit_bytes / kLargestStepDivisor);
   std::ranges::sort(footprint.segments, {}, &LogSegment::last_gsn);
   std::optional<LogSegment> chosen;
   for (const LogSegment& segment : footprint.segments) {

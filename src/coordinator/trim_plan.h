@@ -31,8 +31,8 @@ struct TrimPace {
 // Returns the segment whose last GSN should become the trim point, or nullopt if the journal fits.
 // The result passes `latest`, which then needs a pin, only if the
 // journal would otherwise exceed `size_limit_bytes` itself.
-std::optional<LogSegment> choose_segment_to_trim(JournalFootprint footprint, uint64_t size_limit_bytes,
-                                                 TrimPace pace, std::optional<Gsn> latest);
+std::optional<LogSegment> choose_segment_to_trim(JournalFootprint footprint, uint64_t size_limit_bytes, TrimPace pace,
+                                                 std::optional<Gsn> latest);
 
 // Returns the newest sampled point that is at least `retention` old.
 std::optional<Point> find_expired_point(const pb::CoordinatorState& state, Duration elapsed, Duration retention);

@@ -90,11 +90,12 @@ Task<std::optional<Point>> Trimmer::choose_size_target(JournalFootprint footprin
   // One that trimming has passed is pinned already.
   if (latest && latest->gsn < from_proto(group_.store.get_retention()->trim_point())) latest.reset();
   const std::optional<Point> newest = points.find_newest_label();
-  const TrimPace pace{.headroom_bytes = predict_growth_bytes(kTrimLatency) + static_cast<uint64_t>(extra_headroom_bytes_),
-                      .step_bytes = predict_growth_bytes(kPreferredTrimInterval)};
+  const TrimPace pace{
+      .headroom_bytes = predict_growth_bytes(kTrimLatency) + static_cast<uint64_t>(extra_headroom_bytes_),
+      .step_bytes = predict_growth_bytes(kPreferredTrimInterval)};
   const std::optional<LogSegment> segment =
-      choose_segment_to_trim(std::move(footprint), group_.store.get_spec()->settings().journal_size_bytes(),
-                             pace, latest ? std::optional(latest->gsn) : std::nullopt);
+      choose_segment_to_trim(std::move(footprint), group_.store.get_spec()->settings().journal_size_bytes(), pace,
+                             latest ? std::optional(latest->gsn) : std::nullopt);
   if (!segment || !newest) co_return std::nullopt;
   if (segment->last_gsn >= newest->gsn) co_return newest;
   const Result<WallTime> time =

@@ -13,8 +13,10 @@ constexpr Duration kFullDiskTimeout = 1s;
 
 Replicator::Replicator(CopyContext& context, CopyStore& store, CopyMaintenance& maintenance,
                        const pb::CopySet& copy_set)
-    : context_(context), store_(store), maintenance_(maintenance),
- throttle_(context, maintenance, window_, links_, [this] { request_barrier(); }) {
+    : context_(context),
+      store_(store),
+      maintenance_(maintenance),
+      throttle_(context, maintenance, window_, links_, [this] { request_barrier(); }) {
   window_.view = copy_set.view();
   window_.history_id = copy_set.history_id();
   window_.committed = store.get_tail();

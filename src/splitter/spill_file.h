@@ -1,8 +1,8 @@
 // Disk space for the batches that wait behind a slow or cut link, so that a full buffer need not cause a gap.
 #pragma once
 
-#include "io/runtime.h"
 #include "base/extent_set.h"
+#include "io/runtime.h"
 
 namespace tidemark::splitter {
 
