@@ -42,7 +42,7 @@ noise: batch size and the compression stage.
 - **Compression stage.** In the splitter, it costs the hosts 1.6 µs per write (35.5 against 33.9) and saves the relays 7.7 µs, because TLS and
   TCP carry half the bytes. Incompressible data was not compared; there it can only cost the hosts. `compression_stage = "relay"` remains.
 - **epoll stays.** The io_uring variant defines `BOOST_ASIO_HAS_IO_URING` and `BOOST_ASIO_DISABLE_EPOLL` for `tidemark_io`. It replaces only
-  the readiness waits; submitting the reads and writes themselves through the ring was not built, nor was direct I/O.
+  the readiness waits; [real submission](#io_uring) came later.
 - **`SCHED_BATCH`** was meant for the tail at queue depth 1, where a woken worker preempted the runtime thread for a whole batch. On the
   shared machine, in three alternating runs, p99 went from 860, 1163 and 750 µs to 244, 518 and 262 µs in a multi-host group. In a single-host
   group it was inconclusive: 391, 475 and 532 against 311, 643 and 422 µs.
@@ -100,8 +100,8 @@ sealed segments when it has time, so its space suffers less.
 ## Failures and wrong guesses
 
 - **The faster cipher hardly shows end to end.** The microbenchmark predicted about 6 µs per write, and the comparison found 1.8, within the noise.
-  The cause was not isolated; the cipher may mostly overlap with cache misses. Unless another machine shows more, the provider is not
-  worth its dependency.
+  The cause was not isolated; the cipher may mostly overlap with cache misses. A [later measurement](#the-cipher-stays) of the I/O
+  threads alone found the predicted gain.
 - **The allocator did not change the baseline.** At 200,000 writes/s, glibc cost 104.1 µs, jemalloc 104.0 and mimalloc 108.9 (one run
   each), although `malloc` and `free` were a tenth of the splitter's profile. The guess was that saturated threads hid the gain, but the later
   comparison is within the noise too.
@@ -112,7 +112,7 @@ sealed segments when it has time, so its space suffers less.
 - **Compressed buffer accounting** at first let 64 MiB of patterned writes fit in a 4 MiB buffer, so the limit could not be reached. A batch
   is now charged at least half of its size.
 - **Reading the busiest NBD socket in a job** was considered and not built. Workers waited 0.8 ms per wakeup on the saturated machine,
-  and processing one read takes 0.3 ms. It needs a dedicated reader thread with several buffers.
+  and processing one read takes 0.3 ms. It needs a dedicated reader thread with several buffers, which was built later.
 
 ## The full set of scenarios, once
 
@@ -126,3 +126,101 @@ was profiled. What is known:
 - The compressible burst: lag reached 20 s. No gap was listed, but the journal is short enough to have trimmed one.
 - FUA on one shared disk: each `fdatasync` of a volume also flushes that volume's other dirty pages, behind both copies' journals.
 - Synchronous mode at queue depth 1 is 4.6 ms above the round trip; its parts were not separated.
+
+## Second round: the busiest event loop
+
+The otherwise idle machine of these runs is an EPYC without AVX-512, about a third slower per write than the development
+machine. Each variant ran `bench/run --rate 300000 --duration 3 --journal-gb 1.2 --cluster volume-size=33554432` without the
+restore check, and with a shorter fill of the journal; per-thread times are from `/proc/PID/task/TID/schedstat`. The rate is
+above the limit, so the achieved rate shows the limit.
+
+### The profile
+
+At 283,000 writes/s, with every change below but the priority:
+
+| Threads | CPU µs per write | Largest parts |
+|---|---|---|
+| Splitter event loops | 17.1 | `pwrite` 25%, `recv` 17%, thread switches 12% |
+| Splitter readers, workers, TLS | 1.3, 5.9, 4.9 | LZ4 is half of the workers |
+| Relay TLS, source event loops | 9.1, 2.6 | AES-GCM 30% and `memmove` 15% of TLS |
+| Recovery TLS, workers, event loops | 12.8, 16.4, 1.9 | Workers: copies into files 13%, CRC32C 10% |
+| Load generator, link shaper (not counted) | 10.0, 4.1 | |
+
+That is 24 of the 32 cores. The two busiest splitters' loops are always runnable, and wait for a CPU a fifth of the time. With a
+reader, the busiest one spends 42% in `pwrite` (half of that copies from another core's cache), 6% in CRC32C and 9% in `recv` for
+its other connections. The total is at the roofline's 76 µs per write, so little remains but to shorten that one thread.
+
+### Each change by itself
+
+Three alternating rounds. Rows that say "no reader" compare with the third row.
+
+| Variant | Thousand writes/s | CPU µs per write | Event loops, µs per write |
+|---|---|---|---|
+| `cb7b1e7` | 278, 249, 283 | 74.1, 75.4, 69.7 | 17.4, 19.2, 17.1 |
+| Batches of 1 MiB, not 2 MiB | 254, 249, 265 | 77.6, 76.8, 74.1 | 18.7, 18.3, 18.2 |
+| No reader thread (`ec6d26d`) | 252, 244, 252 | 73.2, 72.2, 73.0 | 19.9, 19.9, 20.2 |
+| A reader from 15,000 writes/s, not 50,000 | 239, 271, 264 | 77.6, 73.3, 74.2 | 16.8, 16.4, 16.8 |
+| No reader, six coroutine frames (`31d032f`), checksum computed twice (`4317909`) | 215, 259, 245 | 76.4, 69.7, 75.6 | 22.6, 19.2, 21.1 |
+| No reader, sockets through io_uring | 214, 234, 246 | 80.3, 76.4, 76.1 | 22.3, 22.8, 21.8 |
+
+- **The reader thread** gains a tenth of the median rate and costs about 1 µs per write. More readers gain nothing: they wake
+  more often than they save.
+- **2 MiB batches** save 1.4 to 4.4 µs per write. While the sender is backlogged they stay at 1 MiB.
+- **Fewer frames and the reused checksum** were undone together and are within the noise of the rate. The checksum alone shows in
+  the splitter's workers: 6.7, 6.9 and 6.7 µs against 9.3, 7.4 and 8.5.
+- **Preemption looked like a slow disk** (`cf46870`). A preempted inline write took over 1 ms, so the volume moved to jobs, which
+  cost more CPU and scanned all writes in progress (3% of the loops in a profile). It was not timed by itself.
+
+**Priority** (`15b5873`), set from outside on one running deployment per round, in four rounds:
+
+| Nice value of the splitters' loops | Thousand writes/s | Host p99, ms | Busiest loop waits for a CPU |
+|---|---|---|---|
+| 0 | 282, 291, 283, 290 | 451, 236, 354, 250 | 20 to 23% |
+| **-10** | 299, 297, 292, 299 | 35, 28, 228, 17 | 12 to 16% |
+| -19 | 299, 299, 295, 299 | 50, 29, 86, 29 | 11 to 17% |
+
+Lowering the other threads instead (nice 10, or `SCHED_IDLE`) also cut the wait, to 11 to 18% and 3 to 5%, in two runs on a disturbed
+machine. It was rejected: replication fell behind, and on a busy production host it would starve.
+
+### io_uring
+
+Commit `80b41b2` submits every `recv` and `sendmsg`, and the splitter's volume writes, through one ring per thread, with one
+`io_uring_enter` per loop iteration. The table's row has the sockets only: 3.4 µs more per write and a lower rate in each round.
+The copies still run on the submitting thread, a loop iteration has few operations to combine, and each completion adds an eventfd
+read. The sequencer's loop rose from under 60% of a core to 80% in two rounds.
+
+With the volume writes too, no run at 300,000 writes/s ended within its limit of 28 s. At 60,000 writes/s on the loaded
+development machine it cost 99, 113 and 111 µs per write against 88, 83 and 89, and the second run reached only 37,700 writes/s.
+tmpfs cannot write without blocking, so the ring hands each write to a kernel thread (8.5 to 12.5 µs per write).
+Every write also takes the path of a job: it is tracked as in progress, and writes to a hot block wait for each other.
+Registered buffers, multishot receives and `SQPOLL` were not tried.
+
+### The cipher stays
+
+The first comparison looked at total CPU, where the gain was lost in the noise. On the development machine, which has AVX-512
+VAES, the TLS threads of all roles took 15.2, 14.6 and 15.5 µs per write with intel-ipsec-mb, and 22.5, 23.8 and 22.4 with OpenSSL
+(100,000 writes/s, three alternating rounds, load average about 80). That is a tenth of the total. On the machine without AVX-512
+the two are equal: 80.6 and 77.0 µs in total against 78.5 and 78.0.
+
+### Other request sizes
+
+`bench/run sizes` is closed-loop, and 8 KiB and mixed writes both ended at about 3 GB/s. A profile of the mixed load has the same
+shape as the headline's: 31% recovery workers, 17% splitter loops, 10% compression, and no function above 7%. So the ratio to
+nbdkit compares a machine that also runs both sites with one that does not. The 2 GB/s link carries 3.8 GB/s of this data, which
+bounds a sustained ratio at about 0.45 for mixed writes and 0.3 for 1 MiB writes. No change was made for these sizes in particular.
+
+### What did not help
+
+Two rounds each, against 264,000 and 275,000 writes/s; a variant that changed nothing relevant gave 272,000 and 283,000.
+
+| Attempt | Thousand writes/s | Note |
+|---|---|---|
+| `SO_RCVLOWAT` up to 256 KiB while a large message arrives | 299, 284 | The I/O threads switched as often as before |
+| `MALLOC_CONF=thp:always,metadata_thp:auto` | 275, 291 | |
+| Larger jemalloc thread caches and a background thread | 280, 288 | |
+
+- **A 300 µs scheduler slice** for the event loops (`sched_setattr`) changed neither rate nor latency on the loaded development
+  machine: 47,400, 46,000 and 42,000 mixed writes/s against 46,000, 47,000 and 48,100.
+- **A TLS record layer of our own** would remove two copies per side, 5.6 µs per write by the profile. It was not built, because
+  it would replace audited code and does not shorten the busiest loop.
+- **`pwrite` on a thread per volume** is the next step for that loop, and was not built. Link-time optimization was not measured.
