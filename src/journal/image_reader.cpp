@@ -10,7 +10,6 @@ namespace {
 // Per run or block store.
 constexpr size_t kMaximumListedExtents = 4096;
 constexpr size_t kMinimumContiguousReadBytes = 16 * kBlockBytes;
-constexpr size_t kMinimumBulkReadBytes = 32 * kBlockBytes;
 // A read is divided into parallel parts of about this many decoded records, where a delta counts as kDeltaCost.
 constexpr size_t kRecordsPerParallelPart = 16;
 constexpr size_t kDeltaCost = 4;
@@ -146,7 +145,7 @@ Status ImageReader::read_pieces(std::span<const Piece> pieces, uint64_t offset, 
     }
   }
   if (!base_pieces.empty()) RETURN_IF_ERROR(read_pieces(base_pieces, offset, destination));
-  RETURN_IF_ERROR(read_records(view_, std::move(record_reads), destination.size() >= kMinimumBulkReadBytes));
+  RETURN_IF_ERROR(read_records(view_, std::move(record_reads)));
   for (const auto& [store, extents] : extents_by_store) {
     RETURN_IF_ERROR(store->read(volume_id_, extents, offset, destination));
   }

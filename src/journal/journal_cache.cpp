@@ -52,11 +52,6 @@ Status CachedFile::keep_open() const {
   return {};
 }
 
-void CachedFile::record_cache_miss(uint64_t cost_bytes, uint64_t size_bytes) const {
-  if (miss_cost_bytes_.fetch_add(cost_bytes) % size_bytes + cost_bytes < size_bytes) return;
-  if (const auto file = open()) (*file)->prefetch({0, size_bytes});
-}
-
 void CachedFile::insert_page(uint64_t page_index, const Buffer& page) const {
   constexpr uint64_t kBookkeepingBytes = 192;
   cache_->pages_.insert(id_, page_index, page, page.size() + kBookkeepingBytes);

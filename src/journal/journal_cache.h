@@ -113,10 +113,6 @@ class CachedFile {
   // Makes later calls of `open` return the current file, even after its path is replaced.
   Status keep_open() const;
 
-  // Counts a read that missed the kernel's page cache, and took as long as `cost_bytes` of a sequential read. Each
-  // time that the costs add up to the file's `size_bytes`, it prefetches the file.
-  void record_cache_miss(uint64_t cost_bytes, uint64_t size_bytes) const;
-
   std::optional<Buffer> find_page(uint64_t page_index) const { return cache_->pages_.find(id_, page_index); }
   void insert_page(uint64_t page_index, const Buffer& page) const;
 
@@ -125,7 +121,6 @@ class CachedFile {
   std::shared_ptr<JournalCache> cache_;
   std::string path_;
   uint64_t id_;
-  mutable std::atomic<uint64_t> miss_cost_bytes_ = 0;
   mutable std::mutex mutex_;
   mutable std::weak_ptr<File> file_;  // The cache or kept_file_ owns it.
   mutable std::shared_ptr<File> kept_file_;

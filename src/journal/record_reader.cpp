@@ -9,10 +9,6 @@ namespace {
 
 constexpr uint64_t kMaximumGapBytes = 4 * kKibibyte;
 constexpr uint64_t kMaximumReadBytes = 128 * kKibibyte;
-// The bytes that a device reads in sequence during one request, and during the latency that concurrent requests share.
-// See journal/image-reads.md.
-constexpr uint64_t kRequestCostBytes = 128 * kKibibyte;
-constexpr uint64_t kLatencyCostBytes = kMebibyte;
 
 // Records that one read of a segment returns.
 struct ReadGroup {
@@ -79,16 +75,9 @@ Result<std::shared_ptr<File>> open_segment_file(const View& view, const Segment&
   return file;
 }
 
-void record_cache_misses(const std::vector<const ReadGroup*>& groups) {
-  for (const ReadGroup* group : groups) {
-    group->segment->file->record_cache_miss(kRequestCostBytes + kLatencyCostBytes / groups.size(),
-                                            group->segment->descriptor.total.end_offset);
-  }
-}
-
 }  // namespace
 
-Status read_records(const View& view, std::vector<RecordRead> reads, bool is_bulk_read) {
+Status read_records(const View& view, std::vector<RecordRead> reads) {
   std::ranges::sort(reads, {},
                     [](const RecordRead& read) { return std::pair(read.entry.segment_id, read.entry.segment_offset); });
   const std::vector<ReadGroup> groups = group_reads(view, reads);
@@ -101,13 +90,12 @@ Status read_records(const View& view, std::vector<RecordRead> reads, bool is_bul
   for (const ReadGroup& group : groups) {
     const MutableByteSpan bytes = buffer.get_span().first(group.file_extent.length);
     ASSIGN_OR_RETURN(const auto file, open_segment_file(view, *group.segment));
-    if ((is_bulk_read || groups.size() > 1) && file->try_read_cached(group.file_extent.offset, bytes)) {
+    if (groups.size() > 1 && file->try_read_cached(group.file_extent.offset, bytes)) {
       RETURN_IF_ERROR(decode_group(view, group, bytes));
     } else {
       uncached_groups.push_back(&group);
     }
   }
-  if (is_bulk_read) record_cache_misses(uncached_groups);
   for (const ReadGroup* group : uncached_groups) {
     const MutableByteSpan bytes = buffer.get_span().first(group->file_extent.length);
     RETURN_IF_ERROR(group->segment->file->read(group->file_extent.offset, bytes));

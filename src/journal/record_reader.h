@@ -14,8 +14,7 @@ struct RecordRead {
   MutableByteSpan destination;
 };
 
-// Records that are close in the log share one read. A checksum mismatch is recorded in the view's damage log. Bulk
-// reads prefetch a segment that they miss often; other reads must not wait for that.
-Status read_records(const View& view, std::vector<RecordRead> reads, bool is_bulk_read = false);
+// Records that are close in the log share one read. A checksum mismatch is recorded in the view's damage log.
+Status read_records(const View& view, std::vector<RecordRead> reads);
 
 }  // namespace tidemark::journal
