@@ -194,12 +194,12 @@ Task<> lose_failover_target(Simulation& simulation) {
   StaleHistory history = co_await prepare_stale_history(simulation);
   simulation.checker.set_history(1, nullptr);
   simulation.overwritten_volumes = simulation.protected_volumes;
+  TaskScope scope;
+  scope.spawn(declare_awaited_copies_lost(simulation));
   const bool awaits_resolution = simulation.random.draw_boolean();
   co_await interrupt_operation(simulation, history, "failover", [&] {
     return awaits_resolution ? is_failover_resolved(deployment) : deployment.get_spec().generation() > 0;
   });
-  TaskScope scope;
-  scope.spawn(declare_awaited_copies_lost(simulation));
   co_await simulation.sleep(30s);
   if (const std::optional<Image> served = co_await read_served_volumes(simulation)) {
     check_content(*served, history.lost_content, "the interrupted failover");
