@@ -23,7 +23,7 @@ the figures.
 - **Prefetching lost, and was removed.** It read a whole segment once the misses in it were estimated to have cost as much. The estimate
   assumed the replica's sequential speed, but the middle image then prefetched gigabytes of superseded records and of other volumes.
 - **Parallel decoding was kept**: a read with more than 16 records, or 4 deltas, is divided among idle workers. It can gain only with idle
-  cores, and the shared machine had none: the PostgreSQL image was read at 504 and 409 MB/s, against 475 to 642 before.
+  cores, and the shared machine had none: the PostgreSQL image was read at 504, 409 and 511 MB/s, against 475 to 642 before. Its gain on an idle machine is not measured.
 
 The records of random writes are scattered in the log, so a cold read of them is random I/O, and the misses of one request are already
 issued together. Only rewriting the log in volume order would change that.
