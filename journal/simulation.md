@@ -75,6 +75,7 @@ the new faults, most of them within their first 50 seeds. The last column names 
 | An appliance never registered with a new cluster | The revision of its prefix was the same in both | Change detection counts replacements | `replaced_etcd` |
 | A removed host held its writes for good | Its release depended on an attachment record in the lost etcd | The host asks about the groups that its listing lacks | `replaced_etcd` |
 | A rollback ran a second time and overwrote later writes | A delayed commit of the old etcd cluster matched the revisions of the new one, and restored an older specification | Every commit compares a key of its cluster, and hosts ignore older specifications | `GroupElectionTest` |
+| A host got no GSN for good | It learned a term from a grant while its attachment request was being repeated, and a new etcd cluster had forgotten that term. One of the two seeds first looked like a load that exceeds a small buffer. | It attaches again | `SplitterTest` |
 | A group stayed `sync_pending` | A new etcd cluster reused a mode revision with another session revision | A host begins a new session | `AcknowledgementQueueTest` |
 | `group resume` succeeded, and the group stayed paused | A deposed coordinator's outdated state needed no change, so it never reached etcd | A command reads etcd first | `deposed_command` |
 | Streams stalled for a minute at a time | A relay's memory was full of batches that waited for a predecessor, which it refused | The lowest batch of a stream is always admitted | `full_appliances` |

@@ -56,7 +56,8 @@ void GroupSession::handle_superseded_epoch(uint64_t newest_epoch) {
 bool GroupSession::needs_attachment() {
   const pb::GroupRecord& record = member_.get_record();
   const bool has_old_generation = !record.is_fenced() && get_generation(epoch_) < record.generation();
-  return epoch_ == 0 || has_old_generation || member_.get_context().pipeline.get_required_term() != 0;
+  return epoch_ == 0 || has_old_generation || has_outdated_term_ ||
+         member_.get_context().pipeline.get_required_term() != 0;
 }
 
 Task<> GroupSession::run() {
@@ -117,6 +118,11 @@ Task<Status> GroupSession::attach() {
   minimum_epoch_ = std::max(minimum_epoch_, epoch_);
   assignment_ = std::move(*(*reply)->mutable_assignment());
   is_assignment_applied_ = false;
+  // A grant can raise the host's term while the request is being repeated, and a replaced etcd has forgotten that term.
+  const uint64_t highest_term = pipeline.get_highest_gsn().term;
+  has_outdated_term_ = assignment_.spec().serving_site() == pb::SERVING_SITE_SOURCE &&
+                       assignment_.term() < highest_term &&
+                       get_generation(highest_term) == assignment_.spec().generation();
   spdlog::info("group_attached group={} epoch={} term={}", member_.get_record().name(), epoch_, assignment_.term());
   co_return Status();
 }

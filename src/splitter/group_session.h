@@ -37,7 +37,8 @@ class GroupSession {
   std::string coordinator_address_;
   pb::Assignment assignment_;
   bool is_assignment_applied_ = false;
-  uint64_t epoch_ = 0;  // 0 while a new attachment is needed.
+  bool has_outdated_term_ = false;  // The attachment's term is below the highest one that the host has seen.
+  uint64_t epoch_ = 0;              // 0 while a new attachment is needed.
   uint64_t minimum_epoch_ = 0;
   int64_t previous_reply_time_us_ = 0;            // See pb::SyncHost.
   std::optional<pb::AttachHost> attach_request_;  // Repeated until it is answered.

@@ -95,6 +95,7 @@ Task<ReplyResult<pb::RegisterHost>> FakeSite::register_host(pb::RegisterHost req
 
 Task<ReplyResult<pb::AttachHost>> FakeSite::attach_host(pb::AttachHost request, Buffer /*payload*/) {
   epoch_ = std::max(epoch_, request.minimum_epoch()) + 1;
+  if (std::exchange(needs_outdated_attachment, false)) request.clear_minimum_term();
   if (request.minimum_term() > assignment.term()) begin_term(request.minimum_term() + 1);
   detach_gsn.reset();
   pb::AttachHost::Reply reply;
@@ -104,6 +105,7 @@ Task<ReplyResult<pb::AttachHost>> FakeSite::attach_host(pb::AttachHost request, 
 }
 
 Task<ReplyResult<pb::SyncHost>> FakeSite::sync_host(pb::SyncHost request, Buffer /*payload*/) {
+  if (needs_outdated_attachment) co_return make_error(ErrorCode::kStaleEpoch, "the attachment was lost");
   last_report = request.report();
   co_await sleep_for(get_runtime(0), Duration(request.hold_us()));
   pb::SyncHost::Reply reply;

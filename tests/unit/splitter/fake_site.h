@@ -48,6 +48,8 @@ class FakeSite {
   bool is_link_up = true;          // Otherwise every stream request fails.
   bool is_holding_grants = false;  // Requests for records then wait in `held_grants`, and the others fail.
   std::deque<HeldGrant> held_grants;
+  // The host must attach again, and its request is treated as if it had been built before the host knew a term.
+  bool needs_outdated_attachment = false;
   std::optional<size_t> isolated_relay_index;  // This appliance never answers a stream request.
   Duration link_round_trip = 40ms;
   uint64_t link_bytes_per_second = 1'000'000'000;

@@ -394,6 +394,15 @@ TEST_F(SplitterTest, SourceSiteThatLostItsTermsGetsHigherOne) {
   wait_for_replication();
 }
 
+TEST_F(SplitterTest, AttachesAgainAfterAnAttachmentWithALowerTerm) {
+  site.begin_term(5);
+  write_block(0, 1);
+  wait_for_replication();
+  site.begin_term(1);
+  site.needs_outdated_attachment = true;
+  EXPECT_TRUE(world.scheduler.run_until([this] { return site.get_covered_gsn().term > 5; }, 10s));
+}
+
 TEST_F(SplitterTest, BatchesOfSuspendedRelayAreResentWithinSecond) {
   site.get_runtime(1).suspend();
   for (uint8_t value = 1; value <= 20; ++value) {
