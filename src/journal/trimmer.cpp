@@ -26,7 +26,8 @@ size_t count_due_segments(const Layout& layout, Gsn trim_point) {
 }
 
 // A pin receives what changes up to the next pin. Older pins are durable first, since they read through newer ones.
-Status preserve_pins(const View& trim_view, const Layout& layout, Gsn last_gsn) {
+// For the same reason, a reader that found a block absent from one pin must end before the next pin receives it.
+Status preserve_pins(JournalState& state, const View& trim_view, const Layout& layout, Gsn last_gsn) {
   for (auto entry = layout.pins.begin(); entry != layout.pins.end() && entry->first < last_gsn; ++entry) {
     const auto& [pin, store] = *entry;
     const Gsn end_gsn = std::next(entry) == layout.pins.end() ? last_gsn : std::min(std::next(entry)->first, last_gsn);
@@ -35,6 +36,7 @@ Status preserve_pins(const View& trim_view, const Layout& layout, Gsn last_gsn) 
       RETURN_IF_ERROR(preserve_pin(trim_view, volume_id, pin, *store, end_gsn));
     }
     RETURN_IF_ERROR(store->flush());
+    if (end_gsn < last_gsn) state.wait_for_readers();
   }
   return {};
 }
@@ -76,7 +78,7 @@ Result<bool> Trimmer::trim(Gsn trim_point, const std::set<Gsn>& pins) {
     TIDEMARK_PROBE("journal_trim_passed_pin");
     ASSIGN_OR_RETURN(layout.pins[pin], state_.create_pin_store(pin));
   }
-  RETURN_IF_ERROR(preserve_pins(trim_view, layout, last_gsn));
+  RETURN_IF_ERROR(preserve_pins(state_, trim_view, layout, last_gsn));
   layout.floor_gsn = std::max(layout.floor_gsn, last_gsn);
   RETURN_IF_ERROR(state_.commit_layout(std::move(layout)));
   state_.wait_for_readers();
