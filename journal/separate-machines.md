@@ -52,3 +52,15 @@ The rebuild, 30 s after the kill, lowered the overloaded commit rate from 105,00
 
 With 400 hosts, every `group list` caused grant timeouts, and so gaps, in the groups sequenced by the appliance that served it: its event
 loop spent about 70 ms on 100 statuses. They now start 1 ms apart, are no longer copied, and are serialized in a job (f5f52e8).
+
+## Fourth set of runs
+
+New guests, at 1fa51ff; `docs/performance.md` has the figures. The 400 hosts had no grant timeout, where one host machine had counted about 200.
+
+- 110,000 writes/s went through both kills with a lag under 2.2 s, in this run and in one at a slightly earlier commit, whose rebuild
+  also stayed under 2.2 s. So the kill was never the cause of the 17 s: the peak is above what these machines sustain, a few hosts overflow
+  within 10 s, and a resync that has no spare capacity does not end.
+- At 125,000 the same two or three hosts fell behind in both runs, also when the load rose in steps over 10 s, so it is not slow start. The
+  appliance with the most traffic received 290 MB/s, 79% of its own plain-TCP figure, and one of its connections to a backup had a round trip of
+  27 ms instead of 2. Whether the limit is that machine's tunnel or the single connection of a 40 MB/s stream was not separated.
+- Not built: placement by measured load, several connections for one stream's backup, and a rebuild that yields to replication.
