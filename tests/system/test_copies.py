@@ -59,7 +59,7 @@ def check_alone(cluster, name, points, image_hashes):
     wait_for_degraded(cluster, False)
     cluster.kill_nodes(*(set(APPLIANCES) - {name}))
     wait_for_degraded(cluster, True)
-    cluster.check_replication()
+    cluster.check_replication(hold="1h")
     for point in points:
         cluster.check_point(point, time_tolerance=5)
     assert hash_open_image(cluster) == image_hashes
