@@ -45,7 +45,7 @@ Seed numbers are omitted because they replay only on the commit that failed.
 | The same | A resumed appliance took a report that had waited in its socket for a fresh one | Reports echo the previous reply's time |
 | The same | A new recovery coordinator reported an older point than the one that the hosts had measured against (inferred from the log, not confirmed on the seed) | The source site never lowers it |
 
-No seed on unmodified code produced a wrong byte, an inconsistent image or a lost synchronous write. Five of the thirteen
+None of these was a wrong byte, an inconsistent image or a lost synchronous write. Five of the thirteen
 rows are about lag: the age of a write lives only in memory, so every restart of a process on its path was a way to
 forget it. The first fix exempted paused groups from the stalled-point rule, and a later seed showed that this was wrong.
 
@@ -68,6 +68,7 @@ the new faults, most of them within their first 50 seeds. The last column names 
 | A sole copy lost its history | After a failed write, its state was read back from the page cache and its view checkpointed. A power loss then made it older than its checkpoint. | The state is rewritten durably when it is read | `DiskFaultTest` |
 | A bookmark named a point without its writes | A point became offered while a trim that passed it was being committed, so it was not pinned and the latest point moved backwards | No point becomes offered during such a commit | `delayed_trim` |
 | `lagging: false` over old writes | A host's report was delayed for 1.8 s and counted as fresh | It echoes the time of the previous reply | `delayed_report` |
+| The same | A restarted host, whose lag was unknown, stopped cleanly, and its lag was counted from the restart | It stays unknown until a point contains its writes | Only `random` seed 86132 of 22c2831 |
 | An inconsistent failover image | Leaving synchronous mode was cancelled. One host had missed it and stayed in its session, the others began sessions of a new revision, and the final point cut them at different times. The models have no such transition. | A cancelled change keeps the sessions' revision | `final_point_cancelled` |
 | A failover lost synchronous writes | A rollback without an undo point stopped using the sessions when it began to overwrite | It first saves the final point in the floor | `stalled_rollback` |
 | A test image was corrupt | After a failed sync of a block table, a write reused the slot that the table on the disk selects. The real file evicts its pages after a failed sync, so outside the simulation it takes a kill in between. | The table's pages are evicted when it is loaded | `ImageOverlayTest` |

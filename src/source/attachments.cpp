@@ -143,7 +143,9 @@ Task<ReplyResult<pb::DetachHost>> detach_host(SourceGroupState& state, std::stri
   attachment.set_is_detached(true);
   *attachment.mutable_highest_gsn() = request.highest_gsn();
   CO_RETURN_IF_ERROR(co_await state.commit({{previous.get_condition()}, {make_put(previous.key, attachment)}}));
-  if (const auto session = state.sessions.extract(host)) {
+  state.detached_write_times.erase(host);
+  // With `is_lag_unknown`, `lag_us` counts from the splitter's restart and is only a lower bound.
+  if (const auto session = state.sessions.extract(host); session && !session.mapped().report.is_lag_unknown()) {
     state.detached_write_times[host] =
         session.mapped().earliest_build_time - Duration(session.mapped().report.lag_us());
   }
