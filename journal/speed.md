@@ -224,3 +224,14 @@ Two rounds each, against 264,000 and 275,000 writes/s; a variant that changed no
 - **A TLS record layer of our own** would remove two copies per side, 5.6 µs per write by the profile. It was not built, because
   it would replace audited code and does not shorten the busiest loop.
 - **`pwrite` on a thread per volume** is the next step for that loop, and was not built. Link-time optimization was not measured.
+
+### The result
+
+`1e89754` against the baseline: 206,000, 277,000 and 315,000 writes/s against 211,000, 208,000 and 221,000, at 66 to 75 µs per
+write against 98. [Performance](../docs/performance.md#headline) has the table. **The median misses 300,000.** The three runs
+follow the time for which the hypervisor withheld the vCPUs, 317, 104 and 4 s. In the undisturbed one, 332,000 offered writes/s gave
+320,000 with a growing lag. The same 66 µs, plus 14 for the load generator and the link shaper, would fill 32 cores at 400,000, and
+the link is full at 467,000, so that run is at 79% of the machine's limit.
+
+The ratios of `bench/run sizes` did not improve: 0.35 for mixed writes as before, and 0.31 for 1 MiB writes, from 0.40 on the
+faster machine. That was a single run, in the round with 104 s withheld.
