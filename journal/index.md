@@ -45,3 +45,16 @@ The table in `docs/performance.md` has the figures. From 1 GB to 100 GB of write
   in the log, so a cold sequential read of them is random I/O.
 - An incompressible 100 GB journal on tmpfs was not built within a limit of 6 minutes, probably because first touch of memory is slow on these
   guests. The 100 GB figures use blocks that compress to 30%: the same records, segments and index in 33 GB of disk.
+
+## A real 100 GB journal
+
+Twelve recovery machines held two copies of one group's journal; `docs/performance.md` has the figures, from commit `02fce34`. Nothing
+grew with the journal from 1 to 100 GB, except 13 MB of memory per appliance.
+
+- The first attempt, on `f78626b`, showed a p99 of 246 ms for the oldest image. Dropping the page caches had paused whole guests for over
+  250 ms, which changed views during the reads. Waiting 14 s after the drop removed that.
+- The median read takes 6 ms at every size and position, against 0.2 to 1.3 ms at p99 without the network. The tunnels' round trip is 3 ms, and a
+  read needs two. The p99 of 13 to 35 ms was not separated into network and disk.
+- One host machine ran all 40 splitters and the load, so that one clock ordered the history. It was saturated, and grant timeouts left short
+  gaps. The million rewrites of one block were measured only without a cluster.
+- The first restart measurement failed with "address already in use": the tool took the exit of the main thread for the exit of the process.
