@@ -68,7 +68,7 @@ the new faults, most of them within their first 50 seeds. The last column names 
 | A sole copy lost its history | After a failed write, its state was read back from the page cache and its view checkpointed. A power loss then made it older than its checkpoint. | The state is rewritten durably when it is read | `DiskFaultTest` |
 | A bookmark named a point without its writes | A point became offered while a trim that passed it was being committed, so it was not pinned and the latest point moved backwards | No point becomes offered during such a commit | `delayed_trim` |
 | `lagging: false` over old writes | A host's report was delayed for 1.8 s and counted as fresh | It echoes the time of the previous reply | `delayed_report` |
-| The same | A restarted host, whose lag was unknown, stopped cleanly, and its lag was counted from the restart | It stays unknown until a point contains its writes | Only `random` seed 86132 of 22c2831 |
+| The same | A restarted host, whose lag was unknown, stopped cleanly, and its lag was counted from the restart | It stays unknown until a point contains its writes | `restarted_host_lag` |
 | An inconsistent failover image | Leaving synchronous mode was cancelled. One host had missed it and stayed in its session, the others began sessions of a new revision, and the final point cut them at different times. The models have no such transition. | A cancelled change keeps the sessions' revision | `final_point_cancelled` |
 | A failover lost synchronous writes | A rollback without an undo point stopped using the sessions when it began to overwrite | It first saves the final point in the floor | `stalled_rollback` |
 | A test image was corrupt | After a failed sync of a block table, a write reused the slot that the table on the disk selects. The real file evicts its pages after a failed sync, so outside the simulation it takes a kill in between. | The table's pages are evicted when it is loaded | `ImageOverlayTest` |

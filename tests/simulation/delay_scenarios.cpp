@@ -1,5 +1,6 @@
 #include "simulation/delay_scenarios.h"
 
+#include "control/site.pb.h"
 #include "protocol/host.pb.h"
 #include "protocol/stream.pb.h"
 #include "simulation/faults.h"
@@ -42,6 +43,32 @@ Task<> delay_host_report(Simulation& simulation) {
   // The latest point advances, but not to these writes, and the report was built before they lagged.
   batches.release_oldest();
   reports.release_oldest();
+  for (int count = 0; count < 20; ++count) {
+    co_await simulation.sleep(kPollInterval);
+    co_await simulation.checker.check_lag_flag();
+  }
+}
+
+void configure_restarted_host_lag(Settings& settings, SeededRandom& random) {
+  configure_delayed_report(settings, random);
+  settings.recovery_appliance_count = 3;
+}
+
+Task<> stop_restarted_host(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  co_await simulation.wait_until_healthy();
+  CallDelay progress(deployment.get_calls(), {get_method_id<pb::WatchCopies>(), "*", "*", CallPhase::kReply});
+  co_await simulation.sleep(100ms);
+  co_await simulation.workload->write_every_volume();
+  co_await simulation.sleep(1200ms);
+  simulation.may_requests_fail = simulation.may_requests_stall = true;
+  Node& host = deployment.get_node("host0");
+  std::ignore = host.crash(CrashKind::kKill);
+  co_await simulation.sleep(600ms);
+  const UndoGuard outage = co_await host.stop_cleanly();
+  co_await simulation.sleep(300ms);
+  // The latest point advances, but not to the writes from before the restart.
+  for (size_t count = progress.get_held_count(); count > 0; --count) progress.release_oldest();
   for (int count = 0; count < 20; ++count) {
     co_await simulation.sleep(kPollInterval);
     co_await simulation.checker.check_lag_flag();

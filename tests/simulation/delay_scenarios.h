@@ -9,6 +9,10 @@ namespace tidemark::simulation {
 void configure_delayed_report(Settings& settings, SeededRandom& random);
 Task<> delay_host_report(Simulation& simulation);
 
+// The clean stop of a restarted host, whose lag is unknown, must not clear the lag flag.
+void configure_restarted_host_lag(Settings& settings, SeededRandom& random);
+Task<> stop_restarted_host(Simulation& simulation);
+
 // The latest point must not move backwards when a stream catches up while a trim that passes it is being committed.
 void configure_delayed_trim(Settings& settings, SeededRandom& random);
 Task<> delay_trim_commit(Simulation& simulation);

@@ -173,6 +173,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"final_point_reentering", configure_final_point, fail_over_at<ModeChangeStep::kReentering>},
     {"stalled_rollback", configure_final_point, fail_over_during_stalled_rollback},
     {"delayed_report", configure_delayed_report, delay_host_report},
+    {"restarted_host_lag", configure_restarted_host_lag, stop_restarted_host},
     {"deposed_command", configure_deposed_command, resume_through_deposed_coordinator},
     {"delayed_trim", configure_delayed_trim, delay_trim_commit},
     {"partial_link", configure_spare_appliance, cut_link_of_one_appliance},
