@@ -45,7 +45,7 @@ Seed numbers are omitted because they replay only on the commit that failed.
 | The same | A resumed appliance took a report that had waited in its socket for a fresh one | Reports echo the previous reply's time |
 | The same | A new recovery coordinator reported an older point than the one that the hosts had measured against (inferred from the log, not confirmed on the seed) | The source site never lowers it |
 
-None of these was a wrong byte, an inconsistent image or a lost synchronous write. Five of the thirteen
+In this first round, no seed produced a wrong byte, an inconsistent image or a lost synchronous write. Five of the thirteen
 rows are about lag: the age of a write lives only in memory, so every restart of a process on its path was a way to
 forget it. The first fix exempted paused groups from the stalled-point rule, and a later seed showed that this was wrong.
 
@@ -173,20 +173,18 @@ accepts that coordinator's listing.
 
 ## Seeds run
 
-All on a shared 32-core machine; a `random` seed took about 0.2 s of CPU and simulated about 21 s.
+| Commit | Seeds | Failed |
+|---|---|---|
+| Successive commits of the first round | 125,000 of `random` | 15 |
+| Before the simulation was widened | 100,800 of `random` | 4, from 3 causes |
+| f469c85 | 80,616, of all scenarios | 8 |
+| Later commits, while faults and scenarios were added | About 440,000, in six runs | 9, 12, 6 and 2 in the last four |
+| 22c2831 | 100,800 of `random`, 2,040 of each of 49 other scenarios, and 252 of `retention_5m` | 1, now `restarted_host_lag` |
+| ef48275 | 100,800 of `random` and 23,580 of other scenarios; 4,164 more under ASan and UBSan | 0 |
 
-| Run | Result |
-|---|---|
-| `random`, 125,000 seeds across successive commits | 15 failed. Each was traced to a row above or to the harness. |
-| The last 60,000 of them, on one commit (f7108e5) | 3 failed: one stale refusal of a pinned point, and two bit flips that the harness had not undone. All three pass with their fixes, after which only 200 seeds were run. |
-| Each other scenario except the retention ones, 200 seeds | All passed. |
-| ASan and UBSan, 600 `random` seeds and 12 seeds of 12 other scenarios, on an earlier commit (ae84fca) | No report. |
+The failures were product bugs, listed above, or errors of the harness. The last run used nearly the same code and the same
+seeds as the one before it, so it is not an independent sample, and new seeds may still find rare failures.
+The rarest probes, `leaving_sync_cancelled` and `copy_failover_writer_fenced`, can be absent from 10,000 seeds.
 
-100,000 seeds on one commit without a failure have not been run. A sweep of 5,000 `random` seeds reaches about 90 of the
-103 probes; `splitter_dirty_blocks_coarsened` and `relay_memory_exhausted` need more data than a seed writes.
-
-**`retention_24h` first failed its last check** ([idle-journal.md](idle-journal.md) has the fix). Every second of the window resolves, 50 sampled ones restore exactly and etcd
-stays under 1 MiB, but two nearly idle streams hold 78 MB of journal, against the scenario's bound of 64 MiB. The writes
-explain about a tenth of that, so the rest is presumably the idle watermark batches, two a second per stream. The run
-took 2.6 minutes with `kScrubPassInterval` temporarily raised to 1 h. Unpatched, it had not finished after 15 minutes of
-CPU, of which 85% was the scrub, which reads the whole journal again 10 s after each pass.
+`retention_24h` is not part of these runs. It first failed its bound on the journal's size; [idle-journal.md](idle-journal.md)
+has the fix.
