@@ -83,6 +83,7 @@ the new faults, most of them within their first 50 seeds. The last column names 
 | An old volume was served | A torn slot of the state file discarded the evidence in the other one | The evidence stays | `old_volume` workflow |
 | An offered point was refused, in 1 of 600 seeds | A change of that day forgot a restarted stream's summary for a moment | It keeps the summary | `OfferedPointsTest` |
 | A volume was served, and refused again after a restart | `volume accept` ended the refusal before its store failed | It ends afterwards | `failed_accept` |
+| The recovery site discarded every source report | A new etcd cluster reached the old one's revision during a link cut, with the coordinators of two groups swapped. The directory's version held a sum of their incarnations, so it was unchanged, and both counted as deposed. | The version holds an order-dependent checksum | `RouterTest` |
 
 Two failures were the harness's: `handshake_restart` sometimes restarted a host outside the group, which needs 37 s for 200
 events, and two concurrent clean stops of one host made the second look complete. One was a wrong expectation: after the

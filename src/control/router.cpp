@@ -1,5 +1,6 @@
 #include "control/router.h"
 
+#include "base/checksum.h"
 #include "control/copy_sets.h"
 #include "control/keys.h"
 #include "protocol/group.pb.h"
@@ -86,10 +87,13 @@ uint64_t Router::get_directory_version() const {
     revision = std::max(revision, mirror_.get_prefix_revision(*prefix));
   }
   // A replaced etcd can reach the same revision with other content, so the low bits derive from its random ids.
-  uint64_t id_sum = 0;
-  for (const auto& spec : mirror_.list_values<pb::GroupSpec>(kGroupPrefix)) id_sum += spec->id();
-  for (const auto& leader : mirror_.list_values<pb::LeaderRecord>(kLeaderPrefix)) id_sum += leader->incarnation();
-  return static_cast<uint64_t>(revision) * kVersionsPerRevision + id_sum % kVersionsPerRevision;
+  // The checksum depends on their order, so that it changes when two groups swap leaders.
+  std::string ids;
+  for (const auto& spec : mirror_.list_values<pb::GroupSpec>(kGroupPrefix)) {
+    const auto leader = mirror_.get_value<pb::LeaderRecord>(kLeaderPrefix + spec->name());
+    ids += format_id(spec->id()) + format_id(leader->incarnation());
+  }
+  return static_cast<uint64_t>(revision) * kVersionsPerRevision + compute_crc32c(to_bytes(ids)) % kVersionsPerRevision;
 }
 
 pb::GetSiteDirectory::Reply Router::build_directory() const {
