@@ -41,15 +41,19 @@ Task<Result<Json>> RecoveryCoordinator::get_status() {
   Runtime& runtime = group_.runtime;
   if (const Duration timeout = start_time_ + kStartupTimeout - runtime.get_monotonic_time();
       timeout > Duration::zero()) {
-    co_await wait_until(runtime, group_.changed, timeout,
-                        [this] { return group_.source_report && has_every_report() && group_.copies.get_point_age(); });
+    co_await wait_until(runtime, group_.changed, timeout, [this] {
+      return earliest_report_time_ && has_every_report() && group_.copies.get_point_age();
+    });
   }
   const MonotonicTime now = runtime.get_monotonic_time();
   GroupObservation observation{.site = Site::kRecovery,
                                .source = group_.source_report,
                                .recovery = build_recovery_report(group_, workflows_.get_obstacle()),
                                .remote_silence = now - group_.source_report_time,
-                               .remote_report_age = now - earliest_report_time_};
+                               .remote_report_age = now - earliest_report_time_.value_or(now)};
+  if (observation.source && !earliest_report_time_) {
+    for (auto& host : *observation.source->mutable_hosts()) host.mutable_report()->set_is_lag_unknown(true);
+  }
   observation.recovery->set_details_json(serialize_json(describe_recovery_details(group_)));
   Json status = build_group_status(*group_.store.get_spec(), observation);
   if (observation.recovery->resync_bytes_total() > group_.store.get_state()->resync_bytes_total()) {
@@ -78,9 +82,9 @@ Task<ReplyResult<pb::ExchangeGroupState>> RecoveryCoordinator::exchange_state(pb
   if (request.has_report() && !is_deposed_source_coordinator(request.sender())) {
     group_.source_report = std::move(*request.mutable_report());
     group_.source_report_time = now;
-    // An echo of another coordinator's clock is ignored unless it is plausible on this one.
+    // A report that follows no reply of this coordinator can be older than the coordinator itself.
     const MonotonicTime echo{Duration(request.previous_reply_time_us())};
-    if (echo >= start_time_ && echo <= now) earliest_report_time_ = echo;
+    earliest_report_time_ = echo >= start_time_ && echo <= now ? std::optional(echo) : std::nullopt;
     group_.changed.notify_all();
     if (group_.source_report->mode_revision() > group_.store.get_state()->highest_mode_revision()) {
       maintenance_requested_.notify_all();

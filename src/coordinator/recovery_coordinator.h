@@ -33,8 +33,8 @@ class RecoveryCoordinator : public GroupCoordinator {
   FailoverSequencer sequencer_{group_};
   WorkflowRunner workflows_{group_};
   MonotonicTime start_time_;
-  // When the source report can have been built. The first one may have waited for its connection.
-  MonotonicTime earliest_report_time_ = start_time_ - 3s;
+  // When the source report can have been built, if that is known.
+  std::optional<MonotonicTime> earliest_report_time_;
   // The details for the source site, which asks too often for them to be built each time.
   std::string details_json_;
   MonotonicTime details_expiry_time_;
