@@ -64,12 +64,32 @@ images) found no violation. A run of 13 minutes on `2e5d0ef` found two wrong ans
 | For the 8 s of a partition, `image list` omitted open images, and `point list` listed trimmed points. | A coordinator that was cut off from its site, but not from the client, answered reads from its old state. | `f701705` |
 | 2 of 74,600 reads of production volumes returned a torn sector. | After a power loss the cache was cold. A read on a worker thread overlapped a later write of the same page. The runs on one machine use tmpfs, where every small read is inline. | `6755e01` |
 
-No image was wrong in either case. Limits of availability under this load:
+No image was wrong in either case. The torn read appeared once more in the next run, and in no run after its fix.
 
-- A backup that catches up on a saturated disk holds appends to three quarters of its rate. The busiest group then overflowed
-  its buffers, and offered no point for up to 30 s although its primary was healthy.
-- While a rebuild suspended trimming, a journal reached 2.6 times its size. The first run had five journals of 1 GiB on
-  disks of 8 GiB, which filled without an injected fault after one appliance's copies had moved to the other two.
+A run on `dfca2b9` stalled without a wrong answer: 100 s after the last fault, no group had offered a point for 45 s, and all five
+healing checks timed out, although new faults had begun by then. A race in the injector had kept one appliance down for 55 s, so its
+copies moved to the other two. Open test images kept them from moving back. When one of those two restarted, its catch-ups
+were dropped repeatedly for not becoming current within 3 s. Rebuilds suspend trimming, so the journals grew to 3.6 times their
+size and filled the third appliance's disk. `ce981c9` keeps a joining backup that replies, limits concurrent rebuilds and
+rebalances with open images. A replay with the same load kept points flowing in most groups, but four of five healed only
+about 160 s after the last fault, the fifth was still catching up when the replay ended, and journals reached 4 times their size.
+
+Two limits of availability remain when the load is near the speed of the recovery disks:
+
+- A backup that catches up holds appends to three quarters of its rate. The busiest asynchronous group then overflowed its
+  buffers repeatedly and offered no point for up to 87 s, although its primaries were healthy. A synchronous group ran at about
+  a fifth of its load for 70 s, so its open-loop clients saw a latency of 52 s. With the link also cut for 12 s in about every
+  35 s, gaps reached 156 s.
+- A rebuild lifts the journal's size bound, so the disks need room for several times `journal_size`.
+
+Mistakes of the check itself:
+
+- The first run had five journals of 1 GiB on disks of 8 GiB, which filled without an injected fault.
+- The injector looked for a process after signalling it. Its descriptors had left `/proc` by then, so the restart met the old
+  listening socket and failed. It now opens a pidfd first.
+- The first count of lost unflushed writes was taken at healing checks, and was always 0 because the load had overwritten them.
+  It is now taken for every image.
+- Faults resumed on a fixed schedule, so they could overlap a healing check. They now resume when every group has passed it.
 
 ## The code against the specifications
 
