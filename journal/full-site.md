@@ -92,3 +92,15 @@ The 1.07 cores were about 12,000 wakeups per second of 40 to 120 µs each: 0.22 
 and five polls per copy), 0.15 in their other threads and 0.10 in the splitters. Polls and held requests now end on multiples of their
 interval, so that they share wakeups, and idle watermarks replace the heartbeats to backups (4b97b13). With 10 hosts and 4 + 4 appliances,
 the three guests went from 0.52, 0.31 and 0.64 cores to 0.44, 0.29 and 0.54, and with small batches on the event loops to 0.47, 0.29 and 0.50.
+
+## The full scale, once
+
+Commit `aaa486b`; `docs/performance.md` has the figures. None of these runs was profiled.
+
+- Forty groups meet the lag target over 10 minutes, with the machine about 87% busy.
+- One group did far worse than the model predicted: lag p99 was 51 s. Builds at the lowest priority, and briefly at normal priority, shared the
+  machine, which has almost no idle cores at this load. Whether they explain it is unknown, so the run must be repeated on an idle machine.
+- The compressible burst overflows on the idle machine too. The model had put its cost at 30 of the 32 cores.
+- In the relay's trial of `appliance-loss`, one host overflowed and resynced 106 KB. The median lag was already over 1.1 s in the trial's first
+  third, which precedes the kill, so the start of the load is the suspect. That was not confirmed.
+- The sequencer answered 42,500 requests/s, against 60,000 in an earlier single run.
