@@ -49,6 +49,10 @@ bool WorkflowRunner::has_begun(const AdminRequest& request) const {
 // An attempt never begins the workflow again: it may come from an appliance that was suspended while its client went
 // on.
 Task<Result<Json>> WorkflowRunner::await_earlier_attempt(uint64_t operation_id) {
+  // While a newer intent is pending, the execution of an older one has the result of another command.
+  while (execution_ && get_pending_workflow_id() != 0 && execution_->workflow_id != get_pending_workflow_id()) {
+    co_await execution_->finished.wait();
+  }
   const pb::WorkflowCommand command = group_.store.get_state()->last_command();
   if (!is_newest_operation(command.operation_ids(), operation_id) ||
       (!execution_ && get_pending_workflow_id() == 0 && command.result_json().empty())) {
