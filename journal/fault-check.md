@@ -74,11 +74,14 @@ size and filled the third appliance's disk. `ce981c9` keeps a joining backup tha
 rebalances with open images. A replay with the same load kept points flowing in most groups, but four of five healed only
 about 160 s after the last fault, the fifth was still catching up when the replay ended, and journals reached 4 times their size.
 
+A run of 17 minutes on `22c2831` (38.1 million writes, 2,723 images, no failover) found no violation, and was ended for the
+final run on `aaa486b`. That found none either, but had 27 minutes of faults instead of the intended 30.
+
 Two limits of availability remain when the load is near the speed of the recovery disks:
 
 - A backup that catches up holds appends to three quarters of its rate. The busiest asynchronous group then overflowed its
-  buffers repeatedly and offered no point for up to 87 s, although its primaries were healthy. A synchronous group ran at about
-  a fifth of its load for 70 s, so its open-loop clients saw a latency of 52 s. With the link also cut for 12 s in about every
+  buffers repeatedly and offered no point for up to 137 s (in the final run), although its primaries were healthy. A synchronous group ran at about
+  a fifth of its load for 70 s, so its open-loop clients saw a latency of 52 s (87.5 s in the final run). With the link also cut for 12 s in about every
   35 s, gaps reached 156 s.
 - A rebuild lifts the journal's size bound, so the disks need room for several times `journal_size`.
 
