@@ -183,7 +183,7 @@ accepts that coordinator's listing.
 | 22c2831 | 100,800 of `random`, 2,040 of each of 49 other scenarios, and 252 of `retention_5m` | 1, now `restarted_host_lag` |
 | ef48275 | 100,800 of `random` and 23,580 of other scenarios; 4,164 more under ASan and UBSan | 0 |
 | ef48275 | 50,400 new seeds of `random`; 24 of `retention_24h` | 2 of `random`, fixed by dc09db1 and 1067ed2 |
-| 1067ed2 | 92,400 new seeds of `random`, and 16,533 of other scenarios | 2, one of them open |
+| 1067ed2 | 92,400 new seeds of `random`, and 16,533 of other scenarios | 2, since fixed |
 
 The failures were product bugs, listed above, or errors of the harness. The clean run of ef48275 reused the seeds of the
 one before it, and new seeds still fail about once in 40,000.
@@ -201,5 +201,6 @@ has the fix.
 - **Seed 3094186, fixed.** `rollback --at 4.7` returned success with `point=2.16`. An earlier rollback had ended, but its execution still waited for the
   source site. A repeated attempt of the newer command awaited that execution and took its result. It now waits for its own. Only the seed's replay checks
   this; it needs a directed scenario.
-- **Seed 3043256, open.** With one copy, injected write errors leave a new stream's state file without a valid slot. The stream restarts empty, and the
-  history of its host is withdrawn, including an open image's point.
+- **Seed 3043256, fixed.** With one copy, write errors left a new stream's state file without a valid slot, so the stream restarted empty. The withdrawal
+  then excluded its host from every pin, including an open image's pin from before the stream existed. It now changes only pins that contain the stream.
+  Only the seed's replay checks this too.

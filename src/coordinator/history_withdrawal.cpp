@@ -14,10 +14,16 @@ void add_unique_element(Field& field, Value value) {
   if (std::ranges::find(field, value) == field.end()) field.Add(std::move(value));
 }
 
-void withdraw_stream(GroupDraft& draft, pb::StreamSpec& stream) {
+bool is_stream_pinned(const Pin& pin, const pb::StreamSpec& stream, const OfferedPoints& points) {
+  return pin.cut().overrides().contains(stream.id()) ||
+         std::ranges::count(points.list_streams_at(from_proto(pin.cut().point()), to_host_set(pin.excluded_hosts())),
+                            stream.id()) > 0;
+}
+
+void withdraw_stream(GroupDraft& draft, pb::StreamSpec& stream, const OfferedPoints& points) {
   TIDEMARK_PROBE("coordinator_history_withdrawn");
   for (Pin& pin : *draft.retention.edit_value().mutable_pins()) {
-    add_unique_element(*pin.mutable_excluded_hosts(), stream.host());
+    if (is_stream_pinned(pin, stream, points)) add_unique_element(*pin.mutable_excluded_hosts(), stream.host());
   }
   if (draft.spec->serving_site() != pb::SERVING_SITE_SOURCE) {
     exclude_stream(stream, draft.spec->generation(), draft.state.edit_value());
@@ -46,12 +52,6 @@ std::vector<StreamId> update_history_ids(GroupDraft& draft, const GroupStore& st
   return lost_stream_ids;
 }
 
-bool is_stream_pinned(const Pin& pin, const pb::StreamSpec& stream, const OfferedPoints& points) {
-  return pin.cut().overrides().contains(stream.id()) ||
-         std::ranges::count(points.list_streams_at(from_proto(pin.cut().point()), to_host_set(pin.excluded_hosts())),
-                            stream.id()) > 0;
-}
-
 struct Withdrawal {
   std::vector<StreamId> lost_stream_ids;       // They have a new history.
   std::vector<StreamId> truncated_stream_ids;  // They have restarted without some committed batches.
@@ -73,7 +73,7 @@ Withdrawal withdraw_lost_data(GroupDraft& draft, const GroupStore& store, const 
     }
     if (!is_lost) continue;
     kept_gsns[stream_id] = {};
-    withdraw_stream(draft, *draft.spec.edit_value().mutable_streams(index));
+    withdraw_stream(draft, *draft.spec.edit_value().mutable_streams(index), points);
   }
   for (const Versioned<pb::ImageRecord>& image : store.list_images()) {
     const auto lacks_point = [&](StreamId stream_id) {
