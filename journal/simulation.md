@@ -184,9 +184,11 @@ accepts that coordinator's listing.
 | ef48275 | 100,800 of `random` and 23,580 of other scenarios; 4,164 more under ASan and UBSan | 0 |
 | ef48275 | 50,400 new seeds of `random`; 24 of `retention_24h` | 2 of `random`, fixed by dc09db1 and 1067ed2 |
 | 1067ed2 | 92,400 new seeds of `random`, and 16,533 of other scenarios | 2, since fixed |
+| fc81bbe | 33,000 new seeds of `random`, and 11,022 of other scenarios | 0 |
+| 527a5f6 | 94,500 new seeds of `random`, and 11,022 of other scenarios | 1, open: seed 5023819 does not converge |
 
 The failures were product bugs, listed above, or errors of the harness. The clean run of ef48275 reused the seeds of the
-one before it, and new seeds still fail about once in 40,000.
+one before it, and new seeds still fail about once in 60,000.
 The rarest probes, `leaving_sync_cancelled` and `copy_failover_writer_fenced`, can be absent from 10,000 seeds.
 
 `retention_24h` first failed its bound on the journal's size; [idle-journal.md](idle-journal.md)
