@@ -52,9 +52,7 @@ def create_groups(layout: Layout, arguments: argparse.Namespace) -> None:
     hosts = [node.name for node in layout.list_nodes(role="splitter")]
     for index in range(arguments.group_count):
         group_hosts = hosts[index :: arguments.group_count]
-        result = layout.run_admin_command("group", "create", f"group{index}", *group_hosts, *arguments.options)
-        if "error" in result:
-            sys.exit(result["error"]["message"])
+        layout.run_checked_command("group", "create", f"group{index}", *group_hosts, *arguments.options)
     deadline = time.monotonic() + READY_TIMEOUT_SECONDS
     while any(group["lagging"] or group["degraded"] for group in layout.run_admin_command("group", "list")["groups"]):
         if time.monotonic() > deadline:

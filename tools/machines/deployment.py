@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import sys
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Any
@@ -87,6 +88,13 @@ class Layout:
         """Returns the command's result, or its {"error": ...}."""
         command = ["tidemark", *arguments, "--json", "--config", str(self.get_config_path("admin"))]
         result: dict[str, Any] = json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)
+        return result
+
+    def run_checked_command(self, *arguments: str) -> dict[str, Any]:
+        """Returns the command's result, or exits with its error message."""
+        result = self.run_admin_command(*arguments)
+        if "error" in result:
+            sys.exit(result["error"]["message"])
         return result
 
 

@@ -18,16 +18,9 @@ RANDOM_READ_COUNT = 2000
 SEQUENTIAL_READ_VOLUME_COUNT = 8
 
 
-def run_checked_command(layout: Layout, *arguments: str) -> Json:
-    result = layout.run_admin_command(*arguments)
-    if "error" in result:
-        sys.exit(result["error"]["message"])
-    return result
-
-
 def select_point(layout: Layout, group: str, position: str) -> str:
     ranges = []
-    for entry in run_checked_command(layout, "point", "list", group)["ranges"]:
+    for entry in layout.run_checked_command("point", "list", group)["ranges"]:
         term, first_index = entry["first"].split(".")
         ranges.append((term, range(int(first_index), int(entry["last"].split(".")[1]) + 1)))
     offset = round((sum(len(indexes) for _, indexes in ranges) - 1) * IMAGE_POSITIONS[position])
@@ -68,25 +61,25 @@ def measure_image(machine: Machine, group: str, position: str) -> Json:
     layout = machine.layout
     point = select_point(layout, group, position)
     start_time = time.monotonic()
-    image = run_checked_command(layout, "image", "open", group, "--at", point)
+    image = layout.run_checked_command("image", "open", group, "--at", point)
     open_seconds = round(time.monotonic() - start_time, 3)
     volumes = list_local_exports(machine, image)
     try:
         sampled_volumes = volumes[:: max(1, len(volumes) // SEQUENTIAL_READ_VOLUME_COUNT)]
         return {
-            "journal_bytes": run_checked_command(layout, "group", "status", group)["journal_bytes"],
+            "journal_bytes": layout.run_checked_command("group", "status", group)["journal_bytes"],
             "open_seconds": open_seconds,
             "random_read_latency": measure_random_reads(volumes),
             "sequential_bytes_per_second": measure_sequential_reads(sampled_volumes, layout.volume_bytes),
         }
     finally:
-        run_checked_command(layout, "image", "close", image["image"])
+        layout.run_checked_command("image", "close", image["image"])
 
 
 def measure_restart(machine: Machine, group: str) -> Json:
     """Kills and starts this machine's appliance, and waits until it serves a volume of a new image."""
     appliance = machine.nodes[0]
-    image = run_checked_command(machine.layout, "image", "open", group, "--at", "latest")
+    image = machine.layout.run_checked_command("image", "open", group, "--at", "latest")
     machine.end_node(appliance, signal.SIGKILL)
     start_time = time.monotonic()
     machine.start_nodes(["appliance"])
@@ -97,5 +90,5 @@ def measure_restart(machine: Machine, group: str) -> Json:
     while machine.layout.run_admin_command("group", "status", group, "--site", "recovery").get("degraded") is not False:
         time.sleep(0.05)
     result["in_sync_seconds"] = round(time.monotonic() - start_time, 3)
-    run_checked_command(machine.layout, "image", "close", image["image"])
+    machine.layout.run_checked_command("image", "close", image["image"])
     return result
