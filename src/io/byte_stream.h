@@ -2,7 +2,6 @@
 #pragma once
 
 #include <span>
-#include <type_traits>
 
 #include "base/buffer.h"
 #include "base/result.h"
@@ -23,13 +22,6 @@ class ByteStream {
   // Makes pending and later calls fail.
   virtual void shut_down() = 0;
 };
-
-// Returns the storage of a wire-format structure.
-template <typename T>
-  requires std::has_unique_object_representations_v<T>
-MutableByteSpan get_object_bytes(T& object) {
-  return {reinterpret_cast<uint8_t*>(&object), sizeof(object)};
-}
 
 inline Task<Status> read_exactly(ByteStream& stream, MutableByteSpan destination) {
   while (!destination.empty()) {

@@ -3,6 +3,8 @@
 #include <array>
 #include <boost/endian/arithmetic.hpp>
 
+#include "base/object_bytes.h"
+
 namespace tidemark {
 namespace {
 
@@ -27,7 +29,7 @@ Task<Status> write_preamble(ByteStream& stream, ChannelClass channel_class) {
 
 Task<Result<ChannelClass>> read_preamble(ByteStream& stream) {
   Preamble preamble{};
-  CO_RETURN_IF_ERROR(co_await read_exactly(stream, get_object_bytes(preamble)));
+  CO_RETURN_IF_ERROR(co_await read_exactly(stream, get_mutable_object_bytes(preamble)));
   if (preamble.magic != kMagic) {
     co_return make_error(ErrorCode::kIncompatibleVersion,
                          "the peer does not speak the Tidemark node protocol; check the address and port");
@@ -56,7 +58,7 @@ Task<Status> write_messages(ByteStream& stream, std::vector<BufferChain> message
 
 Task<Result<Buffer>> read_message(ByteStream& stream) {
   MessageLength length = 0;
-  CO_RETURN_IF_ERROR(co_await read_exactly(stream, get_object_bytes(length)));
+  CO_RETURN_IF_ERROR(co_await read_exactly(stream, get_mutable_object_bytes(length)));
   if (length > kMaximumMessageBytes) {
     co_return make_error(ErrorCode::kLimitExceeded, "message_bytes={} exceeds the limit of {}", length.value(),
                          kMaximumMessageBytes);

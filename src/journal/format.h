@@ -8,9 +8,9 @@
 #include <span>
 #include <string>
 #include <string_view>
-#include <type_traits>
 #include <vector>
 
+#include "base/object_bytes.h"
 #include "io/file_system.h"
 
 namespace tidemark::journal {
@@ -20,20 +20,6 @@ inline constexpr uint16_t kFormatVersion = 1;
 inline constexpr uint16_t kChainedPinsVersion = 2;
 inline constexpr uint64_t kBlockBytes = 4096;
 inline constexpr Extent kWholeVolume{0, uint64_t{1} << 63};
-
-// A struct without padding, whose memory representation is its on-disk format.
-template <typename T>
-concept FixedLayout = std::has_unique_object_representations_v<T>;
-
-template <FixedLayout T>
-ByteSpan get_object_bytes(const T& object) {
-  return {reinterpret_cast<const uint8_t*>(&object), sizeof(T)};
-}
-
-template <FixedLayout T>
-MutableByteSpan get_mutable_object_bytes(T& object) {
-  return {reinterpret_cast<uint8_t*>(&object), sizeof(T)};
-}
 
 template <FixedLayout T>
 std::string encode_array(const std::vector<T>& elements) {

@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "base/object_bytes.h"
 #include "nbd/nbd_protocol.h"
 
 namespace tidemark::nbd {
@@ -73,7 +74,7 @@ class Negotiation {
  private:
   Task<Result<std::string>> read_option(ByteStream& stream) {
     OptionHeader header{};
-    CO_RETURN_IF_ERROR(co_await read_exactly(stream, get_object_bytes(header)));
+    CO_RETURN_IF_ERROR(co_await read_exactly(stream, get_mutable_object_bytes(header)));
     if (header.magic != kOptionMagic) {
       co_return make_error(ErrorCode::kInvalidArgument, "invalid NBD option magic={:#x}", header.magic.value());
     }
@@ -225,7 +226,7 @@ Task<Result<uint32_t>> exchange_greeting(ByteStream& stream) {
   Greeting greeting;
   CO_RETURN_IF_ERROR(co_await write_bytes(stream, get_object_bytes(greeting)));
   Uint32 client_flags = 0;
-  CO_RETURN_IF_ERROR(co_await read_exactly(stream, get_object_bytes(client_flags)));
+  CO_RETURN_IF_ERROR(co_await read_exactly(stream, get_mutable_object_bytes(client_flags)));
   if ((client_flags & ~uint32_t{greeting.flags}) != 0) {
     co_return make_error(ErrorCode::kInvalidArgument, "unknown NBD client_flags={:#x}", client_flags.value());
   }

@@ -1,5 +1,6 @@
 #include "nbd/nbd_transmission.h"
 
+#include "base/object_bytes.h"
 #include "nbd/nbd_commands.h"
 
 namespace tidemark::nbd {
@@ -75,7 +76,7 @@ class Transmission {
     while (send_status_) {
       Request request{};
       if (input_.get_available_bytes() < sizeof(request)) CO_RETURN_IF_ERROR(co_await input_.fill(sizeof(request)));
-      input_.copy_to(get_object_bytes(request));
+      input_.copy_to(get_mutable_object_bytes(request));
       if (request.magic != kRequestMagic) {
         co_return make_error(ErrorCode::kInvalidArgument, "invalid NBD request magic={:#x}", request.magic.value());
       }

@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/extent_set.h"
+#include "base/object_bytes.h"
 #include "base/units.h"
 
 namespace tidemark::splitter {
@@ -25,12 +26,6 @@ constexpr uint64_t kEntryCount = (VolatileFile::kSizeBytes - kEntriesOffset) / k
 // Bounds the time of a start after large trims.
 constexpr uint64_t kMaximumCheckedZeroBytes = 32 * kMebibyte;
 
-template <typename T>
-MutableByteSpan get_object_bytes(T& object) {
-  static_assert(std::has_unique_object_representations_v<T>);
-  return {reinterpret_cast<uint8_t*>(&object), sizeof(object)};
-}
-
 template <typename Record>
 void write_slot(VolatileFile& file, uint64_t offset, uint32_t id, Record record) {
   Slot<Record> slot{record, compute_crc32c(get_object_bytes(record), id)};
@@ -40,7 +35,7 @@ void write_slot(VolatileFile& file, uint64_t offset, uint32_t id, Record record)
 template <typename Record>
 std::optional<Record> read_slot(VolatileFile& file, uint64_t offset, uint32_t id) {
   Slot<Record> slot;
-  file.read(offset, get_object_bytes(slot));
+  file.read(offset, get_mutable_object_bytes(slot));
   if (slot.checksum != compute_crc32c(get_object_bytes(slot.record), id)) return std::nullopt;
   return slot.record;
 }

@@ -112,7 +112,7 @@ class FormatTest : public testing::TestWithParam<int> {
     ASSERT_OK(file->read(0, bytes));
     bytes[offsetof(Header, version)] = journal::kSegmentVersion + 1;
     const uint32_t checksum = journal::compute_located_checksum(owner_id, 0, ByteSpan(bytes).subspan(sizeof(uint32_t)));
-    std::ranges::copy(journal::get_object_bytes(checksum), bytes.begin());
+    std::ranges::copy(get_object_bytes(checksum), bytes.begin());
     ASSERT_OK(file->write(0, bytes));
   }
 

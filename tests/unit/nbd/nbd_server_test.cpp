@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <libnbd.h>
 
+#include "base/object_bytes.h"
 #include "nbd/nbd_commands.h"
 #include "nbd/nbd_uri.h"
 #include "support/memory_export_catalog.h"
@@ -171,12 +172,12 @@ TEST_F(NbdServerTest, RefusesTlsWithoutFixedNewstyleNegotiation) {
   start_server(address);
   const std::unique_ptr<Socket> socket = connect_socket(address);
   nbd::Greeting greeting;
-  ASSERT_TRUE(run_task(read_exactly(*socket, get_object_bytes(greeting))));
+  ASSERT_TRUE(run_task(read_exactly(*socket, get_mutable_object_bytes(greeting))));
   std::string request;
   nbd::append_fields(request, nbd::Uint32(0), nbd::OptionHeader{nbd::kOptionMagic, nbd::kOptionStartTls, 0});
   ASSERT_TRUE(run_task(write_bytes(*socket, to_bytes(request))));
   nbd::OptionReplyHeader reply{};
-  ASSERT_TRUE(run_task(read_exactly(*socket, get_object_bytes(reply))));
+  ASSERT_TRUE(run_task(read_exactly(*socket, get_mutable_object_bytes(reply))));
   EXPECT_EQ(reply.type, nbd::kReplyErrorPolicy);
 }
 
