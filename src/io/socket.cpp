@@ -209,7 +209,7 @@ Result<size_t> Socket::try_read(MutableByteSpan destination) {
 
 std::unique_ptr<SocketReader> Socket::start_reader(SocketReader::Threshold threshold) {
   descriptor_->unregister();
-  return std::make_unique<SocketReader>(descriptor_->get_loop(), descriptor_->get(), threshold);
+  return SocketReader::start(descriptor_->get_loop(), descriptor_->get(), threshold);
 }
 
 Task<Status> Socket::write_all(std::span<const ByteSpan> parts) {

@@ -32,7 +32,7 @@ class Socket final : public ByteStream {
   // The two steps of read_some, for a caller that has no buffer while it waits. try_read returns 0 if no data is ready.
   Signal::Awaiter wait_until_readable();
   Result<size_t> try_read(MutableByteSpan destination);
-  // No read may be pending. Destroy the reader before the socket.
+  // No read may be pending. Destroy the reader before the socket. Returns nullptr if it cannot start.
   std::unique_ptr<SocketReader> start_reader(SocketReader::Threshold threshold);
   // Writes as much of `bytes` as the socket accepts now, and ignores errors. For the last bytes of a connection.
   void try_write(ByteSpan bytes);

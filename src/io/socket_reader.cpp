@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <system_error>
 
 #include "base/units.h"
 #include "io/event_loop.h"
@@ -18,12 +19,20 @@ constexpr size_t kMaximumQueuedChunks = 16;
 
 }  // namespace
 
-SocketReader::SocketReader(EventLoop& loop, int descriptor, Threshold threshold)
-    : loop_(loop),
-      descriptor_(descriptor),
-      threshold_(threshold),
-      stop_event_(eventfd(0, EFD_CLOEXEC)),
-      thread_([this] { run_thread(); }) {}
+std::unique_ptr<SocketReader> SocketReader::start(EventLoop& loop, int descriptor, Threshold threshold) {
+  FileDescriptor stop_event(eventfd(0, EFD_CLOEXEC));
+  if (!stop_event.is_valid()) return nullptr;
+  try {
+    return std::unique_ptr<SocketReader>(new SocketReader(loop, descriptor, threshold, std::move(stop_event)));
+  } catch (const std::system_error&) {
+    return nullptr;
+  }
+}
+
+SocketReader::SocketReader(EventLoop& loop, int descriptor, Threshold threshold, FileDescriptor stop_event)
+    : loop_(loop), descriptor_(descriptor), threshold_(threshold), stop_event_(std::move(stop_event)), thread_([this] {
+        run_thread();
+      }) {}
 
 SocketReader::~SocketReader() {
   {
@@ -31,7 +40,6 @@ SocketReader::~SocketReader() {
     is_stopping_ = true;
   }
   queue_shrunk_.notify_one();
-  // If eventfd has failed, the thread notices is_stopping_ at the end of its period.
   eventfd_write(stop_event_.get(), 1);
   thread_.join();
 }

@@ -15,7 +15,9 @@ namespace tidemark {
 
 class EventLoop;
 
-// The bytes [begin, end) of `chunk`. Later bytes of the stream may continue them in the same chunk.
+// The bytes [begin, end) of `chunk`. The next bytes of the stream either begin at `end` in the same chunk, or are in a
+// new one. The reader never returns to a chunk, so the consumer may write to its unused end once the reader has moved
+// on or ended.
 struct ReceivedBytes {
   bool is_empty() const { return begin == end; }
 
@@ -34,8 +36,9 @@ class SocketReader {
     uint64_t minimum_bytes = 0;
   };
 
-  // `descriptor` is non-blocking and must stay open.
-  SocketReader(EventLoop& loop, int descriptor, Threshold threshold);
+  // `descriptor` is non-blocking and must stay open. Returns nullptr if the process can have no further thread or
+  // descriptor. A reader queues at most 4 MiB.
+  static std::unique_ptr<SocketReader> start(EventLoop& loop, int descriptor, Threshold threshold);
   ~SocketReader();
 
   // Returns the next bytes, or none if the thread has ended and all its bytes were taken. It always waits for the event
@@ -44,6 +47,8 @@ class SocketReader {
 
  private:
   using Clock = std::chrono::steady_clock;
+
+  SocketReader(EventLoop& loop, int descriptor, Threshold threshold, FileDescriptor stop_event);
 
   void run_thread();
   // Returns the byte count, which is 0 if no data arrived before `deadline`, or nullopt if the thread must end.

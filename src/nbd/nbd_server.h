@@ -16,6 +16,8 @@ struct NbdServerLimits {
   // Requests in progress and unsent replies. At either limit the server stops reading requests.
   uint64_t connection_bytes = 64 * kMebibyte;
   uint64_t total_bytes = 512 * kMebibyte;
+  // Busy connections that may have a SocketReader, each with a thread and 4 MiB of read-ahead.
+  uint64_t reader_count = 8;
   Duration negotiation_timeout = 30s;
   // A client that takes longer to send a payload or to read its replies is disconnected if others wait for memory.
   Duration transfer_timeout = 10s;

@@ -41,7 +41,7 @@ class Transmission {
       : context_(context),
         stream_(stream),
         session_(std::move(session)),
-        input_(context.runtime, stream, std::move(start_reader)) {}
+        input_(context.runtime, stream, std::move(start_reader), context.reader_slots) {}
 
   Task<Status> run() {
     sender_.spawn(send_replies());

@@ -11,11 +11,15 @@ namespace tidemark::nbd {
 // What the connections of one server share. It must outlive them.
 struct TransmissionContext {
   TransmissionContext(Runtime& server_runtime, const NbdServerLimits& server_limits)
-      : runtime(server_runtime), limits(server_limits), total_memory(limits.total_bytes) {}
+      : runtime(server_runtime),
+        limits(server_limits),
+        total_memory(limits.total_bytes),
+        reader_slots(limits.reader_count) {}
 
   Runtime& runtime;
   const NbdServerLimits limits;
   Semaphore total_memory;
+  Semaphore reader_slots;
   bool is_draining = false;
   Signal drain_started;
 };

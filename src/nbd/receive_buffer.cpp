@@ -23,6 +23,7 @@ Task<Status> ReceiveBuffer::fill(size_t byte_count) {
     if (reader_bytes_.is_empty()) reader_bytes_ = co_await reader_->take_bytes();
     if (reader_bytes_.is_empty()) {
       reader_.reset();
+      reader_slot_ = {};
     } else {
       append_reader_bytes(byte_count);
     }
@@ -47,7 +48,11 @@ void ReceiveBuffer::start_reader_if_busy() {
     period_slice_count_ = period_slice_bytes_ = 0;
   }
   if (period_slice_count_ < kBusySliceCount || period_slice_bytes_ < kBusySliceBytes) return;
+  period_slice_count_ = period_slice_bytes_ = 0;
+  std::optional<Semaphore::Reservation> slot = reader_slots_.try_acquire();
+  if (!slot) return;
   reader_ = start_reader_({.period = kRatePeriod, .minimum_bytes = kBusySliceBytes / 2});
+  if (reader_) reader_slot_ = std::move(*slot);
 }
 
 void ReceiveBuffer::append_reader_bytes(size_t item_bytes) {
@@ -56,9 +61,11 @@ void ReceiveBuffer::append_reader_bytes(size_t item_bytes) {
     shared_end_ = begin_ = end_ = reader_bytes_.begin;
   }
   if (chunk_.data() == reader_bytes_.chunk.data()) {
+    TIDEMARK_CHECK(end_ == reader_bytes_.begin, "end={} reader_begin={}", end_, reader_bytes_.begin);
     end_ = std::exchange(reader_bytes_, {}).end;
     return;
   }
+  // The reader has left chunk_, or never had it, so its unused end is writable.
   if (chunk_.size() - begin_ < item_bytes) move_to_new_chunk(item_bytes);
   const size_t copied_bytes = std::min(item_bytes - get_available_bytes(), reader_bytes_.end - reader_bytes_.begin);
   std::copy_n(reader_bytes_.chunk.data() + reader_bytes_.begin, copied_bytes, chunk_.data() + end_);

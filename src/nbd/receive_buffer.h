@@ -15,9 +15,10 @@ using SocketReaderFactory = std::function<std::unique_ptr<SocketReader>(SocketRe
 // rate, a SocketReader does the reading; journal/speed.md has the measurements.
 class ReceiveBuffer {
  public:
-  // `start_reader` is null if only `stream` can read the bytes, as with TLS.
-  ReceiveBuffer(Runtime& runtime, ByteStream& stream, SocketReaderFactory start_reader)
-      : runtime_(runtime), stream_(stream), start_reader_(std::move(start_reader)) {}
+  // `start_reader` is null if only `stream` can read the bytes, as with TLS. A reader holds one unit of
+  // `reader_slots`; while none is available or `start_reader` returns nullptr, `stream` does the reading.
+  ReceiveBuffer(Runtime& runtime, ByteStream& stream, SocketReaderFactory start_reader, Semaphore& reader_slots)
+      : runtime_(runtime), stream_(stream), start_reader_(std::move(start_reader)), reader_slots_(reader_slots) {}
 
   size_t get_available_bytes() const { return end_ - begin_; }
   // Reads until `byte_count` contiguous bytes are available.
@@ -44,6 +45,8 @@ class ReceiveBuffer {
   size_t end_ = 0;
 
   SocketReaderFactory start_reader_;
+  Semaphore& reader_slots_;
+  Semaphore::Reservation reader_slot_;
   std::unique_ptr<SocketReader> reader_;
   ReceivedBytes reader_bytes_;  // They follow the available bytes.
   MonotonicTime period_end_time_;

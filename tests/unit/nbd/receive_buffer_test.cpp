@@ -1,6 +1,7 @@
 #include "nbd/receive_buffer.h"
 
 #include <gtest/gtest.h>
+#include <pthread.h>
 #include <sys/socket.h>
 
 #include <numeric>
@@ -26,10 +27,13 @@ class ReceiveBufferTest : public SystemRuntimeFixture {
     ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, descriptors.data()), 0);
     receiver = std::make_unique<Socket>(runtime->get_event_loop(), FileDescriptor(descriptors[0]), "sender");
     sender = std::make_unique<Socket>(runtime->get_event_loop(), FileDescriptor(descriptors[1]), "receiver");
-    input.emplace(clock, *receiver, [this](SocketReader::Threshold) {
-      ++reader_count;
-      return receiver->start_reader(threshold);
-    });
+    input.emplace(
+        clock, *receiver,
+        [this](SocketReader::Threshold) {
+          ++reader_count;
+          return receiver->start_reader(threshold);
+        },
+        reader_slots);
   }
 
   Task<> send_bytes(size_t byte_count) {
@@ -67,6 +71,7 @@ class ReceiveBufferTest : public SystemRuntimeFixture {
   size_t sent_bytes = 0;
   SocketReader::Threshold threshold{.period = 1h};
   int reader_count = 0;
+  Semaphore reader_slots{1};
   std::unique_ptr<Socket> receiver;
   std::unique_ptr<Socket> sender;
   std::optional<ReceiveBuffer> input;
@@ -78,6 +83,36 @@ TEST_F(ReceiveBufferTest, FewOrSmallItemsStartNoReader) {
   world.scheduler.run_for(1s);
   transfer_items(std::vector<size_t>(5000, 512));
   EXPECT_EQ(reader_count, 0);
+}
+
+TEST_F(ReceiveBufferTest, ReaderNeedsAndHoldsASlot) {
+  std::optional<Semaphore::Reservation> other_reader = reader_slots.try_acquire();
+  transfer_items(std::vector(kBusyItemCount, kItemBytes));
+  EXPECT_EQ(reader_count, 0);
+
+  other_reader.reset();
+  start_reader();
+  EXPECT_FALSE(reader_slots.try_acquire());
+  sender.reset();
+  EXPECT_FALSE(run_task(input->fill(1)));
+  EXPECT_TRUE(reader_slots.try_acquire());
+}
+
+TEST_F(ReceiveBufferTest, KeepsReadingWhenTheReaderThreadCannotStart) {
+  pthread_attr_t original;
+  ASSERT_EQ(pthread_getattr_default_np(&original), 0);
+  const ScopeExit restore([&original] {
+    pthread_setattr_default_np(&original);
+    pthread_attr_destroy(&original);
+  });
+  pthread_attr_t oversized_stack;
+  pthread_attr_init(&oversized_stack);
+  ASSERT_EQ(pthread_attr_setstacksize(&oversized_stack, size_t{1} << 60), 0);
+  ASSERT_EQ(pthread_setattr_default_np(&oversized_stack), 0);
+
+  start_reader();
+  EXPECT_EQ(reader_count, 1);
+  EXPECT_TRUE(reader_slots.try_acquire());
 }
 
 TEST_F(ReceiveBufferTest, ReaderDeliversItemsThatSpanChunks) {
