@@ -12,6 +12,8 @@ constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr size_t kTransferBytes = 256 * kKibibyte;
 // RFC 8446, section 5.5, allows 2^24.5 records per AES-GCM key.
 constexpr uint64_t kRecordsPerKey = uint64_t{1} << 23;
+// The AES-GCM provider handles only the records of TLS 1.3. ChaCha20 needs no key update, which TLS 1.2 lacks.
+constexpr const char* kTls12Ciphers = "ECDHE-ECDSA-CHACHA20-POLY1305:ECDHE-RSA-CHACHA20-POLY1305";
 
 // A stream holds a buffer only while it has ciphertext, and the streams of a thread pass one spare buffer per direction
 // among them. It stays in the CPU's cache, and an idle connection has none.
@@ -93,9 +95,14 @@ Task<Status> TlsStream::run_client_handshake(const TlsCredentials& credentials,
   co_return co_await run_handshake();
 }
 
-Task<Status> TlsStream::run_server_handshake(const TlsCredentials& credentials, ClientCertificate client_certificate) {
+Task<Status> TlsStream::run_server_handshake(const TlsCredentials& credentials, ClientCertificate client_certificate,
+                                             TlsVersions versions) {
   const int requirement = client_certificate == ClientCertificate::kRequired ? SSL_VERIFY_FAIL_IF_NO_PEER_CERT : 0;
   CO_RETURN_IF_ERROR(create_session(credentials, SSL_VERIFY_PEER | requirement));
+  if (versions == TlsVersions::kFrom12 && (SSL_set_min_proto_version(session_.get(), TLS1_2_VERSION) != 1 ||
+                                           SSL_set_cipher_list(session_.get(), kTls12Ciphers) != 1)) {
+    co_return make_session_error(SSL_ERROR_SSL);
+  }
   SSL_set_accept_state(session_.get());
   co_return co_await run_handshake();
 }
@@ -149,7 +156,9 @@ Task<Status> TlsStream::write_all(std::span<const ByteSpan> parts) {
 }
 
 Status TlsStream::encrypt_record(ByteSpan plaintext) {
-  if (++record_count_ % kRecordsPerKey == 0) SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
+  if (++record_count_ % kRecordsPerKey == 0 && SSL_version(session_.get()) == TLS1_3_VERSION) {
+    SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
+  }
   size_t byte_count = 0;
   const int result = SSL_write_ex(session_.get(), plaintext.data(), plaintext.size(), &byte_count);
   partial_record_.clear();

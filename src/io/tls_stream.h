@@ -17,6 +17,7 @@ namespace tidemark {
 std::string take_tls_error_reason();
 
 enum class ClientCertificate : uint8_t { kRequired, kOptional };
+enum class TlsVersions : uint8_t { kOnly13, kFrom12 };
 
 // OpenSSL reads and writes memory buffers, so that one system call carries many records. Every certificate that the
 // peer presents is verified against the authority; TLS failures are kPermissionDenied.
@@ -29,7 +30,8 @@ class TlsStream final : public ByteStream {
   // Call one of these first. If `expected_host` is given, the server's certificate must name it. A server's refusal of
   // the client's certificate fails the client's first read, not its handshake.
   Task<Status> run_client_handshake(const TlsCredentials& credentials, std::optional<std::string> expected_host);
-  Task<Status> run_server_handshake(const TlsCredentials& credentials, ClientCertificate client_certificate);
+  Task<Status> run_server_handshake(const TlsCredentials& credentials, ClientCertificate client_certificate,
+                                    TlsVersions versions = TlsVersions::kOnly13);
 
   Task<Result<size_t>> read_some(MutableByteSpan destination) override;
   Task<Status> write_all(std::span<const ByteSpan> parts) override;

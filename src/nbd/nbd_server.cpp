@@ -22,7 +22,9 @@ class UpgradableStream final : public ByteStream {
 
   Task<Status> start_tls(const TlsCredentials& credentials) {
     tls_stream_.emplace(std::move(socket_));
-    CO_RETURN_IF_ERROR(co_await tls_stream_->run_server_handshake(credentials, ClientCertificate::kRequired));
+    // The NBD specification requires TLS 1.2 of every server that has TLS.
+    CO_RETURN_IF_ERROR(
+        co_await tls_stream_->run_server_handshake(credentials, ClientCertificate::kRequired, TlsVersions::kFrom12));
     CO_ASSIGN_OR_RETURN(const PeerIdentity peer, tls_stream_->get_peer_identity());
     if (peer.role == Role::kAdmin || peer.role == Role::kAppliance) co_return {};
     co_return make_error(ErrorCode::kPermissionDenied,

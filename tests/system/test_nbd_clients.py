@@ -103,9 +103,11 @@ def test_libnbd_and_qemu_connect_with_tls(small_cluster, scratch_directory):
         try:
             uri = f"nbds://{ip_address}:{port}/{volume_name}?tls-certificates={pki}"
             assert json.loads(wait_until(lambda: run_command("nbdinfo", "--json", uri), "the NBD server"))["TLS"]
-            tls_object = f"tls-creds-x509,id=tls,endpoint=client,dir={pki}"
             image = f"driver=nbd,host={ip_address},port={port},export={volume_name},tls-creds=tls"
             commands = ["-c", "write -P 7 1 1M", "-c", "read -P 7 1 1M"]
-            assert "failed" not in run_command("qemu-io", "--object", tls_object, *commands, "--image-opts", image)
+            for version in ["1.2", "1.3"]:
+                priority = f"NORMAL:-VERS-ALL:+VERS-TLS{version}"
+                tls_object = f"tls-creds-x509,id=tls,endpoint=client,dir={pki},priority={priority}"
+                assert "failed" not in run_command("qemu-io", "--object", tls_object, *commands, "--image-opts", image)
         finally:
             splitter.terminate()
