@@ -15,8 +15,28 @@ again, after the operator's later commands. Remembering only the last id would r
 keep the last 16 ids and refuse a superseded one. Two attempts can also run on one coordinator at once, so bookmarks and
 images check the id inside their transaction.
 
-**Not covered.** A late attempt can create a bookmark or image again after it was deleted. Commands without an id, such as
-`image close`, still report an unknown outcome.
+Commands without an id, such as `image close`, still report an unknown outcome.
+
+## Late commands
+
+**Problem.** The simulation found a `group pause` that failed with an unknown outcome, and paused the group after a later
+`resume` had succeeded. The request had been in the network. An id does not help, because no coordinator has seen it. Every
+command had this shape, and `set-mode async` had a second one: while it waited for the hosts, a `set-mode sync` succeeded
+without changing the mode revision, so the first still committed.
+
+| Option | Result |
+|---|---|
+| A deadline in the request | Not built: it depends on clocks. |
+| Each command fences the earlier ones when it starts | Not built: concurrent commands abort each other without progress. |
+| Compare the specification's revision | Not built: placement and restore rounds change it, and could starve a failover. |
+| The caller reads the etcd revision first, and a command fails if another has committed above it | Kept. A caller that still waits repeats the command, and one that has given up does not. It costs one round trip. |
+
+A command writes `commands/GROUP` even if it changes nothing else; the `resume` above was such a one. `bookmark create` checks
+that key without writing it, so that concurrent creations do not conflict. Appliance commands and `bookmark delete` compare
+their own record, and `group create` the tombstones. The scenario `late_command` has ten pairs.
+
+**Not covered.** An HTTP caller without the header, such as the dashboard, is protected only from 2 s after its appliance has
+received the request. A revision from before the source etcd was replaced can exceed those of the new one.
 
 ## Other findings of the contract tests
 

@@ -2,6 +2,7 @@
 
 #include "api/http_mapping.h"
 #include "api/status_warnings.h"
+#include "control/command_order.h"
 
 namespace tidemark {
 namespace {
@@ -102,6 +103,7 @@ Task<Result<Json>> AdminClient::execute(std::string operation_name, Json argumen
   const bool asks_both_sites = merge && has_endpoints(Site::kSource) && has_endpoints(Site::kRecovery);
   add_operation_id(*operation, arguments, runtime_->generate_random());
   CO_ASSIGN_OR_RETURN(HttpRequest request, encode_admin_request(*operation, std::move(arguments)));
+  if (operation->needs_base_revision()) co_return co_await send_command(*operation, std::move(request), site);
   Result<Json> result = co_await (
       asks_both_sites ? query_both_sites(merge, std::move(request))
                       : send_request(std::move(request), site, SiteSelection::kPreferred, operation->is_repeatable()));
@@ -116,6 +118,21 @@ Task<Result<Json>> AdminClient::create_dashboard_link(Site site, bool is_read_on
   return send_request(
       {.method = "POST", .target = "/v1/login-links", .body = serialize_json({{"read_only", is_read_only}})}, site,
       SiteSelection::kPreferred, /*is_repeatable=*/true);
+}
+
+Task<Result<Json>> AdminClient::send_command(const AdminOperation& operation, HttpRequest request, Site site) {
+  CO_ASSIGN_OR_RETURN(const HttpRequest query,
+                      encode_admin_request(*find_admin_operation(kRevisionOperation), {{"site", get_site_name(site)}}));
+  CommandAttempts attempts;
+  attempts.read_revision = [&] {
+    return send_to_any_appliance(query, site, SiteSelection::kPreferred, /*is_repeatable=*/true,
+                                 /*prefers_ready_appliance=*/true);
+  };
+  attempts.send_command = [&](int64_t base_revision) {
+    request.headers[kBaseRevisionHeader] = std::to_string(base_revision);
+    return send_request(request, site, SiteSelection::kPreferred, operation.is_repeatable());
+  };
+  co_return co_await send_at_current_revision(std::move(attempts));
 }
 
 Task<Result<Json>> AdminClient::query_both_sites(AnswerMerger merge, HttpRequest request) {

@@ -16,8 +16,8 @@ namespace tidemark {
 // Runs the operations of control/admin_operations.cpp through whichever appliance answers, preferring the operation's
 // site. `arguments` holds strings and arrays of strings, path placeholders included:
 //   client->execute_blocking("group.create", {{"group", "db"}, {"volumes", Json::array({"host0"})}});
-// A request other than GET is never repeated once it may have reached an appliance; if that appliance is lost, the
-// error is kUnavailable and says that the outcome is unknown.
+// If an appliance is lost during an operation that is not repeatable, the error is kUnavailable and says that the
+// outcome is unknown. The operation then takes effect before the next successful command, or never.
 class AdminClient {
  public:
   // Creates this thread's SystemRuntime, which starts no threads unless an endpoint is a DNS name.
@@ -44,6 +44,7 @@ class AdminClient {
 
   AdminClient() = default;
 
+  Task<Result<Json>> send_command(const AdminOperation& operation, HttpRequest request, Site site);
   Task<Result<Json>> query_both_sites(AnswerMerger merge, HttpRequest request);
   Task<Result<Json>> send_request(HttpRequest request, Site site, SiteSelection selection, bool is_repeatable);
   Task<Result<Json>> send_to_any_appliance(HttpRequest request, Site site, SiteSelection selection, bool is_repeatable,

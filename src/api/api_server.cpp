@@ -134,8 +134,10 @@ Task<HttpResponse> ApiServer::serve_operation(HttpRequest request, RequestTarget
   }
   Result<Json> arguments = decode_admin_arguments(operation, target, request.body);
   if (!arguments) co_return encode_result(arguments);
-  Result<Json> result =
-      co_await backend_.execute_operation({std::string(operation.name), std::move(*arguments), identity.name});
+  const Result<int64_t> base_revision = decode_base_revision(request);
+  if (!base_revision) co_return encode_result(std::unexpected(base_revision.error()));
+  Result<Json> result = co_await backend_.execute_operation(
+      {std::string(operation.name), std::move(*arguments), identity.name, *base_revision});
   if (result && has_status_warnings(operation)) {
     ExpiryTimes expiry_times = list_host_expiry_times(*result);
     expiry_times.merge(backend_.list_appliance_expiry_times());

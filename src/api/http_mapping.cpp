@@ -2,6 +2,8 @@
 
 #include <boost/url.hpp>
 
+#include "base/units.h"
+
 namespace tidemark {
 namespace {
 
@@ -152,6 +154,15 @@ Result<Json> decode_admin_arguments(const AdminOperation& operation, const Reque
     }
   }
   return arguments;
+}
+
+Result<int64_t> decode_base_revision(const HttpRequest& request) {
+  const auto header = request.headers.find(kBaseRevisionHeader);
+  if (header == request.headers.end()) return 0;
+  const Result<uint64_t> revision = parse_count(header->second);
+  if (revision && std::in_range<int64_t>(*revision)) return static_cast<int64_t>(*revision);
+  return make_error(ErrorCode::kInvalidArgument, "header {}={:?} is not a result of GET /v1/revision",
+                    kBaseRevisionHeader, header->second);
 }
 
 Json describe_error(const Error& error) {

@@ -9,6 +9,9 @@
 
 namespace tidemark {
 
+// Carries AdminRequest::base_revision.
+inline constexpr const char* kBaseRevisionHeader = "tidemark-base-revision";
+
 struct RequestTarget {
   std::string path;                   // Still percent-encoded.
   std::vector<std::string> segments;  // Decoded, as are the parameters.
@@ -26,6 +29,9 @@ std::vector<const AdminOperation*> match_admin_operations(const RequestTarget& t
 // Returns the arguments of the path, the query and the body. Numbers and booleans become strings.
 Result<Json> decode_admin_arguments(const AdminOperation& operation, const RequestTarget& target,
                                     std::string_view body);
+
+// Returns 0 if `request` has no kBaseRevisionHeader.
+Result<int64_t> decode_base_revision(const HttpRequest& request);
 
 // Returns {"error": {"code": ..., "message": ...}}.
 Json describe_error(const Error& error);

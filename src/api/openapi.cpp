@@ -46,6 +46,10 @@ Json describe_operation(const AdminOperation& operation, const Json& result_sche
                                      {"content", describe_json_content(make_reference("schemas/" + schema_name))}};
   description["responses"]["default"] = make_reference("responses/Error");
   add_arguments(description, operation);
+  if (operation.needs_base_revision()) {
+    description["parameters"].push_back(
+        {{"name", kBaseRevisionHeader}, {"in", "header"}, {"required", false}, {"schema", describe_argument({})}});
+  }
   return description;
 }
 

@@ -12,6 +12,7 @@ constexpr auto kRecovery = Site::kRecovery;
 constexpr auto kAny = OperationTarget::kAnyAppliance;
 constexpr auto kCoordinator = OperationTarget::kGroupCoordinator;
 constexpr bool kDestructive = true;
+constexpr bool kCommutative = true;
 
 constexpr auto kOperations = std::to_array<AdminOperation>({
     {"group.list", "GET", "/v1/groups", kEitherSite, kAny, "site?", "List the groups with their status"},
@@ -47,9 +48,10 @@ constexpr auto kOperations = std::to_array<AdminOperation>({
     {"bookmark.delete", "DELETE", "/v1/groups/{group}/bookmarks/{name}", kRecovery, kCoordinator, "",
      "Delete a bookmark"},
     {"image.open", "POST", "/v1/groups/{group}/images", kRecovery, kCoordinator, "at exclude_hosts[]? operation_id?",
-     "Open a writable test image"},
+     "Open a writable test image", !kDestructive, kCommutative},
     {"image.list", "GET", "/v1/groups/{group}/images", kRecovery, kCoordinator, "", "List the open test images"},
-    {"image.close", "DELETE", "/v1/images/{image}", kRecovery, kAny, "", "Close a test image and discard its writes"},
+    {"image.close", "DELETE", "/v1/images/{image}", kRecovery, kAny, "", "Close a test image and discard its writes",
+     !kDestructive, kCommutative},
     {"failover", "POST", "/v1/groups/{group}/failover", kRecovery, kCoordinator,
      "at? exclude_hosts[]? planned? operation_id?", "Serve the volumes at the recovery site", kDestructive},
     {"rollback", "POST", "/v1/groups/{group}/rollback", kRecovery, kCoordinator, "at operation_id?",
@@ -57,7 +59,7 @@ constexpr auto kOperations = std::to_array<AdminOperation>({
     {"failback", "POST", "/v1/groups/{group}/failback", kRecovery, kCoordinator, "operation_id?",
      "Return a failed-over group to the source site", kDestructive},
     {"verify", "POST", "/v1/groups/{group}/verify", kSource, kCoordinator, "operation_id?",
-     "Compare the production volumes with every copy"},
+     "Compare the production volumes with every copy", !kDestructive, kCommutative},
     {"copy.declare_lost", "POST", "/v1/groups/{group}/copies/{appliance}/lost", kRecovery, kCoordinator, "",
      "Stop waiting for an appliance's copies of a group", kDestructive},
     {"host.list", "GET", "/v1/hosts", kSource, kAny, "", "List the hosts and their volumes"},
@@ -67,6 +69,7 @@ constexpr auto kOperations = std::to_array<AdminOperation>({
     {"appliance.remove", "DELETE", "/v1/appliances/{appliance}", kEitherSite, kAny, "site?",
      "Forget a stopped appliance"},
     {"event.list", "GET", "/v1/events", kEitherSite, kAny, "site? group? limit?", "List recent events"},
+    {"revision.get", "GET", "/v1/revision", kEitherSite, kAny, "site?", "Get the base revision for a command"},
 });
 
 }  // namespace

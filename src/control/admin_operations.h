@@ -21,6 +21,7 @@ struct AdminOperation {
   bool is_read_only() const { return http_method == "GET"; }
   // Whether a request with an unknown outcome may be sent again.
   bool is_repeatable() const { return is_read_only() || arguments.contains(kOperationIdArgument); }
+  bool needs_base_revision() const { return !is_read_only() && !is_commutative; }
 
   std::string_view name;
   // GET operations change nothing and are open to viewers. The others need the admin role and are recorded as events.
@@ -36,6 +37,8 @@ struct AdminOperation {
   std::string_view summary;
   // It can discard data, so its start is recorded as an event too.
   bool is_destructive = false;
+  // Its order relative to other commands does not matter.
+  bool is_commutative = false;
 };
 
 std::span<const AdminOperation> list_admin_operations();

@@ -26,7 +26,8 @@ struct AdminRequest {
 
   std::string operation;
   Json arguments = Json::object();
-  std::string principal;  // The caller's certificate name. The transport has checked its role.
+  std::string principal;      // The caller's certificate name. The transport has checked its role.
+  int64_t base_revision = 0;  // See command_order.h. 0 if the caller has sent none.
 };
 
 struct ArgumentSpec {

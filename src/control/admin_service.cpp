@@ -1,5 +1,6 @@
 #include "control/admin_service.h"
 
+#include "control/command_order.h"
 #include "control/keys.h"
 #include "control/mirror_confirmation.h"
 #include "protocol/group.pb.h"
@@ -13,6 +14,9 @@ constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kPingInterval = 1s;
 constexpr Duration kPingTimeout = 4s;
 constexpr Duration kOperationTimeout = 24h * 30;
+// A caller without a base revision is assumed to wait this long, so that its concurrent commands do not fail.
+constexpr Duration kConflictRetryTimeout = 2s;
+constexpr Duration kRevisionTimeout = 1s;
 constexpr size_t kRecentRequestCount = 64;
 
 bool may_repeat(const AdminOperation& operation, const Error& error) {
@@ -54,6 +58,7 @@ AdminService::AdminService(Runtime& runtime, const ApplianceConfig& config, Cont
   dispatcher.add_handler<pb::RunAdminOperation>(
       Access::kAppliances,
       [this](pb::RunAdminOperation message, CallContext&) { return serve_forwarded_request(std::move(message)); });
+  add_handler(kRevisionOperation, [this](const AdminRequest&) { return get_revision(); });
 }
 
 void AdminService::add_handler(const std::string& operation, Handler handler) {
@@ -65,7 +70,29 @@ void AdminService::add_handler(const std::string& operation, Handler handler) {
 Task<Result<Json>> AdminService::execute(AdminRequest request) {
   CO_ASSIGN_OR_RETURN(const AdminOperation* operation, validate_admin_request(request));
   add_operation_id(*operation, request.arguments, runtime_.generate_random());
-  co_return co_await run_in_scope(tasks_, route_request(*operation, std::move(request)));
+  const bool lacks_revision = operation->needs_base_revision() && request.base_revision == 0;
+  co_return co_await run_in_scope(tasks_, lacks_revision ? route_at_current_revision(*operation, std::move(request))
+                                                         : route_request(*operation, std::move(request)));
+}
+
+Task<Result<Json>> AdminService::route_at_current_revision(const AdminOperation& operation, AdminRequest request) {
+  const MonotonicTime deadline = runtime_.get_monotonic_time() + kConflictRetryTimeout;
+  const AdminRequest query{kRevisionOperation,
+                           {{"site", get_site_name(get_target_site(operation, request, config_.site))}}};
+  CommandAttempts attempts;
+  attempts.read_revision = [&] { return route_request(*find_admin_operation(kRevisionOperation), query); };
+  attempts.send_command = [&](int64_t base_revision) {
+    request.base_revision = base_revision;
+    return route_request(operation, request);
+  };
+  attempts.is_caller_waiting = [&] { return runtime_.get_monotonic_time() < deadline; };
+  co_return co_await send_at_current_revision(std::move(attempts));
+}
+
+// An outdated revision is safe: it can only cause a conflict.
+Task<Result<Json>> AdminService::get_revision() {
+  if (mirror_.is_current()) std::ignore = co_await run_with_timeout(runtime_, kRevisionTimeout, mirror_.synchronize());
+  co_return Json{{"revision", mirror_.get_revision()}};
 }
 
 Task<Result<Json>> AdminService::route_request(const AdminOperation& operation, AdminRequest request) {
@@ -153,6 +180,7 @@ Task<Result<Json>> AdminService::forward_request(RpcCaller& route, const AdminRe
   message.set_principal(request.principal);
   message.set_request_id(runtime_.generate_random());
   message.set_is_routed(is_routed);
+  message.set_base_revision(request.base_revision);
   co_return co_await wait_for_first(call_operation(route, std::move(message)), fail_on_silence(runtime_, route));
 }
 
@@ -200,7 +228,8 @@ Task<Result<Json>> AdminService::run_coordinator_read(const Handler& handler, Ad
 }
 
 Task<Result<Json>> AdminService::run_forwarded_request(const pb::RunAdminOperation& message) {
-  AdminRequest request{.operation = message.operation(), .principal = message.principal()};
+  AdminRequest request{
+      .operation = message.operation(), .principal = message.principal(), .base_revision = message.base_revision()};
   CO_ASSIGN_OR_RETURN(request.arguments, parse_json_object(message.arguments_json()));
   CO_ASSIGN_OR_RETURN(const AdminOperation* operation, validate_admin_request(request));
   if (message.is_routed()) co_return co_await run_handler(*operation, std::move(request));

@@ -37,6 +37,8 @@ class AdminService {
     Signal completed;
   };
 
+  Task<Result<Json>> route_at_current_revision(const AdminOperation& operation, AdminRequest request);
+  Task<Result<Json>> get_revision();
   Task<Result<Json>> route_request(const AdminOperation& operation, AdminRequest request);
   void record_request(const AdminRequest& request, std::string_view outcome);
   Task<Result<Json>> route_until_answered(const AdminOperation& operation, const AdminRequest& request);

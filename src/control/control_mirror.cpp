@@ -25,6 +25,11 @@ bool ControlMirror::is_current() const {
   return is_loaded() && runtime_.get_monotonic_time() < confirmation_time_ + kConfirmationLifetime;
 }
 
+int64_t ControlMirror::get_key_revision(const std::string& key) const {
+  const auto entry = entries_.find(key);
+  return entry == entries_.end() ? 0 : entry->second.revision;
+}
+
 int64_t ControlMirror::get_prefix_revision(const std::string& prefix) const {
   const auto entry = prefix_revisions_.find(prefix);
   return entry == prefix_revisions_.end() ? reload_revision_ : entry->second;

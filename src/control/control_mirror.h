@@ -45,6 +45,8 @@ class ControlMirror {
   // Whether the store has confirmed the mirror's revision within the last few seconds.
   bool is_current() const;
   int64_t get_revision() const { return revision_; }
+  // Returns the revision of the last write of `key`, or 0 if it is absent.
+  int64_t get_key_revision(const std::string& key) const;
   // Returns a revision since which no key under `prefix`, a first path component with its slash, has changed.
   int64_t get_prefix_revision(const std::string& prefix) const;
   // Differs from its previous value whenever a key under `prefix` may have changed, also after etcd was replaced.

@@ -14,6 +14,7 @@ inline const std::string kAppliancePrefix = "appliances/";  // + name: pb::Appli
 inline const std::string kGroupPrefix = "groups/";          // + name: pb::GroupSpec
 inline const std::string kLeaderPrefix = "leaders/";        // + group name: pb::LeaderRecord
 inline const std::string kDeletedGroupPrefix = "deleted/";  // + format_id(group id): pb::GroupSpec with name and id
+inline const std::string kCommandPrefix = "commands/";      // + group name: empty; see command_order.h
 inline const std::string kEventPrefix = "events/";          // pb::Event
 
 // Recovery site.

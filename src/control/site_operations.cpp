@@ -1,5 +1,6 @@
 #include "control/site_operations.h"
 
+#include "control/command_order.h"
 #include "control/copy_sets.h"
 #include "protocol/group.pb.h"
 
@@ -90,7 +91,8 @@ Task<Result<Json>> list_appliances(ApplianceContext& context, AdminRequest /*req
   co_return Json{{"appliances", appliances}};
 }
 
-Task<Result<Versioned<pb::ApplianceRecord>>> read_appliance(ApplianceContext& context, std::string name) {
+Task<Result<Versioned<pb::ApplianceRecord>>> read_appliance(ApplianceContext& context, const AdminRequest& request) {
+  const std::string name = request.get_argument("appliance");
   CO_RETURN_IF_ERROR(validate_name("appliance", name));
   CO_RETURN_IF_ERROR(co_await context.mirror.synchronize());
   auto record = context.mirror.get_value<pb::ApplianceRecord>(kAppliancePrefix + name);
@@ -98,11 +100,12 @@ Task<Result<Versioned<pb::ApplianceRecord>>> read_appliance(ApplianceContext& co
     co_return make_error(ErrorCode::kNotFound, "the {} site has no appliance={}; check --site",
                          get_site_name(context.config.site), name);
   }
+  CO_RETURN_IF_ERROR(check_base_revision(request, record.revision));
   co_return record;
 }
 
 Task<Result<Json>> drain_appliance(ApplianceContext& context, AdminRequest request) {
-  CO_ASSIGN_OR_RETURN(const auto stored, co_await read_appliance(context, request.get_argument("appliance")));
+  CO_ASSIGN_OR_RETURN(const auto stored, co_await read_appliance(context, request));
   pb::ApplianceRecord record = *stored;
   record.set_is_draining(!request.has_flag("undo"));
   const auto others = context.membership.list_available_appliances();
@@ -116,7 +119,7 @@ Task<Result<Json>> drain_appliance(ApplianceContext& context, AdminRequest reque
 }
 
 Task<Result<Json>> remove_appliance(ApplianceContext& context, AdminRequest request) {
-  CO_ASSIGN_OR_RETURN(const auto stored, co_await read_appliance(context, request.get_argument("appliance")));
+  CO_ASSIGN_OR_RETURN(const auto stored, co_await read_appliance(context, request));
   if (context.membership.is_alive(stored->name())) {
     co_return make_error(ErrorCode::kFailedPrecondition, "appliance={} is running; drain it, then stop it",
                          stored->name());

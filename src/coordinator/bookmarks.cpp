@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/command_order.h"
 #include "coordinator/admin_limits.h"
 #include "coordinator/arguments.h"
 #include "coordinator/command_record.h"
@@ -102,6 +103,8 @@ Task<Result<Json>> create_bookmark(GroupContext& group, AdminRequest request) {
     RETURN_IF_ERROR(check_point_is_offered(group, point.gsn, {}));
     RETURN_IF_ERROR(check_name_is_available(group, name));
     if (hold > Duration::zero()) RETURN_IF_ERROR(check_hold_is_allowed(group, *draft.retention));
+    // It does not count as a command itself, so that concurrent creations do not conflict.
+    RETURN_IF_ERROR(check_last_command(request, group.appliance.mirror));
     RETURN_IF_ERROR(record_creation(draft, request.get_operation_id()));
     RETURN_IF_ERROR(reserve_bookmark_slot(group, draft));
     add_bookmark(group, draft, name, point, hold, request.get_operation_id());
@@ -125,11 +128,12 @@ Task<Result<Json>> list_bookmarks(GroupContext& group, AdminRequest /*request*/)
 
 Task<Result<Json>> delete_bookmark(GroupContext& group, AdminRequest request) {
   const std::string name = request.get_argument("name");
-  CO_RETURN_IF_ERROR(co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
+  CO_RETURN_IF_ERROR(co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
     const Bookmark bookmark = group.store.get_bookmark(name);
     if (!bookmark.exists()) {
       return make_error(ErrorCode::kNotFound, "bookmark={} does not exist in group={}", name, group.get_name());
     }
+    RETURN_IF_ERROR(check_base_revision(request, bookmark.revision));
     remove_bookmark(draft, bookmark);
     return {};
   }));

@@ -82,15 +82,17 @@ std::vector<const pb::StreamSpec*> list_movable_streams(const ApplianceContext& 
   return streams;
 }
 
-Task<Status> commit_lost_copy_keys(GroupContext& group, std::string name, std::vector<StreamId> stream_ids) {
+Task<Status> commit_lost_copy_keys(GroupContext& group, AdminRequest request, std::vector<StreamId> stream_ids) {
+  const std::string name = request.get_argument("appliance");
   constexpr size_t kKeysPerTransaction = kMaximumTransactionOperations / 2;
   for (size_t start = 0; start < stream_ids.size(); start += kKeysPerTransaction) {
-    CO_RETURN_IF_ERROR(co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
+    CO_RETURN_IF_ERROR(co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
       for (size_t index = start; index < std::min(start + kKeysPerTransaction, stream_ids.size()); ++index) {
         draft.other_keys.writes.push_back({get_lost_copy_key(stream_ids[index], name), ""});
       }
       return {};
     }));
+    request.base_revision = group.appliance.mirror.get_revision();
   }
   co_return Status{};
 }
@@ -181,7 +183,7 @@ Task<Result<Json>> declare_copies_lost(GroupContext& group, AdminRequest request
     co_return make_error(ErrorCode::kFailedPrecondition, "no stream of group={} is waiting for appliance={}",
                          group.get_name(), name);
   }
-  CO_RETURN_IF_ERROR(co_await commit_lost_copy_keys(group, name, stream_ids));
+  CO_RETURN_IF_ERROR(co_await commit_lost_copy_keys(group, request, stream_ids));
   co_return Json{{"group", group.get_name()}, {"appliance", name}, {"stream_count", stream_ids.size()}};
 }
 

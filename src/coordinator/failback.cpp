@@ -104,15 +104,15 @@ void serve_at_source(GroupDraft& draft) {
 
 }  // namespace
 
-Task<Status> begin_failback(GroupContext& group, uint64_t operation_id) {
+Task<Status> begin_failback(GroupContext& group, AdminRequest request) {
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
   const uint64_t restore_id = group.runtime.generate_random();
-  co_return co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
+  co_return co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
     if (draft.spec->serving_site() == pb::SERVING_SITE_SOURCE) {
       return make_error(ErrorCode::kFailedPrecondition, "group={} is not failed over, so there is nothing to fail back",
                         group.get_name());
     }
-    record_command(draft, operation_id);
+    record_command(draft, request.get_operation_id());
     if (draft.spec->has_restore()) {
       draft.state.edit_value().mutable_restore()->set_is_suspended(false);
       return {};

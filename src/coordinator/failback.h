@@ -9,7 +9,7 @@
 namespace tidemark::coordinator {
 
 // Commits the intent, or reactivates the failback in progress.
-Task<Status> begin_failback(GroupContext& group, uint64_t operation_id);
+Task<Status> begin_failback(GroupContext& group, AdminRequest request);
 
 // Continues the committed failback from whichever step it has reached. After a retryable error, call it again.
 Task<Result<Json>> resume_failback(GroupContext& group);

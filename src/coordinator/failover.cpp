@@ -190,7 +190,7 @@ Task<Json> add_served_volumes(GroupContext& group, Json result) {
 }
 
 Task<Result<FailoverPlan>> plan_failover(GroupContext& group, AdminRequest request) {
-  FailoverPlan plan{.is_planned = request.has_flag("planned"), .operation_id = request.get_operation_id()};
+  FailoverPlan plan{.is_planned = request.has_flag("planned")};
   const std::string when = request.find_argument("at").value_or(kLatestPointName);
   if (plan.is_planned && when != kLatestPointName) {
     co_return make_error(ErrorCode::kInvalidArgument, "a planned failover keeps every write, so at={} does not apply",
@@ -216,8 +216,8 @@ Task<std::optional<Json>> find_finished_failover(GroupContext& group, FailoverPl
   co_return result;
 }
 
-Task<Status> begin_failover(GroupContext& group, FailoverPlan plan) {
-  co_return co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
+Task<Status> begin_failover(GroupContext& group, AdminRequest request, FailoverPlan plan) {
+  co_return co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
     const std::optional<Point> latest = group.copies.get_points().find_latest_point(plan.excluded_hosts);
     const Point point = plan.target.value_or(latest.value_or(Point{}));
     RETURN_IF_ERROR(check_point_is_offered(group, point.gsn, plan.excluded_hosts));
@@ -225,7 +225,7 @@ Task<Status> begin_failover(GroupContext& group, FailoverPlan plan) {
     if (plan.is_planned) RETURN_IF_ERROR(check_source_is_replicating(*draft.spec, "a planned failover"));
     if (draft.state->has_failover()) TIDEMARK_PROBE("coordinator_failover_superseded");
     set_pin(draft.retention.edit_value(), make_pin(kFailoverPin, point, plan.excluded_hosts));
-    record_command(draft, plan.operation_id);
+    record_command(draft, request.get_operation_id());
     pb::FailoverIntent& intent = *draft.state.edit_value().mutable_failover() = {};
     intent.set_id(group.runtime.generate_random());
     intent.mutable_excluded_hosts()->Add(plan.excluded_hosts.begin(), plan.excluded_hosts.end());

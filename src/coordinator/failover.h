@@ -14,7 +14,6 @@ struct FailoverPlan {
   HostSet excluded_hosts;
   std::optional<Point> target;  // nullopt for `latest`.
   bool is_planned = false;
-  uint64_t operation_id = 0;
 };
 
 // Validates `request` and resolves its point. It changes nothing.
@@ -27,7 +26,7 @@ Task<std::optional<Json>> find_finished_failover(GroupContext& group, FailoverPl
 Task<Json> add_served_volumes(GroupContext& group, Json result);
 
 // Commits the intent, in place of any failover or restore in progress.
-Task<Status> begin_failover(GroupContext& group, FailoverPlan plan);
+Task<Status> begin_failover(GroupContext& group, AdminRequest request, FailoverPlan plan);
 
 // Continues the committed failover from whichever step it has reached. After a retryable error, call it again.
 Task<Result<Json>> resume_failover(GroupContext& group);

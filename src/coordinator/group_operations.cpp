@@ -1,5 +1,6 @@
 #include "coordinator/group_operations.h"
 
+#include "control/command_order.h"
 #include "control/tombstones.h"
 #include "coordinator/admin_limits.h"
 #include "coordinator/arguments.h"
@@ -26,29 +27,34 @@ Json describe_settings(const ApplianceContext& appliance, const pb::GroupSpec& s
   return result;
 }
 
-Status check_group_can_be_created(const ControlMirror& mirror, const std::string& name) {
+Status check_group_can_be_created(const ControlMirror& mirror, const AdminRequest& request) {
+  const std::string name = request.get_argument("group");
   if (mirror.get_value<pb::GroupSpec>(kGroupPrefix + name).exists()) {
     return make_error(ErrorCode::kAlreadyExists, "group={} already exists", name);
   }
   if (mirror.list_values<pb::GroupSpec>(kGroupPrefix).size() >= kMaximumGroupCount) {
     return make_error(ErrorCode::kLimitExceeded, "the site has reached the limit of {} groups", kMaximumGroupCount);
   }
+  for (const auto& tombstone : mirror.list_values<pb::GroupSpec>(kDeletedGroupPrefix)) {
+    if (tombstone->name() == name) RETURN_IF_ERROR(check_base_revision(request, tombstone.revision));
+  }
   return {};
 }
 
 // `empty_spec` has everything but the streams.
-Task<Status> commit_new_group(ApplianceContext& appliance, pb::GroupSpec empty_spec, std::vector<std::string> selectors,
+Task<Status> commit_new_group(ApplianceContext& appliance, const AdminRequest& request, pb::GroupSpec empty_spec,
                               HostInventories inventories) {
   ControlMirror& mirror = appliance.mirror;
   const std::string spec_key = kGroupPrefix + empty_spec.name();
   while (mirror.get_value<pb::GroupSpec>(spec_key)->id() != empty_spec.id()) {
-    CO_RETURN_IF_ERROR(check_group_can_be_created(mirror, empty_spec.name()));
+    CO_RETURN_IF_ERROR(check_group_can_be_created(mirror, request));
     pb::GroupSpec spec = empty_spec;
     uint32_t last_volume_id = 0;
-    CO_RETURN_IF_ERROR(add_streams(appliance, selectors, inventories, spec, last_volume_id));
+    CO_RETURN_IF_ERROR(add_streams(appliance, request.get_list_argument("volumes"), inventories, spec, last_volume_id));
     pb::CoordinatorState state;
     state.set_last_volume_id(last_volume_id);
     Transaction transaction{{{spec_key, 0}}, {make_put(spec_key, spec), make_put(get_state_key(spec.id()), state)}};
+    transaction.writes.push_back(make_command_write(spec.name()));
     add_marker(transaction, mirror, kVolumeAssignmentKey, appliance.runtime.generate_random());
     Status status = co_await commit_until_decided(appliance.runtime, mirror, std::move(transaction));
     if (!has_error_code(status, ErrorCode::kConflict)) co_return status;
@@ -76,7 +82,8 @@ Status check_group_can_be_deleted(const pb::GroupSpec& spec) {
 Transaction build_deletion(const ControlMirror& mirror, const Versioned<pb::GroupSpec>& spec) {
   const auto marker = mirror.get_value<pb::TransactionMarker>(get_marker_key(spec->id()));
   Transaction transaction{{spec.get_condition(), marker.get_condition()}, build_tombstone_writes(mirror, *spec)};
-  for (const std::string& key : {spec.key, kLeaderPrefix + spec->name(), kRetentionPrefix + spec->name()}) {
+  for (const std::string& key :
+       {spec.key, kLeaderPrefix + spec->name(), kRetentionPrefix + spec->name(), kCommandPrefix + spec->name()}) {
     transaction.writes.push_back(make_delete(key));
   }
   for (const auto& image : mirror.list_values<pb::ImageRecord>(kImagePrefix)) {
@@ -85,11 +92,13 @@ Transaction build_deletion(const ControlMirror& mirror, const Versioned<pb::Grou
   return transaction;
 }
 
-Task<Status> commit_deletion(ApplianceContext& appliance, std::string name, bool is_forced) {
+Task<Status> commit_deletion(ApplianceContext& appliance, const AdminRequest& request) {
+  const std::string name = request.get_argument("group");
   const auto get_spec = [&] { return appliance.mirror.get_value<pb::GroupSpec>(kGroupPrefix + name); };
   const uint64_t group_id = get_spec()->id();
   for (auto spec = get_spec(); spec.exists() && spec->id() == group_id; spec = get_spec()) {
-    if (!is_forced) CO_RETURN_IF_ERROR(check_group_can_be_deleted(*spec));
+    CO_RETURN_IF_ERROR(check_last_command(request, appliance.mirror));
+    if (!request.has_flag("force")) CO_RETURN_IF_ERROR(check_group_can_be_deleted(*spec));
     Status status =
         co_await commit_until_decided(appliance.runtime, appliance.mirror, build_deletion(appliance.mirror, spec));
     if (!has_error_code(status, ErrorCode::kConflict)) co_return status;
@@ -107,8 +116,8 @@ Status check_group_can_be_paused(const pb::GroupSpec& spec) {
   return {};
 }
 
-Task<Result<Json>> set_paused(GroupContext& group, bool is_paused) {
-  CO_RETURN_IF_ERROR(co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
+Task<Result<Json>> set_paused(GroupContext& group, AdminRequest request, bool is_paused) {
+  CO_RETURN_IF_ERROR(co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
     if (draft.spec->settings().is_paused() == is_paused) return {};
     if (is_paused) RETURN_IF_ERROR(check_group_can_be_paused(*draft.spec));
     draft.spec.edit_value().mutable_settings()->set_is_paused(is_paused);
@@ -129,11 +138,11 @@ Task<Result<Json>> create_group(ApplianceContext& appliance, AdminRequest reques
   CO_RETURN_IF_ERROR(validate_name("group", spec.name()));
   CO_ASSIGN_OR_RETURN(*spec.mutable_settings(), parse_settings(request, get_default_settings()));
   CO_RETURN_IF_ERROR(co_await appliance.mirror.synchronize());
-  CO_RETURN_IF_ERROR(check_group_can_be_created(appliance.mirror, spec.name()));
-  const std::vector<std::string> selectors = request.get_list_argument("volumes");
-  CO_ASSIGN_OR_RETURN(HostInventories inventories, co_await fetch_inventories(appliance, selectors));
+  CO_RETURN_IF_ERROR(check_group_can_be_created(appliance.mirror, request));
+  CO_ASSIGN_OR_RETURN(HostInventories inventories,
+                      co_await fetch_inventories(appliance, request.get_list_argument("volumes")));
   CO_RETURN_IF_ERROR(co_await limit_control_wait(appliance.runtime,
-                                                 commit_new_group(appliance, spec, selectors, std::move(inventories))));
+                                                 commit_new_group(appliance, request, spec, std::move(inventories))));
   const auto stored = appliance.mirror.get_value<pb::GroupSpec>(kGroupPrefix + spec.name());
   Json result = describe_settings(appliance, *stored);
   result["volumes"] = describe_protected_volumes(*stored);
@@ -141,14 +150,12 @@ Task<Result<Json>> create_group(ApplianceContext& appliance, AdminRequest reques
 }
 
 Task<Result<Json>> delete_group(ApplianceContext& appliance, AdminRequest request) {
-  const std::string name = request.get_argument("group");
-  CO_RETURN_IF_ERROR(
-      co_await limit_control_wait(appliance.runtime, commit_deletion(appliance, name, request.has_flag("force"))));
-  co_return Json{{"group", name}};
+  CO_RETURN_IF_ERROR(co_await limit_control_wait(appliance.runtime, commit_deletion(appliance, request)));
+  co_return Json{{"group", request.get_argument("group")}};
 }
 
 Task<Result<Json>> update_group(GroupContext& group, AdminRequest request) {
-  CO_RETURN_IF_ERROR(co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
+  CO_RETURN_IF_ERROR(co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
     ASSIGN_OR_RETURN(pb::GroupSettings settings, parse_settings(request, draft.spec->settings()));
     *draft.spec.edit_value().mutable_settings() = std::move(settings);
     return {};
@@ -157,7 +164,11 @@ Task<Result<Json>> update_group(GroupContext& group, AdminRequest request) {
   co_return describe_settings(group.appliance, *group.store.get_spec());
 }
 
-Task<Result<Json>> pause_group(GroupContext& group, AdminRequest /*request*/) { return set_paused(group, true); }
-Task<Result<Json>> resume_group(GroupContext& group, AdminRequest /*request*/) { return set_paused(group, false); }
+Task<Result<Json>> pause_group(GroupContext& group, AdminRequest request) {
+  return set_paused(group, std::move(request), true);
+}
+Task<Result<Json>> resume_group(GroupContext& group, AdminRequest request) {
+  return set_paused(group, std::move(request), false);
+}
 
 }  // namespace tidemark::coordinator

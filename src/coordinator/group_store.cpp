@@ -1,5 +1,6 @@
 #include "coordinator/group_store.h"
 
+#include "control/command_order.h"
 #include "control/copy_sets.h"
 
 namespace tidemark::coordinator {
@@ -76,6 +77,14 @@ Task<Status> GroupStore::commit_change(Change change) {
 
 Task<Status> GroupStore::commit_change_with_timeout(Change change) {
   return limit_control_wait(runtime_, synchronize_and_commit(std::move(change)));
+}
+
+GroupStore::Change GroupStore::order_command(AdminRequest request, Change change) const {
+  return [this, request = std::move(request), change = std::move(change)](GroupDraft& draft) -> Status {
+    RETURN_IF_ERROR(check_last_command(request, mirror_));
+    draft.other_keys.writes.push_back(make_command_write(leadership_.group));
+    return change(draft);
+  };
 }
 
 Task<Status> GroupStore::synchronize_and_commit(Change change) {

@@ -63,6 +63,12 @@ class GroupStore {
   // As commit_change, for commands. It returns kUnavailable after kControlTimeout, and first reads etcd, because a
   // change that writes nothing would otherwise succeed on the outdated values of a deposed coordinator.
   Task<Status> commit_change_with_timeout(Change change);
+  // Returns `change` as the effect of `request`: it fails with kConflict after a later command, and makes earlier ones
+  // fail likewise, also if it changes nothing else.
+  Change order_command(AdminRequest request, Change change) const;
+  Task<Status> commit_command(AdminRequest request, Change change) {
+    return commit_change_with_timeout(order_command(std::move(request), std::move(change)));
+  }
 
  private:
   Task<Status> synchronize_and_commit(Change change);

@@ -84,7 +84,7 @@ Task<Status> begin_rollback(GroupContext& group, AdminRequest request) {
   CO_ASSIGN_OR_RETURN(const ResolvedPoint resolved, co_await resolve_point(group, request.get_argument("at"), {}));
   const Point point = resolved.point;
   const uint64_t restore_id = group.runtime.generate_random();
-  co_return co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
+  co_return co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
     RETURN_IF_ERROR(check_rollback_is_possible(*draft.spec));
     record_command(draft, request.get_operation_id());
     if (draft.state->restore().is_suspended()) return replace_lost_target(group, draft, point);

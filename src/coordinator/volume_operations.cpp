@@ -37,6 +37,12 @@ Task<Status> commit_with_frozen_points(GroupContext& group, GroupStore::Change c
   co_return co_await group.store.commit_change(std::move(change));
 }
 
+Task<Status> commit_volume_command(GroupContext& group, AdminRequest request, GroupStore::Change change) {
+  return limit_control_wait(
+      group.runtime,
+      commit_with_frozen_points(group, group.store.order_command(std::move(request), std::move(change))));
+}
+
 // Returns a GSN at or above every point that is offered, with or without some hosts.
 pb::Gsn get_offered_bound(GroupContext& group) {
   return to_proto(group.copies.get_points().find_newest_label().value_or(Point{}).gsn);
@@ -134,7 +140,7 @@ Task<Result<Json>> add_volumes(GroupContext& group, AdminRequest request) {
   CO_ASSIGN_OR_RETURN(const HostInventories inventories, co_await fetch_inventories(group.appliance, selectors));
   std::vector<StreamId> stream_ids;
   Json volumes;
-  CO_RETURN_IF_ERROR(co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
+  CO_RETURN_IF_ERROR(co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
     RETURN_IF_ERROR(check_source_is_replicating(*draft.spec, "adding volumes"));
     pb::GroupSpec& spec = draft.spec.edit_value();
     const int first_index = spec.streams_size();
@@ -167,13 +173,12 @@ Task<Result<Json>> grow_volume(GroupContext& group, AdminRequest request) {
   }
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
   std::string host;
-  CO_RETURN_IF_ERROR(co_await limit_control_wait(
-      group.runtime, commit_with_frozen_points(group, [&](GroupDraft& draft) -> Status {
-        RETURN_IF_ERROR(check_source_is_serving(*draft.spec, "growing a volume"));
-        ASSIGN_OR_RETURN(const VolumeLocation location, locate_volume(draft.spec.edit_value(), name));
-        host = location.stream->host();
-        return append_size(group, *location.volume, size_bytes);
-      })));
+  CO_RETURN_IF_ERROR(co_await commit_volume_command(group, request, [&](GroupDraft& draft) -> Status {
+    RETURN_IF_ERROR(check_source_is_serving(*draft.spec, "growing a volume"));
+    ASSIGN_OR_RETURN(const VolumeLocation location, locate_volume(draft.spec.edit_value(), name));
+    host = location.stream->host();
+    return append_size(group, *location.volume, size_bytes);
+  }));
   const HostSet pending_hosts = co_await wait_for_hosts_to_apply_spec(group, {host}, kHostTimeout);
   co_return Json{
       {"group", group.get_name()}, {"volume", name}, {"size_bytes", size_bytes}, {"unconfirmed_hosts", pending_hosts}};
@@ -182,12 +187,11 @@ Task<Result<Json>> grow_volume(GroupContext& group, AdminRequest request) {
 Task<Result<Json>> remove_volume(GroupContext& group, AdminRequest request) {
   const std::string name = request.get_argument("volume");
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
-  CO_RETURN_IF_ERROR(co_await limit_control_wait(
-      group.runtime, commit_with_frozen_points(group, [&](GroupDraft& draft) -> Status {
-        RETURN_IF_ERROR(check_source_is_serving(*draft.spec, "removing a volume"));
-        ASSIGN_OR_RETURN(const VolumeLocation location, locate_volume(draft.spec.edit_value(), name));
-        return retire_volume(group, draft.spec.edit_value(), location);
-      })));
+  CO_RETURN_IF_ERROR(co_await commit_volume_command(group, request, [&](GroupDraft& draft) -> Status {
+    RETURN_IF_ERROR(check_source_is_serving(*draft.spec, "removing a volume"));
+    ASSIGN_OR_RETURN(const VolumeLocation location, locate_volume(draft.spec.edit_value(), name));
+    return retire_volume(group, draft.spec.edit_value(), location);
+  }));
   co_return Json{{"group", group.get_name()}, {"volume", name}};
 }
 

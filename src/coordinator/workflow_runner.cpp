@@ -1,6 +1,7 @@
 #include "coordinator/workflow_runner.h"
 
 #include "base/log.h"
+#include "control/command_order.h"
 #include "control/operation_history.h"
 #include "coordinator/failback.h"
 #include "coordinator/failover.h"
@@ -26,10 +27,17 @@ WorkflowRunner::WorkflowRunner(GroupContext& group) : group_(group) { tasks_.spa
 
 Task<Result<Json>> WorkflowRunner::fail_over(AdminRequest request) {
   if (has_begun(request)) co_return co_await await_earlier_attempt(request.get_operation_id());
-  CO_ASSIGN_OR_RETURN(FailoverPlan plan, co_await plan_failover(group_, std::move(request)));
-  if (std::optional<Json> result = co_await find_finished_failover(group_, plan)) co_return std::move(*result);
+  CO_ASSIGN_OR_RETURN(FailoverPlan plan, co_await plan_failover(group_, request));
+  if (std::optional<Json> result = co_await find_finished_failover(group_, plan)) {
+    // An earlier failback that is still on its way must not undo this result.
+    CO_RETURN_IF_ERROR(co_await group_.store.commit_command(request, [](GroupDraft&) { return Status(); }));
+    co_return std::move(*result);
+  }
+  // A late attempt must not cancel the running workflow either.
+  CO_RETURN_IF_ERROR(check_last_command(request, group_.appliance.mirror));
   const bool replaces_running_workflow = !plan.is_planned;
-  co_return co_await begin_and_await(begin_failover(group_, std::move(plan)), replaces_running_workflow);
+  co_return co_await begin_and_await(begin_failover(group_, std::move(request), std::move(plan)),
+                                     replaces_running_workflow);
 }
 
 Task<Result<Json>> WorkflowRunner::roll_back(AdminRequest request) {
@@ -39,7 +47,7 @@ Task<Result<Json>> WorkflowRunner::roll_back(AdminRequest request) {
 
 Task<Result<Json>> WorkflowRunner::fail_back(AdminRequest request) {
   if (has_begun(request)) co_return co_await await_earlier_attempt(request.get_operation_id());
-  co_return co_await begin_and_await(begin_failback(group_, request.get_operation_id()), false);
+  co_return co_await begin_and_await(begin_failback(group_, std::move(request)), false);
 }
 
 bool WorkflowRunner::has_begun(const AdminRequest& request) const {

@@ -1,5 +1,6 @@
 #include "source/group_discovery.h"
 
+#include "control/command_order.h"
 #include "control/tombstones.h"
 #include "protocol/group.pb.h"
 #include "source/source.pb.h"
@@ -22,7 +23,7 @@ pb::GroupSpec make_placeholder(const std::string& name, uint64_t id) {
 Transaction make_removal_step(const ControlMirror& mirror, const Versioned<pb::GroupSpec>& spec) {
   Transaction transaction{.conditions = {spec.get_condition()}};
   std::vector<Transaction::Write> final_writes = build_tombstone_writes(mirror, *spec);
-  for (const std::string& prefix : {kGroupPrefix, kLeaderPrefix, kOrderingPrefix, kReportPrefix}) {
+  for (const std::string& prefix : {kGroupPrefix, kLeaderPrefix, kOrderingPrefix, kReportPrefix, kCommandPrefix}) {
     final_writes.push_back(make_delete(prefix + spec->name()));
   }
   for (const auto& attachment : mirror.list_values<pb::AttachmentRecord>(get_attachment_prefix(spec->name()))) {
@@ -43,8 +44,9 @@ std::optional<Transaction> find_next_change(const ControlMirror& mirror, const p
     if (tombstone.exists() || spec->id() == group.id()) continue;
     // A recovery site that has lost its etcd cannot list the previous group of this name as deleted.
     if (spec.exists()) return make_removal_step(mirror, spec);
-    return Transaction{{spec.get_condition(), tombstone.get_condition()},
-                       {make_put(spec.key, make_placeholder(group.name(), group.id()))}};
+    return Transaction{
+        {spec.get_condition(), tombstone.get_condition()},
+        {make_put(spec.key, make_placeholder(group.name(), group.id())), make_command_write(group.name())}};
   }
   return std::nullopt;
 }

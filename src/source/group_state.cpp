@@ -1,5 +1,6 @@
 #include "source/group_state.h"
 
+#include "control/command_order.h"
 #include "protocol/group_spec.h"
 #include "source/source_keys.h"
 
@@ -33,6 +34,14 @@ Versioned<pb::AttachmentRecord> SourceGroupState::get_attachment(const std::stri
 Task<Status> SourceGroupState::commit(Transaction transaction) {
   transaction.conditions.push_back(leadership.guard);
   return context.mirror.commit(std::move(transaction));
+}
+
+Task<Status> SourceGroupState::commit_command(const AdminRequest& request, Transaction transaction) {
+  CO_RETURN_IF_ERROR(check_last_command(request, context.mirror));
+  const Transaction::Write write = make_command_write(leadership.group);
+  transaction.conditions.push_back({write.key, context.mirror.get_key_revision(write.key)});
+  transaction.writes.push_back(write);
+  co_return co_await commit(std::move(transaction));
 }
 
 Task<bool> SourceGroupState::wait_until(Duration timeout, std::function<bool()> predicate) {

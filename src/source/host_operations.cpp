@@ -70,6 +70,7 @@ Task<Result<Json>> accept_volume(SourceGroupState& state, AdminRequest request) 
   for (const pb::StreamSpec& stream : spec->streams()) {
     const auto is_match = [&](const pb::VolumeSpec& volume) { return volume.name() == name && is_active(volume); };
     if (is_active(stream) && std::ranges::any_of(stream.volumes(), is_match)) {
+      CO_RETURN_IF_ERROR(co_await state.commit_command(request, {}));
       co_return co_await run_host_operation(state, stream.host(), request);
     }
   }

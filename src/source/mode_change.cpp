@@ -44,10 +44,19 @@ std::unexpected<Error> make_unreachable_error(const Hosts& hosts) {
       fmt::join(hosts, ", "));
 }
 
-// Commits `mode` unless the mode revision has moved on from `expected_revision`.
-Task<Status> commit_mode(SourceGroupState& state, uint32_t expected_revision, pb::Mode mode, Hosts stopped_hosts = {}) {
+std::unexpected<Error> make_replacement_error() {
+  return make_error(ErrorCode::kFailedPrecondition, "a later `group set-mode` replaced this one");
+}
+
+// Commits `mode` unless the mode revision has moved on from `expected_revision`, or a command has followed the one
+// with `operation_id`.
+Task<Status> commit_mode(SourceGroupState& state, std::optional<uint64_t> operation_id, uint32_t expected_revision,
+                         pb::Mode mode, Hosts stopped_hosts = {}) {
   const auto lock = co_await state.ordering_mutex.acquire();
   const auto stored = state.get_ordering();
+  if (operation_id && !is_newest_operation(stored->mode_operation_ids(), *operation_id)) {
+    co_return make_replacement_error();
+  }
   if (stored->mode_revision() != expected_revision) {
     co_return make_error(ErrorCode::kConflict, "the mode was changed concurrently; repeat the command");
   }
@@ -61,21 +70,20 @@ Task<Status> commit_mode(SourceGroupState& state, uint32_t expected_revision, pb
 }
 
 // A request that is repeated after a coordinator change must not undo a later one.
-Task<Status> register_operation(SourceGroupState& state, uint64_t operation_id) {
+Task<Status> register_operation(SourceGroupState& state, const AdminRequest& request) {
+  const uint64_t operation_id = request.get_operation_id();
   const auto lock = co_await state.ordering_mutex.acquire();
   const auto stored = state.get_ordering();
   if (is_newest_operation(stored->mode_operation_ids(), operation_id)) co_return Status();
-  if (contains_operation(stored->mode_operation_ids(), operation_id)) {
-    co_return make_error(ErrorCode::kFailedPrecondition, "a later `group set-mode` replaced this one");
-  }
+  if (contains_operation(stored->mode_operation_ids(), operation_id)) co_return make_replacement_error();
   pb::OrderingRecord ordering = *stored;
   add_operation(*ordering.mutable_mode_operation_ids(), operation_id);
-  co_return co_await state.commit({{stored.get_condition()}, {make_put(stored.key, ordering)}});
+  co_return co_await state.commit_command(request, {{stored.get_condition()}, {make_put(stored.key, ordering)}});
 }
 
-Task<Status> enter_sync_mode(SourceGroupState& state, Duration timeout) {
+Task<Status> enter_sync_mode(SourceGroupState& state, uint64_t operation_id, Duration timeout) {
   if (state.get_ordering()->mode() != pb::MODE_SYNC) {
-    CO_RETURN_IF_ERROR(co_await commit_mode(state, state.get_ordering()->mode_revision(), pb::MODE_SYNC));
+    CO_RETURN_IF_ERROR(co_await commit_mode(state, operation_id, state.get_ordering()->mode_revision(), pb::MODE_SYNC));
   }
   Hosts hosts;
   const bool is_in_force = co_await state.wait_until(timeout, [&] {
@@ -90,7 +98,7 @@ Task<Status> enter_sync_mode(SourceGroupState& state, Duration timeout) {
                        format_duration(timeout), fmt::join(hosts, ", "));
 }
 
-Task<Status> leave_sync_mode(SourceGroupState& state, Hosts stopped_hosts) {
+Task<Status> leave_sync_mode(SourceGroupState& state, uint64_t operation_id, Hosts stopped_hosts) {
   pb::OrderingRecord ordering = *state.get_ordering();
   if (ordering.mode() == pb::MODE_ASYNC) co_return Status();
   ordering.mutable_stopped_hosts()->Assign(stopped_hosts.begin(), stopped_hosts.end());
@@ -103,7 +111,8 @@ Task<Status> leave_sync_mode(SourceGroupState& state, Hosts stopped_hosts) {
     return hosts.empty();
   });
   if (!are_reachable) co_return make_unreachable_error(hosts);
-  CO_RETURN_IF_ERROR(co_await commit_mode(state, ordering.mode_revision(), pb::MODE_LEAVING_SYNC, stopped_hosts));
+  CO_RETURN_IF_ERROR(
+      co_await commit_mode(state, operation_id, ordering.mode_revision(), pb::MODE_LEAVING_SYNC, stopped_hosts));
   co_await state.wait_until(kConfirmationTimeout * 2, [&] {
     if (state.get_ordering()->mode() != pb::MODE_LEAVING_SYNC) return true;
     hosts = list_unconfirmed_hosts(state, *state.get_ordering());
@@ -140,9 +149,9 @@ Task<Status> change_mode(SourceGroupState& state, AdminRequest request) {
       co_return make_error(ErrorCode::kFailedPrecondition, "host={} is not stopped: it is reporting", host);
     }
   }
-  CO_RETURN_IF_ERROR(co_await register_operation(state, request.get_operation_id()));
-  if (mode == "sync") co_return co_await enter_sync_mode(state, timeout);
-  co_return co_await leave_sync_mode(state, stopped_hosts);
+  CO_RETURN_IF_ERROR(co_await register_operation(state, request));
+  if (mode == "sync") co_return co_await enter_sync_mode(state, request.get_operation_id(), timeout);
+  co_return co_await leave_sync_mode(state, request.get_operation_id(), stopped_hosts);
 }
 
 Task<> complete_mode_changes(SourceGroupState& state) {
@@ -155,7 +164,8 @@ Task<> complete_mode_changes(SourceGroupState& state) {
              list_unconfirmed_hosts(state, *ordering).empty();
     });
     if (!is_confirmed) TIDEMARK_PROBE("leaving_sync_cancelled");
-    if (!co_await commit_mode(state, ordering->mode_revision(), is_confirmed ? pb::MODE_ASYNC : pb::MODE_SYNC)) {
+    if (!co_await commit_mode(state, std::nullopt, ordering->mode_revision(),
+                              is_confirmed ? pb::MODE_ASYNC : pb::MODE_SYNC)) {
       co_await sleep_for(state.context.runtime, kRetryDelay);
     }
   }

@@ -4,6 +4,7 @@
 #include "simulation/delay_scenarios.h"
 #include "simulation/fault_scenarios.h"
 #include "simulation/faults.h"
+#include "simulation/late_command_scenario.h"
 #include "simulation/lost_block_scenario.h"
 #include "simulation/ordering_scenarios.h"
 #include "simulation/random_schedule.h"
@@ -194,6 +195,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"stale_served_point", configure_stale_disks, lose_served_point},
     {"stale_stopped_host", configure_stale_disks, lose_stopped_host_watermarks},
     {"late_retry", keep_settings, repeat_deleted_creations},
+    {"late_command", configure_late_commands, delay_commands},
     {"count_limits", configure_count_limits, reach_count_limits},
     {"failback_rounds", configure_failback_rounds, fail_back_under_load},
     {"unequal_data", keep_settings, modify_production_directly},

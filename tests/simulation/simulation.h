@@ -70,7 +70,6 @@ class Simulation {
   // Rollback and failover use this point or a later one, so that they keep the current volumes and sizes.
   Gsn oldest_restorable_point;
   bool is_synchronous = false;
-  bool is_paused = false;
   // Set for good by the first event that entitles a running splitter to fail or delay a request of any group.
   bool may_requests_fail = false;
   bool may_requests_stall = false;
@@ -78,7 +77,6 @@ class Simulation {
   size_t etcd_loss_count = 0;
   // Held while one recovery appliance has lost or damaged data, because the fault model allows only one.
   Semaphore data_loss_lock;
-  TaskScope pause_watcher;
 };
 
 }  // namespace tidemark::simulation

@@ -60,28 +60,15 @@ Task<> verify_under_load(Simulation& simulation) {
   TIDEMARK_CHECK(is_equal || simulation.settings.faults.contains("bit_flip"), "verify reports a false mismatch");
 }
 
-// A request that failed with an unknown outcome can still take effect, also after the operator has resumed the group.
-Task<> undo_late_pause(Simulation& simulation) {
-  while (true) {
-    co_await simulation.sleep(1s);
-    if (!simulation.is_paused && simulation.deployment.get_spec().settings().is_paused()) {
-      std::ignore = co_await simulation.deployment.execute("group.resume");
-    }
-  }
-}
-
 Task<> pause_replication(Simulation& simulation) {
   if (simulation.is_synchronous) co_return;
-  simulation.is_paused = true;
   for (Result<Json> result; !(result = co_await simulation.deployment.execute("group.pause"));) {
     // The group may have returned to synchronous mode.
     if (simulation.etcd_loss_count > 0 && result.error().code == ErrorCode::kFailedPrecondition) break;
-    if (simulation.pause_watcher.is_empty()) simulation.pause_watcher.spawn(undo_late_pause(simulation));
     co_await simulation.sleep(kRetryInterval);
   }
   co_await simulation.sleep_up_to(3s);
   co_await simulation.deployment.execute_until_success("group.resume");
-  simulation.is_paused = false;
 }
 
 bool is_protected(const Simulation& simulation, const std::string& name) {

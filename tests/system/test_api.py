@@ -3,6 +3,7 @@
 import re
 import subprocess
 import urllib.parse
+from concurrent.futures import ThreadPoolExecutor
 
 import jsonschema
 import pytest
@@ -94,7 +95,7 @@ def test_every_operation_matches_the_openapi_document(cluster):
     call_management_operations(cluster, api)
     for name in ["health.live", "health.ready", "metrics", "openapi", "session.get", "session.delete"]:
         api.call_operation(name)
-    for name in ["host.list", "appliance.list", "event.list", "login_link.create"]:
+    for name in ["host.list", "appliance.list", "event.list", "revision.get", "login_link.create"]:
         api.call_operation(name)
     assert api.called_names == set(api.operations)
 
@@ -137,3 +138,18 @@ def test_readiness_needs_etcd_and_liveness_does_not(cluster, site):
     wait_until(lambda: get_status_code("/readyz") == 200, "readiness")
     cluster.kill_nodes(*cluster.get_node_names(role="etcd", site=site))
     assert (get_status_code("/healthz"), get_status_code("/readyz")) == (200, 503)
+
+
+def test_a_command_with_an_outdated_base_revision_changes_nothing(cluster):
+    credentials = issue_certificate(cluster, "admin", "alice")
+    revision = send_request(cluster, credentials, "GET", "/v1/revision").parse_json()["revision"]
+    cluster.run_admin_command("group", "resume", "group0")
+    headers = {"Tidemark-Base-Revision": str(revision)}
+    response = send_request(cluster, credentials, "POST", "/v1/groups/group0/pause", headers=headers)
+    assert (response.status, response.parse_json()["error"]["code"]) == (409, "conflict")
+    assert cluster.get_group_status()["state"] != "paused"
+
+
+def test_concurrent_commands_all_succeed(cluster):
+    with ThreadPoolExecutor(6) as executor:
+        list(executor.map(lambda _: cluster.run_admin_command("group", "update", "group0", lag_limit="9s"), range(6)))

@@ -42,7 +42,13 @@ def write_client_config(cluster: Cluster, credentials: Json) -> Path:
 
 
 def send_request(
-    cluster: Cluster, credentials: Json | None, method: str, target: str, body: object = None, node: str = "recovery0"
+    cluster: Cluster,
+    credentials: Json | None,
+    method: str,
+    target: str,
+    body: object = None,
+    node: str = "recovery0",
+    headers: dict[str, str] | None = None,
 ) -> HttpResponse:
     """Verifies the appliance's certificate like any HTTPS client. A TLS refusal raises OSError."""
     context = ssl.create_default_context(cafile=get_credentials_directory(cluster) / "authority.crt")
@@ -51,7 +57,7 @@ def send_request(
     address = cluster.get_node(node)["api_address"]
     connection = http.client.HTTPSConnection(address, context=context, timeout=COMMAND_TIMEOUT_SECONDS)
     try:
-        connection.request(method, target, None if body is None else json.dumps(body))
+        connection.request(method, target, None if body is None else json.dumps(body), headers or {})
         response = connection.getresponse()
         return HttpResponse(response.status, response.read().decode())
     finally:

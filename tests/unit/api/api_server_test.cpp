@@ -80,6 +80,14 @@ TEST_F(ApiServerTest, EveryOperationReceivesItsArgumentsUnchanged) {
   }
 }
 
+TEST_F(ApiServerTest, TheBaseRevisionHeaderIsValidatedAndPassedOn) {
+  ASSERT_EQ(pause_group({{kBaseRevisionHeader, "41"}}, kAdmin), 200);
+  EXPECT_EQ(requests.back().base_revision, 41);
+  for (const char* value : {"", "-1", "latest", "9223372036854775808"}) {
+    EXPECT_EQ(pause_group({{kBaseRevisionHeader, value}}, kAdmin), 400) << value;
+  }
+}
+
 TEST_F(ApiServerTest, NodesAndAnonymousCallersCanRunNothing) {
   for (const AdminOperation& operation : list_admin_operations()) {
     EXPECT_EQ(get_status_code(operation, std::nullopt), 401);

@@ -8,6 +8,7 @@
 
 #include "cli/command_list.h"
 #include "cli/operation_command.h"
+#include "control/command_order.h"
 
 namespace tidemark::cli {
 namespace {
@@ -138,6 +139,7 @@ TEST_F(CommandLineTest, EveryCommandHasHelpWithExamplesThatParse) {
 
 TEST_F(CommandLineTest, EveryOperationHasACommandWithAllOfItsArguments) {
   for (const AdminOperation& operation : list_admin_operations()) {
+    if (operation.name == kRevisionOperation) continue;  // The client runs it before a command.
     const auto command = std::ranges::find(commands, operation.summary, &Command::summary);
     ASSERT_NE(command, commands.end()) << operation.name;
     std::map<std::string, ArgumentSpec> specs = list_argument_specs(operation);

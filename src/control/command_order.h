@@ -1,0 +1,32 @@
+// Keeps a command whose caller has given up from taking effect after a later command; see docs/api.md.
+//
+// The caller first reads the site's etcd revision, and sends it as AdminRequest::base_revision. A handler refuses the
+// command if a later one has been committed above that revision. Only a caller that still waits sends it again.
+#pragma once
+
+#include <functional>
+
+#include "control/admin_request.h"
+#include "control/control_mirror.h"
+
+namespace tidemark {
+
+inline constexpr const char* kRevisionOperation = "revision.get";
+
+// Fails with kConflict if a key was written at `revision`, after the caller of `request` read its base revision.
+Status check_base_revision(const AdminRequest& request, int64_t revision);
+// The same for the last command of the request's group.
+Status check_last_command(const AdminRequest& request, const ControlMirror& mirror);
+// Returns the write that makes its transaction the last command of `group`.
+Transaction::Write make_command_write(const std::string& group);
+
+struct CommandAttempts {
+  std::function<Task<Result<Json>>()> read_revision;  // Runs kRevisionOperation at the command's site.
+  std::function<Task<Result<Json>>(int64_t base_revision)> send_command;
+  std::function<bool()> is_caller_waiting = [] { return true; };
+};
+
+// Sends a command at the current revision, and again at a newer one after each kConflict.
+Task<Result<Json>> send_at_current_revision(CommandAttempts attempts);
+
+}  // namespace tidemark
