@@ -25,11 +25,12 @@ def run_fault_harness(scratch_directory, *options, **environment):
     return report
 
 
-@pytest.mark.parametrize("mode", ["async", "sync"])
-def test_promises_hold_under_random_faults(scratch_directory, mode):
-    report = run_fault_harness(scratch_directory, "--duration", "20s", "--mode", mode)
+@pytest.mark.parametrize("option", ["--mode=async", "--mode=sync", "--change-mode"])
+def test_promises_hold_under_random_faults(scratch_directory, option):
+    report = run_fault_harness(scratch_directory, "--duration", "20s", option)
     assert report["violations"] == []
     assert report["faults"] > 0
+    assert ("mode_changes" in report) == (option == "--change-mode")
     assert [report[name] for name in ["rollbacks", "failovers", "failbacks", "healing_checks"]] == [1, 1, 1, 2]
 
 

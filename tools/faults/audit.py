@@ -7,8 +7,10 @@ from dataclasses import dataclass
 
 from harness import CommandError, Json, Load, hash_volumes, parse_point, wait_until
 
+from .bursts import Bursts
 from .group_client import AVAILABILITY_TIMEOUT_SECONDS, GroupClient
 from .history import History
+from .journal_bound import is_within_bound
 from .mode_changer import ModeChanger
 from .online_checks import OnlineChecks
 from .report import LOGGED_INTERRUPTION_SECONDS, Violation, log_event
@@ -47,7 +49,8 @@ class GroupAudit:
         )
         self._load.wait_for_writes(1, AVAILABILITY_TIMEOUT_SECONDS)  # It fails if it is stopped while connecting.
         self._checks = OnlineChecks(self._client, self._history, sorted({volume["host"] for volume in volumes}))
-        self._mode_changer = ModeChanger(self._client) if settings.has_mode_changes else None
+        self._bursts = Bursts(self._report, self._history, volumes, settings.has_volatile_cache)
+        self._mode_changer = ModeChanger(self._client, settings.mode) if settings.has_mode_changes else None
 
     def _stop_load(self, load: Load) -> None:
         summary = load.stop_load()  # Fails if a read returned corrupt or replaced data.
@@ -69,6 +72,7 @@ class GroupAudit:
         self._stop_checks()
 
     def _stop_checks(self) -> None:
+        self._bursts.stop_bursts()
         if self._mode_changer:
             self._mode_changer.stop_changes()
         self._checks.stop_checks()
@@ -77,6 +81,7 @@ class GroupAudit:
     def check_healing(self) -> None:
         """With no fault in force, the group must become healthy under load, and equal production."""
         start_time = time.monotonic()
+        self._checks.monitor.journal_bound.start_enforcing()
         if self._mode_changer:
             self._mode_changer.stop_changes()
             self._client.run_command("group", "set-mode", self._client.group, self._settings.mode)
@@ -86,6 +91,11 @@ class GroupAudit:
                 self._client.group, site, AVAILABILITY_TIMEOUT_SECONDS, **healthy_fields
             )
         self._report.record_maximum("longest_healing_seconds", time.monotonic() - start_time)
+        wait_until(
+            lambda: is_within_bound(self._client.cluster.get_group_status(self._client.group, "recovery")),
+            "journal_bytes to return within its bound",
+            AVAILABILITY_TIMEOUT_SECONDS,
+        )
         self._load.wait_for_writes(self._settings.rate, AVAILABILITY_TIMEOUT_SECONDS)
         self.stop_production()
         self._check_held_bookmark()

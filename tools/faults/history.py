@@ -1,5 +1,6 @@
 """The writes that clients have made to a set of volumes."""
 
+import threading
 import time
 
 from harness import Json, Load, check_image
@@ -18,29 +19,34 @@ WORKLOAD_OPTIONS = {
 
 
 class History:
-    """Volumes that held `initial_image` (default: zeros) at `initial_point`, and the loads on them since."""
+    """Volumes that held `initial_image` (default: zeros) at `initial_point`, and the later loads. Thread-safe."""
 
     def __init__(self, client: GroupClient, initial_image: Json | None = None, initial_point: str = "0.0") -> None:
         self._client = client
         self._initial_image = initial_image
         self.initial_point = initial_point
         self.loads: list[Load] = []
+        self._lock = threading.Lock()  # Keeps a check from omitting a load that has begun to write.
 
     def start_load(self, volumes: list[Json], rate: int, seed: int, has_volatile_cache: bool = False) -> Load:
-        """Returns once the history file exists."""
-        load = self._client.cluster.start_load(
-            volumes, rate=rate, seed=seed, volatile_cache=has_volatile_cache, **WORKLOAD_OPTIONS
-        )
-        while load.is_running() and not load.has_history():
-            time.sleep(0.02)
-        self.loads.append(load)
+        return self.add_load(volumes, rate=rate, seed=seed, volatile_cache=has_volatile_cache, **WORKLOAD_OPTIONS)
+
+    def add_load(self, volumes: list[Json], **options: object) -> Load:
+        """Starts tidemark-load with `options`, and returns once its history file exists."""
+        with self._lock:
+            load = self._client.cluster.start_load(volumes, **options)
+            while load.is_running() and not load.has_history():
+                time.sleep(0.02)
+            self.loads.append(load)
         return load
 
     def check_image(self, kind: str, image: Json, previous_image: Json | None = None, **options: object) -> None:
         """Requires `image` to be an exact consistent cut. `options` are those of harness.check_image."""
 
         def run_checker(*images: Json) -> Json:
-            return check_image(image, self.loads, initial=self._initial_image, previous=previous_image, **options)
+            with self._lock:
+                loads = list(self.loads)
+            return check_image(image, loads, initial=self._initial_image, previous=previous_image, **options)
 
         result = self._client.read_images(run_checker, *filter(None, [image, previous_image, self._initial_image]))
         self._client.report.add_count("checked_images")

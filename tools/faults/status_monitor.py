@@ -1,4 +1,4 @@
-"""Samples `group status`, for the checks of the lag flag and of the counters."""
+"""Samples `group status`, for the checks of the lag flag, the counters and the size of the journal."""
 
 import subprocess
 import time
@@ -6,6 +6,7 @@ import time
 from harness import CommandError, parse_point
 
 from .group_client import GroupClient
+from .journal_bound import JournalBound
 from .report import LOGGED_INTERRUPTION_SECONDS, Violation, log_event
 
 SITES = ["source", "recovery"]
@@ -21,6 +22,7 @@ class StatusMonitor:
         self._required_before_ns = dict.fromkeys(SITES, 0)
         self._resync_bytes = dict.fromkeys(SITES, 0)
         self._logged_fields: dict[str, object] = {}
+        self.journal_bound = JournalBound(client.report)
         self._latest_point = (0, 0)
         self._latest_point_time = time.monotonic()
 
@@ -45,6 +47,7 @@ class StatusMonitor:
             log_event(f"status site={site} {fields} point={status['latest_point']} reasons={reasons}")
         if site == "recovery":
             self._record_gap(status["latest_point"])
+            self.journal_bound.check_status(status)
         previous_bytes, self._resync_bytes[site] = self._resync_bytes[site], status["resync_bytes_total"]
         if self._resync_bytes[site] < previous_bytes:
             raise Violation(

@@ -209,8 +209,9 @@ class Cluster:
 
     def start_load(self, volumes: list[Json] | None = None, **options: object) -> Load:
         """Starts a Load on `volumes` (default: all production volumes) and appends it to `loads`."""
-        self.loads.append(Load(self.directory, volumes or self.get_volumes(), **options))
-        return self.loads[-1]
+        load = Load(self.directory, volumes or self.get_volumes(), **options)
+        self.loads.append(load)
+        return load
 
     def run_load(self, volumes: list[Json] | None = None, **options: object) -> Load:
         """Like start_load, but waits for the end (pass `count`, `duration` or `fill`) and tolerates no failure."""
