@@ -88,8 +88,7 @@ Task<> StreamCopy::run() {
 
 Task<Status> StreamCopy::update_role() {
   if (store_.is_closed()) CO_RETURN_IF_ERROR(co_await reopen_store());
-  if (context_.resources.is_disk_full && store_.has_previous_copy())
-    CO_RETURN_IF_ERROR(co_await store_.discard_previous_copy());
+  if (context_.resources.is_disk_full && store_.has_previous_copy()) co_return co_await resolve_previous_copy();
   const auto copy_set = context_.get_copy_set();
   if (copy_set->view() > highest_view_) {
     highest_view_ = copy_set->view();
@@ -104,14 +103,18 @@ Task<Status> StreamCopy::update_role() {
 
   const bool is_member = contains_name(copy_set->in_sync(), context_.get_appliance_name());
   if (copy_set.exists() && !is_member && context_.get_time() - last_contact_time_ < kOrphanTimeout) co_return Status();
-  if (store_.has_previous_copy()) {
-    // Without a source the rebuild cannot finish, and the previous copy may be the most recent one left.
-    if (co_await has_reconciled_member(context_, *copy_set)) co_return Status();
-    co_return co_await reopen_store();
-  }
+  if (store_.has_previous_copy()) co_return co_await resolve_previous_copy();
   CO_ASSIGN_OR_RETURN(std::optional<ViewProposal> proposal, co_await propose_view(copy_set, is_member));
   if (!proposal) co_return Status();
   co_return co_await start_view(copy_set, std::move(*proposal));
+}
+
+Task<Status> StreamCopy::resolve_previous_copy() {
+  const bool was_disk_full = context_.resources.is_disk_full;
+  // Without a source the rebuild cannot finish, and the previous copy may be the most recent one left.
+  if (!co_await has_reconciled_member(context_, *context_.get_copy_set())) co_return co_await reopen_store();
+  if (was_disk_full) co_return co_await store_.discard_previous_copy();
+  co_return Status();
 }
 
 Task<Result<std::optional<ViewProposal>>> StreamCopy::propose_view(Versioned<pb::CopySet> copy_set, bool is_member) {

@@ -42,6 +42,8 @@ class StreamCopy {
   Task<> run();
   Task<Status> update_role();
   Task<Status> reopen_store();
+  // Returns to the previous copy if the rebuild has lost its source, or else discards it if the disk is full.
+  Task<Status> resolve_previous_copy();
   Task<Result<std::optional<ViewProposal>>> propose_view(Versioned<pb::CopySet> copy_set, bool is_member);
   std::optional<std::string> find_takeover_reason(const pb::CopySet& copy_set) const;
   Task<Status> start_view(Versioned<pb::CopySet> previous_set, ViewProposal proposal);

@@ -21,6 +21,32 @@ TEST_F(DiskFaultTest, FullPrimaryHandsOverAndReturnsWhenSpaceIsFree) {
   expect_copies(2, get_last_gsn());
 }
 
+TEST_F(DiskFaultTest, FullDiskKeepsThePreviousCopyOfARebuildThatHasLostItsSource) {
+  write_blocks(5);
+  crash_node("b");
+  write_blocks(300);
+  trim_log();
+  // Below 2 GiB, the disk monitor notices a full disk before the copy notices that its primary is silent.
+  get_node("b").disk.set_capacity(kGibibyte);
+  start_node("b");
+  const auto has_previous_copy = [&] {
+    return std::ranges::any_of(get_node("b").disk.list_files(kDataDirectory),
+                               [](const std::string& path) { return path.contains(".previous"); });
+  };
+  world_.scheduler.run_until(has_previous_copy, 5s);
+  ASSERT_TRUE(has_previous_copy());
+
+  crash_node("a");
+  fill_disk("b");
+  world_.scheduler.run_for(5s);
+  free_disk("b");
+  declare_lost("a");
+
+  wait_for_members("b", {"b"});
+  EXPECT_FALSE(has_event("history_lost"));
+  expect_copies(1, {kTerm, 5});
+}
+
 TEST_F(DiskFaultTest, FullDisksWithholdCreditAndStillServeReads) {
   write_blocks(10);
   for (const char* name : {"a", "b"}) fill_disk(name);
