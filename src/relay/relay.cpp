@@ -25,10 +25,15 @@ void Relay::refresh_groups() {
   const ControlMirror::PrefixVersion version = context_.mirror.get_prefix_version(kGroupPrefix);
   if (std::exchange(groups_version_, version) == version) return;
   streams_.clear();
-  bandwidth_limits_.clear();
+  std::map<uint64_t, GroupEntry> previous_groups = std::exchange(groups_, {});
   for (const auto& spec : context_.mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
-    bandwidth_limits_[spec->id()] = spec->settings().bandwidth_limit_bytes_per_second();
-    for (const pb::StreamSpec& stream : spec->streams()) streams_[stream.id()] = {spec.value, stream.host()};
+    std::shared_ptr<BandwidthLimiter> limiter = std::move(previous_groups[spec->id()].limiter);
+    if (!limiter) {
+      limiter = std::make_shared<BandwidthLimiter>(context_.runtime,
+                                                   std::bind_front(&Relay::get_bandwidth_share, this, spec->id()));
+    }
+    groups_[spec->id()] = {spec.value, std::move(limiter)};
+    for (const pb::StreamSpec& stream : spec->streams()) streams_[stream.id()] = {spec->id(), stream.host()};
   }
 }
 
@@ -45,7 +50,7 @@ Result<Relay::Destination> Relay::find_destination(const Buffer& body, const Pee
     return make_error(ErrorCode::kPermissionDenied, "stream={:x} does not belong to host={}", request.stream_id(),
                       peer.name);
   }
-  return Destination{request.stream_id(), stream->second.spec, context_.router.find_primary(request.stream_id())};
+  return Destination{request.stream_id(), groups_.at(stream->second.group_id), context_.router.find_primary(request.stream_id())};
 }
 
 Task<Result<Buffer>> Relay::forward_request(MethodId method_id, Buffer body, CallContext& call) {
@@ -85,32 +90,30 @@ Task<Result<IncomingMessage>> Relay::send_batch(Destination destination, Buffer 
     co_return make_error(ErrorCode::kUnavailable, "relay={} holds limit_bytes={} of batches", context_.config.name,
                          context_.config.buffer_bytes);
   }
-  const Codec codec = destination.spec->settings().uses_zstd() ? Codec::kZstd : Codec::kLz4;
+  const Codec codec = destination.group.spec->settings().uses_zstd() ? Codec::kZstd : Codec::kLz4;
   if (header.total_bytes <= kInlineCompressionBytes || (header.flags & kCompressionDoneFlag) != 0) {
     batch = compress_batch(batch, codec);
   } else {
     batch =
         co_await run_job(context_.runtime, [input = std::move(batch), codec] { return compress_batch(input, codec); });
   }
-  const uint64_t group_id = destination.spec->id();
-  BandwidthLimiter& limiter =
-      limiters_.try_emplace(group_id, context_.runtime, std::bind_front(&Relay::get_bandwidth_share, this, group_id))
-          .first->second;
-  co_await limiter.wait_for_admission(batch.get_bytes().size());
+  co_await destination.group.limiter->wait_for_admission(batch.get_bytes().size());
   WanLink& link = links_
                       .try_emplace(destination.primary, context_.runtime, context_.router, destination.primary,
                                    context_.config.wan_connection_count)
                       .first->second;
   OutgoingMessage request{std::move(body), {batch.get_bytes()}};
-  co_return co_await link.send_batch(group_id, header.sync_revision != 0, std::move(request));
+  co_return co_await link.send_batch(destination.group.spec->id(), header.sync_revision != 0, std::move(request));
 }
 
 // Splitters spread their batches evenly, so each relay enforces an equal share of the group's limit.
 uint64_t Relay::get_bandwidth_share(uint64_t group_id) {
   refresh_groups();
-  const auto limit = bandwidth_limits_.find(group_id);
-  if (limit == bandwidth_limits_.end() || limit->second == 0) return 0;
-  return std::max<uint64_t>(limit->second / std::max<size_t>(context_.membership.list_available_appliances().size(), 1),
+  const auto group = groups_.find(group_id);
+  if (group == groups_.end()) return 0;
+  const uint64_t limit = group->second.spec->settings().bandwidth_limit_bytes_per_second();
+  if (limit == 0) return 0;
+  return std::max<uint64_t>(limit / std::max<size_t>(context_.membership.list_available_appliances().size(), 1),
                             1);
 }
 

@@ -20,17 +20,21 @@ class Relay {
   explicit Relay(ApplianceContext& context);
 
  private:
-  struct StreamEntry {
+  struct GroupEntry {
     std::shared_ptr<const pb::GroupSpec> spec;
+    std::shared_ptr<BandwidthLimiter> limiter;  // Shared with the requests in progress, which can outlive the group.
+  };
+  struct StreamEntry {
+    uint64_t group_id = 0;
     std::string host;
   };
   struct Destination {
     StreamId stream_id = 0;
-    std::shared_ptr<const pb::GroupSpec> spec;
+    GroupEntry group;
     std::string primary;
   };
 
-  // Rebuilds streams_ and bandwidth_limits_ if a group has changed.
+  // Rebuilds groups_ and streams_ if a group has changed.
   void refresh_groups();
   // Checks that `peer` may touch the request's stream.
   Result<Destination> find_destination(const Buffer& body, const PeerIdentity& peer);
@@ -42,10 +46,9 @@ class Relay {
 
   ApplianceContext& context_;
   std::map<StreamId, StreamEntry> streams_;
-  std::map<uint64_t, uint64_t> bandwidth_limits_;  // Bytes per second, by group id.
+  std::map<uint64_t, GroupEntry> groups_;  // By group id.
   ControlMirror::PrefixVersion groups_version_;
   uint32_t read_count_ = 0;
-  std::map<uint64_t, BandwidthLimiter> limiters_;  // By group id.
   Semaphore memory_;
   std::multiset<std::pair<StreamId, StreamPosition>> held_batches_;
   std::map<std::string, WanLink> links_;
