@@ -1,6 +1,7 @@
 #include "source/coverage_proxy.h"
 
 #include "base/log.h"
+#include "base/run_all.h"
 #include "control/primary_call.h"
 #include "protocol/group_spec.h"
 #include "protocol/stream.pb.h"
@@ -117,8 +118,7 @@ Task<Status> CoverageProxy::append_watermark(BatchHeader header) {
     header.stream_id = stream_id;
     calls.push_back(append_to_stream(state_.context, header));
   }
-  for (const Status& status : co_await wait_for_all(std::move(calls))) CO_RETURN_IF_ERROR(status);
-  co_return Status();
+  co_return co_await run_all(std::move(calls));
 }
 
 }  // namespace tidemark
