@@ -39,7 +39,7 @@ CallDelay::CallDelay(CallTracker& tracker, CallPattern pattern) : tracker_(track
 
 CallDelay::~CallDelay() {
   spdlog::info("simulation_calls_released method={:x} count={}", pattern_.method_id, get_held_count());
-  tracker_.delays_.remove(this);
+  stop_matching();
   while (!transmissions_.empty()) release_oldest();
 }
 

@@ -54,6 +54,8 @@ class CallDelay {
   size_t get_held_count() const { return transmissions_.size(); }
   // Requires a held message.
   void release_oldest();
+  // Lets later messages pass. The held ones stay held.
+  void stop_matching() { tracker_.delays_.remove(this); }
 
  private:
   friend class CallTracker;

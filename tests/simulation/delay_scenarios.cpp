@@ -23,6 +23,35 @@ Task<> check_latest_point_ascends(Simulation& simulation) {
   }
 }
 
+Task<> poll_lag_flag(Simulation& simulation) {
+  for (int count = 0; count < 20; ++count) {
+    co_await simulation.sleep(kPollInterval);
+    co_await simulation.checker.check_lag_flag();
+  }
+}
+
+Task<> wait_for_held_message(Simulation& simulation, const CallDelay& delay) {
+  while (delay.get_held_count() == 0) co_await simulation.sleep(1ms);
+}
+
+// Makes writes older than the lag limit, and then advances the latest point, but not to these writes.
+Task<> advance_point_with_lag(Simulation& simulation, CallDelay& batches) {
+  co_await wait_for_held_message(simulation, batches);
+  co_await simulation.workload->write_every_volume();
+  co_await simulation.sleep(simulation.settings.lag_limit + 100ms);
+  batches.release_oldest();
+}
+
+Task<> check_rollback_attempt(Simulation& simulation, Gsn point, std::string operation_id) {
+  const Json result = co_await simulation.deployment.execute_until_success(
+      "rollback", {{"at", format_gsn(point)}, {"operation_id", operation_id}});
+  TIDEMARK_CHECK(get_point(result.at("point")) == point, "the rollback to point={} returned {}", point, result.dump());
+}
+
+Task<> wait_for_restore_presence(Simulation& simulation, bool is_present) {
+  while (simulation.deployment.get_spec().has_restore() != is_present) co_await simulation.sleep(100us);
+}
+
 }  // namespace
 
 void configure_delayed_report(Settings& settings, SeededRandom& random) {
@@ -37,16 +66,32 @@ Task<> delay_host_report(Simulation& simulation) {
   co_await simulation.wait_until_healthy();
   CallDelay reports(simulation.deployment.get_calls(), {get_method_id<pb::SyncHost>()});
   CallDelay batches(simulation.deployment.get_calls(), {get_method_id<pb::AppendBatch>(), "host0"});
-  while (batches.get_held_count() == 0) co_await simulation.sleep(1ms);
-  co_await simulation.workload->write_every_volume();
-  co_await simulation.sleep(simulation.settings.lag_limit + 100ms);
-  // The latest point advances, but not to these writes, and the report was built before they lagged.
-  batches.release_oldest();
+  co_await advance_point_with_lag(simulation, batches);
+  // This report was built before the writes lagged.
   reports.release_oldest();
-  for (int count = 0; count < 20; ++count) {
-    co_await simulation.sleep(kPollInterval);
-    co_await simulation.checker.check_lag_flag();
-  }
+  co_await poll_lag_flag(simulation);
+}
+
+Task<> delay_source_report(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  co_await simulation.wait_until_healthy();
+  co_await simulation.workload->pause();
+  co_await simulation.sleep(1s);
+  UndoGuard outage = deployment.get_node("recovery0").crash(CrashKind::kKill);
+  co_await simulation.sleep(100ms);
+  // This report has no lag, and follows no reply of the restarted coordinator.
+  CallDelay first_report(deployment.get_calls(), {get_method_id<pb::ExchangeGroupState>()});
+  outage.reset();
+  co_await wait_for_held_message(simulation, first_report);
+  first_report.stop_matching();
+  co_await simulation.wait_until_healthy();
+  simulation.workload->resume();
+  CallDelay batches(deployment.get_calls(), {get_method_id<pb::AppendBatch>(), "host0"});
+  co_await advance_point_with_lag(simulation, batches);
+  const CallDelay later_reports(deployment.get_calls(), {get_method_id<pb::ExchangeGroupState>()});
+  co_await simulation.sleep(kPollInterval);
+  first_report.release_oldest();
+  co_await poll_lag_flag(simulation);
 }
 
 void configure_restarted_host_lag(Settings& settings, SeededRandom& random) {
@@ -69,10 +114,7 @@ Task<> stop_restarted_host(Simulation& simulation) {
   co_await simulation.sleep(300ms);
   // The latest point advances, but not to the writes from before the restart.
   for (size_t count = progress.get_held_count(); count > 0; --count) progress.release_oldest();
-  for (int count = 0; count < 20; ++count) {
-    co_await simulation.sleep(kPollInterval);
-    co_await simulation.checker.check_lag_flag();
-  }
+  co_await poll_lag_flag(simulation);
 }
 
 void configure_delayed_trim(Settings& settings, SeededRandom& random) {
@@ -118,6 +160,39 @@ Task<> resume_through_deposed_coordinator(Simulation& simulation) {
   TIDEMARK_CHECK(!result, "appliance={} reports that it has resumed the group without etcd", deposed.get_name());
   partition.reset();
   co_await deployment.execute_until_success("group.resume");
+}
+
+void configure_repeated_rollback(Settings& settings, SeededRandom& /*random*/) {
+  settings.retention = 24h;
+  settings.journal_size_bytes = 100 * kGibibyte;
+}
+
+Task<> repeat_rollback_attempt(Simulation& simulation) {
+  simulation.may_requests_stall = true;
+  co_await simulation.wait_until_healthy();
+  const Gsn earlier_point = co_await simulation.create_bookmark();
+  const Image earlier_content = (co_await simulation.checker.check_point(format_gsn(earlier_point))).value().content;
+  co_await simulation.workload->write_every_volume();
+  co_await simulation.workload->pause();
+  // The first rollback changes no byte, so the history needs only the second.
+  const Gsn later_point = co_await simulation.create_bookmark();
+  TaskScope attempts;
+  attempts.spawn(check_rollback_attempt(simulation, later_point, "1"));
+  co_await wait_for_restore_presence(simulation, true);
+  co_await wait_for_restore_presence(simulation, false);
+  simulation.checker.begin_restore();
+  simulation.get_history().record_restore(earlier_content);
+  {
+    // The execution of the first rollback waits for a report that the hosts serve again.
+    const CallDelay reports(simulation.deployment.get_calls(), {get_method_id<pb::ExchangeGroupState>()});
+    attempts.spawn(check_rollback_attempt(simulation, earlier_point, "2"));
+    co_await wait_for_restore_presence(simulation, true);
+    attempts.spawn(check_rollback_attempt(simulation, earlier_point, "2"));
+    co_await simulation.sleep(1s);
+  }
+  co_await attempts.wait_until_empty();
+  simulation.checker.end_restore();
+  simulation.workload->resume();
 }
 
 }  // namespace tidemark::simulation

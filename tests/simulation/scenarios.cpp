@@ -6,6 +6,7 @@
 #include "simulation/faults.h"
 #include "simulation/late_command_scenario.h"
 #include "simulation/lost_block_scenario.h"
+#include "simulation/lost_stream_scenario.h"
 #include "simulation/ordering_scenarios.h"
 #include "simulation/random_schedule.h"
 #include "simulation/replacement_scenarios.h"
@@ -174,6 +175,8 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"final_point_reentering", configure_final_point, fail_over_at<ModeChangeStep::kReentering>},
     {"stalled_rollback", configure_final_point, fail_over_during_stalled_rollback},
     {"delayed_report", configure_delayed_report, delay_host_report},
+    {"delayed_source_report", configure_delayed_report, delay_source_report},
+    {"repeated_rollback", configure_repeated_rollback, repeat_rollback_attempt},
     {"restarted_host_lag", configure_restarted_host_lag, stop_restarted_host},
     {"deposed_command", configure_deposed_command, resume_through_deposed_coordinator},
     {"delayed_trim", configure_delayed_trim, delay_trim_commit},
@@ -187,6 +190,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"declared_lost", configure_spare_appliance, declare_appliance_lost},
     {"lost_blocks", configure_lost_blocks, corrupt_only_copy},
     {"lost_history", keep_settings, lose_every_copy},
+    {"lost_new_stream", configure_lost_new_stream, lose_new_stream},
     {"stale_pin", configure_stale_disks, lose_pinned_point},
     {"stale_failover", configure_stale_disks, lose_failover_target},
     {"stale_rollback", configure_stale_disks, lose_rollback_target},
