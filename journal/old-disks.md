@@ -41,6 +41,27 @@ Fingerprints are withdrawn when clients overwrite them. A power loss at that mom
 its differences outside the marked regions were never compared: healthy status over unequal data. Such a start now compares
 the unmarked regions, where any difference proves an old disk.
 
+## Writes that change nothing
+
+The log and the fingerprints cover the last writes only. If those stored bytes that an old copy already holds (a heartbeat sector, a
+restore of the same file), the copy passed, and its unmarked regions were never compared.
+
+| Option | Verdict |
+|---|---|
+| Log and fingerprint only writes that change their blocks | Rejected on paper: a read before every write, and a block that toggles between two values still passes. |
+| Keep one changed block per unmarked region as evidence | Rejected on paper for the same reason. No sample of the content is sound, because any block can have held its value before. |
+| Inode number, birth time or `ctime` | Rejected on paper: a copy in place and a snapshot rollback keep the first two, and block devices have none. |
+| Compare everything before the first point | Exact, but every crash of a 4 TB host would leave a gap of more than half an hour at 2 GB/s. Kept for a start without any evidence. |
+| **Compare everything: for 1 s before recording, then in the background** | **Chosen.** Small volumes get the exact answer, and large ones a bounded delay. |
+
+What remains: while a background comparison runs, points are offered that it may later find to be mixed. Status shows the comparison, and the
+refusal names the last point before it. Withdrawing those points would need a new operation of the recovery coordinator, and was not built.
+
+Unlike `verify`, the comparison cannot skip blocks that clients write meanwhile, because a sector that is always being written would hide the
+rest of its block. A block whose hash differs is therefore read, and its unwritten bytes are compared. A wrong refusal stops production, so
+the stream's position is checked after that read: a failover or lost batches also change the newest image. A block that the recovery site has
+lost is no difference; the earlier comparison without evidence refused a good volume for it.
+
 ## Found by the simulation
 
 A torn state slot used to discard all evidence, because the other slot might be outdated. A power loss during a failed `volume accept` then

@@ -104,6 +104,7 @@ struct HostProgress {
       state = std::max(state, stream.state());
       buffered_bytes += stream.buffered_bytes();
       remaining_bytes += stream.resync_remaining_bytes();
+      uncompared_bytes += stream.uncompared_bytes();
       bytes_per_second += stream.resync_bytes_per_second();
       if (!stream.problem().empty()) problems.insert(stream.problem());
     }
@@ -112,6 +113,7 @@ struct HostProgress {
   pb::StreamState state = pb::STREAM_STATE_REPLICATING;
   uint64_t buffered_bytes = 0;
   uint64_t remaining_bytes = 0;
+  uint64_t uncompared_bytes = 0;
   uint64_t bytes_per_second = 0;
   std::set<std::string> problems;
 };
@@ -124,6 +126,10 @@ void add_host_reasons(const pb::SourceReport::Host& host, const HostProgress& pr
   }
   for (const std::string& problem : progress.problems)
     reasons.push_back(fmt::format("host {}: {}", host.name(), problem));
+  if (progress.uncompared_bytes != 0 && progress.state != pb::STREAM_STATE_REFUSED) {
+    reasons.push_back(fmt::format("host {} has restarted and is comparing its volumes with the recovery copy: {} left",
+                                  host.name(), format_size(progress.uncompared_bytes)));
+  }
   if (progress.state == pb::STREAM_STATE_TRACKING) {
     reasons.push_back(
         fmt::format("host {} is tracking {} of dirty blocks", host.name(), format_size(progress.remaining_bytes)));

@@ -75,8 +75,7 @@ Status check_acceptable(const Stream& stream, const LocalVolume& volume) {
   if (!volume.is_refused()) return refuse("is not refused, so there is nothing to accept");
   if (volume.is_being_accepted) return refuse("is already being accepted");
   if (volume.get_state().group().is_fenced()) return refuse("belongs to a failed-over group; failback overwrites it");
-  if (!stream.has_checked_epoch())
-    return refuse("has not reached the recovery site yet; try again when the link is up");
+  if (!stream.is_blocked()) return refuse("has not reached the recovery site yet; try again when the link is up");
   return {};
 }
 

@@ -10,6 +10,14 @@ VolumeConfig apply_default_state_path(VolumeConfig config) {
   return config;
 }
 
+std::string describe_recovery_copy(const pb::VolumeState& state) {
+  if (!state.pending_comparison().has_last_trusted_gsn()) return "The recovery copy is untouched";
+  return fmt::format(
+      "The points up to point={} are untouched; later ones may hold data of both disks, which a rollback after "
+      "`volume accept` discards",
+      from_proto(state.pending_comparison().last_trusted_gsn()));
+}
+
 }  // namespace
 
 LocalVolume::LocalVolume(Runtime& runtime, VolumeConfig config)
@@ -68,12 +76,12 @@ Error LocalVolume::get_refusal() const {
   if (!is_protected())
     return {ErrorCode::kNotFound, fmt::format("volume={} has no file at {}", get_name(), config_.path)};
   return {ErrorCode::kFailedPrecondition,
-          fmt::format("volume={0} at path={1} is refused as an old or replaced disk: {2}. The recovery copy is "
-                      "untouched. Either stop the splitter and put the current file back, or run `tidemark volume "
-                      "accept {3} {0} --keep recovery` to overwrite the file with the recovery copy, or `--keep "
-                      "production` to replicate the file as it is",
+          fmt::format("volume={0} at path={1} is refused as an old or replaced disk: {2}. {3}. Either stop the "
+                      "splitter and put the current file back, or run `tidemark volume accept {4} {0} --keep "
+                      "recovery` to overwrite the file with the recovery copy, or `--keep production` to replicate "
+                      "the file as it is",
                       get_name(), config_.path, refusal_cause_.empty() ? "the file is missing" : refusal_cause_,
-                      get_state().group().name())};
+                      describe_recovery_copy(get_state()), get_state().group().name())};
 }
 
 void LocalVolume::refuse(std::string cause) {
@@ -85,6 +93,7 @@ void LocalVolume::refuse(std::string cause) {
 Task<Status> LocalVolume::prepare_replacement() {
   if (refusal_cause_.empty() && !file_.is_open()) refusal_cause_ = "the file was missing";
   if (is_refused()) get_state().set_is_partly_overwritten(true);
+  get_state().clear_pending_comparison();
   store_.discard_content_evidence();
   evidence_.reset_write_log();
   CO_RETURN_IF_ERROR(co_await store_.store());

@@ -2,10 +2,14 @@
 
 #include "base/checksum.h"
 #include "base/log.h"
-#include "splitter/volume_comparer.h"
+#include "base/run_all.h"
 
 namespace tidemark::splitter {
 namespace {
+
+// A volume whose pending comparison ends within this time is refused before anything is replicated from it.
+constexpr Duration kInitialComparisonTimeout = 1s;
+constexpr size_t kConcurrentBlockCheckCount = 64;
 
 // Whether the recovery site still has everything that it committed up to `position`.
 bool contains_position(const pb::StreamSummary& summary, StreamPosition position) {
@@ -29,44 +33,64 @@ Task<Result<bool>> has_remote_data(const RemoteVolume& remote, uint64_t size_byt
   co_return false;
 }
 
-// Returns the blocks that are known to be allowed to differ. Clients may add to them during a comparison.
-ExtentSet list_exempt_extents(LocalVolume& volume) {
-  return volume.get_state().is_new_to_stream() ? ExtentSet() : volume.get_store().get_intents().get_marked_extents();
+// The stored write makes the next start refuse the volume without the recovery site, even if all regions are marked.
+Task<Status> refuse_volume(LocalVolume& volume, const LocalWrite& missing_write, std::string_view cause) {
+  volume.refuse(
+      fmt::format("{}, and it differs from the recovery copy at offset={}", cause, missing_write.extent.offset));
+  pb::VolumeState::FinishedWrite& stored = *volume.get_state().mutable_missing_write();
+  *stored.mutable_extent() = to_proto(missing_write.extent);
+  stored.set_is_zeros(missing_write.is_zeros());
+  stored.set_data_checksum(compute_crc32c(missing_write.data.get_span()));
+  return volume.get_store().store();
 }
 
-// The next start then refuses the volume without the recovery site, and even if all of its regions are marked.
-Task<Status> store_missing_block(VolumeComparer& comparer, Extent block) {
+// Compares bytes, because a client may have written a part of the block, or the recovery site may have lost it.
+Task<Status> check_block(VolumeComparer& comparer, const ContentCheck& check, Extent block) {
   StreamVolume& member = comparer.get_member();
-  CO_ASSIGN_OR_RETURN(const auto writes, co_await comparer.get_remote().read(kMaximumGsn, ExtentSet(block)));
-  if (!member.is_member() || !member.volume.is_refused() || member.volume.is_being_accepted) co_return Status();
-  pb::VolumeState::FinishedWrite& missing_write = *member.volume.get_state().mutable_missing_write();
-  *missing_write.mutable_extent() = to_proto(writes.front().extent);
-  missing_write.set_is_zeros(writes.front().is_zeros());
-  missing_write.set_data_checksum(compute_crc32c(writes.front().data.get_span()));
-  co_return co_await member.volume.get_store().store();
-}
-
-// Fails after refusing the volume, which ends the scan.
-Task<Status> require_equal_slice(VolumeComparer& comparer, ComparisonSlice slice, std::string_view cause) {
-  StreamVolume& member = comparer.get_member();
-  slice.candidates.remove(list_exempt_extents(member.volume));
-  CO_ASSIGN_OR_RETURN(ExtentSet differences, co_await comparer.find_differences(kMaximumGsn, slice));
-  differences.remove(list_exempt_extents(member.volume));
-  if (differences.is_empty() || !member.is_member()) co_return Status();
-  if (!member.volume.is_refused()) {
-    const Extent block = differences.take_prefix(kBlockBytes).get_first();
-    member.volume.refuse(fmt::format("{}, and it differs from the recovery copy at offset={}", cause, block.offset));
-    CO_RETURN_IF_ERROR(co_await store_missing_block(comparer, block));
+  const auto writes = co_await comparer.get_remote().read(kMaximumGsn, ExtentSet(block));
+  CO_RETURN_IF_ERROR(co_await comparer.get_remote().require_position(check.position));
+  if (has_error_code(writes, RemoteVolume::kLostBlockError)) co_return Status();
+  CO_RETURN_IF_ERROR(writes);
+  CO_ASSIGN_OR_RETURN(const Buffer local_data, co_await member.volume.get_file().read_extents({block}));
+  if (!member.is_member() || member.volume.is_refused()) co_return Status();
+  for (const LocalWrite& write : *writes) {
+    ExtentSet unwritten(write.extent);
+    unwritten.remove(check.watch.get_written());
+    for (const Extent extent : unwritten.list_extents()) {
+      LocalWrite expected{.extent = extent};
+      if (!write.is_zeros()) expected.data = write.data.get_slice(extent.offset - write.extent.offset, extent.length);
+      const ByteSpan actual = local_data.get_span().subspan(extent.offset - block.offset, extent.length);
+      if (expected.is_zeros() ? is_all_zeros(actual) : std::ranges::equal(actual, expected.data.get_span())) continue;
+      co_return co_await refuse_volume(member.volume, expected, check.cause);
+    }
   }
-  co_return std::unexpected(member.volume.get_refusal());
+  co_return Status();
 }
 
-Task<Status> require_equal_content(VolumeComparer& comparer, std::string_view cause) {
-  const LocalVolume& volume = comparer.get_member().volume;
+Task<Status> check_unmarked_blocks(VolumeComparer& comparer, ComparisonSlice slice, StreamPosition position,
+                                   std::string_view cause) {
+  LocalVolume& volume = comparer.get_member().volume;
+  // A new state marks every region, and none is known to be allowed to differ.
+  if (!volume.get_state().is_new_to_stream()) {
+    slice.candidates.remove(volume.get_store().get_intents().get_marked_extents());
+  }
+  const VolumeFile::WriteWatch watch(volume.get_file(), slice.candidates);
+  co_return co_await check_slice(comparer, {position, watch, cause}, slice);
+}
+
+Task<Status> check_unmarked_regions(VolumeComparer& comparer, StreamPosition position, std::string_view cause) {
+  StreamVolume& member = comparer.get_member();
+  LocalVolume& volume = member.volume;
   const Status status = co_await comparer.scan_data(kMaximumGsn, {0, volume.get_size()}, [&](ComparisonSlice slice) {
-    return require_equal_slice(comparer, std::move(slice), cause);
+    return check_unmarked_blocks(comparer, std::move(slice), position, cause);
   });
-  co_return volume.is_refused() ? Status() : status;
+  if (volume.is_refused() || !member.is_member()) co_return Status();
+  CO_RETURN_IF_ERROR(status);
+  // Nothing compares the regions that clients have marked since the start.
+  ExtentSet skipped = volume.get_store().get_intents().get_marked_extents();
+  skipped.remove(member.unverified);
+  if (skipped.is_empty()) volume.get_state().clear_pending_comparison();
+  co_return Status();
 }
 
 Task<Status> check_counters(LocalVolume& volume, const pb::StreamSummary& summary) {
@@ -99,19 +123,46 @@ std::optional<pb::GapReason> find_history_change(const pb::VolumeState& state, c
   return std::nullopt;
 }
 
-Task<Status> check_against_recovery_site(HostContext& host, StreamVolume& member, const pb::OpenEpoch::Reply& reply) {
+Task<Status> check_slice(VolumeComparer& comparer, ContentCheck check, const ComparisonSlice& slice) {
+  const LocalVolume& volume = comparer.get_member().volume;
+  CO_ASSIGN_OR_RETURN(ExtentSet differences, co_await comparer.find_differences(kMaximumGsn, slice));
+  differences.remove(check.watch.get_written());
+  while (!differences.is_empty() && !volume.is_refused()) {
+    std::vector<Task<Status>> checks;
+    while (!differences.is_empty() && checks.size() < kConcurrentBlockCheckCount) {
+      const uint64_t offset = round_down(differences.get_first().offset, kBlockBytes);
+      const Extent block{offset, std::min(kBlockBytes, slice.span.get_end() - offset)};
+      differences.remove(block);
+      checks.push_back(check_block(comparer, check, block));
+    }
+    CO_RETURN_IF_ERROR(co_await run_all(std::move(checks)));
+  }
+  if (volume.is_refused()) co_return std::unexpected(volume.get_refusal());
+  co_return Status();
+}
+
+Task<Status> check_against_recovery_site(HostContext& host, StreamVolume& member, ScanSlots& slots,
+                                         const pb::OpenEpoch::Reply& reply) {
   LocalVolume& volume = member.volume;
   if (!volume.is_refused()) CO_RETURN_IF_ERROR(co_await check_counters(volume, reply.summary()));
   if (volume.is_refused() || !member.is_member()) co_return Status();
-  ScanSlots slots;
   VolumeComparer comparer(host, member, slots);
   const pb::VolumeState& state = volume.get_state();
-  if (state.is_new_to_stream() && reply.summary().state_counter() != 0) {
+  const StreamPosition position = from_proto(reply.summary().position());
+  if (state.is_new_to_stream()) {
+    if (reply.summary().state_counter() == 0) co_return Status();
     CO_ASSIGN_OR_RETURN(const bool has_data, co_await has_remote_data(comparer.get_remote(), volume.get_size()));
-    if (has_data) co_return co_await require_equal_content(comparer, "its state file was missing or damaged");
-  } else if (state.must_compare_unmarked_regions() && !find_history_change(state, reply)) {
+    if (has_data)
+      co_return co_await check_unmarked_regions(comparer, position, "its state file was missing or damaged");
+  } else if (find_history_change(state, reply)) {
+    co_return Status();
+  } else if (state.must_compare_unmarked_regions()) {
     TIDEMARK_PROBE("splitter_unmarked_regions_compared");
-    co_return co_await require_equal_content(comparer, "it had no recent write to this region");
+    co_return co_await check_unmarked_regions(comparer, position, kUnmarkedRegionCause);
+  } else if (state.has_pending_comparison() && state.pending_comparison().next_offset() == 0) {
+    // After a timeout or an error, the background comparison decides.
+    std::ignore = co_await run_with_timeout(host.runtime, kInitialComparisonTimeout,
+                                            check_unmarked_regions(comparer, position, kUnmarkedRegionCause));
   }
   co_return Status();
 }

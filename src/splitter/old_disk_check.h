@@ -1,7 +1,7 @@
 // The signs of an old disk that only the recovery site can reveal.
 #pragma once
 
-#include "splitter/stream_writer.h"
+#include "splitter/volume_comparer.h"
 
 namespace tidemark::splitter {
 
@@ -9,6 +9,19 @@ namespace tidemark::splitter {
 std::optional<pb::GapReason> find_history_change(const pb::VolumeState& state, const pb::OpenEpoch::Reply& reply);
 
 // Refuses the volume if it is older than the stream that `reply` describes. The stream must not record meanwhile.
-Task<Status> check_against_recovery_site(HostContext& host, StreamVolume& member, const pb::OpenEpoch::Reply& reply);
+Task<Status> check_against_recovery_site(HostContext& host, StreamVolume& member, ScanSlots& slots,
+                                         const pb::OpenEpoch::Reply& reply);
+
+inline constexpr std::string_view kUnmarkedRegionCause = "it had no unreplicated write to this region";
+
+struct ContentCheck {
+  StreamPosition position;              // Committed, in the stream's open epoch.
+  const VolumeFile::WriteWatch& watch;  // It has every write to the slice that the batches up to `position` lack.
+  std::string_view cause;               // For the refusal.
+};
+
+// If a byte of the slice that no client has written differs from the newest image, refuses the volume durably and
+// fails.
+Task<Status> check_slice(VolumeComparer& comparer, ContentCheck check, const ComparisonSlice& slice);
 
 }  // namespace tidemark::splitter

@@ -109,4 +109,14 @@ Task<Result<std::vector<LocalWrite>>> RemoteVolume::read(Gsn at, ExtentSet exten
   });
 }
 
+Task<Status> RemoteVolume::require_position(StreamPosition position) const {
+  pb::OpenEpoch request;  // Epoch 0 only reads the summary.
+  request.set_stream_id(stream_id_);
+  CO_ASSIGN_OR_RETURN(const auto answer, co_await host_.relays.call_until_answered(request, kListingTimeout));
+  const StreamPosition current = from_proto(answer.reply.summary().position());
+  if (current.epoch == position.epoch && current >= position) co_return Status();
+  co_return make_error(ErrorCode::kUnavailable, "the recovery site has position={} after it committed {}", current,
+                       position);
+}
+
 }  // namespace tidemark::splitter

@@ -9,6 +9,9 @@ namespace tidemark::splitter {
 // Requests are repeated until they are answered, so callers that cannot wait add a timeout. Replies are validated.
 class RemoteVolume {
  public:
+  // What `read` returns for a block that is corrupt on every copy.
+  static constexpr ErrorCode kLostBlockError = ErrorCode::kFailedPrecondition;
+
   RemoteVolume(HostContext& host, StreamId stream_id, VolumeId volume_id)
       : host_(host), stream_id_(stream_id), volume_id_(volume_id) {}
 
@@ -23,6 +26,9 @@ class RemoteVolume {
   Task<Result<pb::HashExtents::Reply>> hash_blocks(Gsn at, std::vector<Extent> extents, bool from_every_copy) const;
   // Returns writes that tile `extents`. Concurrent reads share the host's read window.
   Task<Result<std::vector<LocalWrite>>> read(Gsn at, ExtentSet extents) const;
+  // Fails if the stream has lost the batches up to `position`, or has a later epoch. Otherwise, the newest image in
+  // earlier replies held those batches and only this writer's records after them.
+  Task<Status> require_position(StreamPosition position) const;
 
  private:
   template <typename Request>

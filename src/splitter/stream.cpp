@@ -1,8 +1,10 @@
 #include "splitter/stream.h"
 
 #include "base/log.h"
+#include "base/run_all.h"
 #include "protocol/group_spec.h"
 #include "protocol/sync_mode.h"
+#include "splitter/background_comparison.h"
 #include "splitter/old_disk_check.h"
 
 namespace tidemark::splitter {
@@ -134,11 +136,15 @@ void Stream::retry_blocked_epoch() {
 
 void Stream::close_epoch() {
   epoch_tasks_.cancel_all();
+  stop_recording();
+  epoch_ = 0;
+  is_blocked_ = false;
+}
+
+void Stream::stop_recording() {
   resynchronizer_.reset();
   checkpointer_.update_committed_position();
   writer_.stop_recording();
-  epoch_ = 0;
-  is_blocked_ = false;
 }
 
 std::string Stream::find_blocker() const {
@@ -164,10 +170,19 @@ Task<> Stream::run_epoch() {
     problem_ = status ? "" : status.error().message;
     if (!status) co_await sleep_for(host_.runtime, kRetryDelay);
   }
+  epoch_tasks_.spawn(compare_in_background());
   while (!writer_.is_rejected()) co_await writer_.get_progress_signal().wait();
   // Epoch 0 only reads the summary. If the history was lost, opening the epoch again would let its first batches in.
   const pb::OpenEpoch::Reply reply = co_await call_open_epoch(0);
   group_.on_epoch_superseded(reply.summary().position().epoch());
+}
+
+Task<> Stream::compare_in_background() {
+  if (co_await run_pending_comparisons(host_, writer_)) co_return;
+  TIDEMARK_PROBE("splitter_refused_while_recording");
+  stop_recording();
+  // The next epoch fences the batches in flight, and then waits for the operator's choice.
+  group_.on_epoch_superseded(epoch_);
 }
 
 Task<pb::OpenEpoch::Reply> Stream::call_open_epoch(uint64_t epoch) {
@@ -187,9 +202,12 @@ Task<Status> Stream::start_recording(pb::OpenEpoch::Reply reply, Duration round_
   const pb::StreamSummary& summary = reply.summary();
   group_.pipeline.raise_floor(from_proto(summary.highest_gsn()), summary.term_id());
   if (summary.sync_sessions().empty()) writer_.get_acknowledgements()->release_until_first_session();
-  for (StreamVolume* member : std::vector(writer_.list_volumes())) {
-    CO_RETURN_IF_ERROR(co_await check_against_recovery_site(host_, *member, reply));
+  ScanSlots slots;
+  std::vector<Task<Status>> checks;
+  for (StreamVolume* member : writer_.list_volumes()) {
+    checks.push_back(check_against_recovery_site(host_, *member, slots, reply));
   }
+  CO_RETURN_IF_ERROR(co_await run_all(std::move(checks)));
   is_blocked_ = !find_blocker().empty();
   host_.changed.notify_all();
   if (is_blocked_) co_return Status();
@@ -209,6 +227,10 @@ void Stream::adopt_history(StreamVolume& member, const pb::OpenEpoch::Reply& rep
   if (const std::optional<pb::GapReason> reason = find_history_change(state, reply)) {
     writer_.mark_unverified(member, ExtentSet({0, member.volume.get_size()}), *reason);
     writer_.set_gap_reason(*reason);
+    state.clear_pending_comparison();
+  }
+  if (state.has_pending_comparison() && !state.pending_comparison().has_last_trusted_gsn()) {
+    *state.mutable_pending_comparison()->mutable_last_trusted_gsn() = reply.summary().ranges().rbegin()->last().gsn();
   }
   state.set_generation(get_generation(epoch_));
   state.set_history_id(reply.history_id());
@@ -232,6 +254,7 @@ pb::HostReport::Stream Stream::build_report() {
   report.set_id(get_id());
   report.set_state(get_state());
   report.set_buffered_bytes(writer_.get_buffered_bytes());
+  if (writer_.is_recording()) report.set_uncompared_bytes(count_uncompared_bytes(writer_));
   std::string problem = find_blocker();
   for (StreamVolume* member : writer_.list_volumes()) {
     report.set_resync_remaining_bytes(report.resync_remaining_bytes() + member->dirty.get_total_bytes() +

@@ -31,6 +31,8 @@ class Stream {
   void close_epoch();
   // The epoch has fenced the older ones and its checks are done, whether or not they passed.
   bool has_checked_epoch() const { return writer_.is_recording() || is_blocked_; }
+  // The epoch has fenced the older ones, and the stream records nothing because of find_blocker.
+  bool is_blocked() const { return is_blocked_; }
   bool has_missing_volume() const { return !missing_volume_problem_.empty(); }
   // Why the stream cannot record, or an empty string.
   std::string find_blocker() const;
@@ -44,6 +46,8 @@ class Stream {
   pb::StreamState get_state() const;
 
   Task<> run_epoch();
+  Task<> compare_in_background();
+  void stop_recording();
   Task<pb::OpenEpoch::Reply> call_open_epoch(uint64_t epoch);
   Task<Status> start_recording(pb::OpenEpoch::Reply reply, Duration round_trip);
   void adopt_history(StreamVolume& member, const pb::OpenEpoch::Reply& reply);

@@ -158,6 +158,8 @@ void VolumeEvidence::note_start() {
   if (state.has_outdated_fingerprints() && !is_unchanged && file_.get_write_log().list_current_writes().empty()) {
     state.set_must_compare_unmarked_regions(true);
   }
+  // An old copy has every logged and fingerprinted block if those writes stored the bytes that it already held.
+  if (!is_unchanged) state.mutable_pending_comparison()->set_next_offset(0);
   // The last writes before a crash have no fingerprints, and their regions will be unmarked.
   if (!state.has_clean_stop() && store_.get_intents().has_marks()) state.set_has_outdated_fingerprints(true);
   state.clear_clean_stop();

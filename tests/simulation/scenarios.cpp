@@ -186,6 +186,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"stopped_host", configure_several_hosts, stop_and_silence_host},
     {"old_volume", keep_settings, replace_host_volume},
     {"stale_volume", keep_settings, restore_stale_volume},
+    {"rewritten_volume", configure_rewritten_volume, restore_rewritten_volume},
     {"lost_appliance", configure_spare_appliance, lose_appliance},
     {"declared_lost", configure_spare_appliance, declare_appliance_lost},
     {"lost_blocks", configure_lost_blocks, corrupt_only_copy},

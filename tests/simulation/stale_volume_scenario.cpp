@@ -20,6 +20,9 @@ constexpr auto kVariants = std::to_array<Variant>({
     {.crash_kind = CrashKind::kPowerLoss, .restores_state = true, .waits_for_commit = true, .is_detectable = false},
 });
 
+// A listing and a hash request take longer than the splitter waits before it records.
+constexpr Duration kSlowWanLatency = 300ms;
+
 using FileCopies = std::map<std::string, MemoryFileSystem::Snapshot>;
 
 FileCopies copy_files(const MemoryFileSystem& disk, const std::string& path, bool includes_state) {
@@ -30,20 +33,49 @@ FileCopies copy_files(const MemoryFileSystem& disk, const std::string& path, boo
   return copies;
 }
 
-Task<> write_first_cell(Simulation& simulation, const VolumeLayout& layout, bool force_unit_access) {
+Task<WriteId> write_cell(Simulation& simulation, const VolumeLayout& layout, size_t cell, bool force_unit_access) {
   Node& host = simulation.deployment.get_node(layout.host);
   const auto connection = (co_await VolumeConnection::open(host, layout.name, layout)).value();
   const WriteId id = simulation.counter.take_write_id();
-  const History::OperationIndex index = simulation.get_history().begin_write(layout.name, {0, 1}, id);
-  (co_await connection->write_cells({0, 1}, id, force_unit_access)).value();
+  const History::OperationIndex index = simulation.get_history().begin_write(layout.name, {cell, 1}, id);
+  (co_await connection->write_cells({cell, 1}, id, force_unit_access)).value();
   simulation.get_history().acknowledge_write(index, force_unit_access);
+  co_return id;
+}
+
+// Replaces the write log's entries and the fingerprints without changing the volume, whose first cell holds `id`.
+Task<> rewrite_first_cell(Simulation& simulation, const VolumeLayout& layout, WriteId id) {
+  constexpr int kRewriteCount = 60;
+  Node& host = simulation.deployment.get_node(layout.host);
+  const auto connection = (co_await VolumeConnection::open(host, layout.name, layout)).value();
+  for (int count = 0; count < kRewriteCount; ++count) (co_await connection->write_cells({0, 1}, id, true)).value();
+}
+
+bool has_reason(const Json& status, std::string_view text) { return status.at("reasons").dump().contains(text); }
+
+Task<> wait_for_reason(Simulation& simulation, std::string_view text) {
+  co_await simulation.deployment.wait_for_status(Site::kSource,
+                                                 [text](const Json& status) { return has_reason(status, text); });
+}
+
+Task<> accept_refused_volume(Simulation& simulation, const VolumeLayout& layout) {
+  Node& host = simulation.deployment.get_node(layout.host);
+  const bool is_served = (co_await VolumeConnection::open(host, layout.name, layout)).has_value();
+  TIDEMARK_CHECK(!is_served, "the stale copy of volume={} is served", layout.name);
+  const Json arguments = {{"volume", layout.name}, {"keep", "production"}};
+  co_await simulation.deployment.execute_until_success("volume.accept", arguments);
+}
+
+Task<> check_bookmark_retained(Simulation& simulation, Gsn point) {
+  const bool is_offered = (co_await simulation.checker.check_point(format_gsn(point))).has_value();
+  TIDEMARK_CHECK(is_offered, "the held bookmark at point={} is no longer offered", point);
 }
 
 // Returns whether the volume was refused, once that is decided.
 Task<bool> wait_for_verdict(Simulation& simulation, bool is_refusal_required) {
   while (true) {
     const Json status = co_await simulation.deployment.wait_for_status(Site::kSource, [](const Json&) { return true; });
-    if (status.at("reasons").dump().contains("volume accept")) co_return true;
+    if (has_reason(status, "volume accept")) co_return true;
     const Json arguments = {{"name", fmt::format("verdict{}", simulation.counter.take_tick())}, {"timeout", "1s"}};
     if (co_await simulation.deployment.execute("bookmark.create", arguments)) {
       TIDEMARK_CHECK(!is_refusal_required, "the group offers a new point although a stale volume was put back");
@@ -67,7 +99,7 @@ Task<> restore_stale_volume(Simulation& simulation) {
   Gsn good_point = co_await simulation.create_bookmark({{"hold", "1h"}});
 
   const FileCopies copies = copy_files(host.get_disk(), path, variant.restores_state);
-  co_await write_first_cell(simulation, layout, variant.crash_kind == CrashKind::kPowerLoss);
+  co_await write_cell(simulation, layout, 0, variant.crash_kind == CrashKind::kPowerLoss);
   if (variant.waits_for_commit) good_point = co_await simulation.create_bookmark({{"hold", "1h"}});
   co_await simulation.sleep(variant.crash_delay);
   UndoGuard outage = host.crash(variant.crash_kind);
@@ -77,14 +109,54 @@ Task<> restore_stale_volume(Simulation& simulation) {
   simulation.get_history().record_restore(simulation.read_production());
   outage.reset();
 
-  if (co_await wait_for_verdict(simulation, variant.is_detectable)) {
-    const bool is_served = (co_await VolumeConnection::open(host, layout.name, layout)).has_value();
-    TIDEMARK_CHECK(!is_served, "the stale copy of volume={} is served", layout.name);
-    const Json arguments = {{"volume", layout.name}, {"keep", "production"}};
-    co_await simulation.deployment.execute_until_success("volume.accept", arguments);
+  if (co_await wait_for_verdict(simulation, variant.is_detectable)) co_await accept_refused_volume(simulation, layout);
+  co_await check_bookmark_retained(simulation, good_point);
+}
+
+void configure_rewritten_volume(Settings& settings, SeededRandom& random) {
+  set_host_count(settings, random, settings.host_count, 300 * kMebibyte);
+  settings.wan_latency = random.draw_choice<Duration>({20ms, kSlowWanLatency});
+  settings.lag_limit = 30s;
+  settings.active_duration = 2min;
+}
+
+Task<> restore_rewritten_volume(Simulation& simulation) {
+  constexpr Duration kUnmarkDelay = 25s;
+  const VolumeLayout& layout = simulation.settings.volumes.front();
+  const std::string path = Deployment::get_volume_path(layout);
+  Node& host = simulation.deployment.get_node(layout.host);
+  simulation.may_requests_stall = true;
+  co_await simulation.wait_until_healthy();
+  co_await simulation.workload->pause();
+  const WriteId first_id = co_await write_cell(simulation, layout, 0, true);
+  const MemoryFileSystem::Snapshot old_volume = host.get_disk().take_snapshot(path);
+  co_await write_cell(simulation, layout, layout.get_region_cells(2).first, true);
+  co_await simulation.sleep(kUnmarkDelay);
+  co_await rewrite_first_cell(simulation, layout, first_id);
+  const Gsn good_point = co_await simulation.create_bookmark({{"hold", "1h"}});
+  co_await simulation.sleep(2s);
+
+  UndoGuard outage = host.crash(simulation.random.draw_choice({CrashKind::kKill, CrashKind::kPowerLoss}));
+  co_await simulation.sleep(1ms);
+  host.get_disk().restore_snapshot(path, old_volume);
+  simulation.checker.begin_restore();
+  simulation.get_history().record_restore(simulation.read_production());
+  outage.reset();
+  if (simulation.settings.wan_latency == kSlowWanLatency) {
+    co_await wait_for_reason(simulation, "is comparing its volumes");
+    co_await simulation.sleep_up_to(4s);
+    if (simulation.random.draw_boolean()) {
+      outage = co_await host.stop_cleanly();
+    } else if (simulation.random.draw_boolean()) {
+      outage = host.crash(CrashKind::kKill);
+    }
+    outage.reset();
   }
-  const bool is_offered = (co_await simulation.checker.check_point(format_gsn(good_point))).has_value();
-  TIDEMARK_CHECK(is_offered, "the held bookmark at point={} is no longer offered", good_point);
+  co_await wait_for_reason(simulation, "volume accept");
+  co_await accept_refused_volume(simulation, layout);
+  co_await simulation.create_bookmark();
+  simulation.checker.end_restore();
+  co_await check_bookmark_retained(simulation, good_point);
 }
 
 }  // namespace tidemark::simulation

@@ -8,4 +8,10 @@ namespace tidemark::simulation {
 // The volume must be refused wherever evidence can exist. Otherwise the group must converge, and keep its points.
 Task<> restore_stale_volume(Simulation& simulation);
 
+// The last writes before the crash store the bytes that the old copy holds, so only a comparison of the unmarked
+// regions reveals it. Over a slow link, that comparison runs while the group offers points, and a restart interrupts
+// it.
+void configure_rewritten_volume(Settings& settings, SeededRandom& random);
+Task<> restore_rewritten_volume(Simulation& simulation);
+
 }  // namespace tidemark::simulation

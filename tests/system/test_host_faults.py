@@ -210,6 +210,38 @@ def test_copy_without_last_write_is_refused_after_kill(cluster, suffixes):
         assert handle.pread(4096, MEBIBYTE) == last_write
 
 
+@pytest.mark.parametrize("round_trip", ["40ms", "600ms"])
+def test_old_copy_is_refused_although_last_writes_rewrote_its_bytes(start_cluster, round_trip):
+    cluster = start_cluster(hosts=1, volume_size="32MiB")
+    (volume, _) = cluster.get_volumes(host="host0")
+    unchanged_block = os.urandom(4096)
+    with connect_nbd(volume["nbd_uri"]) as handle:
+        handle.pwrite(unchanged_block, 0)
+        old_content = Path(volume["path"]).read_bytes()
+        handle.pwrite(os.urandom(4096), 20 * MEBIBYTE)
+    cluster.stop_nodes("host0")  # A clean stop unmarks every region.
+    cluster.start_nodes("host0")
+    with connect_nbd(volume["nbd_uri"]) as handle:
+        for _ in range(60):
+            handle.pwrite(unchanged_block, 0)
+    cluster.stop_nodes("host0")  # It also renews the fingerprints.
+    cluster.start_nodes("host0")
+    good_point = cluster.create_bookmark(hold="1h")["point"]
+    good_hashes = cluster.hash_production()
+    cluster.kill_nodes("host0")
+    Path(volume["path"]).write_bytes(old_content)
+    cluster.set_link(rtt=round_trip)
+    cluster.start_nodes("host0")
+
+    assert f"differs from the recovery copy at offset={20 * MEBIBYTE}" in wait_for_reason(cluster, volume["name"])
+    cluster.set_link(rtt="40ms")
+    with pytest.raises(nbd.Error), connect_nbd(volume["nbd_uri"]):
+        pass
+    assert cluster.hash_point(good_point) == good_hashes
+    cluster.run_admin_command("volume", "accept", "group0", volume["name"], keep="recovery", yes=True)
+    assert cluster.hash_new_point() == cluster.hash_production() == good_hashes
+
+
 def replace_with_old_file(volume, saved_directory):
     shutil.copyfile(saved_directory / "volume", volume["path"])
 

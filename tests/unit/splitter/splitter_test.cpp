@@ -320,6 +320,89 @@ TEST_F(SplitterTest, VolumeWithoutLastWriteOfEarlierCrashIsRefusedAfterPowerLoss
   EXPECT_THAT(restart_and_get_refusal(), HasSubstr("lacks the recent write at offset=4096"));
 }
 
+// The region is unmarked at the crash, and the last writes stored the bytes that `old_file` holds.
+class RewrittenVolumeTest : public SplitterTest {
+ protected:
+  static constexpr uint64_t kChangedOffset = 5 * kBlock;
+  static constexpr uint64_t kSector = 512;
+
+  void SetUp() override {
+    SplitterTest::SetUp();
+    write_block(0, 1);
+    old_file = disk.take_snapshot(kPath);
+    write_block(kChangedOffset, 2);
+    for (int count = 0; count < 60; ++count) write_block(0, 1);
+    world.scheduler.run_for(1min);
+    good_gsn = site.get_covered_gsn();
+    kill_splitter();
+  }
+
+  // The round trip exceeds the time for which a start waits for the comparison.
+  void start_with_background_comparison() {
+    site.link_round_trip = 600ms;
+    start_splitter();
+    ASSERT_TRUE(world.scheduler.run_until([&] { return get_uncompared_bytes() != 0; }));
+  }
+
+  // No comparison of the changed block is free of a write.
+  void write_sector_while_comparing() {
+    while (get_uncompared_bytes() != 0 && wait_for_write(start_write(kChangedOffset, 3, kSector))) {
+      world.scheduler.run_for(50ms);
+    }
+    world.scheduler.run_for(5s);
+  }
+
+  uint64_t get_uncompared_bytes() const { return site.last_report.streams(0).uncompared_bytes(); }
+
+  MemoryFileSystem::Snapshot old_file;
+  Gsn good_gsn;
+};
+
+TEST_F(RewrittenVolumeTest, OldCopyIsRefusedAtStart) {
+  disk.restore_snapshot(kPath, old_file);
+  EXPECT_THAT(restart_and_get_refusal(), HasSubstr("at offset=20480. The recovery copy is untouched"));
+}
+
+TEST_F(RewrittenVolumeTest, OldCopyIsRefusedInBackgroundAlthoughClientOverwritesPartOfTheBlock) {
+  disk.restore_snapshot(kPath, old_file);
+  start_with_background_comparison();
+  write_sector_while_comparing();
+  EXPECT_EQ(site.last_report.streams(0).state(), pb::STREAM_STATE_REFUSED);
+  EXPECT_THAT(site.last_report.streams(0).problem(),
+              HasSubstr(fmt::format("at offset=20992. The points up to point={} are untouched", good_gsn)));
+  EXPECT_EQ(site.build_image()[kChangedOffset + kSector], 2);
+  kill_splitter();
+  EXPECT_THAT(restart_and_get_refusal(), HasSubstr("lacks the recent write at offset=20992"));
+}
+
+TEST_F(RewrittenVolumeTest, ComparisonContinuesAfterCleanStop) {
+  disk.restore_snapshot(kPath, old_file);
+  start_with_background_comparison();
+  site.is_link_up = false;
+  stop_splitter();
+  site.is_link_up = true;
+  start_splitter();
+  ASSERT_NE(device, nullptr);
+  world.scheduler.run_for(20s);
+  EXPECT_EQ(site.last_report.streams(0).state(), pb::STREAM_STATE_REFUSED);
+}
+
+TEST_F(RewrittenVolumeTest, CurrentFilePassesUnderWritesWithoutResync) {
+  start_with_background_comparison();
+  write_sector_while_comparing();
+  wait_for_replication();
+  EXPECT_EQ(site.last_report.streams(0).problem(), "");
+  EXPECT_EQ(get_resync_bytes(), 0);
+}
+
+TEST_F(RewrittenVolumeTest, RecoverySiteThatLosesBatchesDuringComparisonCausesNoRefusal) {
+  start_with_background_comparison();
+  site.copy = {.history_id = 2};
+  site.link_round_trip = 40ms;
+  wait_for_replication();
+  EXPECT_EQ(site.last_report.streams(0).problem(), "");
+}
+
 TEST_F(SplitterTest, AttachExceptionAppliesAfterCrash) {
   kill_splitter();
   site.is_reachable = false;

@@ -1,0 +1,91 @@
+#include "splitter/background_comparison.h"
+
+#include "base/log.h"
+#include "splitter/old_disk_check.h"
+
+namespace tidemark::splitter {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+constexpr Duration kRetryDelay = 1s;
+
+// A failed sync may have discarded replicated writes from the page cache.
+bool is_comparable(StreamVolume& member) {
+  return member.writer.is_clean() && !member.writer.is_suspended() && !member.volume.get_file().get_sync_failure();
+}
+
+// Each write is either committed or seen by the watch.
+Task<Status> check_replicated_slice(VolumeComparer& comparer, ComparisonSlice slice) {
+  StreamVolume& member = comparer.get_member();
+  if (slice.candidates.is_empty()) co_return Status();
+  const VolumeFile::WriteWatch watch(member.volume.get_file(), slice.candidates);
+  CO_RETURN_IF_ERROR(co_await member.writer.wait_for_commit());
+  slice.has_remote_data = true;  // Clients may have written since the listing.
+  co_return co_await check_slice(comparer, {member.writer.get_committed_position(), watch, kUnmarkedRegionCause},
+                                 slice);
+}
+
+Task<Status> advance_comparison(Runtime& runtime, VolumeComparer& comparer, ComparisonSlice slice) {
+  StreamVolume& member = comparer.get_member();
+  pb::VolumeState& state = member.volume.get_state();
+  // The scan starts one more slice after a failed one.
+  if (slice.span.offset > state.pending_comparison().next_offset()) co_return Status();
+  while (member.is_member() && !is_comparable(member)) co_await sleep_for(runtime, kPollInterval);
+  const MonotonicTime start_time = runtime.get_monotonic_time();
+  if (member.is_member()) CO_RETURN_IF_ERROR(co_await check_replicated_slice(comparer, slice));
+  if (!member.is_member()) {
+    co_return make_error(ErrorCode::kUnavailable, "volume={} has left its group", member.volume.get_name());
+  }
+  state.mutable_pending_comparison()->set_next_offset(slice.span.get_end());
+  co_await sleep_for(runtime, runtime.get_monotonic_time() - start_time);
+  co_return Status();
+}
+
+Task<Status> compare_volume(HostContext& host, StreamVolume& member) {
+  TIDEMARK_PROBE("splitter_background_comparison");
+  LocalVolume& volume = member.volume;
+  ScanSlots slots(1);
+  VolumeComparer comparer(host, member, slots);
+  const uint64_t offset = volume.get_state().pending_comparison().next_offset();
+  CO_RETURN_IF_ERROR(co_await comparer.scan_data(
+      kMaximumGsn, {offset, volume.get_size() - offset},
+      [&](ComparisonSlice slice) { return advance_comparison(host.runtime, comparer, std::move(slice)); }));
+  if (!member.is_member()) co_return Status();
+  spdlog::info("comparison_finished volume={}", volume.get_name());
+  volume.get_state().clear_pending_comparison();
+  co_return co_await volume.get_store().store();
+}
+
+StreamVolume* find_pending_volume(const StreamWriter& writer) {
+  const auto member = std::ranges::find_if(writer.list_volumes(), [](const StreamVolume* candidate) {
+    return candidate->volume.get_state().has_pending_comparison();
+  });
+  return member == writer.list_volumes().end() ? nullptr : *member;
+}
+
+}  // namespace
+
+Task<bool> run_pending_comparisons(HostContext& host, StreamWriter& writer) {
+  std::string logged_error;
+  while (StreamVolume* member = find_pending_volume(writer)) {
+    const Status status = co_await compare_volume(host, *member);
+    if (member->is_member() && member->volume.is_refused()) co_return false;
+    if (status) continue;
+    if (std::exchange(logged_error, status.error().message) != status.error().message) {
+      spdlog::warn("comparison_failed volume={} error={}", member->volume.get_name(), logged_error);
+    }
+    co_await sleep_for(host.runtime, kRetryDelay);
+  }
+  co_return true;
+}
+
+uint64_t count_uncompared_bytes(const StreamWriter& writer) {
+  uint64_t total_bytes = 0;
+  for (const StreamVolume* member : writer.list_volumes()) {
+    const pb::VolumeState& state = member->volume.get_state();
+    if (state.has_pending_comparison()) total_bytes += state.size_bytes() - state.pending_comparison().next_offset();
+  }
+  return total_bytes;
+}
+
+}  // namespace tidemark::splitter
