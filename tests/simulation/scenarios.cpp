@@ -34,6 +34,34 @@ void configure_two_groups(Settings& settings, SeededRandom& random) {
   add_second_group(settings, random);
 }
 
+// A few of `faults` at a high rate, with most workflows and a light load, which makes a seed cheap.
+void configure_concentrated_faults(Settings& settings, SeededRandom& random, const NameSet& faults) {
+  configure_random(settings, random);
+  settings.faults.clear();
+  for (uint64_t count = random.draw_between(2, 5); count > 0; --count)
+    settings.faults.insert(random.draw_element(faults));
+  settings.workflows.merge(draw_subset(random, list_workflow_names()));
+  settings.aligns_faults = true;
+  settings.mean_fault_interval = random.draw_choice<Duration>({200ms, 500ms, 1s});
+  settings.mean_burst_interval = random.draw_choice<Duration>({200ms, 800ms});
+  settings.mean_check_interval = random.draw_choice<Duration>({100ms, 500ms});
+  settings.active_duration = random.draw_duration(10s, 25s);
+}
+
+void configure_control_race(Settings& settings, SeededRandom& random) {
+  configure_concentrated_faults(settings, random,
+                                {"clean_stop", "delayed_call", "etcd_down", "etcd_error", "kill", "link_down",
+                                 "lost_etcd", "message", "partition", "split_site", "suspend"});
+}
+
+void configure_storage_race(Settings& settings, SeededRandom& random) {
+  configure_concentrated_faults(settings, random,
+                                {"bit_flip", "delayed_call", "disk_error", "disk_full", "kill", "lost_disk",
+                                 "partition", "power_loss", "site_power_loss", "slow_disk", "suspend"});
+  settings.journal_size_bytes = random.draw_choice({kMebibyte, 100 * kGibibyte});
+  settings.retention = random.draw_choice<Duration>({1s, 2s, 24h});
+}
+
 void configure_overflow(Settings& settings, SeededRandom& random) {
   set_host_count(settings, random, settings.host_count);
   settings.is_synchronous = false;
@@ -150,6 +178,8 @@ Task<> fail_over_at(Simulation& simulation) {
 constexpr auto kScenarios = std::to_array<Scenario>({
     {"random", configure_random, run_random_schedule},
     {"two_groups", configure_two_groups, run_random_schedule},
+    {"control_race", configure_control_race, run_random_schedule},
+    {"storage_race", configure_storage_race, run_random_schedule},
     {"coverage", configure_coverage, run_random_schedule},
     {"dirty_mark_race", configure_dirty_mark_race, run_random_schedule},
     {"spilling", configure_spilling, run_random_schedule},
