@@ -1,5 +1,7 @@
 #include "io/worker_pool.h"
 
+#include <system_error>
+
 #include "io/thread_priority.h"
 
 namespace tidemark {
@@ -45,19 +47,32 @@ void WorkerPool::wake_worker_if_needed(std::unique_lock<std::mutex>& lock) {
     lock.unlock();
     return;
   }
-  is_wakeup_in_flight_ = true;
-  ++running_count_;
   if (idle_workers_.empty()) {
-    Worker& worker = workers_.emplace_back();
-    worker.thread = std::thread([this, &worker] { run_worker(worker); });
+    start_worker();
     lock.unlock();
     return;
   }
+  is_wakeup_in_flight_ = true;
+  ++running_count_;
   Worker& worker = *idle_workers_.back();
   idle_workers_.pop_back();
   worker.is_idle = false;
   lock.unlock();
   worker.wakeup.notify_one();
+}
+
+// At the system's limit of threads or memory, the queued jobs wait for the existing workers.
+void WorkerPool::start_worker() {
+  Worker& worker = workers_.emplace_back();
+  try {
+    worker.thread = std::thread([this, &worker] { run_worker(worker); });
+  } catch (const std::system_error& error) {
+    workers_.pop_back();
+    TIDEMARK_CHECK(!workers_.empty(), "cannot start the first worker thread: {}", error.what());
+    return;
+  }
+  is_wakeup_in_flight_ = true;
+  ++running_count_;
 }
 
 void WorkerPool::run_worker(Worker& worker) {

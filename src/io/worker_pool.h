@@ -43,6 +43,8 @@ class WorkerPool {
 
   // Releases `lock`.
   void wake_worker_if_needed(std::unique_lock<std::mutex>& lock);
+  // Requires the mutex.
+  void start_worker();
   void run_worker(Worker& worker);
 
   const size_t concurrency_;

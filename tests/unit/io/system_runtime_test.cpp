@@ -6,6 +6,7 @@
 #include "io/thread_priority.h"
 #include "io/worker_pool.h"
 #include "support/system_runtime_fixture.h"
+#include "support/thread_start_failure.h"
 
 namespace tidemark {
 namespace {
@@ -73,6 +74,22 @@ TEST(WorkerPoolTest, BlockedJobsDoNotStarveOthers) {
   pool.submit_job([&] { released.count_down(); });
   finished.wait();
   EXPECT_TRUE(released.try_wait());
+}
+
+TEST(WorkerPoolTest, ExistingWorkersRunTheJobsWhenNoThreadCanStart) {
+  std::latch first_job_started(1);
+  std::latch second_job_submitted(1);
+  std::latch second_job_finished(1);
+  WorkerPool pool(2, 2);
+  pool.submit_job([&] {
+    first_job_started.count_down();
+    second_job_submitted.wait();
+  });
+  first_job_started.wait();
+  const ThreadStartFailure failure;
+  EXPECT_NO_THROW(pool.submit_job([&] { second_job_finished.count_down(); }));
+  second_job_submitted.count_down();
+  second_job_finished.wait();
 }
 
 TEST_F(SystemRuntimeTest, HangupReloadsCredentialsAndKeepsThemAfterAFailure) {

@@ -1,7 +1,6 @@
 #include "nbd/receive_buffer.h"
 
 #include <gtest/gtest.h>
-#include <pthread.h>
 #include <sys/socket.h>
 
 #include <numeric>
@@ -10,6 +9,7 @@
 #include "base/units.h"
 #include "support/simulated_runtime.h"
 #include "support/system_runtime_fixture.h"
+#include "support/thread_start_failure.h"
 
 namespace tidemark::nbd {
 namespace {
@@ -99,17 +99,7 @@ TEST_F(ReceiveBufferTest, ReaderNeedsAndHoldsASlot) {
 }
 
 TEST_F(ReceiveBufferTest, KeepsReadingWhenTheReaderThreadCannotStart) {
-  pthread_attr_t original;
-  ASSERT_EQ(pthread_getattr_default_np(&original), 0);
-  const ScopeExit restore([&original] {
-    pthread_setattr_default_np(&original);
-    pthread_attr_destroy(&original);
-  });
-  pthread_attr_t oversized_stack;
-  pthread_attr_init(&oversized_stack);
-  ASSERT_EQ(pthread_attr_setstacksize(&oversized_stack, size_t{1} << 60), 0);
-  ASSERT_EQ(pthread_setattr_default_np(&oversized_stack), 0);
-
+  const ThreadStartFailure failure;
   start_reader();
   EXPECT_EQ(reader_count, 1);
   EXPECT_TRUE(reader_slots.try_acquire());
