@@ -54,13 +54,14 @@ bool WorkflowRunner::has_begun(const AdminRequest& request) const {
   return contains_operation(group_.store.get_state()->last_command().operation_ids(), request.get_operation_id());
 }
 
+Task<> WorkflowRunner::wait_for_stale_execution() {
+  while (execution_ && execution_->workflow_id != get_pending_workflow_id()) co_await execution_->finished.wait();
+}
+
 // An attempt never begins the workflow again: it may come from an appliance that was suspended while its client went
 // on.
 Task<Result<Json>> WorkflowRunner::await_earlier_attempt(uint64_t operation_id) {
-  // While a newer intent is pending, the execution of an older one has the result of another command.
-  while (execution_ && get_pending_workflow_id() != 0 && execution_->workflow_id != get_pending_workflow_id()) {
-    co_await execution_->finished.wait();
-  }
+  co_await wait_for_stale_execution();
   const pb::WorkflowCommand command = group_.store.get_state()->last_command();
   if (!is_newest_operation(command.operation_ids(), operation_id) ||
       (!execution_ && get_pending_workflow_id() == 0 && command.result_json().empty())) {
@@ -105,8 +106,7 @@ Task<Result<Json>> WorkflowRunner::begin_and_await(Task<Status> begin, bool repl
                                   "a later failover of group={} replaced this operation", group_.get_name()));
     }
     CO_RETURN_IF_ERROR(co_await std::move(begin));
-    // An execution whose intent is gone is only waiting to report its result.
-    while (execution_ && execution_->workflow_id != get_pending_workflow_id()) co_await execution_->finished.wait();
+    co_await wait_for_stale_execution();
     execution = execution_ ? execution_ : start_execution();
   }
   co_return co_await await_execution(execution);

@@ -35,6 +35,8 @@ class WorkflowRunner {
   uint64_t get_pending_workflow_id() const;
   // Whether an earlier attempt of `request` has committed an intent.
   bool has_begun(const AdminRequest& request) const;
+  // Waits for the end of an execution whose intent is gone, because its result may be that of another command.
+  Task<> wait_for_stale_execution();
   Task<Result<Json>> await_earlier_attempt(uint64_t operation_id);
   Task<Result<Json>> begin_and_await(Task<Status> begin, bool replaces_running_workflow);
   std::shared_ptr<Execution> start_execution();
