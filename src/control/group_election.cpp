@@ -11,8 +11,6 @@ constexpr Duration kIdleInterval = 250ms;
 constexpr Duration kVacancyInterval = 25ms;
 // Each candidate waits this much longer than the one ranked before it.
 constexpr Duration kRankDelay = 200ms;
-// Two appliances that reach etcd but not each other would otherwise take the leadership in turn without pause.
-constexpr Duration kReclaimDelay = 10s;
 
 }  // namespace
 
@@ -35,6 +33,7 @@ Task<> GroupElection::follow_leaders() {
   while (true) {
     while (get_versions() == versions) co_await mirror.get_change_signal().wait();
     versions = get_versions();
+    observe_claims();
     std::erase_if(coordinators_, [&](const auto& entry) {
       const auto& [group, group_id, guard] = entry.second.leadership;
       if (mirror.get_value<pb::LeaderRecord>(guard.key).revision == guard.revision &&
@@ -42,7 +41,6 @@ Task<> GroupElection::follow_leaders() {
         return false;
       }
       spdlog::info("coordinator_stopped group={}", group);
-      deposition_times_[group] = context_.runtime.get_monotonic_time();
       return true;
     });
     for (const auto& spec : mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
@@ -55,13 +53,24 @@ Task<> GroupElection::follow_leaders() {
   }
 }
 
+void GroupElection::observe_claims() {
+  std::map<std::string, ObservedClaim> claims;
+  for (const auto& leader : context_.mirror.list_values<pb::LeaderRecord>(kLeaderPrefix)) {
+    const auto known = claims_.find(leader.key);
+    const bool is_known = known != claims_.end() && known->second.revision == leader.revision;
+    claims[leader.key] =
+        is_known ? known->second : ObservedClaim{leader.revision, context_.runtime.get_monotonic_time()};
+  }
+  claims_ = std::move(claims);
+}
+
 // A source coordinator sequences without the other site, and its replacement would leave a gap.
 bool GroupElection::is_disconnected(const std::string& appliance) const {
   return context_.membership.is_disconnected_from_etcd(appliance) ||
          (context_.config.site == Site::kRecovery && context_.membership.is_disconnected_from_remote_site(appliance));
 }
 
-bool GroupElection::needs_leader(const std::string& group, const pb::LeaderRecord& leader) const {
+bool GroupElection::needs_leader(const std::string& group, const pb::LeaderRecord& leader) {
   if (leader.appliance() == context_.config.name) return !is_own_record(leader);
   if (is_disconnected(leader.appliance())) return true;
   if (context_.membership.is_alive(leader.appliance())) {
@@ -70,10 +79,13 @@ bool GroupElection::needs_leader(const std::string& group, const pb::LeaderRecor
     };
     return is_draining(leader.appliance()) && !is_draining(context_.config.name);
   }
-  const auto deposition = deposition_times_.find(group);
-  if (leader.appliance().empty() || deposition == deposition_times_.end()) return true;
-  const Duration elapsed = context_.runtime.get_monotonic_time() - deposition->second;
-  return elapsed > kReclaimDelay || context_.membership.get_downtime(leader.appliance()) < elapsed;
+  if (!context_.mirror.get_value<pb::ApplianceRecord>(kAppliancePrefix + leader.appliance()).exists()) return true;
+  const auto claim = claims_.find(kLeaderPrefix + group);
+  if (claim == claims_.end()) return false;
+  // An appliance that claimed the group while it was unreachable reaches etcd. Replacing it for its silence alone would
+  // make the two take the leadership in turn.
+  const Duration claim_age = context_.runtime.get_monotonic_time() - claim->second.time;
+  return context_.membership.get_downtime(leader.appliance()) < claim_age || probes_.should_replace(leader.appliance());
 }
 
 // Candidates are ranked by rendezvous hashing, which spreads the groups over the appliances. Draining ones come last.

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "control/appliance_context.h"
+#include "control/etcd_probes.h"
 
 namespace tidemark {
 
@@ -48,11 +49,17 @@ class GroupElection {
     std::unique_ptr<GroupCoordinator> coordinator;
   };
 
+  struct ObservedClaim {
+    int64_t revision = 0;  // Of the leader record.
+    MonotonicTime time;
+  };
+
   Task<> follow_leaders();
+  void observe_claims();
   Task<> claim_groups();
   bool is_own_record(const pb::LeaderRecord& leader) const;
   bool is_disconnected(const std::string& appliance) const;
-  bool needs_leader(const std::string& group, const pb::LeaderRecord& leader) const;
+  bool needs_leader(const std::string& group, const pb::LeaderRecord& leader);
   std::optional<size_t> find_candidate_rank(const std::string& group) const;
   bool should_claim(const std::string& group, const pb::LeaderRecord& leader);
 
@@ -60,7 +67,8 @@ class GroupElection {
   Factory factory_;
   std::map<std::string, Entry> coordinators_;
   std::map<std::string, MonotonicTime> vacancy_times_;
-  std::map<std::string, MonotonicTime> deposition_times_;
+  std::map<std::string, ObservedClaim> claims_;
+  EtcdProbes probes_{context_};
   TaskScope tasks_;
 };
 

@@ -10,12 +10,14 @@
 namespace tidemark {
 
 // Both sites.
-inline const std::string kAppliancePrefix = "appliances/";  // + name: pb::ApplianceRecord
-inline const std::string kGroupPrefix = "groups/";          // + name: pb::GroupSpec
-inline const std::string kLeaderPrefix = "leaders/";        // + group name: pb::LeaderRecord
-inline const std::string kDeletedGroupPrefix = "deleted/";  // + format_id(group id): pb::GroupSpec with name and id
-inline const std::string kCommandPrefix = "commands/";      // + group name: empty; see command_order.h
-inline const std::string kEventPrefix = "events/";          // pb::Event
+inline const std::string kAppliancePrefix = "appliances/";      // + name: pb::ApplianceRecord
+inline const std::string kGroupPrefix = "groups/";              // + name: pb::GroupSpec
+inline const std::string kLeaderPrefix = "leaders/";            // + group name: pb::LeaderRecord
+inline const std::string kDeletedGroupPrefix = "deleted/";      // + format_id(group id): pb::GroupSpec with name and id
+inline const std::string kCommandPrefix = "commands/";          // + group name: empty; see command_order.h
+inline const std::string kProbePrefix = "probes/";              // + appliance name: empty; see etcd_probes.h
+inline const std::string kProbeReplyPrefix = "probe_replies/";  // + appliance name: pb::ProbeReply
+inline const std::string kEventPrefix = "events/";              // pb::Event
 
 // Recovery site.
 inline const std::string kCopySetPrefix = "copies/";          // + format_id(stream id): pb::CopySet

@@ -16,6 +16,7 @@ constexpr Duration kPingTimeout = 250ms;
 // of the link.
 constexpr Duration kDisconnectionTimeout = 5s;
 constexpr Duration kRemoteReplyLifetime = 5s;
+constexpr Duration kHostRequestLifetime = 5s;
 constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kUnregisteredDowntime = 24h;
 
@@ -69,6 +70,10 @@ bool Membership::is_disconnected_from_remote_site(const std::string& name) const
 bool Membership::has_remote_contact(const std::string& name) const {
   if (const auto peer = peers_.find(name); peer != peers_.end()) return !peer->second.lacks_remote_contact;
   return runtime_.get_monotonic_time() < remote_reply_time_ + kRemoteReplyLifetime;
+}
+
+bool Membership::has_host_contact() const {
+  return host_request_time_ && runtime_.get_monotonic_time() < *host_request_time_ + kHostRequestLifetime;
 }
 
 std::map<std::string, WallTime> Membership::list_certificate_expiry_times() const {

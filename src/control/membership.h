@@ -37,6 +37,9 @@ class Membership {
   // Whether `name`, which may be this appliance, had recent replies from the other site when it last reported.
   bool has_remote_contact(const std::string& name) const;
   void note_remote_reply() { remote_reply_time_ = runtime_.get_monotonic_time(); }
+  // Whether a host has recently asked this appliance for the directory.
+  bool has_host_contact() const;
+  void note_host_request() { host_request_time_ = runtime_.get_monotonic_time(); }
   // By name: this appliance and those that have answered a ping.
   std::map<std::string, WallTime> list_certificate_expiry_times() const;
   // Notified when is_alive or an appliance record changes.
@@ -64,6 +67,7 @@ class Membership {
   RpcClientPool& clients_;
   uint64_t incarnation_;
   MonotonicTime remote_reply_time_ = runtime_.get_monotonic_time();
+  std::optional<MonotonicTime> host_request_time_;
   std::map<std::string, Peer> peers_;
   Signal changed_;
   TaskScope tasks_;

@@ -94,6 +94,7 @@ Task<bool> wait_for_membership_change(ApplianceContext& context) {
 Task<ReplyResult<pb::RegisterHost>> register_host(ApplianceContext& context, pb::RegisterHost request,
                                                   CallContext& call) {
   CO_RETURN_IF_ERROR(validate_inventory(request.inventory(), call.peer));
+  context.membership.note_host_request();
   if (!context.mirror.is_loaded()) {
     co_return make_error(ErrorCode::kUnavailable, "appliance={} has not reached etcd yet", context.config.name);
   }

@@ -42,6 +42,8 @@ void ApplianceDirectory::report_failure(const std::string& address) {
   const std::string previous_address = address_;
   select_next_address();
   if (address_ == address) select_next_address();
+  // A deposed coordinator can name its successor, which an appliance that has just failed to answer cannot.
+  if (address_ == failed_address_) address_ = previous_address;
   if (address_ != previous_address) restart_polling();
 }
 
@@ -75,12 +77,14 @@ Task<> ApplianceDirectory::poll_listing() {
         spdlog::warn("registration_failed address={} error={}", address_, logged_error);
       }
       hold = 0us;
+      failed_address_ = address_;
       select_next_address();
       co_await sleep_for(runtime_, kRetryDelay);
       continue;
     }
     hold = kHold;
     logged_error.clear();
+    failed_address_.clear();
     if (listing_ && listing_->version() == reply->version()) continue;
     listing_ = std::move(*reply);
     on_listing_(*listing_);

@@ -40,6 +40,7 @@ class ApplianceDirectory {
   std::optional<Listing> listing_;
   std::vector<uint64_t> unlisted_group_ids_;
   std::string address_;
+  std::string failed_address_;  // Of the last request, if it failed.
   MonotonicTime last_switch_time_;
   TaskScope tasks_;
 };

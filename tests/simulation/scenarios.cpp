@@ -5,6 +5,7 @@
 #include "simulation/fault_scenarios.h"
 #include "simulation/faults.h"
 #include "simulation/late_command_scenario.h"
+#include "simulation/leadership_scenario.h"
 #include "simulation/lost_block_scenario.h"
 #include "simulation/lost_stream_scenario.h"
 #include "simulation/ordering_scenarios.h"
@@ -192,6 +193,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"interrupted_resync", configure_overflow, interrupt_resyncs},
     {"failover_during_resync", configure_overflow, fail_over_during_resync},
     {"source_failure", configure_source_failures, fail_source_appliances},
+    {"split_site", configure_split_site, split_site},
     {"isolated_coordinator", configure_isolated_coordinator, isolate_source_coordinator},
     {"deposed_proxy", configure_deposed_coordinator, return_host_past_deposed_coordinator},
     {"deposed_sequencer", configure_deposed_coordinator, return_host_to_deposed_coordinator},
