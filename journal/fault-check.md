@@ -26,6 +26,11 @@ The harness was written from the promises and the command-line contract, by a mo
   intervals.
 - **Disks are replaced, and bytes flipped, only while no copy is missing.** Otherwise the fault could destroy the last copy,
   which no promise covers. On loaded machines this guard skips many replacements.
+- **The size bound is enforced only during healing.** It lapses by design while a fault stops trimming, and a client cannot
+  tell which faults do. The rebuilds and catch-ups that outlast the faults are what matters, and 0.2.0 fails the check there.
+- **Bursts come from a second client.** The splitter starts a reader thread at 1,000 writes in 20 ms on one connection. A steady
+  load of that rate would turn the small journal over faster than images can be checked. Sampling `/proc` showed 38 reader
+  threads in three local runs of 13 minutes.
 - **The load keeps running through a failover.** The first version stopped it first. Its drain took 30 s in synchronous mode,
   so the partition had healed before the failover began, and the split-brain case was not tested.
 
@@ -96,13 +101,22 @@ Mistakes of the check itself:
 
 ## The code against the specifications
 
+The first reading found one mismatch, and a second one, beside the text of NBD's `doc/proto.md`, another.
+
 | Area | Read | Result |
 |---|---|---|
-| NBD | Negotiation, STARTTLS, flags, error numbers, block status, FLUSH across connections | No mismatch |
-| etcd | Linearizable reads, transactions with an unknown outcome, watches across compaction and leader loss | No mismatch |
+| NBD | Negotiation, STARTTLS, flags, error numbers, block sizes, block status, structured errors, FLUSH across connections, `NBD_CMD_DISC` | The specification requires TLS 1.2, and the server accepted only 1.3. Fixed in `e808afb`. |
+| etcd | Linearizable reads and empty transactions, transactions with an unknown outcome, omitted JSON defaults, watches across compaction and leader loss | No mismatch |
 | TLS | Verification of peers, key updates, `close_notify`, the AES-GCM provider's nonce and tag handling | No mismatch |
-| `fsync` | Directory syncs, a sync at reopening, failed syncs | One mismatch, below |
-| io_uring | Not used | |
+| `fsync` | Directory syncs, replacement by rename, a sync at reopening, failed syncs, the syncs of extents | One mismatch, below |
+| io_uring | Not used: see `volume-io.md` | |
+
+A server that requires TLS refuses a client without fixed newstyle negotiation, where the specification would have it serve
+plaintext. That is deliberate.
+
+`sync_file_range` promises no durability. FUA relies on the `msync` after it to commit the whole file's metadata and flush the
+device's cache, which holds for ext4, XFS and block devices but is in no manual page. Other file systems use `fdatasync`. The
+runs with `--volatile-cache` check it on ext4, for the loss of the page cache but not of a device's cache.
 
 After a failed `fdatasync`, Linux marks the unwritten pages clean and keeps them. The journal rewrites such frames, but a
 restarted splitter would have compared the cached data with the recovery site's and found no difference, until eviction changed
