@@ -54,13 +54,18 @@ restore of the same file), the copy passed, and its unmarked regions were never 
 | Compare everything before the first point | Exact, but every crash of a 4 TB host would leave a gap of more than half an hour at 2 GB/s. Kept for a start without any evidence. |
 | **Compare everything: for 1 s before recording, then in the background** | **Chosen.** Small volumes get the exact answer, and large ones a bounded delay. |
 
-What remains: while a background comparison runs, points are offered that it may later find to be mixed. Status shows the comparison, and the
-refusal names the last point before it. Withdrawing those points would need a new operation of the recovery coordinator, and was not built.
+The points that were offered during a background comparison stay offered after it finds a difference, and the refusal names the last point
+before them. Withdrawing them was rejected. Where the sites differ, those points hold the acknowledged bytes and production does not; they lack
+acknowledged writes only in the marked regions, which were resynced from the old disk. And one corrupt production block looks the same, so it
+would discard hours of correct points of the whole group, or all of them once the earlier ones are trimmed.
 
 Unlike `verify`, the comparison cannot skip blocks that clients write meanwhile, because a sector that is always being written would hide the
 rest of its block. A block whose hash differs is therefore read, and its unwritten bytes are compared. A wrong refusal stops production, so
 the stream's position is checked after that read: a failover or lost batches also change the newest image. A block that the recovery site has
 lost is no difference; the earlier comparison without evidence refused a good volume for it.
+
+Random seeds rarely reach the background path, because their volumes are small. With the 1 s set to 0, 1,160 seeds of ten scenarios started it 938
+times, without a wrong refusal.
 
 ## Found by the simulation
 
