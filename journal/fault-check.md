@@ -109,7 +109,7 @@ The first reading found one mismatch, and a second one, beside the text of NBD's
 | etcd | Linearizable reads and empty transactions, transactions with an unknown outcome, omitted JSON defaults, watches across compaction and leader loss | No mismatch |
 | TLS | Verification of peers, key updates, `close_notify`, the AES-GCM provider's nonce and tag handling | No mismatch |
 | `fsync` | Directory syncs, replacement by rename, a sync at reopening, failed syncs, the syncs of extents | One mismatch, below |
-| io_uring | Not used: see `volume-io.md` | |
+| io_uring | Not used: see `speed.md` | |
 
 A server that requires TLS refuses a client without fixed newstyle negotiation, where the specification would have it serve
 plaintext. That is deliberate.
