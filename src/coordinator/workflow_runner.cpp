@@ -62,16 +62,18 @@ Task<> WorkflowRunner::wait_for_stale_execution() {
 // on.
 Task<Result<Json>> WorkflowRunner::await_earlier_attempt(uint64_t operation_id) {
   co_await wait_for_stale_execution();
+  while (!try_resume_workflow()) {
+    co_await sleep_for(group_.runtime, kRetryDelay);
+    co_await wait_for_stale_execution();
+  }
   const pb::WorkflowCommand command = group_.store.get_state()->last_command();
-  if (!is_newest_operation(command.operation_ids(), operation_id) ||
-      (!execution_ && get_pending_workflow_id() == 0 && command.result_json().empty())) {
+  if (!is_newest_operation(command.operation_ids(), operation_id) || (!execution_ && command.result_json().empty())) {
     co_return make_error(
         ErrorCode::kFailedPrecondition,
         "the operation on group={} was cancelled or followed by another; see `group status` and `event list`",
         group_.get_name());
   }
   if (execution_) co_return co_await await_execution(execution_);
-  if (get_pending_workflow_id() != 0) co_return co_await await_execution(start_execution());
   TIDEMARK_PROBE("coordinator_stored_result_returned");
   CO_ASSIGN_OR_RETURN(Json result, parse_json_object(command.result_json()));
   const auto spec = group_.store.get_spec();
@@ -86,12 +88,18 @@ uint64_t WorkflowRunner::get_pending_workflow_id() const {
   return state->restore().is_suspended() ? 0 : group_.store.get_spec()->restore().id();
 }
 
+bool WorkflowRunner::try_resume_workflow() {
+  if (execution_ || get_pending_workflow_id() == 0) return true;
+  const auto lock = start_mutex_.try_acquire();
+  if (!lock) return false;
+  TIDEMARK_PROBE("coordinator_workflow_resumed");
+  start_execution();
+  return true;
+}
+
 Task<> WorkflowRunner::resume_pending_workflows() {
   while (true) {
-    if (const auto lock = start_mutex_.try_acquire(); lock && !execution_ && get_pending_workflow_id() != 0) {
-      TIDEMARK_PROBE("coordinator_workflow_resumed");
-      start_execution();
-    }
+    try_resume_workflow();
     co_await sleep_for(group_.runtime, kResumeInterval);
   }
 }

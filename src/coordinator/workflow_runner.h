@@ -30,6 +30,8 @@ class WorkflowRunner {
     Signal finished;
   };
 
+  // Starts an execution if an intent has none. Returns false if it cannot, because a command holds start_mutex_.
+  bool try_resume_workflow();
   Task<> resume_pending_workflows();
   // Returns 0 if there is nothing to execute.
   uint64_t get_pending_workflow_id() const;
@@ -45,6 +47,7 @@ class WorkflowRunner {
   void finish_execution(Result<Json> result);
 
   GroupContext& group_;
+  // Held for every start of an execution, so that one that a failover has cancelled stays so until its commit.
   Semaphore start_mutex_;
   std::shared_ptr<Execution> execution_;  // Null while none is running.
   TaskScope execution_tasks_;

@@ -1,6 +1,7 @@
 #include "simulation/deployment.h"
 
 #include "base/log.h"
+#include "coordinator/keys.h"
 
 namespace tidemark::simulation {
 namespace {
@@ -152,6 +153,10 @@ std::string Deployment::format_last_results() const {
 
 pb::GroupSpec Deployment::get_spec() const {
   return read_messages<pb::GroupSpec>(sites_->recovery_etcd, kGroupPrefix + settings_.group_name).at(0);
+}
+
+pb::CoordinatorState Deployment::get_coordinator_state() const {
+  return read_messages<pb::CoordinatorState>(sites_->recovery_etcd, coordinator::get_state_key(get_spec().id())).at(0);
 }
 
 Gsn Deployment::get_trim_point() const {

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "control/site.pb.h"
+#include "coordinator/coordinator.pb.h"
 #include "protocol/group.pb.h"
 #include "simulation/call_delays.h"
 #include "simulation/history.h"
@@ -62,6 +63,7 @@ class Deployment {
 
   // These look into the recovery site's etcd. They keep faults within the fault model, and tell trimming from loss.
   pb::GroupSpec get_spec() const;
+  pb::CoordinatorState get_coordinator_state() const;
   Gsn get_trim_point() const;
   bool has_redundant_copies() const;
 

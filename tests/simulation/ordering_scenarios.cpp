@@ -71,6 +71,24 @@ Task<> request_mode(Simulation& simulation, std::string mode) {
   std::ignore = co_await simulation.deployment.execute("group.set_mode", {{"mode", mode}, {"timeout", "1s"}});
 }
 
+Task<> send_rollback_attempt(Deployment& deployment, uint64_t operation_id) {
+  std::ignore =
+      co_await deployment.execute("rollback", {{"at", "latest"}, {"operation_id", std::to_string(operation_id)}});
+}
+
+// From the start of the overwriting until a failover has been committed.
+Task<> repeat_rollback_attempts(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  while (deployment.get_spec().restore().phase() != pb::Restore::PHASE_OVERWRITE) co_await simulation.sleep(1ms);
+  const uint64_t operation_id = *deployment.get_coordinator_state().last_command().operation_ids().rbegin();
+  TaskScope attempts;
+  while (deployment.get_spec().generation() == 0) {
+    attempts.spawn(send_rollback_attempt(deployment, operation_id));
+    co_await simulation.sleep(500us);
+  }
+  co_await attempts.wait_until_empty();
+}
+
 }  // namespace
 
 void configure_deposed_coordinator(Settings& settings, SeededRandom& random) {
@@ -269,6 +287,13 @@ Task<> fail_over_during_stalled_rollback(Simulation& simulation) {
   // This releases the writes that wait on host2, so that its clients can disconnect.
   co_await set_mode(simulation, false);
   co_await fail_over_during_rollback(simulation, target, [&batches] { batches.reset(); });
+}
+
+Task<> fail_over_during_rollback_attempts(Simulation& simulation) {
+  TaskScope scope;
+  scope.spawn(repeat_rollback_attempts(simulation));
+  co_await fail_over_during_stalled_rollback(simulation);
+  co_await scope.wait_until_empty();
 }
 
 }  // namespace tidemark::simulation

@@ -37,5 +37,7 @@ enum class ModeChangeStep : uint8_t {
 Task<> fail_over_during_mode_change(Simulation& simulation, ModeChangeStep step);
 // A rollback that cannot finish must not keep a failover from using that final point.
 Task<> fail_over_during_stalled_rollback(Simulation& simulation);
+// Likewise while attempts of the rollback are repeated. They must not restart it and so block the failover.
+Task<> fail_over_during_rollback_attempts(Simulation& simulation);
 
 }  // namespace tidemark::simulation

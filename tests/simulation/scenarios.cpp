@@ -206,6 +206,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"final_point_restarted", configure_final_point, fail_over_at<ModeChangeStep::kRestarted>},
     {"final_point_reentering", configure_final_point, fail_over_at<ModeChangeStep::kReentering>},
     {"stalled_rollback", configure_final_point, fail_over_during_stalled_rollback},
+    {"restarted_rollback", configure_final_point, fail_over_during_rollback_attempts},
     {"delayed_report", configure_delayed_report, delay_host_report},
     {"delayed_source_report", configure_delayed_report, delay_source_report},
     {"repeated_rollback", configure_repeated_rollback, repeat_rollback_attempt},

@@ -1,7 +1,5 @@
 #include "simulation/stale_disk_scenarios.h"
 
-#include "coordinator/coordinator.pb.h"
-#include "coordinator/keys.h"
 #include "simulation/faults.h"
 
 namespace tidemark::simulation {
@@ -72,13 +70,6 @@ void check_content(const Image& actual, const Image& expected, std::string_view 
     TIDEMARK_CHECK(content == expected.at(volume), "volume={} of {} differs from the image at its point", volume,
                    source);
   }
-}
-
-bool is_failover_resolved(Deployment& deployment) {
-  const std::string key = coordinator::get_state_key(deployment.get_spec().id());
-  pb::CoordinatorState state;
-  state.ParseFromString(deployment.get_etcd(Site::kRecovery).read_prefix(key).entries.at(0).value);
-  return state.failover().has_first_point();
 }
 
 Task<> attempt_operation(Deployment& deployment, std::string operation, Gsn point) {
@@ -198,7 +189,8 @@ Task<> lose_failover_target(Simulation& simulation) {
   scope.spawn(declare_awaited_copies_lost(simulation));
   const bool awaits_resolution = simulation.random.draw_boolean();
   co_await interrupt_operation(simulation, history, "failover", [&] {
-    return awaits_resolution ? is_failover_resolved(deployment) : deployment.get_spec().generation() > 0;
+    return awaits_resolution ? deployment.get_coordinator_state().failover().has_first_point()
+                             : deployment.get_spec().generation() > 0;
   });
   co_await simulation.sleep(30s);
   if (const std::optional<Image> served = co_await read_served_volumes(simulation)) {
