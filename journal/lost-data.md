@@ -27,3 +27,9 @@ stopped one from catching up.
 
 A corrupt batch header hides which blocks its records wrote, so it cannot be turned into markers. Trimming passes it through
 the index, and the second copy is built after that.
+
+## Corruption that is no loss
+
+0.2.0 took every corruption error for lost data once the copy accepted losses. Two kinds are not: a damaged index run, which is
+rebuilt from the log, and a damaged table sector of the store that a trim writes to. Either could put a marker in place of an
+intact block. Nothing is a loss now while a run is damaged, and only the read of a copy step is classified.

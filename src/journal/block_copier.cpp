@@ -90,12 +90,11 @@ class BlockCopier {
   }
 
   Status copy_extent(Gsn at, Extent extent, BlockStore& store) {
-    const auto copy = [&](Extent blocks) -> Status {
-      const MutableByteSpan bytes = get_buffer(blocks.length);
-      RETURN_IF_ERROR(reader_.read(at, blocks.offset, bytes));
-      return store.write(volume_id_, blocks.offset, bytes, WriteMode::kAtomic);
+    const auto read = [&](Extent blocks) { return reader_.read(at, blocks.offset, get_buffer(blocks.length)); };
+    const auto write = [&](Extent blocks) {
+      return store.write(volume_id_, blocks.offset, get_buffer(blocks.length), WriteMode::kAtomic);
     };
-    return copy_readable_blocks(*view_.damage_log, extent, copy,
+    return copy_readable_blocks(*view_.damage_log, extent, read, write,
                                 [&](Extent block) { return store.mark_lost(volume_id_, block); });
   }
 
@@ -150,15 +149,14 @@ class BlockCopier {
 
   template <typename Writer>
   Status copy_blocks(const std::vector<Piece>& pieces, const ExtentSet& blocks, Writer write) {
-    const auto copy = [&](Extent part) -> Status {
-      const MutableByteSpan bytes = get_buffer(part.length);
-      RETURN_IF_ERROR(reader_.read_pieces(pieces, part.offset, bytes));
-      return write(part.offset, bytes);
+    const auto read_part = [&](Extent part) {
+      return reader_.read_pieces(pieces, part.offset, get_buffer(part.length));
     };
+    const auto write_part = [&](Extent part) { return write(part.offset, get_buffer(part.length)); };
     const auto mark_lost = [&](Extent block) { return view_.replica->mark_lost(volume_id_, block); };
     for (const Extent extent : blocks.list_extents()) {
       for (const Extent part : split_extent(extent, kCopyBytes)) {
-        RETURN_IF_ERROR(copy_readable_blocks(*view_.damage_log, part, copy, mark_lost));
+        RETURN_IF_ERROR(copy_readable_blocks(*view_.damage_log, part, read_part, write_part, mark_lost));
       }
     }
     return {};

@@ -85,6 +85,11 @@ bool DamageLog::is_run_damaged(uint64_t run_id) const {
   return damaged_run_ids_.contains(run_id);
 }
 
+bool DamageLog::has_run_damage() const {
+  const std::scoped_lock lock(mutex_);
+  return !damaged_run_ids_.empty();
+}
+
 void DamageLog::remove_run_damage(uint64_t run_id) {
   const std::scoped_lock lock(mutex_);
   damaged_run_ids_.erase(run_id);

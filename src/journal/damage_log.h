@@ -62,6 +62,8 @@ class DamageLog {
   // A damaged index run is rebuilt from the log.
   void record_run_damage(uint64_t run_id);
   bool is_run_damaged(uint64_t run_id) const;
+  // It stays true until the readers that could meet the damage have finished.
+  bool has_run_damage() const;
   void remove_run_damage(uint64_t run_id);
 
  private:

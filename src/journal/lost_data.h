@@ -6,16 +6,19 @@
 
 namespace tidemark::journal {
 
-// Whether a read has failed on a marker, or on corrupt data while the journal accepts losses.
+// Whether a read has failed on a marker, or on corrupt data while the journal accepts losses. While the index is
+// damaged, corruption is no loss: the read may succeed once the index has been rebuilt from the log.
 bool is_loss(DamageLog& damage_log, const Status& status);
 
-// Calls `copy(extent)`, which reads and writes the blocks. Those that it cannot read go to `mark_lost(block)`.
-template <typename Copy, typename MarkLost>
-Status copy_readable_blocks(DamageLog& damage_log, Extent blocks, Copy copy, MarkLost mark_lost) {
-  if (Status status = copy(blocks); !is_loss(damage_log, status)) return status;
+// Calls `read(extent)` and then `write(extent)` for the parts of `blocks` that can be read, and `mark_lost(block)` for
+// the others. An error of `write` is never a loss.
+template <typename Read, typename Write, typename MarkLost>
+Status copy_readable_blocks(DamageLog& damage_log, Extent blocks, Read read, Write write, MarkLost mark_lost) {
+  if (Status status = read(blocks); !is_loss(damage_log, status)) return status ? write(blocks) : status;
   for (const Extent block : split_extent(blocks, kBlockBytes)) {
-    const Status status = copy(block);
-    RETURN_IF_ERROR(is_loss(damage_log, status) ? mark_lost(block) : status);
+    const Status status = read(block);
+    if (!is_loss(damage_log, status)) RETURN_IF_ERROR(status);
+    RETURN_IF_ERROR(status ? write(block) : mark_lost(block));
   }
   return {};
 }

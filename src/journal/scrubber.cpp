@@ -161,7 +161,8 @@ Result<std::optional<uint64_t>> Scrubber::scrub_store_sector(BlockStore& store) 
     const auto verify = [&](Extent part) {
       return store.read(chunk->volume_id, part.offset, buffer.get_span().first(part.length));
     };
-    status = copy_readable_blocks(state_.get_damage_log(), range, verify, [](Extent) { return Status(); });
+    const auto ignore = [](Extent) { return Status(); };
+    status = copy_readable_blocks(state_.get_damage_log(), range, verify, ignore, ignore);
   }
   RETURN_IF_ERROR(status);
   for (const Extent extent : data.extents) bytes += extent.length;

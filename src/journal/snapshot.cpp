@@ -72,9 +72,12 @@ class StoreSnapshotReader final : public SnapshotReader {
       for (const Extent extent : present.extents) zeros.add(extent);
     }
     uint64_t data_bytes = 0;
+    std::string bytes;
+    const auto read = [&](Extent extent) {
+      bytes.assign(extent.length, 0);
+      return store->read(volume_id_, extent.offset, {reinterpret_cast<uint8_t*>(bytes.data()), bytes.size()});
+    };
     const auto add_data = [&](Extent extent) -> Status {
-      std::string bytes(extent.length, 0);
-      RETURN_IF_ERROR(store->read(volume_id_, extent.offset, {reinterpret_cast<uint8_t*>(bytes.data()), bytes.size()}));
       add_extent(extent).set_data(std::move(bytes));
       return {};
     };
@@ -84,7 +87,7 @@ class StoreSnapshotReader final : public SnapshotReader {
     };
     for (const Extent extent : data.extents) {
       zeros.remove(extent);
-      RETURN_IF_ERROR(copy_readable_blocks(*damage_log_, extent, add_data, add_lost_block));
+      RETURN_IF_ERROR(copy_readable_blocks(*damage_log_, extent, read, add_data, add_lost_block));
       data_bytes += extent.length;
     }
     for (const Extent extent : zeros.list_extents()) add_extent(extent);

@@ -1,4 +1,5 @@
 // Damaged files: no wrong byte is returned, and a peer or the log repairs them.
+#include "journal/lost_data.h"
 #include "journal_harness.h"
 
 namespace tidemark {
@@ -155,6 +156,34 @@ TEST_F(JournalRepairTest, DamageWithoutAPeerLosesOnlyItsBlocksAndStopsNothing) {
     expect_exact_or_lost(**late_copy);
   }
   EXPECT_GT(lost_count, 0);
+}
+
+TEST_F(JournalRepairTest, DamagedIndexLosesNothingWithoutAPeer) {
+  for (int seed = 0; seed < 6 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    create_copies(seed);
+    for (const std::string& path : list_files("/index-")) {
+      if (const auto offset = draw_used_offset(*harness, path)) harness->file_system.flip_bit(path, *offset);
+    }
+    ASSERT_OK(harness->open());
+    harness->journal->set_accepts_losses(true);
+    expect_exact_or_corruption();
+    harness->trim_point = later_trim_point;
+    ASSERT_OK(repair_all_damage());
+    ASSERT_OK(harness->check_journal(*harness->journal));
+    EXPECT_FALSE(harness->journal->has_lost_data());
+  }
+}
+
+TEST(LostDataTest, CorruptDestinationLosesNoBlock) {
+  journal::DamageLog damage_log;
+  damage_log.set_accepts_losses(true);
+  const auto succeed = [](Extent) { return Status(); };
+  const auto fail = [](Extent) -> Status { return make_error(ErrorCode::kCorruption, "damaged table sector"); };
+  const Status status =
+      journal::copy_readable_blocks(damage_log, {0, 2 * journal::kBlockBytes}, succeed, fail, succeed);
+  EXPECT_TRUE(has_error_code(status, ErrorCode::kCorruption));
+  EXPECT_FALSE(damage_log.has_recent_loss());
 }
 
 TEST_F(JournalRepairTest, RepairsBlocksAndTables) {
