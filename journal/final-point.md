@@ -38,6 +38,20 @@ sessions are ignored, and a failover gets the undo point.
 The argument is by reasoning; the model checker was not extended. `final_cut_test.cpp` has the trimming and rollback rows,
 `test_workflow_faults.py` fails over in the middle of a synchronous rollback, and `test_workflows.py` repeats failovers.
 
+## After a loss of the source etcd
+
+The new record needs a new revision, because nobody knows which mode changes the old one had. A host that had attached again
+then acknowledged writes in a session that no final point included until the last host had attached.
+
+| Option | Outcome |
+|---|---|
+| Keep the session revision that the attaching host reports | Wrong for a host that was stopped while the group left the mode: its session would continue past the others' asynchronous writes. |
+| Let a stream's end follow its later sessions | Wrong for the same reason. |
+| Acknowledge nothing until every stream has the new session (kept) | A dead host stops the others' writes until the operator decides. Status names it. |
+
+The same review found that the new record could be asynchronous although `group set-mode sync` had returned, if the recovery
+etcd had not stored the mode yet. A session that is newer than the stored mode now makes the record synchronous.
+
 ## Time
 
 One run, 40 hosts, 600 volumes of 4 MiB, 8 appliances per site, 40 ms link, 50,000 writes of history, on tmpfs. The 32-vCPU machine

@@ -35,7 +35,7 @@ Duration count_if_silent(Duration age) { return age > kSilenceThreshold ? age : 
 // The lag that the hosts report, aged by the time since their report.
 Duration compute_host_lag(const GroupObservation& observation) {
   const Duration source_lag(observation.source->lag_us());
-  const Duration report_age = std::max(observation.remote_silence, observation.remote_report_age);
+  const Duration report_age = std::max(observation.remote_silence, *observation.remote_report_age);
   if (observation.site == Site::kRecovery && source_lag > 0us) return source_lag + report_age;
   return std::max(source_lag, count_if_silent(report_age));
 }
@@ -51,7 +51,7 @@ std::optional<Duration> compute_lag(const pb::GroupSpec& spec, const GroupObserv
   if (!has_point(observation)) return std::nullopt;
   const std::optional<Duration> point_lag = compute_point_lag(observation);
   if (is_failed_over(spec)) return point_lag;
-  if (!observation.source) return std::nullopt;
+  if (!observation.source || !observation.remote_report_age) return std::nullopt;
   const auto has_unknown_lag = [](const pb::SourceReport::Host& host) { return host.report().is_lag_unknown(); };
   if (std::ranges::any_of(observation.source->hosts(), has_unknown_lag)) return std::nullopt;
 
@@ -89,6 +89,11 @@ std::string_view get_mode_name(const pb::GroupSpec& spec, const GroupObservation
   const std::vector<std::string> hosts = list_hosts_without_sync(spec, *observation.recovery, revision);
   if (hosts.empty()) return "sync";
   reasons.push_back(fmt::format("synchronous mode is not yet in force on {}", fmt::join(hosts, ", ")));
+  if (observation.source && observation.source->awaits_sessions()) {
+    reasons.emplace_back(
+        "the source etcd was replaced, so writes wait for those hosts; start them, or run `tidemark group set-mode` "
+        "with async and --stopped-host");
+  }
   return "sync_pending";
 }
 

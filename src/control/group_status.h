@@ -14,8 +14,9 @@ struct GroupObservation {
   std::optional<pb::RecoveryReport> recovery;
   // The time since the other site's report arrived or, without one, since this coordinator started.
   Duration remote_silence{};
-  // An upper bound on the age of that report, which may have waited in the link or for a suspended process.
-  Duration remote_report_age{};
+  // An upper bound on the age of that report, which may have waited in the link or for a suspended process. The
+  // recovery site has none for a report that follows no reply of its coordinator.
+  std::optional<Duration> remote_report_age = Duration::zero();
 };
 
 Json build_group_status(const pb::GroupSpec& spec, const GroupObservation& observation);

@@ -46,14 +46,12 @@ Task<Result<Json>> RecoveryCoordinator::get_status() {
     });
   }
   const MonotonicTime now = runtime.get_monotonic_time();
-  GroupObservation observation{.site = Site::kRecovery,
-                               .source = group_.source_report,
-                               .recovery = build_recovery_report(group_, workflows_.get_obstacle()),
-                               .remote_silence = now - group_.source_report_time,
-                               .remote_report_age = now - earliest_report_time_.value_or(now)};
-  if (observation.source && !earliest_report_time_) {
-    for (auto& host : *observation.source->mutable_hosts()) host.mutable_report()->set_is_lag_unknown(true);
-  }
+  GroupObservation observation{
+      .site = Site::kRecovery,
+      .source = group_.source_report,
+      .recovery = build_recovery_report(group_, workflows_.get_obstacle()),
+      .remote_silence = now - group_.source_report_time,
+      .remote_report_age = earliest_report_time_.transform([now](MonotonicTime time) { return now - time; })};
   observation.recovery->set_details_json(serialize_json(describe_recovery_details(group_)));
   Json status = build_group_status(*group_.store.get_spec(), observation);
   if (observation.recovery->resync_bytes_total() > group_.store.get_state()->resync_bytes_total()) {

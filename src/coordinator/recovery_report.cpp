@@ -212,6 +212,7 @@ pb::RecoveryReport build_recovery_report(GroupContext& group, const std::string&
   report.set_journal_bytes(group.copies.get_footprint().total_bytes);
   report.set_resync_bytes_total(compute_resync_total(*state, sum_stream_totals(group)));
   add_stream_fields(*spec, points, report);
+  report.set_has_unrecorded_session(report.highest_mode_revision() > state->highest_mode_revision());
   add_copy_health(group, *spec, report);
   add_history_reasons(group, *spec, report);
   add_workflow_reasons(group, *spec, obstacle, report);

@@ -27,6 +27,7 @@ pb::Assignment build_assignment(const SourceGroupState& state, const std::string
   assignment.set_mode(ordering->mode());
   assignment.set_mode_revision(ordering->mode_revision());
   assignment.set_session_revision(ordering->session_revision());
+  assignment.set_awaits_sessions(ordering->awaits_sessions());
   assignment.set_term(ordering->term());
   assignment.set_term_id(ordering->term_id());
   assignment.set_is_self_sequenced(ordering->sequencer_host() == host);
@@ -61,6 +62,7 @@ pb::OrderingRecord update_ordering(const SourceGroupState& state, const std::str
   if (has_lost_sync_mode || request.minimum_mode_revision() > ordering.mode_revision()) {
     ordering.set_mode_revision(request.minimum_mode_revision() + 1);
     ordering.clear_session_revision();
+    ordering.set_awaits_sessions(ordering.mode() != pb::MODE_ASYNC);
   }
   if (!state.is_source_serving()) {
     if (ordering.sequencer_host() == host) ordering.clear_sequencer_host();

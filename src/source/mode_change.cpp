@@ -36,6 +36,26 @@ Hosts list_unconfirmed_hosts(const SourceGroupState& state, const pb::OrderingRe
   });
 }
 
+Hosts list_hosts_without_session(const SourceGroupState& state) {
+  return list_hosts_without_sync(
+      *state.get_spec(), state.recovery_report ? *state.recovery_report : pb::RecoveryReport::default_instance(),
+      get_session_revision(*state.get_ordering()));
+}
+
+bool may_release_acknowledgements(const SourceGroupState& state) {
+  return state.get_ordering()->awaits_sessions() && list_hosts_without_session(state).empty();
+}
+
+Task<Status> release_acknowledgements(SourceGroupState& state) {
+  const auto lock = co_await state.ordering_mutex.acquire();
+  if (!may_release_acknowledgements(state)) co_return Status();
+  TIDEMARK_PROBE("sync_sessions_restored");
+  const auto stored = state.get_ordering();
+  pb::OrderingRecord ordering = *stored;
+  ordering.clear_awaits_sessions();
+  co_return co_await state.commit({{stored.get_condition()}, {make_put(stored.key, ordering)}});
+}
+
 std::unexpected<Error> make_unreachable_error(const Hosts& hosts) {
   return make_error(
       ErrorCode::kFailedPrecondition,
@@ -63,6 +83,7 @@ Task<Status> commit_mode(SourceGroupState& state, std::optional<uint64_t> operat
   pb::OrderingRecord ordering = *stored;
   const bool stays_synchronous = stored->mode() != pb::MODE_ASYNC && mode != pb::MODE_ASYNC;
   ordering.set_session_revision(stays_synchronous ? get_session_revision(*stored) : 0);
+  ordering.set_awaits_sessions(stays_synchronous && stored->awaits_sessions());
   ordering.set_mode(mode);
   ordering.set_mode_revision(expected_revision + 1);
   ordering.mutable_stopped_hosts()->Assign(stopped_hosts.begin(), stopped_hosts.end());
@@ -87,8 +108,7 @@ Task<Status> enter_sync_mode(SourceGroupState& state, uint64_t operation_id, Dur
   }
   Hosts hosts;
   const bool is_in_force = co_await state.wait_until(timeout, [&] {
-    hosts = list_hosts_without_sync(*state.get_spec(), state.recovery_report.value_or(pb::RecoveryReport()),
-                                    get_session_revision(*state.get_ordering()));
+    hosts = list_hosts_without_session(state);
     return hosts.empty();
   });
   if (is_in_force) co_return Status();
@@ -168,6 +188,13 @@ Task<> complete_mode_changes(SourceGroupState& state) {
                               is_confirmed ? pb::MODE_ASYNC : pb::MODE_SYNC)) {
       co_await sleep_for(state.context.runtime, kRetryDelay);
     }
+  }
+}
+
+Task<> restore_sync_mode(SourceGroupState& state) {
+  while (true) {
+    while (!may_release_acknowledgements(state)) co_await state.reports_changed.wait();
+    if (!co_await release_acknowledgements(state)) co_await sleep_for(state.context.runtime, kRetryDelay);
   }
 }
 

@@ -12,4 +12,7 @@ Task<Status> change_mode(SourceGroupState& state, AdminRequest request);
 // confirmed, or else back in synchronous mode. Never returns.
 Task<> complete_mode_changes(SourceGroupState& state);
 
+// Clears OrderingRecord.awaits_sessions once every stream has a session of the current revision. Never returns.
+Task<> restore_sync_mode(SourceGroupState& state);
+
 }  // namespace tidemark

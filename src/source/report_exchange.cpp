@@ -16,6 +16,15 @@ constexpr Duration kStatusRefreshTimeout = 600ms;
 constexpr Duration kReportStorageInterval = 30s;
 constexpr Duration kStatusCommitTimeout = 500ms;
 
+// For a new group, or one whose record was lost with the source etcd.
+pb::OrderingRecord make_initial_ordering(const pb::GroupSpec& spec, const pb::RecoveryReport& report) {
+  pb::OrderingRecord ordering;
+  ordering.set_mode(report.has_unrecorded_session() ? pb::MODE_SYNC : spec.settings().initial_mode());
+  ordering.set_mode_revision(report.highest_mode_revision() + 1);
+  ordering.set_awaits_sessions(ordering.mode() == pb::MODE_SYNC && report.highest_mode_revision() != 0);
+  return ordering;
+}
+
 }  // namespace
 
 ReportExchange::ReportExchange(SourceGroupState& state) : state_(state) {
@@ -137,11 +146,8 @@ Task<Status> ReportExchange::store_spec(pb::GroupSpec spec) {
   if (spec.id() != stored->id() || spec.revision() <= stored->revision()) co_return Status();
   Transaction transaction{{stored.get_condition()}, {make_put(stored.key, spec)}};
   if (const auto ordering = state_.get_ordering(); !ordering.exists()) {
-    pb::OrderingRecord initial_ordering;
-    initial_ordering.set_mode(spec.settings().initial_mode());
-    initial_ordering.set_mode_revision(state_.recovery_report->highest_mode_revision() + 1);
     transaction.conditions.push_back(ordering.get_condition());
-    transaction.writes.push_back(make_put(ordering.key, initial_ordering));
+    transaction.writes.push_back(make_put(ordering.key, make_initial_ordering(spec, *state_.recovery_report)));
   }
   co_return co_await state_.commit(std::move(transaction));
 }

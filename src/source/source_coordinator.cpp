@@ -17,6 +17,7 @@ SourceCoordinator::SourceCoordinator(ApplianceContext& context, Leadership leade
   tasks_.spawn(maintain_term());
   tasks_.spawn(maintain_proxies());
   tasks_.spawn(complete_mode_changes(state_));
+  tasks_.spawn(restore_sync_mode(state_));
 }
 
 ReplyResult<pb::RequestGrant> SourceCoordinator::grant_locally(const pb::RequestGrant& request) {

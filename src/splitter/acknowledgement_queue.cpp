@@ -30,6 +30,11 @@ void AcknowledgementQueue::release_until_first_session() {
   notify_decided_entries();
 }
 
+void AcknowledgementQueue::set_awaits_sessions(bool awaits_sessions) {
+  awaits_sessions_ = awaits_sessions;
+  notify_decided_entries();
+}
+
 void AcknowledgementQueue::begin_session() {
   TIDEMARK_CHECK(needs_session(), "no session can begin in revision={}", revision_);
   policy_ = Policy::kSynchronous;
@@ -65,7 +70,7 @@ void AcknowledgementQueue::release_all() {
 
 bool AcknowledgementQueue::is_decided(uint64_t ticket) const {
   return ticket <= failed_ticket_ || (is_asynchronous() && ticket <= released_ticket_) ||
-         (is_in_session() && ticket <= committed_ticket_);
+         (is_in_session() && !awaits_sessions_ && ticket <= committed_ticket_);
 }
 
 Status AcknowledgementQueue::get_outcome(uint64_t ticket) const {

@@ -29,6 +29,9 @@ class AcknowledgementQueue {
   // The stream has never had a session, so no final point includes it: writes need not wait for the first one.
   void release_until_first_session();
 
+  // While set, a session acknowledges nothing; see pb::Assignment::awaits_sessions.
+  void set_awaits_sessions(bool awaits_sessions);
+
   // The mode is MODE_SYNC and no session is in progress.
   bool needs_session() const { return mode_ == pb::MODE_SYNC && policy_ != Policy::kSynchronous; }
   // Requires needs_session and an open range.
@@ -68,6 +71,7 @@ class AcknowledgementQueue {
   uint32_t revision_ = 0;
   uint32_t session_revision_ = 0;  // See protocol/sync_mode.h.
   Policy policy_ = Policy::kAsynchronous;
+  bool awaits_sessions_ = false;
   uint64_t session_count_ = 0;
   uint64_t released_ticket_ = 0;
   uint64_t committed_ticket_ = 0;  // In the current session.

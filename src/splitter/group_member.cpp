@@ -191,6 +191,9 @@ void GroupMember::start_streams(const pb::Assignment& assignment, uint64_t epoch
   if (may_replicate) context_.pipeline.start(assignment);
   for (Stream* stream : list_streams()) {
     stream->apply_settings(record_, settings.is_paused(), is_overwriting && !is_skipped(restore_, stream->get_id()));
+    if (assignment.mode_revision() == record_.mode_revision()) {
+      stream->get_writer().get_acknowledgements()->set_awaits_sessions(assignment.awaits_sessions());
+    }
     if (may_replicate) stream->open_epoch(epoch);
   }
 }

@@ -166,10 +166,7 @@ Task<> stop_any_etcd(Simulation& simulation) { return stop_etcd(simulation, draw
 Task<> lose_source_etcd(Simulation& simulation) {
   // The mode may go back to the last one that the recovery site has recorded.
   simulation.may_requests_stall = true;
-  for (Simulation* group : simulation.list_groups()) {
-    ++group->etcd_loss_count;
-    if (group->workload) group->workload->set_synchronous(false);
-  }
+  for (Simulation* group : simulation.list_groups()) group->has_lost_etcd = true;
   std::vector<UndoGuard> outages;
   if (simulation.random.draw_boolean(0.7)) {
     outages = crash_nodes(simulation.deployment.list_appliances(Site::kSource), CrashKind::kKill);

@@ -59,12 +59,8 @@ Task<> inject_faults(Simulation& simulation, Duration deadline) {
 Task<> run_workflows(Simulation& simulation, Duration deadline) {
   const NameSet& names = simulation.settings.workflows;
   TaskScope concurrent_workflows;
-  size_t etcd_loss_count = simulation.etcd_loss_count;
   if (simulation.is_synchronous) co_await set_mode(simulation, true);
   while (!names.empty() && co_await wait_for_next_start(simulation, kMeanWorkflowInterval, deadline)) {
-    // The operator waits until the mode is in force again.
-    const bool has_lost_etcd = std::exchange(etcd_loss_count, simulation.etcd_loss_count) != simulation.etcd_loss_count;
-    if (has_lost_etcd && simulation.is_synchronous) co_await set_mode(simulation, true);
     const std::string& name = simulation.random.draw_element(names);
     if (is_concurrent_workflow(name)) {
       concurrent_workflows.spawn(run_workflow(simulation, name));

@@ -1,7 +1,10 @@
 #include "simulation/replacement_scenarios.h"
 
+#include "protocol/host.pb.h"
 #include "simulation/faults.h"
 #include "simulation/old_volume_workflow.h"
+#include "simulation/restore_workflows.h"
+#include "simulation/workflows.h"
 
 namespace tidemark::simulation {
 
@@ -29,6 +32,44 @@ Task<> replace_source_etcd(Simulation& simulation) {
   simulation.add_protected_volumes({}, {});
   co_await simulation.deployment.execute_until_success("volume.remove", {{"volume", volume}});
   co_await simulation.wait_until_healthy();
+}
+
+Task<> fail_over_after_etcd_loss(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  simulation.may_requests_fail = true;
+  co_await simulation.wait_until_healthy();
+  co_await set_mode(simulation, true);
+  simulation.workload->set_heavy(true);
+  TaskScope failover;
+  {
+    // Every stream but those of host2 begins a session of a new revision.
+    const CallDelay attachments(deployment.get_calls(), {get_method_id<pb::AttachHost>(), "host2"});
+    deployment.get_etcd(Site::kSource).erase_data();
+    co_await simulation.sleep(5s);
+    failover.spawn(fail_over_and_back(simulation));
+    // A planned failover waits for the delayed host.
+    for (int count = 0; count < 20 && deployment.get_spec().generation() == 0; ++count) {
+      co_await simulation.sleep(kRetryInterval);
+    }
+    co_await simulation.sleep(kRetryInterval);
+  }
+  co_await failover.wait_until_empty();
+}
+
+Task<> lose_etcd_before_mode_is_recorded(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  co_await simulation.wait_until_healthy();
+  co_await set_mode(simulation, false);
+  co_await simulation.sleep(2s);
+  deployment.get_etcd(Site::kRecovery).set_quorum(false);
+  co_await set_mode(simulation, true);
+  deployment.get_etcd(Site::kSource).erase_data();
+  co_await simulation.sleep(5s);
+  deployment.get_etcd(Site::kRecovery).set_quorum(true);
+  co_await simulation.wait_until_healthy();
+  const Json status = co_await deployment.wait_for_status(
+      Site::kSource, [](const Json& candidate) { return candidate.at("mode") != "sync_pending"; });
+  TIDEMARK_CHECK(status.at("mode") == "sync", "the group has left synchronous mode: {}", status.dump());
 }
 
 Task<> fail_volume_acceptance(Simulation& simulation) {

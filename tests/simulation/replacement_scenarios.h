@@ -13,4 +13,9 @@ Task<> replace_source_etcd(Simulation& simulation);
 // An old volume must stay refused while the operator's choice cannot be stored.
 Task<> fail_volume_acceptance(Simulation& simulation);
 
+// The source etcd of a synchronous group is replaced, and one host has not attached again when the group fails over.
+Task<> fail_over_after_etcd_loss(Simulation& simulation);
+// The source etcd is replaced after `group set-mode sync`, which the recovery etcd could not record.
+Task<> lose_etcd_before_mode_is_recorded(Simulation& simulation);
+
 }  // namespace tidemark::simulation

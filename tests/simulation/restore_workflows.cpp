@@ -45,9 +45,8 @@ Task<> attempt_mode_change(Simulation& simulation) {
   simulation.workload->set_synchronous(false);
   simulation.is_synchronous = !simulation.is_synchronous;
   const Json arguments = {{"mode", simulation.is_synchronous ? "sync" : "async"}, {"timeout", "3s"}};
-  const size_t initial_loss_count = simulation.etcd_loss_count;
   const Result<Json> status = co_await simulation.deployment.execute("group.set_mode", arguments);
-  if (status && status->at("mode") == "sync") simulation.expect_synchronous_writes(initial_loss_count);
+  if (status && status->at("mode") == "sync") simulation.workload->set_synchronous(true);
 }
 
 Task<Result<std::shared_ptr<VolumeConnection>>> connect_to_served_volume(Deployment& deployment, std::string name) {

@@ -30,11 +30,6 @@ class Simulation {
   Task<Gsn> create_bookmark(Json arguments = Json::object());
   // Returns whether `verify` found the copies equal to production.
   Task<bool> run_verify();
-  // Has the workload's later acknowledgements count as synchronous, after a command has reported that mode.
-  // `initial_loss_count` is `etcd_loss_count` from before that command.
-  void expect_synchronous_writes(size_t initial_loss_count) {
-    workload->set_synchronous(etcd_loss_count == initial_loss_count);
-  }
   void add_protected_volumes(Gsn first_point, const NameSet& volumes);
 
   History& get_history() { return histories_.back(); }
@@ -73,8 +68,8 @@ class Simulation {
   // Set for good by the first event that entitles a running splitter to fail or delay a request of any group.
   bool may_requests_fail = false;
   bool may_requests_stall = false;
-  // After each loss of the source etcd, the group may be `sync_pending` without an operator's command.
-  size_t etcd_loss_count = 0;
+  // After a loss of the source etcd, an asynchronous group may be synchronous again without an operator's command.
+  bool has_lost_etcd = false;
   // Held while one recovery appliance has lost or damaged data, because the fault model allows only one.
   Semaphore data_loss_lock;
 };

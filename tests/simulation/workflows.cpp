@@ -64,7 +64,7 @@ Task<> pause_replication(Simulation& simulation) {
   if (simulation.is_synchronous) co_return;
   for (Result<Json> result; !(result = co_await simulation.deployment.execute("group.pause"));) {
     // The group may have returned to synchronous mode.
-    if (simulation.etcd_loss_count > 0 && result.error().code == ErrorCode::kFailedPrecondition) break;
+    if (simulation.has_lost_etcd && result.error().code == ErrorCode::kFailedPrecondition) break;
     co_await simulation.sleep(kRetryInterval);
   }
   co_await simulation.sleep_up_to(3s);
@@ -150,14 +150,13 @@ Task<> set_mode(Simulation& simulation, bool is_synchronous) {
   simulation.may_requests_stall = true;
   simulation.workload->set_synchronous(false);
   const Json arguments = {{"mode", is_synchronous ? "sync" : "async"}, {"timeout", "10s"}};
-  const size_t initial_loss_count = simulation.etcd_loss_count;
   // The result is sync_pending if a host has restarted meanwhile.
   while ((co_await simulation.deployment.execute_until_success("group.set_mode", arguments)).at("mode") !=
          arguments.at("mode")) {
     co_await simulation.sleep(kRetryInterval);
   }
   simulation.is_synchronous = is_synchronous;
-  if (is_synchronous) simulation.expect_synchronous_writes(initial_loss_count);
+  simulation.workload->set_synchronous(is_synchronous);
 }
 
 }  // namespace tidemark::simulation
