@@ -36,3 +36,28 @@ they would apply their logs up to different GSNs, and no consistent image would 
   restart, so a command that had already waited for the summaries was told that an offered point was not. About 1 seed in 600
   failed. Adoption now clips the summary and the next report replaces it.
 - **The proxy of a stopped host waited forever** for a lost predecessor. Only the splitter had a check for that.
+
+## The last second of a synchronous stream
+
+The final point takes each stream to the end of its session. If one stream's disks go back, the others' tails can depend on a
+write that it has lost. The checkpoint is up to 1 s old and the coordinator's summary dies with it, so a smaller loss looked
+like a host that had stopped writing.
+
+The logs alone cannot decide this. "A's write was granted and still in transit, and B's later write was acknowledged" and
+"A's write was acknowledged and lost, and B's write depends on it" leave the same bytes on every disk, and the first happens
+in every crash under load. The dependency passes through the application, which Tidemark does not see.
+
+| Option | Why not |
+|---|---|
+| Each batch carries the GSN below which all hosts' writes are known to be committed | That knowledge travels slower than the application's dependency, so the last writes stay undecided. |
+| Report each commit to the sequencer before acknowledging it, and put every stream's position in grants and batches | Exact, but it adds a local round trip to each write and a vector of up to 1,024 entries to each batch. |
+| Acknowledge only when every earlier GSN of the group is committed | One silent host would stop all the others. |
+| Checkpoint before each acknowledgement | etcd on the write path. |
+| Drop the tails after every restart from disk | Loses acknowledged writes in a plain power failure. |
+| Refuse a failover whose tails may depend on a restarted stream, until the operator vouches for the disks | Written, and dropped before it ran: a power failure of both sites is what the product is for, and must need no decision. |
+| **A witness of the committed position in memory that outlives the process** | Chosen. It costs one 40-byte store per commit. |
+
+The witness is a `VolatileFile`. It is outside the data directory, because a file-level copy of that directory would take the
+witness back with it. It gives positive evidence only, so it adds no refusal to any fault that loses nothing. What remains
+needs every in-sync disk to lose synced writes, all of them newer than the checkpoint, and the primary's machine to restart;
+docs/copies.md states that as an assumption about disks.

@@ -93,6 +93,7 @@ ApplianceConfig create_appliance_config(const Layout& layout, const Node& node) 
   return {.name = node.name,
           .site = node.site,
           .data_directory = layout.get_data_directory(node),
+          .runtime_directory = layout.get_run_path(node.name),
           .listen_address = node.peer_address,
           .address = node.peer_address,
           .wan_address = node.wan_address,

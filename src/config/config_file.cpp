@@ -139,6 +139,7 @@ void read_appliance(TableReader& reader, ApplianceConfig& config) {
   reader.read_text("name", config.name, kRequired, make_name_converter("appliance"));
   read_choice(reader, "site", config.site, kRequired, {{"source", Site::kSource}, {"recovery", Site::kRecovery}});
   reader.read_path("data_directory", config.data_directory, kRequired);
+  reader.read_path("runtime_directory", config.runtime_directory, kOptional);
   read_appliance_addresses(reader, config);
   reader.read_list("etcd_endpoints", config.etcd_endpoints, kRequired, convert_https_endpoint);
   reader.read_list("remote_appliances", config.remote_appliances, kRequired, convert_tcp_address);

@@ -62,6 +62,7 @@ std::string format_appliance_config(const ApplianceConfig& config) {
   std::string text = format_text_line("name", config.name);
   text += format_text_line("site", std::string(get_site_name(config.site)));
   text += format_text_line("data_directory", config.data_directory);
+  text += format_text_line("runtime_directory", config.runtime_directory);
   text += format_text_line("listen_address", config.listen_address);
   text += format_text_line("address", config.address);
   text += format_text_line("wan_address", config.wan_address);

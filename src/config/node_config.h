@@ -48,6 +48,7 @@ struct ApplianceConfig {
   std::string name;
   Site site = Site::kSource;
   std::string data_directory;
+  std::string runtime_directory = "/run/tidemark-appliance";  // Never restored together with `data_directory`.
   std::string listen_address;
   std::string address;      // How this site reaches the appliance. Defaults to `listen_address`.
   std::string wan_address;  // How the other site reaches it. Defaults to `address`.

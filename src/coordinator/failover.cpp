@@ -97,8 +97,12 @@ Status resolve_cut(GroupContext& group, GroupDraft& draft) {
   RETURN_IF_ERROR(check_point_is_offered(group, target.gsn, excluded_hosts));
   ASSIGN_OR_RETURN(const std::vector<StreamId> stream_ids, list_servable_streams(group, target.gsn, excluded_hosts));
   Pin pin = make_pin(kFailoverPin, target, excluded_hosts);
-  if (!has_target)
+  if (!has_target) {
     *pin.mutable_cut() = compute_final_cut(points, *draft.state, *draft.retention, target.gsn, stream_ids);
+    const HostSet hosts =
+        list_stream_hosts(*draft.spec, list_truncated_streams(*draft.retention, target.gsn, stream_ids));
+    draft.state.edit_value().mutable_failover()->mutable_truncated_hosts()->Assign(hosts.begin(), hosts.end());
+  }
   if (!pin.cut().overrides().empty()) TIDEMARK_PROBE("coordinator_final_point_used");
   RETURN_IF_ERROR(check_cut_is_readable(*draft.retention, pin.cut(), stream_ids));
   set_pin(draft.retention.edit_value(), std::move(pin));
@@ -183,7 +187,7 @@ Task<Json> add_served_volumes(GroupContext& group, Json result) {
   });
   const std::vector<StreamId> stream_ids = list_served_streams(*group.store.get_spec());
   const bool is_serving = has_point && co_await wait_for_primaries(group, stream_ids, kServingTimeout);
-  if (!is_serving) result["warnings"] = {"some volumes are not served yet; see `group status`"};
+  if (!is_serving) result["warnings"].push_back("some volumes are not served yet; see `group status`");
   result["volumes"] = describe_served_volumes(group);
   result["excluded_volumes"] = list_volumes_outside(*group.store.get_spec(), stream_ids);
   co_return result;
@@ -247,10 +251,16 @@ Task<Result<Json>> resume_failover(GroupContext& group) {
   const pb::FailoverIntent intent = group.store.get_state()->failover();
   const pb::Cut cut = find_pin(*group.store.get_retention(), kFailoverPin)->cut();
   const Point point = from_proto(cut.overrides().empty() ? intent.target() : intent.first_point());
-  CO_RETURN_IF_ERROR(co_await begin_generation(group, cut, from_proto(intent.first_point()), describe_point(point)));
+  Json result = describe_point(point);
+  if (!intent.truncated_hosts().empty()) {
+    result["warnings"].push_back(fmt::format(
+        "volumes of hosts={} have restarted from an old disk, so the acknowledged writes after point={} are missing",
+        format_names(to_host_set(intent.truncated_hosts())), point.gsn));
+  }
+  CO_RETURN_IF_ERROR(co_await begin_generation(group, cut, from_proto(intent.first_point()), result));
   group.record_event("failed_over", fmt::format("the recovery site serves point={} in generation={}", point.gsn,
                                                 group.store.get_spec()->generation()));
-  co_return co_await add_served_volumes(group, describe_point(point));
+  co_return co_await add_served_volumes(group, std::move(result));
 }
 
 }  // namespace tidemark::coordinator

@@ -25,6 +25,14 @@ uint32_t find_newest_common_revision(const OfferedPoints& points, const std::vec
 
 }  // namespace
 
+std::vector<StreamId> list_truncated_streams(const pb::Retention& retention, Gsn latest,
+                                             std::vector<StreamId> stream_ids) {
+  std::erase_if(stream_ids, [&](StreamId stream_id) {
+    return from_proto(get_adoption(retention, stream_id).highest_lost_gsn()) <= latest;
+  });
+  return stream_ids;
+}
+
 pb::Cut compute_final_cut(const OfferedPoints& points, const pb::CoordinatorState& state,
                           const pb::Retention& retention, Gsn latest, const std::vector<StreamId>& stream_ids) {
   const bool uses_sessions = state.tail_rule() == pb::CoordinatorState::TAIL_RULE_SYNC_SESSIONS;
@@ -32,11 +40,7 @@ pb::Cut compute_final_cut(const OfferedPoints& points, const pb::CoordinatorStat
   const Pin* floor = find_pin(retention, kFloorPin);
   pb::Cut cut;
   *cut.mutable_point() = to_proto(latest);
-  // The other streams' tails may depend on a write that an old disk has lost.
-  const auto has_lost_tail = [&](StreamId stream_id) {
-    return from_proto(get_adoption(retention, stream_id).highest_lost_gsn()) > latest;
-  };
-  if (std::ranges::any_of(stream_ids, has_lost_tail)) return cut;
+  if (!list_truncated_streams(retention, latest, stream_ids).empty()) return cut;
   for (const StreamId stream_id : stream_ids) {
     const pb::StreamSummary& summary = *points.find_summary(stream_id);
     if (from_proto(summary.last_write().gsn()) <= latest) continue;

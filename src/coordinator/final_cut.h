@@ -16,6 +16,11 @@
 
 namespace tidemark::coordinator {
 
+// Returns those of `stream_ids` that have lost committed batches after `latest`. If there are any, the final cut is
+// `latest`, because the other streams' later writes may depend on a lost one.
+std::vector<StreamId> list_truncated_streams(const pb::Retention& retention, Gsn latest,
+                                             std::vector<StreamId> stream_ids);
+
 // The summaries of `stream_ids` must be known, and from after fencing. The cut has no overrides if `latest` contains
 // every acknowledged write.
 pb::Cut compute_final_cut(const OfferedPoints& points, const pb::CoordinatorState& state,

@@ -11,6 +11,7 @@
 #include "control/copy_sets.h"
 #include "journal/stream_journal.h"
 #include "protocol/group.pb.h"
+#include "recovery/commit_witness.h"
 #include "recovery/copy.pb.h"
 
 namespace tidemark {
@@ -92,6 +93,7 @@ class CopyContext {
   Runtime& runtime;
   const CopyIdentity identity;
   GroupReportState& report_state;
+  CommitWitness witness;
   Signal control_changed;  // The mirror, liveness, free space, the role or a backup's state.
   Signal log_changed;      // Durability, an acknowledgement, or anything that the manager notifies.
 };

@@ -141,7 +141,10 @@ Task<> CopyManager::delete_copy(StreamId stream_id) {
   if (const auto entry = copies_.extract(stream_id)) std::ignore = co_await entry.mapped()->erase();
   // This repeats a failed erase, and covers a copy that was not running.
   const Status status = co_await run_job(
-      context_.runtime, [&file_system = context_.runtime.get_file_system(), directory = get_copy_directory(stream_id)] {
+      context_.runtime, [&file_system = context_.runtime.get_file_system(), directory = get_copy_directory(stream_id),
+                         witness_path = get_witness_path(context_.config, stream_id)] {
+        // The runtime directory may be unusable, and a leftover witness is harmless.
+        std::ignore = file_system.remove_path(witness_path);
         return remove_copy(file_system, directory);
       });
   if (status) {

@@ -115,6 +115,7 @@ void Replicator::advance_commit() {
     summary_trim_point_ = maintenance_.get_trim_point();
     trim_summary(window_.committed, summary_trim_point_);
   }
+  context_.witness.record_commit(window_.history_id, window_.view, get_committed_position());
   store_.set_committed_gsn(get_committed_gsn());
   committed_.notify_all();
 }

@@ -73,6 +73,8 @@ Task<Status> StreamCopy::erase() {
 }
 
 Task<> StreamCopy::run() {
+  co_await context_.witness.open(context_.runtime,
+                                 get_witness_path(context_.appliance.config, context_.identity.stream_id));
   while (true) {
     const Status status = co_await update_role();
     const bool is_resolved = status || has_error_code(status, ErrorCode::kConflict);
@@ -276,6 +278,7 @@ ReplyResult<pb::GetCopyProgress> StreamCopy::get_progress(const pb::GetCopyProgr
   pb::GetCopyProgress::Reply reply;
   *reply.mutable_progress() = store_.get_progress();
   reply.set_is_reconciled(is_reconciled());
+  *reply.mutable_witnessed_progress() = context_.witness.read_progress();
   return reply;
 }
 

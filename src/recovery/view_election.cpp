@@ -29,12 +29,29 @@ pb::CopyProgress validate_history(const pb::CopySet& copy_set, pb::CopyProgress 
   return progress.history_id() == copy_set.history_id() ? std::move(progress) : pb::CopyProgress();
 }
 
+// What the copies that have answered a poll know.
+struct Poll {
+  void add_copy(const pb::CopySet& copy_set, const std::string& name, pb::CopyProgress progress,
+                pb::CopyProgress witnessed) {
+    copies[name] = validate_history(copy_set, std::move(progress));
+    witnessed = validate_history(copy_set, std::move(witnessed));
+    if (get_rank(witnessed) > get_rank(witnessed_progress)) witnessed_progress = std::move(witnessed);
+  }
+
+  ProgressMap copies;
+  pb::CopyProgress witnessed_progress;  // The highest of their witnesses.
+};
+
 // Whether a member with `progress` can hold everything that was committed.
-bool is_complete(const CopyContext& context, const pb::CopyProgress& progress) {
+bool is_complete(const CopyContext& context, const Poll& poll, const pb::CopyProgress& progress) {
   if (progress.view() == 0) return false;
   const auto checkpoint = context.get_checkpoint();
-  if (checkpoint->history_id() != progress.history_id() || get_rank(progress) >= get_rank(*checkpoint)) return true;
-  TIDEMARK_PROBE("copy_behind_checkpoint");
+  if (checkpoint->history_id() == progress.history_id() && get_rank(progress) < get_rank(*checkpoint)) {
+    TIDEMARK_PROBE("copy_behind_checkpoint");
+    return false;
+  }
+  if (get_rank(progress) >= get_rank(poll.witnessed_progress)) return true;
+  TIDEMARK_PROBE("copy_behind_witness");
   return false;
 }
 
@@ -49,16 +66,16 @@ const std::string& find_most_recent_copy(const pb::CopySet& copy_set, const Prog
       ->first;
 }
 
-// Adds the progress of those of `names` that `copies` lacks. Returns false if one of them is a reconciled member.
+// Adds the progress of those of `names` that `poll` lacks. Returns false if one of them is a reconciled member.
 Task<Result<bool>> poll_copies(CopyContext& context, const pb::CopySet& copy_set, std::vector<std::string> names,
-                               ProgressMap& copies) {
+                               Poll& poll) {
   Status reachability;
   for (const std::string& name : names) {
-    if (copies.contains(name)) continue;
+    if (poll.copies.contains(name)) continue;
     const auto reply = co_await poll_member(context, name, copy_set.view());
     if (reply && reply->is_reconciled() && contains_name(copy_set.in_sync(), name)) co_return false;
     if (reply) {
-      copies[name] = validate_history(copy_set, reply->progress());
+      poll.add_copy(copy_set, name, reply->progress(), reply->witnessed_progress());
     } else if (context.is_declared_lost(name)) {
       TIDEMARK_PROBE("copy_declared_lost");
     } else {
@@ -87,18 +104,16 @@ Status check_loss_is_acceptable(const CopyContext& context, const pb::CopySet& c
       fmt::join(copy_set.in_sync(), ","), context.identity.group);
 }
 
-// No member is complete. `copies` has the members that have answered, and this copy.
-Task<Result<std::optional<ViewProposal>>> propose_salvage(CopyContext& context, pb::CopySet copy_set,
-                                                          ProgressMap copies) {
+// No member is complete. `poll` has the members that have answered, and this copy.
+Task<Result<std::optional<ViewProposal>>> propose_salvage(CopyContext& context, pb::CopySet copy_set, Poll poll) {
   if (was_history_served(context, copy_set)) {
-    CO_ASSIGN_OR_RETURN(const bool is_vacant,
-                        co_await poll_copies(context, copy_set, context.list_placement(), copies));
+    CO_ASSIGN_OR_RETURN(const bool is_vacant, co_await poll_copies(context, copy_set, context.list_placement(), poll));
     if (!is_vacant) co_return std::nullopt;
   }
   CO_RETURN_IF_ERROR(check_loss_is_acceptable(context, copy_set));
   const std::string& own_name = context.get_appliance_name();
-  if (find_most_recent_copy(copy_set, copies) != own_name) co_return std::nullopt;
-  if (copies.at(own_name).history_id() == 0) {
+  if (find_most_recent_copy(copy_set, poll.copies) != own_name) co_return std::nullopt;
+  if (poll.copies.at(own_name).history_id() == 0) {
     co_return propose_new_history(context, copy_set, "every copy is empty, corrupt or declared lost");
   }
   TIDEMARK_PROBE("copy_salvaged");
@@ -139,26 +154,27 @@ Task<ReplyResult<pb::GetCopyProgress>> poll_member(CopyContext& context, std::st
 }
 
 Task<bool> has_reconciled_member(CopyContext& context, pb::CopySet copy_set) {
-  ProgressMap copies{{context.get_appliance_name(), {}}};
+  Poll poll{.copies = {{context.get_appliance_name(), {}}}};
   const std::vector<std::string> members(copy_set.in_sync().begin(), copy_set.in_sync().end());
-  co_return !(co_await poll_copies(context, copy_set, members, copies)).value_or(true);
+  co_return !(co_await poll_copies(context, copy_set, members, poll)).value_or(true);
 }
 
 Task<Result<std::optional<ViewProposal>>> propose_reconciliation(CopyContext& context, pb::CopySet copy_set,
                                                                  pb::CopyProgress own_progress) {
   const std::string& own_name = context.get_appliance_name();
   const std::vector<std::string> members(copy_set.in_sync().begin(), copy_set.in_sync().end());
-  ProgressMap copies{{own_name, validate_history(copy_set, std::move(own_progress))}};
-  CO_ASSIGN_OR_RETURN(const bool is_vacant, co_await poll_copies(context, copy_set, members, copies));
+  Poll poll;
+  poll.add_copy(copy_set, own_name, std::move(own_progress), context.witness.read_progress());
+  CO_ASSIGN_OR_RETURN(const bool is_vacant, co_await poll_copies(context, copy_set, members, poll));
   if (!is_vacant) co_return std::nullopt;
-  ProgressMap complete_members = copies;
+  ProgressMap complete_members = poll.copies;
   std::erase_if(complete_members, [&](const auto& entry) {
-    return !contains_name(members, entry.first) || !is_complete(context, entry.second);
+    return !contains_name(members, entry.first) || !is_complete(context, poll, entry.second);
   });
-  if (complete_members.empty()) co_return co_await propose_salvage(context, std::move(copy_set), std::move(copies));
+  if (complete_members.empty()) co_return co_await propose_salvage(context, std::move(copy_set), std::move(poll));
   if (find_most_recent_copy(copy_set, complete_members) != own_name) co_return std::nullopt;
   TIDEMARK_PROBE("copy_reconciled_after_restart");
-  const auto names = std::views::keys(copies);
+  const auto names = std::views::keys(poll.copies);
   co_return make_proposal(context, copy_set, {names.begin(), names.end()}, "it has the longest log after a restart");
 }
 

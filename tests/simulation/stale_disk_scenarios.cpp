@@ -1,22 +1,29 @@
 #include "simulation/stale_disk_scenarios.h"
 
 #include "simulation/faults.h"
+#include "simulation/workflows.h"
 
 namespace tidemark::simulation {
 namespace {
 
-// The recovery site's disks, as they were at construction.
+// The recovery site's disks, or one directory of each, as they were at construction.
 class DiskSnapshots {
  public:
-  explicit DiskSnapshots(Simulation& simulation) : simulation_(simulation) {
-    for (Node* node : appliances_) snapshots_.push_back(node->get_disk().take_snapshot(Node::kDataDirectory));
+  explicit DiskSnapshots(Simulation& simulation, std::string directory = Node::kDataDirectory)
+      : simulation_(simulation), directory_(std::move(directory)) {
+    for (Node* node : appliances_) snapshots_.push_back(node->get_disk().take_snapshot(directory_));
   }
 
-  // Kills the appliances and replaces their disks. They restart when the result is destroyed.
+  // Crashes the appliances and replaces their disks. They restart when the result is destroyed. A power loss also
+  // erases their witnesses.
   [[nodiscard]] std::vector<UndoGuard> restore_disks() {
-    std::vector<UndoGuard> outages = crash_nodes(appliances_, CrashKind::kKill);
+    return restore_disks(simulation_.random.draw_choice({CrashKind::kKill, CrashKind::kPowerLoss}));
+  }
+
+  [[nodiscard]] std::vector<UndoGuard> restore_disks(CrashKind crash_kind) {
+    std::vector<UndoGuard> outages = crash_nodes(appliances_, crash_kind);
     for (size_t index = 0; index < appliances_.size(); ++index) {
-      appliances_[index]->get_disk().restore_snapshot(Node::kDataDirectory, snapshots_[index]);
+      appliances_[index]->get_disk().restore_snapshot(directory_, snapshots_[index]);
     }
     simulation_.checker.forget_offers();
     return outages;
@@ -24,6 +31,7 @@ class DiskSnapshots {
 
  private:
   Simulation& simulation_;
+  std::string directory_;
   const std::vector<Node*> appliances_ = simulation_.deployment.list_appliances(Site::kRecovery);
   std::vector<MemoryFileSystem::Snapshot> snapshots_;
 };
@@ -284,6 +292,47 @@ Task<> lose_stopped_host_watermarks(Simulation& simulation) {
   co_await simulation.sleep(2s);
   snapshots.restore_disks().clear();
   co_await check_held_bookmark(simulation);
+}
+
+void configure_stale_synchronous_tail(Settings& settings, SeededRandom& random) {
+  set_host_count(settings, random, random.draw_between(2, 3));
+  configure_stale_disks(settings, random);
+  settings.recovery_appliance_count = 2;
+  settings.is_synchronous = true;
+  settings.wan_latency = 1ms;
+  settings.mean_burst_interval = 10ms;
+}
+
+Task<> lose_synchronous_tail(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  simulation.may_requests_fail = true;
+  co_await simulation.wait_until_healthy();
+  co_await set_mode(simulation, true);
+  simulation.workload->set_heavy(true);
+  co_await simulation.sleep_up_to(2s);
+  const pb::GroupSpec spec = deployment.get_spec();
+  DiskSnapshots snapshots(simulation, fmt::format("{}/copies/{}-{}", Node::kDataDirectory, format_id(spec.id()),
+                                                  format_id(spec.streams(0).id())));
+  co_await simulation.sleep_up_to(300ms);
+
+  simulation.checker.set_history(1, nullptr);
+  simulation.overwritten_volumes = simulation.protected_volumes;
+  std::vector<UndoGuard> source_outages = crash_nodes(list_site_nodes(simulation, Site::kSource), CrashKind::kKill);
+  const bool is_disk_old = simulation.random.draw_boolean(0.7);
+  if (is_disk_old) {
+    snapshots.restore_disks(CrashKind::kKill).clear();
+  } else {
+    crash_nodes(deployment.list_appliances(Site::kRecovery), CrashKind::kPowerLoss).clear();
+  }
+
+  const Json result = co_await deployment.execute_until_success("failover");
+  const bool may_lack_writes = is_disk_old && result.contains("warnings");
+  const Tick required_tick = may_lack_writes ? 0 : simulation.workload->get_last_synchronous_tick();
+  const Image served = (co_await read_volumes(simulation, result.at("volumes"))).value();
+  simulation.get_history().check_image(served, {required_tick, kNever}, "the failover image");
+  simulation.workload.reset();
+  source_outages.clear();
+  co_await fail_back(simulation);
 }
 
 void configure_expired_copy(Settings& settings, SeededRandom& random) {

@@ -25,4 +25,9 @@ void configure_expired_copy(Settings& settings, SeededRandom& random);
 // the set, although trimming has passed it.
 Task<> salvage_expired_copy(Simulation& simulation);
 
+void configure_stale_synchronous_tail(Settings& settings, SeededRandom& random);
+// Both sites crash, and one stream's disks may go back by less than the checkpoint interval. The failover image must be
+// consistent, and hold every acknowledged write unless a disk is old and the result has a warning.
+Task<> lose_synchronous_tail(Simulation& simulation);
+
 }  // namespace tidemark::simulation

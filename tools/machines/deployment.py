@@ -125,6 +125,7 @@ def write_node_config(layout: Layout, node: Node) -> None:
     (other_site,) = set(SITES) - {node.site}
     settings |= {
         "site": node.site,
+        "runtime_directory": f"{layout.data_directory}/run",
         "listen_address": f"0.0.0.0:{RPC_PORT}",
         "address": f"{node.machine}:{RPC_PORT}",
         "api_address": f"0.0.0.0:{API_PORT}",
