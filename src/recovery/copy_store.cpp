@@ -99,6 +99,8 @@ Task<Status> CopyStore::open() {
     ASSIGN_OR_RETURN(auto state, read_copy_state(file_system, directory));
     // After a kill or a failed sync, the state may be only in the page cache, and its view is about to be checkpointed.
     RETURN_IF_ERROR(write_copy_state(file_system, directory, state));
+    // So may its directory entry, after an interrupted creation.
+    RETURN_IF_ERROR(file_system.sync_directory(directory));
     ASSIGN_OR_RETURN(auto files, CopyFiles::open(file_system, directory, cache));
     return Contents{std::move(state), std::move(files)};
   };

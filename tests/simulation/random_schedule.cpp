@@ -96,4 +96,11 @@ Task<> run_random_schedule(Simulation& simulation) {
   co_await scope.wait_until_empty();
 }
 
+Task<> run_schedule_and_cut_power(Simulation& simulation) {
+  co_await run_random_schedule(simulation);
+  if (!simulation.settings.injects_faults) co_return;
+  simulation.may_requests_fail = simulation.may_requests_stall = true;
+  crash_nodes(simulation.deployment.list_nodes(), CrashKind::kPowerLoss).clear();
+}
+
 }  // namespace tidemark::simulation

@@ -8,5 +8,7 @@ namespace tidemark::simulation {
 // Starts instances of the settings' faults and workflows, and image checks, during `active_duration`. Returns when all
 // of them have finished.
 Task<> run_random_schedule(Simulation& simulation);
+// Ends with a power loss of every node, which exposes whatever the schedule has left unsynced.
+Task<> run_schedule_and_cut_power(Simulation& simulation);
 
 }  // namespace tidemark::simulation

@@ -180,7 +180,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"random", configure_random, run_random_schedule},
     {"two_groups", configure_two_groups, run_random_schedule},
     {"control_race", configure_control_race, run_random_schedule},
-    {"storage_race", configure_storage_race, run_random_schedule},
+    {"storage_race", configure_storage_race, run_schedule_and_cut_power},
     {"coverage", configure_coverage, run_random_schedule},
     {"dirty_mark_race", configure_dirty_mark_race, run_random_schedule},
     {"spilling", configure_spilling, run_random_schedule},

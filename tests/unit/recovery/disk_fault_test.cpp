@@ -1,4 +1,6 @@
 // The recovery cases of docs/copies.md that concern full, failing and corrupt disks.
+#include "recovery/copy_directory.h"
+#include "recovery/copy_state_file.h"
 #include "recovery_site.h"
 
 namespace tidemark {
@@ -104,15 +106,31 @@ TEST_F(DiskFaultTest, SoleMemberCheckpointsNoViewThatIsOnlyInThePageCache) {
   crash_node("b");
   write_blocks(5);
   MemoryFileSystem& disk = get_node("a").disk;
-  const std::vector<std::string> paths = disk.list_files(kDataDirectory);
-  const auto state_path = std::ranges::find_if(paths, [](const std::string& path) { return path.ends_with("/state"); });
-  ASSERT_NE(state_path, paths.end());
+  const std::string state_path = get_state_path(get_copy_directory());
   crash_node("a");
-  disk.set_faults({.sync_error_probability = 1, .path_prefix = *state_path});
+  disk.set_faults({.sync_error_probability = 1, .path_prefix = state_path});
   start_node("a");
   world_.scheduler.run_for(10s);
   crash_node("a");
   disk.set_faults({});
+  start_node("a");
+  expect_copies(1, get_last_gsn());
+  EXPECT_FALSE(has_event("history_lost"));
+}
+
+TEST_F(DiskFaultTest, StateFileOfAnInterruptedCreationSurvivesAPowerLoss) {
+  crash_node("b");
+  write_blocks(5);
+  crash_node("a");
+  // The creation has written the state file, but has not synced its directory.
+  MemoryFileSystem& disk = get_node("a").disk;
+  const pb::StoredCopyState state = read_copy_state(disk, get_copy_directory()).value();
+  ASSERT_TRUE(invalidate_copy_directory(disk, get_copy_directory()));
+  ASSERT_TRUE(write_copy_state(disk, get_copy_directory(), state));
+  start_node("a");
+  write_blocks(5);
+  disk.lose_power(PowerLossMode::kDropAll);
+  crash_node("a");
   start_node("a");
   expect_copies(1, get_last_gsn());
   EXPECT_FALSE(has_event("history_lost"));

@@ -46,6 +46,9 @@ class RecoverySiteTest : public testing::Test {
   void SetUp() override;
 
   Node& get_node(const std::string& name) { return nodes_.at(name.front() - 'a'); }
+  static std::string get_copy_directory() {
+    return fmt::format("{}/copies/{}-{}", kDataDirectory, format_id(kGroupId), format_id(kStreamId));
+  }
   void start_node(const std::string& name);
   // A power loss, which drops the unsynced data.
   void crash_node(const std::string& name);
