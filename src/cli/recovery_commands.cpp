@@ -12,7 +12,7 @@ Parameter create_bookmark_parameter() {
 // Replaces "at" with its point, because a relative time moves while the operator reads the question.
 Task<Result<std::string>> fix_target_point(AdminClient& client, Json& arguments) {
   Json query = arguments;
-  query.erase("planned");
+  for (const char* flag : {"planned", "discard_unreplicated"}) query.erase(flag);
   CO_ASSIGN_OR_RETURN(const Json point, co_await client.execute("point.resolve", query));
   arguments["at"] = point.at("point");
   co_return fmt::format("point {} ({})", point.value("point", ""), point.value("time", ""));
@@ -35,8 +35,8 @@ Task<Result<std::string>> describe_rollback_loss(AdminClient& client, Json& argu
   CO_ASSIGN_OR_RETURN(const std::string point, co_await fix_target_point(client, arguments));
   co_return fmt::format(
       "This overwrites the production volumes of group {}, removing every write after {}. Later points stay offered "
-      "until they are trimmed, so another rollback can undo it.",
-      arguments.value("group", ""), point);
+      "until they are trimmed, so another rollback can undo it.{}",
+      arguments.value("group", ""), point, arguments.contains("discard_unreplicated") ? " Writes that have not reached the recovery site are lost for good." : "");
 }
 
 Task<Result<std::string>> describe_failback_loss(AdminClient& /*client*/, Json& arguments) {
@@ -118,7 +118,8 @@ std::vector<OperationCommand> list_workflow_definitions() {
        .description =
            "Copies only the blocks that differ. Disconnect the volumes' clients first. The rollback continues "
            "if this command is interrupted.",
-       .parameters = {group, create_when_parameter("--at", "The point to return to", true)},
+       .parameters = {group, create_when_parameter("--at", "The point to return to", true),
+{"--discard-unreplicated", ValueType::kFlag, "Do not wait for a resync; the undo bookmark then lacks the newest writes"}},
        .examples = {"tidemark rollback db --at before-upgrade"},
        .describe_loss = describe_rollback_loss,
        .shows_progress = true},

@@ -16,6 +16,9 @@ HostSet list_pending_hosts(const GroupContext& group, HostSet hosts, const HostP
 // `timeout`.
 Task<HostSet> wait_for_hosts_to_apply_spec(GroupContext& group, HostSet hosts, Duration timeout);
 
+// Sums the bytes that the hosts have buffered or still have to resync.
+uint64_t sum_unreplicated_bytes(const GroupContext& group);
+
 // Sums the hosts' progress in the restore of `spec`. Only the byte counts and saved paths of the result are set.
 pb::HostReport::RestoreProgress sum_restore_progress(const GroupContext& group, const pb::GroupSpec& spec);
 

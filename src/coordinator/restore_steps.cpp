@@ -162,6 +162,10 @@ std::vector<StreamId> list_restored_streams(const pb::GroupSpec& spec) {
 Task<Status> confirm_restore(GroupContext& group, Duration absence_timeout) {
   const std::string reason = co_await wait_for_confirmations(group, absence_timeout);
   if (reason.empty()) co_return Status{};
+  co_return co_await cancel_restore(group, reason);
+}
+
+Task<Status> cancel_restore(GroupContext& group, std::string reason) {
   TIDEMARK_PROBE("coordinator_restore_cancelled");
   const auto spec = group.store.get_spec();
   CO_RETURN_IF_ERROR(co_await group.store.commit_change([](GroupDraft& draft) -> Status {

@@ -27,6 +27,8 @@ std::vector<StreamId> list_restored_streams(const pb::GroupSpec& spec);
 // Waits for every host's confirmation. If one refuses, or is absent for `absence_timeout`, cancels the restore and
 // returns kFailedPrecondition naming it.
 Task<Status> confirm_restore(GroupContext& group, Duration absence_timeout);
+// Removes a restore in PHASE_PREPARE, and returns kFailedPrecondition with `reason`.
+Task<Status> cancel_restore(GroupContext& group, std::string reason);
 // Waits without limit until every host has finished the current round. If an old disk has lost the round's cut, it
 // suspends a rollback or cancels a failback, and returns kPointNotOffered.
 Task<Status> wait_for_restore_round(GroupContext& group);

@@ -3,6 +3,7 @@
 #include "coordinator/bookmarks.h"
 #include "coordinator/command_record.h"
 #include "coordinator/final_cut.h"
+#include "coordinator/host_progress.h"
 #include "coordinator/point_resolver.h"
 #include "coordinator/restore_steps.h"
 
@@ -11,6 +12,7 @@ namespace {
 
 constexpr Duration kAbsenceTimeout = 8s;
 constexpr Duration kUndoPointTimeout = 15s;
+constexpr Duration kDrainStallTimeout = 30s;
 constexpr Duration kUndoHold = 24h;
 constexpr size_t kMaximumUndoBookmarkCount = 16;
 constexpr std::string_view kUndoBookmarkPrefix = "before-rollback-";
@@ -52,13 +54,31 @@ Status replace_lost_target(GroupContext& group, GroupDraft& draft, Point point) 
   return {};
 }
 
+// Waits for a point that holds every write, as long as the hosts' backlog changes. Returns false if the operator has
+// chosen to go on without one, and otherwise cancels the rollback if there is none.
+Task<Result<bool>> wait_for_undo_point(GroupContext& group) {
+  uint64_t backlog_bytes = sum_unreplicated_bytes(group);
+  MonotonicTime progress_time = group.runtime.get_monotonic_time();
+  while (true) {
+    const Result<Point> point = co_await capture_point(group, {}, kUndoPointTimeout);
+    if (point || group.store.get_state()->restore().discards_unreplicated()) co_return point.has_value();
+    TIDEMARK_PROBE("coordinator_undo_point_awaited");
+    const uint64_t previous_bytes = std::exchange(backlog_bytes, sum_unreplicated_bytes(group));
+    const MonotonicTime now = group.runtime.get_monotonic_time();
+    if (backlog_bytes != previous_bytes) progress_time = now;
+    if (now - progress_time < kDrainStallTimeout) continue;
+    const Status cancelled = co_await cancel_restore(
+        group, fmt::format("the newest writes do not reach the recovery site, so nothing could undo it ({}); --discard-unreplicated overwrites them for good", point.error().message));
+    co_return std::unexpected(cancelled.error());
+  }
+}
+
 // Bookmarks the state before the rollback, and lets the hosts overwrite it.
 Task<Status> start_overwriting(GroupContext& group) {
-  // A group that is resyncing offers no new point. The newest older one is then the only way back.
-  const Result<Point> captured = co_await capture_point(group, {}, kUndoPointTimeout);
-  if (!captured) TIDEMARK_PROBE("coordinator_undo_point_incomplete");
+  CO_ASSIGN_OR_RETURN(const bool is_undo_complete, co_await wait_for_undo_point(group));
+  if (!is_undo_complete) TIDEMARK_PROBE("coordinator_undo_point_incomplete");
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
-  if (!captured)
+  if (!is_undo_complete)
     CO_RETURN_IF_ERROR(co_await group.copies.refresh_summaries(list_restored_streams(*group.store.get_spec())));
   co_return co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
     const OfferedPoints& points = group.copies.get_points();
@@ -69,7 +89,7 @@ Task<Status> start_overwriting(GroupContext& group) {
     if (const std::optional<Point> latest = points.find_latest_point()) {
       raise_floor_to_final_cut(draft.retention.edit_value(), points, *draft.state, *latest);
       intent.set_undo_bookmark(add_undo_bookmark(group, draft, *latest));
-      intent.set_is_undo_complete(captured.has_value());
+      intent.set_is_undo_complete(is_undo_complete);
     }
     draft.state.edit_value().set_tail_rule(pb::CoordinatorState::TAIL_RULE_NONE);
     start_restore_round(draft, pb::Restore::PHASE_OVERWRITE, *find_pin(*draft.retention, kRestorePin));
@@ -88,6 +108,7 @@ Task<Status> begin_rollback(GroupContext& group, AdminRequest request) {
     RETURN_IF_ERROR(check_rollback_is_possible(*draft.spec));
     record_command(draft, request.get_operation_id());
     if (draft.state->restore().is_suspended()) return replace_lost_target(group, draft, point);
+    if (request.has_flag("discard_unreplicated")) draft.state.edit_value().mutable_restore()->set_discards_unreplicated(true);
     if (draft.spec->has_restore() && from_proto(draft.spec->restore().cut().point()) == point.gsn) return {};
     RETURN_IF_ERROR(check_source_is_replicating(*draft.spec, "a rollback"));
     RETURN_IF_ERROR(check_point_is_offered(group, point.gsn, {}));

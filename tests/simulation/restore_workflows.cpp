@@ -37,8 +37,9 @@ Task<> prepare_rollback(Simulation& simulation, Image target) {
   simulation.overwritten_volumes = list_keys(target);
 }
 
+// It also overwrites while a host's writes do not arrive.
 Task<> attempt_rollback(Simulation& simulation, Gsn point) {
-  std::ignore = co_await simulation.deployment.execute("rollback", {{"at", format_gsn(point)}});
+  std::ignore = co_await simulation.deployment.execute("rollback", {{"at", format_gsn(point)}, {"discard_unreplicated", "true"}});
 }
 
 Task<> attempt_mode_change(Simulation& simulation) {

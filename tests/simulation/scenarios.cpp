@@ -14,6 +14,7 @@
 #include "simulation/retention_scenario.h"
 #include "simulation/stale_disk_scenarios.h"
 #include "simulation/stale_volume_scenario.h"
+#include "simulation/undo_point_scenario.h"
 #include "simulation/workflows.h"
 
 namespace tidemark::simulation {
@@ -235,6 +236,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"stale_served_point", configure_stale_disks, lose_served_point},
     {"stale_stopped_host", configure_stale_disks, lose_stopped_host_watermarks},
     {"stale_sync_tail", configure_stale_synchronous_tail, lose_synchronous_tail},
+    {"undo_point", configure_undo_point, roll_back_with_backlog},
     {"late_retry", keep_settings, repeat_deleted_creations},
     {"late_command", configure_late_commands, delay_commands},
     {"count_limits", configure_count_limits, reach_count_limits},

@@ -39,7 +39,7 @@ def test_rollback_overwrites_blocks_that_were_never_replicated(start_cluster):
     cluster.run_load(fill=True, write_size="256KiB", compressible_percent=0)
     cluster.set_link(up=True, bandwidth="1MB/s")
     cluster.wait_for_group_status(site="recovery", state="resyncing")
-    rollback = cluster.run_admin_command("rollback", "group0", at=point, yes=True)
+    rollback = cluster.run_admin_command("rollback", "group0", at=point, discard_unreplicated=True, yes=True)
     assert not rollback["undo_is_complete"]
     assert cluster.hash_production() == point_hashes
     with cluster.open_image(cluster.create_bookmark()["point"]) as image:
