@@ -143,9 +143,8 @@ class GroupAudit:
         log_event(f"rolled_back point={rollback['point']}")
         if self._client.read_images(hash_volumes, self._production) != expected_hashes:
             raise Violation(f"production differs from bookmark={name} after the rollback")
-        if rollback["undo_is_complete"]:
-            with self._client.open_image(rollback["undo_bookmark"]) as image:
-                self._history.check_image("undo_bookmark", image, all_acknowledged=True)
+        with self._client.open_image(rollback["undo_bookmark"]) as image:
+            self._history.check_image("undo_bookmark", image, all_acknowledged=True)
         self._client.delete_object("bookmark", "delete", self._client.group, rollback["undo_bookmark"])
         self._report.add_count("rollbacks")
         self._begin_history(self._production, self._create_bookmark()["point"])
