@@ -301,6 +301,9 @@ void configure_stale_synchronous_tail(Settings& settings, SeededRandom& random) 
   settings.is_synchronous = true;
   settings.wan_latency = 1ms;
   settings.mean_burst_interval = 10ms;
+  // A power loss would erase the witnesses.
+  settings.faults = draw_subset(random, {"kill", "suspend", "partition", "message", "slow_disk", "etcd_error",
+                                         "etcd_down", "reset", "delayed_call"});
 }
 
 Task<> lose_synchronous_tail(Simulation& simulation) {
@@ -309,6 +312,11 @@ Task<> lose_synchronous_tail(Simulation& simulation) {
   co_await simulation.wait_until_healthy();
   co_await set_mode(simulation, true);
   simulation.workload->set_heavy(true);
+  TaskScope faults;
+  for (const std::string& fault : simulation.settings.faults) {
+    faults.spawn(inject_fault(simulation, fault));
+    co_await simulation.sleep_up_to(1s);
+  }
   co_await simulation.sleep_up_to(2s);
   const pb::GroupSpec spec = deployment.get_spec();
   DiskSnapshots snapshots(simulation, fmt::format("{}/copies/{}-{}", Node::kDataDirectory, format_id(spec.id()),
@@ -325,6 +333,7 @@ Task<> lose_synchronous_tail(Simulation& simulation) {
     crash_nodes(deployment.list_appliances(Site::kRecovery), CrashKind::kPowerLoss).clear();
   }
 
+  co_await faults.wait_until_empty();
   const Json result = co_await deployment.execute_until_success("failover");
   const bool may_lack_writes = is_disk_old && result.contains("warnings");
   const Tick required_tick = may_lack_writes ? 0 : simulation.workload->get_last_synchronous_tick();

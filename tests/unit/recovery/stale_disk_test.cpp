@@ -19,6 +19,16 @@ class StaleDiskTest : public RecoverySiteTest {
     wait_for_members("a", {"a", "b"});
   }
 
+  // Unlike restart_on_disks, it keeps the machines running, and so their witnesses.
+  void restart_processes_on_disks(const SavedDisks& disks) {
+    for (const auto& [name, disk] : disks) get_node(name).process.reset();
+    for (const auto& [name, disk] : disks) {
+      get_node(name).disk.restart();
+      replace_disk(name, disk);
+      start_node(name);
+    }
+  }
+
   // Opens a range above the lost point, and trims the earlier one.
   void resume_and_trim(pb::Retention retention) {
     ASSERT_TRUE(open_epoch(2));
@@ -120,6 +130,22 @@ TEST_F(StaleDiskTest, SynchronousStreamKnowsThatItsDisksWentBack) {
   restart_on_disks(disks);
   wait_for_members("a", {"a", "b"});
   EXPECT_GT(get_copy_set().salvage_view(), 0);
+}
+
+TEST_F(StaleDiskTest, WitnessExposesTheLossOfOneWrite) {
+  write_blocks(5);
+  const SavedDisks disks = save_member_disks();
+  write_blocks(1);
+  restart_processes_on_disks(disks);
+  wait_for_members("a", {"a", "b"});
+  EXPECT_GT(get_copy_set().salvage_view(), 0);
+}
+
+TEST_F(StaleDiskTest, WitnessAcceptsCurrentDisks) {
+  write_blocks(5);
+  restart_processes_on_disks(save_member_disks());
+  wait_for_members("a", {"a", "b"});
+  EXPECT_EQ(get_copy_set().salvage_view(), 0);
 }
 
 TEST_F(StaleDiskTest, FailedOverStreamWaitsForTheOperatorIfItsDisksPrecedeTheCheckpoint) {
