@@ -1,5 +1,6 @@
-"""Sequential reads of test images through NBD, at several depths of the journal."""
+"""Sequential and random reads of test images through NBD, at several depths of the journal."""
 
+import json
 import os
 from pathlib import Path
 
@@ -11,6 +12,7 @@ from .recovery import measure_seconds
 LAYOUT: Json = {"hosts": 2, "volumes_per_host": 1, "appliances": 2, "volume_size": 1 << 30}
 UNTRIMMED_JOURNAL_SIZE = "100GB"
 WRITE_RATE = 60_000
+RANDOM_READ_COUNT = 2_000
 # The share of --journal-gb that has been written at each point.
 POINT_DEPTHS = {"replica": 0.0, "old": 0.01, "middle": 0.5, "newest": 1.0}
 CLIENT_OPTIONS: dict[str, list[str]] = {
@@ -48,6 +50,15 @@ def measure_read_rate(image: Json, options: list[str]) -> int:
     return int(len(volumes) * LAYOUT["volume_size"] / seconds / 1e6)
 
 
+def measure_random_reads(image: Json) -> Json:
+    """Returns the latency of reads that are issued one at a time."""
+    options = ["--rw=randread", f"--bs={WRITE_BYTES}", f"--number_ios={RANDOM_READ_COUNT}", "--output-format=json"]
+    output = run_command("fio", "--name=job", "--ioengine=nbd", f"--uri={image['volumes'][0]['nbd_uri']}", *options)
+    report = json.loads(output[output.index("{") :])  # The NBD engine prints a line before the report.
+    nanoseconds = report["jobs"][0]["read"]["clat_ns"]["percentile"]
+    return {f"random_cold_p{percent}_us": nanoseconds[f"{percent}.000000"] // 1000 for percent in [50, 99]}
+
+
 def measure_image(environment: Environment, cluster: Cluster, point: str) -> Json:
     rates = {}
     with cluster.open_image(point) as image:
@@ -55,11 +66,12 @@ def measure_image(environment: Environment, cluster: Cluster, point: str) -> Jso
             evict_page_cache(environment.data_directory)
             rates[f"{client}_cold"] = measure_read_rate(image, options)
             rates[f"{client}_cached"] = measure_read_rate(image, options)
-    return rates
+        evict_page_cache(environment.data_directory)
+        return rates | measure_random_reads(image)
 
 
 def run_image_reads(environment: Environment) -> Json:
-    """MB/s of nbdcopy from the replica and from later images, after --journal-gb of writes. Use a disk."""
+    """Sequential MB/s and random read latency of the replica and later images, after --journal-gb. Use a disk."""
     with environment.start_cluster(LAYOUT, journal_size=UNTRIMMED_JOURNAL_SIZE) as cluster:
         move_journal_to_replica(cluster)
         points = {}
