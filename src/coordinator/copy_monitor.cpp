@@ -170,6 +170,7 @@ Task<Result<pb::WatchCopies::Reply>> CopyMonitor::fetch_report(std::string appli
   request.set_group(store_.get_group_name());
   request.set_known_version(known_version);
   request.set_hold_us(hold.count());
+  request.set_is_log_full(log_budget_.has_waiting_batch());
   if (const ApplianceReport* report = find_report(appliance)) {
     const OfferedPoints& points = get_points();
     for (const CopyReport& copy : report->reply.copies()) {

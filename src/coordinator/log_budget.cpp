@@ -30,8 +30,9 @@ void LogBudget::configure(const pb::GroupSpec& spec) {
 void LogBudget::record_demand(StreamId stream_id, const pb::LogDemand& demand, MonotonicTime now) {
   const auto stream = streams_.find(stream_id);
   if (stream == streams_.end()) return;
-  stream->second = {demand, std::max(demand.occupied_bytes(), demand.limit_bytes())};
-  update_excess(demand.limit_bytes() == 0);
+  const bool was_unlimited = !stream->second.has_reported || demand.limit_bytes() == 0;
+  stream->second = {demand, std::max(demand.occupied_bytes(), demand.limit_bytes()), true};
+  update_excess(was_unlimited);
   update_stall(now);
 }
 
@@ -40,6 +41,7 @@ void LogBudget::forget_demand(StreamId stream_id) {
   if (stream == streams_.end()) return;
   stream->second.demand.clear_waiting_bytes();
   stream->second.demand.clear_is_trimming();
+  stream->second.demand.clear_has_stalled_commit();
   stream->second.reserved_bytes = stream->second.demand.occupied_bytes();
 }
 
@@ -60,15 +62,18 @@ void LogBudget::update_excess(bool may_grow) {
   if (excess_bytes < excess_bytes_ || (may_grow && occupied_bytes > get_total_bytes())) excess_bytes_ = excess_bytes;
 }
 
+bool LogBudget::has_waiting_batch() const {
+  return std::ranges::any_of(streams_, [](const auto& entry) { return entry.second.demand.waiting_bytes() != 0; });
+}
+
 void LogBudget::update_stall(MonotonicTime now) {
-  bool is_waiting = false;
-  bool is_trimming = false;
-  for (const auto& [stream_id, stream] : streams_) {
-    is_waiting = is_waiting || stream.demand.waiting_bytes() != 0;
-    is_trimming = is_trimming || stream.demand.is_trimming();
-  }
+  const bool is_trimming =
+      std::ranges::any_of(streams_, [](const auto& entry) { return entry.second.demand.is_trimming(); });
   if (is_trimming || sum_occupied_bytes() <= journal_size_bytes_) is_suspended_ = false;
-  if (is_trimming || !is_waiting) return stall_start_time_.reset();
+  // A larger log would commit nothing more.
+  const bool has_stalled_commit =
+      std::ranges::any_of(streams_, [](const auto& entry) { return entry.second.demand.has_stalled_commit(); });
+  if (is_trimming || has_stalled_commit || !has_waiting_batch()) return stall_start_time_.reset();
   if (!stall_start_time_) stall_start_time_ = now;
   if (now - *stall_start_time_ < kStallTimeout) return;
   TIDEMARK_PROBE("coordinator_log_limits_suspended");

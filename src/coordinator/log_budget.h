@@ -23,11 +23,13 @@ class LogBudget {
   void forget_demand(StreamId stream_id);
   // Returns 0, for no limit, while trimming is unable to make room.
   uint64_t issue_limit(StreamId stream_id);
+  bool has_waiting_batch() const;
 
  private:
   struct Stream {
     pb::LogDemand demand;
     uint64_t reserved_bytes = 0;
+    bool has_reported = false;
   };
 
   uint64_t get_total_bytes() const;

@@ -220,6 +220,7 @@ Status BlockStore::write_zeros(VolumeId volume_id, Extent extent) {
     if (chunk_number == ChunkDescriptor::kZeroChunk) continue;
     if (!chunk_number && chunk_part.length == kChunkBytes) {
       table_.add_zero_chunk(volume_id, chunk_part.offset);
+      record_change(volume_id, chunk_part);
       continue;
     }
     for (const Extent part : split_extent(chunk_part, kSectorCoverageBytes)) {
@@ -272,6 +273,7 @@ Status BlockStore::write_in_sector(VolumeId volume_id, Extent extent, ByteSpan s
     cursor = end;
   }
   table_.update_sector(address / kSectorCoverageBytes, *sector);
+  record_change(volume_id, extent);
   if (table_.get_modified_sectors().size() < kMaximumModifiedSectors) return {};
   return record_failure(commit_changes());
 }
@@ -284,6 +286,20 @@ Status BlockStore::write_data(BlockState slot, uint64_t address, ByteSpan source
     iterator = unsynced_files_.emplace(file.get_path(), std::move(open_file)).first;
   }
   return iterator->second->write(address % kDataFileBytes, source);
+}
+
+std::shared_ptr<ChangedBlocks> BlockStore::track_changes() {
+  auto changes = std::make_shared<ChangedBlocks>();
+  const std::scoped_lock lock(write_mutex_);
+  std::erase_if(change_trackers_, [](const auto& tracker) { return tracker.expired(); });
+  change_trackers_.push_back(changes);
+  return changes;
+}
+
+void BlockStore::record_change(VolumeId volume_id, Extent extent) {
+  for (const auto& tracker : change_trackers_) {
+    if (const auto changes = tracker.lock()) changes->add_extent(volume_id, extent);
+  }
 }
 
 Status BlockStore::flush() {

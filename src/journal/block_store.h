@@ -10,6 +10,7 @@
 #include <span>
 
 #include "journal/block_table.h"
+#include "journal/changed_blocks.h"
 #include "journal/extents.h"
 
 namespace tidemark::journal {
@@ -60,6 +61,8 @@ class BlockStore {
   Status release_chunk(const ChunkDescriptor& chunk);
   // Flushes, then rewrites the chunk directory if its file is damaged.
   Status scrub_directory();
+  // While the result has an owner, it receives the blocks of each write, once reads return the new content.
+  std::shared_ptr<ChangedBlocks> track_changes();
 
  private:
   // The table entries of one sector's blocks, and the address of the first block in the data files.
@@ -87,6 +90,7 @@ class BlockStore {
   Status write_in_sector(VolumeId volume_id, Extent extent, ByteSpan source, WriteMode mode,
                          BlockState empty_state = BlockState::kZeros);
   Status write_data(BlockState slot, uint64_t address, ByteSpan source);
+  void record_change(VolumeId volume_id, Extent extent);
   Status commit_changes();
   Status deallocate_blocks(BlockState slot, const std::vector<Extent>& addresses);
   Status measure_allocated_bytes();
@@ -105,6 +109,7 @@ class BlockStore {
   std::mutex write_mutex_;
   std::map<std::string, std::shared_ptr<File>> unsynced_files_;
   std::set<std::string> synced_paths_;  // Data files whose directory entries are known to be durable.
+  std::vector<std::weak_ptr<ChangedBlocks>> change_trackers_;
   Status write_status_;
 };
 

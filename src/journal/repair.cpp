@@ -223,8 +223,8 @@ Result<Buffer> read_repair_data(const View& view, const std::string& encoded_req
   return encode_message(reply);
 }
 
-Status apply_repair(JournalState& state, const TrimSettings& settings, bool may_change_blocks,
-                    const std::string& encoded_request, const Buffer& encoded_reply) {
+Status apply_repair(JournalState& state, const TrimSettings& settings, const std::string& encoded_request,
+                    const Buffer& encoded_reply) {
   pb::RepairRequest request;
   RETURN_IF_ERROR(decode_message(to_bytes(encoded_request), "a repair request", request));
   RETURN_IF_ERROR(check_repairable(request));
@@ -233,12 +233,7 @@ Status apply_repair(JournalState& state, const TrimSettings& settings, bool may_
   const std::optional<Damage> damage = state.get_damage_log().get_oldest_damage();
   if (!damage || damage->id != request.damage_id()) return {};  // Trimming or truncation has removed the damage.
 
-  if (reply.has_floor_image()) {
-    if (!may_change_blocks) {
-      return make_error(ErrorCode::kUnavailable, "blocks cannot be repaired while a snapshot is being read");
-    }
-    RETURN_IF_ERROR(replace_blocks(state, settings, damage->blocks.value(), reply));
-  }
+  if (reply.has_floor_image()) RETURN_IF_ERROR(replace_blocks(state, settings, damage->blocks.value(), reply));
   if (!reply.batches().empty()) RETURN_IF_ERROR(replace_batches(*state.get_view(), damage->span.value(), reply));
   state.get_damage_log().remove_damage(damage->id);
   return {};

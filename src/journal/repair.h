@@ -21,8 +21,8 @@ struct TrimSettings {
 
 std::optional<std::string> make_repair_request(const View& view, const TrimSettings& settings);
 Result<Buffer> read_repair_data(const View& view, const std::string& encoded_request);
-// The caller excludes all other maintenance. `may_change_blocks` is false while a snapshot is being read.
-Status apply_repair(JournalState& state, const TrimSettings& settings, bool may_change_blocks,
-                    const std::string& encoded_request, const Buffer& encoded_reply);
+// The caller excludes all other maintenance.
+Status apply_repair(JournalState& state, const TrimSettings& settings, const std::string& encoded_request,
+                    const Buffer& encoded_reply);
 
 }  // namespace tidemark::journal

@@ -6,7 +6,7 @@
 #include "journal/pin_releaser.h"
 #include "journal/repair.h"
 #include "journal/scrubber.h"
-#include "journal/snapshot.h"
+#include "journal/snapshot_reader.h"
 #include "journal/trimmer.h"
 #include "journal/volume_releaser.h"
 
@@ -48,6 +48,7 @@ JournalUsage measure_usage(const View& view) {
     const uint64_t bytes =
         total.end_offset + segment.descriptor.span_count * sizeof(LogSpan) + total.record_count * sizeof(IndexEntry);
     usage.candidates.back().last_gsn = total.last_gsn;
+    usage.candidates.back().last_position = total.last_position;
     usage.candidates.back().bytes += bytes;
     usage.log_bytes += bytes;
   }
@@ -85,6 +86,7 @@ class DiskJournal final : public StreamJournal {
   void set_retained_volumes(std::set<VolumeId> volume_ids) override {
     volume_releaser_.set_retained_volumes(std::move(volume_ids));
   }
+  void set_held_position(std::optional<StreamPosition> position) override { trimmer_.set_held_position(position); }
 
   Status read(VolumeId volume_id, Gsn at, uint64_t offset, MutableByteSpan destination) override {
     RETURN_IF_ERROR(check_extent({offset, destination.size()}));
@@ -127,20 +129,15 @@ class DiskJournal final : public StreamJournal {
         settings_ = {trim_point, pins};
       }
       RETURN_IF_ERROR(mark_damaged_blocks(*state_.get_view()));
-      const bool may_trim = !has_snapshot_reader();
-      if (may_trim) RETURN_IF_ERROR(log_writer_.seal_if_passed(trim_point));
+      RETURN_IF_ERROR(log_writer_.seal_if_passed(trim_point));
       ASSIGN_OR_RETURN(const bool has_indexed, indexer_.index_sealed_segments(trim_point));
       ASSIGN_OR_RETURN(const bool has_merged, indexer_.continue_merge());
       ASSIGN_OR_RETURN(const bool has_rebuilt, indexer_.rebuild_damaged_run());
-      bool has_trimmed = false;
-      bool has_merged_pin = false;
-      if (may_trim) {
-        RETURN_IF_ERROR(pin_releaser_.retire_pins(pins));
-        ASSIGN_OR_RETURN(has_trimmed, trimmer_.trim(trim_point, pins));
-        ASSIGN_OR_RETURN(has_merged_pin, pin_releaser_.merge_retired_pin());
-        if (!has_trimmed) {
-          ASSIGN_OR_RETURN(has_trimmed, volume_releaser_.release_next_chunks());
-        }
+      RETURN_IF_ERROR(pin_releaser_.retire_pins(pins));
+      ASSIGN_OR_RETURN(bool has_trimmed, trimmer_.trim(trim_point, pins));
+      ASSIGN_OR_RETURN(const bool has_merged_pin, pin_releaser_.merge_retired_pin());
+      if (!has_trimmed) {
+        ASSIGN_OR_RETURN(has_trimmed, volume_releaser_.release_next_chunks());
       }
       ASSIGN_OR_RETURN(const bool has_deleted, pin_releaser_.delete_released_pin());
       return has_indexed || has_merged || has_rebuilt || has_trimmed || has_merged_pin || has_deleted;
@@ -168,24 +165,28 @@ class DiskJournal final : public StreamJournal {
   }
 
   Status apply_repair(const std::string& request, const Buffer& data) override {
-    return run_exclusively(
-        [&] { return journal::apply_repair(state_, settings_, !has_snapshot_reader(), request, data); });
+    return run_exclusively([&] { return journal::apply_repair(state_, settings_, request, data); });
   }
 
   void set_accepts_losses(bool accepts_losses) override { state_.get_damage_log().set_accepts_losses(accepts_losses); }
   bool has_lost_data() override { return state_.get_damage_log().has_recent_loss(); }
 
   Result<std::unique_ptr<SnapshotReader>> open_snapshot() override {
-    return run_exclusively([&]() -> Result<std::unique_ptr<SnapshotReader>> {
-      RETURN_IF_ERROR(trimmer_.finish_interrupted_trim());
-      const std::shared_ptr<const View> view = state_.get_view();
-      ASSIGN_OR_RETURN(pb::StreamSummary summary, log_writer_.read_start_summary(view->get_segment(0)));
-      return make_snapshot_reader(*view, std::move(summary), trim_suspension_);
-    });
+    // A crash during a trim can have left torn blocks in the replica.
+    RETURN_IF_ERROR(run_exclusively([this] { return trimmer_.finish_interrupted_trim(); }));
+    return make_snapshot_reader(state_, std::bind_front(&DiskJournal::run_at_checkpoint, this));
   }
 
  private:
-  bool has_snapshot_reader() const { return trim_suspension_.use_count() > 1; }
+  Status run_at_checkpoint(const std::function<void(const pb::StreamSummary&)>& visit) {
+    return run_exclusively([&]() -> Status {
+      RETURN_IF_ERROR(trimmer_.finish_interrupted_trim());
+      const std::shared_ptr<const View> view = state_.get_view();
+      ASSIGN_OR_RETURN(const pb::StreamSummary summary, log_writer_.read_start_summary(view->get_segment(0)));
+      visit(summary);
+      return {};
+    });
+  }
 
   // After an I/O error the files may differ from the view, so nothing is written until the journal is opened again.
   template <typename Operation>
@@ -211,7 +212,6 @@ class DiskJournal final : public StreamJournal {
   Scrubber scrubber_{state_, log_writer_};
   VolumeReleaser volume_releaser_{state_};
   Status maintenance_status_;
-  const std::shared_ptr<const void> trim_suspension_ = std::make_shared<bool>();  // Shared with each snapshot reader.
 
   std::mutex settings_mutex_;
   TrimSettings settings_;  // Changed under both mutexes.

@@ -24,6 +24,7 @@ inline constexpr ErrorCode kLostDataError = ErrorCode::kFailedPrecondition;
 // A prefix of the log that one trim can release.
 struct TrimCandidate {
   Gsn last_gsn;
+  StreamPosition last_position;
   uint64_t bytes = 0;
 };
 
@@ -34,13 +35,24 @@ struct JournalUsage {
   std::vector<TrimCandidate> candidates;  // Oldest first; the bytes are not cumulative.
 };
 
-// Reads a consistent snapshot of the replica files and pins for a rebuild. The log after the snapshot is retained while
-// this object lives.
+// Reads the replica files and pins for a rebuild, without suspending maintenance. The chunks add up to their state at
+// the last chunk. Not thread-safe, and usable only while its journal is open and no call has failed.
 class SnapshotReader {
  public:
+  enum class Progress : uint8_t {
+    kScanning,   // Some blocks have never been read.
+    kResending,  // Only blocks that maintenance has changed are left.
+    kCurrent,    // Nothing is left, until maintenance changes more.
+    kFinished,   // This was the last chunk.
+  };
+  struct Chunk {
+    Buffer bytes;  // At most a few MiB.
+    Progress progress = Progress::kScanning;
+  };
+
   virtual ~SnapshotReader() = default;
-  // Returns the next chunk, of a few MiB, or an empty buffer at the end.
-  virtual Result<Buffer> read_chunk() = 0;
+  // The snapshot ends where the log begins, so pass `may_finish` only while the whole log is held.
+  virtual Result<Chunk> read_chunk(bool may_finish) = 0;
 };
 
 // Writes the chunks of a SnapshotReader to an empty directory. After `finish`, StreamJournal::open yields a journal
@@ -74,7 +86,7 @@ class StreamJournal {
   // Returns the batches that follow `after`, at least one if there is any. kTrimmed if they have left the log.
   virtual Result<std::vector<Batch>> read_batches(StreamPosition after, size_t maximum_bytes) = 0;
 
-  // These four do no I/O and may be called on the runtime's thread.
+  // These six do no I/O and may be called on the runtime's thread.
   virtual pb::StreamSummary get_summary() = 0;
   virtual JournalUsage get_usage() = 0;
   // A log segment is the unit of trimming. It is sealed at this size, or when its time labels span this duration.
@@ -82,6 +94,8 @@ class StreamJournal {
   virtual void set_segment_duration(Duration duration) = 0;
   // Lets run_maintenance free the replica's blocks of every other volume, once its records have left the log.
   virtual void set_retained_volumes(std::set<VolumeId> volume_ids) = 0;
+  // Keeps later steps of run_maintenance from trimming the batches after `position`. nullopt holds nothing.
+  virtual void set_held_position(std::optional<StreamPosition> position) = 0;
 
   virtual Status read(VolumeId volume_id, Gsn at, uint64_t offset, MutableByteSpan destination) = 0;
   // These three are described in stream.proto.

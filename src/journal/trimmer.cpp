@@ -10,14 +10,14 @@ namespace {
 constexpr uint64_t kMaximumTrimBytes = 256 * kMebibyte;
 constexpr uint64_t kMaximumTrimRecords = 512 * 1024;
 
-size_t count_due_segments(const Layout& layout, Gsn trim_point) {
+size_t count_due_segments(const Layout& layout, Gsn trim_point, std::optional<StreamPosition> held_position) {
   size_t count = 0;
   uint64_t bytes = 0;
   uint64_t record_count = 0;
   while (!trim_point.is_zero() && count < layout.segments.size() && bytes < kMaximumTrimBytes &&
          record_count < kMaximumTrimRecords) {
     const LogSpan& total = layout.segments[count]->descriptor.total;
-    if (total.last_gsn > trim_point) break;
+    if (total.last_gsn > trim_point || (held_position && total.last_position > *held_position)) break;
     bytes += total.end_offset;
     record_count += total.record_count;
     ++count;
@@ -61,6 +61,16 @@ Result<View> Trimmer::make_trim_view(size_t segment_count) const {
   return view;
 }
 
+void Trimmer::set_held_position(std::optional<StreamPosition> position) {
+  const std::scoped_lock lock(hold_mutex_);
+  held_position_ = position;
+}
+
+std::optional<StreamPosition> Trimmer::get_held_position() {
+  const std::scoped_lock lock(hold_mutex_);
+  return held_position_;
+}
+
 Result<bool> Trimmer::trim(Gsn trim_point, const std::set<Gsn>& pins) {
   const std::shared_ptr<const View> view = state_.get_view();
   if (view->layout->applying_segment_count != 0) {
@@ -68,7 +78,7 @@ Result<bool> Trimmer::trim(Gsn trim_point, const std::set<Gsn>& pins) {
     return true;
   }
   Layout layout = *view->layout;
-  layout.applying_segment_count = count_due_segments(layout, trim_point);
+  layout.applying_segment_count = count_due_segments(layout, trim_point, get_held_position());
   if (layout.applying_segment_count == 0) return false;
   const Gsn last_gsn = layout.segments[layout.applying_segment_count - 1]->descriptor.total.last_gsn;
   ASSIGN_OR_RETURN(const View trim_view, make_trim_view(layout.applying_segment_count));

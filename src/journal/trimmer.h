@@ -7,6 +7,8 @@
 //   4. The manifest raises applied_gsn to B, and the segments are deleted.
 #pragma once
 
+#include <mutex>
+#include <optional>
 #include <set>
 
 #include "journal/indexer.h"
@@ -24,14 +26,19 @@ class Trimmer {
   Result<bool> trim(Gsn trim_point, const std::set<Gsn>& pins);
   // Completes a trim that a crash or an error interrupted, if there is one.
   Status finish_interrupted_trim();
+  // See StreamJournal::set_held_position. Thread-safe.
+  void set_held_position(std::optional<StreamPosition> position);
 
  private:
+  std::optional<StreamPosition> get_held_position();
   Result<View> make_trim_view(size_t segment_count) const;
   Status apply_and_release(const View& trim_view);
 
   JournalState& state_;
   SegmentPool& segment_pool_;
   Indexer& indexer_;
+  std::mutex hold_mutex_;
+  std::optional<StreamPosition> held_position_;
 };
 
 }  // namespace tidemark::journal

@@ -7,28 +7,36 @@ namespace tidemark {
 namespace {
 
 constexpr Duration kPollInterval = 2ms;
-constexpr Duration kMaximumCatchUpDelay = 100ms;  // Per batch.
+constexpr Duration kMaximumCatchUpDelay = 50ms;
 // A limit ends when a batch has waited this long without a request from the coordinator.
 constexpr Duration kCoordinatorTimeout = 2s;
-// A rebuild suspends trimming, so appends wait only for one that is shorter than this.
-constexpr Duration kRebuildTimeout = 1s;
 // A batch that exceeds this fraction of journal_size needs only that much room, since it might never fit.
-constexpr uint64_t kLargeBatchDivisor = 16;
+constexpr uint64_t kLargeBatchDivisor = 6;
+// Until the coordinator sends their limits, all streams together may grow by this fraction of journal_size.
+constexpr uint64_t kProvisionalRoomDivisor = 32;
+// The coordinator keeps the limits during a commit stall in this range. A longer one must not stop the other streams.
+constexpr Duration kMinimumCommitStall = 500ms;
+constexpr Duration kMaximumCommitStall = 20s;
 constexpr Duration kLoggedDelay = 1s;
 
 }  // namespace
 
 AppendThrottle::AppendThrottle(CopyContext& context, CopyMaintenance& maintenance, const ReplicationWindow& window,
-                               const BackupLinks& links, std::function<void()> poll_backups)
+                               BackupLinks& links, std::function<void()> poll_backups)
     : context_(context),
       maintenance_(maintenance),
       window_(window),
       links_(links),
-      poll_backups_(std::move(poll_backups)) {}
+      poll_backups_(std::move(poll_backups)),
+      catch_up_budget_(kMaximumCatchUpDelay) {
+  limit_bytes_ = maintenance.measure_log().total_bytes + context.get_journal_share_bytes() / kProvisionalRoomDivisor;
+}
 
-void AppendThrottle::set_log_limit(uint64_t limit_bytes) {
+void AppendThrottle::set_log_limit(uint64_t limit_bytes, bool is_group_log_full) {
   limit_bytes_ = limit_bytes;
   limit_time_ = context_.get_time();
+  const bool lacks_log_space = is_group_log_full || waiting_bytes_ != 0 || context_.resources.is_disk_full;
+  for (auto& [backup, link] : links_) link.record_log_pressure(lacks_log_space);
 }
 
 uint64_t AppendThrottle::measure_logs() {
@@ -39,33 +47,35 @@ uint64_t AppendThrottle::measure_logs() {
   return backlog_bytes;
 }
 
-uint64_t AppendThrottle::get_effective_limit() const {
-  const auto is_rebuilding = [](const auto& entry) { return entry.second.get_snapshot_age() > kRebuildTimeout; };
-  return std::ranges::any_of(links_, is_rebuilding) ? 0 : limit_bytes_;
-}
-
 pb::LogDemand AppendThrottle::measure_demand() {
+  const StreamPosition position = window_.get_committed_position();
+  if (std::exchange(reported_position_, position) != position || window_.uncommitted_bytes == 0) {
+    commit_progress_time_ = context_.get_time();
+  }
+  const Duration stall = context_.get_time() - commit_progress_time_;
   pb::LogDemand demand;
   demand.set_is_trimming(measure_logs() != 0);
   demand.set_occupied_bytes(occupied_bytes_);
+  demand.set_has_stalled_commit(stall > kMinimumCommitStall && stall < kMaximumCommitStall);
   demand.set_waiting_bytes(waiting_bytes_);
-  demand.set_limit_bytes(get_effective_limit());
+  demand.set_limit_bytes(limit_bytes_);
   return demand;
 }
 
 bool AppendThrottle::has_log_room(uint64_t batch_bytes) {
-  const uint64_t limit_bytes = get_effective_limit();
-  if (limit_bytes == 0 || occupied_bytes_ + batch_bytes <= limit_bytes) return true;
+  if (limit_bytes_ == 0 || occupied_bytes_ + batch_bytes <= limit_bytes_) return true;
   measure_logs();
-  return occupied_bytes_ + batch_bytes <= limit_bytes;
+  return occupied_bytes_ + batch_bytes <= limit_bytes_;
 }
 
-bool AppendThrottle::is_backup_catching_up() const {
-  return std::ranges::any_of(links_, [](const auto& entry) { return entry.second.should_delay_appends(); });
+bool AppendThrottle::should_wait_for_backup() {
+  const auto is_losing = [](const auto& entry) { return entry.second.is_catch_up_losing(); };
+  catch_up_budget_.update_state(context_.get_time(), std::ranges::any_of(links_, is_losing));
+  return catch_up_budget_.is_delaying();
 }
 
 Task<Status> AppendThrottle::wait_for_room(uint64_t batch_bytes) {
-  if (has_log_room(batch_bytes) && !is_backup_catching_up()) co_return Status();
+  if (has_log_room(batch_bytes) && !should_wait_for_backup()) co_return Status();
   TIDEMARK_PROBE("copy_append_delayed");
   const MonotonicTime start_time = context_.get_time();
   const ScopeExit finish_waiting([this] { waiting_bytes_ = 0; });
@@ -76,7 +86,7 @@ Task<Status> AppendThrottle::wait_for_room(uint64_t batch_bytes) {
     if (!has_log_room(batch_bytes)) {
       waiting_bytes_ = batch_bytes;
       context_.report_state.mark_changed();
-    } else if (!is_backup_catching_up() || now - start_time >= kMaximumCatchUpDelay) {
+    } else if (!should_wait_for_backup()) {
       co_return Status();
     }
     if (now - start_time > kHandlerTimeout) {

@@ -1,4 +1,4 @@
-// Delays a primary's appends: to keep its log within the coordinator's limit, and to let a backup catch up.
+// Delays a primary's appends: to keep its log within the coordinator's limit, and briefly to let a backup catch up.
 #pragma once
 
 #include <functional>
@@ -12,15 +12,15 @@ namespace tidemark {
 
 using BackupLinks = std::map<std::string, BackupLink>;
 
-// Lives for one view, and starts without a limit. The arguments must outlive it.
+// Lives for one view, and starts with a provisional limit just above the log's size. The arguments must outlive it.
 class AppendThrottle {
  public:
   // `poll_backups` makes the backups report their state.
   AppendThrottle(CopyContext& context, CopyMaintenance& maintenance, const ReplicationWindow& window,
-                 const BackupLinks& links, std::function<void()> poll_backups);
+                 BackupLinks& links, std::function<void()> poll_backups);
 
-  // 0 removes the limit.
-  void set_log_limit(uint64_t limit_bytes);
+  // 0 removes the limit. `is_group_log_full` says that a batch of some stream of the group is waiting for log space.
+  void set_log_limit(uint64_t limit_bytes, bool is_group_log_full);
   pb::LogDemand measure_demand();
 
   // Returns when a batch of `batch_bytes` may be appended, or kUnavailable after kHandlerTimeout.
@@ -30,21 +30,23 @@ class AppendThrottle {
  private:
   // Updates occupied_bytes_, and returns the largest backlog of trimming among the copies.
   uint64_t measure_logs();
-  // Returns 0 if there is none.
-  uint64_t get_effective_limit() const;
   bool has_log_room(uint64_t batch_bytes);
-  bool is_backup_catching_up() const;
+  // Charges the catch-up budget for the time since the previous call.
+  bool should_wait_for_backup();
   void log_delay(Duration delay);
 
   CopyContext& context_;
   CopyMaintenance& maintenance_;
   const ReplicationWindow& window_;
-  const BackupLinks& links_;
+  BackupLinks& links_;
   const std::function<void()> poll_backups_;
   uint64_t limit_bytes_ = 0;
   MonotonicTime limit_time_;
   uint64_t occupied_bytes_ = 0;  // At the last measurement, plus the appends since.
   uint64_t waiting_bytes_ = 0;
+  StreamPosition reported_position_;    // Committed at the last measure_demand.
+  MonotonicTime commit_progress_time_;  // When that last found commits advancing, or none pending.
+  DelayBudget catch_up_budget_;
   Duration unlogged_delay_{};
 };
 

@@ -18,7 +18,8 @@ constexpr Duration kMinimumRetryDelay = 20ms;
 constexpr Duration kMaximumRetryDelay = 2s;
 constexpr Duration kStableSessionDuration = 10s;
 constexpr uint64_t kMessageBytes = 4 * kMebibyte;
-constexpr int64_t kMaximumAppendCreditBytes = 64 * kMebibyte;
+// A paused catch-up sends empty messages at this interval, whose replies tell when to continue.
+constexpr Duration kPausedPollInterval = 20ms;
 
 }  // namespace
 
@@ -55,10 +56,32 @@ std::optional<std::string> BackupLink::find_removal_reason() const {
   return std::nullopt;
 }
 
-void BackupLink::charge_appended_bytes(uint64_t appended_bytes) {
-  if (!is_replaying_log()) return;
-  append_credit_bytes_ =
-      std::max(append_credit_bytes_ - static_cast<int64_t>(appended_bytes), -kMaximumAppendCreditBytes);
+void BackupLink::record_append(uint64_t appended_bytes) {
+  if (catch_up_) catch_up_->pacer.record_append(appended_bytes);
+}
+
+bool BackupLink::is_catch_up_losing() const {
+  return catch_up_ && phase_ == Phase::kLog && !is_required() && catch_up_->pacer.is_transfer_losing();
+}
+
+void BackupLink::record_log_pressure(bool lacks_log_space) {
+  if (catch_up_) catch_up_->trim_hold.record_log_pressure(lacks_log_space);
+}
+
+bool BackupLink::should_pause_catch_up() const {
+  if (!catch_up_ || is_required() || !store_.is_ready()) return false;
+  // The backup's log keeps the size bound too.
+  if (backup_log_size_.backlog_bytes != 0 &&
+      backup_log_size_.total_bytes > store_.get_files().get_journal().get_usage().log_bytes) {
+    return true;
+  }
+  return catch_up_->pacer.should_pause_transfer(sender_->has_payload_in_flight()) &&
+         !catch_up_->trim_hold.is_blocking();
+}
+
+void BackupLink::record_reply(const pb::Replicate::Reply& reply) {
+  backup_log_size_ = {.total_bytes = reply.log_bytes(), .backlog_bytes = reply.trim_backlog_bytes()};
+  if (catch_up_) catch_up_->pacer.record_reply(reply);
 }
 
 void BackupLink::forward_overlay_update(const std::vector<OverlayWrite>& writes, uint64_t version, bool must_flush) {
@@ -76,10 +99,7 @@ Task<> BackupLink::run() {
     const MonotonicTime start_time = context_.get_time();
     const Status status = co_await run_session();
     if (is_current() && context_.get_time() - start_time > kStableSessionDuration) retry_delay_ = {};
-    // A rebuild suspends trimming. One that fails on a full disk or on corrupt data is likely to fail again.
-    const bool is_rebuild_failing = snapshot_ && !is_retryable(status.error());
     end_session(status.error());
-    if (is_rebuild_failing) co_await sleep_for(context_.runtime, context_.get_time() - start_time);
     retry_delay_ = std::clamp(retry_delay_ * 2, kMinimumRetryDelay, kMaximumRetryDelay);
     co_await sleep_for(context_.runtime, retry_delay_);
   }
@@ -96,8 +116,8 @@ void BackupLink::end_session(const Error& error) {
   is_joining_ = false;
   sent_barrier_ = 0;
   acknowledgement_ = {};
-  snapshot_.reset();
-  rebuild_slot_.reset();
+  backup_log_size_ = {};
+  catch_up_.reset();
   sender_.reset();
   context_.log_changed.notify_all();
   context_.control_changed.notify_all();
@@ -112,9 +132,13 @@ Task<Status> BackupLink::run_session() {
                       co_await context_.get_route(backup_, ChannelClass::kBulk).call(request, kHandlerTimeout));
   supports_lost_data_ = backup_state.supports_lost_data();
   sender_.emplace(context_, backup_, backup_state.session_id(), window_.changed);
+  catch_up_.emplace(context_, store_);
   CO_ASSIGN_OR_RETURN(const StreamPosition position, co_await align_log(backup_state));
-  if (snapshot_) backup_state.Clear();
-  CO_RETURN_IF_ERROR(co_await synchronize_overlays(std::move(backup_state)));
+  if (catch_up_->rebuild_slot) backup_state.Clear();
+  // Trimming does not wait for the overlays, so a copy outside the set receives the log meanwhile.
+  TaskScope overlay_transfer;
+  overlay_transfer.spawn(synchronize_overlays(std::move(backup_state)));
+  if (is_member_) co_await overlay_transfer.wait_until_empty();
   co_return co_await send_log(position);
 }
 
@@ -125,8 +149,12 @@ Task<Result<StreamPosition>> BackupLink::align_log(const pb::StartSession::Reply
     needs_rebuild_ = true;
     // A member could still take over, so its data is deleted only after it has left the set.
     if (is_member_) co_return make_error(ErrorCode::kUnavailable, "the backup must leave the set before its rebuild");
+    if (!backup_state.supports_live_snapshot()) {
+      co_return make_error(ErrorCode::kIncompatibleVersion, "appliance={} must be upgraded to be rebuilt", backup_);
+    }
     co_return co_await send_snapshot();
   }
+  catch_up_->trim_hold.set_position(*common_position);
   if (*common_position != from_proto(backup_state.summary().position())) {
     pb::Replicate truncation;
     *truncation.mutable_truncate_after() = to_proto(*common_position);
@@ -148,22 +176,14 @@ Task<T> BackupLink::read_history(Function read) {
 
 Task<Result<StreamPosition>> BackupLink::send_snapshot() {
   TIDEMARK_PROBE("copy_rebuilt_from_snapshot");
-  rebuild_slot_ = co_await context_.resources.rebuild_slots.acquire();
-  phase_ = Phase::kSnapshot;
-  snapshot_time_ = context_.get_time();
-  CO_ASSIGN_OR_RETURN(snapshot_,
+  catch_up_->rebuild_slot = co_await context_.resources.rebuild_slots.acquire();
+  CO_ASSIGN_OR_RETURN(std::shared_ptr<SnapshotReader> snapshot,
                       co_await read_history([](CopyFiles& files) { return files.get_journal().open_snapshot(); }));
   pb::Replicate message;
   message.mutable_begin_rebuild();
   sender_->send(message);
-  message.mutable_snapshot_chunk();
-  while (true) {
-    CO_ASSIGN_OR_RETURN(Buffer chunk,
-                        co_await read_history([snapshot = snapshot_](CopyFiles&) { return snapshot->read_chunk(); }));
-    if (chunk.empty()) break;
-    CO_RETURN_IF_ERROR(co_await sender_->wait_for_room());
-    sender_->send(message, {std::move(chunk)});
-  }
+  CO_RETURN_IF_ERROR(co_await send_snapshot_chunks(std::move(snapshot)));
+  catch_up_->trim_hold.renew_budget();
   CO_RETURN_IF_ERROR(co_await sender_->wait_until_acknowledged());
   message.mutable_finish_rebuild()->set_history_id(window_.history_id);
   StreamPosition position;
@@ -174,7 +194,36 @@ Task<Result<StreamPosition>> BackupLink::send_snapshot() {
   co_return position;
 }
 
-Task<Status> BackupLink::synchronize_overlays(pb::StartSession::Reply backup_state) {
+Task<Status> BackupLink::send_snapshot_chunks(std::shared_ptr<SnapshotReader> snapshot) {
+  using Progress = SnapshotReader::Progress;
+  pb::Replicate message;
+  message.mutable_snapshot_chunk();
+  for (Progress progress = Progress::kScanning; progress != Progress::kFinished;) {
+    CO_RETURN_IF_ERROR(co_await sender_->wait_for_room());
+    while (should_pause_catch_up() && sender_->get_status()) co_await sleep_for(context_.runtime, kPausedPollInterval);
+    // The last changes are sent while the whole log is held, so that no more follow them.
+    catch_up_->trim_hold.set_position(progress == Progress::kScanning ? std::nullopt : std::optional(StreamPosition()));
+    const bool may_finish = catch_up_->trim_hold.is_effective();
+    if (progress == Progress::kCurrent && !may_finish) co_await sleep_for(context_.runtime, kPausedPollInterval);
+    CO_ASSIGN_OR_RETURN(SnapshotReader::Chunk chunk, co_await read_history([snapshot, may_finish](CopyFiles&) {
+                          return snapshot->read_chunk(may_finish);
+                        }));
+    const bool was_scanning = std::exchange(progress, chunk.progress) == Progress::kScanning;
+    catch_up_->pacer.record_transfer(chunk.bytes.size());
+    sender_->send(message, {std::move(chunk.bytes)}, [this](const auto& reply) { record_reply(reply); });
+    // The hold does not have to cover the backup's work on a full pipeline.
+    if (was_scanning && progress != Progress::kScanning)
+      CO_RETURN_IF_ERROR(co_await sender_->wait_until_acknowledged());
+  }
+  co_return Status();
+}
+
+Task<> BackupLink::synchronize_overlays(pb::StartSession::Reply backup_state) {
+  if (const Status status = co_await copy_overlays(backup_state); !status) sender_->fail(status.error());
+  window_.changed.notify_all();
+}
+
+Task<Status> BackupLink::copy_overlays(const pb::StartSession::Reply& backup_state) {
   {
     const auto lock = co_await window_.overlay_mutex.acquire();
     const bool is_equal = backup_state.exact_overlay_version() == store_.get_exact_overlay_version();
@@ -190,31 +239,38 @@ Task<Status> BackupLink::synchronize_overlays(pb::StartSession::Reply backup_sta
 }
 
 Task<Status> BackupLink::send_log(StreamPosition sent_position) {
-  append_credit_bytes_ = kMaximumAppendCreditBytes;
   MonotonicTime heartbeat_time = context_.get_time();
   while (true) {
     CO_RETURN_IF_ERROR(sender_->get_status());
     if (const auto reason = find_removal_reason(); reason && !is_member_) {
       co_return make_error(ErrorCode::kUnavailable, "the backup cannot join: {}", *reason);
     }
+    if (catch_up_) catch_up_->trim_hold.set_position(sent_position);
     const Duration heartbeat_delay = heartbeat_time - context_.get_time();
-    const bool has_news = sent_position < store_.get_tail_position() || sent_barrier_ < window_.requested_barrier;
-    if (!sender_->has_room() || (!has_news && heartbeat_delay > 0us)) {
+    if (!sender_->has_room() || (!has_news(sent_position) && heartbeat_delay > 0us)) {
       co_await wait_for_signal(context_.runtime, window_.changed,
                                heartbeat_delay > 0us ? heartbeat_delay : kDeadBackupTimeout);
       continue;
     }
-    std::vector<Batch> batches;
-    if (sent_position < window_.get_committed_position()) {
-      CO_ASSIGN_OR_RETURN(batches, co_await read_committed_batches(sent_position));
-    } else {
-      begin_joining();
-      batches = list_uncommitted_batches(sent_position);
-    }
+    CO_ASSIGN_OR_RETURN(const std::vector<Batch> batches, co_await read_next_batches(sent_position));
     if (!batches.empty()) sent_position = batches.back().get_header().get_position();
     send_batches(batches, sent_position);
     heartbeat_time = context_.get_time() + kHeartbeatInterval;
   }
+}
+
+bool BackupLink::has_news(StreamPosition sent_position) const {
+  if (phase_ != Phase::kLog) return sent_position < window_.get_committed_position();
+  return sent_position < store_.get_tail_position() || sent_barrier_ < window_.requested_barrier;
+}
+
+Task<Result<std::vector<Batch>>> BackupLink::read_next_batches(StreamPosition after) {
+  if (after >= window_.get_committed_position()) {
+    co_return try_begin_joining() ? list_uncommitted_batches(after) : std::vector<Batch>();
+  }
+  if (!should_pause_catch_up()) co_return co_await read_committed_batches(after);
+  co_await sleep_for(context_.runtime, kPausedPollInterval);
+  co_return std::vector<Batch>();
 }
 
 Task<Result<std::vector<Batch>>> BackupLink::read_committed_batches(StreamPosition after) {
@@ -229,16 +285,18 @@ Task<Result<std::vector<Batch>>> BackupLink::read_committed_batches(StreamPositi
   if (!batches) co_return batches;
   if (batches->empty()) co_return make_error(ErrorCode::kInternal, "the log ends at position={}", after);
   // Commits now wait for the backup, because it would otherwise stay one read behind for as long as the load lasts.
-  if (batches->back().get_header().get_position() >= committed_position) begin_joining();
+  if (batches->back().get_header().get_position() >= committed_position) try_begin_joining();
   co_return batches;
 }
 
-void BackupLink::begin_joining() {
+bool BackupLink::try_begin_joining() {
+  if (phase_ != Phase::kLog) return false;
   if (!is_required()) {
     last_progress_time_ = context_.get_time();
     failure_time_.reset();
   }
   is_joining_ = true;
+  return true;
 }
 
 std::vector<Batch> BackupLink::list_uncommitted_batches(StreamPosition after) const {
@@ -268,11 +326,10 @@ void BackupLink::send_batches(const std::vector<Batch>& batches, StreamPosition 
   append.set_requests_takeover(is_unfit_as_primary(context_, store_));
   if (is_current) sent_barrier_ = window_.requested_barrier;
 
-  const auto earned_credit_bytes = static_cast<int64_t>(get_total_size(payload) * 3 / 4);
+  if (catch_up_) catch_up_->pacer.record_transfer(get_total_size(payload));
   const Acknowledgement sent{end_position, sent_barrier_};
-  sender_->send(std::move(message), std::move(payload), [this, sent, earned_credit_bytes](const auto& reply) {
-    append_credit_bytes_ = std::min(append_credit_bytes_ + earned_credit_bytes, kMaximumAppendCreditBytes);
-    trim_backlog_bytes_ = reply.trim_backlog_bytes();
+  sender_->send(std::move(message), std::move(payload), [this, sent](const auto& reply) {
+    record_reply(reply);
     // Joining begins with a full pipeline, which a slow disk may need longer than kStallTimeout to write.
     if (is_joining_ && !is_member_) last_progress_time_ = context_.get_time();
     if (sent.barrier > 0) record_acknowledgement(sent);
@@ -283,8 +340,7 @@ void BackupLink::send_batches(const std::vector<Batch>& batches, StreamPosition 
 void BackupLink::record_acknowledgement(Acknowledgement acknowledgement) {
   if (!is_current()) {
     store_.set_blocks_backup(false);
-    snapshot_.reset();
-    rebuild_slot_.reset();
+    catch_up_.reset();
     failure_time_.reset();
     context_.control_changed.notify_all();
   }

@@ -6,8 +6,11 @@
 #include <string>
 #include <vector>
 
+#include "recovery/copy_maintenance.h"
 #include "recovery/replication_window.h"
 #include "recovery/session_sender.h"
+#include "recovery/transfer_pacer.h"
+#include "recovery/trim_hold.h"
 
 namespace tidemark {
 
@@ -34,20 +37,27 @@ class BackupLink {
   // Returns why a required backup should leave the in-sync set, or nullopt.
   std::optional<std::string> find_removal_reason() const;
 
-  // While a backup replays the log, appends may take only part of its rate, so that it catches up under any load.
-  bool is_replaying_log() const { return phase_ == Phase::kLog && !is_required(); }
-  void charge_appended_bytes(uint64_t appended_bytes);
-  bool should_delay_appends() const { return is_replaying_log() && append_credit_bytes_ < 0; }
-
-  uint64_t get_trim_backlog_bytes() const { return is_current() ? trim_backlog_bytes_ : 0; }
-  // For how long a rebuild of the backup has been suspending the primary's trimming.
-  Duration get_snapshot_age() const { return snapshot_ ? context_.get_time() - snapshot_time_ : Duration(); }
+  void record_append(uint64_t appended_bytes);
+  // Whether the backup replays the log too slowly to reach its end.
+  bool is_catch_up_losing() const;
+  // See TrimHold::record_log_pressure.
+  void record_log_pressure(bool lacks_log_space);
+  uint64_t get_trim_backlog_bytes() const { return is_current() ? backup_log_size_.backlog_bytes : 0; }
 
   // The caller holds the window's overlay_mutex.
   void forward_overlay_update(const std::vector<OverlayWrite>& writes, uint64_t version, bool must_flush);
 
  private:
-  enum class Phase : uint8_t { kIdle, kSnapshot, kOverlays, kLog };
+  enum class Phase : uint8_t { kIdle, kOverlays, kLog };
+
+  // The state of a session until the backup is current.
+  struct CatchUp {
+    CatchUp(CopyContext& context, CopyStore& store) : trim_hold(context, store), pacer(context) {}
+
+    TrimHold trim_hold;
+    TransferPacer pacer;
+    std::optional<Semaphore::Reservation> rebuild_slot;
+  };
 
   Task<> run();
   Task<Status> run_session();
@@ -58,12 +68,21 @@ class BackupLink {
   // These return the position at which the backup's log then ends.
   Task<Result<StreamPosition>> align_log(const pb::StartSession::Reply& backup_state);
   Task<Result<StreamPosition>> send_snapshot();
-  Task<Status> synchronize_overlays(pb::StartSession::Reply backup_state);
+  Task<Status> send_snapshot_chunks(std::shared_ptr<SnapshotReader> snapshot);
+  // Fails the session after an error.
+  Task<> synchronize_overlays(pb::StartSession::Reply backup_state);
+  Task<Status> copy_overlays(const pb::StartSession::Reply& backup_state);
+  bool should_pause_catch_up() const;
+  void record_reply(const pb::Replicate::Reply& reply);
   Task<Status> send_log(StreamPosition sent_position);
+  bool has_news(StreamPosition sent_position) const;
+  // Returns none for a heartbeat.
+  Task<Result<std::vector<Batch>>> read_next_batches(StreamPosition after);
   Task<Result<std::vector<Batch>>> read_committed_batches(StreamPosition after);
   std::vector<Batch> list_uncommitted_batches(StreamPosition after) const;
   void send_batches(const std::vector<Batch>& batches, StreamPosition end_position);
-  void begin_joining();
+  // Returns false while the overlays are being copied.
+  bool try_begin_joining();
   void record_acknowledgement(Acknowledgement acknowledgement);
 
   CopyContext& context_;
@@ -82,13 +101,10 @@ class BackupLink {
   Phase phase_ = Phase::kIdle;
   bool is_joining_ = false;
   bool supports_lost_data_ = false;
-  uint64_t trim_backlog_bytes_ = 0;
-  int64_t append_credit_bytes_ = 0;
+  CopyMaintenance::LogSize backup_log_size_;
   uint64_t sent_barrier_ = 0;
   Acknowledgement acknowledgement_;
-  std::shared_ptr<SnapshotReader> snapshot_;  // Retains the log after the snapshot until the backup has it.
-  MonotonicTime snapshot_time_;
-  std::optional<Semaphore::Reservation> rebuild_slot_;
+  std::optional<CatchUp> catch_up_;
   std::optional<SessionSender> sender_;
   TaskScope tasks_;
 };

@@ -25,6 +25,7 @@ BackupSession::BackupSession(CopyContext& context, CopyStore& store, CopyMainten
       session_number_(request.session_number()) {
   start_reply_.set_session_id(context.runtime.generate_random());
   start_reply_.set_supports_lost_data(true);
+  start_reply_.set_supports_live_snapshot(true);
   if (!store.is_ready()) return;
   start_reply_.set_history_id(store.get_progress().history_id());
   *start_reply_.mutable_summary() = store.copy_tail_suffix();
@@ -47,6 +48,10 @@ Task<ReplyResult<pb::Replicate>> BackupSession::replicate(pb::Replicate request,
 
 Task<ReplyResult<pb::Replicate>> BackupSession::apply_in_order(pb::Replicate request, Buffer payload) {
   const uint64_t index = request.index();
+  const MonotonicTime start_time = context_.get_time();
+  const bool is_commit = is_current_ && std::ranges::any_of(request.append().batch_bytes(), [](uint32_t batch_bytes) {
+                           return batch_bytes > sizeof(BatchHeader);
+                         });
   if (!co_await wait_until(context_.runtime, applied_, kCopyCallTimeout, [&] {
         return failure_ || index < next_index_ || (index == next_index_ && !is_applying_);
       })) {
@@ -62,10 +67,18 @@ Task<ReplyResult<pb::Replicate>> BackupSession::apply_in_order(pb::Replicate req
   }
   if (failure_) co_return std::unexpected(*failure_);
   CO_RETURN_IF_ERROR(co_await store_.wait_for_appends());
+  if (is_commit) context_.resources.record_commit(start_time);
+  co_return build_reply();
+}
+
+pb::Replicate::Reply BackupSession::build_reply() {
+  const CopyMaintenance::LogSize log_size = maintenance_.get_recent_log_size();
   pb::Replicate::Reply reply;
   *reply.mutable_position() = to_proto(store_.get_durable_position());
-  reply.set_trim_backlog_bytes(maintenance_.get_recent_backlog_bytes());
-  co_return reply;
+  reply.set_trim_backlog_bytes(log_size.backlog_bytes);
+  reply.set_log_bytes(log_size.total_bytes);
+  reply.set_has_slow_commits(context_.resources.has_slow_commits());
+  return reply;
 }
 
 Task<Status> BackupSession::apply_operation(const pb::Replicate& request, Buffer payload) {

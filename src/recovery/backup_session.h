@@ -30,6 +30,7 @@ class BackupSession {
 
  private:
   Task<ReplyResult<pb::Replicate>> apply_in_order(pb::Replicate request, Buffer payload);
+  pb::Replicate::Reply build_reply();
   Task<Status> apply_operation(const pb::Replicate& request, Buffer payload);
   Task<Status> append_batches(const pb::Replicate::Append& append, Buffer payload);
   Task<Status> update_overlays(const pb::OverlayUpdate& update, Buffer payload);

@@ -9,12 +9,19 @@ namespace {
 
 // TLS limits one connection to about one core, so streams are spread over several.
 constexpr uint32_t kBulkConnectionCount = 4;
+constexpr Duration kSlowCommitThreshold = 200ms;
+constexpr Duration kSlowCommitLifetime = 2s;
 
 Versioned<pb::Retention> get_retention(const CopyContext& context) {
   return context.appliance.mirror.get_value<pb::Retention>(kRetentionPrefix + context.identity.group);
 }
 
 }  // namespace
+
+void CopyResources::record_commit(MonotonicTime start_time) {
+  const MonotonicTime now = appliance.runtime.get_monotonic_time();
+  if (now - start_time > kSlowCommitThreshold) slow_commit_expiry_time = now + kSlowCommitLifetime;
+}
 
 CopyContext::CopyContext(CopyResources& shared_resources, CopyIdentity copy_identity)
     : resources(shared_resources),
@@ -56,6 +63,13 @@ std::set<Gsn> CopyContext::list_pins() const {
 
 pb::Retention::Adoption CopyContext::get_adoption() const {
   return tidemark::get_adoption(*get_retention(*this), identity.stream_id);
+}
+
+uint64_t CopyContext::get_journal_share_bytes() const {
+  const auto spec = get_group_spec();
+  const uint64_t stream_count =
+      std::ranges::count_if(spec->streams(), [](const auto& stream) { return is_active(stream); });
+  return spec->settings().journal_size_bytes() / std::max<uint64_t>(stream_count, 1);
 }
 
 bool CopyContext::may_have_lost(Gsn gsn) const {

@@ -38,6 +38,10 @@ struct CopyResources {
 
   // Batches without records are small, and may use the reserve.
   bool has_space_for_batch(bool has_records) const { return !(has_records ? is_disk_full : is_reserve_exhausted); }
+  // Call this when a batch with records that arrived at `start_time` is committed, or durable on a current backup.
+  void record_commit(MonotonicTime start_time);
+  // Whether one of them has recently taken so long that rebuilds and catch-ups should yield.
+  bool has_slow_commits() const { return appliance.runtime.get_monotonic_time() < slow_commit_expiry_time; }
 
   ApplianceContext& appliance;
   std::shared_ptr<JournalCache> journal_cache;
@@ -47,8 +51,9 @@ struct CopyResources {
   bool has_write_lacked_space = false;                     // Cleared by the DiskMonitor.
   Semaphore append_memory{appliance.config.buffer_bytes};  // Bytes of received batches that are not yet committed.
   Semaphore maintenance_slots{4};                          // Leaves worker threads for appends and reads.
-  Semaphore rebuild_slots{4};  // Rebuilds from this appliance. Each suspends its stream's trimming until it ends.
+  Semaphore rebuild_slots{4};                              // Rebuilds from this appliance.
   MonotonicTime next_scrub_time;
+  MonotonicTime slow_commit_expiry_time;
   std::map<std::string, GroupReportState> reports;  // By group name. Entries are never removed.
 };
 
@@ -73,6 +78,8 @@ class CopyContext {
   Gsn get_trim_cut() const;
   std::set<Gsn> list_pins() const;
   pb::Retention::Adoption get_adoption() const;
+  // The group's journal_size, divided equally among its active streams.
+  uint64_t get_journal_share_bytes() const;
   // Whether a restart may have lost the image at `gsn`; see control/copy_restarts.h.
   bool may_have_lost(Gsn gsn) const;
   // The appliances that should hold the stream, the preferred primary first.

@@ -1,9 +1,10 @@
-// A copy's background work: indexing, trimming, scrubbing, repair, and deleting the overlays of closed images.
+// Schedules a copy's background work. Repair, the journal's steps and the scrub take turns, in that order of priority.
 #pragma once
 
 #include <set>
 #include <string>
 
+#include "recovery/copy_repairer.h"
 #include "recovery/copy_scrubber.h"
 
 namespace tidemark {
@@ -19,15 +20,13 @@ class CopyMaintenance {
   CopyMaintenance(CopyContext& context, CopyStore& store);
 
   LogSize measure_log() const;
-  // The backlog as it was at most a few milliseconds ago.
-  uint64_t get_recent_backlog_bytes();
-  uint64_t get_repair_count() const { return repair_count_; }
+  // Returns the size as it was at most a few milliseconds ago.
+  LogSize get_recent_log_size();
+  uint64_t get_repair_count() const { return repairer_.get_repair_count(); }
   // The trim point that was last passed to the journal.
   Gsn get_trim_point() const { return inputs_.trim_point; }
-  // Empty unless the last step or repair failed.
-  const std::string& get_problem() const { return repair_problem_.empty() ? problem_ : repair_problem_; }
-  // Empty unless some blocks are lost.
-  const std::string& get_loss_problem() const { return loss_problem_; }
+  // Empty unless the last repair or step failed, or some blocks are lost.
+  const std::string& get_problem() const;
 
  private:
   // What determines the journal's pending work.
@@ -37,35 +36,25 @@ class CopyMaintenance {
     StreamPosition position;
     Gsn trim_point;
     std::set<Gsn> pins;
+    std::optional<StreamPosition> held_position;
+    int64_t recheck_interval_index = 0;
   };
 
   Task<> run();
   // These two return whether more work is pending.
   Task<Result<bool>> run_step();
   Task<Result<bool>> maintain_journal();
-  // Returns whether it repaired something.
-  Task<bool> repair_if_due();
-  Task<Status> repair_damage(std::string request);
-  Task<> remove_closed_overlays();
-  Gsn read_trim_point() const;
   Inputs read_inputs() const;
-  void recheck_if_due(const pb::GroupSpec& spec);
-  bool has_no_repair_source() const;
-  void update_loss_state();
-  void update_segment_size(const pb::GroupSpec& spec);
+  void configure_journal(const pb::GroupSpec& spec);
 
   CopyContext& context_;
   CopyStore& store_;
   Inputs inputs_;
   bool has_pending_work_ = true;
-  uint64_t recent_backlog_bytes_ = 0;
+  LogSize recent_log_size_;
   MonotonicTime next_measurement_time_;
-  uint64_t repair_count_ = 0;
   std::string problem_;
-  std::string repair_problem_;
-  std::string loss_problem_;
-  MonotonicTime next_repair_time_;
-  MonotonicTime next_recheck_time_;
+  CopyRepairer repairer_{context_, store_};
   CopyScrubber scrubber_{context_, store_};
   TaskScope tasks_;
 };

@@ -251,6 +251,19 @@ bool CopyStore::is_append_stalled() const {
   return append_start_time_ && context_.get_time() - *append_start_time_ > kStalledAppendThreshold;
 }
 
+void CopyStore::move_trim_hold(std::optional<StreamPosition> previous, std::optional<StreamPosition> next) {
+  if (previous == next) return;
+  if (previous) held_positions_.erase(held_positions_.find(*previous));
+  if (next) held_positions_.insert(*next);
+  if (files_) files_->get_journal().set_held_position(get_held_position());
+  context_.log_changed.notify_all();
+}
+
+std::optional<StreamPosition> CopyStore::get_held_position() const {
+  if (held_positions_.empty()) return std::nullopt;
+  return *held_positions_.begin();
+}
+
 void CopyStore::trim_tail(Gsn trim_point) { trim_summary(tail_, trim_point); }
 
 Task<Status> CopyStore::truncate(StreamPosition last) { co_return co_await run_in_scope(tasks_, run_truncation(last)); }

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -57,6 +58,11 @@ class CopyStore {
   // The highest GSN that is known to be committed and is durable here. It bounds trimming.
   Gsn get_committed_gsn() const { return std::min(committed_gsn_, durable_gsn_); }
   void set_committed_gsn(Gsn gsn) { committed_gsn_ = gsn; }
+  Gsn get_trim_point() const { return std::min(context_.get_trim_cut(), get_committed_gsn()); }
+  // Replaces one hold on the batches after `previous` with one on those after `next`; see TrimHold.
+  void move_trim_hold(std::optional<StreamPosition> previous, std::optional<StreamPosition> next);
+  // Returns the lowest position of a hold.
+  std::optional<StreamPosition> get_held_position() const;
 
   // Applies aligned writes. A nonzero `version` states that the overlays then hold exactly the writes up to it.
   Task<Status> write_overlays(std::vector<OverlayWrite> writes, uint64_t version);
@@ -139,6 +145,7 @@ class CopyStore {
   StreamPosition durable_position_;
   Gsn durable_gsn_;
   Gsn committed_gsn_;
+  std::multiset<StreamPosition> held_positions_;
   uint64_t overlay_version_ = 0;
   uint64_t exact_overlay_version_ = 0;
 

@@ -72,7 +72,7 @@ Status Replicator::append(const Batch& batch) {
   window_.uncommitted_batches.push_back(batch);
   window_.uncommitted_bytes += batch.get_bytes().size();
   throttle_.record_append(batch.get_bytes().size());
-  for (auto& [backup, link] : links_) link.charge_appended_bytes(batch.get_bytes().size());
+  for (auto& [backup, link] : links_) link.record_append(batch.get_bytes().size());
   while (!tail_signals_.empty() && tail_signals_.begin()->first <= store_.get_tail_position()) {
     tail_signals_.extract(tail_signals_.begin()).mapped()->notify_all();
   }

@@ -22,9 +22,11 @@ Task<ReplyResult<pb::WatchCopies>> watch_copies(CopyManager& copies, pb::WatchCo
   CO_RETURN_IF_ERROR(validate_name("group", request.group()));
   ApplianceContext& context = copies.get_resources().appliance;
   GroupReportState& state = copies.get_resources().reports[request.group()];
-  for (const auto& [stream_id, limit_bytes] : request.log_limits()) {
+  // The order of a protobuf map is not deterministic.
+  const std::map<StreamId, uint64_t> log_limits(request.log_limits().begin(), request.log_limits().end());
+  for (const auto& [stream_id, limit_bytes] : log_limits) {
     const Result<Primary*> primary = copies.find_primary(stream_id);
-    if (primary) (*primary)->get_replicator().get_throttle().set_log_limit(limit_bytes);
+    if (primary) (*primary)->get_replicator().get_throttle().set_log_limit(limit_bytes, request.is_log_full());
   }
   // The incarnation distinguishes the versions of different processes.
   const auto get_version = [&] { return context.membership.get_incarnation() + state.change_count; };

@@ -24,6 +24,7 @@ class SessionSender {
   void send_overlay_update(const std::vector<OverlayWrite>& writes, uint64_t version, bool must_flush);
 
   bool has_room() const;
+  bool has_payload_in_flight() const { return in_flight_bytes_ != 0; }
   Task<Status> wait_for_room();
   Task<Status> wait_until_acknowledged();
   const Status& get_status() const { return status_; }

@@ -291,7 +291,6 @@ std::string StreamCopy::describe_problem(const pb::CopySet& copy_set) const {
                        format_size(context_.resources.disk_space.available_bytes));
   }
   if (!maintenance_.get_problem().empty()) return maintenance_.get_problem();
-  if (!maintenance_.get_loss_problem().empty()) return maintenance_.get_loss_problem();
   if (primary_) return primary_->get_problem();
   if (session_ && session_->get_view() == copy_set.view()) return session_->describe_problem();
   if (copy_set.view() == 0) return "the stream is being created";

@@ -10,6 +10,7 @@
 #include "simulation/lost_stream_scenario.h"
 #include "simulation/ordering_scenarios.h"
 #include "simulation/random_schedule.h"
+#include "simulation/rebuild_scenario.h"
 #include "simulation/replacement_scenarios.h"
 #include "simulation/retention_scenario.h"
 #include "simulation/stale_disk_scenarios.h"
@@ -224,6 +225,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"stale_volume", keep_settings, restore_stale_volume},
     {"rewritten_volume", configure_rewritten_volume, restore_rewritten_volume},
     {"lost_appliance", configure_spare_appliance, lose_appliance},
+    {"rebuild_under_load", configure_rebuild_under_load, rebuild_under_load},
     {"declared_lost", configure_spare_appliance, declare_appliance_lost},
     {"lost_blocks", configure_lost_blocks, corrupt_only_copy},
     {"lost_history", keep_settings, lose_every_copy},

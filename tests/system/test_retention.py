@@ -62,6 +62,46 @@ def test_journal_stays_within_its_bound_at_full_load(start_cluster, host_count):
     cluster.check_replication(hold="1h")
 
 
+@pytest.mark.parametrize("is_disk_empty", [True, False])
+def test_journal_stays_within_its_bound_while_a_copy_returns_at_full_load(start_cluster, is_disk_empty):
+    cluster = start_cluster(journal_size=JOURNAL_BYTES, hosts=1, volume_size="128MiB")
+    cluster.run_load(fill=True, **BULK_WRITES)
+    held_point = cluster.create_bookmark(hold="1h")["point"]
+    production_hashes = cluster.hash_production()
+    cluster.kill_nodes("recovery1")
+    if is_disk_empty:
+        cluster.replace_data_directory("recovery1")
+    cluster.wait_for_group_status(site="recovery", degraded=True)
+    cluster.create_bookmark()  # The group has a coordinator again.
+    load = cluster.start_load(queue_depth=16, **BULK_WRITES)
+    sizes = sample_journal_during_turnovers(cluster, 2)
+
+    def sample_status():
+        status = cluster.get_group_status(site="recovery")
+        sizes.append(status["journal_bytes"])
+        return status
+
+    def is_transfer_running():
+        status = sample_status()
+        return not status["degraded"] or any("received" in reason for reason in status["reasons"])
+
+    cluster.start_nodes("recovery1")
+    wait_until(is_transfer_running, "the start of the rebuild", interval_seconds=0)
+    # The suspension makes the rebuild last for several turnovers on a machine of any speed.
+    cluster.suspend_nodes("recovery1")
+    sizes += sample_journal_during_turnovers(cluster, 6)
+    cluster.resume_nodes("recovery1")
+    wait_until(lambda: not sample_status()["degraded"], "the rebuild under load", 240, interval_seconds=0)
+    load.stop_load()
+    assert max(sizes) <= 1.25 * JOURNAL_BYTES
+
+    cluster.wait_for_group_status(site="recovery", degraded=False)
+    cluster.kill_nodes("recovery0")
+    cluster.check_replication(hold="1h")
+    with cluster.open_image(held_point) as image:
+        assert hash_volumes(image) == production_hashes
+
+
 def test_point_at_the_trim_edge_is_refused_or_exact(start_cluster):
     cluster = start_cluster(journal_size=JOURNAL_BYTES)
     load = cluster.start_load(rate=WRITES_PER_JOURNAL // 4, **BULK_WRITES)

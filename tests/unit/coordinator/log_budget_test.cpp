@@ -104,6 +104,17 @@ TEST_F(LogBudgetTest, AppendsWaitForSlowTrimmingButNotForStoppedTrimming) {
   EXPECT_LE(sum_occupied_bytes(), occupied_bytes + kSizeBytes / 4);
 }
 
+TEST_F(LogBudgetTest, StalledCommitDoesNotCountAsStoppedTrimming) {
+  fill_first_stream();
+  demands[0].set_has_stalled_commit(true);
+  now += 10s;
+  poll(0);
+  EXPECT_FALSE(try_append(0));
+  demands[0].set_has_stalled_commit(false);
+  poll(0);
+  EXPECT_FALSE(try_append(0));
+}
+
 TEST_F(LogBudgetTest, LoweredSizeTakesEffectAsTheLogShrinks) {
   fill_first_stream();
   set_size(kSizeBytes / 4);

@@ -2,6 +2,7 @@
 
 #include <google/protobuf/util/message_differencer.h>
 
+#include "base/scope_exit.h"
 #include "journal/delta_codec.h"
 #include "journal/extents.h"
 #include "protocol/compression.h"
@@ -278,13 +279,21 @@ Status JournalHarness::check_journal(StreamJournal& checked) {
   return check_summary(checked);
 }
 
-Result<std::shared_ptr<StreamJournal>> JournalHarness::rebuild_copy(const std::string& directory) {
+Result<std::shared_ptr<StreamJournal>> JournalHarness::rebuild_copy(const std::string& directory,
+                                                                    size_t busy_chunk_count) {
   ASSIGN_OR_RETURN(const auto reader, journal->open_snapshot());
   ASSIGN_OR_RETURN(const auto writer, SnapshotWriter::create(file_system, directory));
-  while (true) {
-    ASSIGN_OR_RETURN(const Buffer chunk, reader->read_chunk());
-    if (chunk.empty()) break;
-    RETURN_IF_ERROR(writer->write_chunk(chunk));
+  for (size_t index = 0; index < busy_chunk_count; ++index) {
+    ASSIGN_OR_RETURN(const SnapshotReader::Chunk chunk, reader->read_chunk(false));
+    RETURN_IF_ERROR(writer->write_chunk(chunk.bytes));
+    RETURN_IF_ERROR(run_random_operations(20));
+  }
+  journal->set_held_position(StreamPosition());
+  const ScopeExit release_hold([&] { journal->set_held_position(std::nullopt); });
+  for (auto progress = SnapshotReader::Progress::kScanning; progress != SnapshotReader::Progress::kFinished;) {
+    ASSIGN_OR_RETURN(const SnapshotReader::Chunk chunk, reader->read_chunk(true));
+    progress = chunk.progress;
+    RETURN_IF_ERROR(writer->write_chunk(chunk.bytes));
     RETURN_IF_ERROR(finish_maintenance());
   }
   RETURN_IF_ERROR(writer->finish());
@@ -292,6 +301,8 @@ Result<std::shared_ptr<StreamJournal>> JournalHarness::rebuild_copy(const std::s
   copy->set_segment_bytes(segment_bytes_ * 2 / 3);
   while (true) {
     const pb::StreamSummary summary = copy->get_summary();
+    journal->set_held_position(from_proto(summary.position()));
+    RETURN_IF_ERROR(journal->run_maintenance(trim_point, pins));
     RETURN_IF_ERROR(copy->run_maintenance(std::min(trim_point, from_proto(summary.highest_gsn())), pins));
     ASSIGN_OR_RETURN(const std::vector<Batch> batches,
                      journal->read_batches(from_proto(summary.position()), 100 * kKibibyte));

@@ -40,8 +40,9 @@ class JournalHarness {
   Status check_image(StreamJournal& checked, Gsn at);
   // Checks the pins, the trim point, the head, sampled points between them, and every query.
   Status check_journal(StreamJournal& checked);
-  // Rebuilds a copy in `directory` from a snapshot and the log.
-  Result<std::shared_ptr<StreamJournal>> rebuild_copy(const std::string& directory);
+  // Rebuilds a copy in `directory` from a snapshot and the log. Random operations follow the first `busy_chunk_count`
+  // chunks.
+  Result<std::shared_ptr<StreamJournal>> rebuild_copy(const std::string& directory, size_t busy_chunk_count = 0);
 
   MemoryFileSystem file_system;
   SeededRandom random;

@@ -27,7 +27,7 @@ TEST_P(JournalModelTest, MatchesModelAcrossRestartsAndRebuilds) {
     ASSERT_OK(harness.check_journal(*harness.journal));
     if (round % 3 == 1) ASSERT_OK(harness.open());
     if (round % 3 == 2) {
-      const auto copy = harness.rebuild_copy("/rebuilt");
+      const auto copy = harness.rebuild_copy("/rebuilt", round - 2);
       ASSERT_OK(copy);
       ASSERT_OK(harness.check_journal(**copy));
     }

@@ -301,7 +301,7 @@ TEST(JournalSnapshotTest, UnfinishedSnapshotOpensAsEmptyJournal) {
   ASSERT_OK(harness.append_batches(40));
   harness.trim_point = harness.model.get_highest_gsn();
   ASSERT_OK(harness.finish_maintenance());
-  const Buffer chunk = harness.journal->open_snapshot().value()->read_chunk().value();
+  const Buffer chunk = harness.journal->open_snapshot().value()->read_chunk(true)->bytes;
   const auto writer = SnapshotWriter::create(harness.file_system, "/target").value();
   EXPECT_TRUE(has_error_code(writer->finish(), ErrorCode::kFailedPrecondition));
   EXPECT_TRUE(has_error_code(writer->write_chunk(chunk.get_suffix(1)), ErrorCode::kCorruption));

@@ -109,6 +109,15 @@ TEST_F(LogLimitTest, LimitEndsWhenTheCoordinatorIsSilent) {
   EXPECT_EQ(get_report("a").log_demand().limit_bytes(), 0);
 }
 
+TEST_F(LogLimitTest, NewPrimaryAcceptsLittleBeforeItsFirstLimit) {
+  crash_node("a");
+  wait_for_members("b", {"b"});
+  const uint64_t initial_bytes = get_report("b").log_bytes();
+  for (int count = 0; count < 20 && run_task(append_batch(make_batch(), 0s));) ++count;
+  EXPECT_GT(get_report("b").log_bytes(), initial_bytes);
+  EXPECT_LT(get_report("b").log_bytes(), initial_bytes + spec_.settings().journal_size_bytes() / 20);
+}
+
 TEST_F(AppendTest, ReadExtentsReturnsDataAndZerosRecords) {
   write_blocks(1);
   pb::ReadExtents request;

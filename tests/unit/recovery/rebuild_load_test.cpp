@@ -1,0 +1,174 @@
+// Rebuilds and catch-ups that compete with replication and trimming.
+#include <cstring>
+#include <deque>
+
+#include "recovery_site.h"
+#include "rpc/frame.h"
+
+namespace tidemark {
+namespace {
+
+// "b" has lost its disk, and a second volume makes its rebuild several times as large as the pipeline.
+class RebuildLoadTest : public RecoverySiteTest {
+ protected:
+  static constexpr VolumeId kLargeVolumeId = 2;
+  static constexpr uint64_t kLargeVolumeBytes = 64 * kMebibyte;
+  static constexpr uint64_t kWriteBytes = 64 * kKibibyte;
+  static constexpr uint64_t kJournalBytes = 4 * kMebibyte;
+  static constexpr Duration kStepInterval = 50ms;
+
+  void SetUp() override {
+    RecoverySiteTest::SetUp();
+    spec_.mutable_settings()->set_retention_us(Duration(24h).count());
+    spec_.mutable_settings()->set_journal_size_bytes(kJournalBytes);
+    spec_.mutable_streams(0)->add_volumes()->set_id(kLargeVolumeId);
+    put_value(kGroupPrefix + kGroup, spec_);
+    crash_node("b");
+    replace_disk("b");
+    for (uint64_t offset = 0; offset < kLargeVolumeBytes; offset += kWriteBytes) write_large_volume(offset);
+    trim_log();
+    world_.network.set_interceptor(
+        [this](SimulatedNetwork::InterceptedMessage message) { intercept_message(std::move(message)); });
+  }
+
+  void TearDown() override { world_.network.set_interceptor({}); }
+
+  void write_large_volume(uint64_t offset) {
+    const Buffer data = Buffer::allocate(kWriteBytes);
+    for (uint64_t index = 0; index < kWriteBytes; index += sizeof(uint64_t)) {
+      const uint64_t word = random_.draw_bits();
+      std::memcpy(data.data() + index, &word, sizeof(word));
+    }
+    ++last_index_;
+    BatchBuilder builder;
+    builder.add_write({get_last_gsn()}, kLargeVolumeId, offset, data);
+    BatchHeader header{.stream_id = kStreamId, .epoch = position_.epoch, .sequence = ++position_.sequence};
+    set_watermark(header, {{kTerm, 1}}, {get_last_gsn()});
+    ASSERT_TRUE(run_task(append_batch(builder.build(header))));
+  }
+
+  // Writes once, and then trims and limits the log as a coordinator does.
+  void run_load_step() {
+    write_large_volume(random_.draw_below(kLargeVolumeBytes / kWriteBytes) * kWriteBytes);
+    *retention_.mutable_trim_cut()->mutable_point() =
+        to_proto(Gsn{kTerm, last_index_ - kJournalBytes / kWriteBytes / 2});
+    put_value(kRetentionPrefix + kGroup, retention_);
+    pb::WatchCopies request;
+    request.set_group(kGroup);
+    (*request.mutable_log_limits())[kStreamId] = kJournalBytes;
+    const uint64_t log_bytes = run_task(get_client("a").call(request, 5s))->copies(0).log_bytes();
+    maximum_log_bytes_ = std::max(maximum_log_bytes_, log_bytes);
+    world_.scheduler.run_for(kStepInterval);
+  }
+
+  void expect_equal_copies(Gsn at) {
+    pb::HashExtents request;
+    request.set_volume_id(kLargeVolumeId);
+    *request.mutable_at() = to_proto(at);
+    request.set_block_bytes(kMebibyte);
+    request.set_from_every_copy(true);
+    for (uint64_t offset = 0; offset < kLargeVolumeBytes; offset += kMebibyte) {
+      request.clear_extents();
+      *request.add_extents() = to_proto(Extent{offset, kMebibyte});
+      const auto reply = run_task(call_primary(request));
+      ASSERT_TRUE(reply) << reply.error().message;
+      ASSERT_EQ(reply->copies_size(), 2);
+      ASSERT_EQ(reply->copies(0).hashes(), reply->copies(1).hashes()) << "offset=" << offset;
+    }
+  }
+
+  // Passes the messages to "b" at `backup_bytes_per_second_`, and those to "c" after `other_backup_delay_`.
+  void intercept_message(SimulatedNetwork::InterceptedMessage message) {
+    const Frame frame = parse_frame(message.bytes).value();
+    if (frame.header.method_id != get_method_id<pb::Replicate>()) return message.transmit();
+    if (message.receiver.name == "c") {
+      timers_.push_back(client_runtime_.start_timer(other_backup_delay_, std::move(message.transmit)));
+      return;
+    }
+    rebuild_count_ += parse_message<pb::Replicate>(frame.message.body.get_span())->has_begin_rebuild() ? 1 : 0;
+    const Duration now = world_.scheduler.get_time();
+    link_idle_time_ = std::max(link_idle_time_, now) + Duration(1s) * message.bytes.size() / backup_bytes_per_second_;
+    timers_.push_back(client_runtime_.start_timer(link_idle_time_ - now, std::move(message.transmit)));
+  }
+
+  bool has_backup_joined() const { return contains_name(get_copy_set().in_sync(), "b"); }
+
+  // Returns the simulated time from the start of the rebuild under load until "b" is in the set.
+  Duration measure_rebuild_duration() {
+    start_node("b");
+    while (rebuild_count_ == 0) run_load_step();
+    const Duration start_time = world_.scheduler.get_time();
+    while (!has_backup_joined() && world_.scheduler.get_time() < start_time + kTimeout) run_load_step();
+    return world_.scheduler.get_time() - start_time;
+  }
+
+  SeededRandom random_{1};
+  pb::Retention retention_;
+  int64_t backup_bytes_per_second_ = 4 * kMebibyte;
+  Duration other_backup_delay_{};
+  uint64_t maximum_log_bytes_ = 0;
+  size_t rebuild_count_ = 0;
+
+ private:
+  Duration link_idle_time_{};
+  std::vector<std::unique_ptr<Timer>> timers_;
+};
+
+TEST_F(RebuildLoadTest, OneRebuildOutlastsManyTurnoversAndFollowsThePins) {
+  start_node("b");
+  const uint64_t first_index = last_index_;
+  std::deque<Gsn> pins;
+  for (int step = 0; !has_backup_joined(); ++step) {
+    ASSERT_LT(step, 2000);
+    if (step % 50 == 0) {
+      pins.push_back(get_last_gsn());
+      if (pins.size() > 3) pins.erase(pins.begin() + step / 50 % 2);
+      retention_.clear_pins();
+      for (const Gsn pin : pins) *retention_.add_pins()->mutable_cut()->mutable_point() = to_proto(pin);
+    }
+    run_load_step();
+  }
+
+  EXPECT_EQ(rebuild_count_, 1);
+  EXPECT_GT((last_index_ - first_index) * kWriteBytes, 4 * kJournalBytes);
+  EXPECT_LE(maximum_log_bytes_, kJournalBytes);
+  for (const Gsn pin : pins) expect_equal_copies(pin);
+  expect_equal_copies(get_last_gsn());
+}
+
+TEST_F(RebuildLoadTest, RebuildUsesTheWholeLinkWhileCommitsAreFast) {
+  backup_bytes_per_second_ = 32 * kMebibyte;
+  EXPECT_LT(measure_rebuild_duration(), 3s);
+}
+
+TEST_F(RebuildLoadTest, RebuildYieldsWhileCommitsAreSlow) {
+  set_placement({"a", "b", "c"});
+  wait_for_members("a", {"a", "c"});
+  other_backup_delay_ = 300ms;
+  run_load_step();
+  backup_bytes_per_second_ = 32 * kMebibyte;
+  EXPECT_THAT(measure_rebuild_duration(), testing::AllOf(testing::Gt(5s), testing::Lt(12s)));
+}
+
+TEST_F(RebuildLoadTest, BackupThatIsSlowerThanTheLoadDelaysAppendsAQuarterOfTheTime) {
+  start_node("b");
+  wait_for_members("a", {"a", "b"});
+  crash_node("b");
+  for (uint64_t offset = 0; offset < kLargeVolumeBytes / 2; offset += kWriteBytes) write_large_volume(offset);
+  start_node("b");
+
+  // The load is three times the backup's rate, and nothing is trimmed.
+  constexpr Duration kWriteInterval = 5ms;
+  constexpr int kWriteCount = 3000;
+  const Duration start_time = world_.scheduler.get_time();
+  for (int index = 0; index < kWriteCount; ++index) {
+    world_.scheduler.run_for(
+        std::max<Duration>(start_time + index * kWriteInterval - world_.scheduler.get_time(), 0us));
+    write_large_volume(0);
+    ASSERT_LT(world_.scheduler.get_time(), start_time + index * kWriteInterval + 100ms) << "index=" << index;
+  }
+  wait_for_members("a", {"a", "b"});
+}
+
+}  // namespace
+}  // namespace tidemark
