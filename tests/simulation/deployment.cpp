@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "coordinator/keys.h"
+#include "protocol/group_spec.h"
 
 namespace tidemark::simulation {
 namespace {
@@ -101,6 +102,14 @@ Task<Result<std::shared_ptr<VolumeConnection>>> Deployment::open_volume(Json vol
                                             get_layout(volume.at("name")));
 }
 
+Task<Result<std::shared_ptr<VolumeConnection>>> Deployment::open_served_volume(std::string name) {
+  CO_ASSIGN_OR_RETURN(const Json status, co_await get_status(Site::kRecovery));
+  for (const Json& volume : status.value("volumes", Json::array())) {
+    if (volume.at("name") == name && volume.contains("nbd_uri")) co_return co_await open_volume(volume);
+  }
+  co_return make_error(ErrorCode::kUnavailable, "status has no URI for volume={}", name);
+}
+
 Task<Result<Json>> Deployment::execute(std::string operation, Json arguments) {
   const AdminOperation& definition = *find_admin_operation(operation);
   if (definition.http_path.contains("{group}")) arguments["group"] = settings_.group_name;
@@ -162,6 +171,14 @@ pb::CoordinatorState Deployment::get_coordinator_state() const {
 Gsn Deployment::get_trim_point() const {
   const auto retentions = read_messages<pb::Retention>(sites_->recovery_etcd, kRetentionPrefix + settings_.group_name);
   return retentions.empty() ? Gsn() : from_proto(retentions.front().trim_point());
+}
+
+bool Deployment::is_protected(const std::string& volume_name) const {
+  const auto is_match = [&](const pb::VolumeSpec& volume) { return volume.name() == volume_name && is_active(volume); };
+  const pb::GroupSpec spec = get_spec();
+  return std::ranges::any_of(spec.streams(), [&](const pb::StreamSpec& stream) {
+    return !stream.is_joining() && std::ranges::any_of(stream.volumes(), is_match);
+  });
 }
 
 bool Deployment::has_redundant_copies() const {

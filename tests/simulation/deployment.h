@@ -49,6 +49,8 @@ class Deployment {
   void install_host_disk(Node& host, bool are_volumes_grown);
   // Opens an element of the `volumes` array of an admin result.
   Task<Result<std::shared_ptr<VolumeConnection>>> open_volume(Json volume);
+  // Opens a volume of the failed-over group.
+  Task<Result<std::shared_ptr<VolumeConnection>>> open_served_volume(std::string name);
 
   // Runs an admin operation through a random appliance. The `group` argument is added where the operation has one.
   // Aborts on kInternal and kInvalidArgument.
@@ -65,6 +67,7 @@ class Deployment {
   pb::GroupSpec get_spec() const;
   pb::CoordinatorState get_coordinator_state() const;
   Gsn get_trim_point() const;
+  bool is_protected(const std::string& volume_name) const;
   bool has_redundant_copies() const;
 
  private:

@@ -79,15 +79,23 @@ Task<> check_points(Simulation& simulation, Duration deadline) {
 
 }  // namespace
 
+Task<> run_faults_and_checks(Simulation& simulation) {
+  const Duration deadline = simulation.world.scheduler.get_time() + simulation.settings.active_duration;
+  TaskScope scope;
+  scope.spawn(inject_faults(simulation, deadline));
+  scope.spawn(check_points(simulation, deadline));
+  scope.spawn(check_points(simulation, deadline));
+  co_await simulation.sleep(simulation.settings.active_duration);
+  co_await scope.wait_until_empty();
+}
+
 Task<> run_random_schedule(Simulation& simulation) {
   // Some seeds have faults during the initial copy.
   if (simulation.random.draw_boolean(0.7)) co_await simulation.wait_until_healthy();
   const Duration deadline = simulation.world.scheduler.get_time() + simulation.settings.active_duration;
   TaskScope scope;
-  scope.spawn(inject_faults(simulation, deadline));
+  scope.spawn(run_faults_and_checks(simulation));
   scope.spawn(run_workflows(simulation, deadline));
-  scope.spawn(check_points(simulation, deadline));
-  scope.spawn(check_points(simulation, deadline));
   // A failback replaces the workload.
   while (co_await wait_for_next_start(simulation, 100ms, deadline)) {
     if (simulation.workload) simulation.workload->set_heavy(true);

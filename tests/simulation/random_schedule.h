@@ -10,5 +10,7 @@ namespace tidemark::simulation {
 Task<> run_random_schedule(Simulation& simulation);
 // Ends with a power loss of every node, which exposes whatever the schedule has left unsynced.
 Task<> run_schedule_and_cut_power(Simulation& simulation);
+// Only the faults and the checks of points.
+Task<> run_faults_and_checks(Simulation& simulation);
 
 }  // namespace tidemark::simulation

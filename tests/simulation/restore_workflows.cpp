@@ -39,7 +39,8 @@ Task<> prepare_rollback(Simulation& simulation, Image target) {
 
 // It also overwrites while a host's writes do not arrive.
 Task<> attempt_rollback(Simulation& simulation, Gsn point) {
-  std::ignore = co_await simulation.deployment.execute("rollback", {{"at", format_gsn(point)}, {"discard_unreplicated", "true"}});
+  std::ignore =
+      co_await simulation.deployment.execute("rollback", {{"at", format_gsn(point)}, {"discard_unreplicated", "true"}});
 }
 
 Task<> attempt_mode_change(Simulation& simulation) {
@@ -48,14 +49,6 @@ Task<> attempt_mode_change(Simulation& simulation) {
   const Json arguments = {{"mode", simulation.is_synchronous ? "sync" : "async"}, {"timeout", "3s"}};
   const Result<Json> status = co_await simulation.deployment.execute("group.set_mode", arguments);
   if (status && status->at("mode") == "sync") simulation.workload->set_synchronous(true);
-}
-
-Task<Result<std::shared_ptr<VolumeConnection>>> connect_to_served_volume(Deployment& deployment, std::string name) {
-  CO_ASSIGN_OR_RETURN(const Json status, co_await deployment.get_status(Site::kRecovery));
-  for (const Json& volume : status.value("volumes", Json::array())) {
-    if (volume.at("name") == name && volume.contains("nbd_uri")) co_return co_await deployment.open_volume(volume);
-  }
-  co_return make_error(ErrorCode::kUnavailable, "status has no URI for volume={}", name);
 }
 
 // One disaster, from the failover to the end of the failback.
@@ -181,9 +174,7 @@ class FailoverRun {
     }
     History& history = simulation_.add_history(base);
     checker_.set_history(generation, &history);
-    const auto connect = [this](const VolumeLayout& layout) {
-      return connect_to_served_volume(deployment_, layout.name);
-    };
+    const auto connect = [this](const VolumeLayout& layout) { return deployment_.open_served_volume(layout.name); };
     workload_ = simulation_.create_workload(history, {.name = "the failed-over group",
                                                       .volumes = served_volumes_,
                                                       .connect = connect,
@@ -197,7 +188,7 @@ class FailoverRun {
     Image image;
     for (const std::string& name : served_volumes_) {
       while (!image.contains(name)) {
-        const auto connection = co_await connect_to_served_volume(deployment_, name);
+        const auto connection = co_await deployment_.open_served_volume(name);
         const auto content = connection ? co_await (*connection)->read_volume() : std::unexpected(connection.error());
         if (content) {
           image[name] = *content;

@@ -1,6 +1,7 @@
 #include "simulation/scenarios.h"
 
 #include "simulation/admin_scenarios.h"
+#include "simulation/concurrent_commands_scenario.h"
 #include "simulation/delay_scenarios.h"
 #include "simulation/fault_scenarios.h"
 #include "simulation/faults.h"
@@ -55,6 +56,13 @@ void configure_control_race(Settings& settings, SeededRandom& random) {
   configure_concentrated_faults(settings, random,
                                 {"clean_stop", "delayed_call", "etcd_down", "etcd_error", "kill", "link_down",
                                  "lost_etcd", "message", "partition", "split_site", "suspend"});
+}
+
+void configure_concurrent_commands(Settings& settings, SeededRandom& random) {
+  configure_control_race(settings, random);
+  settings.second_group_volumes.clear();
+  settings.mean_fault_interval = random.draw_choice<Duration>({1s, 4s, 20s});
+  settings.workflows = {"remove_volume"};  // No check may then exclude a host.
 }
 
 void configure_storage_race(Settings& settings, SeededRandom& random) {
@@ -183,6 +191,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"two_groups", configure_two_groups, run_random_schedule},
     {"control_race", configure_control_race, run_random_schedule},
     {"storage_race", configure_storage_race, run_schedule_and_cut_power},
+    {"concurrent_commands", configure_concurrent_commands, run_concurrent_commands},
     {"coverage", configure_coverage, run_random_schedule},
     {"dirty_mark_race", configure_dirty_mark_race, run_random_schedule},
     {"spilling", configure_spilling, run_random_schedule},

@@ -116,6 +116,8 @@ Task<> restore_stale_volume(Simulation& simulation) {
 void configure_rewritten_volume(Settings& settings, SeededRandom& random) {
   set_host_count(settings, random, settings.host_count, 300 * kMebibyte);
   settings.wan_latency = random.draw_choice<Duration>({20ms, kSlowWanLatency});
+  // The workload must fit into the buffer during a round trip.
+  if (settings.wan_latency == kSlowWanLatency) settings.buffer_bytes = 4 * kMebibyte;
   settings.lag_limit = 30s;
   settings.active_duration = 2min;
 }

@@ -1,7 +1,6 @@
 #include "simulation/workflows.h"
 
 #include "base/log.h"
-#include "protocol/group_spec.h"
 #include "simulation/old_volume_workflow.h"
 #include "simulation/restore_workflows.h"
 
@@ -71,20 +70,12 @@ Task<> pause_replication(Simulation& simulation) {
   co_await simulation.deployment.execute_until_success("group.resume");
 }
 
-bool is_protected(const Simulation& simulation, const std::string& name) {
-  const auto is_match = [&](const pb::VolumeSpec& volume) { return volume.name() == name && is_active(volume); };
-  const pb::GroupSpec spec = simulation.deployment.get_spec();
-  return std::ranges::any_of(spec.streams(), [&](const pb::StreamSpec& stream) {
-    return !stream.is_joining() && std::ranges::any_of(stream.volumes(), is_match);
-  });
-}
-
 Task<> remove_volume(Simulation& simulation) {
   const std::string& name = simulation.settings.volumes.back().name;
   if (simulation.protected_volumes.size() == 1 || simulation.protected_volumes.erase(name) == 0) co_return;
   const Gsn newest_offer = co_await simulation.create_bookmark();
   simulation.add_protected_volumes({newest_offer.term, newest_offer.index + 1}, {});
-  while (is_protected(simulation, name)) {
+  while (simulation.deployment.is_protected(name)) {
     std::ignore = co_await simulation.deployment.execute("volume.remove", {{"volume", name}});
     co_await simulation.sleep(kRetryInterval);
   }
@@ -97,7 +88,8 @@ Task<> add_volume(Simulation& simulation) {
   const Json arguments = {{"volumes", {layout.host + ":" + layout.name}}};
 
   // An addition whose result was lost cannot be repeated.
-  while (!co_await simulation.deployment.execute("volume.add", arguments) && !is_protected(simulation, layout.name)) {
+  while (!co_await simulation.deployment.execute("volume.add", arguments) &&
+         !simulation.deployment.is_protected(layout.name)) {
     co_await simulation.sleep(kRetryInterval);
   }
   simulation.oldest_restorable_point = co_await simulation.create_bookmark();
@@ -123,6 +115,22 @@ Task<> drain_appliance(Simulation& simulation) {
   co_await simulation.deployment.execute_until_success("appliance.drain", arguments);
 }
 
+// Changes settings for a few seconds. The lag limit stays, because the checks depend on it.
+Task<> update_settings(Simulation& simulation) {
+  SeededRandom& random = simulation.random;
+  // Fewer copies during the recovery from a data loss would be a double fault.
+  const Semaphore::Reservation lock = co_await simulation.data_loss_lock.acquire();
+  const Json arguments = {
+      {"journal_copies", std::to_string(random.draw_between(1, simulation.settings.recovery_appliance_count))},
+      {"journal_size", random.draw_boolean() ? "1MiB" : "100GiB"},
+      {"retention", random.draw_boolean() ? "1s" : "1h"},
+      {"compression", random.draw_boolean() ? "zstd" : "lz4"}};
+  co_await simulation.deployment.execute_until_success("group.update", arguments);
+  co_await simulation.sleep_up_to(3s);
+  co_await simulation.deployment.execute_until_success(
+      "group.update", {{"journal_copies", std::to_string(simulation.settings.journal_copies)}});
+}
+
 const std::map<std::string, Task<> (*)(Simulation&)>& get_workflows() {
   static const std::map<std::string, Task<> (*)(Simulation&)> workflows = {
       {"add_volume", add_volume},   {"bookmark", check_bookmark},
@@ -131,6 +139,7 @@ const std::map<std::string, Task<> (*)(Simulation&)>& get_workflows() {
       {"mode", toggle_mode},        {"old_volume", recover_from_old_volume},
       {"pause", pause_replication}, {"remove_volume", remove_volume},
       {"rollback", roll_back},      {"verify", verify_under_load},
+      {"update", update_settings},
   };
   return workflows;
 }
