@@ -14,6 +14,7 @@ import time
 from pathlib import Path
 from typing import Any
 
+from .capacity import measure_capacity
 from .deployment import Layout, create_deployment
 from .faults import FAULTS
 from .history_access import IMAGE_POSITIONS, measure_image, measure_restart
@@ -80,17 +81,25 @@ def observe_groups(layout: Layout, arguments: argparse.Namespace) -> None:
             samples.append((time.monotonic(), write_count, max(lags), time.monotonic() - start_time))
         time.sleep(STATUS_INTERVAL_SECONDS)
     times, write_counts, lags, poll_seconds = zip(*samples)
+    lag_timeline = {int(sample_time - times[0]): round(lag, 1) for lag, sample_time in sorted(zip(lags, times))}
     summary = {
         "sample_count": len(samples),
         "committed_writes_per_second": round((write_counts[-1] - write_counts[0]) / (times[-1] - times[0])),
         "lag_p50_seconds": statistics.median(lags),
         "lag_p99_seconds": statistics.quantiles(lags, n=100, method="inclusive")[-1],
         "lag_max_seconds": max(lags),
+        "lag_max_seconds_by_second": [lag for _, lag in sorted(lag_timeline.items())],
         "status_p50_seconds": round(statistics.median(poll_seconds), 3),
         "status_max_seconds": round(max(poll_seconds), 3),
         "resync_bytes_total": sum(group.get("resync_bytes_total", 0) for group in groups),
     }
     print(json.dumps(summary))
+
+
+def print_capacity(layout: Layout, arguments: argparse.Namespace) -> None:
+    """On every machine at once, with no node running: prints the rate that it receives with plain TCP."""
+    Path(layout.data_directory).mkdir(parents=True, exist_ok=True)
+    print(json.dumps({"received_bytes_per_second": measure_capacity(layout, arguments.machine, arguments.seconds)}))
 
 
 def print_image_times(layout: Layout, arguments: argparse.Namespace) -> None:
@@ -140,6 +149,7 @@ def create_parser() -> argparse.ArgumentParser:
     create.add_argument("options", nargs="*", help="for `group create`, after --")
     add_command("load", run_load).add_argument("options", nargs="*", help="for tidemark-load, after --")
     add_command("observe", observe_groups).add_argument("seconds", type=float)
+    add_command("measure-capacity", print_capacity).add_argument("seconds", type=float)
     return parser
 
 
