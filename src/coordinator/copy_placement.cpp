@@ -35,13 +35,12 @@ bool needs_replacement(const GroupContext& group, StreamId stream_id, const std:
 }
 
 // Returns `stream` with the appliances that it should have.
-pb::StreamSpec repair_stream(const GroupContext& group, pb::StreamSpec stream, size_t copy_count,
-                             Placement& placement) {
+pb::StreamSpec repair_stream(const GroupContext& group, pb::StreamSpec stream, size_t copy_count, LoadModel& model) {
   std::vector<std::string> unsuitable;
   for (const std::string& name : stream.appliances()) {
     if (needs_replacement(group, stream.id(), name)) unsuitable.push_back(name);
   }
-  placement.add_copies(stream, copy_count + unsuitable.size());
+  model.add_copies(stream, copy_count + unsuitable.size());
   // Without a replacement, a copy on an unsuitable appliance is better than none, unless that appliance was removed.
   for (const std::string& name : unsuitable) {
     const size_t minimum_count = get_appliance_record(group.appliance, name).exists() ? copy_count : 1;
@@ -59,27 +58,6 @@ bool needs_repair(const GroupContext& group, const pb::StreamSpec& stream, size_
   return static_cast<size_t>(stream.appliances_size()) != copy_count ||
          std::ranges::any_of(stream.appliances(),
                              [&](const auto& name) { return needs_replacement(group, stream.id(), name); });
-}
-
-// Returns the streams that may move, or none while any copy at the site is missing or moving. Every coordinator derives
-// the same list from the same etcd revision, so they agree on a single move.
-std::vector<const pb::StreamSpec*> list_movable_streams(const ApplianceContext& appliance,
-                                                        const std::vector<Versioned<pb::GroupSpec>>& specs) {
-  std::vector<const pb::StreamSpec*> streams;
-  for (const auto& spec : specs) {
-    // A move would delay the writes of failed-over volumes, or a restore.
-    const bool is_movable = spec->serving_site() == pb::SERVING_SITE_SOURCE && !spec->has_restore();
-    for (const pb::StreamSpec& stream : spec->streams()) {
-      const auto copy_set = get_copy_set(appliance.mirror, stream.id());
-      const auto is_alive = [&](const std::string& name) { return appliance.membership.is_alive(name); };
-      if (!std::ranges::is_permutation(copy_set->in_sync(), stream.appliances()) ||
-          !std::ranges::all_of(stream.appliances(), is_alive)) {
-        return {};
-      }
-      if (is_movable && is_active(stream)) streams.push_back(&stream);
-    }
-  }
-  return streams;
 }
 
 Task<Status> commit_lost_copy_keys(GroupContext& group, AdminRequest request, std::vector<StreamId> stream_ids) {
@@ -108,6 +86,18 @@ Placement create_placement(const ApplianceContext& appliance, const pb::GroupSpe
   return placement;
 }
 
+LoadModel create_load_model(const ApplianceContext& appliance) {
+  const auto specs = appliance.mirror.list_values<pb::GroupSpec>(kGroupPrefix);
+  StreamLoads loads;
+  for (const auto& spec : specs) {
+    const auto load = appliance.mirror.get_value<pb::GroupLoad>(get_load_key(spec->id()));
+    for (const pb::GroupLoad::Stream& stream : load->streams()) loads[stream.id()] = stream;
+  }
+  LoadModel model(list_available_appliances(appliance), std::move(loads));
+  for (const auto& spec : specs) model.count_group(*spec);
+  return model;
+}
+
 Json describe_copy_count(const ApplianceContext& appliance, const pb::GroupSpec& spec) {
   const uint32_t configured_count = spec.settings().journal_copies();
   uint32_t copy_count = configured_count;
@@ -126,13 +116,20 @@ Task<Status> repair_placement(GroupContext& group) {
   size_t changed_count = 0;
   CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
     const size_t copy_count = draft.spec->settings().journal_copies();
-    std::optional<Placement> placement;
     changed_count = 0;
+    std::vector<int> indexes;
     for (int index = 0; index < draft.spec->streams_size(); ++index) {
+      if (needs_repair(group, draft.spec->streams(index), copy_count)) indexes.push_back(index);
+    }
+    if (indexes.empty()) return {};
+    LoadModel model = create_load_model(group.appliance);
+    // The busiest streams go first, so that the others can fill the differences.
+    std::ranges::sort(indexes, std::greater(), [&](int index) {
+      return std::pair(model.get_load(draft.spec->streams(index).id()).bytes_per_second(), -index);
+    });
+    for (const int index : indexes) {
       const pb::StreamSpec& stream = draft.spec->streams(index);
-      if (!needs_repair(group, stream, copy_count)) continue;
-      if (!placement) placement = create_placement(group.appliance, *draft.spec);
-      pb::StreamSpec repaired = repair_stream(group, stream, copy_count, *placement);
+      pb::StreamSpec repaired = repair_stream(group, stream, copy_count, model);
       if (std::ranges::equal(repaired.appliances(), stream.appliances())) continue;
       *draft.spec.edit_value().mutable_streams(index) = std::move(repaired);
       ++changed_count;
@@ -143,27 +140,6 @@ Task<Status> repair_placement(GroupContext& group) {
     TIDEMARK_PROBE("coordinator_placement_repaired");
     group.record_event("placement_changed",
                        fmt::format("the copies of stream_count={} streams were reassigned", changed_count));
-  }
-  co_return Status{};
-}
-
-Task<Status> rebalance_placement(GroupContext& group) {
-  std::optional<CopyMove> move;
-  CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
-    const auto specs = group.appliance.mirror.list_values<pb::GroupSpec>(kGroupPrefix);
-    move = create_placement(group.appliance, *draft.spec)
-               .find_rebalancing_move(list_movable_streams(group.appliance, specs));
-    if (move && find_stream(*draft.spec, move->stream_id) == nullptr) move.reset();
-    if (!move) return {};
-    pb::StreamSpec& stream =
-        *std::ranges::find(*draft.spec.edit_value().mutable_streams(), move->stream_id, &pb::StreamSpec::id);
-    std::ranges::replace(*stream.mutable_appliances(), move->from_appliance, move->to_appliance);
-    return {};
-  }));
-  if (move) {
-    TIDEMARK_PROBE("coordinator_copy_rebalanced");
-    group.record_event("copy_moved", fmt::format("a copy of stream={:x} moves from appliance={} to appliance={}",
-                                                 move->stream_id, move->from_appliance, move->to_appliance));
   }
   co_return Status{};
 }

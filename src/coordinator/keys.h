@@ -16,6 +16,8 @@ inline const std::string kVolumeAssignmentKey = "volume_assignment";
 inline std::string get_state_key(uint64_t group_id) { return kCoordinatorPrefix + format_id(group_id) + "/state"; }
 // A pb::TransactionMarker.
 inline std::string get_marker_key(uint64_t group_id) { return kCoordinatorPrefix + format_id(group_id) + "/marker"; }
+// A pb::GroupLoad.
+inline std::string get_load_key(uint64_t group_id) { return kCoordinatorPrefix + format_id(group_id) + "/load"; }
 // Followed by a name: a pb::BookmarkRecord.
 inline std::string get_bookmark_prefix(uint64_t group_id) {
   return kCoordinatorPrefix + format_id(group_id) + "/bookmarks/";

@@ -68,22 +68,6 @@ void Placement::add_copies(pb::StreamSpec& stream, size_t copy_count) {
   }
 }
 
-std::optional<CopyMove> Placement::find_rebalancing_move(const std::vector<const pb::StreamSpec*>& streams) const {
-  if (loads_.empty()) return std::nullopt;
-  const auto [lightest, heaviest] =
-      std::ranges::minmax_element(loads_, {}, [](const auto& entry) { return entry.second.site_copy_count; });
-  if (heaviest->second.site_copy_count < lightest->second.site_copy_count + 2) return std::nullopt;
-  const bool prefers_primary = heaviest->second.site_primary_count > lightest->second.site_primary_count;
-  std::optional<CopyMove> move;
-  for (const pb::StreamSpec* stream : streams) {
-    if (!contains_name(stream->appliances(), heaviest->first) || contains_name(stream->appliances(), lightest->first))
-      continue;
-    move = CopyMove{stream->id(), heaviest->first, lightest->first};
-    if ((stream->appliances(0) == heaviest->first) == prefers_primary) break;
-  }
-  return move;
-}
-
 size_t choose_stream_count(size_t volume_count, size_t site_host_count, size_t appliance_count) {
   if (site_host_count >= appliance_count) return 1;
   return std::min(volume_count, (2 * appliance_count + site_host_count - 1) / site_host_count);

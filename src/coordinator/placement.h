@@ -1,22 +1,14 @@
-// Chooses the appliances that hold a stream's copies. It does no I/O.
+// Chooses the appliances for the copies of new streams, whose load is not known yet. It does no I/O.
 #pragma once
 
 #include <map>
 #include <optional>
 #include <set>
 #include <string>
-#include <vector>
 
 #include "protocol/group.pb.h"
-#include "protocol/gsn.h"
 
 namespace tidemark::coordinator {
-
-struct CopyMove {
-  StreamId stream_id = 0;
-  std::string from_appliance;
-  std::string to_appliance;
-};
 
 // Counts the copies on each appliance. Copies of the group that is being placed count first, so that its load spreads
 // evenly; those of other groups break ties.
@@ -30,10 +22,6 @@ class Placement {
 
   // Appends appliances to `stream` until it has `copy_count` or none is left, and counts them.
   void add_copies(pb::StreamSpec& stream, size_t copy_count);
-
-  // Returns a move of one of `streams` from the appliance with the most copies of all groups to the one with the
-  // fewest, if they differ by at least two.
-  std::optional<CopyMove> find_rebalancing_move(const std::vector<const pb::StreamSpec*>& streams) const;
 
  private:
   struct Load {

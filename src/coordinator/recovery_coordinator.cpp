@@ -15,7 +15,6 @@ namespace tidemark::coordinator {
 namespace {
 
 constexpr Duration kMaintenanceInterval = 1s;
-constexpr Duration kRebalancingInterval = 5s;
 // A change of coordinator loses at most this much of the elapsed time that ages points and holds.
 constexpr Duration kElapsedTimeSaveInterval = 5min;
 constexpr Duration kDetailsLifetime = 500ms;
@@ -113,7 +112,7 @@ void RecoveryCoordinator::record_source_mode(GroupDraft& draft) const {
   if (mode != draft.spec->settings().initial_mode()) draft.spec.edit_value().mutable_settings()->set_initial_mode(mode);
 }
 
-Task<Status> RecoveryCoordinator::run_maintenance_pass(bool should_rebalance) {
+Task<Status> RecoveryCoordinator::run_maintenance_pass() {
   CO_RETURN_IF_ERROR(co_await group_.store.commit_change([this](GroupDraft& draft) -> Status {
     record_source_mode(draft);
     record_resync_total(group_, draft);
@@ -127,18 +126,13 @@ Task<Status> RecoveryCoordinator::run_maintenance_pass(bool should_rebalance) {
   CO_RETURN_IF_ERROR(co_await admit_joining_streams(group_));
   CO_RETURN_IF_ERROR(co_await revoke_image_if_space_is_low(group_));
   CO_RETURN_IF_ERROR(co_await repair_placement(group_));
-  if (should_rebalance) CO_RETURN_IF_ERROR(co_await rebalance_placement(group_));
   co_return co_await pin_salvaged_point(group_);
 }
 
 Task<> RecoveryCoordinator::maintain_group() {
-  MonotonicTime rebalancing_time = start_time_ + kRebalancingInterval;
   while (true) {
     co_await wait_for_signal(group_.runtime, maintenance_requested_, kMaintenanceInterval);
-    const MonotonicTime now = group_.runtime.get_monotonic_time();
-    const bool should_rebalance = now >= rebalancing_time;
-    if (should_rebalance) rebalancing_time = now + kRebalancingInterval;
-    if (const Status status = co_await run_maintenance_pass(should_rebalance); !status) {
+    if (const Status status = co_await run_maintenance_pass(); !status) {
       spdlog::warn("group_maintenance_failed group={} error=\"{}\"", group_.get_name(), status.error().message);
     }
   }

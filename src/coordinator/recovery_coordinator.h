@@ -3,6 +3,7 @@
 
 #include "coordinator/failover_sequencer.h"
 #include "coordinator/group_context.h"
+#include "coordinator/load_balancer.h"
 #include "coordinator/trimmer.h"
 #include "coordinator/workflow_runner.h"
 
@@ -23,13 +24,14 @@ class RecoveryCoordinator : public GroupCoordinator {
 
  private:
   Task<> maintain_group();
-  Task<Status> run_maintenance_pass(bool should_rebalance);
+  Task<Status> run_maintenance_pass();
   void record_source_mode(GroupDraft& draft) const;
   bool has_every_report();
   bool is_deposed_source_coordinator(const std::string& appliance) const;
 
   GroupContext group_;
   Trimmer trimmer_{group_};
+  LoadBalancer balancer_{group_};
   FailoverSequencer sequencer_{group_};
   WorkflowRunner workflows_{group_};
   MonotonicTime start_time_;

@@ -131,6 +131,21 @@ def test_drained_appliance_hands_over_its_history_and_is_refilled_afterwards(sta
     assert cluster.hash_point(point) == point_hashes
 
 
+def test_copies_of_busy_hosts_move_apart(start_cluster):
+    cluster = start_cluster(appliances=4, hosts=8)
+    # Placement by count gives these hosts the same primary.
+    volumes = cluster.get_volumes(host="host0") + cluster.get_volumes(host="host4")
+    load = cluster.start_load(volumes, rate=300, write_size="64KiB", volume_skew=0)
+
+    def has_copy_moved():
+        return any(event["kind"] == "copy_moved" for event in cluster.run_admin_command("event", "list")["events"])
+
+    wait_until(has_copy_moved, "a move")
+    cluster.wait_for_group_status(site="recovery", degraded=False)
+    assert load.stop_load()["error_replies"] == 0
+    cluster.check_replication()
+
+
 def test_removed_appliance_is_replaced_at_once(start_cluster):
     cluster = start_cluster(appliances=3, hosts=3)
     cluster.run_load(count=500)

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "coordinator/load_model.h"
+
 namespace tidemark::coordinator {
 namespace {
 
@@ -32,6 +34,60 @@ std::map<std::string, size_t> count_copies(const pb::GroupSpec& spec, int copy_i
   for (const pb::StreamSpec& stream : spec.streams()) ++counts[stream.appliances(copy_index)];
   return counts;
 }
+
+LoadModel create_model(const pb::GroupSpec& spec, size_t appliance_count, const StreamLoads& loads) {
+  LoadModel model(make_appliances(appliance_count), loads);
+  model.count_group(spec);
+  return model;
+}
+
+std::optional<PlacementChange> find_best_change(const pb::GroupSpec& spec, size_t appliance_count,
+                                                const StreamLoads& loads) {
+  std::vector<const pb::StreamSpec*> streams;
+  for (const pb::StreamSpec& stream : spec.streams()) streams.push_back(&stream);
+  return create_model(spec, appliance_count, loads).find_best_change(streams);
+}
+
+// Returns the number of changes.
+size_t balance_group(pb::GroupSpec& spec, size_t appliance_count, const StreamLoads& loads) {
+  size_t change_count = 0;
+  for (; change_count < 1000; ++change_count) {
+    const std::optional<PlacementChange> change = find_best_change(spec, appliance_count, loads);
+    if (!change) break;
+    change->apply(*spec.mutable_streams(static_cast<int>(change->stream_id) - 1));
+  }
+  return change_count;
+}
+
+// Stream i + 1 writes 100 MB/s divided by 1 + i / 2.
+StreamLoads make_skewed_loads(size_t stream_count) {
+  StreamLoads loads;
+  for (size_t index = 0; index < stream_count; ++index)
+    loads[index + 1].set_bytes_per_second(200'000'000 / (2 + index));
+  return loads;
+}
+
+// Returns the ratio of the busiest appliance's rate to the mean, over the first `copy_count` copies of each stream.
+double compute_imbalance(const pb::GroupSpec& spec, const StreamLoads& loads, int copy_count) {
+  std::map<std::string, double> rates;
+  double total_rate = 0;
+  double maximum_rate = 0;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    const auto rate = static_cast<double>(loads.at(stream.id()).bytes_per_second());
+    for (int index = 0; index < copy_count; ++index) {
+      maximum_rate = std::max(maximum_rate, rates[stream.appliances(index)] += rate);
+      total_rate += rate;
+    }
+  }
+  return maximum_rate / total_rate * static_cast<double>(rates.size());
+}
+
+class LoadModelTest : public testing::Test {
+ protected:
+  Placement placement{make_appliances(8)};
+  pb::GroupSpec spec = place_streams(placement, 40, 2);
+  StreamLoads loads = make_skewed_loads(40);
+};
 
 TEST(PlacementTest, SplitsAHostOnlyWhenAppliancesOutnumberHosts) {
   EXPECT_EQ(choose_stream_count(15, 40, 8), 1);
@@ -62,9 +118,7 @@ TEST(PlacementTest, LeavesNothingToRebalance) {
     for (size_t stream_count = 1; stream_count <= 40; ++stream_count) {
       Placement placement(make_appliances(appliance_count));
       const pb::GroupSpec spec = place_streams(placement, stream_count, 2);
-      std::vector<const pb::StreamSpec*> streams;
-      for (const pb::StreamSpec& stream : spec.streams()) streams.push_back(&stream);
-      EXPECT_FALSE(placement.find_rebalancing_move(streams))
+      EXPECT_FALSE(find_best_change(spec, appliance_count, {}))
           << "appliance_count=" << appliance_count << " stream_count=" << stream_count;
     }
   }
@@ -87,22 +141,50 @@ TEST(PlacementTest, LimitsCopiesToTheApplianceCount) {
   EXPECT_EQ(place_streams(placement, 1, 3).streams(0).appliances_size(), 2);
 }
 
-TEST(PlacementTest, RebalancesOntoANewApplianceAndThenStops) {
+TEST_F(LoadModelTest, RebalancesIdleStreamsOntoANewApplianceAndThenStops) {
   Placement initial_placement(make_appliances(2));
-  pb::GroupSpec spec = place_streams(initial_placement, 6, 2);
-  size_t move_count = 0;
-  for (; move_count < 100; ++move_count) {
-    Placement placement(make_appliances(3));
-    placement.count_own_group(spec);
-    std::vector<const pb::StreamSpec*> streams;
-    for (const pb::StreamSpec& stream : spec.streams()) streams.push_back(&stream);
-    const std::optional<CopyMove> move = placement.find_rebalancing_move(streams);
-    if (!move) break;
-    std::ranges::replace(*spec.mutable_streams(static_cast<int>(move->stream_id) - 1)->mutable_appliances(),
-                         move->from_appliance, move->to_appliance);
-  }
-  EXPECT_EQ(move_count, 4);
+  spec = place_streams(initial_placement, 6, 2);
+  EXPECT_EQ(balance_group(spec, 3, {}), 4);
   EXPECT_THAT(count_copies(spec, 0), testing::AllOf(SizeIs(3), Each(Pair(testing::_, 2))));
+}
+
+TEST_F(LoadModelTest, EvensOutSkewedRatesWithFewChanges) {
+  ASSERT_GT(compute_imbalance(spec, loads, 2), 1.2);
+  EXPECT_LE(balance_group(spec, 8, loads), 20);
+  EXPECT_LT(compute_imbalance(spec, loads, 2), 1.07);
+  EXPECT_LT(compute_imbalance(spec, loads, 1), 1.25);
+}
+
+TEST_F(LoadModelTest, NoiseInTheRatesStopsCausingChanges) {
+  const auto balance_with_noise = [&](uint64_t round) {
+    StreamLoads noisy_loads = loads;
+    for (auto& [id, load] : noisy_loads)
+      load.set_bytes_per_second(load.bytes_per_second() * (98 + id * round % 5) / 100);
+    return balance_group(spec, 8, noisy_loads);
+  };
+  for (uint64_t round = 0; round < 10; ++round) balance_with_noise(round);
+  for (uint64_t round = 10; round < 20; ++round) EXPECT_EQ(balance_with_noise(round), 0);
+}
+
+TEST_F(LoadModelTest, PrefersTheCopyThatStoresLess) {
+  const StreamId stream_id = find_best_change(spec, 8, loads).value().stream_id;
+  loads[stream_id].set_stored_bytes(100 * kGibibyte);
+  EXPECT_NE(find_best_change(spec, 8, loads).value().stream_id, stream_id);
+}
+
+TEST_F(LoadModelTest, LeavesIdleCopiesBesideOneBusyStream) {
+  EXPECT_FALSE(find_best_change(spec, 8, make_skewed_loads(1)));
+}
+
+TEST_F(LoadModelTest, GivesAReplacementToTheLeastLoadedAppliance) {
+  Placement small_placement(make_appliances(3));
+  spec = place_streams(small_placement, 4, 1);
+  loads.clear();
+  loads[2].set_bytes_per_second(50'000'000);
+  pb::StreamSpec stream = spec.streams(2);
+  create_model(spec, 3, loads).add_copies(stream, 2);
+  // It has two idle copies, and recovery1 has one busy copy.
+  EXPECT_THAT(stream.appliances(), testing::ElementsAre("recovery2", "recovery0"));
 }
 
 }  // namespace

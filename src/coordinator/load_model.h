@@ -1,0 +1,67 @@
+// The traffic that each recovery appliance carries, and the changes of placement that even it out. It does no I/O.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "coordinator/coordinator.pb.h"
+#include "protocol/group.pb.h"
+#include "protocol/gsn.h"
+
+namespace tidemark::coordinator {
+
+// Added to each stream's rate, so that the copies of idle streams are balanced by their number.
+inline constexpr uint64_t kBaseBytesPerSecond = kMebibyte;
+
+using StreamLoads = std::map<StreamId, pb::GroupLoad::Stream>;
+
+struct PlacementChange {
+  // A copy moves, unless the stream has one on both appliances: then `to_appliance` becomes the preferred primary.
+  void apply(pb::StreamSpec& stream) const;
+
+  StreamId stream_id = 0;
+  std::string from_appliance;
+  std::string to_appliance;
+};
+
+// Every copy receives its stream's rate, and a primary also sends it.
+class LoadModel {
+ public:
+  // `appliances` may receive copies. A stream that `loads` lacks counts as idle.
+  LoadModel(const std::set<std::string>& appliances, StreamLoads loads);
+
+  void count_group(const pb::GroupSpec& spec);
+  pb::GroupLoad::Stream get_load(StreamId stream_id) const;
+
+  // Appends the least loaded appliances to the counted `stream` until it has `copy_count` or none is left.
+  void add_copies(pb::StreamSpec& stream, size_t copy_count);
+
+  // Returns the move of a copy of `streams` that gains the most per byte moved, or else the best change of a primary.
+  // Each narrows a difference between two appliances, so repeated changes end.
+  std::optional<PlacementChange> find_best_change(const std::vector<const pb::StreamSpec*>& streams) const;
+
+ private:
+  // In bytes per second.
+  struct Traffic {
+    double received = 0;
+    double primary = 0;
+    std::map<std::string, double> by_primary;  // What its backups receive from each appliance.
+    size_t copy_count = 0;
+  };
+
+  double get_weight(StreamId stream_id) const;
+  double get_pair_traffic(const std::string& primary, const std::string& backup) const;
+  void count_copy(const pb::StreamSpec& stream, int copy_index);
+  // These return 0 if the change is not worth making.
+  double score_move(const pb::StreamSpec& stream, const std::string& from, const std::string& to) const;
+  double score_handover(const pb::StreamSpec& stream, const std::string& from, const std::string& to) const;
+
+  StreamLoads loads_;
+  std::map<std::string, Traffic> traffic_;
+};
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,27 @@
+#include "coordinator/rate_estimator.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace tidemark::coordinator {
+namespace {
+
+constexpr Duration kMinimumTimeConstant = 10s;
+// The peak decays this many times more slowly than the average.
+constexpr double kPeakLifetimeFactor = 60;
+
+}  // namespace
+
+void RateEstimator::add_sample(uint64_t total_bytes, MonotonicTime time, Duration move_duration) {
+  const std::optional<Sample> previous = std::exchange(last_sample_, Sample{total_bytes, time});
+  // The counter goes back when a stream loses history, or its host drops its buffer.
+  if (!previous || time <= previous->time || total_bytes < previous->total_bytes) return;
+  const double seconds = to_seconds(time - previous->time);
+  const double exponent = -seconds / to_seconds(std::max(move_duration, kMinimumTimeConstant));
+  average_ =
+      std::lerp(static_cast<double>(total_bytes - previous->total_bytes) / seconds, average_, std::exp(exponent));
+  peak_ = std::max(average_, peak_ * std::exp(exponent / kPeakLifetimeFactor));
+}
+
+}  // namespace tidemark::coordinator
