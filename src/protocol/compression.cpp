@@ -91,6 +91,11 @@ Batch parse_own_batch(Buffer bytes) {
 
 }  // namespace
 
+bool is_compressible(const Record& record, Codec codec) {
+  const Buffer destination = Buffer::allocate(record.stored_bytes.size());
+  return store_record(record, codec, destination.data()).codec != Codec::kNone;
+}
+
 Batch compress_batch(const Batch& batch, Codec codec) {
   if (codec == Codec::kNone || (batch.get_header().flags & kCompressionDoneFlag) != 0) return batch;
   const std::vector<Record> records = batch.list_records();

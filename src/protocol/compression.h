@@ -10,6 +10,8 @@ size_t compress_bytes(Codec codec, ByteSpan source, MutableByteSpan destination)
 // Returns whether `source` decompresses to exactly the size of `destination`.
 bool decompress_bytes(Codec codec, ByteSpan source, MutableByteSpan destination);
 
+// Whether compress_batch would store `record` compressed. `codec` must not be kNone.
+bool is_compressible(const Record& record, Codec codec);
 // Returns `batch` with each data record compressed where that saves space, and with kCompressionDoneFlag. Checksums of
 // the uncompressed data are preserved, so corruption before or during compression is detected when a record is decoded.
 Batch compress_batch(const Batch& batch, Codec codec);

@@ -56,6 +56,10 @@ uint64_t BatchSender::send(BatchHeader header, BatchBuilder builder, Codec codec
   header.stream_id = stream_id_;
   header.epoch = epoch_;
   header.sequence = ++last_sequence_;
+  if (codec != Codec::kNone && !compression_sampler_.should_compress(builder, codec)) {
+    codec = Codec::kNone;
+    header.flags |= kCompressionDoneFlag;
+  }
   Entry& entry = entries_.emplace_back(Entry{.sequence = header.sequence,
                                              .charge = std::move(charge),
                                              .record_count = builder.get_record_count(),
@@ -89,6 +93,7 @@ Task<> BatchSender::encode_in_job(BatchHeader header, BatchBuilder builder, Code
 }
 
 void BatchSender::set_encoded_bytes(Entry& entry, BufferChain bytes) {
+  compression_sampler_.note_encoded_batch(entry.size_bytes, get_total_size(bytes));
   unsent_bytes_ -= entry.size_bytes;
   entry.size_bytes = get_total_size(bytes);
   unsent_bytes_ += entry.size_bytes;

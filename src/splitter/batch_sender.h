@@ -6,6 +6,7 @@
 #include <set>
 
 #include "protocol/batch.h"
+#include "splitter/compression_sampler.h"
 #include "splitter/host_context.h"
 
 namespace tidemark::splitter {
@@ -76,6 +77,7 @@ class BatchSender {
   uint64_t epoch_;
   Callbacks callbacks_;
   CongestionWindow window_;
+  CompressionSampler compression_sampler_;
   std::deque<Entry> entries_;  // Uncommitted, ascending. The first `sent_count_` have been sent.
   size_t sent_count_ = 0;
   uint64_t unsent_bytes_ = 0;
