@@ -8,6 +8,8 @@ namespace {
 constexpr uint32_t kMaximumRequestsInFlight = 4;
 // Every request wakes two threads. With a shorter round trip than this, records wait for the previous reply instead.
 constexpr Duration kOverlappingRequestInterval = 1ms;
+// The interval grows by this multiple of the time that requests queue, since overlapping ones would lengthen the queue.
+constexpr int kQueueDelayFactor = 4;
 constexpr uint64_t kMaximumGrantCount = 65536;
 constexpr Duration kRequestTimeout = 500ms;
 constexpr Duration kRetryDelay = 20ms;
@@ -74,6 +76,8 @@ void GrantPipeline::restart_requests() {
   requests_.cancel_all();
   requested_count_ = 0;
   request_count_ = 0;
+  minimum_round_trip_ = Duration::max();
+  queue_delay_ = {};
   if (is_started_) requests_.spawn(request_watermarks());
 }
 
@@ -103,7 +107,8 @@ void GrantPipeline::send_request(bool is_for_watermark) {
   if (!is_activity && !is_for_watermark) return;
   if (!sequencer_) {
     const MonotonicTime now = host_.runtime.get_monotonic_time();
-    if (request_count_ > 0 && now < last_request_time_ + kOverlappingRequestInterval) return;
+    const Duration interval = kOverlappingRequestInterval + kQueueDelayFactor * queue_delay_;
+    if (request_count_ > 0 && now < last_request_time_ + interval) return;
     last_request_time_ = now;
   }
 
@@ -127,8 +132,14 @@ void GrantPipeline::send_request(bool is_for_watermark) {
 Task<> GrantPipeline::run_request(pb::RequestGrant request, uint64_t request_number, uint64_t record_count) {
   requested_count_ += record_count;
   ++request_count_;
+  const MonotonicTime start_time = last_request_time_;
   const auto reply = co_await coordinator_->call(request, kRequestTimeout);
-  if (reply) apply_grant(*reply, request_number, request.count());
+  if (reply) {
+    const Duration round_trip = host_.runtime.get_monotonic_time() - start_time;
+    minimum_round_trip_ = std::min(minimum_round_trip_, round_trip);
+    queue_delay_ = round_trip - minimum_round_trip_;
+    apply_grant(*reply, request_number, request.count());
+  }
   requested_count_ -= record_count;
   const bool is_current_sequencer =
       reply && reply->first().gsn().term() == highest_gsn_.term && reply->term_id() == term_id_;

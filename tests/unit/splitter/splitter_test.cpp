@@ -143,6 +143,20 @@ TEST_F(SplitterTest, DiscardReorderedGrants) {
   EXPECT_EQ(site.copy.summary.ranges_size(), 1);
 }
 
+TEST_F(SplitterTest, RequestsDoNotOverlapWhileTheSequencerQueuesThem) {
+  start_held_write(0, 1);
+  world.scheduler.run_for(5ms);
+  answer_held_grant(0, site.take_gsns(1));
+  for (uint8_t value = 2; value <= 5; ++value) {
+    start_write(value * kBlock, value);
+    world.scheduler.run_for(2ms);
+  }
+  ASSERT_EQ(site.held_grants.size(), 2);
+  answer_held_grant(1, site.take_gsns(1));
+  ASSERT_EQ(site.held_grants.size(), 3);
+  EXPECT_EQ(site.held_grants[2].count, 3);
+}
+
 TEST_F(SplitterTest, RejectOldTerms) {
   const Gsn old_term_gsn = site.take_gsns(1);
   site.begin_term(2);
