@@ -33,6 +33,7 @@ class BatchSender {
   // The oldest batch has failed repeatedly or is overdue.
   bool is_stalled() const { return is_sending_oldest_only_ || stall_count_ > 0; }
   uint64_t get_unsent_bytes() const { return unsent_bytes_; }
+  Duration get_queue_delay() const { return window_.get_queue_delay(); }
   uint64_t get_window_bytes() const { return window_.get_window_bytes(); }
 
  private:

@@ -21,10 +21,10 @@ void CongestionWindow::add_request(uint64_t bytes) {
 
 void CongestionWindow::note_reply(uint64_t bytes, Duration latency, MonotonicTime now) {
   smoothed_latency_ = std::max(latency, smoothed_latency_ + (latency - smoothed_latency_) / kSmoothingDivisor);
-  const Duration queue_delay = latency - update_base_latency(latency, now);
-  if (queue_delay < kGrowthQueueDelay) {
+  queue_delay_ = latency - update_base_latency(latency, now);
+  if (queue_delay_ < kGrowthQueueDelay) {
     if (window_bytes_ < 2 * peak_bytes_) window_bytes_ = std::min(window_bytes_ + bytes, kMaximumBytes);
-  } else if (queue_delay > kShrinkQueueDelay) {
+  } else if (queue_delay_ > kShrinkQueueDelay) {
     window_bytes_ = std::min(window_bytes_, std::max(peak_bytes_, kMinimumBytes));
     window_bytes_ -= std::min(bytes / 2, window_bytes_ - kMinimumBytes);
     peak_bytes_ = in_flight_bytes_;

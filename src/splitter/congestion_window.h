@@ -18,6 +18,8 @@ class CongestionWindow {
   bool is_full() const { return in_flight_bytes_ >= window_bytes_; }
   uint64_t get_window_bytes() const { return window_bytes_; }
   Duration get_smoothed_latency() const { return smoothed_latency_; }
+  // The last reply's latency above the recent minimum.
+  Duration get_queue_delay() const { return queue_delay_; }
 
   void add_request(uint64_t bytes);
   void remove_request(uint64_t bytes) { in_flight_bytes_ -= bytes; }
@@ -33,6 +35,7 @@ class CongestionWindow {
   uint64_t in_flight_bytes_ = 0;
   uint64_t peak_bytes_ = 0;  // Of in_flight_bytes_, since the window last shrank.
   Duration smoothed_latency_{};
+  Duration queue_delay_{};
   // The lowest latencies of the current and the previous period.
   Duration current_minimum_ = Duration::max();
   Duration previous_minimum_ = Duration::max();

@@ -11,7 +11,10 @@ constexpr uint64_t kTargetBatchBytes = 2 * kMebibyte;
 constexpr uint64_t kBackloggedBatchBytes = kMebibyte;
 // A lingering batch occupies the buffer without using the link, so a small buffer gets small batches.
 constexpr uint64_t kMinimumBatchesPerBuffer = 32;
-constexpr Duration kAsynchronousLinger = 20ms;
+// Between these bounds, a batch lingers as long as batches queue on their way to the copies. Fewer batches then leave
+// the relays and copies more CPU to drain the queue.
+constexpr Duration kMinimumLinger = 40ms;
+constexpr Duration kMaximumLinger = 80ms;
 // Bounds the rate of batches in synchronous mode. A write that follows a longer pause is sent at once.
 constexpr Duration kSynchronousBatchInterval = 250us;
 constexpr Duration kWatermarkBatchInterval = 50ms;
@@ -336,7 +339,8 @@ void StreamWriter::schedule_seal() {
   if (builder_.is_empty() && !coverage_.has_unsent_watermark()) return;
   MonotonicTime deadline = last_seal_time_ + kWatermarkBatchInterval;
   if (!builder_.is_empty()) {
-    deadline = last_seal_time_ + (acknowledgements_->is_in_session() ? kSynchronousBatchInterval : kAsynchronousLinger);
+    const Duration linger = std::clamp(sender_->get_queue_delay(), kMinimumLinger, kMaximumLinger);
+    deadline = last_seal_time_ + (acknowledgements_->is_in_session() ? kSynchronousBatchInterval : linger);
   }
   if (deadline >= seal_deadline_) return;
   seal_deadline_ = deadline;

@@ -539,6 +539,20 @@ TEST_F(SplitterTest, CompressionInSplitterShrinksBatches) {
   EXPECT_LT(site.link_bytes, kMebibyte / 10);
 }
 
+TEST_F(SplitterTest, BatchesLingerLongerWhileTheyQueue) {
+  const auto count_batches = [&] {
+    const size_t initial_count = site.copy.batches.size();
+    for (int index = 0; index < 1000; ++index) {
+      write_block(0, 1);
+      world.scheduler.run_for(1ms);
+    }
+    return site.copy.batches.size() - initial_count;
+  };
+  const size_t unqueued_count = count_batches();
+  site.link_round_trip += 100ms;
+  EXPECT_LT(count_batches(), unqueued_count * 2 / 3);
+}
+
 TEST_F(SplitterTest, CompressibleWritesOverflowAtTwiceBufferSize) {
   site.is_link_up = false;
   for (uint64_t written_bytes = 0; written_bytes < 2 * config.buffer_bytes; written_bytes += kMebibyte) {
