@@ -17,6 +17,7 @@ constexpr Duration kBusyWatermarkInterval = 50ms;
 constexpr Duration kIdleWatermarkInterval = 500ms;
 // Lets the replies that arrived while this process was not running be read before a timeout is declared.
 constexpr Duration kTimeoutGrace = 2ms;
+constexpr int kLastTimeoutPartDivisor = 4;
 
 }  // namespace
 
@@ -201,20 +202,24 @@ MonotonicTime GrantPipeline::get_oldest_waiting_time() const {
   return oldest_time;
 }
 
+// The last part of the timeout starts only when this process runs, so that a request that it sent late is answered.
 Task<> GrantPipeline::watch_for_timeout() {
-  bool has_given_grace = false;
+  const Duration last_part = host_.config.grant_timeout / kLastTimeoutPartDivisor;
   for (MonotonicTime oldest_time; (oldest_time = get_oldest_waiting_time()) != MonotonicTime::max();) {
     const Duration remaining = oldest_time + host_.config.grant_timeout - host_.runtime.get_monotonic_time();
-    if (remaining <= 0us && has_given_grace) {
-      TIDEMARK_PROBE("splitter_grant_timeout");
-      spdlog::warn("grant_timeout group={} coordinator={}", group_, coordinator_address_);
-      is_timed_out_ = true;
-      for (GrantConsumer* consumer : consumers_) consumer->handle_grant_timeout();
-      host_.directory.report_failure(coordinator_address_);
-      co_return;
+    if (remaining > last_part) {
+      co_await sleep_for(host_.runtime, remaining - last_part);
+      continue;
     }
-    has_given_grace = remaining <= 0us;
-    co_await sleep_for(host_.runtime, has_given_grace ? kTimeoutGrace : remaining);
+    co_await sleep_for(host_.runtime, last_part);
+    co_await sleep_for(host_.runtime, kTimeoutGrace);
+    if (get_oldest_waiting_time() != oldest_time) continue;
+    TIDEMARK_PROBE("splitter_grant_timeout");
+    spdlog::warn("grant_timeout group={} coordinator={}", group_, coordinator_address_);
+    is_timed_out_ = true;
+    for (GrantConsumer* consumer : consumers_) consumer->handle_grant_timeout();
+    host_.directory.report_failure(coordinator_address_);
+    co_return;
   }
 }
 

@@ -178,6 +178,18 @@ TEST_F(SplitterTest, GrantTimeoutStallsOneWriteAndNeedsNoResync) {
   EXPECT_EQ(get_resync_bytes(), 0);
 }
 
+TEST_F(SplitterTest, StallOfTheSplitterIsNoGrantTimeout) {
+  const PendingWrite write = start_held_write(0, 1);
+  runtime->suspend();
+  world.scheduler.run_for(2 * config.grant_timeout);
+  runtime->resume();
+  world.scheduler.run_for(10ms);
+  EXPECT_FALSE(write.has_value());
+  answer_held_grant(0, site.take_gsns(1));
+  wait_for_replication();
+  EXPECT_EQ(site.copy.summary.ranges_size(), 1);
+}
+
 TEST_F(SplitterTest, ReadWaitsForUnnumberedOverlappingWrite) {
   start_held_write(0, 7);
   const Promise<Result<Buffer>> read;
