@@ -1,6 +1,7 @@
 #include "cluster/node_control.h"
 
 #include <algorithm>
+#include <cmath>
 #include <csignal>
 #include <thread>
 
@@ -17,6 +18,8 @@ constexpr Duration kPollInterval = 50ms;
 constexpr Duration kCleanStopTimeout = 20s;
 constexpr Duration kKillTimeout = 60s;
 constexpr size_t kLogExcerptBytes = 1000;
+constexpr double kWeightRatioPerNiceValue = 1.25;
+constexpr int kMaximumNiceValue = 10;
 
 Path get_pid_path(const Layout& layout, const Node& node) { return layout.get_run_path(node.name + ".pid"); }
 
@@ -83,17 +86,27 @@ std::vector<std::string> signal_and_wait(const Layout& layout, const std::vector
 
 }  // namespace
 
+int compute_splitter_nice_value(const Manifest& manifest, unsigned cpu_count) {
+  if (manifest.host_count <= std::max<uint64_t>(cpu_count, manifest.appliance_count)) return 0;
+  const double hosts_per_appliance = static_cast<double>(manifest.host_count) / manifest.appliance_count;
+  return std::min<int>(std::lround(std::log(hosts_per_appliance) / std::log(kWeightRatioPerNiceValue)),
+                       kMaximumNiceValue);
+}
+
 Process find_node_process(const Layout& layout, const Node& node) {
   return Process::find_recorded(get_pid_path(layout, node));
 }
 
 Result<std::vector<Node>> start_stopped_nodes(const Layout& layout, const std::vector<Node>& nodes) {
+  const int nice_value = compute_splitter_nice_value(layout.get_manifest(), std::thread::hardware_concurrency());
   std::vector<Node> started_nodes;
   for (const Node& node : nodes) {
     if (find_node_process(layout, node).is_running()) continue;
     RETURN_IF_ERROR(create_private_directory(layout.get_data_directory(node)));
     ASSIGN_OR_RETURN(const Command command, create_node_command(layout, node));
-    RETURN_IF_ERROR(Process::start_detached(command, layout.get_log_path(node), get_pid_path(layout, node)));
+    ASSIGN_OR_RETURN(const Process process,
+                     Process::start_detached(command, layout.get_log_path(node), get_pid_path(layout, node)));
+    if (node.role == NodeRole::kSplitter && nice_value != 0) process.set_session_nice_value(nice_value);
     started_nodes.push_back(node);
   }
   return started_nodes;

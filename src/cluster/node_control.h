@@ -12,6 +12,10 @@ namespace tidemark::cluster {
 inline constexpr const char* kRunEtcdCommand = "run-etcd";
 inline constexpr const char* kRunLinkCommand = "run-link";
 
+// Each node has a session, and autogroups give every session the same CPU share. An appliance carries the load of
+// several hosts, so splitters that outnumber the CPUs would starve it and overflow; see journal/full-site.md.
+int compute_splitter_nice_value(const Manifest& manifest, unsigned cpu_count);
+
 Process find_node_process(const Layout& layout, const Node& node);
 
 // Starts those of `nodes` that are not running, and returns them.

@@ -15,6 +15,9 @@ namespace tidemark::cluster {
 namespace {
 
 constexpr Duration kExitTimeout = 30s;
+// The kernel accepts one change of an autogroup per 100 ms from unprivileged processes.
+constexpr Duration kAutogroupRetryDelay = 110ms;
+constexpr int kAutogroupAttemptCount = 5;
 constexpr uint64_t kExitingFlag = 0x4;  // PF_EXITING
 
 // The fields of /proc/PID/stat that are used here.
@@ -81,6 +84,15 @@ bool Process::is_suspended() const {
 
 void Process::send_signal(int signal_number) const {
   if (pidfd_.is_valid()) syscall(SYS_pidfd_send_signal, pidfd_.get(), signal_number, nullptr, 0);
+}
+
+void Process::set_session_nice_value(int nice_value) const {
+  const FileDescriptor file(open(fmt::format("/proc/{}/autogroup", pid_).c_str(), O_WRONLY | O_CLOEXEC));
+  const std::string text = std::to_string(nice_value);
+  for (int attempt = 0; attempt < kAutogroupAttemptCount && is_running(); ++attempt) {
+    if (write(file.get(), text.data(), text.size()) >= 0 || errno != EAGAIN) return;
+    wait_for_exit(kAutogroupRetryDelay);
+  }
 }
 
 bool Process::wait_for_exit(Duration timeout) const {

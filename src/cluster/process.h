@@ -28,6 +28,9 @@ class Process {
   bool is_suspended() const;
   // Does nothing if the process has ended.
   void send_signal(int signal_number) const;
+  // Sets the nice value of the process's session, by which a kernel with autogroups divides the CPUs among sessions.
+  // Does nothing on another kernel.
+  void set_session_nice_value(int nice_value) const;
   // Returns whether the process has ended.
   bool wait_for_exit(Duration timeout) const;
 

@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "cluster/node_control.h"
 #include "support/temporary_directory.h"
 
 namespace tidemark::cluster {
@@ -35,6 +36,21 @@ TEST_F(ProcessTest, ProcessWithAnotherStartTimeIsNotSignalled) {
   find_process().send_signal(SIGKILL);
   EXPECT_FALSE(process.wait_for_exit(100ms));
   process.send_signal(SIGKILL);
+}
+
+TEST_F(ProcessTest, SessionNiceValueIsSet) {
+  if (!is_existing_path("/proc/self/autogroup")) GTEST_SKIP() << "the kernel has no autogroups";
+  const Process process = start_process({"sleep", "600"}).value();
+  process.set_session_nice_value(7);
+  EXPECT_TRUE(read_text_file(fmt::format("/proc/{}/autogroup", process.get_pid()))->ends_with(" nice 7\n"));
+  process.send_signal(SIGKILL);
+}
+
+TEST(SplitterNiceValue, DividesTheWeightOfAnApplianceAmongItsHostsIfTheyOutnumberTheCpus) {
+  EXPECT_EQ(compute_splitter_nice_value({.host_count = 40, .appliance_count = 8}, 32), 7);
+  EXPECT_EQ(compute_splitter_nice_value({.host_count = 8, .appliance_count = 4}, 32), 0);
+  EXPECT_EQ(compute_splitter_nice_value({.host_count = 3, .appliance_count = 4}, 2), 0);
+  EXPECT_EQ(compute_splitter_nice_value({.host_count = 400, .appliance_count = 1}, 32), 10);
 }
 
 TEST_F(ProcessTest, OutputIsAppendedToTheLog) {
