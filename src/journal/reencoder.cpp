@@ -19,6 +19,10 @@ constexpr uint64_t kMinimumSavingDivisor = 8;
 constexpr uint64_t kMaximumBacklogBytes = 256 * kMebibyte;
 // When appends outpace a rewrite, this multiple of the segments that arrived meanwhile is skipped.
 constexpr uint32_t kBusySkipFactor = 16;
+// A small segment needs as many samples as a large one, so after unprofitable ones this share of their size is skipped.
+constexpr uint64_t kUnprofitableSkipDivisor = 4;
+constexpr uint64_t kMaximumSkippedBytes = 32 * kMebibyte;
+constexpr uint64_t kMaximumSkippedSegments = 8;
 constexpr size_t kWriteBufferBytes = kMebibyte;
 
 // Encodes the data records of one segment, in log order.
@@ -143,7 +147,12 @@ Result<bool> Reencoder::try_reencode(uint32_t segment_id, Gsn trim_point) {
   // Damage is left to the readers and the scrubber.
   Result<bool> is_worthwhile = is_worth_reencoding(*view, segment);
   if (is_unreadable(is_worthwhile)) return false;
-  if (!is_worthwhile || !*is_worthwhile) return is_worthwhile;
+  RETURN_IF_ERROR(is_worthwhile);
+  if (!*is_worthwhile) {
+    skip_segments_after(segment);
+    return false;
+  }
+  unprofitable_bytes_ = 0;
   const Status status = rewrite_segment(*view, segment);
   if (is_unreadable(status)) return false;
   RETURN_IF_ERROR(status);
@@ -152,6 +161,14 @@ Result<bool> Reencoder::try_reencode(uint32_t segment_id, Gsn trim_point) {
   const uint32_t arrived_count = state_.get_view()->tail.back()->descriptor.id - active_id;
   if (arrived_count > 1) next_eligible_segment_id_ = segment_id + kBusySkipFactor * arrived_count;
   return true;
+}
+
+void Reencoder::skip_segments_after(const Segment& unprofitable) {
+  const uint64_t segment_bytes = unprofitable.descriptor.total.end_offset;
+  unprofitable_bytes_ += segment_bytes;
+  const uint64_t skipped_bytes = std::min(unprofitable_bytes_ / kUnprofitableSkipDivisor, kMaximumSkippedBytes);
+  const auto skipped_count = static_cast<uint32_t>(std::min(skipped_bytes / segment_bytes, kMaximumSkippedSegments));
+  next_eligible_segment_id_ = unprofitable.descriptor.id + 1 + skipped_count;
 }
 
 // The rename is the commit: recovery accepts either file, since both hold the same batches.

@@ -208,6 +208,12 @@ TEST_F(JournalScaleTest, StoresSmallChangesAsDeltas) {
   EXPECT_LT(measure_space(4000, 100), 0.25);
 }
 
+TEST_F(JournalScaleTest, ResumesStoringDeltasAfterIncompressibleWrites) {
+  journal->set_segment_bytes(kMebibyte / 4);
+  const double incompressible_writes = 1500 * measure_space(1500, kPageBytes);
+  EXPECT_LT(measure_space(2000, 100) - incompressible_writes / 2000, 0.45);
+}
+
 // Two watermarks per second for 2 hours, with a retention of 1 hour.
 TEST_F(JournalScaleTest, IdleStreamStaysSmallAndKeepsEveryLabel) {
   constexpr uint64_t kRetainedCount = 7200;
