@@ -1,6 +1,7 @@
 """Checks every promise under load and faults. Prints a JSON report, and exits with 1 on any violation."""
 
 import argparse
+import contextlib
 import json
 import math
 import queue
@@ -31,6 +32,7 @@ LOCAL_CLUSTER_OPTIONS = {
     **NORMAL_LINK,
 }
 CYCLE_SECONDS = 120
+SIGNAL_POLL_SECONDS = 0.1
 FAILOVER_KINDS = ["killed", "isolated", "planned"]
 UNIT_SECONDS = {"s": 1, "m": 60, "h": 3600}
 EXTERNAL_HELP = """\
@@ -91,6 +93,13 @@ def run_local(arguments: argparse.Namespace, directory: Path, report: Report) ->
         audit.stop_production()
 
 
+def wait_for_signal(signal_numbers: queue.SimpleQueue[int]) -> int:
+    """Polls, because a signal that the kernel delivers to another thread does not wake the main one."""
+    while True:
+        with contextlib.suppress(queue.Empty):
+            return signal_numbers.get(timeout=SIGNAL_POLL_SECONDS)
+
+
 def run_external(arguments: argparse.Namespace, directory: Path, report: Report) -> None:
     signal_numbers: queue.SimpleQueue[int] = queue.SimpleQueue()
     for signal_number in [signal.SIGUSR1, signal.SIGUSR2, signal.SIGHUP, signal.SIGRTMIN, signal.SIGTERM]:
@@ -103,7 +112,7 @@ def run_external(arguments: argparse.Namespace, directory: Path, report: Report)
         hosts = {host["name"] for host in cluster.get_group_status(arguments.group)["hosts"]}
         volumes = [volume for volume in json.load(arguments.volumes)["volumes"] if volume["host"] in hosts]
         audit = GroupAudit(client, volumes, settings)
-        while (received_number := signal_numbers.get()) != signal.SIGTERM:
+        while (received_number := wait_for_signal(signal_numbers)) != signal.SIGTERM:
             if received_number in [signal.SIGUSR1, signal.SIGRTMIN]:
                 audit.fail_over(is_planned=received_number == signal.SIGRTMIN)
                 audit.fail_back()
