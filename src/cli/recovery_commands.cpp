@@ -36,7 +36,9 @@ Task<Result<std::string>> describe_rollback_loss(AdminClient& client, Json& argu
   co_return fmt::format(
       "This overwrites the production volumes of group {}, removing every write after {}. Later points stay offered "
       "until they are trimmed, so another rollback can undo it.{}",
-      arguments.value("group", ""), point, arguments.contains("discard_unreplicated") ? " Writes that have not reached the recovery site are lost for good." : "");
+      arguments.value("group", ""), point,
+      arguments.contains("discard_unreplicated") ? " Writes that have not reached the recovery site are lost for good."
+                                                 : "");
 }
 
 Task<Result<std::string>> describe_failback_loss(AdminClient& /*client*/, Json& arguments) {
@@ -118,8 +120,10 @@ std::vector<OperationCommand> list_workflow_definitions() {
        .description =
            "Copies only the blocks that differ. Disconnect the volumes' clients first. The rollback continues "
            "if this command is interrupted.",
-       .parameters = {group, create_when_parameter("--at", "The point to return to", true),
-{"--discard-unreplicated", ValueType::kFlag, "Do not wait for a resync; the undo bookmark then lacks the newest writes"}},
+       .parameters = {group,
+                      create_when_parameter("--at", "The point to return to", true),
+                      {"--discard-unreplicated", ValueType::kFlag,
+                       "Do not wait for a resync; the undo bookmark then lacks the newest writes"}},
        .examples = {"tidemark rollback db --at before-upgrade"},
        .describe_loss = describe_rollback_loss,
        .shows_progress = true},

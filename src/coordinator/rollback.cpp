@@ -67,8 +67,10 @@ Task<Result<bool>> wait_for_undo_point(GroupContext& group) {
     const MonotonicTime now = group.runtime.get_monotonic_time();
     if (backlog_bytes != previous_bytes) progress_time = now;
     if (now - progress_time < kDrainStallTimeout) continue;
-    const Status cancelled = co_await cancel_restore(
-        group, fmt::format("the newest writes do not reach the recovery site, so nothing could undo it ({}); --discard-unreplicated overwrites them for good", point.error().message));
+    const Status cancelled =
+        co_await cancel_restore(group, fmt::format("the newest writes do not reach the recovery site, so nothing could "
+                                                   "undo it ({}); --discard-unreplicated overwrites them for good",
+                                                   point.error().message));
     co_return std::unexpected(cancelled.error());
   }
 }
@@ -108,7 +110,8 @@ Task<Status> begin_rollback(GroupContext& group, AdminRequest request) {
     RETURN_IF_ERROR(check_rollback_is_possible(*draft.spec));
     record_command(draft, request.get_operation_id());
     if (draft.state->restore().is_suspended()) return replace_lost_target(group, draft, point);
-    if (request.has_flag("discard_unreplicated")) draft.state.edit_value().mutable_restore()->set_discards_unreplicated(true);
+    if (request.has_flag("discard_unreplicated"))
+      draft.state.edit_value().mutable_restore()->set_discards_unreplicated(true);
     if (draft.spec->has_restore() && from_proto(draft.spec->restore().cut().point()) == point.gsn) return {};
     RETURN_IF_ERROR(check_source_is_replicating(*draft.spec, "a rollback"));
     RETURN_IF_ERROR(check_point_is_offered(group, point.gsn, {}));

@@ -50,7 +50,8 @@ Result<Relay::Destination> Relay::find_destination(const Buffer& body, const Pee
     return make_error(ErrorCode::kPermissionDenied, "stream={:x} does not belong to host={}", request.stream_id(),
                       peer.name);
   }
-  return Destination{request.stream_id(), groups_.at(stream->second.group_id), context_.router.find_primary(request.stream_id())};
+  return Destination{request.stream_id(), groups_.at(stream->second.group_id),
+                     context_.router.find_primary(request.stream_id())};
 }
 
 Task<Result<Buffer>> Relay::forward_request(MethodId method_id, Buffer body, CallContext& call) {
@@ -113,8 +114,7 @@ uint64_t Relay::get_bandwidth_share(uint64_t group_id) {
   if (group == groups_.end()) return 0;
   const uint64_t limit = group->second.spec->settings().bandwidth_limit_bytes_per_second();
   if (limit == 0) return 0;
-  return std::max<uint64_t>(limit / std::max<size_t>(context_.membership.list_available_appliances().size(), 1),
-                            1);
+  return std::max<uint64_t>(limit / std::max<size_t>(context_.membership.list_available_appliances().size(), 1), 1);
 }
 
 // A suspended primary never answers, but it is replaced.

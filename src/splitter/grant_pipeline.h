@@ -95,7 +95,7 @@ class GrantPipeline {
   uint32_t request_count_ = 0;
   MonotonicTime last_request_time_;
   Duration minimum_round_trip_ = Duration::max();  // To the current sequencer.
-  Duration queue_delay_{};  // The last round trip's excess over that.
+  Duration queue_delay_{};                         // The last round trip's excess over that.
   bool is_timed_out_ = false;
   bool is_applying_grant_ = false;
   std::unique_ptr<Timer> request_timer_;
