@@ -39,6 +39,10 @@ Versioned<pb::BookmarkRecord> GroupStore::get_bookmark(const std::string& name) 
 
 Duration GroupStore::get_elapsed_time() const { return runtime_.get_monotonic_time() - elapsed_time_origin_; }
 
+bool GroupStore::is_leader() const {
+  return mirror_.get_value<pb::LeaderRecord>(leadership_.guard.key).revision == leadership_.guard.revision;
+}
+
 Transaction GroupStore::build_transaction(GroupDraft draft) const {
   Transaction transaction = std::move(draft.other_keys);
   transaction.conditions.push_back(leadership_.guard);
@@ -57,7 +61,7 @@ Transaction GroupStore::build_transaction(GroupDraft draft) const {
 Task<Status> GroupStore::commit_change(Change change) {
   const Semaphore::Reservation lock = co_await commit_mutex_.acquire();
   const std::string marker_key = get_marker_key(leadership_.group_id);
-  while (mirror_.get_value<pb::LeaderRecord>(leadership_.guard.key).revision == leadership_.guard.revision) {
+  while (is_leader()) {
     GroupDraft draft{DraftValue(get_spec()), DraftValue(get_retention()), DraftValue(get_state()), {}};
     CO_RETURN_IF_ERROR(change(draft));
     Transaction transaction = build_transaction(std::move(draft));
@@ -65,6 +69,7 @@ Task<Status> GroupStore::commit_change(Change change) {
     const uint64_t marker_id = runtime_.generate_random();
     add_marker(transaction, mirror_, marker_key, marker_id);
     Status status = co_await commit_until_decided(runtime_, mirror_, std::move(transaction));
+    if (!is_leader()) break;
     if (!has_error_code(status, ErrorCode::kConflict)) co_return status;
     if (mirror_.get_value<pb::TransactionMarker>(marker_key)->id() == marker_id) {
       TIDEMARK_PROBE("coordinator_commit_confirmed_by_marker");

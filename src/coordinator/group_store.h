@@ -59,6 +59,7 @@ class GroupStore {
 
   // Commits `change` exactly once, under the leadership guard and after the changes that were started earlier. It waits
   // for etcd without limit. If the caller is cancelled, the change may still commit, but not after a later one.
+  // On success the store shows no change of a later coordinator; kUnavailable leaves the outcome unknown.
   Task<Status> commit_change(Change change);
   // As commit_change, for commands. It returns kUnavailable after kControlTimeout, and first reads etcd, because a
   // change that writes nothing would otherwise succeed on the outdated values of a deposed coordinator.
@@ -71,6 +72,7 @@ class GroupStore {
   }
 
  private:
+  bool is_leader() const;
   Task<Status> synchronize_and_commit(Change change);
   Transaction build_transaction(GroupDraft draft) const;
 

@@ -4,6 +4,7 @@
 #include "protocol/host.pb.h"
 #include "protocol/stream.pb.h"
 #include "simulation/faults.h"
+#include "simulation/workflows.h"
 
 namespace tidemark::simulation {
 namespace {
@@ -50,6 +51,19 @@ Task<> check_rollback_attempt(Simulation& simulation, Gsn point, std::string ope
 
 Task<> wait_for_restore_presence(Simulation& simulation, bool is_present) {
   while (simulation.deployment.get_spec().has_restore() != is_present) co_await simulation.sleep(100us);
+}
+
+// The coordinator has committed the cut, and next sees etcd when its successor has finished the failover.
+Task<> depose_after_resolution(Simulation& simulation, Node& coordinator) {
+  Deployment& deployment = simulation.deployment;
+  SimulatedEtcd& etcd = deployment.get_etcd(Site::kRecovery);
+  while (deployment.get_spec().generation() == 0) co_await simulation.sleep(100us);
+  etcd.set_conditions({.maximum_commit_delay = 1min, .watch_stall_probability = 1});
+  while (!deployment.get_coordinator_state().failover().has_first_point()) co_await simulation.sleep(1ms);
+  co_await simulation.sleep(20ms);
+  const UndoGuard suspension = coordinator.suspend();
+  etcd.set_conditions({});
+  while (deployment.get_coordinator_state().has_failover()) co_await simulation.sleep(1ms);
 }
 
 }  // namespace
@@ -142,6 +156,7 @@ Task<> delay_trim_commit(Simulation& simulation) {
 }
 
 void configure_deposed_command(Settings& settings, SeededRandom& /*random*/) {
+  settings.volumes.back().is_initially_protected = true;
   settings.recovery_appliance_count = 2;
   settings.journal_copies = 2;
   settings.is_synchronous = false;
@@ -160,6 +175,15 @@ Task<> resume_through_deposed_coordinator(Simulation& simulation) {
   TIDEMARK_CHECK(!result, "appliance={} reports that it has resumed the group without etcd", deposed.get_name());
   partition.reset();
   co_await deployment.execute_until_success("group.resume");
+}
+
+Task<> depose_coordinator_during_failover(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  const Json status = co_await deployment.wait_for_status(Site::kRecovery, is_healthy);
+  TaskScope scope;
+  scope.spawn(depose_after_resolution(simulation, deployment.get_node(status.at("recovery_coordinator"))));
+  co_await run_workflow(simulation, "failover");
+  co_await scope.wait_until_empty();
 }
 
 void configure_repeated_rollback(Settings& settings, SeededRandom& /*random*/) {

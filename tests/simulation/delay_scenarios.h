@@ -22,6 +22,8 @@ Task<> delay_trim_commit(Simulation& simulation);
 // A deposed coordinator must not report a command as done because its outdated state needs no change.
 void configure_deposed_command(Settings& settings, SeededRandom& random);
 Task<> resume_through_deposed_coordinator(Simulation& simulation);
+// One that learns of its own commit and of its successor's at once must not continue the failover.
+Task<> depose_coordinator_during_failover(Simulation& simulation);
 
 // A repeated attempt of a rollback must not return the result of an earlier rollback whose execution has not ended.
 void configure_repeated_rollback(Settings& settings, SeededRandom& random);

@@ -223,6 +223,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"repeated_rollback", configure_repeated_rollback, repeat_rollback_attempt},
     {"restarted_host_lag", configure_restarted_host_lag, stop_restarted_host},
     {"deposed_command", configure_deposed_command, resume_through_deposed_coordinator},
+    {"deposed_failover", configure_deposed_command, depose_coordinator_during_failover},
     {"delayed_trim", configure_delayed_trim, delay_trim_commit},
     {"partial_link", configure_spare_appliance, cut_link_of_one_appliance},
     {"replaced_etcd", configure_replaced_etcd, replace_source_etcd},
