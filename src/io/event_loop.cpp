@@ -1,12 +1,18 @@
 #include "io/event_loop.h"
 
 #include <boost/asio/post.hpp>
+#include <thread>
 
 namespace tidemark {
 namespace {
 
 // Longer delays would overflow the nanosecond clock.
 constexpr Duration kMaximumDelay = std::chrono::years(100);
+// A yield that lasts longer gave the CPU to a thread that needs it. A sleeping loop would preempt that thread on its
+// wakeup, so polling pauses for a multiple of the lost time.
+constexpr Duration kContendedYieldTime = 500us;
+constexpr int kPollingPauseFactor = 20;
+constexpr Duration kMaximumPollingPause = 1s;
 
 }  // namespace
 
@@ -18,9 +24,27 @@ void EventLoop::run_until(const bool& is_done) {
   ReadyQueue& ready_queue = ReadyQueue::get_current();
   ready_queue.run_ready_tasks();
   while (!is_done) {
-    context_.run_one();
+    if (!is_polling() || !poll_for_handler()) context_.run_one();
     ready_queue.run_ready_tasks();
   }
+}
+
+void EventLoop::start_polling() {
+  if (const Clock::time_point now = Clock::now(); now >= next_polling_time_) polling_end_time_ = now + kPollingPeriod;
+}
+
+bool EventLoop::poll_for_handler() {
+  for (Clock::time_point now = Clock::now(); now < polling_end_time_;) {
+    if (context_.poll_one() != 0) return true;
+    // The thread that will send the event may be waiting for this CPU.
+    std::this_thread::yield();
+    const Clock::time_point previous_time = std::exchange(now, Clock::now());
+    if (const Clock::duration elapsed = now - previous_time; elapsed > kContendedYieldTime) {
+      next_polling_time_ = now + std::min<Clock::duration>(kPollingPauseFactor * elapsed, kMaximumPollingPause);
+    }
+  }
+  polling_end_time_ = {};
+  return false;
 }
 
 void EventLoop::post(Callback callback) { boost::asio::post(context_, std::move(callback)); }

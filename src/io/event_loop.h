@@ -22,6 +22,9 @@ class EventLoop {
   // Runs `callback` on the loop's thread, after the callbacks posted before it.
   void post(Callback callback);
   std::unique_ptr<Timer> start_timer(Duration delay, Callback callback);
+  // See Runtime. It has no effect for a while after the thread has had to share its CPU.
+  void start_polling();
+  bool is_polling() const { return polling_end_time_ != Clock::time_point(); }
 
   boost::asio::io_context& get_context() { return context_; }
 
@@ -41,6 +44,8 @@ class EventLoop {
   };
   using ImmediateTimerList = boost::intrusive::list<ImmediateTimer, UncountedSize>;
 
+  // Returns whether it ran a handler before the polling ended.
+  bool poll_for_handler();
   void arm_system_timer(Clock::time_point deadline);
   void run_expired_timers();
   void run_immediate_timers();
@@ -53,6 +58,8 @@ class EventLoop {
   Clock::time_point armed_deadline_ = Clock::time_point::max();
   boost::intrusive::multiset<DelayedTimer, UncountedSize> delayed_timers_;
   ImmediateTimerList immediate_timers_;
+  Clock::time_point polling_end_time_;  // The epoch while the loop does not poll.
+  Clock::time_point next_polling_time_;
 };
 
 }  // namespace tidemark

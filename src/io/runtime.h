@@ -22,6 +22,8 @@ class Timer {
   virtual ~Timer() = default;
 };
 
+inline constexpr Duration kPollingPeriod = 500us;
+
 class Runtime {
  public:
   virtual ~Runtime() = default;
@@ -38,6 +40,11 @@ class Runtime {
 
   // How often the runtime's thread has blocked so far. Preemption does not count.
   virtual uint64_t count_thread_blocks() { return 0; }
+
+  // A hint that a client waits for an event that is due within kPollingPeriod. For that long, the thread may poll
+  // instead of sleeping, which saves its wakeup.
+  virtual void start_polling() {}
+  virtual bool is_polling() { return false; }
 
   // Outlives every job.
   virtual FileSystem& get_file_system() = 0;

@@ -132,6 +132,10 @@ uint64_t SystemRuntime::count_thread_blocks() {
   return usage.ru_nvcsw;
 }
 
+void SystemRuntime::start_polling() { event_loop_->start_polling(); }
+
+bool SystemRuntime::is_polling() { return event_loop_->is_polling(); }
+
 void SystemRuntime::run_until_complete(Task<> task) {
   bool is_done = false;
   TaskScope scope;

@@ -34,6 +34,8 @@ class SystemRuntime final : public Runtime {
   std::unique_ptr<Timer> start_timer(Duration delay, Callback callback) override;
   void submit_job(Callback job, Callback on_complete) override;
   uint64_t count_thread_blocks() override;
+  void start_polling() override;
+  bool is_polling() override;
   FileSystem& get_file_system() override { return file_system_; }
   Network& get_network() override { return *network_; }
 

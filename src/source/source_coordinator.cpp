@@ -26,6 +26,7 @@ ReplyResult<pb::RequestGrant> SourceCoordinator::grant_locally(const pb::Request
     return make_error(ErrorCode::kUnavailable, "appliance={} is not sequencing group={}", state_.context.config.name,
                       request.group());
   }
+  if (request.is_polling()) state_.context.runtime.start_polling();
   return sequencer->grant(request.count(), request.is_activity());
 }
 

@@ -127,6 +127,7 @@ void GrantPipeline::send_request(bool is_for_watermark) {
   request.set_group(group_);
   request.set_count(count);
   request.set_is_activity(is_activity);
+  request.set_is_polling(host_.runtime.is_polling());
   requests_.spawn(run_request(std::move(request), request_number, std::min<uint64_t>(missing_count, count)));
 }
 

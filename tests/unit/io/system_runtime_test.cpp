@@ -43,6 +43,14 @@ TEST_F(SystemRuntimeTest, JobsRunOnWorkersAndCompleteOnTheRuntimeThread) {
   EXPECT_EQ(worker_count, kJobCount);
 }
 
+TEST_F(SystemRuntimeTest, PollingDeliversEventsAndEnds) {
+  EXPECT_FALSE(runtime->is_polling());
+  runtime->start_polling();
+  EXPECT_TRUE(runtime->is_polling());
+  EXPECT_EQ(run_task(run_job(*runtime, [] { return 7; })), 7);
+  EXPECT_TRUE(run_until([&] { return !runtime->is_polling(); }));
+}
+
 TEST(ThreadPriorityTest, ForegroundThreadRaisesOnlyItsOwnDefaultPriority) {
   for (const int requested_value : {0, 19}) {
     bool is_permitted = false;
