@@ -34,6 +34,12 @@ pb::Assignment build_assignment(const SourceGroupState& state, const std::string
   return assignment;
 }
 
+// Commands at the recovery site wait for these changes.
+bool has_finished_step(const pb::HostReport& previous, const pb::HostReport& current) {
+  return current.spec_revision() != previous.spec_revision() ||
+         (current.restore().is_done() && !previous.restore().is_done());
+}
+
 Status check_epoch(const SourceGroupState& state, const std::string& host, uint64_t epoch) {
   const auto attachment = state.get_attachment(host);
   if (attachment.exists() && attachment->epoch() == epoch && !attachment->is_detached() &&
@@ -121,6 +127,10 @@ Task<ReplyResult<pb::SyncHost>> sync_host(SourceGroupState& state, std::shared_p
     request.mutable_report()->set_is_lag_unknown(true);
     build_time = now;
     hold = 0us;
+  }
+  const auto session = state.sessions.find(host);
+  if (session != state.sessions.end() && has_finished_step(session->second.report, request.report())) {
+    state.request_exchange();
   }
   state.sessions[host] = {now, build_time, std::move(*request.mutable_report()), std::move(connection)};
   state.reports_changed.notify_all();

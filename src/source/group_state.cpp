@@ -87,6 +87,11 @@ std::optional<Duration> SourceGroupState::compute_detached_lag(const std::string
   return context.runtime.get_monotonic_time() - write_time->second;
 }
 
+void SourceGroupState::request_exchange() {
+  is_exchange_requested = true;
+  exchange_requested.notify_all();
+}
+
 pb::SourceReport SourceGroupState::build_report() const {
   const auto ordering = get_ordering();
   pb::SourceReport report;

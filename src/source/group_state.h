@@ -41,6 +41,9 @@ class SourceGroupState {
   // Evaluates `predicate` after each change of the reports or of the mirror. Returns false if `timeout` elapses first.
   Task<bool> wait_until(Duration timeout, std::function<bool()> predicate);
 
+  // The next exchange with the recovery site starts without waiting for its interval.
+  void request_exchange();
+
   // Returns nullptr unless this coordinator sequences the committed term. Valid until the caller suspends.
   Sequencer* find_sequencer() const;
   // Gives `ordering` a term above `minimum_term` and every term known here, in the specification's generation.
@@ -64,6 +67,8 @@ class SourceGroupState {
   MonotonicTime recovery_report_time;
   // Notified when a session or the recovery report changes.
   Signal reports_changed;
+  bool is_exchange_requested = false;
+  Signal exchange_requested;
 
  private:
   std::optional<Duration> compute_detached_lag(const std::string& host) const;

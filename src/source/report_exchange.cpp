@@ -35,8 +35,7 @@ ReportExchange::ReportExchange(SourceGroupState& state) : state_(state) {
 Task<Result<Json>> ReportExchange::get_status() {
   Runtime& runtime = state_.context.runtime;
   const uint64_t exchange_count = started_exchange_count_;
-  is_exchange_requested_ = true;
-  exchange_requested_.notify_all();
+  state_.request_exchange();
   co_await wait_until(runtime, state_.reports_changed, kStatusRefreshTimeout, [&] {
     return successful_exchange_number_ > exchange_count ||
            runtime.get_monotonic_time() - state_.recovery_report_time > kExchangeTimeout;
@@ -86,7 +85,7 @@ Task<> ReportExchange::store_reports() {
 Task<> ReportExchange::exchange_reports() {
   Runtime& runtime = state_.context.runtime;
   while (true) {
-    is_exchange_requested_ = false;
+    state_.is_exchange_requested = false;
     const uint64_t exchange_number = ++started_exchange_count_;
     const Status status = co_await wait_for_first(exchange_report(), fail_on_peer_change());
     if (status) successful_exchange_number_ = exchange_number;
@@ -97,8 +96,8 @@ Task<> ReportExchange::exchange_reports() {
         !state_.recovery_report || !state_.recovery_report->has_latest_point() || spec->has_restore() ||
         spec->is_quiesced() ||
         std::ranges::any_of(state_.sessions, [](const auto& entry) { return entry.second.report.lag_us() > 0; });
-    co_await wait_until(runtime, exchange_requested_, is_busy ? kBusyExchangeInterval : kIdleExchangeInterval,
-                        [this] { return is_exchange_requested_; });
+    co_await wait_until(runtime, state_.exchange_requested, is_busy ? kBusyExchangeInterval : kIdleExchangeInterval,
+                        [this] { return state_.is_exchange_requested; });
   }
 }
 
@@ -137,7 +136,7 @@ Task<Status> ReportExchange::exchange_report() {
   state_.recovery_report = std::move(report);
   state_.recovery_report_time = state_.context.runtime.get_monotonic_time();
   if (!reply.has_spec()) co_return Status();
-  is_exchange_requested_ = true;
+  state_.request_exchange();
   co_return co_await store_spec(std::move(*reply.mutable_spec()));
 }
 

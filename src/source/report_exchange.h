@@ -28,8 +28,6 @@ class ReportExchange {
   uint64_t successful_exchange_number_ = 0;
   int64_t previous_reply_time_us_ = 0;
   MonotonicTime earliest_report_time_ = state_.start_time;  // When the recovery report can have been built.
-  bool is_exchange_requested_ = false;
-  Signal exchange_requested_;
   Semaphore report_mutex_;
   TaskScope tasks_;
 };
