@@ -12,6 +12,8 @@ constexpr uint64_t kInitialWindowBytes = 2 * kMebibyte;
 constexpr uint64_t kMaximumWindowBytes = 48 * kMebibyte;
 // Smaller batches hold little but a watermark, and are not worth a measurement.
 constexpr uint64_t kUnscheduledBatchBytes = 2 * kKibibyte;
+// A batch of this size indicates a load that will need every connection.
+constexpr uint64_t kLargeBatchBytes = kMebibyte;
 // Synchronous batches move to the next connection when one has this much more in flight.
 constexpr uint64_t kSynchronousStepBytes = 256 * kKibibyte;
 constexpr Duration kTargetQueueingDelay = 100ms;
@@ -48,6 +50,9 @@ Task<Result<IncomingMessage>> WanLink::send_batch(uint64_t group_id, bool is_syn
   const auto connection_count = static_cast<uint32_t>(connections_.size());
   if (bytes < kUnscheduledBatchBytes) co_return co_await call_append(connection_count, std::move(request));
   if (is_synchronous) co_return co_await send_synchronous_batch(std::move(request));
+  if (bytes >= kLargeBatchBytes && !std::exchange(has_opened_connections_, true)) {
+    for (uint32_t index = 1; index < connection_count; ++index) tasks_.spawn(open_connection(index));
+  }
   const uint32_t connection_index = co_await wait_for_admission(group_id, bytes);
   // Up to half of the window may wait for commits, which saves the ping on a link that is not congested.
   if (const Connection& connection = connections_[connection_index];
@@ -60,6 +65,11 @@ Task<Result<IncomingMessage>> WanLink::send_batch(uint64_t group_id, bool is_syn
   auto reply = run_in_scope(call_scope, call_append(connection_index, std::move(request)));
   tasks_.spawn(measure_delivery(connection_index, bytes));
   co_return co_await std::move(reply);
+}
+
+// A connection that opened on demand would delay its first batch, and every later commit, by several round trips.
+Task<> WanLink::open_connection(uint32_t connection_index) {
+  std::ignore = co_await get_route(connection_index, ChannelClass::kBulk).call(pb::Ping(), kBatchTimeout);
 }
 
 // A further connection is used only under load, because opening it costs a write several round trips.

@@ -32,6 +32,7 @@ class WanLink {
   };
 
   RpcCaller& get_route(uint32_t connection_index, ChannelClass channel_class);
+  Task<> open_connection(uint32_t connection_index);
   Task<uint32_t> wait_for_admission(uint64_t group_id, uint64_t bytes);
   Task<Result<IncomingMessage>> call_append(uint32_t connection_index, OutgoingMessage request);
   Task<Result<IncomingMessage>> send_synchronous_batch(OutgoingMessage request);
@@ -45,6 +46,7 @@ class WanLink {
   Router& router_;
   std::string appliance_;
   std::vector<Connection> connections_;
+  bool has_opened_connections_ = false;
   std::vector<uint64_t> synchronous_bytes_;  // In flight on each connection for synchronous batches.
   // Start-time fair queueing: the key is the group's virtual time in bytes.
   std::multimap<uint64_t, QueuedBatch*> queue_;

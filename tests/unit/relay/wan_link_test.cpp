@@ -90,6 +90,24 @@ TEST_F(WanLinkTest, KeepsSequentialSynchronousBatchesOnOneConnection) {
   for (int count = 0; count < 4; ++count) EXPECT_LT(measure_latency(), 45ms);
 }
 
+TEST_F(WanLinkTest, OpensEveryConnectionAtTheFirstLargeBatch) {
+  world.network.set_wan_conditions({.latency = 20ms});
+  WanLink wide_link(source.runtime, source.context.router, "recovery0", 4);
+  const auto measure_latency = [&](size_t batch_count) {
+    std::vector<Task<Result<IncomingMessage>>> batches;
+    while (batches.size() < batch_count) {
+      batches.push_back(wide_link.send_batch(1, false, {{}, {Buffer::allocate_zeros(2 << 20)}}));
+    }
+    const MonotonicTime start_time = source.runtime.get_monotonic_time();
+    for (const auto& reply : world.scheduler.run_until_complete(wait_for_all(std::move(batches)))) EXPECT_TRUE(reply);
+    const Duration latency = source.runtime.get_monotonic_time() - start_time;
+    world.scheduler.run_for(1s);
+    return latency;
+  };
+  EXPECT_GT(measure_latency(1), 60ms);
+  EXPECT_LT(measure_latency(4), 60ms);
+}
+
 TEST_F(WanLinkTest, ReleasesTheWindowOfCancelledBatches) {
   start_senders(1, 400);
   world.scheduler.run_for(1s);
