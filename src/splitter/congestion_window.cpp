@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kBaseLatencyPeriod = 10s;
 // A standing queue raises the measured minimum; this bounds the effect.
 constexpr Duration kMaximumBaseLatency = 1s;
+constexpr Duration kFastGrowthQueueDelay = 50ms;
 constexpr Duration kGrowthQueueDelay = 200ms;
 constexpr Duration kShrinkQueueDelay = 500ms;
 constexpr int kSmoothingDivisor = 4;
@@ -23,7 +24,10 @@ void CongestionWindow::note_reply(uint64_t bytes, Duration latency, MonotonicTim
   smoothed_latency_ = std::max(latency, smoothed_latency_ + (latency - smoothed_latency_) / kSmoothingDivisor);
   queue_delay_ = latency - update_base_latency(latency, now);
   if (queue_delay_ < kGrowthQueueDelay) {
-    if (window_bytes_ < 2 * peak_bytes_) window_bytes_ = std::min(window_bytes_ + bytes, kMaximumBytes);
+    const uint64_t factor = queue_delay_ < kFastGrowthQueueDelay ? 4 : 2;  // Per round trip.
+    if (window_bytes_ < factor * peak_bytes_) {
+      window_bytes_ = std::min(window_bytes_ + (factor - 1) * bytes, kMaximumBytes);
+    }
   } else if (queue_delay_ > kShrinkQueueDelay) {
     window_bytes_ = std::min(window_bytes_, std::max(peak_bytes_, kMinimumBytes));
     window_bytes_ -= std::min(bytes / 2, window_bytes_ - kMinimumBytes);

@@ -6,8 +6,8 @@
 
 namespace tidemark::splitter {
 
-// The window doubles per round trip while replies are fast, and shrinks while requests queue. So a fast link is filled,
-// and on a slow one requests wait here, where they cannot time out, instead of in the relays.
+// The window grows two to four times per round trip while replies are fast, and shrinks while requests queue. So a fast
+// link is filled, and on a slow one requests wait here, where they cannot time out, instead of in the relays.
 class CongestionWindow {
  public:
   static constexpr uint64_t kMinimumBytes = 128 * kKibibyte;

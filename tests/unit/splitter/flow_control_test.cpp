@@ -20,11 +20,13 @@ void run_round_trip(CongestionWindow& window, Duration latency, MonotonicTime& n
   }
 }
 
-TEST(CongestionWindowTest, DoublesPerRoundTripOnLongFastLink) {
+TEST(CongestionWindowTest, QuadruplesPerRoundTripOnLongFastLinkAndDoublesOnceRequestsQueue) {
   CongestionWindow window;
   MonotonicTime now;
-  for (int round = 0; round < 3; ++round) run_round_trip(window, 800ms, now);
-  EXPECT_EQ(window.get_window_bytes(), 8 * CongestionWindow::kInitialBytes);
+  for (int round = 0; round < 2; ++round) run_round_trip(window, 800ms, now);
+  EXPECT_EQ(window.get_window_bytes(), 16 * CongestionWindow::kInitialBytes);
+  run_round_trip(window, 900ms, now);
+  EXPECT_EQ(window.get_window_bytes(), 32 * CongestionWindow::kInitialBytes);
 }
 
 TEST(CongestionWindowTest, DoesNotGrowWhileUnused) {
