@@ -13,6 +13,12 @@
 
 namespace tidemark::splitter {
 
+// Limits the bytes of the extents in concurrent requests to the recovery site.
+struct RequestWindow {
+  CongestionWindow congestion;
+  Signal request_finished;
+};
+
 // Everything here outlives the groups and streams.
 struct HostContext {
   LocalVolume* find_volume(const std::string& name) const {
@@ -28,8 +34,7 @@ struct HostContext {
   RecordBuffer buffer;
   SpillFile spill_file;
   std::map<std::string, std::unique_ptr<LocalVolume>> volumes;
-  CongestionWindow read_window;  // For the ReadExtents requests of restores.
-  Signal read_finished;
+  RequestWindow read_window;  // For ReadExtents requests.
   // Notified when buffer space is released, and when the conditions for admitting a write change.
   Signal changed;
   bool is_stopping = false;

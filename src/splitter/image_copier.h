@@ -14,7 +14,7 @@ struct CopyProgress {
 // abandoned copy is replicated or compared later. Nothing is durable before the volume is synced.
 class ImageCopier {
  public:
-  static constexpr uint64_t kVisitorCount = 16;  // For the comparer's ScanSlots.
+  static constexpr uint64_t kVisitorCount = 24;  // For the comparer's ScanSlots; each also transfers its slice.
 
   ImageCopier(VolumeComparer& comparer, Gsn at, CopyProgress& progress)
       : comparer_(comparer), member_(comparer.get_member()), at_(at), progress_(progress) {}

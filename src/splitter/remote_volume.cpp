@@ -42,6 +42,24 @@ Result<std::vector<LocalWrite>> decode_read_reply(Buffer payload, ExtentSet miss
   return writes;
 }
 
+template <typename Request>
+Task<Result<ReplyWithPayload<typename Request::Reply>>> call_within_window(HostContext& host, RequestWindow& window,
+                                                                           Request request, Duration timeout) {
+  uint64_t total_bytes = 0;
+  for (const pb::Extent& extent : request.extents()) total_bytes += extent.length();
+  while (window.congestion.is_full()) co_await window.request_finished.wait();
+  window.congestion.add_request(total_bytes);
+  const ScopeExit release_window([&window, total_bytes] {
+    window.congestion.remove_request(total_bytes);
+    window.request_finished.notify_all();
+  });
+  const MonotonicTime start_time = host.runtime.get_monotonic_time();
+  auto answer = co_await host.relays.call_until_answered(std::move(request), timeout);
+  const MonotonicTime now = host.runtime.get_monotonic_time();
+  if (answer) window.congestion.note_reply(total_bytes, now - start_time, now);
+  co_return answer;
+}
+
 }  // namespace
 
 template <typename Request>
@@ -73,7 +91,7 @@ Task<Result<RemoteVolume::ChangeListing>> RemoteVolume::list_changes(Gsn at, Gsn
 }
 
 Task<Result<pb::HashExtents::Reply>> RemoteVolume::hash_blocks(Gsn at, std::vector<Extent> extents,
-                                                               bool from_every_copy) const {
+                                                               bool from_every_copy, RequestWindow& window) const {
   auto request = make_request<pb::HashExtents>(at);
   request.set_block_bytes(kBlockBytes);
   request.set_from_every_copy(from_every_copy);
@@ -82,7 +100,7 @@ Task<Result<pb::HashExtents::Reply>> RemoteVolume::hash_blocks(Gsn at, std::vect
     *request.add_extents() = to_proto(extent);
     hash_bytes += round_up(extent.length, kBlockBytes) / kBlockBytes * sizeof(ContentHash);
   }
-  CO_ASSIGN_OR_RETURN(auto answer, co_await host_.relays.call_until_answered(request, kHashTimeout));
+  CO_ASSIGN_OR_RETURN(auto answer, co_await call_within_window(host_, window, std::move(request), kHashTimeout));
   const auto is_complete = [hash_bytes](const auto& copy) { return copy.hashes().size() == hash_bytes; };
   if (answer.reply.copies().empty() || !std::ranges::all_of(answer.reply.copies(), is_complete)) {
     co_return make_error(ErrorCode::kInternal, "a hash reply lacks the expected hash_bytes={}", hash_bytes);
@@ -93,17 +111,8 @@ Task<Result<pb::HashExtents::Reply>> RemoteVolume::hash_blocks(Gsn at, std::vect
 Task<Result<std::vector<LocalWrite>>> RemoteVolume::read(Gsn at, ExtentSet extents) const {
   auto request = make_request<pb::ReadExtents>(at);
   for (const Extent extent : extents.list_extents()) *request.add_extents() = to_proto(extent);
-  const uint64_t total_bytes = extents.get_total_bytes();
-  while (host_.read_window.is_full()) co_await host_.read_finished.wait();
-  host_.read_window.add_request(total_bytes);
-  const ScopeExit release_window([&host = host_, total_bytes] {
-    host.read_window.remove_request(total_bytes);
-    host.read_finished.notify_all();
-  });
-  const MonotonicTime start_time = host_.runtime.get_monotonic_time();
-  CO_ASSIGN_OR_RETURN(auto answer, co_await host_.relays.call_until_answered(request, kReadTimeout));
-  const MonotonicTime now = host_.runtime.get_monotonic_time();
-  host_.read_window.note_reply(total_bytes, now - start_time, now);
+  CO_ASSIGN_OR_RETURN(auto answer,
+                      co_await call_within_window(host_, host_.read_window, std::move(request), kReadTimeout));
   co_return co_await run_job(host_.runtime, [payload = std::move(answer.payload), extents = std::move(extents)] {
     return decode_read_reply(payload, extents);
   });

@@ -23,7 +23,8 @@ class RemoteVolume {
   // Lists a prefix of `range`, which starts at a block boundary. See pb::ListChangedExtents.
   Task<Result<ChangeListing>> list_changes(Gsn at, Gsn since, Extent range) const;
   // Returns one hash per kBlockBytes of each extent, from the primary or from every copy.
-  Task<Result<pb::HashExtents::Reply>> hash_blocks(Gsn at, std::vector<Extent> extents, bool from_every_copy) const;
+  Task<Result<pb::HashExtents::Reply>> hash_blocks(Gsn at, std::vector<Extent> extents, bool from_every_copy,
+                                                   RequestWindow& window) const;
   // Returns writes that tile `extents`. Concurrent reads share the host's read window.
   Task<Result<std::vector<LocalWrite>>> read(Gsn at, ExtentSet extents) const;
   // Fails if the stream has lost the batches up to `position`, or has a later epoch. Otherwise, the newest image in

@@ -28,7 +28,7 @@ class Resynchronizer {
 
   HostContext& host_;
   StreamWriter& writer_;
-  ScanSlots slots_;
+  ScanSlots slots_{8};
   size_t next_volume_index_ = 0;
   std::string problem_;
   uint64_t period_bytes_ = 0;

@@ -105,7 +105,6 @@ Task<Status> VolumeComparer::add_local_data(RemoteVolume::ChangeListing& listing
 
 Task<Result<ExtentSet>> VolumeComparer::find_differences(Gsn at, const ComparisonSlice& slice) {
   if (slice.candidates.is_empty()) co_return ExtentSet();
-  const Semaphore::Reservation slot = co_await slots_.comparisons.acquire();
   if (!slice.has_remote_data) {
     co_return co_await run_job(
         host_.runtime, [file = member_.volume.get_file().get_handle(), extents = slice.candidates.list_extents()] {
@@ -123,7 +122,7 @@ Task<Result<std::vector<CopyDifferences>>> VolumeComparer::find_differences_of_e
 
 Task<Result<std::vector<CopyDifferences>>> VolumeComparer::compare_hashes(Gsn at, std::vector<Extent> extents,
                                                                           bool from_every_copy) {
-  CO_ASSIGN_OR_RETURN(auto reply, co_await remote_.hash_blocks(at, extents, from_every_copy));
+  CO_ASSIGN_OR_RETURN(auto reply, co_await remote_.hash_blocks(at, extents, from_every_copy, slots_.hash_window));
   co_return co_await run_job(host_.runtime,
                              [file = member_.volume.get_file().get_handle(), extents = std::move(extents),
                               reply = std::move(reply)] { return find_mismatching_blocks(*file, extents, reply); });

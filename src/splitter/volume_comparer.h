@@ -6,15 +6,13 @@
 
 namespace tidemark::splitter {
 
-// Limits the slices that the scans of one stream's resync, restore or verification handle at a time.
+// Limits the slices that the scans of one resync, restore or verification handle at a time.
 struct ScanSlots {
-  static constexpr uint64_t kComparisonCount = 4;
-
-  // A visitor that also transfers its slice needs more slots than comparisons to fill the link.
-  explicit ScanSlots(uint64_t visitor_count = kComparisonCount) : visitors(visitor_count) {}
+  // A slice takes a round trip and two hash passes, so 4 slots compare about 1 GB/s at 40 ms.
+  explicit ScanSlots(uint64_t visitor_count = 4) : visitors(visitor_count) {}
 
   Semaphore visitors;
-  Semaphore comparisons{kComparisonCount};
+  RequestWindow hash_window;
 };
 
 // The part of a scan that one hash request covers.
