@@ -89,12 +89,15 @@ Placement create_placement(const ApplianceContext& appliance, const pb::GroupSpe
 LoadModel create_load_model(const ApplianceContext& appliance) {
   const auto specs = appliance.mirror.list_values<pb::GroupSpec>(kGroupPrefix);
   StreamLoads loads;
+  std::vector<pb::GroupLoad::Limit> limits;
   for (const auto& spec : specs) {
     const auto load = appliance.mirror.get_value<pb::GroupLoad>(get_load_key(spec->id()));
     for (const pb::GroupLoad::Stream& stream : load->streams()) loads[stream.id()] = stream;
+    limits.insert(limits.end(), load->limits().begin(), load->limits().end());
   }
   LoadModel model(list_available_appliances(appliance), std::move(loads));
   for (const auto& spec : specs) model.count_group(*spec);
+  for (const pb::GroupLoad::Limit& limit : limits) model.add_limit(limit);
   return model;
 }
 

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "control/copy_sets.h"
 #include "coordinator/copy_placement.h"
+#include "coordinator/pins.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
@@ -14,28 +15,49 @@ constexpr Duration kInterval = 5s;
 // One change is often followed by another.
 constexpr Duration kFastInterval = 1s;
 constexpr Duration kFastPeriod = 15s;
+constexpr Duration kLimitLifetime = 30min;
 constexpr double kMoveBytesPerSecond = 100e6;
 // The rates are stored again when one has changed by this fraction of its weight.
 constexpr double kPublicationThreshold = 0.05;
 
-// Returns the streams that may move, or none while any copy at the site is missing or moving.
-std::vector<const pb::StreamSpec*> list_movable_streams(const ApplianceContext& appliance,
-                                                        const std::vector<Versioned<pb::GroupSpec>>& specs) {
+bool is_in_sync(const ApplianceContext& appliance, const pb::StreamSpec& stream) {
+  return std::ranges::is_permutation(get_copy_set(appliance.mirror, stream.id())->in_sync(), stream.appliances());
+}
+
+bool has_unreachable_copy(const ApplianceContext& appliance, const pb::StreamSpec& stream) {
+  return !std::ranges::all_of(stream.appliances(),
+                              [&](const auto& name) { return appliance.membership.is_alive(name); });
+}
+
+std::vector<const pb::StreamSpec*> list_movable_streams(const ApplianceContext& appliance, const pb::GroupSpec& spec) {
+  // A move would delay the writes of failed-over volumes, or a restore.
+  if (spec.serving_site() != pb::SERVING_SITE_SOURCE || spec.has_restore()) return {};
   std::vector<const pb::StreamSpec*> streams;
-  for (const auto& spec : specs) {
-    // A move would delay the writes of failed-over volumes, or a restore.
-    const bool is_movable = spec->serving_site() == pb::SERVING_SITE_SOURCE && !spec->has_restore();
-    for (const pb::StreamSpec& stream : spec->streams()) {
-      const auto copy_set = get_copy_set(appliance.mirror, stream.id());
-      const auto is_alive = [&](const std::string& name) { return appliance.membership.is_alive(name); };
-      if (!std::ranges::is_permutation(copy_set->in_sync(), stream.appliances()) ||
-          !std::ranges::all_of(stream.appliances(), is_alive)) {
-        return {};
-      }
-      if (is_movable && is_active(stream)) streams.push_back(&stream);
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    if (is_active(stream) && is_in_sync(appliance, stream) && !has_unreachable_copy(appliance, stream)) {
+      streams.push_back(&stream);
     }
   }
   return streams;
+}
+
+// Nothing changes until a failed appliance has returned or been replaced, and no copy moves while another is missing.
+std::optional<PlacementChange> find_site_change(const ApplianceContext& appliance) {
+  const auto specs = appliance.mirror.list_values<pb::GroupSpec>(kGroupPrefix);
+  std::vector<const pb::StreamSpec*> streams;
+  bool may_move_copies = true;
+  for (const auto& spec : specs) {
+    for (const pb::StreamSpec& stream : spec->streams()) {
+      if (has_unreachable_copy(appliance, stream)) return std::nullopt;
+      may_move_copies = may_move_copies && is_in_sync(appliance, stream);
+    }
+    std::ranges::copy(list_movable_streams(appliance, *spec), std::back_inserter(streams));
+  }
+  return create_load_model(appliance).find_best_change(streams, may_move_copies);
+}
+
+void apply_change(GroupDraft& draft, const PlacementChange& change) {
+  change.apply(*std::ranges::find(*draft.spec.edit_value().mutable_streams(), change.stream_id, &pb::StreamSpec::id));
 }
 
 pb::GroupLoad::Stream get_stream_load(const pb::GroupLoad& load, StreamId stream_id) {
@@ -50,7 +72,6 @@ std::optional<uint64_t> find_stored_bytes(const GroupContext& group, StreamId st
   return copy->log_bytes() + copy->replica_bytes() + copy->pin_bytes();
 }
 
-// Without these bytes, the streams of an overloaded appliance would seem to be lighter than they are.
 uint64_t get_buffered_bytes(const GroupContext& group, StreamId stream_id) {
   if (!group.source_report) return 0;
   for (const pb::SourceReport::Host& host : group.source_report->hosts()) {
@@ -60,10 +81,12 @@ uint64_t get_buffered_bytes(const GroupContext& group, StreamId stream_id) {
   return 0;
 }
 
-bool has_rate_changed(const pb::GroupLoad::Stream& stream, const pb::GroupLoad& published_load) {
-  const auto published_rate = static_cast<double>(get_stream_load(published_load, stream.id()).bytes_per_second());
-  return std::abs(static_cast<double>(stream.bytes_per_second()) - published_rate) >
-         (published_rate + kBaseBytesPerSecond) * kPublicationThreshold;
+bool has_changed(const pb::GroupLoad::Stream& stream, const pb::GroupLoad& published_load) {
+  const pb::GroupLoad::Stream published = get_stream_load(published_load, stream.id());
+  const auto published_rate = static_cast<double>(published.bytes_per_second());
+  return stream.is_backlogged() != published.is_backlogged() ||
+         std::abs(static_cast<double>(stream.bytes_per_second()) - published_rate) >
+             (published_rate + kBaseBytesPerSecond) * kPublicationThreshold;
 }
 
 // A target without a copy of the group has no report.
@@ -78,10 +101,16 @@ bool has_room_for_copy(const GroupContext& group, const PlacementChange& change)
 LoadBalancer::LoadBalancer(GroupContext& group) : group_(group) { tasks_.spawn(balance_periodically()); }
 
 Task<> LoadBalancer::balance_periodically() {
+  MonotonicTime measurement_time = group_.runtime.get_monotonic_time();
   while (true) {
     const bool is_fast = group_.runtime.get_monotonic_time() < fast_interval_end_time_;
     co_await sleep_for(group_.runtime, is_fast ? kFastInterval : kInterval);
-    Status status = co_await publish_load();
+    Status status;
+    if (const MonotonicTime now = group_.runtime.get_monotonic_time(); now >= measurement_time + kInterval) {
+      measurement_time = now;
+      status = co_await publish_load();
+      if (status) status = co_await relieve_backlog();
+    }
     if (status) status = co_await change_placement();
     if (!status) spdlog::warn("load_balancing_failed group={} error={:?}", group_.get_name(), status.error().message);
   }
@@ -89,8 +118,11 @@ Task<> LoadBalancer::balance_periodically() {
 
 pb::GroupLoad LoadBalancer::measure_load(const pb::GroupLoad& published_load) {
   const auto spec = group_.store.get_spec();
-  std::erase_if(estimators_, [&](const auto& entry) { return find_stream(*spec, entry.first) == nullptr; });
+  std::erase_if(meters_, [&](const auto& entry) { return find_stream(*spec, entry.first) == nullptr; });
   pb::GroupLoad load;
+  for (const pb::GroupLoad::Limit& limit : published_load.limits()) {
+    if (Duration(limit.end_us()) > group_.store.get_elapsed_time()) *load.add_limits() = limit;
+  }
   double total_stored_bytes = 0;
   for (const pb::StreamSpec& stream : spec->streams()) {
     pb::GroupLoad::Stream& entry = *load.add_streams() = get_stream_load(published_load, stream.id());
@@ -101,20 +133,31 @@ pb::GroupLoad LoadBalancer::measure_load(const pb::GroupLoad& published_load) {
   for (pb::GroupLoad::Stream& entry : *load.mutable_streams()) {
     // The same for all streams, so that their estimates keep their proportions while they rise.
     const std::chrono::duration<double> move_duration(total_stored_bytes / load.streams_size() / kMoveBytesPerSecond);
-    RateEstimator& estimator = estimators_.try_emplace(entry.id(), entry.bytes_per_second()).first->second;
-    if (const pb::StreamSummary* summary = group_.copies.get_points().find_summary(entry.id())) {
-      estimator.add_sample(summary->written_bytes_total() + get_buffered_bytes(group_, entry.id()),
-                           group_.runtime.get_monotonic_time(), std::chrono::round<Duration>(move_duration));
-    }
-    entry.set_bytes_per_second(estimator.get_bytes_per_second());
+    StreamMeters& meters =
+        meters_.try_emplace(entry.id(), StreamMeters{RateEstimator(entry.bytes_per_second())}).first->second;
+    entry.clear_is_backlogged();
+    const pb::StreamSummary* summary = group_.copies.get_points().find_summary(entry.id());
+    if (summary == nullptr) continue;
+    const BacklogDetector::Sample sample{summary->written_bytes_total(), get_buffered_bytes(group_, entry.id()),
+                                         group_.runtime.get_monotonic_time()};
+    // Without the buffered bytes, the streams of an overloaded appliance would seem lighter than they are.
+    meters.rate.add_sample(sample.committed_bytes + sample.buffered_bytes, sample.time,
+                           std::chrono::round<Duration>(move_duration));
+    entry.set_bytes_per_second(meters.rate.get_bytes_per_second());
+    entry.set_is_backlogged(meters.backlog.add_sample(sample));
   }
   return load;
 }
 
+Versioned<pb::GroupLoad> LoadBalancer::get_published_load() const {
+  return group_.appliance.mirror.get_value<pb::GroupLoad>(get_load_key(group_.store.get_group_id()));
+}
+
 Task<Status> LoadBalancer::publish_load() {
-  const auto published = group_.appliance.mirror.get_value<pb::GroupLoad>(get_load_key(group_.store.get_group_id()));
+  const auto published = get_published_load();
   const pb::GroupLoad load = measure_load(*published);
-  if (std::ranges::none_of(load.streams(), [&](const auto& stream) { return has_rate_changed(stream, *published); })) {
+  if (load.limits_size() == published->limits_size() &&
+      std::ranges::none_of(load.streams(), [&](const auto& stream) { return has_changed(stream, *published); })) {
     co_return Status{};
   }
   co_return co_await group_.store.commit_change([&](GroupDraft& draft) -> Status {
@@ -123,28 +166,53 @@ Task<Status> LoadBalancer::publish_load() {
   });
 }
 
+// At most once per measurement, because only the next one shows whether it was enough.
+Task<Status> LoadBalancer::relieve_backlog() {
+  if (std::ranges::none_of(get_published_load()->streams(), &pb::GroupLoad::Stream::is_backlogged)) co_return Status{};
+  std::optional<PlacementChange> change;
+  CO_RETURN_IF_ERROR(co_await group_.store.commit_change([&](GroupDraft& draft) -> Status {
+    const LoadModel model = create_load_model(group_.appliance);
+    change = model.find_relief(list_movable_streams(group_.appliance, *draft.spec));
+    if (!change) return {};
+    apply_change(draft, *change);
+    const auto published = get_published_load();
+    pb::GroupLoad load = *published;
+    erase_elements(*load.mutable_limits(),
+                   [&](const auto& limit) { return limit.appliance() == change->from_appliance; });
+    pb::GroupLoad::Limit& limit = *load.add_limits();
+    limit.set_appliance(change->from_appliance);
+    limit.set_bytes_per_second(model.get_primary_traffic(change->from_appliance));
+    limit.set_end_us((group_.store.get_elapsed_time() + kLimitLifetime).count());
+    draft.other_keys.writes.push_back(make_put(published.key, load));
+    return {};
+  }));
+  if (change) record_change(*change, false, "because the stream is falling behind");
+  co_return Status{};
+}
+
 Task<Status> LoadBalancer::change_placement() {
   std::optional<PlacementChange> change;
   bool is_move = false;
   CO_RETURN_IF_ERROR(co_await group_.store.commit_change([&](GroupDraft& draft) -> Status {
-    const auto specs = group_.appliance.mirror.list_values<pb::GroupSpec>(kGroupPrefix);
-    change = create_load_model(group_.appliance).find_best_change(list_movable_streams(group_.appliance, specs));
+    change = find_site_change(group_.appliance);
     const pb::StreamSpec* stream = change ? find_stream(*draft.spec, change->stream_id) : nullptr;
     is_move = stream != nullptr && !contains_name(stream->appliances(), change->to_appliance);
     if (stream == nullptr || (is_move && !has_room_for_copy(group_, *change))) change.reset();
-    if (!change) return {};
-    change->apply(
-        *std::ranges::find(*draft.spec.edit_value().mutable_streams(), change->stream_id, &pb::StreamSpec::id));
+    if (change) apply_change(draft, *change);
     return {};
   }));
   if (!change) co_return Status{};
-  TIDEMARK_PROBE("coordinator_copy_rebalanced");
   fast_interval_end_time_ = group_.runtime.get_monotonic_time() + kFastPeriod;
-  group_.record_event(
-      is_move ? "copy_moved" : "primary_moved",
-      fmt::format("{} of stream={:x} moves from appliance={} to appliance={}", is_move ? "a copy" : "the primary role",
-                  change->stream_id, change->from_appliance, change->to_appliance));
+  record_change(*change, is_move, "to balance the load");
   co_return Status{};
+}
+
+void LoadBalancer::record_change(const PlacementChange& change, bool is_move, std::string_view reason) const {
+  TIDEMARK_PROBE("coordinator_copy_rebalanced");
+  group_.record_event(is_move ? "copy_moved" : "primary_moved",
+                      fmt::format("{} of stream={:x} moves from appliance={} to appliance={} {}",
+                                  is_move ? "a copy" : "the primary role", change.stream_id, change.from_appliance,
+                                  change.to_appliance, reason));
 }
 
 }  // namespace tidemark::coordinator

@@ -3,7 +3,9 @@
 
 #include <map>
 
+#include "coordinator/backlog_detector.h"
 #include "coordinator/group_context.h"
+#include "coordinator/load_model.h"
 #include "coordinator/rate_estimator.h"
 
 namespace tidemark::coordinator {
@@ -15,13 +17,21 @@ class LoadBalancer {
   explicit LoadBalancer(GroupContext& group);
 
  private:
+  struct StreamMeters {
+    RateEstimator rate;
+    BacklogDetector backlog;
+  };
+
   Task<> balance_periodically();
   pb::GroupLoad measure_load(const pb::GroupLoad& published_load);
   Task<Status> publish_load();
+  Task<Status> relieve_backlog();
   Task<Status> change_placement();
+  Versioned<pb::GroupLoad> get_published_load() const;
+  void record_change(const PlacementChange& change, bool is_move, std::string_view reason) const;
 
   GroupContext& group_;
-  std::map<StreamId, RateEstimator> estimators_;
+  std::map<StreamId, StreamMeters> meters_;
   MonotonicTime fast_interval_end_time_;
   TaskScope tasks_;
 };

@@ -15,6 +15,8 @@ constexpr double kBalancedRatio = 1.05;
 constexpr double kMaximumDifferenceShare = 0.75;
 // Of an appliance's mean copy. Moving a lighter one costs a rebuild and relieves nothing.
 constexpr double kMinimumWeightShare = 0.25;
+// An appliance takes no further work while this share of its traffic is backlogged.
+constexpr double kSlowApplianceShare = 1.0 / 3;
 // The time of a move of nothing, in bytes.
 constexpr double kMoveOverheadBytes = 256 * kMebibyte;
 
@@ -61,6 +63,19 @@ void LoadModel::count_copy(const pb::StreamSpec& stream, int copy_index) {
   traffic.received += weight;
   (copy_index == 0 ? traffic.primary : traffic.by_primary[stream.appliances(0)]) += weight;
   ++traffic.copy_count;
+  if (get_load(stream.id()).is_backlogged()) traffic.backlogged += weight;
+}
+
+void LoadModel::add_limit(const pb::GroupLoad::Limit& limit) {
+  const auto entry = traffic_.find(limit.appliance());
+  if (entry == traffic_.end()) return;
+  entry->second.primary_limit = std::min(entry->second.primary_limit, limit.bytes_per_second());
+}
+
+bool LoadModel::has_room_for_primary(const std::string& appliance, double weight) const {
+  const Traffic& traffic = traffic_.at(appliance);
+  return traffic.backlogged <= traffic.received * kSlowApplianceShare &&
+         (traffic.primary + weight) * kBalancedRatio < traffic.primary_limit;
 }
 
 void LoadModel::count_group(const pb::GroupSpec& spec) {
@@ -89,6 +104,7 @@ double LoadModel::score_move(const pb::StreamSpec& stream, const std::string& fr
   const Traffic& target = traffic_.at(to);
   const double weight = get_weight(stream.id());
   if (!narrows_imbalance(weight, source.received, target.received) ||
+      !has_room_for_primary(to, from == stream.appliances(0) ? weight : 0) ||
       weight < source.received / static_cast<double>(source.copy_count) * kMinimumWeightShare) {
     return 0;
   }
@@ -111,10 +127,13 @@ double LoadModel::score_handover(const pb::StreamSpec& stream, const std::string
   const double weight = get_weight(stream.id());
   const double source = traffic_.at(from).primary;
   const double target = traffic_.at(to).primary;
-  return narrows_imbalance(weight, source, target) ? compute_gain(weight, source, target) : 0;
+  return narrows_imbalance(weight, source, target) && has_room_for_primary(to, weight)
+             ? compute_gain(weight, source, target)
+             : 0;
 }
 
-std::optional<PlacementChange> LoadModel::find_best_change(const std::vector<const pb::StreamSpec*>& streams) const {
+std::optional<PlacementChange> LoadModel::find_best_change(const std::vector<const pb::StreamSpec*>& streams,
+                                                           bool may_move_copies) const {
   std::optional<PlacementChange> best_change;
   std::pair best_rank(false, 0.0);
   for (const pb::StreamSpec* stream : streams) {
@@ -122,6 +141,7 @@ std::optional<PlacementChange> LoadModel::find_best_change(const std::vector<con
       if (!traffic_.contains(from)) continue;
       for (const auto& [to, traffic] : traffic_) {
         const bool is_move = !contains_name(stream->appliances(), to);
+        if (is_move && !may_move_copies) continue;
         const std::pair rank(is_move, is_move ? score_move(*stream, from, to) : score_handover(*stream, from, to));
         if (rank.second <= 0 || rank <= best_rank) continue;
         best_rank = rank;
@@ -130,6 +150,24 @@ std::optional<PlacementChange> LoadModel::find_best_change(const std::vector<con
     }
   }
   return best_change;
+}
+
+std::optional<PlacementChange> LoadModel::find_relief(const std::vector<const pb::StreamSpec*>& streams) const {
+  std::optional<PlacementChange> relief;
+  std::pair best_rank(0.0, 0.0);
+  for (const pb::StreamSpec* stream : streams) {
+    if (!get_load(stream->id()).is_backlogged() || !traffic_.contains(stream->appliances(0))) continue;
+    const double weight = get_weight(stream->id());
+    const std::string& from = stream->appliances(0);
+    for (const std::string& to : stream->appliances()) {
+      if (to == from || !traffic_.contains(to) || !has_room_for_primary(to, weight)) continue;
+      const std::pair rank(traffic_.at(from).backlogged, -get_primary_traffic(to) - weight);
+      if (rank.first < traffic_.at(to).backlogged || rank <= best_rank) continue;
+      best_rank = rank;
+      relief = PlacementChange{stream->id(), from, to};
+    }
+  }
+  return relief;
 }
 
 }  // namespace tidemark::coordinator

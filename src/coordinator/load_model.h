@@ -1,6 +1,7 @@
 // The traffic that each recovery appliance carries, and the changes of placement that even it out. It does no I/O.
 #pragma once
 
+#include <limits>
 #include <map>
 #include <optional>
 #include <set>
@@ -35,14 +36,21 @@ class LoadModel {
   LoadModel(const std::set<std::string>& appliances, StreamLoads loads);
 
   void count_group(const pb::GroupSpec& spec);
+  // No later change brings the primaries of the limit's appliance near it.
+  void add_limit(const pb::GroupLoad::Limit& limit);
   pb::GroupLoad::Stream get_load(StreamId stream_id) const;
+  double get_primary_traffic(const std::string& appliance) const { return traffic_.at(appliance).primary; }
 
   // Appends the least loaded appliances to the counted `stream` until it has `copy_count` or none is left.
   void add_copies(pb::StreamSpec& stream, size_t copy_count);
 
   // Returns the move of a copy of `streams` that gains the most per byte moved, or else the best change of a primary.
   // Each narrows a difference between two appliances, so repeated changes end.
-  std::optional<PlacementChange> find_best_change(const std::vector<const pb::StreamSpec*>& streams) const;
+  std::optional<PlacementChange> find_best_change(const std::vector<const pb::StreamSpec*>& streams,
+                                                  bool may_move_copies = true) const;
+  // Returns a change of the primary of a backlogged one of `streams`, away from the appliance with the most
+  // backlogged traffic: a slow appliance delays its backups' streams too.
+  std::optional<PlacementChange> find_relief(const std::vector<const pb::StreamSpec*>& streams) const;
 
  private:
   // In bytes per second.
@@ -51,10 +59,13 @@ class LoadModel {
     double primary = 0;
     std::map<std::string, double> by_primary;  // What its backups receive from each appliance.
     size_t copy_count = 0;
+    double primary_limit = std::numeric_limits<double>::infinity();
+    double backlogged = 0;  // The part of `received` that belongs to backlogged streams.
   };
 
   double get_weight(StreamId stream_id) const;
   double get_pair_traffic(const std::string& primary, const std::string& backup) const;
+  bool has_room_for_primary(const std::string& appliance, double weight) const;
   void count_copy(const pb::StreamSpec& stream, int copy_index);
   // These return 0 if the change is not worth making.
   double score_move(const pb::StreamSpec& stream, const std::string& from, const std::string& to) const;

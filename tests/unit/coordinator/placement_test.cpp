@@ -176,6 +176,39 @@ TEST_F(LoadModelTest, LeavesIdleCopiesBesideOneBusyStream) {
   EXPECT_FALSE(find_best_change(spec, 8, make_skewed_loads(1)));
 }
 
+TEST_F(LoadModelTest, TakesAPrimaryFromABackloggedApplianceAndDoesNotReturnIt) {
+  for (auto& [id, load] : loads) load.set_bytes_per_second(20'000'000);
+  pb::StreamSpec& stream = *spec.mutable_streams(0);
+  EXPECT_FALSE(create_model(spec, 8, loads).find_relief({&stream}));
+  loads[stream.id()].set_is_backlogged(true);
+  pb::GroupLoad::Limit limit;
+  limit.set_appliance(stream.appliances(0));
+  limit.set_bytes_per_second(create_model(spec, 8, loads).get_primary_traffic(limit.appliance()));
+  create_model(spec, 8, loads).find_relief({&stream}).value().apply(stream);
+  EXPECT_EQ(stream.appliances(1), limit.appliance());
+  for (const bool is_backlogged : {true, false}) {
+    loads[stream.id()].set_is_backlogged(is_backlogged);
+    LoadModel model = create_model(spec, 8, loads);
+    EXPECT_TRUE(model.find_best_change({&stream}));
+    model.add_limit(limit);
+    EXPECT_FALSE(model.find_best_change({&stream}) || model.find_relief({&stream}));
+  }
+}
+
+TEST_F(LoadModelTest, RelievesTheApplianceThatAllBackloggedStreamsShare) {
+  std::vector<const pb::StreamSpec*> streams;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    streams.push_back(&stream);
+    loads[stream.id()].set_is_backlogged(std::ranges::count(stream.appliances(), "recovery3") != 0);
+  }
+  EXPECT_EQ(create_model(spec, 8, loads).find_relief(streams).value().from_appliance, "recovery3");
+}
+
+TEST_F(LoadModelTest, FindsNoReliefWhenEveryApplianceIsBacklogged) {
+  for (auto& [id, load] : loads) load.set_is_backlogged(true);
+  EXPECT_FALSE(create_model(spec, 8, loads).find_relief({&spec.streams(0)}));
+}
+
 TEST_F(LoadModelTest, GivesAReplacementToTheLeastLoadedAppliance) {
   Placement small_placement(make_appliances(3));
   spec = place_streams(small_placement, 4, 1);
