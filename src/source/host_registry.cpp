@@ -56,7 +56,11 @@ void add_group(const ApplianceContext& context, const pb::GroupSpec& spec, const
   }
   // Revision 0 is a placeholder for a specification that has not arrived from the recovery site.
   const bool has_attached = mirror.get_value<pb::AttachmentRecord>(get_attachment_prefix(spec.name()) + host).exists();
-  if (spec.revision() != 0 && (has_attached || is_unlisted)) reply.add_released_group_ids(spec.id());
+  if (spec.revision() == 0 || (!has_attached && !is_unlisted)) return;
+  reply.add_released_group_ids(spec.id());
+  pb::RegisterHost::Reply::Release& release = *reply.add_releases();
+  release.set_group_id(spec.id());
+  release.set_spec_revision(spec.revision());
 }
 
 pb::RegisterHost::Reply build_directory(const ApplianceContext& context, const std::string& host,

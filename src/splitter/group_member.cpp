@@ -61,6 +61,10 @@ void GroupMember::adopt_volume(LocalVolume& volume) {
 
 Task<Status> GroupMember::apply_assignment(pb::Assignment assignment, uint64_t epoch) {
   const pb::GroupSpec& spec = assignment.spec();
+  if (spec.revision() < record_.joining_spec_revision()) {
+    co_return make_error(ErrorCode::kUnavailable, "spec_revision={} precedes joining_spec_revision={}", spec.revision(),
+                         record_.joining_spec_revision());
+  }
   update_record(assignment);
   remove_unassigned_streams(spec);
   Status completeness;
@@ -89,6 +93,12 @@ void GroupMember::update_record(const pb::Assignment& assignment) {
     record_.set_mode(assignment.mode());
     record_.set_mode_revision(assignment.mode_revision());
     record_.set_session_revision(assignment.session_revision());
+  }
+  const auto is_new = [this](const pb::StreamSpec& stream) {
+    return is_active(stream) && !streams_.contains(stream.id());
+  };
+  if (record_.joining_spec_revision() == 0 || std::ranges::any_of(spec.streams(), is_new)) {
+    record_.set_joining_spec_revision(spec.revision());
   }
   record_.set_is_detached(false);
   record_.set_is_quiesced(spec.is_quiesced());

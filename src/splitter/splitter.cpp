@@ -18,6 +18,13 @@ Task<Status> stop_session(GroupSession& session) {
   co_return Status();
 }
 
+// An appliance without etcd can still know the group from a time when the host had left it.
+bool is_release_outdated(const ApplianceDirectory::Listing& listing, const pb::GroupRecord& record) {
+  const auto release =
+      std::ranges::find(listing.releases(), record.id(), &ApplianceDirectory::Listing::Release::group_id);
+  return release != listing.releases().end() && release->spec_revision() < record.joining_spec_revision();
+}
+
 class HostSplitter final : public Splitter {
  public:
   HostSplitter(Runtime& runtime, SplitterConfig config)
@@ -146,7 +153,8 @@ class HostSplitter final : public Splitter {
   void update_sessions(const ApplianceDirectory::Listing& listing) {
     for (const uint64_t group_id : listing.released_group_ids()) {
       const auto session = sessions_.find(group_id);
-      if (session == sessions_.end()) continue;
+      if (session == sessions_.end() || is_release_outdated(listing, session->second->get_member().get_record()))
+        continue;
       spdlog::info("group_released group={}", session->second->get_member().get_record().name());
       session->second->release();
       sessions_.erase(session);

@@ -34,6 +34,32 @@ Task<> replace_source_etcd(Simulation& simulation) {
   co_await simulation.wait_until_healthy();
 }
 
+void configure_stale_release(Settings& settings, SeededRandom& random) {
+  configure_replaced_etcd(settings, random);
+  settings.source_appliance_count = 2;
+}
+
+Task<> restart_host_at_stale_appliance(Simulation& simulation) {
+  const VolumeLayout& layout = simulation.settings.volumes.back();
+  Node& host = simulation.deployment.get_node(layout.host);
+  simulation.may_requests_fail = true;
+  co_await simulation.wait_until_healthy();
+  co_await run_workflow(simulation, "remove_volume");
+  co_await simulation.sleep(2s);
+  const UndoGuard etcd_partition = partition_network(simulation, "source0", "source-etcd");
+  co_await run_workflow(simulation, "add_volume");
+  co_await simulation.workload->pause();
+  const UndoGuard host_partition = partition_network(simulation, layout.host, "source1");
+  host.crash(CrashKind::kKill).reset();
+  co_await simulation.sleep(10s);
+  const auto connection = (co_await VolumeConnection::open(host, layout.name, layout)).value();
+  // The write stays pending in the history.
+  std::ignore = simulation.get_history().begin_write(layout.name, {0, 1}, kZerosId);
+  const Status written = co_await run_with_timeout(simulation.deployment.get_runtime(), 2s,
+                                                   connection->write_cells({0, 1}, kZerosId, true));
+  TIDEMARK_CHECK(!written, "host={} acknowledges a synchronous write without its coordinator", layout.host);
+}
+
 Task<> fail_over_after_etcd_loss(Simulation& simulation) {
   Deployment& deployment = simulation.deployment;
   simulation.may_requests_fail = true;

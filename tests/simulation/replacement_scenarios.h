@@ -10,6 +10,10 @@ namespace tidemark::simulation {
 void configure_replaced_etcd(Settings& settings, SeededRandom& random);
 Task<> replace_source_etcd(Simulation& simulation);
 
+// A host leaves the group, joins it again and restarts. An appliance that has missed the addition must not release it.
+void configure_stale_release(Settings& settings, SeededRandom& random);
+Task<> restart_host_at_stale_appliance(Simulation& simulation);
+
 // An old volume must stay refused while the operator's choice cannot be stored.
 Task<> fail_volume_acceptance(Simulation& simulation);
 

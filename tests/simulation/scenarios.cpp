@@ -229,6 +229,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"replaced_etcd", configure_replaced_etcd, replace_source_etcd},
     {"replaced_etcd_failover", configure_final_point, fail_over_after_etcd_loss},
     {"unrecorded_mode", configure_synchronous_restart, lose_etcd_before_mode_is_recorded},
+    {"stale_release", configure_stale_release, restart_host_at_stale_appliance},
     {"failed_accept", keep_settings, fail_volume_acceptance},
     {"stopped_host", configure_several_hosts, stop_and_silence_host},
     {"old_volume", keep_settings, replace_host_volume},
