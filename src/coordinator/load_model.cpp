@@ -17,6 +17,8 @@ constexpr double kMaximumDifferenceShare = 0.75;
 constexpr double kMinimumWeightShare = 0.25;
 // An appliance takes no further work while this share of its traffic is backlogged.
 constexpr double kSlowApplianceShare = 1.0 / 3;
+// For the choice of a replacement, an appliance with a limit counts as this much busier.
+constexpr double kLimitedApplianceFactor = 1.2;
 // The time of a move of nothing, in bytes.
 constexpr double kMoveOverheadBytes = 256 * kMebibyte;
 
@@ -91,7 +93,8 @@ void LoadModel::add_copies(pb::StreamSpec& stream, size_t copy_count) {
       if (contains_name(stream.appliances(), name)) continue;
       double shared_traffic = 0;
       for (const std::string& member : stream.appliances()) shared_traffic += get_pair_traffic(member, name);
-      candidates.emplace_back(traffic.received, shared_traffic, name);
+      candidates.emplace_back(traffic.received * (traffic.is_limited() ? kLimitedApplianceFactor : 1), shared_traffic,
+                              name);
     }
     if (candidates.empty()) return;
     stream.add_appliances(std::get<std::string>(std::ranges::min(candidates)));
@@ -103,7 +106,7 @@ double LoadModel::score_move(const pb::StreamSpec& stream, const std::string& fr
   const Traffic& source = traffic_.at(from);
   const Traffic& target = traffic_.at(to);
   const double weight = get_weight(stream.id());
-  if (!narrows_imbalance(weight, source.received, target.received) ||
+  if (target.is_limited() || !narrows_imbalance(weight, source.received, target.received) ||
       !has_room_for_primary(to, from == stream.appliances(0) ? weight : 0) ||
       weight < source.received / static_cast<double>(source.copy_count) * kMinimumWeightShare) {
     return 0;

@@ -36,7 +36,8 @@ class LoadModel {
   LoadModel(const std::set<std::string>& appliances, StreamLoads loads);
 
   void count_group(const pb::GroupSpec& spec);
-  // No later change brings the primaries of the limit's appliance near it.
+  // No later change brings the primaries of the limit's appliance near it, and other appliances are preferred for
+  // copies.
   void add_limit(const pb::GroupLoad::Limit& limit);
   pb::GroupLoad::Stream get_load(StreamId stream_id) const;
   double get_primary_traffic(const std::string& appliance) const { return traffic_.at(appliance).primary; }
@@ -55,6 +56,8 @@ class LoadModel {
  private:
   // In bytes per second.
   struct Traffic {
+    bool is_limited() const { return primary_limit != std::numeric_limits<double>::infinity(); }
+
     double received = 0;
     double primary = 0;
     std::map<std::string, double> by_primary;  // What its backups receive from each appliance.

@@ -209,6 +209,20 @@ TEST_F(LoadModelTest, FindsNoReliefWhenEveryApplianceIsBacklogged) {
   EXPECT_FALSE(create_model(spec, 8, loads).find_relief({&spec.streams(0)}));
 }
 
+TEST_F(LoadModelTest, AvoidsASlowApplianceForAReplacement) {
+  const auto find_replacement = [&](const std::string& slow_appliance) {
+    pb::GroupLoad::Limit limit;
+    limit.set_appliance(slow_appliance);
+    LoadModel model = create_model(spec, 8, {});
+    model.add_limit(limit);
+    pb::StreamSpec stream = spec.streams(0);
+    model.add_copies(stream, 3);
+    return stream.appliances(2);
+  };
+  const std::string first_choice = find_replacement("");
+  EXPECT_NE(find_replacement(first_choice), first_choice);
+}
+
 TEST_F(LoadModelTest, GivesAReplacementToTheLeastLoadedAppliance) {
   Placement small_placement(make_appliances(3));
   spec = place_streams(small_placement, 4, 1);
