@@ -13,6 +13,8 @@ namespace {
 constexpr int kZstdLevel = 1;
 // Against 1, it takes 22 to 46% less time and yields 0 to 9% more bytes; see journal/speed.md.
 constexpr int kLz4Acceleration = 4;
+// A full chunk lacks room for one more record, so at most an eighth of it is unused.
+constexpr size_t kOutputChunkBytes = size_t{8} * kMaximumRecordDataBytes;
 
 }  // namespace
 
@@ -83,6 +85,11 @@ Buffer compress_records(BatchHeader header, size_t record_count, size_t uncompre
   return bytes.get_slice(0, size);
 }
 
+// Returns the slice `bytes`, or a copy if it would retain more than an eighth of its allocation unused.
+Buffer shrink_allocation(const Buffer& bytes, size_t allocation_bytes) {
+  return bytes.size() < allocation_bytes - allocation_bytes / 8 ? Buffer::copy_from(bytes.get_span()) : bytes;
+}
+
 Batch parse_own_batch(Buffer bytes) {
   Result<Batch> batch = Batch::parse(std::move(bytes));
   TIDEMARK_CHECK(batch, "{}", batch.error().message);
@@ -107,8 +114,28 @@ Batch build_compressed_batch(const BatchBuilder& builder, const BatchHeader& hea
   const size_t uncompressed_bytes = builder.get_encoded_bytes();
   const Buffer bytes = compress_records(header, builder.get_record_count(), uncompressed_bytes, codec,
                                         [&builder](size_t index) { return builder.encode_record(index); });
-  const bool wastes_memory = bytes.size() < uncompressed_bytes - uncompressed_bytes / 8;
-  return parse_own_batch(wastes_memory ? Buffer::copy_from(bytes.get_span()) : bytes);
+  return parse_own_batch(shrink_allocation(bytes, uncompressed_bytes));
+}
+
+BufferChain encode_compressed_batch(const BatchBuilder& builder, BatchHeader header, Codec codec) {
+  header.flags |= kCompressionDoneFlag;
+  std::vector<RecordHeader> records(builder.get_record_count());
+  size_t remaining_bytes = builder.get_encoded_bytes() - sizeof(BatchHeader) - records.size() * sizeof(RecordHeader);
+  BufferChain chain(1);
+  for (size_t index = 0; index < records.size();) {
+    const Buffer chunk = Buffer::allocate(std::min(remaining_bytes, kOutputChunkBytes));
+    size_t size = 0;
+    for (; index < records.size(); ++index) {
+      const Record record = builder.encode_record(index);
+      if (record.stored_bytes.size() > chunk.size() - size) break;
+      records[index] = store_record(record, codec, chunk.data() + size);
+      size += records[index].stored_length;
+      remaining_bytes -= record.stored_bytes.size();
+    }
+    if (size != 0) chain.push_back(shrink_allocation(chunk.get_slice(0, size), chunk.size()));
+  }
+  chain.front() = encode_batch_headers(header, records);
+  return chain;
 }
 
 Status decode_record(const Record& record, MutableByteSpan destination) {

@@ -18,6 +18,8 @@ Batch compress_batch(const Batch& batch, Codec codec);
 // Equals compress_batch(builder.build(header), codec), but reads each record once, and the result retains little more
 // memory than its size. `codec` must not be kNone.
 Batch build_compressed_batch(const BatchBuilder& builder, const BatchHeader& header, Codec codec);
+// The same bytes in several buffers, which saves a copy.
+BufferChain encode_compressed_batch(const BatchBuilder& builder, BatchHeader header, Codec codec);
 
 // Writes the `record.header.length` uncompressed bytes of a data record to `destination` and verifies data_checksum.
 Status decode_record(const Record& record, MutableByteSpan destination);

@@ -36,7 +36,7 @@ constexpr uint64_t kSpilledRecordBytes = 64;
 
 BufferChain encode_batch(const BatchHeader& header, const BatchBuilder& builder, Codec codec) {
   if (codec == Codec::kNone || builder.is_empty()) return builder.encode(header);
-  return {build_compressed_batch(builder, header, codec).get_bytes()};
+  return encode_compressed_batch(builder, header, codec);
 }
 
 }  // namespace

@@ -106,6 +106,22 @@ TEST(Compression, CompressesOnlyWhatShrinks) {
   }
 }
 
+TEST(Compression, ChunkedEncodingEqualsTheContiguousOne) {
+  BatchBuilder builder;
+  const auto expect_equal_encodings = [&builder] {
+    EXPECT_TRUE(
+        std::ranges::equal(concatenate_buffers(encode_compressed_batch(builder, kHeader, Codec::kLz4)).get_span(),
+                           build_compressed_batch(builder, kHeader, Codec::kLz4).get_bytes().get_span()));
+  };
+  builder.add_zeros(make_point(1), 1, {0, 4096});
+  expect_equal_encodings();
+  for (uint64_t index = 2; index < 60; ++index) {
+    builder.add_write(make_point(index), 1, 0, make_data(3000 * index, index % 3 == 0 ? 3000 * index : 1000 * index));
+  }
+  builder.add_zeros(make_point(60), 1, {0, 4096});
+  expect_equal_encodings();
+}
+
 TEST(Compression, KeepsCorruptionOfItsInputDetectable) {
   BatchBuilder builder;
   builder.add_write(make_point(1), 1, 0, make_data(8192, 100));
