@@ -10,8 +10,8 @@ constexpr int kInterruptionCount = 3;
 constexpr Duration kTakeoverDuration = 8s;
 // Status lags behind a crash by less than this.
 constexpr Duration kStatusDelay = 4s;
-// A backup whose messages were delayed has missed trims. When it takes over, its log counts until it has done them.
-constexpr int kMaximumExcessSamples = 5;
+// A backup's log can be larger, if it has missed trims or re-encoding. After a takeover it counts until it is trimmed.
+constexpr int kMaximumExcessSamples = 20;
 
 Task<> check_journal_size_continuously(Simulation& simulation) {
   const uint64_t size_bytes = simulation.settings.journal_size_bytes;
