@@ -7,7 +7,6 @@ namespace tidemark {
 namespace {
 
 constexpr Duration kPollInterval = 2ms;
-constexpr Duration kMaximumCatchUpDelay = 50ms;
 // A limit ends when a batch has waited this long without a request from the coordinator.
 constexpr Duration kCoordinatorTimeout = 2s;
 // A batch that exceeds this fraction of journal_size needs only that much room, since it might never fit.
@@ -27,8 +26,7 @@ AppendThrottle::AppendThrottle(CopyContext& context, CopyMaintenance& maintenanc
       maintenance_(maintenance),
       window_(window),
       links_(links),
-      poll_backups_(std::move(poll_backups)),
-      catch_up_budget_(kMaximumCatchUpDelay) {
+      poll_backups_(std::move(poll_backups)) {
   limit_bytes_ = maintenance.measure_log().total_bytes + context.get_journal_share_bytes() / kProvisionalRoomDivisor;
 }
 
@@ -69,9 +67,9 @@ bool AppendThrottle::has_log_room(uint64_t batch_bytes) {
 }
 
 bool AppendThrottle::should_wait_for_backup() {
-  const auto is_losing = [](const auto& entry) { return entry.second.is_catch_up_losing(); };
-  catch_up_budget_.update_state(context_.get_time(), std::ranges::any_of(links_, is_losing));
-  return catch_up_budget_.is_delaying();
+  bool should_wait = false;
+  for (auto& [backup, link] : links_) should_wait = link.update_priority() || should_wait;
+  return should_wait;
 }
 
 Task<Status> AppendThrottle::wait_for_room(uint64_t batch_bytes) {
@@ -83,14 +81,16 @@ Task<Status> AppendThrottle::wait_for_room(uint64_t batch_bytes) {
   while (true) {
     const MonotonicTime now = context_.get_time();
     if (now - std::max(start_time, limit_time_) > kCoordinatorTimeout) limit_bytes_ = 0;
-    if (!has_log_room(batch_bytes)) {
-      waiting_bytes_ = batch_bytes;
+    const bool should_wait = should_wait_for_backup();
+    waiting_bytes_ = has_log_room(batch_bytes) ? 0 : batch_bytes;
+    if (waiting_bytes_ != 0) {
       context_.report_state.mark_changed();
-    } else if (!should_wait_for_backup()) {
+    } else if (!should_wait) {
       co_return Status();
     }
     if (now - start_time > kHandlerTimeout) {
-      co_return make_error(ErrorCode::kUnavailable, "the log of stream={} is at limit_bytes={} until it is trimmed",
+      co_return make_error(ErrorCode::kUnavailable,
+                           "stream={} waits for a backup to catch up, or for a trim below limit_bytes={}",
                            format_id(context_.identity.stream_id), limit_bytes_);
     }
     poll_backups_();

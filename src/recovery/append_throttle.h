@@ -1,4 +1,4 @@
-// Delays a primary's appends: to keep its log within the coordinator's limit, and briefly to let a backup catch up.
+// Delays a primary's appends: to keep its log within the coordinator's limit, and to let a backup catch up.
 #pragma once
 
 #include <functional>
@@ -31,7 +31,6 @@ class AppendThrottle {
   // Updates occupied_bytes_, and returns the largest backlog of trimming among the copies.
   uint64_t measure_logs();
   bool has_log_room(uint64_t batch_bytes);
-  // Charges the catch-up budget for the time since the previous call.
   bool should_wait_for_backup();
   void log_delay(Duration delay);
 
@@ -46,7 +45,6 @@ class AppendThrottle {
   uint64_t waiting_bytes_ = 0;
   StreamPosition reported_position_;    // Committed at the last measure_demand.
   MonotonicTime commit_progress_time_;  // When that last found commits advancing, or none pending.
-  DelayBudget catch_up_budget_;
   Duration unlogged_delay_{};
 };
 

@@ -57,31 +57,28 @@ std::optional<std::string> BackupLink::find_removal_reason() const {
 }
 
 void BackupLink::record_append(uint64_t appended_bytes) {
-  if (catch_up_) catch_up_->pacer.record_append(appended_bytes);
+  if (pacer_) pacer_->record_append(appended_bytes);
 }
 
-bool BackupLink::is_catch_up_losing() const {
-  return catch_up_ && phase_ == Phase::kLog && !is_required() && catch_up_->pacer.is_transfer_losing();
-}
+bool BackupLink::update_priority() { return pacer_ && !is_required() && pacer_->update_priority(); }
 
 void BackupLink::record_log_pressure(bool lacks_log_space) {
-  if (catch_up_) catch_up_->trim_hold.record_log_pressure(lacks_log_space);
+  if (pacer_) pacer_->record_log_pressure(lacks_log_space);
 }
 
 bool BackupLink::should_pause_catch_up() const {
-  if (!catch_up_ || is_required() || !store_.is_ready()) return false;
+  if (!pacer_ || is_required() || !store_.is_ready()) return false;
   // The backup's log keeps the size bound too.
   if (backup_log_size_.backlog_bytes != 0 &&
       backup_log_size_.total_bytes > store_.get_files().get_journal().get_usage().log_bytes) {
     return true;
   }
-  return catch_up_->pacer.should_pause_transfer(sender_->has_payload_in_flight()) &&
-         !catch_up_->trim_hold.is_blocking();
+  return pacer_->should_pause_transfer(sender_->has_payload_in_flight());
 }
 
 void BackupLink::record_reply(const pb::Replicate::Reply& reply) {
   backup_log_size_ = {.total_bytes = reply.log_bytes(), .backlog_bytes = reply.trim_backlog_bytes()};
-  if (catch_up_) catch_up_->pacer.record_reply(reply);
+  if (pacer_) pacer_->record_reply(reply);
 }
 
 void BackupLink::forward_overlay_update(const std::vector<OverlayWrite>& writes, uint64_t version, bool must_flush) {
@@ -117,7 +114,8 @@ void BackupLink::end_session(const Error& error) {
   sent_barrier_ = 0;
   acknowledgement_ = {};
   backup_log_size_ = {};
-  catch_up_.reset();
+  rebuild_slot_.reset();
+  pacer_.reset();
   sender_.reset();
   context_.log_changed.notify_all();
   context_.control_changed.notify_all();
@@ -132,9 +130,9 @@ Task<Status> BackupLink::run_session() {
                       co_await context_.get_route(backup_, ChannelClass::kBulk).call(request, kHandlerTimeout));
   supports_lost_data_ = backup_state.supports_lost_data();
   sender_.emplace(context_, backup_, backup_state.session_id(), window_.changed);
-  catch_up_.emplace(context_, store_);
+  pacer_.emplace(context_, store_, delay_budget_);
   CO_ASSIGN_OR_RETURN(const StreamPosition position, co_await align_log(backup_state));
-  if (catch_up_->rebuild_slot) backup_state.Clear();
+  if (rebuild_slot_) backup_state.Clear();
   // Trimming does not wait for the overlays, so a copy outside the set receives the log meanwhile.
   TaskScope overlay_transfer;
   overlay_transfer.spawn(synchronize_overlays(std::move(backup_state)));
@@ -154,7 +152,7 @@ Task<Result<StreamPosition>> BackupLink::align_log(const pb::StartSession::Reply
     }
     co_return co_await send_snapshot();
   }
-  catch_up_->trim_hold.set_position(*common_position);
+  pacer_->hold_log(common_position);
   if (*common_position != from_proto(backup_state.summary().position())) {
     pb::Replicate truncation;
     *truncation.mutable_truncate_after() = to_proto(*common_position);
@@ -176,14 +174,14 @@ Task<T> BackupLink::read_history(Function read) {
 
 Task<Result<StreamPosition>> BackupLink::send_snapshot() {
   TIDEMARK_PROBE("copy_rebuilt_from_snapshot");
-  catch_up_->rebuild_slot = co_await context_.resources.rebuild_slots.acquire();
+  rebuild_slot_ = co_await context_.resources.rebuild_slots.acquire();
   CO_ASSIGN_OR_RETURN(std::shared_ptr<SnapshotReader> snapshot,
                       co_await read_history([](CopyFiles& files) { return files.get_journal().open_snapshot(); }));
   pb::Replicate message;
   message.mutable_begin_rebuild();
   sender_->send(message);
   CO_RETURN_IF_ERROR(co_await send_snapshot_chunks(std::move(snapshot)));
-  catch_up_->trim_hold.renew_budget();
+  pacer_->finish_snapshot();
   CO_RETURN_IF_ERROR(co_await sender_->wait_until_acknowledged());
   message.mutable_finish_rebuild()->set_history_id(window_.history_id);
   StreamPosition position;
@@ -202,14 +200,14 @@ Task<Status> BackupLink::send_snapshot_chunks(std::shared_ptr<SnapshotReader> sn
     CO_RETURN_IF_ERROR(co_await sender_->wait_for_room());
     while (should_pause_catch_up() && sender_->get_status()) co_await sleep_for(context_.runtime, kPausedPollInterval);
     // The last changes are sent while the whole log is held, so that no more follow them.
-    catch_up_->trim_hold.set_position(progress == Progress::kScanning ? std::nullopt : std::optional(StreamPosition()));
-    const bool may_finish = catch_up_->trim_hold.is_effective();
+    const bool may_finish =
+        pacer_->hold_log(progress == Progress::kScanning ? std::nullopt : std::optional(StreamPosition()));
     if (progress == Progress::kCurrent && !may_finish) co_await sleep_for(context_.runtime, kPausedPollInterval);
     CO_ASSIGN_OR_RETURN(SnapshotReader::Chunk chunk, co_await read_history([snapshot, may_finish](CopyFiles&) {
                           return snapshot->read_chunk(may_finish);
                         }));
     const bool was_scanning = std::exchange(progress, chunk.progress) == Progress::kScanning;
-    catch_up_->pacer.record_transfer(chunk.bytes.size());
+    pacer_->record_transfer(chunk.bytes.size());
     sender_->send(message, {std::move(chunk.bytes)}, [this](const auto& reply) { record_reply(reply); });
     // The hold does not have to cover the backup's work on a full pipeline.
     if (was_scanning && progress != Progress::kScanning)
@@ -239,13 +237,14 @@ Task<Status> BackupLink::copy_overlays(const pb::StartSession::Reply& backup_sta
 }
 
 Task<Status> BackupLink::send_log(StreamPosition sent_position) {
+  pacer_->begin_log_replay();
   MonotonicTime heartbeat_time = context_.get_time();
   while (true) {
     CO_RETURN_IF_ERROR(sender_->get_status());
     if (const auto reason = find_removal_reason(); reason && !is_member_) {
       co_return make_error(ErrorCode::kUnavailable, "the backup cannot join: {}", *reason);
     }
-    if (catch_up_) catch_up_->trim_hold.set_position(sent_position);
+    if (pacer_) pacer_->hold_log(sent_position);
     const Duration heartbeat_delay = heartbeat_time - context_.get_time();
     if (!sender_->has_room() || (!has_news(sent_position) && heartbeat_delay > 0us)) {
       co_await wait_for_signal(context_.runtime, window_.changed,
@@ -326,7 +325,7 @@ void BackupLink::send_batches(const std::vector<Batch>& batches, StreamPosition 
   append.set_requests_takeover(is_unfit_as_primary(context_, store_));
   if (is_current) sent_barrier_ = window_.requested_barrier;
 
-  if (catch_up_) catch_up_->pacer.record_transfer(get_total_size(payload));
+  if (pacer_) pacer_->record_transfer(get_total_size(payload));
   const Acknowledgement sent{end_position, sent_barrier_};
   sender_->send(std::move(message), std::move(payload), [this, sent](const auto& reply) {
     record_reply(reply);
@@ -340,7 +339,9 @@ void BackupLink::send_batches(const std::vector<Batch>& batches, StreamPosition 
 void BackupLink::record_acknowledgement(Acknowledgement acknowledgement) {
   if (!is_current()) {
     store_.set_blocks_backup(false);
-    catch_up_.reset();
+    rebuild_slot_.reset();
+    pacer_.reset();
+    delay_budget_ = DelayBudget(kInitialDelayCapacity);
     failure_time_.reset();
     context_.control_changed.notify_all();
   }

@@ -10,7 +10,6 @@
 #include "recovery/replication_window.h"
 #include "recovery/session_sender.h"
 #include "recovery/transfer_pacer.h"
-#include "recovery/trim_hold.h"
 
 namespace tidemark {
 
@@ -38,9 +37,8 @@ class BackupLink {
   std::optional<std::string> find_removal_reason() const;
 
   void record_append(uint64_t appended_bytes);
-  // Whether the backup replays the log too slowly to reach its end.
-  bool is_catch_up_losing() const;
-  // See TrimHold::record_log_pressure.
+  // For these two, see TransferPacer.
+  bool update_priority();
   void record_log_pressure(bool lacks_log_space);
   uint64_t get_trim_backlog_bytes() const { return is_current() ? backup_log_size_.backlog_bytes : 0; }
 
@@ -49,15 +47,6 @@ class BackupLink {
 
  private:
   enum class Phase : uint8_t { kIdle, kOverlays, kLog };
-
-  // The state of a session until the backup is current.
-  struct CatchUp {
-    CatchUp(CopyContext& context, CopyStore& store) : trim_hold(context, store), pacer(context) {}
-
-    TrimHold trim_hold;
-    TransferPacer pacer;
-    std::optional<Semaphore::Reservation> rebuild_slot;
-  };
 
   Task<> run();
   Task<Status> run_session();
@@ -96,6 +85,7 @@ class BackupLink {
   std::optional<MonotonicTime> failure_time_;  // Of the first failure since it was last current.
   std::string last_error_;
   Duration retry_delay_{};
+  DelayBudget delay_budget_{kInitialDelayCapacity};
 
   // The current session.
   Phase phase_ = Phase::kIdle;
@@ -104,7 +94,9 @@ class BackupLink {
   CopyMaintenance::LogSize backup_log_size_;
   uint64_t sent_barrier_ = 0;
   Acknowledgement acknowledgement_;
-  std::optional<CatchUp> catch_up_;
+  // These two are set until the backup is current.
+  std::optional<Semaphore::Reservation> rebuild_slot_;
+  std::optional<TransferPacer> pacer_;
   std::optional<SessionSender> sender_;
   TaskScope tasks_;
 };

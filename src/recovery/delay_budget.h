@@ -1,11 +1,11 @@
-// Limits the share of time for which a catch-up or a rebuild may delay replication.
+// Limits the share of time for which a TrimHold may delay replication.
 #pragma once
 
 #include "base/time.h"
 
 namespace tidemark {
 
-// Permits delays for a quarter of the time, and for at most `capacity` at once. Once it is exhausted, it permits none
+// Permits delays for a quarter of the time, and for at most its capacity at once. Once it is exhausted, it permits none
 // until it is full again. It does no I/O.
 class DelayBudget {
  public:
@@ -15,7 +15,8 @@ class DelayBudget {
   // unless the budget is exhausted.
   void update_state(MonotonicTime now, bool requests_delay);
   bool is_exhausted() const { return is_exhausted_; }
-  bool is_delaying() const { return is_delaying_; }
+  Duration get_capacity() const { return capacity_; }
+  void set_capacity(Duration capacity) { capacity_ = capacity; }
 
  private:
   Duration capacity_;

@@ -1,32 +1,70 @@
 // Divides the disks and the network between replication and the transfer that rebuilds a backup or catches it up.
 #pragma once
 
-#include "recovery/copy_context.h"
+#include "recovery/delay_budget.h"
+#include "recovery/trim_hold.h"
 
 namespace tidemark {
 
-// A transfer runs at full speed until commits become slow on either appliance. Then it is limited to 1.5 times the
-// stream's own appends, plus one message at a time during a quarter of each second. It does no I/O. See
-// journal/rebuild-under-load.md.
+// The capacity of a backup's first DelayBudget. It covers the end of a snapshot: the last changes, a flush and the
+// opening of the journal.
+inline constexpr Duration kInitialDelayCapacity = 2s;
+
+// Lives for one session, until the backup is current. The transfer yields while commits are slow. Appends yield only to
+// a transfer that would not end otherwise. `budget` limits the hold, and outlasts the session. It does no I/O, and its
+// arguments must outlive it. docs/copies.md lists the rules, and journal/rebuild-under-load.md the reasons.
 class TransferPacer {
  public:
-  explicit TransferPacer(const CopyContext& context) : context_(context) {}
+  TransferPacer(CopyContext& context, CopyStore& store, DelayBudget& budget);
+  TransferPacer(const TransferPacer&) = delete;
+  ~TransferPacer() { budget_.update_state(context_.get_time(), false); }
+
+  // Keeps trimming from passing `position`, except while the budget is exhausted. Returns whether the log is held.
+  bool hold_log(std::optional<StreamPosition> position);
+  // Restores the budget, and raises it in proportion to the work that a new rebuild would repeat.
+  void finish_snapshot();
+  void begin_log_replay();
 
   void record_append(uint64_t appended_bytes);
   void record_transfer(uint64_t sent_bytes);
   void record_reply(const pb::Replicate::Reply& reply) { has_backup_slow_commits_ = reply.has_slow_commits(); }
+  // Call this regularly, with whether some batch of the group waits for space.
+  void record_log_pressure(bool lacks_log_space);
 
   bool should_pause_transfer(bool has_payload_in_flight) const;
-  // Whether appends have recently exceeded three quarters of the transfer, so that the backup gains too little.
-  bool is_transfer_losing() const { return append_credit_bytes_ < 0; }
+  // Gives the replay priority or ends that, and returns whether appends must wait for it.
+  bool update_priority();
 
  private:
-  static constexpr int64_t kMaximumCreditBytes = 64 * kMebibyte;
+  // Until the backup joins, appends get half the rate of the replay.
+  struct Priority {
+    MonotonicTime start_time;
+    double previous_append_bytes_per_second = 0;
+    uint64_t sent_bytes = 0;
+    int64_t append_credit_bytes = 0;
+  };
 
-  const CopyContext& context_;
+  bool is_backup_fast_enough() const;
+  bool is_replay_losing() const;
+  bool is_priority_futile() const;
+  void update_budget();
+
+  CopyContext& context_;
+  DelayBudget& budget_;
+  TrimHold hold_;
+  std::optional<StreamPosition> hold_position_;
   bool has_backup_slow_commits_ = false;
-  int64_t transfer_credit_bytes_ = 0;
-  int64_t append_credit_bytes_ = kMaximumCreditBytes;
+  int64_t transfer_credit_bytes_ = 0;  // May be sent although commits are slow.
+
+  // Of the current phase: the snapshot, or the replay of the log.
+  bool is_replaying_log_ = false;
+  MonotonicTime start_time_;
+  uint64_t appended_bytes_ = 0;
+  uint64_t sent_bytes_ = 0;
+  Duration hold_delay_{};
+
+  std::optional<MonotonicTime> hold_delay_start_time_;  // Set while appends wait for the hold.
+  std::optional<Priority> priority_;
 };
 
 }  // namespace tidemark

@@ -11,8 +11,8 @@ TEST(DelayBudgetTest, PermitsAQuarterOfTheTimeInBoundedDelays) {
   Duration current_delay{};
   for (MonotonicTime now; now < MonotonicTime(10s); now += 3ms) {
     budget.update_state(now, true);
-    current_delay = budget.is_delaying() ? current_delay + 3ms : 0ms;
-    total_delay += budget.is_delaying() ? 3ms : 0ms;
+    current_delay = budget.is_exhausted() ? 0ms : current_delay + 3ms;
+    total_delay += budget.is_exhausted() ? 0ms : 3ms;
     ASSERT_LE(current_delay, 51ms);
   }
   EXPECT_NEAR(to_seconds(total_delay), 2.5, 0.1);

@@ -15,7 +15,6 @@ class RebuildLoadTest : public RecoverySiteTest {
   static constexpr uint64_t kLargeVolumeBytes = 64 * kMebibyte;
   static constexpr uint64_t kWriteBytes = 64 * kKibibyte;
   static constexpr uint64_t kJournalBytes = 4 * kMebibyte;
-  static constexpr Duration kStepInterval = 50ms;
 
   void SetUp() override {
     RecoverySiteTest::SetUp();
@@ -47,18 +46,26 @@ class RebuildLoadTest : public RecoverySiteTest {
     ASSERT_TRUE(run_task(append_batch(builder.build(header))));
   }
 
-  // Writes once, and then trims and limits the log as a coordinator does.
-  void run_load_step() {
-    write_large_volume(random_.draw_below(kLargeVolumeBytes / kWriteBytes) * kWriteBytes);
-    *retention_.mutable_trim_cut()->mutable_point() =
-        to_proto(Gsn{kTerm, last_index_ - kJournalBytes / kWriteBytes / 2});
-    put_value(kRetentionPrefix + kGroup, retention_);
+  // Trims and limits the log as a coordinator does.
+  Task<> run_coordinator() {
     pb::WatchCopies request;
     request.set_group(kGroup);
     (*request.mutable_log_limits())[kStreamId] = kJournalBytes;
-    const uint64_t log_bytes = run_task(get_client("a").call(request, 5s))->copies(0).log_bytes();
-    maximum_log_bytes_ = std::max(maximum_log_bytes_, log_bytes);
-    world_.scheduler.run_for(kStepInterval);
+    while (true) {
+      const Gsn trim_point{kTerm, last_index_ - kJournalBytes / kWriteBytes / 2};
+      *retention_.mutable_trim_cut()->mutable_point() = to_proto(trim_point);
+      put_value(kRetentionPrefix + kGroup, retention_);
+      const auto reply = co_await get_client("a").call(request, 5s);
+      maximum_log_bytes_ = std::max(maximum_log_bytes_, reply->copies(0).log_bytes());
+      co_await sleep_for(client_runtime_, 20ms);
+    }
+  }
+
+  // Writes once within the first `range_bytes`, while the coordinator runs.
+  void run_load_step(Duration interval = 50ms, uint64_t range_bytes = kLargeVolumeBytes) {
+    if (coordinator_.is_empty()) coordinator_.spawn(run_coordinator());
+    write_large_volume(random_.draw_below(range_bytes / kWriteBytes) * kWriteBytes);
+    world_.scheduler.run_for(interval);
   }
 
   void expect_equal_copies(Gsn at) {
@@ -91,6 +98,25 @@ class RebuildLoadTest : public RecoverySiteTest {
     timers_.push_back(client_runtime_.start_timer(link_idle_time_ - now, std::move(message.transmit)));
   }
 
+  // Restarts "b" with a backlog that is larger than the pipeline.
+  void start_catch_up() {
+    start_node("b");
+    wait_for_members("a", {"a", "b"});
+    crash_node("b");
+    for (uint64_t offset = 0; offset < kLargeVolumeBytes; offset += kWriteBytes) write_large_volume(offset);
+    start_node("b");
+  }
+
+  // An open-loop load without trimming.
+  void expect_prompt_appends(Duration write_interval, Duration duration) {
+    const Duration start_time = world_.scheduler.get_time();
+    for (Duration due_time = start_time; due_time < start_time + duration; due_time += write_interval) {
+      world_.scheduler.run_for(std::max<Duration>(due_time - world_.scheduler.get_time(), 0us));
+      write_large_volume(0);
+      ASSERT_LT(world_.scheduler.get_time(), due_time + 20ms);
+    }
+  }
+
   bool has_backup_joined() const { return contains_name(get_copy_set().in_sync(), "b"); }
 
   // Returns the simulated time from the start of the rebuild under load until "b" is in the set.
@@ -112,6 +138,7 @@ class RebuildLoadTest : public RecoverySiteTest {
  private:
   Duration link_idle_time_{};
   std::vector<std::unique_ptr<Timer>> timers_;
+  TaskScope coordinator_;
 };
 
 TEST_F(RebuildLoadTest, OneRebuildOutlastsManyTurnoversAndFollowsThePins) {
@@ -150,23 +177,39 @@ TEST_F(RebuildLoadTest, RebuildYieldsWhileCommitsAreSlow) {
   EXPECT_THAT(measure_rebuild_duration(), testing::AllOf(testing::Gt(5s), testing::Lt(12s)));
 }
 
-TEST_F(RebuildLoadTest, BackupThatIsSlowerThanTheLoadDelaysAppendsAQuarterOfTheTime) {
+TEST_F(RebuildLoadTest, RebuildEndsUnderALoadOfTwiceItsRate) {
+  backup_bytes_per_second_ = 8 * kMebibyte;
   start_node("b");
-  wait_for_members("a", {"a", "b"});
-  crash_node("b");
-  for (uint64_t offset = 0; offset < kLargeVolumeBytes / 2; offset += kWriteBytes) write_large_volume(offset);
-  start_node("b");
-
-  // The load is three times the backup's rate, and nothing is trimmed.
-  constexpr Duration kWriteInterval = 5ms;
-  constexpr int kWriteCount = 3000;
-  const Duration start_time = world_.scheduler.get_time();
-  for (int index = 0; index < kWriteCount; ++index) {
-    world_.scheduler.run_for(
-        std::max<Duration>(start_time + index * kWriteInterval - world_.scheduler.get_time(), 0us));
-    write_large_volume(0);
-    ASSERT_LT(world_.scheduler.get_time(), start_time + index * kWriteInterval + 100ms) << "index=" << index;
+  while (!has_backup_joined()) {
+    ASSERT_LT(world_.scheduler.get_time(), 5min);
+    run_load_step(3ms, kLargeVolumeBytes / 2);
   }
+  EXPECT_LE(maximum_log_bytes_, kJournalBytes);
+  expect_equal_copies(get_last_gsn());
+}
+
+TEST_F(RebuildLoadTest, CatchUpThatGainsSlowlyDelaysNoAppend) {
+  backup_bytes_per_second_ = 14 * kMebibyte;
+  start_catch_up();
+  expect_prompt_appends(5ms, 22s);
+}
+
+TEST_F(RebuildLoadTest, CatchUpThatKeepsLosingGetsPriority) {
+  backup_bytes_per_second_ = 8 * kMebibyte;
+  start_catch_up();
+  expect_prompt_appends(5ms, 19s);
+  const Duration deadline = world_.scheduler.get_time() + 1min;
+  while (!has_backup_joined()) {
+    ASSERT_LT(world_.scheduler.get_time(), deadline);
+    write_large_volume(0);
+    world_.scheduler.run_for(4ms);
+  }
+}
+
+TEST_F(RebuildLoadTest, BackupThatIsFarSlowerThanTheLoadDelaysNoAppend) {
+  backup_bytes_per_second_ = 2 * kMebibyte;
+  start_catch_up();
+  expect_prompt_appends(4ms, 22s);
   wait_for_members("a", {"a", "b"});
 }
 
