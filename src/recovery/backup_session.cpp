@@ -29,7 +29,7 @@ BackupSession::BackupSession(CopyContext& context, CopyStore& store, CopyMainten
   if (!store.is_ready()) return;
   start_reply_.set_history_id(store.get_progress().history_id());
   *start_reply_.mutable_summary() = store.copy_tail_suffix();
-  start_reply_.set_is_damaged(store.get_damage().has_value());
+  start_reply_.set_is_damaged(store.get_damage() || store.lacks_revert_target());
   start_reply_.set_exact_overlay_version(store.get_exact_overlay_version());
   for (pb::OverlayId& overlay_id : store.get_files().list_overlays()) {
     *start_reply_.add_overlays() = std::move(overlay_id);

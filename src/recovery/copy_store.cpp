@@ -200,6 +200,7 @@ Task<Status> CopyStore::write_snapshot_chunk(Buffer chunk) {
 Task<Status> CopyStore::finish_creation(uint64_t history_id) {
   const auto finish_snapshot = [](auto& writer) { return writer ? writer->finish() : Status(); };
   CO_RETURN_IF_ERROR(co_await run_in_scope(tasks_, run_snapshot_job(finish_snapshot)));
+  lacks_revert_target_ = false;
   co_return co_await replace_contents(
       [history_id, has_previous_copy = has_previous_copy_, directory = directory_,
        cache = context_.resources.journal_cache](FileSystem& file_system) -> Result<Contents> {
@@ -231,6 +232,7 @@ Task<> CopyStore::write_batches() {
       return files.get_journal().append(batches);
     });
     if (!status) {
+      if (status.error().code == ErrorCode::kTrimmed) lacks_revert_target_ = true;
       close(status.error());
       break;
     }

@@ -77,6 +77,8 @@ class CopyStore {
   // Damage that the other copies cannot repair; cleared by `erase`.
   const std::optional<Error>& get_damage() const { return damage_; }
   void mark_damaged(Error error);
+  // Whether a batch has reverted to an image that this copy had trimmed. It cannot catch up past that batch.
+  bool lacks_revert_target() const { return lacks_revert_target_; }
   // Call this when corrupt data has kept a copy outside the set from catching up, and with false when one has.
   void set_blocks_backup(bool blocks_backup) { blocks_backup_ = blocks_backup; }
   bool blocks_backup() const { return blocks_backup_; }
@@ -134,6 +136,7 @@ class CopyStore {
   MonotonicTime next_error_event_time_;
   std::optional<Error> damage_;
   bool blocks_backup_ = false;
+  bool lacks_revert_target_ = false;
   pb::StoredCopyState state_;
   bool has_previous_copy_ = false;
   std::shared_ptr<CopyFiles> files_;

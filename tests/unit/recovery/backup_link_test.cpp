@@ -53,6 +53,25 @@ TEST_F(BackupLinkTest, JoiningBackupThatKeepsReplyingOutlastsTheStallTimeout) {
   expect_copies(2, get_last_gsn());
 }
 
+TEST_F(BackupLinkTest, BackupThatHasTrimmedTheTargetOfALaterRevertIsRebuilt) {
+  write_blocks(10);
+  const Gsn target = get_last_gsn();
+  write_blocks(100);
+  pb::Retention retention;
+  *retention.mutable_trim_cut()->mutable_point() = to_proto(get_last_gsn());
+  write_blocks(100);
+  crash_node("b");
+  write_blocks(8 * kMebibyte / kBlockBytes);
+  fail_over(1, target);
+  put_value(kRetentionPrefix + kGroup, retention);
+  // "b" trims after the first message, and the revert is in the third.
+  world_.network.set_local_conditions({.bytes_per_second = 4 * kMebibyte});
+
+  start_node("b");
+
+  wait_for_members("a", {"a", "b"});
+}
+
 TEST_F(BackupLinkTest, ApplianceIsTheSourceOfAtMostFourRebuildsAtATime) {
   constexpr size_t kNewStreamCount = 6;
   std::vector<Callback> delayed_rebuilds;

@@ -210,6 +210,7 @@ TEST_F(RebuildLoadTest, BackupThatIsFarSlowerThanTheLoadDelaysNoAppend) {
   backup_bytes_per_second_ = 2 * kMebibyte;
   start_catch_up();
   expect_prompt_appends(4ms, 22s);
+  backup_bytes_per_second_ = 64 * kMebibyte;
   wait_for_members("a", {"a", "b"});
 }
 
