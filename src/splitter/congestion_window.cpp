@@ -11,6 +11,9 @@ constexpr Duration kMaximumBaseLatency = 1s;
 constexpr Duration kFastGrowthQueueDelay = 50ms;
 constexpr Duration kGrowthQueueDelay = 200ms;
 constexpr Duration kShrinkQueueDelay = 500ms;
+// Per round trip between those two delays. Other streams can hold the delay there, and a window that stopped growing
+// would never regain its share of the link or disk.
+constexpr uint64_t kAdditiveIncreaseBytes = kMebibyte;
 constexpr int kSmoothingDivisor = 4;
 
 }  // namespace
@@ -32,6 +35,9 @@ void CongestionWindow::note_reply(uint64_t bytes, Duration latency, MonotonicTim
     window_bytes_ = std::min(window_bytes_, std::max(peak_bytes_, kMinimumBytes));
     window_bytes_ -= std::min(bytes / 2, window_bytes_ - kMinimumBytes);
     peak_bytes_ = in_flight_bytes_;
+  } else if (window_bytes_ < peak_bytes_ + kAdditiveIncreaseBytes) {
+    const uint64_t increase_bytes = bytes * kAdditiveIncreaseBytes / std::max(window_bytes_, kAdditiveIncreaseBytes);
+    window_bytes_ = std::min(window_bytes_ + increase_bytes, kMaximumBytes);
   }
 }
 

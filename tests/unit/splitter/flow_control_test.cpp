@@ -50,6 +50,17 @@ TEST(CongestionWindowTest, BoundsQueueOnSlowLink) {
   EXPECT_LT(window.get_window_bytes(), 3 * kBytesPerSecond);
 }
 
+TEST(CongestionWindowTest, RecoversFromItsMinimumWhileOtherStreamsKeepAQueue) {
+  CongestionWindow window;
+  MonotonicTime now;
+  window.note_reply(0, 40ms, now);
+  for (int round = 0; round < 5; ++round) run_round_trip(window, 600ms, now);
+  ASSERT_EQ(window.get_window_bytes(), CongestionWindow::kMinimumBytes);
+  for (int round = 0; round < 15; ++round) run_round_trip(window, 340ms, now);
+  EXPECT_GT(window.get_window_bytes(), 8 * kMebibyte);
+  EXPECT_LT(window.get_window_bytes(), 16 * kMebibyte);
+}
+
 TEST(RecordBufferTest, DropsHeaviestVolumeFirst) {
   RecordBuffer buffer(8000);
   RecordBuffer::Charge charge(buffer);
