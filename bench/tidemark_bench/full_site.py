@@ -15,6 +15,7 @@ from .environment import (
     verify_restore,
 )
 from .peers import measure_nbdkit
+from .threads import measure_threads
 from .throughput import fill_journal
 from .trial import WARMUP_SECONDS, read_cpu_seconds, run_trial, summarize_latency
 
@@ -52,13 +53,20 @@ def summarize_peak(trial: Json, nbdkit: Json) -> Json:
     return summary
 
 
+def profile_load(cluster: Cluster, duration_seconds: float) -> Json:
+    """Measures the threads during the middle half of a load that has just started."""
+    time.sleep(duration_seconds / 4)
+    return measure_threads(cluster, duration_seconds / 2)
+
+
 def measure_peak(environment: Environment, group_count: int) -> Json:
     duration_seconds = (environment.duration_seconds or PEAK_SECONDS) + WARMUP_SECONDS
     options = get_peak_options(environment, duration=min(duration_seconds, UNREPLICATED_SECONDS))
     nbdkit = measure_nbdkit(environment, FULL_SITE_LAYOUT, **options)
     report_progress("nbdkit", nbdkit)
     with start_full_site(environment, group_count) as cluster:
-        trial = run_trial(cluster, None, **get_peak_options(environment, duration=duration_seconds))
+        options = get_peak_options(environment, duration=duration_seconds)
+        trial = run_trial(cluster, lambda _: profile_load(cluster, duration_seconds), **options)
         report_progress("tidemark", trial)
         restore = verify_restore(cluster)
     return {"nbdkit": nbdkit, "tidemark": trial, "restore": restore, "summary": summarize_peak(trial, nbdkit)}
@@ -79,15 +87,17 @@ def inject_burst(environment: Environment, cluster: Cluster, peak_load: Load, co
     time.sleep(FAULT_DELAY_SECONDS)
     peak_rate = environment.rate or FULL_SITE_PEAK_RATE  # A lower one scales the burst too.
     extra_bytes_per_second = BURST_BYTES_PER_SECOND * peak_rate // FULL_SITE_PEAK_RATE - peak_rate * WRITE_BYTES
+    duration_seconds = environment.duration_seconds or BURST_SECONDS
     burst_load = cluster.start_load(
         rate=extra_bytes_per_second // BURST_WRITE_BYTES,
-        duration=environment.duration_seconds or BURST_SECONDS,
+        duration=duration_seconds,
         write_size=BURST_WRITE_BYTES,
         compressible_percent=compressible_percent,
         seed=2,
         threads=4,
     )
-    return {"burst": summarize_latency(burst_load.wait_for_summary())} | measure_catch_up(cluster, peak_load)
+    profile = profile_load(cluster, duration_seconds)
+    return {"burst": summarize_latency(burst_load.wait_for_summary())} | measure_catch_up(cluster, peak_load) | profile
 
 
 def measure_catch_up(cluster: Cluster, peak_load: Load) -> Json:

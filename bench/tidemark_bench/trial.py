@@ -9,6 +9,7 @@ from harness.processes import get_cpu_seconds
 
 from .environment import list_groups, wait_for_replication
 from .lag import LagSampler
+from .threads import get_node_kind
 
 WARMUP_SECONDS = 1
 LOAD_TIMEOUT_SECONDS = 7200
@@ -23,8 +24,7 @@ def read_cpu_seconds(cluster: Cluster) -> dict[str, float]:
     cpu_seconds: dict[str, float] = defaultdict(float)
     for node in cluster.get_nodes(running=True):
         if node["role"] != "link":
-            kind = f"{node['site']}_appliance" if node["role"] == "appliance" else node["role"]
-            cpu_seconds[kind] += get_cpu_seconds(node["pid"])
+            cpu_seconds[get_node_kind(node)] += get_cpu_seconds(node["pid"])
     return cpu_seconds
 
 
