@@ -52,6 +52,8 @@ std::optional<Duration> compute_lag(const pb::GroupSpec& spec, const GroupObserv
   const std::optional<Duration> point_lag = compute_point_lag(observation);
   if (is_failed_over(spec)) return point_lag;
   if (!observation.source || !observation.remote_report_age) return std::nullopt;
+  // After a failback, no host knows the age of the writes that the last point of the recovery site lacks.
+  if (get_generation(observation.recovery->latest_point().gsn().term()) < spec.generation()) return std::nullopt;
   const auto has_unknown_lag = [](const pb::SourceReport::Host& host) { return host.report().is_lag_unknown(); };
   if (std::ranges::any_of(observation.source->hosts(), has_unknown_lag)) return std::nullopt;
 

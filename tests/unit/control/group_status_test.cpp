@@ -36,6 +36,14 @@ TEST_F(GroupStatusTest, ShowsAHealthyGroupWithoutReasons) {
   EXPECT_TRUE(status["reasons"].empty());
 }
 
+TEST_F(GroupStatusTest, LagIsUnknownAfterAFailbackUntilItsGenerationHasAPoint) {
+  spec.set_generation(2);
+  *observation.recovery->mutable_latest_point() = to_proto(Point{{get_generation_base(1) + 1, 5}, {}});
+  EXPECT_EQ(get_status()["lagging"], true);
+  *observation.recovery->mutable_latest_point() = to_proto(Point{{get_generation_base(2) + 1, 1}, {}});
+  EXPECT_EQ(get_status()["lagging"], false);
+}
+
 TEST_F(GroupStatusTest, CountsSilenceAsLagAtBothSites) {
   for (const Site site : {Site::kSource, Site::kRecovery}) {
     observation.site = site;
