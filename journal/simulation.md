@@ -185,7 +185,7 @@ accepts that coordinator's listing.
 | ef48275 | 50,400 new seeds of `random`; 24 of `retention_24h` | 2 of `random`, fixed by dc09db1 and 1067ed2 |
 | 1067ed2 | 92,400 new seeds of `random`, and 16,533 of other scenarios | 2, since fixed |
 | fc81bbe | 33,000 new seeds of `random`, and 11,022 of other scenarios | 0 |
-| 527a5f6 | 94,500 new seeds of `random`, and 11,022 of other scenarios | 1, open: seed 5023819 does not converge |
+| 527a5f6 | 94,500 new seeds of `random`, and 11,022 of other scenarios | 1, now `late_command` |
 
 The failures were product bugs, listed above, or errors of the harness. The clean run of ef48275 reused the seeds of the
 one before it, and new seeds still fail about once in 60,000.
@@ -194,15 +194,36 @@ The rarest probes, `leaving_sync_cancelled` and `copy_failover_writer_fenced`, c
 `retention_24h` first failed its bound on the journal's size; [idle-journal.md](idle-journal.md)
 has the fix.
 
-## The last three failures
+## Three fixes that first had only a replay
 
-- **Seed 2000215, fixed.** `lagging: false` at a true lag of 2.01 s, with a limit of 2 s. A source report from before the recovery coordinator's start
-  arrived after a newer one, replaced it and inherited its age. Such a report now makes the lag unknown. The wrong first guess was that the hosts had
-  measured their lag against a point that the new coordinator did not offer yet; a guard for that did not change the seed and was dropped. Only the seed's
-  replay on ef48275 with the fix checks this; it needs a directed scenario.
-- **Seed 3094186, fixed.** `rollback --at 4.7` returned success with `point=2.16`. An earlier rollback had ended, but its execution still waited for the
-  source site. A repeated attempt of the newer command awaited that execution and took its result. It now waits for its own. Only the seed's replay checks
-  this; it needs a directed scenario.
-- **Seed 3043256, fixed.** With one copy, write errors left a new stream's state file without a valid slot, so the stream restarted empty. The withdrawal
-  then excluded its host from every pin, including an open image's pin from before the stream existed. It now changes only pins that contain the stream.
-  Only the seed's replay checks this too.
+Each scenario was run on 16 seeds with its fix reverted.
+
+| Seed | Symptom and cause | Scenario | Failed without the fix |
+|---|---|---|---|
+| 2000215 | `lagging: false` at a true lag of 2.01 s, with a limit of 2 s. A source report from before the recovery coordinator's start arrived after a newer one, replaced it and inherited its age. The wrong first guess was that the hosts had measured their lag against a point that the new coordinator did not offer yet. | `delayed_source_report` | 15 |
+| 3094186 | `rollback --at 4.7` returned `point=2.16`. A repeated attempt awaited the execution of an earlier rollback, which still waited for the source site. | `repeated_rollback` | 4 |
+| 3043256 | A new stream lost its only copy, and its host was excluded from every pin, also from those before the stream existed. | `lost_new_stream` | 16 |
+
+## Biased schedules
+
+New seeds of `random` failed about once in 60,000, and each failure needed two or three kinds of faults to coincide with a
+workflow. Three schedules concentrate on that:
+
+- `control_race` and `storage_race` draw two to five kinds of faults from one family, at a high rate, with most workflows.
+  `storage_race` ends with a power loss of every node, because a missing sync shows only in a later power loss.
+- `concurrent_commands` gives up the model of production's content. In return, its three operators can send any command in
+  any state, which the model's one operator cannot.
+
+| Found by | Symptom | Cause | Fix | Test |
+|---|---|---|---|---|
+| `random` 5023819 | Production failed over again after a failback | A planned failover had timed out at the client and waited in a suspended appliance. The `degraded` reason in the failure report was an old result and misled the first reading. | Commands carry a base revision | `late_command` |
+| `random` 7070887 | A failover never finished | A repeated attempt of a rollback restarted the execution that the failover had just cancelled | Every start holds the mutex | `restarted_rollback` |
+| `storage_race` | A sole copy lost its history | After an interrupted creation, nothing synced the state file's directory entry. The real `create_directories` does so as a side effect. | Opening syncs the directory | `DiskFaultTest` |
+| `storage_race` | The same | A failed removal of an overlay was continued before its rename was durable. A power loss left a partial overlay, which made the copy corrupt. | The sync precedes every deletion | `DiskFaultTest` |
+| `storage_race`, `concurrent_commands` | A recovery appliance crashed | A commit returned when the mirror already showed the successor's changes, and the failover continued on them | Such a commit fails | `deposed_failover` |
+| `storage_race`, `random` | A synchronous volume ran unprotected, and was then refused | An appliance without etcd, or a deposed coordinator's specification in a new etcd, released a host that had joined the group since | The host stores the revision at which it joined | `stale_release` |
+| `concurrent_commands` | A copy stayed degraded for good | Outside the in-sync set it missed the pin of a revert's target and trimmed it. Each catch-up then failed as a disk error. | It asks for a rebuild | `BackupLinkTest` |
+| `storage_race` | `lagging: false` over old writes | Just after a failback, the latest point was the recovery site's, and lacked writes that only the final cut held | Unknown until the new generation has a point | `GroupStatusTest` |
+
+Errors of the harness: `rewritten_volume` could draw a 128 KiB buffer with a round trip of 600 ms, which never offers a point;
+and a bit flip was undone up to 20 ms after its stream was left with one copy, long enough for the block to be marked as lost.
