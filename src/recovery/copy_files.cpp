@@ -6,8 +6,8 @@ namespace tidemark {
 namespace {
 
 constexpr size_t kOverlayExtentsPerPage = 4096;
-// An overlay is renamed to this before its removal, so that a crash leaves no partial overlay.
-constexpr std::string_view kRemovedOverlayName = "removed";
+// An overlay is renamed to this entry of its directory before its removal, so that a crash leaves no partial overlay.
+constexpr const char* kRemovedOverlaySuffix = "/removed";
 
 std::optional<pb::OverlayId> parse_overlay_id(std::string_view name) {
   const size_t first_separator = name.find('+');
@@ -45,7 +45,7 @@ CopyFiles::CopyFiles(FileSystem& file_system, std::string overlay_directory, std
 
 Status CopyFiles::open_existing_overlays() {
   RETURN_IF_ERROR(file_system_.create_directories(overlay_directory_));
-  RETURN_IF_ERROR(file_system_.remove_path(fmt::format("{}/{}", overlay_directory_, kRemovedOverlayName)));
+  RETURN_IF_ERROR(delete_removed_overlay());
   ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(overlay_directory_));
   for (const std::string& name : names) {
     if (const auto overlay_id = parse_overlay_id(name)) RETURN_IF_ERROR(open_overlay(*overlay_id));
@@ -112,17 +112,22 @@ Status CopyFiles::flush_overlays() {
 
 Status CopyFiles::remove_overlay(const pb::OverlayId& overlay_id) {
   const std::string name = format_overlay_id(overlay_id);
-  const std::string removed_path = fmt::format("{}/{}", overlay_directory_, kRemovedOverlayName);
   const std::scoped_lock directory_lock(directory_mutex_);
-  RETURN_IF_ERROR(file_system_.remove_path(removed_path));
-  RETURN_IF_ERROR(file_system_.rename_path(overlay_directory_ + "/" + name, removed_path));
+  RETURN_IF_ERROR(delete_removed_overlay());
+  RETURN_IF_ERROR(
+      file_system_.rename_path(overlay_directory_ + "/" + name, overlay_directory_ + kRemovedOverlaySuffix));
   decltype(overlays_)::node_type removed_entry;
   {
     const std::scoped_lock lock(mutex_);
     removed_entry = overlays_.extract(name);
   }
+  return delete_removed_overlay();
+}
+
+// The sync comes first, because a power loss could otherwise undo the rename and leave a partial overlay.
+Status CopyFiles::delete_removed_overlay() {
   RETURN_IF_ERROR(file_system_.sync_directory(overlay_directory_));
-  return file_system_.remove_path(removed_path);
+  return file_system_.remove_path(overlay_directory_ + kRemovedOverlaySuffix);
 }
 
 Result<bool> CopyFiles::scrub_overlays(uint64_t maximum_bytes) {

@@ -56,6 +56,7 @@ class CopyFiles {
   };
 
   Status open_existing_overlays();
+  Status delete_removed_overlay();
   Result<std::shared_ptr<ImageOverlay>> open_overlay(const pb::OverlayId& overlay_id);
   // Returns nullptr if the image's volume was never written.
   std::shared_ptr<ImageOverlay> find_overlay(const pb::OverlayId& overlay_id);

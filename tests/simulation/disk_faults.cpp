@@ -26,6 +26,12 @@ Task<std::optional<Semaphore::Reservation>> reserve_data_loss(Simulation& simula
   co_return reservation;
 }
 
+Task<Status> wait_for_sole_copy(Deployment& deployment) {
+  while (deployment.has_redundant_copies())
+    co_await deployment.get_etcd(Site::kRecovery).wait_for_change(kCopySetPrefix);
+  co_return Status();
+}
+
 Task<> wait_for_repair(Simulation& simulation) {
   // Status lags behind the fault by less than this.
   co_await simulation.sleep(4s);
@@ -114,8 +120,8 @@ Task<> flip_bits(Simulation& simulation) {
     TIDEMARK_PROBE("simulation_bit_flipped");
     flips.push_back(make_undo_guard(disk.flip_bit(path, offset, simulation.random.draw_below(8))));
   }
-  for (int count = 0; count < 200 && simulation.deployment.has_redundant_copies(); ++count)
-    co_await simulation.sleep(20ms);
+  std::ignore =
+      co_await run_with_timeout(simulation.deployment.get_runtime(), 4s, wait_for_sole_copy(simulation.deployment));
   while (!flips.empty()) flips.pop_back();
   co_await wait_for_repair(simulation);
 }

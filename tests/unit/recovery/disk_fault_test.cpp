@@ -136,6 +136,22 @@ TEST_F(DiskFaultTest, StateFileOfAnInterruptedCreationSurvivesAPowerLoss) {
   EXPECT_FALSE(has_event("history_lost"));
 }
 
+TEST_F(DiskFaultTest, InterruptedRemovalOfAnOverlayLeavesNoPartialOverlay) {
+  crash_node("b");
+  write_blocks(5);
+  create_image("image0", get_last_gsn());
+  ASSERT_TRUE(run_task(open_device("c", "image/image0/volume0")->write(0, make_block(1000), true)));
+  crash_node("a");
+  // The removal has renamed the overlay, but has not synced its directory.
+  MemoryFileSystem& disk = get_node("a").disk;
+  const std::string overlays = get_copy_directory() + "/overlays";
+  const std::string overlay = overlays + "/" + disk.list_directory(overlays)->at(0);
+  ASSERT_TRUE(disk.rename_path(overlay, overlays + "/removed"));
+  ASSERT_TRUE(CopyFiles::open(disk, get_copy_directory(), make_journal_cache(kMebibyte)));
+  disk.lose_power(PowerLossMode::kDropAll);
+  EXPECT_THAT(disk.list_directory(overlays).value(), testing::Not(testing::Contains(testing::EndsWith("image0"))));
+}
+
 TEST_F(DiskFaultTest, ScrubRepairsEachCopyFromTheOther) {
   write_blocks(200);
   trim_log();
