@@ -10,7 +10,6 @@ constexpr uint32_t kMaximumRequestsInFlight = 4;
 constexpr Duration kOverlappingRequestInterval = 1ms;
 // The interval grows by this multiple of the time that requests queue, since overlapping ones would lengthen the queue.
 constexpr int kQueueDelayFactor = 4;
-constexpr Duration kMinimumRequestInterval = 2ms;
 constexpr uint64_t kMaximumGrantCount = 65536;
 constexpr Duration kRequestTimeout = 500ms;
 constexpr Duration kRetryDelay = 20ms;
@@ -111,14 +110,6 @@ void GrantPipeline::send_request(bool is_for_watermark) {
     const MonotonicTime now = host_.runtime.get_monotonic_time();
     const Duration interval = kOverlappingRequestInterval + kQueueDelayFactor * queue_delay_;
     if (request_count_ > 0 && now < last_request_time_ + interval) return;
-    if (!is_for_watermark && now < last_request_time_ + kMinimumRequestInterval) {
-      if (request_timer_) return;
-      request_timer_ = host_.runtime.start_timer(last_request_time_ + kMinimumRequestInterval - now, [this] {
-        request_timer_.reset();
-        send_request(false);
-      });
-      return;
-    }
     last_request_time_ = now;
   }
 
