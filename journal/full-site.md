@@ -104,3 +104,119 @@ Commit `aaa486b`; `docs/performance.md` has the figures. None of these runs was 
 - In the relay's trial of `appliance-loss`, one host overflowed and resynced 106 KB. The median lag was already over 1.1 s in the trial's first
   third, which precedes the kill, so the start of the load is the suspect. That was not confirmed.
 - The sequencer answered 42,500 requests/s, against 60,000 in an earlier single run.
+
+## The full scale, profiled
+
+From here on, every run is the full site on the 32-core development machine, with builds suspended. Trials of 4 to 10 s followed each other
+on one deployment, with a change switched on between them; each figure is one trial. The machine's speed drifted by about 12% between
+deployments, so only rows of one table compare. Threads are from `schedstat`, as in the scenarios' `threads` field, and functions from `perf record -a -g`.
+
+### Why one group had gaps
+
+A second 10-minute run of 0.2.0 had a lag p99 of 80 s and a host p99 of 71 ms. Compilers ran beside two parts of it, but most of its 14
+overflows fell outside those. All 14 were in two streams, and the chain was the same:
+
+1. **The busiest host has 1.2 s of buffer.** It receives a sixth of the load, 200 MB/s. Any longer delay of its stream is a gap.
+2. **The recovery site was starved.** Each node has its own session, and autogroups give every session the same weight. An appliance needs
+   a core, spread over ten threads; a splitter needs a fifth of one. The recovery threads ran for 7.1 cores and waited for 28, and the shaper's
+   waited twice as long as they ran. Splitters use whatever they get, because a prompt wakeup finds fewer writes.
+3. **Trimming fell behind first**, and the log limits then delayed appends (`appends_delayed`).
+4. **Two episodes of both streams lasted 74 and 84 s**; eight overflows ended within 12 s, and two with the run. A gap of over 3 s is longer than this
+   journal, so trimming passes the newest offered point and must preserve its blocks. The machine went from 76 to 88% busy, and appends were
+   delayed on many streams until the resync ended. That the pin sustained these episodes is inferred from the timing.
+
+The first two overflows came 3 and 5 s after the load began. The journal had been filled evenly, so the busy streams' logs grow into new tmpfs pages
+while the old, compressed data is trimmed: the recovery workers take 5.9 to 6.2 cores instead of 3.6. **That was also the overflow in the relay's trial of
+`appliance-loss`**, which is the first trial: it recurred 4 s into a first trial in which nothing was killed.
+
+The burst's limit is the same CPU share, not a window or the buffer. With equal weights its lag grew by 0.7 s per second from the start, and
+`appends_delayed` came before the first overflow.
+
+### Where the CPU goes
+
+Cores, in 0.2.0. The peak's profile is from that run, while compilers took 3.5 cores. The burst's profile is with the appliances' weight raised, so that it was replicated.
+
+| Threads | Peak | Burst | Largest parts, at the peak / in the burst |
+|---|---|---|---|
+| Splitter loops | 7.1 | 8.2 | User code 3.6 / 3.6, with no function above 0.2; `recv` 0.8 / 1.6; `sendmsg` 0.8 / 0.9; `epoll_wait` 0.8 / 0.4; `pwrite` 0.6 / 1.2 |
+| Splitter workers | 1.0 | 2.4 | LZ4 0.5 / 1.5; page faults 0.1 / 0.2 |
+| TLS of splitters, relays, copies | 1.2, 1.9, 2.4 | 1.2, 2.3, 3.0 | `memmove` from or to cold memory 0.9 / 1.2; AES-GCM 0.7 / 0.8; socket calls 1.9 / 2.4 |
+| Source appliances' loops | 1.4 | 1.0 | The sequencer's is 1.0 at the peak: `sendmsg` 0.63, of which 0.36 wake the receiver's vCPU |
+| Recovery appliances' loops | 0.7 | 0.9 | Flat; mostly per batch, of which there are 2,000 per second |
+| Recovery workers | 4.0 | 5.4 | Appends 1.0 / 1.3; the rest is mostly trimming; zstd for re-encoding samples 0.07 / 0.38 |
+| Load generators, link shaper | 2.1, 1.0 | 3.0, 1.4 | `send` 1.1 / 1.3 in the generators |
+
+The machine was a fifth idle while 60 to 110 threads were runnable. Pinning each splitter's loop to a CPU did not change that. The likely
+cause is that a halted vCPU needs tens of microseconds to resume, which counts as idle, 200,000 times per second.
+
+**Roofline.** Unreplicated nbdkit serves these arrivals for 46 µs per write, nearly all of it wakeups. Replicating an incompressible write adds
+at most 14 copies (three hops, the shaper, two logs, two trims) at 0.8 µs from DRAM, six AES passes at 0.5 µs and six checksums at 0.6 µs: 18 µs.
+That is 64 µs, or 9.6 cores, with no grant and no wakeup after the splitter. Tidemark takes 130 to 135 µs, **2.1 times that**. The splitters' loops
+take about 50; the excess is in the other threads, with their 60,000 wakeups per second and cold caches.
+
+### Each change by itself
+
+At the peak, with the appliances' autogroups at nice -8 and the shaper's at -10. Each row adds to the previous one.
+
+| Change | CPU µs per write | Host p50 / p99, ms | Lag p99, ms | Effect |
+|---|---|---|---|---|
+| None | 137.9 | 6.3 / 40 | 133 | |
+| Fewer overlapping grant requests (534ab02) | 138.2 | 5.7 / 39 | 129 | Within the noise; the sequencer stays saturated |
+| Compression sampling (a31d3d7) | 133.3 | 5.2 / 30 | 117 | Splitter workers 0.9 to under 0.2 cores |
+| A fixed linger of 60 ms, not 20 | 125.8 | 2.8 / 33 | 154 | 27,000 fewer wakeups per second in the appliances |
+
+The linger became 40 ms, and up to 80 while batches queue (3538507): 40 ms removes three quarters of the batches that 60 ms does.
+
+| Weights, in 0.2.0 | Host p50 / p99, ms | Lag p99, ms | Recovery threads waiting, cores |
+|---|---|---|---|
+| Equal (the deployment's first trial) | 3.0 / 14 | 360 | 30 |
+| Generator and shaper raised | 3.5 / 14 | 380 | 28 |
+| The appliances too | 2.7 / 12 | **130** | 13 |
+
+The launcher lowers the splitters' weight instead (11a6df7), which needs no privilege and favours the generator and etcd too. It divides it
+by the hosts per appliance, nice 7 here. At nice 5 the burst still overflowed on a slow deployment; nice 7 was not tried on that one.
+
+Starved splitters then exposed **false grant timeouts**: three or four gaps per burst. A splitter that had waited 70 ms for a CPU gave its
+next request 2 ms. The last quarter of the timeout now starts when the splitter runs (340bb2d), and the next bursts had none. Skipping
+re-encoding samples after unprofitable segments (198f4cc) was not measured by itself; the profile bounds its gain at 0.5 cores in the burst.
+
+All together, in alternating 15 s runs of the peak on the second, slower machine, whose hypervisor withheld 49 to 194 vCPU seconds per run:
+
+| Commit | Lag p99, s | Resync, MB | Host p99, ms | Splitter CPU µs per write |
+|---|---|---|---|---|
+| ca8a3b8 | 14.2, 13.8, 14.4 | 48, 19, 38 | 57, 56, 63 | 62, 60, 59 |
+| 875d206 | 0.87, 0.37, 0.31 | 0, 0, 0 | 191, 41, 27 | 47, 50, 52 |
+
+### Host latency is still missed
+
+nbdkit's p99 is 0.8 to 2.0 ms, with a third of the machine busy. Here three quarters are, and most threads wait for a CPU longer than they run.
+
+| Layout and placement | Host p50 / p99 / p99.9, ms |
+|---|---|
+| 40 groups | 0.40 / 5.1 / 9.6; with equal weights 0.35 / 6.3 / 13 |
+| 40 groups, generator's autogroup at nice -15 | 0.31 / 4.4 / 11 |
+| 40 groups, splitter loops and generator on 14 CPUs, all else on 18 | 0.33 / **2.5** / 4.9 |
+| One group | 3.5 / 20 / 39 |
+| One group, generator and sequencer at nice -15, appliances at -5 | 2.0 / 11 / 22 |
+| One group in 0.2.0: splitter loops, generator and sequencer on 16 CPUs; each loop pinned; 100 µs slices and raised weights | 2.6 / 11 / 18; 2.9 / 11 / 17; 3.0 / 22 / 34 |
+
+- **Forty groups** are 2 to 4 times above the target, and half of that is sharing CPUs with the appliances. The partition is not in the launcher:
+  the burst's bulk threads need more than those 18 CPUs, and the launcher does not control the clients.
+- **One group** adds the sequencer, whose loop is 97% busy. A request costs it at least 23 µs, so a round of 40 hosts takes 1 ms, and a write
+  waits for one to two rounds. That floor alone is three times the allowed excess of 0.5 ms. Not built: answering on several threads, which would shorten the
+  round but add wakeups to a machine that is limited by them.
+
+| What did not help | Result |
+|---|---|
+| At least 1 or 2 ms between a host's requests (b20652e, reverted) | 1 ms: no change. 2 ms: the sequencer fell from 0.96 to 0.71 cores, p50 rose from 3.8 to 5.6 ms, and the burst overflowed as before. |
+| `MALLOC_CONF=thp:always,metadata_thp:auto` | 132.3 against 133.8 µs per write and under a third of the page faults, but a grant timeout while the volumes were filled |
+| A linger from 20 ms that grows only with queueing, at equal weights | Lag p99 158 ms on one deployment and 334 to 1,900 ms on the next |
+
+Wrong guesses: that the overlapping requests kept the sequencer saturated (40 hosts do so with one request each), and that the builds beside
+the first run explained its lag.
+
+### The congestion window's dead band
+
+On separate machines with a slow backup, one stream's points advanced by 0.14 s per second for 35 s. The window shrank above 500 ms of queueing and
+grew only below 200 ms, and other streams can hold a shared disk between the two. It now grows by 1 MiB per round trip there (e2fb986). The
+cause was inferred from the code and reproduced in a unit test, not traced on those machines.
