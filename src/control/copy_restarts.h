@@ -18,10 +18,11 @@ const pb::Retention::Adoption& get_adoption(const pb::Retention& retention, Stre
 // Returns the default instance if the stream has never restarted.
 const pb::CopySet::Restart& get_newest_restart(const pb::CopySet& copy_set);
 
-// Records that the view of `copy_set` begins from a log that ends at `highest_gsn`. `adoption` may be stale.
-void add_restart(pb::CopySet& copy_set, const pb::Retention::Adoption& adoption, Gsn highest_gsn);
+// Records that the view of `copy_set` begins from a log that ends at `highest`. `adoption` may be stale.
+void add_restart(pb::CopySet& copy_set, const pb::Retention::Adoption& adoption, Point highest);
 
-// Returns the highest GSN that every restart after `adoption` has kept, or nullopt if there is no such restart.
+// These return the highest point that every restart after `adoption` has kept, or nullopt if there is no such restart.
+std::optional<Point> find_unadopted_point(const pb::CopySet& copy_set, const pb::Retention::Adoption& adoption);
 std::optional<Gsn> find_unadopted_gsn(const pb::CopySet& copy_set, const pb::Retention::Adoption& adoption);
 
 }  // namespace tidemark

@@ -130,11 +130,12 @@ Task<Status> adopt_histories(ApplianceContext& appliance, GroupStore& store,
 bool adopt_restarts(pb::Retention& retention, const pb::StreamSpec& stream, const pb::CopySet& copy_set,
                     const OfferedPoints& points) {
   pb::Retention::Adoption& adoption = (*retention.mutable_adoptions())[stream.id()];
-  const Gsn kept_gsn = find_unadopted_gsn(copy_set, adoption).value_or(kMaximumGsn);
+  const Point kept = find_unadopted_point(copy_set, adoption).value_or(Point{.gsn = kMaximumGsn});
   const bool is_salvaged = copy_set.salvage_view() > adoption.restart_view();
   adoption.set_restart_view(get_newest_restart(copy_set).view());
-  *adoption.mutable_kept_gsn() = to_proto(kept_gsn);
-  if (!kept_gsn.is_zero() && kept_gsn < get_stream_gsn(retention.trim_cut(), stream.id()))
+  *adoption.mutable_kept_gsn() = to_proto(kept.gsn);
+  adoption.set_kept_time_us(to_microseconds(kept.time));
+  if (!kept.gsn.is_zero() && kept.gsn < get_stream_gsn(retention.trim_cut(), stream.id()))
     adoption.set_suspends_trimming(true);
   std::set<Gsn> lost_gsns;
   for (const pb::Gsn& gsn : adoption.lost_gsns()) {
@@ -147,18 +148,18 @@ bool adopt_restarts(pb::Retention& retention, const pb::StreamSpec& stream, cons
   }
   for (Pin& pin : *retention.mutable_pins()) {
     const Gsn gsn = get_stream_gsn(pin.cut(), stream.id());
-    if (gsn <= kept_gsn) continue;
+    if (gsn <= kept.gsn) continue;
     // Also for a pin that excludes the host, which it may do because another of the host's streams has lost it.
     lost_gsns.insert(gsn);
     if (!is_stream_pinned(pin, stream, points)) continue;
     committed_gsn = std::max(committed_gsn, gsn);
     // A workflow continues without a stream that has a new history; see withdraw_stream.
-    if (!kept_gsn.is_zero()) pin.set_is_lost(true);
+    if (!kept.gsn.is_zero()) pin.set_is_lost(true);
     add_unique_element(*pin.mutable_excluded_hosts(), stream.host());
   }
   adoption.clear_lost_gsns();
   for (const Gsn gsn : lost_gsns) *adoption.add_lost_gsns() = to_proto(gsn);
-  if (committed_gsn <= kept_gsn) return false;
+  if (committed_gsn <= kept.gsn) return false;
   *adoption.mutable_highest_lost_gsn() = to_proto(std::max(committed_gsn, from_proto(adoption.highest_lost_gsn())));
   return true;
 }

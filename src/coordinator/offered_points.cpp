@@ -36,13 +36,14 @@ class Intersection {
 
 }  // namespace
 
-void OfferedPoints::Stream::truncate(Gsn kept_gsn) {
+void OfferedPoints::Stream::truncate(Point kept) {
   if (!summary) return;
   has_restarted = true;
   summary->clear_position();  // A fence may be lost too.
-  *summary->mutable_highest_gsn() = to_proto(std::min(from_proto(summary->highest_gsn()), kept_gsn));
-  std::erase_if(ranges, [&](const CoveredRange& range) { return range.first.gsn > kept_gsn; });
-  if (!ranges.empty()) ranges.back().last.gsn = std::min(ranges.back().last.gsn, kept_gsn);
+  *summary->mutable_highest_gsn() = to_proto(std::min(from_proto(summary->highest_gsn()), kept.gsn));
+  std::erase_if(ranges, [&](const CoveredRange& range) { return range.first.gsn > kept.gsn; });
+  if (ranges.empty() || ranges.back().last.gsn <= kept.gsn) return;
+  ranges.back().last = {kept.gsn, kept.time == WallTime() ? ranges.back().last.time : kept.time};
 }
 
 void OfferedPoints::set_streams(const pb::GroupSpec& spec, const pb::CoordinatorState& state) {
@@ -97,7 +98,7 @@ void OfferedPoints::set_retention(const pb::Retention& retention) {
   for (auto& [stream_id, stream] : streams_) {
     const pb::Retention::Adoption& adoption = get_adoption(retention, stream_id);
     if (std::exchange(stream.restart_view, adoption.restart_view()) != adoption.restart_view()) {
-      stream.truncate(from_proto(adoption.kept_gsn()));
+      stream.truncate({from_proto(adoption.kept_gsn()), to_wall_time(adoption.kept_time_us())});
     }
     if (stream.ranges.empty()) continue;
     const auto first_retained = std::ranges::lower_bound(stream.ranges.begin(), std::prev(stream.ranges.end()),

@@ -69,7 +69,8 @@ class OfferedPoints {
     pb::GapReason preceding_gap_reason = pb::GAP_REASON_UNKNOWN;
   };
   struct Stream {
-    void truncate(Gsn kept_gsn);
+    // Without a label in `kept`, the new last point has the later label of the previous one.
+    void truncate(Point kept);
 
     StreamId id = 0;
     std::string host;

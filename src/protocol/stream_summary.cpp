@@ -129,6 +129,12 @@ void apply_batch(pb::StreamSummary& summary, const Batch& batch) {
   apply_sync_revision(summary, header);
 }
 
+Point get_highest_point(const pb::StreamSummary& summary) {
+  const Point last_covered = summary.ranges().empty() ? Point() : from_proto(summary.ranges().rbegin()->last());
+  const Point newest = std::ranges::max(from_proto(summary.last_write()), last_covered, {}, &Point::gsn);
+  return {from_proto(summary.highest_gsn()), newest.time};
+}
+
 void trim_summary(pb::StreamSummary& summary, Gsn trim_point) {
   int count = 0;
   while (count + 1 < summary.ranges_size() && from_proto(summary.ranges(count).last().gsn()) < trim_point) ++count;

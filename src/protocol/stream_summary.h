@@ -17,6 +17,9 @@ Status validate_next_batch(const pb::StreamSummary& summary, const Batch& batch)
 // `batch` must have passed validate_next_batch.
 void apply_batch(pb::StreamSummary& summary, const Batch& batch);
 
+// Returns highest_gsn with its label. `summary` must have its last range.
+Point get_highest_point(const pb::StreamSummary& summary);
+
 // Removes the ranges that end before `trim_point`, except the last.
 void trim_summary(pb::StreamSummary& summary, Gsn trim_point);
 

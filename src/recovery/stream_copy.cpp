@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "control/copy_restarts.h"
 #include "io/ticks.h"
+#include "protocol/stream_summary.h"
 
 namespace tidemark {
 namespace {
@@ -180,8 +181,7 @@ Task<Status> StreamCopy::start_view(Versioned<pb::CopySet> previous_set, ViewPro
   pb::CopySet& copy_set = proposal.copy_set;
   const bool is_new_history = copy_set.history_id() != previous_set->history_id();
   if (previous_set.exists() && (is_new_history || proposal.is_salvage || !is_reconciled())) {
-    add_restart(copy_set, context_.get_adoption(),
-                is_new_history ? Gsn() : from_proto(store_.get_tail().highest_gsn()));
+    add_restart(copy_set, context_.get_adoption(), is_new_history ? Point() : get_highest_point(store_.get_tail()));
   }
   if (proposal.is_salvage) copy_set.set_salvage_view(copy_set.view());
   const bool was_served = was_history_served(context_, *previous_set);

@@ -24,7 +24,7 @@ class LostPinTest : public HistoryFixture {
   // Restarts stream 2 from a disk that ends at `last_index`.
   void restart_stream(uint64_t last_index) {
     copy_set_.set_view(copy_set_.view() + 1);
-    add_restart(copy_set_, get_adoption(retention, 2), {1, last_index});
+    add_restart(copy_set_, get_adoption(retention, 2), make_point(1, last_index));
   }
 
   bool commit_adoption() {
@@ -40,6 +40,12 @@ class LostPinTest : public HistoryFixture {
 
   pb::CopySet copy_set_;
 };
+
+TEST_F(LostPinTest, LatestPointHasItsOwnLabelAfterARestart) {
+  restart_stream(10);
+  commit_adoption();
+  EXPECT_EQ(points.find_latest_point(), make_point(1, 10));
+}
 
 TEST_F(LostPinTest, PinAboveTheRestartIsNotOfferedBelowTheTrimPoint) {
   set_trim_point(20);

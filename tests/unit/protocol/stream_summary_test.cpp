@@ -59,6 +59,22 @@ TEST(StreamSummary, RefusesARecordAtOrBelowTheWatermark) {
   EXPECT_TRUE(stream.append_write({1, 10}));
 }
 
+TEST(StreamSummary, HighestPointHasTheLabelOfTheLastRecordOrWatermark) {
+  Stream stream{make_summary({{1, 0}})};
+  EXPECT_EQ(get_highest_point(stream.summary), Point());
+  const Point write_point{{1, 7}, to_wall_time(70)};
+  BatchBuilder builder;
+  builder.add_zeros(write_point, 1, {0, 512});
+  BatchHeader header;
+  set_watermark(header, {{1, 5}, to_wall_time(50)}, {{1, 6}, to_wall_time(60)});
+  ASSERT_TRUE(stream.append_next(header, builder));
+  EXPECT_EQ(get_highest_point(stream.summary), write_point);
+  const Point covered_point{{1, 9}, to_wall_time(90)};
+  set_watermark(header, {{1, 5}, to_wall_time(50)}, covered_point);
+  ASSERT_TRUE(stream.append_next(header));
+  EXPECT_EQ(get_highest_point(stream.summary), covered_point);
+}
+
 TEST(StreamSummary, RefusesASecondIdentifierForATerm) {
   Stream stream{make_summary({{1, 0}})};
   ASSERT_TRUE(stream.append_write({1, 1}, {.term_id = 11}));
