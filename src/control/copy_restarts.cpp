@@ -1,6 +1,6 @@
 #include "control/copy_restarts.h"
 
-#include <algorithm>
+#include "protocol/repeated_field.h"
 
 namespace tidemark {
 
@@ -18,7 +18,7 @@ void add_restart(pb::CopySet& copy_set, const pb::Retention::Adoption& adoption,
   const auto is_redundant = [&](const pb::CopySet::Restart& restart) {
     return restart.view() <= adoption.restart_view() || from_proto(restart.highest_gsn()) >= highest.gsn;
   };
-  restarts.erase(std::remove_if(restarts.begin(), restarts.end(), is_redundant), restarts.end());
+  erase_elements(restarts, is_redundant);
   pb::CopySet::Restart& restart = *restarts.Add();
   restart.set_view(copy_set.view());
   *restart.mutable_highest_gsn() = to_proto(highest.gsn);

@@ -5,6 +5,7 @@
 #include "control/copy_sets.h"
 #include "coordinator/pins.h"
 #include "protocol/group_spec.h"
+#include "protocol/repeated_field.h"
 
 namespace tidemark::coordinator {
 namespace {

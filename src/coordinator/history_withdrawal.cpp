@@ -5,14 +5,10 @@
 #include "control/copy_restarts.h"
 #include "coordinator/pins.h"
 #include "protocol/group_spec.h"
+#include "protocol/repeated_field.h"
 
 namespace tidemark::coordinator {
 namespace {
-
-template <typename Field, typename Value>
-void add_unique_element(Field& field, Value value) {
-  if (std::ranges::find(field, value) == field.end()) field.Add(std::move(value));
-}
 
 bool is_stream_pinned(const Pin& pin, const pb::StreamSpec& stream, const OfferedPoints& points) {
   return pin.cut().overrides().contains(stream.id()) ||

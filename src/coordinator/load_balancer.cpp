@@ -5,8 +5,8 @@
 #include "base/log.h"
 #include "control/copy_sets.h"
 #include "coordinator/copy_placement.h"
-#include "coordinator/pins.h"
 #include "protocol/group_spec.h"
+#include "protocol/repeated_field.h"
 
 namespace tidemark::coordinator {
 namespace {

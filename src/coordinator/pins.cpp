@@ -1,5 +1,7 @@
 #include "coordinator/pins.h"
 
+#include "protocol/repeated_field.h"
+
 namespace tidemark::coordinator {
 
 Pin make_pin(std::string name, Point point, const HostSet& excluded_hosts) {

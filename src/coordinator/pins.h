@@ -1,7 +1,6 @@
 // The pins in a group's retention record.
 #pragma once
 
-#include <algorithm>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -37,11 +36,5 @@ bool is_pin_lost(const pb::Retention& retention, std::string_view name);
 // Returns kTrimmed unless each stream's part of `cut` is at or above the trim cut, or pinned.
 Status check_cut_is_readable(const pb::Retention& retention, const pb::Cut& cut,
                              const std::vector<StreamId>& stream_ids);
-
-// Removes the elements of a repeated field that satisfy `predicate`.
-template <typename Field, typename Predicate>
-void erase_elements(Field& field, Predicate predicate) {
-  field.erase(std::remove_if(field.begin(), field.end(), predicate), field.end());
-}
 
 }  // namespace tidemark::coordinator

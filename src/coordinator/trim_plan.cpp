@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "coordinator/final_cut.h"
+#include "protocol/repeated_field.h"
 
 namespace tidemark::coordinator {
 namespace {

@@ -7,6 +7,7 @@
 
 #include "coordinator/pins.h"
 #include "coordinator/point_resolver.h"
+#include "protocol/repeated_field.h"
 
 namespace tidemark::coordinator {
 namespace {

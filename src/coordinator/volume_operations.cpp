@@ -9,6 +9,7 @@
 #include "coordinator/restore_steps.h"
 #include "coordinator/volume_selection.h"
 #include "protocol/group_spec.h"
+#include "protocol/repeated_field.h"
 #include "protocol/sync_mode.h"
 
 namespace tidemark::coordinator {

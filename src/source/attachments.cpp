@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "io/ticks.h"
 #include "protocol/group_spec.h"
+#include "protocol/repeated_field.h"
 
 namespace tidemark {
 namespace {
@@ -20,10 +21,8 @@ pb::Assignment build_assignment(const SourceGroupState& state, const std::string
   pb::Assignment assignment;
   assignment.set_version(get_assignment_version(state));
   *assignment.mutable_spec() = *state.get_spec();
-  auto& streams = *assignment.mutable_spec()->mutable_streams();
-  streams.erase(
-      std::remove_if(streams.begin(), streams.end(), [&](const auto& stream) { return stream.host() != host; }),
-      streams.end());
+  erase_elements(*assignment.mutable_spec()->mutable_streams(),
+                 [&](const auto& stream) { return stream.host() != host; });
   assignment.set_mode(ordering->mode());
   assignment.set_mode_revision(ordering->mode_revision());
   assignment.set_session_revision(ordering->session_revision());

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "protocol/gsn.h"
+#include "protocol/repeated_field.h"
 
 namespace tidemark::splitter {
 
@@ -55,11 +56,10 @@ bool VolumeStateStore::try_prepare_write(Extent extent, bool is_zeros) {
 void VolumeStateStore::withdraw_refuted_claims(Extent extent, bool is_zeros) {
   TIDEMARK_PROBE("splitter_write_waits_for_fingerprint_removal");
   auto& fingerprints = *state_.mutable_fingerprints();
-  const auto removed = std::ranges::remove_if(fingerprints, [&](const pb::VolumeState::Fingerprint& fingerprint) {
+  erase_elements(fingerprints, [&](const pb::VolumeState::Fingerprint& fingerprint) {
     const Extent block = from_proto(fingerprint.extent());
     return block.overlaps(extent) || std::ranges::count(evidence_.back().intact_fingerprints, block) == 0;
   });
-  fingerprints.erase(removed.begin(), removed.end());
   state_.clear_must_match_every_fingerprint();
   if (fingerprints.empty()) state_.set_has_outdated_fingerprints(true);
   if (is_zeros) state_.clear_has_durable_data();
