@@ -60,28 +60,30 @@ Task<> FailoverWriter::run() {
     while (queue_.empty() && !needs_watermark_) co_await work_added_.wait();
     // The failover waits for the first watermark, so a full disk must not withhold it.
     const bool is_first_watermark = position_.sequence == 0 && queue_.empty();
-    // The batch does not exist yet, so it is charged as a full one.
-    if (is_first_watermark || co_await replicator_.wait_for_credit(queue_.empty() ? 0 : kBatchDataBytes))
-      status_ = co_await write_batch();
+    const BatchPlan plan = plan_batch();
+    if (is_first_watermark || co_await replicator_.wait_for_credit(plan.record_bytes))
+      status_ = co_await write_batch(take_writes(plan.write_count));
   }
   spdlog::info("failover_writer_stopped stream={} reason={}", format_id(context_.identity.stream_id),
                status_.error().message);
   for (const PendingWrite& pending : std::exchange(queue_, {})) pending.completion.set_value(status_);
 }
 
-std::vector<FailoverWriter::PendingWrite> FailoverWriter::take_writes() {
-  std::vector<PendingWrite> writes;
-  uint64_t data_bytes = 0;
-  for (; !queue_.empty() && writes.size() < kMaximumWritesPerBatch && data_bytes < kBatchDataBytes;
-       queue_.pop_front()) {
-    data_bytes += queue_.front().write.data.size();
-    writes.push_back(std::move(queue_.front()));
+FailoverWriter::BatchPlan FailoverWriter::plan_batch() const {
+  BatchPlan plan;
+  while (plan.write_count < std::min(queue_.size(), kMaximumWritesPerBatch) && plan.record_bytes < kBatchDataBytes) {
+    plan.record_bytes += sizeof(RecordHeader) + queue_[plan.write_count++].write.data.size();
   }
+  return plan;
+}
+
+std::vector<FailoverWriter::PendingWrite> FailoverWriter::take_writes(size_t write_count) {
+  std::vector<PendingWrite> writes;
+  for (; writes.size() < write_count; queue_.pop_front()) writes.push_back(std::move(queue_.front()));
   return writes;
 }
 
-Task<Status> FailoverWriter::write_batch() {
-  std::vector<PendingWrite> writes = take_writes();
+Task<Status> FailoverWriter::write_batch(std::vector<PendingWrite> writes) {
   needs_watermark_ = false;
   const auto grant_count = static_cast<uint32_t>(std::max<size_t>(writes.size(), 1));
   const pb::RequestGrant::Reply grant = co_await request_grant(grant_count, !writes.empty());

@@ -32,11 +32,17 @@ class FailoverWriter {
     Write write;
     Promise<Status> completion;
   };
+  // The prefix of the queue that forms the next batch.
+  struct BatchPlan {
+    size_t write_count = 0;
+    uint64_t record_bytes = 0;
+  };
 
   Task<Status> enqueue_write(Write write);
   Task<> run();
-  Task<Status> write_batch();
-  std::vector<PendingWrite> take_writes();
+  BatchPlan plan_batch() const;
+  std::vector<PendingWrite> take_writes(size_t write_count);
+  Task<Status> write_batch(std::vector<PendingWrite> writes);
   // Retries until it has `count` GSNs above the stream's highest.
   Task<pb::RequestGrant::Reply> request_grant(uint32_t count, bool is_activity);
   BatchHeader make_header(Point first_granted, Point last_granted, uint64_t term_id) const;

@@ -154,6 +154,22 @@ TEST_F(ExportTest, FailedOverWritesSurviveThePrimaryWithoutAGap) {
   EXPECT_GT(from_proto(range.last().gsn()), last_write);
 }
 
+TEST_F(ExportTest, FailedOverWriteNeedsOnlyItsOwnSizeBelowTheLogLimit) {
+  fail_over(1, kPoint);
+  const auto device = open_device("c", kFailoverExport);
+  write_randomly(*device, 1);
+  pb::WatchCopies request;
+  request.set_group(kGroup);
+  const uint64_t limit_bytes = get_report("a").log_demand().occupied_bytes() + 4 * kBlockBytes;
+  (*request.mutable_log_limits())[kStreamId] = limit_bytes;
+  ASSERT_TRUE(run_task(get_client("a").call(request, 1s)));
+
+  ASSERT_TRUE(run_task(device->write(0, make_block(1000), false)));
+
+  // A write that had waited would have ended the limit, since no coordinator repeats it.
+  EXPECT_EQ(get_report("a").log_demand().limit_bytes(), limit_bytes);
+}
+
 TEST_F(ExportTest, NewGenerationFencesTheFailedOverVolume) {
   fail_over(1, kPoint);
   const auto old_device = open_device("c", kFailoverExport);
