@@ -65,6 +65,17 @@ ExtentSet DirtyBlocks::take_next(uint64_t maximum_bytes) {
   return extents;
 }
 
+Extent DirtyBlocks::find_next_run(uint64_t maximum_bytes) const {
+  const uint64_t first_block = sweep_offset_ / block_bytes_;
+  uint64_t block = first_block;
+  while ((block - first_block) * block_bytes_ < maximum_bytes) {
+    const auto page = pages_.find(block / kPageBlocks);
+    if (page == pages_.end() || !page->second[block % kPageBlocks]) break;
+    block += block % kPageBlocks == 0 && page->second.all() ? kPageBlocks : 1;
+  }
+  return {first_block * block_bytes_, (block - first_block) * block_bytes_};
+}
+
 void DirtyBlocks::clear() {
   pages_.clear();
   block_bytes_ = kBlockBytes;

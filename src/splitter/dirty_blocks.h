@@ -29,6 +29,8 @@ class DirtyBlocks {
   // Removes and returns about `maximum_bytes`, at least one block unless the set is empty. Successive calls sweep the
   // volume, so blocks that are marked again do not starve the others. The last block may exceed the volume's size.
   ExtentSet take_next(uint64_t maximum_bytes);
+  // Returns the consecutive dirty blocks at the sweep's position, about `maximum_bytes` at most. There may be none.
+  Extent find_next_run(uint64_t maximum_bytes) const;
   void clear();
 
   bool is_empty() const { return pages_.empty(); }

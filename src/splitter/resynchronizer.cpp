@@ -17,6 +17,9 @@ constexpr uint64_t kMinimumUnsentBytes = 2 * kMebibyte;
 constexpr uint64_t kUnsentWindowDivisor = 4;
 // The comparison pauses here, so that the blocks are still cached when they are sent and their bitmap stays exact.
 constexpr uint64_t kMaximumDirtyBacklogBytes = 256 * kMebibyte;
+// The limits of one record of zeros, and of the allocated bytes that are read for it.
+constexpr uint64_t kMaximumZeroRunBytes = 256 * kMebibyte;
+constexpr uint64_t kMaximumZeroReadBytes = 32 * kMebibyte;
 constexpr Duration kBacklogCheckInterval = 50ms;
 constexpr Duration kRetryDelay = 500ms;
 constexpr Duration kRatePeriod = 2s;
@@ -51,6 +54,22 @@ std::vector<LocalWrite> split_into_writes(const std::vector<Extent>& extents, co
     for (LocalWrite& write : writes) write.data = Buffer::copy_from(write.data.get_span());
   }
   return writes;
+}
+
+// Blocks. Returns a prefix of `range` that holds only zeros.
+Result<Extent> find_zero_prefix(File& file, Extent range) {
+  ASSIGN_OR_RETURN(const std::vector<Extent> data_extents, list_file_data(file, range, 1));
+  if (data_extents.empty()) return range;
+  const Buffer buffer = Buffer::allocate(kMaximumReadBytes);
+  uint64_t offset = data_extents.front().offset;
+  const uint64_t end_offset = std::min(range.get_end(), offset + kMaximumZeroReadBytes);
+  while (offset < end_offset) {
+    const MutableByteSpan bytes = buffer.get_span().first(std::min(kMaximumReadBytes, end_offset - offset));
+    RETURN_IF_ERROR(file.read(offset, bytes));
+    if (!is_all_zeros(bytes)) break;
+    offset += bytes.size();
+  }
+  return Extent{range.offset, offset - range.offset};
 }
 
 }  // namespace
@@ -158,6 +177,7 @@ Task<Status> Resynchronizer::send_next_blocks(StreamVolume& member) {
     for (const Extent extent : unsent.list_extents()) writer_.mark_dirty(member, extent, pb::GAP_REASON_OVERFLOW);
     writer_.end_resync_read();
   });
+  bool has_only_zeros = true;
   {
     const std::vector<Extent> extents = unsent.list_extents();
     const VolumeFile::WriteWatch watch(file, unsent);
@@ -168,12 +188,41 @@ Task<Status> Resynchronizer::send_next_blocks(StreamVolume& member) {
     CO_RETURN_IF_ERROR(data);
     if (!member.is_member()) co_return Status();
     for (LocalWrite& write : split_into_writes(extents, *data, watch.get_written())) {
+      has_only_zeros = has_only_zeros && write.is_zeros();
       writer_.add_resync_record(member, std::move(write));
     }
   }
   period_bytes_ += std::exchange(unsent, {}).get_total_bytes();
+  Status status;
+  if (has_only_zeros && !is_sending_zero_run_) status = co_await send_zero_run(member);
   // The excluded bytes belong to writes that may not be recorded yet.
   co_await file.wait_for_current_writes();
+  co_return status;
+}
+
+// A client dirties a large extent with one trim, far faster than reads that must fit into the buffer can clean it.
+Task<Status> Resynchronizer::send_zero_run(StreamVolume& member) {
+  ExtentSet run(member.dirty.find_next_run(kMaximumZeroRunBytes));
+  run.clip({0, member.volume.get_size()});
+  run = run.take_prefix(kMaximumZeroRunBytes);
+  if (run.is_empty()) co_return Status();
+  is_sending_zero_run_ = true;
+  const ScopeExit finish([this] { is_sending_zero_run_ = false; });
+  VolumeFile& file = member.volume.get_file();
+  const VolumeFile::WriteWatch watch(file, run);
+  CO_ASSIGN_OR_RETURN(const Extent prefix,
+                      co_await run_job(host_.runtime, [handle = file.get_handle(), range = run.get_first()] {
+                        return find_zero_prefix(*handle, range);
+                      }));
+  if (!member.is_member()) co_return Status();
+  run.clip(prefix);
+  run.remove(watch.get_written());
+  for (const Extent extent : run.list_extents()) {
+    TIDEMARK_PROBE("splitter_zero_run_resynced");
+    member.dirty.remove_covered(extent);
+    writer_.add_resync_record(member, {.extent = extent});
+  }
+  period_bytes_ += run.get_total_bytes();
   co_return Status();
 }
 

@@ -25,11 +25,13 @@ class Resynchronizer {
   StreamVolume* select_dirty_volume();
   Task<> send_dirty_blocks();
   Task<Status> send_next_blocks(StreamVolume& member);
+  Task<Status> send_zero_run(StreamVolume& member);
 
   HostContext& host_;
   StreamWriter& writer_;
   ScanSlots slots_{8};
   size_t next_volume_index_ = 0;
+  bool is_sending_zero_run_ = false;
   std::string problem_;
   uint64_t period_bytes_ = 0;
   MonotonicTime period_start_time_;

@@ -46,6 +46,16 @@ TEST(DirtyBlocksTest, BlockMarkedAgainDoesNotStarveOthers) {
   EXPECT_EQ(blocks.take_next(1).get_first().offset, 0);
 }
 
+TEST(DirtyBlocksTest, NextRunStartsAtTheSweepAndEndsAtACleanBlock) {
+  DirtyBlocks blocks(65536);
+  blocks.add({kBlockBytes, 5 * kMebibyte});
+  blocks.add({6 * kMebibyte, 1});
+  EXPECT_EQ(blocks.find_next_run(kGibibyte).length, 0);
+  blocks.take_next(1);
+  EXPECT_EQ(blocks.find_next_run(kGibibyte), (Extent{2 * kBlockBytes, 5 * kMebibyte - kBlockBytes}));
+  EXPECT_EQ(blocks.find_next_run(kBlockBytes), (Extent{2 * kBlockBytes, kBlockBytes}));
+}
+
 TEST(DirtyBlocksTest, CoarseningLosesNoBlockOfLargeVolume) {
   std::mt19937_64 random(2);
   DirtyBlocks blocks(64);

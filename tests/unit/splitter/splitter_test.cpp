@@ -579,6 +579,25 @@ TEST_F(SplitterTest, CompressibleWritesOverflowAtTwiceBufferSize) {
   EXPECT_EQ(get_resync_bytes(), kMebibyte);
 }
 
+TEST_F(SplitterTest, DroppedTrimIsResyncedInFewRecordsAroundLaterWrite) {
+  stop_splitter();
+  config.buffer_bytes = 128 * kKibibyte;  // A resync reads 8 KiB at a time.
+  start_splitter();
+  write_block(kMebibyte, 1);
+  wait_for_replication();
+  const auto set_paused = [this](bool is_paused) {
+    site.assignment.mutable_spec()->mutable_settings()->set_is_paused(is_paused);
+    site.publish_assignment();
+    world.scheduler.run_for(1s);
+  };
+  set_paused(true);
+  ASSERT_TRUE(world.scheduler.run_until_complete(device->write_zeros({0, FakeSite::kVolumeBytes}, true, false)));
+  write_block(4 * kMebibyte, 2);
+  set_paused(false);
+  wait_for_replication();
+  EXPECT_LT(site.list_records().size(), 100);
+}
+
 TEST_F(SplitterTest, FuaWriteIsDurableWithoutSyncingOtherWrites) {
   write_block(0, 1);
   ASSERT_TRUE(wait_for_write(start_write(kBlock, 2, kBlock, true)));
