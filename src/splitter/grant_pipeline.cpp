@@ -10,8 +10,6 @@ constexpr uint32_t kMaximumRequestsInFlight = 4;
 constexpr Duration kOverlappingRequestInterval = 1ms;
 // The interval grows by this multiple of the time that requests queue, since overlapping ones would lengthen the queue.
 constexpr int kQueueDelayFactor = 4;
-constexpr uint64_t kPacedRecordCount = 4;
-constexpr Duration kMaximumPacingInterval = 2ms;
 constexpr uint64_t kMaximumGrantCount = 65536;
 constexpr Duration kRequestTimeout = 500ms;
 constexpr Duration kRetryDelay = 20ms;
@@ -112,18 +110,6 @@ void GrantPipeline::send_request(bool is_for_watermark) {
     const MonotonicTime now = host_.runtime.get_monotonic_time();
     const Duration interval = kOverlappingRequestInterval + kQueueDelayFactor * queue_delay_;
     if (request_count_ > 0 && now < last_request_time_ + interval) return;
-    if (now < next_request_time_) {
-      if (request_timer_) return;
-      request_timer_ = host_.runtime.start_timer(next_request_time_ - now, [this] {
-        request_timer_.reset();
-        send_request(false);
-      });
-      return;
-    }
-    // A request for many records shows a busy host, whose writes do not wait for each other.
-    if (missing_count >= kPacedRecordCount && request_count_ == 0) {
-      next_request_time_ = now + std::min(4 * queue_delay_, kMaximumPacingInterval);
-    }
     last_request_time_ = now;
   }
 

@@ -94,7 +94,6 @@ class GrantPipeline {
   uint64_t requested_count_ = 0;  // The records for which requests are in flight.
   uint32_t request_count_ = 0;
   MonotonicTime last_request_time_;
-  MonotonicTime next_request_time_ = MonotonicTime::min();
   Duration minimum_round_trip_ = Duration::max();  // To the current sequencer.
   Duration queue_delay_{};                         // The last round trip's excess over that.
   bool is_timed_out_ = false;
