@@ -55,11 +55,7 @@ Task<> SessionSender::call_backup(pb::Replicate message, BufferChain payload, Re
   const uint64_t payload_bytes = get_total_size(payload);
   in_flight_bytes_ += payload_bytes;
   ++in_flight_count_;
-  // One connection's TLS thread carries about 1 GB/s. The backup restores the order of the messages.
-  const bool uses_second_connection = in_flight_bytes_ > kPipelineBytes / 2 && message.index() % 2 != 0;
-  RpcCaller& route = uses_second_connection
-                         ? get_bulk_route(context_.appliance, backup_, context_.identity.stream_id + 1)
-                         : context_.get_route(backup_, select_channel_class(payload));
+  RpcCaller& route = context_.get_route(backup_, select_channel_class(payload));
   const auto reply = co_await route.call(message, kCopyCallTimeout, std::move(payload));
   const bool had_room = has_room();
   in_flight_bytes_ -= payload_bytes;
