@@ -36,8 +36,12 @@ Duration count_if_silent(Duration age) { return age > kSilenceThreshold ? age : 
 Duration compute_host_lag(const GroupObservation& observation) {
   const Duration source_lag(observation.source->lag_us());
   const Duration report_age = std::max(observation.remote_silence, *observation.remote_report_age);
-  if (observation.site == Site::kRecovery && source_lag > 0us) return source_lag + report_age;
-  return std::max(source_lag, count_if_silent(report_age));
+  if (observation.site == Site::kSource) return std::max(source_lag, count_if_silent(report_age));
+  // A host may have written since its last report, which was already this old in the source site's report.
+  Duration host_silence{};
+  for (const auto& host : observation.source->hosts())
+    host_silence = std::max(host_silence, Duration(host.silence_us()));
+  return std::max(source_lag > 0us ? source_lag + report_age : 0us, count_if_silent(report_age + host_silence));
 }
 
 // Even an idle group's latest point advances, so a write that it lacks can be as old as its last advance.

@@ -110,14 +110,14 @@ pb::SourceReport SourceGroupState::build_report() const {
       report.set_lag_us(std::max(report.lag_us(), lag.value_or(0us).count()));
       continue;
     }
-    host.set_silence_us(get_silence(name).count());
-    Duration report_age(host.silence_us());
+    Duration report_age = get_silence(name);
     if (const auto session = sessions.find(name); session != sessions.end()) {
       *host.mutable_report() = session->second.report;
       report_age = context.runtime.get_monotonic_time() - session->second.earliest_build_time;
     } else {
       host.mutable_report()->set_is_lag_unknown(true);
     }
+    host.set_silence_us(report_age.count());
     // A write that was missing at the last report has aged since, and a silent host may have written at any time.
     if (host.report().lag_us() > 0 || report_age > kHostSilenceLimit) {
       report.set_lag_us(std::max(report.lag_us(), host.report().lag_us() + report_age.count()));

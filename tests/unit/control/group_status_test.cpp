@@ -54,6 +54,15 @@ TEST_F(GroupStatusTest, CountsSilenceAsLagAtBothSites) {
   }
 }
 
+TEST_F(GroupStatusTest, AddsTheSilenceOfAHostToThatOfTheSourceSite) {
+  spec.mutable_settings()->set_lag_limit_us(Duration(2s).count());
+  observation.site = Site::kRecovery;
+  observation.remote_silence = 1200ms;
+  EXPECT_EQ(get_status()["lag_seconds"], 0.0);
+  host.set_silence_us(Duration(1200ms).count());
+  EXPECT_EQ(get_status()["lagging"], true);
+}
+
 TEST_F(GroupStatusTest, AddsSilenceToTheLastReportedLag) {
   observation.site = Site::kRecovery;
   observation.source->set_lag_us(Duration(20s).count());
