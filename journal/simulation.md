@@ -224,6 +224,8 @@ workflow. Three schedules concentrate on that:
 | `storage_race`, `random` | A synchronous volume ran unprotected, and was then refused | An appliance without etcd, or a deposed coordinator's specification in a new etcd, released a host that had joined the group since | The host stores the revision at which it joined | `stale_release` |
 | `concurrent_commands` | A copy stayed degraded for good | Outside the in-sync set it missed the pin of a revert's target and trimmed it. Each catch-up then failed as a disk error. | It asks for a rebuild | `BackupLinkTest` |
 | `storage_race` | `lagging: false` over old writes | Just after a failback, the latest point was the recovery site's, and lacked writes that only the final cut held | Unknown until the new generation has a point | `GroupStatusTest` |
+| `random` | The same | A host's silence of 0.5 s and the source site's of 1.5 s were each below the threshold at which silence counts | The recovery site adds them | `GroupStatusTest` |
+| `random` | The same, at the source site | Fenced hosts reported no lag to a coordinator that did not know of the failover | They report an unknown lag | `SplitterTest` |
 
 Errors of the harness: `rewritten_volume` could draw a 128 KiB buffer with a round trip of 600 ms, which never offers a point;
 and a bit flip was undone up to 20 ms after its stream was left with one copy, long enough for the block to be marked as lost.

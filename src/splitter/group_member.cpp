@@ -290,10 +290,9 @@ pb::HostReport GroupMember::build_report() {
     *report.add_streams() = stream->build_report();
     oldest_write_time = std::min(oldest_write_time, stream->get_writer().get_unprotected_time());
   }
-  if (!record_.is_fenced()) {
-    report.set_is_lag_unknown(oldest_write_time == kUnknownWriteTime);
-    report.set_lag_us((now - std::max(oldest_write_time, start_time_)).count());
-  }
+  // A fenced host's writes never reach a point, and its coordinator may not know of the failover yet.
+  report.set_is_lag_unknown(record_.is_fenced() || oldest_write_time == kUnknownWriteTime);
+  if (!record_.is_fenced()) report.set_lag_us((now - std::max(oldest_write_time, start_time_)).count());
   if (restore_.id() != 0) report_restore(report);
   report.set_certificate_expiry_time_us(to_microseconds(host_.runtime.get_network().get_certificate_expiry_time()));
   return report;

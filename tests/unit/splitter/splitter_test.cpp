@@ -461,6 +461,12 @@ TEST_F(SplitterTest, DetachNeedsOpenRange) {
   EXPECT_FALSE(site.detach_gsn);
 }
 
+TEST_F(SplitterTest, FencedHostReportsAnUnknownLag) {
+  site.copy.summary.mutable_position()->set_epoch(get_generation_base(1));
+  world.scheduler.run_for(2s);
+  EXPECT_TRUE(site.last_report.is_lag_unknown());
+}
+
 TEST_F(SplitterTest, FenceLearnedFromRecoverySiteSurvivesRestart) {
   site.copy.summary.mutable_position()->set_epoch(get_generation_base(1));
   world.scheduler.run_for(2s);
