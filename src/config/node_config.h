@@ -5,7 +5,6 @@
 #include <string_view>
 #include <vector>
 
-#include "base/busy_detector.h"
 #include "base/time.h"
 #include "base/units.h"
 #include "io/tls_files.h"
@@ -25,9 +24,6 @@ struct VolumeConfig {
   std::string path;
   std::string state_path;  // Defaults to `path` + ".tidemark"; required for a block device.
   bool is_write_through = false;
-  // Beyond 40,000 writes and 250 MB per second, a worker applies the writes. One request at a time cannot reach that
-  // count, so it never pays for the thread switches. It has no key in the configuration file.
-  BusyThreshold busy_write_threshold{.operation_count = 800, .total_bytes = 5'000'000};
 };
 
 struct SplitterConfig {

@@ -11,12 +11,11 @@ constexpr size_t kMinimumReadAheadBytes = 9 * kKibibyte;
 
 // 50,000 payloads and 300 MB per second, at which receiving takes about a seventh of the event loop. One request at a
 // time cannot reach that count, so it never pays for the additional thread switch.
-constexpr BusyThreshold kBusyThreshold{.operation_count = 1000, .total_bytes = 6'000'000};
+constexpr Duration kRatePeriod = 20ms;
+constexpr uint64_t kBusySliceCount = 1000;
+constexpr uint64_t kBusySliceBytes = 6'000'000;
 
 }  // namespace
-
-ReceiveBuffer::ReceiveBuffer(Runtime& runtime, ByteStream& stream, SocketReaderFactory start_reader, Semaphore& reader_slots)
-    : runtime_(runtime), stream_(stream), start_reader_(std::move(start_reader)), reader_slots_(reader_slots), slice_rate_(kBusyThreshold) {}
 
 Task<Status> ReceiveBuffer::fill(size_t byte_count) {
   if (start_reader_ && !reader_) start_reader_if_busy();
@@ -44,11 +43,15 @@ Task<Status> ReceiveBuffer::fill(size_t byte_count) {
 }
 
 void ReceiveBuffer::start_reader_if_busy() {
-  if (!slice_rate_.is_busy(runtime_.get_monotonic_time())) return;
-  slice_rate_.reset();
+  if (const MonotonicTime now = runtime_.get_monotonic_time(); now >= period_end_time_) {
+    period_end_time_ = now + kRatePeriod;
+    period_slice_count_ = period_slice_bytes_ = 0;
+  }
+  if (period_slice_count_ < kBusySliceCount || period_slice_bytes_ < kBusySliceBytes) return;
+  period_slice_count_ = period_slice_bytes_ = 0;
   std::optional<Semaphore::Reservation> slot = reader_slots_.try_acquire();
   if (!slot) return;
-  reader_ = start_reader_({.period = kBusyPeriod, .minimum_bytes = kBusyThreshold.total_bytes / 2});
+  reader_ = start_reader_({.period = kRatePeriod, .minimum_bytes = kBusySliceBytes / 2});
   if (reader_) reader_slot_ = std::move(*slot);
 }
 
@@ -98,7 +101,8 @@ Buffer ReceiveBuffer::take_slice(size_t byte_count) {
   Buffer slice = chunk_.get_slice(begin_, byte_count);
   begin_ += byte_count;
   shared_end_ = begin_;
-  slice_rate_.note_operation(byte_count);
+  ++period_slice_count_;
+  period_slice_bytes_ += byte_count;
   return slice;
 }
 

@@ -3,7 +3,6 @@
 
 #include <functional>
 
-#include "base/busy_detector.h"
 #include "io/byte_stream.h"
 #include "io/runtime.h"
 #include "io/socket_reader.h"
@@ -18,7 +17,8 @@ class ReceiveBuffer {
  public:
   // `start_reader` is null if only `stream` can read the bytes, as with TLS. A reader holds one unit of
   // `reader_slots`; while none is available or `start_reader` returns nullptr, `stream` does the reading.
-  ReceiveBuffer(Runtime& runtime, ByteStream& stream, SocketReaderFactory start_reader, Semaphore& reader_slots);
+  ReceiveBuffer(Runtime& runtime, ByteStream& stream, SocketReaderFactory start_reader, Semaphore& reader_slots)
+      : runtime_(runtime), stream_(stream), start_reader_(std::move(start_reader)), reader_slots_(reader_slots) {}
 
   size_t get_available_bytes() const { return end_ - begin_; }
   // Reads until `byte_count` contiguous bytes are available.
@@ -49,7 +49,9 @@ class ReceiveBuffer {
   Semaphore::Reservation reader_slot_;
   std::unique_ptr<SocketReader> reader_;
   ReceivedBytes reader_bytes_;  // They follow the available bytes.
-  BusyDetector slice_rate_;
+  MonotonicTime period_end_time_;
+  uint64_t period_slice_count_ = 0;
+  uint64_t period_slice_bytes_ = 0;
 };
 
 }  // namespace tidemark::nbd

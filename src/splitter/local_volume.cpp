@@ -22,7 +22,7 @@ std::string describe_recovery_copy(const pb::VolumeState& state) {
 
 LocalVolume::LocalVolume(Runtime& runtime, VolumeConfig config)
     : config_(apply_default_state_path(std::move(config))),
-      file_(runtime, config_.path, config_.busy_write_threshold),
+      file_(runtime, config_.path),
       store_(runtime, config_.state_path),
       evidence_(runtime, file_, store_) {}
 
@@ -130,7 +130,6 @@ Task<Status> LocalVolume::record_clean_stop() {
   if (!file_.is_open()) co_return Status();
   // A write or resize that outlived its caller would change the recorded attributes.
   co_await tasks_.wait_until_empty();
-  co_await file_.wait_for_current_writes();
   CO_RETURN_IF_ERROR(co_await file_.sync());
   if (!is_protected() || is_refused()) co_return Status();
   CO_RETURN_IF_ERROR(co_await evidence_.note_clean_stop());

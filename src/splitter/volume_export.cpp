@@ -12,8 +12,8 @@ struct WriteReceipt {
   std::shared_ptr<AcknowledgementQueue> queue;
   uint64_t ticket = 0;
   VolumeId volume_id = 0;
-  // Present for a job's write, which reads must see before the write's own coroutine has resumed.
-  std::unique_ptr<AcknowledgementQueue::Entry> entry;
+  // Shows a job's write to reads until the write's own coroutine has resumed.
+  std::unique_ptr<AcknowledgementQueue::Entry> interim_entry;
 };
 
 Status check_servable(const HostContext& host, const LocalVolume& volume) {
@@ -40,34 +40,19 @@ Result<WriteReceipt> record_local_write(LocalVolume& volume, LocalWrite write, S
   return WriteReceipt{member->writer.get_acknowledgements(), ticket, member->id};
 }
 
-Result<WriteReceipt> record_job_write(Runtime& runtime, LocalVolume& volume, LocalWrite write, Status status) {
-  const Extent extent = write.extent;
-  Result<WriteReceipt> receipt =
-      record_local_write(volume, std::move(write), std::move(status), runtime.get_monotonic_time());
-  if (receipt && receipt->queue && !receipt->queue->is_decided(receipt->ticket)) {
-    receipt->entry = std::make_unique<AcknowledgementQueue::Entry>(
-        AcknowledgementQueue::Entry{.ticket = receipt->ticket, .volume_id = receipt->volume_id, .extent = extent});
-    receipt->queue->add_entry(*receipt->entry);
-  }
-  return receipt;
-}
-
 Task<Result<WriteReceipt>> write_in_job(Runtime& runtime, LocalVolume& volume, LocalWrite write) {
   ++volume.active_write_count;
   const ScopeExit finish([&volume] { --volume.active_write_count; });
   Status status = co_await volume.get_file().write_in_job(write);
-  co_return record_job_write(runtime, volume, std::move(write), std::move(status));
-}
-
-// The write is applied and recorded even if the caller is cancelled.
-Task<Result<WriteReceipt>> write_through_queue(Runtime& runtime, LocalVolume& volume, LocalWrite write) {
-  const Promise<Result<WriteReceipt>> promise;
-  ++volume.active_write_count;
-  volume.get_file().queue_write(std::move(write), [&runtime, &volume, promise](LocalWrite finished, Status status) {
-    promise.set_value(record_job_write(runtime, volume, std::move(finished), std::move(status)));
-    --volume.active_write_count;
-  });
-  return promise.wait_for_value();
+  const Extent extent = write.extent;
+  Result<WriteReceipt> receipt =
+      record_local_write(volume, std::move(write), std::move(status), runtime.get_monotonic_time());
+  if (receipt && receipt->queue && !receipt->queue->is_decided(receipt->ticket)) {
+    receipt->interim_entry = std::make_unique<AcknowledgementQueue::Entry>(
+        AcknowledgementQueue::Entry{.ticket = receipt->ticket, .volume_id = receipt->volume_id, .extent = extent});
+    receipt->queue->add_entry(*receipt->interim_entry);
+  }
+  co_return receipt;
 }
 
 class VolumeExport final : public BlockDevice {
@@ -149,22 +134,18 @@ class VolumeExport final : public BlockDevice {
     return member != nullptr && (member->writer.get_group().is_holding_writes || member->writer.must_wait_for_buffer());
   }
 
-  bool must_delay_write(Extent extent, bool is_queued) const {
-    return is_queued ? file_.must_delay_queued_write(extent) : file_.must_delay_write(extent);
-  }
-
   // Returns whether the write may start in this turn.
-  bool try_admit(const LocalWrite& write, bool is_queued) const {
-    return check_writable(write.extent) && !must_wait_for_admission() && !must_delay_write(write.extent, is_queued) &&
+  bool try_admit(const LocalWrite& write) const {
+    return check_writable(write.extent) && !must_wait_for_admission() && !file_.must_delay_write(write.extent) &&
            volume_.get_store().try_prepare_write(write.extent, write.is_zeros());
   }
 
   // Waits for the first condition that keeps try_admit from succeeding.
-  Task<Status> wait_for_admission(Extent extent, bool is_queued) {
+  Task<Status> wait_for_admission(Extent extent) {
     CO_RETURN_IF_ERROR(check_writable(extent));
     if (must_wait_for_admission()) {
       co_await host_.changed.wait();
-    } else if (must_delay_write(extent, is_queued)) {
+    } else if (file_.must_delay_write(extent)) {
       TIDEMARK_PROBE("splitter_write_waits_for_overlap");
       co_await file_.get_write_finished_signal().wait();
     } else {
@@ -174,21 +155,13 @@ class VolumeExport final : public BlockDevice {
   }
 
   Task<Status> apply_write(LocalWrite write, bool force_unit_access) {
-    MonotonicTime now = host_.runtime.get_monotonic_time();
-    bool is_queued = file_.is_busy(now);
-    while (!try_admit(write, is_queued)) {
-      CO_RETURN_IF_ERROR(co_await wait_for_admission(write.extent, is_queued));
-      now = host_.runtime.get_monotonic_time();
-      is_queued = file_.is_busy(now);
-    }
+    while (!try_admit(write)) CO_RETURN_IF_ERROR(co_await wait_for_admission(write.extent));
     ++volume_.active_write_count;
     const ScopeExit finish([this] { --volume_.active_write_count; });
-    const Extent extent = write.extent;
+    AcknowledgementQueue::Entry entry{.extent = write.extent};
 
     Result<WriteReceipt> receipt;
-    if (is_queued) {
-      receipt = co_await write_through_queue(host_.runtime, volume_, std::move(write));
-    } else if (file_.can_write_inline(write, now)) {
+    if (const MonotonicTime now = host_.runtime.get_monotonic_time(); file_.can_write_inline(write, now)) {
       Status status = file_.write_inline(write, now);
       receipt = record_local_write(volume_, std::move(write), std::move(status), now);
     } else {
@@ -196,8 +169,8 @@ class VolumeExport final : public BlockDevice {
     }
     if (!receipt) co_return std::unexpected(std::move(receipt).error());
     AcknowledgementQueue* queue = receipt->queue.get();
-    AcknowledgementQueue::Entry own_entry{.ticket = receipt->ticket, .volume_id = receipt->volume_id, .extent = extent};
-    AcknowledgementQueue::Entry& entry = receipt->entry ? *receipt->entry : own_entry;
+    entry.ticket = receipt->ticket;
+    entry.volume_id = receipt->volume_id;
 
     // The mode can change during either wait, so both conditions are evaluated again in the turn of the reply.
     const bool needs_sync = force_unit_access || volume_.get_config().is_write_through;
@@ -209,7 +182,7 @@ class VolumeExport final : public BlockDevice {
         sync_round = file_.request_extent_sync(entry.extent);
       }
       if (queue != nullptr && !queue->is_decided(entry.ticket)) {
-        if (!entry.is_linked()) queue->add_entry(entry);
+        queue->add_entry(entry);
         co_await entry.decided.wait();
       } else if (sync_round != 0 && !is_durable) {
         CO_RETURN_IF_ERROR(co_await file_.wait_for_extent_sync(sync_round));

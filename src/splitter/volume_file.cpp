@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "base/checksum.h"
 #include "base/log.h"
 #include "base/units.h"
 
@@ -42,6 +43,16 @@ Result<OpenedFile> open_volume_file(FileSystem& file_system, const std::string& 
   return opened;
 }
 
+// Returns the checksum for the write log.
+Result<std::optional<uint32_t>> apply_write(File& file, const LocalWrite& write) {
+  if (write.is_zeros()) {
+    RETURN_IF_ERROR(file.write_zeros(write.extent, write.may_deallocate));
+    return std::nullopt;
+  }
+  RETURN_IF_ERROR(file.write(write.extent.offset, write.data.get_span()));
+  return compute_crc32c(write.data.get_span());
+}
+
 }  // namespace
 
 Result<Buffer> read_file_extents(File& file, const std::vector<Extent>& extents) {
@@ -70,7 +81,7 @@ Result<std::vector<Extent>> list_file_data(File& file, Extent range, size_t maxi
 }
 
 VolumeFile::WriteWatch::WriteWatch(VolumeFile& file, ExtentSet watched) : watched_(std::move(watched)) {
-  for (const Extent extent : file.list_writes_in_progress()) note_write(extent);
+  for (const JobWrite& write : file.job_writes_) note_write(write.extent);
   file.watches_.push_back(*this);
 }
 
@@ -78,10 +89,9 @@ void VolumeFile::WriteWatch::note_write(Extent extent) {
   if (watched_.overlaps(extent)) written_.add(extent);
 }
 
-VolumeFile::VolumeFile(Runtime& runtime, std::string path, BusyThreshold busy_threshold)
+VolumeFile::VolumeFile(Runtime& runtime, std::string path)
     : runtime_(runtime),
       path_(std::move(path)),
-      write_rate_(busy_threshold),
       sync_([this] { return sync_file(); }),
       extent_sync_([this] { return sync_requested_extents(); }) {}
 
@@ -94,7 +104,6 @@ Task<Status> VolumeFile::open(OpenMode mode) {
   file_ = std::move(opened.file);
   extent_sync_file_ = std::move(opened.extent_sync_file);
   attributes_ = opened.attributes;
-  if (!write_queue_) write_queue_.emplace(runtime_, file_, write_log_, [this] { note_writes_finished(); });
   co_return Status();
 }
 
@@ -122,7 +131,9 @@ Status VolumeFile::write_inline(LocalWrite& write, MonotonicTime now) {
   note_write_start(write.extent);
   std::optional<uint64_t> initial_block_count;
   if (now < block_counting_end_time_) initial_block_count = runtime_.count_thread_blocks();
-  Status status = apply_local_write(*file_, *write_log_, write);
+  Status status = file_->write(write.extent.offset, write.data.get_span());
+  write.data_checksum = compute_crc32c(write.data.get_span());
+  if (status) write_log_.append_finish(write.extent, write.data_checksum);
   has_unsynced_writes_ = true;
   account_blocking_time(now, initial_block_count);
   return status;
@@ -150,54 +161,39 @@ Task<Status> VolumeFile::write_in_job(LocalWrite write) {
   const ScopeExit finish([this, entry] {
     job_extents_.remove(entry->extent);
     job_writes_.erase(entry);
-    note_writes_finished();
+    has_unsynced_writes_ = true;
+    write_finished_.notify_all();
   });
-  co_return co_await run_job(runtime_, [file = file_, log = write_log_, write = std::move(write)]() mutable {
-    return apply_local_write(*file, *log, write);
-  });
-}
-
-void VolumeFile::queue_write(LocalWrite write, WriteQueue::FinishCallback on_finish) {
-  if (sync_failure_) return on_finish(std::move(write), std::unexpected(*sync_failure_));
-  TIDEMARK_PROBE("splitter_write_queued");
-  note_write_start(write.extent);
-  write_queue_->push_write(std::move(write), std::move(on_finish));
+  CO_ASSIGN_OR_RETURN(
+      const std::optional<uint32_t> data_checksum,
+      co_await run_job(runtime_, [file = file_, write = std::move(write)] { return apply_write(*file, write); }));
+  if (!sync_failure_) write_log_.append_finish(entry->extent, data_checksum);
+  co_return Status();
 }
 
 void VolumeFile::note_write_start(Extent extent) {
-  write_rate_.note_operation(extent.length);
+  write_log_.append_start(extent);
   for (WriteWatch& watch : watches_) watch.note_write(extent);
 }
 
-void VolumeFile::note_writes_finished() {
-  has_unsynced_writes_ = true;
-  write_finished_.notify_all();
-}
-
 bool VolumeFile::has_write_in_progress(Extent extent) const {
-  return job_extents_.overlaps(extent) || (write_queue_ && write_queue_->overlaps(extent));
-}
-
-bool VolumeFile::must_delay_queued_write(Extent extent) const {
-  return job_extents_.overlaps(extent) ||
-         std::ranges::any_of(exclusive_reads_, [extent](Extent read) { return read.overlaps(extent); });
+  return !job_writes_.empty() && job_extents_.overlaps(extent);
 }
 
 bool VolumeFile::must_delay_write(Extent extent) const {
-  return must_delay_queued_write(extent) || (write_queue_ && write_queue_->overlaps(extent));
+  return has_write_in_progress(extent) ||
+         std::ranges::any_of(exclusive_reads_, [extent](Extent read) { return read.overlaps(extent); });
 }
 
 std::vector<Extent> VolumeFile::list_writes_in_progress() const {
-  std::vector<Extent> extents = write_queue_ ? write_queue_->list_extents() : std::vector<Extent>();
+  std::vector<Extent> extents;
   for (const JobWrite& write : job_writes_) extents.push_back(write.extent);
   return extents;
 }
 
 Task<> VolumeFile::wait_for_current_writes() {
   const uint64_t last_serial = last_job_serial_;
-  const uint64_t pushed_count = write_queue_ ? write_queue_->get_pushed_count() : 0;
   while (!job_writes_.empty() && job_writes_.front().serial <= last_serial) co_await write_finished_.wait();
-  while (write_queue_ && write_queue_->get_finished_count() < pushed_count) co_await write_finished_.wait();
 }
 
 Task<Status> VolumeFile::sync_file() {
@@ -227,7 +223,7 @@ Status VolumeFile::note_sync_result(const Status& status) {
   if (sync_failure_) return std::unexpected(*sync_failure_);
   if (status) return {};
   TIDEMARK_PROBE("splitter_local_sync_failed");
-  write_log_->invalidate({0, attributes_.size_bytes});  // The unsynced writes may be lost.
+  write_log_.append_start({0, attributes_.size_bytes});  // The unsynced writes may be lost.
   spdlog::error("volume_sync_failed path={} error={}", path_, status.error().message);
   sync_failure_ = Error{ErrorCode::kIoError,
                         fmt::format("path={} accepts no writes after a failed fdatasync ({}); repair the disk and "

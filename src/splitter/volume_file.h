@@ -3,13 +3,21 @@
 
 #include <list>
 
-#include "base/busy_detector.h"
 #include "base/extent_set.h"
 #include "io/runtime.h"
 #include "splitter/group_commit.h"
-#include "splitter/write_queue.h"
+#include "splitter/write_log.h"
 
 namespace tidemark::splitter {
+
+struct LocalWrite {
+  bool is_zeros() const { return data.empty(); }
+
+  Extent extent;
+  Buffer data;
+  bool may_deallocate = false;
+  uint32_t data_checksum = 0;  // CRC32C of `data`, or 0 if it has not been computed.
+};
 
 // Blocking helpers for jobs. The first returns the concatenated bytes of `extents`. The second returns the ascending
 // parts of `range` that may hold data, at most `maximum_count` of them.
@@ -34,7 +42,7 @@ class VolumeFile {
     ExtentSet written_;
   };
 
-  VolumeFile(Runtime& runtime, std::string path, BusyThreshold busy_threshold);
+  VolumeFile(Runtime& runtime, std::string path);
 
   // Opens and locks the file, if it is not open yet, and reads its attributes again.
   Task<Status> open(OpenMode mode);
@@ -44,20 +52,13 @@ class VolumeFile {
   const FileAttributes& get_attributes() const { return attributes_; }
   const std::optional<Error>& get_sync_failure() const { return sync_failure_; }
   // Every write is appended to it.
-  WriteLog& get_write_log() { return *write_log_; }
+  WriteLog& get_write_log() { return write_log_; }
 
   // The remaining methods require an open file.
   const std::shared_ptr<File>& get_handle() const { return file_; }
   // Durably extends a regular file to at least `size_bytes`.
   Task<Status> grow(uint64_t size_bytes);
 
-  // While this holds, every write should be queued. It lasts until the queue is empty, so that no write waits for it.
-  bool is_busy(MonotonicTime now) {
-    return write_rate_.is_busy(now) || write_queue_->get_finished_count() != write_queue_->get_pushed_count();
-  }
-  // It need not wait for other queued writes, so must_delay_queued_write replaces must_delay_write.
-  void queue_write(LocalWrite write, WriteQueue::FinishCallback on_finish);
-  bool must_delay_queued_write(Extent extent) const;
   // Small writes run on the runtime's thread, unless such writes have recently blocked it.
   bool can_write_inline(const LocalWrite& write, MonotonicTime now) const;
   // Sets `write.data_checksum`.
@@ -90,7 +91,6 @@ class VolumeFile {
     Extent extent;
   };
 
-  void note_writes_finished();
   bool has_write_in_progress(Extent extent) const;
   void note_write_start(Extent extent);
   void account_blocking_time(MonotonicTime start_time, std::optional<uint64_t> initial_block_count);
@@ -104,7 +104,7 @@ class VolumeFile {
   std::shared_ptr<File> extent_sync_file_;  // The same file; see File::sync_extents.
   FileAttributes attributes_;
   std::optional<Error> sync_failure_;
-  std::shared_ptr<WriteLog> write_log_ = std::make_shared<WriteLog>();
+  WriteLog write_log_;
   bool has_unsynced_writes_ = true;  // A previous process may have left some.
   std::list<JobWrite> job_writes_;   // In ascending order of serial.
   ExtentSet job_extents_;            // The union of job_writes_, which are disjoint.
@@ -117,8 +117,6 @@ class VolumeFile {
   MonotonicTime block_counting_end_time_ = MonotonicTime::min();
   MonotonicTime next_inline_time_ = MonotonicTime::min();
   std::vector<Extent> requested_extents_;
-  BusyDetector write_rate_;
-  std::optional<WriteQueue> write_queue_;  // Present while the file is open.
   GroupCommit sync_;
   GroupCommit extent_sync_;
 };

@@ -56,25 +56,9 @@ void WriteLog::open(std::unique_ptr<VolatileFile> file, uint32_t id) {
   last_sequence_ = entries.empty() ? 0 : entries.front().sequence;
 }
 
-void WriteLog::reset(uint32_t id) {
-  const std::lock_guard lock(mutex_);
-  id_ = id;
-}
-
-void WriteLog::append_start(Extent extent) {
-  const std::lock_guard lock(mutex_);
-  append_entry({.extent = extent});
-}
-
-void WriteLog::invalidate(Extent extent) {
-  const std::lock_guard lock(mutex_);
-  is_invalidated_ = true;
-  append_entry({.extent = extent});
-}
+void WriteLog::append_start(Extent extent) { append_entry({.extent = extent}); }
 
 void WriteLog::append_finish(Extent extent, std::optional<uint32_t> data_checksum) {
-  const std::lock_guard lock(mutex_);
-  if (is_invalidated_) return;
   append_entry({.extent = extent,
                 .kind = data_checksum ? EntryKind::kData : EntryKind::kZeros,
                 .data_checksum = data_checksum.value_or(0)});
@@ -102,7 +86,6 @@ std::vector<WriteLog::Entry> WriteLog::list_entries() const {
 }
 
 std::vector<WriteLog::FinishedWrite> WriteLog::list_current_writes() const {
-  const std::lock_guard lock(mutex_);
   std::vector<FinishedWrite> writes;
   ExtentSet overwritten;
   for (const Entry& entry : list_entries()) {
@@ -118,12 +101,10 @@ std::vector<WriteLog::FinishedWrite> WriteLog::list_current_writes() const {
 }
 
 void WriteLog::set_sent_gsn(Gsn gsn) {
-  const std::lock_guard lock(mutex_);
   if (is_open()) write_slot(*file_, kSentGsnOffset, id_, gsn);
 }
 
 std::optional<Gsn> WriteLog::get_sent_gsn() const {
-  const std::lock_guard lock(mutex_);
   return is_open() ? read_slot<Gsn>(*file_, kSentGsnOffset, id_) : std::nullopt;
 }
 

@@ -2,15 +2,13 @@
 // of the process, the volume must still have each of them, flushed or not. docs/splitter.md specifies the format.
 #pragma once
 
-#include <mutex>
-
 #include "io/file_system.h"
 #include "protocol/gsn.h"
 #include "splitter/volume_state.pb.h"
 
 namespace tidemark::splitter {
 
-// Thread-safe after `open`. Appends cost no system call, and do nothing until `open`.
+// Use it on one thread. Appends cost no system call, and do nothing until `open`.
 class WriteLog {
  public:
   using FinishedWrite = pb::VolumeState::FinishedWrite;
@@ -19,14 +17,12 @@ class WriteLog {
   void open(std::unique_ptr<VolatileFile> file, uint32_t id);
   bool is_open() const { return file_ != nullptr; }
   // Discards every entry. `id` must differ from the previous ones.
-  void reset(uint32_t id);
+  void reset(uint32_t id) { id_ = id; }
 
   // From this call on, the content of `extent` is unknown.
   void append_start(Extent extent);
   // `data_checksum` is the CRC32C of the written bytes, and absent if they are zeros.
   void append_finish(Extent extent, std::optional<uint32_t> data_checksum);
-  // Like append_start, and later finishes are ignored: the file may lose any write.
-  void invalidate(Extent extent);
   // Returns the finished writes that no later entry overlaps, newest first.
   std::vector<FinishedWrite> list_current_writes() const;
 
@@ -37,13 +33,10 @@ class WriteLog {
  private:
   struct Entry;
 
-  // These two require the mutex.
   void append_entry(Entry entry);
   std::vector<Entry> list_entries() const;
 
   std::unique_ptr<VolatileFile> file_;
-  mutable std::mutex mutex_;  // Guards the file's content and the members below.
-  bool is_invalidated_ = false;
   uint32_t id_ = 0;
   uint64_t last_sequence_ = 0;
 };

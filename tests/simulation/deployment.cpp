@@ -204,7 +204,7 @@ void Deployment::add_host(const std::string& name) {
                         .compression_stage = settings_.compression_stage};
   for (const VolumeLayout& layout : list_host_volumes(name)) {
     const std::string path = get_volume_path(layout);
-    config.volumes.push_back({layout.name, path, path + ".tidemark", layout.is_write_through, settings_.busy_write_threshold});
+    config.volumes.push_back({layout.name, path, path + ".tidemark", layout.is_write_through});
   }
   install_host_disk(
       sites_->nodes.emplace_back(world_, sites_->source_etcd, NodeIdentity{name, Role::kSplitter}, config), false);

@@ -39,7 +39,6 @@ struct Settings {
   uint64_t buffer_bytes = 4 * kMebibyte;
   uint64_t spill_bytes = 0;
   size_t maximum_dirty_page_count = SplitterConfig().maximum_dirty_page_count;
-  BusyThreshold busy_write_threshold = VolumeConfig().busy_write_threshold;
   uint64_t appliance_buffer_bytes = ApplianceConfig().buffer_bytes;
   uint64_t cache_bytes = 64 * kMebibyte;
   CompressionStage compression_stage = CompressionStage::kRelay;

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "config/node_config.h"
 #include "support/simulated_runtime.h"
 
 namespace tidemark::splitter {
@@ -40,7 +39,7 @@ int count_inline_writes(bool is_blocking) {
   MemoryFileSystem disk;
   SimulatedRuntime base(world, disk);
   SlowRuntime runtime(base, is_blocking);
-  VolumeFile file(runtime, "/volume", VolumeConfig().busy_write_threshold);
+  VolumeFile file(runtime, "/volume");
   EXPECT_TRUE(world.scheduler.run_until_complete(file.open(OpenMode::kCreateIfMissing)));
   LocalWrite write{.extent = {0, 512}, .data = Buffer::allocate_zeros(512)};
   int write_count = 0;
@@ -55,57 +54,6 @@ int count_inline_writes(bool is_blocking) {
 TEST(VolumeFileTest, BlockedWritesMoveToJobs) { EXPECT_LT(count_inline_writes(/*is_blocking=*/true), 10); }
 
 TEST(VolumeFileTest, PreemptedWritesStayOnTheEventLoop) { EXPECT_EQ(count_inline_writes(/*is_blocking=*/false), 100); }
-
-class QueuedWriteTest : public testing::Test {
- protected:
-  void SetUp() override {
-    ASSERT_TRUE(world.scheduler.run_until_complete(file.open(OpenMode::kCreateIfMissing)));
-    file.get_write_log().open(disk.open_volatile_file("/volume.writes").value(), 1);
-  }
-
-  void queue_write(Extent extent, uint8_t value) {
-    const Buffer data = Buffer::allocate(extent.length);
-    std::ranges::fill(data.get_span(), value);
-    file.queue_write({.extent = extent, .data = data}, [this](const LocalWrite& write, const Status& status) {
-      EXPECT_TRUE(status);
-      finished_values.push_back(*write.data.data());
-    });
-  }
-
-  SimulatedWorld world;
-  MemoryFileSystem disk;
-  SimulatedRuntime runtime{world, disk};
-  VolumeFile file{runtime, "/volume", BusyThreshold()};
-  std::vector<uint8_t> finished_values;
-};
-
-TEST_F(QueuedWriteTest, OverlappingWritesFinishInOrderBeforeARead) {
-  queue_write({0, 3}, 1);
-  queue_write({1, 2}, 2);
-  queue_write({2, 1}, 3);
-  const Result<Buffer> data = world.scheduler.run_until_complete(file.read({0, 3}));
-  ASSERT_TRUE(data);
-  EXPECT_EQ(to_text(data->get_span()), "\1\2\3");
-  EXPECT_EQ(finished_values, (std::vector<uint8_t>{1, 2, 3}));
-}
-
-TEST_F(QueuedWriteTest, CountsAsInProgressExceptForOtherQueuedWrites) {
-  queue_write({0, 512}, 1);
-  EXPECT_TRUE(file.must_delay_write({511, 1}));
-  EXPECT_FALSE(file.must_delay_queued_write({511, 1}));
-  EXPECT_EQ(VolumeFile::WriteWatch(file, ExtentSet({0, 4096})).get_written().get_total_bytes(), 512U);
-  world.scheduler.run_until_complete(file.wait_for_current_writes());
-  EXPECT_EQ(finished_values.size(), 1U);
-  EXPECT_FALSE(file.must_delay_write({511, 1}));
-}
-
-TEST_F(QueuedWriteTest, WriteLogHoldsOnlyWritesThatTheFileHas) {
-  for (uint8_t value = 1; value < 200; ++value) queue_write({value % 7 * uint64_t{512}, 512}, value);
-  world.scheduler.run_until_complete(file.wait_for_current_writes());
-  const std::vector<WriteLog::FinishedWrite> writes = file.get_write_log().list_current_writes();
-  EXPECT_EQ(writes.size(), 7U);
-  for (const WriteLog::FinishedWrite& write : writes) EXPECT_TRUE(has_finished_write(*file.get_handle(), write).value());
-}
 
 }  // namespace
 }  // namespace tidemark::splitter
