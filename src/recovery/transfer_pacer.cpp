@@ -14,7 +14,7 @@ constexpr Duration kMinimumReplayDuration = 20s;
 constexpr Duration kMaximumHoldDelay = 500ms;
 // A backup that receives less than this fraction of the load would stall the group once it is in sync.
 constexpr int kMinimumRateDivisor = 4;
-constexpr Duration kMinimumPriorityDuration = 2s;
+constexpr Duration kPriorityReviewInterval = 2s;
 
 }  // namespace
 
@@ -79,16 +79,18 @@ bool TransferPacer::is_replay_losing() const {
                                              context_.get_time() - start_time_ > kMinimumReplayDuration);
 }
 
-bool TransferPacer::is_priority_futile() const {
-  const Duration duration = context_.get_time() - priority_->start_time;
+void TransferPacer::review_priority() {
+  const Duration duration = context_.get_time() - priority_->interval_start_time;
+  if (duration < kPriorityReviewInterval) return;
   const double load_bytes = priority_->previous_append_bytes_per_second * to_seconds(duration);
-  return duration > kMinimumPriorityDuration &&
-         static_cast<double>(priority_->sent_bytes) * kMinimumRateDivisor < load_bytes;
+  if (static_cast<double>(priority_->sent_bytes) * kMinimumRateDivisor < load_bytes) return begin_log_replay();
+  priority_->interval_start_time += duration;
+  priority_->sent_bytes = 0;
 }
 
 bool TransferPacer::update_priority() {
   const MonotonicTime now = context_.get_time();
-  if (priority_ && is_priority_futile()) begin_log_replay();
+  if (priority_) review_priority();
   if (!priority_ && is_replay_losing()) {
     TIDEMARK_PROBE("copy_replay_prioritized");
     priority_ = {now, static_cast<double>(appended_bytes_) / to_seconds(now - start_time_)};

@@ -38,15 +38,16 @@ class TransferPacer {
  private:
   // Until the backup joins, appends get half the rate of the replay.
   struct Priority {
-    MonotonicTime start_time;
+    MonotonicTime interval_start_time;
     double previous_append_bytes_per_second = 0;
-    uint64_t sent_bytes = 0;
+    uint64_t sent_bytes = 0;  // In this interval.
     int64_t append_credit_bytes = 0;
   };
 
   bool is_backup_fast_enough() const;
   bool is_replay_losing() const;
-  bool is_priority_futile() const;
+  // Ends the priority after an interval in which the backup received too little.
+  void review_priority();
   void update_budget();
 
   CopyContext& context_;

@@ -107,6 +107,15 @@ class RebuildLoadTest : public RecoverySiteTest {
     start_node("b");
   }
 
+  // A closed-loop load without trimming, which ends early if "b" joins.
+  void write_for(Duration duration) {
+    const Duration end_time = world_.scheduler.get_time() + duration;
+    while (world_.scheduler.get_time() < end_time && !has_backup_joined()) {
+      write_large_volume(0);
+      world_.scheduler.run_for(4ms);
+    }
+  }
+
   // An open-loop load without trimming.
   void expect_prompt_appends(Duration write_interval, Duration duration) {
     const Duration start_time = world_.scheduler.get_time();
@@ -198,12 +207,18 @@ TEST_F(RebuildLoadTest, CatchUpThatKeepsLosingGetsPriority) {
   backup_bytes_per_second_ = 8 * kMebibyte;
   start_catch_up();
   expect_prompt_appends(5ms, 19s);
-  const Duration deadline = world_.scheduler.get_time() + 1min;
-  while (!has_backup_joined()) {
-    ASSERT_LT(world_.scheduler.get_time(), deadline);
-    write_large_volume(0);
-    world_.scheduler.run_for(4ms);
-  }
+  write_for(1min);
+  EXPECT_TRUE(has_backup_joined());
+}
+
+TEST_F(RebuildLoadTest, PriorityEndsSoonAfterTheBackupSlowsDown) {
+  backup_bytes_per_second_ = 8 * kMebibyte;
+  start_catch_up();
+  write_for(35s);
+  backup_bytes_per_second_ = 2 * kMebibyte;
+  write_for(8s);
+  ASSERT_FALSE(has_backup_joined());
+  expect_prompt_appends(5ms, 1s);
 }
 
 TEST_F(RebuildLoadTest, BackupThatIsFarSlowerThanTheLoadDelaysNoAppend) {
