@@ -52,5 +52,5 @@ Rejected without building:
 ## Cost
 
 Backpressure turns an oversized journal into lag, and then into an overflow. Where waiting cannot help, the limits give way instead:
-without a coordinator or an etcd quorum, and during a long rebuild, which suspends trimming. The journal can then exceed the bound.
-Stopping a group's replication for the hours of a large rebuild was judged worse.
+without a coordinator or an etcd quorum. The journal can then exceed the bound. At first they also gave way during a rebuild, which
+suspended trimming; see [rebuild-under-load.md](rebuild-under-load.md).
