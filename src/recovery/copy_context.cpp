@@ -114,8 +114,10 @@ Result<pb::OverlayId> CopyContext::find_overlay_id(const std::string& image_id, 
   return overlay_id;
 }
 
-RpcCaller& CopyContext::get_route(const std::string& appliance_name, ChannelClass channel_class) const {
-  if (channel_class == ChannelClass::kBulk) return get_bulk_route(appliance, appliance_name, identity.stream_id);
+RpcCaller& CopyContext::get_route(const std::string& appliance_name, ChannelClass channel_class,
+                                  uint64_t connection_offset) const {
+  if (channel_class == ChannelClass::kBulk)
+    return get_bulk_route(appliance, appliance_name, identity.stream_id + connection_offset);
   return appliance.router.get_appliance_route(Site::kRecovery, appliance_name);
 }
 

@@ -90,7 +90,9 @@ class CopyContext {
   // kUnavailable if the image is closed, revoked or not yet in the mirror.
   Result<pb::OverlayId> find_overlay_id(const std::string& image_id, VolumeId volume_id) const;
 
-  RpcCaller& get_route(const std::string& appliance_name, ChannelClass channel_class) const;
+  // `connection_offset` selects another of the bulk connections than the stream's own.
+  RpcCaller& get_route(const std::string& appliance_name, ChannelClass channel_class,
+                       uint64_t connection_offset = 0) const;
   void record_event(std::string kind, const std::string& message) const;
   // Assigns `text` to `problem`, which the copy's report shows, and logs a change.
   void set_problem(std::string& problem, const std::string& text) const;

@@ -7,6 +7,7 @@ namespace {
 
 constexpr uint64_t kPipelineBytes = 16 * kMebibyte;
 constexpr uint32_t kPipelineMessages = 32;
+constexpr uint32_t kSingleConnectionMessages = 2;
 constexpr uint64_t kMaximumInFlightBytes = 256 * kMebibyte;
 constexpr uint32_t kMaximumInFlightMessages = 2048;
 
@@ -55,7 +56,10 @@ Task<> SessionSender::call_backup(pb::Replicate message, BufferChain payload, Re
   const uint64_t payload_bytes = get_total_size(payload);
   in_flight_bytes_ += payload_bytes;
   ++in_flight_count_;
-  RpcCaller& route = context_.get_route(backup_, select_channel_class(payload));
+  // TCP shares a saturated link equally among connections. A stream whose commits are queueing therefore uses all of
+  // them, and a transfer only one.
+  const bool is_queueing = message.append().is_current() && in_flight_count_ > kSingleConnectionMessages;
+  RpcCaller& route = context_.get_route(backup_, select_channel_class(payload), is_queueing ? message.index() : 0);
   const auto reply = co_await route.call(message, kCopyCallTimeout, std::move(payload));
   const bool had_room = has_room();
   in_flight_bytes_ -= payload_bytes;
