@@ -53,11 +53,38 @@ Kernel stacks of the splitters' blocked threads at 20,000 writes/s with FUA, as 
 | Writeback throttling of the first `sync_file_range` pass, which a single extent now skips | 0.4 |
 
 So a FUA write is three requests in sequence, and each queues behind the recovery site's trimming on the same device. That is the remaining
-miss: 1,400 FUA writes/s against the 27,000 or more that fio gets from the idle disk. A lower I/O priority for trimming was not tried.
+miss: 1,400 FUA writes/s against the 27,000 or more that fio gets from the idle disk.
 
 At that rate the disk wrote 580 MB/s in 18,000 requests and 2,600 flushes per second, for 164 MB/s of client writes. Without any absorbed rewrite, a
 write costs three random writes (volume and two replicas) and 8.8 KB of sequential log: 44 + 6 µs at 68,000 random writes/s and 1,550 MB/s, or
 20,000 writes/s. Zipf's rewrites let the buffered design exceed that. Its limit is the recovery site: hosts kept 50,000 writes/s while lag grew.
+
+## Three attempts at the FUA rate
+
+On another guest of the same size (fio: 73,000 random writes/s), in alternating 8 s trials on one deployment. The first trials of a deployment
+sustain 22,000 writes/s, because trimming still applies the sequential fill; the table has the later ones, where it writes randomly. The disk then serves
+19,000 to 26,000 writes, 2,000 to 4,000 reads and 1,100 flushes per second. In one such trial, 10 threads of the recovery appliances waited for writeback
+throttling, and 7.6 of the splitters for an inode's write.
+
+| Design | Offered | Achieved | Log write p50, ms | Log write p99, ms | Lag p99, ms |
+|---|---|---|---|---|---|
+| Current | 22,000 | 20,520; 21,128 | 24; 34 | 214; 453 | 466; 209 |
+| Recovery appliances in the idle I/O class (`ionice -c 3`, mq-deadline) | 22,000 | 21,786; 21,723; 21,366 | 46; 44; 60 | 419; 468; 1,569 | 1,882; 2,712; 1,782 |
+| File system mounted with `lazytime`, so that writes do not dirty the inode | 22,000 | 21,048; 20,235 | 19; 19 | 726; 675 | 903; 794 |
+| Current | 20,000 | 18,982; 19,764; 19,793 | 16; 13; 15 | 92; 1,384; 66 | 1,083; 134; 145 |
+| No inode write: `sync_file_range`, then a device flush through another file | 20,000 | 19,932; 19,945; 19,870 | 12; 10; 9 | 56; 51; 55 | 1,320; 835; 157 |
+| Current | 25,000 | 23,315 | 24 | 100 | 847 |
+| No inode write | 25,000 | 24,918 | 13 | 56 | 1,443 |
+
+- The idle class doubled the disk's mean write latency and made both latency and lag worse. It also applies to the log appends.
+- `lazytime` gained a little in the median and nothing in rate.
+- Skipping the inode's write removes the tail, and the hosts get their rate, but the recovery site then falls behind instead: the disk is the limit. It is
+  unsafe for a newly allocated block, so it was measured as an upper bound and not committed. A safe version would have to know which extents are durably
+  allocated, which is not worth a gain in latency on ext4 without a journal.
+
+The guest matters more than any of these. In alternating searches, 0.2.0 sustained 14,060 writes/s with FUA logs on this guest and 60,100 on a faster
+one, between the current build's two results on each (`docs/performance.md`), so the build has no measurable effect. An earlier search on the faster
+guest, when its fio figures were half as high, gave 32,300.
 
 ## Wrong guesses
 
