@@ -226,6 +226,8 @@ workflow. Three schedules concentrate on that:
 | `storage_race` | `lagging: false` over old writes | Just after a failback, the latest point was the recovery site's, and lacked writes that only the final cut held | Unknown until the new generation has a point | `GroupStatusTest` |
 | `random` | The same | A host's silence of 0.5 s and the source site's of 1.5 s were each below the threshold at which silence counts | The recovery site adds them | `GroupStatusTest` |
 | `random` | The same, at the source site | Fenced hosts reported no lag to a coordinator that did not know of the failover | They report an unknown lag | `SplitterTest` |
+| `concurrent_commands`, `control_race` | A resync never ended | A dropped zero write of 100 MB was resynced in small records, more slowly than the load dropped the next | Runs of zeros are sent in large records | The splitter's unit tests |
+| `storage_race` | A test image lost acknowledged writes | An appliance forwarded a write into a partition and was killed. Its connection delivered the write afterwards, when the client had reconnected elsewhere and written again. | Each connection replaces the primary's write token | `ExportTest` |
 
 Errors of the harness: `rewritten_volume` could draw a 128 KiB buffer with a round trip of 600 ms, which never offers a point;
 and a bit flip was undone up to 20 ms after its stream was left with one copy, long enough for the block to be marked as lost.

@@ -1,6 +1,7 @@
 #include "recovery/export_device.h"
 
 #include "base/log.h"
+#include "base/object_bytes.h"
 #include "recovery/extent_list.h"
 
 namespace tidemark {
@@ -82,8 +83,9 @@ Task<Result<Buffer>> ExportDevice::execute(pb::AccessVolume::Operation operation
       context_.runtime.get_monotonic_time() + (is_failed_over() ? kFailedOverRequestTimeout : kImageRequestTimeout);
   while (true) {
     CO_RETURN_IF_ERROR(check_open());
-    Result<Buffer> result = co_await send_request(request, data);
+    Result<Buffer> result = co_await send_with_write_token(request, data);
     if (result || has_error_code(result, ErrorCode::kNoSpace)) co_return result;
+    if (has_error_code(result, ErrorCode::kConflict)) continue;
     if (!is_retryable(result.error()) || context_.runtime.get_monotonic_time() > deadline) {
       spdlog::warn("export_request_failed export={} offset={} length={} error={}", target_.name, extent.offset,
                    extent.length, result.error().message);
@@ -92,6 +94,32 @@ Task<Result<Buffer>> ExportDevice::execute(pb::AccessVolume::Operation operation
     TIDEMARK_PROBE("copy_export_request_retried");
     co_await sleep_for(context_.runtime, kRetryDelay);
   }
+}
+
+Task<Result<Buffer>> ExportDevice::send_with_write_token(pb::AccessVolume& request, Buffer data) {
+  while (!has_write_token()) CO_RETURN_IF_ERROR(co_await update_write_token());
+  request.set_write_token(write_token_.value_or(0));
+  Result<Buffer> result = co_await send_request(request, std::move(data));
+  if (has_error_code(result, ErrorCode::kConflict) && write_token_ == request.write_token()) write_token_.reset();
+  co_return result;
+}
+
+Task<Status> ExportDevice::update_write_token() {
+  const Semaphore::Reservation lock = co_await write_token_mutex_.acquire();
+  if (has_write_token()) co_return Status();
+  pb::AccessVolume request;
+  request.set_stream_id(target_.stream_id);
+  request.set_operation(write_token_view_ == get_copy_set()->view() ? pb::AccessVolume::OPERATION_GET_WRITE_TOKEN
+                                                                    : pb::AccessVolume::OPERATION_REPLACE_WRITE_TOKEN);
+  const Result<Buffer> reply = co_await send_request(request, {});
+  // A primary of version 0.2.0 does not know the operation.
+  if (!reply && reply.error().code != ErrorCode::kIncompatibleVersion) co_return std::unexpected(reply.error());
+  uint64_t token = 0;
+  if (reply && reply->size() == sizeof token)
+    std::ranges::copy(reply->get_span(), get_mutable_object_bytes(token).begin());
+  write_token_ = token;
+  write_token_view_ = request.view();
+  co_return Status();
 }
 
 Task<Result<Buffer>> ExportDevice::send_request(pb::AccessVolume& request, Buffer data) {

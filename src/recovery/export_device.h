@@ -46,6 +46,9 @@ class ExportDevice : public BlockDevice {
   void add_to_client_count(int change);
   Status check_open() const;
   Task<Result<Buffer>> execute(pb::AccessVolume::Operation operation, Extent extent, Buffer data = {});
+  Task<Result<Buffer>> send_with_write_token(pb::AccessVolume& request, Buffer data);
+  bool has_write_token() const { return write_token_ && write_token_view_ == get_copy_set()->view(); }
+  Task<Status> update_write_token();
   Task<Result<Buffer>> send_request(pb::AccessVolume& request, Buffer data);
   Task<Result<IncomingMessage>> wait_for_view_change(uint64_t view);
   Versioned<pb::CopySet> get_copy_set() const;
@@ -54,6 +57,10 @@ class ExportDevice : public BlockDevice {
   ApplianceContext& context_;
   PendingRequests& pending_requests_;
   const ExportTarget target_;
+  // See pb::AccessVolume. The token is empty after a conflict.
+  Semaphore write_token_mutex_;
+  std::optional<uint64_t> write_token_;
+  uint64_t write_token_view_ = 0;
 };
 
 }  // namespace tidemark

@@ -1,5 +1,6 @@
 #include "recovery/primary.h"
 
+#include "base/object_bytes.h"
 #include "protocol/stream_summary.h"
 #include "recovery/copy_query.h"
 
@@ -209,9 +210,18 @@ Task<Result<Buffer>> Primary::access_volume(pb::AccessVolume request, Buffer dat
       co_return co_await read_volume(std::move(request));
     case pb::AccessVolume::OPERATION_WRITE:
     case pb::AccessVolume::OPERATION_WRITE_ZEROS:
+      if (request.write_token() != 0 && request.write_token() != write_token_) {
+        TIDEMARK_PROBE("copy_write_token_replaced");
+        co_return make_error(ErrorCode::kConflict, "write_token={:x} has been replaced", request.write_token());
+      }
       CO_RETURN_IF_ERROR(
           co_await deduplicator_.execute_once(request, write_volume(request, std::move(data)), kHandlerTimeout));
       co_return Buffer();
+    case pb::AccessVolume::OPERATION_REPLACE_WRITE_TOKEN:
+      write_token_ = context_.runtime.generate_random() | 1;
+      [[fallthrough]];
+    case pb::AccessVolume::OPERATION_GET_WRITE_TOKEN:
+      co_return Buffer::copy_from(get_object_bytes(write_token_));
     default:
       co_return make_error(ErrorCode::kIncompatibleVersion, "unknown operation={}",
                            static_cast<int>(request.operation()));

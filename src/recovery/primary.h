@@ -59,6 +59,7 @@ class Primary {
   ImageWriter image_writer_{context_, store_, replicator_};
   std::unique_ptr<FailoverWriter> failover_writer_;
   WriteDeduplicator deduplicator_{context_.runtime};
+  uint64_t write_token_ = 1;  // See pb::AccessVolume.
   TaskScope requests_;
 };
 

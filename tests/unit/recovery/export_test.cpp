@@ -1,5 +1,6 @@
 // Test images and failed-over volumes, through an appliance that has no copy.
 #include "recovery_site.h"
+#include "rpc/frame.h"
 
 namespace tidemark {
 namespace {
@@ -130,6 +131,27 @@ TEST_F(ExportTest, ClosedImageFailsRequestsAndFreesItsOverlays) {
   wait_for_condition("the deletion", [&] { return get_report("a").pin_bytes() + get_report("b").pin_bytes() == 0; });
   EXPECT_TRUE(has_error_code(run_task(device->read({0, kBlockBytes})), ErrorCode::kIoError));
   EXPECT_TRUE(has_error_code(run_task(get_node("a").process->service.open_export(kImageExport)), ErrorCode::kNotFound));
+}
+
+TEST_F(ExportTest, DelayedWriteOfADeadApplianceDoesNotFollowANewConnection) {
+  auto device = open_device("c", kImageExport);
+  ASSERT_TRUE(run_task(device->write(0, make_block(1000), false)));
+  std::vector<Callback> delayed_transmissions;
+  world_.network.set_interceptor([&](SimulatedNetwork::InterceptedMessage message) {
+    const bool is_write = parse_frame(message.bytes)->header.method_id == get_method_id<pb::AccessVolume>();
+    if (!is_write || message.sender.name != "c") return message.transmit();
+    delayed_transmissions.push_back(std::move(message.transmit));
+  });
+  // The appliance abandons the request, as it does when it dies.
+  EXPECT_FALSE(run_task(run_with_timeout(client_runtime_, 100ms, device->write(0, make_block(1001), false))));
+  world_.network.set_interceptor({});
+  ASSERT_EQ(delayed_transmissions.size(), 1);
+  device = open_device("b", kImageExport);
+  ASSERT_TRUE(run_task(device->write(0, make_block(1002), false)));
+  const std::string expected_image = read_volume(*device);
+  delayed_transmissions.front()();
+  world_.scheduler.run_for(1s);
+  EXPECT_TRUE(read_volume(*device) == expected_image);
 }
 
 TEST_F(ExportTest, DataExtentsIncludeTheImageAndItsOverlay) {
