@@ -187,6 +187,12 @@ All together, in alternating 15 s runs of the peak on the second, slower machine
 | ca8a3b8 | 14.2, 13.8, 14.4 | 48, 19, 38 | 57, 56, 63 | 62, 60, 59 |
 | 875d206 | 0.87, 0.37, 0.31 | 0, 0, 0 | 191, 41, 27 | 47, 50, 52 |
 
+On the development machine, 936a9d9 then held the peak for 90 s with a lag p99 of 158 ms, although placement moved 13 copies and 11 primaries
+meanwhile, and passed the 20 s burst without a gap. After the incompressible burst, points resumed in 6 s instead of 19.
+
+The overlap rule (534ab02) has no measured gain by itself. It stays because all of these runs had it. One run on separate machines with it had twice
+the host p99, and the next did not.
+
 ### Host latency is still missed
 
 nbdkit's p99 is 0.8 to 2.0 ms, with a third of the machine busy. Here three quarters are, and most threads wait for a CPU longer than they run.
