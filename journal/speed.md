@@ -235,3 +235,60 @@ the link is full at 467,000, so that run is at 79% of the machine's limit.
 
 The ratios of `bench/run sizes` did not improve: 0.35 for mixed writes as before, and 0.31 for 1 MiB writes, from 0.40 on the
 faster machine. That was a single run, in the round with 104 s withheld.
+
+## Third round: the whole machine
+
+### The profile
+
+On the development machine at 340,000 writes/s, in µs of CPU per write, with the largest parts from a profile at 356,000:
+
+| Threads | µs | Largest parts |
+|---|---|---|
+| Splitter event loops | 15.4 | `pwrite` 25%, `recv` 18%, `sendmsg` 9%; user space is flat |
+| Recovery workers | 14.3 | Copies to and from tmpfs 23%, page cache lookups 14%, CRC32C 7% |
+| TLS threads: splitter, relay, recovery | 3.1, 5.6, 7.9 | `memmove` 20%, AES-GCM 16%, the kernel's copies 5 to 13% |
+| Splitter workers, readers | 5.3, 1.3 | LZ4 is 67% of the workers |
+| Appliance event loops, etcd | 4.8, 1.2 | |
+| Load generator, link shaper (not counted) | 9.2, 3.6 | |
+
+The wrong guess was that one loop is the limit. The busiest loop runs 90% of the time, but the same code needs half the time per write on an
+uncrowded machine, and [relieving it](write-path.md#a-queue-of-ordered-jobs) moves the limit to the recovery site within 10%. Meanwhile 7 to 9 vCPUs count as idle while
+appliance threads wait for a CPU as long as they run. Lightly loaded loops use 50 to 60% of a core, mostly per wakeup.
+
+On the machine without AVX-512, 66 µs plus about 14 for the tools fill 32 cores at 400,000 writes/s. The headline's 313,000 is 78% of that.
+
+### Each change by itself
+
+| Change | Result | Kept |
+|---|---|---|
+| Compression into 512 KiB chunks, not one buffer that is then copied (`73a424d`) | Splitter workers 3.8, 4.2, 4.3 µs against 4.0, 4.8, 3.9. The machine's speed drifted; relative to the splitter's TLS thread they take 1.58, 1.56, 1.54 against 1.74, 1.71, 1.70. | Yes |
+| ThinLTO | Total 65.3, 66.0, 59.0 µs against 65.2, 69.1, 67.9, within that drift; splitter loops 22.0, 21.1, 20.9 against 22.3, 21.9, 21.6 | No: every test's link would compile again |
+| `MALLOC_CONF=thp:always,metadata_thp:auto` | Total 70.6, 64.4, 61.1 µs against 65.2, 69.1, 67.9 | No |
+| Volume writes in a queue of jobs (`db97f27`, `16570a8`) | [No higher sustained rate](write-path.md#a-queue-of-ordered-jobs) | No |
+| A busy host paces its grant requests by up to 2 ms while the sequencer queues (`e682da9`) | At 280,000 writes/s: 73.8, 73.8, 74.3 µs against 76.0, 76.2, 75.1, but host p50 2.5, 2.6, 2.9 ms against 1.9, 2.2, 2.0. Offered 330,000: 308, 311, 310 thousand against 324, 304, 317. | No |
+
+The first three rows are alternating runs of 3 hosts at 70,000 writes/s on an idle 8-vCPU guest. The last is from the 32-core machine without AVX-512.
+
+### The result
+
+`5b4d575` sustained 327,000, 308,000 and 313,000 writes/s against the baseline's 208,000, 205,000 and 205,000; see
+[Performance](../docs/performance.md#headline). The hypervisor withheld 3 to 20 vCPU seconds, against up to 317 in the second round, whose one
+undisturbed run gave 315,000. **So the higher median comes mostly from a quieter machine, not from this round's changes.** The margin over 300,000 is 3 to 9%.
+
+### Other request sizes
+
+The worst ratio is that of 1 MiB writes. On the development machine they reached 4,842 per second, or 5.1 GB/s, with 28 of 32 cores busy and
+a growing lag. Replication cannot sustain more than 3.8 GB/s of this data through the 2 GB/s link, which is 0.36 of the 10,600 per second that nbdkit
+reaches on the headline's machine; the measured 0.31 is 86% of that bound. The same bound is 467,000 per second for 8 KiB writes, or 0.67 of nbdkit, so
+the CPUs limit those first, as in the headline.
+
+| Threads, for 1 MiB writes | Share of the CPU | Largest parts |
+|---|---|---|
+| Recovery workers | 28% | Writes to tmpfs 41%, zstd of the re-encoder 13% |
+| TLS threads | 26% | As in the headline |
+| Splitter workers | 17% | `pwrite` 39%, LZ4 29%, CRC32C 12% |
+| Splitter event loops | 11% | `recv` 57% |
+| Load generator, link shaper | 13% | |
+
+What nbdkit also does, `recv` and `pwrite`, is 13% of the total. The avoidable parts are the re-encoder, 4%, and the second checksum of a write that is
+split into records, 1%. Neither would move the ratio past the link's bound, and neither was changed.

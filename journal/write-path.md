@@ -76,3 +76,32 @@ with 4 volumes at queue depth 64; it was not measured on an idle one.
 
 The system time fell by a third of the expected amount, and the user time rose by more. Probable causes, not isolated: four
 more coroutine frames per write, a linear scan of the writes in progress, and zipf's hot blocks waiting for each other.
+
+## A queue of ordered jobs
+
+The shared jobs above made writes to a hot block wait for each other. Commit `db97f27` instead gives a volume above 40,000 writes/s one
+queue, whose single job applies all waiting writes in order, with their checksums and write log entries. Those were 45% of the busiest loop.
+
+One host with one volume, on an idle 8-vCPU guest that also runs both sites; three alternating runs:
+
+| Offered writes/s | Loop µs per write, inline | Queued | Host p50 in ms, inline | Queued | Total CPU µs per write, inline | Queued |
+|---|---|---|---|---|---|---|
+| 60,000 | 6.8, 7.0, 6.8 | 6.1, 6.4, 6.6 | 0.26, 0.34, 0.31 | 0.84, 0.41, 0.64 | 38, 40, 40 | 45, 42, 47 |
+| 120,000 | 4.9, 5.1, 5.0 | 3.3, 3.3, 3.6 | 0.33, 0.50, 0.50 | 2.6, 1.0, 1.6 | 28, 30, 30 | 32, 32, 33 |
+| 170,000 | 5.4, 4.7, 4.6 | 2.7, 2.6, 3.0 | 1.6, 1.6, 1.3 | 26, 15, 42 | 28, 26, 27 | 29, 28, 30 |
+
+The inline build sustained 170,000 writes/s in two of the runs, and 153,000 in the other. So the loop needs under 5 µs per write on an uncrowded machine, and 9 in the headline.
+
+In the headline that version gained nothing, and its profile showed why: when the rate dropped with writes still queued, each overlapping write
+waited, and all of them woke after every job. Commit `16570a8` keeps queueing until the queue is empty. Thousand writes/s that the hosts
+achieved on the 32-core machine without AVX-512, in three alternating runs with a 2 GB journal and 32 MiB volumes:
+
+| Offered | Inline | Queued | Lag growth in ms, inline | Queued |
+|---|---|---|---|---|
+| 280 | 278, 280, 278 | 279, 279, 279 | 11, -78, 10 | -15, -55, -27 |
+| 330 | 272, 290, 280 | 296, 308, 309 | 472, 676, 339 | 716, 892, 384 |
+| 380 | 276, 295, 285 | 331, 343, 307 | 1,550, 1,090, 1,137 | 1,560, 686, 1,221 |
+
+Overloaded hosts get 6 to 20% more, but replication then falls behind, so neither build sustains 330,000 there. With its cost in latency and CPU below
+saturation, the queue was reverted. It would pay where the recovery site has machines of its own, if it started only when the loop is saturated; that
+was not built.
