@@ -36,7 +36,9 @@ Task<> GroupElection::follow_leaders() {
     observe_claims();
     std::erase_if(coordinators_, [&](const auto& entry) {
       const auto& [group, group_id, guard] = entry.second.leadership;
-      if (mirror.get_value<pb::LeaderRecord>(guard.key).revision == guard.revision &&
+      // In a replaced etcd, another leader's record can have the same revision.
+      const auto leader = mirror.get_value<pb::LeaderRecord>(guard.key);
+      if (leader.revision == guard.revision && is_own_record(*leader) &&
           mirror.get_value<pb::GroupSpec>(kGroupPrefix + group)->id() == group_id) {
         return false;
       }

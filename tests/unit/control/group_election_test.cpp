@@ -79,6 +79,28 @@ TEST_F(GroupElectionTest, MirrorOfAReplacedClusterCommitsNothingToItsSuccessor) 
   EXPECT_TRUE(world.scheduler.run_until_complete(mirror.commit({.writes = {{"current", "value"}}})));
 }
 
+TEST_F(GroupElectionTest, LeaderStopsIfAReplacedClusterHasAnotherRecordAtItsRevision) {
+  Node* old_leader = list_leaders().front();
+  const Transaction::Condition guard = old_leader->find_coordinator().value()->leadership.guard;
+  const StoreSnapshot old_cluster = etcd.read_prefix("");
+  etcd.erase_data();
+  Transaction transaction;
+  for (const StoreEntry& entry : old_cluster.entries) {
+    if (!entry.key.starts_with("store/") && entry.key != guard.key)
+      transaction.writes.push_back({entry.key, entry.value});
+  }
+  while (etcd.commit(transaction).value() < guard.revision - 1) {
+  }
+  const ApplianceContext& successor = get_other_node(old_leader).context;
+  pb::LeaderRecord record;
+  record.set_appliance(successor.config.name);
+  record.set_incarnation(successor.membership.get_incarnation());
+  ASSERT_EQ(etcd.commit({.writes = {make_put(guard.key, record)}}).value(), guard.revision);
+  world.scheduler.run_for(10s);
+  ASSERT_EQ(list_leaders().size(), 1);
+  EXPECT_NE(list_leaders().front(), old_leader);
+}
+
 TEST_F(GroupElectionTest, RoutesAnOperationToTheOneLeader) {
   ASSERT_EQ(list_leaders().size(), 1);
   for (Node& node : nodes) EXPECT_EQ(execute_status(node).value()["name"], list_leaders().front()->context.config.name);
