@@ -228,6 +228,8 @@ workflow. Three schedules concentrate on that:
 | `random` | The same, at the source site | Fenced hosts reported no lag to a coordinator that did not know of the failover | They report an unknown lag | `SplitterTest` |
 | `concurrent_commands`, `control_race` | A resync never ended | A dropped zero write of 100 MB was resynced in small records, more slowly than the load dropped the next | Runs of zeros are sent in large records | The splitter's unit tests |
 | `storage_race` | A test image lost acknowledged writes | An appliance forwarded a write into a partition and was killed. Its connection delivered the write afterwards, when the client had reconnected elsewhere and written again. | Each connection replaces the primary's write token | `ExportTest` |
+| `random` | One seed passed, but took 9 minutes: two sequencers started a term every 2 ms | In a replaced etcd, the new leader's record had the revision of the old one's, which was all that the old one compared | It also compares the record | `GroupElectionTest` |
+| `stale_sync_tail` | A failover from old disks lacked a synchronous write, without a warning | A takeover's delayed commit had removed the primary from the set, so nobody read its witness | The witnesses of live copies outside the set count too | `StaleDiskTest` |
 
 Errors of the harness: `rewritten_volume` could draw a 128 KiB buffer with a round trip of 600 ms, which never offers a point;
 and a bit flip was undone up to 20 ms after its stream was left with one copy, long enough for the block to be marked as lost.

@@ -141,6 +141,25 @@ TEST_F(StaleDiskTest, WitnessExposesTheLossOfOneWrite) {
   EXPECT_GT(get_copy_set().salvage_view(), 0);
 }
 
+TEST_F(StaleDiskTest, WitnessOfARemovedPrimaryExposesALoss) {
+  write_blocks(5);
+  const SavedDisks disks = save_member_disks();
+  write_blocks(1);
+  // The delayed commit of a takeover by "b" takes effect as both processes end.
+  pb::CopySet copy_set = get_copy_set();
+  copy_set.set_view(copy_set.view() + 1);
+  copy_set.set_primary("b");
+  copy_set.clear_in_sync();
+  copy_set.add_in_sync("b");
+  put_value(etcd_.read_prefix(kCopySetPrefix).entries.at(0).key, copy_set);
+  world_.network.block_traffic("b", etcd_.get_name());
+  restart_processes_on_disks(disks);
+  world_.scheduler.run_for(1s);
+  world_.network.unblock_traffic("b", etcd_.get_name());
+  wait_for_members("a", {"a", "b"});
+  EXPECT_GT(get_copy_set().salvage_view(), 0);
+}
+
 TEST_F(StaleDiskTest, WitnessAcceptsCurrentDisks) {
   write_blocks(5);
   restart_processes_on_disks(save_member_disks());
