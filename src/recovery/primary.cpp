@@ -1,6 +1,7 @@
 #include "recovery/primary.h"
 
 #include "base/object_bytes.h"
+#include "protocol/group_spec.h"
 #include "protocol/stream_summary.h"
 #include "recovery/copy_query.h"
 
@@ -18,6 +19,16 @@ Result<Batch> parse_and_verify_batch(Buffer payload) {
   ASSIGN_OR_RETURN(Batch batch, Batch::parse(std::move(payload)));
   RETURN_IF_ERROR(batch.verify_stored_bytes());
   return batch;
+}
+
+// A host that has missed a volume's removal would take its released blocks for a mismatch.
+Status check_volume_is_retained(const CopyContext& context, VolumeId volume_id) {
+  const auto spec = context.get_group_spec();
+  const pb::StreamSpec* stream = find_stream(*spec, context.identity.stream_id);
+  if (stream != nullptr && std::ranges::count(stream->volumes(), volume_id, &pb::VolumeSpec::id) != 0) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "volume_id={} was removed from group={}; verify again when its host has released it", volume_id,
+                    spec->name());
 }
 
 }  // namespace
@@ -189,6 +200,7 @@ Task<ReplyResult<pb::HashExtents>> Primary::hash_extents(pb::HashExtents request
     queries.push_back(read_committed(query));
   }
   const std::vector<Result<Buffer>> results = co_await wait_for_all(std::move(queries));
+  if (request.from_every_copy()) CO_RETURN_IF_ERROR(check_volume_is_retained(context_, request.volume_id()));
   pb::HashExtents::Reply reply;
   for (size_t index = 0; index < results.size(); ++index) {
     if (!results[index]) co_return std::unexpected(replicator_.classify_read_error(results[index].error()));

@@ -25,14 +25,34 @@ TEST_F(MaintenanceTest, ScrubPausesLongerAsTheCopyAgesAndStillFindsDamage) {
   wait_for_condition("the second repair", [&] { return get_report("b").repair_count() == 2; });
 }
 
+TEST_F(MaintenanceTest, RemovedVolumeIsNotVerified) {
+  write_blocks(1);
+  spec_.mutable_streams(0)->mutable_volumes(0)->set_id(kVolumeId + 1);
+  put_value(kGroupPrefix + kGroup, spec_);
+  world_.scheduler.run_for(1s);
+  pb::HashExtents request;
+  request.set_volume_id(kVolumeId);
+  *request.mutable_at() = to_proto(get_last_gsn());
+  *request.add_extents() = to_proto(Extent{0, kBlockBytes});
+  request.set_block_bytes(kBlockBytes);
+  request.set_from_every_copy(true);
+  EXPECT_TRUE(has_error_code(run_task(call_primary(request)), ErrorCode::kFailedPrecondition));
+}
+
 TEST_F(MaintenanceTest, RemovedVolumeReleasesItsReplicaOnceItsRecordsAreTrimmed) {
   write_blocks(300);
   trim_log();
   write_blocks(1);
-  spec_.mutable_streams(0)->mutable_volumes(0)->set_id(kVolumeId + 1);
-  put_value(kGroupPrefix + kGroup, spec_);
-  world_.scheduler.run_for(30s);
+  const auto set_volume_id = [this](VolumeId volume_id) {
+    spec_.mutable_streams(0)->mutable_volumes(0)->set_id(volume_id);
+    put_value(kGroupPrefix + kGroup, spec_);
+    world_.scheduler.run_for(30s);
+  };
+  set_volume_id(kVolumeId + 1);
+  // The copies compare only a volume that the specification has.
+  set_volume_id(kVolumeId);
   expect_copies(2, get_last_gsn());
+  set_volume_id(kVolumeId + 1);
   write_blocks(20);
   trim_log();
   for (const char* name : {"a", "b"}) {
