@@ -64,3 +64,41 @@ New guests, at 1fa51ff; `docs/performance.md` has the figures. The 400 hosts had
   appliance with the most traffic received 290 MB/s, 79% of its own plain-TCP figure, and one of its connections to a backup had a round trip of
   27 ms instead of 2. Whether the limit is that machine's tunnel or the single connection of a 40 MB/s stream was not separated.
 - Not built: placement by measured load, several connections for one stream's backup, and a rebuild that yields to replication.
+
+## Fifth set of runs: placement by load
+
+New guests, whose hosts withheld up to 2 of their 8 cores by turns. The runs are too few and too noisy to establish any one change's gain.
+
+**The cap.** `measure-capacity` sends plain TCP along host, relay, primary and backup. In 12 measurements the slowest recovery machine
+received 243 to 304 MB/s (median 257) and the fastest 351 to 433. An even load with two copies is capped by the slowest: 125,000 writes/s
+on eight machines, and about 117,000 on the seven that survive the kill. The sum over all machines would allow 149,000 to 177,000.
+
+**Profile** (`perf record -a`, 3 s, at 110,000 to 125,000 writes/s). A recovery machine is 55 to 70% idle. Tidemark takes 0.5 to 0.9 cores in
+workers, 0.3 to 0.6 in I/O threads and 0.1 to 0.25 in its event loop; the tunnel and its kernel workers take 0.9 to 1.2. The limit is that
+tunnel. On the machine that falls behind, every connection to a backup has its whole congestion window in flight (16 to 40 packets of 60 kB)
+at a round trip of 30 to 75 ms instead of 3, which is the queue of its outgoing link. Which machine that is follows the CPU time that its host
+withholds: with 1.0 to 2.0 cores stolen, one carried 175 to 230 MB/s, after 299 to 364 in the capacity test just before.
+
+| Build | Offered | Before the kill | Kill | Rebuild, from 30 s after the kill |
+|---|---|---|---|---|
+| By count (0f2c89c) | 100,000, rising to 137,000 | Lag 5.8 s after 15 s. The busiest machine receives 14% more than the mean. | None | |
+| By rate (ca8a3b8) | 100,000, rising to 135,000 | Lag 2.3 s, then 0.3 s after 4 moves; busiest 4% over the mean. Grows at 120,000. | None | |
+| The same with BBR for cubic | The same | Overflow after 25 s, while two guests lost over a core each | None | |
+| Primaries leave a backlog, first version | 115,000 | Lag 7 s: it handed primaries to the slow machine | Overflow | |
+| The slow machine is the one with most backlogged copies (1dd726d); the slowest guest replaced | 115,000 | Lag under 1 s, then up to 2.1 s | Lag up to 3.1 s, then 0.4 s | Overflow after 27 s |
+| Replacements avoid it (806dfd6) | 110,000 | Lag 2.0 s, then 0.6 s | Lag 1.0 s | Points stop after 3 s; 1 host overflows |
+| 08ce78f | 110,000 | Lag up to 2.2 s | Lag 2.1 s, then 0.6 s | Points stop after 28 s; 11 hosts overflow |
+| 08ce78f with four connections (edc21c4) | 110,000 | Lag up to 2.8 s | Lag rises to 4 s | Points stop after 54 s |
+| The same | 100,000 | Lag up to 2.8 s | Lag 1.1 s, then 0.6 s | Lag up to 5.2 s. Then a second machine slowed and was lost. |
+| The same | 100,000 | Lag 0.7 s, rising from 3 s before the kill | All machines receive a quarter less for 30 s; 10 hosts overflow. Not diagnosed; a slow relay would do that. | |
+| By count (0f2c89c) | 100,000 | Lag up to 5.9 s | Lag 7 s | Points stop after 3 s; 2 hosts overflow |
+| 08ce78f with four connections | 100,000 | Lag 2.5 s, then 0.6 s | Lag 1.4 s | Lag up to 2.6 s; rebuilt, no overflow, image exact |
+
+- The wrong guess was that uneven hosts were the limit. They cost about 10%; uneven machines cost more, and change by the minute.
+- The first version of the handover looked only at primaries. A slow machine also delays the streams for which it is the backup, so their
+  primaries looked slow too, and either refused the handover or passed their own streams to it.
+- After the replacement, 110,000 writes/s is 94% of the survivors' cap before any rebuild traffic. Points stop when one host overflows,
+  and its resync finds no spare capacity until the load ends.
+- Hysteresis by a timer was not built. Averaging over the duration of a move, and keeping the peak, makes the decision a function of etcd's
+  content, so the coordinators of all groups agree on one move without talking.
+- Not built: moving a copy, and not only the primary role, off a slow machine. It needs a rebuild at the moment when capacity is short.
