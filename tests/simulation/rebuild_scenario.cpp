@@ -11,7 +11,7 @@ constexpr Duration kTakeoverDuration = 8s;
 // Status lags behind a crash by less than this.
 constexpr Duration kStatusDelay = 4s;
 // A backup's log can be larger, if it has missed trims or re-encoding. After a takeover it counts until it is trimmed.
-constexpr int kMaximumExcessSamples = 20;
+constexpr int kMaximumExcessSamples = 5;
 
 Task<> check_journal_size_continuously(Simulation& simulation) {
   const uint64_t size_bytes = simulation.settings.journal_size_bytes;
