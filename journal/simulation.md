@@ -229,7 +229,7 @@ workflow. Three schedules concentrate on that:
 | `concurrent_commands`, `control_race` | A resync never ended | A dropped zero write of 100 MB was resynced in small records, more slowly than the load dropped the next | Runs of zeros are sent in large records | The splitter's unit tests |
 | `storage_race` | A test image lost acknowledged writes | An appliance forwarded a write into a partition and was killed. Its connection delivered the write afterwards, when the client had reconnected elsewhere and written again. | Each connection replaces the primary's write token | `ExportTest` |
 | `random` | One seed passed, but took 9 minutes: two sequencers started a term every 2 ms | In a replaced etcd, the new leader's record had the revision of the old one's, which was all that the old one compared | It also compares the record | `GroupElectionTest` |
-| `stale_sync_tail` | A failover from old disks lacked a synchronous write, without a warning | A takeover's delayed commit had removed the primary from the set, so nobody read its witness | The witnesses of live copies outside the set count too | `StaleDiskTest` |
+| `stale_sync_tail` | A failover from old disks lacked a synchronous write, without a warning | A takeover's delayed commit had removed the primary from the set, so nobody read its witness | A backup with a pending takeover writes its own witness. Polling the removed primary (371cf2a) was tried first, and still failed 1 seed in about 3,800, when that appliance started late. | `StaleDiskTest` |
 | `storage_race` | `verify` raised a false alarm | The source site had missed a volume's removal for longer than the retention, and the copy had released its blocks | The copy refuses the comparison | `MaintenanceTest` |
 
 Errors of the harness: `rewritten_volume` could draw a 128 KiB buffer with a round trip of 600 ms, which never offers a point;

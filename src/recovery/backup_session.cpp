@@ -68,6 +68,10 @@ Task<ReplyResult<pb::Replicate>> BackupSession::apply_in_order(pb::Replicate req
   if (failure_) co_return std::unexpected(*failure_);
   CO_RETURN_IF_ERROR(co_await store_.wait_for_appends());
   if (is_commit) context_.resources.record_commit(start_time);
+  // A pending takeover would remove the primary with its witness, and has a checkpoint from before this message.
+  if (is_current_ && context_.replaced_set_revision == context_.get_copy_set().revision) {
+    context_.witness.record_commit(store_.get_progress().history_id(), view_, store_.get_durable_position());
+  }
   co_return build_reply();
 }
 

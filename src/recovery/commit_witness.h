@@ -1,4 +1,5 @@
-// The progress that an appliance last committed as a stream's primary, kept outside its data directory. It is an exact
+// The progress that an appliance last committed as a stream's primary, or acknowledged during its own takeover,
+// kept outside its data directory. It is an exact
 // checkpoint that survives a crash of the process and a replaced disk, but not a reboot. See journal/stale-disks.md.
 #pragma once
 

@@ -103,6 +103,8 @@ class CopyContext {
   const CopyIdentity identity;
   GroupReportState& report_state;
   CommitWitness witness;
+  // Of the copy set that this copy last tried to replace. While it is current, that commit may still take effect.
+  int64_t replaced_set_revision = 0;
   Signal control_changed;  // The mirror, liveness, free space, the role or a backup's state.
   Signal log_changed;      // Durability, an acknowledgement, or anything that the manager notifies.
 };

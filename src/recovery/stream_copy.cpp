@@ -196,6 +196,7 @@ Task<Status> StreamCopy::start_view(Versioned<pb::CopySet> previous_set, ViewPro
     CO_RETURN_IF_ERROR(store_.check_ready());
     transaction.writes.push_back(make_put(context_.get_checkpoint().key, store_.get_progress()));
   }
+  context_.replaced_set_revision = previous_set.revision;
   CO_RETURN_IF_ERROR(co_await context_.appliance.mirror.commit(std::move(transaction)));
 
   record_view_start(context_, *previous_set, proposal, was_served);

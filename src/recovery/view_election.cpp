@@ -34,10 +34,6 @@ struct Poll {
   void add_copy(const pb::CopySet& copy_set, const std::string& name, pb::CopyProgress progress,
                 pb::CopyProgress witnessed) {
     copies[name] = validate_history(copy_set, std::move(progress));
-    add_witness(copy_set, std::move(witnessed));
-  }
-
-  void add_witness(const pb::CopySet& copy_set, pb::CopyProgress witnessed) {
     witnessed = validate_history(copy_set, std::move(witnessed));
     if (get_rank(witnessed) > get_rank(witnessed_progress)) witnessed_progress = std::move(witnessed);
   }
@@ -92,16 +88,6 @@ Task<Result<bool>> poll_copies(CopyContext& context, const pb::CopySet& copy_set
   }
   CO_RETURN_IF_ERROR(reachability);
   co_return true;
-}
-
-// A takeover whose commit was delayed can remove a primary that has committed batches beyond that takeover's
-// checkpoint. Nothing waits for such a copy, which may be down for good.
-Task<> poll_other_witnesses(CopyContext& context, const pb::CopySet& copy_set, Poll& poll) {
-  for (const std::string& name : context.list_placement()) {
-    if (poll.copies.contains(name) || !context.appliance.membership.is_alive(name)) continue;
-    const auto reply = co_await poll_member(context, name, copy_set.view());
-    if (reply) poll.add_witness(copy_set, reply->witnessed_progress());
-  }
 }
 
 // After a failover no other site has the data, so only the operator may give up on the disks' return.
@@ -181,7 +167,6 @@ Task<Result<std::optional<ViewProposal>>> propose_reconciliation(CopyContext& co
   poll.add_copy(copy_set, own_name, std::move(own_progress), context.witness.read_progress());
   CO_ASSIGN_OR_RETURN(const bool is_vacant, co_await poll_copies(context, copy_set, members, poll));
   if (!is_vacant) co_return std::nullopt;
-  co_await poll_other_witnesses(context, copy_set, poll);
   ProgressMap complete_members = poll.copies;
   std::erase_if(complete_members, [&](const auto& entry) {
     return !contains_name(members, entry.first) || !is_complete(context, poll, entry.second);

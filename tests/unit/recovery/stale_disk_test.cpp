@@ -141,22 +141,27 @@ TEST_F(StaleDiskTest, WitnessExposesTheLossOfOneWrite) {
   EXPECT_GT(get_copy_set().salvage_view(), 0);
 }
 
-TEST_F(StaleDiskTest, WitnessOfARemovedPrimaryExposesALoss) {
+TEST_F(StaleDiskTest, WitnessExposesTheLossOfAWriteThatPrecededADelayedTakeover) {
   write_blocks(5);
+  // The takeover by "b" gets no answer from etcd, and "b" continues as the backup.
+  etcd_.set_quorum(false);
+  world_.network.block_traffic("a", "b");
+  world_.scheduler.run_for(2s);
+  world_.network.unblock_traffic("a", "b");
+  write_blocks(1);
   const SavedDisks disks = save_member_disks();
   write_blocks(1);
-  // The delayed commit of a takeover by "b" takes effect as both processes end.
   pb::CopySet copy_set = get_copy_set();
+  ASSERT_EQ(copy_set.in_sync_size(), 2);
   copy_set.set_view(copy_set.view() + 1);
   copy_set.set_primary("b");
   copy_set.clear_in_sync();
   copy_set.add_in_sync("b");
   put_value(etcd_.read_prefix(kCopySetPrefix).entries.at(0).key, copy_set);
-  world_.network.block_traffic("b", etcd_.get_name());
   restart_processes_on_disks(disks);
-  world_.scheduler.run_for(1s);
-  world_.network.unblock_traffic("b", etcd_.get_name());
-  wait_for_members("a", {"a", "b"});
+  crash_node("a");
+  etcd_.set_quorum(true);
+  wait_for_condition("the next view", [&] { return get_copy_set().view() > copy_set.view(); });
   EXPECT_GT(get_copy_set().salvage_view(), 0);
 }
 
