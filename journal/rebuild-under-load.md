@@ -29,6 +29,8 @@ Changed blocks go before the scan, while they are in the page cache. The scan ke
    20 s of losing it gets priority until it ends, with appends at half its rate. For a load above the transfer's rate, the hosts fall
    behind by no more in total than at three quarters, and for half as long. A backup below a quarter of the load never gets priority, and
    loses it after 2 s at that rate. An average over the whole priority would have taken up to a minute to notice (a875ec0).
+4. **Losing alone was too narrow a test.** In a fault run a catch-up carried 16 MB/s against a load of 15 MB/s, never lost 64 MiB, and left its group
+   degraded for over 180 s. One that has sent less than 1.25 times the load after 45 s now gets priority too.
 
 The transfer yields when commits take over 200 ms, not at a fixed rate, which would have to be set for each disk. It keeps 1.5 times its
 stream's appends, so it still gains. A time slice alone would have yielded nothing, because each stream refills a pipeline of 16 MiB in

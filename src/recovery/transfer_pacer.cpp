@@ -10,6 +10,9 @@ constexpr int64_t kMaximumCreditBytes = 64 * kMebibyte;
 // A replay gets priority if it is this much further behind than it began, after this long...
 constexpr uint64_t kMaximumLossBytes = 64 * kMebibyte;
 constexpr Duration kMinimumReplayDuration = 20s;
+// ...or if it exceeds a load of at least that many bytes by less than this fraction, after this long...
+constexpr int kMinimumGainDivisor = 4;
+constexpr Duration kMaximumBreakEvenDuration = 45s;
 // ...or once appends have waited this long for its hold.
 constexpr Duration kMaximumHoldDelay = 500ms;
 // A backup that receives less than this fraction of the load would stall the group once it is in sync.
@@ -73,10 +76,13 @@ bool TransferPacer::should_pause_transfer(bool has_payload_in_flight) const {
 
 bool TransferPacer::is_backup_fast_enough() const { return sent_bytes_ * kMinimumRateDivisor >= appended_bytes_; }
 
-bool TransferPacer::is_replay_losing() const {
+bool TransferPacer::needs_priority() const {
   if (!is_replaying_log_ || !is_backup_fast_enough()) return false;
-  return hold_delay_ > kMaximumHoldDelay || (appended_bytes_ > sent_bytes_ + kMaximumLossBytes &&
-                                             context_.get_time() - start_time_ > kMinimumReplayDuration);
+  const Duration duration = context_.get_time() - start_time_;
+  const bool is_falling_behind = appended_bytes_ > sent_bytes_ + kMaximumLossBytes && duration > kMinimumReplayDuration;
+  const bool is_breaking_even = appended_bytes_ > kMaximumLossBytes && duration > kMaximumBreakEvenDuration &&
+                                sent_bytes_ < appended_bytes_ + appended_bytes_ / kMinimumGainDivisor;
+  return is_falling_behind || is_breaking_even || hold_delay_ > kMaximumHoldDelay;
 }
 
 void TransferPacer::review_priority() {
@@ -91,7 +97,7 @@ void TransferPacer::review_priority() {
 bool TransferPacer::update_priority() {
   const MonotonicTime now = context_.get_time();
   if (priority_) review_priority();
-  if (!priority_ && is_replay_losing()) {
+  if (!priority_ && needs_priority()) {
     TIDEMARK_PROBE("copy_replay_prioritized");
     priority_ = {now, static_cast<double>(appended_bytes_) / to_seconds(now - start_time_)};
   }

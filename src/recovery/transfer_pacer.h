@@ -45,7 +45,7 @@ class TransferPacer {
   };
 
   bool is_backup_fast_enough() const;
-  bool is_replay_losing() const;
+  bool needs_priority() const;
   // Ends the priority after an interval in which the backup received too little.
   void review_priority();
   void update_budget();

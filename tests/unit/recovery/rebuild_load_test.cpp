@@ -211,6 +211,18 @@ TEST_F(RebuildLoadTest, CatchUpThatKeepsLosingGetsPriority) {
   EXPECT_TRUE(has_backup_joined());
 }
 
+TEST_F(RebuildLoadTest, CatchUpThatBreaksEvenGetsPriority) {
+  constexpr Duration kWriteInterval = 10ms;
+  backup_bytes_per_second_ = kWriteBytes * (1s / kWriteInterval) * 105 / 100;
+  start_catch_up();
+  const Duration start_time = world_.scheduler.get_time();
+  for (Duration due_time = start_time; !has_backup_joined(); due_time += kWriteInterval) {
+    ASSERT_LT(world_.scheduler.get_time(), start_time + 90s);
+    world_.scheduler.run_for(std::max<Duration>(due_time - world_.scheduler.get_time(), 0us));
+    write_large_volume(0);
+  }
+}
+
 TEST_F(RebuildLoadTest, PriorityEndsSoonAfterTheBackupSlowsDown) {
   backup_bytes_per_second_ = 8 * kMebibyte;
   start_catch_up();
