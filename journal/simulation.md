@@ -186,9 +186,19 @@ accepts that coordinator's listing.
 | 1067ed2 | 92,400 new seeds of `random`, and 16,533 of other scenarios | 2, since fixed |
 | fc81bbe | 33,000 new seeds of `random`, and 11,022 of other scenarios | 0 |
 | 527a5f6 | 94,500 new seeds of `random`, and 11,022 of other scenarios | 1, now `late_command` |
+| 5d19cd7 | 72,000 new seeds of `random` | 1 |
+| 43d6200 | 40,000 of `control_race` and `storage_race` | 1 |
+| 0f2c89c | 188,000 of all scenarios, mostly the random schedules | 2, both the harness's |
+| 42e2b46 | 277,000 likewise | 6, two of them the harness's |
+| e584a9f | 375,000, with `concurrent_commands`; 92,000 of them `random` | 90, two of them `random`. About 75 were `concurrent_commands` that did not converge; the 7 that were replayed had one cause, the trimmed target of a revert. |
+| fc49b3f | 144,000; 43,000 `random` | 1 |
+| fc4ab28 | 227,000; 82,000 `random` | 2 |
+| 9145356 | 143,000; 50,000 `random` | 2 |
+| 371cf2a | 116,000; 51,000 `random` | 1 |
+| 5bb9de8 | 78,000; 35,000 `random` | 0 |
 
-The failures were product bugs, listed above, or errors of the harness. The clean run of ef48275 reused the seeds of the
-one before it, and new seeds still fail about once in 60,000.
+The failures were product bugs, listed above and below, or errors of the harness. The clean run of ef48275 reused the seeds of the
+one before it. Every later run used new ones; 1 to 17,000,000 now count as used.
 The rarest probes, `leaving_sync_cancelled` and `copy_failover_writer_fenced`, can be absent from 10,000 seeds.
 
 `retention_24h` first failed its bound on the journal's size; [idle-journal.md](idle-journal.md)
