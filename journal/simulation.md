@@ -196,6 +196,8 @@ accepts that coordinator's listing.
 | 9145356 | 143,000; 50,000 `random` | 2 |
 | 371cf2a | 116,000; 51,000 `random` | 1 |
 | 5bb9de8 | 78,000; 35,000 `random` | 0 |
+| fcc14f8 | 102,480 of `random`, 39,060 of 68 other scenarios, and 3,884 under ASan and UBSan | 0 |
+| fcc14f8 | 4,200 of `rebuild_under_load` | 7, open; see the last section |
 
 The failures were product bugs, listed above and below, or errors of the harness. The clean run of ef48275 reused the seeds of the
 one before it. Every later run used new ones; 1 to 17,000,000 now count as used.
@@ -244,3 +246,18 @@ workflow. Three schedules concentrate on that:
 
 Errors of the harness: `rewritten_volume` could draw a 128 KiB buffer with a round trip of 600 ms, which never offers a point;
 and a bit flip was undone up to 20 ms after its stream was left with one copy, long enough for the block to be marked as lost.
+
+The biased schedules were the first to show nine of the fifteen faults in the table.
+
+## Open: the size bound after a change of primary
+
+`rebuild_under_load` fails 1 seed in 600 at fcc14f8 (16200025, 16360179, 16520136, 16600017, 16600065, 16680146 and 16721004). The
+journal was 1.25 to 1.40 times its 1 MiB when the check failed, and in each seed the last logged events include a change of primary.
+
+One seed of fc4ab28, 12561605, was traced. A stream moved to its preferred primary, whose log was 131 KB larger than the old primary's,
+while the group was at 1.19 times its size and another stream was catching up. Appends stopped, but the size stayed for over 1 s. By
+reading, the catch-up held segments below the trim point, which the coordinator counts as released, so it trimmed nothing more.
+
+Two fixes were considered and not built. Trimming by the total size would repeat until the reports show an effect, and could discard the
+whole window. Deferring a voluntary handover while a copy of the group catches up is local, but a catch-up that never ends would then
+block a drain.
