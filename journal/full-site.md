@@ -226,3 +226,11 @@ the first run explained its lag.
 On separate machines with a slow backup, one stream's points advanced by 0.14 s per second for 35 s. The window shrank above 500 ms of queueing and
 grew only below 200 ms, and other streams can hold a shared disk between the two. It now grows by 1 MiB per round trip there (e2fb986). The
 cause was inferred from the code and reproduced in a unit test, not traced on those machines.
+
+## Ten minutes on the idle machine
+
+Commit `fcc14f8`; `docs/performance.md` has the figures. Both peaks ran without a gap or a resync, and each restore checked 91.8 million writes.
+
+- Forty groups had a host p99 of 13 ms, where the 4 s trials had shown 5 ms. Short trials understate it.
+- One group's longest write took 507 ms, without a gap. Its cause is unknown.
+- Idle use rose from 0.87 to 0.98 cores. These are single runs, and the rise was not attributed.

@@ -33,3 +33,8 @@ issued together. Only rewriting the log in volume order would change that.
 Three runs showed the cold replica at 300 to 600 MB/s, and I suspected the new table reads. The cause was the benchmark's move to a worker
 thread: with `SCHED_BATCH` on a saturated machine, it waits for a time slice after each disk read. The row above is from a run under
 `chrt --other`. An appliance's reads pay the same price when its CPUs are saturated.
+
+## Random reads through NBD
+
+The p99 of 26 ms on separate machines was attributed to two round trips through their tunnels. To check that, `bench/run image-reads` now
+also reads at random on one machine, with the same path through the primary and its backup: the cold p99 is 0.7 ms at every depth.
