@@ -99,6 +99,40 @@ Mistakes of the check itself:
   It is now taken for every image.
 - Faults resumed on a fixed schedule, so they could overlap a healing check. They now resume when every group has passed it.
 
+## Findings of the third round
+
+The load and the faults stayed the same, apart from the bursts. The guests' disks write 200 to 300 MB/s, and the load takes most of
+that, so every rebuild competes with it.
+
+| Commit | Run | Result |
+|---|---|---|
+| 0.2.0 | 4 minutes of faults, then a healing check | The new check of the size bound failed in all 5 groups. Journals reached 4.3 times their size, and a disk filled. |
+| `ca8a3b8` | 2 minutes, a healing check, then 8 minutes | No violation. One group's points advanced by 0.14 s per second for 35 s, without a fault. The inferred cause, a congestion window that did not regrow while a shared disk kept the delay above 200 ms, was changed in `e2fb986`. |
+| `806dfd6` | 7 minutes, with a rollback and two failovers | No violation |
+| `edc21c4` | 3 minutes, then a healing check | **One group was still degraded after 180 s.** Its catch-up received 16 MB/s against 15 MB/s of load, and only one that fell behind got priority. Fixed in `26e12a2`. Another group had a gap of 169 s, and the synchronous one a stall of 98 s. |
+| `fcc14f8` | 27.5 minutes, with healing checks after 2.7 and at the end | **The last healing check failed in all 5 groups.** Not fixed; see below. |
+| `fcc14f8` | 4.6 minutes, ending with the loss of the source site | No violation |
+
+Both of those healing checks followed the schedule that had failed on `edc21c4`. The first time, the disk was not replaced, because a
+copy was missing at each attempt, and the groups healed within 142 s. The second time it was replaced, and a kill also lengthened a
+partition to 36 s, past the 30 s after which copies are reassigned. The appliance returned 0.4 s after that, deleted its copies, and
+idled while the other two were saturated. So `26e12a2` has not been shown to pass the schedule that it was written for.
+
+Two changes suggest themselves, and neither was tried: undo a reassignment whose appliance returns before the new copy is in sync, and
+let a missing copy be rebuilt on the least loaded appliance instead of waiting for all rebuilds before any move.
+
+A failed healing check ends the harness, so the intended single run of 31 minutes became two, and the loads of the first run's last
+6 minutes were not counted. The check after the second run's failback was easy, because the failover had paused the load.
+
+Near the disks' limit, backups still leave the in-sync set without a fault, because they acknowledge nothing for 3 s: 11 times in one
+minute on `ca8a3b8`. They return within seconds. The cause was not traced.
+
+Rereading the documents found one more loss of data under default settings. A rollback waited only 15 s for its undo point, and then
+overwrote writes that existed only on production, although its question promised that it could be undone. Since `57c2983` it waits for
+the resync, and the harness requires every undo bookmark to be complete.
+
+The harness missed one signal, which the kernel had delivered to another thread than the one that waited for it.
+
 ## The code against the specifications
 
 The first reading found one mismatch, and a second one, beside the text of NBD's `doc/proto.md`, another.
