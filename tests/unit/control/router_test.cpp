@@ -2,34 +2,11 @@
 
 #include <gtest/gtest.h>
 
-#include "control/appliance_context.h"
 #include "protocol/group.pb.h"
-#include "rpc/server.h"
-#include "support/simulated_etcd.h"
+#include "support/site_appliance.h"
 
 namespace tidemark {
 namespace {
-
-// The only appliance of a site, with that site's etcd.
-struct SiteAppliance {
-  SiteAppliance(SimulatedWorld& world, Site site, const std::string& name, const std::string& remote_name)
-      : etcd(world, name),
-        runtime(world, disk, {.name = name}),
-        store(etcd.create_client(runtime)),
-        context(runtime,
-                {.name = name, .site = site, .address = name + ":1", .remote_appliances = {remote_name + ":1"}},
-                *store) {
-    EXPECT_TRUE(server.listen(context.config.address));
-  }
-  ~SiteAppliance() { context.dispatcher.cancel_handlers(); }
-
-  SimulatedEtcd etcd;
-  MemoryFileSystem disk;
-  SimulatedRuntime runtime;
-  std::unique_ptr<ControlStore> store;
-  ApplianceContext context;
-  RpcServer server{runtime, context.dispatcher};
-};
 
 // Creates group0, group1, ... with the leaders appliance<index> of `leader_indexes`, and returns the etcd revision.
 int64_t commit_groups(SimulatedEtcd& etcd, const std::vector<uint64_t>& leader_indexes) {

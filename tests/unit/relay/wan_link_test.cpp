@@ -2,31 +2,10 @@
 
 #include <gtest/gtest.h>
 
-#include "control/appliance_context.h"
-#include "rpc/server.h"
-#include "support/simulated_etcd.h"
+#include "support/site_appliance.h"
 
 namespace tidemark {
 namespace {
-
-struct Node {
-  Node(SimulatedWorld& world, Site site, const std::string& name, const std::string& remote_name)
-      : etcd(world, std::string(get_site_name(site))),
-        runtime(world, disk, {.name = name, .site = std::string(get_site_name(site))}),
-        store(etcd.create_client(runtime)),
-        context(runtime,
-                {.name = name, .site = site, .address = name, .wan_address = name, .remote_appliances = {remote_name}},
-                *store) {
-    EXPECT_TRUE(server.listen(name));
-  }
-
-  SimulatedEtcd etcd;
-  MemoryFileSystem disk;
-  SimulatedRuntime runtime;
-  std::unique_ptr<ControlStore> store;
-  ApplianceContext context;
-  RpcServer server{runtime, context.dispatcher};
-};
 
 // One connection of 10 MB/s, whose receiver acknowledges every batch at once.
 class WanLinkTest : public testing::Test {
@@ -56,8 +35,8 @@ class WanLinkTest : public testing::Test {
   }
 
   SimulatedWorld world;
-  Node source{world, Site::kSource, "source0", "recovery0"};
-  Node recovery{world, Site::kRecovery, "recovery0", "source0"};
+  SiteAppliance source{world, Site::kSource, "source0", "recovery0"};
+  SiteAppliance recovery{world, Site::kRecovery, "recovery0", "source0"};
   WanLink link{source.runtime, source.context.router, "recovery0", 1};
   std::map<uint64_t, int> batch_counts;
   TaskScope senders;
