@@ -31,6 +31,8 @@ class File {
   virtual Status read(uint64_t offset, MutableByteSpan destination) = 0;
   // Like read, but returns false instead of waiting for the device.
   virtual bool try_read_cached(uint64_t offset, MutableByteSpan destination) = 0;
+  // Like read, but from the storage and not from the page cache, which it does not fill. It sees every finished write.
+  virtual Status read_uncached(uint64_t offset, MutableByteSpan destination) { return read(offset, destination); }
   // Starts reading `extent` into the page cache. It is only a hint.
   virtual void prefetch(Extent /*extent*/) {}
   virtual Status write(uint64_t offset, ByteSpan source) = 0;
@@ -48,7 +50,7 @@ class File {
   // Returns the first extent at or after `offset` that may hold data; everything before it reads as zeros.
   virtual Result<std::optional<Extent>> find_next_data(uint64_t offset) = 0;
   virtual Result<FileAttributes> get_attributes() = 0;
-  // Takes an advisory lock until the file is closed. kFailedPrecondition if another process holds it.
+  // Excludes other writers (io/exclusive_access.h) until the file is closed. kFailedPrecondition if there is one.
   virtual Status lock_exclusively() = 0;
 };
 

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <linux/fs.h>
 #include <linux/magic.h>
-#include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
@@ -13,6 +12,7 @@
 #include <filesystem>
 
 #include "base/units.h"
+#include "io/exclusive_access.h"
 #include "io/file_descriptor.h"
 #include "io/io_vector.h"
 #include "io/mapped_volatile_file.h"
@@ -23,8 +23,8 @@ namespace {
 
 constexpr uint64_t kStatBlockBytes = 512;
 constexpr uint64_t kPrefetchStepBytes = 128 * kKibibyte;
-// A multiple of every device's logical block size, which fallocate on a block device requires.
-constexpr uint64_t kZeroingAlignmentBytes = 4096;
+// A multiple of every device's logical block size, which direct I/O and fallocate on a block device require.
+constexpr uint64_t kDeviceAlignmentBytes = 4096;
 
 class PosixFile final : public File {
  public:
@@ -48,6 +48,30 @@ class PosixFile final : public File {
 
   bool try_read_cached(uint64_t offset, MutableByteSpan destination) override {
     return read_available(offset, destination, get_non_blocking_flags()) == destination.size();
+  }
+
+  // A direct read first writes back the dirty pages of its range.
+  Status read_uncached(uint64_t offset, MutableByteSpan destination) override {
+    if (is_in_memory_) return read(offset, destination);
+    const WorkerPool::BlockingRegion region;
+    ASSIGN_OR_RETURN(const FileDescriptor direct, reopen_file(descriptor_, path_, O_RDONLY | O_DIRECT));
+    const uint64_t begin = round_down(offset, kDeviceAlignmentBytes);
+    const uint64_t length = round_up(offset + destination.size(), kDeviceAlignmentBytes) - begin;
+    const Buffer storage = Buffer::allocate(length + kDeviceAlignmentBytes);
+    uint8_t* const aligned = storage.data() + (-reinterpret_cast<uintptr_t>(storage.data()) % kDeviceAlignmentBytes);
+    uint64_t filled_bytes = 0;
+    // An unaligned count is the end of the file.
+    while (filled_bytes < length && filled_bytes % kStatBlockBytes == 0) {
+      const ssize_t count =
+          pread(direct.get(), aligned + filled_bytes, length - filled_bytes, static_cast<off_t>(begin + filled_bytes));
+      if (count < 0 && errno == EINTR) continue;
+      if (count < 0) return make_file_error("read", path_);
+      if (count == 0) break;
+      filled_bytes += count;
+    }
+    std::fill(aligned + filled_bytes, aligned + length, 0);
+    std::copy_n(aligned + (offset - begin), destination.size(), destination.data());
+    return {};
   }
 
   Status evict_cached_pages() override {
@@ -93,8 +117,8 @@ class PosixFile final : public File {
     ASSIGN_OR_RETURN(const FileAttributes attributes, get_attributes());
     const uint64_t end = std::min(extent.get_end(), attributes.size_bytes);
     if (extent.offset >= end) return {};
-    const uint64_t aligned_begin = round_up(extent.offset, kZeroingAlignmentBytes);
-    const uint64_t aligned_end = round_down(end, kZeroingAlignmentBytes);
+    const uint64_t aligned_begin = round_up(extent.offset, kDeviceAlignmentBytes);
+    const uint64_t aligned_end = round_down(end, kDeviceAlignmentBytes);
     if (aligned_begin >= aligned_end) return overwrite_with_zeros(extent.offset, end);
     RETURN_IF_ERROR(overwrite_with_zeros(extent.offset, aligned_begin));
     RETURN_IF_ERROR(overwrite_with_zeros(aligned_end, end));
@@ -167,10 +191,14 @@ class PosixFile final : public File {
   }
 
   Status lock_exclusively() override {
-    if (flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0) return {};
-    if (errno != EWOULDBLOCK) return make_file_error("flock", path_);
-    return make_error(ErrorCode::kFailedPrecondition, "path={} is locked by another process; stop that one first",
-                      path_);
+    if (is_block_device_) {
+      ASSIGN_OR_RETURN(device_claim_, claim_block_device(descriptor_, path_));
+      // Another opener has kept the device's page cache alive, and the storage below it may have changed since.
+      RETURN_IF_ERROR(evict_cached_pages());
+    } else {
+      RETURN_IF_ERROR(lock_regular_file(descriptor_, path_));
+    }
+    return lock_image(descriptor_, path_);
   }
 
  private:
@@ -240,6 +268,7 @@ class PosixFile final : public File {
   const bool is_block_device_;
   const bool is_in_memory_;
   const bool can_sync_extents_;
+  FileDescriptor device_claim_;
 };
 
 int get_open_flags(OpenMode mode) {

@@ -6,7 +6,7 @@ namespace tidemark::splitter {
 namespace {
 
 constexpr uint64_t kSliceBytes = 16 * kMebibyte;
-constexpr uint64_t kReadBytes = 256 * kKibibyte;
+constexpr uint64_t kReadBytes = kMebibyte;
 constexpr size_t kMaximumListedExtentCount = 16384;
 
 // Calls `visit(block, bytes)` for each kBlockBytes of each extent.
@@ -16,7 +16,7 @@ Status visit_blocks(File& file, const std::vector<Extent>& extents, Visitor visi
   for (const Extent extent : extents) {
     for (uint64_t offset = extent.offset; offset < extent.get_end(); offset += kReadBytes) {
       const MutableByteSpan bytes = buffer.get_span().first(std::min(kReadBytes, extent.get_end() - offset));
-      RETURN_IF_ERROR(file.read(offset, bytes));
+      RETURN_IF_ERROR(file.read_uncached(offset, bytes));
       for (uint64_t position = 0; position < bytes.size(); position += kBlockBytes) {
         const uint64_t length = std::min(kBlockBytes, bytes.size() - position);
         visit(Extent{offset + position, length}, bytes.subspan(position, length));

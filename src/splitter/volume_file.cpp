@@ -144,8 +144,8 @@ void VolumeFile::account_blocking_time(MonotonicTime start_time, std::optional<u
   if (now - start_time < kBlockingWriteTime) return;
   block_counting_end_time_ = now + kBlockCountingPeriod;
   if (initial_block_count == runtime_.count_thread_blocks()) return;
-  const Duration forgiven_time = (start_time - last_blocking_time_) / kBlockingShareDivisor;
-  blocked_time_ = std::max(blocked_time_ - forgiven_time, 0us) + (now - start_time);
+  const Duration decayed_time = (start_time - last_blocking_time_) / kBlockingShareDivisor;
+  blocked_time_ = std::max(blocked_time_ - decayed_time, 0us) + (now - start_time);
   last_blocking_time_ = now;
   if (blocked_time_ < kBlockingAllowance) return;
   blocked_time_ = 0us;

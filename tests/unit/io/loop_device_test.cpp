@@ -1,7 +1,8 @@
-// Syncs of a real block device: a loop device, whose backing file can refuse writes.
+// Syncs, locks and uncached reads of a real block device: a loop device, whose backing file can refuse writes.
 #include <fcntl.h>
 #include <gtest/gtest.h>
 #include <linux/loop.h>
+#include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 
@@ -58,6 +59,41 @@ TEST_F(LoopDeviceTest, FailureThatOneFileReportedAlsoFailsExtentSyncOfAnother) {
   ASSERT_TRUE(file->write(0, block));
   ASSERT_FALSE(file->sync());
   EXPECT_FALSE(other_file->sync_extents({{Extent{0, 4096}}}));
+}
+
+TEST_F(LoopDeviceTest, LockAndExclusiveOpenExcludeEachOther) {
+  {
+    const FileDescriptor holder(open(device->path.c_str(), O_RDONLY | O_EXCL | O_CLOEXEC));
+    ASSERT_TRUE(holder.is_valid());
+    EXPECT_TRUE(has_error_code(file->lock_exclusively(), ErrorCode::kFailedPrecondition));
+  }
+  ASSERT_TRUE(file->lock_exclusively());
+  EXPECT_FALSE(FileDescriptor(open(device->path.c_str(), O_RDONLY | O_EXCL | O_CLOEXEC)).is_valid());
+}
+
+TEST_F(LoopDeviceTest, LockIsCompatibleWithTheSharedLockOfUdev) {
+  ASSERT_EQ(flock(device->descriptor.get(), LOCK_SH | LOCK_NB), 0);
+  EXPECT_TRUE(file->lock_exclusively());
+}
+
+TEST_F(LoopDeviceTest, UncachedReadAndLockSeeAChangeBelowThePageCache) {
+  std::vector<uint8_t> content(block.size());
+  ASSERT_TRUE(file->read(0, content));
+  ASSERT_EQ(pwrite(backing_file.get(), block.data(), block.size(), 0), block.size());
+  ASSERT_TRUE(file->read(0, content));
+  ASSERT_TRUE(is_all_zeros(content));
+  ASSERT_TRUE(file->read_uncached(0, content));
+  EXPECT_EQ(content, block);
+  ASSERT_TRUE(file->lock_exclusively());
+  ASSERT_TRUE(file->read(0, content));
+  EXPECT_EQ(content, block);
+}
+
+TEST_F(LoopDeviceTest, UnalignedUncachedReadSeesUnsyncedWritesAndZerosPastTheEnd) {
+  ASSERT_TRUE(file->write((1 << 20) - 3, to_bytes("abc")));
+  ASSERT_TRUE(file->read_uncached((1 << 20) - 2, block));
+  EXPECT_EQ(to_text(ByteSpan(block).first(2)), "bc");
+  EXPECT_TRUE(is_all_zeros(ByteSpan(block).subspan(2)));
 }
 
 TEST_F(LoopDeviceTest, ExtentSyncWritesItsExtents) {
