@@ -51,12 +51,13 @@ RpcCaller& Router::get_appliance_route(Site site, const std::string& name, Chann
   }
   const auto record = std::ranges::find(remote_directory_.appliances(), name, &pb::ApplianceRecord::name);
   if (record == remote_directory_.appliances().end()) return get_unknown_route();
-  return clients_.get_client(record->wan_address(), channel_class, connection_index);
+  return clients_.get_client(record->wan_address(), to_wan_class(channel_class), connection_index);
 }
 
 RpcCaller& Router::get_site_route(Site site) {
   if (site == config_.site) return get_appliance_route(site, config_.name);
-  return remote_address_.empty() ? get_unknown_route() : clients_.get_client(remote_address_, ChannelClass::kControl);
+  return remote_address_.empty() ? get_unknown_route()
+                                 : clients_.get_client(remote_address_, ChannelClass::kWanControl);
 }
 
 RpcCaller& Router::get_coordinator_route(Site site, const std::string& group) {
@@ -151,7 +152,7 @@ Task<> Router::poll_remote_directory(std::string address) {
   pb::GetSiteDirectory request;
   request.set_known_version(remote_directory_.version());
   request.set_hold_us(kDirectoryHold.count());
-  auto directory = co_await clients_.get_client(address, ChannelClass::kControl).call(request, kDirectoryTimeout);
+  auto directory = co_await clients_.get_client(address, ChannelClass::kWanControl).call(request, kDirectoryTimeout);
   if (!directory) co_return;
   remote_address_ = address;
   membership_.note_remote_reply();

@@ -25,7 +25,18 @@ struct PeerIdentity {
 enum class ChannelClass : uint8_t {
   kControl,  // Small messages. Socket I/O and TLS run on the runtime's thread, for the lowest latency.
   kBulk,     // Payloads. Socket I/O and TLS may run on other threads.
+  // The same between the sites, where a lost packet need not mean congestion.
+  kWanControl,
+  kWanBulk,
 };
+
+constexpr bool is_bulk_class(ChannelClass channel_class) {
+  return channel_class == ChannelClass::kBulk || channel_class == ChannelClass::kWanBulk;
+}
+
+constexpr ChannelClass to_wan_class(ChannelClass channel_class) {
+  return is_bulk_class(channel_class) ? ChannelClass::kWanBulk : ChannelClass::kWanControl;
+}
 
 inline constexpr size_t kMaximumMessageBytes = size_t{48} << 20;
 

@@ -72,6 +72,10 @@ void set_option(int descriptor, int level, int name, int value) {
   setsockopt(descriptor, level, name, &value, sizeof(value));
 }
 
+bool select_congestion_control(int descriptor, std::string_view algorithm) {
+  return setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, algorithm.data(), algorithm.size()) == 0;
+}
+
 // Accepted sockets inherit the options of the listening one.
 FileDescriptor open_tcp_socket(const tcp::endpoint& endpoint) {
   FileDescriptor descriptor(socket(endpoint.protocol().family(), SOCK_STREAM | kSocketFlags, 0));
@@ -82,9 +86,8 @@ FileDescriptor open_tcp_socket(const tcp::endpoint& endpoint) {
   set_option(descriptor.get(), IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   set_option(descriptor.get(), IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
   set_option(descriptor.get(), IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);
-  // BBR's pacing timers cost more CPU per byte. The system's default stays if it does not permit cubic.
-  constexpr std::string_view kCongestionControl = "cubic";
-  setsockopt(descriptor.get(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(), kCongestionControl.size());
+  // Inside a site, BBR's pacing timers only cost CPU. The system's default stays if it does not permit cubic.
+  select_congestion_control(descriptor.get(), "cubic");
   return descriptor;
 }
 
@@ -240,6 +243,12 @@ bool Socket::is_readable() const {
 
 void Socket::set_user_timeout(Duration timeout) {
   set_option(descriptor_->get(), IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(timeout / 1ms));
+}
+
+Status Socket::set_congestion_control(std::string_view algorithm) {
+  if (select_congestion_control(descriptor_->get(), algorithm)) return {};
+  const int error_number = errno;
+  return make_socket_error(fmt::format("select congestion_control={} for", algorithm), peer_address_, error_number);
 }
 
 void Socket::move_to_loop(EventLoop& loop) {

@@ -15,7 +15,7 @@ namespace tidemark {
 class EventLoop;
 class PolledDescriptor;
 
-// TCP sockets have TCP_NODELAY and keepalive, and use cubic where the system permits it.
+// TCP sockets have TCP_NODELAY and keepalive, and start with cubic where the system permits it.
 class Socket final : public ByteStream {
  public:
   // `address` is "HOST:PORT".
@@ -41,6 +41,7 @@ class Socket final : public ByteStream {
   bool is_readable() const;
   // Fails the connection when sent data stays unacknowledged, or the peer's window closed, for `timeout`.
   void set_user_timeout(Duration timeout);
+  Status set_congestion_control(std::string_view algorithm);
   // No call may be pending.
   void move_to_loop(EventLoop& loop);
   const std::string& get_peer_address() const { return peer_address_; }

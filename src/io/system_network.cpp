@@ -3,6 +3,7 @@
 #include <list>
 #include <thread>
 
+#include "base/log.h"
 #include "io/channel_framing.h"
 #include "io/event_loop.h"
 #include "io/stream_server.h"
@@ -104,12 +105,22 @@ class SystemNetwork final : public Network {
   Result<std::unique_ptr<Channel>> create_channel(std::unique_ptr<TlsStream> stream, ChannelClass channel_class) {
     ASSIGN_OR_RETURN(PeerIdentity peer, stream->get_peer_identity());
     stream->get_socket().set_user_timeout(kUserTimeout);
+    if (channel_class == to_wan_class(channel_class)) select_wan_congestion_control(stream->get_socket());
     EventLoop& loop = runtime_.get_event_loop();
-    if (channel_class == ChannelClass::kControl) {
+    if (!is_bulk_class(channel_class)) {
       return create_tls_channel(loop, loop, std::move(stream), std::move(peer), control_usage_token_);
     }
     IoThread& thread = select_io_thread();
     return create_tls_channel(loop, thread.get_loop(), std::move(stream), std::move(peer), thread.get_usage_token());
+  }
+
+  // Cubic reduces its window after every loss: at 1% loss and 40 ms, a connection carries less than 1 MB/s.
+  void select_wan_congestion_control(Socket& socket) {
+    const Status status = socket.set_congestion_control("bbr");
+    if (status || std::exchange(has_reported_missing_bbr_, true)) return;
+    spdlog::warn(
+        "bbr_unavailable error={}; run `modprobe tcp_bbr`, or packet loss between the sites stalls replication",
+        status.error().message);
   }
 
   IoThread& select_io_thread() {
@@ -128,6 +139,7 @@ class SystemNetwork final : public Network {
   SystemRuntime& runtime_;
   UsageToken control_usage_token_ = create_usage_token();
   std::list<IoThread> io_threads_;
+  bool has_reported_missing_bbr_ = false;
 };
 
 }  // namespace

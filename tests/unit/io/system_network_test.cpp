@@ -1,4 +1,6 @@
 #include <gmock/gmock.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 
 #include "base/units.h"
 #include "io/channel_framing.h"
@@ -53,7 +55,27 @@ class SystemNetworkTest : public SystemRuntimeFixture {
 
 class ChannelClassTest : public SystemNetworkTest, public testing::WithParamInterface<ChannelClass> {};
 
-INSTANTIATE_TEST_SUITE_P(AllClasses, ChannelClassTest, testing::Values(ChannelClass::kControl, ChannelClass::kBulk));
+INSTANTIATE_TEST_SUITE_P(AllClasses, ChannelClassTest,
+                         testing::Values(ChannelClass::kControl, ChannelClass::kBulk, ChannelClass::kWanControl,
+                                         ChannelClass::kWanBulk));
+
+int count_bbr_sockets() {
+  int socket_count = 0;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    std::array<char, 16> algorithm{};
+    socklen_t length = algorithm.size() - 1;
+    getsockopt(std::stoi(entry.path().filename()), IPPROTO_TCP, TCP_CONGESTION, algorithm.data(), &length);
+    if (std::string_view(algorithm.data()) == "bbr") ++socket_count;
+  }
+  return socket_count;
+}
+
+TEST_P(ChannelClassTest, UsesBbrAtBothEndsBetweenSitesOnly) {
+  const auto channel = get_value(connect_channel(GetParam()));
+  ASSERT_TRUE(run_until([&] { return !accepted_channels.empty(); }));
+  const bool is_between_sites = GetParam() == ChannelClass::kWanControl || GetParam() == ChannelClass::kWanBulk;
+  EXPECT_EQ(count_bbr_sockets(), is_between_sites ? 2 : 0);
+}
 
 TEST_P(ChannelClassTest, DeliversMessagesOfEverySizeInOrder) {
   std::vector<size_t> sizes = {0, 1, 16380, 16384, 16385, 300'000, kMaximumMessageBytes};
