@@ -36,6 +36,10 @@ enum RecordFlag : uint16_t {
 
 enum BatchFlag : uint8_t {
   kCompressionDoneFlag = 1,  // Records that are still uncompressed are incompressible.
+  // A volume has not been compared with the stream since it may have been replaced. A splitter's next batch without
+  // this flag confirms the batches that had it.
+  kProvisionalFlag = 2,
+  kWithdrawalFlag = 4,  // The comparison found an old disk: the unconfirmed batches cover no point.
 };
 
 struct RecordHeader {

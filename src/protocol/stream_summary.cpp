@@ -79,6 +79,45 @@ void apply_sync_revision(pb::StreamSummary& summary, const BatchHeader& header) 
   *sessions.rbegin()->mutable_end() = summary.highest_gsn();
 }
 
+// Whether the image after the batch's last record is a state that the volumes had, even if no watermark says so.
+bool ends_consistently(const Batch& batch) {
+  const BatchHeader& header = batch.get_header();
+  if (header.record_count == 0) return header.sync_revision != 0;
+  const bool is_from_splitter = header.state_counter != 0;
+  return header.sync_revision != 0 || !is_from_splitter ||
+         batch.get_record_header(header.record_count - 1).type == RecordType::kRevert;
+}
+
+// Precedes the update of consistent_gsn.
+void apply_provisional_flag(pb::StreamSummary& summary, const BatchHeader& header) {
+  if ((header.flags & kProvisionalFlag) != 0) {
+    if (summary.provisional().has_ended()) summary.clear_provisional();
+    if (!summary.has_provisional()) *summary.mutable_provisional()->mutable_after() = summary.consistent_gsn();
+  } else if (header.state_counter != 0) {
+    summary.clear_provisional();
+  } else if (summary.has_provisional() && header.record_count != 0) {
+    summary.mutable_provisional()->set_has_ended(true);
+  }
+  if (summary.has_provisional() && !summary.provisional().has_ended()) {
+    *summary.mutable_provisional()->mutable_last() = summary.highest_gsn();
+  }
+}
+
+void advance_consistent_gsn(pb::StreamSummary& summary, const Batch& batch) {
+  Gsn gsn = from_proto(ends_consistently(batch) ? summary.highest_gsn() : summary.consistent_gsn());
+  if (batch.get_header().has_watermark()) gsn = std::max(gsn, get_covered_last(batch.get_header()).gsn);
+  *summary.mutable_consistent_gsn() = to_proto(gsn);
+}
+
+void withdraw_provisional_interval(pb::StreamSummary& summary) {
+  if (!summary.has_provisional()) return;
+  if (contains_gsn(summary.provisional(), from_proto(summary.consistent_gsn()))) {
+    *summary.mutable_consistent_gsn() = summary.provisional().after();
+  }
+  *summary.add_withdrawn() = summary.provisional();
+  summary.clear_provisional();
+}
+
 // Returns the last position of each retained epoch, ascending.
 std::vector<StreamPosition> list_epoch_ends(const pb::StreamSummary& summary) {
   std::vector<StreamPosition> ends;
@@ -123,10 +162,34 @@ void apply_batch(pb::StreamSummary& summary, const Batch& batch) {
     *previous_epochs.Add() = to_proto(from_proto(summary.position()));
   }
   *summary.mutable_position() = to_proto(header.get_position());
-  if (header.state_counter != 0) summary.set_state_counter(header.state_counter);
+  *summary.mutable_consistent_gsn() = to_proto(get_consistent_gsn(summary));
+  if (header.state_counter != 0) {
+    summary.set_state_counter(header.state_counter);
+    summary.set_state_epoch(header.epoch);
+  }
   if (header.record_count != 0) apply_records(summary, batch);
   if (header.has_watermark()) apply_watermark(summary, header);
   apply_sync_revision(summary, header);
+  apply_provisional_flag(summary, header);
+  advance_consistent_gsn(summary, batch);
+  if ((header.flags & kWithdrawalFlag) != 0) withdraw_provisional_interval(summary);
+}
+
+Gsn get_consistent_gsn(const pb::StreamSummary& summary) {
+  if (summary.has_consistent_gsn()) return from_proto(summary.consistent_gsn());
+  // Summaries that version 0.3.0 stored lack the field.
+  Gsn gsn = summary.ranges().empty() ? Gsn() : from_proto(summary.ranges().rbegin()->last().gsn());
+  for (const pb::SyncSession& session : summary.sync_sessions()) gsn = std::max(gsn, from_proto(session.end()));
+  return gsn;
+}
+
+bool contains_gsn(const pb::ProvisionalInterval& interval, Gsn gsn) {
+  return from_proto(interval.after()) < gsn && gsn <= from_proto(interval.last());
+}
+
+bool is_withdrawn(const pb::StreamSummary& summary, Gsn gsn) {
+  return std::ranges::any_of(summary.withdrawn(),
+                             [gsn](const pb::ProvisionalInterval& interval) { return contains_gsn(interval, gsn); });
 }
 
 Point get_highest_point(const pb::StreamSummary& summary) {

@@ -20,6 +20,13 @@ void apply_batch(pb::StreamSummary& summary, const Batch& batch);
 // Returns highest_gsn with its label. `summary` must have its last range.
 Point get_highest_point(const pb::StreamSummary& summary);
 
+// Returns the newest GSN at which the stream's image is a state that its volumes had, and no part of a resync or of a
+// withdrawn interval. It is zero before the initial copy has ended.
+Gsn get_consistent_gsn(const pb::StreamSummary& summary);
+
+bool contains_gsn(const pb::ProvisionalInterval& interval, Gsn gsn);
+bool is_withdrawn(const pb::StreamSummary& summary, Gsn gsn);
+
 // Removes the ranges that end before `trim_point`, except the last.
 void trim_summary(pb::StreamSummary& summary, Gsn trim_point);
 

@@ -24,8 +24,7 @@ struct Stream {
     header.term = gsn.term;
     return append_next(header, builder);
   }
-  Status append_watermark(Gsn first, Gsn last) {
-    BatchHeader header;
+  Status append_watermark(Gsn first, Gsn last, BatchHeader header = {}) {
     set_watermark(header, {first, {}}, {last, {}});
     return append_next(header);
   }
@@ -57,6 +56,46 @@ TEST(StreamSummary, RefusesARecordAtOrBelowTheWatermark) {
   ASSERT_TRUE(stream.append_watermark({1, 5}, {1, 9}));
   EXPECT_FALSE(stream.append_write({1, 9}));
   EXPECT_TRUE(stream.append_write({1, 10}));
+}
+
+constexpr BatchHeader kConfirmedHeader{.state_counter = 1};
+constexpr BatchHeader kProvisionalHeader{.flags = kProvisionalFlag, .state_counter = 2};
+
+// The stream covers 1.1 to 1.5, and provisionally 1.8 to 1.9.
+Stream make_provisional_stream() {
+  Stream stream{make_summary({{1, 0}})};
+  EXPECT_TRUE(stream.append_watermark({1, 1}, {1, 5}, kConfirmedHeader));
+  EXPECT_TRUE(stream.append_write({1, 6}, kConfirmedHeader));
+  EXPECT_TRUE(stream.open_epoch(2));
+  EXPECT_TRUE(stream.append_write({1, 7}, kProvisionalHeader));
+  EXPECT_EQ(get_consistent_gsn(stream.summary), (Gsn{1, 5}));
+  EXPECT_TRUE(stream.append_watermark({1, 8}, {1, 9}, kProvisionalHeader));
+  return stream;
+}
+
+TEST(StreamSummary, WithdrawalIncludesTheWatermarksOfAProxy) {
+  Stream stream = make_provisional_stream();
+  ASSERT_TRUE(stream.open_epoch(3) && stream.append_watermark({1, 10}, {1, 12}));
+  EXPECT_EQ(stream.summary.state_epoch(), 2);
+  ASSERT_TRUE(stream.append_next({.flags = kWithdrawalFlag}));
+  EXPECT_FALSE(is_withdrawn(stream.summary, {1, 5}));
+  EXPECT_TRUE(is_withdrawn(stream.summary, {1, 8}) && is_withdrawn(stream.summary, {1, 12}));
+  EXPECT_EQ(get_consistent_gsn(stream.summary), (Gsn{1, 5}));
+}
+
+TEST(StreamSummary, ConfirmedBatchesAreNotWithdrawn) {
+  Stream stream = make_provisional_stream();
+  ASSERT_TRUE(stream.append_next(kConfirmedHeader) && stream.append_next({.flags = kWithdrawalFlag}));
+  EXPECT_FALSE(is_withdrawn(stream.summary, {1, 8}));
+  EXPECT_EQ(get_consistent_gsn(stream.summary), (Gsn{1, 9}));
+}
+
+TEST(StreamSummary, WithdrawalExcludesTheWritesAfterAFailover) {
+  Stream stream = make_provisional_stream();
+  ASSERT_TRUE(stream.open_epoch(3) && stream.append_write({2, 1}) && stream.append_next({.flags = kWithdrawalFlag}));
+  EXPECT_TRUE(is_withdrawn(stream.summary, {1, 9}));
+  EXPECT_FALSE(is_withdrawn(stream.summary, {2, 1}));
+  EXPECT_EQ(get_consistent_gsn(stream.summary), (Gsn{2, 1}));
 }
 
 TEST(StreamSummary, HighestPointHasTheLabelOfTheLastRecordOrWatermark) {
