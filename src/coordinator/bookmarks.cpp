@@ -30,7 +30,10 @@ Status check_name_is_available(const GroupContext& group, const std::string& nam
 }
 
 Status check_hold_is_allowed(const GroupContext& group, const pb::Retention& retention) {
-  const auto is_hold = [](const Pin& pin) { return pin.name().starts_with(kBookmarkPinPrefix); };
+  const auto is_hold = [&](const Pin& pin) {
+    return pin.name().starts_with(kBookmarkPinPrefix) &&
+           group.store.get_bookmark(pin.name().substr(kBookmarkPinPrefix.size()))->cause() == pb::HOLD_CAUSE_OPERATOR;
+  };
   if (static_cast<size_t>(std::ranges::count_if(retention.pins(), is_hold)) >= kMaximumHeldBookmarkCount) {
     return make_error(ErrorCode::kLimitExceeded, "group={} has reached the limit of {} held bookmarks; delete one",
                       group.get_name(), kMaximumHeldBookmarkCount);
@@ -43,7 +46,7 @@ Status reserve_bookmark_slot(GroupContext& group, GroupDraft& draft) {
   const std::vector<Bookmark> bookmarks = list_bookmarks_by_point(group.store);
   if (bookmarks.size() < kMaximumBookmarkCount) return {};
   const auto trimmed = std::ranges::find_if(bookmarks, [&](const Bookmark& bookmark) {
-    return !group.copies.get_points().is_offered(get_bookmark_gsn(bookmark));
+    return !group.copies.get_points().is_offered(get_bookmark_gsn(bookmark), to_host_set(bookmark->excluded_hosts()));
   });
   if (trimmed == bookmarks.end()) {
     return make_error(ErrorCode::kLimitExceeded, "group={} has reached the limit of {} bookmarks; delete one",
@@ -51,6 +54,16 @@ Status reserve_bookmark_slot(GroupContext& group, GroupDraft& draft) {
   }
   remove_bookmark(draft, *trimmed);
   return {};
+}
+
+void replace_write(Transaction& transaction, Transaction::Write write) {
+  std::erase_if(transaction.writes, [&](const Transaction::Write& other) { return other.key == write.key; });
+  transaction.writes.push_back(std::move(write));
+}
+
+Duration get_remaining_hold(const GroupStore& store, const pb::BookmarkRecord& bookmark) {
+  if (bookmark.is_held_indefinitely()) return kAutomaticHoldDuration;
+  return std::max(Duration(bookmark.hold_end_us()) - store.get_elapsed_time(), Duration::zero());
 }
 
 Json describe_bookmark(const std::string& name, Point point) {
@@ -61,19 +74,19 @@ Json describe_bookmark(const std::string& name, Point point) {
 
 }  // namespace
 
-void add_bookmark(GroupContext& group, GroupDraft& draft, const std::string& name, Point point, Duration hold,
-                  uint64_t operation_id) {
-  pb::BookmarkRecord record;
-  record.set_name(name);
-  record.set_operation_id(operation_id);
-  *record.mutable_point() = to_proto(point);
+void set_bookmark(GroupContext& group, GroupDraft& draft, pb::BookmarkRecord record, Duration hold) {
   if (hold > Duration::zero()) {
     record.set_hold_end_us((group.store.get_elapsed_time() + hold).count());
-    set_pin(draft.retention.edit_value(), make_pin(kBookmarkPinPrefix + name, point));
+    // An existing pin records which streams have lost the point.
+    if (const std::string pin_name = kBookmarkPinPrefix + record.name();
+        find_pin(*draft.retention, pin_name) == nullptr) {
+      set_pin(draft.retention.edit_value(),
+              make_pin(pin_name, from_proto(record.point()), to_host_set(record.excluded_hosts())));
+    }
     // Storing the state saves the elapsed time to which hold_end_us is relative.
     draft.state.edit_value();
   }
-  draft.other_keys.writes.push_back(make_put(group.store.get_bookmark(name).key, record));
+  replace_write(draft.other_keys, make_put(group.store.get_bookmark(record.name()).key, record));
 }
 
 Task<Result<Json>> create_bookmark(GroupContext& group, AdminRequest request) {
@@ -107,7 +120,11 @@ Task<Result<Json>> create_bookmark(GroupContext& group, AdminRequest request) {
     RETURN_IF_ERROR(check_last_command(request, group.appliance.mirror));
     RETURN_IF_ERROR(record_creation(draft, request.get_operation_id()));
     RETURN_IF_ERROR(reserve_bookmark_slot(group, draft));
-    add_bookmark(group, draft, name, point, hold, request.get_operation_id());
+    pb::BookmarkRecord record;
+    record.set_name(name);
+    record.set_operation_id(request.get_operation_id());
+    *record.mutable_point() = to_proto(point);
+    set_bookmark(group, draft, std::move(record), hold);
     return {};
   }));
   co_return describe_bookmark(name, point);
@@ -118,9 +135,11 @@ Task<Result<Json>> list_bookmarks(GroupContext& group, AdminRequest /*request*/)
   Json entries = Json::array();
   for (const Bookmark& bookmark : list_bookmarks_by_point(group.store)) {
     Json entry = describe_bookmark(bookmark->name(), from_proto(bookmark->point()));
-    entry["offered"] = group.copies.get_points().is_offered(get_bookmark_gsn(bookmark));
-    const Duration remaining_hold = Duration(bookmark->hold_end_us()) - group.store.get_elapsed_time();
-    entry["hold_remaining_seconds"] = to_seconds(std::max(remaining_hold, Duration::zero()));
+    const HostSet excluded_hosts = to_host_set(bookmark->excluded_hosts());
+    entry["offered"] = group.copies.get_points().is_offered(get_bookmark_gsn(bookmark), excluded_hosts);
+    entry["hold_remaining_seconds"] = to_seconds(get_remaining_hold(group.store, *bookmark));
+    if (bookmark->is_held_indefinitely()) entry["held_indefinitely"] = true;
+    if (!excluded_hosts.empty()) entry["excluded_hosts"] = excluded_hosts;
     entries.push_back(std::move(entry));
   }
   co_return Json{{"bookmarks", std::move(entries)}};
@@ -141,7 +160,7 @@ Task<Result<Json>> delete_bookmark(GroupContext& group, AdminRequest request) {
 }
 
 void remove_bookmark(GroupDraft& draft, const Bookmark& bookmark) {
-  draft.other_keys.writes.push_back(make_delete(bookmark.key));
+  replace_write(draft.other_keys, make_delete(bookmark.key));
   remove_pin(draft.retention.edit_value(), kBookmarkPinPrefix + bookmark->name());
 }
 
@@ -156,7 +175,7 @@ void release_expired_holds(const GroupContext& group, GroupDraft& draft) {
   for (const Pin& pin : retention->pins()) {
     if (!pin.name().starts_with(kBookmarkPinPrefix)) continue;
     const Bookmark bookmark = group.store.get_bookmark(pin.name().substr(kBookmarkPinPrefix.size()));
-    if (Duration(bookmark->hold_end_us()) <= group.store.get_elapsed_time()) {
+    if (get_remaining_hold(group.store, *bookmark) == Duration::zero()) {
       remove_pin(draft.retention.edit_value(), pin.name());
     }
   }

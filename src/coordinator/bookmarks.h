@@ -7,13 +7,15 @@ namespace tidemark::coordinator {
 
 using Bookmark = Versioned<pb::BookmarkRecord>;
 
+// Of the bookmarks that holds.h creates.
+inline constexpr Duration kAutomaticHoldDuration = 24h;
+
 Task<Result<Json>> create_bookmark(GroupContext& group, AdminRequest request);
 Task<Result<Json>> list_bookmarks(GroupContext& group, AdminRequest request);
 Task<Result<Json>> delete_bookmark(GroupContext& group, AdminRequest request);
 
-// Adds a bookmark of the offered `point` to `draft`, regardless of the limits. A zero `hold` adds no pin.
-void add_bookmark(GroupContext& group, GroupDraft& draft, const std::string& name, Point point, Duration hold,
-                  uint64_t operation_id = 0);
+// Stores a bookmark of an offered point, regardless of the limits. A zero `hold` adds no pin.
+void set_bookmark(GroupContext& group, GroupDraft& draft, pb::BookmarkRecord record, Duration hold);
 
 void remove_bookmark(GroupDraft& draft, const Bookmark& bookmark);
 std::vector<Bookmark> list_bookmarks_by_point(const GroupStore& store);

@@ -3,6 +3,7 @@
 #include "coordinator/bookmarks.h"
 #include "coordinator/copy_placement.h"
 #include "coordinator/group_operations.h"
+#include "coordinator/holds.h"
 #include "coordinator/images.h"
 #include "coordinator/point_operations.h"
 #include "coordinator/recovery_coordinator.h"
@@ -92,6 +93,9 @@ void add_admin_handlers(ApplianceContext& context, const GroupElection& election
 void add_rpc_handlers(ApplianceContext& context, const GroupElection& election) {
   add_rpc_handler<pb::ExchangeGroupState>(context, election, [](RecoveryCoordinator& coordinator, auto request) {
     return coordinator.exchange_state(std::move(request));
+  });
+  add_rpc_handler<pb::HoldNewestPoint>(context, election, [](RecoveryCoordinator& coordinator, auto request) {
+    return hold_newest_point(coordinator.get_group(), std::move(request));
   });
   add_rpc_handler<pb::RequestGrant>(context, election, [](RecoveryCoordinator& coordinator, auto request) {
     return coordinator.get_sequencer().request_grant(std::move(request));

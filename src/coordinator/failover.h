@@ -2,6 +2,10 @@
 //
 //   intent committed   [planned: hosts drain]   generation + 1, SERVING_SITE_NONE   streams fenced
 //   cut resolved and pinned   generation begun on every stream   SERVING_SITE_RECOVERY
+//
+// It holds what it abandons: the newest point if the target is earlier, and the newest point of each volume that it
+// leaves out. Acknowledged writes can follow the newest point (final_cut.h). If it would abandon any, it first begins a
+// generation at the final cut, whose only point offers them, and then serves the target in the next generation.
 #pragma once
 
 #include <optional>
@@ -19,8 +23,11 @@ struct FailoverPlan {
 // Validates `request` and resolves its point. It changes nothing.
 Task<Result<FailoverPlan>> plan_failover(GroupContext& group, AdminRequest request);
 
-// Returns the result of `plan` if the group is already in the state that it would produce.
-Task<std::optional<Json>> find_finished_failover(GroupContext& group, FailoverPlan plan);
+// Whether the recovery site already serves what `plan` would serve.
+bool is_failover_finished(GroupContext& group, const FailoverPlan& plan);
+
+// Returns kFailedPrecondition if `plan` is planned, and the finished failover may have left writes behind.
+Status check_finished_failover(GroupContext& group, const FailoverPlan& plan);
 
 // Waits until the volumes serve I/O, and returns `result` with their URIs.
 Task<Json> add_served_volumes(GroupContext& group, Json result);

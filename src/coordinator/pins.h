@@ -18,6 +18,9 @@ inline const std::string kFinalPinPrefix = "final/";        // + index: ended sy
 inline const std::string kLatestPin = "latest";             // The newest offered point, while trimming has passed it.
 inline const std::string kFloorPin = "floor";               // See final_cut.h.
 inline const std::string kFailoverPin = "failover";
+inline const std::string kUndoPin = "undo";  // See failover.h.
+// The cut at which the recovery site took over from production, until the failback ends.
+inline const std::string kFailbackBasePin = "failback_base";
 inline const std::string kRestorePin = "restore";
 inline const std::string kPreviousRestorePin = "previous_restore";
 

@@ -4,8 +4,8 @@
 
 #include "base/log.h"
 #include "control/group_status.h"
-#include "coordinator/bookmarks.h"
 #include "coordinator/copy_placement.h"
+#include "coordinator/holds.h"
 #include "coordinator/images.h"
 #include "coordinator/recovery_report.h"
 #include "coordinator/salvaged_point.h"
@@ -118,6 +118,7 @@ Task<Status> RecoveryCoordinator::run_maintenance_pass() {
     record_resync_total(group_, draft);
     release_closed_images(group_, draft);
     release_expired_holds(group_, draft);
+    maintain_holds(group_, draft);
     drop_trimmed_definitions(draft);
     if (group_.store.get_elapsed_time() >= Duration(draft.state->elapsed_us()) + kElapsedTimeSaveInterval)
       draft.state.edit_value();

@@ -1,8 +1,8 @@
 #include "coordinator/rollback.h"
 
-#include "coordinator/bookmarks.h"
 #include "coordinator/command_record.h"
 #include "coordinator/final_cut.h"
+#include "coordinator/holds.h"
 #include "coordinator/host_progress.h"
 #include "coordinator/point_resolver.h"
 #include "coordinator/restore_steps.h"
@@ -13,9 +13,6 @@ namespace {
 constexpr Duration kAbsenceTimeout = 8s;
 constexpr Duration kUndoPointTimeout = 15s;
 constexpr Duration kDrainStallTimeout = 30s;
-constexpr Duration kUndoHold = 24h;
-constexpr size_t kMaximumUndoBookmarkCount = 16;
-constexpr std::string_view kUndoBookmarkPrefix = "before-rollback-";
 
 Status check_rollback_is_possible(const pb::GroupSpec& spec) {
   if (spec.serving_site() == pb::SERVING_SITE_SOURCE) return {};
@@ -23,18 +20,6 @@ Status check_rollback_is_possible(const pb::GroupSpec& spec) {
                     "group={} is failed over; `failover {} --at WHEN` returns the served volumes to a point, and "
                     "`failback` returns them to the source site",
                     spec.name(), spec.name());
-}
-
-// Returns the bookmark's name. At the limit, it replaces the oldest undo bookmark.
-std::string add_undo_bookmark(GroupContext& group, GroupDraft& draft, Point point) {
-  const std::string name = fmt::format("{}{}", kUndoBookmarkPrefix, point.gsn);
-  std::vector<Bookmark> bookmarks = list_bookmarks_by_point(group.store);
-  std::erase_if(bookmarks, [&](const Bookmark& bookmark) {
-    return !bookmark->name().starts_with(kUndoBookmarkPrefix) || bookmark->name() == name;
-  });
-  if (bookmarks.size() >= kMaximumUndoBookmarkCount) remove_bookmark(draft, bookmarks.front());
-  add_bookmark(group, draft, name, point, kUndoHold);
-  return name;
 }
 
 // Continues a rollback that has lost its target, to `point`. The hosts overwrite the blocks that have changed since
@@ -90,7 +75,7 @@ Task<Status> start_overwriting(GroupContext& group) {
     pb::RestoreIntent& intent = *draft.state.edit_value().mutable_restore();
     if (const std::optional<Point> latest = points.find_latest_point()) {
       raise_floor_to_final_cut(draft.retention.edit_value(), points, *draft.state, *latest);
-      intent.set_undo_bookmark(add_undo_bookmark(group, draft, *latest));
+      intent.set_undo_bookmark(hold_point(group, draft, {pb::HOLD_CAUSE_ROLLBACK, *latest}));
       intent.set_is_undo_complete(is_undo_complete);
     }
     draft.state.edit_value().set_tail_rule(pb::CoordinatorState::TAIL_RULE_NONE);

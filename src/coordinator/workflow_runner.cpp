@@ -4,7 +4,7 @@
 #include "control/command_order.h"
 #include "control/operation_history.h"
 #include "coordinator/failback.h"
-#include "coordinator/failover.h"
+#include "coordinator/point_resolver.h"
 #include "coordinator/restore_steps.h"
 #include "coordinator/rollback.h"
 #include "protocol/group_spec.h"
@@ -28,16 +28,41 @@ WorkflowRunner::WorkflowRunner(GroupContext& group) : group_(group) { tasks_.spa
 Task<Result<Json>> WorkflowRunner::fail_over(AdminRequest request) {
   if (has_begun(request)) co_return co_await await_earlier_attempt(request.get_operation_id());
   CO_ASSIGN_OR_RETURN(FailoverPlan plan, co_await plan_failover(group_, request));
-  if (std::optional<Json> result = co_await find_finished_failover(group_, plan)) {
-    // An earlier failback that is still on its way must not undo this result.
-    CO_RETURN_IF_ERROR(co_await group_.store.commit_command(request, [](GroupDraft&) { return Status(); }));
-    co_return std::move(*result);
-  }
-  // A late attempt must not cancel the running workflow either.
+  // A late attempt must not cancel the running workflow.
   CO_RETURN_IF_ERROR(check_last_command(request, group_.appliance.mirror));
+  CO_ASSIGN_OR_RETURN(const bool is_finished, co_await keep_finished_failover(request, plan));
+  if (is_finished) {
+    Json result = co_await add_served_volumes(group_, Json::object());
+    result.update(describe_point(group_.copies.get_points().find_latest_point().value_or(Point{})));
+    co_return result;
+  }
   const bool replaces_running_workflow = !plan.is_planned;
   co_return co_await begin_and_await(begin_failover(group_, std::move(request), std::move(plan)),
                                      replaces_running_workflow);
+}
+
+Task<Result<bool>> WorkflowRunner::keep_finished_failover(AdminRequest request, FailoverPlan plan) {
+  if (!is_failover_finished(group_, plan)) co_return false;
+  CO_RETURN_IF_ERROR(check_finished_failover(group_, plan));
+  const Semaphore::Reservation lock = co_await start_mutex_.acquire();
+  const bool cancels_failback = group_.store.get_spec()->has_restore();
+  if (cancels_failback) cancel_execution();
+  // As a command, it also stops an earlier failback that is still on its way.
+  CO_RETURN_IF_ERROR(co_await group_.store.commit_command(request, [&](GroupDraft& draft) -> Status {
+    if (!is_failover_finished(group_, plan))
+      return make_error(ErrorCode::kConflict, "the cutover of group={} has begun", group_.get_name());
+    if (draft.spec->has_restore()) remove_restore(draft);
+    return {};
+  }));
+  if (cancels_failback) group_.record_event("failback_cancelled", "a failover keeps the volumes at the recovery site");
+  co_return true;
+}
+
+void WorkflowRunner::cancel_execution() {
+  if (!execution_) return;
+  execution_tasks_.cancel_all();
+  finish_execution(make_error(ErrorCode::kFailedPrecondition, "a later failover of group={} replaced this operation",
+                              group_.get_name()));
 }
 
 Task<Result<Json>> WorkflowRunner::roll_back(AdminRequest request) {
@@ -108,11 +133,7 @@ Task<Result<Json>> WorkflowRunner::begin_and_await(Task<Status> begin, bool repl
   std::shared_ptr<Execution> execution;
   {
     const Semaphore::Reservation lock = co_await start_mutex_.acquire();
-    if (execution_ && replaces_running_workflow) {
-      execution_tasks_.cancel_all();
-      finish_execution(make_error(ErrorCode::kFailedPrecondition,
-                                  "a later failover of group={} replaced this operation", group_.get_name()));
-    }
+    if (replaces_running_workflow) cancel_execution();
     CO_RETURN_IF_ERROR(co_await std::move(begin));
     co_await wait_for_stale_execution();
     execution = execution_ ? execution_ : start_execution();

@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "coordinator/group_context.h"
+#include "coordinator/failover.h"
 
 namespace tidemark::coordinator {
 
@@ -30,6 +30,11 @@ class WorkflowRunner {
     Signal finished;
   };
 
+  // Returns false unless the recovery site already serves what `plan` would. It then cancels a failback in progress,
+  // whose cutover would end the service at the URIs in the result.
+  Task<Result<bool>> keep_finished_failover(AdminRequest request, FailoverPlan plan);
+  // Requires start_mutex_.
+  void cancel_execution();
   // Starts an execution if an intent has none. Returns false if it cannot, because a command holds start_mutex_.
   bool try_resume_workflow();
   Task<> resume_pending_workflows();

@@ -173,7 +173,9 @@ class FailoverRun {
       co_await checker_.close_image(target->id);
     }
     History& history = simulation_.add_history(base);
-    checker_.set_history(generation, &history);
+    // A failover that abandons writes offers them in a generation of their own, before the served one.
+    const bool may_abandon_writes = target || !excluded_host_.empty();
+    checker_.set_history(may_abandon_writes ? deployment_.get_spec().generation() : generation, &history);
     const auto connect = [this](const VolumeLayout& layout) { return deployment_.open_served_volume(layout.name); };
     workload_ = simulation_.create_workload(history, {.name = "the failed-over group",
                                                       .volumes = served_volumes_,

@@ -1,0 +1,109 @@
+"""Every workflow holds a point of the content that it overwrites or abandons."""
+
+import concurrent.futures
+import contextlib
+import os
+
+import nbd
+import pytest
+
+from harness import CommandError, connect_nbd, hash_volumes, parse_point, wait_until
+
+BLOCK_BYTES = 4096
+
+
+def list_bookmarks(cluster):
+    return {entry["name"]: entry for entry in cluster.run_admin_command("bookmark", "list", "group0")["bookmarks"]}
+
+
+def wait_until_history_is_trimmed(cluster):
+    """Returns once only pins keep the points that exist now."""
+    point = parse_point(cluster.create_bookmark()["point"])
+    cluster.run_admin_command("group", "update", "group0", retention="1s", yes=True)
+    wait_until(lambda: parse_point(cluster.list_points()["ranges"][-1]["first"]) > point, "trimming")
+
+
+def write_until_fenced(volume, acknowledged_blocks):
+    with contextlib.suppress(nbd.Error), connect_nbd(volume["nbd_uri"]) as handle:
+        for offset in range(0, volume["size_bytes"], BLOCK_BYTES):
+            block = os.urandom(BLOCK_BYTES)
+            handle.pwrite(block, offset)
+            acknowledged_blocks.append(block)
+
+
+def fail_over_under_load(cluster, volumes, **options):
+    """Returns the failover's result, and for each volume name the data that was acknowledged from offset 0 on."""
+    blocks = {volume["name"]: [] for volume in volumes}
+    with concurrent.futures.ThreadPoolExecutor(len(volumes)) as executor:
+        for volume in volumes:
+            executor.submit(write_until_fenced, volume, blocks[volume["name"]])
+        wait_until(lambda: all(blocks.values()), "a write to every volume")
+        result = cluster.fail_over(**options)
+    return result, {name: b"".join(entries) for name, entries in blocks.items()}
+
+
+def check_image_starts_with(cluster, when, expected_data):
+    with cluster.open_image(when) as image:
+        assert {volume["name"] for volume in image["volumes"]} == set(expected_data)
+        for volume in image["volumes"]:
+            with connect_nbd(volume["nbd_uri"]) as handle:
+                data = expected_data[volume["name"]]
+                assert handle.pread(len(data), 0) == data, volume["name"]
+
+
+@pytest.mark.parametrize("writing_site", ["source", "recovery"])
+def test_failover_to_an_earlier_point_holds_every_acknowledged_write(start_cluster, writing_site):
+    cluster = start_cluster(mode="sync")
+    point, point_hashes = cluster.write_and_bookmark(20)
+    volumes = cluster.fail_over()["volumes"] if writing_site == "recovery" else cluster.get_volumes()
+    failover, expected_data = fail_over_under_load(cluster, volumes, at=point)
+    assert hash_volumes(failover) == point_hashes
+
+    wait_until_history_is_trimmed(cluster)
+    check_image_starts_with(cluster, failover["undo_bookmark"], expected_data)
+    undo_hashes = cluster.hash_point(failover["undo_bookmark"])
+    assert hash_volumes(cluster.fail_over(at=failover["undo_bookmark"])) == undo_hashes
+
+
+@pytest.mark.parametrize("writing_site", ["source", "recovery"])
+def test_exclusion_holds_every_acknowledged_write(start_cluster, writing_site):
+    cluster = start_cluster(mode="sync")
+    volumes = cluster.fail_over()["volumes"] if writing_site == "recovery" else cluster.get_volumes()
+    failover, expected_data = fail_over_under_load(cluster, volumes, exclude_host="host1")
+    wait_until_history_is_trimmed(cluster)
+    check_image_starts_with(cluster, failover["exclusion_bookmarks"][-1], expected_data)
+
+
+def test_last_image_of_an_excluded_host_is_held_until_it_is_protected_again(cluster):
+    _, hashes = cluster.write_and_bookmark()
+    cluster.kill_nodes("host1")
+    name = cluster.fail_over(exclude_host="host1")["exclusion_bookmarks"][0]
+    wait_until_history_is_trimmed(cluster)
+    assert cluster.hash_point(name) == hashes
+    assert list_bookmarks(cluster)[name]["held_indefinitely"]
+
+    cluster.run_admin_command("failback", "group0", yes=True)
+    assert list_bookmarks(cluster)[name]["held_indefinitely"]
+    cluster.start_nodes("host1")
+    wait_until(lambda: "held_indefinitely" not in list_bookmarks(cluster)[name], "the start of the hold's expiry")
+    assert cluster.hash_point(name) == hashes
+
+
+def test_rollbacks_evict_only_their_own_bookmarks(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, rtt="1ms")
+    cluster.create_bookmark("before-rollback-test", hold="1h")
+    undo_names = [
+        cluster.run_admin_command("rollback", "group0", at="before-rollback-test", yes=True)["undo_bookmark"]
+        for _ in range(17)
+    ]
+    wait_until(lambda: undo_names[0] not in list_bookmarks(cluster), "the eviction of the oldest undo bookmark")
+    assert set(list_bookmarks(cluster)) == {"before-rollback-test", *undo_names[1:]}
+
+
+def test_planned_failover_succeeds_only_if_production_was_drained(cluster):
+    cluster.fail_over(planned=True)
+    assert cluster.fail_over(planned=True)["volumes"]
+    cluster.run_admin_command("failback", "group0", yes=True)
+    cluster.fail_over()
+    with pytest.raises(CommandError, match="already failed over without draining"):
+        cluster.fail_over(planned=True)
