@@ -40,8 +40,9 @@ Output create_status_output(const Json& status) {
   Json summary = {{"lag_seconds", format_with_limit("lag_seconds", "lag_limit_seconds")},
                   {"window_seconds", format_with_limit("window_seconds", "retention_seconds")},
                   {"journal_bytes", format_with_limit("journal_bytes", "journal_size_bytes")}};
-  for (const char* field : {"group", "state", "mode", "lagging", "degraded", "reasons", "warnings", "latest_point",
-                            "latest_time", "sequencer", "restore", "bandwidth_limit_bytes_per_second"}) {
+  for (const char* field :
+       {"group", "health", "failover_ready", "state", "mode", "lagging", "degraded", "reasons", "warnings",
+        "latest_point", "latest_time", "sequencer", "restore", "bandwidth_limit_bytes_per_second"}) {
     if (status.contains(field) && status[field] != 0) summary[field] = status[field];
   }
   std::string text = format_result(summary);
@@ -49,7 +50,8 @@ Output create_status_output(const Json& status) {
     if (!status.value(field, Json()).empty())
       text += fmt::format("\n{}:\n{}", field, format_table(status[field], columns));
   };
-  append_table("hosts", {"name", "presence", "lag_seconds", "buffered_bytes", "resync_remaining_bytes"});
+  append_table("hosts",
+               {"name", "presence", "report_age_seconds", "lag_seconds", "buffered_bytes", "resync_remaining_bytes"});
   append_table("copies", {"appliance", "alive", "stream_count", "in_sync_count", "journal_bytes", "replica_bytes",
                           "disk_available_bytes"});
   append_table("volumes", {"name", "nbd_uri"});
@@ -58,7 +60,7 @@ Output create_status_output(const Json& status) {
 
 Output create_group_list_output(const Json& result) {
   const std::string text =
-      format_table(result.at("groups"), {"group", "state", "mode", "lag_seconds", "degraded", "latest_time",
+      format_table(result.at("groups"), {"group", "health", "state", "mode", "lag_seconds", "degraded", "latest_time",
                                          "window_seconds", "journal_bytes", "reasons"});
   return {result, text + format_warnings(result)};
 }

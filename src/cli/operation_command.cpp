@@ -14,11 +14,14 @@ namespace {
 constexpr Duration kWatchInterval = 1s;
 
 const std::vector<std::string> kLeadingFields = {
-    "ok",           "image",       "name",           "point",         "time",     "group",   "site",
-    "state",        "mode",        "lagging",        "lag_seconds",   "degraded", "reasons", "warnings",
-    "latest_point", "latest_time", "window_seconds", "journal_bytes", "first",    "last",    "first_time",
-    "last_time",    "after",       "before",         "ranges",        "gaps",     "kind",    "principal",
-    "volume",       "offset",      "length",         "alive",         "draining", "nbd_uri", "host"};
+    "ok",       "image",        "name",        "point",          "time",
+    "group",    "site",         "health",      "failover_ready", "state",
+    "mode",     "lagging",      "lag_seconds", "degraded",       "reasons",
+    "warnings", "latest_point", "latest_time", "window_seconds", "journal_bytes",
+    "first",    "last",         "first_time",  "last_time",      "after",
+    "before",   "ranges",       "gaps",        "kind",           "principal",
+    "volume",   "offset",       "length",      "alive",          "draining",
+    "nbd_uri",  "host"};
 
 Json collect_arguments(const OperationCommand& definition, const Arguments& arguments) {
   Json values = Json::object();

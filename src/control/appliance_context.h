@@ -4,6 +4,7 @@
 #include "config/node_config.h"
 #include "control/admin_service.h"
 #include "control/control_mirror.h"
+#include "control/etcd_heartbeat.h"
 #include "control/event_log.h"
 #include "control/keys.h"
 #include "control/membership.h"
@@ -20,6 +21,7 @@ struct ApplianceContext {
   Runtime& runtime;
   const ApplianceConfig config;
   ControlMirror mirror;
+  EtcdHeartbeat heartbeat{runtime, mirror};
   RpcDispatcher dispatcher;
   RpcClientPool clients{runtime, dispatcher};
   Membership membership{runtime, config, mirror, dispatcher, clients};

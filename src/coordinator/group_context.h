@@ -5,6 +5,7 @@
 
 #include "coordinator/copy_monitor.h"
 #include "coordinator/group_store.h"
+#include "coordinator/journal_size_estimator.h"
 
 namespace tidemark::coordinator {
 
@@ -26,6 +27,7 @@ struct GroupContext {
   std::optional<pb::SourceReport> source_report;
   // When `source_report` arrived or, without one, when this coordinator started.
   MonotonicTime source_report_time = runtime.get_monotonic_time();
+  JournalSizeEstimator journal_size_estimator;
   CopyMonitor copies{appliance, store, changed};
 };
 

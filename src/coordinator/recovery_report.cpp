@@ -187,12 +187,13 @@ Json describe_copies(const GroupContext& group) {
 }
 
 Json describe_restore(const GroupContext& group, const pb::GroupSpec& spec) {
-  constexpr std::array kPhaseNames = {"prepare", "copy", "overwrite"};
+  constexpr std::array kPhaseNames = {"prepare", "copy", "overwrite", "save"};
   const pb::HostReport::RestoreProgress progress = sum_restore_progress(group, spec);
   return {{"kind", spec.restore().kind() == pb::Restore::KIND_ROLLBACK ? "rollback" : "failback"},
           {"phase", kPhaseNames.at(spec.restore().phase())},
           {"point", format_gsn(from_proto(spec.restore().cut().point()))},
           {"transferred_bytes", progress.transferred_bytes()},
+          {"saved_bytes", progress.saved_bytes()},
           {"remaining_bytes", progress.remaining_bytes()}};
 }
 

@@ -2,6 +2,7 @@
 
 #include "io/ticks.h"
 #include "protocol/group_spec.h"
+#include "recovery/deletion_detector.h"
 #include "recovery/overlay_collector.h"
 
 namespace tidemark {
@@ -23,6 +24,7 @@ constexpr Duration kMeasurementInterval = 1ms;
 CopyMaintenance::CopyMaintenance(CopyContext& context, CopyStore& store) : context_(context), store_(store) {
   tasks_.spawn(run());
   tasks_.spawn(remove_closed_overlays(context, store));
+  tasks_.spawn(detect_deleted_files(context, store));
 }
 
 Task<> CopyMaintenance::run() {

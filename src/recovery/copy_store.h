@@ -20,6 +20,7 @@ class CopyStore {
  public:
   CopyStore(CopyContext& context, std::string directory);
 
+  const std::string& get_directory() const { return directory_; }
   bool is_closed() const { return failure_.has_value(); }
   bool is_ready() const { return !failure_ && files_; }
   // The error that closed the store, or an error if it is blank.

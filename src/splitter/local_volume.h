@@ -3,6 +3,7 @@
 
 #include "config/node_config.h"
 #include "protocol/gsn.h"
+#include "splitter/request_failure.h"
 #include "splitter/volume_evidence.h"
 
 namespace tidemark::splitter {
@@ -58,6 +59,7 @@ class LocalVolume {
   // Maintained by the volume's exports. A write is active from its admission to its acknowledgement.
   uint32_t client_count = 0;
   uint32_t active_write_count = 0;
+  RequestFailure request_failure;
   // Increased by a restore. Older exports then fail every request, because their clients cache the previous content.
   uint64_t export_generation = 0;
   bool is_being_accepted = false;

@@ -261,6 +261,10 @@ pb::HostReport::Stream Stream::build_report() {
                                       member->unverified.get_total_bytes());
     const std::optional<Error>& sync_failure = member->volume.get_file().get_sync_failure();
     if (problem.empty() && sync_failure) problem = sync_failure->message;
+    if (problem.empty()) {
+      problem = member->volume.request_failure.describe_failure(member->volume.get_name(),
+                                                                host_.runtime.get_monotonic_time());
+    }
   }
   if (resynchronizer_) report.set_resync_bytes_per_second(resynchronizer_->get_bytes_per_second());
   if (problem.empty() && resynchronizer_) problem = resynchronizer_->get_problem();

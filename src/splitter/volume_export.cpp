@@ -31,9 +31,11 @@ Result<WriteReceipt> record_local_write(LocalVolume& volume, LocalWrite write, S
   StreamVolume* member = volume.membership;
   if (!status) {
     TIDEMARK_PROBE("splitter_local_write_failed");
+    volume.request_failure.record_failure(write.extent, status.error(), now);
     if (member != nullptr) member->writer.mark_dirty(*member, write.extent, pb::GAP_REASON_LOCAL_WRITE_ERROR);
     return std::unexpected(std::move(status).error());
   }
+  volume.request_failure.record_successful_write(write.extent);
   if (member == nullptr) return WriteReceipt();
   volume.get_evidence().note_write(write);
   const uint64_t ticket = member->writer.record_write(*member, std::move(write), now);
@@ -72,6 +74,7 @@ class VolumeExport final : public BlockDevice {
   Task<Result<Buffer>> read(Extent extent) override {
     CO_RETURN_IF_ERROR(check_usable());
     Result<Buffer> data = co_await file_.read(extent);
+    if (!data) record_failure(extent, data.error());
     // A client must not act on a write that could still be missing from a later point. A read can wait for writes, so
     // this check follows it.
     if (const StreamVolume* member = volume_.membership) {
@@ -109,6 +112,10 @@ class VolumeExport final : public BlockDevice {
   }
 
  private:
+  void record_failure(Extent extent, const Error& error) {
+    volume_.request_failure.record_failure(extent, error, host_.runtime.get_monotonic_time());
+  }
+
   Status check_usable() const {
     if (volume_.export_generation != export_generation_) {
       return make_error(ErrorCode::kPermissionDenied, "volume={} was restored; connect again", volume_.get_name());
@@ -148,8 +155,9 @@ class VolumeExport final : public BlockDevice {
     } else if (file_.must_delay_write(extent)) {
       TIDEMARK_PROBE("splitter_write_waits_for_overlap");
       co_await file_.get_write_finished_signal().wait();
-    } else {
-      CO_RETURN_IF_ERROR(co_await volume_.get_store().store());
+    } else if (const Status stored = co_await volume_.get_store().store(); !stored) {
+      record_failure(extent, stored.error());
+      co_return stored;
     }
     co_return Status();
   }
