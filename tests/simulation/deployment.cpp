@@ -97,9 +97,32 @@ Task<Result<std::shared_ptr<VolumeConnection>>> Deployment::open_volume(Json vol
   const std::string uri = volume.at("nbd_uri");
   const size_t node_start = uri.find("://") + 3;
   TIDEMARK_CHECK(uri.starts_with("nbd"), "volume={} has an invalid nbd_uri", volume.dump());
-  Node& node = get_node(uri.substr(node_start, uri.find(':', node_start) - node_start));
+  const std::vector<Node*> appliances = list_appliances(Site::kRecovery);
+  Node& node = settings_.reconnect_probability > 0
+                   ? *world_.scheduler.get_random().draw_element(appliances)
+                   : get_node(uri.substr(node_start, uri.find(':', node_start) - node_start));
   co_return co_await VolumeConnection::open(node, uri.substr(uri.find('/', node_start) + 1),
                                             get_layout(volume.at("name")));
+}
+
+Task<Result<Image>> Deployment::read_volumes(Json volumes) {
+  Image image;
+  for (const Json& volume : volumes) {
+    CO_ASSIGN_OR_RETURN(const auto connection, co_await open_volume(volume));
+    CO_ASSIGN_OR_RETURN(image[volume.at("name")], co_await connection->read_volume());
+  }
+  co_return image;
+}
+
+Task<Image> Deployment::read_served_volumes() {
+  const auto has_volumes = [](const Json& status) { return !status.value("volumes", Json::array()).empty(); };
+  while (true) {
+    const Json status = co_await wait_for_status(Site::kRecovery, has_volumes);
+    Result<Image> image = co_await read_volumes(status.at("volumes"));
+    if (image) co_return std::move(*image);
+    spdlog::info("simulation_volume_unreadable error={}", image.error().message);
+    co_await sleep_for(sites_->client_runtime, kRetryInterval);
+  }
 }
 
 Task<Result<std::shared_ptr<VolumeConnection>>> Deployment::open_served_volume(std::string name) {

@@ -49,6 +49,10 @@ class Deployment {
   void install_host_disk(Node& host, bool are_volumes_grown);
   // Opens an element of the `volumes` array of an admin result.
   Task<Result<std::shared_ptr<VolumeConnection>>> open_volume(Json volume);
+  // Reads every element of such an array.
+  Task<Result<Image>> read_volumes(Json volumes);
+  // Reads every volume that the failed-over group serves, and repeats that until it succeeds.
+  Task<Image> read_served_volumes();
   // Opens a volume of the failed-over group.
   Task<Result<std::shared_ptr<VolumeConnection>>> open_served_volume(std::string name);
 

@@ -46,6 +46,11 @@ History::OperationIndex History::begin_write(const std::string& volume, CellRang
 
 void History::fail_write(OperationIndex index) { operations_[index].end_tick = counter_.take_tick(); }
 
+void History::fail_pending_writes() {
+  const Tick now = counter_.take_tick();
+  for (Operation& operation : operations_) operation.end_tick = std::min(operation.end_tick, now);
+}
+
 void History::acknowledge_write(OperationIndex index, bool is_durable) {
   Operation& operation = operations_[index];
   Volume& volume = volumes_.at(operation.volume);
@@ -96,7 +101,36 @@ void History::check_read(const std::string& volume, size_t first_cell, const Vol
   check_cells(volume, first_cell, content, window, &Operation::acknowledgement_tick, source);
 }
 
+void History::record_read(const std::string& volume, size_t first_cell, const VolumeImage& content, TickRange window,
+                          const std::string& source) {
+  check_read(volume, first_cell, content, window, source);
+  for (size_t index = 0; index < content.size(); ++index) {
+    const WriteId id = content[index];
+    std::vector<Observation>& observations = volumes_.at(volume).observations[first_cell + index];
+    if (!observations.empty() && observations.back().id == id) continue;
+    // Many writes store zeros, so zeros may return.
+    const auto first = id == kZerosId ? observations.end() : std::ranges::find(observations, id, &Observation::id);
+    const auto replacement = std::find_if(first, observations.end(), [&](const Observation& other) {
+      return other.id != id && other.window.first > first->window.last && other.window.last < window.first;
+    });
+    TIDEMARK_CHECK(
+        replacement == observations.end(),
+        "{} has applied a write twice: reads returned write={} within {}, write={} within {}, and within {}: {}",
+        source, id, format_range(first->window), replacement->id, format_range(replacement->window),
+        format_range(window), describe_cell(volume, first_cell + index, id));
+    observations.push_back({id, window});
+  }
+}
+
 TickRange History::check_image(const Image& image, TickRange window, const std::string& source) const {
+  const std::expected<TickRange, std::string> ticks = find_cut_ticks(image, window);
+  TIDEMARK_CHECK(ticks.has_value(), "{} is not a consistent cut within window={}\n{}", source, format_range(window),
+                 ticks.error());
+  for (const auto& [volume, content] : image) check_atomicity(volume, content, source);
+  return *ticks;
+}
+
+std::expected<TickRange, std::string> History::find_cut_ticks(const Image& image, TickRange window) const {
   struct CellReference {
     const Image::value_type* volume = nullptr;
     size_t cell = 0;
@@ -115,18 +149,18 @@ TickRange History::check_image(const Image& image, TickRange window, const std::
     for (size_t cell = 0; cell < versions.size(); ++cell) {
       list_valid_ranges(versions[cell], volume.second[cell], &Operation::acknowledgement_tick, valid);
       intersect_ranges(candidates, valid, remaining);
-      TIDEMARK_CHECK(
-          !remaining.empty(),
-          "{} is not a consistent cut within window={}\nconflict: {}\nlower bound {}: {}\nupper bound {}: {}", source,
-          format_range(window), describe_reference({&volume, cell}), format_tick(candidates.front().first),
-          describe_reference(lower_bound), format_tick(candidates.back().last), describe_reference(upper_bound));
+      if (remaining.empty()) {
+        return std::unexpected(fmt::format("conflict: {}\nlower bound {}: {}\nupper bound {}: {}",
+                                           describe_reference({&volume, cell}), format_tick(candidates.front().first),
+                                           describe_reference(lower_bound), format_tick(candidates.back().last),
+                                           describe_reference(upper_bound)));
+      }
       if (remaining.front().first != candidates.front().first) lower_bound = {&volume, cell};
       if (remaining.back().last != candidates.back().last) upper_bound = {&volume, cell};
       candidates.swap(remaining);
     }
-    check_atomicity(volume.first, volume.second, source);
   }
-  return {candidates.front().first, candidates.back().last};
+  return TickRange{candidates.front().first, candidates.back().last};
 }
 
 History::OperationIndex History::add_state(const std::string& volume, const VolumeImage& content,
@@ -135,6 +169,7 @@ History::OperationIndex History::add_state(const std::string& volume, const Volu
   operations_.push_back(operation);
   auto& versions = volumes_.at(volume).cells;
   for (size_t cell = 0; cell < versions.size(); ++cell) versions[cell].push_back({index, content[cell]});
+  volumes_.at(volume).observations.assign(versions.size(), {});
   return index;
 }
 

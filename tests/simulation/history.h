@@ -2,6 +2,7 @@
 // the product and knows nothing of GSNs.
 #pragma once
 
+#include <expected>
 #include <map>
 #include <string>
 #include <vector>
@@ -53,6 +54,8 @@ class History {
   OperationIndex begin_write(const std::string& volume, CellRange cells, WriteId id);
   // A failed write may have taken effect on any of its cells.
   void fail_write(OperationIndex index);
+  // For clients that disconnect without waiting for their writes.
+  void fail_pending_writes();
   void acknowledge_write(OperationIndex index, bool is_durable);
   // The writes to `volume` that ended before `issue_tick` are now durable.
   void record_flush(const std::string& volume, Tick issue_tick);
@@ -65,6 +68,13 @@ class History {
   // Each cell must have had its value at some tick of `window`.
   void check_read(const std::string& volume, size_t first_cell, const VolumeImage& content, TickRange window,
                   const std::string& source) const;
+  // Like check_read. It also requires that a write which was read and then replaced is never read again.
+  void record_read(const std::string& volume, size_t first_cell, const VolumeImage& content, TickRange window,
+                   const std::string& source);
+  // Whether `content` is what the whole volume held at some tick of `window`.
+  bool is_consistent(const std::string& volume, const VolumeImage& content, TickRange window) const {
+    return find_cut_ticks({{volume, content}}, window).has_value();
+  }
   // `image` must be a consistent cut at a tick of `window`, without a partial write. Returns the bounds of such ticks.
   TickRange check_image(const Image& image, TickRange window, const std::string& source) const;
 
@@ -81,9 +91,14 @@ class History {
     OperationIndex operation_index = 0;
     WriteId id = kZerosId;
   };
+  struct Observation {
+    WriteId id = kZerosId;
+    TickRange window;
+  };
   struct Volume {
     const VolumeLayout* layout = nullptr;
-    std::vector<std::vector<Version>> cells;  // In order of issue.
+    std::vector<std::vector<Version>> cells;             // In order of issue.
+    std::vector<std::vector<Observation>> observations;  // Per cell, since the last crash or restore; by end tick.
     std::vector<OperationIndex> unflushed_operations;
     std::vector<OperationIndex> unconfirmed_crashes;
   };
@@ -95,6 +110,8 @@ class History {
                          std::vector<TickRange>& ranges) const;
   void check_cells(const std::string& volume, size_t first_cell, const VolumeImage& content, TickRange window,
                    HidingEvent event, const std::string& source) const;
+  // The error describes the conflicting cells.
+  std::expected<TickRange, std::string> find_cut_ticks(const Image& image, TickRange window) const;
   void check_atomicity(const std::string& volume, const VolumeImage& content, const std::string& source) const;
   std::string describe_cell(const std::string& volume, size_t cell, WriteId id) const;
 

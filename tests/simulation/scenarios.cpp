@@ -9,6 +9,7 @@
 #include "simulation/leadership_scenario.h"
 #include "simulation/lost_block_scenario.h"
 #include "simulation/lost_stream_scenario.h"
+#include "simulation/operator_sequence_scenario.h"
 #include "simulation/ordering_scenarios.h"
 #include "simulation/random_schedule.h"
 #include "simulation/rebuild_scenario.h"
@@ -71,6 +72,18 @@ void configure_storage_race(Settings& settings, SeededRandom& random) {
                                  "partition", "power_loss", "site_power_loss", "slow_disk", "suspend"});
   settings.journal_size_bytes = random.draw_choice({kMebibyte, 100 * kGibibyte});
   settings.retention = random.draw_choice<Duration>({1s, 2s, 24h});
+}
+
+// Clients disconnect with writes in flight, and overwrite and read the same blocks through their next connection.
+void configure_reconnecting_clients(Settings& settings, SeededRandom& random) {
+  set_host_count(settings, random, settings.host_count);
+  settings.reconnect_probability = random.draw_choice({0.02, 0.2, 0.5});
+  settings.overlap_probability = 0.8;
+  settings.read_percentage = 35;
+  settings.faults = draw_subset(random, {"delayed_call", "kill", "link_down", "message", "partition", "power_loss",
+                                         "reset", "slow_disk", "suspend"});
+  settings.workflows = draw_subset(random, {"failover", "image", "mode", "rollback"});
+  settings.workflows.insert(random.draw_choice<std::string>({"failover", "image"}));
 }
 
 void configure_overflow(Settings& settings, SeededRandom& random) {
@@ -192,6 +205,8 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"control_race", configure_control_race, run_random_schedule},
     {"storage_race", configure_storage_race, run_schedule_and_cut_power},
     {"concurrent_commands", configure_concurrent_commands, run_concurrent_commands},
+    {"operator_sequence", configure_operator_sequence, run_operator_sequence},
+    {"reconnecting_clients", configure_reconnecting_clients, run_random_schedule},
     {"coverage", configure_coverage, run_random_schedule},
     {"dirty_mark_race", configure_dirty_mark_race, run_random_schedule},
     {"spilling", configure_spilling, run_random_schedule},

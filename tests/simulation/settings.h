@@ -51,6 +51,10 @@ struct Settings {
   size_t worker_count = 3;
   Duration mean_burst_interval = 150ms;  // Of one worker.
   size_t maximum_burst_length = 8;
+  uint64_t read_percentage = 12;
+  // That a client opens another connection while requests are in flight, and closes the previous one or lets it drain.
+  // Such clients connect to any recovery appliance, not only to the one in a URI.
+  double reconnect_probability = 0;
   double zeros_probability = 0.12;
   double overlap_probability = 0.25;  // That a request overlaps the previous one of its volume.
   Duration mean_fault_interval = 1s;

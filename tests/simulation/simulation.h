@@ -2,6 +2,7 @@
 #pragma once
 
 #include "simulation/point_checker.h"
+#include "simulation/preservation_checker.h"
 #include "simulation/workload.h"
 
 namespace tidemark::simulation {
@@ -46,6 +47,7 @@ class Simulation {
   EventCounter counter;
   Deployment deployment;
   PointChecker checker;
+  PreservationChecker preservation{deployment};
 
  private:
   void initialize_model();

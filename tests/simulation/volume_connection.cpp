@@ -25,17 +25,22 @@ VolumeConnection::VolumeConnection(Node& node, std::string export_name, const Vo
                  "{} has size_bytes={}", description_, size_bytes_);
 }
 
+void VolumeConnection::close() {
+  device_.closer.reset();
+  closed_.notify_all();
+}
+
 Task<Status> VolumeConnection::write_cells(CellRange cells, WriteId id, bool force_unit_access) {
   const Extent extent = layout_.get_extent(cells);
   const bool may_deallocate = cells.first % 3 != 0;
   const Buffer content = id == kZerosId ? Buffer() : layout_.generate_content(cells, id);
-  return node_.call_device<void>(device_.handle, [=](BlockDevice& device) {
+  return call_device<void>([=](BlockDevice& device) {
     return content.empty() ? device.write_zeros(extent, may_deallocate, force_unit_access)
                            : device.write(extent.offset, content, force_unit_access);
   });
 }
 
-Task<Status> VolumeConnection::flush() { return node_.call_device<void>(device_.handle, &BlockDevice::flush); }
+Task<Status> VolumeConnection::flush() { return call_device<void>(&BlockDevice::flush); }
 
 Task<Result<VolumeImage>> VolumeConnection::read_cells(CellRange cells) {
   CO_ASSIGN_OR_RETURN(const Buffer content, co_await read_extent(layout_.get_extent(cells)));
@@ -56,7 +61,7 @@ Task<Result<VolumeImage>> VolumeConnection::read_volume() {
 }
 
 Task<Result<Buffer>> VolumeConnection::read_extent(Extent extent) {
-  return node_.call_device<Buffer>(device_.handle, [extent](BlockDevice& device) { return device.read(extent); });
+  return call_device<Buffer>([extent](BlockDevice& device) { return device.read(extent); });
 }
 
 Task<Status> VolumeConnection::check_padding(Extent region) {
@@ -75,8 +80,7 @@ Task<Status> VolumeConnection::check_data_extents(size_t region_index, const Vol
   const auto list_extents = [region = layout_.get_extent(cells)](BlockDevice& device) {
     return device.list_data_extents(region);
   };
-  CO_ASSIGN_OR_RETURN(const auto extents,
-                      co_await node_.call_device<std::vector<Extent>>(device_.handle, list_extents));
+  CO_ASSIGN_OR_RETURN(const auto extents, co_await call_device<std::vector<Extent>>(list_extents));
   for (size_t index = 0; index < cells.count; ++index) {
     const Extent cell = layout_.get_extent({cells.first + index, 1});
     TIDEMARK_CHECK(content[index] == kZerosId ||

@@ -14,7 +14,9 @@ class VolumeConnection {
                                                               const VolumeLayout& layout);
   VolumeConnection(Node& node, std::string export_name, const VolumeLayout& layout, Node::OpenDevice device);
 
-  bool is_open() const { return node_.is_running() && !device_.handle.expired(); }
+  bool is_open() const { return device_.closer && node_.is_running() && !device_.handle.expired(); }
+  // Disconnects at once. The calls in flight fail, although the daemon has received them.
+  void close();
   // The regions within the export's size.
   size_t get_region_count() const { return layout_.count_regions(size_bytes_); }
 
@@ -27,6 +29,16 @@ class VolumeConnection {
   Task<Result<VolumeImage>> read_volume();
 
  private:
+  template <typename T>
+  Task<Result<T>> call_device(std::function<Task<Result<T>>(BlockDevice&)> function) {
+    return wait_for_first(wait_for_close<T>(), node_.call_device<T>(device_.handle, std::move(function)));
+  }
+  template <typename T>
+  Task<Result<T>> wait_for_close() {
+    while (device_.closer) co_await closed_.wait();
+    co_return make_error(ErrorCode::kUnavailable, "the client has disconnected from {}", description_);
+  }
+
   Task<Result<Buffer>> read_extent(Extent extent);
   Task<Status> check_padding(Extent region);
   Task<Status> check_data_extents(size_t region_index, const VolumeImage& content);
@@ -36,6 +48,7 @@ class VolumeConnection {
   const VolumeLayout& layout_;
   Node::OpenDevice device_;
   uint64_t size_bytes_;
+  Signal closed_;
 };
 
 }  // namespace tidemark::simulation

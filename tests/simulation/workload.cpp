@@ -46,6 +46,7 @@ Task<> Workload::disconnect() {
 void Workload::disconnect_permanently() {
   workers_.cancel_all();
   requests_.cancel_all();
+  history_.fail_pending_writes();
   for (Client& client : clients_) client.connection.reset();
 }
 
@@ -91,15 +92,22 @@ Task<> Workload::run_worker() {
 }
 
 Task<> Workload::run_request(Client& client, Promise<bool> finished) {
+  if (client.connection && client.request_count > 0 && random_.draw_boolean(settings_.reconnect_probability)) {
+    TIDEMARK_PROBE("simulation_client_reconnected");
+    const bool closes = random_.draw_boolean(0.6);
+    spdlog::trace("simulation_reconnect {} volume={} closes={}", options_.name, client.layout->name, closes);
+    const ConnectionPointer previous = std::exchange(client.connection, nullptr);
+    if (closes) previous->close();
+  }
   ++client.request_count;
   Status status = co_await connect_client(client);
   if (status) {
     const ConnectionPointer connection = client.connection;
     const MonotonicTime issue_time = runtime_.get_monotonic_time();
     const uint64_t percentile = random_.draw_below(100);
-    const auto request = percentile < 8    ? &Workload::flush_volume
-                         : percentile < 20 ? &Workload::read_cells
-                                           : &Workload::write_cells;
+    const auto request = percentile < 8                               ? &Workload::flush_volume
+                         : percentile < 8 + settings_.read_percentage ? &Workload::read_cells
+                                                                      : &Workload::write_cells;
     status = co_await (this->*request)(client, connection);
     TIDEMARK_CHECK(status || !connection->is_open() || options_.may_fail(), "a request to volume={} of {} failed: {}",
                    client.layout->name, options_.name, status.error().message);
@@ -159,7 +167,7 @@ Task<Status> Workload::read_cells(Client& client, ConnectionPointer connection) 
   const CellRange cells = draw_cells(client, connection->get_region_count());
   const Tick issue_tick = counter_.take_tick();
   CO_ASSIGN_OR_RETURN(const VolumeImage content, co_await connection->read_cells(cells));
-  history_.check_read(client.layout->name, cells.first, content, {issue_tick, counter_.take_tick()}, options_.name);
+  history_.record_read(client.layout->name, cells.first, content, {issue_tick, counter_.take_tick()}, options_.name);
   co_return Status();
 }
 

@@ -1,0 +1,93 @@
+#include "simulation/known_state_checker.h"
+
+namespace tidemark::simulation {
+namespace {
+
+// Far more bookmarks than fit into the background comparison of a simulated volume.
+constexpr int kMaximumUnknownBookmarkCount = 30;
+constexpr Duration kPollInterval = 1s;
+
+bool is_refused(const Json& status, const std::string& volume) {
+  return std::ranges::any_of(status.at("reasons"), [&](const Json& reason) {
+    const std::string text = reason;
+    return text.contains("volume=" + volume) && text.contains("volume accept");
+  });
+}
+
+}  // namespace
+
+const KnownStateChecker::Suspect* KnownStateChecker::find_suspect(const std::string& volume) const {
+  const auto entry = suspects_.find(volume);
+  return entry == suspects_.end() ? nullptr : &entry->second;
+}
+
+Task<> KnownStateChecker::check_served_volumes() {
+  for (const auto& [volume, suspect] : suspects_) {
+    if (suspect.may_be_served) continue;
+    const VolumeLayout& layout = simulation_.deployment.get_layout(volume);
+    const auto connection =
+        co_await VolumeConnection::open(simulation_.deployment.get_node(layout.host), volume, layout);
+    if (!connection) continue;
+    // A read waits for an overlapping synchronous write, which waits for the end of an outage.
+    const Result<VolumeImage> content =
+        co_await run_with_timeout(simulation_.deployment.get_runtime(), kPollInterval, (*connection)->read_volume());
+    TIDEMARK_CHECK(!content || suspect.is_current(*content), "volume={} is served with unknown content{}", volume,
+                   choices_.contains(volume) ? " after `volume accept --keep " + choices_.at(volume) + "`" : "");
+  }
+}
+
+Task<Image> KnownStateChecker::resolve_suspects() {
+  Deployment& deployment = simulation_.deployment;
+  for (int unknown_bookmark_count = 0; !suspects_.empty(); co_await simulation_.sleep(kPollInterval)) {
+    co_await check_served_volumes();
+    if (const Result<Json> status = co_await deployment.get_status(Site::kSource)) {
+      co_await accept_refused_volumes(*status);
+    }
+    // The point checker is not told of this point, which a comparison may still withdraw.
+    const Json arguments = {{"name", fmt::format("probe{}", simulation_.counter.take_tick())}, {"timeout", "3s"}};
+    if (!co_await deployment.execute("bookmark.create", arguments)) continue;
+    const std::optional<std::string> volume = find_unknown_volume();
+    if (!volume) break;
+    TIDEMARK_CHECK(++unknown_bookmark_count < kMaximumUnknownBookmarkCount,
+                   "volume={} is replicated with unknown content", *volume);
+  }
+  Image image;
+  for (const auto& [volume, suspect] : suspects_)
+    image[volume] = deployment.read_production(deployment.get_layout(volume));
+  suspects_.clear();
+  choices_.clear();
+  co_return image;
+}
+
+Task<> KnownStateChecker::accept_refused_volumes(Json status) {
+  Deployment& deployment = simulation_.deployment;
+  for (auto& [volume, suspect] : suspects_) {
+    if (!is_refused(status, volume)) continue;
+    if (!choices_.contains(volume)) {
+      const bool keeps_production = simulation_.random.draw_boolean();
+      choices_[volume] = keeps_production ? "production" : "recovery";
+      if (keeps_production) {
+        suspect.is_recoverable =
+            std::bind_front(std::equal_to<>(), deployment.read_production(deployment.get_layout(volume)));
+      }
+      // The refusal may end by itself, and the result of the command may be lost.
+      suspect.is_current = [is_current = suspect.is_current, is_chosen = suspect.is_recoverable](
+                               const VolumeImage& content) { return is_current(content) || is_chosen(content); };
+    }
+    const Json arguments = {{"volume", volume}, {"keep", choices_.at(volume)}};
+    if (!co_await deployment.execute("volume.accept", arguments)) continue;
+    TIDEMARK_PROBE("simulation_volume_accepted");
+    suspect.is_current = suspect.is_recoverable;
+    suspect.may_be_served = false;
+  }
+}
+
+std::optional<std::string> KnownStateChecker::find_unknown_volume() {
+  Deployment& deployment = simulation_.deployment;
+  for (const auto& [volume, suspect] : suspects_) {
+    if (!suspect.is_current(deployment.read_production(deployment.get_layout(volume)))) return volume;
+  }
+  return std::nullopt;
+}
+
+}  // namespace tidemark::simulation

@@ -1,0 +1,65 @@
+#include "simulation/operator_sequence.h"
+
+namespace tidemark::simulation {
+
+void OperatorSequence::stop_clients() {
+  simulation.workload->disconnect_permanently();
+  for (const VolumeLayout& layout : simulation.settings.volumes) {
+    simulation.deployment.get_node(layout.host).get_disk().write_back(Deployment::get_volume_path(layout));
+  }
+}
+
+TickRange OperatorSequence::get_current_window() const {
+  const Tick now = simulation.counter.take_tick();
+  return {now, now};
+}
+
+Task<Tick> OperatorSequence::find_replicated_tick() const {
+  const std::optional<OpenImage> latest = co_await simulation.checker.check_point("latest");
+  TIDEMARK_CHECK(latest.has_value(), "group={} has lost its latest point", simulation.settings.group_name);
+  co_return simulation.checker.get_earliest_tick(latest->point);
+}
+
+Task<std::optional<OpenImage>> OperatorSequence::open_target() const {
+  const std::optional<Gsn> point = co_await simulation.checker.draw_offered_point();
+  if (!point) co_return std::nullopt;
+  co_return co_await simulation.checker.open_image(format_gsn(*point));
+}
+
+Task<> OperatorSequence::wait_for_idle_coordinator() const {
+  Deployment& deployment = simulation.deployment;
+  // A successful command invalidates the earlier ones that are still in transit.
+  const Json arguments = {{"journal_copies", std::to_string(simulation.settings.journal_copies)}};
+  co_await deployment.execute_until_success("group.update", arguments);
+  while (deployment.get_coordinator_state().has_failover() ||
+         (deployment.get_spec().has_restore() && !deployment.get_coordinator_state().restore().is_suspended())) {
+    co_await simulation.sleep(kRetryInterval);
+  }
+}
+
+Task<bool> OperatorSequence::replace_host_files(const VolumeLayout& layout, const History& history,
+                                                Tick replicated_tick) {
+  Node& host = simulation.deployment.get_node(layout.host);
+  const UndoGuard outage =
+      simulation.random.draw_boolean() ? co_await host.stop_cleanly() : host.crash(CrashKind::kKill);
+  // The crash callback reads the files first.
+  co_await simulation.sleep(1ms);
+  simulation.overwritten_volumes.insert(layout.name);
+  // An old disk that lacks only writes which never left the host cannot be told from one that has lost its cache.
+  const Tick now = simulation.counter.take_tick();
+  const Tick required_tick = std::max(replicated_tick, simulation.workload->get_last_synchronous_tick());
+  KnownStateChecker::Suspect suspect{.is_current = match_history(history, layout.name, {required_tick, now}),
+                                     .is_recoverable = match_history(history, layout.name, {required_tick, now})};
+  if (const KnownStateChecker::Suspect* previous = known_states.find_suspect(layout.name)) suspect = *previous;
+  suspect.may_be_served = true;
+  known_states.add_suspect(layout.name, std::move(suspect));
+  co_return disks.replace_files(layout);
+}
+
+KnownStateChecker::ContentPredicate match_history(const History& history, std::string volume, TickRange window) {
+  return [&history, volume = std::move(volume), window](const VolumeImage& content) {
+    return history.is_consistent(volume, content, window);
+  };
+}
+
+}  // namespace tidemark::simulation

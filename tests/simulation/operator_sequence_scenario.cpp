@@ -1,0 +1,280 @@
+#include "simulation/operator_sequence_scenario.h"
+
+#include "base/log.h"
+#include "simulation/failed_over_steps.h"
+#include "simulation/faults.h"
+#include "simulation/workflows.h"
+
+namespace tidemark::simulation {
+namespace {
+
+constexpr uint64_t kMaximumStepCount = 4;
+
+Task<> fail_over_during_impairment(OperatorSequence& sequence) {
+  Impairment impairment = co_await impair_replication(sequence.simulation);
+  const Tick replicated_tick = co_await sequence.find_replicated_tick();
+  co_await run_failed_over_steps(sequence, std::move(impairment), replicated_tick);
+}
+
+Task<> attempt_rollback(Simulation& simulation, Gsn point, Result<Json>& result) {
+  const Json arguments = {{"at", format_gsn(point)}};
+  result = co_await simulation.deployment.execute("rollback", arguments);
+}
+
+// Each volume may be unchanged or restored. One that is partly overwritten must stay closed.
+Task<> drop_rollback_by_failover(OperatorSequence& sequence, Image target, Impairment outage, Tick replicated_tick) {
+  Simulation& simulation = sequence.simulation;
+  History& history = simulation.get_history();
+  const TickRange window = sequence.get_current_window();
+  history.record_restore(target);
+  for (const std::string& volume : list_keys(target)) {
+    simulation.preservation.add_requirement(history, volume, window, "the interrupted rollback");
+    const Tick now = simulation.counter.take_tick();
+    sequence.known_states.add_suspect(volume,
+                                      {.is_current = match_history(history, volume, {window.first, now}),
+                                       .is_recoverable = match_history(history, volume, {replicated_tick, now})});
+  }
+  co_await run_failed_over_steps(sequence, std::move(outage), replicated_tick);
+}
+
+// A rollback finishes or changes nothing, unless a failover replaces it.
+Task<> roll_back_during_impairment(OperatorSequence& sequence) {
+  Simulation& simulation = sequence.simulation;
+  Deployment& deployment = simulation.deployment;
+  std::optional<OpenImage> target = co_await sequence.open_target();
+  if (!target) co_return;
+  // A removed volume is not restored, and one that was added again is a new volume.
+  std::erase_if(target->content, [&](const auto& entry) {
+    return entry.first == simulation.settings.volumes.back().name && target->point < simulation.oldest_restorable_point;
+  });
+  Impairment impairment = simulation.random.draw_boolean() ? co_await impair_replication(simulation) : Impairment();
+  const Tick replicated_tick = co_await sequence.find_replicated_tick();
+  sequence.stop_clients();
+  simulation.overwritten_volumes = list_keys(target->content);
+  simulation.checker.begin_restore();
+  Result<Json> result;
+  TaskScope rollback;
+  rollback.spawn(attempt_rollback(simulation, target->point, result));
+  if (!impairment.is_outage && simulation.random.draw_boolean(0.7)) {
+    impairment.guards.push_back(throttle_link(simulation));
+    const auto phase = simulation.random.draw_boolean(0.7) ? pb::Restore::PHASE_OVERWRITE : pb::Restore::PHASE_PREPARE;
+    while (!rollback.is_empty() && deployment.get_spec().restore().phase() != phase) co_await simulation.sleep(10ms);
+    co_await simulation.sleep_up_to(1500ms);
+    impairment = start_outage(simulation);
+  }
+  co_await simulation.sleep_up_to(simulation.random.draw_choice<Duration>({1s, 12s}));
+  if (deployment.get_spec().has_restore() && simulation.random.draw_boolean(0.6)) {
+    co_await simulation.checker.close_image(target->id);
+    co_await drop_rollback_by_failover(sequence, target->content, std::move(impairment), replicated_tick);
+    co_return;
+  }
+  impairment = {};
+  co_await rollback.wait_until_empty();
+  co_await sequence.wait_for_idle_coordinator();
+  co_await simulation.checker.close_image(target->id);
+
+  History& history = simulation.get_history();
+  const Image production = simulation.read_production();
+  const bool is_cancelled = !result && result.error().message.contains("no volume has changed");
+  if (result || (!is_cancelled && std::ranges::includes(production, target->content))) {
+    for (const std::string& volume : list_keys(target->content)) {
+      simulation.preservation.add_requirement(history, volume, sequence.get_current_window(), "the rollback");
+    }
+    history.record_restore(target->content);
+  }
+  for (const auto& [volume, content] : production) {
+    history.check_read(volume, 0, content, sequence.get_current_window(),
+                       result ? "production after the rollback" : "production after a failed rollback");
+  }
+  co_await simulation.preservation.check_requirements({production});
+}
+
+Task<> replace_files_during_impairment(OperatorSequence& sequence) {
+  Simulation& simulation = sequence.simulation;
+  const VolumeLayout& layout =
+      simulation.deployment.get_layout(simulation.random.draw_element(simulation.protected_volumes));
+  Impairment impairment = co_await impair_replication(simulation);
+  sequence.stop_clients();
+  const Tick replicated_tick = co_await sequence.find_replicated_tick();
+  simulation.checker.begin_restore();
+  co_await sequence.replace_host_files(layout, simulation.get_history(), replicated_tick);
+  if (simulation.random.draw_boolean(0.7)) impairment = {};
+  co_await simulation.sleep_up_to(3s);
+  if (simulation.random.draw_boolean(0.3)) {
+    if (!impairment.is_outage) impairment.silent_host = layout.host;
+    co_await run_failed_over_steps(sequence, std::move(impairment), replicated_tick);
+    co_return;
+  }
+  impairment = {};
+  simulation.get_history().record_restore(co_await sequence.known_states.resolve_suspects());
+}
+
+// The copies hold the only intact content of a block, whatever `verify` then does with them.
+Task<> verify_corrupt_production(OperatorSequence& sequence) {
+  Simulation& simulation = sequence.simulation;
+  const VolumeLayout& layout =
+      simulation.deployment.get_layout(simulation.random.draw_element(simulation.protected_volumes));
+  // After a crash, the comparison of the marked regions could not tell the corruption from a write.
+  if (!simulation.settings.faults.empty()) co_return;
+  co_await simulation.workload->pause();
+  co_await simulation.create_bookmark();
+  History& history = simulation.get_history();
+  simulation.preservation.add_requirement(history, layout.name, sequence.get_current_window(), "verify");
+  simulation.checker.begin_restore();
+  simulation.deployment.write_production(layout, {simulation.random.draw_below(layout.get_cells_per_region()), 1},
+                                         simulation.counter.take_write_id());
+  const bool is_equal = co_await simulation.run_verify();
+  TIDEMARK_CHECK(!is_equal, "verify misses the corruption of volume={}", layout.name);
+  history.record_restore(simulation.read_production());
+  co_await simulation.create_bookmark();
+  co_await simulation.preservation.check_requirements({simulation.read_production()});
+}
+
+// Returns the newest image of the whole group, and the newest one without each host but the first.
+Task<std::map<std::string, OpenImage>> read_newest_images(Simulation& simulation) {
+  std::map<std::string, OpenImage> images;
+  for (const std::string& volume : simulation.protected_volumes) {
+    std::string host = simulation.deployment.get_layout(volume).host;
+    if (host == simulation.settings.volumes.front().host) host.clear();
+    if (images.contains(host)) continue;
+    if (auto image = co_await simulation.checker.check_point("latest", host)) images[host] = std::move(*image);
+  }
+  co_return images;
+}
+
+// A change of the group's volumes alters no point that was offered before it, with or without a host.
+Task<> check_images_unchanged(Simulation& simulation, std::map<std::string, OpenImage> images) {
+  for (const auto& [host, expected] : images) {
+    const auto is_on_host = [&](const std::string& volume) {
+      return simulation.deployment.get_layout(volume).host == host;
+    };
+    if (!host.empty() && std::ranges::none_of(simulation.protected_volumes, is_on_host)) continue;
+    const std::optional<OpenImage> image = co_await simulation.checker.check_point(format_gsn(expected.point), host);
+    TIDEMARK_CHECK(image ? image->content == expected.content : expected.point < simulation.deployment.get_trim_point(),
+                   "a change of the volumes has {} point={} with excluded_host={}", image ? "altered" : "withdrawn",
+                   expected.point, host);
+  }
+}
+
+Task<> end_impairment_later(Simulation& simulation, Impairment impairment) {
+  co_await simulation.sleep_up_to(simulation.random.draw_choice<Duration>({1s, 20s}));
+  impairment = {};
+}
+
+Task<> remove_or_add_volume(OperatorSequence& sequence) {
+  Simulation& simulation = sequence.simulation;
+  const std::string& volume = simulation.settings.volumes.back().name;
+  if (!simulation.protected_volumes.contains(volume)) {
+    co_await run_workflow(simulation, "add_volume");
+    simulation.checker.require_volumes(simulation.oldest_restorable_point, {});
+    co_return;
+  }
+  if (simulation.protected_volumes.size() == 1) co_return;
+  Impairment impairment = co_await impair_replication(simulation);
+  std::map<std::string, OpenImage> images = co_await read_newest_images(simulation);
+  simulation.protected_volumes.erase(volume);
+  simulation.workload->set_protected_volumes(simulation.protected_volumes);
+  TaskScope scope;
+  scope.spawn(end_impairment_later(simulation, std::move(impairment)));
+  const Json arguments = {{"volume", volume}};
+  std::ignore = co_await simulation.deployment.execute_with_retries("volume.remove", arguments, ErrorCode::kNotFound);
+  co_await scope.wait_until_empty();
+  co_await check_images_unchanged(simulation, std::move(images));
+  simulation.oldest_restorable_point = kMaximumGsn;
+}
+
+Task<> grow_volume_during_impairment(OperatorSequence& sequence) {
+  Simulation& simulation = sequence.simulation;
+  const VolumeLayout& layout =
+      simulation.deployment.get_layout(simulation.random.draw_element(simulation.protected_volumes));
+  Impairment impairment = co_await impair_replication(simulation);
+  std::map<std::string, OpenImage> images = co_await read_newest_images(simulation);
+  TaskScope scope;
+  scope.spawn(end_impairment_later(simulation, std::move(impairment)));
+  const Json arguments = {{"volume", layout.name}, {"size", std::to_string(layout.grown_size_bytes)}};
+  co_await simulation.deployment.execute_until_success("volume.grow", arguments);
+  co_await scope.wait_until_empty();
+  co_await check_images_unchanged(simulation, std::move(images));
+  co_await simulation.create_bookmark();
+  Node& host = simulation.deployment.get_node(layout.host);
+  while (true) {
+    const auto connection = co_await VolumeConnection::open(host, layout.name, layout);
+    if (connection && (*connection)->get_region_count() == layout.region_offsets.size()) break;
+    co_await simulation.sleep(kRetryInterval);
+  }
+}
+
+const std::map<std::string, Task<> (*)(OperatorSequence&)>& get_steps() {
+  static const std::map<std::string, Task<> (*)(OperatorSequence&)> steps = {
+      {"failover", fail_over_during_impairment},       {"grow_volume", grow_volume_during_impairment},
+      {"old_volume", replace_files_during_impairment}, {"remove_volume", remove_or_add_volume},
+      {"rollback", roll_back_during_impairment},       {"verify", verify_corrupt_production},
+  };
+  return steps;
+}
+
+Task<> inject_faults_until(Simulation& simulation, Promise<bool> finished) {
+  while (!simulation.settings.faults.empty()) {
+    co_await simulation.sleep_up_to(2 * simulation.settings.mean_fault_interval);
+    if (finished.has_value()) break;
+    // One at a time, so that the steps make progress.
+    co_await inject_fault(simulation, simulation.random.draw_element(simulation.settings.faults));
+  }
+}
+
+Task<> restart_clients(Simulation& simulation) {
+  simulation.workload->disconnect_permanently();
+  co_await simulation.create_bookmark();
+  simulation.checker.end_restore();
+  simulation.create_production_workload();
+  if (simulation.is_synchronous) co_await set_mode(simulation, true);
+  simulation.workload->set_heavy(true);
+}
+
+}  // namespace
+
+void configure_operator_sequence(Settings& settings, SeededRandom& random) {
+  set_host_count(settings, random, settings.host_count,
+                 random.draw_choice<uint64_t>({0, 2 * kMebibyte, 300 * kMebibyte}));
+  settings.retention = random.draw_choice<Duration>({1s, 2s, 24h});
+  settings.worker_count = random.draw_between(1, 3);
+  settings.active_duration = 15min;
+  settings.mean_fault_interval = random.draw_choice<Duration>({2s, 6s});
+  if (random.draw_boolean(0.6)) {
+    settings.faults = draw_subset(
+        random, {"appliances_down", "clean_stop", "delayed_call", "etcd_down", "etcd_error", "kill", "link_down",
+                 "message", "partition", "power_loss", "reset", "site_power_loss", "slow_disk", "suspend"});
+  }
+  settings.workflows = draw_subset(random, list_keys(get_steps()));
+  settings.workflows.insert(random.draw_choice<std::string>({"failover", "failover", "rollback", "old_volume"}));
+}
+
+Task<> run_operator_sequence(Simulation& simulation) {
+  simulation.may_requests_fail = simulation.may_requests_stall = true;
+  // The steps themselves check which volumes an image has.
+  simulation.checker.require_volumes({}, {});
+  co_await simulation.wait_until_healthy();
+  OperatorSequence sequence(simulation);
+  const Promise<bool> finished;
+  TaskScope faults;
+  faults.spawn(inject_faults_until(simulation, finished));
+  for (uint64_t count = simulation.random.draw_between(1, kMaximumStepCount); count > 0; --count) {
+    co_await restart_clients(simulation);
+    sequence.disks.take_snapshots();
+    simulation.workload->resume();
+    co_await simulation.sleep_up_to(2s);
+    co_await simulation.checker.run_random_check();
+    const std::string& name = simulation.random.draw_element(simulation.settings.workflows);
+    spdlog::info("simulation_step name={}", name);
+    co_await (get_steps().contains(name) ? get_steps().at(name)(sequence) : run_workflow(simulation, name));
+  }
+  finished.set_value(true);
+  co_await restart_clients(simulation);
+  simulation.workload->set_heavy(false);
+  simulation.workload->resume();
+  co_await faults.wait_until_empty();
+  if (simulation.settings.retention < 1min) co_await simulation.sleep(simulation.settings.retention + 4s);
+  co_await simulation.preservation.check_held_images();
+}
+
+}  // namespace tidemark::simulation

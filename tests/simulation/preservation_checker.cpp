@@ -1,0 +1,81 @@
+#include "simulation/preservation_checker.h"
+
+#include "base/log.h"
+
+namespace tidemark::simulation {
+
+void PreservationChecker::add_requirement(const History& history, std::string volume, TickRange window,
+                                          std::string cause) {
+  requirements_.push_back({&history, std::move(volume), window, std::move(cause)});
+}
+
+void PreservationChecker::remove_requirements(const std::string& volume, const std::string& cause) {
+  std::erase_if(requirements_,
+                [&](const Requirement& entry) { return entry.volume == volume && entry.cause == cause; });
+}
+
+Task<> PreservationChecker::check_requirements(std::vector<Image> unheld_images) {
+  for (const Image& image : unheld_images) remove_met_requirements(image);
+  if (requirements_.empty()) co_return;
+  const std::vector<Opener> openers = co_await list_held_images();
+  for (auto opener = openers.rbegin(); opener != openers.rend() && !requirements_.empty(); ++opener) {
+    const std::optional<Image> image = co_await read_held_image(*opener);
+    if (image && remove_met_requirements(*image)) needed_images_.emplace(*opener, *image);
+  }
+  TIDEMARK_CHECK(requirements_.empty(), "{} has destroyed the content of volume={} at time={}; held_images={}",
+                 requirements_.front().cause, requirements_.front().volume,
+                 static_cast<double>(requirements_.front().window.last) / 1e9, Json(openers).dump());
+  TIDEMARK_PROBE("simulation_preservation_checked");
+}
+
+Task<> PreservationChecker::check_held_images() {
+  for (const auto& [opener, expected] : needed_images_) {
+    const std::optional<Image> image = co_await read_held_image(opener);
+    TIDEMARK_CHECK(image == expected, "the held image of operation={} arguments={} {}", opener.first,
+                   opener.second.dump(), image ? "has changed" : "is lost");
+  }
+}
+
+Task<std::vector<PreservationChecker::Opener>> PreservationChecker::list_held_images() {
+  std::vector<Opener> openers;
+  const Json bookmarks = co_await deployment_.execute_until_success("bookmark.list");
+  for (const Json& bookmark : bookmarks.at("bookmarks")) {
+    if (bookmark.at("hold_remaining_seconds") == 0) continue;
+    Json arguments = {{"at", bookmark.at("name")}};
+    if (bookmark.contains("excluded_hosts")) arguments["exclude_hosts"] = bookmark.at("excluded_hosts");
+    openers.emplace_back("image.open", std::move(arguments));
+  }
+  if (find_admin_operation("salvage.list") == nullptr) co_return openers;
+  const Json salvages = co_await deployment_.execute_until_success("salvage.list");
+  for (const Json& salvage : salvages.at("salvages")) {
+    if (salvage.at("complete") == true) openers.emplace_back("salvage.open", Json{{"salvage", salvage.at("salvage")}});
+  }
+  co_return openers;
+}
+
+Task<std::optional<Image>> PreservationChecker::read_held_image(Opener opener) {
+  while (true) {
+    const Result<Json> opened = co_await deployment_.execute(opener.first, opener.second);
+    if (has_error_code(opened, ErrorCode::kPointNotOffered) || has_error_code(opened, ErrorCode::kNotFound)) {
+      co_return std::nullopt;
+    }
+    if (opened) {
+      Result<Image> image = co_await deployment_.read_volumes(opened->at("volumes"));
+      const Json arguments = {{"image", opened->at("image")}};
+      std::ignore = co_await deployment_.execute_with_retries("image.close", arguments, ErrorCode::kNotFound);
+      if (image) co_return std::move(*image);
+      spdlog::info("simulation_image_unreadable image={} error={}", opener.second.dump(), image.error().message);
+    }
+    co_await sleep_for(deployment_.get_runtime(), kRetryInterval);
+  }
+}
+
+bool PreservationChecker::remove_met_requirements(const Image& image) {
+  const auto is_met = [&image](const Requirement& entry) {
+    const auto content = image.find(entry.volume);
+    return content != image.end() && entry.history->is_consistent(entry.volume, content->second, entry.window);
+  };
+  return std::erase_if(requirements_, is_met) > 0;
+}
+
+}  // namespace tidemark::simulation
