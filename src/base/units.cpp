@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <cctype>
 #include <charconv>
+#include <ctime>
 #include <optional>
 #include <regex>
 #include <span>
@@ -67,12 +69,6 @@ std::string_view trim_spaces(std::string_view text) {
   return text;
 }
 
-std::string to_lower_case(std::string_view text) {
-  std::string result(text);
-  for (char& character : result) character = static_cast<char>(std::tolower(static_cast<unsigned char>(character)));
-  return result;
-}
-
 // Removes the longest prefix of `text` whose characters satisfy `predicate`, and returns it.
 template <typename Predicate>
 std::string_view take_prefix(std::string_view& text, Predicate predicate) {
@@ -82,7 +78,7 @@ std::string_view take_prefix(std::string_view& text, Predicate predicate) {
 }
 
 std::optional<uint64_t> find_multiplier(std::span<const Unit> units, std::string_view name) {
-  const std::string pattern = fmt::format(" {} ", to_lower_case(name));
+  const std::string pattern = fmt::format(" {} ", boost::to_lower_copy(std::string(name)));
   for (const Unit& unit : units) {
     if (fmt::format(" {}", unit.names).contains(pattern)) return unit.multiplier;
   }
@@ -134,6 +130,21 @@ std::string format_two_units(Duration duration, Duration major_unit, char major_
   return text;
 }
 
+// Removes the text that matches `format`, as for strptime, from the front of `text`. Returns whether it matched.
+bool take_time_fields(std::string_view& text, const char* format, std::tm& fields) {
+  const std::string terminated_text(text);
+  const char* end = strptime(terminated_text.c_str(), format, &fields);
+  if (end != nullptr) text.remove_prefix(end - terminated_text.c_str());
+  return end != nullptr;
+}
+
+// Removes the fraction of a second, if there is one, from the front of `text`.
+Duration take_second_fraction(std::string_view& text) {
+  if (text.size() < 2 || (text[0] != '.' && text[0] != ',') || !is_digit(text[1])) return 0us;
+  text.remove_prefix(1);
+  return Duration(std::stoi(fmt::format("{:0<6.6}", take_prefix(text, is_digit))));
+}
+
 }  // namespace
 
 Result<uint64_t> parse_count(std::string_view text) {
@@ -153,13 +164,19 @@ Result<uint64_t> parse_size(std::string_view text) {
 
 Result<uint64_t> parse_rate(std::string_view text) {
   const size_t separator = std::min(text.find('/'), text.size());
-  const std::string_view amount = text.substr(0, separator);
-  if (separator == text.size() ||
-      find_multiplier(kDurationUnits, trim_spaces(text.substr(separator + 1))) == Duration(1s).count()) {
+  std::string amount(trim_spaces(text.substr(0, separator)));
+  if (amount.size() <= kMaximumTextLength &&
+      (separator == text.size() ||
+       find_multiplier(kDurationUnits, trim_spaces(text.substr(separator + 1))) == Duration(1s).count())) {
+    static const std::regex bit_symbol("[KMGT]b$");
+    static const std::regex ambiguous_unit("([kmgt]b|[KMGT]ib|B[Pp][Ss])$");
+    if (std::regex_search(amount, ambiguous_unit)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "rate \"{}\" could mean bits or bytes; use a form such as 2GB/s or 10Gbit/s", text);
+    }
+    if (std::regex_search(amount, bit_symbol)) amount += "it";
     if (const std::optional<uint64_t> bytes = parse_quantity(amount, kSizeUnits)) return *bytes;
-    // "MBps" means bytes to some and bits to others.
-    const std::optional<uint64_t> bits = parse_quantity(amount, kBitUnits);
-    if (bits && !amount.contains("Bps")) return *bits / kBitsPerByte;
+    if (const std::optional<uint64_t> bits = parse_quantity(amount, kBitUnits)) return *bits / kBitsPerByte;
   }
   return make_error(ErrorCode::kInvalidArgument, "invalid rate \"{}\"; expected a form such as 2GB/s or 10Gbit/s",
                     text);
@@ -168,6 +185,12 @@ Result<uint64_t> parse_rate(std::string_view text) {
 Result<Duration> parse_duration(std::string_view text) {
   std::string_view rest = trim_spaces(text);
   if (rest == "0") return 0us;
+  // After a larger unit, as in 1H30M, M can only mean minutes.
+  static const std::regex month_or_minute("^[0-9. ]+M([^A-Za-z]|$)");
+  if (std::regex_search(std::string(rest.substr(0, kMaximumTextLength)), month_or_minute)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "duration \"{}\" could mean months or minutes; use a form such as 180d or 6min", text);
+  }
   uint64_t total_us = 0;
   while (const std::optional<uint64_t> part_us = take_quantity(rest, kDurationUnits)) {
     total_us += *part_us;
@@ -180,27 +203,31 @@ Result<Duration> parse_duration(std::string_view text) {
 }
 
 Result<WallTime> parse_time(std::string_view text) {
-  enum Group : uint8_t { kYear = 1, kMonth, kDay, kHour, kMinute, kSecond, kFraction, kZone, kZoneHour, kZoneMinute };
-  static const std::regex pattern(R"((\d{4})-(\d\d)-(\d\d)[Tt ]([01]\d|2[0-3]):([0-5]\d):([0-5]\d|60)(?:\.(\d+))?)"
-                                  R"( ?([Zz]|UTC|[+-]([01]\d|2[0-3]):?([0-5]\d))?)");
-  const std::string_view trimmed = trim_spaces(text);
-  std::cmatch match;
-  if (trimmed.size() > kMaximumTextLength || !std::regex_match(trimmed.begin(), trimmed.end(), match, pattern)) {
+  const std::string upper_case_text = boost::to_upper_copy(std::string(trim_spaces(text)));
+  std::string_view rest = upper_case_text;
+  std::tm fields{};
+  // strptime would also accept a year of two digits.
+  if (rest.find('-') != 4 || !(take_time_fields(rest, "%FT%R", fields) || take_time_fields(rest, "%F %R", fields))) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "invalid time \"{}\"; expected RFC 3339, such as 2025-01-31T14:05:00Z", text);
+                      "invalid time \"{}\"; expected a form such as 2025-01-31T14:05:00Z or 2025-01-31 15:05+01", text);
   }
-  if (!match[kZone].matched) {
+  const Duration fraction = take_time_fields(rest, ":%S", fields) ? take_second_fraction(rest) : 0us;
+  rest = trim_spaces(rest);
+  if (rest.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "time \"{}\" has no time zone; append Z for UTC or an offset such as +01:00", text);
   }
-  const auto get_number = [&match](Group group) { return match[group].matched ? std::stoi(match[group]) : 0; };
-  const auto date = std::chrono::year(get_number(kYear)) / get_number(kMonth) / get_number(kDay);
+  // Other abbreviations are ambiguous: CST and IST each name three zones.
+  const bool is_zone_valid = rest == "UTC" || rest == "GMT" || (take_time_fields(rest, "%z", fields) && rest.empty());
+  const Duration zone_offset = 1s * fields.tm_gmtoff;
+  if (!is_zone_valid || std::chrono::abs(zone_offset) >= 24h) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid time \"{}\"; it must end with Z, UTC, GMT or an offset such as +01 or -05:30", text);
+  }
+  const auto date = std::chrono::year(fields.tm_year + 1900) / (fields.tm_mon + 1) / fields.tm_mday;
   if (!date.ok()) return make_error(ErrorCode::kInvalidArgument, "time \"{}\" has a date that does not exist", text);
-
-  const Duration zone_offset = 1h * get_number(kZoneHour) + 1min * get_number(kZoneMinute);
-  const Duration fraction(std::stoi(fmt::format("{:0<6.6}", match.str(kFraction))));
-  return WallTime(std::chrono::sys_days(date)) + 1h * get_number(kHour) + 1min * get_number(kMinute) +
-         1s * get_number(kSecond) + fraction + (match.str(kZone).starts_with('-') ? zone_offset : -zone_offset);
+  return WallTime(std::chrono::sys_days(date)) + 1h * fields.tm_hour + 1min * fields.tm_min + 1s * fields.tm_sec +
+         fraction - zone_offset;
 }
 
 std::string format_size(uint64_t bytes) {

@@ -33,6 +33,37 @@ TEST(UnitsTest, ParsesRates) {
   for (const char* text : {"", "/s", "1MB/h", "1MB/", "8MBps"}) EXPECT_FALSE(parse_rate(text)) << text;
 }
 
+TEST(UnitsTest, NeverReadsBitsAsBytes) {
+  EXPECT_EQ(parse_rate("1Gb/s"), 125'000'000U);
+  EXPECT_EQ(parse_rate("800 Mb"), 100'000'000U);
+  for (const char* text : {"1gb/s", "100mb/s", "1Gib/s", "8MBPS"}) {
+    EXPECT_THAT(parse_rate(text).error().message, HasSubstr("bits or bytes")) << text;
+  }
+}
+
+TEST(UnitsTest, NeverReadsMonthsAsMinutes) {
+  for (const char* text : {"6M", "6 M", "1.5M", "1M15d"}) {
+    EXPECT_THAT(parse_duration(text).error().message, HasSubstr("months or minutes")) << text;
+  }
+  EXPECT_EQ(parse_duration("6 MIN"), 6min);
+  EXPECT_EQ(parse_duration("1H30M"), 90min);
+}
+
+TEST(UnitsTest, ParsesTimesFromLogsAndQueries) {
+  const WallTime expected = *parse_time("2027-01-08T01:49:00Z");
+  EXPECT_EQ(parse_time("2027-01-08 02:49:56+01"), expected + 56s);
+  EXPECT_EQ(parse_time("2027-01-08 01:49:56.123456+00"), expected + 56s + 123456us);
+  EXPECT_EQ(parse_time("2027-01-08 01:49:56,123 GMT"), expected + 56s + 123ms);
+  EXPECT_EQ(parse_time("2027-01-07 20:19:56 -0530"), expected + 56s);
+  EXPECT_EQ(parse_time("2027-01-08 01:49 utc"), expected);
+  EXPECT_EQ(parse_time("2027-01-08T01:49Z"), expected);
+  for (const char* text : {"27-01-08 01:49Z", "2027-01-08 01:49 CST", "2027-01-08 01:49 GMT+1", "2027-01-08 01:49+1",
+                           "2027-01-08 01:49+25", "2027-01-08 01:49.5Z", "2027-01-08 01:49:75Z",
+                           "2027-01-08 01:49 PM UTC", "2027-01-08 01:49"}) {
+    EXPECT_FALSE(parse_time(text)) << text;
+  }
+}
+
 TEST(UnitsTest, ParsesDurations) {
   EXPECT_EQ(parse_duration("40ms"), 40ms);
   EXPECT_EQ(parse_duration("30 S"), 30s);
