@@ -1,6 +1,7 @@
 #include "cli/daemon_commands.h"
 
 #include "base/log.h"
+#include "cli/configuration_check.h"
 #include "cli/daemons.h"
 #include "config/config_file.h"
 #include "io/thread_priority.h"
@@ -8,11 +9,19 @@
 namespace tidemark::cli {
 namespace {
 
+// The daemon still starts: a splitter must serve its volumes, and SIGHUP loads a new certificate.
+void log_invalid_certificate(SystemRuntime& runtime, const TlsFiles& files) {
+  if (const Status status = verify_own_certificate(runtime, files); !status) {
+    spdlog::error("certificate_invalid error={:?}", status.error().message);
+  }
+}
+
 Result<Output> run_splitter(const Arguments& arguments) {
   const std::string config_path = arguments.get_text("--config");
   ASSIGN_OR_RETURN(const SplitterConfig config, load_splitter_config(config_path));
   ASSIGN_OR_RETURN(const auto runtime, create_daemon_runtime(config.tls, Role::kSplitter, config.name));
-  if (arguments.is_given("--check")) return Output{{{"ok", true}}, "The configuration is valid.\n"};
+  if (arguments.is_given("--check")) return check_splitter_configuration(*runtime, config);
+  log_invalid_certificate(*runtime, config.tls);
   configure_foreground_thread();
   RETURN_IF_ERROR(runtime->run_until_complete(serve_splitter(*runtime, config, config_path)));
   spdlog::info("splitter_stopped name={}", config.name);
@@ -22,7 +31,8 @@ Result<Output> run_splitter(const Arguments& arguments) {
 Result<Output> run_appliance(const Arguments& arguments) {
   ASSIGN_OR_RETURN(const ApplianceConfig config, load_appliance_config(arguments.get_text("--config")));
   ASSIGN_OR_RETURN(const auto runtime, create_daemon_runtime(config.tls, Role::kAppliance, config.name));
-  if (arguments.is_given("--check")) return Output{{{"ok", true}}, "The configuration is valid.\n"};
+  if (arguments.is_given("--check")) return check_appliance_configuration(*runtime, config);
+  log_invalid_certificate(*runtime, config.tls);
   RETURN_IF_ERROR(runtime->run_until_complete(serve_appliance(*runtime, config)));
   spdlog::info("appliance_stopped name={}", config.name);
   return Output();

@@ -1,0 +1,87 @@
+#include "cli/configuration_check.h"
+
+#include <openssl/ssl.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "api/status_warnings.h"
+#include "certificates/x509.h"
+#include "cli/table.h"
+
+namespace tidemark::cli {
+namespace {
+
+using std::filesystem::file_type;
+
+file_type get_file_type(const std::string& path) {
+  std::error_code error;
+  return std::filesystem::status(path, error).type();
+}
+
+// Accepts a missing path.
+Status check_path(std::string_view key, const std::string& path, std::initializer_list<file_type> expected_types,
+                  std::string_view expected_description) {
+  const file_type type = get_file_type(path);
+  if (type == file_type::not_found) return {};
+  if (access(path.c_str(), R_OK | W_OK) != 0) {
+    return make_error(ErrorCode::kInvalidArgument, "this user cannot read and write {}={}: {}", key, path,
+                      std::generic_category().message(errno));
+  }
+  if (std::ranges::count(expected_types, type) != 0) return {};
+  return make_error(ErrorCode::kInvalidArgument, "{}={} is not {}", key, path, expected_description);
+}
+
+Result<Json> check_node(SystemRuntime& runtime, const std::string& name, const TlsFiles& files,
+                        const std::string& data_directory) {
+  RETURN_IF_ERROR(verify_own_certificate(runtime, files));
+  RETURN_IF_ERROR(check_path("data_directory", data_directory, {file_type::directory}, "a directory"));
+  Json result = {{"ok", true}};
+  add_expiry_warnings(result, {{name, runtime.get_credentials().get_expiry_time()}}, runtime.get_wall_time());
+  return result;
+}
+
+Output create_check_output(const Json& result) {
+  std::string text = "The configuration is valid.\n";
+  for (const Json& warning : result.at("warnings")) text += fmt::format("warning: {}\n", format_value("", warning));
+  return {result, text};
+}
+
+}  // namespace
+
+Status verify_own_certificate(SystemRuntime& runtime, const TlsFiles& files) {
+  ASSIGN_OR_RETURN(SSL_CTX* const context, runtime.get_credentials().get_context());
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context, static_cast<void*>(&chain));
+  const std::unique_ptr<X509_STORE_CTX, Deleter<X509_STORE_CTX_free>> verification(X509_STORE_CTX_new());
+  if (!verification || X509_STORE_CTX_init(verification.get(), SSL_CTX_get_cert_store(context),
+                                           SSL_CTX_get0_certificate(context), chain) != 1) {
+    return make_openssl_error("verify the certificate");
+  }
+  if (X509_verify_cert(verification.get()) == 1) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "peers will refuse certificate={} under authority={}: {}; run `tidemark certificate issue`",
+                    files.certificate_path, files.authority_path,
+                    X509_verify_cert_error_string(X509_STORE_CTX_get_error(verification.get())));
+}
+
+Result<Output> check_splitter_configuration(SystemRuntime& runtime, const SplitterConfig& config) {
+  ASSIGN_OR_RETURN(Json result, check_node(runtime, config.name, config.tls, config.data_directory));
+  for (const VolumeConfig& volume : config.volumes) {
+    RETURN_IF_ERROR(
+        check_path("path", volume.path, {file_type::regular, file_type::block}, "a regular file or a block device"));
+    RETURN_IF_ERROR(check_path("state_path", volume.state_path, {file_type::regular}, "a regular file"));
+    if (get_file_type(volume.path) == file_type::not_found) {
+      add_warning(result, fmt::format("volume={} will not be served, because path={} does not exist", volume.name,
+                                      volume.path));
+    }
+  }
+  return create_check_output(result);
+}
+
+Result<Output> check_appliance_configuration(SystemRuntime& runtime, const ApplianceConfig& config) {
+  ASSIGN_OR_RETURN(const Json result, check_node(runtime, config.name, config.tls, config.data_directory));
+  return create_check_output(result);
+}
+
+}  // namespace tidemark::cli
