@@ -9,6 +9,20 @@ groups:
         annotations:
           summary: "The lag of group {{ $labels.group }} is unknown or above its limit"
           description: "Run `tidemark group status {{ $labels.group }}` for the reasons."
+      - alert: TidemarkFailoverImpossible
+        expr: min by (group) (tidemark_group_failover_ready) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Group {{ $labels.group }} cannot fail over"
+          description: "Run `tidemark group status {{ $labels.group }}` for the reasons."
+      - alert: TidemarkGroupNotProtected
+        expr: max by (group) (tidemark_group_health) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Group {{ $labels.group }} has not been fully protected for 10 minutes"
+          description: "Run `tidemark group status {{ $labels.group }}` for the reasons."
       - alert: TidemarkGroupStatusUnknown
         expr: max by (group, site) (tidemark_group_status_known) == 0
         for: 1m

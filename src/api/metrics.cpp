@@ -7,6 +7,7 @@
 #include <array>
 
 #include "api/status_merge.h"
+#include "control/group_health.h"
 
 namespace tidemark {
 namespace {
@@ -21,6 +22,7 @@ struct FieldMetric {
 };
 
 constexpr auto kGroupMetrics = std::to_array<FieldMetric>({
+    {"failover_ready", "group_failover_ready", "1 if a failover would work now."},
     {"lagging", "group_lagging", "1 if the lag is unknown or above the limit."},
     {"lag_seconds", "group_lag_seconds", "Age of the oldest acknowledged write that no offered point contains."},
     {"lag_limit_seconds", "group_lag_limit_seconds", "The configured lag limit."},
@@ -37,7 +39,8 @@ constexpr auto kGroupMetrics = std::to_array<FieldMetric>({
 });
 
 constexpr auto kHostMetrics = std::to_array<FieldMetric>({
-    {"lag_seconds", "host_lag_seconds", "The lag of the host's writes, as last reported."},
+    {"lag_seconds", "host_lag_seconds", "The lag of the host's own writes; silence counts as lag."},
+    {"report_age_seconds", "host_report_age_seconds", "The age of the splitter's last report."},
     {"buffered_bytes", "host_buffered_bytes", "Bytes in the splitter's buffer, as last reported."},
 });
 
@@ -84,6 +87,8 @@ void add_group_samples(MetricSet& metrics, const Json& status) {
   const bool is_known = is_status_known(status);
   metrics.add_sample("group_status_known", "1 if the group's coordinator reported its status.", {{"group", group}},
                      is_known);
+  metrics.add_sample("group_health", "0 if the group is protected, 1 for a warning, 2 if critical, 3 if unknown.",
+                     {{"group", group}}, std::to_underlying(compute_health(status)));
   if (!is_known) return;
   metrics.add_sample("group_state", "1, with the current state as a label.",
                      {{"group", group}, {"state", status.value("state", "")}}, 1);

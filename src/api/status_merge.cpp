@@ -4,6 +4,7 @@
 #include <array>
 
 #include "api/status_warnings.h"
+#include "control/group_health.h"
 
 namespace tidemark {
 namespace {
@@ -40,6 +41,7 @@ Json merge_group_status(Json source_status, const Json& recovery_status) {
   for (const char* field : kSourceFields) status[field] = source_status[field];
   if (recovery_status.value("state", "") == "paused") status["state"] = "paused";
   copy_warnings(source_status, status);
+  update_health(status);
   return status;
 }
 

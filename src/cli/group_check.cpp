@@ -1,36 +1,23 @@
 #include "cli/group_check.h"
 
-#include <array>
 #include <boost/algorithm/string/case_conv.hpp>
 
 #include "api/http_mapping.h"
 #include "api/status_merge.h"
 #include "cli/admin_connection.h"
 #include "cli/table.h"
+#include "control/group_health.h"
 
 namespace tidemark::cli {
 namespace {
-
-// The values are the exit statuses of monitoring plugins.
-enum class Health : uint8_t { kOk, kWarning, kCritical, kUnknown };
-
-constexpr std::array kHealthNames = {"ok", "warning", "critical", "unknown"};
 
 // A known outage outranks an unknown status.
 Health get_worse_health(Health first, Health second) {
   return first == Health::kCritical || second == Health::kCritical ? Health::kCritical : std::max(first, second);
 }
 
-Health evaluate_group(const Json& status) {
-  if (!is_status_known(status)) return Health::kUnknown;
-  if (status.value("lagging", true)) return Health::kCritical;
-  const bool is_healthy = status.value("state", "") == "replicating" && status.value("mode", "") != "sync_pending" &&
-                          !status.value("degraded", true) && status.value("reasons", Json()).empty();
-  return is_healthy ? Health::kOk : Health::kWarning;
-}
-
 Output create_health_output(Health health, Json details, const std::string& summary) {
-  const std::string name = kHealthNames.at(std::to_underlying(health));
+  const std::string name(get_health_name(health));
   details["status"] = name;
   return {details, fmt::format("{}: {}\n", boost::to_upper_copy(name), summary), std::to_underlying(health)};
 }
@@ -55,7 +42,7 @@ Output evaluate_health(const Result<Json>& result) {
   if (statuses.empty()) problems.push_back("there are no groups");
   Health health = problems.empty() ? Health::kOk : Health::kWarning;
   for (const Json& status : statuses) {
-    const Health group_health = evaluate_group(status);
+    const Health group_health = compute_health(status);
     if (group_health == Health::kOk) continue;
     health = get_worse_health(health, group_health);
     const Json reasons = status.value("reasons", Json());
@@ -72,7 +59,8 @@ Command create_check_command() {
           .summary = "Check the groups for a monitoring system",
           .description =
               "Prints one line and exits like a Nagios plugin: 0 if every group is protected, 1 for a warning "
-              "(degraded, not replicating, a certificate about to expire), 2 if a group is lagging, and 3 if "
+              "(degraded, not replicating, a certificate about to expire), 2 if a group is lagging or cannot fail "
+              "over, and 3 if "
               "the status is unknown.",
           .parameters = {{"GROUP", ValueType::kName, "The group to check (default: all)"},
                          create_site_parameter("Check this site's view instead of combining both"),

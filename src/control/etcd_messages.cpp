@@ -134,7 +134,7 @@ Error decode_error_reply(int http_status, std::string_view text) {
     // Such a request is refused before it is proposed. After any other error it may still commit.
     const bool is_invalid = reply.at("code") == kGrpcInvalidArgument;
     return make_error(is_invalid ? ErrorCode::kInvalidArgument : ErrorCode::kUnavailable, "{}",
-                      reply.value("error", ""));
+                      reply.value("message", ""));
   });
   return {status.error().code,
           fmt::format("etcd replied with http_status={}: {}", http_status, status.error().message)};

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "control/group_health.h"
 #include "protocol/group_spec.h"
 #include "protocol/sync_mode.h"
 
@@ -103,10 +104,39 @@ std::string_view get_mode_name(const pb::GroupSpec& spec, const GroupObservation
   return "sync_pending";
 }
 
-std::string_view get_presence_name(pb::SourceReport::Presence presence) {
-  if (presence == pb::SourceReport::PRESENCE_ATTACHED) return "attached";
-  return presence == pb::SourceReport::PRESENCE_DETACHED ? "stopped" : "silent";
+bool has_current_remote_report(const GroupObservation& observation) {
+  return observation.remote_report_age && observation.remote_silence <= kSilenceThreshold;
 }
+
+bool has_current_report(const GroupObservation& observation, Site site) {
+  return observation.site == site || has_current_remote_report(observation);
+}
+
+// What is known about a host now, given the age of its report.
+struct HostView {
+  HostView(const pb::SourceReport::Host& host, const GroupObservation& observation)
+      : report_age(Duration(host.silence_us()) +
+                   (observation.site == Site::kSource ? 0us : observation.remote_silence)) {
+    if (host.presence() == pb::SourceReport::PRESENCE_SILENT) {
+      presence = "silent";
+    } else if (has_current_report(observation, Site::kSource)) {
+      presence = host.presence() == pb::SourceReport::PRESENCE_ATTACHED ? "attached" : "stopped";
+      is_current = true;
+    }
+    if (host.report().is_lag_unknown()) return;
+    // The host measures against the group's latest point, which another host may be delaying.
+    Duration coverage_lead{};
+    if (observation.recovery && observation.recovery->coverage_lead_us().contains(host.name())) {
+      coverage_lead = Duration(observation.recovery->coverage_lead_us().at(host.name()));
+    }
+    lag = std::max(Duration(host.report().lag_us()) - coverage_lead, 0us) + (is_current ? 0us : report_age);
+  }
+
+  Duration report_age;
+  std::string_view presence = "unknown";
+  bool is_current = false;
+  std::optional<Duration> lag;
+};
 
 // A host's streams, added up.
 struct HostProgress {
@@ -130,11 +160,6 @@ struct HostProgress {
 };
 
 void add_host_reasons(const pb::SourceReport::Host& host, const HostProgress& progress, Reasons& reasons) {
-  if (host.presence() == pb::SourceReport::PRESENCE_SILENT) {
-    reasons.push_back(fmt::format("host {} has been silent for {}; newer points need --exclude-host {}", host.name(),
-                                  format_duration(Duration(host.silence_us())), host.name()));
-    return;
-  }
   for (const std::string& problem : progress.problems)
     reasons.push_back(fmt::format("host {}: {}", host.name(), problem));
   if (progress.uncompared_bytes != 0 && progress.state != pb::STREAM_STATE_REFUSED) {
@@ -157,23 +182,72 @@ void add_host_reasons(const pb::SourceReport::Host& host, const HostProgress& pr
   }
 }
 
-void add_hosts(const pb::GroupSpec& spec, const pb::SourceReport& source, Json& status, Reasons& reasons) {
+// Names the hosts whose writes wait for the link or for the recovery site.
+void add_backlog_reason(const pb::GroupSpec& spec, const GroupObservation& observation, Reasons& reasons) {
+  std::vector<std::string> hosts;
+  uint64_t buffered_bytes = 0;
+  for (const auto& host : observation.source->hosts()) {
+    const HostView view(host, observation);
+    const uint64_t host_bytes = HostProgress(host.report()).buffered_bytes;
+    if (!view.is_current || view.lag <= kSilenceThreshold || host_bytes == 0) continue;
+    hosts.push_back(host.name());
+    buffered_bytes += host_bytes;
+  }
+  if (hosts.empty()) return;
+  const uint64_t limit = spec.settings().bandwidth_limit_bytes_per_second();
+  reasons.push_back(fmt::format("{} of writes on {} wait for the link or for the recovery site{}",
+                                format_size(buffered_bytes), fmt::join(hosts, ", "),
+                                limit == 0 ? "" : fmt::format(", with bandwidth_limit={}/s", format_size(limit))));
+}
+
+void add_hosts(const pb::GroupSpec& spec, const GroupObservation& observation, Json& status, Reasons& reasons) {
+  const pb::SourceReport& source = *observation.source;
   uint64_t remaining_bytes = 0;
   for (const auto& host : source.hosts()) {
+    const HostView view(host, observation);
     const HostProgress progress(host.report());
-    if (!is_failed_over(spec)) add_host_reasons(host, progress, reasons);
+    if (host.presence() != pb::SourceReport::PRESENCE_SILENT) {
+      if (!is_failed_over(spec)) add_host_reasons(host, progress, reasons);
+    } else if (spec.has_restore()) {
+      reasons.push_back(fmt::format("host {} has been silent for {}; start its splitter or restore its network",
+                                    host.name(), format_duration(view.report_age)));
+    } else if (!is_failed_over(spec)) {
+      reasons.push_back(
+          fmt::format("host {0} has been silent for {1}; start its splitter or restore its network. Until then, newer "
+                      "points need --exclude-host {0}",
+                      host.name(), format_duration(view.report_age)));
+    }
+    if (const auto& restore = host.report().restore();
+        spec.has_restore() && restore.id() == spec.restore().id() && !restore.problem().empty()) {
+      reasons.push_back(fmt::format("the restore waits for host {}: {}", host.name(), restore.problem()));
+    }
     remaining_bytes += progress.remaining_bytes;
     const int64_t expiry_time_us = host.report().certificate_expiry_time_us();
     status["hosts"].push_back(
         {{"name", host.name()},
-         {"presence", get_presence_name(host.presence())},
-         {"lag_seconds", to_seconds(Duration(host.report().lag_us()))},
+         {"presence", view.presence},
+         {"report_age_seconds", to_seconds(view.report_age)},
+         {"lag_seconds", view.lag ? Json(to_seconds(*view.lag)) : Json()},
          {"certificate_expiry_time", expiry_time_us == 0 ? Json() : Json(format_time(to_wall_time(expiry_time_us)))},
          {"buffered_bytes", progress.buffered_bytes},
          {"resync_remaining_bytes", progress.remaining_bytes}});
   }
   status["resync_remaining_bytes"] = remaining_bytes;
   if (!is_failed_over(spec) && !source.sequencer().empty()) status["sequencer"] = source.sequencer();
+  if (!is_failed_over(spec) && status["lagging"] == true) add_backlog_reason(spec, observation, reasons);
+  if (!source.etcd_error().empty()) {
+    reasons.push_back("the source site's etcd commits no writes, so no host can attach: " + source.etcd_error());
+  }
+}
+
+// An old report says nothing about the present, so `failover_ready` then stays null.
+void add_failover_readiness(const GroupObservation& observation, Json& status) {
+  if (!observation.recovery || !has_current_report(observation, Site::kRecovery)) return;
+  const pb::RecoveryReport& recovery = *observation.recovery;
+  if (recovery.is_failover_ready() || !recovery.failover_errors().empty()) {
+    status["failover_ready"] = recovery.is_failover_ready();
+  }
+  for (const std::string& error : recovery.failover_errors()) status["failover_errors"].push_back(error);
 }
 
 void add_recovery_fields(const pb::RecoveryReport& recovery, Json& status, Reasons& reasons) {
@@ -221,6 +295,8 @@ Json build_group_status(const pb::GroupSpec& spec, const GroupObservation& obser
                  {"latest_time", nullptr},
                  {"sequencer", nullptr},
                  {"degraded", false},
+                 {"failover_ready", nullptr},
+                 {"failover_errors", Json::array()},
                  {"journal_bytes", 0},
                  {"resync_bytes_total", 0},
                  {"hosts", Json::array()},
@@ -231,10 +307,16 @@ Json build_group_status(const pb::GroupSpec& spec, const GroupObservation& obser
   Reasons reasons;
   add_lag_fields(spec, observation, status, reasons);
   status["mode"] = get_mode_name(spec, observation, reasons);
+  if (status["mode"] == "sync" && !is_failed_over(spec) && observation.remote_silence > kSilenceThreshold) {
+    reasons.emplace_back(
+        "synchronous writes wait until the sites are connected; `tidemark group set-mode` with async releases them");
+  }
   if (settings.is_paused()) reasons.emplace_back("replication is paused; `tidemark group resume` continues it");
-  if (observation.source) add_hosts(spec, *observation.source, status, reasons);
+  if (observation.source) add_hosts(spec, observation, status, reasons);
   if (observation.recovery) add_recovery_fields(*observation.recovery, status, reasons);
   status["reasons"] = reasons;
+  add_failover_readiness(observation, status);
+  update_health(status);
   return status;
 }
 

@@ -21,6 +21,8 @@ Task<Json> get_status_or_placeholder(ApplianceContext& context, std::string grou
   if (status) co_return std::move(*status);
   co_return Json{{"group", group},
                  {"state", "unknown"},
+                 {"health", "unknown"},
+                 {"failover_ready", nullptr},
                  {"lagging", true},
                  {"lag_seconds", nullptr},
                  {"reasons", Json::array({"status is unavailable: " + status.error().message})}};

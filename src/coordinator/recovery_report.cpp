@@ -5,6 +5,7 @@
 #include "coordinator/copy_placement.h"
 #include "coordinator/disk_space.h"
 #include "coordinator/exports.h"
+#include "coordinator/failover_readiness.h"
 #include "coordinator/host_progress.h"
 #include "protocol/group_spec.h"
 
@@ -12,6 +13,8 @@ namespace tidemark::coordinator {
 namespace {
 
 constexpr size_t kMaximumProblemCount = 16;
+// The latest point of a healthy group advances several times per second, even without writes.
+constexpr Duration kStalledPointAge = 1s;
 
 // The offered history at and above the trim point.
 struct RetentionWindow {
@@ -49,6 +52,24 @@ uint64_t compute_resync_total(const pb::CoordinatorState& state, const StreamTot
   return std::max(state.resync_bytes_total(), state.resync_bytes_retired() + totals.resync_bytes);
 }
 
+std::optional<uint64_t> estimate_journal_size(GroupContext& group, Point oldest, Duration retention) {
+  const OfferedPoints& points = group.copies.get_points();
+  const StreamTotals totals = sum_stream_totals(group);
+  const std::optional<Point> newest = points.find_newest_label();
+  if (!totals.is_complete || !newest) return std::nullopt;
+  group.journal_size_estimator.add_sample(
+      {group.runtime.get_monotonic_time(), newest->gsn, totals.written_bytes, totals.resync_bytes}, retention);
+  const auto stored = group.store.get_retention();
+  const Point trim_point = stored->trim_time_us() == 0
+                               ? oldest
+                               : Point{from_proto(stored->trim_point()), to_wall_time(stored->trim_time_us())};
+  return group.journal_size_estimator.estimate_size({.trim_gsn = trim_point.gsn,
+                                                     .bytes = group.copies.get_footprint().retained_bytes,
+                                                     .duration = newest->time - trim_point.time,
+                                                     .starts_in_gap = !points.is_offered(trim_point.gsn)},
+                                                    retention);
+}
+
 RetentionWindow measure_window(GroupContext& group) {
   const OfferedPoints& points = group.copies.get_points();
   const std::optional<Point> latest = points.find_latest_point();
@@ -58,10 +79,7 @@ RetentionWindow measure_window(GroupContext& group) {
   window.length = std::max(latest->time - window.oldest->time, Duration::zero());
   const Duration retention(group.store.get_spec()->settings().retention_us());
   window.has_shortfall = group.store.get_state()->is_size_limited() && window.length < retention;
-  if (window.length > Duration::zero()) {
-    const double bytes_per_second = group.copies.get_footprint().retained_bytes / to_seconds(window.length);
-    window.required_journal_bytes = static_cast<uint64_t>(std::min(bytes_per_second * to_seconds(retention), 0x1p63));
-  }
+  window.required_journal_bytes = estimate_journal_size(group, *window.oldest, retention);
   return window;
 }
 
@@ -108,6 +126,32 @@ void add_copy_health(const GroupContext& group, const pb::GroupSpec& spec, pb::R
   report.mutable_reasons()->Add(problems.begin(), problems.end());
 }
 
+// Reports which hosts are ahead of a stalled latest point, and what the appends of the others wait for.
+void add_stall_causes(GroupContext& group, const pb::GroupSpec& spec, pb::RecoveryReport& report) {
+  if (!report.has_latest_point() || group.copies.get_point_age().value_or(Duration::max()) < kStalledPointAge) return;
+  const HostSet hosts = list_active_hosts(spec);
+  for (const std::string& host : hosts) {
+    HostSet other_hosts = hosts;
+    other_hosts.erase(host);
+    if (const std::optional<Point> point = group.copies.get_points().find_latest_point(other_hosts)) {
+      (*report.mutable_coverage_lead_us())[host] =
+          std::max(point->time - from_proto(report.latest_point()).time, 0us).count();
+    }
+  }
+  std::set<std::string> causes;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    const std::string primary = group.store.get_copy_set(stream.id())->primary();
+    const CopyReport* copy = group.copies.find_copy(stream.id(), primary);
+    if (copy == nullptr) continue;
+    if (copy->log_demand().has_stalled_commit()) {
+      causes.insert(fmt::format("commits on {} wait for its disk or for a backup", primary));
+    } else if (copy->log_demand().waiting_bytes() != 0) {
+      causes.insert(fmt::format("appends on {} wait for the journal to be trimmed", primary));
+    }
+  }
+  report.mutable_reasons()->Add(causes.begin(), causes.end());
+}
+
 void add_history_reasons(GroupContext& group, const pb::GroupSpec& spec, pb::RecoveryReport& report) {
   if (const auto stream_ids = group.copies.get_points().list_unknown_streams(); !stream_ids.empty()) {
     report.add_reasons(fmt::format("offered points are unknown until a copy of the volumes of {} is available",
@@ -123,7 +167,9 @@ void add_history_reasons(GroupContext& group, const pb::GroupSpec& spec, pb::Rec
     std::string reason = fmt::format(
         "journal_size={} cuts the retention of {} short, to {}", format_size(spec.settings().journal_size_bytes()),
         format_duration(Duration(spec.settings().retention_us())), format_duration(window.length));
-    if (window.required_journal_bytes) reason += "; it needs about " + format_size(*window.required_journal_bytes);
+    if (window.required_journal_bytes > spec.settings().journal_size_bytes()) {
+      reason += "; it needs about " + format_size(*window.required_journal_bytes);
+    }
     report.add_reasons(std::move(reason));
   }
 }
@@ -215,6 +261,9 @@ pb::RecoveryReport build_recovery_report(GroupContext& group, const std::string&
   add_stream_fields(*spec, points, report);
   report.set_has_unrecorded_session(report.highest_mode_revision() > state->highest_mode_revision());
   add_copy_health(group, *spec, report);
+  for (std::string& error : list_failover_errors(group)) report.add_failover_errors(std::move(error));
+  report.set_is_failover_ready(report.failover_errors().empty());
+  add_stall_causes(group, *spec, report);
   add_history_reasons(group, *spec, report);
   add_workflow_reasons(group, *spec, obstacle, report);
   if (const Status space = check_space_for_pin(group); !space) report.add_reasons(space.error().message);

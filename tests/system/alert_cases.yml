@@ -24,3 +24,16 @@ tests:
           - {labels: '{alertname="TidemarkGroupLagging"}', value: 1}
           - {labels: '{alertname="TidemarkSiteUnavailable"}', value: 1}
           - {labels: '{alertname="TidemarkCertificateExpiring"}', value: 1}
+  - name: a group without lag raises alerts if it cannot fail over or has another reason
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_status_available{site="source"}', values: 1x30}
+      - {series: 'tidemark_status_available{site="recovery"}', values: 1x30}
+      - {series: 'tidemark_group_failover_ready{group="db",site="recovery"}', values: 0x30}
+      - {series: 'tidemark_group_health{group="web",site="recovery"}', values: 1x30}
+    promql_expr_test:
+      - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="TidemarkFailoverImpossible",group="db"}', value: 1}
+          - {labels: '{alertname="TidemarkGroupNotProtected",group="web"}', value: 1}

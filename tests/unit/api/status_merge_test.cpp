@@ -23,6 +23,14 @@ TEST(StatusMergeTest, TakesEachFieldFromTheSiteThatKnowsItFirst) {
   EXPECT_EQ(status["reasons"], Json::array({"host is tracking", "copy is down"}));
 }
 
+TEST(StatusMergeTest, KeepsAFailoverErrorThatTheSourceSiteHasNotSeen) {
+  const Json status =
+      merge_group_status(create_status("source", {{"failover_ready", true}, {"lagging", false}}),
+                         create_status("recovery", {{"failover_ready", false}, {"failover_errors", {"no quorum"}}}));
+  EXPECT_EQ(status["health"], "critical");
+  EXPECT_EQ(status["reasons"], Json::array({"a failover is impossible: no quorum"}));
+}
+
 TEST(StatusMergeTest, IgnoresASourceSiteThatMissedAFailoverOrFailback) {
   const Json failed_over = {{"state", "failed_over"}};
   EXPECT_EQ(merge_group_status(create_status("source"), create_status("recovery", failed_over)),

@@ -35,7 +35,8 @@ TEST(ProgressTest, MeasuresAgainstThePeakOfTheRemainingBytes) {
 }
 
 Json create_status(const Json& changes = Json::object()) {
-  Json status = {{"group", "db"}, {"state", "replicating"}, {"lagging", false}, {"degraded", false}};
+  Json status = {
+      {"group", "db"}, {"state", "replicating"}, {"lagging", false}, {"degraded", false}, {"failover_ready", true}};
   status.update(changes);
   return status;
 }
@@ -46,6 +47,8 @@ TEST(GroupCheckTest, UsesMonitoringExitStatuses) {
                              Json{{"warnings", {"a certificate expires"}}}, Json{{"groups", Json::array()}}}) {
     EXPECT_EQ(evaluate_health(create_status(change)).exit_status, 1) << change;
   }
+  EXPECT_EQ(evaluate_health(create_status({{"failover_ready", nullptr}})).exit_status, 1);
+  EXPECT_EQ(evaluate_health(create_status({{"failover_ready", false}})).exit_status, 2);
   EXPECT_EQ(evaluate_health(create_status({{"lagging", true}})).exit_status, 2);
   EXPECT_EQ(evaluate_health(create_status({{"state", "unknown"}})).exit_status, 3);
   EXPECT_EQ(evaluate_health(make_error(ErrorCode::kUnavailable, "no appliance")).exit_status, 3);

@@ -19,6 +19,7 @@ class GroupStatusTest : public testing::Test {
     host.set_presence(pb::SourceReport::PRESENCE_ATTACHED);
     host.mutable_report()->add_streams()->set_id(1);
     *observation.recovery->mutable_latest_point() = to_proto(Point{{1, 5}, {}});
+    observation.recovery->set_is_failover_ready(true);
   }
 
   Json get_status() const { return build_group_status(spec, observation); }
@@ -82,6 +83,46 @@ TEST_F(GroupStatusTest, NeverShowsUnknownLagAsHealthy) {
   observation.source.reset();
   EXPECT_TRUE(get_status()["lag_seconds"].is_null());
   EXPECT_EQ(get_status()["lagging"], true);
+}
+
+TEST_F(GroupStatusTest, IsProtectedOnlyWithCurrentEvidenceThatAFailoverWorks) {
+  EXPECT_EQ(get_status()["health"], "ok");
+  observation.remote_silence = 2s;
+  EXPECT_TRUE(get_status()["failover_ready"].is_null());
+  observation.remote_silence = 0s;
+  observation.recovery->set_is_failover_ready(false);
+  EXPECT_EQ(get_status()["health"], "warning");
+  observation.recovery->add_failover_errors("no quorum");
+  EXPECT_EQ(get_status()["health"], "critical");
+  EXPECT_EQ(get_status()["reasons"], Json::array({"a failover is impossible: no quorum"}));
+}
+
+TEST_F(GroupStatusTest, AgesTheHostReportsOfASilentSourceSite) {
+  observation.site = Site::kRecovery;
+  host.mutable_report()->set_lag_us(Duration(500ms).count());
+  EXPECT_EQ(get_status()["hosts"][0]["presence"], "attached");
+  observation.remote_silence = 60s;
+  const Json entry = get_status()["hosts"][0];
+  EXPECT_EQ(entry["presence"], "unknown");
+  EXPECT_EQ(entry["report_age_seconds"], 60.0);
+  EXPECT_EQ(entry["lag_seconds"], 60.5);
+}
+
+TEST_F(GroupStatusTest, NamesTheCauseOfABacklog) {
+  spec.mutable_settings()->set_bandwidth_limit_bytes_per_second(kMebibyte);
+  observation.source->set_lag_us(Duration(40s).count());
+  host.mutable_report()->set_lag_us(Duration(40s).count());
+  host.mutable_report()->mutable_streams(0)->set_buffered_bytes(40 * kMebibyte);
+  EXPECT_THAT(get_status()["reasons"].dump(),
+              testing::ContainsRegex("40 MiB of writes on host0 wait.*bandwidth_limit=1 MiB/s"));
+}
+
+TEST_F(GroupStatusTest, SaysThatSynchronousWritesWaitForTheLink) {
+  observation.source->set_mode(pb::MODE_SYNC);
+  observation.source->set_mode_revision(4);
+  (*observation.recovery->mutable_sync_revisions())[1] = 4;
+  observation.remote_silence = 5s;
+  EXPECT_THAT(get_status()["reasons"].dump(), testing::HasSubstr("synchronous writes wait"));
 }
 
 TEST_F(GroupStatusTest, NamesASilentHost) {

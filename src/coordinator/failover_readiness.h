@@ -1,0 +1,14 @@
+// Whether a failover of a group would work now.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "coordinator/group_context.h"
+
+namespace tidemark::coordinator {
+
+// Returns an entry for each precondition of a failover that has no recent evidence.
+std::vector<std::string> list_failover_errors(GroupContext& group);
+
+}  // namespace tidemark::coordinator

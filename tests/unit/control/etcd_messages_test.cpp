@@ -1,0 +1,17 @@
+#include "control/etcd_messages.h"
+
+#include <gmock/gmock.h>
+
+namespace tidemark {
+namespace {
+
+// etcd 3.4 repeats `message` as `error`; etcd 3.6 does not.
+TEST(EtcdMessagesTest, KeepsTheErrorTextOfEveryVersion) {
+  for (const char* reply : {R"({"error":"etcdserver: no leader","message":"etcdserver: no leader","code":14})",
+                            R"({"code":14,"message":"etcdserver: no leader"})"}) {
+    EXPECT_THAT(decode_error_reply(503, reply).message, testing::EndsWith("etcdserver: no leader"));
+  }
+}
+
+}  // namespace
+}  // namespace tidemark
