@@ -59,6 +59,7 @@ Result<std::shared_ptr<File>> lock_data_directory(FileSystem& file_system, const
 
 Result<std::unique_ptr<SystemRuntime>> create_daemon_runtime(const TlsFiles& tls, Role role, const std::string& name) {
   std::ignore = std::signal(SIGPIPE, SIG_IGN);  // A daemon outlives the reader of its log.
+  std::ignore = std::signal(SIGXFSZ, SIG_IGN);  // Exceeding RLIMIT_FSIZE fails with EFBIG instead.
   ASSIGN_OR_RETURN(auto runtime, SystemRuntime::create(tls));
   ASSIGN_OR_RETURN(const PeerIdentity identity, runtime->get_credentials().get_identity());
   if (identity.role != role || identity.name != name) {

@@ -62,7 +62,7 @@ Task<Status> GroupStore::commit_change(Change change) {
   const Semaphore::Reservation lock = co_await commit_mutex_.acquire();
   const std::string marker_key = get_marker_key(leadership_.group_id);
   while (is_leader()) {
-    GroupDraft draft{DraftValue(get_spec()), DraftValue(get_retention()), DraftValue(get_state()), {}};
+    GroupDraft draft = create_draft();
     CO_RETURN_IF_ERROR(change(draft));
     Transaction transaction = build_transaction(std::move(draft));
     if (transaction.writes.empty()) co_return Status{};

@@ -56,6 +56,9 @@ class GroupStore {
   Versioned<pb::BookmarkRecord> get_bookmark(const std::string& name) const;
   // Returns the current value of pb::CoordinatorState::elapsed_us.
   Duration get_elapsed_time() const;
+  GroupDraft create_draft() const {
+    return {DraftValue(get_spec()), DraftValue(get_retention()), DraftValue(get_state()), {}};
+  }
 
   // Commits `change` exactly once, under the leadership guard and after the changes that were started earlier. It waits
   // for etcd without limit. If the caller is cancelled, the change may still commit, but not after a later one.

@@ -25,20 +25,20 @@ std::string choose_bookmark_name(const GroupStore& store, const Hold& hold) {
   return name;
 }
 
-HostSet list_other_hosts(const pb::GroupSpec& spec, const std::string& host) {
-  HostSet hosts;
-  for (const pb::StreamSpec& stream : spec.streams()) hosts.insert(stream.host());
-  hosts.erase(host);
-  return hosts;
-}
-
 HostSet list_uncovering_hosts(const pb::GroupSpec& spec, const OfferedPoints& points, Gsn gsn) {
   HostSet hosts = list_stream_hosts(spec, points.list_streams_at(gsn));
   std::erase_if(hosts, [&](const std::string& host) { return points.is_offered(gsn, list_other_hosts(spec, host)); });
   return hosts;
 }
 
-// Whether a point of a later generation has every stream of `bookmark` that is still in the group.
+bool has_write_after(const pb::GroupSpec& spec, const OfferedPoints& points, const std::string& host, Gsn gsn) {
+  return std::ranges::any_of(spec.streams(), [&](const pb::StreamSpec& stream) {
+    const pb::StreamSummary* summary = points.find_summary(stream.id());
+    return stream.host() == host && summary != nullptr && from_proto(summary->last_write().gsn()) > gsn;
+  });
+}
+
+// Whether a point of the current generation has every stream of `bookmark` that is still in the group.
 bool are_volumes_protected_again(GroupContext& group, const GroupDraft& draft, const pb::BookmarkRecord& bookmark) {
   const OfferedPoints& points = group.copies.get_points();
   const Gsn held_gsn = from_proto(bookmark.point().gsn());
@@ -70,10 +70,12 @@ std::vector<Hold> plan_newest_holds(GroupContext& group, pb::HoldCause cause, co
   std::vector<Hold> holds;
   const std::optional<Point> latest = points.find_latest_point();
   if (latest) holds.push_back({cause, *latest});
+  const Gsn latest_gsn = latest.value_or(Point{}).gsn;
   for (const std::string& host : hosts) {
+    if (!has_write_after(*spec, points, host, latest_gsn)) continue;
     const Point point = points.find_latest_point(list_other_hosts(*spec, host)).value_or(Point{});
     const bool is_planned = std::ranges::any_of(holds, [&](const Hold& hold) { return hold.point.gsn == point.gsn; });
-    if (point.gsn <= latest.value_or(Point{}).gsn || is_planned || holds.size() == kMaximumPlannedHoldCount) continue;
+    if (point.gsn <= latest_gsn || is_planned || holds.size() == kMaximumPlannedHoldCount) continue;
     holds.push_back({cause, point, list_uncovering_hosts(*spec, points, point.gsn)});
   }
   return holds;
@@ -117,8 +119,10 @@ Task<ReplyResult<pb::HoldNewestPoint>> hold_newest_point(GroupContext& group, pb
   if (request.cause() == pb::HOLD_CAUSE_REPAIR) CO_RETURN_IF_ERROR(co_await capture_point(group, {}, kCaptureTimeout));
   pb::HoldNewestPoint::Reply reply;
   CO_RETURN_IF_ERROR(co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
+    reply.clear_bookmark();
     for (const Hold& hold : plan_newest_holds(group, request.cause(), to_host_set(request.hosts()))) {
-      reply.set_bookmark(hold_point(group, draft, hold));
+      const std::string name = hold_point(group, draft, hold);
+      if (reply.bookmark().empty()) reply.set_bookmark(name);
     }
     return {};
   }));

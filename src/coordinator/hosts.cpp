@@ -15,6 +15,13 @@ HostSet list_stream_hosts(const pb::GroupSpec& spec, const std::vector<StreamId>
   return hosts;
 }
 
+HostSet list_other_hosts(const pb::GroupSpec& spec, const std::string& host) {
+  HostSet hosts;
+  for (const pb::StreamSpec& stream : spec.streams()) hosts.insert(stream.host());
+  hosts.erase(host);
+  return hosts;
+}
+
 std::string format_names(const std::set<std::string>& names) {
   constexpr size_t kMaximumListedNames = 8;
   if (names.size() <= kMaximumListedNames) return fmt::to_string(fmt::join(names, ","));

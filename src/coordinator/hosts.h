@@ -20,6 +20,9 @@ HostSet to_host_set(const Names& names) {
 // Returns the hosts of the streams in `stream_ids`.
 HostSet list_stream_hosts(const pb::GroupSpec& spec, const std::vector<StreamId>& stream_ids);
 
+// Includes the hosts of retired streams.
+HostSet list_other_hosts(const pb::GroupSpec& spec, const std::string& host);
+
 // Joins the first few names and counts the others.
 std::string format_names(const std::set<std::string>& names);
 

@@ -103,9 +103,28 @@ Status append_size(GroupContext& group, pb::VolumeSpec& volume, uint64_t size_by
   return {};
 }
 
+// A size cannot be withdrawn once points have it, so the host first makes sure that it can serve it.
+Task<Status> reserve_capacity(GroupContext& group, AdminRequest request) {
+  pb::RunHostOperation message;
+  message.set_group(group.get_name());
+  message.set_operation(request.operation);
+  message.set_arguments_json(serialize_json(request.arguments));
+  RpcCaller& route = group.appliance.router.get_coordinator_route(Site::kSource, group.get_name());
+  const auto reply = co_await route.call(message, kHostTimeout);
+  if (reply) co_return Status();
+  co_return make_error(ErrorCode::kFailedPrecondition,
+                       "volume={} keeps its size, because its host cannot provide size={}: {}",
+                       request.get_argument("volume"), request.get_argument("size"), reply.error().message);
+}
+
 Status retire_volume(GroupContext& group, pb::GroupSpec& spec, VolumeLocation location) {
-  // The host may be gone for good, so the stream cannot be required to cover anything later.
-  const pb::Gsn last_gsn = to_proto(group.copies.get_points().find_latest_point().value_or(Point{}).gsn);
+  // The newest point that has the volume, with any other hosts excluded. The host may be gone for good, so the stream
+  // cannot be required to cover anything later.
+  const auto find_latest_gsn = [&](const HostSet& excluded_hosts) {
+    return group.copies.get_points().find_latest_point(excluded_hosts).value_or(Point{}).gsn;
+  };
+  const pb::Gsn last_gsn =
+      to_proto(std::max(find_latest_gsn({}), find_latest_gsn(list_other_hosts(spec, location.stream->host()))));
   *location.volume->mutable_removed_after() = last_gsn;
   if (std::ranges::any_of(location.stream->volumes(), [](const auto& volume) { return is_active(volume); })) return {};
   *location.stream->mutable_retired_after() = last_gsn;
@@ -174,15 +193,25 @@ Task<Result<Json>> grow_volume(GroupContext& group, AdminRequest request) {
   }
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
   std::string host;
-  CO_RETURN_IF_ERROR(co_await commit_volume_command(group, request, [&](GroupDraft& draft) -> Status {
+  const GroupStore::Change change = [&](GroupDraft& draft) -> Status {
     RETURN_IF_ERROR(check_source_is_serving(*draft.spec, "growing a volume"));
     ASSIGN_OR_RETURN(const VolumeLocation location, locate_volume(draft.spec.edit_value(), name));
     host = location.stream->host();
     return append_size(group, *location.volume, size_bytes);
-  }));
-  const HostSet pending_hosts = co_await wait_for_hosts_to_apply_spec(group, {host}, kHostTimeout);
-  co_return Json{
+  };
+  GroupDraft discarded_draft = group.store.create_draft();
+  CO_RETURN_IF_ERROR(group.store.order_command(request, change)(discarded_draft));
+  CO_RETURN_IF_ERROR(co_await reserve_capacity(group, request));
+  CO_RETURN_IF_ERROR(co_await commit_volume_command(group, request, change));
+  const uint64_t revision = group.store.get_spec()->revision();
+  co_await wait_for_hosts_to_apply_spec(group, {host}, kHostTimeout);
+  const HostSet pending_hosts = list_pending_hosts(
+      group, {host}, [&](const pb::SourceReport::Host& entry) { return entry.report().spec_revision() >= revision; });
+  Json result{
       {"group", group.get_name()}, {"volume", name}, {"size_bytes", size_bytes}, {"unconfirmed_hosts", pending_hosts}};
+  if (!pending_hosts.empty())
+    result["warnings"].push_back(fmt::format("host={} serves the old size until it reconnects", host));
+  co_return result;
 }
 
 Task<Result<Json>> remove_volume(GroupContext& group, AdminRequest request) {

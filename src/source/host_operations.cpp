@@ -1,5 +1,6 @@
 #include "source/host_operations.h"
 
+#include "control/hold.pb.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark {
@@ -9,6 +10,7 @@ constexpr Duration kOperationTimeout = 24h * 30;
 // A new coordinator has not heard from its hosts yet.
 constexpr Duration kConnectionTimeout = 2s;
 constexpr Duration kPresenceInterval = 500ms;
+constexpr Duration kHoldTimeout = 45s;
 constexpr int kSilentCheckLimit = 20;
 
 Task<Result<Json>> call_host(std::shared_ptr<RpcConnection> connection, AdminRequest request) {
@@ -38,6 +40,38 @@ Task<Result<Json>> run_host_operation(SourceGroupState& state, std::string host,
                                     fail_on_silence(state, host, connection));
 }
 
+// Returns the name of the bookmark.
+Task<Result<std::string>> hold_newest_point(SourceGroupState& state, pb::HoldCause cause, std::set<std::string> hosts) {
+  pb::HoldNewestPoint request;
+  request.set_group(state.leadership.group);
+  request.set_cause(cause);
+  request.mutable_hosts()->Add(hosts.begin(), hosts.end());
+  RpcCaller& route = state.context.router.get_coordinator_route(Site::kRecovery, request.group());
+  const auto reply = co_await route.call(request, kHoldTimeout);
+  if (reply) co_return reply->bookmark();
+  co_return make_error(ErrorCode::kFailedPrecondition,
+                       "volumes of hosts={} differ from their copies, which stay unchanged because the recovery site "
+                       "cannot hold a point of them: {}",
+                       fmt::join(hosts, ","), reply.error().message);
+}
+
+Result<pb::StreamSpec> find_volume_stream(const SourceGroupState& state, const std::string& name) {
+  const auto spec = state.get_spec();
+  const auto is_match = [&](const pb::VolumeSpec& volume) { return volume.name() == name && is_active(volume); };
+  for (const pb::StreamSpec& stream : spec->streams()) {
+    if (is_active(stream) && std::ranges::any_of(stream.volumes(), is_match)) return stream;
+  }
+  return make_error(ErrorCode::kNotFound, "group={} has no volume={:?}", spec->name(), name);
+}
+
+bool is_reported_as_refused(const SourceGroupState& state, const pb::StreamSpec& stream) {
+  const auto session = state.sessions.find(stream.host());
+  return session != state.sessions.end() &&
+         std::ranges::any_of(session->second.report.streams(), [&](const pb::HostReport::Stream& report) {
+           return report.id() == stream.id() && report.state() == pb::STREAM_STATE_REFUSED;
+         });
+}
+
 }  // namespace
 
 Task<Result<Json>> verify_group(SourceGroupState& state, AdminRequest request) {
@@ -47,10 +81,13 @@ Task<Result<Json>> verify_group(SourceGroupState& state, AdminRequest request) {
   }
   if (!state.get_ordering().exists()) co_return make_error(ErrorCode::kWrongNode, "the group is still being created");
   std::vector<Task<Result<Json>>> calls;
-  for (const std::string& host : list_active_hosts(*state.get_spec()))
-    calls.push_back(run_host_operation(state, host, request));
+  const std::set<std::string> hosts = list_active_hosts(*state.get_spec());
+  calls.reserve(hosts.size());
+  for (const std::string& host : hosts) calls.push_back(run_host_operation(state, host, request));
   Json mismatches = Json::array();
   uint64_t compared_bytes = 0;
+  std::set<std::string> mismatching_hosts;
+  auto result_host = hosts.begin();
   for (Result<Json>& result : co_await wait_for_all(std::move(calls))) {
     if (!result) co_return result;
     Json& host_mismatches = (*result)["mismatches"];
@@ -58,23 +95,49 @@ Task<Result<Json>> verify_group(SourceGroupState& state, AdminRequest request) {
     if (!host_mismatches.is_array() || !host_bytes.is_number_unsigned()) {
       co_return make_error(ErrorCode::kInternal, "a host returned a malformed result");
     }
+    if (!host_mismatches.empty()) mismatching_hosts.insert(*result_host);
+    ++result_host;
     std::ranges::move(host_mismatches, std::back_inserter(mismatches));
     compared_bytes += host_bytes.get<uint64_t>();
   }
-  co_return Json{{"ok", mismatches.empty()}, {"mismatches", mismatches}, {"compared_bytes", compared_bytes}};
+  Json result{{"ok", mismatches.empty()}, {"mismatches", mismatches}, {"compared_bytes", compared_bytes}};
+  if (mismatches.empty()) co_return result;
+  CO_ASSIGN_OR_RETURN(result["undo_bookmark"],
+                      co_await hold_newest_point(state, pb::HOLD_CAUSE_REPAIR, mismatching_hosts));
+  request.operation = "verify.repair";
+  for (const std::string& host : mismatching_hosts)
+    CO_RETURN_IF_ERROR(co_await run_host_operation(state, host, request));
+  co_return result;
 }
 
 Task<Result<Json>> accept_volume(SourceGroupState& state, AdminRequest request) {
   const std::string name = request.get_argument("volume");
-  const auto spec = state.get_spec();
-  for (const pb::StreamSpec& stream : spec->streams()) {
-    const auto is_match = [&](const pb::VolumeSpec& volume) { return volume.name() == name && is_active(volume); };
-    if (is_active(stream) && std::ranges::any_of(stream.volumes(), is_match)) {
-      CO_RETURN_IF_ERROR(co_await state.commit_command(request, {}));
-      co_return co_await run_host_operation(state, stream.host(), request);
+  CO_ASSIGN_OR_RETURN(const pb::StreamSpec stream, find_volume_stream(state, name));
+  std::string undo_bookmark;
+  if (request.get_argument("keep") == "production") {
+    if (!co_await state.wait_until(kConnectionTimeout, [&] { return is_reported_as_refused(state, stream); })) {
+      CO_RETURN_IF_ERROR(state.find_connection(stream.host()));
+      co_return make_error(ErrorCode::kFailedPrecondition, "volume={} is not refused, so there is nothing to accept",
+                           name);
     }
+    const std::set hosts{stream.host()};
+    CO_ASSIGN_OR_RETURN(undo_bookmark, co_await hold_newest_point(state, pb::HOLD_CAUSE_ACCEPT, hosts));
   }
-  co_return make_error(ErrorCode::kNotFound, "group={} has no volume={:?}", spec->name(), name);
+  CO_RETURN_IF_ERROR(co_await state.commit_command(request, {}));
+  CO_ASSIGN_OR_RETURN(Json result, co_await run_host_operation(state, stream.host(), request));
+  if (!undo_bookmark.empty()) result["undo_bookmark"] = undo_bookmark;
+  co_return result;
+}
+
+Task<ReplyResult<pb::RunHostOperation>> forward_volume_operation(SourceGroupState& state,
+                                                                 pb::RunHostOperation message) {
+  AdminRequest request{.operation = message.operation()};
+  CO_ASSIGN_OR_RETURN(request.arguments, parse_json_object(message.arguments_json()));
+  CO_ASSIGN_OR_RETURN(const pb::StreamSpec stream, find_volume_stream(state, request.get_argument("volume")));
+  CO_ASSIGN_OR_RETURN(const Json result, co_await run_host_operation(state, stream.host(), request));
+  pb::RunHostOperation::Reply reply;
+  reply.set_result_json(serialize_json(result));
+  co_return reply;
 }
 
 }  // namespace tidemark

@@ -5,7 +5,11 @@
 
 namespace tidemark {
 
+// These two hold a point at the recovery site before production's blocks replace those of the copies.
 Task<Result<Json>> verify_group(SourceGroupState& state, AdminRequest request);
 Task<Result<Json>> accept_volume(SourceGroupState& state, AdminRequest request);
+
+// From the recovery coordinator to the host of the volume in the request's arguments.
+Task<ReplyResult<pb::RunHostOperation>> forward_volume_operation(SourceGroupState& state, pb::RunHostOperation message);
 
 }  // namespace tidemark

@@ -40,6 +40,12 @@ void SourceService::add_rpc_handlers() {
       return detach_host(coordinator.get_state(), call.peer.name, request);
     });
   });
+  dispatcher.add_handler<pb::RunHostOperation>(
+      Access::kAppliances, [this](const pb::RunHostOperation& request, CallContext&) {
+        return run_on_coordinator(request.group(), [request](SourceCoordinator& coordinator) {
+          return forward_volume_operation(coordinator.get_state(), request);
+        });
+      });
   dispatcher.add_handler<pb::RequestGrant>(Access::kNodes, std::bind_front(&SourceService::serve_grant, this));
   dispatcher.add_handler<pb::WaitForActivity>(Access::kNodes,
                                               std::bind_front(&SourceService::serve_activity_wait, this));

@@ -79,28 +79,43 @@ Status check_acceptable(const Stream& stream, const LocalVolume& volume) {
   return {};
 }
 
-Task<Result<std::string>> run_accept(HostContext& host, std::vector<Stream*> streams, std::string arguments_json) {
-  const Json arguments = Json::parse(arguments_json, nullptr, false);
-  const auto get_argument = [&arguments](const char* name) {
-    return arguments.contains(name) && arguments[name].is_string() ? arguments[name].get<std::string>() : "";
-  };
-  const std::string name = get_argument("volume");
-  const std::string keep = get_argument("keep");
-  if (keep != "production" && keep != "recovery") {
-    co_return make_error(ErrorCode::kInvalidArgument, R"(keep="{}" must be "production" or "recovery")", keep);
-  }
+std::string get_argument(const Json& arguments, const char* name) {
+  return arguments.contains(name) && arguments[name].is_string() ? arguments[name].get<std::string>() : "";
+}
+
+Result<Stream*> find_volume_stream(HostContext& host, const std::vector<Stream*>& streams, const std::string& name) {
   const LocalVolume* volume = host.find_volume(name);
   const auto stream = std::ranges::find_if(streams, [volume](Stream* candidate) {
     return volume != nullptr && volume->membership != nullptr &&
            &volume->membership->writer == &candidate->get_writer();
   });
-  if (stream == streams.end()) {
-    co_return make_error(ErrorCode::kNotFound, "host={} has no volume={} in this group", host.config.name, name);
+  if (stream != streams.end()) return *stream;
+  return make_error(ErrorCode::kNotFound, "host={} has no volume={} in this group", host.config.name, name);
+}
+
+// Extends a file, or checks the size of a block device. The volume keeps its size until the specification changes.
+Task<Result<std::string>> reserve_capacity(HostContext& host, std::vector<Stream*> streams, Json arguments) {
+  const std::string name = get_argument(arguments, "volume");
+  CO_ASSIGN_OR_RETURN(const uint64_t size_bytes, parse_size(get_argument(arguments, "size")));
+  CO_RETURN_IF_ERROR(find_volume_stream(host, streams, name));
+  LocalVolume& volume = *host.find_volume(name);
+  if (volume.is_refused()) co_return std::unexpected(volume.get_refusal());
+  CO_RETURN_IF_ERROR(co_await run_in_scope(volume.get_tasks(), volume.get_file().grow(size_bytes)));
+  co_return Json::object().dump();
+}
+
+Task<Result<std::string>> run_accept(HostContext& host, std::vector<Stream*> streams, Json arguments) {
+  const std::string name = get_argument(arguments, "volume");
+  const std::string keep = get_argument(arguments, "keep");
+  if (keep != "production" && keep != "recovery") {
+    co_return make_error(ErrorCode::kInvalidArgument, R"(keep="{}" must be "production" or "recovery")", keep);
   }
-  CO_RETURN_IF_ERROR(check_acceptable(**stream, *volume));
+  CO_ASSIGN_OR_RETURN(Stream* const stream, find_volume_stream(host, streams, name));
+  const LocalVolume* volume = host.find_volume(name);
+  CO_RETURN_IF_ERROR(check_acceptable(*stream, *volume));
   CO_ASSIGN_OR_RETURN(const uint64_t transferred_bytes,
-                      co_await run_in_scope((*stream)->get_tasks(),
-                                            accept_volume(host, **stream, *volume->membership, keep == "recovery")));
+                      co_await run_in_scope(stream->get_tasks(),
+                                            accept_volume(host, *stream, *volume->membership, keep == "recovery")));
   co_return Json{{"volume", name}, {"keep", keep}, {"bytes_transferred", transferred_bytes}}.dump();
 }
 
@@ -109,9 +124,13 @@ Task<Result<std::string>> run_accept(HostContext& host, std::vector<Stream*> str
 Task<Result<std::string>> run_host_operation(HostContext& host, std::vector<Stream*> streams,
                                              pb::RunHostOperation request) {
   if (request.operation() == "verify") co_return co_await verify_streams(host, std::move(streams));
-  if (request.operation() == "volume.accept") {
-    co_return co_await run_accept(host, std::move(streams), request.arguments_json());
+  if (request.operation() == "verify.repair") {
+    for (Stream* stream : streams) repair_mismatches(stream->get_writer());
+    co_return Json::object().dump();
   }
+  const Json arguments = Json::parse(request.arguments_json(), nullptr, false);
+  if (request.operation() == "volume.grow") co_return co_await reserve_capacity(host, std::move(streams), arguments);
+  if (request.operation() == "volume.accept") co_return co_await run_accept(host, std::move(streams), arguments);
   co_return make_error(ErrorCode::kInvalidArgument, "host={} does not know operation={}", host.config.name,
                        request.operation());
 }

@@ -5,8 +5,8 @@
 
 namespace tidemark::splitter {
 
-// Runs "verify" or "volume.accept" on the streams of one group, and returns the result as JSON text. An operation on a
-// stream that is destroyed meanwhile fails with kUnavailable.
+// Runs an operation on the streams of one group, and returns the result as JSON text. An operation on a stream that is
+// destroyed meanwhile fails with kUnavailable.
 Task<Result<std::string>> run_host_operation(HostContext& host, std::vector<Stream*> streams,
                                              pb::RunHostOperation request);
 

@@ -25,6 +25,7 @@ struct StreamVolume {
   VolumeId id = 0;
   DirtyBlocks dirty;
   ExtentSet unverified;  // To be compared by hash.
+  ExtentSet mismatched;  // Found by the last `verify`, and not repaired yet.
   uint64_t buffered_bytes = 0;
   bool is_overflowing = false;                    // Its last write was dropped for lack of buffer space.
   std::optional<uint64_t> stored_record_version;  // Of the pb::GroupRecord that its state file is known to hold.

@@ -20,6 +20,7 @@ class StreamVerifier {
     CO_RETURN_IF_ERROR(co_await wait_until_comparable());
     CO_RETURN_IF_ERROR(co_await wait_for_first(verify_volumes(), fail_without_progress()));
     VerifyResult result{.compared_bytes = compared_bytes_};
+    for (StreamVolume* member : writer_.list_volumes()) member->mismatched = {};
     for (const auto& [key, mismatch] : mismatches_) {
       TIDEMARK_PROBE("splitter_verify_mismatch");
       const std::string& volume_name = mismatch.member->volume.get_name();
@@ -27,8 +28,8 @@ class StreamVerifier {
                     mismatch.extents.get_total_bytes());
       for (const Extent extent : mismatch.extents.list_extents()) {
         result.mismatches.push_back({volume_name, key.second, extent});
-        writer_.mark_dirty(*mismatch.member, extent, pb::GAP_REASON_VERIFY_MISMATCH);
       }
+      mismatch.member->mismatched.add(mismatch.extents);
     }
     co_return result;
   }
@@ -123,6 +124,14 @@ class StreamVerifier {
 Task<Result<VerifyResult>> verify_stream(HostContext& host, StreamWriter& writer) {
   StreamVerifier verifier(host, writer);
   co_return co_await verifier.run();
+}
+
+void repair_mismatches(StreamWriter& writer) {
+  for (StreamVolume* member : writer.list_volumes()) {
+    for (const Extent extent : member->mismatched.list_extents())
+      writer.mark_dirty(*member, extent, pb::GAP_REASON_VERIFY_MISMATCH);
+    member->mismatched = {};
+  }
 }
 
 }  // namespace tidemark::splitter

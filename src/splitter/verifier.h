@@ -16,8 +16,11 @@ struct VerifyResult {
   uint64_t compared_bytes = 0;  // Holes on both sides count as compared.
 };
 
-// Blocks that a client writes during their comparison are skipped, so there is no false alarm. Mismatching blocks are
-// marked dirty at the end. It waits a bounded time for a resync to finish and for the recovery site to answer.
+// Blocks that a client writes during their comparison are skipped, so there is no false alarm. It changes no copy, and
+// waits a bounded time for a resync to finish and for the recovery site to answer.
 Task<Result<VerifyResult>> verify_stream(HostContext& host, StreamWriter& writer);
+
+// Marks the mismatching blocks of the last verify_stream as dirty, so that production's replace those of the copies.
+void repair_mismatches(StreamWriter& writer);
 
 }  // namespace tidemark::splitter

@@ -63,6 +63,12 @@ Task<> corrupt_only_copy(Simulation& simulation) {
   }
   while (!co_await simulation.run_verify()) co_await simulation.create_bookmark();
   // The points that hold a lost block cannot be read, so they must be trimmed before the final checks.
+  const Json bookmarks = (co_await deployment.execute_until_success("bookmark.list")).at("bookmarks");
+  for (const Json& bookmark : bookmarks) {
+    const std::string name = bookmark.at("name");
+    if (name.starts_with("before-repair-"))
+      co_await deployment.execute_until_success("bookmark.delete", {{"name", name}});
+  }
   const Gsn repaired_point = co_await simulation.create_bookmark();
   co_await deployment.execute_until_success("group.update", {{"retention", "1s"}});
   while (deployment.get_trim_point() < repaired_point) co_await simulation.sleep(1s);

@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import os
+from pathlib import Path
 
 import nbd
 import pytest
@@ -107,3 +108,16 @@ def test_planned_failover_succeeds_only_if_production_was_drained(cluster):
     cluster.fail_over()
     with pytest.raises(CommandError, match="already failed over without draining"):
         cluster.fail_over(planned=True)
+
+
+def test_accepting_production_holds_the_replaced_copy(cluster):
+    volume = cluster.get_volumes(host="host0")[0]
+    _, hashes = cluster.write_and_bookmark()
+    cluster.stop_nodes("host0")
+    Path(volume["path"]).unlink()
+    Path(volume["path"]).write_bytes(os.urandom(volume["size_bytes"]))
+    cluster.start_nodes("host0")
+    wait_until(lambda: "volume accept" in str(cluster.get_group_status()["reasons"]), "the refusal")
+    result = cluster.run_admin_command("volume", "accept", "group0", volume["name"], keep="production", yes=True)
+    wait_until_history_is_trimmed(cluster)
+    assert cluster.hash_point(result["undo_bookmark"]) == hashes

@@ -36,7 +36,7 @@ def test_change_behind_splitter_is_found_and_resynced(cluster, is_hole):
     volume = cluster.get_volumes()[0]
     if not is_hole:
         cluster.run_load([volume], fill=True)
-    cluster.create_bookmark()
+    original_hashes = cluster.hash_new_point()
     with open(volume["path"], "r+b") as file:
         file.seek(MEBIBYTE + 100)
         file.write(os.urandom(64))
@@ -50,6 +50,10 @@ def test_change_behind_splitter_is_found_and_resynced(cluster, is_hole):
     with cluster.open_image(cluster.create_bookmark()["point"]) as image:
         assert hash_volumes(image) == hash_volumes(cluster.get_status())
     assert verify_group(cluster)["ok"]
+
+    # Production may be the corrupt side.
+    cluster.run_admin_command("rollback", "group0", at=result["undo_bookmark"], yes=True)
+    assert cluster.hash_production() == original_hashes
 
 
 def flip_stored_block(cluster, block):
