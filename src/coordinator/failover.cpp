@@ -13,6 +13,7 @@
 #include "coordinator/point_resolver.h"
 #include "coordinator/restore_steps.h"
 #include "coordinator/stream_calls.h"
+#include "coordinator/write_stop.h"
 #include "protocol/group_spec.h"
 #include "protocol/repeated_field.h"
 
@@ -74,22 +75,34 @@ Task<Status> wait_for_drained_hosts(GroupContext& group, HostSet excluded_hosts)
                          format_names(pending_hosts));
   }
   CO_RETURN_IF_ERROR(co_await capture_point(group, excluded_hosts, kDrainTimeout));
-  co_return Status{};
+  co_return co_await confirm_write_stop(group);
+}
+
+// By then the source site has aborted the write stop.
+Task<Status> fail_on_source_silence(GroupContext& group) {
+  const MonotonicTime start_time = group.runtime.get_monotonic_time();
+  const auto get_remaining_time = [&] {
+    return std::max(start_time, group.source_report_time) + kWriteStopTimeout - group.runtime.get_monotonic_time();
+  };
+  while (get_remaining_time() > Duration::zero()) co_await sleep_for(group.runtime, get_remaining_time());
+  co_return make_error(ErrorCode::kTimeout, "the source site is unreachable");
 }
 
 Task<Status> drain_source(GroupContext& group) {
-  const Status drained = co_await wait_for_drained_hosts(group, get_excluded_hosts(*group.store.get_state()));
+  const Status drained =
+      co_await wait_for_first(wait_for_drained_hosts(group, get_excluded_hosts(*group.store.get_state())),
+                              wait_for_first(fail_on_aborted_write_stop(group), fail_on_source_silence(group)));
   CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
     drained ? commit_new_generation(draft) : remove_failover(draft);
     return {};
   }));
   if (drained) co_return Status{};
   TIDEMARK_PROBE("coordinator_planned_failover_cancelled");
-  co_return make_error(
-      ErrorCode::kFailedPrecondition,
-      "the planned failover of group={} was cancelled and production continues: {}; without --planned, "
-      "writes that have not reached the recovery site are left behind",
-      group.get_name(), drained.error().message);
+  const std::string resumption = co_await describe_resumption(group);
+  co_return make_error(ErrorCode::kFailedPrecondition,
+                       "the planned failover of group={} was cancelled: {}; {}; without --planned, "
+                       "writes that have not reached the recovery site are left behind",
+                       group.get_name(), drained.error().message, resumption);
 }
 
 // A cut, and the streams that it includes.

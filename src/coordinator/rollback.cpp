@@ -6,6 +6,7 @@
 #include "coordinator/host_progress.h"
 #include "coordinator/point_resolver.h"
 #include "coordinator/restore_steps.h"
+#include "coordinator/write_stop.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -60,9 +61,21 @@ Task<Result<bool>> wait_for_undo_point(GroupContext& group) {
   }
 }
 
+// Returns as wait_for_undo_point, once no host can resume its writes.
+Task<Result<bool>> stop_hosts(GroupContext& group) {
+  Status stopped = co_await wait_for_first(confirm_restore(group, kAbsenceTimeout), fail_on_aborted_write_stop(group));
+  if (!has_error_code(stopped, ErrorCode::kStaleEpoch)) {
+    CO_RETURN_IF_ERROR(stopped);
+    CO_ASSIGN_OR_RETURN(const bool is_undo_complete, co_await wait_for_undo_point(group));
+    stopped = co_await confirm_write_stop(group);
+    if (stopped) co_return is_undo_complete;
+  }
+  const Status cancelled = co_await cancel_restore(group, stopped.error().message);
+  co_return std::unexpected(cancelled.error());
+}
+
 // Bookmarks the state before the rollback, and lets the hosts overwrite it.
-Task<Status> start_overwriting(GroupContext& group) {
-  CO_ASSIGN_OR_RETURN(const bool is_undo_complete, co_await wait_for_undo_point(group));
+Task<Status> start_overwriting(GroupContext& group, bool is_undo_complete) {
   if (!is_undo_complete) TIDEMARK_PROBE("coordinator_undo_point_incomplete");
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
   if (!is_undo_complete)
@@ -108,8 +121,11 @@ Task<Status> begin_rollback(GroupContext& group, AdminRequest request) {
 
 Task<Result<Json>> resume_rollback(GroupContext& group) {
   if (group.store.get_spec()->restore().phase() == pb::Restore::PHASE_PREPARE) {
-    CO_RETURN_IF_ERROR(co_await confirm_restore(group, kAbsenceTimeout));
-    CO_RETURN_IF_ERROR(co_await start_overwriting(group));
+    Result<bool> is_undo_complete = co_await stop_hosts(group);
+    if (!is_undo_complete && !group.store.get_spec()->has_restore())
+      is_undo_complete.error().message += "; " + co_await describe_resumption(group);
+    CO_RETURN_IF_ERROR(is_undo_complete);
+    CO_RETURN_IF_ERROR(co_await start_overwriting(group, *is_undo_complete));
   }
   CO_RETURN_IF_ERROR(co_await wait_for_restore_round(group));
   const std::vector<StreamId> stream_ids = list_restored_streams(*group.store.get_spec());

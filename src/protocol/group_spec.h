@@ -10,6 +10,9 @@
 
 namespace tidemark {
 
+// How long the source site keeps the hosts' writes stopped without contact; see source/write_stop.h.
+inline constexpr Duration kWriteStopTimeout = 10s;
+
 // Whether a writer still extends the stream.
 inline bool is_active(const pb::StreamSpec& stream) { return !stream.has_retired_after(); }
 inline bool is_active(const pb::VolumeSpec& volume) { return !volume.has_removed_after(); }

@@ -4,6 +4,7 @@
 #include "io/ticks.h"
 #include "protocol/group_spec.h"
 #include "protocol/repeated_field.h"
+#include "source/write_stop.h"
 
 namespace tidemark {
 namespace {
@@ -20,7 +21,7 @@ pb::Assignment build_assignment(const SourceGroupState& state, const std::string
   const auto ordering = state.get_ordering();
   pb::Assignment assignment;
   assignment.set_version(get_assignment_version(state));
-  *assignment.mutable_spec() = *state.get_spec();
+  *assignment.mutable_spec() = get_effective_spec(state);
   erase_elements(*assignment.mutable_spec()->mutable_streams(),
                  [&](const auto& stream) { return stream.host() != host; });
   assignment.set_mode(ordering->mode());

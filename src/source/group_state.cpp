@@ -100,6 +100,7 @@ pb::SourceReport SourceGroupState::build_report() const {
   report.set_session_revision(ordering->session_revision());
   report.set_awaits_sessions(ordering->awaits_sessions());
   if (const Status status = context.heartbeat.check_writable(); !status) report.set_etcd_error(status.error().message);
+  report.set_has_aborted_write_stop(ordering->write_stop() == pb::OrderingRecord::WRITE_STOP_ABORTED);
   report.set_sequencer(ordering->sequencer_host().empty() ? context.config.name : ordering->sequencer_host());
   for (const std::string& name : list_active_hosts(*get_spec())) {
     pb::SourceReport::Host& host = *report.add_hosts();

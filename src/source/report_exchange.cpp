@@ -2,6 +2,7 @@
 
 #include "control/group_status.h"
 #include "source/source_keys.h"
+#include "source/write_stop.h"
 
 namespace tidemark {
 namespace {
@@ -42,12 +43,13 @@ Task<Result<Json>> ReportExchange::get_status() {
   });
   if (!state_.get_ordering().exists()) co_return make_error(ErrorCode::kWrongNode, "the group is still being created");
   const Versioned<pb::RecoveryReport> stored = get_stored_report();
-  Json status = build_group_status(
-      *state_.get_spec(), {.site = Site::kSource,
-                           .source = state_.build_report(),
-                           .recovery = state_.recovery_report || !stored.exists() ? state_.recovery_report : *stored,
-                           .remote_silence = runtime.get_monotonic_time() - state_.recovery_report_time,
-                           .remote_report_age = runtime.get_monotonic_time() - earliest_report_time_});
+  Json status =
+      build_group_status(get_effective_spec(state_),
+                         {.site = Site::kSource,
+                          .source = state_.build_report(),
+                          .recovery = state_.recovery_report || !stored.exists() ? state_.recovery_report : *stored,
+                          .remote_silence = runtime.get_monotonic_time() - state_.recovery_report_time,
+                          .remote_report_age = runtime.get_monotonic_time() - earliest_report_time_});
   if (state_.recovery_report && state_.recovery_report->resync_bytes_total() > stored->resync_bytes_total()) {
     // No later coordinator may show a lower total, but status stays available without etcd.
     std::ignore = co_await run_with_timeout(runtime, kStatusCommitTimeout, store_report());

@@ -2,6 +2,7 @@
 
 #include "protocol/group_spec.h"
 #include "source/mode_change.h"
+#include "source/write_stop.h"
 
 namespace tidemark {
 namespace {
@@ -18,6 +19,7 @@ SourceCoordinator::SourceCoordinator(ApplianceContext& context, Leadership leade
   tasks_.spawn(maintain_proxies());
   tasks_.spawn(complete_mode_changes(state_));
   tasks_.spawn(restore_sync_mode(state_));
+  tasks_.spawn(maintain_write_stop(state_));
 }
 
 ReplyResult<pb::RequestGrant> SourceCoordinator::grant_locally(const pb::RequestGrant& request) {

@@ -4,6 +4,7 @@
 #include "source/group_discovery.h"
 #include "source/host_operations.h"
 #include "source/host_registry.h"
+#include "source/write_stop.h"
 
 namespace tidemark {
 
@@ -44,6 +45,12 @@ void SourceService::add_rpc_handlers() {
       Access::kAppliances, [this](const pb::RunHostOperation& request, CallContext&) {
         return run_on_coordinator(request.group(), [request](SourceCoordinator& coordinator) {
           return forward_volume_operation(coordinator.get_state(), request);
+        });
+      });
+  dispatcher.add_handler<pb::ConfirmWriteStop>(
+      Access::kAppliances, [this](const pb::ConfirmWriteStop& request, CallContext&) {
+        return run_on_coordinator(request.group(), [request](SourceCoordinator& coordinator) {
+          return confirm_write_stop(coordinator.get_state(), request);
         });
       });
   dispatcher.add_handler<pb::RequestGrant>(Access::kNodes, std::bind_front(&SourceService::serve_grant, this));
