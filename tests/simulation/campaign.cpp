@@ -39,11 +39,13 @@ class MemoryFile {
 
 struct Child {
   uint64_t seed = 0;
+  RunOptions options;
   MemoryFile output;
   MemoryFile result;
 };
 
-[[noreturn]] void run_child(const RunOptions& options, const Child& child) {
+[[noreturn]] void run_child(const Child& child) {
+  const RunOptions& options = child.options;
   dup2(child.output.get_descriptor(), STDERR_FILENO);
   const rlimit cpu_limit{kCpuLimitSeconds, kCpuLimitSeconds};
   const rlimit core_limit{0, 0};
@@ -72,16 +74,17 @@ class Campaign {
     }
     while (!children_.empty()) wait_for_child();
     print_summary();
-    return failure_count_ == 0;
+    return failure_count_ == 0 && (options_.run.scenario != nullptr || list_unreached_probes().empty());
   }
 
  private:
   void start_child(uint64_t seed) {
-    auto child = std::make_unique<Child>(seed);
+    auto child = std::make_unique<Child>(seed, options_.run);
+    if (options_.run.scenario == nullptr) child->options.scenario = &select_scenario(seed);
     std::fflush(stdout);
     const pid_t process_id = fork();
     TIDEMARK_CHECK(process_id >= 0, "fork failed: {}", std::strerror(errno));
-    if (process_id == 0) run_child(options_.run, *child);
+    if (process_id == 0) run_child(*child);
     children_[process_id] = std::move(child);
   }
 
@@ -92,9 +95,9 @@ class Campaign {
     const std::unique_ptr<Child> child = std::move(children_.extract(process_id).mapped());
     if (status != 0) {
       ++failure_count_;
-      fmt::print("FAILED ({}) {}replay: {} --seed {} --verbose\n\n",
+      fmt::print("FAILED ({}) {}replay: {} --scenario {} --seed {} --verbose\n\n",
                  WIFSIGNALED(status) ? strsignal(WTERMSIG(status)) : "nonzero exit status", child->output.read_text(),
-                 options_.replay_command, child->seed);
+                 options_.replay_command, child->options.scenario->name, child->seed);
       return;
     }
     const Json result = Json::parse(child->result.read_text());
@@ -104,16 +107,26 @@ class Campaign {
     for (const auto& [name, count] : result.at("probes").items()) probe_counts_[name] += count.get<uint64_t>();
   }
 
-  void print_summary() const {
-    std::vector<std::string> unreached_probes;
+  std::vector<std::string> list_unreached_probes() const {
+    std::vector<std::string> names;
     for (const auto& [name, count] : probe_counts_) {
-      if (count == 0) unreached_probes.push_back(name);
+      if (count == 0) names.push_back(name);
+    }
+    return names;
+  }
+
+  void print_summary() const {
+    const Scenario* scenario = options_.run.scenario;
+    const std::vector<std::string> unreached_probes = list_unreached_probes();
+    for (const auto& [name, count] : probe_counts_) {
       if (options_.lists_probes) fmt::print("{:12} {}\n", count, name);
     }
-    if (!unreached_probes.empty()) fmt::print("unreached probes: {}\n", fmt::join(unreached_probes, " "));
+    if (!unreached_probes.empty()) {
+      fmt::print("{}unreached probes: {}\n", scenario == nullptr ? "FAILED " : "", fmt::join(unreached_probes, " "));
+    }
     fmt::print("scenario={} passed={} failed={} events={} simulated_hours={:.1f} probes_reached={}/{}\n",
-               options_.run.scenario->name, pass_count_, failure_count_, event_count_, simulated_seconds_ / 3600,
-               probe_counts_.size() - unreached_probes.size(), probe_counts_.size());
+               scenario == nullptr ? "all" : scenario->name, pass_count_, failure_count_, event_count_,
+               simulated_seconds_ / 3600, probe_counts_.size() - unreached_probes.size(), probe_counts_.size());
   }
 
   const CampaignOptions& options_;

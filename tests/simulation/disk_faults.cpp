@@ -26,10 +26,15 @@ Task<std::optional<Semaphore::Reservation>> reserve_data_loss(Simulation& simula
   co_return reservation;
 }
 
-Task<Status> wait_for_sole_copy(Deployment& deployment) {
+// The fault model requires one intact in-sync copy of each stream, so damage lasts only while each has two.
+Task<> keep_flipped_bit(Deployment& deployment, UndoGuard flip) {
   while (deployment.has_redundant_copies())
     co_await deployment.get_etcd(Site::kRecovery).wait_for_change(kCopySetPrefix);
-  co_return Status();
+  flip.reset();
+}
+
+void undo_damage_of_other_nodes(Simulation& simulation, const Node& node) {
+  if (std::exchange(simulation.damaged_node, &node) != &node) simulation.latent_damage.cancel_all();
 }
 
 Task<> wait_for_repair(Simulation& simulation) {
@@ -90,6 +95,7 @@ Task<> replace_disk(Simulation& simulation) {
   const auto reservation = co_await reserve_data_loss(simulation);
   if (!reservation) co_return;
   TIDEMARK_PROBE("simulation_disk_replaced");
+  undo_damage_of_other_nodes(simulation, node);
   UndoGuard outage = node.crash(CrashKind::kKill);
   spdlog::info("simulation_disk_replaced node={} is_empty={}", node.get_name(), is_empty);
   node.get_disk().restore_snapshot(Node::kDataDirectory, snapshot);
@@ -98,13 +104,12 @@ Task<> replace_disk(Simulation& simulation) {
   co_await wait_for_repair(simulation);
 }
 
-// Damage that is still latent is undone when the other copy drops out, because that would be a double fault.
 Task<> flip_bits(Simulation& simulation) {
   const auto reservation = co_await reserve_data_loss(simulation);
   if (!reservation) co_return;
   Node& node = draw_recovery_appliance(simulation);
   MemoryFileSystem& disk = node.get_disk();
-  std::vector<UndoGuard> flips;
+  undo_damage_of_other_nodes(simulation, node);
   const std::vector<std::string> paths = disk.list_files(Node::kDataDirectory);
   for (uint64_t count = simulation.random.draw_between(1, 4); count > 0 && !paths.empty(); --count) {
     const std::string& path = simulation.random.draw_element(paths);
@@ -118,11 +123,9 @@ Task<> flip_bits(Simulation& simulation) {
     const uint64_t offset = extent.offset + simulation.random.draw_below(extent.length);
     spdlog::info("simulation_bit_flip node={} path={} offset={}", node.get_name(), path, offset);
     TIDEMARK_PROBE("simulation_bit_flipped");
-    flips.push_back(make_undo_guard(disk.flip_bit(path, offset, simulation.random.draw_below(8))));
+    UndoGuard flip = make_undo_guard(disk.flip_bit(path, offset, simulation.random.draw_below(8)));
+    simulation.latent_damage.spawn(keep_flipped_bit(simulation.deployment, std::move(flip)));
   }
-  std::ignore =
-      co_await run_with_timeout(simulation.deployment.get_runtime(), 4s, wait_for_sole_copy(simulation.deployment));
-  while (!flips.empty()) flips.pop_back();
   co_await wait_for_repair(simulation);
 }
 

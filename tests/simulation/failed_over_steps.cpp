@@ -82,7 +82,12 @@ class FailedOverPeriod {
   // `generation` is the first that the failover may have used.
   Task<> fail_over(Json arguments, std::optional<OpenImage> target, uint32_t generation) {
     if (target) arguments["at"] = format_gsn(target->point);
-    co_await deployment_.execute_until_success("failover", arguments);
+    // A generation before the served one offers abandoned writes of the previous history, unless an earlier attempt
+    // has served it.
+    while (!co_await deployment_.execute("failover", arguments)) {
+      simulation_.checker.set_history(generation, nullptr);
+      co_await simulation_.sleep(kRetryInterval);
+    }
     if (workload_) workload_->disconnect_permanently();
     const Image& base = bases_.emplace_back(co_await deployment_.read_served_volumes());
     if (target) {
@@ -92,7 +97,7 @@ class FailedOverPeriod {
       }
       co_await simulation_.checker.close_image(target->id);
     }
-    simulation_.checker.set_history(generation, &simulation_.add_history(base));
+    simulation_.checker.set_history(deployment_.get_spec().generation(), &simulation_.add_history(base));
     start_clients();
   }
 

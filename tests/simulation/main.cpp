@@ -39,7 +39,7 @@ void parse_seed_range(const std::string& text, CampaignOptions& options) {
 int run_command(int argument_count, char** arguments) {
   CampaignOptions options{.job_count = std::max(1U, std::thread::hardware_concurrency()),
                           .replay_command = arguments[0]};
-  std::map<std::string, const Scenario*> scenarios;
+  std::map<std::string, const Scenario*> scenarios = {{"all", nullptr}};
   for (const Scenario& scenario : list_scenarios()) scenarios.emplace(scenario.name, &scenario);
   std::string scenario_name(list_scenarios().front().name);
   uint64_t seed = 0;
@@ -53,7 +53,9 @@ int run_command(int argument_count, char** arguments) {
           "Run the seeds FIRST..LAST, or 1 to this count")
       ->excludes(seed_option);
   parser.add_option("--jobs", options.job_count, "Seeds that run at once")->check(CLI::PositiveNumber);
-  parser.add_option("--scenario", scenario_name, "The schedule")->check(CLI::IsMember(scenarios));
+  parser
+      .add_option("--scenario", scenario_name, "The schedule; `all` selects one per seed, and must reach every probe")
+      ->check(CLI::IsMember(scenarios));
   add_name_set_option(parser, "--faults", list_fault_names(), options.run.faults, options.replay_command);
   add_name_set_option(parser, "--workflows", list_workflow_names(), options.run.workflows, options.replay_command);
   parser.add_option("--max-failures", options.maximum_failure_count, "Start no seed after this many have failed")
@@ -70,8 +72,8 @@ int run_command(int argument_count, char** arguments) {
                                      spdlog::level::trace};
   options.run.log_level = kLogLevels[std::clamp<int>(verbosity, 0, kLogLevels.size() - 1)];
   options.run.scenario = scenarios.at(scenario_name);
-  options.replay_command += " --scenario " + scenario_name;
   if (seed_option->empty()) return run_campaign(options) ? 0 : 1;
+  if (options.run.scenario == nullptr) options.run.scenario = &select_scenario(seed);
   const RunSummary summary = run_seed(options.run, seed);
   fmt::print("passed events={} simulated_seconds={} trace_hash={:016x}\n", summary.event_count,
              to_seconds(summary.simulated_time), summary.trace_hash);

@@ -5,6 +5,7 @@
 #include "simulation/delay_scenarios.h"
 #include "simulation/fault_scenarios.h"
 #include "simulation/faults.h"
+#include "simulation/interrupted_write_scenario.h"
 #include "simulation/late_command_scenario.h"
 #include "simulation/leadership_scenario.h"
 #include "simulation/lost_block_scenario.h"
@@ -174,7 +175,8 @@ void configure_isolated_coordinator(Settings& settings, SeededRandom& random) {
   configure_source_failures(settings, random);
   set_host_count(settings, random, 3);
   settings.active_duration = 30s;
-  settings.lag_limit = 5s;  // The normal lag over the slowest link is near the smallest limit.
+  // The normal lag over the slowest link is near the smallest limit.
+  if (settings.wan_latency >= 100ms) settings.lag_limit = 5s;
 }
 
 void configure_several_hosts(Settings& settings, SeededRandom& random) {
@@ -207,6 +209,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"concurrent_commands", configure_concurrent_commands, run_concurrent_commands},
     {"operator_sequence", configure_operator_sequence, run_operator_sequence},
     {"reconnecting_clients", configure_reconnecting_clients, run_random_schedule},
+    {"interrupted_writes", configure_interrupted_writes, interrupt_export_writes},
     {"coverage", configure_coverage, run_random_schedule},
     {"dirty_mark_race", configure_dirty_mark_race, run_random_schedule},
     {"spilling", configure_spilling, run_random_schedule},
@@ -277,5 +280,19 @@ constexpr auto kScenarios = std::to_array<Scenario>({
 }  // namespace
 
 std::span<const Scenario> list_scenarios() { return kScenarios; }
+
+const Scenario& select_scenario(uint64_t seed) {
+  constexpr auto kFrequentNames =
+      std::to_array<std::string_view>({"random", "operator_sequence", "operator_sequence", "reconnecting_clients"});
+  // Each seed of these takes minutes.
+  constexpr auto kSlowNames = std::to_array<std::string_view>({"count_limits", "retention_24h"});
+  SeededRandom random(seed);
+  if (random.draw_boolean(0.75)) {
+    return *std::ranges::find(kScenarios, random.draw_element(kFrequentNames), &Scenario::name);
+  }
+  const Scenario& scenario = random.draw_element(kScenarios);
+  const bool is_skipped = std::ranges::count(kSlowNames, scenario.name) > 0 && random.draw_boolean(0.98);
+  return is_skipped ? kScenarios.front() : scenario;
+}
 
 }  // namespace tidemark::simulation

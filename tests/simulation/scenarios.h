@@ -18,5 +18,7 @@ struct Scenario {
 
 // The first is "random", which draws its faults and workflows.
 std::span<const Scenario> list_scenarios();
+// The scenario of `seed` in a campaign of all scenarios.
+const Scenario& select_scenario(uint64_t seed);
 
 }  // namespace tidemark::simulation

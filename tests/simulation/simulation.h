@@ -74,6 +74,9 @@ class Simulation {
   bool has_lost_etcd = false;
   // Held while one recovery appliance has lost or damaged data, because the fault model allows only one.
   Semaphore data_loss_lock;
+  // Each task keeps flipped bits of `damaged_node` in place. Its end undoes those that are still latent.
+  const Node* damaged_node = nullptr;
+  TaskScope latent_damage;
 };
 
 }  // namespace tidemark::simulation

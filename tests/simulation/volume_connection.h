@@ -15,6 +15,7 @@ class VolumeConnection {
   VolumeConnection(Node& node, std::string export_name, const VolumeLayout& layout, Node::OpenDevice device);
 
   bool is_open() const { return device_.closer && node_.is_running() && !device_.handle.expired(); }
+  const std::string& get_description() const { return description_; }
   // Disconnects at once. The calls in flight fail, although the daemon has received them.
   void close();
   // The regions within the export's size.

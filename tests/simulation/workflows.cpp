@@ -56,7 +56,7 @@ Task<> toggle_mode(Simulation& simulation) { return set_mode(simulation, !simula
 
 Task<> verify_under_load(Simulation& simulation) {
   const bool is_equal = co_await simulation.run_verify();
-  TIDEMARK_CHECK(is_equal || simulation.settings.faults.contains("bit_flip"), "verify reports a false mismatch");
+  TIDEMARK_CHECK(is_equal, "verify reports a false mismatch");
 }
 
 Task<> pause_replication(Simulation& simulation) {
