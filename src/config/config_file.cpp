@@ -1,27 +1,16 @@
 #include "config/config_file.h"
 
-#include "config/table_reader.h"
+#include "config/common_keys.h"
 #include "io/address.h"
 
 namespace tidemark {
 namespace {
-
-constexpr auto kRequired = KeyPresence::kRequired;
-constexpr auto kOptional = KeyPresence::kOptional;
 
 constexpr ValueRange<uint64_t> kMemoryBytesRange{kMinimumMemoryBytes, kMaximumMemoryBytes};
 // The minimum holds the largest batch.
 constexpr ValueRange<uint64_t> kApplianceBufferBytesRange{64 * kMebibyte, kMaximumMemoryBytes};
 constexpr ValueRange<Duration> kGrantTimeoutRange{1ms, 10s};
 constexpr ValueRange<uint32_t> kWanConnectionCountRange{1, 64};
-constexpr size_t kMaximumVolumeCount = 4096;
-
-TextConverter make_name_converter(std::string_view kind) {
-  return [kind](const std::string& name) -> Result<std::string> {
-    RETURN_IF_ERROR(validate_name(kind, name));
-    return name;
-  };
-}
 
 Result<std::string> convert_tcp_address(const std::string& address) {
   RETURN_IF_ERROR(parse_host_and_port(address));
@@ -51,60 +40,12 @@ void read_nbd_address(TableReader& reader, std::string& target, KeyPresence pres
   }
 }
 
-template <typename Enum>
-void read_choice(TableReader& reader, std::string_view key, Enum& target, KeyPresence presence,
-                 const std::map<std::string, Enum>& choices) {
-  std::string name;
-  reader.read_text(key, name, presence, [&choices](const std::string& text) -> Result<std::string> {
-    if (choices.contains(text)) return text;
-    std::vector<std::string> names;
-    names.reserve(choices.size());
-    for (const auto& choice : choices) names.push_back('"' + choice.first + '"');
-    return make_error(ErrorCode::kInvalidArgument, "expected {}, got \"{}\"", fmt::join(names, " or "), text);
-  });
-  if (!name.empty()) target = choices.at(name);
-}
-
 void read_tls_files(TableReader& reader, TlsFiles& tls) {
   reader.read_required_table("tls", [&tls](TableReader& table) {
     table.read_path("authority", tls.authority_path, kRequired);
     table.read_path("certificate", tls.certificate_path, kRequired);
     table.read_path("key", tls.key_path, kRequired);
   });
-}
-
-// Reports `path` if an earlier volume or state file is the same file, also through a symbolic link.
-void check_unique_path(TableReader& reader, std::string_view key, const std::string& path,
-                       std::set<std::filesystem::path>& used_paths) {
-  if (path.empty()) return;
-  std::error_code error;
-  const std::filesystem::path canonical_path = std::filesystem::weakly_canonical(path, error);
-  if (!used_paths.insert(error ? std::filesystem::path(path) : canonical_path).second) {
-    reader.add_error(key, fmt::format("{} is already a volume or a state file", path));
-  }
-}
-
-void read_volumes(TableReader& reader, std::vector<VolumeConfig>& volumes) {
-  std::set<std::string> used_names;
-  std::set<std::filesystem::path> used_paths;
-  reader.read_table_array("volume", [&](TableReader& table) {
-    VolumeConfig& volume = volumes.emplace_back();
-    table.read_text("name", volume.name, kRequired, make_name_converter("volume"));
-    table.read_path("path", volume.path, kRequired);
-    std::error_code error;
-    const bool is_block_device = std::filesystem::is_block_file(volume.path, error);
-    table.read_path("state_path", volume.state_path, is_block_device ? kRequired : kOptional);
-    table.read_flag("write_through", volume.is_write_through);
-    if (!volume.name.empty() && !used_names.insert(volume.name).second) {
-      table.add_error("name", fmt::format("another volume is named \"{}\"", volume.name));
-    }
-    if (volume.state_path.empty() && !volume.path.empty()) volume.state_path = volume.path + ".tidemark";
-    check_unique_path(table, "path", volume.path, used_paths);
-    check_unique_path(table, "state_path", volume.state_path, used_paths);
-  });
-  if (volumes.size() > kMaximumVolumeCount) {
-    reader.add_error("volume", fmt::format("a host has at most {} volumes", kMaximumVolumeCount));
-  }
 }
 
 void read_splitter(TableReader& reader, SplitterConfig& config) {
@@ -137,7 +78,7 @@ void read_appliance_addresses(TableReader& reader, ApplianceConfig& config) {
 
 void read_appliance(TableReader& reader, ApplianceConfig& config) {
   reader.read_text("name", config.name, kRequired, make_name_converter("appliance"));
-  read_choice(reader, "site", config.site, kRequired, {{"source", Site::kSource}, {"recovery", Site::kRecovery}});
+  read_site(reader, config.site);
   reader.read_path("data_directory", config.data_directory, kRequired);
   reader.read_path("runtime_directory", config.runtime_directory, kOptional);
   read_appliance_addresses(reader, config);

@@ -135,7 +135,15 @@ Result<tcp::endpoint> resolve_address_blocking(const std::string& address) {
   const auto results =
       tcp::resolver(context).resolve(target.host, std::to_string(target.port), tcp::resolver::numeric_service, error);
   ASSIGN_OR_RETURN(const auto endpoints, convert_resolver_results(target.host, error, results));
-  return endpoints.front();
+  if (is_local_address(address)) return endpoints.front();
+  // Debian's /etc/hosts maps the machine's own name to 127.0.1.1.
+  const auto endpoint =
+      std::ranges::find_if(endpoints, [](const tcp::endpoint& entry) { return !entry.address().is_loopback(); });
+  if (endpoint != endpoints.end()) return *endpoint;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "address={} resolves to the loopback address {} on this machine, where no other machine can "
+                    "connect; use the machine's IP address, or correct /etc/hosts",
+                    address, endpoints.front().address().to_string());
 }
 
 Result<FileDescriptor> bind_tcp_socket(const std::string& address) {

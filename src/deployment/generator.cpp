@@ -1,0 +1,216 @@
+#include "deployment/generator.h"
+
+#include <boost/algorithm/string/replace.hpp>
+#include <set>
+
+#include "certificates/authority.h"
+#include "config/config_file.h"
+#include "deployment/etcd_settings.h"
+
+namespace tidemark::deployment {
+namespace {
+
+constexpr uint16_t kNodePort = 7400;
+constexpr uint16_t kApiPort = 7443;
+constexpr uint16_t kNbdPort = 10809;
+constexpr const char* kEtcdSettingsName = "etcd/settings";
+
+constexpr std::string_view kInstallPreamble = R"sh(#!/bin/sh
+# Installs this machine's files, and starts its services if they are stopped. Run it as root.
+set -eu
+cd "$(dirname "$0")"
+install -d -o tidemark -g tidemark -m 700 /etc/tidemark/tls
+install -o tidemark -g tidemark -m 600 tls/*.crt tls/*.key /etc/tidemark/tls
+install -m 644 ./*.toml /etc/tidemark
+)sh";
+
+constexpr std::string_view kInstallEtcd = R"sh(install -d -o etcd -g etcd -m 700 /etc/etcd/tls
+install -o etcd -g etcd -m 600 etcd/*.crt etcd/*.key /etc/etcd/tls
+if ! cmp -s etcd/settings /etc/default/etcd; then
+  install -m 644 etcd/settings /etc/default/etcd
+  systemctl restart --no-block etcd
+fi
+)sh";
+
+constexpr std::string_view kInstallAppliance = R"sh({}{}data_directory={}
+install -d -o tidemark -g tidemark -m 700 "$data_directory"
+install -d /etc/systemd/system/tidemark-appliance.service.d
+printf '[Service]\nReadWritePaths="%s"\n' "$data_directory" >/etc/systemd/system/tidemark-appliance.service.d/data.conf
+systemctl enable --now tidemark-appliance
+)sh";
+
+std::string quote_for_shell(const std::string& text) {
+  return "'" + boost::replace_all_copy(text, "'", R"('\'')") + "'";
+}
+
+// The directory of one machine or person.
+class OutputDirectory {
+ public:
+  explicit OutputDirectory(Path path) : path_(std::move(path)), is_new_(!is_existing_path(path_)) {}
+
+  Status write_file(const Path& name, const std::string& text) {
+    if (read_file(name) == text) return {};
+    is_changed_ = true;
+    return write_text_file(path_ / name, text);
+  }
+
+  std::string read_file(const Path& name) const { return read_text_file(path_ / name).value_or(""); }
+
+  Status ensure_certificate(const Path& authority_directory, const CertificateRequest& request, const Path& name) {
+    const std::string subject = fmt::format("{} {} {}\n", request.role, request.name, fmt::join(request.hosts, " "));
+    if (read_file(name / "subject") == subject) return {};
+    RETURN_IF_ERROR(issue_certificate(authority_directory, request, path_ / name));
+    return write_file(name / "subject", subject);
+  }
+
+  void add_to_report(GenerationReport& report) const {
+    if (is_changed_) (is_new_ ? report.new_names : report.changed_names).push_back(path_.filename());
+  }
+
+ private:
+  Path path_;
+  bool is_new_;
+  bool is_changed_ = false;
+};
+
+class Generator {
+ public:
+  Generator(const Inventory& inventory, const Path& root)
+      : inventory_(inventory), root_(root), authority_directory_(root / "authority") {}
+
+  Result<GenerationReport> generate_files() {
+    for (const Site site : {Site::kSource, Site::kRecovery}) RETURN_IF_ERROR(plan_etcd_growth(site));
+    RETURN_IF_ERROR(ensure_authority());
+    for (const Appliance& appliance : inventory_.appliances) RETURN_IF_ERROR(write_appliance(appliance));
+    for (const Host& host : inventory_.hosts) RETURN_IF_ERROR(write_host(host));
+    for (const std::string& name : inventory_.admins) RETURN_IF_ERROR(write_person("admin", name));
+    for (const std::string& name : inventory_.viewers) RETURN_IF_ERROR(write_person("viewer", name));
+    return report_;
+  }
+
+ private:
+  Path get_machine_directory(const std::string& name) const { return root_ / "machines" / name; }
+
+  Status ensure_authority() const {
+    if (is_existing_path(get_certificate_paths(authority_directory_, kAuthorityName).certificate_path)) return {};
+    if (is_existing_path(root_ / "machines")) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "authority_directory={} of the existing machines is missing; put it back",
+                        authority_directory_.native());
+    }
+    RETURN_IF_ERROR(create_authority(authority_directory_));
+    return {};
+  }
+
+  Status plan_etcd_growth(Site site) {
+    std::vector<Appliance> members = inventory_.list_etcd_members(site);
+    const auto new_members = std::ranges::partition(members, [this](const Appliance& member) {
+      return is_existing_path(get_machine_directory(member.name) / kEtcdSettingsName);
+    });
+    if (new_members.empty() || new_members.size() == members.size()) return {};
+    if (new_members.size() > 1) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "site={} has new_etcd_member_count={}, but etcd admits one member at a time",
+                        get_site_name(site), new_members.size());
+    }
+    joining_member_names_.insert(new_members.front().name);
+    report_.manual_steps.push_back(fmt::format("On {}, as root: {}", members.front().name,
+                                               format_member_add_command(new_members.front(), members.front())));
+    return {};
+  }
+
+  ApplianceConfig create_appliance_config(const Appliance& appliance) const {
+    const Site remote_site = appliance.site == Site::kSource ? Site::kRecovery : Site::kSource;
+    ApplianceConfig config{
+        .name = appliance.name,
+        .site = appliance.site,
+        .data_directory = appliance.data_directory,
+        .listen_address = format_endpoint(appliance.listen_address, kNodePort),
+        .address = format_endpoint(appliance.address, kNodePort),
+        .wan_address = format_endpoint(appliance.wan_address, kNodePort),
+        .api_address = format_endpoint(appliance.listen_address, kApiPort),
+        .nbd_address = appliance.site == Site::kRecovery ? format_endpoint(appliance.address, kNbdPort) : "",
+        .remote_appliances = inventory_.list_endpoints(remote_site, &Appliance::wan_address, kNodePort),
+        .tls = get_certificate_paths("tls", appliance.name)};
+    for (const Appliance& member : inventory_.list_etcd_members(appliance.site)) {
+      config.etcd_endpoints.push_back(format_endpoint(member.address, kEtcdClientPort));
+    }
+    return config;
+  }
+
+  // A member keeps the settings with which it joined, because etcd reads the initial ones only once.
+  Status write_etcd_member(const Appliance& member, OutputDirectory& directory) const {
+    // The JSON gateway reaches its own member through the loopback address.
+    RETURN_IF_ERROR(directory.ensure_certificate(
+        authority_directory_, {.role = "etcd", .name = member.name, .hosts = {member.address, "127.0.0.1"}}, "etcd"));
+    if (!directory.read_file(kEtcdSettingsName).empty()) return {};
+    return directory.write_file(kEtcdSettingsName,
+                                format_etcd_settings(member, inventory_.list_etcd_members(member.site),
+                                                     joining_member_names_.contains(member.name)));
+  }
+
+  Status write_appliance(const Appliance& appliance) {
+    OutputDirectory directory(get_machine_directory(appliance.name));
+    const std::string etcd_settings = directory.read_file(kEtcdSettingsName);
+    if (appliance.is_etcd_member && !etcd_settings.empty() &&
+        !etcd_settings.contains("//" + format_endpoint(appliance.address, kEtcdClientPort))) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "etcd member={} cannot move to address={}; remove it with etcdctl, and add it under a new name",
+                        appliance.name, appliance.address);
+    }
+    RETURN_IF_ERROR(directory.ensure_certificate(
+        authority_directory_,
+        {.role = "appliance", .name = appliance.name, .hosts = {appliance.address, appliance.wan_address}}, "tls"));
+    RETURN_IF_ERROR(
+        directory.write_file("appliance.toml", format_appliance_config(create_appliance_config(appliance))));
+    if (appliance.is_etcd_member) RETURN_IF_ERROR(write_etcd_member(appliance, directory));
+    RETURN_IF_ERROR(directory.write_file(
+        "install.sh", fmt::format(kInstallAppliance, kInstallPreamble, appliance.is_etcd_member ? kInstallEtcd : "",
+                                  quote_for_shell(appliance.data_directory))));
+    directory.add_to_report(report_);
+    return {};
+  }
+
+  Status write_host(const Host& host) {
+    OutputDirectory directory(get_machine_directory(host.name));
+    RETURN_IF_ERROR(directory.ensure_certificate(authority_directory_, {.role = "splitter", .name = host.name}, "tls"));
+    const SplitterConfig config{.name = host.name,
+                                .data_directory = "/var/lib/tidemark/splitter",
+                                .nbd_address = "unix:/run/tidemark-splitter/nbd.sock",
+                                .appliances = inventory_.list_endpoints(Site::kSource, &Appliance::address, kNodePort),
+                                .tls = get_certificate_paths("tls", host.name),
+                                .volumes = host.volumes,
+                                .buffer_bytes = host.buffer_bytes};
+    RETURN_IF_ERROR(directory.write_file("splitter.toml", format_splitter_config(config)));
+    RETURN_IF_ERROR(directory.write_file(
+        "install.sh", fmt::format("{}systemctl enable --now tidemark-splitter\n", kInstallPreamble)));
+    directory.add_to_report(report_);
+    return {};
+  }
+
+  Status write_person(const std::string& role, const std::string& name) {
+    OutputDirectory directory(root_ / "people" / name);
+    RETURN_IF_ERROR(directory.ensure_certificate(authority_directory_, {.role = role, .name = name}, "tls"));
+    const ClientConfig config{
+        .source_endpoints = inventory_.list_endpoints(Site::kSource, &Appliance::address, kApiPort),
+        .recovery_endpoints = inventory_.list_endpoints(Site::kRecovery, &Appliance::address, kApiPort),
+        .tls = get_certificate_paths("tls", name)};
+    RETURN_IF_ERROR(directory.write_file("client.toml", format_client_config(config)));
+    directory.add_to_report(report_);
+    return {};
+  }
+
+  const Inventory& inventory_;
+  Path root_;
+  Path authority_directory_;
+  std::set<std::string> joining_member_names_;
+  GenerationReport report_;
+};
+
+}  // namespace
+
+Result<GenerationReport> generate_deployment(const Inventory& inventory, const Path& output_directory) {
+  return Generator(inventory, output_directory).generate_files();
+}
+
+}  // namespace tidemark::deployment

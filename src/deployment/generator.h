@@ -1,0 +1,19 @@
+// Writes the files of every machine and person of an inventory.
+#pragma once
+
+#include "deployment/inventory.h"
+#include "io/local_files.h"
+
+namespace tidemark::deployment {
+
+struct GenerationReport {
+  std::vector<std::string> new_names;
+  std::vector<std::string> changed_names;
+  std::vector<std::string> manual_steps;  // To be done before the new machines are installed.
+};
+
+// Writes authority/, machines/NAME/ and people/NAME/ below `output_directory`. A later call keeps the authority, and
+// every certificate whose role and addresses are unchanged.
+Result<GenerationReport> generate_deployment(const Inventory& inventory, const Path& output_directory);
+
+}  // namespace tidemark::deployment

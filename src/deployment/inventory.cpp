@@ -1,0 +1,94 @@
+#include "deployment/inventory.h"
+
+#include <regex>
+
+#include "config/common_keys.h"
+#include "config/config_file.h"
+#include "io/address.h"
+
+namespace tidemark::deployment {
+namespace {
+
+constexpr size_t kMaximumAddressBytes = 253;
+
+Result<std::string> convert_address(const std::string& address) {
+  static const std::regex pattern("[A-Za-z0-9][A-Za-z0-9._-]*|[0-9A-Fa-f]*:[0-9A-Fa-f]*:[0-9A-Fa-f:.]*");
+  if (address.size() <= kMaximumAddressBytes && std::regex_match(address, pattern) &&
+      !is_wildcard_address(format_endpoint(address, 1))) {
+    return address;
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "expected one machine's DNS name or IP address without a port, got {:?}", address);
+}
+
+void read_appliance(TableReader& table, const TextConverter& convert_name, Appliance& appliance) {
+  table.read_text("name", appliance.name, kRequired, convert_name);
+  read_site(table, appliance.site);
+  table.read_text("address", appliance.address, kRequired, convert_address);
+  appliance.wan_address = appliance.address;
+  table.read_text("wan_address", appliance.wan_address, kOptional, convert_address);
+  appliance.listen_address = appliance.address.contains(':') ? "::" : "0.0.0.0";
+  table.read_text("listen_address", appliance.listen_address, kOptional, convert_address);
+  table.read_path("data_directory", appliance.data_directory, kOptional);
+  table.read_flag("etcd", appliance.is_etcd_member);
+}
+
+void read_host(TableReader& table, const TextConverter& convert_name, Host& host) {
+  table.read_text("name", host.name, kRequired, convert_name);
+  table.read_size("buffer_size", host.buffer_bytes, {kMinimumMemoryBytes, kMaximumMemoryBytes});
+  read_volumes(table, host.volumes);
+  for (const VolumeConfig& volume : host.volumes) {
+    if (volume.state_path.starts_with("/dev/") && !volume.state_path.starts_with("/dev/shm/")) {
+      table.add_error("volume", fmt::format("the device of volume={} needs a state_path outside /dev", volume.name));
+    }
+  }
+}
+
+void read_inventory(TableReader& reader, Inventory& inventory) {
+  std::set<std::string> used_names;
+  const TextConverter convert_name = [&used_names](const std::string& name) -> Result<std::string> {
+    RETURN_IF_ERROR(validate_name("machine or person", name));
+    if (used_names.insert(name).second) return name;
+    return make_error(ErrorCode::kInvalidArgument, "another machine or person is named {:?}", name);
+  };
+  reader.read_list("admins", inventory.admins, kRequired, convert_name);
+  reader.read_list("viewers", inventory.viewers, kOptional, convert_name);
+  reader.read_table_array("appliance", [&](TableReader& table) {
+    read_appliance(table, convert_name, inventory.appliances.emplace_back());
+  });
+  reader.read_table_array("host",
+                          [&](TableReader& table) { read_host(table, convert_name, inventory.hosts.emplace_back()); });
+  for (const Site site : {Site::kSource, Site::kRecovery}) {
+    if (inventory.list_etcd_members(site).empty()) {
+      reader.add_error("appliance", fmt::format("site={} has no appliance with etcd = true", get_site_name(site)));
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<std::string> Inventory::list_endpoints(Site site, std::string Appliance::* address, uint16_t port) const {
+  std::vector<std::string> endpoints;
+  for (const Appliance& appliance : appliances) {
+    if (appliance.site == site) endpoints.push_back(format_endpoint(appliance.*address, port));
+  }
+  return endpoints;
+}
+
+std::vector<Appliance> Inventory::list_etcd_members(Site site) const {
+  std::vector<Appliance> members = appliances;
+  std::erase_if(members, [site](const Appliance& entry) { return entry.site != site || !entry.is_etcd_member; });
+  return members;
+}
+
+std::string format_endpoint(const std::string& address, uint16_t port) {
+  return address.contains(':') ? fmt::format("[{}]:{}", address, port) : fmt::format("{}:{}", address, port);
+}
+
+Result<Inventory> load_inventory(const std::string& path) {
+  Inventory inventory;
+  RETURN_IF_ERROR(TableReader::read_file(path, [&](TableReader& reader) { read_inventory(reader, inventory); }));
+  return inventory;
+}
+
+}  // namespace tidemark::deployment

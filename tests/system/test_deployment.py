@@ -1,0 +1,110 @@
+"""`deployment generate`: its files must start a deployment that works, and that can grow."""
+
+import contextlib
+import os
+import random
+import shlex
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import CommandError, get_binary_path, run_command, run_tidemark, wait_until
+
+EXAMPLE_PATH = Path(__file__).parents[2] / "packaging/examples/inventory.toml"
+
+
+def generate_files(directory, inventory):
+    (directory / "inventory.toml").write_text(inventory)
+    return run_tidemark("deployment", "generate", directory / "inventory.toml", output_dir=directory / "output")
+
+
+def format_appliance(name, site, address):
+    addresses = f'address = "{address}"\nlisten_address = "{address}"\n'
+    return f'[[appliance]]\nname = "{name}"\nsite = "{site}"\netcd = true\n{addresses}'
+
+
+def relocate_paths(text, directory):
+    """Moves the system directories in `text` below a machine's `directory`."""
+    text = text.replace("/run/tidemark-", f"{directory}/").replace("/var/lib/", f"{directory}/data/")
+    return text.replace("/etc/etcd/tls", f"{directory}/etcd")
+
+
+def start_machine(exit_stack, directory):
+    def start_process(command, **options):
+        process = exit_stack.enter_context(subprocess.Popen(command, **options))
+        exit_stack.callback(process.kill)
+
+    if (directory / "etcd").exists():
+        lines = relocate_paths((directory / "etcd/settings").read_text(), directory).splitlines()
+        # Connections between loopback addresses come from 127.0.0.1, which the members' certificates name too.
+        start_process(["etcd"], env=os.environ | dict(line.split("=", 1) for line in lines))
+    (config_path,) = directory.glob("*.toml")
+    (directory / config_path.stem).mkdir()  # The runtime directory, which systemd creates.
+    (directory / "relocated").write_text(relocate_paths(config_path.read_text(), directory))
+    start_process([get_binary_path("tidemark"), config_path.stem, "--config", directory / "relocated"])
+
+
+def test_generated_deployment_replicates_and_admits_another_etcd_member(scratch_directory):
+    network = f"127.{random.randrange(1, 255)}.{random.randrange(1, 255)}"
+    run_command("truncate", "--size=4M", scratch_directory / "data.raw")
+    inventory = 'admins = ["admin"]\n[[host]]\nname = "db1"\nvolume = [{name = "data", path = "data.raw"}]\n'
+    inventory += format_appliance("s0", "source", f"{network}.1") + format_appliance("r0", "recovery", f"{network}.2")
+    assert generate_files(scratch_directory, inventory)["new"] == ["s0", "r0", "db1", "admin"]
+    machines, config = scratch_directory / "output/machines", scratch_directory / "output/people/admin/client.toml"
+    with contextlib.ExitStack() as exit_stack:
+        for name in ["s0", "r0", "db1"]:
+            start_machine(exit_stack, machines / name)
+        wait_until(
+            lambda: run_tidemark(
+                "group", "create", "db", "db1:data", journal_size="64MiB", journal_copies=1, config=config
+            ),
+            "the group",
+        )
+        assert run_tidemark("bookmark", "create", "db", "first", config=config)["point"]
+
+        key = (machines / "r0/tls/r0.key").read_text()
+        report = generate_files(scratch_directory, inventory + format_appliance("r1", "recovery", f"{network}.3"))
+        assert report["new"] == ["r1"]
+        assert (machines / "r0/tls/r0.key").read_text() == key
+        (step,) = report["manual_steps"]
+        run_command(*shlex.split(relocate_paths(step.removeprefix("On r0, as root: "), machines / "r0")))
+        start_machine(exit_stack, machines / "r1")
+
+        def count_appliances():
+            return len(run_tidemark("appliance", "list", site="recovery", config=config)["appliances"])
+
+        wait_until(lambda: count_appliances() == 2, "the registration of r1")
+
+
+def test_example_gives_valid_scripts_and_a_second_run_changes_nothing(scratch_directory):
+    assert len(generate_files(scratch_directory, EXAMPLE_PATH.read_text())["new"]) == 9
+    for name in ["source0", "db1"]:
+        run_command("sh", "-n", scratch_directory / "output/machines" / name / "install.sh")
+    assert generate_files(scratch_directory, EXAMPLE_PATH.read_text()) == {"new": [], "changed": [], "manual_steps": []}
+
+
+@pytest.mark.parametrize(
+    "old_text, new_text, expected_message",
+    [
+        ('"source1"', '"source0"', "another machine or person"),
+        ("192.0.2.10", "192.0.2.10:7400", "without a port"),
+        ("192.0.2.10", "192.0.2.99", "cannot move"),
+        (", etcd = true", "", "no appliance with etcd"),
+        (', state_path = "/srv/tidemark/wal.tidemark"', "", "needs a state_path"),
+    ],
+)
+def test_invalid_inventory_is_refused_with_its_cause(scratch_directory, old_text, new_text, expected_message):
+    generate_files(scratch_directory, EXAMPLE_PATH.read_text())
+    with pytest.raises(CommandError, match=expected_message):
+        generate_files(scratch_directory, EXAMPLE_PATH.read_text().replace(old_text, new_text))
+
+
+def test_name_that_resolves_to_loopback_is_refused_as_nbd_address(scratch_directory):
+    generate_files(scratch_directory, EXAMPLE_PATH.read_text().split("volume = ")[0])
+    config_path = scratch_directory / "output/machines/db1/splitter.toml"
+    # The resolver reads this name as 127.0.0.1, without an entry in /etc/hosts.
+    text = config_path.read_text().replace("unix:/run/tidemark-splitter/nbd.sock", "127.1:10809")
+    config_path.write_text(relocate_paths(text, config_path.parent))
+    with pytest.raises(CommandError, match="resolves to the loopback address"):
+        run_tidemark("splitter", config=config_path)
