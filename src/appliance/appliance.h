@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "control/appliance_context.h"
+#include "control/appliance_event_recorder.h"
 #include "nbd/block_device.h"
 
 namespace tidemark {
@@ -28,6 +29,7 @@ class Appliance {
   Appliance(Runtime& runtime, ApplianceConfig config, ControlStore& store);
 
   ApplianceContext context_;
+  ApplianceEventRecorder event_recorder_{context_};
   std::unique_ptr<SourceService> source_;
   std::unique_ptr<RecoveryService> recovery_;
   std::unique_ptr<CoordinatorService> coordinator_;

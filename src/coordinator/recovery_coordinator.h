@@ -4,6 +4,7 @@
 #include "coordinator/failover_sequencer.h"
 #include "coordinator/group_context.h"
 #include "coordinator/load_balancer.h"
+#include "coordinator/status_event_recorder.h"
 #include "coordinator/trimmer.h"
 #include "coordinator/workflow_runner.h"
 
@@ -42,6 +43,7 @@ class RecoveryCoordinator : public GroupCoordinator {
   MonotonicTime details_expiry_time_;
   uint64_t details_spec_revision_ = 0;
   Signal maintenance_requested_;
+  StatusEventRecorder event_recorder_{group_, [this] { return get_status(); }};
   TaskScope tasks_;
 };
 

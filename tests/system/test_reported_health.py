@@ -149,3 +149,29 @@ def test_check_option_examines_volumes_and_the_certificate(cluster):
             return "certificate has expired" in str(error)
 
     wait_until(is_refused_as_expired, "the certificate to expire")
+
+
+def test_outages_are_recorded_as_events(start_cluster):
+    cluster = start_cluster(lag_limit="2s")
+
+    def wait_for_events(*expected_kinds):
+        def has_events():
+            return {event["kind"] for event in cluster.run_admin_command("event", "list")["events"]} >= set(
+                expected_kinds
+            )
+
+        wait_until(has_events, f"events with kinds={expected_kinds}")
+
+    cluster.kill_nodes("host1", "recovery0")
+    wait_for_events("host_silent", "lagging_started", "appliance_down", "copies_degraded")
+    cluster.set_link(down=True)
+    with connect_nbd(cluster.get_volumes()[0]["nbd_uri"]) as handle:
+        for _ in range(8):  # Twice the splitter's buffer.
+            handle.pwrite(os.urandom(8 << 20), 0)
+    wait_for_events("link_lost")
+    cluster.start_nodes("host1", "recovery0")
+    cluster.run_admin_command("group", "update", "group0", bandwidth_limit="1MB/s")
+    cluster.set_link(up=True)
+    wait_for_events("link_restored", "resync_started")
+    cluster.run_admin_command("group", "update", "group0", bandwidth_limit="1GB/s")
+    wait_for_events("host_silence_ended", "lagging_ended", "appliance_down_ended", "resync_ended", "resync_copied")

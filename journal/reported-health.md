@@ -1,0 +1,46 @@
+# Health from positive evidence
+
+## Problem
+
+In 0.3.0, `group check` and the dashboard said OK in four situations in which they should not have.
+
+| Situation | Why nothing was reported |
+|---|---|
+| The recovery etcd had no quorum | Replication needs no etcd, and appliances confirm each other's mirrors so that status stays available |
+| That etcd was over its quota | It still answers linearizable reads, which were the only probe |
+| A copy's directory was deleted | Appends and reads continue on the open descriptors |
+| A host's writes failed with ENOSPC | Each failure opened a gap that a resync closed within milliseconds |
+
+Health was the absence of `reasons`, so a fault that nobody had written a reason for counted as healthy. The rule also
+existed three times: in `group check`, in the dashboard and in the alert rules.
+
+## Why the old checks missed it
+
+- The fault tests asserted that replication and status *survive* an etcd outage. None compared the verdict with the outcome
+  of a failover at that moment.
+- Disks were emptied only while their appliance was stopped.
+- The simulation injects host write errors, but its oracles compare images, and those were right.
+- Each browser test ran one operation against a responsive appliance, and looked for one expected sentence. None opened a
+  second dialog, delayed a reply or compared a result with the API's.
+- Unit tests of the parsers listed accepted and malformed spellings, but no well-formed spelling with two meanings.
+- `required_journal_size_bytes` had only a lower bound in its test. It divided the whole log, resync data included, by the
+  offered window, which is milliseconds long just after a resync.
+
+## Decision
+
+`compute_health` is the only verdict, and `ok` needs `failover_ready`, which is set only from recent evidence of each
+precondition of a failover. A report that is old or absent gives null, never true.
+
+| Evidence about etcd | Outcome |
+|---|---|
+| A linearizable read | Misses the quota |
+| Its alarm and status endpoints | Not built: they list known causes only, and the simulated store lacks them |
+| A write for each status request | Not built: each source coordinator asks up to 20 times a second |
+| A write by each appliance every 3 s | Chosen: under 3 writes a second for 8 appliances, for any number of groups |
+
+A copy with deleted files is marked as damaged, not closed. Closing would free the open files, which may hold the last
+readable data. A damaged copy is rebuilt once another one is intact. The check covers the state file and the manifest; it
+does not notice the deletion of a single segment.
+
+A host's failed request cannot be cleared by the next success, because a full disk still accepts overwrites. It stays for
+15 minutes, or until the same extent is written.

@@ -1,0 +1,25 @@
+#include "control/condition_tracker.h"
+
+#include <gtest/gtest.h>
+
+namespace tidemark {
+namespace {
+
+// In `observations`, '1' means that the condition holds. Returns the kind of each observation's event, or '.'.
+std::string list_event_kinds(std::string_view observations) {
+  const std::vector<Condition> conditions = {{{"S", "the link is down"}, {"E", "the link is up"}}};
+  ConditionTracker tracker;
+  std::string kinds;
+  for (const char observation : observations) {
+    const auto events = tracker.add_observation(observation == '1' ? conditions : std::vector<Condition>());
+    kinds += events.empty() ? "." : events.front().kind;
+  }
+  return kinds;
+}
+
+TEST(ConditionTrackerTest, RecordsEachStartAndEndOnce) { EXPECT_EQ(list_event_kinds("011110000111"), "...S...E...S"); }
+
+TEST(ConditionTrackerTest, IgnoresBriefChanges) { EXPECT_EQ(list_event_kinds("110111001001"), ".....S......"); }
+
+}  // namespace
+}  // namespace tidemark
