@@ -89,13 +89,18 @@ export function createFailbackAction(group) {
     title: "Fail back",
     description:
       `Overwrites the production volumes of ${group} with the recovery site's. Disconnect the clients at the recovery ` +
-      "site first. Production writes that never reached it are saved to files on their hosts.",
+      "site first. Production writes that the failover left behind are first saved in a salvage image.",
     confirmationText: group,
     run: () => postResource(getGroupPath(group, "/failback"), {}),
     renderResult: (result) => [
       renderOutcome(result, `Production serves again. ${formatSize(result.bytes_transferred)} were copied.`),
-      result.saved_paths.map((path) =>
-        describeElement("p", null, "Saved writes: ", describeElement("code", null, path)),
+      result.salvages.map((salvage) =>
+        describeElement(
+          "p",
+          null,
+          "To read the previous production data: ",
+          describeElement("code", null, `tidemark salvage open ${group} ${salvage}`),
+        ),
       ),
     ],
   };

@@ -1,6 +1,7 @@
 #include "cli/admin_commands.h"
 #include "cli/bisect_command.h"
 #include "cli/operation_command.h"
+#include "cli/salvage_commands.h"
 
 namespace tidemark::cli {
 namespace {
@@ -44,9 +45,9 @@ Task<Result<std::string>> describe_rollback_loss(AdminClient& client, Json& argu
 Task<Result<std::string>> describe_failback_loss(AdminClient& /*client*/, Json& arguments) {
   co_return fmt::format(
       "This overwrites the production volumes of group {} with the recovery site's, which then stop serving. "
-      "Production "
-      "writes that never reached the recovery site are removed from the volumes and saved to files on their hosts.",
-      arguments.value("group", ""));
+      "Production writes that the failover left behind are {}.",
+      arguments.value("group", ""),
+      arguments.contains("discard_unreplicated") ? "lost for good" : "first saved in a salvage image");
 }
 
 Output create_image_list_output(const Json& result) {
@@ -130,8 +131,10 @@ std::vector<OperationCommand> list_workflow_definitions() {
       {.operation = "failback",
        .description =
            "Copies only the blocks that differ, and returns when production serves at its old URIs. Disconnect "
-           "the clients at the recovery site first.",
-       .parameters = {group},
+           "the clients at the recovery site first. What it overwrites stays readable; see `salvage list`.",
+       .parameters = {group,
+                      {"--discard-unreplicated", ValueType::kFlag,
+                       "Overwrite the production volumes without saving them in a salvage image"}},
        .examples = {"tidemark failback db"},
        .describe_loss = describe_failback_loss,
        .shows_progress = true},
@@ -144,6 +147,7 @@ void add_recovery_commands(CommandList& commands) {
   std::ranges::transform(list_point_definitions(), std::back_inserter(commands), create_command);
   commands.push_back(create_bisect_command());
   std::ranges::transform(list_workflow_definitions(), std::back_inserter(commands), create_command);
+  std::ranges::transform(list_salvage_definitions(), std::back_inserter(commands), create_command);
 }
 
 }  // namespace tidemark::cli

@@ -12,6 +12,7 @@ inline constexpr size_t kMaximumGroupCount = 1000;
 inline constexpr size_t kMaximumVolumeCount = 4096;
 inline constexpr size_t kMaximumStreamCount = 1024;
 inline constexpr size_t kMaximumImageCount = 64;
+inline constexpr size_t kMaximumSalvageCount = 32;
 inline constexpr size_t kMaximumBookmarkCount = 1000;
 inline constexpr size_t kMaximumHeldBookmarkCount = 64;
 inline constexpr size_t kMaximumSizeChangeCount = 64;  // Per volume, within the retained history.

@@ -7,6 +7,7 @@
 #include "coordinator/images.h"
 #include "coordinator/point_operations.h"
 #include "coordinator/recovery_coordinator.h"
+#include "coordinator/salvage_images.h"
 #include "coordinator/volume_operations.h"
 
 namespace tidemark {
@@ -38,6 +39,9 @@ constexpr auto kGroupOperations = std::to_array<std::pair<const char*, GroupOper
     {"bookmark.delete", delete_bookmark},
     {"image.open", open_image},
     {"image.list", list_images},
+    {"salvage.list", list_salvage_images},
+    {"salvage.open", open_salvage_image},
+    {"salvage.delete", delete_salvage_image},
     {"copy.declare_lost", declare_copies_lost},
 });
 

@@ -1,7 +1,10 @@
 // Failback: copies the failed-over volumes to the source site while they are served, and then cuts over.
 //
-//   intent committed   every host confirms   copy rounds   no client is connected: generation + 1, SERVING_SITE_NONE
+//   intent committed   every host confirms   PHASE_SAVE: the hosts fill a salvage image   the image is complete
+//   copy rounds   no client is connected: generation + 1, SERVING_SITE_NONE
 //   streams fenced, PHASE_OVERWRITE to their heads   SERVING_SITE_SOURCE
+//
+// If a restarted host finds content that is not saved, a PHASE_SAVE round with a new image interrupts the copy.
 #pragma once
 
 #include "coordinator/group_context.h"

@@ -40,7 +40,7 @@ pb::HostReport::RestoreProgress sum_restore_progress(const GroupContext& group, 
     if (progress.id() != spec.restore().id()) continue;
     total.set_transferred_bytes(total.transferred_bytes() + progress.transferred_bytes());
     total.set_remaining_bytes(total.remaining_bytes() + progress.remaining_bytes());
-    for (const std::string& path : progress.saved_paths()) total.add_saved_paths(host.name() + ":" + path);
+    total.set_saved_bytes(total.saved_bytes() + progress.saved_bytes());
   }
   return total;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/image_record.h"
 #include "coordinator/admin_limits.h"
 #include "coordinator/arguments.h"
 #include "coordinator/command_record.h"
@@ -19,12 +20,10 @@ constexpr Duration kListingTimeout = 3s;
 
 using Image = Versioned<pb::ImageRecord>;
 
-Image get_image(const ApplianceContext& appliance, const std::string& image_id) {
-  return appliance.mirror.get_value<pb::ImageRecord>(kImagePrefix + image_id);
-}
-
-std::vector<Image> list_images_by_point(const GroupStore& store) {
+// In the order of their points.
+std::vector<Image> list_test_images(const GroupStore& store) {
   std::vector<Image> images = store.list_images();
+  std::erase_if(images, [](const Image& image) { return image->has_salvage(); });
   std::ranges::sort(images, {}, [](const Image& image) { return from_proto(image->point().gsn()); });
   return images;
 }
@@ -32,6 +31,7 @@ std::vector<Image> list_images_by_point(const GroupStore& store) {
 Json describe_image(const GroupContext& group, const pb::ImageRecord& image, const std::string& warning = "") {
   Json result = describe_point(ResolvedPoint{from_proto(image.point()), warning});
   result["image"] = image.id();
+  if (const std::string id = get_underlying_salvage_id(image.id()); !id.empty()) result["salvage"] = id;
   result["revoked"] = image.is_revoked();
   result["volumes"] = describe_image_volumes(group, image);
   return result;
@@ -48,6 +48,9 @@ Task<Status> delete_image_record(ApplianceContext& appliance, std::string image_
   CO_RETURN_IF_ERROR(co_await appliance.mirror.synchronize());
   if (!get_image(appliance, image_id).exists()) {
     co_return make_error(ErrorCode::kNotFound, "image={} is not open; see `image list`", image_id);
+  }
+  if (get_image(appliance, image_id)->has_salvage()) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "image={} is a salvage image; use `salvage delete`", image_id);
   }
   for (Image image = get_image(appliance, image_id); image.exists(); image = get_image(appliance, image_id)) {
     Status status = co_await commit_until_decided(appliance.runtime, appliance.mirror,
@@ -68,32 +71,54 @@ Task<Result<std::string>> create_image(GroupContext& group, AdminRequest request
     const Point point =
         when == kLatestPointName ? points.find_latest_point(excluded_hosts).value_or(resolved.point) : resolved.point;
     RETURN_IF_ERROR(check_point_is_offered(group, point.gsn, excluded_hosts));
-    RETURN_IF_ERROR(check_space_for_pin(group));
-    if (group.store.list_images().size() >= kMaximumImageCount) {
-      return make_error(ErrorCode::kLimitExceeded, "group={} has reached the limit of {} open images; close one",
-                        group.get_name(), kMaximumImageCount);
-    }
-    RETURN_IF_ERROR(record_creation(draft, request.get_operation_id()));
     pb::ImageRecord image;
     image.set_id(image_id);
     image.set_group(group.get_name());
     *image.mutable_point() = to_proto(point);
     for (const StreamId stream_id : points.list_streams_at(point.gsn, excluded_hosts)) image.add_stream_ids(stream_id);
-    set_pin(draft.retention.edit_value(), make_pin(kImagePinPrefix + image_id, point, excluded_hosts));
-    draft.other_keys.writes.push_back(make_put(kImagePrefix + image_id, image));
-    return {};
+    return add_test_image(group, draft, request, image, make_pin("", point, excluded_hosts));
   }));
   co_return resolved.warning;
 }
 
 }  // namespace
 
+Image get_image(const ApplianceContext& appliance, const std::string& image_id) {
+  return appliance.mirror.get_value<pb::ImageRecord>(kImagePrefix + image_id);
+}
+
+std::string derive_image_id(const GroupContext& group, const AdminRequest& request) {
+  return format_id(request.get_operation_id() ^ group.store.get_group_id());
+}
+
+void put_image(GroupDraft& draft, const pb::ImageRecord& image, Pin pin) {
+  pin.set_name(kImagePinPrefix + image.id());
+  set_pin(draft.retention.edit_value(), std::move(pin));
+  draft.other_keys.writes.push_back(make_put(kImagePrefix + image.id(), image));
+}
+
+Status add_test_image(const GroupContext& group, GroupDraft& draft, const AdminRequest& request,
+                      const pb::ImageRecord& image, Pin pin) {
+  RETURN_IF_ERROR(check_space_for_pin(group));
+  if (list_test_images(group.store).size() >= kMaximumImageCount) {
+    return make_error(ErrorCode::kLimitExceeded, "group={} has reached the limit of {} open images; close one",
+                      group.get_name(), kMaximumImageCount);
+  }
+  RETURN_IF_ERROR(record_creation(draft, request.get_operation_id()));
+  put_image(draft, image, std::move(pin));
+  return {};
+}
+
 Task<Result<Json>> open_image(GroupContext& group, AdminRequest request) {
-  const std::string image_id = format_id(request.get_operation_id() ^ group.store.get_group_id());
+  const std::string image_id = derive_image_id(group, request);
   std::string warning;
   if (!get_image(group.appliance, image_id).exists()) {
     CO_ASSIGN_OR_RETURN(warning, co_await create_image(group, std::move(request), image_id));
   }
+  co_return co_await wait_for_image(group, image_id, std::move(warning));
+}
+
+Task<Result<Json>> wait_for_image(GroupContext& group, std::string image_id, std::string warning) {
   const Image image = get_image(group.appliance, image_id);
   if (!image.exists())
     co_return make_error(ErrorCode::kNotFound, "image={} was closed while it was being opened", image_id);
@@ -105,12 +130,12 @@ Task<Result<Json>> open_image(GroupContext& group, AdminRequest request) {
 
 Task<Result<Json>> list_images(GroupContext& group, AdminRequest /*request*/) {
   std::vector<StreamId> stream_ids;
-  for (const Image& image : group.store.list_images()) {
+  for (const Image& image : list_test_images(group.store)) {
     stream_ids.insert(stream_ids.end(), image->stream_ids().begin(), image->stream_ids().end());
   }
   co_await wait_for_primaries(group, std::move(stream_ids), kListingTimeout);
   Json entries = Json::array();
-  for (const Image& image : list_images_by_point(group.store)) entries.push_back(describe_image(group, *image));
+  for (const Image& image : list_test_images(group.store)) entries.push_back(describe_image(group, *image));
   co_return Json{{"images", std::move(entries)}};
 }
 
@@ -136,7 +161,7 @@ Task<Status> revoke_image_if_space_is_low(GroupContext& group) {
   std::string image_id;
   CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
     image_id.clear();
-    for (const Image& image : list_images_by_point(group.store)) {
+    for (const Image& image : list_test_images(group.store)) {
       const auto holds_image = [&](const std::string& appliance) { return takes_space_on(group, *image, appliance); };
       if (image->is_revoked() || std::ranges::none_of(appliances, holds_image)) continue;
       image_id = image->id();

@@ -8,6 +8,7 @@
 #include "coordinator/holds.h"
 #include "coordinator/images.h"
 #include "coordinator/recovery_report.h"
+#include "coordinator/salvage_images.h"
 #include "coordinator/salvaged_point.h"
 #include "coordinator/volume_operations.h"
 
@@ -117,6 +118,7 @@ Task<Status> RecoveryCoordinator::run_maintenance_pass() {
     record_source_mode(draft);
     record_resync_total(group_, draft);
     release_closed_images(group_, draft);
+    delete_unneeded_salvage_images(group_, draft);
     release_expired_holds(group_, draft);
     maintain_holds(group_, draft);
     drop_trimmed_definitions(draft);

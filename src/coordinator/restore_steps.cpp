@@ -131,6 +131,8 @@ void start_restore_round(GroupDraft& draft, pb::Restore::Phase phase, Pin pin) {
   pb::Restore& restore = *draft.spec.edit_value().mutable_restore();
   restore.set_phase(phase);
   restore.set_round(restore.round() + 1);
+  if (restore.kind() == pb::Restore::KIND_FAILBACK && restore.has_cut())
+    *restore.mutable_previous_cut() = restore.cut();
   *restore.mutable_cut() = pin.cut();
   pb::Retention& retention = draft.retention.edit_value();
   if (const Pin* current = find_pin(retention, kRestorePin)) {
@@ -182,9 +184,10 @@ Task<Status> cancel_restore(GroupContext& group, std::string reason) {
                        reason);
 }
 
-Task<Status> wait_for_restore_round(GroupContext& group) {
+Task<Status> wait_for_restore_round(GroupContext& group, std::function<Status()> check_round) {
   while (!list_unfinished_hosts(group).empty()) {
     if (is_cut_lost(group)) co_return co_await abandon_lost_cut(group);
+    if (check_round) CO_RETURN_IF_ERROR(check_round());
     co_await group.changed.wait();
   }
   co_return Status{};
@@ -194,8 +197,7 @@ Task<Result<Json>> finish_restore(GroupContext& group, Json result, std::functio
   const auto spec = group.store.get_spec();
   const pb::HostReport::RestoreProgress progress = sum_restore_progress(group, *spec);
   result.update({{"bytes_transferred", progress.transferred_bytes()},
-                 {"untouched_volumes", list_volumes_outside(*spec, list_restored_streams(*spec))},
-                 {"saved_paths", std::vector(progress.saved_paths().begin(), progress.saved_paths().end())}});
+                 {"untouched_volumes", list_volumes_outside(*spec, list_restored_streams(*spec))}});
   HostSet abandoned_hosts;
   CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
     abandoned_hosts = to_host_set(draft.state->restore().abandoned_hosts());

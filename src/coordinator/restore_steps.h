@@ -30,8 +30,9 @@ Task<Status> confirm_restore(GroupContext& group, Duration absence_timeout);
 // Removes a restore in PHASE_PREPARE, and returns kFailedPrecondition with `reason`.
 Task<Status> cancel_restore(GroupContext& group, std::string reason);
 // Waits without limit until every host has finished the current round. If an old disk has lost the round's cut, it
-// suspends a rollback or cancels a failback, and returns kPointNotOffered.
-Task<Status> wait_for_restore_round(GroupContext& group);
+// suspends a rollback or cancels a failback, and returns kPointNotOffered. An error of `check_round` also ends the
+// wait.
+Task<Status> wait_for_restore_round(GroupContext& group, std::function<Status()> check_round = {});
 
 // Removes the restore in one transaction with `finish`, and waits until production serves again. Returns `result` with
 // the fields that the results of rollback and failback share, or kFailedPrecondition if a stream was lost meanwhile.

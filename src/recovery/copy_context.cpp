@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "control/copy_restarts.h"
+#include "control/image_record.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark {
@@ -110,7 +111,7 @@ Result<pb::OverlayId> CopyContext::find_overlay_id(const std::string& image_id, 
   pb::OverlayId overlay_id;
   overlay_id.set_image_id(image_id);
   overlay_id.set_volume_id(volume_id);
-  *overlay_id.mutable_at() = image->point().gsn();
+  *overlay_id.mutable_at() = to_proto(get_image_gsn(*image, identity.stream_id));
   return overlay_id;
 }
 

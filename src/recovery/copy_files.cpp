@@ -2,6 +2,8 @@
 
 #include <charconv>
 
+#include "control/image_record.h"
+
 namespace tidemark {
 namespace {
 
@@ -31,6 +33,11 @@ std::string format_overlay_id(const pb::OverlayId& overlay_id) {
   return fmt::format("{}+{}+{}", overlay_id.volume_id(), from_proto(overlay_id.at()), overlay_id.image_id());
 }
 
+std::optional<pb::OverlayId> find_underlying_overlay(pb::OverlayId overlay_id) {
+  overlay_id.set_image_id(get_underlying_salvage_id(overlay_id.image_id()));
+  return overlay_id.image_id().empty() ? std::nullopt : std::optional(std::move(overlay_id));
+}
+
 Result<std::shared_ptr<CopyFiles>> CopyFiles::open(FileSystem& file_system, const std::string& copy_directory,
                                                    std::shared_ptr<JournalCache> cache) {
   ASSIGN_OR_RETURN(auto journal,
@@ -55,10 +62,8 @@ Status CopyFiles::open_existing_overlays() {
 
 Result<std::shared_ptr<ImageOverlay>> CopyFiles::open_overlay(const pb::OverlayId& overlay_id) {
   const std::string name = format_overlay_id(overlay_id);
-  auto read_base = [journal = journal_, volume_id = overlay_id.volume_id(), at = from_proto(overlay_id.at())](
-                       uint64_t offset, MutableByteSpan destination) {
-    return journal->read(volume_id, at, offset, destination);
-  };
+  // Only this object's methods use the overlay.
+  const auto read_base = std::bind_front(&CopyFiles::read_under_overlay, this, overlay_id);
   ASSIGN_OR_RETURN(auto overlay, ImageOverlay::open(file_system_, overlay_directory_ + "/" + name, read_base));
   const std::scoped_lock lock(mutex_);
   overlays_[name] = {overlay_id, overlay, true};
@@ -74,6 +79,11 @@ std::shared_ptr<ImageOverlay> CopyFiles::find_overlay(const pb::OverlayId& overl
 
 Status CopyFiles::read_image(const pb::OverlayId& overlay_id, uint64_t offset, MutableByteSpan destination) {
   if (const auto overlay = find_overlay(overlay_id)) return overlay->read(offset, destination);
+  return read_under_overlay(overlay_id, offset, destination);
+}
+
+Status CopyFiles::read_under_overlay(const pb::OverlayId& overlay_id, uint64_t offset, MutableByteSpan destination) {
+  if (const auto salvage = find_underlying_overlay(overlay_id)) return read_image(*salvage, offset, destination);
   return journal_->read(overlay_id.volume_id(), from_proto(overlay_id.at()), offset, destination);
 }
 

@@ -33,7 +33,7 @@ class CopyFiles {
 
   StreamJournal& get_journal() const { return *journal_; }
 
-  // Reads the test image: the overlay, if it exists, over the journal's image.
+  // Reads the test image: the overlay, if it exists, over its salvage image, if it has one, over the journal's image.
   Status read_image(const pb::OverlayId& overlay_id, uint64_t offset, MutableByteSpan destination);
   // See ImageOverlay::list_written_extents.
   Result<std::vector<Extent>> list_overlay_extents(const pb::OverlayId& overlay_id, uint64_t offset);
@@ -55,6 +55,7 @@ class CopyFiles {
     bool has_unflushed_writes = false;
   };
 
+  Status read_under_overlay(const pb::OverlayId& overlay_id, uint64_t offset, MutableByteSpan destination);
   Status open_existing_overlays();
   Status delete_removed_overlay();
   Result<std::shared_ptr<ImageOverlay>> open_overlay(const pb::OverlayId& overlay_id);
@@ -73,5 +74,7 @@ class CopyFiles {
 
 // Returns the overlay's directory name, "VOLUME_ID+GSN+IMAGE_ID".
 std::string format_overlay_id(const pb::OverlayId& overlay_id);
+// Returns the overlay of the salvage image under a test image.
+std::optional<pb::OverlayId> find_underlying_overlay(pb::OverlayId overlay_id);
 
 }  // namespace tidemark

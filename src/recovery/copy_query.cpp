@@ -3,7 +3,7 @@
 #include "base/checksum.h"
 #include "base/units.h"
 #include "nbd/block_device.h"
-#include "protocol/compression.h"
+#include "protocol/extent_batch.h"
 #include "recovery/extent_list.h"
 #include "rpc/message.h"
 
@@ -13,7 +13,6 @@ namespace {
 constexpr uint64_t kMaximumHashedBytes = 64 * kMebibyte;
 constexpr uint64_t kMaximumHashCount = 1 << 20;
 constexpr uint64_t kHashReadBytes = kMebibyte;
-constexpr uint64_t kMaximumReadExtentsBytes = 8 * kMebibyte;
 constexpr size_t kMaximumListedExtents = 65536;
 
 using ExtentField = google::protobuf::RepeatedPtrField<pb::Extent>;
@@ -38,12 +37,22 @@ Result<Buffer> serialize_result(const Result<Reply>& reply) {
   return serialize_message(*reply);
 }
 
+// Its image_id is empty, which names no overlay, unless `request` is for a salvage image.
+template <typename Request>
+pb::OverlayId get_salvage_overlay_id(const Request& request) {
+  pb::OverlayId overlay_id;
+  overlay_id.set_image_id(request.salvage_id());
+  overlay_id.set_volume_id(request.volume_id());
+  *overlay_id.mutable_at() = request.at();
+  return overlay_id;
+}
+
 // Uses `buffer` for the bytes at `offset`. The hash of a lost block matches no content, so that a comparison resends
 // it.
-Status append_hashes(StreamJournal& journal, const pb::HashExtents& request, uint64_t offset, MutableByteSpan buffer,
+Status append_hashes(CopyFiles& files, const pb::HashExtents& request, uint64_t offset, MutableByteSpan buffer,
                      std::vector<uint8_t>& hashes) {
   const auto read = [&](uint64_t start, MutableByteSpan bytes) {
-    return journal.read(request.volume_id(), from_proto(request.at()), offset + start, bytes);
+    return files.read_image(get_salvage_overlay_id(request), offset + start, bytes);
   };
   const Status buffer_status = read(0, buffer);
   for (uint64_t start = 0; start < buffer.size(); start += request.block_bytes()) {
@@ -57,7 +66,7 @@ Status append_hashes(StreamJournal& journal, const pb::HashExtents& request, uin
   return {};
 }
 
-Result<Buffer> hash_extents(StreamJournal& journal, const pb::HashExtents& request) {
+Result<Buffer> hash_extents(CopyFiles& files, const pb::HashExtents& request) {
   const uint64_t block_bytes = request.block_bytes();
   if (block_bytes == 0 || block_bytes > kMaximumHashedBytes) {
     return make_error(ErrorCode::kInvalidArgument, "block_bytes={} is not in [1, {}]", block_bytes,
@@ -69,32 +78,36 @@ Result<Buffer> hash_extents(StreamJournal& journal, const pb::HashExtents& reque
   for (const pb::Extent& extent : request.extents()) {
     for (uint64_t read_offset = 0; read_offset < extent.length(); read_offset += buffer.size()) {
       const MutableByteSpan bytes = buffer.get_span().first(std::min(buffer.size(), extent.length() - read_offset));
-      RETURN_IF_ERROR(append_hashes(journal, request, extent.offset() + read_offset, bytes, hashes));
+      RETURN_IF_ERROR(append_hashes(files, request, extent.offset() + read_offset, bytes, hashes));
     }
   }
   return Buffer::copy_from(hashes);
 }
 
 Result<Buffer> read_extents(StreamJournal& journal, const pb::ReadExtents& request) {
-  RETURN_IF_ERROR(validate_extents(request.extents(), kMaximumReadExtentsBytes));
-  // The records are not part of a stream, so their GSNs only make the batch well-formed.
-  Point point{.gsn = {.term = 1, .index = 0}};
-  BatchBuilder builder;
-  for (const pb::Extent& extent : request.extents()) {
-    const Buffer buffer = Buffer::allocate(extent.length());
-    RETURN_IF_ERROR(journal.read(request.volume_id(), from_proto(request.at()), extent.offset(), buffer.get_span()));
-    for (uint64_t offset = 0; offset < buffer.size(); offset += kMaximumRecordDataBytes) {
-      const Buffer data = buffer.get_slice(offset, std::min<uint64_t>(kMaximumRecordDataBytes, buffer.size() - offset));
-      ++point.gsn.index;
-      if (is_all_zeros(data.get_span())) {
-        builder.add_zeros(point, request.volume_id(), {extent.offset() + offset, data.size()});
-      } else {
-        builder.add_write(point, request.volume_id(), extent.offset() + offset, data);
-      }
-    }
+  RETURN_IF_ERROR(validate_extents(request.extents(), kMaximumExtentBatchBytes));
+  std::vector<Extent> extents;
+  uint64_t total_bytes = 0;
+  for (const pb::Extent& extent : request.extents()) total_bytes += extents.emplace_back(from_proto(extent)).length;
+  const Buffer data = Buffer::allocate(total_bytes);
+  uint64_t position = 0;
+  for (const Extent extent : extents) {
+    const MutableByteSpan destination = data.get_span().subspan(position, extent.length);
+    RETURN_IF_ERROR(journal.read(request.volume_id(), from_proto(request.at()), extent.offset, destination));
+    position += extent.length;
   }
-  const BatchHeader header{.stream_id = request.stream_id(), .sequence = 1, .term = point.gsn.term};
-  return build_compressed_batch(builder, header, Codec::kLz4).get_bytes();
+  return encode_extent_batch(request.stream_id(), request.volume_id(), extents, data);
+}
+
+Result<pb::ListChangedExtents::Reply> list_changed_extents(CopyFiles& files, const pb::ListChangedExtents& request) {
+  if (request.salvage_id().empty()) return files.get_journal().list_changed_extents(request);
+  const Extent bounds = from_proto(request.extent());
+  RETURN_IF_ERROR(validate_extent(bounds, INT64_MAX));
+  ASSIGN_OR_RETURN(const auto page, files.list_overlay_extents(get_salvage_overlay_id(request), bounds.offset));
+  pb::ListChangedExtents::Reply reply;
+  for (const Extent extent : merge_extents(page, bounds)) *reply.add_extents() = to_proto(extent);
+  reply.set_next_offset(page.empty() ? bounds.get_end() : std::min(page.back().get_end(), bounds.get_end()));
+  return reply;
 }
 
 pb::OverlayId get_overlay_id(const pb::VolumeRange& range) {
@@ -138,11 +151,14 @@ Result<Buffer> list_data_extents(CopyFiles& files, const pb::VolumeRange& range)
     for (const pb::Extent& extent : page.extents()) extents.push_back(from_proto(extent));
     return page.next_offset();
   }));
-  RETURN_IF_ERROR(append_pages(extents, bounds, [&](uint64_t offset) -> Result<uint64_t> {
-    ASSIGN_OR_RETURN(const auto page, files.list_overlay_extents(get_overlay_id(range), offset));
-    extents.insert(extents.end(), page.begin(), page.end());
-    return page.empty() ? bounds.get_end() : page.back().get_end();
-  }));
+  for (std::optional overlay_id = get_overlay_id(range); overlay_id;
+       overlay_id = find_underlying_overlay(*overlay_id)) {
+    RETURN_IF_ERROR(append_pages(extents, bounds, [&](uint64_t offset) -> Result<uint64_t> {
+      ASSIGN_OR_RETURN(const auto page, files.list_overlay_extents(*overlay_id, offset));
+      extents.insert(extents.end(), page.begin(), page.end());
+      return page.empty() ? bounds.get_end() : page.back().get_end();
+    }));
+  }
   return encode_extent_list(merge_extents(extents, bounds));
 }
 
@@ -169,13 +185,13 @@ Result<Buffer> execute_query(CopyFiles& files, const pb::QueryCopy& query) {
   StreamJournal& journal = files.get_journal();
   switch (query.query_case()) {
     case pb::QueryCopy::kListChangedExtents:
-      return serialize_result(journal.list_changed_extents(query.list_changed_extents()));
+      return serialize_result(list_changed_extents(files, query.list_changed_extents()));
     case pb::QueryCopy::kListWrites:
       return serialize_result(journal.list_writes(query.list_writes()));
     case pb::QueryCopy::kFindLabel:
       return serialize_result(journal.find_label(query.find_label()));
     case pb::QueryCopy::kHashExtents:
-      return hash_extents(journal, query.hash_extents());
+      return hash_extents(files, query.hash_extents());
     case pb::QueryCopy::kReadExtents:
       return read_extents(journal, query.read_extents());
     case pb::QueryCopy::kReadRange:

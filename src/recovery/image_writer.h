@@ -14,13 +14,15 @@ class ImageWriter {
   ImageWriter(CopyContext& context, CopyStore& store, Replicator& replicator);
 
   // It has no timeout once the write is applied locally, so that a retry cannot apply it twice.
-  Task<Status> write(OverlayWrite write);
+  Task<Status> write(OverlayWrite write) { return write_all({std::move(write)}); }
+  // The writes must not share a block.
+  Task<Status> write_all(std::vector<OverlayWrite> writes);
 
  private:
   // Returns block-aligned writes with the effect of `write`, so that a backup never reads its own image to apply them.
   Task<Result<std::vector<OverlayWrite>>> align_write(OverlayWrite write);
-  // Returns the overlay version that includes the write.
-  Task<Result<uint64_t>> apply_write(OverlayWrite write);
+  // Returns the overlay version that includes the writes.
+  Task<Result<uint64_t>> apply_writes(std::vector<OverlayWrite> writes);
   Task<Status> flush_version(uint64_t version);
 
   CopyContext& context_;

@@ -4,6 +4,7 @@
 #include "protocol/group_spec.h"
 #include "protocol/stream_summary.h"
 #include "recovery/copy_query.h"
+#include "recovery/salvage_writes.h"
 
 namespace tidemark {
 namespace {
@@ -140,6 +141,12 @@ Task<ReplyResult<pb::BeginGeneration>> Primary::begin_generation(pb::BeginGenera
   }
   CO_RETURN_IF_ERROR(co_await replicator_.wait_for_commit(position));
   co_return pb::BeginGeneration::Reply();
+}
+
+Task<ReplyResult<pb::WriteSalvage>> Primary::write_salvage(pb::WriteSalvage request, Buffer payload) {
+  CO_ASSIGN_OR_RETURN(auto writes, co_await prepare_salvage_writes(context_, std::move(request), std::move(payload)));
+  CO_RETURN_IF_ERROR(co_await image_writer_.write_all(std::move(writes)));
+  co_return pb::WriteSalvage::Reply();
 }
 
 Task<Result<uint64_t>> Primary::prepare_query(pb::QueryCopy& query) {

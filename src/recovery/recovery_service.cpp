@@ -1,5 +1,6 @@
 #include "recovery/recovery_service.h"
 
+#include "control/image_record.h"
 #include "protocol/group_spec.h"
 #include "recovery/request_handlers.h"
 
@@ -42,11 +43,12 @@ std::vector<ExportTarget> RecoveryService::list_targets(const std::string& name)
     }
   }
   for (const auto& image : context_.mirror.list_values<pb::ImageRecord>(kImagePrefix)) {
-    if (!is_image_open(image) || (!name.empty() && !name.starts_with(get_image_export_name(image->id(), "")))) continue;
+    if (!is_image_open(image) || image->has_salvage()) continue;
+    if (!name.empty() && !name.starts_with(get_image_export_name(image->id(), ""))) continue;
     const auto spec = context_.mirror.get_value<pb::GroupSpec>(kGroupPrefix + image->group());
     for (const StreamId stream_id : image->stream_ids()) {
       const pb::StreamSpec* stream = find_stream(*spec, stream_id);
-      if (stream != nullptr) append_targets(targets, *spec, *stream, image->id(), from_proto(image->point().gsn()));
+      if (stream != nullptr) append_targets(targets, *spec, *stream, image->id(), get_image_size_point(*image));
     }
   }
   return targets;

@@ -50,6 +50,11 @@ Task<ReplyResult<pb::AppendBatch>> append_batch(CopyManager& copies, pb::AppendB
   co_return co_await primary->run_request(primary->append_batch(std::move(call.payload)));
 }
 
+Task<ReplyResult<pb::WriteSalvage>> write_salvage(CopyManager& copies, pb::WriteSalvage request, CallContext& call) {
+  CO_ASSIGN_OR_RETURN(Primary* const primary, copies.find_primary(request.stream_id()));
+  co_return co_await primary->run_request(primary->write_salvage(std::move(request), std::move(call.payload)));
+}
+
 template <typename Request>
 using QueryField = Request* (pb::QueryCopy::*)();
 
@@ -125,6 +130,7 @@ void register_copy_handlers(RpcDispatcher& dispatcher, CopyManager& copies) {
   add_handler(dispatcher, copies, read_reply<pb::ListWrites, &pb::QueryCopy::mutable_list_writes>);
   add_handler(dispatcher, copies, read_reply<pb::FindLabel, &pb::QueryCopy::mutable_find_label>);
   add_handler(dispatcher, copies, read_extents);
+  add_handler(dispatcher, copies, write_salvage);
   add_handler(dispatcher, copies, access_volume);
   add_handler(dispatcher, copies, query_copy);
   add_handler(dispatcher, copies, start_session);

@@ -15,7 +15,7 @@ constexpr size_t kInlineCompressionBytes = 32 * kKibibyte;
 Relay::Relay(ApplianceContext& context) : context_(context), memory_(context.config.buffer_bytes) {
   for (const MethodId method_id :
        {get_method_id<pb::OpenEpoch>(), get_method_id<pb::AppendBatch>(), get_method_id<pb::ListChangedExtents>(),
-        get_method_id<pb::HashExtents>(), get_method_id<pb::ReadExtents>()}) {
+        get_method_id<pb::HashExtents>(), get_method_id<pb::ReadExtents>(), get_method_id<pb::WriteSalvage>()}) {
     context.dispatcher.add_raw_handler(method_id, Access::kNodes,
                                        std::bind_front(&Relay::forward_request, this, method_id));
   }
@@ -58,7 +58,7 @@ Task<Result<Buffer>> Relay::forward_request(MethodId method_id, Buffer body, Cal
   CO_ASSIGN_OR_RETURN(const Destination destination, find_destination(body, call.peer));
   auto request = method_id == get_method_id<pb::AppendBatch>()
                      ? send_batch(destination, std::move(body), std::move(call.payload))
-                     : send_request(destination, method_id, std::move(body));
+                     : send_request(destination, method_id, std::move(body), std::move(call.payload));
   CO_ASSIGN_OR_RETURN(
       IncomingMessage reply,
       co_await wait_for_first(std::move(request), fail_on_primary_change(destination.stream_id, destination.primary)));
@@ -66,12 +66,18 @@ Task<Result<Buffer>> Relay::forward_request(MethodId method_id, Buffer body, Cal
   co_return std::move(reply.body);
 }
 
-Task<Result<IncomingMessage>> Relay::send_request(Destination destination, MethodId method_id, Buffer body) {
-  const bool has_large_reply = method_id == get_method_id<pb::ReadExtents>();
+Task<Result<IncomingMessage>> Relay::send_request(Destination destination, MethodId method_id, Buffer body,
+                                                  Buffer payload) {
+  OutgoingMessage request{std::move(body), {}};
+  if (method_id == get_method_id<pb::WriteSalvage>()) {
+    co_await destination.group.limiter->wait_for_admission(payload.size());
+    request.payload.push_back(std::move(payload));
+  }
+  const bool is_large = !request.payload.empty() || method_id == get_method_id<pb::ReadExtents>();
   RpcCaller& route = context_.router.get_appliance_route(
-      Site::kRecovery, destination.primary, has_large_reply ? ChannelClass::kBulk : ChannelClass::kControl,
-      has_large_reply ? read_count_++ % context_.config.wan_connection_count : 0);
-  return route.call_raw(method_id, {std::move(body), {}}, kRequestTimeout);
+      Site::kRecovery, destination.primary, is_large ? ChannelClass::kBulk : ChannelClass::kControl,
+      is_large ? large_request_count_++ % context_.config.wan_connection_count : 0);
+  co_return co_await route.call_raw(method_id, std::move(request), kRequestTimeout);
 }
 
 Task<Result<IncomingMessage>> Relay::send_batch(Destination destination, Buffer body, Buffer payload) {

@@ -39,7 +39,7 @@ class Relay {
   // Checks that `peer` may touch the request's stream.
   Result<Destination> find_destination(const Buffer& body, const PeerIdentity& peer);
   Task<Result<Buffer>> forward_request(MethodId method_id, Buffer body, CallContext& call);
-  Task<Result<IncomingMessage>> send_request(Destination destination, MethodId method_id, Buffer body);
+  Task<Result<IncomingMessage>> send_request(Destination destination, MethodId method_id, Buffer body, Buffer payload);
   Task<Result<IncomingMessage>> send_batch(Destination destination, Buffer body, Buffer payload);
   uint64_t get_bandwidth_share(uint64_t group_id);
   Task<Result<IncomingMessage>> fail_on_primary_change(StreamId stream_id, std::string primary);
@@ -48,7 +48,7 @@ class Relay {
   std::map<StreamId, StreamEntry> streams_;
   std::map<uint64_t, GroupEntry> groups_;  // By group id.
   ControlMirror::PrefixVersion groups_version_;
-  uint32_t read_count_ = 0;
+  uint32_t large_request_count_ = 0;
   Semaphore memory_;
   std::multiset<std::pair<StreamId, StreamPosition>> held_batches_;
   std::map<std::string, WanLink> links_;

@@ -21,9 +21,10 @@ class RpcCaller {
   }
 
   template <typename Request>
-  Task<Result<ReplyWithPayload<typename Request::Reply>>> call_for_payload(const Request& request, Duration timeout) {
+  Task<Result<ReplyWithPayload<typename Request::Reply>>> call_for_payload(const Request& request, Duration timeout,
+                                                                           BufferChain payload = {}) {
     return parse_reply_with_payload<typename Request::Reply>(
-        call_raw(get_method_id<Request>(), {serialize_message(request), {}}, timeout));
+        call_raw(get_method_id<Request>(), {serialize_message(request), std::move(payload)}, timeout));
   }
 
  private:

@@ -113,8 +113,6 @@ void GroupMember::update_record(const pb::Assignment& assignment) {
   record_.set_generation(spec.generation());
   record_.set_is_fenced(!is_served_here);
   update_admission();
-  if (!is_served_here) return;
-  for (StreamVolume* member : list_volumes()) member->volume.get_state().clear_failback();
 }
 
 void GroupMember::remove_unassigned_streams(const pb::GroupSpec& spec) {
@@ -238,6 +236,7 @@ void GroupMember::update_restore_intent(const pb::GroupSpec& spec) {
     restore_start_time_ = host_.runtime.get_monotonic_time();
     restore_progress_ = {};
   }
+  if (!record_.is_fenced()) failback_states_.clear();
   restore_ = restore;
   restore_obstacle_ = restore.id() == 0 ? "" : find_restore_obstacle(restore);
   if (restore.id() == record_.restore_id()) return;
@@ -250,7 +249,7 @@ void GroupMember::update_restore_round(const pb::GroupSpec& spec) {
   if (record_.restore_id() == 0 || restore_round_ || !restore_obstacle_.empty()) return;
   spdlog::info("restore_round_started group={} round={} phase={}", record_.name(), restore_.round(),
                pb::Restore::Phase_Name(restore_.phase()));
-  restore_round_.emplace(host_, restore_, spec.generation(), list_restored_streams(restore_), restore_progress_,
+  restore_round_.emplace(host_, spec, list_restored_streams(restore_), restore_progress_, failback_states_,
                          on_report_change_);
 }
 
@@ -264,10 +263,7 @@ void GroupMember::report_restore(pb::HostReport& report) const {
   }
   progress.set_transferred_bytes(restore_progress_.transferred_bytes);
   progress.set_remaining_bytes(restore_progress_.remaining_bytes);
-  for (const StreamVolume* member : list_volumes()) {
-    const std::string& path = member->volume.get_state().failback().saved_path();
-    if (!path.empty()) progress.add_saved_paths(path);
-  }
+  if (restore_round_) restore_round_->add_to_report(progress);
 }
 
 bool GroupMember::has_started() const {

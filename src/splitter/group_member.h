@@ -75,6 +75,7 @@ class GroupMember {
   MonotonicTime restore_start_time_;
   std::string restore_obstacle_;
   CopyProgress restore_progress_;
+  FailbackStates failback_states_;
   std::optional<RestoreRound> restore_round_;
   TaskScope tasks_;
 };

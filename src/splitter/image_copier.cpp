@@ -9,31 +9,37 @@ constexpr uint64_t kReadBytes = 512 * kKibibyte;
 
 }  // namespace
 
-void ImageCopier::set_remaining_bytes(uint64_t bytes) {
-  progress_.remaining_bytes = progress_.remaining_bytes - remaining_bytes_ + bytes;
-  remaining_bytes_ = bytes;
+VolumeComparer::SliceVisitor ImageCopier::make_visitor(RemainingBytes& remaining) {
+  return [this, &remaining](ComparisonSlice slice) { return copy_slice(std::move(slice), remaining); };
 }
 
 Task<Status> ImageCopier::copy_range(Extent range) {
-  set_remaining_bytes(range.length);
-  return comparer_.scan_data(at_, range, [this](ComparisonSlice slice) { return copy_slice(std::move(slice)); });
+  RemainingBytes remaining(progress_, range.length);
+  co_return co_await comparer_.scan_data(at_, range, make_visitor(remaining));
+}
+
+Task<Status> ImageCopier::copy_blocks(ExtentSet blocks) {
+  if (blocks.is_empty()) co_return Status();
+  RemainingBytes remaining(progress_, blocks.get_bounds().length);
+  co_return co_await comparer_.scan_extents(std::move(blocks), make_visitor(remaining));
 }
 
 Task<Status> ImageCopier::copy_changes(Gsn since, Gsn until) {
-  set_remaining_bytes(member_.volume.get_size());
-  const Status status = co_await comparer_.scan_changes(
-      since, until, [this](ComparisonSlice slice) { return copy_slice(std::move(slice)); });
-  if (!has_error_code(status, ErrorCode::kTrimmed)) co_return status;
+  {
+    RemainingBytes remaining(progress_, member_.volume.get_size());
+    const Status status = co_await comparer_.scan_changes(since, until, make_visitor(remaining));
+    if (!has_error_code(status, ErrorCode::kTrimmed)) co_return status;
+  }
   TIDEMARK_PROBE("splitter_restore_history_trimmed");
   co_return co_await copy_volume();
 }
 
-Task<Status> ImageCopier::copy_slice(ComparisonSlice slice) {
+Task<Status> ImageCopier::copy_slice(ComparisonSlice slice, RemainingBytes& remaining) {
   CO_ASSIGN_OR_RETURN(ExtentSet differences, co_await comparer_.find_differences(at_, slice));
   std::vector<Task<Status>> copies;
   while (!differences.is_empty()) copies.push_back(copy_extents(differences.take_prefix(kReadBytes)));
   CO_RETURN_IF_ERROR(co_await run_all(std::move(copies)));
-  set_remaining_bytes(remaining_bytes_ - std::min(remaining_bytes_, slice.span.length));
+  remaining.subtract_bytes(slice.span.length);
   co_return Status();
 }
 

@@ -10,6 +10,26 @@ struct CopyProgress {
   uint64_t remaining_bytes = 0;  // Of the ranges that are being scanned.
 };
 
+// One scan's part of CopyProgress::remaining_bytes.
+class RemainingBytes {
+ public:
+  RemainingBytes(CopyProgress& progress, uint64_t bytes) : progress_(progress), bytes_(bytes) {
+    progress_.remaining_bytes += bytes;
+  }
+  RemainingBytes(const RemainingBytes&) = delete;
+  ~RemainingBytes() { subtract_bytes(bytes_); }
+
+  void subtract_bytes(uint64_t bytes) {
+    bytes = std::min(bytes, bytes_);
+    bytes_ -= bytes;
+    progress_.remaining_bytes -= bytes;
+  }
+
+ private:
+  CopyProgress& progress_;
+  uint64_t bytes_;
+};
+
 // No client may use the volume, and its stream must not be resyncing. Overwritten blocks are marked dirty, so an
 // abandoned copy is replicated or compared later. Nothing is durable before the volume is synced.
 class ImageCopier {
@@ -18,25 +38,23 @@ class ImageCopier {
 
   ImageCopier(VolumeComparer& comparer, Gsn at, CopyProgress& progress)
       : comparer_(comparer), member_(comparer.get_member()), at_(at), progress_(progress) {}
-  ImageCopier(const ImageCopier&) = delete;
-  ~ImageCopier() { progress_.remaining_bytes -= remaining_bytes_; }
 
   Task<Status> copy_range(Extent range);
+  Task<Status> copy_blocks(ExtentSet blocks);
   Task<Status> copy_volume() { return copy_range({0, member_.volume.get_size()}); }
   // Copies the blocks that may differ between the images at `since` and `until`, or the whole volume if that history
   // has been trimmed.
   Task<Status> copy_changes(Gsn since, Gsn until);
 
  private:
-  void set_remaining_bytes(uint64_t bytes);
-  Task<Status> copy_slice(ComparisonSlice slice);
+  VolumeComparer::SliceVisitor make_visitor(RemainingBytes& remaining);
+  Task<Status> copy_slice(ComparisonSlice slice, RemainingBytes& remaining);
   Task<Status> copy_extents(ExtentSet extents);
 
   VolumeComparer& comparer_;
   StreamVolume& member_;
   Gsn at_;
   CopyProgress& progress_;
-  uint64_t remaining_bytes_ = 0;
 };
 
 }  // namespace tidemark::splitter

@@ -53,11 +53,12 @@ class RelayPool {
   // Repeats an idempotent request, with growing timeouts, until it succeeds or fails with an error that is not
   // retryable.
   template <typename Request>
-  Task<Result<ReplyWithPayload<typename Request::Reply>>> call_until_answered(Request request, Duration timeout) {
+  Task<Result<ReplyWithPayload<typename Request::Reply>>> call_until_answered(Request request, Duration timeout,
+                                                                              BufferChain payload = {}) {
     const RelayClient* failed_relay = nullptr;
     for (Duration delay = kInitialRetryDelay;; delay = std::min(2 * delay, kMaximumRetryDelay)) {
       RelayClient& relay = select_relay(failed_relay);
-      auto result = co_await relay.call_for_payload(request, timeout);
+      auto result = co_await relay.call_for_payload(request, timeout, payload);
       if (result || !is_retryable(result.error())) co_return result;
       if (result.error().code == ErrorCode::kTimeout) timeout = std::min(2 * timeout, kMaximumTimeout);
       failed_relay = &relay;

@@ -1,6 +1,6 @@
 #include "splitter/remote_volume.h"
 
-#include "protocol/compression.h"
+#include "protocol/extent_batch.h"
 #include "splitter/dirty_blocks.h"
 
 namespace tidemark::splitter {
@@ -8,43 +8,22 @@ namespace {
 
 constexpr Duration kListingTimeout = 5s;
 constexpr Duration kHashTimeout = 10s;
-constexpr Duration kReadTimeout = 20s;
+constexpr Duration kTransferTimeout = 20s;
 
-// Adjacent data records become one write.
-Result<std::vector<LocalWrite>> decode_read_reply(Buffer payload, ExtentSet missing) {
-  ASSIGN_OR_RETURN(const Batch batch, Batch::parse(std::move(payload)));
-  const Buffer data = Buffer::allocate(missing.get_total_bytes());
-  uint64_t position = 0;
+Result<std::vector<LocalWrite>> decode_read_reply(Buffer payload, ExtentSet extents) {
+  ASSIGN_OR_RETURN(std::vector<ExtentContent> contents, decode_extent_batch(std::move(payload), std::move(extents)));
   std::vector<LocalWrite> writes;
-  for (const Record& record : batch.list_records()) {
-    const Extent extent = record.header.get_extent();
-    const uint64_t expected_bytes = missing.get_total_bytes() - extent.length;
-    missing.remove(extent);
-    if (record.header.type == RecordType::kRevert || missing.get_total_bytes() != expected_bytes) {
-      return make_error(ErrorCode::kCorruption, "a read reply has an unrequested record at offset={}", extent.offset);
-    }
-    if (record.header.type == RecordType::kZeros) {
-      writes.push_back({.extent = extent, .may_deallocate = true});
-      continue;
-    }
-    RETURN_IF_ERROR(decode_record(record, data.get_span().subspan(position, extent.length)));
-    position += extent.length;
-    if (writes.empty() || writes.back().is_zeros() || writes.back().extent.get_end() != extent.offset) {
-      writes.push_back({.extent = {extent.offset, 0}});
-    }
-    LocalWrite& write = writes.back();
-    write.extent.length += extent.length;
-    write.data = data.get_slice(position - write.extent.length, write.extent.length);
-  }
-  if (!missing.is_empty()) {
-    return make_error(ErrorCode::kCorruption, "a read reply lacks offset={}", missing.get_first().offset);
+  writes.reserve(contents.size());
+  for (const auto& [extent, data] : contents) {
+    writes.push_back({.extent = extent, .data = data, .may_deallocate = data.empty()});
   }
   return writes;
 }
 
 template <typename Request>
 Task<Result<ReplyWithPayload<typename Request::Reply>>> call_within_window(HostContext& host, RequestWindow& window,
-                                                                           Request request, Duration timeout) {
+                                                                           Request request, Duration timeout,
+                                                                           BufferChain payload = {}) {
   uint64_t total_bytes = 0;
   for (const pb::Extent& extent : request.extents()) total_bytes += extent.length();
   while (window.congestion.is_full()) co_await window.request_finished.wait();
@@ -54,7 +33,7 @@ Task<Result<ReplyWithPayload<typename Request::Reply>>> call_within_window(HostC
     window.request_finished.notify_all();
   });
   const MonotonicTime start_time = host.runtime.get_monotonic_time();
-  auto answer = co_await host.relays.call_until_answered(std::move(request), timeout);
+  auto answer = co_await host.relays.call_until_answered(std::move(request), timeout, std::move(payload));
   const MonotonicTime now = host.runtime.get_monotonic_time();
   if (answer) window.congestion.note_reply(total_bytes, now - start_time, now);
   co_return answer;
@@ -73,6 +52,7 @@ Request RemoteVolume::make_request(Gsn at) const {
 
 Task<Result<RemoteVolume::ChangeListing>> RemoteVolume::list_changes(Gsn at, Gsn since, Extent range) const {
   auto request = make_request<pb::ListChangedExtents>(at);
+  request.set_salvage_id(salvage_id_);
   *request.mutable_since() = to_proto(since);
   *request.mutable_extent() = to_proto(range);
   CO_ASSIGN_OR_RETURN(const auto answer, co_await host_.relays.call_until_answered(request, kListingTimeout));
@@ -93,6 +73,7 @@ Task<Result<RemoteVolume::ChangeListing>> RemoteVolume::list_changes(Gsn at, Gsn
 Task<Result<pb::HashExtents::Reply>> RemoteVolume::hash_blocks(Gsn at, std::vector<Extent> extents,
                                                                bool from_every_copy, RequestWindow& window) const {
   auto request = make_request<pb::HashExtents>(at);
+  request.set_salvage_id(salvage_id_);
   request.set_block_bytes(kBlockBytes);
   request.set_from_every_copy(from_every_copy);
   uint64_t hash_bytes = 0;
@@ -112,10 +93,35 @@ Task<Result<std::vector<LocalWrite>>> RemoteVolume::read(Gsn at, ExtentSet exten
   auto request = make_request<pb::ReadExtents>(at);
   for (const Extent extent : extents.list_extents()) *request.add_extents() = to_proto(extent);
   CO_ASSIGN_OR_RETURN(auto answer,
-                      co_await call_within_window(host_, host_.read_window, std::move(request), kReadTimeout));
+                      co_await call_within_window(host_, host_.read_window, std::move(request), kTransferTimeout));
   co_return co_await run_job(host_.runtime, [payload = std::move(answer.payload), extents = std::move(extents)] {
     return decode_read_reply(payload, extents);
   });
+}
+
+Task<Result<ExtentSet>> RemoteVolume::list_salvaged_extents(Gsn at, uint64_t size_bytes) const {
+  ExtentSet extents;
+  for (uint64_t offset = 0; offset < size_bytes;) {
+    CO_ASSIGN_OR_RETURN(const ChangeListing listing, co_await list_changes(at, at, {offset, size_bytes - offset}));
+    extents.add(listing.extents);
+    offset = listing.end_offset;
+  }
+  co_return extents;
+}
+
+Task<Status> RemoteVolume::write_salvage(std::vector<Extent> extents, Buffer data) const {
+  pb::WriteSalvage request;
+  request.set_stream_id(stream_id_);
+  request.set_volume_id(volume_id_);
+  request.set_salvage_id(salvage_id_);
+  for (const Extent extent : extents) *request.add_extents() = to_proto(extent);
+  auto encode = [stream_id = stream_id_, volume_id = volume_id_, extents = std::move(extents), data = std::move(data)] {
+    return BufferChain{encode_extent_batch(stream_id, volume_id, extents, data)};
+  };
+  BufferChain payload = co_await run_job(host_.runtime, std::move(encode));
+  CO_RETURN_IF_ERROR(
+      co_await call_within_window(host_, host_.read_window, std::move(request), kTransferTimeout, std::move(payload)));
+  co_return Status();
 }
 
 Task<Status> RemoteVolume::require_position(StreamPosition position) const {

@@ -12,8 +12,9 @@ class RemoteVolume {
   // What `read` returns for a block that is corrupt on every copy.
   static constexpr ErrorCode kLostBlockError = ErrorCode::kFailedPrecondition;
 
-  RemoteVolume(HostContext& host, StreamId stream_id, VolumeId volume_id)
-      : host_(host), stream_id_(stream_id), volume_id_(volume_id) {}
+  // With a `salvage_id`, listings and hashes are of that salvage image, and `at` must be its base.
+  RemoteVolume(HostContext& host, StreamId stream_id, VolumeId volume_id, std::string salvage_id = "")
+      : host_(host), stream_id_(stream_id), volume_id_(volume_id), salvage_id_(std::move(salvage_id)) {}
 
   struct ChangeListing {
     ExtentSet extents;  // Whole blocks, clipped to the range.
@@ -31,6 +32,11 @@ class RemoteVolume {
   // earlier replies held those batches and only this writer's records after them.
   Task<Status> require_position(StreamPosition position) const;
 
+  // Returns the blocks that have been written to the salvage image.
+  Task<Result<ExtentSet>> list_salvaged_extents(Gsn at, uint64_t size_bytes) const;
+  // `data` holds the concatenated bytes of `extents`. See pb::WriteSalvage.
+  Task<Status> write_salvage(std::vector<Extent> extents, Buffer data) const;
+
  private:
   template <typename Request>
   Request make_request(Gsn at) const;
@@ -38,6 +44,7 @@ class RemoteVolume {
   HostContext& host_;
   StreamId stream_id_;
   VolumeId volume_id_;
+  std::string salvage_id_;
 };
 
 }  // namespace tidemark::splitter

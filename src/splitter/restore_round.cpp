@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 #include "base/run_all.h"
-#include "splitter/saved_writes.h"
+#include "protocol/group_spec.h"
 
 namespace tidemark::splitter {
 namespace {
@@ -11,21 +11,36 @@ constexpr Duration kRetryDelay = 500ms;
 
 }  // namespace
 
-RestoreRound::RestoreRound(HostContext& host, pb::Restore restore, uint32_t generation,
-                           const std::vector<Stream*>& streams, CopyProgress& progress, std::function<void()> on_done)
+RestoreRound::RestoreRound(HostContext& host, const pb::GroupSpec& spec, const std::vector<Stream*>& streams,
+                           CopyProgress& progress, FailbackStates& failback_states,
+                           std::function<void()> on_report_change)
     : host_(host),
-      restore_(std::move(restore)),
-      generation_(generation),
+      restore_(spec.restore()),
+      generation_(spec.generation()),
       progress_(progress),
-      on_done_(std::move(on_done)),
-      remaining_stream_count_(restore_.phase() == pb::Restore::PHASE_PREPARE ? 0 : streams.size()) {
-  if (is_done()) return;
+      failback_states_(failback_states),
+      on_report_change_(std::move(on_report_change)) {
+  if (restore_.kind() == pb::Restore::KIND_ROLLBACK && restore_.phase() == pb::Restore::PHASE_PREPARE) return;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    for (const pb::VolumeSpec& volume : stream.volumes()) {
+      volume_sizes_[volume.id()] = get_volume_size(volume).value_or(0);
+    }
+  }
+  remaining_stream_count_ = streams.size();
   for (Stream* stream : streams) tasks_.spawn(restore_stream(*stream));
+}
+
+void RestoreRound::add_to_report(pb::HostReport::RestoreProgress& report) const {
+  if (!refusal_.empty()) report.set_refusal(refusal_);
+  if (!problems_.empty()) report.set_problem(problems_.begin()->second);
+  report.set_has_unsaved_content(has_unsaved_content_);
+  for (const auto& [volume_id, state] : failback_states_) {
+    if (state.salvage_id == restore_.salvage_id()) report.set_saved_bytes(report.saved_bytes() + state.saved_bytes);
+  }
 }
 
 Task<> RestoreRound::restore_stream(Stream& stream) {
   StreamWriter& writer = stream.get_writer();
-  std::string logged_error;
   while (true) {
     Status status;
     if (restore_.kind() == pb::Restore::KIND_ROLLBACK) {
@@ -34,13 +49,17 @@ Task<> RestoreRound::restore_stream(Stream& stream) {
       status = co_await fail_back_stream(writer);
     }
     if (status) break;
-    TIDEMARK_PROBE("splitter_restore_step_repeated");
-    if (std::exchange(logged_error, status.error().message) != status.error().message) {
-      spdlog::warn("restore_step_failed stream={:x} error={}", stream.get_id(), logged_error);
+    const std::string& message = status.error().message;
+    if (std::exchange(problems_[stream.get_id()], message) != message) {
+      spdlog::warn("restore_step_failed stream={:x} error={}", stream.get_id(), message);
+      on_report_change_();
     }
+    if (!refusal_.empty() || has_unsaved_content_) co_return;
+    TIDEMARK_PROBE("splitter_restore_step_repeated");
     co_await sleep_for(host_.runtime, kRetryDelay);
   }
-  if (--remaining_stream_count_ == 0) on_done_();
+  problems_.erase(stream.get_id());
+  if (--remaining_stream_count_ == 0) on_report_change_();
 }
 
 // The revert record is committed only after the volumes are durable. So after a crash, the blocks that may still differ
@@ -89,61 +108,18 @@ Task<Status> RestoreRound::fail_back_stream(StreamWriter& writer) {
   co_return Status();
 }
 
-// The first round compares the whole volume, so it also works on an old, empty or missing file. Later rounds copy what
-// has changed at the recovery site since.
 Task<Status> RestoreRound::fail_back_volume(StreamVolume& member, ScanSlots& slots) {
-  LocalVolume& volume = member.volume;
-  const Gsn target = get_target(member.writer);
-  VolumeComparer comparer(host_, member, slots);
-  CO_RETURN_IF_ERROR(co_await save_writes(comparer));
+  Status status = co_await check_volume_capacity(member.volume, volume_sizes_[member.id]);
+  if (has_error_code(status, ErrorCode::kFailedPrecondition)) refusal_ = status.error().message;
+  if (!status || restore_.phase() == pb::Restore::PHASE_PREPARE) co_return status;
 
-  pb::VolumeState::Failback failback = volume.get_state().failback();
-  const bool is_first_round = failback.restore_id() != restore_.id() || volume.is_refused();
-  ImageCopier copier(comparer, target, progress_);
-  if (is_first_round) {
-    volume.get_state().mutable_failback()->clear_restore_id();
-    CO_RETURN_IF_ERROR(co_await volume.prepare_replacement());
-    CO_RETURN_IF_ERROR(co_await copier.copy_volume());
-  } else if (from_proto(failback.copied_gsn()) != target) {
-    CO_RETURN_IF_ERROR(co_await copier.copy_changes(from_proto(failback.copied_gsn()), target));
+  VolumeFailback failback(host_, restore_, member, slots, failback_states_[member.id], progress_);
+  status = co_await failback.run_round(generation_);
+  if (has_error_code(status, VolumeFailback::kUnsavedContentError)) has_unsaved_content_ = true;
+  if (has_error_code(status, ErrorCode::kNoSpace) && restore_.phase() == pb::Restore::PHASE_SAVE) {
+    refusal_ = fmt::format("volume={} cannot be saved: {}", member.volume.get_name(), status.error().message);
   }
-  CO_RETURN_IF_ERROR(co_await volume.get_file().sync());
-  if (!member.is_member()) co_return Status();
-
-  failback.set_restore_id(restore_.id());
-  *failback.mutable_copied_gsn() = to_proto(target);
-  *volume.get_state().mutable_failback() = std::move(failback);
-  volume.accept_content();
-  volume.end_refusal();
-  if (restore_.phase() == pb::Restore::PHASE_OVERWRITE) {
-    volume.get_state().set_generation(generation_);
-    volume.get_store().get_intents().unmark_all();
-  }
-  co_return co_await volume.get_store().store();
-}
-
-Task<Status> RestoreRound::save_writes(VolumeComparer& comparer) {
-  LocalVolume& volume = comparer.get_member().volume;
-  if (volume.get_state().failback().has_saved_writes()) co_return Status();
-  Result<std::string> path;
-  if (volume.get_file().is_open()) {
-    CO_ASSIGN_OR_RETURN(const bool has_data, co_await volume.get_file().has_data({0, volume.get_size()}));
-    const std::string path_prefix =
-        fmt::format("{}.unreplicated-{:016x}", volume.get_config().state_path, restore_.id());
-    // Every record of the volume's own generation precedes this GSN, and the failover's revert follows it.
-    const Gsn generation_end{get_generation_base(volume.get_state().generation() + 1), 0};
-    const Gsn target = get_target(comparer.get_member().writer);
-    if (has_data)
-      path = co_await save_unreplicated_writes(host_, comparer, std::min(generation_end, target), path_prefix);
-    if (has_error_code(path, ErrorCode::kTrimmed)) {
-      path = co_await save_unreplicated_writes(host_, comparer, target, path_prefix);
-    }
-  }
-  CO_RETURN_IF_ERROR(path);
-  if (!path->empty()) spdlog::warn("unreplicated_writes_saved volume={} path={}", volume.get_name(), *path);
-  volume.get_state().mutable_failback()->set_has_saved_writes(true);
-  volume.get_state().mutable_failback()->set_saved_path(*path);
-  co_return co_await volume.get_store().store();
+  co_return status;
 }
 
 }  // namespace tidemark::splitter

@@ -1,22 +1,24 @@
 // A host's part of one round of a rollback or failback.
 #pragma once
 
-#include "splitter/image_copier.h"
 #include "splitter/stream.h"
+#include "splitter/volume_failback.h"
 
 namespace tidemark::splitter {
 
 // It runs from construction until it is done, repeating failed steps. Every step may be repeated after a crash. The
-// restore's intent must be durable, and `streams` and `progress` must outlive the round.
+// restore's intent must be durable, and `streams`, `progress` and `failback_states` must outlive the round.
 class RestoreRound {
  public:
-  RestoreRound(HostContext& host, pb::Restore restore, uint32_t generation, const std::vector<Stream*>& streams,
-               CopyProgress& progress, std::function<void()> on_done);
+  RestoreRound(HostContext& host, const pb::GroupSpec& spec, const std::vector<Stream*>& streams,
+               CopyProgress& progress, FailbackStates& failback_states, std::function<void()> on_report_change);
 
   bool is_for(const pb::Restore& restore) const {
     return restore.id() == restore_.id() && restore.round() == restore_.round();
   }
   bool is_done() const { return remaining_stream_count_ == 0; }
+  // Adds what keeps the round from finishing, and the saved bytes.
+  void add_to_report(pb::HostReport::RestoreProgress& report) const;
 
  private:
   Task<> restore_stream(Stream& stream);
@@ -24,15 +26,20 @@ class RestoreRound {
   Task<Status> roll_back_volume(StreamVolume& member, ScanSlots& slots);
   Task<Status> fail_back_stream(StreamWriter& writer);
   Task<Status> fail_back_volume(StreamVolume& member, ScanSlots& slots);
-  Task<Status> save_writes(VolumeComparer& comparer);
   Gsn get_target(const StreamWriter& writer) const { return get_stream_gsn(restore_.cut(), writer.get_stream_id()); }
 
   HostContext& host_;
   pb::Restore restore_;
   uint32_t generation_;
   CopyProgress& progress_;
-  std::function<void()> on_done_;
-  size_t remaining_stream_count_;
+  FailbackStates& failback_states_;
+  std::function<void()> on_report_change_;
+  std::map<VolumeId, uint64_t> volume_sizes_;  // In the specification.
+  std::map<StreamId, std::string> problems_;
+  // Either one ends the round unfinished; the coordinator then replaces it.
+  std::string refusal_;
+  bool has_unsaved_content_ = false;
+  size_t remaining_stream_count_ = 0;
   TaskScope tasks_;
 };
 

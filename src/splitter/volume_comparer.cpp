@@ -59,8 +59,11 @@ Task<> run_visitor(Task<Status> visit, Semaphore::Reservation slot, Status& firs
 
 }  // namespace
 
-VolumeComparer::VolumeComparer(HostContext& host, StreamVolume& member, ScanSlots& slots)
-    : host_(host), member_(member), remote_(host, member.writer.get_stream_id(), member.id), slots_(slots) {}
+VolumeComparer::VolumeComparer(HostContext& host, StreamVolume& member, ScanSlots& slots, std::string salvage_id)
+    : host_(host),
+      member_(member),
+      remote_(host, member.writer.get_stream_id(), member.id, std::move(salvage_id)),
+      slots_(slots) {}
 
 Task<Status> VolumeComparer::scan_data(Gsn at, Extent range, SliceVisitor visitor) {
   return scan({}, at, range, std::move(visitor));
@@ -68,6 +71,19 @@ Task<Status> VolumeComparer::scan_data(Gsn at, Extent range, SliceVisitor visito
 
 Task<Status> VolumeComparer::scan_changes(Gsn since, Gsn until, SliceVisitor visitor) {
   return scan(since, until, {0, member_.volume.get_size()}, std::move(visitor));
+}
+
+Task<Status> VolumeComparer::scan_extents(ExtentSet extents, SliceVisitor visitor) {
+  Status status;
+  TaskScope visits;
+  while (!extents.is_empty() && status) {
+    ComparisonSlice slice{.candidates = extents.take_prefix(kSliceBytes), .has_remote_data = true};
+    slice.span = slice.candidates.get_bounds();
+    Semaphore::Reservation slot = co_await slots_.visitors.acquire();
+    visits.spawn(run_visitor(visitor(std::move(slice)), std::move(slot), status));
+  }
+  co_await visits.wait_until_empty();
+  co_return status;
 }
 
 Task<Status> VolumeComparer::scan(Gsn since, Gsn until, Extent range, SliceVisitor visitor) {

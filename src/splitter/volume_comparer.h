@@ -32,7 +32,8 @@ class VolumeComparer {
  public:
   using SliceVisitor = std::function<Task<Status>(ComparisonSlice)>;
 
-  VolumeComparer(HostContext& host, StreamVolume& member, ScanSlots& slots);
+  // See RemoteVolume for `salvage_id`.
+  VolumeComparer(HostContext& host, StreamVolume& member, ScanSlots& slots, std::string salvage_id = "");
 
   StreamVolume& get_member() const { return member_; }
   const RemoteVolume& get_remote() const { return remote_; }
@@ -41,6 +42,7 @@ class VolumeComparer {
   Task<Status> scan_data(Gsn at, Extent range, SliceVisitor visitor);
   // Visits the blocks that may differ between the images at `since` and `until`.
   Task<Status> scan_changes(Gsn since, Gsn until, SliceVisitor visitor);
+  Task<Status> scan_extents(ExtentSet extents, SliceVisitor visitor);
 
   Task<Result<ExtentSet>> find_differences(Gsn at, const ComparisonSlice& slice);
   Task<Result<std::vector<CopyDifferences>>> find_differences_of_every_copy(Gsn at, const ComparisonSlice& slice);

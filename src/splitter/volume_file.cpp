@@ -55,13 +55,13 @@ Result<std::optional<uint32_t>> apply_write(File& file, const LocalWrite& write)
 
 }  // namespace
 
-Result<Buffer> read_file_extents(File& file, const std::vector<Extent>& extents) {
+Result<Buffer> read_file_extents(File& file, const std::vector<Extent>& extents, FileReader reader) {
   uint64_t total_bytes = 0;
   for (const Extent extent : extents) total_bytes += extent.length;
   Buffer data = Buffer::allocate(total_bytes);
   uint64_t position = 0;
   for (const Extent extent : extents) {
-    RETURN_IF_ERROR(file.read(extent.offset, data.get_span().subspan(position, extent.length)));
+    RETURN_IF_ERROR((file.*reader)(extent.offset, data.get_span().subspan(position, extent.length)));
     position += extent.length;
   }
   return data;
@@ -253,8 +253,10 @@ Task<Result<Buffer>> VolumeFile::read(Extent extent) {
   co_return co_await read_extents({extent});
 }
 
-Task<Result<Buffer>> VolumeFile::read_extents(std::vector<Extent> extents) {
-  return run_job(runtime_, [file = file_, extents = std::move(extents)] { return read_file_extents(*file, extents); });
+Task<Result<Buffer>> VolumeFile::read_extents(std::vector<Extent> extents, FileReader reader) {
+  return run_job(runtime_, [file = file_, extents = std::move(extents), reader] {
+    return read_file_extents(*file, extents, reader);
+  });
 }
 
 Task<Result<std::vector<Extent>>> VolumeFile::list_data(Extent range, size_t maximum_count) {

@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import signal
+import subprocess
 import tempfile
 import threading
 from pathlib import Path
@@ -101,3 +102,18 @@ def start_cluster(scratch_directory):
 def cluster(start_cluster):
     """One asynchronous group of 2 hosts with 2 volumes of 16 MiB each, and 2 appliances per site."""
     return start_cluster()
+
+
+@pytest.fixture
+def mount_small_disk(scratch_directory):
+    """A function that replaces a directory with an empty 256 MiB file system."""
+    mount_points = []
+
+    def mount_tmpfs(directory):
+        if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=256M,mode=700", "tmpfs", directory]).returncode != 0:
+            pytest.skip("mounting a tmpfs is not permitted; recovery_test covers full disks on a simulated one")
+        mount_points.append(directory)
+
+    yield mount_tmpfs
+    for directory in mount_points:
+        subprocess.run(["umount", "--lazy", directory], check=True)

@@ -67,8 +67,13 @@ def call_recovery_operations(cluster, api):
     api.call_operation("image.close", image=image["image"])
     api.call_operation("rollback", group="group0", at="first")
     api.call_operation("bookmark.delete", group="group0", name="second")
-    api.call_operation("failover", group="group0")
-    api.call_operation("failback", group="group0")
+    cluster.run_load(count=20)
+    api.call_operation("failover", group="group0", at="first")
+    (salvage,) = api.call_operation("failback", group="group0")["salvages"]
+    assert len(api.call_operation("salvage.list", group="group0")["salvages"]) == 1
+    image = api.call_operation("salvage.open", group="group0", salvage=salvage)
+    api.call_operation("image.close", image=image["image"])
+    api.call_operation("salvage.delete", group="group0", salvage=salvage)
 
 
 def call_management_operations(cluster, api):

@@ -64,6 +64,7 @@ def test_destructive_commands_refuse_without_a_terminal(cluster):
         "failover group0",
         "rollback group0 --at latest",
         "failback group0",
+        "salvage delete group0 9b04e1d27c5a3f68",
         "group delete group0",
         "group update group0 --retention 100ms",
         "volume remove group0 host0-vol0",

@@ -243,21 +243,6 @@ def test_scrub_repairs_damage_that_no_client_reads(start_cluster, pattern, event
     check_alone(cluster, "recovery0", [point], image_hashes)
 
 
-@pytest.fixture
-def mount_small_disk(scratch_directory):
-    """A function that replaces a directory with an empty 256 MiB file system."""
-    mount_points = []
-
-    def mount_tmpfs(directory):
-        if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=256M,mode=700", "tmpfs", directory]).returncode != 0:
-            pytest.skip("mounting a tmpfs is not permitted; recovery_test covers full disks on a simulated one")
-        mount_points.append(directory)
-
-    yield mount_tmpfs
-    for directory in mount_points:
-        subprocess.run(["umount", "--lazy", directory], check=True)
-
-
 @pytest.mark.parametrize("full_names", [APPLIANCES[:1], APPLIANCES])
 def test_full_disk_is_reported_and_recovers_when_space_is_freed(mount_small_disk, cluster, full_names):
     filler_paths = []

@@ -242,6 +242,7 @@ def test_failback_saves_unreplicated_writes_and_waits_for_clients(cluster):
     unreplicated_data = b"unreplicated...." * (BLOCK_BYTES // 16)
     with connect_nbd(cluster.get_volumes(host="host0")[0]["nbd_uri"]) as handle:
         handle.pwrite(unreplicated_data, BLOCK_BYTES, nbd.CMD_FLAG_FUA)
+    production_hashes = cluster.hash_production()
     failover = cluster.fail_over()
     cluster.set_link(up=True)
     wait_until(lambda: is_write_refused(cluster.get_volumes(host="host1")[0]), "the fencing of the old source")
@@ -254,8 +255,8 @@ def test_failback_saves_unreplicated_writes_and_waits_for_clients(cluster):
     assert load.stop_load()["error_replies"] == 0
     failback = fail_back(cluster)
     check_image(cluster.get_status(), cluster.loads, all_acknowledged=True)
-    saved_paths = [pathlib.Path(entry.partition(":")[2]) for entry in failback["saved_paths"]]
-    assert any(unreplicated_data in path.read_bytes() for path in saved_paths)
+    (salvage,) = failback["salvages"]
+    assert hash_volumes(cluster.run_admin_command("salvage", "open", "group0", salvage)) == production_hashes
 
 
 def test_failback_to_a_rebuilt_source_site(cluster):

@@ -1,0 +1,31 @@
+// What the copies and the coordinator derive from a pb::ImageRecord.
+#pragma once
+
+#include <string>
+
+#include "control/site.pb.h"
+#include "protocol/gsn.h"
+
+namespace tidemark {
+
+// The id of a test image over a salvage image is "SALVAGE_ID-SUFFIX". So the name of an overlay's directory tells a
+// copy what lies under it.
+inline constexpr char kSalvageIdSeparator = '-';
+
+// Returns the id of the salvage image under a test image, or an empty string.
+inline std::string get_underlying_salvage_id(const std::string& image_id) {
+  const size_t separator = image_id.find(kSalvageIdSeparator);
+  return separator == std::string::npos ? "" : image_id.substr(0, separator);
+}
+
+// Returns the GSN of the stream's image under the overlays.
+inline Gsn get_image_gsn(const pb::ImageRecord& image, StreamId stream_id) {
+  return image.has_cut() ? get_stream_gsn(image.cut(), stream_id) : from_proto(image.point().gsn());
+}
+
+// Returns the point whose volumes and sizes the image has.
+inline Gsn get_image_size_point(const pb::ImageRecord& image) {
+  return from_proto(image.has_size_point() ? image.size_point() : image.point().gsn());
+}
+
+}  // namespace tidemark

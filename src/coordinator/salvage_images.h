@@ -1,0 +1,21 @@
+// Salvage images: the production volumes as a failback found them. One is an image record, a pin, and the overlays to
+// which the hosts have written their difference from the pin's cut. It stays until an operator deletes it.
+#pragma once
+
+#include "coordinator/group_context.h"
+
+namespace tidemark::coordinator {
+
+// Adds an incomplete salvage image for the failback in `draft`, and names it in the pb::Restore.
+Status add_salvage_image(GroupContext& group, GroupDraft& draft);
+// Makes the failback's salvage image read-only. kUnavailable if it has been revoked.
+Status complete_salvage_image(const GroupContext& group, GroupDraft& draft, uint64_t saved_bytes);
+// Deletes the salvage images that are incomplete or empty, unless the current failback uses them.
+void delete_unneeded_salvage_images(const GroupContext& group, GroupDraft& draft);
+
+Task<Result<Json>> list_salvage_images(GroupContext& group, AdminRequest request);
+// Opens a test image whose content is the salvage image.
+Task<Result<Json>> open_salvage_image(GroupContext& group, AdminRequest request);
+Task<Result<Json>> delete_salvage_image(GroupContext& group, AdminRequest request);
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,176 @@
+#include "splitter/volume_failback.h"
+
+#include "base/checksum.h"
+#include "base/log.h"
+
+namespace tidemark::splitter {
+namespace {
+
+constexpr uint64_t kRequestBytes = kMebibyte;
+
+}  // namespace
+
+Task<Status> check_volume_capacity(LocalVolume& volume, uint64_t size_bytes) {
+  if (volume.get_file().is_open()) CO_RETURN_IF_ERROR(co_await volume.get_file().open(OpenMode::kExisting));
+  const FileAttributes& attributes = volume.get_file().get_attributes();
+  // The state has the smaller size if the file could not be extended.
+  const uint64_t capacity_bytes =
+      attributes.is_block_device ? std::min(attributes.size_bytes, volume.get_size()) : volume.get_size();
+  if (capacity_bytes >= size_bytes) co_return Status();
+  co_return make_error(ErrorCode::kFailedPrecondition,
+                       "volume={} has size_bytes={} at the recovery site, but path={} has size_bytes={}; enlarge it",
+                       volume.get_name(), size_bytes, volume.get_config().path, capacity_bytes);
+}
+
+VolumeFailback::VolumeFailback(HostContext& host, const pb::Restore& restore, StreamVolume& member, ScanSlots& slots,
+                               FailbackVolumeState& state, CopyProgress& progress)
+    : restore_(restore),
+      member_(member),
+      volume_(member.volume),
+      state_(state),
+      progress_(progress),
+      comparer_(host, member, slots),
+      salvage_comparer_(host, member, slots, restore.salvage_id()) {}
+
+Task<Status> VolumeFailback::run_round(uint32_t generation) {
+  // The points of an earlier failback may have been lost since.
+  if (std::exchange(state_.restore_id, restore_.id()) != restore_.id()) state_.base_gsn = {};
+  if (restore_.phase() == pb::Restore::PHASE_SAVE) co_return co_await save_volume();
+
+  const bool is_last_round = restore_.phase() == pb::Restore::PHASE_OVERWRITE;
+  // An earlier process has finished, and the coordinator may already rely on its report.
+  if (is_last_round && volume_.get_state().generation() == generation && !volume_.is_refused()) co_return Status();
+  const bool is_saved = state_.stage == Stage::kSaved && state_.salvage_id == restore_.salvage_id();
+  if (state_.stage != Stage::kOverwritable && !is_saved && !restore_.discards_unsaved_content()) {
+    CO_RETURN_IF_ERROR(co_await check_volume_is_saved());
+  }
+  state_.stage = Stage::kOverwritable;
+  CO_RETURN_IF_ERROR(co_await volume_.prepare_replacement());
+  CO_RETURN_IF_ERROR(co_await copy_cut());
+  if (!is_last_round || !member_.is_member()) co_return Status();
+  volume_.accept_content();
+  volume_.end_refusal();
+  volume_.get_state().set_generation(generation);
+  volume_.get_store().get_intents().unmark_all();
+  co_return co_await volume_.get_store().store();
+}
+
+Task<Result<bool>> VolumeFailback::is_volume_blank() {
+  VolumeFile& file = volume_.get_file();
+  // Creating a missing file now ensures that the file which was checked is the one that is overwritten.
+  if (!file.is_open()) {
+    const Status opened = co_await file.open(OpenMode::kExisting);
+    if (!has_error_code(opened, ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(opened);
+    if (!opened) CO_RETURN_IF_ERROR(co_await volume_.prepare_replacement());
+  }
+  for (uint64_t offset = 0; offset < volume_.get_size();) {
+    CO_ASSIGN_OR_RETURN(std::vector<Extent> extents, co_await file.list_data({offset, volume_.get_size() - offset}, 1));
+    if (extents.empty()) break;
+    extents.front().length = std::min(extents.front().length, kRequestBytes);
+    offset = extents.front().get_end();
+    CO_ASSIGN_OR_RETURN(const Buffer data, co_await file.read_extents(std::move(extents), &File::read_uncached));
+    if (!is_all_zeros(data.get_span())) co_return false;
+  }
+  co_return true;
+}
+
+Task<Status> VolumeFailback::save_volume() {
+  const bool is_saved = state_.stage == Stage::kSaved && state_.salvage_id == restore_.salvage_id();
+  if (is_saved || state_.stage == Stage::kOverwritable) co_return Status();
+  state_ = {.salvage_id = restore_.salvage_id(), .restore_id = restore_.id()};
+  CO_ASSIGN_OR_RETURN(const bool is_blank, co_await is_volume_blank());
+  if (!is_blank) {
+    // A power loss must not change blocks that have been compared.
+    CO_RETURN_IF_ERROR(co_await volume_.get_file().sync());
+    const Gsn base_gsn = get_gsn(restore_.salvage_base());
+    // What an earlier attempt has sent may be from another disk, or not on every copy.
+    CO_ASSIGN_OR_RETURN(ExtentSet sent_extents,
+                        co_await salvage_comparer_.get_remote().list_salvaged_extents(base_gsn, volume_.get_size()));
+    CO_RETURN_IF_ERROR(co_await comparer_.scan_extents(
+        std::move(sent_extents), [this](ComparisonSlice slice) { return save_extents(std::move(slice.candidates)); }));
+    RemainingBytes remaining(progress_, volume_.get_size());
+    CO_RETURN_IF_ERROR(co_await comparer_.scan_data(base_gsn, {0, volume_.get_size()}, [&](ComparisonSlice slice) {
+      return save_differences(std::move(slice), remaining);
+    }));
+    state_.base_gsn = state_.target_gsn = base_gsn;
+  }
+  state_.stage = Stage::kSaved;
+  spdlog::info("volume_saved volume={} salvage={} saved_bytes={}", volume_.get_name(), state_.salvage_id,
+               state_.saved_bytes);
+  co_return Status();
+}
+
+Task<Status> VolumeFailback::save_differences(ComparisonSlice slice, RemainingBytes& remaining) {
+  CO_ASSIGN_OR_RETURN(ExtentSet differences,
+                      co_await comparer_.find_differences(get_gsn(restore_.salvage_base()), slice));
+  CO_RETURN_IF_ERROR(co_await save_extents(std::move(differences)));
+  remaining.subtract_bytes(slice.span.length);
+  co_return Status();
+}
+
+Task<Status> VolumeFailback::save_extents(ExtentSet extents) {
+  while (!extents.is_empty()) {
+    TIDEMARK_PROBE("splitter_unreplicated_writes_saved");
+    const ExtentSet part = extents.take_prefix(kRequestBytes);
+    CO_ASSIGN_OR_RETURN(Buffer data,
+                        co_await volume_.get_file().read_extents(part.list_extents(), &File::read_uncached));
+    CO_RETURN_IF_ERROR(co_await salvage_comparer_.get_remote().write_salvage(part.list_extents(), std::move(data)));
+    state_.differences.add(part);
+    state_.saved_bytes = state_.differences.get_total_bytes();
+  }
+  co_return Status();
+}
+
+// This process has not saved the volume. An earlier one may have overwritten a part of it, or it may be another disk.
+Task<Status> VolumeFailback::check_volume_is_saved() {
+  TIDEMARK_PROBE("splitter_failback_volume_rechecked");
+  state_ = {.restore_id = restore_.id()};
+  CO_ASSIGN_OR_RETURN(const bool is_blank, co_await is_volume_blank());
+  if (is_blank) co_return Status();
+  const Gsn target_gsn = get_gsn(restore_.cut());
+  RemainingBytes remaining(progress_, volume_.get_size());
+  CO_RETURN_IF_ERROR(co_await comparer_.scan_data(target_gsn, {0, volume_.get_size()}, [&](ComparisonSlice slice) {
+    return check_slice_is_saved(std::move(slice), remaining);
+  }));
+  state_.base_gsn = state_.target_gsn = target_gsn;
+  co_return Status();
+}
+
+Task<Status> VolumeFailback::check_slice_is_saved(ComparisonSlice slice, RemainingBytes& remaining) {
+  CO_ASSIGN_OR_RETURN(slice.candidates, co_await comparer_.find_differences(get_gsn(restore_.cut()), slice));
+  state_.differences.add(slice.candidates);
+  slice.has_remote_data = true;
+  // A failback that version 0.3.0 has begun has neither of these.
+  if (restore_.has_salvage_base()) {
+    CO_ASSIGN_OR_RETURN(slice.candidates,
+                        co_await salvage_comparer_.find_differences(get_gsn(restore_.salvage_base()), slice));
+  }
+  if (restore_.has_previous_cut()) {
+    CO_ASSIGN_OR_RETURN(slice.candidates, co_await comparer_.find_differences(get_gsn(restore_.previous_cut()), slice));
+  }
+  remaining.subtract_bytes(slice.span.length);
+  if (slice.candidates.is_empty()) co_return Status();
+  co_return make_error(kUnsavedContentError, "volume={} has content at offset={} that is in no salvage image",
+                       volume_.get_name(), slice.candidates.get_first().offset);
+}
+
+Task<Status> VolumeFailback::copy_cut() {
+  TIDEMARK_CHECK(state_.stage == Stage::kOverwritable, "volume={} is not saved", volume_.get_name());
+  const Gsn target_gsn = get_gsn(restore_.cut());
+  // An unfinished copy of another cut has left blocks of a third image.
+  if (state_.target_gsn != state_.base_gsn && state_.target_gsn != target_gsn) state_.base_gsn = {};
+  state_.target_gsn = target_gsn;
+  ImageCopier copier(comparer_, target_gsn, progress_);
+  if (state_.base_gsn.is_zero()) {
+    CO_RETURN_IF_ERROR(co_await copier.copy_volume());
+  } else {
+    CO_RETURN_IF_ERROR(co_await copier.copy_blocks(state_.differences));
+    if (state_.base_gsn != target_gsn) CO_RETURN_IF_ERROR(co_await copier.copy_changes(state_.base_gsn, target_gsn));
+  }
+  CO_RETURN_IF_ERROR(co_await volume_.get_file().sync());
+  state_.base_gsn = target_gsn;
+  state_.differences = {};
+  co_return Status();
+}
+
+}  // namespace tidemark::splitter

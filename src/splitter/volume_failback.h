@@ -1,0 +1,73 @@
+// One volume's part of one round of a failback.
+#pragma once
+
+#include <map>
+
+#include "splitter/image_copier.h"
+
+namespace tidemark::splitter {
+
+// What this process has learned about a fenced volume. It is not stored: the disk may be replaced while the splitter is
+// stopped, so a new process reads the volume again.
+struct FailbackVolumeState {
+  enum class Stage : uint8_t {
+    kUnsaved,
+    kSaved,        // The image `salvage_id` has the volume's content, but may yet be deleted as incomplete.
+    kOverwritable  // That image is complete, or the operator has discarded the content.
+  };
+
+  Stage stage = Stage::kUnsaved;
+  std::string salvage_id;
+  uint64_t saved_bytes = 0;
+  // Unless `base_gsn` is zero, each block outside `differences` equals the image at `base_gsn` or at `target_gsn`.
+  uint64_t restore_id = 0;
+  Gsn base_gsn;
+  Gsn target_gsn;
+  ExtentSet differences;
+};
+
+// It must be cleared before a client can write to the volumes.
+using FailbackStates = std::map<VolumeId, FailbackVolumeState>;
+
+// Returns kFailedPrecondition if the volume cannot hold `size_bytes`.
+Task<Status> check_volume_capacity(LocalVolume& volume, uint64_t size_bytes);
+
+// It overwrites the volume only if each block that it replaces is in a complete salvage image or in a cut of the
+// failback. The arguments must outlive it.
+class VolumeFailback {
+ public:
+  // What `run_round` returns if the volume needs another PHASE_SAVE round.
+  static constexpr ErrorCode kUnsavedContentError = ErrorCode::kConflict;
+
+  VolumeFailback(HostContext& host, const pb::Restore& restore, StreamVolume& member, ScanSlots& slots,
+                 FailbackVolumeState& state, CopyProgress& progress);
+
+  // `generation` is the one that the source site serves after the last round. It may be repeated after an error.
+  Task<Status> run_round(uint32_t generation);
+
+ private:
+  using Stage = FailbackVolumeState::Stage;
+
+  Gsn get_gsn(const pb::Cut& cut) const { return get_stream_gsn(cut, member_.writer.get_stream_id()); }
+  // Whether the file is missing or reads as zeros.
+  Task<Result<bool>> is_volume_blank();
+
+  Task<Status> save_volume();
+  Task<Status> save_differences(ComparisonSlice slice, RemainingBytes& remaining);
+  Task<Status> save_extents(ExtentSet extents);
+
+  Task<Status> check_volume_is_saved();
+  Task<Status> check_slice_is_saved(ComparisonSlice slice, RemainingBytes& remaining);
+
+  Task<Status> copy_cut();
+
+  const pb::Restore& restore_;
+  StreamVolume& member_;
+  LocalVolume& volume_;
+  FailbackVolumeState& state_;
+  CopyProgress& progress_;
+  VolumeComparer comparer_;
+  VolumeComparer salvage_comparer_;
+};
+
+}  // namespace tidemark::splitter

@@ -1,0 +1,289 @@
+"""A failback overwrites only what a salvage image or a point can give back."""
+
+import concurrent.futures
+import os
+import shutil
+from pathlib import Path
+
+import nbd
+import pytest
+
+from harness import CommandError, check_image, connect_nbd, hash_volumes, is_offered, run_command, wait_until
+from harness.block_devices import find_missing_kernel_support
+
+MIB = 1 << 20
+VOLUME_BYTES = 16 * MIB
+
+
+def fail_back(cluster, **options):
+    return cluster.run_admin_command("failback", "group0", yes=True, **options)
+
+
+def list_salvages(cluster):
+    return cluster.run_admin_command("salvage", "list", "group0")["salvages"]
+
+
+def open_salvage(cluster, salvage):
+    return cluster.run_admin_command("salvage", "open", "group0", salvage)
+
+
+def write_random_data(volume, length, offset=0):
+    with connect_nbd(volume["nbd_uri"]) as handle:
+        for start in range(0, length, MIB):
+            handle.pwrite(os.urandom(min(MIB, length - start)), offset + start)
+        handle.flush()
+
+
+def fail_over_without_last_writes(cluster, length=MIB):
+    """Returns the failover's result and the hashes of production, whose last `length` bytes are unreplicated."""
+    cluster.write_and_bookmark()
+    cluster.set_link(down=True)
+    write_random_data(cluster.get_volumes()[0], length)
+    production_hashes = cluster.hash_production()
+    failover = cluster.fail_over()
+    cluster.set_link(up=True)
+    return failover, production_hashes
+
+
+def wait_for_trimming(cluster):
+    point = cluster.create_bookmark()["point"]
+    wait_until(lambda: not is_offered(cluster.list_points(), point), f"the trimming of point={point}")
+
+
+def check_failback(cluster, failover, production_hashes):
+    """Returns the identifier of the salvage image."""
+    served_hashes = hash_volumes(failover)
+    (salvage,) = fail_back(cluster)["salvages"]
+    assert cluster.hash_production() == served_hashes
+    assert hash_volumes(open_salvage(cluster, salvage)) == production_hashes
+    return salvage
+
+
+def start_partial_failback(cluster, failover, executor):
+    """Returns the future of a failback that has overwritten a part of the first volume, with the link cut."""
+    path = Path(cluster.get_volumes()[0]["path"])
+    old_content = path.read_bytes()
+    write_random_data(failover["volumes"][0], VOLUME_BYTES)
+    cluster.set_link(bandwidth="1MB/s")
+    future = executor.submit(fail_back, cluster)
+    wait_until(lambda: path.read_bytes() != old_content, "the first overwritten block")
+    cluster.set_link(down=True)
+    return future
+
+
+@pytest.fixture
+def small_cluster(start_cluster):
+    return start_cluster(hosts=1, volumes_per_host=1)
+
+
+def test_salvage_has_every_acknowledged_write_after_a_site_loss_under_load(cluster):
+    load = cluster.start_load(rate=2000, drain_timeout=1)
+    load.wait_for_writes(1000)
+    cluster.set_link(down=True)
+    load.wait_for_writes(50)
+    cluster.kill_site("source")
+    load.stop_load()
+    served_hashes = hash_volumes(cluster.fail_over())
+    cluster.set_link(up=True)
+    cluster.start_cluster()
+    (salvage,) = fail_back(cluster)["salvages"]
+    assert cluster.hash_production() == served_hashes
+    check_image(open_salvage(cluster, salvage), cluster.loads, all_acknowledged=True)
+
+
+def test_salvage_has_the_blocks_of_a_partial_resync(small_cluster):
+    cluster = small_cluster
+    cluster.write_and_bookmark()
+    cluster.run_admin_command("group", "pause", "group0")
+    write_random_data(cluster.get_volumes()[0], VOLUME_BYTES)
+    production_hashes = cluster.hash_production()
+    cluster.set_link(bandwidth="2MB/s")
+    cluster.run_admin_command("group", "resume", "group0")
+    wait_until(lambda: cluster.get_group_status(site="recovery")["resync_bytes_total"] > MIB, "a partial resync")
+    cluster.kill_site("source")
+    failover = cluster.fail_over()
+    cluster.set_link(bandwidth="1GB/s")
+    cluster.start_cluster()
+    check_failback(cluster, failover, production_hashes)
+
+
+@pytest.mark.parametrize("cause", ["silent_host", "earlier_point"])
+def test_salvage_has_replicated_writes_that_were_trimmed_while_failed_over(start_cluster, cause):
+    cluster = start_cluster(retention="3s")
+    cluster.run_load(count=200)
+    point = cluster.create_bookmark("target", hold="1h")["point"]
+    if cause == "silent_host":
+        host1_hashes = hash_volumes({"volumes": cluster.get_volumes(host="host1")})
+        cluster.kill_nodes("host1")
+    write_random_data(cluster.get_volumes(host="host0")[0], 2 * MIB)
+    if cause == "silent_host":
+        production_hashes = hash_volumes({"volumes": cluster.get_volumes(host="host0")}) | host1_hashes
+        failover = cluster.fail_over()
+        cluster.start_nodes("host1")
+    else:
+        production_hashes = cluster.hash_production()
+        failover = cluster.fail_over(at=point)
+    cluster.run_admin_command("bookmark", "delete", "group0", "target")
+    write_random_data(failover["volumes"][0], 8 * MIB, offset=MIB)
+    wait_for_trimming(cluster)
+    salvage = check_failback(cluster, failover, production_hashes)
+    assert [entry["saved_bytes"] for entry in list_salvages(cluster)] == [2 * MIB]
+
+    cluster.run_admin_command(
+        "image", "close", cluster.run_admin_command("image", "list", "group0")["images"][0]["image"]
+    )
+    write_random_data(cluster.get_volumes()[0], VOLUME_BYTES)
+    wait_for_trimming(cluster)
+    assert hash_volumes(open_salvage(cluster, salvage)) == production_hashes
+
+
+def test_salvage_is_unchanged_by_its_test_images_and_stays_until_it_is_deleted(small_cluster):
+    cluster = small_cluster
+    failover, production_hashes = fail_over_without_last_writes(cluster)
+    (salvage,) = fail_back(cluster)["salvages"]
+    image = open_salvage(cluster, salvage)
+    assert image["salvage"] == salvage
+    with connect_nbd(image["volumes"][0]["nbd_uri"]) as handle:
+        block = handle.pread(4096, 0)
+        handle.pwrite(b"x" * 512, 512)
+        assert handle.pread(4096, 0) == block[:512] + b"x" * 512 + block[1024:]
+    with pytest.raises(nbd.Error), connect_nbd(image["volumes"][0]["nbd_uri"].replace(image["image"], salvage)):
+        pass
+    with pytest.raises(CommandError, match="salvage delete"):
+        cluster.run_admin_command("image", "close", salvage)
+    with pytest.raises(CommandError, match="close it first"):
+        cluster.run_admin_command("salvage", "delete", "group0", salvage, yes=True)
+    cluster.run_admin_command("image", "close", image["image"])
+
+    cluster.kill_nodes(image["volumes"][0]["appliance"])
+    image = open_salvage(cluster, salvage)
+    assert hash_volumes(image) == production_hashes
+    cluster.run_admin_command("image", "close", image["image"])
+    cluster.run_admin_command("salvage", "delete", "group0", salvage, yes=True)
+    assert not list_salvages(cluster)
+
+
+def test_sparse_copy_of_a_salvage_has_the_saved_blocks(small_cluster, scratch_directory):
+    cluster = small_cluster
+    point = cluster.create_bookmark()["point"]
+    (volume,) = cluster.get_volumes()
+    write_random_data(volume, MIB, offset=3 * MIB)
+    production_content = Path(volume["path"]).read_bytes()
+    cluster.fail_over(at=point)
+    (salvage,) = fail_back(cluster)["salvages"]
+    nbd_uri = open_salvage(cluster, salvage)["volumes"][0]["nbd_uri"]
+    run_command("qemu-img", "convert", "-f", "raw", "-O", "raw", nbd_uri, scratch_directory / "copy")
+    assert (scratch_directory / "copy").read_bytes() == production_content
+
+
+def test_planned_failover_leaves_no_salvage(cluster):
+    cluster.write_and_bookmark()
+    cluster.run_load(cluster.fail_over(planned=True)["volumes"], count=100)
+    assert fail_back(cluster)["salvages"] == list_salvages(cluster) == []
+    check_image(cluster.get_status(), cluster.loads, all_acknowledged=True)
+
+
+@pytest.mark.parametrize("fault", ["lost_state", "blank_disk", "other_disk"])
+def test_failback_keeps_every_disk_when_a_host_changes_during_the_copy(small_cluster, fault):
+    cluster = small_cluster
+    failover, production_hashes = fail_over_without_last_writes(cluster)
+    path = Path(cluster.get_volumes()[0]["path"])
+    other_content = os.urandom(VOLUME_BYTES) if fault == "other_disk" else bytes(VOLUME_BYTES)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        future = start_partial_failback(cluster, failover, executor)
+        served_hashes = hash_volumes(failover)
+        cluster.kill_nodes("host0")
+        if fault == "lost_state":
+            for state_path in path.parent.glob(path.name + ".*"):
+                state_path.unlink()
+        else:
+            path.write_bytes(other_content)
+        cluster.set_link(up=True, bandwidth="1GB/s")
+        cluster.start_nodes("host0")
+        first_salvage, *other_salvages = future.result()["salvages"]
+    assert cluster.hash_production() == served_hashes
+    assert hash_volumes(open_salvage(cluster, first_salvage)) == production_hashes
+    assert len(other_salvages) == (fault == "other_disk")
+    for salvage in other_salvages:
+        with connect_nbd(open_salvage(cluster, salvage)["volumes"][0]["nbd_uri"]) as handle:
+            assert handle.pread(VOLUME_BYTES, 0) == other_content
+
+
+@pytest.mark.parametrize("has_target", [False, True])
+def test_failover_cancels_a_failback_that_is_copying(small_cluster, has_target):
+    cluster = small_cluster
+    failover, production_hashes = fail_over_without_last_writes(cluster)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        future = start_partial_failback(cluster, failover, executor)
+        failover = cluster.fail_over(at=failover["point"] if has_target else None)
+        cluster.set_link(up=True, bandwidth="1GB/s")
+        with pytest.raises(CommandError, match="failover"):
+            future.result()
+    assert "restore" not in cluster.get_group_status(site="recovery")
+    write_random_data(failover["volumes"][0], MIB, offset=8 * MIB)
+    check_failback(cluster, failover, production_hashes)
+
+
+def test_failback_without_space_for_the_salvage_changes_nothing(mount_small_disk, small_cluster):
+    cluster = small_cluster
+    cluster.stop_nodes("recovery0")
+    cluster.wait_for_group_status(site="recovery", degraded=True)
+    cluster.create_bookmark()
+    directory = Path(cluster.get_node("recovery0")["data_directory"])
+    mount_small_disk(directory)
+    cluster.start_nodes("recovery0")
+    cluster.wait_for_group_status(site="recovery", degraded=False)
+    failover, _ = fail_over_without_last_writes(cluster, VOLUME_BYTES)
+    path = Path(cluster.get_volumes()[0]["path"])
+    production_content = path.read_bytes()
+    (directory / "filler").write_bytes(bytes(shutil.disk_usage(directory).free - 10 * MIB))
+
+    def is_space_low():
+        try:
+            with cluster.open_image():
+                return False
+        except CommandError as error:
+            return "low on disk space" in error.message
+
+    wait_until(is_space_low, "the report of the full disk")
+    with pytest.raises(CommandError, match="no room for a salvage image.*recovery0|cannot be saved.*recovery0"):
+        fail_back(cluster)
+    assert path.read_bytes() == production_content
+    assert not list_salvages(cluster)
+
+    (directory / "filler").unlink()
+    served_hashes = hash_volumes(failover)
+    assert fail_back(cluster, discard_unreplicated=True)["salvages"] == []
+    assert cluster.hash_production() == served_hashes
+
+
+def test_failback_refuses_a_device_that_is_too_small(small_cluster, scratch_directory):
+    if reason := find_missing_kernel_support():
+        pytest.skip(reason)
+    cluster = small_cluster
+    cluster.create_bookmark()
+    cluster.kill_nodes("host0")
+    failover = cluster.fail_over()
+    write_random_data(failover["volumes"][0], VOLUME_BYTES)
+    served_hashes = hash_volumes(failover)
+    path, backing_path = Path(cluster.get_volumes()[0]["path"]), scratch_directory / "device"
+    for old_path in path.parent.glob(path.name + "*"):
+        old_path.unlink()
+    backing_path.write_bytes(bytes(VOLUME_BYTES // 2))
+    device = run_command("losetup", "--find", "--show", backing_path).strip()
+    try:
+        config_path = cluster.directory / "config" / "host0.toml"
+        lines = [line for line in config_path.read_text().splitlines() if not line.startswith("state_path")]
+        volume_lines = f'path = "{device}"\nstate_path = "{path}.tidemark"'
+        config_path.write_text("\n".join(volume_lines if path.name in line else line for line in lines))
+        cluster.start_nodes("host0")
+        with pytest.raises(CommandError, match=f"path={device} has size_bytes={VOLUME_BYTES // 2}; enlarge it"):
+            fail_back(cluster)
+        assert hash_volumes(failover) == served_hashes
+
+        os.truncate(backing_path, VOLUME_BYTES)
+        run_command("losetup", "--set-capacity", device)
+        fail_back(cluster)
+        assert cluster.hash_production() == served_hashes
+    finally:
+        run_command("losetup", "--detach", device)
