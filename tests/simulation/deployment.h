@@ -45,6 +45,10 @@ class Deployment {
   VolumeImage read_production(const VolumeLayout& layout);
   // Writes the volume's file directly and durably.
   void write_production(const VolumeLayout& layout, CellRange cells, WriteId id);
+  // Makes the volume's file durable, as the kernel's writeback does.
+  void write_back_production(const VolumeLayout& layout) {
+    get_node(layout.host).get_disk().write_back(get_volume_path(layout));
+  }
   // Gives the host an empty disk with empty volumes. Its daemon must not be running.
   void install_host_disk(Node& host, bool are_volumes_grown);
   // Opens an element of the `volumes` array of an admin result.

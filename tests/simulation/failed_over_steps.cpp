@@ -46,6 +46,7 @@ class FailedOverPeriod {
         random_.draw_boolean(0.25) ? co_await sequence_.open_target() : std::nullopt;
     const std::string excluded_host = draw_excluded_host();
     if (!excluded_host.empty()) arguments["exclude_hosts"] = {excluded_host};
+    const std::map<std::string, OpenImage> newest_images = co_await sequence_.read_newest_images();
     Tick required_tick = replicated_tick_;
     const uint32_t generation = deployment_.get_spec().generation() + 1;
     if (!target && !deployment_.get_spec().has_restore() && random_.draw_boolean(0.25)) {
@@ -65,6 +66,20 @@ class FailedOverPeriod {
                                                "the exclusion of its host");
     }
     if (simulation_.overwritten_volumes.empty()) sequence_.disks.take_snapshots();
+    co_await check_newest_images_held(newest_images);
+  }
+
+  // Production may be lost with its site, so the recovery site must keep the newest content that it has of each volume.
+  Task<> check_newest_images_held(std::map<std::string, OpenImage> images) {
+    PreservationChecker preservation(deployment_);
+    for (const auto& [host, image] : images) {
+      const Tick first_tick = production_history_.check_image(image.content, {}, "a newest image").first;
+      for (const std::string& volume : list_keys(image.content)) {
+        preservation.add_requirement(production_history_, volume, {first_tick, simulation_.counter.take_tick()},
+                                     "the failover");
+      }
+    }
+    co_await preservation.check_requirements(bases_);
   }
 
   // The first volume's host is in every point, so it is never excluded.

@@ -5,7 +5,7 @@ namespace tidemark::simulation {
 void OperatorSequence::stop_clients() {
   simulation.workload->disconnect_permanently();
   for (const VolumeLayout& layout : simulation.settings.volumes) {
-    simulation.deployment.get_node(layout.host).get_disk().write_back(Deployment::get_volume_path(layout));
+    simulation.deployment.write_back_production(layout);
   }
 }
 
@@ -24,6 +24,17 @@ Task<std::optional<OpenImage>> OperatorSequence::open_target() const {
   const std::optional<Gsn> point = co_await simulation.checker.draw_offered_point();
   if (!point) co_return std::nullopt;
   co_return co_await simulation.checker.open_image(format_gsn(*point));
+}
+
+Task<std::map<std::string, OpenImage>> OperatorSequence::read_newest_images() const {
+  std::map<std::string, OpenImage> images;
+  for (const std::string& volume : simulation.protected_volumes) {
+    std::string host = simulation.deployment.get_layout(volume).host;
+    if (host == simulation.settings.volumes.front().host) host.clear();
+    if (images.contains(host)) continue;
+    if (auto image = co_await simulation.checker.check_point("latest", host)) images[host] = std::move(*image);
+  }
+  co_return images;
 }
 
 Task<> OperatorSequence::wait_for_idle_coordinator() const {

@@ -19,6 +19,8 @@ struct OperatorSequence {
   Task<Tick> find_replicated_tick() const;
   // Opens a random offered point. The image keeps it offered until the caller closes that.
   Task<std::optional<OpenImage>> open_target() const;
+  // Returns the newest image of the whole group, and the newest one without each host but the first, by that host.
+  Task<std::map<std::string, OpenImage>> read_newest_images() const;
   // Returns once no earlier command can still start, and no rollback, failover or cutover is in progress.
   Task<> wait_for_idle_coordinator() const;
   // Ends the volume's splitter, replaces files of the volume and makes it suspect. `history` describes the volume, and

@@ -130,18 +130,6 @@ Task<> verify_corrupt_production(OperatorSequence& sequence) {
   co_await simulation.preservation.check_requirements({simulation.read_production()});
 }
 
-// Returns the newest image of the whole group, and the newest one without each host but the first.
-Task<std::map<std::string, OpenImage>> read_newest_images(Simulation& simulation) {
-  std::map<std::string, OpenImage> images;
-  for (const std::string& volume : simulation.protected_volumes) {
-    std::string host = simulation.deployment.get_layout(volume).host;
-    if (host == simulation.settings.volumes.front().host) host.clear();
-    if (images.contains(host)) continue;
-    if (auto image = co_await simulation.checker.check_point("latest", host)) images[host] = std::move(*image);
-  }
-  co_return images;
-}
-
 // A change of the group's volumes alters no point that was offered before it, with or without a host.
 Task<> check_images_unchanged(Simulation& simulation, std::map<std::string, OpenImage> images) {
   for (const auto& [host, expected] : images) {
@@ -171,7 +159,7 @@ Task<> remove_or_add_volume(OperatorSequence& sequence) {
   }
   if (simulation.protected_volumes.size() == 1) co_return;
   Impairment impairment = co_await impair_replication(simulation);
-  std::map<std::string, OpenImage> images = co_await read_newest_images(simulation);
+  std::map<std::string, OpenImage> images = co_await sequence.read_newest_images();
   simulation.protected_volumes.erase(volume);
   simulation.workload->set_protected_volumes(simulation.protected_volumes);
   TaskScope scope;
@@ -188,7 +176,7 @@ Task<> grow_volume_during_impairment(OperatorSequence& sequence) {
   const VolumeLayout& layout =
       simulation.deployment.get_layout(simulation.random.draw_element(simulation.protected_volumes));
   Impairment impairment = co_await impair_replication(simulation);
-  std::map<std::string, OpenImage> images = co_await read_newest_images(simulation);
+  std::map<std::string, OpenImage> images = co_await sequence.read_newest_images();
   TaskScope scope;
   scope.spawn(end_impairment_later(simulation, std::move(impairment)));
   const Json arguments = {{"volume", layout.name}, {"size", std::to_string(layout.grown_size_bytes)}};

@@ -45,10 +45,9 @@ Task<std::vector<PreservationChecker::Opener>> PreservationChecker::list_held_im
     if (bookmark.contains("excluded_hosts")) arguments["exclude_hosts"] = bookmark.at("excluded_hosts");
     openers.emplace_back("image.open", std::move(arguments));
   }
-  if (find_admin_operation("salvage.list") == nullptr) co_return openers;
   const Json salvages = co_await deployment_.execute_until_success("salvage.list");
   for (const Json& salvage : salvages.at("salvages")) {
-    if (salvage.at("complete") == true) openers.emplace_back("salvage.open", Json{{"salvage", salvage.at("salvage")}});
+    openers.emplace_back("salvage.open", Json{{"salvage", salvage.at("salvage")}});
   }
   co_return openers;
 }

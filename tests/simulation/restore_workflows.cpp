@@ -28,10 +28,18 @@ void check_restored_volumes(const Image& actual, const Image& expected, std::str
   }
 }
 
+void require_preservation(Simulation& simulation, const History& history, const NameSet& volumes,
+                          const std::string& cause) {
+  const Tick now = simulation.counter.take_tick();
+  for (const std::string& volume : volumes) simulation.preservation.add_requirement(history, volume, {now, now}, cause);
+}
+
 // No client writes until the rollback has finished, so the history can record it in advance.
-Task<> prepare_rollback(Simulation& simulation, Image target) {
+Task<> prepare_rollback(Simulation& simulation, Image target, bool may_discard_writes = true) {
   simulation.may_requests_stall = true;
   co_await simulation.workload->pause();
+  if (!may_discard_writes)
+    require_preservation(simulation, simulation.get_history(), list_keys(target), "the rollback");
   simulation.checker.begin_restore();
   simulation.get_history().record_restore(target);
   simulation.overwritten_volumes = list_keys(target);
@@ -167,7 +175,9 @@ class FailoverRun {
     if (!excluded_host_.empty()) arguments["exclude_hosts"] = {excluded_host_};
     const uint32_t generation = begin_generation(served_volumes_);
     co_await deployment_.execute_until_success("failover", arguments);
-    const Image base = co_await read_served_volumes();
+    const Image base = bases_.emplace_back(co_await deployment_.read_served_volumes());
+    TIDEMARK_CHECK(list_keys(base) == served_volumes_, "the failover serves volume_count={} instead of {}", base.size(),
+                   served_volumes_.size());
     if (target) {
       check_restored_volumes(base, target->content, "failover");
       co_await checker_.close_image(target->id);
@@ -186,27 +196,11 @@ class FailoverRun {
     co_return base;
   }
 
-  Task<Image> read_served_volumes() {
-    Image image;
-    for (const std::string& name : served_volumes_) {
-      while (!image.contains(name)) {
-        const auto connection = co_await deployment_.open_served_volume(name);
-        const auto content = connection ? co_await (*connection)->read_volume() : std::unexpected(connection.error());
-        if (content) {
-          image[name] = *content;
-        } else {
-          spdlog::info("simulation_volume_unreadable volume={} error={}", name, content.error().message);
-          co_await simulation_.sleep(kRetryInterval);
-        }
-      }
-    }
-    co_return image;
-  }
-
   Task<> repeat_failover() {
     std::optional<OpenImage> target = co_await open_restore_target(simulation_);
     if (!target) co_return;
     co_await workload_->disconnect();
+    require_preservation(simulation_, simulation_.get_history(), served_volumes_, "the repeated failover");
     co_await fail_over(std::move(target), false);
     TIDEMARK_PROBE("simulation_failover_repeated");
     co_await simulation_.sleep_up_to(1s);
@@ -225,7 +219,12 @@ class FailoverRun {
     simulation_.workload.reset();
     // Nothing else keeps an abandoned write from reaching an excluded volume later.
     if (!excluded_host_.empty()) deployment_.get_node(excluded_host_).crash(CrashKind::kKill).reset();
-    simulation_.overwritten_volumes.insert(served_volumes_.begin(), served_volumes_.end());
+    for (const std::string& volume : served_volumes_) {
+      // A rollback may have overwritten it with the operator's consent, or its disk may be new.
+      if (!simulation_.overwritten_volumes.insert(volume).second) continue;
+      write_back(volume);
+      require_preservation(simulation_, old_history_, {volume}, "the failback");
+    }
     const uint32_t generation = begin_generation(simulation_.protected_volumes);
     if (random_.draw_boolean()) co_await workload_->disconnect();
     TaskScope scope;
@@ -239,14 +238,14 @@ class FailoverRun {
     for (const auto& [volume, content] : production) {
       if (!served_volumes_.contains(volume)) {
         // The next history starts from durable data, and nothing has flushed an excluded volume.
-        const VolumeLayout& layout = deployment_.get_layout(volume);
-        deployment_.get_node(layout.host).get_disk().write_back(Deployment::get_volume_path(layout));
+        write_back(volume);
         if (simulation_.overwritten_volumes.contains(volume)) continue;
       }
       const History& history = served_volumes_.contains(volume) ? simulation_.get_history() : old_history_;
       history.check_read(volume, 0, content, {now, now}, "production after the failback");
     }
     TIDEMARK_PROBE("simulation_failback_checked");
+    bases_.push_back(production);
     checker_.end_restore();
     checker_.set_history(generation, &simulation_.add_history(production));
     simulation_.create_production_workload();
@@ -254,7 +253,10 @@ class FailoverRun {
     // The points in between lack the excluded volumes.
     if (!excluded_host_.empty()) simulation_.oldest_restorable_point = co_await simulation_.create_bookmark();
     co_await set_mode(simulation_, simulation_.is_synchronous);
+    co_await simulation_.preservation.check_requirements(bases_);
   }
+
+  void write_back(const std::string& volume) { deployment_.write_back_production(deployment_.get_layout(volume)); }
 
   Simulation& simulation_;
   Deployment& deployment_;
@@ -262,6 +264,7 @@ class FailoverRun {
   SeededRandom& random_;
   const History& old_history_;
   NameSet served_volumes_;
+  std::vector<Image> bases_;  // What each failover and the failback served at first.
   std::string excluded_host_;
   bool is_source_destroyed_ = false;
   std::vector<UndoGuard> disaster_;
@@ -274,7 +277,7 @@ class FailoverRun {
 Task<> roll_back(Simulation& simulation) {
   const std::optional<OpenImage> target = co_await open_restore_target(simulation);
   if (!target) co_return;
-  co_await prepare_rollback(simulation, target->content);
+  co_await prepare_rollback(simulation, target->content, false);
   co_await simulation.deployment.execute_until_success("rollback", {{"at", format_gsn(target->point)}});
   simulation.checker.end_restore();
   check_restored_volumes(simulation.read_production(), target->content, "rollback");
@@ -282,6 +285,7 @@ Task<> roll_back(Simulation& simulation) {
   TIDEMARK_PROBE("simulation_rollback_checked");
   co_await simulation.checker.close_image(target->id);
   simulation.workload->resume();
+  co_await simulation.preservation.check_requirements({target->content});
 }
 
 Task<> fail_over_and_back(Simulation& simulation) {
