@@ -44,6 +44,8 @@ constexpr auto kOperations = std::to_array<AdminOperation>({
      "Resolve a time, bookmark or point to an offered point"},
     {"bookmark.create", "POST", "/v1/groups/{group}/bookmarks", kRecovery, kCoordinator,
      "name hold? timeout? operation_id?", "Name a point that holds every acknowledged write"},
+    {"bookmark.hold", "POST", "/v1/groups/{group}/bookmarks/{name}/hold", kRecovery, kCoordinator, "hold",
+     "Keep a bookmark's point, even if trimming passes it"},
     {"bookmark.list", "GET", "/v1/groups/{group}/bookmarks", kRecovery, kCoordinator, "", "List the bookmarks"},
     {"bookmark.delete", "DELETE", "/v1/groups/{group}/bookmarks/{name}", kRecovery, kCoordinator, "",
      "Delete a bookmark"},

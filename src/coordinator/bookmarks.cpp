@@ -66,6 +66,16 @@ Duration get_remaining_hold(const GroupStore& store, const pb::BookmarkRecord& b
   return std::max(Duration(bookmark.hold_end_us()) - store.get_elapsed_time(), Duration::zero());
 }
 
+Result<Bookmark> get_requested_bookmark(const GroupContext& group, const AdminRequest& request) {
+  const std::string name = request.get_argument("name");
+  const Bookmark bookmark = group.store.get_bookmark(name);
+  if (!bookmark.exists()) {
+    return make_error(ErrorCode::kNotFound, "bookmark={} does not exist in group={}", name, group.get_name());
+  }
+  RETURN_IF_ERROR(check_base_revision(request, bookmark.revision));
+  return bookmark;
+}
+
 Json describe_bookmark(const std::string& name, Point point) {
   Json result = describe_point(point);
   result["name"] = name;
@@ -130,6 +140,33 @@ Task<Result<Json>> create_bookmark(GroupContext& group, AdminRequest request) {
   co_return describe_bookmark(name, point);
 }
 
+Task<Result<Json>> hold_bookmark(GroupContext& group, AdminRequest request) {
+  const std::string name = request.get_argument("name");
+  CO_ASSIGN_OR_RETURN(const Duration hold, parse_duration_argument(request, "hold", Duration::zero()));
+  CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
+  Json result;
+  CO_RETURN_IF_ERROR(co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
+    ASSIGN_OR_RETURN(const Bookmark bookmark, get_requested_bookmark(group, request));
+    const Point point = from_proto(bookmark->point());
+    RETURN_IF_ERROR(check_point_is_offered(group, point.gsn, to_host_set(bookmark->excluded_hosts())));
+    if (bookmark->is_held_indefinitely()) {
+      return make_error(ErrorCode::kFailedPrecondition, "bookmark={} is already held without a time limit", name);
+    }
+    const Duration remaining_hold = get_remaining_hold(group.store, *bookmark);
+    if (remaining_hold == 0us || bookmark->cause() != pb::HOLD_CAUSE_OPERATOR) {
+      RETURN_IF_ERROR(check_hold_is_allowed(group, *draft.retention));
+    }
+    pb::BookmarkRecord record = *bookmark;
+    record.set_cause(pb::HOLD_CAUSE_OPERATOR);  // No later automatic hold may evict it.
+    const Duration new_hold = std::max(hold, remaining_hold);
+    set_bookmark(group, draft, std::move(record), new_hold);
+    result = describe_bookmark(name, point);
+    result["hold_remaining_seconds"] = to_seconds(new_hold);
+    return {};
+  }));
+  co_return result;
+}
+
 Task<Result<Json>> list_bookmarks(GroupContext& group, AdminRequest /*request*/) {
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
   Json entries = Json::array();
@@ -148,11 +185,7 @@ Task<Result<Json>> list_bookmarks(GroupContext& group, AdminRequest /*request*/)
 Task<Result<Json>> delete_bookmark(GroupContext& group, AdminRequest request) {
   const std::string name = request.get_argument("name");
   CO_RETURN_IF_ERROR(co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
-    const Bookmark bookmark = group.store.get_bookmark(name);
-    if (!bookmark.exists()) {
-      return make_error(ErrorCode::kNotFound, "bookmark={} does not exist in group={}", name, group.get_name());
-    }
-    RETURN_IF_ERROR(check_base_revision(request, bookmark.revision));
+    ASSIGN_OR_RETURN(const Bookmark bookmark, get_requested_bookmark(group, request));
     remove_bookmark(draft, bookmark);
     return {};
   }));

@@ -11,6 +11,8 @@ using Bookmark = Versioned<pb::BookmarkRecord>;
 inline constexpr Duration kAutomaticHoldDuration = 24h;
 
 Task<Result<Json>> create_bookmark(GroupContext& group, AdminRequest request);
+// Never shortens a hold.
+Task<Result<Json>> hold_bookmark(GroupContext& group, AdminRequest request);
 Task<Result<Json>> list_bookmarks(GroupContext& group, AdminRequest request);
 Task<Result<Json>> delete_bookmark(GroupContext& group, AdminRequest request);
 

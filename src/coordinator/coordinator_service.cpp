@@ -35,6 +35,7 @@ constexpr auto kGroupOperations = std::to_array<std::pair<const char*, GroupOper
     {"point.writes", list_point_writes},
     {"point.resolve", show_resolved_point},
     {"bookmark.create", create_bookmark},
+    {"bookmark.hold", hold_bookmark},
     {"bookmark.list", list_bookmarks},
     {"bookmark.delete", delete_bookmark},
     {"image.open", open_image},

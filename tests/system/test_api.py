@@ -58,6 +58,8 @@ def call_recovery_operations(cluster, api):
     first = api.call_operation("bookmark.create", group="group0", name="first", hold="1h")
     cluster.run_load(count=20)
     api.call_operation("bookmark.create", group="group0", name="second")
+    held = api.call_operation("bookmark.hold", group="group0", name="first", hold="1s")
+    assert held["hold_remaining_seconds"] > 1800
     assert api.call_operation("point.resolve", group="group0", at="first")["point"] == first["point"]
     api.call_operation("point.resolve", 422, group="group0", at="2100-01-01T00:00:00+02:00")
     assert len(api.call_operation("point.writes", group="group0", after=first["point"], limit=5)["writes"]) == 5
