@@ -1,19 +1,20 @@
 // The operations that the dashboard offers, in the form that confirmAction takes.
 
 import { deleteResource, getGroupPath, postResource } from "./api.js";
-import { renderAlerts, renderExports } from "./components.js";
+import { renderAlerts, renderExports, renderFields } from "./components.js";
 import { describeElement } from "./dom.js";
-import { formatSize, formatTime } from "./format.js";
+import { formatTime } from "./format.js";
 
 function describePoint({ point, time }) {
   return `point ${point} (${formatTime(time, 6)})`;
 }
 
-function renderOutcome(result, text) {
+function renderOutcome({ warnings = [], volumes = undefined, ...fields }, text) {
   return [
     describeElement("p", null, text),
-    renderAlerts("warning", result.warnings ?? []),
-    result.volumes && renderExports(result.volumes),
+    renderAlerts("warning", warnings),
+    renderFields(fields),
+    volumes && renderExports(volumes),
   ];
 }
 
@@ -34,20 +35,31 @@ export function createCloseImageAction(image) {
   };
 }
 
-export function createRollbackAction(group, selection) {
+/** `at` is a point or a bookmark, and `target` its description. */
+function createRestoreAction(group, title, at, target) {
   return {
-    title: "Roll back",
+    title,
     description:
-      `Overwrites the production volumes of ${group}, removing every write after ${describePoint(selection)}. ` +
-      "Disconnect their clients first. Later points stay offered until they are trimmed, so another rollback can undo it.",
+      `Overwrites the production volumes of ${group} with ${target}. Disconnect their clients first. ` +
+      "A held bookmark keeps their current content, so that another rollback can undo this one.",
     confirmationText: group,
-    run: () => postResource(getGroupPath(group, "/rollback"), { at: selection.point }),
-    renderResult: (result) =>
-      renderOutcome(
-        result,
-        `Production serves point ${result.point}. ${formatSize(result.bytes_transferred)} were copied.`,
-      ),
+    run: () => postResource(getGroupPath(group, "/rollback"), { at }),
+    renderResult: (result) => {
+      const exception = result.untouched_volumes.length > 0 ? ", except on the untouched volumes" : "";
+      return renderOutcome(result, `Production serves point ${result.point}${exception}.`);
+    },
+    createUndoAction: ({ undo_bookmark: bookmark }) =>
+      bookmark && createRestoreAction(group, "Undo rollback", bookmark, `bookmark ${bookmark}`),
   };
+}
+
+export function createRollbackAction(group, selection) {
+  return createRestoreAction(
+    group,
+    "Roll back",
+    selection.point,
+    `${describePoint(selection)}, removing every later write`,
+  );
 }
 
 /** Only a silent host holds back the points, so only those are offered for exclusion. */
@@ -69,6 +81,12 @@ function createFailoverRequest(selection, options) {
   };
 }
 
+function listUnreachableHostWarnings(hosts) {
+  const names = hosts.filter(({ presence }) => presence === "silent" || presence === "unknown").map(({ name }) => name);
+  if (names.length === 0) return [];
+  return [`Not reachable from here: ${names.join(", ")} may keep accepting writes. Stop the applications there.`];
+}
+
 /** Without a `selection`, the point is chosen after fencing, so that it holds every synchronous write. */
 export function createFailoverAction(group, selection, hosts = []) {
   const loss = selection
@@ -76,7 +94,8 @@ export function createFailoverAction(group, selection, hosts = []) {
     : "It uses the latest point. Writes that have not reached the recovery site will be missing.";
   return {
     title: "Fail over",
-    description: `Serves ${group} at the recovery site, and its production volumes will refuse writes. ${loss}`,
+    description: `Serves ${group} at the recovery site. A production host refuses writes only once it has learned of the failover. ${loss}`,
+    warnings: listUnreachableHostWarnings(hosts),
     confirmationText: group,
     options: selection ? [] : listFailoverOptions(hosts),
     run: (options) => postResource(getGroupPath(group, "/failover"), createFailoverRequest(selection, options)),
@@ -92,16 +111,30 @@ export function createFailbackAction(group) {
       "site first. Production writes that the failover left behind are first saved in a salvage image.",
     confirmationText: group,
     run: () => postResource(getGroupPath(group, "/failback"), {}),
-    renderResult: (result) => [
-      renderOutcome(result, `Production serves again. ${formatSize(result.bytes_transferred)} were copied.`),
-      result.salvages.map((salvage) =>
-        describeElement(
-          "p",
-          null,
-          "To read the previous production data: ",
-          describeElement("code", null, `tidemark salvage open ${group} ${salvage}`),
-        ),
-      ),
-    ],
+    renderResult: (result) => renderOutcome(result, "Production serves again."),
+  };
+}
+
+function getSalvagePath(group, salvage) {
+  return getGroupPath(group, `/salvages/${encodeURIComponent(salvage)}`);
+}
+
+export function createOpenSalvageAction(group, salvage) {
+  return {
+    title: "Open salvage image",
+    description:
+      "Opens a writable copy of the production volumes as they were before the failback. " +
+      "It is not an offered point: the volumes of different hosts may not be consistent with each other.",
+    run: () => postResource(`${getSalvagePath(group, salvage)}/images`, {}),
+    renderResult: (image) => renderOutcome(image, `Image ${image.image} is open.`),
+  };
+}
+
+export function createDeleteSalvageAction(group, salvage) {
+  return {
+    title: "Delete salvage image",
+    description: `Deletes salvage ${salvage}, which may hold the only copy of the writes that a failback overwrote.`,
+    confirmationText: group,
+    run: () => deleteResource(getSalvagePath(group, salvage)),
   };
 }

@@ -35,3 +35,11 @@ export function deleteResource(path) {
 export function getGroupPath(group, suffix = "") {
   return `/v1/groups/${encodeURIComponent(group)}${suffix}`;
 }
+
+/** Returns a view's queries `source` and `recovery`. */
+export function createSiteQueries(path, parameters) {
+  return {
+    source: () => getResource(path, { ...parameters, site: "source" }),
+    recovery: () => getResource(path, { ...parameters, site: "recovery" }),
+  };
+}

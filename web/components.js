@@ -1,7 +1,7 @@
 // The building blocks of the views.
 
 import { describeElement } from "./dom.js";
-import { formatLabel, formatSize, formatTime } from "./format.js";
+import { formatDuration, formatLabel, formatSize, formatTime } from "./format.js";
 
 export function renderCard(title, ...children) {
   return describeElement(
@@ -22,21 +22,37 @@ export function renderTile(label, value, detail) {
   );
 }
 
-/** `severity` is "ok", "warning" or "critical". */
+/** `severity` is "ok", "warning", "critical" or "neutral". */
 export function renderBadge(severity, text) {
   return describeElement("span", { class: `badge ${severity}` }, text);
 }
 
-/** `columns` maps each heading to a function from a row to its cell. */
-export function renderTable(rows, columns, emptyText = "None") {
+/** Dims a tree of descriptions, and replaces its badges, whose states may no longer be true. */
+export function markAsOld(description) {
+  if (Array.isArray(description)) return description.map(markAsOld);
+  if (!description?.tag) return description;
+  const { tag, attributes, children } = description;
+  if (attributes.class?.startsWith("badge ")) return renderBadge("neutral", "unknown");
+  const isCard = attributes.class?.startsWith("card");
+  return describeElement(
+    tag,
+    isCard ? { ...attributes, class: `${attributes.class} old` } : attributes,
+    markAsOld(children),
+  );
+}
+
+/** `columns` maps each heading to a function from a row to its cell. `getKey` identifies a row across refreshes. */
+export function renderTable(rows, columns, { emptyText = "None", getKey = (row) => row.name } = {}) {
   if (!rows) return describeElement("p", { class: "muted" }, "Not available");
   if (rows.length === 0) return describeElement("p", { class: "muted" }, emptyText);
   const headings = Object.keys(columns).map((heading) => describeElement("th", { scope: "col" }, heading));
   const renderRow = (row) =>
     describeElement(
       "tr",
-      null,
-      Object.values(columns).map((renderCell) => describeElement("td", null, renderCell(row))),
+      { "data-key": getKey(row) },
+      Object.entries(columns).map(([heading, renderCell]) =>
+        describeElement("td", { "data-label": heading }, renderCell(row)),
+      ),
     );
   const table = describeElement(
     "table",
@@ -62,21 +78,66 @@ export function renderJournalUse(status) {
   );
 }
 
+export function renderProse(...children) {
+  return describeElement("span", { class: "prose" }, children);
+}
+
+/** A name or identifier that may be too long for one line. */
+export function renderName(...children) {
+  return describeElement("span", { class: "name" }, children);
+}
+
+export function renderCopyableText(text) {
+  const onclick = async ({ currentTarget: button }) => {
+    // The selection confirms the copy, and lets the operator make it if the browser refuses.
+    getSelection().selectAllChildren(button.previousSibling);
+    await navigator.clipboard.writeText(text);
+  };
+  return describeElement(
+    "span",
+    { class: "copyable" },
+    describeElement("code", null, text),
+    describeElement("button", { type: "button", class: "copy", onclick }),
+  );
+}
+
 export function renderExports(volumes) {
   return renderTable(volumes, {
-    Volume: (volume) => volume.name,
-    "NBD URI": (volume) => describeElement("code", null, volume.nbd_uri),
+    Volume: (volume) => renderName(volume.name),
+    "NBD URI": (volume) => renderCopyableText(volume.nbd_uri),
   });
 }
 
 export function renderEvents(events) {
-  return renderTable(events, {
-    Time: (event) => describeElement("span", { class: "nowrap" }, formatTime(event.time)),
-    Group: (event) => event.group,
-    Event: (event) => describeElement("span", { class: "nowrap" }, formatLabel(event.kind)),
-    By: (event) => event.principal || event.appliance,
-    Details: (event) => describeElement("span", { class: "prose" }, event.message),
-  });
+  const columns = {
+    Time: (event) => formatTime(event.time),
+    Group: (event) => event.group && renderName(event.group),
+    Event: (event) => formatLabel(event.kind),
+    By: (event) => renderName(event.principal || event.appliance),
+    Details: (event) => renderProse(event.message),
+  };
+  return renderTable(events, columns, { getKey: (event) => `${event.time} ${event.appliance}` });
+}
+
+function formatFieldValue(name, value) {
+  if (Array.isArray(value)) return value.map((element) => formatFieldValue(name, element)).join(", ");
+  if (typeof value === "boolean") return value ? "yes" : "no";
+  if (typeof value === "number" && name.includes("bytes")) return formatSize(value);
+  if (typeof value === "number" && name.endsWith("_seconds")) return formatDuration(value);
+  return typeof value === "string" ? value : JSON.stringify(value);
+}
+
+/** Lists every non-empty field of an API result, including those that the dashboard does not know. */
+export function renderFields(fields) {
+  const entries = Object.entries(fields).filter(([, value]) => value !== null && value.length !== 0);
+  return describeElement(
+    "dl",
+    null,
+    entries.map(([name, value]) => [
+      describeElement("dt", null, formatLabel(name)),
+      describeElement("dd", null, formatFieldValue(name, value)),
+    ]),
+  );
 }
 
 export function renderAlerts(severity, messages) {

@@ -4,34 +4,54 @@ import { renderAlerts } from "./components.js";
 import { describeElement, renderChildren } from "./dom.js";
 
 /**
- * `action` has a `title`, a `description`, `run` (returns a promise) and optionally `renderResult`. If it has a
- * `confirmationText`, the operator must type that text first. Each of its `options` is a checkbox with a `label`, and
- * `run` receives the checked ones.
+ * `action` has a `title`, a `description`, `run` (returns a promise) and optionally `warnings` and `renderResult`. If it
+ * has a `confirmationText`, the operator must type that text first. Each of its `options` is a checkbox with a `label`,
+ * and each of its `fields` a text input with a `name` and a `label`. `run` receives the checked options and the values of
+ * the fields that are not empty. `createUndoAction` may derive another action from the result.
+ *
+ * Each call has its own dialog element, because an operation can still be running when the next dialog opens.
  */
 export function confirmAction(action) {
-  const dialog = document.querySelector("dialog");
+  const dialog = document.body.appendChild(document.createElement("dialog"));
   const checkedOptions = new Set();
   const state = { typedText: "", isRunning: false, error: null, result: null };
-  const closeButton = (label) =>
-    describeElement("button", { type: "button", onclick: () => dialog.close(), disabled: state.isRunning }, label);
+  const renderCloseButton = (label) =>
+    describeElement("button", { type: "button", onclick: closeDialog, disabled: state.isRunning }, label);
   const isConfirmed = () => state.typedText === (action.confirmationText ?? "");
+
+  function closeDialog() {
+    dialog.close();
+    dialog.remove();
+  }
 
   function updateState(changes) {
     Object.assign(state, changes);
-    const body = state.result
-      ? [action.renderResult(state.result), describeElement("div", { class: "toolbar" }, closeButton("Close"))]
-      : renderForm();
-    renderChildren(dialog, describeElement("h2", { id: "dialog-title" }, action.title), body);
+    renderChildren(dialog, describeElement("h2", null, action.title), state.result ? renderResult() : renderForm());
+  }
+
+  function renderResult() {
+    const undoAction = action.createUndoAction?.(state.result);
+    const onclick = () => {
+      closeDialog();
+      confirmAction(undoAction);
+    };
+    const undoButton = undoAction && describeElement("button", { class: "caution", onclick }, undoAction.title);
+    return [
+      action.renderResult(state.result),
+      describeElement("div", { class: "toolbar" }, undoButton, renderCloseButton("Close")),
+    ];
   }
 
   async function runAction(event) {
     event.preventDefault();
     if (state.isRunning || !isConfirmed()) return;
+    const entries = (action.fields ?? []).map(({ name }) => [name, event.target.elements[name].value.trim()]);
+    const values = Object.fromEntries(entries.filter(([, value]) => value !== ""));
     updateState({ isRunning: true, error: null });
     try {
-      const result = await action.run([...checkedOptions]);
+      const result = await action.run([...checkedOptions], values);
       if (action.renderResult) updateState({ isRunning: false, result });
-      else dialog.close();
+      else closeDialog();
     } catch (error) {
       updateState({ isRunning: false, error: error.message });
     }
@@ -45,6 +65,15 @@ export function confirmAction(action) {
     return describeElement("label", { class: "option" }, checkbox, option.label);
   }
 
+  function renderField({ label, ...attributes }) {
+    return describeElement(
+      "label",
+      null,
+      label,
+      describeElement("input", { ...attributes, readonly: state.isRunning }),
+    );
+  }
+
   function renderForm() {
     const oninput = (event) => updateState({ typedText: event.target.value.trim() });
     const submitAttributes = {
@@ -55,6 +84,8 @@ export function confirmAction(action) {
       "form",
       { onsubmit: runAction },
       describeElement("p", null, action.description),
+      renderAlerts("warning", action.warnings ?? []),
+      action.fields?.map(renderField),
       action.options?.map(renderOption),
       action.confirmationText &&
         describeElement(
@@ -76,14 +107,21 @@ export function confirmAction(action) {
       describeElement(
         "div",
         { class: "toolbar" },
-        closeButton("Cancel"),
+        renderCloseButton("Cancel"),
         describeElement("button", submitAttributes, action.title),
       ),
     );
   }
 
-  dialog.replaceChildren();
+  dialog.setAttribute("aria-label", action.title);
+  dialog.onclose = () => {
+    if (!state.isRunning && !dialog.open) dialog.remove();
+  };
   dialog.oncancel = () => !state.isRunning;
   updateState({});
   dialog.showModal();
+}
+
+export function renderActionButton(label, action, isEnabled, style) {
+  return describeElement("button", { class: style, disabled: !isEnabled, onclick: () => confirmAction(action) }, label);
 }

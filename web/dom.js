@@ -3,7 +3,10 @@
 
 const SVG_TAGS = new Set(["svg", "g", "line", "path", "pattern", "rect", "text", "title"]);
 
-/** Describes an element. An attribute named on<event> is a handler; false, null and undefined are omitted. */
+/**
+ * Describes an element. An attribute named on<event> is a handler; false, null and undefined are omitted. An element
+ * with a "data-key" that is unique among its siblings keeps its DOM node when its position changes.
+ */
 export function describeElement(tag, attributes, ...children) {
   return { tag, attributes: attributes ?? {}, children };
 }
@@ -33,24 +36,42 @@ function patchAttributes(element, attributes) {
   renderedAttributes.set(element, attributes);
 }
 
+/** Returns a node for each description: the child with its key, else the next child without a key, else a new one. */
+function matchNodes(parent, descriptions) {
+  const children = [...parent.childNodes];
+  const keyedNodes = new Map(children.map((node) => [node.dataset?.key, node]));
+  const unkeyedNodes = children.filter((node) => node.dataset?.key === undefined).values();
+  return descriptions.map((description) => {
+    const key = description.attributes?.["data-key"];
+    const node = key === undefined ? unkeyedNodes.next().value : keyedNodes.get(key);
+    keyedNodes.delete(key);
+    return node && node.localName === description.tag ? node : createNode(description);
+  });
+}
+
 export function renderChildren(parent, ...children) {
   // An omitted child keeps its position as an empty text node, so that its siblings keep their elements.
   const descriptions = children.flat(Infinity).map((child) => (isOmitted(child) ? "" : child));
-  let node = parent.firstChild;
-  for (const description of descriptions) {
-    if (!node || node.localName !== description.tag) {
-      const replacement = createNode(description);
-      if (node) node.replaceWith(replacement);
-      else parent.append(replacement);
-      node = replacement;
-    }
+  const nodes = matchNodes(parent, descriptions);
+  const retainedNodes = new Set(nodes);
+  for (const node of [...parent.childNodes]) if (!retainedNodes.has(node)) node.remove();
+  let nextNode = parent.firstChild;
+  for (const [index, node] of nodes.entries()) {
+    if (node !== nextNode) insertNode(parent, node, nextNode);
+    nextNode = node.nextSibling;
+    const description = descriptions[index];
     if (description.tag) {
       patchAttributes(node, description.attributes);
       renderChildren(node, description.children);
     } else if (node.data !== String(description)) {
       node.data = description;
     }
-    node = node.nextSibling;
   }
-  while (parent.childNodes.length > descriptions.length) parent.lastChild.remove();
+}
+
+/** Moving a node removes the focus from it. */
+function insertNode(parent, node, nextNode) {
+  const focusedElement = parent.ownerDocument.activeElement;
+  parent.insertBefore(node, nextNode);
+  if (node.contains(focusedElement)) focusedElement.focus({ preventScroll: true });
 }

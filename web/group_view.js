@@ -1,7 +1,14 @@
 // One group: its status, timeline, test images, hosts, copies and events.
 
-import { createCloseImageAction, createFailbackAction, createFailoverAction } from "./actions.js";
+import {
+  createCloseImageAction,
+  createDeleteSalvageAction,
+  createFailbackAction,
+  createFailoverAction,
+  createOpenSalvageAction,
+} from "./actions.js";
 import { getGroupPath, getResource } from "./api.js";
+import { renderBookmarks } from "./bookmarks.js";
 import { renderCharts } from "./charts.js";
 import {
   renderAlerts,
@@ -9,23 +16,26 @@ import {
   renderCard,
   renderEvents,
   renderExports,
+  renderName,
   renderTable,
   renderTile,
 } from "./components.js";
-import { confirmAction } from "./dialog.js";
+import { renderActionButton } from "./dialog.js";
 import { describeElement } from "./dom.js";
-import { formatDuration, formatLabel, formatRate, formatSize, formatTime } from "./format.js";
-import { getHealth, renderHealthBadge } from "./health.js";
+import { formatDuration, formatLabel, formatRate, formatSize, formatTime, parseTime } from "./format.js";
+import { getSeverity, renderHealthBadge, renderPresenceBadge } from "./health.js";
 import { PointPicker } from "./point_picker.js";
+import { isThinned } from "./timeline.js";
 import { View, getSeries } from "./view.js";
+import { listTimedGaps } from "./writes.js";
 
 const EVENT_LIMIT = 10;
 const LISTED_GAP_COUNT = 50;
-const PRESENCE_SEVERITIES = { attached: "ok", stopped: "warning", silent: "critical" };
 
 const HOST_COLUMNS = {
-  Host: (host) => host.name,
-  State: (host) => renderBadge(PRESENCE_SEVERITIES[host.presence], host.presence),
+  Host: (host) => renderName(host.name),
+  State: (host) => renderPresenceBadge(host.presence),
+  "Report age": (host) => formatDuration(host.report_age_seconds),
   Lag: (host) => formatDuration(host.lag_seconds),
   Buffered: (host) => formatSize(host.buffered_bytes),
   "To resync": (host) => formatSize(host.resync_remaining_bytes),
@@ -40,7 +50,7 @@ function renderCopyState(copy) {
 }
 
 const COPY_COLUMNS = {
-  Appliance: (copy) => copy.appliance,
+  Appliance: (copy) => renderName(copy.appliance),
   Streams: renderCopyState,
   Journal: (copy) => formatSize(copy.journal_bytes),
   Replica: (copy) => formatSize(copy.replica_bytes),
@@ -48,15 +58,14 @@ const COPY_COLUMNS = {
 };
 
 function renderStatus(status) {
-  const { severity } = getHealth(status);
-  const restore = status.restore;
+  const { restore, thinned_history: thinned } = status;
   const progress =
     restore &&
     `${restore.kind}: ${formatSize(restore.transferred_bytes)} copied, ${formatSize(restore.remaining_bytes)} left`;
   return describeElement(
     "div",
     null,
-    renderAlerts(severity, status.reasons),
+    renderAlerts(getSeverity(status), status.reasons),
     renderAlerts("warning", status.warnings),
     describeElement(
       "div",
@@ -74,6 +83,12 @@ function renderStatus(status) {
         `retention ${formatDuration(status.retention_seconds)}`,
       ),
       renderTile("Journal", formatSize(status.journal_bytes), `limit ${formatSize(status.journal_size_bytes)}`),
+      thinned?.point_count > 0 &&
+        renderTile(
+          "Thinned history",
+          formatDuration(thinned.window_seconds),
+          `${thinned.point_count} points in ${formatSize(thinned.bytes)}`,
+        ),
     ),
     status.volumes && renderCard("Volumes served at the recovery site", renderExports(status.volumes)),
   );
@@ -95,24 +110,22 @@ export class GroupView extends View {
       points: () => getResource(getGroupPath(group, "/points")),
       bookmarks: () => getResource(getGroupPath(group, "/bookmarks")),
       images: () => getResource(getGroupPath(group, "/images")),
+      salvages: () => getResource(getGroupPath(group, "/salvages")),
+      writes: () => this.picker.refreshWrites(),
       events: () => getResource("/v1/events", { group, limit: EVENT_LIMIT }),
     };
   }
 
-  renderActionButton(label, action, style) {
-    return describeElement(
-      "button",
-      { class: style, disabled: !this.isAdmin, onclick: () => confirmAction(action) },
-      label,
-    );
-  }
-
   renderHeading(status) {
-    const failover = createFailoverAction(this.group, null, status?.hosts);
     const button =
       status?.state === "failed_over"
-        ? this.renderActionButton("Fail back", createFailbackAction(this.group), "caution")
-        : this.renderActionButton("Fail over to latest", failover, "caution");
+        ? renderActionButton("Fail back", createFailbackAction(this.group), this.isAdmin, "caution")
+        : renderActionButton(
+            "Fail over to latest",
+            createFailoverAction(this.group, null, status?.hosts),
+            this.isAdmin,
+            "caution",
+          );
     return describeElement(
       "div",
       { class: "heading" },
@@ -123,9 +136,9 @@ export class GroupView extends View {
   }
 
   renderImages(images) {
-    return renderTable(images, {
+    const columns = {
       Image: (image) => [image.image, image.revoked && renderBadge("critical", "revoked")],
-      Point: (image) => this.picker.renderPointLink(image.point),
+      Content: (image) => (image.salvage ? `salvage ${image.salvage}` : this.picker.renderPointLink(image.point)),
       Time: (image) => formatTime(image.time, 3),
       Volumes: (image) =>
         describeElement(
@@ -134,45 +147,59 @@ export class GroupView extends View {
           describeElement("summary", null, `${image.volumes.length} NBD URIs`),
           renderExports(image.volumes),
         ),
-      "": (image) => this.renderActionButton("Close image", createCloseImageAction(image)),
-    });
+      "": (image) => renderActionButton("Close image", createCloseImageAction(image), this.isAdmin),
+    };
+    return renderCard("Test images", renderTable(images, columns, { getKey: (image) => image.image }));
   }
 
-  renderBookmarks(bookmarks) {
-    return renderTable(bookmarks, {
-      Bookmark: ({ name, point, offered }) =>
-        offered ? this.picker.renderPointLink(point, name) : `${name} (not offered)`,
-      Time: (bookmark) => formatTime(bookmark.time, 3),
-      "Held for": (bookmark) => formatDuration(bookmark.hold_remaining_seconds || undefined),
-    });
+  renderSalvages(salvages) {
+    const columns = {
+      Salvage: (salvage) => salvage.salvage,
+      "Differs from point": (salvage) => salvage.base_point,
+      Saved: (salvage) => formatSize(salvage.saved_bytes),
+      "": ({ salvage }) => [
+        renderActionButton("Open", createOpenSalvageAction(this.group, salvage), this.isAdmin),
+        renderActionButton("Delete", createDeleteSalvageAction(this.group, salvage), this.isAdmin),
+      ],
+    };
+    return renderCard("Salvage images", renderTable(salvages, columns, { getKey: (salvage) => salvage.salvage }));
   }
 
-  renderGaps(gaps) {
-    return renderTable(gaps?.slice(-LISTED_GAP_COUNT).reverse(), {
-      After: (gap) => this.picker.renderPointLink(gap.after),
-      Before: (gap) => this.picker.renderPointLink(gap.before),
-      Reason: (gap) => describeElement("span", { class: "prose" }, gap.reason),
-    });
+  renderGaps(pointList) {
+    const gaps = pointList && listTimedGaps(pointList).filter((gap) => !isThinned(gap));
+    const columns = {
+      From: (gap) => formatTime(gap.startTime),
+      Length: (gap) => formatDuration((parseTime(gap.endTime) - parseTime(gap.startTime)) / 1e6),
+      "Between points": (gap) =>
+        [gap.after, gap.before].map((point) => describeElement("div", null, this.picker.renderPointLink(point))),
+      Reason: (gap) => renderName(gap.reason),
+    };
+    return renderCard(
+      "Recent gaps",
+      renderTable(gaps?.slice(-LISTED_GAP_COUNT).reverse(), columns, { getKey: (gap) => gap.after }),
+    );
   }
 
   render() {
-    const { status, points, bookmarks, images, events } = this.results;
+    const { status, points, bookmarks, images, salvages, events } = this.results;
     const renderColumns = (...cards) => describeElement("div", { class: "columns" }, cards);
     return [
-      this.renderHeading(status),
-      status && renderStatus(status),
-      this.picker.render(points, bookmarks?.bookmarks ?? []),
-      images?.images.length > 0 && renderCard("Test images", this.renderImages(images.images)),
-      renderCharts(getSeries(this.group), "Lag"),
+      this.markIfOld("status", [this.renderHeading(status), status && renderStatus(status)]),
+      this.markIfOld("points", this.picker.render(points, bookmarks?.bookmarks ?? [], status?.hosts)),
+      images?.images.length > 0 && this.markIfOld("images", this.renderImages(images.images)),
+      salvages?.salvages.length > 0 && this.markIfOld("salvages", this.renderSalvages(salvages.salvages)),
+      this.markIfOld("status", [
+        renderCharts(getSeries(this.group), "Lag"),
+        renderColumns(
+          renderCard("Hosts", renderTable(status?.hosts, HOST_COLUMNS)),
+          renderCard("Copies", renderTable(status?.copies, COPY_COLUMNS, { getKey: (copy) => copy.appliance })),
+        ),
+      ]),
       renderColumns(
-        renderCard("Hosts", renderTable(status?.hosts, HOST_COLUMNS)),
-        renderCard("Copies", renderTable(status?.copies, COPY_COLUMNS)),
+        this.markIfOld("bookmarks", renderBookmarks(this.group, bookmarks?.bookmarks, this.picker, this.isAdmin)),
+        this.markIfOld("points", this.renderGaps(points)),
       ),
-      renderColumns(
-        renderCard("Bookmarks", this.renderBookmarks(bookmarks?.bookmarks)),
-        renderCard("Recent gaps", this.renderGaps(points?.gaps)),
-      ),
-      renderCard("Recent events", renderEvents(events?.events)),
+      this.markIfOld("events", renderCard("Recent events", renderEvents(events?.events))),
     ];
   }
 }

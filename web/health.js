@@ -1,20 +1,28 @@
-// Classifies a group's status in the same way as `tidemark group check`.
+// Presents the `health` field of a group's status.
 
 import { renderBadge } from "./components.js";
 import { formatLabel } from "./format.js";
 
 export const SEVERITIES = ["critical", "warning", "ok"];
+const PRESENCE_SEVERITIES = { attached: "ok", stopped: "warning", silent: "critical" };
 
-export function getHealth(status) {
-  if (status.state === "unknown") return { severity: "critical", label: "unknown" };
-  if (status.lagging) return { severity: "critical", label: "lagging" };
-  if (status.state !== "replicating") return { severity: "warning", label: formatLabel(status.state) };
-  if (status.degraded) return { severity: "warning", label: "degraded" };
-  if (status.mode === "sync_pending" || status.reasons.length > 0) return { severity: "warning", label: "warning" };
-  return { severity: "ok", label: "protected" };
+export function getSeverity(status) {
+  return SEVERITIES.includes(status.health) ? status.health : "critical";
+}
+
+function getHealthLabel(status) {
+  if (status.health === "ok") return "protected";
+  if (status.state === "unknown" || status.state === "initializing") return status.state;
+  if (status.failover_ready === false) return "cannot fail over";
+  if (status.lagging) return "lagging";
+  if (status.state !== "replicating") return formatLabel(status.state);
+  return status.degraded ? "degraded" : "warning";
 }
 
 export function renderHealthBadge(status) {
-  const { severity, label } = getHealth(status);
-  return renderBadge(severity, label);
+  return renderBadge(getSeverity(status), getHealthLabel(status));
+}
+
+export function renderPresenceBadge(presence) {
+  return renderBadge(PRESENCE_SEVERITIES[presence] ?? "neutral", presence);
 }

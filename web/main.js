@@ -7,6 +7,7 @@ import { GroupView } from "./group_view.js";
 import { Overview } from "./overview.js";
 import { EventView, NodeView } from "./site_views.js";
 
+const AGE_REFRESH_INTERVAL_MS = 1000;
 const PAGES = [
   { fragment: "#/", label: "Groups", viewClass: Overview },
   { fragment: "#/nodes", label: "Nodes", viewClass: NodeView },
@@ -69,4 +70,7 @@ function openCurrentView() {
 
 window.addEventListener("hashchange", openCurrentView);
 window.addEventListener("resize", renderPage);
+// Results become old without any event.
+document.addEventListener("visibilitychange", renderPage);
+setInterval(renderPage, AGE_REFRESH_INTERVAL_MS);
 openCurrentView();

@@ -1,17 +1,25 @@
 // All groups, with problems first.
 
-import { getResource } from "./api.js";
+import { createSiteQueries, getResource } from "./api.js";
 import { renderCharts } from "./charts.js";
-import { renderAlerts, renderCard, renderJournalUse, renderTable, renderTile } from "./components.js";
+import {
+  renderAlerts,
+  renderCard,
+  renderJournalUse,
+  renderName,
+  renderProse,
+  renderTable,
+  renderTile,
+} from "./components.js";
 import { describeElement } from "./dom.js";
 import { formatDuration, formatLabel, formatRate, formatSize } from "./format.js";
-import { SEVERITIES, getHealth, renderHealthBadge } from "./health.js";
+import { SEVERITIES, getSeverity, renderHealthBadge } from "./health.js";
 import { View, getSeries } from "./view.js";
 
 const nameCollator = new Intl.Collator("en", { numeric: true });
 
 function getRank(status) {
-  return SEVERITIES.indexOf(getHealth(status).severity);
+  return SEVERITIES.indexOf(getSeverity(status));
 }
 
 function combineKnownValues(values, combine) {
@@ -37,7 +45,7 @@ async function fetchGroups() {
   return result;
 }
 
-function renderSummary(groups) {
+function renderSummary(groups, isOld) {
   const [criticalCount, warningCount, protectedCount] = SEVERITIES.map(
     (_, rank) => groups.filter((status) => getRank(status) === rank).length,
   );
@@ -47,7 +55,7 @@ function renderSummary(groups) {
     { class: "tiles" },
     renderTile(
       "Protected groups",
-      `${protectedCount} of ${groups.length}`,
+      isOld ? "unknown" : `${protectedCount} of ${groups.length}`,
       `${criticalCount} critical, ${warningCount} with warnings`,
     ),
     renderTile("Highest lag", formatDuration(latest.lag), "of the groups whose lag is known"),
@@ -61,7 +69,8 @@ function renderSummary(groups) {
 }
 
 const GROUP_COLUMNS = {
-  Group: (status) => describeElement("a", { href: `#/groups/${encodeURIComponent(status.group)}` }, status.group),
+  Group: (status) =>
+    renderName(describeElement("a", { href: `#/groups/${encodeURIComponent(status.group)}` }, status.group)),
   Health: renderHealthBadge,
   State: (status) => formatLabel(status.state),
   Mode: (status) => formatLabel(status.mode),
@@ -69,38 +78,60 @@ const GROUP_COLUMNS = {
   Throughput: (status) => formatRate(getSeries(status.group).getLatestRate()),
   Window: (status) => formatDuration(status.window_seconds),
   Journal: renderJournalUse,
-  Reasons: (status) => describeElement("span", { class: "prose" }, status.reasons.join("; ")),
+  Reasons: (status) => status.reasons.map((reason) => renderProse(reason)),
 };
+
+function describeDeadAppliances(result) {
+  return (result?.appliances ?? [])
+    .filter((appliance) => !appliance.alive)
+    .map(
+      ({ name, site }) =>
+        `Appliance ${name} at the ${site} site is down. Restart it, or run \`tidemark appliance remove\`.`,
+    );
+}
 
 export class Overview extends View {
   title = "Groups";
-  queries = { list: fetchGroups };
-  filter = "";
+  queries = { list: fetchGroups, ...createSiteQueries("/v1/appliances") };
+  filterText = "";
+
+  renderGroups(groups) {
+    const oninput = (event) => {
+      this.filterText = event.target.value;
+      this.requestRender();
+    };
+    const isMatch = (status) => status.group.toLowerCase().includes(this.filterText.trim().toLowerCase());
+    const hiddenNames = groups
+      .filter((status) => !isMatch(status) && getSeverity(status) === "critical")
+      .map((status) => status.group);
+    const emptyText = groups.length > 0 ? "No group matches" : "No groups yet. `tidemark group create` makes one.";
+    return renderCard(
+      "Groups",
+      describeElement("input", {
+        class: "corner",
+        type: "search",
+        placeholder: "Filter",
+        "aria-label": "Filter groups",
+        value: this.filterText,
+        oninput,
+      }),
+      renderAlerts(
+        "critical",
+        hiddenNames.length > 0 ? [`The filter hides critical groups: ${hiddenNames.join(", ")}`] : [],
+      ),
+      renderTable(groups.filter(isMatch), GROUP_COLUMNS, { emptyText, getKey: (status) => status.group }),
+    );
+  }
 
   render() {
     if (!this.results.list) return null;
-    const { groups, warnings } = this.results.list;
-    const oninput = (event) => {
-      this.filter = event.target.value.trim().toLowerCase();
-      this.requestRender();
-    };
-    const matches = groups.filter((status) => status.group.toLowerCase().includes(this.filter));
-    const emptyText = groups.length > 0 ? "No group matches" : "No groups yet. `tidemark group create` makes one.";
-    return [
-      renderAlerts("warning", warnings),
-      renderSummary(groups),
-      renderCard(
-        "Groups",
-        describeElement("input", {
-          class: "corner",
-          type: "search",
-          placeholder: "Filter",
-          "aria-label": "Filter groups",
-          oninput,
-        }),
-        renderTable(matches, GROUP_COLUMNS, emptyText),
-      ),
+    const { list, source, recovery } = this.results;
+    const warnings = [list, ...list.groups].flatMap((result) => result.warnings ?? []);
+    return this.markIfOld("list", [
+      renderAlerts("warning", [...[source, recovery].flatMap(describeDeadAppliances), ...new Set(warnings)]),
+      renderSummary(list.groups, this.isOld("list")),
+      this.renderGroups(list.groups),
       renderCharts(getSeries(""), "Highest lag"),
-    ];
+    ]);
   }
 }

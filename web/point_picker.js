@@ -5,11 +5,10 @@ import { getGroupPath, getResource } from "./api.js";
 import { renderAlerts, renderCard, renderTable } from "./components.js";
 import { confirmAction } from "./dialog.js";
 import { describeElement } from "./dom.js";
-import { formatDuration, formatSize, formatTime, parseTime } from "./format.js";
+import { formatDuration, formatTime, parseTime } from "./format.js";
 import { Timeline, listIntervals } from "./timeline.js";
-import { findNextWrite, findPreviousWrite, listWritesFrom } from "./writes.js";
-
-const LISTED_WRITE_COUNT = 4;
+import { LISTED_WRITE_COUNT, renderWriteList } from "./write_list.js";
+import { findNextWrite, findPreviousWrite, listTimedGaps, listWritesFrom } from "./writes.js";
 
 export class PointPicker {
   // At most one of these is set.
@@ -20,6 +19,8 @@ export class PointPicker {
   ranges = [];
   // Requests run in order, so that quick steps each start from the previous one's result.
   pendingWork = Promise.resolve();
+  // While it is positive, the selection is about to change, so no operation may use it.
+  pendingWorkCount = 0;
 
   constructor(group, isAdmin, requestRender) {
     this.group = group;
@@ -35,18 +36,33 @@ export class PointPicker {
   }
 
   enqueueWork(work) {
+    ++this.pendingWorkCount;
+    this.requestRender();
     this.pendingWork = this.pendingWork
       .then(() => (this.notice = null))
       .then(work)
       .catch((error) => (this.notice = error.message))
+      .then(() => --this.pendingWorkCount)
       .then(this.requestRender);
   }
 
+  async loadWrites(selection) {
+    const latestTime = this.ranges.at(-1)?.last_time;
+    selection.writes = await listWritesFrom(this.group, selection.point, LISTED_WRITE_COUNT);
+    selection.listedUntil = latestTime > selection.time ? latestTime : selection.time;
+  }
+
+  /** Adds the writes that have arrived since the point was selected. */
+  async refreshWrites() {
+    if (this.selection?.writes.length < LISTED_WRITE_COUNT) await this.loadWrites(this.selection);
+  }
+
   async loadSelection(when) {
-    const { point, time } = await getResource(getGroupPath(this.group, "/resolve"), { at: when });
-    this.selection = { point, time, writes: await listWritesFrom(this.group, point, LISTED_WRITE_COUNT) };
+    const selection = await getResource(getGroupPath(this.group, "/resolve"), { at: when });
+    await this.loadWrites(selection);
+    this.selection = selection;
     this.selectedGap = null;
-    this.timeline.revealTime(parseTime(time));
+    this.timeline.revealTime(parseTime(selection.time));
   }
 
   selectPoint(when) {
@@ -67,7 +83,7 @@ export class PointPicker {
           ? await findNextWrite(this.group, this.selection.point)
           : await findPreviousWrite(this.group, this.selection.point, this.ranges);
       if (point) await this.loadSelection(point);
-      else this.notice = `There is no ${direction > 0 ? "later" : "earlier"} write.`;
+      else this.notice = `No ${direction > 0 ? "later" : "earlier"} write is offered as a point.`;
     });
   }
 
@@ -102,13 +118,14 @@ export class PointPicker {
 
   renderDescription() {
     if (this.selection) {
-      const { point, time } = this.selection;
+      const { point, time, earlier_by_seconds: earlierBySeconds } = this.selection;
       return describeElement(
         "p",
         { id: "selection" },
         "Point ",
         describeElement("strong", null, point),
         ` at ${formatTime(time, 6)}`,
+        earlierBySeconds >= 1 && `, ${formatDuration(earlierBySeconds)} before the requested time`,
       );
     }
     if (!this.selectedGap) return describeElement("p", { id: "selection", class: "muted" }, "No point is selected.");
@@ -124,14 +141,14 @@ export class PointPicker {
     );
   }
 
-  renderOperations() {
+  renderOperations(hosts) {
     const renderButton = (label, style, createAction) =>
       describeElement(
         "button",
         {
           class: style,
-          disabled: !this.isAdmin || !this.selection,
-          onclick: () => confirmAction(createAction(this.group, this.selection)),
+          disabled: !this.isAdmin || !this.selection || this.pendingWorkCount > 0,
+          onclick: () => confirmAction(createAction(this.group, this.selection, hosts)),
         },
         label,
       );
@@ -145,32 +162,32 @@ export class PointPicker {
     );
   }
 
-  renderWrites() {
-    const columns = {
-      Write: (write) => this.renderPointLink(write.point),
-      "In the image": (write) =>
-        write.point === this.selection.point ? describeElement("strong", null, "yes, the last") : "no",
-      Volume: (write) => write.volume,
-      Offset: (write) => write.offset,
-      Length: (write) => formatSize(write.length),
-    };
-    return renderTable(this.selection.writes, columns, "No write follows this point.");
-  }
-
   /** `pointList` is undefined while it is not available. */
-  render(pointList, bookmarks) {
+  render(pointList, bookmarks, hosts) {
     if (!pointList) return renderCard("Timeline", renderTable(undefined));
     this.ranges = pointList.ranges;
     const selectedUs = this.selection ? parseTime(this.selection.time) : undefined;
-    const notices = renderAlerts("warning", this.notice ? [this.notice] : []);
+    const notices = renderAlerts("warning", this.notice ? [this.notice] : (this.selection?.warnings ?? []));
     return renderCard(
       "Timeline",
       this.timeline.render(listIntervals(pointList), bookmarks, selectedUs),
       describeElement(
         "div",
         { class: "columns picker" },
-        describeElement("div", null, this.renderControls(), notices, this.renderDescription(), this.renderOperations()),
-        describeElement("div", null, this.selection && this.renderWrites()),
+        describeElement(
+          "div",
+          null,
+          this.renderControls(),
+          notices,
+          this.renderDescription(),
+          this.renderOperations(hosts),
+        ),
+        describeElement(
+          "div",
+          { id: "writes" },
+          this.selection &&
+            renderWriteList(this.selection, listTimedGaps(pointList), (point) => this.renderPointLink(point)),
+        ),
       ),
     );
   }

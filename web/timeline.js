@@ -23,6 +23,11 @@ function formatTick(timeUs, stepUs) {
   return text.slice(11, stepUs >= 1e6 ? 19 : stepUs >= 1e3 ? 23 : 26);
 }
 
+/** Thinning leaves such a gap between two kept points; it is no fault. */
+export function isThinned(gap) {
+  return gap.reason.startsWith("thinned");
+}
+
 /** Converts the result of point.list to consecutive intervals. A gap has a `gap` field. */
 export function listIntervals(pointList) {
   const gapsByEnd = new Map(pointList.gaps.map((gap) => [gap.before, gap]));
@@ -140,10 +145,10 @@ export class Timeline {
       const width = Math.max(right - x, 2);
       drawnEnd = x + width;
       if (!gap) return describeElement("rect", { class: "range", x, width, ...BAND });
-      const hasRoom = width > (gap.reason.length + 2) * CHARACTER_PIXELS;
+      const hasRoom = !isThinned(gap) && width > (gap.reason.length + 2) * CHARACTER_PIXELS;
       return describeElement(
         "g",
-        { class: "gap" },
+        { class: isThinned(gap) ? "thinned" : "gap" },
         describeElement("title", null, `Gap of ${formatDuration((end - start) / 1e6)}: ${gap.reason}`),
         describeElement("rect", { x, width, ...BAND }),
         hasRoom && describeElement("text", { x: x + width / 2, y: BAND.y + 26 }, gap.reason),
@@ -242,7 +247,7 @@ export class Timeline {
       describeElement(
         "span",
         null,
-        ["range", "gap", "bookmark"].map((kind) =>
+        ["range", "thinned", "gap", "bookmark"].map((kind) =>
           describeElement("span", { class: `key ${kind}` }, kind === "range" ? "every write restorable" : kind),
         ),
       ),

@@ -1,6 +1,11 @@
 // The base of the pages.
 
 import { SampleSeries } from "./charts.js";
+import { markAsOld } from "./components.js";
+import { formatDuration } from "./format.js";
+
+// An appliance answers within 3 s even for a group without a coordinator.
+const POLL_TIMEOUT_MS = 3500;
 
 const seriesByName = new Map();
 
@@ -12,12 +17,13 @@ export function getSeries(name) {
 
 /**
  * A subclass defines `queries`, which maps names to functions that fetch a result, and render(). Each query is polled on
- * its own, so that a dead site delays only its own data. A failed query has an error and no result: stale data is never
- * shown as current.
+ * its own, so that a dead site delays only its own data. After a failed or missed poll the last result stays, and
+ * render() must pass what it derives from that result through markIfOld.
  */
 export class View {
   queries = {};
   results = {};
+  resultTimesMs = {};
   errors = {};
   intervalMs = 2000;
   isClosed = false;
@@ -41,15 +47,36 @@ export class View {
   async runQuery(name) {
     try {
       this.results[name] = await this.queries[name]();
+      this.resultTimesMs[name] = Date.now();
       delete this.errors[name];
     } catch (error) {
-      delete this.results[name];
       this.errors[name] = error.message;
     }
     this.requestRender();
   }
 
+  /** Uses the wall clock, because performance.now() stops while the computer is suspended. */
+  getResultAgeMs(name) {
+    return Date.now() - this.resultTimesMs[name];
+  }
+
+  isOld(name) {
+    return (
+      name in this.results && (name in this.errors || this.getResultAgeMs(name) > this.intervalMs + POLL_TIMEOUT_MS)
+    );
+  }
+
+  markIfOld(name, description) {
+    return this.isOld(name) ? markAsOld(description) : description;
+  }
+
   listErrors() {
-    return [...new Set(Object.values(this.errors))];
+    const errors = [...new Set(Object.values(this.errors))];
+    const agesMs = Object.keys(this.results).flatMap((name) => (this.isOld(name) ? this.getResultAgeMs(name) : []));
+    if (agesMs.length === 0) return errors;
+    return [
+      `The dimmed data is old: no update for ${formatDuration(Math.ceil(Math.max(...agesMs) / 1000))}.`,
+      ...errors,
+    ];
   }
 }

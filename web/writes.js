@@ -6,7 +6,7 @@ function parsePoint(point) {
   return point.split(".").map(BigInt);
 }
 
-function isBefore(left, right) {
+export function isBefore(left, right) {
   const [[leftTerm, leftIndex], [rightTerm, rightIndex]] = [parsePoint(left), parsePoint(right)];
   return leftTerm < rightTerm || (leftTerm === rightTerm && leftIndex < rightIndex);
 }
@@ -47,4 +47,15 @@ export async function findPreviousWrite(group, point, ranges) {
     else high = probe;
   }
   return `${term}.${low}`;
+}
+
+/** Returns the gaps of a point.list result, each with the `startTime` and `endTime` of the points around it. */
+export function listTimedGaps({ ranges, gaps }) {
+  const times = new Map(
+    ranges.flatMap((range) => [
+      [range.first, range.first_time],
+      [range.last, range.last_time],
+    ]),
+  );
+  return gaps.map((gap) => ({ ...gap, startTime: times.get(gap.after), endTime: times.get(gap.before) }));
 }

@@ -61,6 +61,27 @@ class Dashboard:
         self.find_element("dialog input[autocomplete]").send_keys(typed_text)
         self.click_button(label, "dialog")
 
+    def delay_requests(self, path_part):
+        """The page's matching requests wait for release_requests."""
+        script = """
+            const [pathPart, sendRequest] = [arguments[0], fetch];
+            const released = new Promise((resolve) => (window.releaseRequests = resolve));
+            window.fetch = async (path, options) => {
+              if (path.includes(pathPart)) await released;
+              return sendRequest(path, options);
+            };"""
+        self.driver.execute_script(script, path_part)
+
+    def release_requests(self):
+        self.driver.execute_script("releaseRequests()")
+
+    def list_overflowing_texts(self):
+        """The texts of the page and the tables that need horizontal scrolling."""
+        return self.driver.execute_script(
+            "return [...document.querySelectorAll('html, .scroll')]"
+            ".filter(e => e.scrollWidth > e.clientWidth).map(e => e.innerText)"
+        )
+
     def list_script_errors(self):
         """Includes violations of the content security policy, and so any use of an outside resource."""
         return [entry for entry in self.driver.get_log("browser") if entry["source"] != "network"]
@@ -158,7 +179,7 @@ def test_recovery_operations_need_confirmation_and_use_the_selected_point(cluste
     dashboard.click_button("Open test image")
     dashboard.click_button("Open test image", "dialog")
     dashboard.wait_for_text("is open", "dialog")
-    volumes = [row.split("\t") for row in dashboard.get_texts("dialog tbody tr")]
+    volumes = [row.split() for row in dashboard.get_texts("dialog tbody tr")]
     assert hash_volumes({"volumes": [{"name": name, "nbd_uri": uri} for name, uri in volumes]}) == expected_hashes
     dashboard.click_button("Close", "dialog")
     dashboard.click_button("Close image")
@@ -217,3 +238,173 @@ def test_viewer_has_no_operations_and_markup_stays_text(cluster, dashboard):
     for label, expected_text in [("Nodes", "source1"), ("Events", markup)]:
         dashboard.driver.find_element("link text", label).click()
         dashboard.wait_for_text(expected_text, "table")
+
+
+def test_rollback_shows_every_result_field_and_offers_its_undo(cluster, dashboard):
+    cluster.run_admin_command("volume", "remove", "group0", "host1-vol1", yes=True)
+    cluster.create_bookmark("good")
+    wait_until(lambda: cluster.run_admin_command("volume", "add", "group0", "host1:host1-vol1"), "the added volume")
+    write_blocks(cluster, 4)
+    expected_hashes = cluster.hash_production()
+    dashboard.sign_in(cluster, "#/groups/group0")
+    dashboard.go_to_point("good")
+    dashboard.click_button("Roll back to this point")
+    dashboard.confirm_action("Roll back", "group0")
+    dashboard.wait_for_text("Production serves", "dialog")
+    fields = dict(zip(dashboard.get_texts("dialog dt"), dashboard.get_texts("dialog dd")))
+    assert fields["untouched volumes"] == "host1-vol1"
+    assert fields["undo bookmark"].startswith("before-rollback")
+    assert cluster.hash_production() != expected_hashes
+    dashboard.click_button("Undo rollback", "dialog")
+    dashboard.confirm_action("Undo rollback", "group0")
+    dashboard.wait_for_text("Production serves", "dialog")
+    assert cluster.hash_production() == expected_hashes
+
+
+def test_failover_without_the_link_warns_that_production_continues(cluster, dashboard):
+    dashboard.sign_in(cluster, "#/groups/group0")
+    cluster.set_link(down=True)
+    dashboard.wait_for_text("unknown", "[aria-label='Hosts']")
+    dashboard.click_button("Fail over to latest")
+    dashboard.wait_for_text("host0, host1 may keep accepting writes", "dialog .alert")
+
+
+def test_running_operation_does_not_take_over_a_later_dialog(cluster, dashboard):
+    dashboard.sign_in(cluster, "#/groups/group0")
+    dashboard.click_button("Fail over to latest")
+    dashboard.delay_requests("/failover")
+    dashboard.confirm_action("Fail over", "group0")
+    dashboard.driver.execute_script("document.querySelector('dialog').close()")  # As a second Escape does.
+    dashboard.click_button("Create bookmark")
+    dashboard.release_requests()
+    dashboard.wait_for_text("The recovery site serves", "dialog[open]")
+    assert dashboard.get_texts("dialog[open] h2") == ["Fail over", "Create bookmark"]
+
+
+def test_operations_wait_for_the_point_that_is_being_selected(cluster, dashboard):
+    points = [cluster.create_bookmark()["point"] for _ in range(2)]
+    dashboard.sign_in(cluster, "#/groups/group0")
+    dashboard.go_to_point(points[0])
+    dashboard.wait_for_text(f"Point {points[0]} at", "#selection")
+    dashboard.delay_requests("/resolve")
+    dashboard.go_to_point(points[1])
+    assert not dashboard.find_button("Roll back to this point").is_enabled()
+    dashboard.release_requests()
+    dashboard.click_button("Roll back to this point")
+    dashboard.wait_for_text(f"point {points[1]} (", "dialog")
+
+
+def test_write_list_follows_new_writes_and_marks_gaps(cluster, dashboard):
+    dashboard.sign_in(cluster, "#/groups/group0")
+    dashboard.go_to_point(cluster.create_bookmark()["point"])
+    dashboard.wait_for_text("No later write", "#writes")
+    cluster.run_admin_command("group", "pause", "group0")
+    write_blocks(cluster, 1)
+    cluster.run_admin_command("group", "resume", "group0")
+    dashboard.wait_for_text("writes not listed", "#writes")
+    assert "No later write" not in dashboard.get_texts("#writes")[0]
+
+    cluster.run_admin_command("group", "set-mode", "group0", "sync")
+    point = cluster.create_bookmark()["point"]
+    dashboard.go_to_point(point)
+    dashboard.wait_for_text("No later write", "#writes")
+    write_blocks(cluster, 1)
+    cluster.create_bookmark()
+    (write,) = cluster.list_writes(point, 1)["writes"]
+    dashboard.wait_for_text(write["time"][11:26], "#writes")
+    assert "No later write" not in dashboard.get_texts("#writes")[0]
+
+
+def test_bookmarks_are_created_held_and_deleted(cluster, dashboard):
+    dashboard.sign_in(cluster, "#/groups/group0")
+    dashboard.click_button("Create bookmark")
+    dashboard.find_element("dialog input[name=name]").send_keys("before-upgrade\n")
+    dashboard.click_button("Close", "dialog")
+    dashboard.click_button("Hold")
+    dashboard.click_button("Hold bookmark", "dialog")
+    dashboard.wait_for_text("7 d", "[aria-label='Bookmarks']")
+    wait_until(lambda: not dashboard.get_texts("dialog"), "the dialog to close")
+    dashboard.click_button("Delete")
+    dashboard.confirm_action("Delete bookmark", "group0")
+    wait_until(lambda: not cluster.run_admin_command("bookmark", "list", "group0")["bookmarks"], "the deletion")
+
+
+def test_salvage_image_is_opened_and_deleted(cluster, dashboard):
+    point = cluster.create_bookmark()["point"]
+    write_blocks(cluster, 2)
+    expected_hashes = cluster.hash_production()
+    cluster.fail_over(at=point)
+    cluster.run_admin_command("failback", "group0", yes=True)
+    dashboard.sign_in(cluster, "#/groups/group0")
+    dashboard.click_button("Open")
+    dashboard.click_button("Open salvage image", "dialog")
+    dashboard.click_button("Close", "dialog")
+    (image,) = cluster.run_admin_command("image", "list", "group0")["images"]
+    assert hash_volumes(image) == expected_hashes
+    cluster.run_admin_command("image", "close", image["image"])
+    dashboard.click_button("Delete", "section[@aria-label='Salvage images']")
+    dashboard.confirm_action("Delete salvage image", "group0")
+    wait_until(lambda: not cluster.run_admin_command("salvage", "list", "group0")["salvages"], "the deletion")
+
+
+def test_data_of_a_suspended_appliance_is_marked_as_old(cluster, dashboard):
+    dashboard.sign_in(cluster)
+    dashboard.wait_for_text("protected", ".badge.ok")
+    cluster.suspend_nodes("recovery0", "recovery1")
+    dashboard.wait_for_text("data is old", ".alert")
+    dashboard.wait_for_text("unknown", ".badge")
+    assert dashboard.get_texts(".badge.ok") == []
+    cluster.resume_nodes("recovery0", "recovery1")
+    dashboard.wait_for_text("protected", ".badge.ok")
+
+
+def test_filter_survives_failed_polls_and_hides_no_problem(start_cluster, dashboard):
+    cluster = start_cluster(groups=2, lag_limit="2s")
+    dashboard.sign_in(cluster)
+    field = dashboard.find_element("input[type=search]")
+    field.send_keys("group0")
+    dashboard.driver.set_network_conditions(offline=True, latency=0, throughput=0)
+    dashboard.wait_for_text("does not answer", ".alert")
+    cluster.kill_nodes("host1", "source1")
+    dashboard.driver.delete_network_conditions()
+    dashboard.wait_for_text("The filter hides critical groups: group1", ".alert")
+    dashboard.wait_for_text("Appliance source1 at the source site is down", ".alert")
+    assert dashboard.driver.switch_to.active_element == field and field.get_property("value") == "group0"
+    dashboard.driver.find_element("link text", "Nodes").click()
+    wait_until(lambda: dashboard.get_texts("[aria-label='Hosts'] .badge") == ["silent", "attached"], "the host states")
+
+
+def test_expanded_row_and_focus_stay_with_their_image(cluster, dashboard):
+    for _ in range(2):
+        cluster.run_admin_command("image", "open", "group0", at="latest")
+    first_image, second_image = cluster.run_admin_command("image", "list", "group0")["images"]
+    dashboard.sign_in(cluster, "#/groups/group0")
+    summary = dashboard.find_element("tr:nth-child(2) summary")
+    summary.click()
+    cluster.run_admin_command("image", "close", first_image["image"])
+    wait_until(lambda: len(dashboard.get_texts("summary")) == 1, "the first row's removal")
+    assert dashboard.driver.switch_to.active_element == summary
+    dashboard.driver.set_permissions("clipboard-read", "granted")
+    dashboard.find_element("details[open] button.copy").click()
+    expected_uri = second_image["volumes"][0]["nbd_uri"]
+    wait_until(
+        lambda: dashboard.driver.execute_script("return navigator.clipboard.readText()") == expected_uri, "the URI"
+    )
+
+
+def test_controls_and_reasons_fit_a_laptop_and_a_phone(cluster, dashboard):
+    cluster.create_bookmark("b" * 64, hold="1h")
+    write_blocks(cluster, 4)
+    cluster.run_admin_command("image", "open", "group0", at=cluster.create_bookmark()["point"])
+    cluster.kill_nodes("host1")
+    for fragment in ["#/", "#/groups/group0"]:
+        dashboard.sign_in(cluster, fragment)
+        dashboard.wait_for_text("has been silent")
+        if fragment != "#/":
+            dashboard.go_to_point("b" * 64)
+            dashboard.wait_for_text("Offset", "#writes")
+            dashboard.find_element("summary").click()
+        for width in [375, 1280]:
+            metrics = {"width": width, "height": 2400, "deviceScaleFactor": 1, "mobile": False}
+            dashboard.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+            assert dashboard.list_overflowing_texts() == [], f"width={width}"
