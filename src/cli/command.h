@@ -25,7 +25,8 @@ struct Parameter {
   std::string value_name;            // For help. Defaults to the name of `type`.
   std::vector<std::string> choices;  // If not empty, the only valid values.
   bool is_required = false;
-  bool is_repeated = false;  // A repeated positional argument is the last one, and takes everything after "--".
+  // A repeated positional argument takes the remaining words, also after "--", except one for each later argument.
+  bool is_repeated = false;
 };
 
 Status validate_value(const Parameter& parameter, const std::string& value);

@@ -89,6 +89,17 @@ Status validate_values(const Parameter& parameter, const Words& values) {
   return {};
 }
 
+// Moves the last words of the positional argument `repeated` to the positional arguments that follow it.
+void assign_last_words(const std::vector<Parameter>& parameters, const Parameter& repeated,
+                       std::map<std::string, Words>& values) {
+  Words& words = values[repeated.name];
+  for (auto later = parameters.rbegin(); later->name != repeated.name && !words.empty(); ++later) {
+    if (later->is_option()) continue;
+    values[later->name] = {words.back()};
+    words.pop_back();
+  }
+}
+
 Result<Arguments> parse_arguments(const Command& command, const CommandLine& line) {
   const std::vector<Parameter> parameters = list_parameters(command);
   ASSIGN_OR_RETURN(auto values, parse_words(parameters, line.words));
@@ -103,6 +114,7 @@ Result<Arguments> parse_arguments(const Command& command, const CommandLine& lin
       given.push_back(*trailing_word++);
       if (!parameter.is_repeated) RETURN_IF_ERROR(validate_values(parameter, given));
     }
+    if (parameter.is_repeated && !parameter.is_option()) assign_last_words(parameters, parameter, values);
     if (!given.empty()) {
       arguments.set_values(parameter.name, std::move(given));
     } else if (parameter.is_required) {

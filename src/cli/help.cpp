@@ -69,7 +69,7 @@ std::string format_usage(const Command& command) {
   std::string usage = "tidemark " + command.name;
   std::string last_argument;
   for (const Parameter& parameter : command.parameters) {
-    if (!parameter.is_option() && parameter.is_repeated) {
+    if (!parameter.is_option() && parameter.is_repeated && parameter.is_required) {
       last_argument = " [--] " + format_parameter(parameter);
     } else if (parameter.is_required) {
       usage += ' ' + format_parameter(parameter);

@@ -5,6 +5,7 @@
 #include <boost/algorithm/string.hpp>
 #include <iostream>
 
+#include "cli/group_batch.h"
 #include "cli/progress.h"
 #include "cli/table.h"
 
@@ -33,18 +34,6 @@ Json collect_arguments(const OperationCommand& definition, const Arguments& argu
                                                                               : Json(given.front());
   }
   return values;
-}
-
-Status confirm_loss(const std::string& loss) {
-  if (isatty(STDIN_FILENO) == 0) {
-    return make_error(ErrorCode::kFailedPrecondition, "{} Nothing was changed; add --yes to confirm.", loss);
-  }
-  std::cerr << replace_control_characters(loss) << "\nContinue? [y/N] " << std::flush;
-  std::string answer;
-  std::getline(std::cin, answer);
-  boost::trim(answer);
-  if (boost::iequals(answer, "y") || boost::iequals(answer, "yes")) return {};
-  return make_error(ErrorCode::kFailedPrecondition, "not confirmed; nothing was changed");
 }
 
 Output create_output(const OperationCommand& definition, const Json& result) {
@@ -84,8 +73,17 @@ Result<Output> run_operation(const OperationCommand& definition, const Arguments
   if (is_watching && arguments.is_given("--json")) {
     return make_error(ErrorCode::kInvalidArgument, "--json prints exactly one object, so it excludes --watch");
   }
+  const std::vector<std::string> groups = arguments.get_list("GROUP");
+  if (definition.is_selected_by_all && groups.empty() != arguments.is_given("--all")) {
+    return make_error(ErrorCode::kInvalidArgument, "{}; see --help",
+                      groups.empty() ? "an argument is missing: GROUP or --all is required" : "GROUP excludes --all");
+  }
   ASSIGN_OR_RETURN(const auto client, create_admin_client(arguments));
   const Json values = collect_arguments(definition, arguments);
+  if (definition.is_selected_by_all && groups.size() != 1) {
+    return client->get_runtime().run_until_complete(
+        execute_for_groups(*client, definition, groups, values, arguments.is_given("--yes")));
+  }
   return client->get_runtime().run_until_complete(
       is_watching ? watch_operation(*client, definition, values)
                   : execute_operation(*client, definition, values, arguments.is_given("--yes")));
@@ -101,6 +99,13 @@ Command create_command(OperationCommand definition) {
                   .description = definition.description,
                   .parameters = definition.parameters,
                   .examples = definition.examples};
+  if (definition.is_selected_by_all) {
+    Parameter& group = *std::ranges::find(command.parameters, "GROUP", &Parameter::name);
+    group.description = "The consistency groups; several run in parallel, with a result for each";
+    group.is_required = false;
+    group.is_repeated = true;
+    command.parameters.push_back({"--all", ValueType::kFlag, "Every group to which the command applies"});
+  }
   if (operation->is_read_only()) {
     command.parameters.push_back({"--watch", ValueType::kFlag, "Repeat every second until interrupted"});
   } else {
@@ -112,6 +117,18 @@ Command create_command(OperationCommand definition) {
   command.parameters.push_back(create_config_parameter());
   command.run = std::bind_front(run_operation, std::move(definition));
   return command;
+}
+
+Status confirm_loss(const std::string& loss) {
+  if (isatty(STDIN_FILENO) == 0) {
+    return make_error(ErrorCode::kFailedPrecondition, "{} Nothing was changed; add --yes to confirm.", loss);
+  }
+  std::cerr << replace_control_characters(loss) << "\nContinue? [y/N] " << std::flush;
+  std::string answer;
+  std::getline(std::cin, answer);
+  boost::trim(answer);
+  if (boost::iequals(answer, "y") || boost::iequals(answer, "yes")) return {};
+  return make_error(ErrorCode::kFailedPrecondition, "not confirmed; nothing was changed");
 }
 
 std::string get_argument_name(const Parameter& parameter) {

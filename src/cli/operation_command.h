@@ -20,10 +20,15 @@ struct OperationCommand {
   bool shows_progress = false;
   // Replaces the default output, which is format_result.
   std::function<Output(const Json& result)> create_output;
+  // If set, the command also takes several groups, or --all for those whose status satisfies this.
+  std::function<bool(const Json& status)> is_selected_by_all;
 };
 
 // Adds --config, and --watch or --yes where they apply.
 Command create_command(OperationCommand definition);
+
+// Asks on the terminal whether to accept `loss`.
+Status confirm_loss(const std::string& loss);
 
 std::string get_argument_name(const Parameter& parameter);
 
