@@ -165,6 +165,16 @@ void hold_excluded_streams(GroupContext& group, GroupDraft& draft) {
   }
 }
 
+// Holds what the hosts have replicated beyond the final cut, while another host was silent.
+void hold_newer_points(GroupContext& group, GroupDraft& draft) {
+  const Result<Selection> newest = select_cut(group, draft, kUndoPin, std::nullopt, get_excluded_hosts(*draft.state));
+  if (!newest) return;
+  for (const Hold& hold : plan_newer_holds(group, newest->pin.cut(), newest->stream_ids)) {
+    std::string name = hold_point(group, draft, hold);
+    add_unique_element(*draft.state.edit_value().mutable_failover()->mutable_newer_bookmarks(), std::move(name));
+  }
+}
+
 // Fixes the streams and the first point of the specification's generation.
 void plan_generation(GroupContext& group, GroupDraft& draft, Selection selection) {
   set_pin(draft.retention.edit_value(), std::move(selection.pin));
@@ -187,6 +197,7 @@ Status resolve_cut(GroupContext& group, GroupDraft& draft, const HostSet& unfenc
   const HostSet excluded_hosts = get_excluded_hosts(*draft.state);
   const auto target = intent.has_target() ? std::optional(from_proto(intent.target())) : std::nullopt;
   ASSIGN_OR_RETURN(Selection served, select_cut(group, draft, kFailoverPin, target, excluded_hosts));
+  hold_newer_points(group, draft);
   if (std::optional<Selection> undo = select_undo_cut(group, draft, served, unfenced_hosts)) {
     TIDEMARK_PROBE("coordinator_undo_generation_begun");
     intent.set_is_offering_undo_point(true);
@@ -406,6 +417,7 @@ Task<Result<Json>> resume_failover(GroupContext& group) {
   Json result = describe_point(point);
   if (!intent.undo_bookmark().empty()) result["undo_bookmark"] = intent.undo_bookmark();
   for (const std::string& name : intent.exclusion_bookmarks()) result["exclusion_bookmarks"].push_back(name);
+  for (const std::string& name : intent.newer_bookmarks()) result["newer_bookmarks"].push_back(name);
   if (!intent.truncated_hosts().empty()) {
     result["warnings"].push_back(fmt::format(
         "volumes of hosts={} have restarted from an old disk, so the acknowledged writes after point={} are missing",

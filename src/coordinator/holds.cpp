@@ -13,6 +13,7 @@ namespace {
 constexpr size_t kMaximumBookmarkCountPerCause = 16;
 // Each hold is one operation of an etcd transaction.
 constexpr size_t kMaximumPlannedHoldCount = kMaximumTransactionOperations / 2;
+constexpr size_t kMaximumNewerHoldCount = 4;
 constexpr Duration kCaptureTimeout = 15s;
 
 std::string choose_bookmark_name(const GroupStore& store, const Hold& hold) {
@@ -77,6 +78,28 @@ std::vector<Hold> plan_newest_holds(GroupContext& group, pb::HoldCause cause, co
     const bool is_planned = std::ranges::any_of(holds, [&](const Hold& hold) { return hold.point.gsn == point.gsn; });
     if (point.gsn <= latest_gsn || is_planned || holds.size() == kMaximumPlannedHoldCount) continue;
     holds.push_back({cause, point, list_uncovering_hosts(*spec, points, point.gsn)});
+  }
+  return holds;
+}
+
+std::vector<Hold> plan_newer_holds(GroupContext& group, const pb::Cut& cut, const std::vector<StreamId>& stream_ids) {
+  std::vector<StreamId> newer_ids = stream_ids;
+  std::erase_if(newer_ids, [&](StreamId stream_id) {
+    const pb::StreamSummary* summary = group.copies.get_points().find_summary(stream_id);
+    return summary == nullptr || from_proto(summary->last_write().gsn()) <= get_stream_gsn(cut, stream_id);
+  });
+  std::vector<Hold> candidates =
+      plan_newest_holds(group, pb::HOLD_CAUSE_FAILOVER, list_stream_hosts(*group.store.get_spec(), newer_ids));
+  std::ranges::sort(candidates, {}, [](const Hold& hold) { return hold.point.gsn; });
+  std::multimap<Duration, Hold, std::greater<>> holds_by_added_time;
+  WallTime previous_time;
+  for (const Hold& hold : candidates) {
+    const Duration added_time = hold.point.time - std::exchange(previous_time, hold.point.time);
+    if (hold.point.gsn > from_proto(cut.point())) holds_by_added_time.emplace(added_time, hold);
+  }
+  std::vector<Hold> holds;
+  for (const auto& [added_time, hold] : holds_by_added_time) {
+    if (holds.size() < kMaximumNewerHoldCount) holds.push_back(hold);
   }
   return holds;
 }

@@ -22,6 +22,11 @@ std::string hold_point(GroupContext& group, GroupDraft& draft, const Hold& hold)
 // another host has stopped covering.
 std::vector<Hold> plan_newest_holds(GroupContext& group, pb::HoldCause cause, const HostSet& hosts);
 
+// Returns holds of the points that have writes which `cut` of `stream_ids` lacks, because some host stopped covering
+// earlier than others. Hosts that fail together stop milliseconds apart, so it returns only those that add most
+// history.
+std::vector<Hold> plan_newer_holds(GroupContext& group, const pb::Cut& cut, const std::vector<StreamId>& stream_ids);
+
 // In ascending order of their points.
 std::vector<Bookmark> list_indefinite_holds(const GroupStore& store, pb::HoldCause cause);
 void start_hold_expiry(GroupContext& group, GroupDraft& draft, const Bookmark& bookmark);

@@ -121,3 +121,18 @@ def test_accepting_production_holds_the_replaced_copy(cluster):
     result = cluster.run_admin_command("volume", "accept", "group0", volume["name"], keep="production", yes=True)
     wait_until_history_is_trimmed(cluster)
     assert cluster.hash_point(result["undo_bookmark"]) == hashes
+
+
+def test_failover_holds_what_other_hosts_wrote_while_one_was_silent(cluster):
+    _, hashes = cluster.write_and_bookmark(20)
+    cluster.kill_nodes("host1")
+    volumes = cluster.get_volumes(host="host0")
+    cluster.run_load(volumes, count=100)
+    newer_hashes = hash_volumes({"volumes": volumes})
+    wait_until(lambda: cluster.hash_point("latest", exclude_host="host1") == newer_hashes, "the replication")
+    failover = cluster.fail_over()
+    assert hash_volumes(failover) == hashes
+    wait_until_history_is_trimmed(cluster)
+    (name,) = failover["newer_bookmarks"]
+    assert list_bookmarks(cluster)[name]["excluded_hosts"] == ["host1"]
+    assert cluster.hash_point(name, exclude_host="host1") == newer_hashes
