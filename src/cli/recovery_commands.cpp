@@ -50,6 +50,12 @@ Task<Result<std::string>> describe_failback_loss(AdminClient& /*client*/, Json& 
       arguments.contains("discard_unreplicated") ? "lost for good" : "first saved in a salvage image");
 }
 
+bool is_any_group(const Json& /*status*/) { return true; }
+
+bool may_be_failed_over(const Json& status) {
+  return status.at("state") == "failed_over" || status.at("state") == "unknown";
+}
+
 Output create_image_list_output(const Json& result) {
   std::vector<std::string> sections;
   for (const Json& image : result.at("images")) sections.push_back(format_result(image));
@@ -81,7 +87,8 @@ std::vector<OperationCommand> list_point_definitions() {
                       {"--hold", ValueType::kDuration, "Keep the point for this long, even if trimming passes it"},
                       {"--timeout", ValueType::kDuration, "How long to wait for the point", "60s"}},
        .examples = {"tidemark bookmark create db before-upgrade --hold 7d"},
-       .shows_progress = true},
+       .shows_progress = true,
+       .is_selected_by_all = is_any_group},
       {.operation = "bookmark.hold",
        .description = "The point must still be offered. A longer hold stays.",
        .parameters = {group,
@@ -123,9 +130,10 @@ std::vector<OperationCommand> list_workflow_definitions() {
                       create_when_parameter("--at", "The point to serve (default: latest)", false),
                       create_exclude_host_parameter(),
                       {"--planned", ValueType::kFlag, "Stop and drain the production volumes first, losing nothing"}},
-       .examples = {"tidemark failover db", "tidemark failover db --at '10m ago' --yes"},
+       .examples = {"tidemark failover db", "tidemark failover --all", "tidemark failover db --at '10m ago' --yes"},
        .describe_loss = describe_failover_loss,
-       .shows_progress = true},
+       .shows_progress = true,
+       .is_selected_by_all = is_any_group},
       {.operation = "rollback",
        .description =
            "Copies only the blocks that differ. Disconnect the volumes' clients first. The rollback continues "
@@ -146,7 +154,8 @@ std::vector<OperationCommand> list_workflow_definitions() {
                        "Overwrite the production volumes without saving them in a salvage image"}},
        .examples = {"tidemark failback db"},
        .describe_loss = describe_failback_loss,
-       .shows_progress = true},
+       .shows_progress = true,
+       .is_selected_by_all = may_be_failed_over},
   };
 }
 

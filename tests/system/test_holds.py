@@ -43,13 +43,12 @@ def fail_over_under_load(cluster, volumes, **options):
     return result, {name: b"".join(entries) for name, entries in blocks.items()}
 
 
-def check_image_starts_with(cluster, when, expected_data):
-    with cluster.open_image(when) as image:
-        assert {volume["name"] for volume in image["volumes"]} == set(expected_data)
-        for volume in image["volumes"]:
-            with connect_nbd(volume["nbd_uri"]) as handle:
-                data = expected_data[volume["name"]]
-                assert handle.pread(len(data), 0) == data, volume["name"]
+def check_volumes_start_with(volumes, expected_data):
+    assert {volume["name"] for volume in volumes} == set(expected_data)
+    for volume in volumes:
+        with connect_nbd(volume["nbd_uri"]) as handle:
+            data = expected_data[volume["name"]]
+            assert handle.pread(len(data), 0) == data, volume["name"]
 
 
 @pytest.mark.parametrize("writing_site", ["source", "recovery"])
@@ -61,7 +60,8 @@ def test_failover_to_an_earlier_point_holds_every_acknowledged_write(start_clust
     assert hash_volumes(failover) == point_hashes
 
     wait_until_history_is_trimmed(cluster)
-    check_image_starts_with(cluster, failover["undo_bookmark"], expected_data)
+    with cluster.open_image(failover["undo_bookmark"]) as image:
+        check_volumes_start_with(image["volumes"], expected_data)
     undo_hashes = cluster.hash_point(failover["undo_bookmark"])
     assert hash_volumes(cluster.fail_over(at=failover["undo_bookmark"])) == undo_hashes
 
@@ -72,7 +72,9 @@ def test_exclusion_holds_every_acknowledged_write(start_cluster, writing_site):
     volumes = cluster.fail_over()["volumes"] if writing_site == "recovery" else cluster.get_volumes()
     failover, expected_data = fail_over_under_load(cluster, volumes, exclude_host="host1")
     wait_until_history_is_trimmed(cluster)
-    check_image_starts_with(cluster, failover["exclusion_bookmarks"][-1], expected_data)
+    with cluster.open_image(failover["exclusion_bookmarks"][-1]) as image:
+        excluded_volumes = [volume for volume in image["volumes"] if volume["host"] == "host1"]
+        check_volumes_start_with(failover["volumes"] + excluded_volumes, expected_data)
 
 
 def test_last_image_of_an_excluded_host_is_held_until_it_is_protected_again(cluster):
