@@ -26,7 +26,7 @@ endif()
 
 # A module depends only on modules above it.
 add_message_library(tidemark_messages)
-add_module(base spdlog::spdlog PkgConfig::CODECS Threads::Threads)
+add_module(base Boost::headers spdlog::spdlog PkgConfig::CODECS Threads::Threads)
 add_module(io tidemark_base Boost::headers OpenSSL::SSL ${IPSEC_MB_LIBRARY})
 add_module(protocol tidemark_base tidemark_messages)
 add_module(rpc tidemark_io tidemark_protocol)

@@ -68,7 +68,7 @@ Duration get_remaining_hold(const GroupStore& store, const pb::BookmarkRecord& b
 
 Result<Bookmark> get_requested_bookmark(const GroupContext& group, const AdminRequest& request) {
   const std::string name = request.get_argument("name");
-  const Bookmark bookmark = group.store.get_bookmark(name);
+  Bookmark bookmark = group.store.get_bookmark(name);
   if (!bookmark.exists()) {
     return make_error(ErrorCode::kNotFound, "bookmark={} does not exist in group={}", name, group.get_name());
   }
