@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "control/copy_restarts.h"
+#include "control/image_record.h"
+#include "coordinator/images.h"
 #include "coordinator/pins.h"
 #include "protocol/group_spec.h"
 #include "protocol/repeated_field.h"
@@ -73,9 +75,19 @@ Withdrawal withdraw_lost_data(GroupDraft& draft, const GroupStore& store, const 
   }
   for (const Versioned<pb::ImageRecord>& image : store.list_images()) {
     const auto lacks_point = [&](StreamId stream_id) {
-      return kept_gsns.contains(stream_id) && kept_gsns.at(stream_id) < from_proto(image->point().gsn());
+      return kept_gsns.contains(stream_id) && kept_gsns.at(stream_id) < get_image_gsn(*image, stream_id);
     };
     if (image->is_revoked() || std::ranges::none_of(image->stream_ids(), lacks_point)) continue;
+    // The other streams of a salvage image may hold the only copy of their data.
+    if (image->salvage().is_complete() && !std::ranges::all_of(image->stream_ids(), lacks_point)) {
+      pb::ImageRecord record = *image;
+      record.clear_stream_ids();
+      for (const StreamId stream_id : image->stream_ids()) {
+        if (!lacks_point(stream_id)) record.add_stream_ids(stream_id);
+      }
+      replace_image(draft, image, record);
+      continue;
+    }
     revoke_image(draft, image);
     withdrawal.revoked_image_ids.push_back(image->id());
   }
@@ -171,8 +183,7 @@ void exclude_stream(pb::StreamSpec& stream, uint32_t generation, pb::Coordinator
 void revoke_image(GroupDraft& draft, const Versioned<pb::ImageRecord>& image) {
   pb::ImageRecord record = *image;
   record.set_is_revoked(true);
-  draft.other_keys.conditions.push_back(image.get_condition());
-  draft.other_keys.writes.push_back(make_put(image.key, record));
+  replace_image(draft, image, record);
   remove_pin(draft.retention.edit_value(), kImagePinPrefix + record.id());
 }
 

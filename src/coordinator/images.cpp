@@ -97,6 +97,11 @@ void put_image(GroupDraft& draft, const pb::ImageRecord& image, Pin pin) {
   draft.other_keys.writes.push_back(make_put(kImagePrefix + image.id(), image));
 }
 
+void replace_image(GroupDraft& draft, const Image& image, const pb::ImageRecord& record) {
+  draft.other_keys.conditions.push_back(image.get_condition());
+  draft.other_keys.writes.push_back(make_put(image.key, record));
+}
+
 Status add_test_image(const GroupContext& group, GroupDraft& draft, const AdminRequest& request,
                       const pb::ImageRecord& image, Pin pin) {
   RETURN_IF_ERROR(check_space_for_pin(group));

@@ -17,6 +17,7 @@ Versioned<pb::ImageRecord> get_image(const ApplianceContext& appliance, const st
 std::string derive_image_id(const GroupContext& group, const AdminRequest& request);
 // Adds the record, and `pin` under the image's name.
 void put_image(GroupDraft& draft, const pb::ImageRecord& image, Pin pin);
+void replace_image(GroupDraft& draft, const Versioned<pb::ImageRecord>& image, const pb::ImageRecord& record);
 // As put_image, unless the group has no room for another test image.
 Status add_test_image(const GroupContext& group, GroupDraft& draft, const AdminRequest& request,
                       const pb::ImageRecord& image, Pin pin);

@@ -87,6 +87,7 @@ Status add_salvage_image(GroupContext& group, GroupDraft& draft) {
   pb::Restore& restore = *draft.spec.edit_value().mutable_restore();
   restore.set_salvage_id(format_id(group.runtime.generate_random()));
   *restore.mutable_salvage_base() = pin.cut();
+  restore.set_is_base_drained(pin.name() == kFailbackBasePin && draft.state->is_source_drained());
 
   pb::ImageRecord image;
   image.set_id(restore.salvage_id());
@@ -108,8 +109,7 @@ Status complete_salvage_image(const GroupContext& group, GroupDraft& draft, uint
   pb::ImageRecord record = *image;
   record.mutable_salvage()->set_is_complete(true);
   record.mutable_salvage()->set_saved_bytes(saved_bytes);
-  draft.other_keys.conditions.push_back(image.get_condition());
-  draft.other_keys.writes.push_back(make_put(image.key, record));
+  replace_image(draft, image, record);
   if (has_saved_data(record)) draft.state.edit_value().add_new_salvage_ids(record.id());
   return {};
 }

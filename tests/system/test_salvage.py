@@ -176,6 +176,21 @@ def test_sparse_copy_of_a_salvage_has_the_saved_blocks(small_cluster, scratch_di
     assert (scratch_directory / "copy").read_bytes() == production_content
 
 
+def test_salvage_keeps_its_other_volumes_when_every_copy_of_one_is_lost(start_cluster):
+    cluster = start_cluster(volumes_per_host=1, journal_copies=1)
+    point = cluster.create_bookmark()["point"]
+    cluster.run_load(count=200)
+    production_hashes = cluster.hash_production()
+    cluster.fail_over(at=point)
+    (salvage,) = fail_back(cluster)["salvages"]
+    kept_volume, lost_volume = open_salvage(cluster, salvage)["volumes"]
+    cluster.kill_nodes(lost_volume["appliance"])
+    arguments = ["copy", "declare-lost", "group0", lost_volume["appliance"]]
+    wait_until(lambda: cluster.run_admin_command(*arguments, yes=True), "the detection of the lost appliance")
+    wait_until(lambda: list_salvages(cluster)[0]["volume_names"] == [kept_volume["name"]], "the withdrawal")
+    assert hash_volumes(open_salvage(cluster, salvage)) == {kept_volume["name"]: production_hashes[kept_volume["name"]]}
+
+
 def test_planned_failover_leaves_no_salvage(cluster):
     cluster.write_and_bookmark()
     cluster.run_load(cluster.fail_over(planned=True)["volumes"], count=100)
