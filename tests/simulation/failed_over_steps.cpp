@@ -225,10 +225,14 @@ class FailedOverPeriod {
       const auto is_on_host = [&](const auto& entry) { return deployment_.get_layout(entry.first).host == host; };
       if (std::ranges::none_of(bases_.back(), is_on_host)) arguments["exclude_hosts"].push_back(host);
     }
+    const bool has_failback_begun =
+        deployment_.get_spec().has_restore() && !deployment_.get_coordinator_state().restore().is_suspended();
     co_await deployment_.execute_until_success("failover", arguments);
     impairment_ = {};
     co_await failback.wait_until_empty();
     co_await sequence_.wait_for_idle_coordinator();
+    // A command that was still in transit may take effect after the failover.
+    if (!has_failback_begun && deployment_.get_spec().serving_site() == pb::SERVING_SITE_SOURCE) co_return;
     TIDEMARK_CHECK(deployment_.get_spec().serving_site() == pb::SERVING_SITE_RECOVERY,
                    "a failback of group={} has cut over after a later failover succeeded",
                    simulation_.settings.group_name);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <expected>
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -120,5 +121,14 @@ class History {
   std::map<WriteId, OperationIndex> operations_by_id_;
   std::map<std::string, Volume> volumes_;
 };
+
+using ContentPredicate = std::function<bool(const VolumeImage&)>;
+
+// Accepts what the whole of `volume` held at some tick of `window`. `history` must outlive the predicate.
+inline ContentPredicate match_history(const History& history, std::string volume, TickRange window) {
+  return [&history, volume = std::move(volume), window](const VolumeImage& content) {
+    return history.is_consistent(volume, content, window);
+  };
+}
 
 }  // namespace tidemark::simulation

@@ -32,7 +32,7 @@ Task<> KnownStateChecker::check_served_volumes() {
     const Result<VolumeImage> content =
         co_await run_with_timeout(simulation_.deployment.get_runtime(), kPollInterval, (*connection)->read_volume());
     TIDEMARK_CHECK(!content || suspect.is_current(*content), "volume={} is served with unknown content{}", volume,
-                   choices_.contains(volume) ? " after `volume accept --keep " + choices_.at(volume) + "`" : "");
+                   choices_.contains(volume) ? " after `volume accept --keep " + choices_.at(volume).keep + "`" : "");
   }
 }
 
@@ -56,6 +56,7 @@ Task<Image> KnownStateChecker::resolve_suspects() {
     image[volume] = deployment.read_production(deployment.get_layout(volume));
   suspects_.clear();
   choices_.clear();
+  co_await simulation_.preservation.check_requirements({image});
   co_return image;
 }
 
@@ -64,20 +65,21 @@ Task<> KnownStateChecker::accept_refused_volumes(Json status) {
   for (auto& [volume, suspect] : suspects_) {
     if (!is_refused(status, volume)) continue;
     if (!choices_.contains(volume)) {
-      const bool keeps_production = simulation_.random.draw_boolean();
-      choices_[volume] = keeps_production ? "production" : "recovery";
-      if (keeps_production) {
-        suspect.is_recoverable =
-            std::bind_front(std::equal_to<>(), deployment.read_production(deployment.get_layout(volume)));
-      }
+      const VolumeImage production = deployment.read_production(deployment.get_layout(volume));
+      choices_[volume] = simulation_.random.draw_boolean()
+                             ? Choice{"production", std::bind_front(std::equal_to<>(), production)}
+                             : Choice{"recovery", suspect.is_recoverable};
       // The refusal may end by itself, and the result of the command may be lost.
-      suspect.is_current = [is_current = suspect.is_current, is_chosen = suspect.is_recoverable](
+      suspect.is_current = [is_current = suspect.is_current, is_chosen = choices_.at(volume).is_chosen](
                                const VolumeImage& content) { return is_current(content) || is_chosen(content); };
     }
-    const Json arguments = {{"volume", volume}, {"keep", choices_.at(volume)}};
+    const Choice& choice = choices_.at(volume);
+    const Json arguments = {{"volume", volume}, {"keep", choice.keep}};
     if (!co_await deployment.execute("volume.accept", arguments)) continue;
     TIDEMARK_PROBE("simulation_volume_accepted");
-    suspect.is_current = suspect.is_recoverable;
+    if (choice.keep == "production")
+      simulation_.preservation.add_requirement(volume, suspect.is_recoverable, "volume accept");
+    suspect.is_current = choice.is_chosen;
     suspect.may_be_served = false;
   }
 }

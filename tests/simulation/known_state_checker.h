@@ -8,8 +8,6 @@ namespace tidemark::simulation {
 // It uses only the exports, the admin interface and the volumes' files. Every check aborts on a violation.
 class KnownStateChecker {
  public:
-  using ContentPredicate = std::function<bool(const VolumeImage&)>;
-
   // A volume whose files were replaced, or whose restore was interrupted.
   struct Suspect {
     // Whether the group may replicate this content without `volume accept`.
@@ -35,12 +33,17 @@ class KnownStateChecker {
   Task<Image> resolve_suspects();
 
  private:
+  struct Choice {
+    std::string keep;  // The argument of `volume accept`.
+    ContentPredicate is_chosen;
+  };
+
   Task<> accept_refused_volumes(Json status);
   std::optional<std::string> find_unknown_volume();
 
   Simulation& simulation_;
   std::map<std::string, Suspect> suspects_;
-  std::map<std::string, std::string> choices_;  // The `keep` argument of each refused volume.
+  std::map<std::string, Choice> choices_;  // For each refused volume.
 };
 
 }  // namespace tidemark::simulation

@@ -67,10 +67,4 @@ Task<bool> OperatorSequence::replace_host_files(const VolumeLayout& layout, cons
   co_return disks.replace_files(layout);
 }
 
-KnownStateChecker::ContentPredicate match_history(const History& history, std::string volume, TickRange window) {
-  return [&history, volume = std::move(volume), window](const VolumeImage& content) {
-    return history.is_consistent(volume, content, window);
-  };
-}
-
 }  // namespace tidemark::simulation

@@ -32,7 +32,4 @@ struct OperatorSequence {
   KnownStateChecker known_states;
 };
 
-// Accepts what the whole of `volume` held at some tick of `window`.
-KnownStateChecker::ContentPredicate match_history(const History& history, std::string volume, TickRange window);
-
 }  // namespace tidemark::simulation

@@ -229,9 +229,12 @@ void configure_operator_sequence(Settings& settings, SeededRandom& random) {
   settings.active_duration = 15min;
   settings.mean_fault_interval = random.draw_choice<Duration>({2s, 6s});
   if (random.draw_boolean(0.6)) {
-    settings.faults = draw_subset(
-        random, {"appliances_down", "clean_stop", "delayed_call", "etcd_down", "etcd_error", "kill", "link_down",
-                 "message", "partition", "power_loss", "reset", "site_power_loss", "slow_disk", "suspend"});
+    settings.faults =
+        draw_subset(random, {"appliances_down", "clean_stop", "delayed_call", "etcd_down", "etcd_error", "kill",
+                             "link_down", "message", "partition", "power_loss", "reset", "site_power_loss", "slow_disk",
+                             "suspend", "bit_flip", "clock", "disk_full", "lost_disk", "split_site"});
+    // A full disk revokes the image that keeps a workflow's target offered.
+    if (settings.retention < 24h || settings.journal_size_bytes < kGibibyte) settings.faults.erase("disk_full");
   }
   settings.workflows = draw_subset(random, list_keys(get_steps()));
   settings.workflows.insert(random.draw_choice<std::string>({"failover", "failover", "rollback", "old_volume"}));
@@ -261,6 +264,10 @@ Task<> run_operator_sequence(Simulation& simulation) {
   simulation.workload->set_heavy(false);
   simulation.workload->resume();
   co_await faults.wait_until_empty();
+  if (simulation.settings.faults.contains("lost_disk")) {
+    co_await simulation.wait_until_healthy();
+    for (int count = 0; count < 2; ++count) co_await inject_fault(simulation, "lost_disk");
+  }
   if (simulation.settings.retention < 1min) co_await simulation.sleep(simulation.settings.retention + 4s);
   co_await simulation.preservation.check_held_images();
 }

@@ -4,9 +4,9 @@
 
 namespace tidemark::simulation {
 
-void PreservationChecker::add_requirement(const History& history, std::string volume, TickRange window,
-                                          std::string cause) {
-  requirements_.push_back({&history, std::move(volume), window, std::move(cause)});
+void PreservationChecker::add_requirement(std::string volume, ContentPredicate is_expected, std::string cause) {
+  spdlog::info("simulation_preservation_required volume={} cause={:?}", volume, cause);
+  requirements_.push_back({std::move(volume), std::move(is_expected), std::move(cause)});
 }
 
 void PreservationChecker::remove_requirements(const std::string& volume, const std::string& cause) {
@@ -22,9 +22,8 @@ Task<> PreservationChecker::check_requirements(std::vector<Image> unheld_images)
     const std::optional<Image> image = co_await read_held_image(*opener);
     if (image && remove_met_requirements(*image)) needed_images_.emplace(*opener, *image);
   }
-  TIDEMARK_CHECK(requirements_.empty(), "{} has destroyed the content of volume={} at time={}; held_images={}",
-                 requirements_.front().cause, requirements_.front().volume,
-                 static_cast<double>(requirements_.front().window.last) / 1e9, Json(openers).dump());
+  TIDEMARK_CHECK(requirements_.empty(), "{} has destroyed the content of volume={}; held_images={}",
+                 requirements_.front().cause, requirements_.front().volume, Json(openers).dump());
   TIDEMARK_PROBE("simulation_preservation_checked");
 }
 
@@ -72,7 +71,7 @@ Task<std::optional<Image>> PreservationChecker::read_held_image(Opener opener) {
 bool PreservationChecker::remove_met_requirements(const Image& image) {
   const auto is_met = [&image](const Requirement& entry) {
     const auto content = image.find(entry.volume);
-    return content != image.end() && entry.history->is_consistent(entry.volume, content->second, entry.window);
+    return content != image.end() && entry.is_expected(content->second);
   };
   return std::erase_if(requirements_, is_met) > 0;
 }

@@ -13,7 +13,10 @@ class PreservationChecker {
 
   // Requires the preservation of what `volume` held at some tick of `window`. `cause` names the workflow that
   // destroys it. `history` must live until the next check_requirements.
-  void add_requirement(const History& history, std::string volume, TickRange window, std::string cause);
+  void add_requirement(const History& history, const std::string& volume, TickRange window, std::string cause) {
+    add_requirement(volume, match_history(history, volume, window), std::move(cause));
+  }
+  void add_requirement(std::string volume, ContentPredicate is_expected, std::string cause);
   // For content that the simulation itself destroys, or that a cancelled workflow has left alone.
   void remove_requirements(const std::string& volume, const std::string& cause);
 
@@ -24,9 +27,8 @@ class PreservationChecker {
 
  private:
   struct Requirement {
-    const History* history = nullptr;
     std::string volume;
-    TickRange window;
+    ContentPredicate is_expected;
     std::string cause;
   };
   // The admin operation that opens a held image, and its arguments.
