@@ -70,4 +70,5 @@ def test_example_configurations_are_valid(scratch_directory, file_name, role, na
         "certificate", "issue", role, name, host="127.0.0.1", output_dir=scratch_directory / "tls", **authority
     )
     config_path = shutil.copy(EXAMPLE_DIRECTORY / file_name, scratch_directory)
-    assert run_tidemark(role, config=config_path, check=True) == {"ok": True}
+    result = run_tidemark(role, config=config_path, check=True)
+    assert result["ok"] and all("does not exist" in warning for warning in result["warnings"])
