@@ -73,6 +73,8 @@ class FailedOverPeriod {
   Task<> check_newest_images_held(std::map<std::string, OpenImage> images) {
     PreservationChecker preservation(deployment_);
     for (const auto& [host, image] : images) {
+      // Retention may have passed it before the failover began.
+      if (image.point < deployment_.get_trim_point()) continue;
       const Tick first_tick = production_history_.check_image(image.content, {}, "a newest image").first;
       for (const std::string& volume : list_keys(image.content)) {
         preservation.add_requirement(production_history_, volume, {first_tick, simulation_.counter.take_tick()},
@@ -165,10 +167,7 @@ class FailedOverPeriod {
     saved_volumes_.erase(layout.name);
     const VolumeImage content = deployment_.read_production(layout);
     required_volumes_.insert(layout.name);
-    if (std::ranges::count(content, kZerosId) == std::ssize(content)) co_return;
-    const History& history =
-        disk_histories_.emplace_back(simulation_.counter, simulation_.settings.volumes, Image{{layout.name, content}});
-    simulation_.preservation.add_requirement(history, layout.name, sequence_.get_current_window(), kFailbackCause);
+    simulation_.preservation.add_requirement(layout.name, std::bind_front(std::equal_to<>(), content), kFailbackCause);
   }
 
   // From here on, the served volumes' production files may be overwritten.
@@ -296,9 +295,8 @@ class FailedOverPeriod {
   Tick replicated_tick_;
   std::vector<Image> bases_;  // What each failover served at first.
   std::map<std::string, const History*> last_histories_;
-  std::deque<History> disk_histories_;  // Of replaced production files.
-  NameSet required_volumes_;            // Their production content has a requirement.
-  NameSet saved_volumes_;               // A failback has reported a finished copy to their current files.
+  NameSet required_volumes_;  // Their production content has a requirement.
+  NameSet saved_volumes_;     // A failback has reported a finished copy to their current files.
   std::unique_ptr<Workload> workload_;
 };
 

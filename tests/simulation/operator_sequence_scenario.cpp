@@ -121,13 +121,18 @@ Task<> verify_corrupt_production(OperatorSequence& sequence) {
   History& history = simulation.get_history();
   simulation.preservation.add_requirement(history, layout.name, sequence.get_current_window(), "verify");
   simulation.checker.begin_restore();
-  simulation.deployment.write_production(layout, {simulation.random.draw_below(layout.get_cells_per_region()), 1},
-                                         simulation.counter.take_write_id());
+  const CellRange cells{simulation.random.draw_below(layout.get_cells_per_region()), 1};
+  const WriteId id = simulation.counter.take_write_id();
+  simulation.deployment.write_production(layout, cells, id);
   const bool is_equal = co_await simulation.run_verify();
   TIDEMARK_CHECK(!is_equal, "verify misses the corruption of volume={}", layout.name);
   history.record_restore(simulation.read_production());
   co_await simulation.create_bookmark();
   co_await simulation.preservation.check_requirements({simulation.read_production()});
+  // Otherwise the next start may find that the block lacks a recent write, and rightly refuse the volume.
+  const auto connection =
+      (co_await VolumeConnection::open(simulation.deployment.get_node(layout.host), layout.name, layout)).value();
+  (co_await connection->write_cells(cells, id, true)).value();
 }
 
 // A change of the group's volumes alters no point that was offered before it, with or without a host.
@@ -147,12 +152,14 @@ Task<> check_images_unchanged(Simulation& simulation, std::map<std::string, Open
 Task<> end_impairment_later(Simulation& simulation, Impairment impairment) {
   co_await simulation.sleep_up_to(simulation.random.draw_choice<Duration>({1s, 20s}));
   impairment = {};
+  simulation.workload->set_heavy(false);
 }
 
 Task<> remove_or_add_volume(OperatorSequence& sequence) {
   Simulation& simulation = sequence.simulation;
   const std::string& volume = simulation.settings.volumes.back().name;
   if (!simulation.protected_volumes.contains(volume)) {
+    simulation.workload->set_heavy(false);
     co_await run_workflow(simulation, "add_volume");
     simulation.checker.require_volumes(simulation.oldest_restorable_point, {});
     co_return;

@@ -5,6 +5,7 @@
 namespace tidemark::simulation {
 
 void PreservationChecker::add_requirement(std::string volume, ContentPredicate is_expected, std::string cause) {
+  if (is_expected(VolumeImage(deployment_.get_layout(volume).get_cell_count(), kZerosId))) return;
   spdlog::info("simulation_preservation_required volume={} cause={:?}", volume, cause);
   requirements_.push_back({std::move(volume), std::move(is_expected), std::move(cause)});
 }

@@ -12,7 +12,7 @@ class PreservationChecker {
   explicit PreservationChecker(Deployment& deployment) : deployment_(deployment) {}
 
   // Requires the preservation of what `volume` held at some tick of `window`. `cause` names the workflow that
-  // destroys it. `history` must live until the next check_requirements.
+  // destroys it. `history` must live until the next check_requirements. A volume of zeros needs no preservation.
   void add_requirement(const History& history, const std::string& volume, TickRange window, std::string cause) {
     add_requirement(volume, match_history(history, volume, window), std::move(cause));
   }
