@@ -11,7 +11,9 @@ constexpr const char* kSiteViewDescription = "Show this site's view instead of c
 std::vector<Parameter> append_setting_parameters(std::vector<Parameter> parameters) {
   parameters.insert(
       parameters.end(),
-      {{"--journal-size", ValueType::kSize, "The most history that each copy keeps"},
+      {{"--journal-size", ValueType::kSize, "The most history of every write that each copy keeps"},
+       {.name = "--thinned-size",
+        .description = "The most storage for kept points of older history: a size, 0 for none, or auto"},
        {"--retention", ValueType::kDuration, "How long history is kept"},
        {"--journal-copies", ValueType::kCount, "Copies of each volume, on different recovery appliances"},
        {"--lag-limit", ValueType::kDuration, "The lag at which the group is flagged"},
@@ -45,7 +47,18 @@ Output create_status_output(const Json& status) {
         "latest_point", "latest_time", "sequencer", "restore", "bandwidth_limit_bytes_per_second"}) {
     if (status.contains(field) && status[field] != 0) summary[field] = status[field];
   }
+  const Json thinned = status.value("thinned_history", Json::object());
+  if (thinned.value("point_count", 0) != 0) {
+    summary["thinned_history"] = fmt::format(
+        "{} points since {} in {} (limit {})", thinned["point_count"].dump(), thinned.value("oldest_time", ""),
+        format_value("size_bytes", thinned["bytes"]), format_value("size_bytes", thinned["limit_bytes"]));
+    summary["one_second_spacing_bytes"] = thinned["one_second_spacing_bytes"];
+  }
   std::string text = format_result(summary);
+  if (!thinned.value("spacing", Json()).empty()) {
+    text += "\nkept points:\n" + format_table(thinned["spacing"], {"minimum_age_seconds", "maximum_age_seconds",
+                                                                   "point_count", "maximum_spacing_seconds"});
+  }
   const auto append_table = [&](const char* field, const std::vector<std::string>& columns) {
     if (!status.value(field, Json()).empty())
       text += fmt::format("\n{}:\n{}", field, format_table(status[field], columns));

@@ -82,6 +82,12 @@ Result<pb::GroupSettings> parse_settings(const AdminRequest& request, pb::GroupS
                    parse_choice_argument(request, "compression", "lz4", "zstd", settings.uses_zstd()));
   ASSIGN_OR_RETURN(const bool is_sync,
                    parse_choice_argument(request, "mode", "async", "sync", settings.initial_mode() == pb::MODE_SYNC));
+  if (const std::string thinned_size = request.get_argument("thinned_size"); thinned_size == "auto") {
+    settings.clear_thinned_size_bytes();
+  } else if (!thinned_size.empty()) {
+    ASSIGN_OR_RETURN(const uint64_t bytes, parse_size_argument(request, "thinned_size", 0, 0, kMaximumJournalBytes));
+    settings.set_thinned_size_bytes(bytes);
+  }
   settings.set_journal_size_bytes(journal_size_bytes);
   settings.set_retention_us(retention.count());
   settings.set_journal_copies(static_cast<uint32_t>(journal_copies));

@@ -6,6 +6,7 @@
 #include "coordinator/arguments.h"
 #include "coordinator/copy_placement.h"
 #include "coordinator/host_progress.h"
+#include "coordinator/kept_points.h"
 #include "coordinator/restore_steps.h"
 #include "coordinator/volume_selection.h"
 #include "protocol/group_spec.h"
@@ -20,6 +21,7 @@ Json describe_settings(const ApplianceContext& appliance, const pb::GroupSpec& s
   Json result = describe_copy_count(appliance, spec);
   result.update({{"group", spec.name()},
                  {"journal_size_bytes", settings.journal_size_bytes()},
+                 {"thinned_size_bytes", get_thinned_size_bytes(spec)},
                  {"retention_seconds", to_seconds(Duration(settings.retention_us()))},
                  {"lag_limit_seconds", to_seconds(Duration(settings.lag_limit_us()))},
                  {"bandwidth_limit_bytes_per_second", settings.bandwidth_limit_bytes_per_second()},

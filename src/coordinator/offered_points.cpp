@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "control/copy_restarts.h"
 #include "coordinator/gap_reasons.h"
+#include "coordinator/pins.h"
 #include "protocol/group_spec.h"
 #include "protocol/stream_summary.h"
 
@@ -89,8 +90,10 @@ void OfferedPoints::build_intervals(const pb::GroupSpec& spec, const pb::Coordin
 void OfferedPoints::set_retention(const pb::Retention& retention) {
   trim_point_ = {from_proto(retention.trim_point()), to_wall_time(retention.trim_time_us())};
   pins_.clear();
+  oldest_kept_gsn_ = kMaximumGsn;
   for (const pb::Retention::Pin& pin : retention.pins()) {
     const Point point{from_proto(pin.cut().point()), to_wall_time(pin.time_us())};
+    if (pin.name().starts_with(kKeptPinPrefix)) oldest_kept_gsn_ = std::min(oldest_kept_gsn_, point.gsn);
     if (pin.cut().overrides().empty() && point.gsn < trim_point_.gsn) {
       pins_.emplace(point.gsn, PinnedPoint{point, to_host_set(pin.excluded_hosts())});
     }
@@ -300,6 +303,7 @@ std::vector<OfferedRange> OfferedPoints::list_ranges(const HostSet& excluded_hos
 }
 
 std::string OfferedPoints::describe_gap(Gsn after, Gsn before, const HostSet& excluded_hosts) const {
+  if (is_in_thinned_history(after)) return "thinned: the points in between were trimmed to fit journal_size";
   if (after < trim_point_.gsn) return "trimmed: the earlier point is kept by a pin";
   std::map<pb::GapReason, HostSet> hosts_by_reason;
   for (const Stream* stream : select_streams(get_interval(before), excluded_hosts)) {

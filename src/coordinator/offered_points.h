@@ -55,6 +55,8 @@ class OfferedPoints {
   std::optional<OfferedRange> find_range_at_or_after(Gsn gsn, const HostSet& excluded_hosts = {}) const;
   std::optional<Point> find_latest_point(const HostSet& excluded_hosts = {}) const;
   bool is_offered(Gsn gsn, const HostSet& excluded_hosts = {}) const;
+  // Whether `gsn` is below the trim point, and at or above the oldest kept point.
+  bool is_in_thinned_history(Gsn gsn) const { return gsn >= oldest_kept_gsn_ && gsn < trim_point_.gsn; }
   // Returns the newest point that the last ranges of all streams share, even if it is below the trim point.
   std::optional<Point> find_last_common_point() const;
   // Whether some stream has not reported since its restart.
@@ -103,6 +105,7 @@ class OfferedPoints {
   std::map<StreamId, Stream> streams_;
   std::vector<Interval> intervals_{{Gsn{}, kMaximumGsn, {}}};  // Ascending; they tile all GSNs.
   Point trim_point_;
+  Gsn oldest_kept_gsn_ = kMaximumGsn;
   std::multimap<Gsn, PinnedPoint> pins_;  // Those below the trim point.
 };
 

@@ -86,6 +86,7 @@ Task<Result<Json>> list_points(GroupContext& group, AdminRequest request) {
                       {"last", format_gsn(range.last.gsn)},
                       {"first_time", format_time(range.first.time)},
                       {"last_time", format_time(range.last.time)}});
+    if (points.is_in_thinned_history(range.first.gsn)) ranges.back()["kept"] = true;
     previous = range.last;
   }
   co_return Json{{"ranges", std::move(ranges)}, {"gaps", std::move(gaps)}};

@@ -139,6 +139,17 @@ Task<Result<ResolvedPoint>> resolve_wall_time(GroupContext& group, WallTime time
   if (resolution.point && group.copies.get_points().is_offered(resolution.point->gsn, excluded_hosts)) {
     co_return ResolvedPoint{*resolution.point, warning};
   }
+  const OfferedPoints& points = group.copies.get_points();
+  const auto kept = points.find_range_at_or_before(resolution.position, excluded_hosts);
+  // A time after the latest point is not rounded down, since that would hide a lag.
+  if (kept && points.is_in_thinned_history(kept->last.gsn) && points.is_in_thinned_history(resolution.position) &&
+      kept->last.time <= time && points.find_latest_point(excluded_hosts).value().time > time) {
+    TIDEMARK_PROBE("coordinator_time_rounded_down");
+    const std::string rounding =
+        fmt::format("the history at time={} is thinned, so point={} is {} earlier", format_time(time), kept->last.gsn,
+                    format_duration(time - kept->last.time));
+    co_return ResolvedPoint{kept->last, warning.empty() ? rounding : rounding + "; " + warning, time - kept->last.time};
+  }
   Error error = make_not_offered_error(group, "time=" + format_time(time), resolution.position, excluded_hosts).error();
   if (!warning.empty()) error.message += "; " + warning;
   co_return std::unexpected(std::move(error));
@@ -236,6 +247,7 @@ Json describe_point(Point point) { return {{"point", format_gsn(point.gsn)}, {"t
 Json describe_point(const ResolvedPoint& resolved) {
   Json result = describe_point(resolved.point);
   if (!resolved.warning.empty()) result["warnings"] = Json::array({resolved.warning});
+  if (resolved.earlier_by) result["earlier_by_seconds"] = to_seconds(*resolved.earlier_by);
   return result;
 }
 

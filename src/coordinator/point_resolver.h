@@ -13,7 +13,8 @@ inline constexpr Duration kCopyTimeout = 15s;
 
 struct ResolvedPoint {
   Point point;
-  std::string warning;  // Not empty if the time labels run backwards.
+  std::string warning;                 // Not empty if the time labels run backwards, and with `earlier_by`.
+  std::optional<Duration> earlier_by;  // Set if a time lies between two kept points, and was rounded down.
 };
 
 // `when` is "latest", a point, a bookmark name, an RFC 3339 time or "DURATION ago". The point may be trimmed as soon as

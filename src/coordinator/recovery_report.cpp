@@ -7,6 +7,7 @@
 #include "coordinator/exports.h"
 #include "coordinator/failover_readiness.h"
 #include "coordinator/host_progress.h"
+#include "coordinator/thinner.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
@@ -169,6 +170,7 @@ void add_history_reasons(GroupContext& group, const pb::GroupSpec& spec, pb::Rec
         format_duration(Duration(spec.settings().retention_us())), format_duration(window.length));
     if (window.required_journal_bytes > spec.settings().journal_size_bytes()) {
       reason += "; it needs about " + format_size(*window.required_journal_bytes);
+      if (const std::string thinned = summarize_thinned_history(group); !thinned.empty()) reason += "; " + thinned;
     }
     report.add_reasons(std::move(reason));
   }
@@ -282,6 +284,7 @@ Json describe_recovery_details(GroupContext& group) {
        {"window_seconds", to_seconds(window.length)},
        {"retention_shortfall", window.has_shortfall},
        {"required_journal_size_bytes", window.required_journal_bytes ? Json(*window.required_journal_bytes) : Json()},
+       {"thinned_history", describe_thinned_history(group, window.required_journal_bytes)},
        {"written_bytes_total", totals.written_bytes},
        {"write_count_total", totals.write_count},
        {"replicated_bytes_total", totals.written_bytes + totals.resync_bytes},

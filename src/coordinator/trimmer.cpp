@@ -14,6 +14,8 @@ namespace {
 
 constexpr Duration kIdleInterval = 1s;
 constexpr Duration kMinimumInterval = 2ms;
+// A refresh copies and compares every pin, and there can be hundreds.
+constexpr Duration kRefreshIntervalPerPin = 250us;
 constexpr Duration kLabelTimeout = 200ms;
 // The time constant of the growth estimate.
 constexpr Duration kGrowthWindow = 250ms;
@@ -40,6 +42,7 @@ Task<> Trimmer::trim_continuously() {
     co_await sleep_for(group_.runtime, kMinimumInterval);
     co_await wait_for_signal(group_.runtime, group_.changed, kIdleInterval);
     if (!group_.copies.get_points().list_unknown_streams().empty()) continue;
+    thinner_.sample_point();
     JournalFootprint footprint = group_.copies.get_footprint();
     observe_growth(footprint.retained_bytes);
     const std::optional<TrimTarget> target = co_await choose_target(std::move(footprint));
@@ -55,10 +58,12 @@ Task<> Trimmer::trim_continuously() {
       } else {
         refresh_retention(draft);
       }
+      thinner_.drop_points(draft);
       sample_age(draft);
       return {};
     });
     if (!committed) continue;  // This coordinator is about to be destroyed.
+    thinner_.finish_transaction();
     if (target) previous_retained_bytes_ = group_.copies.get_footprint().retained_bytes;
   }
 }
@@ -122,16 +127,20 @@ Task<std::optional<Trimmer::TrimTarget>> Trimmer::choose_target(JournalFootprint
 
 void Trimmer::apply_target(GroupDraft& draft, const TrimTarget& target) {
   const OfferedPoints& points = group_.copies.get_points();
+  const bool is_size_limited = target.cause == TrimCause::kSize && draft.state->has_offered_point();
+  if (is_size_limited) thinner_.keep_points_below(draft, target.point.gsn);
   advance_trim_point(draft.retention.edit_value(), *draft.spec, points, target.point);
   update_failover_pins(draft.retention.edit_value(), points);
   if (target.cause == TrimCause::kInitialCopy) draft.state.edit_value().set_has_offered_point(true);
-  const bool is_size_limited = target.cause == TrimCause::kSize && draft.state->has_offered_point();
   if (is_size_limited != draft.state->is_size_limited()) draft.state.edit_value().set_is_size_limited(is_size_limited);
 }
 
 void Trimmer::refresh_retention(GroupDraft& draft) {
   const OfferedPoints& points = group_.copies.get_points();
   if (draft.retention->pins().empty() && draft.retention->trim_cut().overrides().empty()) return;
+  const MonotonicTime now = group_.runtime.get_monotonic_time();
+  if (now < next_refresh_time_) return;
+  next_refresh_time_ = now + draft.retention->pins_size() * kRefreshIntervalPerPin;
   pb::Retention retention = *draft.retention;
   // A stream that was behind the trim point has caught up far enough to release a segment.
   const Gsn trim_gsn = from_proto(retention.trim_point());
@@ -154,9 +163,11 @@ void Trimmer::sample_age(GroupDraft& draft) {
   const std::optional<Point> newest = group_.copies.get_points().find_newest_label();
   if (!newest || (!samples.empty() && newest->gsn <= from_proto(samples.rbegin()->point().gsn()))) return;
   pb::CoordinatorState& state = draft.state.edit_value();
-  const Gsn trim_gsn = from_proto(draft.retention->trim_point());
+  const std::vector<KeptPoint> kept_points = list_kept_points(*draft.retention);
+  const Gsn oldest_gsn =
+      kept_points.empty() ? from_proto(draft.retention->trim_point()) : kept_points.front().point.gsn;
   erase_elements(*state.mutable_age_samples(), [&](const pb::CoordinatorState::AgeSample& sample) {
-    return from_proto(sample.point().gsn()) <= trim_gsn;
+    return from_proto(sample.point().gsn()) <= oldest_gsn;
   });
   pb::CoordinatorState::AgeSample& sample = *state.add_age_samples();
   sample.set_elapsed_us(elapsed.count());

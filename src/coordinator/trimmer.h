@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "coordinator/group_context.h"
+#include "coordinator/thinner.h"
 
 namespace tidemark::coordinator {
 
@@ -30,6 +31,8 @@ class Trimmer {
   void sample_age(GroupDraft& draft);
 
   GroupContext& group_;
+  Thinner thinner_{group_};
+  MonotonicTime next_refresh_time_;
   // The journal's growth, as a sum that decays exponentially.
   double recent_growth_bytes_ = 0;
   double extra_headroom_bytes_ = 0;  // Likewise decays.

@@ -220,7 +220,6 @@ Status BlockStore::write_zeros(VolumeId volume_id, Extent extent) {
     if (chunk_number == ChunkDescriptor::kZeroChunk) continue;
     if (!chunk_number && chunk_part.length == kChunkBytes) {
       table_.add_zero_chunk(volume_id, chunk_part.offset);
-      record_change(volume_id, chunk_part);
       continue;
     }
     for (const Extent part : split_extent(chunk_part, kSectorCoverageBytes)) {
@@ -273,7 +272,6 @@ Status BlockStore::write_in_sector(VolumeId volume_id, Extent extent, ByteSpan s
     cursor = end;
   }
   table_.update_sector(address / kSectorCoverageBytes, *sector);
-  record_change(volume_id, extent);
   if (table_.get_modified_sectors().size() < kMaximumModifiedSectors) return {};
   return record_failure(commit_changes());
 }
@@ -288,42 +286,20 @@ Status BlockStore::write_data(BlockState slot, uint64_t address, ByteSpan source
   return iterator->second->write(address % kDataFileBytes, source);
 }
 
-std::shared_ptr<ChangedBlocks> BlockStore::track_changes() {
-  auto changes = std::make_shared<ChangedBlocks>();
-  const std::scoped_lock lock(write_mutex_);
-  std::erase_if(change_trackers_, [](const auto& tracker) { return tracker.expired(); });
-  change_trackers_.push_back(changes);
-  return changes;
-}
-
-void BlockStore::record_change(VolumeId volume_id, Extent extent) {
-  for (const auto& tracker : change_trackers_) {
-    if (const auto changes = tracker.lock()) changes->add_extent(volume_id, extent);
-  }
-}
-
 Status BlockStore::flush() {
   const std::scoped_lock lock(write_mutex_);
   RETURN_IF_ERROR(write_status_);
   return record_failure(commit_changes());
 }
 
-Status BlockStore::release_chunk(const ChunkDescriptor& chunk) {
-  if (chunk.chunk_number == ChunkDescriptor::kZeroChunk) return {};
-  RETURN_IF_ERROR(write_zeros(chunk.volume_id, {chunk.offset, kChunkBytes}));
-  RETURN_IF_ERROR(flush());
-  // A flush frees only long extents.
+Status BlockStore::deallocate_chunk(VolumeId volume_id, uint64_t offset) {
+  const std::optional<uint32_t> chunk_number = table_.find_chunk_number(volume_id, offset);
+  if (!chunk_number || *chunk_number == ChunkDescriptor::kZeroChunk) return {};
   const std::scoped_lock lock(write_mutex_);
   for (const BlockState slot : kSlots) {
-    RETURN_IF_ERROR(deallocate_blocks(slot, {{get_address(chunk.chunk_number, 0), kChunkBytes}}));
+    RETURN_IF_ERROR(deallocate_blocks(slot, {{get_address(*chunk_number, 0), kChunkBytes}}));
   }
   return measure_allocated_bytes();
-}
-
-Status BlockStore::scrub_directory() {
-  RETURN_IF_ERROR(flush());
-  const std::scoped_lock lock(write_mutex_);
-  return table_.scrub_directory();
 }
 
 Status BlockStore::commit_changes() {

@@ -1,4 +1,5 @@
-// Sparse, checksummed 4 KiB blocks of any number of volumes: the storage of a replica, a pin or an overlay.
+// Sparse, checksummed 4 KiB blocks of any number of volumes: the storage of an overlay, and of the replica and the pins
+// of a 0.3.0 journal.
 #pragma once
 
 #include <atomic>
@@ -10,7 +11,6 @@
 #include <span>
 
 #include "journal/block_table.h"
-#include "journal/changed_blocks.h"
 #include "journal/extents.h"
 
 namespace tidemark::journal {
@@ -57,12 +57,8 @@ class BlockStore {
   // Reads of the blocks fail with kLostDataError until they are written again. They are listed as data.
   Status mark_lost(VolumeId volume_id, Extent extent);
   Status flush();
-  // Durably makes the chunk zeros and frees all of its data.
-  Status release_chunk(const ChunkDescriptor& chunk);
-  // Flushes, then rewrites the chunk directory if its file is damaged.
-  Status scrub_directory();
-  // While the result has an owner, it receives the blocks of each write, once reads return the new content.
-  std::shared_ptr<ChangedBlocks> track_changes();
+  // Frees the data of the chunk that contains `offset`, which must not be read again.
+  Status deallocate_chunk(VolumeId volume_id, uint64_t offset);
 
  private:
   // The table entries of one sector's blocks, and the address of the first block in the data files.
@@ -90,7 +86,6 @@ class BlockStore {
   Status write_in_sector(VolumeId volume_id, Extent extent, ByteSpan source, WriteMode mode,
                          BlockState empty_state = BlockState::kZeros);
   Status write_data(BlockState slot, uint64_t address, ByteSpan source);
-  void record_change(VolumeId volume_id, Extent extent);
   Status commit_changes();
   Status deallocate_blocks(BlockState slot, const std::vector<Extent>& addresses);
   Status measure_allocated_bytes();
@@ -109,7 +104,6 @@ class BlockStore {
   std::mutex write_mutex_;
   std::map<std::string, std::shared_ptr<File>> unsynced_files_;
   std::set<std::string> synced_paths_;  // Data files whose directory entries are known to be durable.
-  std::vector<std::weak_ptr<ChangedBlocks>> change_trackers_;
   Status write_status_;
 };
 

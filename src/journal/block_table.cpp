@@ -133,12 +133,6 @@ Status BlockTable::commit() {
   return {};
 }
 
-Status BlockTable::scrub_directory() {
-  pb::ChunkDirectory message;
-  const Status status = read_metadata_file(directory_.file_system, directory_.get_path(kDirectoryName), message);
-  return has_error_code(status, ErrorCode::kCorruption) ? write_directory() : status;
-}
-
 Status BlockTable::write_modified_sectors() {
   ASSIGN_OR_RETURN(const auto file, file_.open(OpenMode::kCreateIfMissing));
   std::vector<TableSector> adjacent_sectors;

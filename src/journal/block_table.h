@@ -83,8 +83,6 @@ class BlockTable {
   void update_sector(uint64_t sector_number, const ModifiedSector& sector);
   const std::map<uint64_t, ModifiedSector>& get_modified_sectors() const { return modified_sectors_; }
   Status commit();
-  // Rewrites the chunk directory if its file is damaged. There must be no uncommitted change.
-  Status scrub_directory();
 
  private:
   Status load_page(uint64_t first_sector_number, SectorPage& page) const;

@@ -10,20 +10,17 @@ constexpr size_t kMaximumDamageCount = 256;
 
 }  // namespace
 
-void DamageLog::record_block_damage(VolumeId volume_id, Extent extent) {
-  add_damage({.blocks = VolumeExtent{volume_id, extent}});
-}
+void DamageLog::record_layer_damage(const IndexKey& record) { add_damage({.record = record}); }
 
-void DamageLog::record_log_damage(const Segment& segment, uint64_t file_offset, std::optional<VolumeExtent> record) {
+void DamageLog::record_log_damage(const Segment& segment, uint64_t file_offset, std::optional<IndexKey> record) {
   const Result<std::vector<LogSpan>> spans = load_spans_or_record_damage(segment, *this);
   if (!spans) return;
   const auto span = std::ranges::upper_bound(*spans, file_offset, {}, &LogSpan::end_offset);
   TIDEMARK_CHECK(span != spans->begin() && span != spans->end(), "file_offset={}", file_offset);
   const LogSpan& previous = *std::prev(span);
-  if (record) record->extent = round_outwards(record->extent, kBlockBytes);
   add_damage({.span = DamagedSpan{segment.descriptor.id, make_extent(previous.end_offset, span->end_offset),
                                   previous.last_position, span->last_position},
-              .blocks = record});
+              .record = record});
 }
 
 void DamageLog::record_unrepairable_damage(std::string reason) {
@@ -35,7 +32,7 @@ void DamageLog::add_damage(Damage damage) {
   if (!damages_.empty() && !damages_.front().unrepairable_reason.empty()) return;
   if (damage.unrepairable_reason.empty()) {
     const auto is_same = [&](const Damage& other) {
-      return other.span == damage.span && other.blocks == damage.blocks;
+      return other.span == damage.span && other.record == damage.record;
     };
     if (std::ranges::any_of(damages_, is_same)) return;
     if (damages_.size() == kMaximumDamageCount) {
@@ -64,15 +61,15 @@ void DamageLog::remove_segment_damage(uint32_t first_segment_id, uint32_t end_se
   });
 }
 
-std::vector<VolumeExtent> DamageLog::take_block_damages() {
+std::vector<IndexKey> DamageLog::take_layer_damages() {
   const std::scoped_lock lock(mutex_);
-  std::vector<VolumeExtent> extents;
-  const auto is_in_store = [](const Damage& damage) { return damage.blocks && !damage.span; };
+  std::vector<IndexKey> records;
+  const auto is_in_layer = [](const Damage& damage) { return damage.record && !damage.span; };
   for (const Damage& damage : damages_) {
-    if (is_in_store(damage)) extents.push_back(*damage.blocks);
+    if (is_in_layer(damage)) records.push_back(*damage.record);
   }
-  std::erase_if(damages_, is_in_store);
-  return extents;
+  std::erase_if(damages_, is_in_layer);
+  return records;
 }
 
 void DamageLog::record_run_damage(uint64_t run_id) {
@@ -115,7 +112,10 @@ Status verify_frame_data(const Frame& frame, const Segment& segment, DamageLog& 
   for (const Record& record : frame.batch.list_records()) {
     if (compute_crc32c(record.stored_bytes) == record.header.stored_checksum) continue;
     damage_log.record_log_damage(segment, frame.offset,
-                                 VolumeExtent{record.header.volume_id, record.header.get_extent()});
+                                 IndexKey{record.header.volume_id,
+                                          record.header.length,
+                                          record.header.offset,
+                                          {frame.batch.get_header().term, record.header.index}});
   }
   status.error().message += " in path=" + segment.file->get_path();
   return status;

@@ -12,13 +12,6 @@
 
 namespace tidemark::journal {
 
-struct VolumeExtent {
-  bool operator==(const VolumeExtent&) const = default;
-
-  VolumeId volume_id = 0;
-  Extent extent;
-};
-
 // The batches of one span, (after, last].
 struct DamagedSpan {
   bool operator==(const DamagedSpan&) const = default;
@@ -33,24 +26,24 @@ struct DamagedSpan {
 struct Damage {
   uint64_t id = 0;
   std::optional<DamagedSpan> span;
-  std::optional<VolumeExtent> blocks;  // Of a block store, or written by a damaged record in `span`.
+  std::optional<IndexKey> record;  // In a layer, or in `span` if that is set.
   std::string unrepairable_reason;
 };
 
 // Thread-safe.
 class DamageLog {
  public:
-  void record_block_damage(VolumeId volume_id, Extent extent);
-  // May read the segment's footer. `record` is the extent of the damaged record, if its header is intact.
-  void record_log_damage(const Segment& segment, uint64_t file_offset, std::optional<VolumeExtent> record);
+  void record_layer_damage(const IndexKey& record);
+  // May read the segment's footer. `record` is the key of the damaged record, if its header is intact.
+  void record_log_damage(const Segment& segment, uint64_t file_offset, std::optional<IndexKey> record);
   void record_unrepairable_damage(std::string reason);
   std::optional<Damage> get_oldest_damage() const;
   void remove_damage(uint64_t damage_id);
   // Removes the damage of segments in [first_segment_id, end_segment_id).
   void remove_segment_damage(uint32_t first_segment_id, uint32_t end_segment_id);
 
-  // Removes and returns the damage of block stores.
-  std::vector<VolumeExtent> take_block_damages();
+  // Removes and returns the damaged records of layers.
+  std::vector<IndexKey> take_layer_damages();
 
   // See lost_data.h.
   void set_accepts_losses(bool accepts_losses) { accepts_losses_ = accepts_losses; }

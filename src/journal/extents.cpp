@@ -18,4 +18,10 @@ void append_extent(std::vector<Extent>& extents, Extent extent) {
   }
 }
 
+ExtentSet make_extent_set(const std::vector<Extent>& extents) {
+  ExtentSet set;
+  for (const Extent extent : extents) set.add(extent);
+  return set;
+}
+
 }  // namespace tidemark::journal

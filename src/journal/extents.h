@@ -29,6 +29,8 @@ std::vector<Extent> split_extent(Extent extent, uint64_t unit);
 // Appends `extent` to an ascending list, merging it with the last element if they are adjacent.
 void append_extent(std::vector<Extent>& extents, Extent extent);
 
+ExtentSet make_extent_set(const std::vector<Extent>& extents);
+
 // Part of a longer ascending list.
 struct ExtentListing {
   std::vector<Extent> extents;

@@ -22,7 +22,7 @@ Status decode_versioned(ByteSpan bytes, std::string_view source, google::protobu
   uint16_t version = 0;
   if (bytes.size() >= sizeof(version)) {
     std::memcpy(&version, bytes.data(), sizeof(version));
-    RETURN_IF_ERROR(check_format_version(version, source, kChainedPinsVersion));
+    RETURN_IF_ERROR(check_format_version(version, source, kLayersVersion));
     const ByteSpan body = bytes.subspan(sizeof(version));
     if (message.ParseFromArray(body.data(), static_cast<int>(body.size()))) return {};
   }

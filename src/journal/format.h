@@ -15,9 +15,9 @@
 
 namespace tidemark::journal {
 
-// Of every file and message except segments, and those that hold a manifest with several pins.
+// Of every file and message except segments, and those that hold a manifest.
 inline constexpr uint16_t kFormatVersion = 1;
-inline constexpr uint16_t kChainedPinsVersion = 2;
+inline constexpr uint16_t kLayersVersion = 3;
 inline constexpr uint64_t kBlockBytes = 4096;
 inline constexpr Extent kWholeVolume{0, uint64_t{1} << 63};
 

@@ -1,15 +1,20 @@
 #include "journal/image_reader.h"
 
+#include <ranges>
+
+#include "base/units.h"
 #include "io/parallel_for.h"
 #include "journal/record_reader.h"
 #include "journal/stream_journal.h"
+#include "journal/version_window.h"
 
 namespace tidemark::journal {
 namespace {
 
 // Per run or block store.
 constexpr size_t kMaximumListedExtents = 4096;
-constexpr size_t kMinimumContiguousReadBytes = 16 * kBlockBytes;
+// A longer changed extent may be a discard of mostly unused space.
+constexpr uint64_t kLongExtentBytes = kMebibyte;
 // A read is divided into parallel parts of about this many decoded records, where a delta counts as kDeltaCost.
 constexpr size_t kRecordsPerParallelPart = 16;
 constexpr size_t kDeltaCost = 4;
@@ -19,7 +24,7 @@ std::vector<uint64_t> list_part_bounds(const std::vector<Piece>& pieces, Extent 
   std::vector<uint64_t> bounds{range.offset};
   size_t cost = 0;
   for (const Piece& piece : pieces) {
-    if (piece.store != nullptr || piece.is_zeros()) continue;
+    if (!piece.entry.has_data()) continue;
     if (cost >= kRecordsPerParallelPart) {
       bounds.push_back(piece.extent.offset);
       cost = 0;
@@ -30,44 +35,60 @@ std::vector<uint64_t> list_part_bounds(const std::vector<Piece>& pieces, Extent 
   return bounds;
 }
 
-}  // namespace
-
-void ImageReader::add_pin_layers(Gsn first, Gsn end, std::vector<Layer>& layers) const {
-  for (const auto& [pin, store] : view_.layout->list_pin_stores()) {
-    if (pin >= first && pin < end) layers.push_back({.store = store.get()});
+template <typename T>
+Result<T> record_legacy_damage(const View& view, Result<T> result) {
+  if (has_error_code(result, ErrorCode::kCorruption)) {
+    view.damage_log->record_unrepairable_damage(std::string(kLegacyDamageReason));
   }
+  return result;
 }
 
-std::vector<ImageReader::Layer> ImageReader::list_layers(Gsn at, Gsn replica_gsn) const {
+}  // namespace
+
+std::vector<ImageReader::Source> ImageReader::list_sources(Gsn at, Gsn log_start) const {
   const std::vector<Revert> reverts = view_.list_reverts();
-  std::vector<Layer> layers;
+  std::vector<Source> sources;
   while (true) {
-    if (view_.layout->pins.contains(at)) add_pin_layers(at, kMaximumGsn, layers);
     const auto next_revert = std::ranges::upper_bound(reverts, at, {}, &Revert::gsn);
-    if (next_revert == reverts.begin() || std::prev(next_revert)->gsn <= replica_gsn) break;
-    layers.push_back({.after = std::prev(next_revert)->gsn, .at = at});
+    if (next_revert == reverts.begin() || std::prev(next_revert)->gsn <= log_start) break;
+    sources.push_back({SourceKind::kLog, std::prev(next_revert)->gsn, at});
     at = std::prev(next_revert)->target;
   }
-  if (at > replica_gsn) layers.push_back({.after = replica_gsn, .at = at});
-  return layers;
+  if (at > log_start) sources.push_back({SourceKind::kLog, log_start, at});
+  sources.push_back({SourceKind::kLayers, {}, at});
+  if (const std::optional<LegacyStores>& legacy = view_.layout->legacy) {
+    for (BlockStore* store : legacy->list_pin_stores(at)) {
+      sources.push_back({.kind = SourceKind::kLegacyStore, .legacy_store = store});
+    }
+    sources.push_back({.kind = SourceKind::kLegacyStore, .legacy_store = legacy->replica.get()});
+  }
+  return sources;
 }
 
 template <typename Visitor>
-Status ImageReader::visit_runs(const Layer& layer, Visitor visit) const {
-  for (auto segment = view_.tail.rbegin(); segment != view_.tail.rend(); ++segment) {
-    const SegmentDescriptor& descriptor = (*segment)->descriptor;
-    if (descriptor.start.last_gsn >= layer.at || descriptor.total.last_gsn <= layer.after) continue;
-    for (auto run = (*segment)->runs.rbegin(); run != (*segment)->runs.rend(); ++run) {
+Status ImageReader::visit_runs(const Source& source, Visitor visit) const {
+  if (source.kind == SourceKind::kLayers) {
+    for (const auto& layer : std::views::reverse(view_.layout->layers)) {
+      ASSIGN_OR_RETURN(const bool continues,
+                       visit([&](IndexScan& scan) { return scan_layer(*layer, scan, *view_.damage_log); }));
+      if (!continues) break;
+    }
+    return {};
+  }
+  for (const auto& segment : std::views::reverse(view_.tail)) {
+    const SegmentDescriptor& descriptor = segment->descriptor;
+    if (descriptor.start.last_gsn >= source.at || descriptor.total.last_gsn <= source.after) continue;
+    for (const auto& run : std::views::reverse(segment->runs)) {
       ASSIGN_OR_RETURN(const bool continues, visit([&](IndexScan& scan) -> Status {
-                         (*run)->scan(scan);
+                         run->scan(scan);
                          return {};
                        }));
       if (!continues) return {};
     }
   }
-  for (auto run = view_.layout->runs.rbegin(); run != view_.layout->runs.rend(); ++run) {
-    const Result<bool> continues = visit([&](IndexScan& scan) { return run->scan(scan); });
-    if (has_error_code(continues, ErrorCode::kCorruption)) view_.damage_log->record_run_damage(run->descriptor.id);
+  for (const IndexRun& run : std::views::reverse(view_.layout->runs)) {
+    const Result<bool> continues = visit([&](IndexScan& scan) { return run.scan(scan); });
+    if (has_error_code(continues, ErrorCode::kCorruption)) view_.damage_log->record_run_damage(run.descriptor.id);
     RETURN_IF_ERROR(continues);
     if (!*continues) break;
   }
@@ -77,42 +98,62 @@ Status ImageReader::visit_runs(const Layer& layer, Visitor visit) const {
 Result<std::vector<Piece>> ImageReader::resolve(Gsn at, Extent range) const {
   std::vector<Piece> pieces;
   ExtentSet unpatched(range);
-  for (auto patch = view_.layout->patches.rbegin(); patch != view_.layout->patches.rend(); ++patch) {
-    if (patch->volume_id != volume_id_) continue;
-    ExtentSet patched;
-    unpatched.remove(patch->extent, [&](Extent part) { patched.add(part); });
-    RETURN_IF_ERROR(resolve_layers(list_layers(at, patch->gsn), std::move(patched), pieces));
+  if (const std::optional<LegacyStores>& legacy = view_.layout->legacy) {
+    for (const Patch& patch : std::views::reverse(legacy->patches)) {
+      if (patch.volume_id != volume_id_) continue;
+      ExtentSet patched;
+      unpatched.remove(patch.extent, [&](Extent part) { patched.add(part); });
+      RETURN_IF_ERROR(resolve_sources(list_sources(at, patch.gsn), std::move(patched), pieces));
+    }
   }
-  RETURN_IF_ERROR(resolve_layers(list_layers(at, view_.layout->applied_gsn), std::move(unpatched), pieces));
+  RETURN_IF_ERROR(resolve_sources(list_sources(at, view_.layout->applied_gsn), std::move(unpatched), pieces));
   std::ranges::sort(pieces, {}, [](const Piece& piece) { return piece.extent.offset; });
   return pieces;
 }
 
-Status ImageReader::resolve_layers(const std::vector<Layer>& layers, ExtentSet holes,
-                                   std::vector<Piece>& pieces) const {
-  for (const Layer& layer : layers) {
+Result<ExtentListing> ImageReader::list_legacy_extents(BlockStore& store, Extent range, BlockFilter filter,
+                                                       size_t maximum_count) const {
+  const Extent unconverted = view_.layout->legacy.value().clip_to_unconverted(volume_id_, range);
+  if (unconverted.length == 0) return ExtentListing{.next_offset = range.get_end()};
+  return record_legacy_damage(view_, store.list_extents(volume_id_, unconverted, filter, maximum_count));
+}
+
+Status ImageReader::resolve_sources(const std::vector<Source>& sources, ExtentSet holes,
+                                    std::vector<Piece>& pieces) const {
+  for (const Source& source : sources) {
     if (holes.is_empty()) return {};
-    if (layer.store == nullptr) {
-      RETURN_IF_ERROR(resolve_records(layer, holes, pieces));
+    if (source.kind != SourceKind::kLegacyStore) {
+      RETURN_IF_ERROR(resolve_records(source, holes, pieces));
       continue;
     }
-    ASSIGN_OR_RETURN(const ExtentListing listing,
-                     layer.store->list_extents(volume_id_, holes.get_bounds(), BlockFilter::kDataAndZeros));
+    ASSIGN_OR_RETURN(const ExtentListing listing, list_legacy_extents(*source.legacy_store, holes.get_bounds(),
+                                                                      BlockFilter::kDataAndZeros, SIZE_MAX));
     for (const Extent extent : listing.extents) {
-      holes.remove(extent, [&](Extent part) { pieces.push_back({.extent = part, .store = layer.store}); });
+      holes.remove(extent,
+                   [&](Extent part) { pieces.push_back({.extent = part, .legacy_store = source.legacy_store}); });
     }
   }
-  for (const Extent hole : holes.list_extents()) pieces.push_back({.extent = hole, .store = view_.replica.get()});
+  for (const Extent hole : holes.list_extents()) pieces.push_back({.extent = hole});
   return {};
 }
 
-Status ImageReader::resolve_records(const Layer& layer, ExtentSet& holes, std::vector<Piece>& pieces) const {
-  return visit_runs(layer, [&](const auto& scan_run) -> Result<bool> {
-    IndexScan scan{.volume_id = volume_id_, .range = holes.get_bounds(), .after = layer.after, .at = layer.at};
+Piece ImageReader::make_piece(const IndexEntry& entry, Extent part) const {
+  Piece piece{part, entry};
+  const auto repair = view_.layout->repairs.find(entry.key);
+  if (repair == view_.layout->repairs.end()) return piece;
+  if (repair->second.empty()) return {part, {.key = entry.key, .checksum = kLostRecordChecksum}};
+  piece.entry.delta_depth = 0;
+  piece.repaired_data = &repair->second;
+  return piece;
+}
+
+Status ImageReader::resolve_records(const Source& source, ExtentSet& holes, std::vector<Piece>& pieces) const {
+  return visit_runs(source, [&](const auto& scan_run) -> Result<bool> {
+    IndexScan scan{.volume_id = volume_id_, .range = holes.get_bounds(), .after = source.after, .at = source.at};
     RETURN_IF_ERROR(scan_run(scan));
     std::ranges::sort(scan.matches, std::greater(), [](const IndexEntry& entry) { return entry.key.gsn; });
     for (const IndexEntry& entry : scan.matches) {
-      holes.remove(entry.key.get_extent(), [&](Extent part) { pieces.push_back({.extent = part, .entry = entry}); });
+      holes.remove(entry.key.get_extent(), [&](Extent part) { pieces.push_back(make_piece(entry, part)); });
     }
     return !holes.is_empty();
   });
@@ -120,24 +161,23 @@ Status ImageReader::resolve_records(const Layer& layer, ExtentSet& holes, std::v
 
 Status ImageReader::read_pieces(std::span<const Piece> pieces, uint64_t offset, MutableByteSpan destination) const {
   const Extent range{offset, destination.size()};
-  std::vector<std::pair<BlockStore*, std::vector<Extent>>> extents_by_store;
   std::vector<RecordRead> record_reads;
   std::vector<Piece> base_pieces;
   auto piece = std::ranges::upper_bound(pieces, offset, {}, [](const Piece& each) { return each.extent.get_end(); });
   for (; piece != pieces.end() && piece->extent.offset < range.get_end(); ++piece) {
     const Extent part = intersect_extents(piece->extent, range);
     const MutableByteSpan bytes = destination.subspan(part.offset - offset, part.length);
-    if (piece->is_zeros()) {
-      std::ranges::fill(bytes, 0);
-    } else if (piece->store == nullptr && piece->entry.is_lost()) {
+    if (piece->legacy_store != nullptr) {
+      RETURN_IF_ERROR(record_legacy_damage(view_, piece->legacy_store->read(volume_id_, part.offset, bytes)));
+    } else if (piece->repaired_data != nullptr) {
+      std::copy_n(piece->repaired_data->data() + (part.offset - piece->entry.key.offset), part.length, bytes.data());
+    } else if (piece->entry.is_lost()) {
       return make_error(kLostDataError, "the record gsn={} at offset={} was lost to corruption", piece->entry.key.gsn,
                         part.offset);
-    } else if (piece->store == nullptr) {
-      record_reads.push_back({piece->entry, part.offset, bytes});
+    } else if (piece->entry.is_zeros()) {
+      std::ranges::fill(bytes, 0);
     } else {
-      auto group = std::ranges::find(extents_by_store, piece->store, [](const auto& each) { return each.first; });
-      if (group == extents_by_store.end()) group = extents_by_store.insert(group, {piece->store, {}});
-      append_extent(group->second, part);
+      record_reads.push_back({piece->entry, part.offset, bytes});
     }
     if (piece->is_delta()) {
       ASSIGN_OR_RETURN(const std::vector<Piece> base, resolve(get_predecessor(piece->entry.key.gsn), part));
@@ -145,31 +185,33 @@ Status ImageReader::read_pieces(std::span<const Piece> pieces, uint64_t offset, 
     }
   }
   if (!base_pieces.empty()) RETURN_IF_ERROR(read_pieces(base_pieces, offset, destination));
-  RETURN_IF_ERROR(read_records(view_, std::move(record_reads)));
-  for (const auto& [store, extents] : extents_by_store) {
-    RETURN_IF_ERROR(store->read(volume_id_, extents, offset, destination));
-  }
-  return {};
+  return read_records(view_, std::move(record_reads));
 }
 
 Result<IndexEntry> ImageReader::find_entry(const IndexKey& key) const {
   ExtentSet holes(key.get_extent());
   std::vector<Piece> pieces;
-  RETURN_IF_ERROR(resolve_records({.after = get_predecessor(key.gsn), .at = key.gsn}, holes, pieces));
+  RETURN_IF_ERROR(resolve_records({SourceKind::kLog, get_predecessor(key.gsn), key.gsn}, holes, pieces));
   if (pieces.size() == 1 && pieces.front().entry.key.has_same_extent(key)) return pieces.front().entry;
   return make_error(ErrorCode::kCorruption, "the index has no record gsn={} at offset={}", key.gsn, key.offset);
 }
 
+Result<std::vector<IndexEntry>> ImageReader::list_log_entries(Gsn at) const {
+  const Source log{SourceKind::kLog, view_.layout->applied_gsn, at};
+  std::vector<IndexEntry> entries;
+  RETURN_IF_ERROR(visit_runs(log, [&](const auto& scan_run) -> Result<bool> {
+    IndexScan scan{
+        .volume_id = volume_id_, .range = kWholeVolume, .after = log.after, .at = at, .includes_all_versions = true};
+    RETURN_IF_ERROR(scan_run(scan));
+    entries.insert(entries.end(), scan.matches.begin(), scan.matches.end());
+    return true;
+  }));
+  std::sort(entries.begin(), entries.end());
+  return entries;
+}
+
 Status ImageReader::read(Gsn at, uint64_t offset, MutableByteSpan destination) const {
-  ASSIGN_OR_RETURN(std::vector<Piece> pieces, resolve(at, {offset, destination.size()}));
-  const auto is_in_replica = [&](const Piece& piece) { return piece.store == view_.replica.get(); };
-  uint64_t replica_bytes = 0;
-  for (const Piece& piece : pieces) replica_bytes += is_in_replica(piece) ? piece.extent.length : 0;
-  // Skipping the superseded blocks would defeat the kernel's read-ahead. During a trim they may be torn.
-  if (pieces.size() > 1 && replica_bytes >= std::max(kMinimumContiguousReadBytes, destination.size() / 4) &&
-      view_.layout->applying_segment_count == 0 && view_.replica->read(volume_id_, offset, destination)) {
-    std::erase_if(pieces, is_in_replica);
-  }
+  ASSIGN_OR_RETURN(const std::vector<Piece> pieces, resolve(at, {offset, destination.size()}));
   const std::vector<uint64_t> bounds = list_part_bounds(pieces, {offset, destination.size()});
   return run_in_parallel(bounds.size() - 1, [&](size_t index) {
     return read_pieces(pieces, bounds[index],
@@ -178,49 +220,83 @@ Status ImageReader::read(Gsn at, uint64_t offset, MutableByteSpan destination) c
 }
 
 // Two images differ only in the records between them, where a revert among those moves the lower bound down to its
-// target, and in the blocks that trimming has moved from such records to the pins between these bounds.
-Result<ExtentListing> ImageReader::list_changed_extents(Gsn since, Gsn at, Extent range) const {
+// target.
+Result<ExtentListing> ImageReader::list_written_extents(Gsn since, Gsn at, Extent range) const {
   if (since == at) return ExtentListing{.next_offset = range.get_end()};
   if (since > at) std::swap(since, at);
   const std::vector<Revert> reverts = view_.list_reverts();
   for (auto revert = reverts.rbegin(); revert != reverts.rend() && revert->gsn > since; ++revert) {
     if (revert->gsn <= at) since = std::min(since, revert->target);
   }
-  std::vector<Layer> layers{{.after = std::max(since, view_.layout->applied_gsn), .at = at}};
-  add_pin_layers(since, at, layers);
-  return list_layer_extents(layers, range, BlockFilter::kDataAndZeros);
+  std::vector<Source> sources{{SourceKind::kLog, std::max(since, view_.layout->applied_gsn), at},
+                              {SourceKind::kLayers, since, at}};
+  if (const std::optional<LegacyStores>& legacy = view_.layout->legacy) {
+    for (BlockStore* store : legacy->list_pin_stores(since, at)) {
+      sources.push_back({.kind = SourceKind::kLegacyStore, .legacy_store = store});
+    }
+  }
+  bool has_zeros_record = false;
+  return list_source_extents(sources, range, BlockFilter::kDataAndZeros, has_zeros_record);
+}
+
+Result<ExtentListing> ImageReader::list_changed_extents(Gsn since, Gsn at, Extent range) const {
+  ASSIGN_OR_RETURN(ExtentListing listing, list_written_extents(since, at, range));
+  const auto first_long =
+      std::ranges::find_if(listing.extents, [](Extent each) { return each.length > kLongExtentBytes; });
+  if (first_long == listing.extents.end()) return listing;
+  ExtentSet zeros_in_both(make_extent(first_long->offset, listing.next_offset));
+  for (const Gsn gsn : {since, at}) {
+    ASSIGN_OR_RETURN(const ExtentListing data,
+                     list_data_extents(gsn, make_extent(first_long->offset, listing.next_offset)));
+    for (const Extent extent : data.extents) zeros_in_both.remove(extent);
+    listing.next_offset = data.next_offset;
+  }
+  ExtentSet changed = make_extent_set(listing.extents);
+  changed.remove(zeros_in_both);
+  changed.clip(make_extent(range.offset, listing.next_offset));
+  listing.extents = changed.list_extents();
+  return listing;
 }
 
 Result<ExtentListing> ImageReader::list_data_extents(Gsn at, Extent range) const {
-  std::vector<Layer> layers = list_layers(at, view_.layout->applied_gsn);
-  layers.push_back({.store = view_.replica.get()});
-  return list_layer_extents(layers, range, BlockFilter::kData);
+  bool has_zeros_record = false;
+  ASSIGN_OR_RETURN(ExtentListing listing, list_source_extents(list_sources(at, view_.layout->applied_gsn), range,
+                                                              BlockFilter::kData, has_zeros_record));
+  if (!has_zeros_record || listing.extents.empty()) return listing;
+  const Extent bounds = make_extent(listing.extents.front().offset, listing.extents.back().get_end());
+  ASSIGN_OR_RETURN(const std::vector<Piece> pieces, resolve(at, bounds));
+  ExtentSet data = make_extent_set(listing.extents);
+  for (const Piece& piece : pieces) {
+    if (piece.is_zeros()) data.remove(piece.extent);
+  }
+  listing.extents = data.list_extents();
+  return listing;
 }
 
-Result<ExtentListing> ImageReader::list_layer_extents(const std::vector<Layer>& layers, Extent range,
-                                                      BlockFilter filter) const {
+Result<ExtentListing> ImageReader::list_source_extents(const std::vector<Source>& sources, Extent range,
+                                                       BlockFilter filter, bool& has_zeros_record) const {
   ExtentSet extents;
-  for (const Layer& layer : layers) {
-    if (layer.store != nullptr) {
+  for (const Source& source : sources) {
+    if (source.kind == SourceKind::kLegacyStore) {
       ASSIGN_OR_RETURN(const ExtentListing listing,
-                       layer.store->list_extents(volume_id_, range, filter, kMaximumListedExtents));
+                       list_legacy_extents(*source.legacy_store, range, filter, kMaximumListedExtents));
       for (const Extent extent : listing.extents) extents.add(extent);
       range = make_extent(range.offset, listing.next_offset);
       continue;
     }
-    RETURN_IF_ERROR(visit_runs(layer, [&](const auto& scan_run) -> Result<bool> {
-      IndexScan scan{volume_id_, range, layer.after, layer.at, kMaximumListedExtents};
+    RETURN_IF_ERROR(visit_runs(source, [&](const auto& scan_run) -> Result<bool> {
+      IndexScan scan{volume_id_, range, source.after, source.at, kMaximumListedExtents};
       RETURN_IF_ERROR(scan_run(scan));
       for (const IndexEntry& entry : scan.matches) {
+        has_zeros_record |= entry.is_zeros();
         if (filter == BlockFilter::kDataAndZeros || !entry.is_zeros()) extents.add(entry.key.get_extent());
       }
       range = scan.range;
       return true;
     }));
   }
-  ExtentListing listing{.next_offset = range.get_end()};
-  extents.remove(range, [&](Extent part) { listing.extents.push_back(part); });
-  return listing;
+  extents.clip(range);
+  return ExtentListing{extents.list_extents(), range.get_end()};
 }
 
 }  // namespace tidemark::journal

@@ -4,6 +4,20 @@
 
 namespace tidemark::journal {
 
+namespace {
+
+constexpr size_t kMaximumExaminedPerMatch = 256;
+
+}  // namespace
+
+bool VolumePosition::seek_volume(const std::set<VolumeId>& volume_ids) {
+  const auto next =
+      offset < kWholeVolume.get_end() ? volume_ids.lower_bound(volume_id) : volume_ids.upper_bound(volume_id);
+  if (next == volume_ids.end()) return false;
+  if (*next != volume_id) *this = {*next, 0};
+  return true;
+}
+
 RecordHeader IndexEntry::make_record_header() const {
   return {.index = key.gsn.index,
           .offset = key.offset,
@@ -19,12 +33,16 @@ bool IndexScan::add_matches(std::span<const IndexEntry> sorted_entries) {
     const IndexKey& key = entry.key;
     if (key.volume_id < volume_id) continue;
     if (key.volume_id > volume_id || key.offset >= range.get_end()) return false;
-    if (key.offset + key.length <= range.offset || key.gsn <= after || key.gsn > at) continue;
-    if (!matches.empty() && matches.back().key.has_same_extent(key)) {
-      matches.back() = entry;
-    } else if (matches.size() >= maximum_count && round_down(key.offset, kBlockBytes) > range.offset) {
+    const bool is_full = matches.size() >= maximum_count || stored_bytes >= maximum_stored_bytes ||
+                         ++examined_count / kMaximumExaminedPerMatch >= maximum_count;
+    if (is_full && round_down(key.offset, kBlockBytes) > range.offset) {
       range = make_extent(range.offset, round_down(key.offset, kBlockBytes));
       return false;
+    }
+    if (key.offset + key.length <= range.offset || key.gsn <= after || key.gsn > at) continue;
+    stored_bytes += entry.stored_length;
+    if (!includes_all_versions && !matches.empty() && matches.back().key.has_same_extent(key)) {
+      matches.back() = entry;
     } else {
       matches.push_back(entry);
     }

@@ -1,4 +1,4 @@
-// An index run on disk: an immutable B-tree of the entries of consecutive segments.
+// An index run on disk: an immutable B-tree of the entries of consecutive segments, or of a layer.
 #pragma once
 
 #include <array>
@@ -8,12 +8,23 @@
 #include "journal/format.h"
 #include "journal/index_entry.h"
 #include "journal/journal_cache.h"
+#include "journal/sequential_writer.h"
 
 namespace tidemark::journal {
 
 inline constexpr std::string_view kRunPrefix = "index-";
+inline constexpr std::string_view kLayerPrefix = "layer-";
 inline constexpr uint64_t kIndexPageBytes = 4096;
 inline constexpr size_t kItemsPerPage = 85;
+
+inline constexpr uint32_t kPagesPerParityPage = 64;
+
+enum class RunKind : uint8_t {
+  kLog,    // Damage is repaired from the log.
+  kLayer,  // Each kPagesPerParityPage pages are followed by their XOR, from which a read restores a damaged one.
+};
+
+std::string format_run_name(uint64_t run_id, RunKind kind);
 
 // Describes one child of an inner page.
 struct IndexFence {
@@ -52,41 +63,48 @@ struct RunDescriptor {
 
 // Thread-safe.
 struct IndexRun {
-  static IndexRun open(const Directory& directory, const RunDescriptor& descriptor);
+  static IndexRun open(const Directory& directory, const RunDescriptor& descriptor, RunKind kind);
 
   Status scan(IndexScan& scan) const;
-  // Returns the verified entries in up to `page_count` pages from `first_page_index`, bypassing the page cache.
+  // Returns the verified entries in up to `page_count` pages from `first_page_index`, bypassing the page cache. In a
+  // layer, the pages must share one parity page.
   Result<std::vector<IndexEntry>> read_entries(uint32_t first_page_index, uint32_t page_count) const;
+  // Rewrites the parity page of `page_index` if it is damaged.
+  Status scrub_parity_page(uint32_t page_index) const;
+  uint64_t get_file_bytes() const;
 
   RunDescriptor descriptor;
   std::shared_ptr<const CachedFile> file;
+  RunKind kind = RunKind::kLog;
 };
 
 // Writes a run in one sequential pass, in constant memory.
 class RunWriter {
  public:
-  static Result<RunWriter> create(const Directory& directory, const RunDescriptor& descriptor);
+  static Result<RunWriter> create(const Directory& directory, const RunDescriptor& descriptor, RunKind kind);
 
   // Entries must be added in key order.
   Status add_entry(const IndexEntry& entry);
-  // The run is durable on return.
-  Result<IndexRun> finish();
+  // Appends `trailer` to the file. The run, and every entry of its directory, is durable on return.
+  Result<IndexRun> finish(ByteSpan trailer = {});
 
  private:
-  RunWriter(Directory directory, const RunDescriptor& descriptor, std::shared_ptr<File> file)
-      : directory_(std::move(directory)), descriptor_(descriptor), file_(std::move(file)) {}
+  RunWriter(Directory directory, const RunDescriptor& descriptor, RunKind kind, SequentialWriter writer)
+      : directory_(std::move(directory)), descriptor_(descriptor), kind_(kind), writer_(std::move(writer)) {}
 
-  // Buffers the page of `items`, clears them and adds the page's fence to the level above.
+  // Writes the page of `items`, clears them and adds the page's fence to the level above.
   template <typename Item>
-  void emit_page(std::vector<Item>& items, uint16_t height);
-  Status write_buffered_pages();
+  Status emit_page(std::vector<Item>& items, uint16_t height);
+  Status write_parity_page();
 
   Directory directory_;
   RunDescriptor descriptor_;
-  std::shared_ptr<File> file_;
+  RunKind kind_;
+  SequentialWriter writer_;
+  IndexKey last_key_;
   std::vector<IndexEntry> leaf_entries_;
   std::vector<std::vector<IndexFence>> fences_by_height_;  // Element h describes pages of height h.
-  std::vector<uint8_t> buffered_pages_;
+  std::vector<uint8_t> parity_page_ = std::vector<uint8_t>(kIndexPageBytes);
 };
 
 }  // namespace tidemark::journal

@@ -1,6 +1,7 @@
 #include "journal/indexer.h"
 
 #include "base/units.h"
+#include "journal/compaction_policy.h"
 
 namespace tidemark::journal {
 namespace {
@@ -117,7 +118,7 @@ Result<std::optional<IndexRun>> Indexer::write_run(const SegmentList& segments, 
   const RunDescriptor descriptor{.id = allocate_run_id(),
                                  .after_gsn = segments.front()->descriptor.start.last_gsn,
                                  .last_gsn = segments.back()->descriptor.total.last_gsn};
-  ASSIGN_OR_RETURN(RunWriter writer, RunWriter::create(state_.get_directory(), descriptor));
+  ASSIGN_OR_RETURN(RunWriter writer, RunWriter::create(state_.get_directory(), descriptor, RunKind::kLog));
   for (const IndexEntry& entry : entries) {
     volume_ids.insert(volume_ids.end(), entry.key.volume_id);
     RETURN_IF_ERROR(writer.add_entry(entry));
@@ -182,12 +183,15 @@ Result<bool> Indexer::continue_merge() {
     const std::span<const IndexRun> inputs = choose_merge_inputs(layout->runs);
     const auto is_damaged = [&](const IndexRun& run) { return damage_log.is_run_damaged(run.descriptor.id); };
     if (inputs.empty() || std::ranges::any_of(inputs, is_damaged)) return false;
+    uint64_t output_bytes = 0;
+    for (const IndexRun& input : inputs) output_bytes += input.get_file_bytes();
+    if (output_bytes > get_write_budget_bytes(state_.get_available_bytes())) return false;
     const RunDescriptor descriptor{.id = allocate_run_id(),
                                    .tier = inputs.front().descriptor.tier + 1,
                                    .after_gsn = inputs.front().descriptor.after_gsn,
                                    .last_gsn = inputs.back().descriptor.last_gsn};
     const Directory& directory = state_.get_directory();
-    ASSIGN_OR_RETURN(RunWriter writer, RunWriter::create(directory, descriptor));
+    ASSIGN_OR_RETURN(RunWriter writer, RunWriter::create(directory, descriptor, RunKind::kLog));
     merge_ = std::make_unique<Merge>(inputs, std::move(writer),
                                      directory.get_path(format_numbered_name(kRunPrefix, descriptor.id)));
   }

@@ -1,22 +1,16 @@
 #include "journal/journal_state.h"
 
 #include "journal/segment_pool.h"
-#include "journal/staged_writer.h"
 #include "protocol/stream_summary.h"
 
 namespace tidemark::journal {
 namespace {
 
-constexpr std::string_view kPinPrefix = "pin-";
-
 Status write_manifest(const Directory& directory, const pb::JournalManifest& manifest) {
-  return write_metadata_file(directory.file_system, directory.get_path(kManifestName), manifest,
-                             get_manifest_version(manifest));
+  return write_metadata_file(directory.file_system, directory.get_path(kManifestName), manifest, kLayersVersion);
 }
 
 }  // namespace
-
-std::string format_pin_name(Gsn pin) { return fmt::format("{}{}", kPinPrefix, pin); }
 
 Status begin_initialization(const Directory& directory) {
   FileSystem& file_system = directory.file_system;
@@ -43,12 +37,17 @@ Status JournalState::load() {
   RETURN_IF_ERROR(read_metadata_file(directory_.file_system, directory_.get_path(kManifestName), manifest));
   // A killed process may have left a rename that is not durable.
   RETURN_IF_ERROR(directory_.sync());
+  if (!manifest.has_layers()) {
+    ASSIGN_OR_RETURN(manifest, upgrade_manifest(directory_, manifest));
+  }
   ASSIGN_OR_RETURN(Layout layout, decode_layout(manifest));
-  ASSIGN_OR_RETURN(auto replica, BlockStore::open(directory_.get_subdirectory(kReplicaName), make_damage_handler()));
   RETURN_IF_ERROR(reconcile_directory(layout));
-  if (layout.applying_segment_count != 0) RETURN_IF_ERROR(StagedWriter(directory_, layout, *replica).recover());
+  file_ids_.skip_ids_of(layout.layers);
+  dropped_zeros_gsn_ = from_proto(manifest.dropped_zeros_gsn());
   update_view([&](View& view, pb::StreamSummary&) {
-    view = {.layout = std::make_shared<Layout>(std::move(layout)), .replica = replica, .damage_log = damage_log_};
+    view.layer_usage = std::make_shared<LayerUsage>(measure_layers(layout.layers, layout.pins));
+    view.layout = std::make_shared<Layout>(std::move(layout));
+    view.damage_log = damage_log_;
   });
   return {};
 }
@@ -57,29 +56,27 @@ Result<Layout> JournalState::decode_layout(const pb::JournalManifest& manifest) 
   Layout layout{.applied_gsn = from_proto(manifest.applied_gsn()),
                 .floor_gsn = from_proto(manifest.floor_gsn()),
                 .first_tail_segment_id = static_cast<uint32_t>(manifest.first_tail_segment_id()),
-                .applying_segment_count = manifest.applying_segment_count(),
                 .reverts = decode_array<Revert>(manifest.reverts()),
                 .inherited_reverts = decode_array<Revert>(manifest.inherited_reverts()),
-                .patches = decode_array<Patch>(manifest.patches()),
-                .volume_ids = {manifest.volume_ids().begin(), manifest.volume_ids().end()}};
+                .volume_ids = {manifest.volume_ids().begin(), manifest.volume_ids().end()},
+                .needs_full_merge = manifest.needs_full_merge()};
   for (const SegmentDescriptor& descriptor : decode_array<SegmentDescriptor>(manifest.segments())) {
     layout.segments.push_back(std::make_shared<Segment>(Segment::open(directory_, descriptor)));
   }
   for (const RunDescriptor& descriptor : decode_array<RunDescriptor>(manifest.runs())) {
-    layout.runs.push_back(IndexRun::open(directory_, descriptor));
+    layout.runs.push_back(IndexRun::open(directory_, descriptor, RunKind::kLog));
   }
-  ASSIGN_OR_RETURN(layout.pins, open_pin_stores(manifest.pins()));
-  ASSIGN_OR_RETURN(layout.retired_pins, open_pin_stores(manifest.retired_pins()));
+  for (const LayerDescriptor& descriptor : decode_array<LayerDescriptor>(manifest.layers())) {
+    ASSIGN_OR_RETURN(layout.layers.emplace_back(), Layer::open(directory_, descriptor));
+  }
+  for (const Gsn pin : decode_array<Gsn>(manifest.pins())) layout.pins.insert(pin);
+  for (const pb::JournalManifest::Repair& repair : manifest.repairs()) {
+    layout.repairs.emplace(decode_array<IndexKey>(repair.key()).at(0), Buffer::copy_from(to_bytes(repair.data())));
+  }
+  if (manifest.has_legacy()) {
+    ASSIGN_OR_RETURN(layout.legacy, LegacyStores::open(directory_, manifest.legacy()));
+  }
   return layout;
-}
-
-Result<PinStores> JournalState::open_pin_stores(std::string_view encoded_pins) const {
-  PinStores stores;
-  for (const Gsn pin : decode_array<Gsn>(encoded_pins)) {
-    ASSIGN_OR_RETURN(stores[pin],
-                     BlockStore::open(directory_.get_subdirectory(format_pin_name(pin)), make_damage_handler()));
-  }
-  return stores;
 }
 
 Status JournalState::reconcile_directory(const Layout& layout) const {
@@ -95,27 +92,23 @@ Status JournalState::reconcile_directory(const Layout& layout) const {
       damage_log_->record_run_damage(run.descriptor.id);
     }
   }
-  for (const auto& [pin, store] : layout.list_pin_stores()) unreferenced.erase(format_pin_name(pin));
+  for (const auto& layer : layout.layers) {
+    unreferenced.erase(format_run_name(layer->run.descriptor.id, RunKind::kLayer));
+    for (const DataFile& file : layer->files) {
+      if (unreferenced.erase(format_file_name(file.descriptor.key)) != 0) continue;
+      damage_log_->record_unrepairable_damage(fmt::format("path={} is missing", file.file->get_path()));
+    }
+  }
   for (const std::string& name : unreferenced) {
     const std::optional<uint64_t> segment_id = parse_numbered_name(kSegmentPrefix, name);
-    const bool is_obsolete = segment_id ? *segment_id < layout.first_tail_segment_id
-                                        : name.starts_with(kRunPrefix) || name.starts_with(kPinPrefix) ||
-                                              name.starts_with(kSparePrefix) || name.ends_with(".tmp");
+    const auto has_prefix = [&](std::string_view prefix) { return name.starts_with(prefix); };
+    const bool is_obsolete =
+        (segment_id && *segment_id < layout.first_tail_segment_id) || name.ends_with(".tmp") ||
+        std::ranges::any_of(std::array{kRunPrefix, kLayerPrefix, kDataFilePrefix, kSparePrefix}, has_prefix) ||
+        (!layout.legacy && is_legacy_name(name));
     if (is_obsolete) RETURN_IF_ERROR(directory_.file_system.remove_path(directory_.get_path(name)));
   }
   return directory_.sync();
-}
-
-BlockStore::DamageHandler JournalState::make_damage_handler() const {
-  return [damage_log = damage_log_](VolumeId volume_id, Extent extent) {
-    damage_log->record_block_damage(volume_id, extent);
-  };
-}
-
-Result<std::shared_ptr<BlockStore>> JournalState::create_pin_store(Gsn pin) const {
-  const Directory store_directory = directory_.get_subdirectory(format_pin_name(pin));
-  RETURN_IF_ERROR(directory_.file_system.remove_path(store_directory.path));
-  return BlockStore::create(store_directory, make_damage_handler());
 }
 
 std::shared_ptr<const View> JournalState::get_view() const {
@@ -143,10 +136,14 @@ void JournalState::update_view(const std::function<void(View&, pb::StreamSummary
 }
 
 Status JournalState::commit_layout(Layout layout, const std::function<void(View&)>& update) {
-  RETURN_IF_ERROR(write_manifest(directory_, layout.encode()));
+  pb::JournalManifest manifest = layout.encode();
+  *manifest.mutable_dropped_zeros_gsn() = to_proto(dropped_zeros_gsn_);
+  RETURN_IF_ERROR(write_manifest(directory_, manifest));
+  const auto layer_usage = std::make_shared<const LayerUsage>(measure_layers(layout.layers, layout.pins));
   const auto shared_layout = std::make_shared<const Layout>(std::move(layout));
   update_view([&](View& view, pb::StreamSummary&) {
     view.layout = shared_layout;
+    view.layer_usage = layer_usage;
     std::erase_if(view.tail,
                   [&](const auto& segment) { return segment->descriptor.id < shared_layout->first_tail_segment_id; });
     if (update) update(view);

@@ -5,16 +5,14 @@
 #include <future>
 #include <mutex>
 
+#include "journal/layer_writer.h"
 #include "journal/view.h"
 
 namespace tidemark::journal {
 
 inline constexpr std::string_view kManifestName = "manifest";
-inline constexpr std::string_view kReplicaName = "replica";
 // While this file exists the directory is being initialized, and its content is discarded by the next open.
 inline constexpr std::string_view kIncompleteMarkerName = "incomplete";
-
-std::string format_pin_name(Gsn pin);
 
 // Durably marks `directory` as incomplete and removes everything else in it.
 Status begin_initialization(const Directory& directory);
@@ -34,12 +32,21 @@ class JournalState {
 
   explicit JournalState(Directory directory) : directory_(std::move(directory)) {}
 
-  // Reads the manifest, opens the block stores and removes unreferenced files. The view has no tail yet.
+  // Reads the manifest, opens the layers and removes unreferenced files. The view has no tail yet.
   Status load();
 
   const Directory& get_directory() const { return directory_; }
   DamageLog& get_damage_log() const { return *damage_log_; }
-  Result<std::shared_ptr<BlockStore>> create_pin_store(Gsn pin) const;
+  FileIdAllocator& get_file_ids() { return file_ids_; }
+  uint64_t get_available_bytes() const { return available_bytes_; }
+  void set_available_bytes(uint64_t bytes) { available_bytes_ = bytes; }
+
+  // A snapshot is open while the result has an owner.
+  std::shared_ptr<const void> register_snapshot() const { return snapshot_registration_; }
+  bool has_open_snapshot() const { return snapshot_registration_.use_count() > 1; }
+  // No zeros record above this GSN has been dropped for having nothing to hide. The caller excludes maintenance.
+  Gsn get_dropped_zeros_gsn() const { return dropped_zeros_gsn_; }
+  void record_dropped_zeros(Gsn gsn) { dropped_zeros_gsn_ = std::max(dropped_zeros_gsn_, gsn); }
 
   // For callers that exclude wait_for_readers by other means, or that read no file.
   std::shared_ptr<const View> get_view() const;
@@ -59,13 +66,15 @@ class JournalState {
     std::promise<void> ended;
   };
 
-  BlockStore::DamageHandler make_damage_handler() const;
   Result<Layout> decode_layout(const pb::JournalManifest& manifest) const;
-  Result<PinStores> open_pin_stores(std::string_view encoded_pins) const;
   Status reconcile_directory(const Layout& layout) const;
 
   const Directory directory_;
   const std::shared_ptr<DamageLog> damage_log_ = std::make_shared<DamageLog>();
+  const std::shared_ptr<const void> snapshot_registration_ = std::make_shared<bool>();
+  FileIdAllocator file_ids_;
+  std::atomic<uint64_t> available_bytes_ = UINT64_MAX;
+  Gsn dropped_zeros_gsn_;
 
   mutable std::mutex mutex_;
   std::shared_ptr<const View> view_ = std::make_shared<View>();

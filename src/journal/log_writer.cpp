@@ -201,7 +201,7 @@ Status LogWriter::truncate(StreamPosition last) {
   ASSIGN_OR_RETURN(ReplayedSegment kept,
                    replay_segment(state_.get_directory(), descriptor.id, last, state_.get_damage_log()));
   const Gsn highest_gsn = kept.writable.segment.descriptor.total.last_gsn;
-  if (last < descriptor.start.last_position || index < view->layout->applying_segment_count ||
+  if (last < descriptor.start.last_position ||
       highest_gsn < std::min(view->layout->floor_gsn, view->get_highest_gsn())) {
     return make_error(ErrorCode::kTrimmed, "the batches after position={} reach below oldest_retained_gsn={}", last,
                       view->layout->floor_gsn);

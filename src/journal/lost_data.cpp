@@ -19,22 +19,6 @@ Status verify_record(const View& view, uint64_t term, const EncodedRecord& recor
       .read({term, record.header.index}, record.header.offset, data.get_span());
 }
 
-Status mark_corrupt_blocks(BlockStore& store, const VolumeExtent& damage) {
-  const auto& [volume_id, extent] = damage;
-  for (const Extent part : split_extent(extent, kSectorCoverageBytes)) {
-    // A damaged table sector can only be replaced as a whole.
-    if (!has_error_code(store.list_extents(volume_id, part, BlockFilter::kData), ErrorCode::kCorruption)) continue;
-    RETURN_IF_ERROR(store.mark_lost(volume_id, round_outwards(part, kSectorCoverageBytes)));
-  }
-  const Buffer buffer = Buffer::allocate(kBlockBytes);
-  for (const Extent block : split_extent(extent, kBlockBytes)) {
-    const Status status = store.read(volume_id, block.offset, buffer.get_span());
-    if (has_error_code(status, kLostDataError)) continue;
-    RETURN_IF_ERROR(has_error_code(status, ErrorCode::kCorruption) ? store.mark_lost(volume_id, block) : status);
-  }
-  return store.flush();
-}
-
 }  // namespace
 
 bool is_loss(DamageLog& damage_log, const Status& status) {
@@ -66,20 +50,16 @@ Result<Batch> mark_lost_records(const View& view, const Batch& batch) {
   return assemble_batch(batch.get_header(), records);
 }
 
-Status mark_damaged_blocks(const View& view) {
-  if (!view.damage_log->accepts_losses()) return {};
-  // The reads record the damage again, and a later pass finds it gone.
-  for (auto damages = view.damage_log->take_block_damages(); !damages.empty();
-       damages = view.damage_log->take_block_damages()) {
-    TIDEMARK_PROBE("journal_blocks_lost");
-    view.damage_log->record_loss();
-    for (const VolumeExtent& damage : damages) {
-      RETURN_IF_ERROR(mark_corrupt_blocks(*view.replica, damage));
-      for (const auto& [pin, store] : view.layout->list_pin_stores())
-        RETURN_IF_ERROR(mark_corrupt_blocks(*store, damage));
-    }
-  }
-  return {};
+Status mark_damaged_records(JournalState& state) {
+  DamageLog& damage_log = state.get_damage_log();
+  if (!damage_log.accepts_losses()) return {};
+  const std::vector<IndexKey> records = damage_log.take_layer_damages();
+  if (records.empty()) return {};
+  TIDEMARK_PROBE("journal_blocks_lost");
+  damage_log.record_loss();
+  Layout layout = *state.get_view()->layout;
+  for (const IndexKey& record : records) layout.repairs.try_emplace(record);
+  return state.commit_layout(std::move(layout));
 }
 
 }  // namespace tidemark::journal

@@ -1,4 +1,4 @@
-// Reads the data of log records by their index entries.
+// Reads the data of records in the log and in layers by their index entries.
 #pragma once
 
 #include <vector>
@@ -14,7 +14,10 @@ struct RecordRead {
   MutableByteSpan destination;
 };
 
-// Records that are close in the log share one read. A checksum mismatch is recorded in the view's damage log.
+// In both, records that are close in a file share one read, and a checksum mismatch is recorded in the view's damage
+// log.
 Status read_records(const View& view, std::vector<RecordRead> reads);
+// Returns the verified stored bytes of each of `entries`, which have data and are not deltas.
+Result<std::vector<Buffer>> read_stored_bytes(const View& view, std::span<const IndexEntry> entries);
 
 }  // namespace tidemark::journal

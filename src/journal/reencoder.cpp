@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/units.h"
+#include "journal/compaction_policy.h"
 #include "journal/delta_codec.h"
 #include "journal/image_reader.h"
 #include "journal/record_reader.h"
@@ -78,7 +79,7 @@ class RecordEncoder {
  private:
   // The view still has this segment's original records.
   uint8_t get_depth(const Piece& piece) const {
-    if (piece.store != nullptr) return 0;
+    if (!piece.entry.has_data()) return 0;
     const auto iterator = new_depths_.find({piece.entry.key.gsn, piece.entry.key.offset});
     return iterator == new_depths_.end() ? piece.entry.delta_depth : iterator->second;
   }
@@ -141,6 +142,7 @@ Result<bool> Reencoder::try_reencode(uint32_t segment_id, Gsn trim_point) {
   const uint32_t active_id = view->tail.back()->descriptor.id;
   const uint64_t backlog_bytes = (active_id - segment_id) * segment.descriptor.total.end_offset;
   if (segment_id < next_eligible_segment_id_ || backlog_bytes > kMaximumBacklogBytes ||
+      segment.descriptor.total.end_offset > get_write_budget_bytes(state_.get_available_bytes()) ||
       std::max(trim_point, view->layout->floor_gsn) > segment.descriptor.start.last_gsn) {
     return false;
   }

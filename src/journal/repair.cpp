@@ -3,7 +3,7 @@
 #include "journal/delta_codec.h"
 #include "journal/image_reader.h"
 #include "journal/log_queries.h"
-#include "journal/pin_releaser.h"
+#include "journal/trimmer.h"
 #include "protocol/compression.h"
 
 namespace tidemark::journal {
@@ -12,14 +12,6 @@ namespace {
 Status check_repairable(const pb::RepairRequest& request) {
   if (request.unrepairable_reason().empty()) return {};
   return make_error(ErrorCode::kCorruption, "the copy needs a rebuild: {}", request.unrepairable_reason());
-}
-
-// Returns the pins that must survive raising the floor to `floor_gsn`.
-std::set<Gsn> list_pins_below(const View& view, const TrimSettings& settings, Gsn floor_gsn) {
-  std::set<Gsn> pins = add_revert_targets(view, settings.pins);
-  for (const auto& [pin, store] : view.layout->pins) pins.insert(pin);
-  std::erase_if(pins, [&](Gsn pin) { return pin >= floor_gsn || !view.check_readable(pin); });
-  return pins;
 }
 
 Status add_batches(const View& view, const pb::RepairRequest& request, StreamPosition position,
@@ -37,28 +29,27 @@ Status add_batches(const View& view, const pb::RepairRequest& request, StreamPos
   return {};
 }
 
-Status read_image(const View& view, const pb::RepairRequest& request, Gsn at, pb::RepairReply::Image& image) {
+Status add_image(const View& view, const pb::RepairRequest& request, pb::RepairReply& reply) {
+  const Gsn floor_gsn = std::max(view.layout->floor_gsn, from_proto(request.floor_gsn()));
+  const Gsn record_gsn = from_proto(request.record_gsn());
+  if (record_gsn > floor_gsn) return {};  // It is in the reply's batches.
+  if (floor_gsn > view.get_highest_gsn()) {
+    return make_error(ErrorCode::kUnavailable, "this copy has not reached gsn={} yet", floor_gsn);
+  }
+  if (request.extent().length() > kMaximumRecordDataBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "repair length={} is too large", request.extent().length());
+  }
+  Gsn at = floor_gsn;
+  for (const pb::Gsn& pin : request.pins()) {
+    if (from_proto(pin) >= record_gsn && view.check_readable(from_proto(pin))) at = std::min(at, from_proto(pin));
+  }
+  pb::RepairReply::Image& image = *reply.mutable_image();
+  *image.mutable_floor_gsn() = to_proto(floor_gsn);
   *image.mutable_gsn() = to_proto(at);
   std::string& data = *image.mutable_data();
   data.resize(request.extent().length());
   return ImageReader(view, request.volume_id())
       .read(at, request.extent().offset(), {reinterpret_cast<uint8_t*>(data.data()), data.size()});
-}
-
-Status add_images(const View& view, const pb::RepairRequest& request, pb::RepairReply& reply) {
-  const Gsn floor_gsn = std::max(view.layout->floor_gsn, from_proto(request.floor_gsn()));
-  if (floor_gsn > view.get_highest_gsn()) {
-    return make_error(ErrorCode::kUnavailable, "this copy has not reached gsn={} yet", floor_gsn);
-  }
-  if (request.extent().length() > kSectorCoverageBytes) {
-    return make_error(ErrorCode::kInvalidArgument, "repair length={} is too large", request.extent().length());
-  }
-  RETURN_IF_ERROR(read_image(view, request, floor_gsn, *reply.mutable_floor_image()));
-  for (const pb::Gsn& pin : request.pins()) {
-    if (from_proto(pin) >= floor_gsn || !view.check_readable(from_proto(pin))) continue;
-    RETURN_IF_ERROR(read_image(view, request, from_proto(pin), *reply.add_pin_images()));
-  }
-  return {};
 }
 
 // Gives a data record of the peer the encoding that this copy's index describes, and returns its offset in the segment.
@@ -77,7 +68,7 @@ Result<uint64_t> restore_local_encoding(const View& view, Gsn gsn, EncodedRecord
     record.compress_data(data.get_span(), entry.codec);
   }
   const uint32_t checksum = entry.delta_depth != 0 ? header.stored_checksum : header.data_checksum;
-  if (header.stored_length == entry.stored_length && checksum == entry.checksum) return entry.segment_offset;
+  if (header.stored_length == entry.stored_length && checksum == entry.checksum) return entry.file_offset;
   return make_error(ErrorCode::kCorruption, "the peer's record gsn={} does not encode to stored_length={}", gsn,
                     uint32_t{entry.stored_length});
 }
@@ -126,63 +117,38 @@ Status replace_batches(const View& view, const DamagedSpan& span, const pb::Repa
     ASSIGN_OR_RETURN(Batch batch, restore_batch_data(view, bytes, *file));
     batches.push_back(std::move(batch));
   }
-  if (!reply.has_floor_image()) RETURN_IF_ERROR(rewrite_span(span, batches, *file));
+  if (reply.has_whole_span()) RETURN_IF_ERROR(rewrite_span(span, batches, *file));
   TIDEMARK_PROBE("journal_batches_repaired");
   return file->sync();
 }
 
-// Returns the peer's blocks for each pin that this copy needs.
-Result<std::map<Gsn, ByteSpan>> match_pin_images(const View& view, const TrimSettings& settings,
-                                                 const pb::RepairReply& reply) {
-  const Gsn floor_gsn = from_proto(reply.floor_image().gsn());
-  std::map<Gsn, ByteSpan> images;
-  for (const Gsn pin : list_pins_below(view, settings, floor_gsn)) {
-    const auto image = std::ranges::find(reply.pin_images(), pin,
-                                         [](const pb::RepairReply::Image& each) { return from_proto(each.gsn()); });
-    if (image != reply.pin_images().end()) {
-      images.emplace(pin, to_bytes(image->data()));
-      continue;
-    }
-    const auto is_applied_by_peer = [&](const Revert& revert) {
-      return revert.target == pin && revert.gsn <= floor_gsn;
-    };
-    const bool is_final = std::ranges::any_of(view.list_reverts(), is_applied_by_peer);
-    return make_error(is_final ? ErrorCode::kTrimmed : ErrorCode::kUnavailable, "the peer has no image at pin={}", pin);
-  }
-  return images;
-}
-
-Status replace_blocks(JournalState& state, const TrimSettings& settings, const VolumeExtent& blocks,
-                      const pb::RepairReply& reply) {
+Status replace_record(JournalState& state, const TrimSettings& settings, const IndexKey& record,
+                      const pb::RepairReply::Image& image) {
   const std::shared_ptr<const View> view = state.get_view();
   Layout layout = *view->layout;
-  const Gsn floor_gsn = from_proto(reply.floor_image().gsn());
+  const Gsn floor_gsn = from_proto(image.floor_gsn());
   const Gsn highest_floor = std::max(layout.floor_gsn, std::min(settings.trim_point, view->get_highest_gsn()));
   if (floor_gsn < layout.floor_gsn || floor_gsn > highest_floor) {
-    return make_error(ErrorCode::kUnavailable, "the peer's image at gsn={} is outside [{}, {}]", floor_gsn,
+    return make_error(ErrorCode::kUnavailable, "the peer's floor_gsn={} is outside [{}, {}]", floor_gsn,
                       layout.floor_gsn, highest_floor);
   }
-  ASSIGN_OR_RETURN(const auto pin_images, match_pin_images(*view, settings, reply));
-  TIDEMARK_PROBE("journal_blocks_repaired");
-  for (const auto& [pin, data] : pin_images) {
-    std::shared_ptr<BlockStore>& store = layout.pins[pin];
-    if (!store) {
-      ASSIGN_OR_RETURN(store, state.create_pin_store(pin));
-    }
-    RETURN_IF_ERROR(store->write(blocks.volume_id, blocks.extent.offset, data, WriteMode::kAtomic));
-    RETURN_IF_ERROR(store->flush());
+  layout.pins = list_pins_below(*view, settings.pins, floor_gsn);
+  const auto oldest_pin = layout.pins.lower_bound(record.gsn);
+  const Gsn expected_gsn = oldest_pin == layout.pins.end() ? floor_gsn : *oldest_pin;
+  if (from_proto(image.gsn()) != expected_gsn || image.data().size() != record.length) {
+    const auto is_applied_by_peer = [&](const Revert& revert) {
+      return revert.target == expected_gsn && revert.gsn <= floor_gsn;
+    };
+    const bool is_final = std::ranges::any_of(view->list_reverts(), is_applied_by_peer);
+    return make_error(is_final ? ErrorCode::kTrimmed : ErrorCode::kUnavailable, "the peer sent no image at gsn={}",
+                      expected_gsn);
   }
+  TIDEMARK_PROBE("journal_blocks_repaired");
   layout.floor_gsn = floor_gsn;
-  RETURN_IF_ERROR(state.commit_layout(layout));
-
-  // The new blocks are right even without the patch, since applying a record again changes nothing.
-  state.wait_for_readers();
-  RETURN_IF_ERROR(view->replica->write(blocks.volume_id, blocks.extent.offset, to_bytes(reply.floor_image().data()),
-                                       WriteMode::kAtomic));
-  RETURN_IF_ERROR(view->replica->flush());
-  if (floor_gsn == layout.applied_gsn) return {};
-  layout.patches.push_back({blocks.extent, floor_gsn, blocks.volume_id});
-  return state.commit_layout(std::move(layout));
+  layout.repairs.insert_or_assign(record, Buffer::copy_from(to_bytes(image.data())));
+  RETURN_IF_ERROR(state.commit_layout(std::move(layout)));
+  state.wait_for_readers();  // They would record the damage again.
+  return {};
 }
 
 }  // namespace
@@ -198,12 +164,13 @@ std::optional<std::string> make_repair_request(const View& view, const TrimSetti
     *request.mutable_last() = to_proto(damage->span->last);
     request.set_span_bytes(damage->span->file_extent.length);
   }
-  if (damage->blocks) {
-    request.set_volume_id(damage->blocks->volume_id);
-    *request.mutable_extent() = to_proto(damage->blocks->extent);
+  if (damage->record) {
+    request.set_volume_id(damage->record->volume_id);
+    *request.mutable_extent() = to_proto(damage->record->get_extent());
+    *request.mutable_record_gsn() = to_proto(damage->record->gsn);
   }
   *request.mutable_floor_gsn() = to_proto(view.layout->floor_gsn);
-  for (const Gsn pin : list_pins_below(view, settings, kMaximumGsn)) *request.add_pins() = to_proto(pin);
+  for (const Gsn pin : list_pins_below(view, settings.pins, kMaximumGsn)) *request.add_pins() = to_proto(pin);
   return std::string(to_text(encode_message(request).get_span()));
 }
 
@@ -213,13 +180,13 @@ Result<Buffer> read_repair_data(const View& view, const std::string& encoded_req
   RETURN_IF_ERROR(check_repairable(request));
   pb::RepairReply reply;
   const StreamPosition after = from_proto(request.after());
-  const StreamPosition trimmed_position =
-      view.get_segment(view.layout->applying_segment_count).descriptor.start.last_position;
+  const StreamPosition trimmed_position = view.get_segment(0).descriptor.start.last_position;
   if (after < trimmed_position && !request.has_extent()) {
     return make_error(ErrorCode::kCorruption, "a damaged batch header after position={} has no intact copy", after);
   }
   RETURN_IF_ERROR(add_batches(view, request, std::max(after, trimmed_position), reply));
-  if (!request.has_last() || after < trimmed_position) RETURN_IF_ERROR(add_images(view, request, reply));
+  reply.set_has_whole_span(request.has_last() && after >= trimmed_position);
+  if (!reply.has_whole_span()) RETURN_IF_ERROR(add_image(view, request, reply));
   return encode_message(reply);
 }
 
@@ -233,8 +200,8 @@ Status apply_repair(JournalState& state, const TrimSettings& settings, const std
   const std::optional<Damage> damage = state.get_damage_log().get_oldest_damage();
   if (!damage || damage->id != request.damage_id()) return {};  // Trimming or truncation has removed the damage.
 
-  if (reply.has_floor_image()) RETURN_IF_ERROR(replace_blocks(state, settings, damage->blocks.value(), reply));
-  if (!reply.batches().empty()) RETURN_IF_ERROR(replace_batches(*state.get_view(), damage->span.value(), reply));
+  RETURN_IF_ERROR(reply.has_image() ? replace_record(state, settings, damage->record.value(), reply.image())
+                                    : replace_batches(*state.get_view(), damage->span.value(), reply));
   state.get_damage_log().remove_damage(damage->id);
   return {};
 }

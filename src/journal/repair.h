@@ -1,8 +1,9 @@
 // Repair from another copy, whose segment boundaries and trim progress can differ.
 //
-// Damaged batches are replaced by the peer's, encoded as they were here. If the peer has trimmed them, or a block store
-// is damaged, the peer returns the affected blocks at the higher of the two floors and at every pin below it. This copy
-// then raises its floor to that GSN, which the group's trim point has already passed.
+// Damaged batches are replaced by the peer's, encoded as they were here. If the peer has trimmed the damaged record, or
+// it is in a layer, this copy raises its floor to the peer's, which the group's trim point has already passed. The
+// record's data is then replaced by its extent in the oldest readable image from the record on: any byte that a later
+// image has from the record, that image has too.
 #pragma once
 
 #include <optional>

@@ -2,13 +2,18 @@
 
 #include <utility>
 
+#include "journal/image_reader.h"
 #include "journal/lost_data.h"
+#include "journal/record_reader.h"
 #include "journal/stream_journal.h"
+#include "journal/version_selector.h"
+#include "journal/version_window.h"
 
 namespace tidemark::journal {
 namespace {
 
 constexpr uint32_t kScrubPages = 64;
+constexpr WindowLimits kWindowLimits{.entry_count = 1024, .stored_bytes = kMebibyte};
 constexpr std::string_view kCursorName = "scrub";
 constexpr uint64_t kCursorIntervalBytes = 64 * kMebibyte;
 
@@ -20,10 +25,9 @@ Result<bool> Scrubber::scrub_next(uint64_t maximum_bytes) {
   const std::shared_ptr<const View> view = state_.get_view();
   uint64_t scrubbed_bytes = 0;
   while (phase_ != Phase::kManifest) {
-    const auto scrub_unit = phase_ == Phase::kSegments  ? &Scrubber::scrub_segment_span
-                            : phase_ == Phase::kRuns    ? &Scrubber::scrub_run_pages
-                            : phase_ == Phase::kReplica ? &Scrubber::scrub_replica
-                                                        : &Scrubber::scrub_pin;
+    constexpr std::array kUnitScrubbers{&Scrubber::scrub_segment_span, &Scrubber::scrub_run_pages,
+                                        &Scrubber::scrub_layer_window, &Scrubber::scrub_layer_pages};
+    const auto scrub_unit = kUnitScrubbers.at(std::to_underlying(phase_));
     ASSIGN_OR_RETURN(const uint64_t unit_bytes, (this->*scrub_unit)(*view));
     scrubbed_bytes += unit_bytes;
     unsaved_bytes_ += unit_bytes;
@@ -44,7 +48,6 @@ void Scrubber::load_cursor() {
   phase_ = static_cast<Phase>(std::min<uint32_t>(cursor.phase(), std::to_underlying(Phase::kManifest)));
   object_id_ = cursor.object_id();
   position_ = cursor.position();
-  pin_ = from_proto(cursor.pin());
 }
 
 void Scrubber::save_cursor() {
@@ -52,7 +55,6 @@ void Scrubber::save_cursor() {
   cursor.set_phase(std::to_underlying(phase_));
   cursor.set_object_id(object_id_);
   cursor.set_position(position_);
-  *cursor.mutable_pin() = to_proto(pin_);
   // After a failure, a restart only repeats more of the pass.
   const Directory& directory = state_.get_directory();
   std::ignore = write_metadata_file(directory.file_system, directory.get_path(kCursorName), cursor);
@@ -63,18 +65,17 @@ uint64_t Scrubber::begin_phase(Phase phase) {
   phase_ = phase;
   object_id_ = 0;
   position_ = 0;
-  pin_ = {};
-  end_segment_id_.reset();
+  end_object_id_.reset();
   return 0;
 }
 
 Result<uint64_t> Scrubber::scrub_segment_span(const View& view) {
-  if (!end_segment_id_) end_segment_id_ = view.tail.back()->descriptor.id + 1;
+  if (!end_object_id_) end_object_id_ = view.tail.back()->descriptor.id + 1;
   if (object_id_ < view.get_first_segment_id()) {
     object_id_ = view.get_first_segment_id();
     position_ = 0;
   }
-  if (object_id_ >= *end_segment_id_ || object_id_ > view.tail.back()->descriptor.id) return begin_phase(Phase::kRuns);
+  if (object_id_ >= *end_object_id_ || object_id_ > view.tail.back()->descriptor.id) return begin_phase(Phase::kRuns);
   const Segment& segment = view.get_segment_by_id(object_id_);
   const uint64_t span_index = position_++;
   if (span_index >= segment.descriptor.span_count) {
@@ -88,7 +89,7 @@ Result<uint64_t> Scrubber::scrub_segment_span(const View& view) {
     return segment.descriptor.start.end_offset;
   }
   ASSIGN_OR_RETURN(const std::vector<LogSpan> spans, load_spans_or_record_damage(segment, *view.damage_log));
-  // A repair can leave superseded damage between applied_gsn and the floor. Trimming verifies what it needs there.
+  // A repair can leave superseded damage below the floor. What is needed from there is verified as part of a layer.
   if (spans[span_index].last_gsn < view.layout->floor_gsn) return 0;
   const Extent extent = make_extent(spans[span_index].end_offset, spans[span_index + 1].end_offset);
   Status status;
@@ -107,7 +108,7 @@ Result<uint64_t> Scrubber::scrub_run_pages(const View& view) {
     const uint64_t id = candidate.descriptor.id;
     if (id >= object_id_ && (run == nullptr || id < run->descriptor.id)) run = &candidate;
   }
-  if (run == nullptr) return begin_phase(Phase::kReplica);
+  if (run == nullptr) return begin_phase(Phase::kLayerRecords);
   if (run->descriptor.id != object_id_) position_ = 0;
   object_id_ = run->descriptor.id;
   if (position_ >= run->descriptor.page_count) {
@@ -122,51 +123,56 @@ Result<uint64_t> Scrubber::scrub_run_pages(const View& view) {
   return std::min(kScrubPages, run->descriptor.page_count - first_page_index) * kIndexPageBytes;
 }
 
-Result<uint64_t> Scrubber::scrub_replica(const View& view) {
-  // An interrupted trim can leave torn blocks, which are not damage.
-  if (view.layout->applying_segment_count != 0) return begin_phase(Phase::kPins);
-  ASSIGN_OR_RETURN(const std::optional<uint64_t> bytes, scrub_store_sector(*view.replica));
-  return bytes ? *bytes : begin_phase(Phase::kPins);
-}
+// It follows the key order of all layers, because a position in one layer would be lost with each merge.
+Result<uint64_t> Scrubber::scrub_layer_window(const View& view) {
+  VolumePosition position{static_cast<VolumeId>(object_id_), position_};
+  if (!position.seek_volume(view.layout->volume_ids)) return begin_phase(Phase::kLayerPages);
+  object_id_ = position.volume_id;
+  position_ = kWholeVolume.get_end();  // Where a damaged index leaves the cursor.
+  ASSIGN_OR_RETURN(const VersionWindow window, read_version_window(view.layout->layers, position, {}, kMaximumGsn,
+                                                                   kWindowLimits, *view.damage_log));
+  position_ = window.range.get_end();
 
-Result<uint64_t> Scrubber::scrub_pin(const View& view) {
-  const auto pin = view.layout->pins.lower_bound(pin_);
-  if (pin == view.layout->pins.end()) return begin_phase(Phase::kManifest);
-  if (pin->first != pin_) begin_phase(Phase::kPins);
-  pin_ = pin->first;
-  ASSIGN_OR_RETURN(const std::optional<uint64_t> bytes, scrub_store_sector(*pin->second));
-  if (bytes) return *bytes;
-  begin_phase(Phase::kPins);
-  pin_ = {pin->first.term, pin->first.index + 1};
-  return 0;
-}
-
-Result<std::optional<uint64_t>> Scrubber::scrub_store_sector(BlockStore& store) {
-  const std::optional<ChunkDescriptor> chunk = store.find_next_chunk(static_cast<VolumeId>(object_id_), position_);
-  if (!chunk) {
-    RETURN_IF_ERROR(store.scrub_directory());
-    return std::nullopt;
+  uint64_t bytes = 0;
+  std::vector<IndexEntry> entries;
+  VersionSelector selector(view.layout->pins);
+  for (const Version& version : selector.select_versions(window.entries, window.range, /*drops_leading_zeros=*/false)) {
+    const IndexEntry& entry = version.entry;
+    const Piece piece = ImageReader(view, position.volume_id).make_piece(entry, entry.key.get_extent());
+    if (piece.entry.is_lost()) view.damage_log->record_loss();
+    if (piece.entry.has_data() && piece.repaired_data == nullptr) entries.push_back(entry);
+    bytes += sizeof(entry) + entry.stored_length;
   }
-  if (chunk->volume_id != object_id_ || chunk->offset > position_) position_ = chunk->offset;
-  object_id_ = chunk->volume_id;
-  const bool has_storage = chunk->chunk_number != ChunkDescriptor::kZeroChunk;
-  const Extent range{position_, has_storage ? kSectorCoverageBytes : chunk->offset + kChunkBytes - position_};
-  position_ = range.get_end();
-  ASSIGN_OR_RETURN(const ExtentListing data, store.list_extents(chunk->volume_id, range, BlockFilter::kData));
-  uint64_t bytes = sizeof(TableSector);
-  if (data.extents.empty()) return bytes;
-  const Buffer buffer = Buffer::allocate(range.length);
-  Status status = store.read(chunk->volume_id, data.extents, range.offset, buffer.get_span());
-  if (has_error_code(status, kLostDataError)) {
-    const auto verify = [&](Extent part) {
-      return store.read(chunk->volume_id, part.offset, buffer.get_span().first(part.length));
-    };
-    const auto ignore = [](Extent) { return Status(); };
-    status = copy_readable_blocks(state_.get_damage_log(), range, verify, ignore, ignore);
+  const Result<std::vector<Buffer>> result = read_stored_bytes(view, entries);
+  if (has_error_code(result, ErrorCode::kCorruption)) {
+    // A read stops at the first damaged record.
+    for (const IndexEntry& entry : entries) std::ignore = read_stored_bytes(view, {&entry, 1});
   }
-  RETURN_IF_ERROR(status);
-  for (const Extent extent : data.extents) bytes += extent.length;
+  RETURN_IF_ERROR(result);
   return bytes;
+}
+
+Result<uint64_t> Scrubber::scrub_layer_pages(const View& view) {
+  const auto get_id = [](const auto& layer) { return layer->run.descriptor.id; };
+  LayerList layers = view.layout->layers;
+  std::ranges::sort(layers, {}, get_id);
+  if (!end_object_id_) end_object_id_ = layers.empty() ? 0 : get_id(layers.back()) + 1;
+  const auto layer = std::ranges::lower_bound(layers, object_id_, {}, get_id);
+  if (layer == layers.end() || get_id(*layer) >= *end_object_id_) return begin_phase(Phase::kManifest);
+  if (std::exchange(object_id_, get_id(*layer)) != get_id(*layer)) position_ = 0;
+  const IndexRun& run = (*layer)->run;
+  if (position_ >= run.descriptor.page_count) {
+    ++object_id_;
+    position_ = 0;
+    RETURN_IF_ERROR((*layer)->scrub_metadata());
+    return (*layer)->metadata_bytes;
+  }
+  const auto page_index = static_cast<uint32_t>(std::exchange(position_, position_ + kPagesPerParityPage));
+  const Status status = run.scrub_parity_page(page_index);
+  if (has_error_code(status, ErrorCode::kCorruption))
+    view.damage_log->record_unrepairable_damage(status.error().message);
+  RETURN_IF_ERROR(status);
+  return std::min(kPagesPerParityPage, run.descriptor.page_count - page_index) * kIndexPageBytes;
 }
 
 Status Scrubber::scrub_manifest(const View& view) {

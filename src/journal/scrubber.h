@@ -15,15 +15,13 @@ class Scrubber {
   Result<bool> scrub_next(uint64_t maximum_bytes);
 
  private:
-  enum class Phase : uint8_t { kSegments, kRuns, kReplica, kPins, kManifest };
+  enum class Phase : uint8_t { kSegments, kRuns, kLayerRecords, kLayerPages, kManifest };
 
   // Each of these verifies one unit and advances the cursor, or ends the phase. It returns the bytes that it read.
   Result<uint64_t> scrub_segment_span(const View& view);
   Result<uint64_t> scrub_run_pages(const View& view);
-  Result<uint64_t> scrub_replica(const View& view);
-  Result<uint64_t> scrub_pin(const View& view);
-  // Returns nullopt at the end of the store.
-  Result<std::optional<uint64_t>> scrub_store_sector(BlockStore& store);
+  Result<uint64_t> scrub_layer_window(const View& view);
+  Result<uint64_t> scrub_layer_pages(const View& view);
   Status scrub_manifest(const View& view);
   uint64_t begin_phase(Phase phase);
   void load_cursor();
@@ -32,12 +30,12 @@ class Scrubber {
   JournalState& state_;
   LogWriter& log_writer_;
   Phase phase_ = Phase::kSegments;
-  uint64_t object_id_ = 0;  // A segment, run or volume.
-  uint64_t position_ = 0;   // A span index, page index or volume offset.
-  Gsn pin_;
+  uint64_t object_id_ = 0;  // A segment, run or layer.
+  uint64_t position_ = 0;   // A span index or page index.
   bool has_loaded_cursor_ = false;
   uint64_t unsaved_bytes_ = 0;
-  std::optional<uint32_t> end_segment_id_;  // Fixed when a pass begins, so that appends do not prolong it.
+  std::optional<uint64_t>
+      end_object_id_;  // Fixed when a phase begins, so that new segments and layers do not prolong it.
 };
 
 }  // namespace tidemark::journal

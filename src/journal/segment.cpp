@@ -90,8 +90,8 @@ void Segment::add_frame(const Frame& frame, std::vector<IndexEntry>& entries) {
     }
     const auto offset_in_batch = record.stored_bytes.data() - frame.batch.get_bytes().data();
     entries.push_back({.key = {header.volume_id, header.length, header.offset, gsn},
-                       .segment_id = descriptor.id,
-                       .segment_offset = static_cast<uint32_t>(frame.offset + sizeof(FrameHeader) + offset_in_batch),
+                       .file_id = descriptor.id,
+                       .file_offset = static_cast<uint32_t>(frame.offset + sizeof(FrameHeader) + offset_in_batch),
                        .stored_length = header.stored_length,
                        .codec = header.codec,
                        .delta_depth = get_delta_depth(header),

@@ -7,6 +7,10 @@ namespace {
 
 // Spares take at most this much, and half the size of the log. That holds what a trim releases under a heavy load.
 constexpr uint64_t kMaximumSpareBytes = 512 * kMebibyte;
+// They also take at most this fraction of the disk's available space.
+constexpr uint64_t kAvailableSpaceDivisor = 32;
+// A file system that discards each extent as it frees it takes long to delete much more.
+constexpr uint64_t kReleaseStepBytes = 512 * kMebibyte;
 
 uint64_t get_spare_limit_bytes(const View& view) {
   uint64_t log_bytes = 0;
@@ -18,24 +22,32 @@ uint64_t get_spare_limit_bytes(const View& view) {
 
 }  // namespace
 
-Status SegmentPool::release_segments(const View& view, const SegmentList& segments) {
-  for (const auto& segment : segments) {
-    const auto file = segment->file->open();
-    if (has_error_code(file, ErrorCode::kCorruption)) continue;  // The file is missing.
+Result<bool> SegmentPool::release_obsolete_files(const View& view, uint64_t available_bytes) {
+  FileSystem& file_system = directory_.file_system;
+  for (uint64_t released_bytes = 0; !obsolete_paths_.empty() && released_bytes < kReleaseStepBytes;) {
+    const std::string path = std::move(obsolete_paths_.front());
+    obsolete_paths_.pop_front();
+    const auto file = file_system.open_file(path, OpenMode::kExisting);
+    if (has_error_code(file, ErrorCode::kNotFound)) continue;
     RETURN_IF_ERROR(file);
     // A segment that was sealed early can have a much larger, recycled file.
     ASSIGN_OR_RETURN(const FileAttributes attributes, (*file)->get_attributes());
-    std::string path = directory_.get_path(format_numbered_name(kSparePrefix, segment->descriptor.id));
-    RETURN_IF_ERROR(directory_.file_system.rename_path(segment->file->get_path(), path));
+    released_bytes += attributes.size_bytes;
+    if (!path.starts_with(directory_.get_path(kSegmentPrefix))) {
+      RETURN_IF_ERROR(file_system.remove_path(path));
+      continue;
+    }
+    std::string spare_path = directory_.get_path(format_numbered_name(kSparePrefix, ++last_spare_id_));
+    RETURN_IF_ERROR(file_system.rename_path(path, spare_path));
     const std::scoped_lock lock(mutex_);
-    spares_.push_back({std::move(path), attributes.size_bytes});
+    spares_.push_back({std::move(spare_path), attributes.size_bytes});
     spare_bytes_ += attributes.size_bytes;
   }
-  const uint64_t limit_bytes = get_spare_limit_bytes(view);
+  const uint64_t limit_bytes = std::min(get_spare_limit_bytes(view), available_bytes / kAvailableSpaceDivisor);
   while (const std::optional<std::string> path = take_spare_above(limit_bytes)) {
-    RETURN_IF_ERROR(directory_.file_system.remove_path(*path));
+    RETURN_IF_ERROR(file_system.remove_path(*path));
   }
-  return {};
+  return !obsolete_paths_.empty();
 }
 
 std::optional<std::string> SegmentPool::take_spare_path() {

@@ -1,6 +1,8 @@
-// The files of trimmed segments that are kept for reuse, since overwriting a file is faster than extending one.
+// Disposes of the files that have left the manifest. Some segments are kept for reuse, since overwriting a file is
+// faster than extending one.
 #pragma once
 
+#include <deque>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -12,14 +14,15 @@ namespace tidemark::journal {
 
 inline constexpr std::string_view kSparePrefix = "spare-";
 
-// The files are not in the manifest, and opening the journal removes them. Thread-safe; the caller serializes
-// release_segments.
+// Opening the journal removes all of these files. take_spare_path is thread-safe; the caller serializes the others.
 class SegmentPool {
  public:
   explicit SegmentPool(Directory directory) : directory_(std::move(directory)) {}
 
-  // Keeps or removes the files of `segments`, which have left the log of `view`.
-  Status release_segments(const View& view, const SegmentList& segments);
+  // No reader may be using the file.
+  void add_obsolete_file(std::string path) { obsolete_paths_.push_back(std::move(path)); }
+  // Keeps or removes a bounded amount of the obsolete files, and returns whether more are left.
+  Result<bool> release_obsolete_files(const View& view, uint64_t available_bytes);
   std::optional<std::string> take_spare_path();
 
  private:
@@ -32,6 +35,8 @@ class SegmentPool {
   std::optional<std::string> take_spare_above(uint64_t kept_bytes);
 
   const Directory directory_;
+  std::deque<std::string> obsolete_paths_;
+  uint64_t last_spare_id_ = 0;
   std::mutex mutex_;
   std::vector<Spare> spares_;
   uint64_t spare_bytes_ = 0;

@@ -1,7 +1,8 @@
-// Reads a replica and its pins for a copy that is being rebuilt, while maintenance changes them.
+// Reads the layers for a copy that is being rebuilt, while trimming and compaction replace them.
 //
-// Each store is scanned once, and every block that is written behind the scan is sent again. The snapshot ends at an
-// instant between two maintenance steps at which nothing is left to send, so it equals the stores at that instant.
+// A snapshot consists of rounds. Each sends, in key order, the needed versions in one GSN interval: the first up to the
+// trim point at its start, and each later one what was trimmed meanwhile. Every chunk is read from the current layers.
+// A version that compaction drops before it is sent is hidden by a newer one, which a later round sends.
 #pragma once
 
 #include <functional>
@@ -15,6 +16,8 @@ namespace tidemark::journal {
 // Calls its argument between two maintenance steps, with the summary that precedes the oldest segment.
 using CheckpointRunner = std::function<Status(const std::function<void(const pb::StreamSummary&)>&)>;
 
-std::unique_ptr<SnapshotReader> make_snapshot_reader(const JournalState& state, CheckpointRunner run_at_checkpoint);
+// The caller excludes maintenance.
+Result<std::unique_ptr<SnapshotReader>> make_snapshot_reader(JournalState& state, const std::string& resume_token,
+                                                             CheckpointRunner run_at_checkpoint);
 
 }  // namespace tidemark::journal

@@ -1,4 +1,6 @@
 // Writes the chunks of a snapshot to the directory of a copy that is being rebuilt.
+#include <google/protobuf/util/message_differencer.h>
+
 #include "base/units.h"
 #include "journal/journal_state.h"
 #include "journal/stream_journal.h"
@@ -7,81 +9,108 @@ namespace tidemark {
 namespace journal {
 namespace {
 
-// Bounds the unwritten pages that the syncs of the appliance's other copies, and `finish`, have to wait for.
-constexpr uint64_t kFlushIntervalBytes = 64 * kMebibyte;
+constexpr std::string_view kCheckpointName = "snapshot";
+// A layer ends, and a checkpoint is stored, at this size or at this fraction of the earlier layers if that is larger.
+constexpr uint64_t kMinimumLayerBytes = 16 * kMebibyte;
+constexpr uint64_t kLayerGrowthDivisor = 8;
 
-class StoreSnapshotWriter final : public SnapshotWriter {
+class LayerSnapshotWriter final : public SnapshotWriter {
  public:
-  explicit StoreSnapshotWriter(Directory directory) : directory_(std::move(directory)) {}
+  explicit LayerSnapshotWriter(Directory directory) : directory_(std::move(directory)) {}
+
+  // Continues from the stored checkpoint, and removes what was written after it.
+  Status load_checkpoint() {
+    ASSIGN_OR_RETURN(const std::vector<std::string> names, directory_.file_system.list_directory(directory_.path));
+    if (!std::ranges::binary_search(names, kIncompleteMarkerName) ||
+        !std::ranges::binary_search(names, kCheckpointName)) {
+      return make_error(ErrorCode::kNotFound, "directory={} has no unfinished snapshot", directory_.path);
+    }
+    pb::SnapshotCheckpoint checkpoint;
+    RETURN_IF_ERROR(read_metadata_file(directory_.file_system, directory_.get_path(kCheckpointName), checkpoint));
+    cursor_ = checkpoint.cursor();
+    for (const LayerDescriptor& descriptor : decode_array<LayerDescriptor>(checkpoint.layers())) {
+      ASSIGN_OR_RETURN(layers_.emplace_back(), Layer::open(directory_, descriptor));
+    }
+    file_ids_.skip_ids_of(layers_);
+    finished_bytes_ = measure_layers(layers_, {}).total_bytes;
+    std::set<std::string> needed_paths = list_layer_paths(layers_);
+    for (const std::string& name : names) {
+      const std::string path = directory_.get_path(name);
+      if (needed_paths.erase(path) != 0 || name == kIncompleteMarkerName || name == kCheckpointName) continue;
+      RETURN_IF_ERROR(directory_.file_system.remove_path(path));
+    }
+    if (needed_paths.empty()) return {};
+    return make_error(ErrorCode::kCorruption, "path={} is missing", *needed_paths.begin());
+  }
+
+  std::string get_resume_token() const override { return std::string(to_text(encode_message(cursor_).get_span())); }
 
   Status write_chunk(const Buffer& bytes) override {
     pb::SnapshotChunk chunk;
     RETURN_IF_ERROR(decode_message(bytes.get_span(), "a snapshot chunk", chunk));
-    if (chunk.chunk_index() != next_chunk_index_ || has_last_chunk_) {
-      return make_error(ErrorCode::kInvalidArgument, "received snapshot chunk_index={}, expected {}",
-                        chunk.chunk_index(), has_last_chunk_ ? "none" : std::to_string(next_chunk_index_));
+    RETURN_IF_ERROR(write_status_);
+    if (!google::protobuf::util::MessageDifferencer::Equivalent(chunk.previous_cursor(), cursor_)) {
+      return make_error(ErrorCode::kInvalidArgument, "snapshot chunk_index={} does not follow chunk_count={}",
+                        chunk.previous_cursor().chunk_count(), cursor_.chunk_count());
     }
-    if (chunk.has_header()) header_ = chunk.header();
-    for (const pb::SnapshotChunk::Blocks& blocks : chunk.blocks()) RETURN_IF_ERROR(write_blocks(blocks));
-    for (const pb::Gsn& pin : chunk.released_pins()) RETURN_IF_ERROR(remove_store(format_pin_name(from_proto(pin))));
-    ++next_chunk_index_;
-    has_last_chunk_ = chunk.is_last();
-    unflushed_bytes_ += bytes.size();
-    return unflushed_bytes_ < kFlushIntervalBytes ? Status() : flush_stores();
+    write_status_ = store_chunk(chunk);
+    return write_status_;
   }
 
   Status finish() override {
-    if (!has_last_chunk_ || !header_) {
+    RETURN_IF_ERROR(write_status_);
+    if (!trailer_) {
       return make_error(ErrorCode::kFailedPrecondition, "the snapshot is incomplete after chunk_count={}",
-                        next_chunk_index_);
+                        cursor_.chunk_count());
     }
-    const pb::JournalManifest& manifest = header_->manifest();
-    RETURN_IF_ERROR(find_or_create_store(std::string(kReplicaName)));
-    for (const Gsn pin : decode_array<Gsn>(manifest.pins() + manifest.retired_pins())) {
-      RETURN_IF_ERROR(find_or_create_store(format_pin_name(pin)));
-    }
-    RETURN_IF_ERROR(flush_stores());
-    return finish_initialization(directory_, manifest, header_->summary());
+    RETURN_IF_ERROR(directory_.file_system.remove_path(directory_.get_path(kCheckpointName)));
+    trailer_->mutable_manifest()->set_layers(encode_layers(layers_));
+    return finish_initialization(directory_, trailer_->manifest(), trailer_->summary());
   }
 
  private:
-  Result<BlockStore*> find_or_create_store(const std::string& name) {
-    if (const auto entry = stores_.find(name); entry != stores_.end()) return entry->second.get();
-    ASSIGN_OR_RETURN(auto store, BlockStore::create(directory_.get_subdirectory(name), [](VolumeId, Extent) {}));
-    return stores_.emplace(name, std::move(store)).first->second.get();
-  }
-
-  Status remove_store(const std::string& name) {
-    stores_.erase(name);
-    return directory_.file_system.remove_path(directory_.get_path(name));
-  }
-
-  Status flush_stores() {
-    for (const auto& [name, store] : stores_) RETURN_IF_ERROR(store->flush());
-    unflushed_bytes_ = 0;
-    return {};
-  }
-
-  Status write_blocks(const pb::SnapshotChunk::Blocks& blocks) {
-    const Extent extent = from_proto(blocks.extent());
-    if (round_outwards(extent, kBlockBytes) != extent ||
-        (!blocks.data().empty() && blocks.data().size() != extent.length)) {
-      return make_error(ErrorCode::kInvalidArgument, "invalid snapshot blocks at offset={} with length={}",
-                        extent.offset, extent.length);
+  Status store_chunk(const pb::SnapshotChunk& chunk) {
+    cursor_ = chunk.cursor();
+    trailer_ = chunk.has_trailer() ? std::optional(chunk.trailer()) : std::nullopt;
+    if (!writer_) {
+      writer_.emplace(directory_, file_ids_, from_proto(cursor_.after_gsn()), from_proto(cursor_.last_gsn()));
     }
-    const std::string name = blocks.has_pin() ? format_pin_name(from_proto(blocks.pin())) : std::string(kReplicaName);
-    ASSIGN_OR_RETURN(BlockStore* const store, find_or_create_store(name));
-    if (blocks.is_lost()) return store->mark_lost(blocks.volume_id(), extent);
-    if (blocks.data().empty()) return store->write_zeros(blocks.volume_id(), extent);
-    return store->write(blocks.volume_id(), extent.offset, to_bytes(blocks.data()), WriteMode::kInPlace);
+    Buffer stored_bytes = Buffer::copy_from(to_bytes(chunk.stored_bytes()));
+    for (const IndexEntry& entry : decode_array<IndexEntry>(chunk.entries())) {
+      if (entry.stored_length > stored_bytes.size() || entry.delta_depth != 0 ||
+          entry.key.gsn <= from_proto(cursor_.after_gsn()) || entry.key.gsn > from_proto(cursor_.last_gsn())) {
+        return make_error(ErrorCode::kInvalidArgument, "invalid snapshot record gsn={} at offset={}", entry.key.gsn,
+                          entry.key.offset);
+      }
+      RETURN_IF_ERROR(
+          writer_->add_record({entry, entry.stored_length, stored_bytes.get_slice(0, entry.stored_length)}));
+      stored_bytes = stored_bytes.get_suffix(entry.stored_length);
+    }
+    RETURN_IF_ERROR(writer_->end_window());
+    const uint64_t layer_bytes = std::max(kMinimumLayerBytes, finished_bytes_ / kLayerGrowthDivisor);
+    return cursor_.is_in_round() && writer_->get_written_bytes() < layer_bytes ? Status() : finish_layer();
+  }
+
+  Status finish_layer() {
+    ASSIGN_OR_RETURN(const auto layer, writer_->finish());
+    finished_bytes_ += writer_->get_written_bytes();
+    writer_.reset();
+    if (!layer) return {};
+    layers_.push_back(layer);
+    pb::SnapshotCheckpoint checkpoint;
+    *checkpoint.mutable_cursor() = cursor_;
+    checkpoint.set_layers(encode_layers(layers_));
+    return write_metadata_file(directory_.file_system, directory_.get_path(kCheckpointName), checkpoint);
   }
 
   const Directory directory_;
-  std::optional<pb::SnapshotChunk::Header> header_;
-  std::map<std::string, std::shared_ptr<BlockStore>> stores_;  // By directory name.
-  uint64_t next_chunk_index_ = 0;
-  uint64_t unflushed_bytes_ = 0;
-  bool has_last_chunk_ = false;
+  FileIdAllocator file_ids_;
+  LayerList layers_;
+  uint64_t finished_bytes_ = 0;  // Of `layers_`.
+  std::optional<LayerWriter> writer_;
+  pb::SnapshotCursor cursor_;
+  std::optional<pb::SnapshotChunk::Trailer> trailer_;
+  Status write_status_;
 };
 
 }  // namespace
@@ -90,7 +119,14 @@ class StoreSnapshotWriter final : public SnapshotWriter {
 Result<std::unique_ptr<SnapshotWriter>> SnapshotWriter::create(FileSystem& file_system, const std::string& directory) {
   journal::Directory target{file_system, make_journal_cache(0), directory};
   RETURN_IF_ERROR(journal::begin_initialization(target));
-  return std::make_unique<journal::StoreSnapshotWriter>(std::move(target));
+  return std::make_unique<journal::LayerSnapshotWriter>(std::move(target));
+}
+
+Result<std::unique_ptr<SnapshotWriter>> SnapshotWriter::resume(FileSystem& file_system, const std::string& directory) {
+  auto writer =
+      std::make_unique<journal::LayerSnapshotWriter>(journal::Directory{file_system, make_journal_cache(0), directory});
+  RETURN_IF_ERROR(writer->load_checkpoint());
+  return writer;
 }
 
 }  // namespace tidemark

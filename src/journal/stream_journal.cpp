@@ -1,9 +1,11 @@
 #include "journal/stream_journal.h"
 
+#include "journal/compaction_policy.h"
+#include "journal/compactor.h"
 #include "journal/image_reader.h"
 #include "journal/log_queries.h"
 #include "journal/lost_data.h"
-#include "journal/pin_releaser.h"
+#include "journal/migrator.h"
 #include "journal/repair.h"
 #include "journal/scrubber.h"
 #include "journal/snapshot_reader.h"
@@ -28,13 +30,20 @@ Status initialize_if_new(const Directory& directory) {
   ASSIGN_OR_RETURN(const std::vector<std::string> names, directory.file_system.list_directory(directory.path));
   if (!names.empty() && !std::ranges::binary_search(names, kIncompleteMarkerName)) return {};
   RETURN_IF_ERROR(begin_initialization(directory));
-  RETURN_IF_ERROR(BlockStore::create(directory.get_subdirectory(kReplicaName), {}));
   return finish_initialization(directory, Layout().encode(), {});
 }
 
 JournalUsage measure_usage(const View& view) {
-  JournalUsage usage{.replica_bytes = view.replica->get_allocated_bytes()};
-  for (const auto& [pin, store] : view.layout->list_pin_stores()) usage.pin_bytes += store->get_allocated_bytes();
+  const LayerUsage& layers = *view.layer_usage;
+  JournalUsage usage{.replica_bytes = layers.total_bytes - std::min(layers.total_bytes, layers.pinned_bytes),
+                     .pin_bytes = layers.pinned_bytes,
+                     .reclaimable_bytes = estimate_reclaimable_bytes(layers),
+                     .working_bytes = kWriteBudgetDivisor * layers.index_bytes};
+  if (const std::optional<LegacyStores>& legacy = view.layout->legacy) {
+    usage.replica_bytes += legacy->replica->get_allocated_bytes();
+    for (const auto& [pin, store] : legacy->pin_stores) usage.pin_bytes += store->get_allocated_bytes();
+  }
+
   const size_t segment_count = view.get_segment_count();
   const size_t coarse_count = segment_count - std::min(segment_count, kFineCandidateCount);
   const size_t segments_per_candidate = coarse_count / kFineCandidateCount + 1;
@@ -80,7 +89,15 @@ class DiskJournal final : public StreamJournal {
   }
 
   pb::StreamSummary get_summary() override { return state_.get_summary(); }
-  JournalUsage get_usage() override { return measure_usage(*state_.get_view()); }
+  JournalUsage get_usage() override {
+    JournalUsage usage = measure_usage(*state_.get_view());
+    usage.working_bytes = std::max(usage.working_bytes, trimmer_.get_awaited_bytes());
+    usage.is_trim_blocked = trimmer_.get_awaited_bytes() != 0;
+    usage.surviving_fraction = trimmer_.get_surviving_fraction();
+    return usage;
+  }
+  std::vector<PinUsage> list_pin_usage() override { return state_.get_view()->layer_usage->pins; }
+  void set_available_bytes(uint64_t available_bytes) override { state_.set_available_bytes(available_bytes); }
   void set_segment_bytes(uint64_t segment_bytes) override { log_writer_.set_segment_bytes(segment_bytes); }
   void set_segment_duration(Duration duration) override { log_writer_.set_segment_duration(duration); }
   void set_retained_volumes(std::set<VolumeId> volume_ids) override {
@@ -128,19 +145,22 @@ class DiskJournal final : public StreamJournal {
         const std::scoped_lock lock(settings_mutex_);
         settings_ = {trim_point, pins};
       }
-      RETURN_IF_ERROR(mark_damaged_blocks(*state_.get_view()));
+      RETURN_IF_ERROR(mark_damaged_records(state_));
       RETURN_IF_ERROR(log_writer_.seal_if_passed(trim_point));
       ASSIGN_OR_RETURN(const bool has_indexed, indexer_.index_sealed_segments(trim_point));
       ASSIGN_OR_RETURN(const bool has_merged, indexer_.continue_merge());
       ASSIGN_OR_RETURN(const bool has_rebuilt, indexer_.rebuild_damaged_run());
-      RETURN_IF_ERROR(pin_releaser_.retire_pins(pins));
-      ASSIGN_OR_RETURN(bool has_trimmed, trimmer_.trim(trim_point, pins));
-      ASSIGN_OR_RETURN(const bool has_merged_pin, pin_releaser_.merge_retired_pin());
-      if (!has_trimmed) {
-        ASSIGN_OR_RETURN(has_trimmed, volume_releaser_.release_next_chunks());
-      }
-      ASSIGN_OR_RETURN(const bool has_deleted, pin_releaser_.delete_released_pin());
-      return has_indexed || has_merged || has_rebuilt || has_trimmed || has_merged_pin || has_deleted;
+      RETURN_IF_ERROR(trimmer_.release_pins(pins));
+      ASSIGN_OR_RETURN(const bool has_trimmed,
+                       compactor_.has_excess_layers() ? Result<bool>(false) : trimmer_.trim(trim_point, pins));
+      // Deletion precedes the steps that damage can make fail.
+      ASSIGN_OR_RETURN(const bool has_obsolete_files,
+                       segment_pool_.release_obsolete_files(*state_.get_view(), state_.get_available_bytes()));
+      RETURN_IF_ERROR(volume_releaser_.release_volumes());
+      ASSIGN_OR_RETURN(const bool has_compacted, compactor_.continue_compaction());
+      ASSIGN_OR_RETURN(const bool has_migrated, migrator_.continue_migration());
+      return has_indexed || has_merged || has_rebuilt || has_trimmed || has_obsolete_files || has_compacted ||
+             has_migrated;
     });
   }
 
@@ -171,16 +191,15 @@ class DiskJournal final : public StreamJournal {
   void set_accepts_losses(bool accepts_losses) override { state_.get_damage_log().set_accepts_losses(accepts_losses); }
   bool has_lost_data() override { return state_.get_damage_log().has_recent_loss(); }
 
-  Result<std::unique_ptr<SnapshotReader>> open_snapshot() override {
-    // A crash during a trim can have left torn blocks in the replica.
-    RETURN_IF_ERROR(run_exclusively([this] { return trimmer_.finish_interrupted_trim(); }));
-    return make_snapshot_reader(state_, std::bind_front(&DiskJournal::run_at_checkpoint, this));
+  Result<std::unique_ptr<SnapshotReader>> open_snapshot(const std::string& resume_token) override {
+    return run_exclusively([&] {
+      return make_snapshot_reader(state_, resume_token, std::bind_front(&DiskJournal::run_at_checkpoint, this));
+    });
   }
 
  private:
   Status run_at_checkpoint(const std::function<void(const pb::StreamSummary&)>& visit) {
     return run_exclusively([&]() -> Status {
-      RETURN_IF_ERROR(trimmer_.finish_interrupted_trim());
       const std::shared_ptr<const View> view = state_.get_view();
       ASSIGN_OR_RETURN(const pb::StreamSummary summary, log_writer_.read_start_summary(view->get_segment(0)));
       visit(summary);
@@ -208,9 +227,10 @@ class DiskJournal final : public StreamJournal {
   std::mutex maintenance_mutex_;
   Indexer indexer_{state_};
   Trimmer trimmer_{state_, segment_pool_, indexer_};
-  PinReleaser pin_releaser_{state_};
+  Compactor compactor_{state_, segment_pool_};
+  Migrator migrator_{state_, compactor_};
   Scrubber scrubber_{state_, log_writer_};
-  VolumeReleaser volume_releaser_{state_};
+  VolumeReleaser volume_releaser_{state_, compactor_};
   Status maintenance_status_;
 
   std::mutex settings_mutex_;

@@ -1,4 +1,5 @@
-// One copy of one stream on disk: a log of batches with its index, the replica files at the trim point, and pins.
+// One copy of one stream on disk: a log of batches with its index, and layers with the images at the trim point and
+// pins.
 #pragma once
 
 #include <memory>
@@ -28,21 +29,30 @@ struct TrimCandidate {
   uint64_t bytes = 0;
 };
 
+struct PinUsage {
+  Gsn pin;
+  uint64_t exclusive_bytes = 0;  // Ending this pin alone frees them.
+};
+
 struct JournalUsage {
-  uint64_t log_bytes = 0;  // Log and index.
-  uint64_t replica_bytes = 0;
-  uint64_t pin_bytes = 0;
+  uint64_t log_bytes = 0;          // Log and index.
+  uint64_t replica_bytes = 0;      // The layers, without pin_bytes.
+  uint64_t pin_bytes = 0;          // The versions that only pins need, as far as compaction has found them.
+  uint64_t reclaimable_bytes = 0;  // The part of replica_bytes that compaction frees when the disk is short of space.
+  uint64_t working_bytes = 0;      // The available space that trimming and compaction need.
+  bool is_trim_blocked = false;    // A due trim is waiting for that space.
+  double surviving_fraction = 1;   // Of the bytes that the last trim passed, with its pins as close as they were.
   std::vector<TrimCandidate> candidates;  // Oldest first; the bytes are not cumulative.
 };
 
-// Reads the replica files and pins for a rebuild, without suspending maintenance. The chunks add up to their state at
-// the last chunk. Not thread-safe, and usable only while its journal is open and no call has failed.
+// Reads the layers for a rebuild, without suspending maintenance. The chunks add up to their state at the last chunk.
+// Not thread-safe, and usable only while its journal is open and no call has failed.
 class SnapshotReader {
  public:
   enum class Progress : uint8_t {
-    kScanning,   // Some blocks have never been read.
-    kResending,  // Only blocks that maintenance has changed are left.
-    kCurrent,    // Nothing is left, until maintenance changes more.
+    kScanning,   // The first round is in progress.
+    kResending,  // Only records that were trimmed since the snapshot began are left.
+    kCurrent,    // Nothing is left, until more is trimmed.
     kFinished,   // This was the last chunk.
   };
   struct Chunk {
@@ -60,7 +70,12 @@ class SnapshotReader {
 class SnapshotWriter {
  public:
   static Result<std::unique_ptr<SnapshotWriter>> create(FileSystem& file_system, const std::string& directory);
+  // Continues an unfinished snapshot from its last durable checkpoint. kNotFound if `directory` has none.
+  static Result<std::unique_ptr<SnapshotWriter>> resume(FileSystem& file_system, const std::string& directory);
   virtual ~SnapshotWriter() = default;
+
+  // For StreamJournal::open_snapshot, to receive the chunks that follow those written so far. Does no I/O.
+  virtual std::string get_resume_token() const = 0;
   virtual Status write_chunk(const Buffer& chunk) = 0;
   virtual Status finish() = 0;
 };
@@ -86,13 +101,17 @@ class StreamJournal {
   // Returns the batches that follow `after`, at least one if there is any. kTrimmed if they have left the log.
   virtual Result<std::vector<Batch>> read_batches(StreamPosition after, size_t maximum_bytes) = 0;
 
-  // These six do no I/O and may be called on the runtime's thread.
+  // These eight do no I/O and may be called on the runtime's thread.
   virtual pb::StreamSummary get_summary() = 0;
   virtual JournalUsage get_usage() = 0;
+  // Returns the pins below the trim point, ascending.
+  virtual std::vector<PinUsage> list_pin_usage() = 0;
+  // The free space of the disk. Maintenance starts only work that fits, and tolerates less garbage as it shrinks.
+  virtual void set_available_bytes(uint64_t available_bytes) = 0;
   // A log segment is the unit of trimming. It is sealed at this size, or when its time labels span this duration.
   virtual void set_segment_bytes(uint64_t segment_bytes) = 0;
   virtual void set_segment_duration(Duration duration) = 0;
-  // Lets run_maintenance free the replica's blocks of every other volume, once its records have left the log.
+  // Lets run_maintenance free the storage of every other volume, once its records have left the log.
   virtual void set_retained_volumes(std::set<VolumeId> volume_ids) = 0;
   // Keeps later steps of run_maintenance from trimming the batches after `position`. nullopt holds nothing.
   virtual void set_held_position(std::optional<StreamPosition> position) = 0;
@@ -103,8 +122,8 @@ class StreamJournal {
   virtual Result<pb::ListWrites::Reply> list_writes(const pb::ListWrites& request) = 0;
   virtual Result<pb::FindLabel::Reply> find_label(const pb::FindLabel& request) = 0;
 
-  // Does one bounded step of indexing, or of moving log records at or below `trim_point` into the replica while
-  // preserving the images at `pins`. Storage of other pins is released. Returns whether more work is pending.
+  // Does one bounded step of indexing, of moving log records at or below `trim_point` into the layers while preserving
+  // the images at `pins`, and of compaction, which frees the storage of other pins. Returns whether more is pending.
   virtual Result<bool> run_maintenance(Gsn trim_point, const std::set<Gsn>& pins) = 0;
 
   // Verifies about `maximum_bytes` more of the stored data. Returns true when a full pass has ended.
@@ -124,7 +143,10 @@ class StreamJournal {
   // Whether lost data was met since the previous scrub pass began.
   virtual bool has_lost_data() = 0;
 
-  virtual Result<std::unique_ptr<SnapshotReader>> open_snapshot() = 0;
+  // A `resume_token` may come from a snapshot of any copy with the same committed history. kTrimmed if that snapshot
+  // must start again, which cannot happen while one of its readers still exists.
+  virtual Result<std::unique_ptr<SnapshotReader>> open_snapshot(const std::string& resume_token) = 0;
+  Result<std::unique_ptr<SnapshotReader>> open_snapshot() { return open_snapshot({}); }
 };
 
 }  // namespace tidemark

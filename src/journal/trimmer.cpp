@@ -1,8 +1,8 @@
 #include "journal/trimmer.h"
 
 #include "base/units.h"
-#include "journal/block_copier.h"
-#include "journal/pin_releaser.h"
+#include "journal/compaction_policy.h"
+#include "journal/log_converter.h"
 
 namespace tidemark::journal {
 namespace {
@@ -25,40 +25,20 @@ size_t count_due_segments(const Layout& layout, Gsn trim_point, std::optional<St
   return count;
 }
 
-// A pin receives what changes up to the next pin. Older pins are durable first, since they read through newer ones.
-// For the same reason, a reader that found a block absent from one pin must end before the next pin receives it.
-Status preserve_pins(JournalState& state, const View& trim_view, const Layout& layout, Gsn last_gsn) {
-  for (auto entry = layout.pins.begin(); entry != layout.pins.end() && entry->first < last_gsn; ++entry) {
-    const auto& [pin, store] = *entry;
-    const Gsn end_gsn = std::next(entry) == layout.pins.end() ? last_gsn : std::min(std::next(entry)->first, last_gsn);
-    if (end_gsn <= layout.applied_gsn) continue;
-    for (const VolumeId volume_id : layout.volume_ids) {
-      RETURN_IF_ERROR(preserve_pin(trim_view, volume_id, pin, *store, end_gsn));
-    }
-    RETURN_IF_ERROR(store->flush());
-    if (end_gsn < last_gsn) state.wait_for_readers();
-  }
-  return {};
+std::set<Gsn> add_revert_targets(const View& view, std::set<Gsn> pins) {
+  for (const Revert& revert : view.list_reverts()) pins.insert(revert.target);
+  for (const Revert& revert : view.layout->inherited_reverts) pins.insert(revert.target);
+  return pins;
 }
 
 }  // namespace
 
-// The on-disk runs can span far more than the trimmed segments, so a trim indexes those again in memory. The scan also
-// brings them into the page cache sequentially.
-Result<View> Trimmer::make_trim_view(size_t segment_count) const {
-  View view = *state_.get_view();
-  Result<SegmentList> segments =
-      rescan_segments(std::span(view.layout->segments).first(segment_count), state_.get_damage_log());
-  // With a damaged batch header, the on-disk index still locates every record.
-  if (has_error_code(segments, ErrorCode::kCorruption)) return view;
-  RETURN_IF_ERROR(segments);
-  auto layout = std::make_shared<Layout>(*view.layout);
-  layout->segments.clear();
-  layout->runs.clear();
-  layout->reverts.clear();
-  view.layout = std::move(layout);
-  view.tail = *std::move(segments);
-  return view;
+std::set<Gsn> list_pins_below(const View& view, const std::set<Gsn>& pins, Gsn floor_gsn) {
+  std::set<Gsn> needed_pins = view.layout->pins;
+  for (const Gsn pin : add_revert_targets(view, pins)) {
+    if (pin >= view.layout->floor_gsn && pin < floor_gsn) needed_pins.insert(pin);
+  }
+  return needed_pins;
 }
 
 void Trimmer::set_held_position(std::optional<StreamPosition> position) {
@@ -71,69 +51,95 @@ std::optional<StreamPosition> Trimmer::get_held_position() {
   return held_position_;
 }
 
+Status Trimmer::release_pins(const std::set<Gsn>& pins) {
+  const std::shared_ptr<const View> view = state_.get_view();
+  const std::set<Gsn> revert_targets = add_revert_targets(*view, {});
+  const auto is_unneeded = [&](Gsn pin) { return !pins.contains(pin) && !revert_targets.contains(pin); };
+  if (std::ranges::none_of(view->layout->pins, is_unneeded)) return {};
+  TIDEMARK_PROBE("journal_pin_released");
+  Layout layout = *view->layout;
+  std::erase_if(layout.pins, is_unneeded);
+  return state_.commit_layout(std::move(layout));
+}
+
+// The on-disk runs can span far more than the trimmed segments, so a trim indexes those again in memory.
+Result<View> Trimmer::make_trim_view(size_t segment_count, Gsn last_gsn) const {
+  View view = *state_.get_view();
+  if (view.get_segment(segment_count).descriptor.start.last_gsn < last_gsn) return view;
+  Result<SegmentList> segments =
+      rescan_segments(std::span(view.layout->segments).first(segment_count), state_.get_damage_log());
+  // With a damaged batch header, the on-disk index still locates every record.
+  if (has_error_code(segments, ErrorCode::kCorruption)) return view;
+  RETURN_IF_ERROR(segments);
+
+  auto layout = std::make_shared<Layout>(*view.layout);
+  layout->segments.clear();
+  layout->runs.clear();
+  layout->reverts.clear();
+  view.layout = std::move(layout);
+  view.tail = *std::move(segments);
+  return view;
+}
+
 Result<bool> Trimmer::trim(Gsn trim_point, const std::set<Gsn>& pins) {
   const std::shared_ptr<const View> view = state_.get_view();
-  if (view->layout->applying_segment_count != 0) {
-    RETURN_IF_ERROR(finish_interrupted_trim());
-    return true;
+  const Layout& layout = *view->layout;
+  const size_t segment_count = count_due_segments(layout, trim_point, get_held_position());
+  // A repair raises the floor into the log, and a rebuilt copy can have a floor that its log has not reached.
+  const bool is_floor_due = layout.applied_gsn < layout.floor_gsn && layout.floor_gsn <= view->get_highest_gsn();
+  if (!is_floor_due && (segment_count == 0 || layout.applied_gsn < layout.floor_gsn)) {
+    awaited_bytes_ = 0;
+    return false;
   }
-  Layout layout = *view->layout;
-  layout.applying_segment_count = count_due_segments(layout, trim_point, get_held_position());
-  if (layout.applying_segment_count == 0) return false;
-  const Gsn last_gsn = layout.segments[layout.applying_segment_count - 1]->descriptor.total.last_gsn;
-  ASSIGN_OR_RETURN(const View trim_view, make_trim_view(layout.applying_segment_count));
+  ASSIGN_OR_RETURN(const bool has_trimmed, trim_segments(segment_count, pins));
+  return has_trimmed || segment_count <= 1 ? has_trimmed : trim_segments(1, pins);
+}
 
-  for (const Gsn pin : add_revert_targets(*view, pins)) {
-    if (pin < layout.floor_gsn || pin >= last_gsn || layout.pins.contains(pin)) continue;
-    TIDEMARK_PROBE("journal_trim_passed_pin");
-    ASSIGN_OR_RETURN(layout.pins[pin], state_.create_pin_store(pin));
-  }
-  RETURN_IF_ERROR(preserve_pins(state_, trim_view, layout, last_gsn));
-  layout.floor_gsn = std::max(layout.floor_gsn, last_gsn);
+Result<bool> Trimmer::trim_segments(size_t segment_count, const std::set<Gsn>& pins) {
+  const std::shared_ptr<const View> view = state_.get_view();
+  Layout layout = *view->layout;
+  const Gsn last_gsn = std::max(layout.floor_gsn, view->get_segment(segment_count).descriptor.start.last_gsn);
+  layout.pins = list_pins_below(*view, pins, last_gsn);
+  if (layout.pins != view->layout->pins) TIDEMARK_PROBE("journal_trim_passed_pin");
+
+  ASSIGN_OR_RETURN(const View trim_view, make_trim_view(segment_count, last_gsn));
+  LogConverter converter(trim_view, layout.pins, last_gsn);
+  const uint64_t available_bytes = state_.get_available_bytes();
+  ASSIGN_OR_RETURN(const uint64_t layer_bytes,
+                   converter.plan_layer(segment_count, get_write_budget_bytes(available_bytes)));
+  // Unlike other maintenance, a trim has no smaller alternative, so it may take half of the available space.
+  awaited_bytes_ = layer_bytes > available_bytes / 2 ? 2 * layer_bytes : 0;
+  if (awaited_bytes_ != 0) return false;
+  ASSIGN_OR_RETURN(const auto layer, converter.write_layer(state_.get_directory(), state_.get_file_ids()));
+
+  surviving_fraction_ = converter.get_surviving_fraction();
+  if (layer) layout.layers.push_back(layer);
+  std::erase_if(layout.repairs, [&](const auto& repair) { return repair.first.gsn > layout.applied_gsn; });
+  layout.applied_gsn = layout.floor_gsn = last_gsn;
+  layout.volume_ids = trim_view.list_volume_ids();
+  layout.segments.erase(layout.segments.begin(), layout.segments.begin() + static_cast<ptrdiff_t>(segment_count));
+  const auto is_applied = [&](const Revert& revert) { return revert.gsn <= last_gsn; };
+  std::erase_if(layout.reverts, is_applied);
+  std::erase_if(layout.inherited_reverts, is_applied);
+  std::erase_if(layout.runs, [&](const IndexRun& run) { return run.descriptor.last_gsn <= last_gsn; });
+  if (layout.legacy) layout.legacy->patches.clear();
   RETURN_IF_ERROR(state_.commit_layout(std::move(layout)));
-  state_.wait_for_readers();
-  RETURN_IF_ERROR(apply_and_release(trim_view));
+  RETURN_IF_ERROR(release_segments(*view->layout, segment_count, layer.get()));
   return true;
 }
 
-Status Trimmer::finish_interrupted_trim() {
-  const size_t segment_count = state_.get_view()->layout->applying_segment_count;
-  if (segment_count == 0) return {};
-  TIDEMARK_PROBE("journal_trim_replayed");
-  ASSIGN_OR_RETURN(const View trim_view, make_trim_view(segment_count));
-  return apply_and_release(trim_view);
-}
-
-Status Trimmer::apply_and_release(const View& trim_view) {
-  const std::shared_ptr<const Layout> previous = state_.get_view()->layout;
-  Layout layout = *previous;
-  const auto trimmed_end = layout.segments.begin() + static_cast<ptrdiff_t>(layout.applying_segment_count);
-  const SegmentList trimmed(layout.segments.begin(), trimmed_end);
-  const Gsn last_gsn = trimmed.back()->descriptor.total.last_gsn;
-
-  // The images that a revert refers to are now read through their pins.
-  View view = trim_view;
-  auto view_layout = std::make_shared<Layout>(*view.layout);
-  view_layout->pins = layout.pins;
-  view.layout = std::move(view_layout);
-  StagedWriter staged_writer(state_.get_directory(), layout, *view.replica);
-  for (const VolumeId volume_id : layout.volume_ids) {
-    RETURN_IF_ERROR(apply_to_replica(view, volume_id, last_gsn, staged_writer));
+Status Trimmer::release_segments(const Layout& previous, size_t segment_count, const Layer* layer) {
+  RETURN_IF_ERROR(indexer_.remove_replaced_runs(previous));
+  state_.get_damage_log().remove_segment_damage(0, state_.get_view()->get_first_segment_id());
+  for (size_t index = 0; index < segment_count; ++index) {
+    const Segment& segment = *previous.segments[index];
+    if (layer != nullptr && layer->find_file(segment.descriptor.id) != nullptr) {
+      TIDEMARK_PROBE("journal_segment_kept_in_layer");
+    } else {
+      segment_pool_.add_obsolete_file(segment.file->get_path());
+    }
   }
-  RETURN_IF_ERROR(staged_writer.flush());
-
-  layout.applied_gsn = last_gsn;
-  layout.applying_segment_count = 0;
-  layout.segments.erase(layout.segments.begin(), trimmed_end);
-  const auto is_applied = [&](const auto& item) { return item.gsn <= last_gsn; };
-  std::erase_if(layout.reverts, is_applied);
-  std::erase_if(layout.inherited_reverts, is_applied);
-  std::erase_if(layout.patches, is_applied);
-  std::erase_if(layout.runs, [&](const IndexRun& run) { return run.descriptor.last_gsn <= last_gsn; });
-  RETURN_IF_ERROR(state_.commit_layout(std::move(layout)));
-  RETURN_IF_ERROR(indexer_.remove_replaced_runs(*previous));
-  state_.get_damage_log().remove_segment_damage(0, trimmed.back()->descriptor.id + 1);
-  return segment_pool_.release_segments(*state_.get_view(), trimmed);
+  return {};
 }
 
 }  // namespace tidemark::journal

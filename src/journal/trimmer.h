@@ -1,10 +1,7 @@
-// Moves the oldest segments into the replica, and keeps the images of pins.
+// Turns the oldest segments into a layer, and maintains the set of pins below the trim point.
 //
-// One trim from applied_gsn A to the segment boundary B:
-//   1. Each block that the trim would take from a pin goes to the newest pin before its change.
-//   2. The manifest raises floor_gsn to B and records the trim as unfinished.
-//   3. The replica receives the image at B. After a crash, this step is repeated.
-//   4. The manifest raises applied_gsn to B, and the segments are deleted.
+// A trim writes the index entries of the versions that the pins and the image at its end have. A segment that consists
+// mostly of those becomes a file of the layer as it is. One change of the manifest then makes the trim take effect.
 #pragma once
 
 #include <mutex>
@@ -12,6 +9,7 @@
 #include <set>
 
 #include "journal/indexer.h"
+#include "journal/journal_state.h"
 #include "journal/segment_pool.h"
 
 namespace tidemark::journal {
@@ -22,23 +20,35 @@ class Trimmer {
   Trimmer(JournalState& state, SegmentPool& segment_pool, Indexer& indexer)
       : state_(state), segment_pool_(segment_pool), indexer_(indexer) {}
 
-  // Does one bounded trim, and returns whether it found work.
+  // Ends the pins that neither `pins` nor a revert needs. Their images are refused from then on.
+  Status release_pins(const std::set<Gsn>& pins);
+  // Does one bounded trim, and returns whether it found work that the disk has room for.
   Result<bool> trim(Gsn trim_point, const std::set<Gsn>& pins);
-  // Completes a trim that a crash or an error interrupted, if there is one.
-  Status finish_interrupted_trim();
   // See StreamJournal::set_held_position. Thread-safe.
   void set_held_position(std::optional<StreamPosition> position);
+  // The available bytes that a due trim is waiting for, or 0. Thread-safe.
+  uint64_t get_awaited_bytes() const { return awaited_bytes_; }
+  // See JournalUsage::surviving_fraction. Thread-safe.
+  double get_surviving_fraction() const { return surviving_fraction_; }
 
  private:
   std::optional<StreamPosition> get_held_position();
-  Result<View> make_trim_view(size_t segment_count) const;
-  Status apply_and_release(const View& trim_view);
+  Result<View> make_trim_view(size_t segment_count, Gsn last_gsn) const;
+  // Returns false if the layer would not fit.
+  Result<bool> trim_segments(size_t segment_count, const std::set<Gsn>& pins);
+  Status release_segments(const Layout& previous, size_t segment_count, const Layer* layer);
 
   JournalState& state_;
   SegmentPool& segment_pool_;
   Indexer& indexer_;
+  std::atomic<uint64_t> awaited_bytes_ = 0;
+  std::atomic<double> surviving_fraction_ = 1;
   std::mutex hold_mutex_;
   std::optional<StreamPosition> held_position_;
 };
+
+// Returns the pins that `view` needs below `floor_gsn`: those that it has, and the readable ones among `pins` and the
+// targets of the reverts in its log.
+std::set<Gsn> list_pins_below(const View& view, const std::set<Gsn>& pins, Gsn floor_gsn);
 
 }  // namespace tidemark::journal

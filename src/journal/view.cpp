@@ -1,26 +1,12 @@
 #include "journal/view.h"
 
 namespace tidemark::journal {
-namespace {
 
-std::string encode_pins(const PinStores& stores) {
-  std::vector<Gsn> pins;
-  pins.reserve(stores.size());
-  for (const auto& [pin, store] : stores) pins.push_back(pin);
-  return encode_array(pins);
-}
-
-}  // namespace
-
-uint16_t get_manifest_version(const pb::JournalManifest& manifest) {
-  const bool has_chained_pins = manifest.pins().size() > sizeof(Gsn) || !manifest.retired_pins().empty();
-  return has_chained_pins ? kChainedPinsVersion : kFormatVersion;
-}
-
-PinStores Layout::list_pin_stores() const {
-  PinStores stores = pins;
-  stores.insert(retired_pins.begin(), retired_pins.end());
-  return stores;
+std::string encode_layers(const LayerList& layers) {
+  std::vector<LayerDescriptor> descriptors;
+  descriptors.reserve(layers.size());
+  for (const auto& layer : layers) descriptors.push_back(layer->get_descriptor());
+  return encode_array(descriptors);
 }
 
 pb::JournalManifest Layout::encode() const {
@@ -35,14 +21,19 @@ pb::JournalManifest Layout::encode() const {
   *manifest.mutable_applied_gsn() = to_proto(applied_gsn);
   *manifest.mutable_floor_gsn() = to_proto(floor_gsn);
   manifest.set_first_tail_segment_id(first_tail_segment_id);
-  manifest.set_applying_segment_count(applying_segment_count);
   manifest.set_segments(encode_array(segment_descriptors));
   manifest.set_runs(encode_array(run_descriptors));
-  manifest.set_pins(encode_pins(pins));
-  manifest.set_retired_pins(encode_pins(retired_pins));
+  manifest.set_pins(encode_array(std::vector(pins.begin(), pins.end())));
+  manifest.set_layers(encode_layers(layers));
   manifest.set_reverts(encode_array(reverts));
   manifest.set_inherited_reverts(encode_array(inherited_reverts));
-  manifest.set_patches(encode_array(patches));
+  for (const auto& [key, data] : repairs) {
+    pb::JournalManifest::Repair& repair = *manifest.add_repairs();
+    repair.set_key(encode_array(std::vector{key}));
+    repair.set_data(std::string(to_text(data.get_span())));
+  }
+  manifest.set_needs_full_merge(needs_full_merge);
+  if (legacy) *manifest.mutable_legacy() = legacy->encode();
   manifest.mutable_volume_ids()->Assign(volume_ids.begin(), volume_ids.end());
   return manifest;
 }
@@ -56,6 +47,21 @@ std::vector<Revert> View::list_reverts() const {
   std::vector<Revert> reverts = layout->reverts;
   for (const auto& segment : tail) reverts.insert(reverts.end(), segment->reverts.begin(), segment->reverts.end());
   return reverts;
+}
+
+std::set<VolumeId> View::list_volume_ids() const {
+  std::set<VolumeId> volume_ids = layout->volume_ids;
+  for (const auto& segment : tail) {
+    for (const auto& run : segment->runs) {
+      const std::vector<IndexEntry>& entries = run->get_entries();
+      const auto get_volume_id = [](const IndexEntry& entry) { return entry.key.volume_id; };
+      for (auto entry = entries.begin(); entry != entries.end();) {
+        volume_ids.insert(entry->key.volume_id);
+        entry = std::ranges::upper_bound(entry, entries.end(), entry->key.volume_id, {}, get_volume_id);
+      }
+    }
+  }
+  return volume_ids;
 }
 
 Status View::check_readable(Gsn at) const {

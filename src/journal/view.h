@@ -6,50 +6,38 @@
 #include <set>
 #include <vector>
 
-#include "journal/block_store.h"
 #include "journal/damage_log.h"
 #include "journal/index_run.h"
 #include "journal/journal.pb.h"
+#include "journal/layer.h"
+#include "journal/legacy_stores.h"
 #include "journal/segment.h"
 
 namespace tidemark::journal {
 
 using SegmentList = std::vector<std::shared_ptr<const Segment>>;
 
-using PinStores = std::map<Gsn, std::shared_ptr<BlockStore>>;
-
-// Blocks that a repair took from a copy that had trimmed further: there the replica holds the image at `gsn`.
-struct Patch {
-  Extent extent;
-  Gsn gsn;
-  VolumeId volume_id = 0;
-  uint32_t reserved = 0;
-};
-
 // The content of the manifest.
 struct Layout {
   pb::JournalManifest encode() const;
-  // Includes the retired ones.
-  PinStores list_pin_stores() const;
 
-  Gsn applied_gsn;  // The replica holds the image at this GSN, except where an unfinished trim has written.
-  Gsn floor_gsn;    // Below it, only pins are readable. At least the last GSN of an unfinished trim.
+  Gsn applied_gsn;  // The layers hold the records up to this GSN, and the log counts from there on.
+  Gsn floor_gsn;    // Below it, only pins are readable. A repair can raise it above applied_gsn until the next trim.
   uint32_t first_tail_segment_id = 1;
-  size_t applying_segment_count = 0;  // The segments of an unfinished trim.
-  SegmentList segments;               // The indexed segments. Their ids are consecutive.
-  std::vector<IndexRun> runs;         // Oldest first.
-  // The image at a pin is read from its own store, then from the newer ones in ascending order, including the retired
-  // ones, and then from the log below it and the replica.
-  PinStores pins;
-  PinStores retired_pins;                 // Not readable themselves, and no longer written.
+  SegmentList segments;                   // The indexed segments. Their ids are consecutive.
+  std::vector<IndexRun> runs;             // Oldest first.
+  LayerList layers;                       // Where the entries of two overlap, the later layer has the newer ones.
+  std::set<Gsn> pins;                     // Those below floor_gsn.
   std::vector<Revert> reverts;            // Of `segments`, ascending.
   std::vector<Revert> inherited_reverts;  // In the log of the snapshot's source; they only keep their targets pinned.
-  std::vector<Patch> patches;             // Ascending by GSN.
-  std::set<VolumeId> volume_ids;          // Every volume that an indexed record has written.
+  // The data that replaces a damaged record until a trim or a full merge has stored it. Empty if it is lost.
+  std::map<IndexKey, Buffer> repairs;
+  std::set<VolumeId> volume_ids;  // Every retained volume that an indexed record has written.
+  bool needs_full_merge = false;  // To measure the layers' history, or to drop a volume.
+  std::optional<LegacyStores> legacy;
 };
 
-// The version of a file or message that holds `manifest`. Version 1 readers take a pin's own store for complete.
-uint16_t get_manifest_version(const pb::JournalManifest& manifest);
+std::string encode_layers(const LayerList& layers);
 
 struct View {
   size_t get_segment_count() const { return layout->segments.size() + tail.size(); }
@@ -64,12 +52,14 @@ struct View {
 
   Gsn get_highest_gsn() const { return tail.back()->descriptor.total.last_gsn; }
   std::vector<Revert> list_reverts() const;
+  // Includes those of the tail.
+  std::set<VolumeId> list_volume_ids() const;
   // Returns kTrimmed if the image at `at` is neither pinned nor at or above the floor.
   Status check_readable(Gsn at) const;
 
   std::shared_ptr<const Layout> layout;
   SegmentList tail;  // The segments that are not indexed yet. The last one is the active segment.
-  std::shared_ptr<BlockStore> replica;
+  std::shared_ptr<const LayerUsage> layer_usage;  // Of `layout`.
   std::shared_ptr<DamageLog> damage_log;
 };
 

@@ -120,7 +120,10 @@ Task<Status> BackupSession::append_batches(const pb::Replicate::Append& append, 
   for (const uint32_t batch_bytes : append.batch_bytes()) {
     CO_ASSIGN_OR_RETURN(Buffer bytes, take_prefix(payload, batch_bytes));
     CO_ASSIGN_OR_RETURN(Batch batch, Batch::parse(std::move(bytes)));
-    CO_RETURN_IF_ERROR(check_free_space(batch.get_header().record_count > 0));
+    // A failover needs its revert, which is a batch of its own.
+    const bool has_writes =
+        batch.get_header().record_count > 0 && batch.get_record_header(0).type != RecordType::kRevert;
+    CO_RETURN_IF_ERROR(check_free_space(has_writes));
     CO_RETURN_IF_ERROR(store_.append(std::move(batch)));
   }
   store_.set_committed_gsn(from_proto(append.committed_gsn()));

@@ -32,6 +32,12 @@ struct GroupReportState {
   Signal changed;
 };
 
+// See JournalUsage.
+struct SpaceNeeds {
+  uint64_t working_bytes = 0;
+  uint64_t reclaimable_bytes = 0;
+};
+
 struct CopyResources {
   explicit CopyResources(ApplianceContext& context)
       : appliance(context), journal_cache(make_journal_cache(context.config.cache_bytes)) {}
@@ -46,9 +52,11 @@ struct CopyResources {
   ApplianceContext& appliance;
   std::shared_ptr<JournalCache> journal_cache;
   DiskSpace disk_space;
-  bool is_disk_full = false;                               // Less than the reserve is available.
-  bool is_reserve_exhausted = false;                       // Less than a quarter of it is; maintenance stops.
-  bool has_write_lacked_space = false;                     // Cleared by the DiskMonitor.
+  std::map<StreamId, SpaceNeeds> copy_space_needs;
+  SpaceNeeds space_needs;               // The highest working_bytes of a copy, and the sum of their reclaimable_bytes.
+  bool is_disk_full = false;            // Less than the reserve is available.
+  bool is_reserve_exhausted = false;    // Almost none of it is; maintenance stops.
+  bool has_write_lacked_space = false;  // Cleared by the DiskMonitor.
   Semaphore append_memory{appliance.config.buffer_bytes};  // Bytes of received batches that are not yet committed.
   Semaphore maintenance_slots{4};                          // Leaves worker threads for appends and reads.
   Semaphore rebuild_slots{4};                              // Rebuilds from this appliance.

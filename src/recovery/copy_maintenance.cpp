@@ -27,6 +27,8 @@ CopyMaintenance::CopyMaintenance(CopyContext& context, CopyStore& store) : conte
   tasks_.spawn(detect_deleted_files(context, store));
 }
 
+CopyMaintenance::~CopyMaintenance() { context_.resources.copy_space_needs.erase(context_.identity.stream_id); }
+
 Task<> CopyMaintenance::run() {
   while (true) {
     const Result<bool> has_more_work = co_await run_step();
@@ -84,12 +86,24 @@ CopyMaintenance::LogSize CopyMaintenance::measure_log() const {
   if (!store_.is_ready()) return {};
   const JournalUsage usage = store_.get_files().get_journal().get_usage();
   LogSize size{.total_bytes = usage.log_bytes};
-  if (!problem_.empty() || context_.resources.is_reserve_exhausted) return size;
+  if (!problem_.empty() || context_.resources.is_reserve_exhausted || usage.is_trim_blocked) return size;
   const Gsn trim_point = store_.get_trim_point();
   for (const TrimCandidate& candidate : usage.candidates) {
     if (candidate.last_gsn <= trim_point) size.backlog_bytes += candidate.bytes;
   }
   return size;
+}
+
+pb::HistoryUsage CopyMaintenance::describe_history(const JournalUsage& usage) const {
+  pb::HistoryUsage history;
+  history.set_bytes(usage.pin_bytes);
+  history.set_surviving_fraction(usage.surviving_fraction);
+  for (const auto& [pin, exclusive_bytes] : store_.get_files().get_journal().list_pin_usage()) {
+    history.add_pin_terms(pin.term);
+    history.add_pin_indexes(pin.index);
+    history.add_pin_exclusive_bytes(exclusive_bytes);
+  }
+  return history;
 }
 
 CopyMaintenance::LogSize CopyMaintenance::get_recent_log_size() {
@@ -108,6 +122,7 @@ Task<Result<bool>> CopyMaintenance::maintain_journal() {
   CO_RETURN_IF_ERROR(store_.check_ready());
   inputs_ = read_inputs();
   store_.trim_tail(inputs_.trim_point);
+  store_.get_files().get_journal().set_available_bytes(context_.resources.disk_space.available_bytes);
   has_pending_work_ = true;
   const Result<bool> has_more_work = co_await store_.run_with_access([inputs = inputs_](CopyFiles& files) {
     return files.get_journal().run_maintenance(inputs.trim_point, inputs.pins);
@@ -119,6 +134,10 @@ Task<Result<bool>> CopyMaintenance::maintain_journal() {
     co_return has_more_work;
   }
   has_pending_work_ = *has_more_work;
+  if (store_.is_ready()) {
+    const JournalUsage usage = store_.get_files().get_journal().get_usage();
+    context_.resources.copy_space_needs[context_.identity.stream_id] = {usage.working_bytes, usage.reclaimable_bytes};
+  }
   co_return has_more_work;
 }
 

@@ -18,10 +18,14 @@ class CopyMaintenance {
   };
 
   CopyMaintenance(CopyContext& context, CopyStore& store);
+  CopyMaintenance(const CopyMaintenance&) = delete;
+  ~CopyMaintenance();
 
   LogSize measure_log() const;
   // Returns the size as it was at most a few milliseconds ago.
   LogSize get_recent_log_size();
+  // The store must be ready.
+  pb::HistoryUsage describe_history(const JournalUsage& usage) const;
   uint64_t get_repair_count() const { return repairer_.get_repair_count(); }
   // The trim point that was last passed to the journal.
   Gsn get_trim_point() const { return inputs_.trim_point; }

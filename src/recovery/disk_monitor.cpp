@@ -12,6 +12,8 @@ constexpr Duration kLowSpacePollInterval = 20ms;
 // The reserve is left for trimming, view changes and failover. Appends resume at one and a half times the reserve.
 constexpr uint64_t kMaximumReserveBytes = 512 * kMebibyte;
 constexpr uint64_t kReserveDivisor = 64;
+// Journals check that their layers fit. This is for what they write unchecked: manifests and the index of a segment.
+constexpr uint64_t kMaximumMetadataBytes = 16 * kMebibyte;
 // The file is freed in steps, because whatever has filled the disk may take what the first one frees.
 constexpr uint64_t kReserveFileBytes = 2 * kMebibyte;
 constexpr uint64_t kReserveFileStepBytes = 256 * kKibibyte;
@@ -67,9 +69,15 @@ Task<> DiskMonitor::measure_space() {
       [&file_system = runtime_.get_file_system(), path = directory_] { return file_system.get_disk_space(path); });
   if (!space) co_return;
   resources_.disk_space = *space;
+  SpaceNeeds& total = resources_.space_needs = {};
+  for (const auto& [stream_id, needs] : resources_.copy_space_needs) {
+    total = {std::max(total.working_bytes, needs.working_bytes), total.reclaimable_bytes + needs.reclaimable_bytes};
+  }
   const uint64_t reserve_bytes = std::min(space->total_bytes / kReserveDivisor, kMaximumReserveBytes);
-  resources_.is_reserve_exhausted = space->available_bytes < reserve_bytes / 4;
-  const bool is_full = space->available_bytes < (resources_.is_disk_full ? reserve_bytes * 3 / 2 : reserve_bytes);
+  resources_.is_reserve_exhausted = space->available_bytes < std::min(reserve_bytes / 4, kMaximumMetadataBytes);
+  const uint64_t required_bytes = std::max(reserve_bytes, total.working_bytes + reserve_bytes / 2) +
+                                  (resources_.is_disk_full ? reserve_bytes / 2 : 0);
+  const bool is_full = space->available_bytes < required_bytes;
   if (std::exchange(resources_.is_disk_full, is_full) == is_full) co_return;
   resources_.appliance.events.record_event(
       "", is_full ? "disk_full" : "disk_space_recovered",

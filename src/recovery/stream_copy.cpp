@@ -315,6 +315,7 @@ pb::WatchCopies::Reply::Copy StreamCopy::build_report(Gsn first_range_end) {
   report.set_log_bytes(usage.log_bytes);
   report.set_replica_bytes(usage.replica_bytes);
   report.set_pin_bytes(usage.pin_bytes + store_.get_files().get_overlay_bytes());
+  *report.mutable_history() = maintenance_.describe_history(usage);
   if (!primary_ || !primary_->get_replicator().is_established()) return report;
 
   *report.mutable_summary() = primary_->get_replicator().copy_committed_summary(first_range_end);

@@ -18,6 +18,7 @@
 #include "simulation/retention_scenario.h"
 #include "simulation/stale_disk_scenarios.h"
 #include "simulation/stale_volume_scenario.h"
+#include "simulation/thinning_scenarios.h"
 #include "simulation/undo_point_scenario.h"
 #include "simulation/workflows.h"
 
@@ -216,6 +217,8 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"zero_race", configure_zero_race, run_random_schedule},
     {"full_appliances", configure_full_appliances, run_random_schedule},
     {"large_volumes", configure_large_volumes, run_random_schedule},
+    {"thinning_race", configure_thinning, race_with_thinning},
+    {"thinning_limits", configure_thinning, limit_thinned_history},
     {"trim_race", configure_trim_race, run_random_schedule},
     {"sync_failover", configure_synchronous_failover, run_random_schedule},
     {"handshake_restart", configure_handshakes, interrupt_handshakes},

@@ -81,8 +81,11 @@ TEST(FormatSampleWriter, DISABLED_WritesSampleOfCurrentVersion) {
 
 class FormatTest : public testing::TestWithParam<int> {
  protected:
-  void SetUp() override {
-    const std::filesystem::path sample = fmt::format("{}/format-{}", TIDEMARK_SAMPLES_DIRECTORY, GetParam());
+  void SetUp() override { load_sample(fmt::format("format-{}", GetParam())); }
+
+  void load_sample(const std::string& name) {
+    const std::filesystem::path sample = fmt::format("{}/{}", TIDEMARK_SAMPLES_DIRECTORY, name);
+    ASSERT_OK(file_system.remove_path("/copy"));
     for (const auto& entry : std::filesystem::recursive_directory_iterator(sample)) {
       if (entry.is_directory()) continue;
       const std::filesystem::path path = "/copy" / entry.path().lexically_relative(sample);
@@ -118,7 +121,7 @@ class FormatTest : public testing::TestWithParam<int> {
 
   void raise_metadata_version(const std::string& path) {
     const Buffer content = read_checksummed_file(file_system, path).value();
-    content.data()[0] = journal::kChainedPinsVersion + 1;
+    content.data()[0] = journal::kLayersVersion + 1;
     ASSERT_OK(write_checksummed_file(file_system, path, content.get_span()));
   }
 
@@ -148,6 +151,47 @@ TEST_P(FormatTest, ReadsAndTrimsStoredSample) {
   std::vector<uint8_t> image(kVolumeBytes);
   ASSERT_OK(journal->read(kVolumeId, kMaximumGsn, 0, image));
   EXPECT_EQ(image, compute_sample_image(kLastIndex));
+}
+
+TEST_P(FormatTest, MigrationSurvivesPowerLossAtEveryFileOperation) {
+  const MemoryFileSystem::Snapshot original = file_system.take_snapshot("/copy");
+  const auto migrate = [&] -> Status {
+    RETURN_IF_ERROR(check_sample());
+    for (bool has_more_work = true; has_more_work;) {
+      ASSIGN_OR_RETURN(has_more_work, journal->run_maintenance({}, {kPin, {kPin.term, 2}}));
+    }
+    return {};
+  };
+  for (uint64_t mutation_count = 0;; ++mutation_count) {
+    SCOPED_TRACE(mutation_count);
+    file_system.restore_snapshot("/copy", original);
+    file_system.halt_after(mutation_count);
+    const bool has_finished = migrate().has_value();
+    file_system.lose_power();
+    ASSERT_OK(migrate());
+    ASSERT_OK(check_sample());
+    for (const std::string& path : file_system.list_files("/copy")) {
+      ASSERT_FALSE(path.contains("/replica/") || path.contains("/pin-")) << path;
+    }
+    if (has_finished) break;
+  }
+}
+
+// Version 0.3.0 had retired the pin at index 2, and was overwriting the replica in a trim to index 4.
+TEST_P(FormatTest, MigratesAnInterruptedTrimWithATornBlock) {
+  load_sample("format-2-interrupted");
+  file_system.flip_bit("/copy/replica/slot0-0000000000", GetParam() * journal::kBlockBytes);
+  journal = StreamJournal::open(file_system, "/copy", make_journal_cache(kMebibyte)).value();
+  for (bool has_more_work = true; has_more_work; has_more_work = journal->run_maintenance({}, {kPin}).value()) {
+    for (uint64_t index = 1; index <= kLastIndex; ++index) {
+      std::vector<uint8_t> image(kVolumeBytes);
+      const Status status = journal->read(kVolumeId, {kPin.term, index}, 0, image);
+      EXPECT_TRUE(index == 2 || index == 3 ? has_error_code(status, ErrorCode::kTrimmed)
+                                           : status && image == compute_sample_image(index))
+          << "index=" << index;
+    }
+  }
+  EXPECT_TRUE(has_error_code(file_system.list_directory("/copy/replica"), ErrorCode::kNotFound));
 }
 
 TEST_P(FormatTest, ExtendsAndRepairsStoredActiveSegment) {

@@ -73,10 +73,7 @@ class JournalDelayedReadTest : public testing::Test {
 
   void SetUp() override { append_batch(make_epoch_batch(kStreamId, kEpoch)); }
 
-  void append_batch(const Batch& batch) {
-    ASSERT_OK(journal_->append({&batch, 1}));
-    ASSERT_OK(peer_->append({&batch, 1}));
-  }
+  void append_batch(const Batch& batch) { ASSERT_OK(journal_->append({&batch, 1})); }
 
   // Fills the block with the index of the write's GSN, and returns that GSN.
   Gsn write_block(uint64_t block_index) {
@@ -90,9 +87,9 @@ class JournalDelayedReadTest : public testing::Test {
     return last_gsn_;
   }
 
-  Status trim_log(StreamJournal& journal, const std::set<Gsn>& pins) const {
+  Status trim_log(const std::set<Gsn>& pins) const {
     for (bool has_more_work = true; has_more_work;) {
-      ASSIGN_OR_RETURN(has_more_work, journal.run_maintenance(last_gsn_, pins));
+      ASSIGN_OR_RETURN(has_more_work, journal_->run_maintenance(last_gsn_, pins));
     }
     return {};
   }
@@ -100,45 +97,31 @@ class JournalDelayedReadTest : public testing::Test {
   ObservedFileSystem file_system_;
   std::shared_ptr<JournalCache> cache_ = make_journal_cache(kMebibyte);
   std::shared_ptr<StreamJournal> journal_ = StreamJournal::open(file_system_, "/copy", cache_).value();
-  std::shared_ptr<StreamJournal> peer_ = StreamJournal::open(file_system_, "/peer", cache_).value();
   Gsn last_gsn_{1, 0};
 };
 
-TEST_F(JournalDelayedReadTest, ReadOfAPinIgnoresBlocksThatATrimGivesToANewerPin) {
-  constexpr uint64_t kDamagedBlock = 0;
-  constexpr uint64_t kReadBlock = 100;
-  constexpr uint64_t kOtherBlock = 200;
-  write_block(kDamagedBlock);
-  const Gsn older_pin = write_block(kReadBlock);
-  write_block(kOtherBlock);
-  ASSERT_OK(trim_log(*journal_, {older_pin}));
-  write_block(kDamagedBlock);
-  const std::set<Gsn> pins{older_pin, write_block(kReadBlock)};
-  write_block(kReadBlock);
+TEST_F(JournalDelayedReadTest, CompactionKeepsTheFilesOfAnEndedPinUntilItsReadEnds) {
+  const Gsn pin = write_block(0);
+  write_block(0);
+  ASSERT_OK(trim_log({pin}));
+  for (uint64_t block_index = 0; block_index < 16; ++block_index) write_block(block_index);
 
-  // The repair from a peer that has trimmed further creates the newer pin before any trim has passed it.
-  file_system_.disk.flip_bit("/copy/replica/slot0-0000000000", kDamagedBlock * kBlockBytes);
-  ASSERT_TRUE(has_error_code(trim_log(*journal_, pins), ErrorCode::kCorruption));
-  ASSERT_OK(trim_log(*peer_, pins));
-  const std::string request = journal_->get_repair_request().value_or("");
-  ASSERT_OK(journal_->apply_repair(request, peer_->read_repair_data(request).value()));
-
-  // The trim starts when the reader has found kReadBlock absent from the older pin. It cannot end before the read
-  // does, so the reader always continues after the timeout.
+  // Maintenance starts when the reader has located the pin's record. It cannot end before the read does, so the reader
+  // always continues after the timeout.
   std::future<Status> trim;
   std::atomic<bool> has_trim_started = false;
-  const std::string table_path = fmt::format("/copy/pin-{}/table", older_pin);
   file_system_.after_read = [&](const std::string& path) {
-    if (path != table_path || has_trim_started.exchange(true)) return;
-    trim = std::async(std::launch::async, [&] { return trim_log(*journal_, pins); });
+    if (!path.starts_with("/copy/layer-") || has_trim_started.exchange(true)) return;
+    trim = std::async(std::launch::async, [&] { return trim_log({}); });
     EXPECT_EQ(trim.wait_for(300ms), std::future_status::timeout);
   };
   std::vector<uint8_t> data(kBlockBytes);
-  ASSERT_OK(journal_->read(kVolumeId, older_pin, kReadBlock * kBlockBytes, data));
+  ASSERT_OK(journal_->read(kVolumeId, pin, 0, data));
 
   ASSERT_TRUE(has_trim_started);
   ASSERT_OK(trim.get());
-  EXPECT_EQ(data, std::vector<uint8_t>(kBlockBytes, static_cast<uint8_t>(older_pin.index)));
+  EXPECT_EQ(data, std::vector<uint8_t>(kBlockBytes, static_cast<uint8_t>(pin.index)));
+  EXPECT_TRUE(has_error_code(journal_->read(kVolumeId, pin, 0, data), ErrorCode::kTrimmed));
 }
 
 }  // namespace

@@ -5,6 +5,9 @@
 namespace tidemark {
 namespace {
 
+// Stands for the data files and the trimmed segments of all layers.
+constexpr const char* kLayerData = "layer data";
+
 // Returns the offset of a random byte that is not zero, so that it is unlikely to be a hole or padding.
 std::optional<uint64_t> draw_used_offset(JournalHarness& harness, const std::string& path) {
   const auto file = harness.file_system.open_file(path, OpenMode::kExisting).value();
@@ -39,9 +42,22 @@ class JournalRepairTest : public testing::Test {
     peer = harness->rebuild_copy("/peer").value();
   }
 
-  std::vector<std::string> list_files(std::string_view name_part) const {
+  std::vector<std::string> list_files(std::string_view name_part) {
+    if (name_part == kLayerData) return list_layer_data_files();
     std::vector<std::string> paths = harness->file_system.list_files(JournalHarness::kDirectory);
     std::erase_if(paths, [&](const std::string& path) { return !path.contains(name_part); });
+    return paths;
+  }
+
+  std::vector<std::string> list_layer_data_files() {
+    const journal::Directory directory{harness->file_system, harness->cache, JournalHarness::kDirectory};
+    pb::JournalManifest manifest;
+    EXPECT_TRUE(journal::read_metadata_file(directory.file_system, directory.get_path("manifest"), manifest));
+    std::vector<std::string> paths;
+    for (const auto& descriptor : journal::decode_array<journal::LayerDescriptor>(manifest.layers())) {
+      const auto layer = journal::Layer::open(directory, descriptor).value();
+      for (const journal::DataFile& file : layer->files) paths.push_back(file.file->get_path());
+    }
     return paths;
   }
 
@@ -136,7 +152,7 @@ TEST_F(JournalRepairTest, DamageWithoutAPeerLosesOnlyItsBlocksAndStopsNothing) {
   int lost_count = 0;
   for (int seed = 0; seed < 24 && !HasFailure(); ++seed) {
     create_copies(seed);
-    const std::vector<std::string> paths = list_files(std::array{"/slot", "/table", "/segment"}[seed % 3]);
+    const std::vector<std::string> paths = list_files(std::array{kLayerData, "/layer-", "/segment"}[seed % 3]);
     const std::string path = harness->random.draw_element(paths);
     SCOPED_TRACE(fmt::format("seed={} path={}", seed, path));
     if (const auto offset = draw_used_offset(*harness, path)) harness->file_system.flip_bit(path, *offset);
@@ -175,26 +191,29 @@ TEST_F(JournalRepairTest, DamagedIndexLosesNothingWithoutAPeer) {
   }
 }
 
-TEST(LostDataTest, CorruptDestinationLosesNoBlock) {
-  journal::DamageLog damage_log;
-  damage_log.set_accepts_losses(true);
-  const auto succeed = [](Extent) { return Status(); };
-  const auto fail = [](Extent) -> Status { return make_error(ErrorCode::kCorruption, "damaged table sector"); };
-  const Status status =
-      journal::copy_readable_blocks(damage_log, {0, 2 * journal::kBlockBytes}, succeed, fail, succeed);
-  EXPECT_TRUE(has_error_code(status, ErrorCode::kCorruption));
-  EXPECT_FALSE(damage_log.has_recent_loss());
-}
-
-TEST_F(JournalRepairTest, RepairsBlocksAndTables) {
+TEST_F(JournalRepairTest, RepairsLayers) {
   for (const bool has_peer_trimmed : {false, true}) {
-    EXPECT_EQ(count_repaired_bit_flips("/slot", has_peer_trimmed, 15), 15);
-    EXPECT_EQ(count_repaired_bit_flips("/table", has_peer_trimmed, 15), 15);
+    EXPECT_EQ(count_repaired_bit_flips(kLayerData, has_peer_trimmed, 15), 15);
   }
 }
 
-// The peer has released the newer pins already, so it cannot repair their stores.
-TEST_F(JournalRepairTest, RepairsOlderPinFromDamagedRetiredPins) {
+TEST_F(JournalRepairTest, RestoresEveryPageOfALayerIndexWithoutAPeer) {
+  create_copies(4);
+  for (const std::string& path : list_files("/layer-")) {
+    const uint64_t page_count = harness->file_system.get_content(path).get_size() / journal::kIndexPageBytes;
+    for (uint64_t page_index = 0; page_index < page_count; ++page_index) {
+      harness->file_system.flip_bit(path, page_index * journal::kIndexPageBytes + harness->random.draw_below(200));
+      harness->cache = make_journal_cache(0);
+      ASSERT_OK(harness->open());
+      ASSERT_OK(harness->check_journal(*harness->journal));
+      ASSERT_OK(harness->scrub());
+    }
+  }
+  EXPECT_EQ(harness->journal->get_repair_request(), std::nullopt);
+}
+
+// The peer has released the newer pins already, so it cannot send their images.
+TEST_F(JournalRepairTest, RepairsOlderPinAfterNewerPinsHaveEnded) {
   for (int seed = 0; seed < 12; ++seed) {
     SCOPED_TRACE(seed);
     create_copies(seed);
@@ -204,9 +223,9 @@ TEST_F(JournalRepairTest, RepairsOlderPinFromDamagedRetiredPins) {
     ASSERT_OK(harness->finish_maintenance());
     harness->pins.erase(std::next(harness->pins.begin()), harness->pins.end());
     trim_peer();
-    for (const std::string& path : list_files(seed % 2 == 0 ? "/slot" : "/table")) {
+    for (const std::string& path : list_files(kLayerData)) {
       const std::optional<uint64_t> offset = draw_used_offset(*harness, path);
-      if (offset && path.contains("/pin-")) harness->file_system.flip_bit(path, *offset);
+      if (offset) harness->file_system.flip_bit(path, *offset);
     }
     expect_exact_or_corruption();
     ASSERT_OK(repair_all_damage());
@@ -224,13 +243,17 @@ TEST_F(JournalRepairTest, RebuildsIndexFromLog) { EXPECT_EQ(count_repaired_bit_f
 
 TEST_F(JournalRepairTest, RefusesDamagedMetadata) {
   EXPECT_EQ(count_repaired_bit_flips("/manifest", false, 2), 0);
-  EXPECT_EQ(count_repaired_bit_flips("/chunks", false, 4), 0);
+  create_copies(1);
+  const std::string path = list_files("/layer-").front();
+  harness->file_system.flip_bit(path, harness->file_system.get_content(path).get_size() - 1);
+  EXPECT_TRUE(has_error_code(harness->open(), ErrorCode::kCorruption));
 }
 
 TEST_F(JournalRepairTest, ScrubRewritesDamagedMetadataOfOpenJournal) {
   create_copies(1);
-  for (const char* name : {"/manifest", "/chunks"}) {
-    for (const std::string& path : list_files(name)) harness->file_system.flip_bit(path, 3);
+  for (const char* name : {"/manifest", "/layer-"}) {
+    for (const std::string& path : list_files(name))
+      harness->file_system.flip_bit(path, harness->file_system.get_content(path).get_size() - 3);
   }
   ASSERT_OK(harness->scrub());
   ASSERT_OK(harness->open());
@@ -242,7 +265,7 @@ TEST_F(JournalRepairTest, DetectsEveryLostTruncatedOrZeroedFile) {
   MemoryFileSystem& file_system = harness->file_system;
   const MemoryFileSystem::Snapshot intact = file_system.take_snapshot(JournalHarness::kDirectory);
   for (const std::string& path : list_files("/")) {
-    if (path.contains("spare-") || path.contains("slot1-")) continue;  // These may hold no live data.
+    if (path.contains("spare-")) continue;
     for (const std::string_view fault : {"lost", "truncated", "zeroed"}) {
       SCOPED_TRACE(fmt::format("path={} fault={}", path, fault));
       harness->journal.reset();

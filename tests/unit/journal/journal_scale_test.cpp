@@ -32,6 +32,14 @@ class JournalScaleTest : public testing::Test {
     builder.add_write({{1, ++last_index}}, kVolumeId, offset, Buffer::copy_from(data));
   }
 
+  std::vector<uint8_t> draw_bytes(size_t size) {
+    std::vector<uint8_t> bytes(size);
+    for (size_t offset = 0; offset < size; offset += sizeof(uint64_t)) {
+      std::ranges::copy(encode_word(random.draw_bits()), &bytes[offset]);
+    }
+    return bytes;
+  }
+
   Status append_batch() {
     const Batch batch = std::exchange(builder, {}).build({.epoch = 1, .sequence = ++last_sequence, .term = 1});
     return journal->append(std::array{compress_batch(batch, Codec::kLz4)});
@@ -146,17 +154,17 @@ TEST_F(JournalScaleTest, ReportsBoundedCandidatesAndReleasesEverything) {
   EXPECT_TRUE(has_error_code(journal->read_batches({1, 499}, 1), ErrorCode::kTrimmed));
 }
 
-TEST_F(JournalScaleTest, DeletesLargePinInBoundedSteps) {
+TEST_F(JournalScaleTest, FreesTheStorageOfAnEndedPin) {
   constexpr uint64_t kWriteBytes = 20 * kMebibyte;
-  for (const uint8_t fill : {1, 2}) {
-    add_write(0, std::vector<uint8_t>(kWriteBytes, fill));
+  for (int count = 0; count < 2; ++count) {
+    add_write(0, draw_bytes(kWriteBytes));
     ASSERT_OK(append_batch());
   }
   ASSERT_OK(finish_maintenance({1, 2}, {{1, 1}}));
+  EXPECT_EQ(journal->get_usage().pin_bytes, kWriteBytes);
   const uint64_t used_bytes = file_system.get_used_bytes();
   ASSERT_EQ(journal->run_maintenance({1, 2}, {}), true);
   EXPECT_TRUE(has_error_code(read_word({1, 1}, 0), ErrorCode::kTrimmed));
-  EXPECT_LT(used_bytes - file_system.get_used_bytes(), kWriteBytes / 2);
   ASSERT_OK(finish_maintenance({1, 2}));
   EXPECT_GE(used_bytes - file_system.get_used_bytes(), kWriteBytes);
 }
@@ -166,36 +174,101 @@ TEST_F(JournalScaleTest, PinsShareBlocksAndSurviveTheReleaseOfNewerPins) {
   constexpr uint64_t kVolumeBytes = 36 * kMebibyte;
   constexpr uint64_t kPinCount = 16;
   constexpr uint64_t kLastOffset = kVolumeBytes - sizeof(uint64_t);
-  const auto fill_volume = [&](uint8_t fill) {
-    add_write(0, std::vector<uint8_t>(kVolumeBytes, fill));
+  const auto fill_volume = [&] {
+    std::vector<uint8_t> data = draw_bytes(kVolumeBytes);
+    for (const uint64_t offset : {uint64_t{0}, kLastOffset})
+      std::ranges::copy(encode_word(last_index + 1), &data[offset]);
+    add_write(0, data);
     return append_batch();
   };
-  ASSERT_OK(fill_volume(1));
+  ASSERT_OK(fill_volume());
   std::set<Gsn> pins;
   while (pins.size() < kPinCount) {
     pins.insert({1, last_index});
     add_write(0, encode_word(last_index + 1));
     ASSERT_OK(append_batch());
   }
-  ASSERT_OK(fill_volume(2));
+  ASSERT_OK(fill_volume());
   const Gsn trim_point{1, last_index};
   ASSERT_OK(finish_maintenance(trim_point, pins));
-  EXPECT_LT(journal->get_usage().pin_bytes, kVolumeBytes * 9 / 8);
+  EXPECT_EQ(journal->get_usage().pin_bytes, kVolumeBytes + (kPinCount - 1) * sizeof(uint64_t));
+  for (const PinUsage& usage : journal->list_pin_usage()) EXPECT_EQ(usage.exclusive_bytes, sizeof(uint64_t));
 
-  // The journal is reopened in the middle of the merge.
   const Gsn newest_pin = pins.extract(std::prev(pins.end())).value();
-  ASSERT_EQ(journal->run_maintenance(trim_point, pins), true);
+  ASSERT_OK(journal->run_maintenance(trim_point, pins));
   ASSERT_OK(open());
   EXPECT_TRUE(has_error_code(read_word(newest_pin, 0), ErrorCode::kTrimmed));
-  for (const size_t kept_count : {kPinCount - 1, uint64_t{2}}) {
+  for (const size_t kept_count : {kPinCount - 1, uint64_t{2}, uint64_t{1}}) {
     pins.erase(std::next(pins.begin(), static_cast<ptrdiff_t>(kept_count)), pins.end());
-    EXPECT_EQ(read_word(*pins.begin(), kLastOffset), 0x0101010101010101);
     ASSERT_OK(finish_maintenance(trim_point, pins));
     for (const Gsn pin : pins) {
-      EXPECT_EQ(read_word(pin, 0), pin.index == 1 ? 0x0101010101010101 : pin.index);
-      EXPECT_EQ(read_word(pin, kLastOffset), 0x0101010101010101);
+      EXPECT_EQ(read_word(pin, 0), pin.index);
+      EXPECT_EQ(read_word(pin, kLastOffset), 1);
     }
-    EXPECT_LT(journal->get_usage().pin_bytes, kVolumeBytes * 9 / 8);
+    EXPECT_EQ(journal->get_usage().pin_bytes, kVolumeBytes + (kept_count - 1) * sizeof(uint64_t));
+  }
+  EXPECT_EQ(journal->list_pin_usage().at(0).exclusive_bytes, kVolumeBytes);
+}
+
+// Uniformly random overwrites leave every file partly live, which is the worst case for compaction.
+TEST_F(JournalScaleTest, GarbageIsBoundedAndShrinksWhenSpaceIsShort) {
+  constexpr uint64_t kPageCount = 1024;
+  constexpr uint64_t kVolumeBytes = kPageCount * kPageBytes;
+  while (last_index < 6 * kPageCount) {
+    add_write((last_index < kPageCount ? last_index : random.draw_below(kPageCount)) * kPageBytes,
+              draw_bytes(kPageBytes));
+    if (last_index % 32 != 0) continue;
+    ASSERT_OK(append_batch());
+    ASSERT_OK(finish_maintenance({1, last_index}));
+    ASSERT_LT(file_system.get_used_bytes(), 2 * kVolumeBytes);
+  }
+  journal->set_available_bytes(kVolumeBytes / 4);
+  file_system.set_capacity(file_system.get_used_bytes() + kVolumeBytes / 4);
+  ASSERT_OK(finish_maintenance({1, last_index}));
+  EXPECT_LT(file_system.get_used_bytes(), kVolumeBytes * 8 / 7);
+  EXPECT_EQ(journal->get_usage().reclaimable_bytes, 0);
+}
+
+TEST_F(JournalScaleTest, TrimsALogThatIsFarLargerThanTheAvailableSpace) {
+  constexpr uint64_t kPageCount = 1024;
+  while (last_index < 2 * kPageCount) {
+    add_write(last_index % kPageCount * kPageBytes, draw_bytes(kPageBytes));
+    if (last_index % 16 == 0) ASSERT_OK(append_batch());
+  }
+  ASSERT_OK(finish_maintenance());
+  const Result<uint64_t> expected = read_word(kMaximumGsn, kPageBytes);
+  const uint64_t capacity_bytes = file_system.get_used_bytes() + kMebibyte / 2;
+  file_system.set_capacity(capacity_bytes);
+  for (Result<bool> has_more_work = true; *has_more_work;) {
+    journal->set_available_bytes(capacity_bytes - file_system.get_used_bytes());
+    has_more_work = journal->run_maintenance({1, last_index}, {});
+    ASSERT_OK(has_more_work);
+  }
+  EXPECT_EQ(journal->get_usage().log_bytes, 0);
+  EXPECT_LT(file_system.get_used_bytes(), kPageCount * kPageBytes * 9 / 8);
+  EXPECT_EQ(read_word(kMaximumGsn, kPageBytes), expected.value());
+}
+
+TEST_F(JournalScaleTest, DiscardOfATebibyteChangesOnlyTheExtentsThatHadData) {
+  constexpr uint64_t kVolumeBytes = 1024 * kGibibyte;
+  add_write(kVolumeBytes / 2, draw_bytes(kPageBytes));
+  for (uint64_t offset = 0; offset < kVolumeBytes; offset += 2 * kGibibyte) {
+    builder.add_zeros({{1, ++last_index}}, kVolumeId, {offset, 2 * kGibibyte});
+  }
+  ASSERT_OK(append_batch());
+  pb::ListChangedExtents request;
+  request.set_volume_id(kVolumeId);
+  *request.mutable_at() = to_proto(Gsn{1, last_index});
+  *request.mutable_extent() = to_proto(Extent{0, kVolumeBytes});
+  for (const Gsn trim_point : {Gsn(), Gsn{1, last_index}}) {
+    ASSERT_OK(finish_maintenance(trim_point, {{1, 1}}));
+    request.clear_since();
+    EXPECT_EQ(journal->list_changed_extents(request)->extents_size(), 0);
+    *request.mutable_since() = to_proto(Gsn{1, 1});
+    const pb::ListChangedExtents::Reply reply = journal->list_changed_extents(request).value();
+    ASSERT_EQ(reply.extents_size(), 1);
+    EXPECT_EQ(from_proto(reply.extents(0)), (Extent{kVolumeBytes / 2, kPageBytes}));
+    EXPECT_EQ(reply.next_offset(), kVolumeBytes);
   }
 }
 
@@ -237,7 +310,7 @@ TEST_F(JournalScaleTest, IdleStreamStaysSmallAndKeepsEveryLabel) {
 
 TEST_F(JournalScaleTest, ScrubResumesAnInterruptedPassAfterReopening) {
   constexpr uint64_t kStepBytes = 4 * kMebibyte;
-  const std::vector<uint8_t> data(kMebibyte, 1);
+  const std::vector<uint8_t> data = draw_bytes(kMebibyte);
   for (uint64_t offset = 0; offset < 80 * kMebibyte; offset += data.size()) {
     add_write(offset, data);
     ASSERT_OK(append_batch());
@@ -254,6 +327,59 @@ TEST_F(JournalScaleTest, ScrubResumesAnInterruptedPassAfterReopening) {
   EXPECT_LT(finish_pass(), full_step_count / 2);
   ASSERT_OK(open());
   EXPECT_EQ(finish_pass(), full_step_count);
+}
+
+TEST_F(JournalScaleTest, SnapshotResumesAfterBothSidesRestart) {
+  constexpr uint64_t kVolumeBytes = 48 * kMebibyte;
+  const auto write_volume = [&](uint64_t step_bytes) -> Status {
+    for (uint64_t offset = 0; offset < kVolumeBytes; offset += step_bytes) {
+      add_write(offset, draw_bytes(kMebibyte));
+      RETURN_IF_ERROR(append_batch());
+    }
+    return finish_maintenance({1, last_index});
+  };
+  ASSERT_OK(write_volume(kMebibyte));
+  auto writer = SnapshotWriter::create(file_system, "/target").value();
+  auto reader = journal->open_snapshot().value();
+  for (uint64_t sent_bytes = 0; sent_bytes < 40 * kMebibyte;) {
+    const Buffer chunk = reader->read_chunk(false).value().bytes;
+    sent_bytes += chunk.size();
+    ASSERT_OK(writer->write_chunk(chunk));
+  }
+  reader.reset();
+  file_system.lose_power();
+  ASSERT_OK(open());
+  ASSERT_OK(write_volume(12 * kMebibyte));
+
+  writer = SnapshotWriter::resume(file_system, "/target").value();
+  reader = journal->open_snapshot(writer->get_resume_token()).value();
+  uint64_t resent_bytes = 0;
+  for (SnapshotReader::Chunk chunk; chunk.progress != SnapshotReader::Progress::kFinished;) {
+    chunk = reader->read_chunk(true).value();
+    resent_bytes += chunk.bytes.size();
+    ASSERT_OK(writer->write_chunk(chunk.bytes));
+  }
+  ASSERT_OK(writer->finish());
+  EXPECT_LT(resent_bytes, kVolumeBytes / 2);
+  const auto target = StreamJournal::open(file_system, "/target", make_journal_cache(kMebibyte)).value();
+  std::vector<uint8_t> expected(kVolumeBytes);
+  std::vector<uint8_t> actual(kVolumeBytes);
+  ASSERT_OK(journal->read(kVolumeId, kMaximumGsn, 0, expected));
+  ASSERT_OK(target->read(kVolumeId, kMaximumGsn, 0, actual));
+  EXPECT_TRUE(actual == expected);
+}
+
+TEST_F(JournalScaleTest, SnapshotDoesNotResumeAfterADiscardOfSentDataWasCompacted) {
+  add_write(0, draw_bytes(8 * kMebibyte));
+  ASSERT_OK(append_batch());
+  ASSERT_OK(finish_maintenance({1, last_index}));
+  const auto writer = SnapshotWriter::create(file_system, "/target").value();
+  ASSERT_OK(writer->write_chunk(journal->open_snapshot().value()->read_chunk(false).value().bytes));
+  builder.add_zeros({{1, ++last_index}}, kVolumeId, {0, 4 * kMebibyte});
+  ASSERT_OK(append_batch());
+  ASSERT_OK(finish_maintenance({1, last_index}));
+  ASSERT_OK(open());
+  EXPECT_TRUE(has_error_code(journal->open_snapshot(writer->get_resume_token()), ErrorCode::kTrimmed));
 }
 
 TEST_F(JournalScaleTest, LargeRecycledFilesLeaveAJournalThatHasBecomeSmall) {

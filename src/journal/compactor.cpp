@@ -1,0 +1,124 @@
+#include "journal/compactor.h"
+
+#include "base/units.h"
+#include "journal/compaction_policy.h"
+#include "journal/record_copier.h"
+#include "journal/version_window.h"
+
+namespace tidemark::journal {
+namespace {
+
+constexpr WindowLimits kWindowLimits{.entry_count = 64 * 1024, .stored_bytes = 256 * kMebibyte};
+// A window's records may all have to be copied.
+constexpr WindowLimits kEvacuationWindowLimits{.entry_count = 64 * 1024, .stored_bytes = 64 * kMebibyte};
+constexpr size_t kMaximumLayerCount = 48;
+// A new data file takes this fraction of the stored bytes, so that little free space suffices to evacuate it.
+constexpr uint64_t kDataFileDivisor = 128;
+constexpr uint64_t kMinimumDataFileBytes = 128 * kKibibyte;
+
+}  // namespace
+
+bool Compactor::has_excess_layers() const {
+  if (merges_.empty()) return false;
+  return state_.get_view()->layout->layers.size() > merges_.front().inputs.size() + kMaximumLayerCount;
+}
+
+Result<bool> Compactor::continue_compaction() {
+  start_due_merge();
+  const bool has_work = !merges_.empty();
+  for (auto merge = merges_.begin(); merge != merges_.end();) {
+    const Result<bool> has_ended = merge_next_window(*merge);
+    // Part of the window has been written.
+    if (has_error_code(has_ended, ErrorCode::kCorruption)) RETURN_IF_ERROR(cancel_merges());
+    RETURN_IF_ERROR(has_ended);
+    merge = *has_ended ? merges_.erase(merge) : std::next(merge);
+  }
+  return has_work;
+}
+
+Status Compactor::cancel_merges() {
+  for (Merge& merge : std::exchange(merges_, {})) RETURN_IF_ERROR(merge.writer.discard());
+  return {};
+}
+
+void Compactor::start_due_merge() {
+  const std::shared_ptr<const View> view = state_.get_view();
+  const Layout& layout = *view->layout;
+  CompactionInputs inputs{layout.layers, *view->layer_usage};
+  if (!merges_.empty()) {
+    const auto last_busy_layer = std::ranges::find(layout.layers, merges_.back().inputs.back());
+    inputs.first_idle_layer_index = last_busy_layer - layout.layers.begin() + 1;
+  }
+  const auto is_of_layer = [&](const auto& repair) { return repair.first.gsn <= layout.applied_gsn; };
+  inputs.needs_full_merge = layout.needs_full_merge || std::ranges::any_of(layout.repairs, is_of_layer);
+  inputs.available_bytes = state_.get_available_bytes();
+  std::optional<CompactionPlan> plan = plan_compaction(inputs);
+  if (!plan) return;
+
+  LayerList layers(layout.layers.begin() + static_cast<ptrdiff_t>(plan->first_layer_index), layout.layers.end());
+  Gsn after_gsn = kMaximumGsn;
+  for (const auto& layer : layers) after_gsn = std::min(after_gsn, layer->run.descriptor.after_gsn);
+  merges_.emplace_back(std::move(layers), std::move(plan->evacuated_files), view->layout, VersionSelector(layout.pins),
+                       LayerWriter(state_.get_directory(), state_.get_file_ids(), after_gsn, layout.applied_gsn));
+  merges_.back().writer.set_data_file_bytes(
+      std::max(view->layer_usage->total_bytes / kDataFileDivisor, kMinimumDataFileBytes));
+  for (const auto& layer : merges_.back().inputs) {
+    for (const DataFile& file : layer->files) merges_.back().writer.add_existing_file(file);
+  }
+}
+
+Result<bool> Compactor::merge_next_window(Merge& merge) {
+  const std::shared_ptr<const View> view = state_.get_view();
+  const Layout& initial = *merge.initial_layout;
+  // A snapshot may have sent a record and not yet the zeros that hide it.
+  const bool drops_leading_zeros = merge.inputs == initial.layers && !initial.legacy && !state_.has_open_snapshot();
+  const WindowLimits limits = merge.evacuated_files.empty() ? kWindowLimits : kEvacuationWindowLimits;
+  for (WindowBudget budget(limits); !budget.is_exhausted();) {
+    if (!merge.position.seek_volume(initial.volume_ids)) {
+      RETURN_IF_ERROR(install_output(merge));
+      return true;
+    }
+    ASSIGN_OR_RETURN(const VersionWindow window,
+                     read_version_window(merge.inputs, merge.position, {}, kMaximumGsn, limits, *view->damage_log));
+    const std::vector<Version> versions =
+        merge.selector.select_versions(window.entries, window.range, drops_leading_zeros);
+    RETURN_IF_ERROR(copy_versions(
+        *view, versions, window.range, [&](FileKey key) { return !merge.evacuated_files.contains(key); },
+        std::bind_front(&LayerWriter::add_record, &merge.writer)));
+    RETURN_IF_ERROR(merge.writer.end_window());
+    merge.position.offset = window.range.get_end();
+    budget.add_window(window);
+    for (const IndexEntry& entry : window.entries) {
+      if (drops_leading_zeros && entry.is_zeros()) state_.record_dropped_zeros(entry.key.gsn);
+    }
+  }
+  return false;
+}
+
+Status Compactor::install_output(Merge& merge) {
+  ASSIGN_OR_RETURN(const auto output, merge.writer.finish(merge.selector.list_history_sizes()));
+  TIDEMARK_PROBE("journal_layers_merged");
+  if (!merge.evacuated_files.empty()) TIDEMARK_PROBE("journal_files_evacuated");
+  Layout layout = *state_.get_view()->layout;
+  auto position = std::ranges::find(layout.layers, merge.inputs.front());
+  position = layout.layers.erase(position, position + static_cast<ptrdiff_t>(merge.inputs.size()));
+  if (output) layout.layers.insert(position, output);
+  if (merge.inputs == merge.initial_layout->layers) {
+    layout.needs_full_merge = false;
+    for (const auto& [key, data] : merge.initial_layout->repairs) layout.repairs.erase(key);
+  }
+  RETURN_IF_ERROR(state_.commit_layout(std::move(layout)));
+
+  state_.wait_for_readers();
+  for (const auto& input : merge.inputs) {
+    segment_pool_.add_obsolete_file(input->run.file->get_path());
+    for (const DataFile& file : input->files) {
+      if (!output || output->find_file(file.descriptor.key) == nullptr) {
+        segment_pool_.add_obsolete_file(file.file->get_path());
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace tidemark::journal

@@ -1,0 +1,110 @@
+#include "journal/layer_writer.h"
+
+#include "base/checksum.h"
+#include "journal/delta_codec.h"
+
+namespace tidemark::journal {
+
+LayerRecord LayerRecord::encode_data(const IndexKey& key, ByteSpan data, Codec codec) {
+  if (is_all_zeros(data)) return {{.key = key}};
+  EncodedRecord encoded;
+  encoded.compress_data(data, codec);
+  const IndexEntry entry{.key = key,
+                         .stored_length = encoded.header.stored_length,
+                         .codec = encoded.header.codec,
+                         .checksum = compute_crc32c(data)};
+  return {entry, entry.stored_length, std::move(encoded.stored_bytes)};
+}
+
+void FileIdAllocator::skip_ids_of(const LayerList& layers) {
+  for (const auto& layer : layers) {
+    const FileKey last_key = layer->files.empty() ? 0 : layer->files.back().descriptor.key;
+    const uint64_t last_data_id = last_key - std::min(last_key, kFirstDataFileKey);
+    last_id_ = static_cast<uint32_t>(std::max<uint64_t>({last_id_, layer->run.descriptor.id, last_data_id}));
+  }
+}
+
+uint32_t FileIdAllocator::allocate_id() {
+  const uint32_t id = ++last_id_;
+  TIDEMARK_CHECK(id != 0, "the file identifiers of a journal are exhausted");
+  return id;
+}
+
+void LayerWriter::add_existing_file(DataFile file) {
+  file.descriptor.live_bytes = 0;
+  const FileKey key = file.descriptor.key;
+  files_.emplace(key, std::move(file));
+}
+
+Status LayerWriter::add_record(LayerRecord record) {
+  IndexEntry& entry = record.entry;
+  TIDEMARK_CHECK(entry.key.gsn > after_gsn_ && entry.key.gsn <= last_gsn_, "gsn={} is outside ({}, {}]", entry.key.gsn,
+                 after_gsn_, last_gsn_);
+  if (!record.stored_bytes.empty()) RETURN_IF_ERROR(store_data(entry, record.stored_bytes.get_span()));
+  if (entry.has_data()) {
+    TIDEMARK_CHECK(entry.delta_depth == 0 && record.live_bytes != 0, "gsn={}", entry.key.gsn);
+    files_.at(entry.get_file_key()).descriptor.live_bytes += record.live_bytes;
+  }
+  extent_bytes_ += entry.key.length;
+  written_bytes_ += sizeof(entry) + record.stored_bytes.size();
+  window_entries_.push_back(entry);
+  return {};
+}
+
+Status LayerWriter::store_data(IndexEntry& entry, ByteSpan stored_bytes) {
+  if (data_writer_ && data_writer_->get_size() >= data_file_bytes_) RETURN_IF_ERROR(close_data_file());
+  if (!data_writer_) {
+    data_file_key_ = kFirstDataFileKey + ids_.allocate_id();
+    add_existing_file(DataFile::open(directory_, {.key = data_file_key_}));
+    created_paths_.push_back(files_.at(data_file_key_).file->get_path());
+    ASSIGN_OR_RETURN(data_writer_, SequentialWriter::create(directory_.file_system, created_paths_.back()));
+  }
+  entry.is_in_data_file = true;
+  entry.file_id = static_cast<uint32_t>(data_file_key_ - kFirstDataFileKey);
+  entry.file_offset = static_cast<uint32_t>(data_writer_->get_size());
+  return data_writer_->append(stored_bytes);
+}
+
+Status LayerWriter::close_data_file() {
+  files_.at(data_file_key_).descriptor.size_bytes = data_writer_->get_size();
+  return std::exchange(data_writer_, std::nullopt)->finish();
+}
+
+Status LayerWriter::end_window() {
+  if (window_entries_.empty()) return {};
+  if (!run_writer_) {
+    const RunDescriptor descriptor{.id = ids_.allocate_id(), .after_gsn = after_gsn_, .last_gsn = last_gsn_};
+    created_paths_.push_back(directory_.get_path(format_run_name(descriptor.id, RunKind::kLayer)));
+    ASSIGN_OR_RETURN(RunWriter writer, RunWriter::create(directory_, descriptor, RunKind::kLayer));
+    run_writer_.emplace(std::move(writer));
+  }
+  if (!std::is_sorted(window_entries_.begin(), window_entries_.end())) {
+    std::sort(window_entries_.begin(), window_entries_.end());
+  }
+  for (const IndexEntry& entry : window_entries_) RETURN_IF_ERROR(run_writer_->add_entry(entry));
+  window_entries_.clear();
+  return {};
+}
+
+Result<std::shared_ptr<const Layer>> LayerWriter::finish(std::vector<HistorySize> history) {
+  RETURN_IF_ERROR(end_window());
+  if (!run_writer_) return nullptr;
+  if (data_writer_) RETURN_IF_ERROR(close_data_file());
+  Layer layer{.history = std::move(history), .extent_bytes = extent_bytes_};
+  for (auto& [key, file] : files_) {
+    if (file.descriptor.live_bytes != 0) layer.files.push_back(std::move(file));
+  }
+  const Buffer metadata = layer.encode_metadata();
+  layer.metadata_bytes = metadata.size();
+  ASSIGN_OR_RETURN(layer.run, run_writer_->finish(metadata.get_span()));
+  return std::make_shared<const Layer>(std::move(layer));
+}
+
+Status LayerWriter::discard() {
+  run_writer_.reset();
+  data_writer_.reset();
+  for (const std::string& path : created_paths_) RETURN_IF_ERROR(directory_.file_system.remove_path(path));
+  return {};
+}
+
+}  // namespace tidemark::journal

@@ -1,0 +1,75 @@
+// Writes one layer sequentially.
+#pragma once
+
+#include <atomic>
+#include <map>
+
+#include "base/units.h"
+#include "journal/layer.h"
+
+namespace tidemark::journal {
+
+inline constexpr uint64_t kMaximumDataFileBytes = 64 * kMebibyte;
+
+// An entry of a new layer.
+struct LayerRecord {
+  // Returns a record of `data`, compressed with `codec` if that makes it smaller, or a zeros record.
+  static LayerRecord encode_data(const IndexKey& key, ByteSpan data, Codec codec);
+  static LayerRecord make_lost_marker(const IndexKey& key) { return {{.key = key, .checksum = kLostRecordChecksum}}; }
+
+  IndexEntry entry;
+  uint64_t live_bytes = 0;
+  Buffer stored_bytes;  // Empty if the entry has no data, or its data stays in its file.
+};
+
+// Numbers the layers and data files of one directory. Thread-safe.
+class FileIdAllocator {
+ public:
+  void skip_ids_of(const LayerList& layers);
+  uint32_t allocate_id();
+
+ private:
+  std::atomic<uint32_t> last_id_ = 0;
+};
+
+// Not thread-safe. Nothing refers to its files until a manifest lists the finished layer.
+class LayerWriter {
+ public:
+  // The layer's entries are in (after_gsn, last_gsn].
+  LayerWriter(Directory directory, FileIdAllocator& ids, Gsn after_gsn, Gsn last_gsn)
+      : directory_(std::move(directory)), ids_(ids), after_gsn_(after_gsn), last_gsn_(last_gsn) {}
+
+  // A file is the unit in which compaction frees space.
+  void set_data_file_bytes(uint64_t bytes) { data_file_bytes_ = std::min(bytes, kMaximumDataFileBytes); }
+  // Lets records refer to `file`. It becomes part of the layer if one does.
+  void add_existing_file(DataFile file);
+  // Records may arrive in any order, but those after a call of `end_window` must have higher keys than those before.
+  Status add_record(LayerRecord record);
+  Status end_window();
+  uint64_t get_written_bytes() const { return written_bytes_; }
+
+  // The layer is durable on return. The result is nullptr if it has no entry.
+  Result<std::shared_ptr<const Layer>> finish(std::vector<HistorySize> history = {});
+  // Removes the files that were written.
+  Status discard();
+
+ private:
+  Status store_data(IndexEntry& entry, ByteSpan stored_bytes);
+  Status close_data_file();
+
+  Directory directory_;
+  FileIdAllocator& ids_;
+  Gsn after_gsn_;
+  Gsn last_gsn_;
+  std::optional<RunWriter> run_writer_;
+  std::vector<IndexEntry> window_entries_;
+  std::map<FileKey, DataFile> files_;
+  std::vector<std::string> created_paths_;
+  std::optional<SequentialWriter> data_writer_;
+  uint64_t data_file_bytes_ = kMaximumDataFileBytes;
+  FileKey data_file_key_ = 0;
+  uint64_t extent_bytes_ = 0;
+  uint64_t written_bytes_ = 0;
+};
+
+}  // namespace tidemark::journal

@@ -1,0 +1,97 @@
+#include "journal/log_converter.h"
+
+#include "journal/lost_data.h"
+#include "journal/record_copier.h"
+
+namespace tidemark::journal {
+
+LogConverter::LogConverter(const View& view, const std::set<Gsn>& pins, Gsn last_gsn)
+    : view_(view), last_gsn_(last_gsn), selector_(pins) {
+  const std::vector<Revert> reverts = view.list_reverts();
+  // An unfinished trim or a repair by 0.3.0 can have left blocks that only the pins' stores or a patch have intact.
+  const bool is_legacy_trim = view.layout->legacy && view.layout->applied_gsn < view.layout->floor_gsn;
+  Gsn since = view.layout->applied_gsn;
+  std::vector<Gsn> points(pins.upper_bound(since), pins.end());
+  sampled_images_ = points.size() < 2 ? ImagePair{since, last_gsn} : ImagePair{points.end()[-2], points.back()};
+  points.push_back(last_gsn);
+  for (const Gsn at : points) {
+    const auto is_between = [&](const Revert& revert) { return revert.gsn > since && revert.gsn <= at; };
+    if (is_legacy_trim || std::ranges::any_of(reverts, is_between)) compared_images_.push_back({since, at});
+    since = at;
+  }
+}
+
+Result<uint64_t> LogConverter::measure_image_changes(VolumeId volume_id) const {
+  uint64_t bytes = 0;
+  for (const auto [since, at] : compared_images_) {
+    for (Extent range = kWholeVolume; range.length != 0;) {
+      ASSIGN_OR_RETURN(const ExtentListing listing,
+                       ImageReader(view_, volume_id).list_changed_extents(since, at, range));
+      for (const Extent extent : listing.extents) bytes += extent.length;
+      range = make_extent(listing.next_offset, range.get_end());
+    }
+  }
+  return bytes;
+}
+
+Result<uint64_t> LogConverter::plan_layer(size_t segment_count, uint64_t budget_bytes) {
+  uint64_t output_bytes = 0;
+  std::map<FileKey, uint64_t> live_bytes;
+  for (const VolumeId volume_id : view_.list_volume_ids()) {
+    ASSIGN_OR_RETURN(std::vector<IndexEntry> entries, ImageReader(view_, volume_id).list_log_entries(last_gsn_));
+    for (const ImagePair images : compared_images_) {
+      std::erase_if(entries, [&](const IndexEntry& entry) { return images.encloses(entry.key.gsn); });
+    }
+    versions_[volume_id] = selector_.select_versions(entries, kWholeVolume, /*drops_leading_zeros=*/false);
+    for (const IndexEntry& entry : entries)
+      sampled_bytes_ += sampled_images_.encloses(entry.key.gsn) ? entry.stored_length : 0;
+    for (const Version& version : versions_[volume_id]) {
+      if (sampled_images_.encloses(version.entry.key.gsn)) surviving_bytes_ += version.get_live_bytes();
+      output_bytes += sizeof(IndexEntry) + (version.entry.delta_depth == 0 ? 0 : version.get_visible_bytes());
+      if (version.entry.delta_depth == 0) live_bytes[version.entry.get_file_key()] += version.get_live_bytes();
+    }
+    ASSIGN_OR_RETURN(const uint64_t changed_bytes, measure_image_changes(volume_id));
+    output_bytes += changed_bytes;
+  }
+
+  for (const auto [key, bytes] : live_bytes) {
+    if (bytes == 0) continue;
+    if (key < view_.get_first_segment_id() + segment_count) {
+      const Segment& segment = view_.get_segment_by_id(key);
+      const Result<std::shared_ptr<File>> file = segment.file->open();
+      if (has_error_code(file, ErrorCode::kCorruption)) {
+        view_.damage_log->record_unrepairable_damage(file.error().message);
+      }
+      RETURN_IF_ERROR(file);
+      // A segment that was sealed early can have a much larger, recycled file.
+      ASSIGN_OR_RETURN(const FileAttributes attributes, (*file)->get_attributes());
+      if (bytes >= attributes.size_bytes / 2 || output_bytes + bytes > budget_bytes) {
+        kept_files_[key] = {{.key = key, .size_bytes = attributes.size_bytes}, segment.file};
+        continue;
+      }
+    }
+    output_bytes += bytes;
+  }
+  return output_bytes;
+}
+
+Result<std::shared_ptr<const Layer>> LogConverter::write_layer(const Directory& directory, FileIdAllocator& ids) {
+  LayerWriter writer(directory, ids, view_.layout->applied_gsn, last_gsn_);
+  for (const auto& [key, file] : kept_files_) writer.add_existing_file(file);
+  const auto accept_loss = [&](Extent, const Status& status) {
+    return is_loss(*view_.damage_log, status) ? Status() : status;
+  };
+  for (const auto& [volume_id, versions] : versions_) {
+    RETURN_IF_ERROR(copy_versions(
+        view_, versions, kWholeVolume, [&](FileKey key) { return kept_files_.contains(key); },
+        std::bind_front(&LayerWriter::add_record, &writer)));
+    for (const auto [since, at] : compared_images_) {
+      TIDEMARK_PROBE("journal_revert_trimmed");
+      RETURN_IF_ERROR(copy_image_changes(ImageReader(view_, volume_id), since, at, kWholeVolume, writer, accept_loss));
+    }
+    RETURN_IF_ERROR(writer.end_window());
+  }
+  return writer.finish(selector_.list_history_sizes());
+}
+
+}  // namespace tidemark::journal

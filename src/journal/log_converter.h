@@ -1,0 +1,49 @@
+// Converts a prefix of the log into a layer.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "journal/layer_writer.h"
+#include "journal/version_selector.h"
+#include "journal/view.h"
+
+namespace tidemark::journal {
+
+// Covers the records in (applied_gsn, last_gsn] of `view`, which must outlive it. A layer has no reverts, so where one
+// lies between two consecutive images, the layer gets their difference instead of the records between them.
+class LogConverter {
+ public:
+  // `pins` are all pins below `last_gsn`.
+  LogConverter(const View& view, const std::set<Gsn>& pins, Gsn last_gsn);
+
+  // Selects the versions, and which of the first `segment_count` segments become files of the layer. It copies the
+  // records of a sparsely used segment only within `budget_bytes`. Returns about how many bytes `write_layer` writes.
+  Result<uint64_t> plan_layer(size_t segment_count, uint64_t budget_bytes);
+  // After `plan_layer`: the share of the bytes written between the last two pins, or else of all bytes, that is needed.
+  double get_surviving_fraction() const { return (surviving_bytes_ + 1.0) / (sampled_bytes_ + 1.0); }
+  // The result is nullptr if no record is needed.
+  Result<std::shared_ptr<const Layer>> write_layer(const Directory& directory, FileIdAllocator& ids);
+
+ private:
+  struct ImagePair {
+    bool encloses(Gsn gsn) const { return gsn > since && gsn <= at; }
+
+    Gsn since;
+    Gsn at;
+  };
+
+  Result<uint64_t> measure_image_changes(VolumeId volume_id) const;
+
+  const View& view_;
+  const Gsn last_gsn_;
+  VersionSelector selector_;
+  std::vector<ImagePair> compared_images_;
+  ImagePair sampled_images_;
+  uint64_t sampled_bytes_ = 0;
+  uint64_t surviving_bytes_ = 0;
+  std::map<VolumeId, std::vector<Version>> versions_;
+  std::map<FileKey, DataFile> kept_files_;
+};
+
+}  // namespace tidemark::journal

@@ -1,0 +1,27 @@
+// Produces the records of a new layer from selected versions, or from an image.
+#pragma once
+
+#include <functional>
+
+#include "journal/image_reader.h"
+#include "journal/layer_writer.h"
+#include "journal/version_selector.h"
+
+namespace tidemark::journal {
+
+using RecordConsumer = std::function<Status(LayerRecord)>;
+
+// `versions` were selected for `range`. A record stays in its file if `keeps_file` accepts that file, unless it is a
+// delta, has been repaired or extends beyond `range`. Data that is read is verified.
+Status copy_versions(const View& view, std::span<const Version> versions, Extent range,
+                     const std::function<bool(FileKey)>& keeps_file, const RecordConsumer& consume);
+
+// Receives a block that cannot be read, and the error. If it succeeds, the block is stored as lost.
+using UnreadableBlockHandler = std::function<Status(Extent block, const Status& status)>;
+
+// Adds the records with GSN `at` that turn the image at `since` into the image at `at`, within `range`. A zero `since`
+// is the empty image.
+Status copy_image_changes(const ImageReader& reader, Gsn since, Gsn at, Extent range, LayerWriter& writer,
+                          const UnreadableBlockHandler& handle_unreadable_block);
+
+}  // namespace tidemark::journal
