@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/image_record.h"
 #include "nbd/nbd_uri.h"
 #include "protocol/group_spec.h"
 
@@ -52,8 +53,7 @@ Task<bool> ping_primaries(GroupContext& group, std::vector<StreamId> stream_ids)
 }  // namespace
 
 Json describe_image_volumes(const GroupContext& group, const pb::ImageRecord& image) {
-  return describe_volumes(group, {image.stream_ids().begin(), image.stream_ids().end()},
-                          from_proto(image.point().gsn()),
+  return describe_volumes(group, {image.stream_ids().begin(), image.stream_ids().end()}, get_image_size_point(image),
                           [&](const std::string& volume) { return get_image_export_name(image.id(), volume); });
 }
 

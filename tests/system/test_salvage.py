@@ -163,6 +163,21 @@ def test_salvage_is_unchanged_by_its_test_images_and_stays_until_it_is_deleted(s
     assert not list_salvages(cluster)
 
 
+def test_salvage_has_the_volumes_and_sizes_of_production(start_cluster):
+    cluster = start_cluster(hosts=1)
+    point, _ = cluster.write_and_bookmark()
+    cluster.run_admin_command("volume", "grow", "group0", "host0-vol0", "32MiB")
+    cluster.run_admin_command("volume", "remove", "group0", "host0-vol1", yes=True)
+    volume = cluster.get_volumes()[0]
+    write_random_data(volume, MIB, offset=24 * MIB)
+    production_hashes = hash_volumes({"volumes": [volume]})
+    cluster.fail_over(at=point)
+    (salvage,) = fail_back(cluster)["salvages"]
+    image = open_salvage(cluster, salvage)
+    assert [entry["size_bytes"] for entry in image["volumes"]] == [32 * MIB]
+    assert hash_volumes(image) == production_hashes
+
+
 def test_sparse_copy_of_a_salvage_has_the_saved_blocks(small_cluster, scratch_directory):
     cluster = small_cluster
     point = cluster.create_bookmark()["point"]
