@@ -200,7 +200,12 @@ Task<Status> start_last_round(GroupContext& group) {
 void serve_at_source(GroupDraft& draft) {
   pb::GroupSpec& spec = draft.spec.edit_value();
   spec.set_serving_site(pb::SERVING_SITE_SOURCE);
-  for (pb::StreamSpec& stream : *spec.mutable_streams()) stream.set_is_excluded(false);
+  for (pb::StreamSpec& stream : *spec.mutable_streams()) {
+    if (std::ranges::count(spec.restore().skipped_stream_ids(), stream.id()) == 0) {
+      stream.set_restore_generation(spec.generation());
+    }
+    stream.set_is_excluded(false);
+  }
   remove_pin(draft.retention.edit_value(), kFailbackBasePin);
   draft.state.edit_value().clear_new_salvage_ids();
 }

@@ -11,6 +11,7 @@
 #include "coordinator/holds.h"
 #include "coordinator/host_progress.h"
 #include "coordinator/point_resolver.h"
+#include "coordinator/provisional_points.h"
 #include "coordinator/restore_steps.h"
 #include "coordinator/stream_calls.h"
 #include "coordinator/write_stop.h"
@@ -418,6 +419,10 @@ Task<Result<Json>> resume_failover(GroupContext& group) {
   if (!intent.undo_bookmark().empty()) result["undo_bookmark"] = intent.undo_bookmark();
   for (const std::string& name : intent.exclusion_bookmarks()) result["exclusion_bookmarks"].push_back(name);
   for (const std::string& name : intent.newer_bookmarks()) result["newer_bookmarks"].push_back(name);
+  const std::string provisional_warning =
+      describe_provisional_point(*group.store.get_spec(), group.copies.get_points(), from_proto(intent.target().gsn()),
+                                 to_host_set(intent.excluded_hosts()));
+  if (!provisional_warning.empty()) result["warnings"].push_back(provisional_warning);
   if (!intent.truncated_hosts().empty()) {
     result["warnings"].push_back(fmt::format(
         "volumes of hosts={} have restarted from an old disk, so the acknowledged writes after point={} are missing",

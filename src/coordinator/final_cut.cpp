@@ -41,6 +41,12 @@ pb::Cut compute_final_cut(const OfferedPoints& points, const pb::CoordinatorStat
   pb::Cut cut;
   *cut.mutable_point() = to_proto(latest);
   if (!list_truncated_streams(retention, latest, stream_ids).empty()) return cut;
+  // The other streams' later writes may depend on withdrawn ones.
+  const auto has_later_withdrawal = [&](StreamId stream_id) {
+    const auto& withdrawn = points.find_summary(stream_id)->withdrawn();
+    return !withdrawn.empty() && from_proto(withdrawn.rbegin()->last()) > latest;
+  };
+  if (std::ranges::any_of(stream_ids, has_later_withdrawal)) return cut;
   for (const StreamId stream_id : stream_ids) {
     const pb::StreamSummary& summary = *points.find_summary(stream_id);
     if (from_proto(summary.last_write().gsn()) <= latest) continue;

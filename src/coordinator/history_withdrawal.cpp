@@ -8,6 +8,7 @@
 #include "coordinator/pins.h"
 #include "protocol/group_spec.h"
 #include "protocol/repeated_field.h"
+#include "protocol/stream_summary.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -170,6 +171,29 @@ bool adopt_restarts(pb::Retention& retention, const pb::StreamSpec& stream, cons
   if (committed_gsn <= kept.gsn) return false;
   *adoption.mutable_highest_lost_gsn() = to_proto(std::max(committed_gsn, from_proto(adoption.highest_lost_gsn())));
   return true;
+}
+
+Task<Status> revoke_withdrawn_images(ApplianceContext& appliance, GroupStore& store, const OfferedPoints& points) {
+  std::vector<std::string> image_ids;
+  CO_RETURN_IF_ERROR(co_await store.commit_change([&](GroupDraft& draft) -> Status {
+    image_ids.clear();
+    for (const Versioned<pb::ImageRecord>& image : store.list_images()) {
+      const auto has_withdrawn_point = [&](StreamId stream_id) {
+        const pb::StreamSummary* summary = points.find_summary(stream_id);
+        return summary != nullptr && is_withdrawn(*summary, from_proto(image->point().gsn()));
+      };
+      if (image->is_revoked() || image->has_salvage() || std::ranges::none_of(image->stream_ids(), has_withdrawn_point))
+        continue;
+      revoke_image(draft, image);
+      image_ids.push_back(image->id());
+    }
+    return {};
+  }));
+  for (const std::string& image_id : image_ids) {
+    appliance.events.record_event(store.get_group_name(), "image_revoked",
+                                  fmt::format("image={} was revoked because its point is from an old disk", image_id));
+  }
+  co_return Status{};
 }
 
 void exclude_stream(pb::StreamSpec& stream, uint32_t generation, pb::CoordinatorState& state) {

@@ -20,6 +20,9 @@ Task<Status> adopt_histories(ApplianceContext& appliance, GroupStore& store,
 bool adopt_restarts(pb::Retention& retention, const pb::StreamSpec& stream, const pb::CopySet& copy_set,
                     const OfferedPoints& points);
 
+// Revokes the test images at points that a host has withdrawn; see kWithdrawalFlag.
+Task<Status> revoke_withdrawn_images(ApplianceContext& appliance, GroupStore& store, const OfferedPoints& points);
+
 // Leaves `stream` out of the current generation: its points, its served volumes and its failback.
 void exclude_stream(pb::StreamSpec& stream, uint32_t generation, pb::CoordinatorState& state);
 

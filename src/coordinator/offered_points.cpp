@@ -119,7 +119,11 @@ void OfferedPoints::apply_summary(StreamId stream_id, const pb::StreamSummary& s
   } else if (stream.summary && from_proto(summary.position()) <= from_proto(stream.summary->position())) {
     return;
   }
+  if (stream.summary && stream.summary->withdrawn_size() != summary.withdrawn_size()) {
+    std::erase_if(stream.ranges, [&](const CoveredRange& range) { return is_withdrawn(summary, range.last.gsn); });
+  }
   for (const pb::CoverageRange& range : summary.ranges()) {
+    if (is_withdrawn(summary, from_proto(range.last().gsn()))) continue;
     const CoveredRange covered{{from_proto(range.first()), from_proto(range.last()), range.term_id()},
                                range.preceding_gap_reason()};
     if (stream.ranges.empty() || covered.first.gsn > stream.ranges.back().last.gsn) {
@@ -234,8 +238,10 @@ std::optional<OfferedRange> OfferedPoints::search_forward(const Interval& interv
 
 bool OfferedPoints::is_pin_offered(const PinnedPoint& pin, const HostSet& excluded_hosts) const {
   const StreamList streams = select_streams(get_interval(pin.point.gsn), excluded_hosts);
-  return !streams.empty() &&
-         std::ranges::none_of(streams, [&](const Stream* stream) { return pin.excluded_hosts.contains(stream->host); });
+  return !streams.empty() && std::ranges::none_of(streams, [&](const Stream* stream) {
+    return pin.excluded_hosts.contains(stream->host) ||
+           (stream->summary && is_withdrawn(*stream->summary, pin.point.gsn));
+  });
 }
 
 std::optional<OfferedRange> OfferedPoints::find_range_at_or_before(Gsn gsn, const HostSet& excluded_hosts) const {

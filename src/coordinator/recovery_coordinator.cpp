@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "control/group_status.h"
 #include "coordinator/copy_placement.h"
+#include "coordinator/history_withdrawal.h"
 #include "coordinator/holds.h"
 #include "coordinator/images.h"
 #include "coordinator/recovery_report.h"
@@ -128,6 +129,7 @@ Task<Status> RecoveryCoordinator::run_maintenance_pass() {
   }));
   CO_RETURN_IF_ERROR(co_await admit_joining_streams(group_));
   CO_RETURN_IF_ERROR(co_await revoke_image_if_space_is_low(group_));
+  CO_RETURN_IF_ERROR(co_await revoke_withdrawn_images(group_.appliance, group_.store, group_.copies.get_points()));
   CO_RETURN_IF_ERROR(co_await repair_placement(group_));
   co_return co_await pin_salvaged_point(group_);
 }

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "coordinator/final_cut.h"
+#include "coordinator/provisional_points.h"
 #include "protocol/repeated_field.h"
 
 namespace tidemark::coordinator {
@@ -70,6 +71,7 @@ void update_failover_pins(pb::Retention& retention, const OfferedPoints& points)
   erase_elements(*retention.mutable_pins(),
                  [](const Pin& pin) { return pin.name() == kLatestPin || pin.name().starts_with(kFinalPinPrefix); });
   release_floor(retention, latest->gsn);
+  update_provisional_pins(retention, points);
   if (latest->gsn >= from_proto(retention.trim_point())) return;
   TIDEMARK_PROBE("coordinator_latest_point_pinned");
   set_pin(retention, make_pin(kLatestPin, *latest));

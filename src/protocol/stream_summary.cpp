@@ -183,6 +183,10 @@ Gsn get_consistent_gsn(const pb::StreamSummary& summary) {
   return gsn;
 }
 
+Gsn get_read_gsn(const pb::StreamSummary& summary, Gsn gsn) {
+  return from_proto(summary.last_write().gsn()) <= gsn ? kMaximumGsn : gsn;
+}
+
 bool contains_gsn(const pb::ProvisionalInterval& interval, Gsn gsn) {
   return from_proto(interval.after()) < gsn && gsn <= from_proto(interval.last());
 }

@@ -23,6 +23,8 @@ Point get_highest_point(const pb::StreamSummary& summary);
 // Returns the newest GSN at which the stream's image is a state that its volumes had, and no part of a resync or of a
 // withdrawn interval. It is zero before the initial copy has ended.
 Gsn get_consistent_gsn(const pb::StreamSummary& summary);
+// Returns `gsn`, or kMaximumGsn, which is never trimmed, if it names the same image.
+Gsn get_read_gsn(const pb::StreamSummary& summary, Gsn gsn);
 
 bool contains_gsn(const pb::ProvisionalInterval& interval, Gsn gsn);
 bool is_withdrawn(const pb::StreamSummary& summary, Gsn gsn);

@@ -76,6 +76,12 @@ Extent DirtyBlocks::find_next_run(uint64_t maximum_bytes) const {
   return {first_block * block_bytes_, (block - first_block) * block_bytes_};
 }
 
+bool DirtyBlocks::contains(uint64_t offset) const {
+  const uint64_t block = offset / block_bytes_;
+  const auto page = pages_.find(block / kPageBlocks);
+  return page != pages_.end() && page->second[block % kPageBlocks];
+}
+
 void DirtyBlocks::clear() {
   pages_.clear();
   block_bytes_ = kBlockBytes;

@@ -33,6 +33,7 @@ class DirtyBlocks {
   Extent find_next_run(uint64_t maximum_bytes) const;
   void clear();
 
+  bool contains(uint64_t offset) const;
   bool is_empty() const { return pages_.empty(); }
   uint64_t get_total_bytes() const { return block_count_ * block_bytes_; }
   uint64_t get_block_bytes() const { return block_bytes_; }

@@ -3,8 +3,8 @@
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
-#include "splitter/image_copier.h"
 #include "splitter/verifier.h"
+#include "splitter/volume_state/volume_acceptance.h"
 
 namespace tidemark::splitter {
 namespace {
@@ -39,46 +39,6 @@ Task<Result<std::string>> verify_streams(HostContext& host, std::vector<Stream*>
   co_return Json{{"mismatches", std::move(mismatches)}, {"compared_bytes", compared_bytes}}.dump();
 }
 
-// Returns the number of bytes that were transferred. The stream records nothing while one of its volumes is refused, so
-// its newest image does not change during the copy.
-Task<Result<uint64_t>> accept_volume(HostContext& host, Stream& stream, StreamVolume& member, bool keeps_recovery) {
-  LocalVolume& volume = member.volume;
-  volume.is_being_accepted = true;
-  const ScopeExit finish([&volume] { volume.is_being_accepted = false; });
-  if (!keeps_recovery) CO_RETURN_IF_ERROR(co_await volume.get_file().open(OpenMode::kExisting));
-  member.writer.mark_unverified(member, ExtentSet({0, volume.get_size()}), pb::GAP_REASON_HOST_RESTART);
-  CO_RETURN_IF_ERROR(co_await volume.prepare_replacement());
-  CopyProgress progress;
-  if (keeps_recovery) {
-    ScanSlots slots(ImageCopier::kVisitorCount);
-    VolumeComparer comparer(host, member, slots);
-    ImageCopier copier(comparer, kMaximumGsn, progress);
-    CO_RETURN_IF_ERROR(co_await copier.copy_volume());
-    CO_RETURN_IF_ERROR(co_await volume.get_file().sync());
-    // The whole volume is still unverified, so nothing is lost, and the copied blocks are not sent back.
-    member.dirty.clear();
-  }
-  ++volume.export_generation;
-  volume.accept_content();
-  // A write that was acknowledged earlier would be in a volume that the next start refuses again.
-  CO_RETURN_IF_ERROR(co_await volume.get_store().store());
-  volume.end_refusal();
-  spdlog::info("volume_accepted volume={} keep={}", volume.get_name(), keeps_recovery ? "recovery" : "production");
-  stream.retry_blocked_epoch();
-  co_return progress.transferred_bytes;
-}
-
-Status check_acceptable(const Stream& stream, const LocalVolume& volume) {
-  const auto refuse = [&volume](std::string_view cause) {
-    return make_error(ErrorCode::kFailedPrecondition, "volume={} {}", volume.get_name(), cause);
-  };
-  if (!volume.is_refused()) return refuse("is not refused, so there is nothing to accept");
-  if (volume.is_being_accepted) return refuse("is already being accepted");
-  if (volume.get_state().group().is_fenced()) return refuse("belongs to a failed-over group; failback overwrites it");
-  if (!stream.is_blocked()) return refuse("has not reached the recovery site yet; try again when the link is up");
-  return {};
-}
-
 std::string get_argument(const Json& arguments, const char* name) {
   return arguments.contains(name) && arguments[name].is_string() ? arguments[name].get<std::string>() : "";
 }
@@ -111,12 +71,11 @@ Task<Result<std::string>> run_accept(HostContext& host, std::vector<Stream*> str
     co_return make_error(ErrorCode::kInvalidArgument, R"(keep="{}" must be "production" or "recovery")", keep);
   }
   CO_ASSIGN_OR_RETURN(Stream* const stream, find_volume_stream(host, streams, name));
-  const LocalVolume* volume = host.find_volume(name);
-  CO_RETURN_IF_ERROR(check_acceptable(*stream, *volume));
-  CO_ASSIGN_OR_RETURN(const uint64_t transferred_bytes,
-                      co_await run_in_scope(stream->get_tasks(),
-                                            accept_volume(host, *stream, *volume->membership, keep == "recovery")));
-  co_return Json{{"volume", name}, {"keep", keep}, {"bytes_transferred", transferred_bytes}}.dump();
+  StreamVolume& member = *host.find_volume(name)->membership;
+  CO_ASSIGN_OR_RETURN(Json result, co_await run_in_scope(stream->get_tasks(),
+                                                         accept_volume(host, *stream, member, keep == "recovery")));
+  result.update({{"volume", name}, {"keep", keep}});
+  co_return result.dump();
 }
 
 }  // namespace

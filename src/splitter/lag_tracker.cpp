@@ -24,6 +24,7 @@ void LagTracker::add_write(Gsn gsn, MonotonicTime time) {
 }
 
 void LagTracker::note_offered_point(Gsn gsn) {
+  offered_point_ = gsn;
   while (!samples_.empty() && samples_.front().gsn <= gsn) samples_.pop_front();
 }
 

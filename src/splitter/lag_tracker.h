@@ -18,6 +18,7 @@ class LagTracker {
   // A write from `time` is contained in the points from `gsn` on. GSNs do not decrease.
   void add_write(Gsn gsn, MonotonicTime time);
   void note_offered_point(Gsn gsn);
+  Gsn get_offered_point() const { return offered_point_; }
   std::optional<MonotonicTime> get_oldest_write_time() const;
 
  private:
@@ -27,6 +28,7 @@ class LagTracker {
   };
 
   std::deque<Sample> samples_;  // Ascending in both fields.
+  Gsn offered_point_;
 };
 
 }  // namespace tidemark::splitter

@@ -11,11 +11,12 @@ VolumeConfig apply_default_state_path(VolumeConfig config) {
 }
 
 std::string describe_recovery_copy(const pb::VolumeState& state) {
-  if (!state.pending_comparison().has_last_trusted_gsn()) return "The recovery copy is untouched";
-  return fmt::format(
-      "The points up to point={} are untouched; later ones may hold data of both disks, which a rollback after "
-      "`volume accept` discards",
-      from_proto(state.pending_comparison().last_trusted_gsn()));
+  const pb::VolumeState::Trust& trust = state.trust();
+  const bool is_withdrawn = trust.points() == pb::VolumeState::Trust::POINTS_INVALID ||
+                            trust.points() == pb::VolumeState::Trust::POINTS_WITHDRAWN;
+  if (!is_withdrawn) return "The recovery copy is untouched";
+  return fmt::format("The points up to point={} are untouched, and later ones are withdrawn",
+                     from_proto(trust.comparison().last_trusted_gsn()));
 }
 
 }  // namespace
@@ -24,45 +25,47 @@ LocalVolume::LocalVolume(Runtime& runtime, VolumeConfig config)
     : config_(apply_default_state_path(std::move(config))),
       file_(runtime, config_.path),
       store_(runtime, config_.state_path),
-      evidence_(runtime, file_, store_) {}
+      evidence_(runtime, file_, store_),
+      trust_(store_.get_state()) {}
 
 Task<Status> LocalVolume::open() {
   const Status opened = co_await file_.open(OpenMode::kExisting);
   if (!opened && !has_error_code(opened, ErrorCode::kNotFound)) co_return opened;
   CO_RETURN_IF_ERROR(co_await store_.load());
   co_await evidence_.open_write_log(config_.state_path + ".writes");
-  if (!is_protected()) co_return Status();
-  if (get_state().volume_name() != get_name()) {
+  if (is_protected() && get_state().volume_name() != get_name()) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "state_path={} belongs to volume={}, not to volume={}; correct the configuration",
                          config_.state_path, get_state().volume_name(), get_name());
   }
-  CO_ASSIGN_OR_RETURN(std::string cause, co_await evidence_.find_old_disk_sign());
-  if (!cause.empty()) {
+  trust_.resume();
+  if (is_protected() && trust_.get_state() != TrustState::kRefused) {
+    CO_ASSIGN_OR_RETURN(std::string cause, co_await evidence_.detect_stale_volume());
     // The evidence stays, so that the refusal ends if the right file comes back.
-    refuse(std::move(cause));
-    co_return get_state().has_missing_write() ? co_await store_.store() : Status();
+    if (!cause.empty()) trust_.refuse(std::move(cause));
   }
+  log_refusal();
+  if (!is_protected() || is_refused()) co_return get_state().has_missing_write() ? co_await store_.store() : Status();
   was_stopped_cleanly_ = get_state().has_clean_stop();
-  evidence_.note_start();
+  trust_.advance_committed_position(file_.get_write_log().get_committed_position().value_or(StreamPosition()));
+  trust_.start(evidence_.note_start(), store_.get_intents().has_marks());
   co_return co_await store_.store();
 }
 
 void LocalVolume::protect(const pb::GroupRecord& group, StreamId stream_id, VolumeId volume_id, uint64_t size_bytes) {
-  pb::VolumeState state;
+  pb::VolumeState state = trust_.protect();
   state.set_volume_name(get_name());
   *state.mutable_group() = group;
   state.set_stream_id(stream_id);
   state.set_volume_id(volume_id);
   state.set_size_bytes(file_.is_open() ? std::min(size_bytes, get_size()) : size_bytes);
-  state.set_is_new_to_stream(true);
   store_.reset(std::move(state));
   evidence_.reset_write_log();
 }
 
 void LocalVolume::unprotect() {
-  refusal_cause_.clear();
-  store_.reset({});
+  store_.reset(trust_.unprotect());
+  log_refusal();
 }
 
 Task<Status> LocalVolume::grow(uint64_t size_bytes) {
@@ -73,27 +76,36 @@ Task<Status> LocalVolume::grow(uint64_t size_bytes) {
 }
 
 Error LocalVolume::get_refusal() const {
-  if (!is_protected())
+  std::string cause = trust_.get_refusal_cause();
+  if (!is_protected() && cause.empty()) {
     return {ErrorCode::kNotFound, fmt::format("volume={} has no file at {}", get_name(), config_.path)};
-  return {ErrorCode::kFailedPrecondition,
-          fmt::format("volume={0} at path={1} is refused as an old or replaced disk: {2}. {3}. Either stop the "
-                      "splitter and put the current file back, or run `tidemark volume accept {4} {0} --keep "
-                      "recovery` to overwrite the file with the recovery copy, or `--keep production` to replicate "
-                      "the file as it is",
-                      get_name(), config_.path, refusal_cause_.empty() ? "the file is missing" : refusal_cause_,
-                      describe_recovery_copy(get_state()), get_state().group().name())};
+  }
+  if (!is_protected()) {
+    return {ErrorCode::kFailedPrecondition,
+            fmt::format("volume={} at path={} is refused: {}, and it has left its group. Stop the splitter, restore "
+                        "the file from a backup or keep it as it is, and delete state_path={}",
+                        get_name(), config_.path, cause, config_.state_path)};
+  }
+  if (cause.empty()) cause = file_.is_open() ? "its replacement is not recorded yet" : "the file is missing";
+  return {
+      ErrorCode::kFailedPrecondition,
+      fmt::format("volume={0} at path={1} is refused as an old or replaced disk: {2}. {3}. Either stop the "
+                  "splitter and put the current file back, or run `tidemark volume accept {4} {0} --keep "
+                  "recovery` to overwrite the file with the recovery copy, or `--keep production` to replicate "
+                  "the file as it is",
+                  get_name(), config_.path, cause, describe_recovery_copy(get_state()), get_state().group().name())};
 }
 
-void LocalVolume::refuse(std::string cause) {
-  TIDEMARK_PROBE("splitter_old_disk_refused");
-  refusal_cause_ = std::move(cause);
-  spdlog::error("volume_refused {}", get_refusal().message);
+void LocalVolume::log_refusal() const {
+  if (trust_.get_state() == TrustState::kRefused) spdlog::error("volume_refused {}", get_refusal().message);
 }
 
 Task<Status> LocalVolume::prepare_replacement() {
-  if (refusal_cause_.empty() && !file_.is_open()) refusal_cause_ = "the file was missing";
-  if (is_refused()) get_state().set_is_partly_overwritten(true);
-  get_state().clear_pending_comparison();
+  if (!is_protected()) co_return make_error(ErrorCode::kFailedPrecondition, "volume={} has left its group", get_name());
+  if (trust_.get_state() != TrustState::kRefused && !file_.is_open()) trust_.refuse("the file was missing");
+  trust_.finish_repair();
+  // The refusal must outlast the evidence that caused it.
+  if (is_refused() && trust_.begin_overwrite()) is_overwrite_durable_ = false;
   store_.discard_content_evidence();
   evidence_.reset_write_log();
   CO_RETURN_IF_ERROR(co_await store_.store());
@@ -101,19 +113,37 @@ Task<Status> LocalVolume::prepare_replacement() {
   co_return co_await run_in_scope(tasks_, file_.grow(get_size()));
 }
 
-void LocalVolume::accept_content() {
-  pb::VolumeState& state = get_state();
-  state.clear_state_counter();
-  state.clear_history_id();
-  state.clear_committed_position();
-  state.clear_is_new_to_stream();
-  state.clear_must_compare_unmarked_regions();
-  state.clear_is_behind_recovery_site();
-  state.clear_is_partly_overwritten();
+Task<Status> LocalVolume::finish_replacement(Gsn gsn, uint32_t generation) {
+  // A write that was acknowledged earlier would be in a volume that the next start refuses again.
+  is_storing_replacement_ = is_refused();
+  const ScopeExit restore_refusal([this] {
+    if (!std::exchange(is_storing_replacement_, false) || !is_protected()) return;
+    if (trust_.begin_overwrite()) is_overwrite_durable_ = false;
+    trust_.abandon_overwrite();
+  });
+  trust_.finish_replacement(gsn, generation);
+  const Status status = co_await store_.store();
+  is_storing_replacement_ = !status;
+  co_return status;
 }
 
 Task<Status> LocalVolume::overwrite(LocalWrite write) {
-  get_state().set_has_outdated_fingerprints(true);
+  if (!trust_.is_awaiting_repair()) {
+    if (trust_.begin_overwrite()) is_overwrite_durable_ = false;
+    if (!is_overwrite_durable_) CO_RETURN_IF_ERROR(co_await store_.store());
+    is_overwrite_durable_ = true;
+  }
+  co_return co_await mark_and_write(std::move(write));
+}
+
+Task<Status> LocalVolume::finish_rollback() {
+  CO_RETURN_IF_ERROR(co_await file_.sync());
+  trust_.finish_rollback();
+  co_return co_await store_.store();
+}
+
+Task<Status> LocalVolume::mark_and_write(LocalWrite write) {
+  evidence_.note_overwrite();
   // A cancelled restore may have left a write running.
   while (true) {
     if (file_.must_delay_write(write.extent)) {

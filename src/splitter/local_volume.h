@@ -4,7 +4,7 @@
 #include "config/node_config.h"
 #include "protocol/gsn.h"
 #include "splitter/request_failure.h"
-#include "splitter/volume_evidence.h"
+#include "splitter/volume_state/stale_volume_detector.h"
 
 namespace tidemark::splitter {
 
@@ -22,7 +22,9 @@ class LocalVolume {
   const VolumeConfig& get_config() const { return config_; }
   VolumeFile& get_file() { return file_; }
   VolumeStateStore& get_store() { return store_; }
-  VolumeEvidence& get_evidence() { return evidence_; }
+  StaleVolumeDetector& get_evidence() { return evidence_; }
+  VolumeTrust& get_trust() { return trust_; }
+  const VolumeTrust& get_trust() const { return trust_; }
   pb::VolumeState& get_state() { return store_.get_state(); }
   const pb::VolumeState& get_state() const { return store_.get_state(); }
   bool is_protected() const { return get_state().has_group(); }
@@ -36,18 +38,23 @@ class LocalVolume {
   // Makes the volume `size_bytes` long, in the file and then in the state in memory.
   Task<Status> grow(uint64_t size_bytes);
 
-  bool is_refused() const { return !refusal_cause_.empty() || !file_.is_open(); }
+  bool is_refused() const {
+    return trust_.get_state() == TrustState::kRefused || !file_.is_open() || is_storing_replacement_;
+  }
   // Requires is_refused. The message has the operator's choices.
   Error get_refusal() const;
-  void refuse(std::string cause);
+  void log_refusal() const;
   // Opens or creates the file with the volume's size, and durably discards the evidence about its content.
   Task<Status> prepare_replacement();
-  // Declares the file's content the stream's source: the next epoch adopts the recovery site's counter and history.
-  void accept_content();
-  void end_refusal() { refusal_cause_.clear(); }
+  // See VolumeTrust::finish_replacement. A refusal ends only when that is durable.
+  Task<Status> finish_replacement(Gsn gsn, uint32_t generation);
 
-  // For restores: marks the write's regions durably, then writes.
+  // For restores: durably enters TrustState::kOverwriting, unless the volume awaits its repair, and then writes.
   Task<Status> overwrite(LocalWrite write);
+  // Syncs the file, which equals a rollback's target, and durably leaves TrustState::kOverwriting.
+  Task<Status> finish_rollback();
+  // Marks the write's regions durably, then writes.
+  Task<Status> mark_and_write(LocalWrite write);
 
   // Syncs the file and stores its size and modification time. No write may be in progress or follow.
   Task<Status> record_clean_stop();
@@ -68,8 +75,10 @@ class LocalVolume {
   VolumeConfig config_;
   VolumeFile file_;
   VolumeStateStore store_;
-  VolumeEvidence evidence_;
-  std::string refusal_cause_;
+  StaleVolumeDetector evidence_;
+  VolumeTrust trust_;
+  bool is_overwrite_durable_ = false;
+  bool is_storing_replacement_ = false;
   bool was_stopped_cleanly_ = false;
   TaskScope tasks_;
 };

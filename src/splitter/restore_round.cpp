@@ -96,7 +96,7 @@ Task<Status> RestoreRound::roll_back_volume(StreamVolume& member, ScanSlots& slo
     }
   }
   CO_RETURN_IF_ERROR(co_await copier.copy_changes(target, kMaximumGsn));
-  co_return co_await member.volume.get_file().sync();
+  co_return co_await member.volume.finish_rollback();
 }
 
 Task<Status> RestoreRound::fail_back_stream(StreamWriter& writer) {

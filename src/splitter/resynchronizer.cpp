@@ -172,6 +172,7 @@ Task<Status> Resynchronizer::send_next_blocks(StreamVolume& member) {
   ExtentSet unsent = member.dirty.take_next(
       std::clamp(host_.buffer.get_capacity_bytes() / kBufferShareDivisor, kBlockBytes, kMaximumReadBytes));
   unsent.clip({0, member.volume.get_size()});
+  member.volume.get_trust().note_unconfirmed_points();
   writer_.begin_resync_read();
   const ScopeExit finish([this, &member, &unsent] {
     for (const Extent extent : unsent.list_extents()) writer_.mark_dirty(member, extent, pb::GAP_REASON_OVERFLOW);
@@ -189,9 +190,11 @@ Task<Status> Resynchronizer::send_next_blocks(StreamVolume& member) {
     if (!member.is_member()) co_return Status();
     for (LocalWrite& write : split_into_writes(extents, *data, watch.get_written())) {
       has_only_zeros = has_only_zeros && write.is_zeros();
+      member.volume.get_evidence().note_resync_record(write);
       writer_.add_resync_record(member, std::move(write));
     }
   }
+  writer_.get_written_signal().notify_all();
   period_bytes_ += std::exchange(unsent, {}).get_total_bytes();
   Status status;
   if (has_only_zeros && !is_sending_zero_run_) status = co_await send_zero_run(member);

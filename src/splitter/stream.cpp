@@ -4,8 +4,8 @@
 #include "base/run_all.h"
 #include "protocol/group_spec.h"
 #include "protocol/sync_mode.h"
-#include "splitter/background_comparison.h"
-#include "splitter/old_disk_check.h"
+#include "splitter/volume_state/background_comparison.h"
+#include "splitter/volume_state/old_disk_check.h"
 
 namespace tidemark::splitter {
 namespace {
@@ -31,6 +31,8 @@ Stream::Stream(HostContext& host, GroupContext& group, StreamId stream_id, const
 }
 
 void Stream::add_volume(LocalVolume& volume) {
+  // A volume that a reload has added is not recorded before it has been checked.
+  if (!is_blocked_) replace_epoch();
   StreamVolume& member = writer_.add_volume(volume);
   const bool is_new = volume.get_state().state_counter() == 0;
   const pb::GapReason reason = volume.was_stopped_cleanly() ? pb::GAP_REASON_HOST_RESTART : pb::GAP_REASON_HOST_CRASH;
@@ -63,7 +65,10 @@ Task<Status> Stream::apply_spec(const pb::StreamSpec& spec, const pb::GroupRecor
           volume == nullptr ? "is not in the host's configuration; add it and reload, or remove it from the group"
                             : "still belongs to another stream");
       status = make_error(ErrorCode::kUnavailable, "{}", missing_volume_problem);
-    } else if (volume->get_size() < size_bytes) {
+      continue;
+    }
+    if (!volume->get_trust().check_restore_generation(spec.restore_generation())) volume->log_refusal();
+    if (volume->get_size() < size_bytes) {
       if (Status grown = co_await grow_volume(*volume->membership, size_bytes); !grown) {
         problem_ = grown.error().message;
         status = make_error(ErrorCode::kUnavailable, "{}", problem_);
@@ -106,11 +111,37 @@ void Stream::release_volumes() {
 }
 
 void Stream::apply_settings(const pb::GroupRecord& record, bool is_paused, bool is_suspended) {
+  // Clients can no longer be kept waiting for a repair, and a restore replaces it.
+  if (record.mode() == pb::MODE_ASYNC || record.is_fenced() || is_suspended) cancel_repairs();
+  if (!is_suspended) refuse_partly_overwritten_volumes();
   writer_.set_suspended(is_suspended);
   writer_.set_mode(record.mode(), record.mode_revision(), get_session_revision(record));
   if (!std::exchange(has_spec_, true)) writer_.get_acknowledgements()->hold_until_session();
   writer_.set_paused(is_paused);
+  note_asynchronous_recording();
   update_resynchronizer();
+}
+
+void Stream::cancel_repairs() {
+  for (StreamVolume* member : writer_.list_volumes()) {
+    if (!member->volume.get_trust().is_awaiting_repair()) continue;
+    close_epoch();
+    member->volume.get_trust().finish_repair();
+  }
+}
+
+void Stream::refuse_partly_overwritten_volumes() {
+  for (StreamVolume* member : writer_.list_volumes()) {
+    if (member->volume.get_trust().get_state() != TrustState::kOverwriting) continue;
+    member->volume.get_trust().abandon_overwrite();
+    member->volume.log_refusal();
+    replace_epoch();
+  }
+}
+
+void Stream::note_asynchronous_recording() {
+  if (!writer_.is_recording() || !writer_.get_acknowledgements()->is_asynchronous()) return;
+  for (StreamVolume* member : writer_.list_volumes()) member->volume.get_trust().note_unconfirmed_points();
 }
 
 void Stream::update_resynchronizer() {
@@ -141,6 +172,15 @@ void Stream::close_epoch() {
   is_blocked_ = false;
 }
 
+// The next epoch fences the batches in flight, and checks every volume again.
+void Stream::replace_epoch() {
+  if (epoch_ == 0) return;
+  epoch_tasks_.cancel_all();
+  stop_recording();
+  is_blocked_ = false;
+  group_.on_epoch_superseded(epoch_);
+}
+
 void Stream::stop_recording() {
   resynchronizer_.reset();
   checkpointer_.update_committed_position();
@@ -166,15 +206,14 @@ Task<> Stream::run_epoch() {
     }
     const Duration round_trip = host_.runtime.get_monotonic_time() - start_time;
     const Status status = co_await start_recording(std::move(reply), round_trip);
-    if (is_blocked_) co_return;
+    if (status && !writer_.is_recording()) co_return;
     problem_ = status ? "" : status.error().message;
     if (!status) co_await sleep_for(host_.runtime, kRetryDelay);
   }
   epoch_tasks_.spawn(compare_in_background());
   while (!writer_.is_rejected()) co_await writer_.get_progress_signal().wait();
-  // Epoch 0 only reads the summary. If the history was lost, opening the epoch again would let its first batches in.
-  const pb::OpenEpoch::Reply reply = co_await call_open_epoch(0);
-  group_.on_epoch_superseded(reply.summary().position().epoch());
+  // If the history was lost, opening the epoch again would let its first batches in.
+  group_.on_epoch_superseded((co_await fetch_summary()).position().epoch());
 }
 
 Task<> Stream::compare_in_background() {
@@ -184,6 +223,8 @@ Task<> Stream::compare_in_background() {
   // The next epoch fences the batches in flight, and then waits for the operator's choice.
   group_.on_epoch_superseded(epoch_);
 }
+
+Task<pb::StreamSummary> Stream::fetch_summary() { co_return (co_await call_open_epoch(0)).summary(); }
 
 Task<pb::OpenEpoch::Reply> Stream::call_open_epoch(uint64_t epoch) {
   pb::OpenEpoch request;
@@ -208,40 +249,74 @@ Task<Status> Stream::start_recording(pb::OpenEpoch::Reply reply, Duration round_
     checks.push_back(check_against_recovery_site(host_, *member, slots, reply));
   }
   CO_RETURN_IF_ERROR(co_await run_all(std::move(checks)));
+  if (std::ranges::any_of(writer_.list_volumes(), [](const StreamVolume* member) {
+        return member->volume.get_trust().must_withdraw_points();
+      })) {
+    co_return co_await withdraw_points();
+  }
+  checked_summary_ = summary;
   is_blocked_ = !find_blocker().empty();
   host_.changed.notify_all();
   if (is_blocked_) co_return Status();
 
   is_initializing_ = summary.ranges().empty();
+  if (get_generation(summary.highest_gsn().term()) < get_generation(epoch_)) {
+    writer_.set_gap_reason(pb::GAP_REASON_FAILBACK);
+  }
   for (StreamVolume* member : writer_.list_volumes()) adopt_history(*member, reply);
   CO_RETURN_IF_ERROR(co_await checkpointer_.advance_state_counter(summary.state_counter()));
   spdlog::info("epoch_opened stream={:x} epoch={}", get_id(), epoch_);
   writer_.start_recording(epoch_, round_trip, from_proto(summary.highest_gsn()));
+  note_asynchronous_recording();
   update_resynchronizer();
   host_.changed.notify_all();
   co_return Status();
 }
 
+Task<Status> Stream::withdraw_points() {
+  TIDEMARK_PROBE("splitter_points_withdrawn");
+  pb::AppendBatch request;
+  request.set_stream_id(get_id());
+  const BatchHeader header{.flags = kWithdrawalFlag, .stream_id = get_id(), .epoch = epoch_, .sequence = 1};
+  CO_RETURN_IF_ERROR(
+      co_await host_.relays.call_until_answered(request, kOpenEpochTimeout, BatchBuilder().encode(header)));
+  for (StreamVolume* member : writer_.list_volumes()) member->volume.get_trust().finish_withdrawal();
+  CO_RETURN_IF_ERROR(co_await store_states(writer_.list_volumes()));
+  group_.on_epoch_superseded(epoch_);
+  co_return Status();
+}
+
 void Stream::adopt_history(StreamVolume& member, const pb::OpenEpoch::Reply& reply) {
-  pb::VolumeState& state = member.volume.get_state();
-  if (const std::optional<pb::GapReason> reason = find_history_change(state, reply)) {
+  if (const std::optional<pb::GapReason> reason = member.volume.get_trust().find_history_change(reply)) {
     writer_.mark_unverified(member, ExtentSet({0, member.volume.get_size()}), *reason);
     writer_.set_gap_reason(*reason);
-    state.clear_pending_comparison();
   }
-  if (state.has_pending_comparison() && !state.pending_comparison().has_last_trusted_gsn()) {
-    *state.mutable_pending_comparison()->mutable_last_trusted_gsn() = reply.summary().ranges().rbegin()->last().gsn();
+  member.volume.get_trust().adopt_epoch(reply);
+}
+
+std::string Stream::describe_pending_check() const {
+  for (const StreamVolume* member : writer_.list_volumes()) {
+    const LocalVolume& volume = member->volume;
+    if (volume.get_state().group().is_fenced()) continue;
+    if (volume.get_trust().is_awaiting_repair()) {
+      return fmt::format("the clients of volume={} wait until it is checked against the recovery site",
+                         volume.get_name());
+    }
+    if (volume.get_trust().get_baseline() == TrustState::kUnknown) {
+      return fmt::format(
+          "volume={} may have changed while the splitter was stopped; points resume when all of it has "
+          "been compared with the recovery copy",
+          volume.get_name());
+    }
   }
-  state.set_generation(get_generation(epoch_));
-  state.set_history_id(reply.history_id());
-  *state.mutable_committed_position() = reply.summary().position();
-  state.clear_is_new_to_stream();
-  state.clear_must_compare_unmarked_regions();
+  return "";
 }
 
 pb::StreamState Stream::get_state() const {
   if (!find_blocker().empty()) return pb::STREAM_STATE_REFUSED;
-  if (!writer_.is_resync_pending()) return pb::STREAM_STATE_REPLICATING;
+  if (!writer_.is_resync_pending()) {
+    return describe_pending_check().empty() ? pb::STREAM_STATE_REPLICATING : pb::STREAM_STATE_TRACKING;
+  }
   if (is_initializing_ && !writer_.has_committed_range()) return pb::STREAM_STATE_INITIALIZING;
   const bool has_dropped_recently =
       host_.runtime.get_monotonic_time() - kRecentDropPeriod < writer_.get_last_drop_time();
@@ -266,6 +341,7 @@ pb::HostReport::Stream Stream::build_report() {
                                                                 host_.runtime.get_monotonic_time());
     }
   }
+  if (problem.empty() && problem_.empty()) problem = describe_pending_check();
   if (resynchronizer_) report.set_resync_bytes_per_second(resynchronizer_->get_bytes_per_second());
   if (problem.empty() && resynchronizer_) problem = resynchronizer_->get_problem();
   report.set_problem(problem.empty() ? problem_ : problem);

@@ -1,8 +1,8 @@
 // One of a host's streams: its volumes, its epoch at the recovery site, and its background work.
 #pragma once
 
-#include "splitter/checkpointer.h"
 #include "splitter/resynchronizer.h"
+#include "splitter/volume_state/checkpointer.h"
 
 namespace tidemark::splitter {
 
@@ -37,19 +37,31 @@ class Stream {
   // Why the stream cannot record, or an empty string.
   std::string find_blocker() const;
 
+  // The summary against which the volumes were last checked.
+  const pb::StreamSummary& get_checked_summary() const { return checked_summary_; }
+  // Waits for the recovery site.
+  Task<pb::StreamSummary> fetch_summary();
+
   pb::HostReport::Stream build_report();
 
  private:
   void release_volume(StreamVolume& member);
   Task<Status> grow_volume(StreamVolume& member, uint64_t size_bytes);
+  void cancel_repairs();
+  void refuse_partly_overwritten_volumes();
+  void note_asynchronous_recording();
   void update_resynchronizer();
+  std::string describe_pending_check() const;
   pb::StreamState get_state() const;
 
   Task<> run_epoch();
   Task<> compare_in_background();
+  void replace_epoch();
   void stop_recording();
   Task<pb::OpenEpoch::Reply> call_open_epoch(uint64_t epoch);
   Task<Status> start_recording(pb::OpenEpoch::Reply reply, Duration round_trip);
+  // Uses up the epoch.
+  Task<Status> withdraw_points();
   void adopt_history(StreamVolume& member, const pb::OpenEpoch::Reply& reply);
 
   HostContext& host_;
@@ -62,6 +74,7 @@ class Stream {
   std::string missing_volume_problem_;
   std::string problem_;
   uint64_t epoch_ = 0;
+  pb::StreamSummary checked_summary_;
   Checkpointer checkpointer_;
   std::optional<Resynchronizer> resynchronizer_;
   TaskScope epoch_tasks_;

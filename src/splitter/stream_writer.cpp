@@ -353,6 +353,9 @@ void StreamWriter::schedule_seal() {
 
 void StreamWriter::send_batch() {
   BatchHeader header{.sync_revision = acknowledgements_->get_session_revision(), .state_counter = state_counter_};
+  for (const StreamVolume* member : members_) {
+    if (member->volume.get_trust().get_baseline() == TrustState::kProvisional) header.flags |= kProvisionalFlag;
+  }
   if (!builder_.is_empty() || coverage_.has_unsent_watermark()) {
     header.term = term_;
     header.term_id = term_id_;
@@ -390,6 +393,9 @@ void StreamWriter::handle_commit(uint64_t sequence) {
     batches_.pop_front();
   }
   committed_position_.sequence = sequence;
+  for (StreamVolume* member : members_) {
+    member->volume.get_file().get_write_log().set_committed_position(committed_position_);
+  }
   const bool is_seal_overdue = seal_deadline_ != MonotonicTime::max() && !seal_timer_;
   if (is_seal_overdue && !sender_->is_backlogged()) send_batch();
   progress_.notify_all();

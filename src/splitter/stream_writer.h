@@ -68,8 +68,10 @@ class StreamWriter final : public GrantConsumer {
   void raise_state_counter(uint64_t state_counter) { state_counter_ = std::max(state_counter_, state_counter); }
   void set_gap_reason(pb::GapReason reason) { coverage_.set_gap_reason(reason); }
 
-  // The write path. Outside asynchronous mode, a write waits for buffer space before it starts.
-  bool must_wait_for_buffer() const { return host_.buffer.is_full() && !acknowledgements_->is_asynchronous(); }
+  // The write path. Outside asynchronous mode, a write waits until it can become a record before it starts.
+  bool must_wait_for_buffer() const {
+    return (host_.buffer.is_full() || !is_recording()) && !acknowledgements_->is_asynchronous();
+  }
   // Returns the write's ticket.
   uint64_t record_write(StreamVolume& member, LocalWrite write, MonotonicTime now);
   const std::shared_ptr<AcknowledgementQueue>& get_acknowledgements() const { return acknowledgements_; }
@@ -120,7 +122,7 @@ class StreamWriter final : public GrantConsumer {
 
   // Notified after a commit, and when recording starts, stops or is rejected.
   Signal& get_progress_signal() { return progress_; }
-  // Notified after each client write.
+  // Notified after each client write and resync read.
   Signal& get_written_signal() { return written_; }
   // Notified when blocks are marked.
   Signal& get_marked_signal() { return marked_; }

@@ -72,6 +72,7 @@ class VolumeExport final : public BlockDevice {
   uint64_t get_size() const override { return size_bytes_; }
 
   Task<Result<Buffer>> read(Extent extent) override {
+    while (must_wait_for_check()) co_await host_.changed.wait();
     CO_RETURN_IF_ERROR(check_usable());
     Result<Buffer> data = co_await file_.read(extent);
     if (!data) record_failure(extent, data.error());
@@ -105,6 +106,7 @@ class VolumeExport final : public BlockDevice {
   }
 
   Task<Result<std::vector<Extent>>> list_data_extents(Extent extent) override {
+    while (must_wait_for_check()) co_await host_.changed.wait();
     CO_RETURN_IF_ERROR(check_usable());
     CO_ASSIGN_OR_RETURN(std::vector<Extent> extents, co_await file_.list_data(extent, kMaximumListedExtentCount));
     if (extents.size() == kMaximumListedExtentCount) extents.back().length = extent.get_end() - extents.back().offset;
@@ -136,7 +138,10 @@ class VolumeExport final : public BlockDevice {
     return {};
   }
 
+  bool must_wait_for_check() const { return volume_.get_trust().is_awaiting_repair() && check_writable({}); }
+
   bool must_wait_for_admission() const {
+    if (must_wait_for_check()) return true;
     const StreamVolume* member = volume_.membership;
     return member != nullptr && (member->writer.get_group().is_holding_writes || member->writer.must_wait_for_buffer());
   }

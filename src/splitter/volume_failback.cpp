@@ -48,11 +48,8 @@ Task<Status> VolumeFailback::run_round(uint32_t generation) {
   CO_RETURN_IF_ERROR(co_await volume_.prepare_replacement());
   CO_RETURN_IF_ERROR(co_await copy_cut());
   if (!is_last_round || !member_.is_member()) co_return Status();
-  volume_.accept_content();
-  volume_.end_refusal();
-  volume_.get_state().set_generation(generation);
   volume_.get_store().get_intents().unmark_all();
-  co_return co_await volume_.get_store().store();
+  co_return co_await volume_.finish_replacement(get_gsn(restore_.cut()), generation);
 }
 
 Task<Result<bool>> VolumeFailback::is_volume_blank() {

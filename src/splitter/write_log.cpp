@@ -20,7 +20,8 @@ struct Slot {
 };
 
 constexpr uint64_t kSentGsnOffset = 0;
-constexpr uint64_t kEntriesOffset = 32;
+constexpr uint64_t kCommittedPositionOffset = 24;
+constexpr uint64_t kEntriesOffset = 48;
 constexpr uint64_t kEntrySlotBytes = 40;
 constexpr uint64_t kEntryCount = (VolatileFile::kSizeBytes - kEntriesOffset) / kEntrySlotBytes;
 // Bounds the time of a start after large trims.
@@ -108,10 +109,18 @@ std::optional<Gsn> WriteLog::get_sent_gsn() const {
   return is_open() ? read_slot<Gsn>(*file_, kSentGsnOffset, id_) : std::nullopt;
 }
 
+void WriteLog::set_committed_position(StreamPosition position) {
+  if (is_open()) write_slot(*file_, kCommittedPositionOffset, id_, position);
+}
+
+std::optional<StreamPosition> WriteLog::get_committed_position() const {
+  return is_open() ? read_slot<StreamPosition>(*file_, kCommittedPositionOffset, id_) : std::nullopt;
+}
+
 Result<bool> has_finished_write(File& file, const WriteLog::FinishedWrite& write) {
   const uint64_t length = write.extent().length();
   const Buffer data = Buffer::allocate(write.is_zeros() ? std::min(length, kMaximumCheckedZeroBytes) : length);
-  RETURN_IF_ERROR(file.read(write.extent().offset(), data.get_span()));
+  RETURN_IF_ERROR(file.read_uncached(write.extent().offset(), data.get_span()));
   return write.is_zeros() ? is_all_zeros(data.get_span()) : compute_crc32c(data.get_span()) == write.data_checksum();
 }
 

@@ -29,6 +29,9 @@ class WriteLog {
   // No batch that the volume's stream has sent has a record above this GSN.
   void set_sent_gsn(Gsn gsn);
   std::optional<Gsn> get_sent_gsn() const;
+  // The recovery site has confirmed the stream's batches up to this position.
+  void set_committed_position(StreamPosition position);
+  std::optional<StreamPosition> get_committed_position() const;
 
  private:
   struct Entry;

@@ -62,7 +62,9 @@ class History {
   void record_flush(const std::string& volume, Tick issue_tick);
 
   // Checks what a crash left in a production volume, and makes that the volume's state.
-  void record_crash(const std::string& volume, const VolumeImage& content, bool is_power_loss);
+  // With `may_undo_writes`, a cell may still return to its acknowledged value, as it does in synchronous mode.
+  void record_crash(const std::string& volume, const VolumeImage& content, bool is_power_loss,
+                    bool may_undo_writes = false);
   // The volumes change to `image` atomically and durably. No write may be in flight.
   void record_restore(const Image& image);
 
@@ -86,7 +88,8 @@ class History {
     Tick acknowledgement_tick = kNever;
     Tick durability_tick = kNever;
     std::string volume;
-    CellRange cells;  // Empty unless it is a client write.
+    CellRange cells;           // Empty unless it is a client write.
+    bool is_undoable = false;  // See record_crash.
   };
   struct Version {
     OperationIndex operation_index = 0;
@@ -107,6 +110,8 @@ class History {
   using HidingEvent = Tick Operation::*;
 
   OperationIndex add_state(const std::string& volume, const VolumeImage& content, const Operation& operation);
+  // Whether `id` is from a write that was never acknowledged, and that no acknowledged operation has followed.
+  bool is_unacknowledged(const std::vector<Version>& versions, WriteId id) const;
   void list_valid_ranges(const std::vector<Version>& versions, WriteId id, HidingEvent event,
                          std::vector<TickRange>& ranges) const;
   void check_cells(const std::string& volume, size_t first_cell, const VolumeImage& content, TickRange window,

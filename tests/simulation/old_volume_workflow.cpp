@@ -32,9 +32,13 @@ Task<bool> restore_old_volume(Simulation& simulation) {
   simulation.may_requests_fail = true;
   simulation.may_requests_stall = true;
   const MemoryFileSystem::Snapshot old_volume = host.get_disk().take_snapshot(path);
+  const VolumeImage old_content = simulation.deployment.read_production(layout);
   co_await simulation.workload->disconnect();
-  co_await simulation.workload->write_every_volume();
-  co_await simulation.workload->pause();
+  // A file that differs only in its modification time is no old disk.
+  do {
+    co_await simulation.workload->write_every_volume();
+    co_await simulation.workload->pause();
+  } while (simulation.deployment.read_production(layout) == old_content);
   co_await simulation.create_bookmark();
   const UndoGuard outage = co_await host.stop_cleanly();
   if (!host.has_stopped_cleanly()) co_return false;

@@ -158,7 +158,8 @@ void Simulation::write_initial_data() {
 void Simulation::record_host_crash(const std::string& host, CrashKind kind) {
   for (const VolumeLayout& layout : settings.volumes) {
     if (layout.host != host || overwritten_volumes.contains(layout.name)) continue;
-    production_history_->record_crash(layout.name, deployment.read_production(layout), kind == CrashKind::kPowerLoss);
+    production_history_->record_crash(layout.name, deployment.read_production(layout), kind == CrashKind::kPowerLoss,
+                                      settings.is_synchronous || deployment.has_executed("group.set_mode"));
   }
 }
 

@@ -4,7 +4,7 @@
 #include <random>
 
 #include "splitter/dirty_blocks.h"
-#include "splitter/intent_bitmap.h"
+#include "splitter/volume_state/intent_bitmap.h"
 
 namespace tidemark::splitter {
 namespace {

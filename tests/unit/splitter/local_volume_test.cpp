@@ -38,7 +38,7 @@ class LocalVolumeTest : public testing::Test {
   void write_block(uint64_t offset, uint8_t value) {
     const LocalWrite write{.extent = {offset, 4096}, .data = Buffer::allocate(4096)};
     std::ranges::fill(write.data.get_span(), value);
-    ASSERT_TRUE(run_task(volume->overwrite(write)));
+    ASSERT_TRUE(run_task(volume->mark_and_write(write)));
     volume->get_evidence().note_write(write);
   }
 
@@ -129,7 +129,7 @@ TEST_F(LocalVolumeTest, FileWithoutLastUnflushedWriteIsRefusedAfterProcessCrashA
 TEST_F(LocalVolumeTest, FileWithoutLastTrimIsRefusedAfterProcessCrash) {
   write_block(0, 1);
   const auto old_file = disk.take_snapshot(kPath);
-  ASSERT_TRUE(run_task(volume->overwrite({.extent = {0, 8192}})));
+  ASSERT_TRUE(run_task(volume->mark_and_write({.extent = {0, 8192}})));
   crash_process();
   disk.restore_snapshot(kPath, old_file);
   EXPECT_THAT(get_refusal_after_restart(), HasSubstr("lacks the recent write"));
@@ -146,7 +146,7 @@ TEST_F(LocalVolumeTest, FailedOverwriteCausesNoRefusal) {
   write_block(0, 1);
   disk.set_faults({.write_error_probability = 1});
   for (int attempt = 0; attempt < 10; ++attempt) {
-    EXPECT_FALSE(run_task(volume->overwrite({.extent = {0, 4096}, .data = Buffer::allocate_zeros(4096)})));
+    EXPECT_FALSE(run_task(volume->mark_and_write({.extent = {0, 4096}, .data = Buffer::allocate_zeros(4096)})));
   }
   disk.set_faults({});
   crash_process();
@@ -190,7 +190,7 @@ TEST_F(LocalVolumeTest, OverwrittenFingerprintsCauseNoRefusal) {
 TEST_F(LocalVolumeTest, TrimOfWholeVolumeCausesNoRefusal) {
   write_block(0, 1);
   renew_evidence();
-  ASSERT_TRUE(run_task(volume->overwrite({.extent = {0, kSizeBytes}, .may_deallocate = true})));
+  ASSERT_TRUE(run_task(volume->mark_and_write({.extent = {0, kSizeBytes}, .may_deallocate = true})));
   ASSERT_TRUE(run_task(volume->get_file().sync()));
   lose_power();
   EXPECT_EQ(get_refusal_after_restart(), "");
@@ -239,9 +239,9 @@ TEST_F(LocalVolumeTest, StateOfAnotherVolumeIsRejected) {
 TEST_F(LocalVolumeTest, WriteFailsWhileItsRegionCannotBeMarked) {
   const LocalWrite write{.extent = {0, 512}, .data = Buffer::allocate_zeros(512)};
   disk.set_faults({.sync_error_probability = 1, .path_prefix = kStatePath});
-  EXPECT_FALSE(run_task(volume->overwrite(write)));
+  EXPECT_FALSE(run_task(volume->mark_and_write(write)));
   disk.set_faults({});
-  EXPECT_TRUE(run_task(volume->overwrite(write)));
+  EXPECT_TRUE(run_task(volume->mark_and_write(write)));
 }
 
 TEST_F(LocalVolumeTest, FailedSyncFailsLaterWritesAndSyncs) {
@@ -250,7 +250,7 @@ TEST_F(LocalVolumeTest, FailedSyncFailsLaterWritesAndSyncs) {
   EXPECT_FALSE(run_task(volume->get_file().sync()));
   disk.set_faults({});
   EXPECT_FALSE(run_task(volume->get_file().sync()));
-  EXPECT_FALSE(run_task(volume->overwrite({.extent = {0, 512}})));
+  EXPECT_FALSE(run_task(volume->mark_and_write({.extent = {0, 512}})));
   EXPECT_FALSE(run_task(volume->record_clean_stop()));
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "fake_site.h"
+#include "protocol/stream_summary.h"
 
 namespace tidemark::splitter {
 namespace {
@@ -397,6 +398,8 @@ TEST_F(RewrittenVolumeTest, OldCopyIsRefusedInBackgroundAlthoughClientOverwrites
   EXPECT_THAT(site.last_report.streams(0).problem(),
               HasSubstr(fmt::format("at offset=20992. The points up to point={} are untouched", good_gsn)));
   EXPECT_EQ(site.build_image()[kChangedOffset + kSector], 2);
+  EXPECT_TRUE(is_withdrawn(site.copy.summary, site.get_covered_gsn()));
+  EXPECT_EQ(get_consistent_gsn(site.copy.summary), good_gsn);
   kill_splitter();
   EXPECT_THAT(restart_and_get_refusal(), HasSubstr("lacks the recent write at offset=20992"));
 }
@@ -419,6 +422,7 @@ TEST_F(RewrittenVolumeTest, CurrentFilePassesUnderWritesWithoutResync) {
   wait_for_replication();
   EXPECT_EQ(site.last_report.streams(0).problem(), "");
   EXPECT_EQ(get_resync_bytes(), 0);
+  EXPECT_FALSE(site.copy.summary.has_provisional());
 }
 
 TEST_F(RewrittenVolumeTest, RecoverySiteThatLosesBatchesDuringComparisonCausesNoRefusal) {
@@ -427,6 +431,67 @@ TEST_F(RewrittenVolumeTest, RecoverySiteThatLosesBatchesDuringComparisonCausesNo
   site.link_round_trip = 40ms;
   wait_for_replication();
   EXPECT_EQ(site.last_report.streams(0).problem(), "");
+}
+
+// `old_file` lacks a synchronously acknowledged write in a marked region, and matches all evidence.
+class SynchronousCrashTest : public SplitterTest {
+ protected:
+  void SetUp() override {
+    SplitterTest::SetUp();
+    set_mode(pb::MODE_SYNC);
+    write_block(0, 1);
+    old_file = disk.take_snapshot(kPath);
+    write_block(kBlock, 2);
+    for (int count = 0; count < 60; ++count) write_block(0, 1);
+    world.scheduler.run_for(1s);
+  }
+
+  void set_mode(pb::Mode mode) {
+    site.assignment.set_mode(mode);
+    site.assignment.set_mode_revision(site.assignment.mode_revision() + 1);
+    site.publish_assignment();
+    world.scheduler.run_for(1s);
+  }
+
+  MemoryFileSystem::Snapshot old_file;
+};
+
+TEST_F(SynchronousCrashTest, OldDiskIsRepairedInsteadOfOverwritingAnAcknowledgedWrite) {
+  kill_splitter();
+  disk.lose_power();
+  disk.restore_snapshot(kPath, old_file);
+  start_splitter();
+  wait_for_replication();
+  EXPECT_EQ(read_production_byte(kBlock), 2);
+  EXPECT_EQ(get_resync_bytes(), 0);
+}
+
+TEST_F(SynchronousCrashTest, RecoverySiteThatLostTheLastWriteDoesNotOverwriteIt) {
+  const FakeSite::Copy old_copy = site.copy;
+  write_block(kBlock, 3);
+  kill_splitter();
+  world.scheduler.run_for(1s);
+  site.copy = old_copy;
+  start_splitter();
+  wait_for_replication();
+  EXPECT_EQ(read_production_byte(kBlock), 3);
+}
+
+TEST_F(SynchronousCrashTest, ReadWaitsForTheRepairUntilTheModeChanges) {
+  kill_splitter();
+  disk.lose_power();
+  site.is_link_up = false;
+  start_splitter();
+  const Promise<Result<Buffer>> read;
+  writes.spawn(detail::fulfill_promise(device->read({0, kBlock}), read));
+  world.scheduler.run_for(5s);
+  EXPECT_FALSE(read.has_value());
+  set_mode(pb::MODE_ASYNC);
+  EXPECT_TRUE(read.has_value());
+  write_block(kBlock, 3);
+  site.is_link_up = true;
+  wait_for_replication();
+  EXPECT_EQ(read_production_byte(kBlock), 3);
 }
 
 TEST_F(SplitterTest, AttachExceptionAppliesAfterCrash) {

@@ -5,14 +5,15 @@
 #include <set>
 
 #include "splitter/volume_file.h"
-#include "splitter/volume_state_store.h"
+#include "splitter/volume_state/volume_state_store.h"
+#include "splitter/volume_state/volume_trust.h"
 
 namespace tidemark::splitter {
 
 // It changes the state in memory only. Use it on the runtime's thread only; `file` and `store` must outlive it.
-class VolumeEvidence {
+class StaleVolumeDetector {
  public:
-  VolumeEvidence(Runtime& runtime, VolumeFile& file, VolumeStateStore& store)
+  StaleVolumeDetector(Runtime& runtime, VolumeFile& file, VolumeStateStore& store)
       : runtime_(runtime), file_(file), store_(store) {}
 
   // Requires the loaded state. If `path` cannot be created, as in a full directory, the volume has no write log.
@@ -20,14 +21,20 @@ class VolumeEvidence {
   // Discards the logged writes. The state must be stored before the next write.
   void reset_write_log();
   // Returns the cause for a refusal, or an empty string. The volume must be protected.
-  Task<Result<std::string>> find_old_disk_sign();
-  // No sign was found, and the volume will be written after the state is stored.
-  void note_start();
+  Task<Result<std::string>> detect_stale_volume();
+  // The volume is not refused, and will be written after the state is stored.
+  Evidence note_start();
+  // Makes detect_stale_volume refuse the volume until it has `write`.
+  void note_missing_write(const LocalWrite& write);
+  // A restore writes blocks that yield no fingerprints.
+  void note_overwrite() { get_state().set_has_outdated_fingerprints(true); }
   // The file is synced, and no write follows.
   Task<Status> note_clean_stop();
 
   // Remembers a client write as a candidate for the next fingerprints.
   void note_write(const LocalWrite& write);
+  // The initial copy supplies the fingerprints of a volume that no client has written.
+  void note_resync_record(const LocalWrite& write);
   // A client has asked for its writes to be durable.
   void note_flush() { has_flush_request_ = has_flush_request_ || has_new_writes(); }
   // These two refer to the time since the last refresh_fingerprints.
@@ -41,6 +48,7 @@ class VolumeEvidence {
   static constexpr size_t kFingerprintCount = 8;
 
   pb::VolumeState& get_state() { return store_.get_state(); }
+  Evidence classify_evidence();
   // These two return whether the volume passes.
   Task<Result<bool>> check_fingerprints();
   Task<Result<bool>> check_logged_writes();

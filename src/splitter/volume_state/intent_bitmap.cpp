@@ -1,4 +1,4 @@
-#include "splitter/intent_bitmap.h"
+#include "splitter/volume_state/intent_bitmap.h"
 
 #include <algorithm>
 

@@ -5,10 +5,8 @@
 
 namespace tidemark::splitter {
 
-// Returns why the stream's newest image may differ from the volume outside its marked regions, if it may.
-std::optional<pb::GapReason> find_history_change(const pb::VolumeState& state, const pb::OpenEpoch::Reply& reply);
-
-// Refuses the volume if it is older than the stream that `reply` describes. The stream must not record meanwhile.
+// Refuses the volume if it is older than the stream that `reply` describes, and repairs it if VolumeTrust says so. The
+// stream must not record meanwhile.
 Task<Status> check_against_recovery_site(HostContext& host, StreamVolume& member, ScanSlots& slots,
                                          const pb::OpenEpoch::Reply& reply);
 

@@ -1,13 +1,19 @@
-#include "splitter/background_comparison.h"
+#include "splitter/volume_state/background_comparison.h"
 
 #include "base/log.h"
-#include "splitter/old_disk_check.h"
+#include "splitter/volume_state/old_disk_check.h"
 
 namespace tidemark::splitter {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kRetryDelay = 1s;
+
+bool is_provisional(const StreamVolume* member) {
+  return member->volume.get_trust().get_baseline() == TrustState::kProvisional;
+}
+
+uint64_t get_next_offset(const LocalVolume& volume) { return volume.get_state().trust().comparison().next_offset(); }
 
 // A failed sync may have discarded replicated writes from the page cache.
 bool is_comparable(StreamVolume& member) {
@@ -27,16 +33,15 @@ Task<Status> check_replicated_slice(VolumeComparer& comparer, ComparisonSlice sl
 
 Task<Status> advance_comparison(Runtime& runtime, VolumeComparer& comparer, ComparisonSlice slice) {
   StreamVolume& member = comparer.get_member();
-  pb::VolumeState& state = member.volume.get_state();
   // The scan starts one more slice after a failed one.
-  if (slice.span.offset > state.pending_comparison().next_offset()) co_return Status();
+  if (slice.span.offset > get_next_offset(member.volume)) co_return Status();
   while (member.is_member() && !is_comparable(member)) co_await sleep_for(runtime, kPollInterval);
   const MonotonicTime start_time = runtime.get_monotonic_time();
   if (member.is_member()) CO_RETURN_IF_ERROR(co_await check_replicated_slice(comparer, slice));
   if (!member.is_member()) {
     co_return make_error(ErrorCode::kUnavailable, "volume={} has left its group", member.volume.get_name());
   }
-  state.mutable_pending_comparison()->set_next_offset(slice.span.get_end());
+  member.volume.get_trust().advance_comparison(slice.span.get_end());
   co_await sleep_for(runtime, runtime.get_monotonic_time() - start_time);
   co_return Status();
 }
@@ -46,20 +51,18 @@ Task<Status> compare_volume(HostContext& host, StreamVolume& member) {
   LocalVolume& volume = member.volume;
   ScanSlots slots(1);
   VolumeComparer comparer(host, member, slots);
-  const uint64_t offset = volume.get_state().pending_comparison().next_offset();
+  const uint64_t offset = get_next_offset(volume);
   CO_RETURN_IF_ERROR(co_await comparer.scan_data(
       kMaximumGsn, {offset, volume.get_size() - offset},
       [&](ComparisonSlice slice) { return advance_comparison(host.runtime, comparer, std::move(slice)); }));
   if (!member.is_member()) co_return Status();
   spdlog::info("comparison_finished volume={}", volume.get_name());
-  volume.get_state().clear_pending_comparison();
+  volume.get_trust().finish_comparison();
   co_return co_await volume.get_store().store();
 }
 
 StreamVolume* find_pending_volume(const StreamWriter& writer) {
-  const auto member = std::ranges::find_if(writer.list_volumes(), [](const StreamVolume* candidate) {
-    return candidate->volume.get_state().has_pending_comparison();
-  });
+  const auto member = std::ranges::find_if(writer.list_volumes(), is_provisional);
   return member == writer.list_volumes().end() ? nullptr : *member;
 }
 
@@ -82,8 +85,7 @@ Task<bool> run_pending_comparisons(HostContext& host, StreamWriter& writer) {
 uint64_t count_uncompared_bytes(const StreamWriter& writer) {
   uint64_t total_bytes = 0;
   for (const StreamVolume* member : writer.list_volumes()) {
-    const pb::VolumeState& state = member->volume.get_state();
-    if (state.has_pending_comparison()) total_bytes += state.size_bytes() - state.pending_comparison().next_offset();
+    if (is_provisional(member)) total_bytes += member->volume.get_size() - get_next_offset(member->volume);
   }
   return total_bytes;
 }

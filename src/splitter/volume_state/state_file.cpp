@@ -1,4 +1,4 @@
-#include "splitter/state_file.h"
+#include "splitter/volume_state/state_file.h"
 
 #include <cstring>
 #include <filesystem>
@@ -55,9 +55,10 @@ Result<LoadedState> StateFile::load() {
   for (size_t slot_index = 0; slot_index < kSlotCount; ++slot_index) {
     RETURN_IF_ERROR(file_->read(slot_index * kSlotBytes, slot.get_span()));
     const std::optional<SlotHeader> header = decode_slot_header(slot.get_span());
-    if (header && header->version != kVersion) {
-      return make_error(ErrorCode::kIncompatibleVersion, "state file path={} has version={}, but this build reads {}",
-                        path_, header->version, kVersion);
+    if (header && header->version > kVersion) {
+      return make_error(ErrorCode::kIncompatibleVersion,
+                        "state file path={} has version={}, but this build reads up to {}", path_, header->version,
+                        kVersion);
     }
     pb::VolumeState state;
     if (!header || !state.ParseFromArray(slot.data() + sizeof(SlotHeader), static_cast<int>(header->payload_bytes))) {
@@ -65,6 +66,7 @@ Result<LoadedState> StateFile::load() {
     } else if (header->sequence > sequence_) {
       sequence_ = header->sequence;
       next_slot_index_ = (slot_index + 1) % kSlotCount;
+      if (header->version == 1) state.clear_write_log_id();  // Its write log has another layout.
       loaded.state = std::move(state);
     }
   }

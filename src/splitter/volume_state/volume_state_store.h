@@ -5,8 +5,8 @@
 
 #include "io/runtime.h"
 #include "splitter/group_commit.h"
-#include "splitter/intent_bitmap.h"
-#include "splitter/state_file.h"
+#include "splitter/volume_state/intent_bitmap.h"
+#include "splitter/volume_state/state_file.h"
 
 namespace tidemark::splitter {
 
@@ -40,7 +40,7 @@ class VolumeStateStore {
  private:
   // The claims about the volume's content of one state that is, or may soon be, the stored one.
   struct ContentEvidence {
-    bool is_refuted_by(Extent extent, bool is_zeros) const;
+    bool is_invalidated_by(Extent extent, bool is_zeros) const;
 
     uint64_t version = 0;
     std::vector<Extent> intact_fingerprints;
@@ -48,7 +48,7 @@ class VolumeStateStore {
     bool has_durable_data = false;
   };
 
-  void withdraw_refuted_claims(Extent extent, bool is_zeros);
+  void invalidate_fingerprints(Extent extent, bool is_zeros);
   void add_content_evidence();
   Task<Status> write_state();
 

@@ -18,12 +18,12 @@ struct LoadedState {
 // Calls block, and must not run concurrently.
 class StateFile {
  public:
-  static constexpr uint32_t kVersion = 1;
+  static constexpr uint32_t kVersion = 2;
   static constexpr size_t kSlotBytes = 8192;
 
   StateFile(FileSystem& file_system, std::string path) : file_system_(file_system), path_(std::move(path)) {}
 
-  // kIncompatibleVersion if a slot has another format version.
+  // kIncompatibleVersion if a slot has a newer format version.
   Result<LoadedState> load();
   // Durable on return. After a failure, the previous state is intact and the call may be repeated.
   Status store(const pb::VolumeState& state);

@@ -1,4 +1,4 @@
-#include "splitter/volume_evidence.h"
+#include "splitter/volume_state/stale_volume_detector.h"
 
 #include <filesystem>
 
@@ -18,7 +18,7 @@ Result<std::unique_ptr<VolatileFile>> open_log_file(FileSystem& file_system, con
 
 }  // namespace
 
-Task<> VolumeEvidence::open_write_log(std::string path) {
+Task<> StaleVolumeDetector::open_write_log(std::string path) {
   auto log_file = co_await run_job(
       runtime_, [file_system = &runtime_.get_file_system(), path] { return open_log_file(*file_system, path); });
   if (log_file) {
@@ -29,25 +29,18 @@ Task<> VolumeEvidence::open_write_log(std::string path) {
   }
 }
 
-void VolumeEvidence::reset_write_log() {
+void StaleVolumeDetector::reset_write_log() {
   WriteLog& log = file_.get_write_log();
   get_state().set_write_log_id(log.is_open() ? static_cast<uint32_t>(runtime_.generate_random()) | 1 : 0);
   log.reset(get_state().write_log_id());
 }
 
-Task<Result<std::string>> VolumeEvidence::find_old_disk_sign() {
+Task<Result<std::string>> StaleVolumeDetector::detect_stale_volume() {
   const pb::VolumeState& state = get_state();
   const FileAttributes& attributes = file_.get_attributes();
   if (!file_.is_open()) co_return "the file is missing";
-  if (state.is_partly_overwritten()) co_return "copying it from the recovery site was interrupted";
-  if (state.is_behind_recovery_site()) co_return "its state file is older than the recovery copy";
   if (attributes.size_bytes < state.size_bytes()) {
     co_return fmt::format("it has size_bytes={} instead of {}", attributes.size_bytes, state.size_bytes());
-  }
-  if (state.has_clean_stop() && !attributes.is_block_device &&
-      (attributes.size_bytes != state.clean_stop().size_bytes() ||
-       attributes.modification_time_ns != state.clean_stop().modification_time_ns())) {
-    co_return "its size or modification time changed while the splitter was stopped";
   }
   if (state.has_durable_data()) {
     CO_ASSIGN_OR_RETURN(const bool has_data, co_await file_.has_data({0, get_state().size_bytes()}));
@@ -62,7 +55,7 @@ Task<Result<std::string>> VolumeEvidence::find_old_disk_sign() {
   co_return fmt::format("it lacks the recent write at offset={}", state.missing_write().extent().offset());
 }
 
-Task<Result<bool>> VolumeEvidence::check_logged_writes() {
+Task<Result<bool>> StaleVolumeDetector::check_logged_writes() {
   std::vector<WriteLog::FinishedWrite> writes = file_.get_write_log().list_current_writes();
   if (get_state().has_missing_write()) writes.push_back(get_state().missing_write());
   for (const WriteLog::FinishedWrite& write : writes) {
@@ -77,7 +70,7 @@ Task<Result<bool>> VolumeEvidence::check_logged_writes() {
   co_return true;
 }
 
-Task<Result<bool>> VolumeEvidence::check_fingerprints() {
+Task<Result<bool>> StaleVolumeDetector::check_fingerprints() {
   const pb::VolumeState& state = get_state();
   if (state.fingerprints().empty()) co_return true;
   std::vector<Extent> blocks;
@@ -94,7 +87,7 @@ Task<Result<bool>> VolumeEvidence::check_fingerprints() {
   co_return true;
 }
 
-Task<Result<std::vector<Fingerprint>>> VolumeEvidence::compute_fingerprints(std::vector<Extent> blocks) {
+Task<Result<std::vector<Fingerprint>>> StaleVolumeDetector::compute_fingerprints(std::vector<Extent> blocks) {
   CO_ASSIGN_OR_RETURN(const Buffer data, co_await file_.read_extents(blocks));
   std::vector<Fingerprint> fingerprints;
   uint64_t position = 0;
@@ -109,7 +102,7 @@ Task<Result<std::vector<Fingerprint>>> VolumeEvidence::compute_fingerprints(std:
   co_return fingerprints;
 }
 
-void VolumeEvidence::note_write(const LocalWrite& write) {
+void StaleVolumeDetector::note_write(const LocalWrite& write) {
   if (write.is_zeros()) {
     has_recent_zeros_ = true;
   } else {
@@ -117,7 +110,13 @@ void VolumeEvidence::note_write(const LocalWrite& write) {
   }
 }
 
-std::set<Extent> VolumeEvidence::take_recent_blocks() {
+void StaleVolumeDetector::note_resync_record(const LocalWrite& write) {
+  if (write.is_zeros() || get_state().has_durable_data()) return;
+  note_write(write);
+  note_flush();
+}
+
+std::set<Extent> StaleVolumeDetector::take_recent_blocks() {
   std::set<Extent> blocks;
   for (uint64_t index = 0; index < std::min<uint64_t>(recent_write_count_, kFingerprintCount); ++index) {
     const uint64_t offset = round_down(recent_offsets_[index], kBlockBytes);
@@ -129,7 +128,7 @@ std::set<Extent> VolumeEvidence::take_recent_blocks() {
   return blocks;
 }
 
-Task<Status> VolumeEvidence::refresh_fingerprints(bool is_idle) {
+Task<Status> StaleVolumeDetector::refresh_fingerprints(bool is_idle) {
   const Semaphore::Reservation lock = co_await refresh_mutex_.acquire();
   if (!has_new_writes() && provisional_blocks_.empty()) co_return Status();
   is_idle = is_idle || !has_new_writes();
@@ -152,21 +151,37 @@ Task<Status> VolumeEvidence::refresh_fingerprints(bool is_idle) {
   co_return Status();
 }
 
-void VolumeEvidence::note_start() {
-  pb::VolumeState& state = get_state();
-  const bool is_unchanged = state.has_clean_stop() && !file_.get_attributes().is_block_device;
-  if (state.has_outdated_fingerprints() && !is_unchanged && file_.get_write_log().list_current_writes().empty()) {
-    state.set_must_compare_unmarked_regions(true);
+void StaleVolumeDetector::note_missing_write(const LocalWrite& write) {
+  pb::VolumeState::FinishedWrite& stored = *get_state().mutable_missing_write();
+  *stored.mutable_extent() = to_proto(write.extent);
+  stored.set_is_zeros(write.is_zeros());
+  stored.set_data_checksum(compute_crc32c(write.data.get_span()));
+}
+
+Evidence StaleVolumeDetector::classify_evidence() {
+  const pb::VolumeState& state = get_state();
+  const FileAttributes& attributes = file_.get_attributes();
+  if (state.has_clean_stop() && !attributes.is_block_device) {
+    // A power loss or an archiver changes the attributes of an intact file too.
+    const bool is_unchanged = attributes.size_bytes == state.clean_stop().size_bytes() &&
+                              attributes.modification_time_ns == state.clean_stop().modification_time_ns();
+    return is_unchanged ? Evidence::kUnchanged : Evidence::kMissing;
   }
-  // An old copy has every logged and fingerprinted block if those writes stored the bytes that it already held.
-  if (!is_unchanged) state.mutable_pending_comparison()->set_next_offset(0);
+  const bool is_missing = state.has_outdated_fingerprints() && file_.get_write_log().list_current_writes().empty();
+  return is_missing ? Evidence::kMissing : Evidence::kMatching;
+}
+
+Evidence StaleVolumeDetector::note_start() {
+  const Evidence evidence = classify_evidence();
+  pb::VolumeState& state = get_state();
   // The last writes before a crash have no fingerprints, and their regions will be unmarked.
   if (!state.has_clean_stop() && store_.get_intents().has_marks()) state.set_has_outdated_fingerprints(true);
   state.clear_clean_stop();
   if (!file_.get_write_log().is_open()) state.clear_write_log_id();
+  return evidence;
 }
 
-Task<Status> VolumeEvidence::note_clean_stop() {
+Task<Status> StaleVolumeDetector::note_clean_stop() {
   CO_RETURN_IF_ERROR(co_await refresh_fingerprints(/*is_idle=*/true));
   CO_RETURN_IF_ERROR(co_await file_.open(OpenMode::kExisting));
   get_state().mutable_clean_stop()->set_size_bytes(file_.get_attributes().size_bytes);

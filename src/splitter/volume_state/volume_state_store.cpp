@@ -1,4 +1,4 @@
-#include "splitter/volume_state_store.h"
+#include "splitter/volume_state/volume_state_store.h"
 
 #include "base/log.h"
 #include "protocol/gsn.h"
@@ -32,7 +32,7 @@ void VolumeStateStore::reset(pb::VolumeState state) {
   add_content_evidence();
 }
 
-bool VolumeStateStore::ContentEvidence::is_refuted_by(Extent extent, bool is_zeros) const {
+bool VolumeStateStore::ContentEvidence::is_invalidated_by(Extent extent, bool is_zeros) const {
   if (is_zeros && has_durable_data) return true;
   const auto overwritten_count =
       std::ranges::count_if(intact_fingerprints, [extent](Extent block) { return block.overlaps(extent); });
@@ -42,9 +42,9 @@ bool VolumeStateStore::ContentEvidence::is_refuted_by(Extent extent, bool is_zer
 bool VolumeStateStore::try_prepare_write(Extent extent, bool is_zeros) {
   if (!state_.has_group()) return true;
   bool may_start = intents_.mark(extent);
-  if (evidence_.back().is_refuted_by(extent, is_zeros)) withdraw_refuted_claims(extent, is_zeros);
+  if (evidence_.back().is_invalidated_by(extent, is_zeros)) invalidate_fingerprints(extent, is_zeros);
   for (ContentEvidence& evidence : evidence_) {
-    if (evidence.is_refuted_by(extent, is_zeros)) {
+    if (evidence.is_invalidated_by(extent, is_zeros)) {
       may_start = false;
     } else {
       std::erase_if(evidence.intact_fingerprints, [extent](Extent block) { return block.overlaps(extent); });
@@ -53,7 +53,7 @@ bool VolumeStateStore::try_prepare_write(Extent extent, bool is_zeros) {
   return may_start;
 }
 
-void VolumeStateStore::withdraw_refuted_claims(Extent extent, bool is_zeros) {
+void VolumeStateStore::invalidate_fingerprints(Extent extent, bool is_zeros) {
   TIDEMARK_PROBE("splitter_write_waits_for_fingerprint_removal");
   auto& fingerprints = *state_.mutable_fingerprints();
   erase_elements(fingerprints, [&](const pb::VolumeState::Fingerprint& fingerprint) {
@@ -79,6 +79,7 @@ void VolumeStateStore::discard_content_evidence() {
   state_.clear_clean_stop();
   state_.clear_fingerprints();
   state_.clear_has_durable_data();
+  state_.set_has_outdated_fingerprints(true);
   add_content_evidence();
 }
 

@@ -1,8 +1,10 @@
-#include "splitter/old_disk_check.h"
+#include "splitter/volume_state/old_disk_check.h"
 
 #include "base/checksum.h"
 #include "base/log.h"
 #include "base/run_all.h"
+#include "protocol/stream_summary.h"
+#include "splitter/image_copier.h"
 
 namespace tidemark::splitter {
 namespace {
@@ -10,18 +12,6 @@ namespace {
 // A volume whose pending comparison ends within this time is refused before anything is replicated from it.
 constexpr Duration kInitialComparisonTimeout = 1s;
 constexpr size_t kConcurrentBlockCheckCount = 64;
-
-// Whether the recovery site still has everything that it committed up to `position`.
-bool contains_position(const pb::StreamSummary& summary, StreamPosition position) {
-  return position.epoch == 0 || position == from_proto(summary.position()) ||
-         std::ranges::any_of(summary.previous_epochs(), [position](const pb::StreamPosition& end) {
-           return end.epoch() == position.epoch && end.sequence() >= position.sequence;
-         });
-}
-
-bool is_in_same_generation(const pb::VolumeState& state, const pb::StreamSummary& summary) {
-  return state.generation() == get_generation(summary.position().epoch());
-}
 
 Task<Result<bool>> has_remote_data(const RemoteVolume& remote, uint64_t size_bytes) {
   for (uint64_t offset = 0; offset < size_bytes;) {
@@ -35,12 +25,10 @@ Task<Result<bool>> has_remote_data(const RemoteVolume& remote, uint64_t size_byt
 
 // The stored write makes the next start refuse the volume without the recovery site, even if all regions are marked.
 Task<Status> refuse_volume(LocalVolume& volume, const LocalWrite& missing_write, std::string_view cause) {
-  volume.refuse(
+  volume.get_trust().refuse_difference(
       fmt::format("{}, and it differs from the recovery copy at offset={}", cause, missing_write.extent.offset));
-  pb::VolumeState::FinishedWrite& stored = *volume.get_state().mutable_missing_write();
-  *stored.mutable_extent() = to_proto(missing_write.extent);
-  stored.set_is_zeros(missing_write.is_zeros());
-  stored.set_data_checksum(compute_crc32c(missing_write.data.get_span()));
+  volume.get_evidence().note_missing_write(missing_write);
+  volume.log_refusal();
   return volume.get_store().store();
 }
 
@@ -51,7 +39,8 @@ Task<Status> check_block(VolumeComparer& comparer, const ContentCheck& check, Ex
   CO_RETURN_IF_ERROR(co_await comparer.get_remote().require_position(check.position));
   if (has_error_code(writes, RemoteVolume::kLostBlockError)) co_return Status();
   CO_RETURN_IF_ERROR(writes);
-  CO_ASSIGN_OR_RETURN(const Buffer local_data, co_await member.volume.get_file().read_extents({block}));
+  CO_ASSIGN_OR_RETURN(const Buffer local_data,
+                      co_await member.volume.get_file().read_extents({block}, &File::read_uncached));
   if (!member.is_member() || member.volume.is_refused()) co_return Status();
   for (const LocalWrite& write : *writes) {
     ExtentSet unwritten(write.extent);
@@ -69,12 +58,10 @@ Task<Status> check_block(VolumeComparer& comparer, const ContentCheck& check, Ex
 
 Task<Status> check_unmarked_blocks(VolumeComparer& comparer, ComparisonSlice slice, StreamPosition position,
                                    std::string_view cause) {
-  LocalVolume& volume = comparer.get_member().volume;
+  StreamVolume& member = comparer.get_member();
   // A new state marks every region, and none is known to be allowed to differ.
-  if (!volume.get_state().is_new_to_stream()) {
-    slice.candidates.remove(volume.get_store().get_intents().get_marked_extents());
-  }
-  const VolumeFile::WriteWatch watch(volume.get_file(), slice.candidates);
+  if (member.volume.get_trust().get_baseline() != TrustState::kNew) slice.candidates.remove(member.unverified);
+  const VolumeFile::WriteWatch watch(member.volume.get_file(), slice.candidates);
   co_return co_await check_slice(comparer, {position, watch, cause}, slice);
 }
 
@@ -86,42 +73,60 @@ Task<Status> check_unmarked_regions(VolumeComparer& comparer, StreamPosition pos
   });
   if (volume.is_refused() || !member.is_member()) co_return Status();
   CO_RETURN_IF_ERROR(status);
-  // Nothing compares the regions that clients have marked since the start.
-  ExtentSet skipped = volume.get_store().get_intents().get_marked_extents();
-  skipped.remove(member.unverified);
-  if (skipped.is_empty()) volume.get_state().clear_pending_comparison();
+  if (volume.get_trust().get_baseline() != TrustState::kNew) volume.get_trust().finish_comparison();
   co_return Status();
 }
 
-Task<Status> check_counters(LocalVolume& volume, const pb::StreamSummary& summary) {
-  pb::VolumeState& state = volume.get_state();
-  if (state.state_counter() == 0) co_return Status();
-  const std::optional<Gsn> sent_gsn = volume.get_file().get_write_log().get_sent_gsn();
-  const Gsn last_write_gsn = from_proto(summary.last_write().gsn());
-  if (state.state_counter() < summary.state_counter()) {
-    volume.refuse(fmt::format("its state has state_counter={}, and the recovery site has seen {}",
-                              state.state_counter(), summary.state_counter()));
-  } else if (sent_gsn && *sent_gsn < last_write_gsn && is_in_same_generation(state, summary)) {
-    volume.refuse(
-        fmt::format("its write log ends at gsn={}, and the recovery site has gsn={}", *sent_gsn, last_write_gsn));
-    state.set_is_behind_recovery_site(true);
-    co_return co_await volume.get_store().store();
+Task<Status> check_content(Runtime& runtime, VolumeComparer& comparer, const pb::OpenEpoch::Reply& reply) {
+  const LocalVolume& volume = comparer.get_member().volume;
+  const TrustState baseline = volume.get_trust().get_baseline();
+  const StreamPosition position = from_proto(reply.summary().position());
+  if (baseline == TrustState::kNew) {
+    if (reply.summary().state_counter() == 0) co_return Status();
+    CO_ASSIGN_OR_RETURN(const bool has_data, co_await has_remote_data(comparer.get_remote(), volume.get_size()));
+    if (!has_data) co_return Status();
+    co_return co_await check_unmarked_regions(comparer, position, "its state file was missing or damaged");
   }
+  if (baseline == TrustState::kKnown || volume.get_trust().find_history_change(reply)) co_return Status();
+  Task<Status> comparison = check_unmarked_regions(comparer, position, kUnmarkedRegionCause);
+  if (baseline == TrustState::kUnknown) {
+    TIDEMARK_PROBE("splitter_unmarked_regions_compared");
+    co_return co_await std::move(comparison);
+  }
+  if (volume.get_state().trust().comparison().next_offset() != 0) co_return Status();
+  // After a timeout or an error, the background comparison decides.
+  std::ignore = co_await run_with_timeout(runtime, kInitialComparisonTimeout, std::move(comparison));
+  co_return Status();
+}
+
+// The stream holds every acknowledged write, so a difference is either a write that no client has seen, or the content
+// of an old disk.
+Task<Status> repair_marked_regions(VolumeComparer& comparer, const pb::StreamSummary& summary) {
+  TIDEMARK_PROBE("splitter_marked_regions_repaired");
+  StreamVolume& member = comparer.get_member();
+  const Gsn read_gsn = get_read_gsn(summary, get_consistent_gsn(summary));
+  ExtentSet extents = member.unverified;
+  extents.clip(member.volume.get_trust().get_repair_range());
+  CopyProgress progress;
+  ImageCopier copier(comparer, read_gsn, progress);
+  Status status;
+  for (const Extent extent : extents.list_extents()) {
+    if (status) status = co_await copier.copy_range(extent);
+  }
+  CO_RETURN_IF_ERROR(co_await comparer.get_remote().require_position(from_proto(summary.position())));
+  // Only the volume has what the recovery site has lost.
+  if (has_error_code(status, RemoteVolume::kLostBlockError) || has_error_code(status, ErrorCode::kTrimmed)) {
+    co_return Status();
+  }
+  CO_RETURN_IF_ERROR(status);
+  CO_RETURN_IF_ERROR(co_await member.volume.get_file().sync());
+  member.dirty.clear();  // Only the copy has written, and its blocks are unverified too.
+  if (read_gsn == kMaximumGsn) member.unverified.remove(extents);
+  spdlog::info("volume_repaired volume={} transferred_bytes={}", member.volume.get_name(), progress.transferred_bytes);
   co_return Status();
 }
 
 }  // namespace
-
-std::optional<pb::GapReason> find_history_change(const pb::VolumeState& state, const pb::OpenEpoch::Reply& reply) {
-  if (reply.summary().ranges().empty()) return pb::GAP_REASON_INITIAL_COPY;
-  if (!is_in_same_generation(state, reply.summary())) return pb::GAP_REASON_FAILBACK;
-  if ((state.history_id() != 0 && state.history_id() != reply.history_id()) ||
-      !contains_position(reply.summary(), from_proto(state.committed_position()))) {
-    TIDEMARK_PROBE("splitter_recovery_site_behind");
-    return pb::GAP_REASON_COPY_CHANGE;
-  }
-  return std::nullopt;
-}
 
 Task<Status> check_slice(VolumeComparer& comparer, ContentCheck check, const ComparisonSlice& slice) {
   const LocalVolume& volume = comparer.get_member().volume;
@@ -133,7 +138,7 @@ Task<Status> check_slice(VolumeComparer& comparer, ContentCheck check, const Com
       const uint64_t offset = round_down(differences.get_first().offset, kBlockBytes);
       const Extent block{offset, std::min(kBlockBytes, slice.span.get_end() - offset)};
       differences.remove(block);
-      checks.push_back(check_block(comparer, check, block));
+      if (!comparer.get_member().dirty.contains(offset)) checks.push_back(check_block(comparer, check, block));
     }
     CO_RETURN_IF_ERROR(co_await run_all(std::move(checks)));
   }
@@ -144,26 +149,16 @@ Task<Status> check_slice(VolumeComparer& comparer, ContentCheck check, const Com
 Task<Status> check_against_recovery_site(HostContext& host, StreamVolume& member, ScanSlots& slots,
                                          const pb::OpenEpoch::Reply& reply) {
   LocalVolume& volume = member.volume;
-  if (!volume.is_refused()) CO_RETURN_IF_ERROR(co_await check_counters(volume, reply.summary()));
+  VolumeTrust& trust = volume.get_trust();
   if (volume.is_refused() || !member.is_member()) co_return Status();
+  trust.check_epoch(reply.summary(), volume.get_file().get_write_log().get_sent_gsn());
+  volume.log_refusal();
+  if (volume.is_refused()) co_return co_await volume.get_store().store();
   VolumeComparer comparer(host, member, slots);
-  const pb::VolumeState& state = volume.get_state();
-  const StreamPosition position = from_proto(reply.summary().position());
-  if (state.is_new_to_stream()) {
-    if (reply.summary().state_counter() == 0) co_return Status();
-    CO_ASSIGN_OR_RETURN(const bool has_data, co_await has_remote_data(comparer.get_remote(), volume.get_size()));
-    if (has_data)
-      co_return co_await check_unmarked_regions(comparer, position, "its state file was missing or damaged");
-  } else if (find_history_change(state, reply)) {
-    co_return Status();
-  } else if (state.must_compare_unmarked_regions()) {
-    TIDEMARK_PROBE("splitter_unmarked_regions_compared");
-    co_return co_await check_unmarked_regions(comparer, position, kUnmarkedRegionCause);
-  } else if (state.has_pending_comparison() && state.pending_comparison().next_offset() == 0) {
-    // After a timeout or an error, the background comparison decides.
-    std::ignore = co_await run_with_timeout(host.runtime, kInitialComparisonTimeout,
-                                            check_unmarked_regions(comparer, position, kUnmarkedRegionCause));
-  }
+  CO_RETURN_IF_ERROR(co_await check_content(host.runtime, comparer, reply));
+  if (trust.is_repairable(reply)) CO_RETURN_IF_ERROR(co_await repair_marked_regions(comparer, reply.summary()));
+  trust.finish_repair();
+  host.changed.notify_all();
   co_return Status();
 }
 

@@ -1,4 +1,4 @@
-#include "splitter/checkpointer.h"
+#include "splitter/volume_state/checkpointer.h"
 
 #include "base/log.h"
 #include "base/run_all.h"
@@ -48,7 +48,7 @@ Task<Status> Checkpointer::advance_state_counter(uint64_t minimum) {
     counter = std::max(counter, member->volume.get_state().state_counter());
   }
   ++counter;
-  for (StreamVolume* member : writer_.list_volumes()) member->volume.get_state().set_state_counter(counter);
+  for (StreamVolume* member : writer_.list_volumes()) member->volume.get_trust().advance_state_counter(counter);
   CO_RETURN_IF_ERROR(co_await store_states(writer_.list_volumes()));
   writer_.raise_state_counter(counter);
   co_return Status();
@@ -57,7 +57,7 @@ Task<Status> Checkpointer::advance_state_counter(uint64_t minimum) {
 void Checkpointer::update_committed_position() {
   if (!writer_.is_recording()) return;
   for (StreamVolume* member : writer_.list_volumes()) {
-    *member->volume.get_state().mutable_committed_position() = to_proto(writer_.get_committed_position());
+    member->volume.get_trust().advance_committed_position(writer_.get_committed_position());
   }
 }
 

@@ -1,0 +1,100 @@
+#include "splitter/volume_state/volume_acceptance.h"
+
+#include "base/log.h"
+#include "protocol/stream_summary.h"
+#include "splitter/image_copier.h"
+
+namespace tidemark::splitter {
+namespace {
+
+using Json = nlohmann::json;
+
+// Returns the stream's newest consistent GSN, or the group's latest point, which is pinned, if that one is trimmed.
+Task<Result<Gsn>> find_restorable_gsn(VolumeComparer& comparer, pb::StreamSummary summary) {
+  const StreamVolume& member = comparer.get_member();
+  const Gsn consistent_gsn = get_consistent_gsn(summary);
+  for (const Gsn gsn : std::array{consistent_gsn, member.writer.get_group().lag.get_offered_point()}) {
+    if (gsn.is_zero() || gsn > consistent_gsn || is_withdrawn(summary, gsn)) continue;
+    const auto listing = co_await comparer.get_remote().list_changes(get_read_gsn(summary, gsn), {}, {0, kBlockBytes});
+    if (has_error_code(listing, ErrorCode::kTrimmed)) continue;
+    CO_RETURN_IF_ERROR(listing);
+    co_return gsn;
+  }
+  co_return make_error(ErrorCode::kFailedPrecondition,
+                       "the recovery site has no consistent image of volume={}, because its initial copy or resync has "
+                       "not ended; restore the file from a backup, and run `volume accept --keep production`",
+                       member.volume.get_name());
+}
+
+Status check_replaceable(const StreamVolume& member) {
+  if (member.is_member() && !member.volume.get_state().group().is_fenced()) return {};
+  return make_error(ErrorCode::kFailedPrecondition, "volume={} was removed or failed over while it was being accepted",
+                    member.volume.get_name());
+}
+
+Task<Status> prepare_volume(StreamVolume& member) {
+  CO_RETURN_IF_ERROR(check_replaceable(member));
+  member.writer.mark_unverified(member, ExtentSet({0, member.volume.get_size()}), pb::GAP_REASON_HOST_RESTART);
+  co_return co_await member.volume.prepare_replacement();
+}
+
+// The stream records nothing while one of its volumes is refused, so its images do not change during the copy.
+Task<Result<Json>> copy_recovery_image(HostContext& host, Stream& stream, StreamVolume& member) {
+  const pb::StreamSummary summary = co_await stream.fetch_summary();
+  ScanSlots slots(ImageCopier::kVisitorCount);
+  VolumeComparer comparer(host, member, slots);
+  CO_ASSIGN_OR_RETURN(const Gsn gsn, co_await find_restorable_gsn(comparer, summary));
+  CO_RETURN_IF_ERROR(co_await prepare_volume(member));
+  CopyProgress progress;
+  ImageCopier copier(comparer, get_read_gsn(summary, gsn), progress);
+  CO_RETURN_IF_ERROR(co_await copier.copy_volume());
+  CO_RETURN_IF_ERROR(co_await comparer.get_remote().require_position(from_proto(summary.position())));
+  CO_RETURN_IF_ERROR(co_await member.volume.get_file().sync());
+  // The whole volume is still unverified, so nothing is lost, and the copied blocks are not sent back.
+  member.dirty.clear();
+  Json result{{"bytes_transferred", progress.transferred_bytes}, {"point", format_gsn(gsn)}};
+  if (summary.sync_sessions().empty() || from_proto(summary.sync_sessions().rbegin()->end()) != gsn) {
+    result["warnings"].push_back(fmt::format(
+        "volume={} lacks any write that it received after point={}, while the group's other volumes keep theirs; if "
+        "they depend on each other, run `rollback` to that point or the nearest offered one before it",
+        member.volume.get_name(), gsn));
+  }
+  co_return result;
+}
+
+Status check_acceptable(const Stream& stream, const LocalVolume& volume) {
+  const auto refuse = [&volume](std::string_view cause) {
+    return make_error(ErrorCode::kFailedPrecondition, "volume={} {}", volume.get_name(), cause);
+  };
+  if (!volume.is_refused()) return refuse("is not refused, so there is nothing to accept");
+  if (volume.is_being_accepted) return refuse("is already being accepted");
+  if (volume.get_state().group().is_fenced()) return refuse("belongs to a failed-over group; failback overwrites it");
+  if (!stream.is_blocked()) return refuse("has not reached the recovery site yet; try again when the link is up");
+  return {};
+}
+
+}  // namespace
+
+Task<Result<Json>> accept_volume(HostContext& host, Stream& stream, StreamVolume& member, bool keeps_recovery) {
+  LocalVolume& volume = member.volume;
+  CO_RETURN_IF_ERROR(check_acceptable(stream, volume));
+  volume.is_being_accepted = true;
+  const ScopeExit finish([&volume] { volume.is_being_accepted = false; });
+  const pb::StreamSummary summary = stream.get_checked_summary();
+  Json result{{"bytes_transferred", 0}};
+  if (keeps_recovery) {
+    CO_ASSIGN_OR_RETURN(result, co_await copy_recovery_image(host, stream, member));
+  } else {
+    CO_RETURN_IF_ERROR(co_await volume.get_file().open(OpenMode::kExisting));
+    CO_RETURN_IF_ERROR(co_await prepare_volume(member));
+  }
+  CO_RETURN_IF_ERROR(check_replaceable(member));
+  ++volume.export_generation;
+  CO_RETURN_IF_ERROR(co_await volume.finish_replacement(from_proto(summary.highest_gsn()),
+                                                        get_generation(summary.position().epoch())));
+  spdlog::info("volume_accepted volume={} keep={}", volume.get_name(), keeps_recovery ? "recovery" : "production");
+  stream.retry_blocked_epoch();
+  co_return result;
+}
+
+}  // namespace tidemark::splitter

@@ -1,0 +1,14 @@
+// `volume accept`: the operator's choice between a refused volume and its recovery copy.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "splitter/stream.h"
+
+namespace tidemark::splitter {
+
+// Returns the fields of the command's result.
+Task<Result<nlohmann::json>> accept_volume(HostContext& host, Stream& stream, StreamVolume& member,
+                                           bool keeps_recovery);
+
+}  // namespace tidemark::splitter

@@ -1,0 +1,119 @@
+// The state machine that decides whether a volume is served and replicated. It does no I/O.
+//
+//   State         The volume's content                                            Served  Replicated
+//   kUnprotected  is not tracked.                                                 yes     no
+//   kNew          has no recorded relation to the stream.                         yes     after a comparison
+//   kUnknown      should equal the stream outside its marks, without evidence.    yes     after a comparison
+//   kProvisional  matches all evidence, and is being compared in the background.  yes     with kProvisionalFlag
+//   kKnown        equals the stream's newest image outside its marks.             yes     yes
+//   kOverwriting  is being restored, and equals no point.                         no      no
+//   kRefused      contradicts the evidence, or its restore was abandoned.         no      no
+//
+//   Event               From                           To
+//   protect             kUnprotected                   kNew
+//   start               kKnown, kProvisional           the same, kProvisional or kUnknown, by the Evidence
+//   finish_comparison   kUnknown, kProvisional         kKnown
+//   adopt_epoch         kNew; any after a lost history kKnown
+//   begin_overwrite     any that is served             kOverwriting
+//   finish_rollback     kOverwriting                   the state before it
+//   abandon_overwrite   kOverwriting                   kRefused
+//   refuse, check_*     any but kUnprotected           kRefused
+//   finish_replacement  any but kUnprotected           kKnown
+//   unprotect           any                            kUnprotected, or kRefused if it is partly overwritten
+#pragma once
+
+#include <optional>
+
+#include "protocol/gsn.h"
+#include "protocol/stream.pb.h"
+#include "splitter/volume_state.pb.h"
+
+namespace tidemark::splitter {
+
+enum class TrustState : uint8_t { kUnprotected, kNew, kUnknown, kProvisional, kKnown, kOverwriting, kRefused };
+
+// What a start has found out about a volume that it does not refuse.
+enum class Evidence : uint8_t {
+  kUnchanged,  // It is the file that a clean stop left.
+  kMatching,   // It has its recent writes, but so has an old copy in which they changed nothing.
+  kMissing,
+};
+
+// It is the only writer of pb::VolumeState's `trust`, `generation`, `history_id`, `committed_position` and
+// `state_counter`. The caller stores the state before it acts on a transition that permits something.
+class VolumeTrust {
+ public:
+  explicit VolumeTrust(pb::VolumeState& state) : state_(state) {}
+
+  TrustState get_state() const;
+  // The state that applies apart from a restore and a refusal.
+  TrustState get_baseline() const;
+  const std::string& get_refusal_cause() const { return refusal_cause_; }
+
+  // Continues from a state that was loaded, which may be one of version 0.3.0.
+  void resume();
+  void start(Evidence evidence, bool has_marks);
+  // These two return the state that must replace the current one.
+  pb::VolumeState protect();
+  pb::VolumeState unprotect();
+
+  // The refusal lasts until the next start, which examines the file again.
+  void refuse(std::string cause);
+  // A comparison has found that the volume lacks a replicated write.
+  void refuse_difference(std::string cause);
+
+  // Refuses the volume, and returns false, if it has missed a failback.
+  bool check_restore_generation(uint32_t restore_generation);
+  // Refuses the volume if its state is older than the stream. `sent_gsn` is from the write log.
+  void check_epoch(const pb::StreamSummary& summary, std::optional<Gsn> sent_gsn);
+  // Returns why the stream's newest image may differ from the volume outside its marks, if it may.
+  std::optional<pb::GapReason> find_history_change(const pb::OpenEpoch::Reply& reply) const;
+  // The volume will be recorded in the epoch of `reply`. After a history change, the caller marks all of it.
+  void adopt_epoch(const pb::OpenEpoch::Reply& reply);
+  // Ignores a position of another epoch than the adopted one.
+  void advance_committed_position(StreamPosition position);
+  void advance_state_counter(uint64_t state_counter);
+
+  void advance_comparison(uint64_t next_offset);
+  void finish_comparison();
+  // From now on, the stream's points are wrong if the volume is an old disk.
+  void note_unconfirmed_points();
+  bool must_withdraw_points() const { return state_.trust().points() == Trust::POINTS_INVALID; }
+  void finish_withdrawal();
+
+  // The previous process may have acknowledged only committed writes, and left others in the marked regions.
+  // Clients must wait meanwhile.
+  bool is_awaiting_repair() const { return repair_.has_value(); }
+  // Whether it did, so that the stream and not the volume decides the content of those regions.
+  bool is_repairable(const pb::OpenEpoch::Reply& reply) const;
+  Extent get_repair_range() const { return repair_.value().range; }
+  void finish_repair() { repair_.reset(); }
+
+  // Returns whether the state has changed.
+  bool begin_overwrite();
+  // These two do nothing unless the state is kOverwriting.
+  void finish_rollback();
+  void abandon_overwrite();
+  // An operator or a failback has made the content the source of the stream after `gsn`.
+  void finish_replacement(Gsn gsn, uint32_t generation);
+
+ private:
+  using Trust = pb::VolumeState::Trust;
+
+  struct Repair {
+    uint32_t session_revision = 0;
+    Extent range;  // The volume may grow later.
+  };
+
+  Trust& edit_trust() { return *state_.mutable_trust(); }
+  void require_baseline(std::initializer_list<TrustState> baselines, std::string_view event) const;
+  void migrate_flags();
+  void refuse_stale_state(std::string_view detail);
+  std::string detect_stale_state(const pb::StreamSummary& summary, std::optional<Gsn> sent_gsn) const;
+
+  pb::VolumeState& state_;
+  std::string refusal_cause_;
+  std::optional<Repair> repair_;
+};
+
+}  // namespace tidemark::splitter

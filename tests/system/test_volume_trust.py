@@ -1,0 +1,213 @@
+"""A volume is served and replicated only in a known state."""
+
+import concurrent.futures
+import contextlib
+import os
+import shutil
+from pathlib import Path
+
+import nbd
+import pytest
+
+from harness import CommandError, connect_nbd, parse_point, wait_until
+
+BLOCK_BYTES = 4096
+MEBIBYTE = 1 << 20
+STATE_SUFFIXES = ["", ".tidemark"]
+
+
+def write_volume(volume, data, offset=0):
+    with connect_nbd(volume["nbd_uri"]) as handle:
+        handle.pwrite(data, offset)
+        handle.flush()
+
+
+def read_volume(volume, length, offset=0):
+    with connect_nbd(volume["nbd_uri"]) as handle:
+        return handle.pread(length, offset)
+
+
+def wait_for_reason(cluster, text):
+    def find_reasons():
+        return [reason for reason in cluster.get_group_status()["reasons"] if text in reason]
+
+    return wait_until(find_reasons, f"a reason with text={text}")[0]
+
+
+def check_not_served(volume):
+    with pytest.raises(nbd.Error):
+        read_volume(volume, BLOCK_BYTES)
+
+
+def accept_volume(cluster, volume, keep):
+    def try_accept():
+        try:
+            return cluster.run_admin_command("volume", "accept", "group0", volume["name"], keep=keep, yes=True)
+        except CommandError as error:
+            assert "has not reached the recovery site" in str(error)
+            return None
+
+    return wait_until(try_accept, "the acceptance of the volume")
+
+
+@contextlib.contextmanager
+def interrupt_rollback(cluster, volume):
+    """Kills the volume's host when a rollback has overwritten a part of the volume. Yields its previous content."""
+    old_data, new_data = os.urandom(16 * MEBIBYTE), os.urandom(16 * MEBIBYTE)
+    write_volume(volume, old_data)
+    point = cluster.create_bookmark()["point"]
+    write_volume(volume, new_data)
+    cluster.create_bookmark()
+    cluster.set_link(bandwidth="1MB/s")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        executor.submit(cluster.run_admin_command, "rollback", "group0", at=point, yes=True)
+        wait_until(lambda: Path(volume["path"]).read_bytes() != new_data, "the first overwritten block")
+        cluster.kill_nodes(volume["host"])
+        assert Path(volume["path"]).read_bytes() != old_data
+        cluster.set_link(bandwidth="1GB/s")
+        yield new_data
+
+
+def test_partly_rolled_back_volume_of_excluded_host_is_refused(start_cluster):
+    cluster = start_cluster(volumes_per_host=1)
+    (volume,) = cluster.get_volumes(host="host1")
+    with interrupt_rollback(cluster, volume) as previous_data:
+        cluster.fail_over(exclude_host="host1")
+    cluster.start_nodes("host1")
+    cluster.run_admin_command("failback", "group0", yes=True)
+
+    assert "interrupted" in wait_for_reason(cluster, volume["name"])
+    check_not_served(volume)
+    accept_volume(cluster, volume, "recovery")
+    assert read_volume(volume, len(previous_data)) == previous_data
+    assert cluster.hash_new_point() == cluster.hash_production()
+
+
+def test_partly_rolled_back_volume_of_deleted_group_is_refused_until_its_state_is_deleted(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1)
+    (volume,) = cluster.get_volumes()
+    with interrupt_rollback(cluster, volume):
+        cluster.run_admin_command("group", "delete", "group0", force=True, yes=True)
+    cluster.start_nodes("host0")
+    wait_until(lambda: "it has left its group" in cluster.read_log("host0"), "the release of the volume")
+    check_not_served(volume)
+    cluster.stop_nodes("host0")
+    cluster.start_nodes("host0")
+    check_not_served(volume)
+
+    cluster.stop_nodes("host0")
+    os.unlink(volume["path"] + ".tidemark")
+    cluster.start_nodes("host0")
+    assert read_volume(volume, MEBIBYTE) == Path(volume["path"]).read_bytes()[:MEBIBYTE]
+
+
+@pytest.mark.parametrize("workflow", ["failback", "accept"])
+def test_original_disk_is_refused_after_its_replacement_was_restored(start_cluster, scratch_directory, workflow):
+    cluster = start_cluster(hosts=1, volumes_per_host=1)
+    (volume,) = cluster.get_volumes()
+    state_path = Path(volume["path"] + ".tidemark")
+    cluster.create_bookmark()
+    cluster.set_link(down=True)
+    # Each checkpoint advances the state counter, beyond the one that the replacement will reach.
+    for index in range(16):
+        state = state_path.read_bytes()
+        write_volume(volume, os.urandom(BLOCK_BYTES), index * BLOCK_BYTES)
+        wait_until(lambda state=state: state_path.read_bytes() != state, "a checkpoint")
+    cluster.kill_nodes("host0")
+    for suffix in STATE_SUFFIXES:
+        shutil.copy2(volume["path"] + suffix, scratch_directory / f"original{suffix}")
+    os.unlink(volume["path"])
+    if workflow == "failback":
+        cluster.fail_over()
+    cluster.set_link(up=True)
+    cluster.start_nodes("host0")
+    if workflow == "failback":
+        cluster.run_admin_command("failback", "group0", yes=True)
+    else:
+        wait_for_reason(cluster, "is refused")
+        accept_volume(cluster, volume, "recovery")
+    write_volume(volume, os.urandom(MEBIBYTE))
+    expected_hashes = cluster.hash_new_point()
+
+    cluster.stop_nodes("host0")
+    for suffix in STATE_SUFFIXES:
+        shutil.copy2(scratch_directory / f"original{suffix}", volume["path"] + suffix)
+    cluster.start_nodes("host0")
+    assert "older than the recovery copy" in wait_for_reason(cluster, "is refused")
+    check_not_served(volume)
+    assert cluster.hash_point("latest") == expected_hashes
+
+
+def test_accept_after_partial_resync_restores_last_consistent_image(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, splitter_buffer="4MiB")
+    (volume,) = cluster.get_volumes()
+    consistent_data = os.urandom(16 * MEBIBYTE)
+    write_volume(volume, consistent_data)
+    point = cluster.create_bookmark()["point"]
+    cluster.run_admin_command("group", "pause", "group0")
+    write_volume(volume, os.urandom(16 * MEBIBYTE))
+    cluster.set_link(bandwidth="1MB/s")
+    initial_resync_bytes = cluster.get_group_status()["resync_bytes_total"]
+    cluster.run_admin_command("group", "resume", "group0")
+    wait_until(lambda: cluster.get_group_status()["resync_bytes_total"] > initial_resync_bytes, "a resync record")
+    relays = cluster.get_node_names(role="appliance", site="source")
+    cluster.kill_nodes("host0", *relays)
+    os.unlink(volume["path"])
+    cluster.set_link(bandwidth="1GB/s")
+    cluster.start_nodes(*relays, "host0")
+
+    wait_for_reason(cluster, "is refused")
+    result = accept_volume(cluster, volume, "recovery")
+    assert read_volume(volume, len(consistent_data)) == consistent_data
+    assert parse_point(result["point"]) >= parse_point(point) and result["point"] in result["warnings"][0]
+    assert cluster.hash_new_point() == cluster.hash_production()
+
+
+def test_changed_modification_time_causes_comparison_not_refusal(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1)
+    (volume,) = cluster.get_volumes()
+    write_volume(volume, os.urandom(MEBIBYTE))
+    cluster.stop_nodes("host0")
+    os.utime(volume["path"], (1, 1))
+    cluster.start_nodes("host0")
+    write_volume(volume, os.urandom(BLOCK_BYTES))
+    assert cluster.hash_new_point() == cluster.hash_production()
+
+    cluster.stop_nodes("host0")
+    with open(volume["path"], "r+b") as file:
+        file.seek(2 * MEBIBYTE)
+        file.write(b"changed")
+    cluster.start_nodes("host0")
+    assert f"offset={2 * MEBIBYTE}" in wait_for_reason(cluster, "is refused")
+
+
+def test_points_from_old_disk_are_withdrawn_before_failover(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="64MiB")
+    (volume,) = cluster.get_volumes()
+    cluster.run_load(fill=True)
+    unchanged_block = os.urandom(BLOCK_BYTES)
+    write_volume(volume, unchanged_block)
+    old_content = Path(volume["path"]).read_bytes()
+    write_volume(volume, os.urandom(BLOCK_BYTES), 63 * MEBIBYTE)
+    # Afterwards, no region is marked, and the only fingerprint matches old_content.
+    for _ in range(2):
+        cluster.create_bookmark()
+        write_volume(volume, unchanged_block)
+        cluster.stop_nodes("host0")
+        cluster.start_nodes("host0")
+    expected_hashes = cluster.hash_new_point()
+    cluster.kill_nodes("host0")
+    Path(volume["path"]).write_bytes(old_content)
+    cluster.set_link(rtt="800ms")
+    cluster.start_nodes("host0")
+    write_volume(volume, os.urandom(BLOCK_BYTES), MEBIBYTE)
+    provisional_point = cluster.create_bookmark(hold="1h")["point"]
+
+    assert "later ones are withdrawn" in wait_for_reason(cluster, "is refused")
+    cluster.set_link(rtt="40ms")
+
+    def is_withdrawn():
+        return parse_point(cluster.list_points()["ranges"][-1]["last"]) < parse_point(provisional_point)
+
+    wait_until(is_withdrawn, "the withdrawal")
+    assert cluster.hash_point(cluster.fail_over()["point"]) == expected_hashes

@@ -1,0 +1,123 @@
+#include "splitter/volume_state/volume_trust.h"
+
+#include <gmock/gmock.h>
+
+namespace tidemark::splitter {
+namespace {
+
+using enum TrustState;
+using testing::HasSubstr;
+
+// Begins with a state of format version 1, and a stream that agrees with it.
+class VolumeTrustTest : public testing::Test {
+ protected:
+  VolumeTrustTest() {
+    state.mutable_group()->set_name("group0");
+    state.set_state_counter(50);
+    *state.mutable_committed_position() = *summary.add_previous_epochs() = to_proto(StreamPosition{1, 9});
+    summary.mutable_position()->set_epoch(3);
+    summary.set_state_epoch(1);
+    summary.set_state_counter(10);
+    *summary.mutable_highest_gsn() = *summary.mutable_last_write()->mutable_gsn() = to_proto(Gsn{1, 7});
+    *summary.add_ranges()->mutable_last() = summary.last_write();
+  }
+
+  TrustState restart(Evidence evidence) {
+    trust.resume();
+    if (trust.get_state() != kRefused) trust.start(evidence, /*has_marks=*/true);
+    return trust.get_state();
+  }
+
+  TrustState check_epoch() {
+    trust.check_epoch(summary, std::nullopt);
+    return trust.get_state();
+  }
+
+  pb::VolumeState state;
+  VolumeTrust trust{state};
+  pb::OpenEpoch::Reply reply;
+  pb::StreamSummary& summary = *reply.mutable_summary();
+};
+
+TEST_F(VolumeTrustTest, FlagsOfFormatVersionOneBecomeStates) {
+  const pb::VolumeState initial_state = state;
+  const auto migrate = [&](void (pb::VolumeState::*set_flag)(bool)) {
+    state = initial_state;
+    (state.*set_flag)(true);
+    return restart(Evidence::kUnchanged);
+  };
+  EXPECT_EQ(restart(Evidence::kUnchanged), kKnown);
+  EXPECT_EQ(migrate(&pb::VolumeState::set_legacy_is_new), kNew);
+  EXPECT_EQ(migrate(&pb::VolumeState::set_legacy_is_unknown), kUnknown);
+  EXPECT_EQ(migrate(&pb::VolumeState::set_legacy_is_stale), kRefused);
+  EXPECT_EQ(migrate(&pb::VolumeState::set_legacy_is_partly_overwritten), kRefused);
+  state = initial_state;
+  state.mutable_legacy_comparison()->set_next_offset(4096);
+  EXPECT_EQ(restart(Evidence::kUnchanged), kProvisional);
+  EXPECT_EQ(state.trust().comparison().next_offset(), 4096);
+}
+
+TEST_F(VolumeTrustTest, OnlyAComparisonRaisesTheState) {
+  EXPECT_EQ(restart(Evidence::kMatching), kProvisional);
+  EXPECT_EQ(restart(Evidence::kUnchanged), kProvisional);
+  EXPECT_EQ(restart(Evidence::kMissing), kUnknown);
+  EXPECT_EQ(restart(Evidence::kMatching), kUnknown);
+  EXPECT_DEATH(trust.adopt_epoch(reply), "event=adopt_epoch is invalid");
+  trust.finish_comparison();
+  EXPECT_EQ(restart(Evidence::kUnchanged), kKnown);
+}
+
+TEST_F(VolumeTrustTest, StateThatMissedAnEpochIsRefusedDespiteItsHigherCounter) {
+  restart(Evidence::kUnchanged);
+  EXPECT_EQ(check_epoch(), kKnown);
+  summary.set_state_epoch(2);
+  EXPECT_EQ(check_epoch(), kRefused);
+  EXPECT_EQ(restart(Evidence::kUnchanged), kRefused);
+}
+
+TEST_F(VolumeTrustTest, MissedGenerationIsRefusedUnlessTheFailbackExcludedTheStream) {
+  restart(Evidence::kUnchanged);
+  summary.mutable_position()->set_epoch(get_generation_base(3) + 1);
+  EXPECT_EQ(trust.find_history_change(reply), std::nullopt);
+  summary.mutable_last_write()->mutable_gsn()->set_term(get_generation_base(1));
+  EXPECT_EQ(trust.find_history_change(reply), pb::GAP_REASON_FAILBACK);
+  EXPECT_TRUE(trust.check_restore_generation(0));
+  EXPECT_EQ(check_epoch(), kKnown);
+  EXPECT_FALSE(trust.check_restore_generation(3));
+  EXPECT_EQ(restart(Evidence::kUnchanged), kRefused);
+}
+
+TEST_F(VolumeTrustTest, CopyFromJustAfterARestoreIsRefusedAfterTheNextWrite) {
+  restart(Evidence::kMissing);
+  trust.finish_replacement({1, 7}, 0);
+  EXPECT_EQ(check_epoch(), kKnown);
+  summary.mutable_last_write()->mutable_gsn()->set_index(8);
+  EXPECT_EQ(check_epoch(), kRefused);
+}
+
+TEST_F(VolumeTrustTest, PartlyOverwrittenVolumeStaysRefusedInAnotherGroup) {
+  restart(Evidence::kUnchanged);
+  state.mutable_group()->set_restore_id(1);
+  trust.begin_overwrite();
+  EXPECT_EQ(restart(Evidence::kMatching), kOverwriting);
+  state = trust.unprotect();
+  EXPECT_EQ(restart(Evidence::kUnchanged), kRefused);
+  state = trust.protect();
+  state.mutable_group()->set_name("group1");
+  EXPECT_EQ(restart(Evidence::kUnchanged), kRefused);
+  EXPECT_THAT(trust.get_refusal_cause(), HasSubstr("interrupted"));
+}
+
+TEST_F(VolumeTrustTest, WithdrawalOutlastsARestartAndAFailback) {
+  restart(Evidence::kMatching);
+  trust.adopt_epoch(reply);
+  trust.note_unconfirmed_points();
+  restart(Evidence::kMissing);
+  trust.refuse_difference("it differs");
+  trust.resume();
+  trust.finish_replacement({1, 7}, 2);
+  EXPECT_TRUE(trust.must_withdraw_points());
+}
+
+}  // namespace
+}  // namespace tidemark::splitter
