@@ -54,7 +54,7 @@ restore of the same file), the copy passed, and its unmarked regions were never 
 | Compare everything before the first point | Exact, but every crash of a 4 TB host would leave a gap of more than half an hour at 2 GB/s. Kept for a start without any evidence. |
 | **Compare everything: for 1 s before recording, then in the background** | **Chosen.** Small volumes get the exact answer, and large ones a bounded delay. |
 
-The points that were offered during a background comparison stay offered after it finds a difference, and the refusal names the last point
+(Reversed later; see volume-trust.md.) The points that were offered during a background comparison stay offered after it finds a difference, and the refusal names the last point
 before them. Withdrawing them was rejected. Where the sites differ, those points hold the acknowledged bytes and production does not; they lack
 acknowledged writes only in the marked regions, which were resynced from the old disk. And one corrupt production block looks the same, so it
 would discard hours of correct points of the whole group, or all of them once the earlier ones are trimmed.
