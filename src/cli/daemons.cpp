@@ -23,6 +23,7 @@ Task<> drain_nbd_server(Runtime& runtime, NbdServer& server) {
     co_return Status();
   };
   if (!co_await run_with_timeout(runtime, kDrainTimeout, drain(server))) spdlog::warn("nbd_drain_timed_out");
+  server.close_connections();
 }
 
 Task<Status> add_configured_volumes(Splitter& splitter, std::string config_path) {
@@ -90,7 +91,7 @@ Task<Status> serve_splitter(SystemRuntime& runtime, SplitterConfig config, std::
   }
   CO_RETURN_IF_ERROR(co_await splitter->stop());
   if (!nbd_server) co_return std::unexpected(nbd_server.error());
-  // Delivers the errors of the writes that stopping has failed.
+  // Lets the writes that stopping has failed finish. Their clients get no reply, and resend them after reconnecting.
   co_await drain_nbd_server(runtime, **nbd_server);
   co_return Status();
 }

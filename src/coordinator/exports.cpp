@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/image_record.h"
+#include "nbd/export_request.h"
 #include "nbd/nbd_uri.h"
 #include "protocol/group_spec.h"
 
@@ -60,7 +61,9 @@ Json describe_image_volumes(const GroupContext& group, const pb::ImageRecord& im
 Json describe_served_volumes(const GroupContext& group) {
   const std::vector<StreamId> stream_ids = list_served_streams(*group.store.get_spec());
   return describe_volumes(group, {stream_ids.begin(), stream_ids.end()}, kMaximumGsn, [&](const std::string& volume) {
-    return get_failover_export_name(group.get_name(), volume);
+    // A client that reconnects to this URI after a later failover is refused.
+    return format_export_request(
+        {get_failover_export_name(group.get_name(), volume), group.store.get_spec()->generation()});
   });
 }
 

@@ -249,6 +249,17 @@ bool Socket::is_readable() const {
   return poll(&request, 1, 0) != 0;
 }
 
+bool Socket::is_closed() const {
+  pollfd request{.fd = descriptor_->get(), .events = POLLRDHUP};
+  return poll(&request, 1, 0) > 0;
+}
+
+int Socket::get_peer_process_id() const {
+  ucred credentials{};
+  socklen_t length = sizeof(credentials);
+  return getsockopt(descriptor_->get(), SOL_SOCKET, SO_PEERCRED, &credentials, &length) == 0 ? credentials.pid : 0;
+}
+
 void Socket::set_user_timeout(Duration timeout) {
   set_option(descriptor_->get(), IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(timeout / 1ms));
 }

@@ -39,6 +39,10 @@ class Socket final : public ByteStream {
 
   // True if a read would find data, the end of the stream or an error.
   bool is_readable() const;
+  // True if the end of the stream or an error has arrived, even behind unread data.
+  bool is_closed() const;
+  // Returns 0 unless the peer is a process of this PID namespace on a Unix socket.
+  int get_peer_process_id() const;
   // Fails the connection when sent data stays unacknowledged, or the peer's window closed, for `timeout`.
   void set_user_timeout(Duration timeout);
   Status set_congestion_control(std::string_view algorithm);

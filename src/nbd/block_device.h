@@ -10,6 +10,7 @@
 #include "base/result.h"
 #include "base/task.h"
 #include "io/network.h"
+#include "nbd/client_connection.h"
 
 namespace tidemark {
 
@@ -22,7 +23,13 @@ class BlockDevice {
  public:
   virtual ~BlockDevice() = default;
 
+  // Call it at most once, before the first request. `connection` must outlive the device. The device's first write then
+  // waits until no write of a closed or superseded connection can follow it.
+  virtual Task<> attach_client(ClientConnection& connection, Attachment attachment) = 0;
+
   virtual uint64_t get_size() const = 0;
+  // Changes whenever Tidemark replaces the export's content.
+  virtual uint64_t get_restore_generation() const = 0;
   virtual Task<Result<Buffer>> read(Extent extent) = 0;
   // `data` may be a slice of a receive buffer, which stays allocated while the slice is retained.
   virtual Task<Status> write(uint64_t offset, Buffer data, bool force_unit_access) = 0;
@@ -31,6 +38,8 @@ class BlockDevice {
   virtual Task<Status> flush() = 0;
   // Returns the ascending parts of `extent` that may hold data; the rest reads as zeros.
   virtual Task<Result<std::vector<Extent>>> list_data_extents(Extent extent) = 0;
+  // Likewise, but everything after the first parts may be reported as one part.
+  virtual Task<Result<std::vector<Extent>>> list_first_data_extents(Extent extent) { return list_data_extents(extent); }
 };
 
 class ExportCatalog {

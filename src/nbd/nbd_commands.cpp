@@ -5,6 +5,8 @@ namespace {
 
 // A client asks again for the part that a block status reply does not cover.
 constexpr size_t kMaximumDescriptorCount = 4096;
+// QEMU treats a sector that begins in a hole as zeros, so a block with any data is reported as data.
+constexpr uint64_t kStatusBlockBytes = 4096;
 
 std::optional<uint16_t> get_permitted_flags(uint16_t command, const NegotiatedExport& session) {
   switch (command) {
@@ -62,8 +64,8 @@ Buffer encode_block_descriptors(Extent range, const std::vector<Extent>& data_ex
     position = end;
   };
   for (const Extent extent : data_extents) {
-    extend_to(extent.offset, kStateHole | kStateZero);
-    extend_to(extent.get_end(), 0);
+    extend_to(round_down(extent.offset, kStatusBlockBytes), kStateHole | kStateZero);
+    extend_to(round_up(extent.get_end(), kStatusBlockBytes), 0);
   }
   extend_to(range.get_end(), kStateHole | kStateZero);
   const size_t descriptor_count = std::min(descriptors.size(), descriptor_limit);
@@ -116,9 +118,12 @@ Task<Reply> execute_query(Request request, const NegotiatedExport& session) {
     if (!session.has_structured_replies) co_return create_simple_reply(request, 0, std::move(*data));
     co_return create_structured_reply(request, kChunkOffsetData, std::move(*data), request.offset);
   }
-  const Result<std::vector<Extent>> data_extents = co_await session.device->list_data_extents(extent);
+  const bool requests_one = (request.flags & kCommandFlagRequestOne) != 0;
+  auto listing =
+      requests_one ? session.device->list_first_data_extents(extent) : session.device->list_data_extents(extent);
+  const Result<std::vector<Extent>> data_extents = co_await std::move(listing);
   if (!data_extents) co_return create_error_reply(request, data_extents.error(), session);
-  const size_t descriptor_limit = (request.flags & kCommandFlagRequestOne) != 0 ? 1 : kMaximumDescriptorCount;
+  const size_t descriptor_limit = requests_one ? 1 : kMaximumDescriptorCount;
   co_return create_structured_reply(request, kChunkBlockStatus,
                                     encode_block_descriptors(extent, *data_extents, descriptor_limit),
                                     Uint32(kAllocationContextId));

@@ -1,8 +1,10 @@
 #include "nbd/nbd_negotiation.h"
 
 #include <cstring>
+#include <set>
 
 #include "base/object_bytes.h"
+#include "nbd/export_request.h"
 #include "nbd/nbd_protocol.h"
 
 namespace tidemark::nbd {
@@ -56,8 +58,8 @@ std::string encode_fields(const Fields&... fields) {
 
 class Negotiation {
  public:
-  Negotiation(ExportCatalog& catalog, uint32_t client_flags, TlsPolicy tls_policy)
-      : catalog_(catalog), client_flags_(client_flags), tls_policy_(tls_policy) {}
+  Negotiation(ClientConnection& connection, ExportCatalog& catalog, uint32_t client_flags, TlsPolicy tls_policy)
+      : connection_(connection), catalog_(catalog), client_flags_(client_flags), tls_policy_(tls_policy) {}
 
   Task<Result<std::optional<NegotiatedExport>>> run(ByteStream& stream) {
     while (!result_.device && !is_starting_tls_) {
@@ -123,10 +125,10 @@ class Negotiation {
   Task<Status> handle_export_name(std::string name) {
     if (tls_policy_ == TlsPolicy::kRequired)
       co_return make_error(ErrorCode::kPermissionDenied, "NBD requires TLS here");
-    CO_ASSIGN_OR_RETURN(auto device, co_await catalog_.open_export(name));
-    append_fields(output_, describe_export(*device));
+    CO_ASSIGN_OR_RETURN(OpenExport opened, co_await open_requested_export(catalog_, name));
+    append_fields(output_, describe_export(*opened.device));
     if ((client_flags_ & kFlagNoZeroes) == 0) output_.append(kExportNamePaddingBytes, '\0');
-    select_export(name, std::move(device));
+    co_await select_export(name, std::move(opened));
     co_return {};
   }
 
@@ -151,24 +153,28 @@ class Negotiation {
 
   Task<> handle_info(FieldReader reader) {
     const std::string name(reader.read_string());
-    bool is_name_requested = false;
+    std::set<uint32_t> requested_types;
     for (uint32_t count = reader.read_integer<Uint16>(); count > 0 && !reader.is_malformed(); --count) {
-      is_name_requested |= reader.read_integer<Uint16>() == kInfoName;
+      requested_types.insert(reader.read_integer<Uint16>());
     }
     if (!reader.is_complete()) co_return add_reply(kReplyErrorInvalid, "malformed option");
 
-    Result<std::unique_ptr<BlockDevice>> device = co_await catalog_.open_export(name);
-    if (!device) {
-      const bool is_denied = device.error().code == ErrorCode::kPermissionDenied;
+    Result<OpenExport> opened = co_await open_requested_export(catalog_, name);
+    if (!opened) {
+      const bool is_denied = opened.error().code == ErrorCode::kPermissionDenied;
       co_return add_reply(is_denied ? kReplyErrorPolicy : kReplyErrorUnknown,
-                          truncate_string(device.error().message, kMaximumStringBytes));
+                          truncate_string(opened.error().message, kMaximumStringBytes));
     }
-    add_reply(kReplyInfo, encode_fields(Uint16(kInfoExport), describe_export(**device)));
+    add_reply(kReplyInfo, encode_fields(Uint16(kInfoExport), describe_export(*opened->device)));
     add_reply(kReplyInfo, encode_fields(Uint16(kInfoBlockSize), Uint32(kMinimumBlockBytes),
                                         Uint32(kPreferredBlockBytes), Uint32(kMaximumPayloadBytes)));
-    if (is_name_requested) add_reply(kReplyInfo, encode_fields(Uint16(kInfoName)) + name);
+    if (requested_types.contains(kInfoName)) add_reply(kReplyInfo, encode_fields(Uint16(kInfoName)) + name);
+    if (requested_types.contains(kInfoDescription)) {
+      add_reply(kReplyInfo, encode_fields(Uint16(kInfoDescription)) +
+                                fmt::format("restore_generation={}", opened->device->get_restore_generation()));
+    }
     add_reply(kReplyAck);
-    if (option_ == kOptionGo) select_export(name, std::move(*device));
+    if (option_ == kOptionGo) co_await select_export(name, std::move(*opened));
   }
 
   void handle_meta_context(FieldReader reader) {
@@ -200,9 +206,10 @@ class Negotiation {
             .flags = kFlags | (result_.has_structured_replies ? kFlagSendDontFragment : 0)};
   }
 
-  void select_export(const std::string& name, std::unique_ptr<BlockDevice> device) {
-    result_.device = std::move(device);
+  Task<> select_export(std::string name, OpenExport opened) {
+    result_.device = std::move(opened.device);
     result_.has_allocation_context = context_export_name_ == name;
+    co_await result_.device->attach_client(connection_, opened.attachment);
   }
 
   void add_reply(OptionReplyType type, std::string_view data = {}) {
@@ -210,6 +217,7 @@ class Negotiation {
     output_ += data;
   }
 
+  ClientConnection& connection_;
   ExportCatalog& catalog_;
   const uint32_t client_flags_;
   const TlsPolicy tls_policy_;
@@ -233,9 +241,10 @@ Task<Result<uint32_t>> exchange_greeting(ByteStream& stream) {
   co_return client_flags.value();
 }
 
-Task<Result<std::optional<NegotiatedExport>>> negotiate_options(ByteStream& stream, ExportCatalog& catalog,
-                                                                uint32_t client_flags, TlsPolicy tls_policy) {
-  Negotiation negotiation(catalog, client_flags, tls_policy);
+Task<Result<std::optional<NegotiatedExport>>> negotiate_options(ByteStream& stream, ClientConnection& connection,
+                                                                ExportCatalog& catalog, uint32_t client_flags,
+                                                                TlsPolicy tls_policy) {
+  Negotiation negotiation(connection, catalog, client_flags, tls_policy);
   co_return co_await negotiation.run(stream);
 }
 

@@ -22,7 +22,9 @@ Task<Result<uint32_t>> exchange_greeting(ByteStream& stream);
 
 // Answers options until the client selects an export. Returns nullopt after accepting STARTTLS; the caller then
 // establishes TLS and calls it again. It reads no byte beyond the last option. After an error, close the connection.
-Task<Result<std::optional<NegotiatedExport>>> negotiate_options(ByteStream& stream, ExportCatalog& catalog,
-                                                                uint32_t client_flags, TlsPolicy tls_policy);
+// The selected device is attached to `connection` before the client receives the reply.
+Task<Result<std::optional<NegotiatedExport>>> negotiate_options(ByteStream& stream, ClientConnection& connection,
+                                                                ExportCatalog& catalog, uint32_t client_flags,
+                                                                TlsPolicy tls_policy);
 
 }  // namespace tidemark::nbd

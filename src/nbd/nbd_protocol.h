@@ -58,7 +58,7 @@ enum OptionReplyType : uint32_t {
   kReplyErrorUnknown = 0x80000006,
 };
 
-enum InfoType : uint16_t { kInfoExport = 0, kInfoName = 1, kInfoBlockSize = 3 };
+enum InfoType : uint16_t { kInfoExport = 0, kInfoName = 1, kInfoDescription = 2, kInfoBlockSize = 3 };
 
 enum Command : uint16_t {
   kCommandRead = 0,

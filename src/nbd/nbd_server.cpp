@@ -1,5 +1,7 @@
 #include "nbd/nbd_server.h"
 
+#include <set>
+
 #include "io/address.h"
 #include "io/stream_server.h"
 #include "io/tls_stream.h"
@@ -9,6 +11,7 @@ namespace tidemark {
 namespace {
 
 using nbd::NegotiatedExport;
+using nbd::StreamConnection;
 using nbd::TlsPolicy;
 
 // A socket that STARTTLS can replace with a TLS stream.
@@ -74,23 +77,35 @@ class SocketNbdServer final : public NbdServer {
     co_await server_->wait_until_connections_end();
   }
 
- private:
-  Task<> serve_connection(StreamServer& server, std::unique_ptr<Socket> socket) {
-    UpgradableStream stream(std::move(socket));
-    if (const Status status = co_await serve_client(server, stream); !status) server.log_refusal(status.error());
+  void close_connections() override {
+    for (StreamConnection* connection : connections_) connection->close();
   }
 
-  Task<Status> serve_client(StreamServer& server, UpgradableStream& stream) {
-    CO_ASSIGN_OR_RETURN(NegotiatedExport session, co_await negotiate_export(server, stream));
-    CO_RETURN_IF_ERROR(co_await nbd::serve_requests(context_, stream, std::move(session), stream.get_reader_factory()));
+ private:
+  Task<> serve_connection(StreamServer& server, std::unique_ptr<Socket> socket) {
+    const Socket* const transport = socket.get();
+    UpgradableStream stream(std::move(socket));
+    StreamConnection connection(runtime_, stream, transport);
+    connections_.insert(&connection);
+    const ScopeExit unregister([&] { connections_.erase(&connection); });
+    if (const Status status = co_await serve_client(server, stream, connection); !status)
+      server.log_refusal(status.error());
+  }
+
+  Task<Status> serve_client(StreamServer& server, UpgradableStream& stream, StreamConnection& connection) {
+    CO_ASSIGN_OR_RETURN(NegotiatedExport session, co_await negotiate_export(server, stream, connection));
+    CO_RETURN_IF_ERROR(
+        co_await nbd::serve_requests(context_, stream, connection, std::move(session), stream.get_reader_factory()));
     co_return co_await run_with_timeout(runtime_, context_.limits.transfer_timeout, stream.end_tls());
   }
 
-  Task<Result<NegotiatedExport>> negotiate_export(StreamServer& server, UpgradableStream& stream) {
+  Task<Result<NegotiatedExport>> negotiate_export(StreamServer& server, UpgradableStream& stream,
+                                                  StreamConnection& connection) {
     const StreamServer::EvictionGuard guard(server, stream, context_.limits.negotiation_timeout);
     CO_ASSIGN_OR_RETURN(const uint32_t client_flags, co_await nbd::exchange_greeting(stream));
     for (TlsPolicy policy = tls_policy_;; policy = TlsPolicy::kEstablished) {
-      CO_ASSIGN_OR_RETURN(auto session, co_await nbd::negotiate_options(stream, catalog_, client_flags, policy));
+      CO_ASSIGN_OR_RETURN(auto session,
+                          co_await nbd::negotiate_options(stream, connection, catalog_, client_flags, policy));
       if (session) co_return std::move(*session);
       CO_RETURN_IF_ERROR(co_await stream.start_tls(runtime_.get_credentials()));
     }
@@ -100,6 +115,7 @@ class SocketNbdServer final : public NbdServer {
   ExportCatalog& catalog_;
   TlsPolicy tls_policy_ = TlsPolicy::kRequired;
   nbd::TransmissionContext context_;
+  std::set<StreamConnection*> connections_;
   std::unique_ptr<StreamServer> server_;
 };
 

@@ -35,6 +35,8 @@ class NbdServer {
   // Stops accepting connections and requests, and returns when the started requests are answered and every BlockDevice
   // is destroyed.
   virtual Task<> drain() = 0;
+  // Closes every connection without answering the requests in progress, which continue. A client can resend them.
+  virtual void close_connections() = 0;
 };
 
 }  // namespace tidemark

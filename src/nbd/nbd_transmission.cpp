@@ -18,35 +18,39 @@ uint64_t get_reserved_bytes(const Request& request) { return get_payload_bytes(r
 // transfer_timeout while other connections wait for memory. Otherwise a paused client keeps its connection.
 class StallGuard {
  public:
-  StallGuard(TransmissionContext& context, ByteStream& stream) : context_(context), stream_(stream) { restart_timer(); }
+  StallGuard(TransmissionContext& context, StreamConnection& connection) : context_(context), connection_(connection) {
+    restart_timer();
+  }
   StallGuard(const StallGuard&) = delete;
 
  private:
   void restart_timer() {
     timer_ = context_.runtime.start_timer(context_.limits.transfer_timeout, [this] {
       const bool has_waiters = !context_.total_memory.try_acquire(0);
-      if (has_waiters) stream_.shut_down();
+      if (has_waiters) connection_.close();
       restart_timer();
     });
   }
 
   TransmissionContext& context_;
-  ByteStream& stream_;
+  StreamConnection& connection_;
   std::unique_ptr<Timer> timer_;
 };
 
 class Transmission {
  public:
-  Transmission(TransmissionContext& context, ByteStream& stream, NegotiatedExport session,
+  Transmission(TransmissionContext& context, ByteStream& stream, StreamConnection& connection, NegotiatedExport session,
                SocketReaderFactory start_reader)
       : context_(context),
         stream_(stream),
+        connection_(connection),
         session_(std::move(session)),
         input_(context.runtime, stream, std::move(start_reader), context.reader_slots) {}
 
   Task<Status> run() {
     sender_.spawn(send_replies());
     const Status status = co_await wait_for_first(wait_for_drain(), receive_requests());
+    connection_.end_input(!context_.is_draining && (status || has_error_code(status, ErrorCode::kUnavailable)));
     co_await requests_.wait_until_empty();
     session_.device.reset();
     if (!co_await wait_until(context_.runtime, replies_sent_, context_.limits.transfer_timeout,
@@ -91,9 +95,10 @@ class Transmission {
       std::optional<MemoryReservation> memory = try_reserve_memory(get_reserved_bytes(request));
       if (!memory) memory = co_await reserve_memory(get_reserved_bytes(request));
       if (request.command == kCommandWrite && input_.get_available_bytes() < request.length) {
-        const StallGuard guard(context_, stream_);
+        const StallGuard guard(context_, connection_);
         CO_RETURN_IF_ERROR(co_await input_.fill(request.length));
       }
+      if (!connection_.is_open()) co_return make_error(ErrorCode::kUnavailable, "the server has closed the connection");
       requests_.spawn(is_query(request) ? complete_query(request, std::move(*memory))
                                         : complete_modification(request, take_payload(request), std::move(*memory)));
     }
@@ -173,8 +178,10 @@ class Transmission {
       while (queued_replies_.empty()) co_await reply_queued_.wait();
       replies_in_flight_.swap(queued_replies_);
       if (send_status_) {
-        const StallGuard guard(context_, stream_);
+        const StallGuard guard(context_, connection_);
+        connection_.begin_sending();
         send_status_ = co_await stream_.write_all(gather_replies());
+        connection_.finish_sending();
         if (!send_status_) stream_.shut_down();
       }
       replies_in_flight_.clear();
@@ -184,6 +191,7 @@ class Transmission {
 
   TransmissionContext& context_;
   ByteStream& stream_;
+  StreamConnection& connection_;
   NegotiatedExport session_;
   ReceiveBuffer input_;
   SerialClientDetector serial_client_;
@@ -202,9 +210,9 @@ class Transmission {
 
 }  // namespace
 
-Task<Status> serve_requests(TransmissionContext& context, ByteStream& stream, NegotiatedExport session,
-                            SocketReaderFactory start_reader) {
-  Transmission transmission(context, stream, std::move(session), std::move(start_reader));
+Task<Status> serve_requests(TransmissionContext& context, ByteStream& stream, StreamConnection& connection,
+                            NegotiatedExport session, SocketReaderFactory start_reader) {
+  Transmission transmission(context, stream, connection, std::move(session), std::move(start_reader));
   co_return co_await transmission.run();
 }
 

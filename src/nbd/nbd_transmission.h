@@ -5,6 +5,7 @@
 #include "nbd/nbd_negotiation.h"
 #include "nbd/nbd_server.h"
 #include "nbd/receive_buffer.h"
+#include "nbd/stream_connection.h"
 
 namespace tidemark::nbd {
 
@@ -26,7 +27,7 @@ struct TransmissionContext {
 
 // Serves requests until the client disconnects, violates the protocol or the server drains. Every started request has
 // finished on return.
-Task<Status> serve_requests(TransmissionContext& context, ByteStream& stream, NegotiatedExport session,
-                            SocketReaderFactory start_reader = nullptr);
+Task<Status> serve_requests(TransmissionContext& context, ByteStream& stream, StreamConnection& connection,
+                            NegotiatedExport session, SocketReaderFactory start_reader = nullptr);
 
 }  // namespace tidemark::nbd

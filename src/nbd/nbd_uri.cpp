@@ -7,11 +7,14 @@
 namespace tidemark {
 namespace {
 
-std::string percent_encode(std::string_view text) {
+constexpr std::string_view kPathCharacters = "-._~/@=";
+constexpr std::string_view kQueryCharacters = "-._~/";
+
+std::string percent_encode(std::string_view text, std::string_view literal_characters) {
   std::string result;
   for (const char character : text) {
     const auto byte = static_cast<unsigned char>(character);
-    const bool is_unreserved = std::isalnum(byte) != 0 || std::string_view("-._~/").contains(character);
+    const bool is_unreserved = std::isalnum(byte) != 0 || literal_characters.contains(character);
     result += is_unreserved ? std::string(1, character) : fmt::format("%{:02X}", byte);
   }
   return result;
@@ -21,9 +24,11 @@ std::string percent_encode(std::string_view text) {
 
 std::string format_nbd_uri(std::string_view address, std::string_view export_name) {
   if (const std::optional<std::string> path = get_unix_socket_path(address)) {
-    return fmt::format("nbd+unix:///{}?socket={}", percent_encode(export_name), percent_encode(*path));
+    return fmt::format("nbd+unix:///{}?socket={}", percent_encode(export_name, kPathCharacters),
+                       percent_encode(*path, kQueryCharacters));
   }
-  return fmt::format("{}://{}/{}", is_local_address(address) ? "nbd" : "nbds", address, percent_encode(export_name));
+  return fmt::format("{}://{}/{}", is_local_address(address) ? "nbd" : "nbds", address,
+                     percent_encode(export_name, kPathCharacters));
 }
 
 }  // namespace tidemark

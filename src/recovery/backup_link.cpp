@@ -86,6 +86,10 @@ void BackupLink::forward_overlay_update(const std::vector<OverlayWrite>& writes,
   if (phase_ == Phase::kLog) sender_->send_overlay_update(writes, version, must_flush);
 }
 
+void BackupLink::forward_connection_change(const pb::ConnectionChange& change) {
+  if (sender_) sender_->queue_connection_change(change);
+}
+
 Task<> BackupLink::run() {
   while (true) {
     if (!context_.appliance.membership.is_alive(backup_)) {
@@ -130,6 +134,8 @@ Task<Status> BackupLink::run_session() {
                       co_await context_.get_route(backup_, ChannelClass::kBulk).call(request, kHandlerTimeout));
   supports_lost_data_ = backup_state.supports_lost_data();
   sender_.emplace(context_, backup_, backup_state.session_id(), window_.changed);
+  for (const pb::ConnectionChange& change : store_.get_connections().build_snapshot())
+    forward_connection_change(change);
   pacer_.emplace(context_, store_, delay_budget_);
   CO_ASSIGN_OR_RETURN(const StreamPosition position, co_await align_log(backup_state));
   if (rebuild_slot_) backup_state.Clear();

@@ -44,6 +44,7 @@ class BackupLink {
 
   // The caller holds the window's overlay_mutex.
   void forward_overlay_update(const std::vector<OverlayWrite>& writes, uint64_t version, bool must_flush);
+  void forward_connection_change(const pb::ConnectionChange& change);
 
  private:
   enum class Phase : uint8_t { kIdle, kOverlays, kLog };

@@ -60,7 +60,10 @@ Task<ReplyResult<pb::Replicate>> BackupSession::apply_in_order(pb::Replicate req
   if (!failure_ && index == next_index_) {
     is_applying_ = true;
     received_bytes_ += payload.size();
+    ConnectionTable& connections = store_.get_connections();
+    for (const pb::ConnectionChange& change : request.connection_changes()) connections.apply_change(change);
     if (const Status status = co_await apply_operation(request, std::move(payload)); !status) failure_ = status.error();
+    connections.set_matches_overlays(is_current_ && !failure_);
     is_applying_ = false;
     ++next_index_;
     applied_.notify_all();

@@ -52,6 +52,18 @@ pb::CopyProgress CommitWitness::read_progress() const {
   return progress;
 }
 
+void CommitWitness::record_overlay_commit(uint64_t version) {
+  // The complement reveals a torn record.
+  const std::array<uint64_t, 2> record{version, ~version};
+  if (file_ && version > read_overlay_version()) file_->write(sizeof(WitnessRecord), get_object_bytes(record));
+}
+
+uint64_t CommitWitness::read_overlay_version() const {
+  std::array<uint64_t, 2> record{};
+  if (file_) file_->read(sizeof(WitnessRecord), get_mutable_object_bytes(record));
+  return record[0] == ~record[1] ? record[0] : 0;
+}
+
 std::string get_witness_path(const ApplianceConfig& config, StreamId stream_id) {
   return fmt::format("{}/witnesses/{}-{}", config.runtime_directory, config.name, format_id(stream_id));
 }

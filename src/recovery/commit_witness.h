@@ -23,6 +23,9 @@ class CommitWitness {
   void record_commit(uint64_t history_id, uint64_t view, StreamPosition position);
   // Returns an empty message if nothing was recorded since the machine started.
   pb::CopyProgress read_progress() const;
+  // The same for writes to images. Overlay versions increase across views and histories.
+  void record_overlay_commit(uint64_t version);
+  uint64_t read_overlay_version() const;
 
  private:
   std::unique_ptr<VolatileFile> file_;

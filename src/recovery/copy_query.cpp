@@ -126,10 +126,10 @@ Result<Buffer> read_range(CopyFiles& files, const pb::VolumeRange& range) {
 }
 
 // `append_page` appends the extents from an offset on and returns the offset below which the listing is complete. After
-// kMaximumListedExtents, the rest of `bounds` is listed as one extent.
+// `extent_limit` extents, the rest of `bounds` is listed as one extent.
 template <typename AppendPage>
-Status append_pages(std::vector<Extent>& extents, Extent bounds, AppendPage append_page) {
-  const size_t maximum_count = extents.size() + kMaximumListedExtents;
+Status append_pages(std::vector<Extent>& extents, Extent bounds, size_t extent_limit, AppendPage append_page) {
+  const size_t maximum_count = extents.size() + extent_limit;
   uint64_t offset = bounds.offset;
   while (offset < bounds.get_end() && extents.size() < maximum_count) {
     ASSIGN_OR_RETURN(offset, append_page(offset));
@@ -142,7 +142,8 @@ Result<Buffer> list_data_extents(CopyFiles& files, const pb::VolumeRange& range)
   const Extent bounds = from_proto(range.extent());
   RETURN_IF_ERROR(validate_extent(bounds, INT64_MAX));
   std::vector<Extent> extents;
-  RETURN_IF_ERROR(append_pages(extents, bounds, [&](uint64_t offset) -> Result<uint64_t> {
+  const size_t extent_limit = range.lists_first_page() ? 2 : kMaximumListedExtents;
+  RETURN_IF_ERROR(append_pages(extents, bounds, extent_limit, [&](uint64_t offset) -> Result<uint64_t> {
     pb::ListChangedExtents request;
     request.set_volume_id(range.volume_id());
     *request.mutable_at() = range.at();
@@ -153,7 +154,7 @@ Result<Buffer> list_data_extents(CopyFiles& files, const pb::VolumeRange& range)
   }));
   for (std::optional overlay_id = get_overlay_id(range); overlay_id;
        overlay_id = find_underlying_overlay(*overlay_id)) {
-    RETURN_IF_ERROR(append_pages(extents, bounds, [&](uint64_t offset) -> Result<uint64_t> {
+    RETURN_IF_ERROR(append_pages(extents, bounds, extent_limit, [&](uint64_t offset) -> Result<uint64_t> {
       ASSIGN_OR_RETURN(const auto page, files.list_overlay_extents(*overlay_id, offset));
       extents.insert(extents.end(), page.begin(), page.end());
       return page.empty() ? bounds.get_end() : page.back().get_end();

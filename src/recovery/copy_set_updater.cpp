@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "io/ticks.h"
+#include "recovery/image_versions.h"
 #include "recovery/view_election.h"
 
 namespace tidemark {
@@ -86,7 +87,8 @@ Task<Status> CopySetUpdater::commit_plan(Versioned<pb::CopySet> copy_set, Plan p
   transaction.conditions.push_back(copy_set.get_condition());
   transaction.writes.push_back(make_put(copy_set.key, next_set));
   if (plan.members.size() == 1) {
-    transaction.writes.push_back(make_put(context_.get_checkpoint().key, get_committed_progress()));
+    transaction.writes.push_back(
+        make_put(context_.get_checkpoint().key, build_checkpoint(context_, store_, get_committed_progress())));
   }
   const Status committed = co_await context_.appliance.mirror.commit(std::move(transaction));
   if (!committed) co_return has_error_code(committed, ErrorCode::kConflict) ? Status() : committed;
@@ -114,7 +116,11 @@ Task<> CopySetUpdater::checkpoint_periodically() {
     // A failover takes the end of a synchronous stream for its last acknowledged write.
     const auto& sessions = store_.get_tail().sync_sessions();
     const bool is_synchronous = !sessions.empty() && !sessions.rbegin()->has_ended();
-    if (is_failed_over || is_synchronous || context_.get_copy_set()->in_sync_size() == 1) co_await write_checkpoint();
+    const bool has_image_writes = std::ranges::any_of(store_.get_committed_image_versions(), [this](const auto& entry) {
+      return context_.find_overlay_id(entry.first, 0).has_value();
+    });
+    if (is_failed_over || is_synchronous || has_image_writes || context_.get_copy_set()->in_sync_size() == 1)
+      co_await write_checkpoint();
   }
 }
 
@@ -125,7 +131,8 @@ Task<> CopySetUpdater::write_checkpoint() {
   pb::CopyProgress progress = get_committed_progress();
   // A backup may not have stored the primary's overlay version yet.
   if (copy_set->in_sync_size() > 1) progress.clear_overlay_version();
-  if (get_rank(progress) <= get_rank(*checkpoint)) co_return;
+  progress = build_checkpoint(context_, store_, get_rank(progress) > get_rank(*checkpoint) ? progress : *checkpoint);
+  if (progress.SerializeAsString() == checkpoint->SerializeAsString()) co_return;
   const Status committed =
       co_await context_.appliance.mirror.commit({{copy_set.get_condition()}, {make_put(checkpoint.key, progress)}});
   if (!committed) spdlog::debug("checkpoint_failed error={}", committed.error().message);

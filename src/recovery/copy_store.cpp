@@ -312,6 +312,16 @@ Task<Status> CopyStore::run_overlay_change(std::function<Status(CopyFiles&)> cha
   co_return close_on_error(co_await run_shared_job(std::move(change)));
 }
 
+void CopyStore::record_image_commit(const std::string& image_id, uint64_t version) {
+  if (!committed_image_versions_.contains(image_id)) {
+    std::erase_if(committed_image_versions_,
+                  [this](const auto& entry) { return !context_.find_overlay_id(entry.first, 0); });
+  }
+  uint64_t& committed_version = committed_image_versions_[image_id];
+  committed_version = std::max(committed_version, version);
+  context_.witness.record_overlay_commit(version);
+}
+
 pb::CopyProgress CopyStore::get_progress() const {
   pb::CopyProgress progress;
   progress.set_history_id(state_.history_id());

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "recovery/connection_table.h"
 #include "recovery/copy_context.h"
 #include "recovery/copy_files.h"
 
@@ -72,6 +73,10 @@ class CopyStore {
   // Flushes the overlays, then records durably that the copy held everything that was committed in `view`.
   Task<Status> store_state(uint64_t view);
   pb::CopyProgress get_progress() const;
+  // By image: the overlay version of the last write that this process has committed as the primary.
+  const std::map<std::string, uint64_t>& get_committed_image_versions() const { return committed_image_versions_; }
+  void record_image_commit(const std::string& image_id, uint64_t version);
+  ConnectionTable& get_connections() { return connections_; }
 
   bool has_repair_request() const;
   bool has_index_damage() const { return is_ready() && files_->get_journal().has_index_damage(); }
@@ -152,6 +157,8 @@ class CopyStore {
   std::multiset<StreamPosition> held_positions_;
   uint64_t overlay_version_ = 0;
   uint64_t exact_overlay_version_ = 0;
+  std::map<std::string, uint64_t> committed_image_versions_;
+  ConnectionTable connections_;
 
   Semaphore access_{kExclusiveAccess};  // One unit is shared access.
   TaskScope tasks_;

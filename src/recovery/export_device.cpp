@@ -8,21 +8,78 @@ namespace tidemark {
 namespace {
 
 constexpr Duration kRetryDelay = 20ms;
+// How long the handshake waits for a primary. After that, the first write registers the connection.
+constexpr Duration kRegistrationTimeout = 1s;
 // How long a request waits for a primary before the client gets an I/O error. Production workloads wait longer.
 constexpr Duration kImageRequestTimeout = 60s;
 constexpr Duration kFailedOverRequestTimeout = 10min;
 
 }  // namespace
 
-ExportDevice::ExportDevice(CopyManager& copies, PendingRequests& pending_requests, ExportTarget target)
-    : copies_(copies),
-      context_(copies.get_resources().appliance),
-      pending_requests_(pending_requests),
-      target_(std::move(target)) {
+ExportDevice::ExportDevice(CopyManager& copies, ConnectionRegistry& registry, ExportTarget target)
+    : copies_(copies), context_(copies.get_resources().appliance), registry_(registry), target_(std::move(target)) {
   add_to_client_count(1);
 }
 
-ExportDevice::~ExportDevice() { add_to_client_count(-1); }  // NOLINT(bugprone-exception-escape): allocates nothing.
+ExportDevice::~ExportDevice() {  // NOLINT(bugprone-exception-escape): allocates nothing.
+  add_to_client_count(-1);
+  registry_.remove_connection(handle_);
+}
+
+Task<> ExportDevice::attach_client(ClientConnection& connection, Attachment attachment) {
+  connection_ = &connection;
+  attachment_ = attachment;
+  std::ignore = co_await run_with_timeout(context_.runtime, kRegistrationTimeout, register_connection());
+}
+
+Task<Status> ExportDevice::register_connection() {
+  if (handle_ == 0) handle_ = registry_.add_connection(connection_, attachment_);
+  CO_ASSIGN_OR_RETURN(const Buffer reply, co_await execute(pb::AccessVolume::OPERATION_REGISTER, {}));
+  if (reply.size() != sizeof(connection_id_)) {
+    co_return make_error(ErrorCode::kInternal, "the registration has reply_bytes={}", reply.size());
+  }
+  std::ranges::copy(reply.get_span(), get_mutable_object_bytes(connection_id_).begin());
+  co_return Status();
+}
+
+pb::ExportConnection ExportDevice::describe_connection() const {
+  pb::ExportConnection connection;
+  connection.set_export_name(target_.name);
+  connection.set_is_image(!is_failed_over());
+  connection.set_appliance(context_.config.name);
+  connection.set_incarnation(context_.membership.get_incarnation());
+  connection.set_handle(handle_);
+  connection.set_attachment_id(attachment_.id);
+  connection.set_attachment_sequence(attachment_.sequence);
+  return connection;
+}
+
+Task<Status> ExportDevice::prepare_first_write() {
+  const Semaphore::Reservation lock = co_await fence_mutex_.acquire();
+  if (has_fenced_) co_return Status();
+  if (connection_id_ == 0) {
+    CO_RETURN_IF_ERROR(co_await register_connection());
+    // A later connection may have written before the primary knew this one.
+    if (connection_ != nullptr && !co_await connection_->confirm_open()) {
+      connection_id_ = 0;
+      co_return make_error(ErrorCode::kConflict, "the connection was closed before its registration");
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await execute(pb::AccessVolume::OPERATION_FENCE, {}));
+  has_fenced_ = true;
+  co_return Status();
+}
+
+Task<Status> ExportDevice::execute_write(pb::AccessVolume::Operation operation, Extent extent, Buffer data) {
+  Status status;
+  if (!has_fenced_) status = co_await prepare_first_write();
+  if (status) {
+    const Result<Buffer> reply = co_await execute(operation, extent, std::move(data));
+    if (!reply) status = std::unexpected(reply.error());
+  }
+  if (has_error_code(status, ErrorCode::kConflict) && connection_ != nullptr) connection_->close();
+  co_return status;
+}
 
 void ExportDevice::add_to_client_count(int change) {
   if (!is_failed_over()) return;
@@ -35,19 +92,25 @@ Task<Result<Buffer>> ExportDevice::read(Extent extent) { return execute(pb::Acce
 
 Task<Status> ExportDevice::write(uint64_t offset, Buffer data, bool /*force_unit_access*/) {
   const Extent extent{offset, data.size()};
-  CO_RETURN_IF_ERROR(co_await execute(pb::AccessVolume::OPERATION_WRITE, extent, std::move(data)));
-  co_return Status();
+  return execute_write(pb::AccessVolume::OPERATION_WRITE, extent, std::move(data));
 }
 
 Task<Status> ExportDevice::write_zeros(Extent extent, bool /*may_deallocate*/, bool /*force_unit_access*/) {
-  CO_RETURN_IF_ERROR(co_await execute(pb::AccessVolume::OPERATION_WRITE_ZEROS, extent));
-  co_return Status();
+  return execute_write(pb::AccessVolume::OPERATION_WRITE_ZEROS, extent, {});
 }
 
 Task<Status> ExportDevice::flush() { co_return check_open(); }
 
 Task<Result<std::vector<Extent>>> ExportDevice::list_data_extents(Extent extent) {
-  CO_ASSIGN_OR_RETURN(const Buffer list, co_await execute(pb::AccessVolume::OPERATION_LIST_DATA_EXTENTS, extent));
+  return execute_listing(pb::AccessVolume::OPERATION_LIST_DATA_EXTENTS, extent);
+}
+
+Task<Result<std::vector<Extent>>> ExportDevice::list_first_data_extents(Extent extent) {
+  return execute_listing(pb::AccessVolume::OPERATION_LIST_FIRST_DATA_EXTENTS, extent);
+}
+
+Task<Result<std::vector<Extent>>> ExportDevice::execute_listing(pb::AccessVolume::Operation operation, Extent extent) {
+  CO_ASSIGN_OR_RETURN(const Buffer list, co_await execute(operation, extent));
   co_return decode_extent_list(list);
 }
 
@@ -74,18 +137,19 @@ Task<Result<Buffer>> ExportDevice::execute(pb::AccessVolume::Operation operation
   request.set_generation(target_.generation);
   request.set_volume_id(target_.volume_id);
   *request.mutable_extent() = to_proto(extent);
-  request.set_client_id(context_.membership.get_incarnation());
-  request.set_request_id(pending_requests_.next_request_id++);
-  const auto entry = pending_requests_.request_ids.insert(request.request_id()).first;
-  const ScopeExit finish_request([this, entry] { pending_requests_.request_ids.erase(entry); });
+  if (operation == pb::AccessVolume::OPERATION_REGISTER) *request.mutable_connection() = describe_connection();
+  request.set_connection_id(connection_id_);
+  request.set_request_id(next_request_id_++);
+  const auto entry = pending_request_ids_.insert(request.request_id()).first;
+  const ScopeExit finish_request([this, entry] { pending_request_ids_.erase(entry); });
 
   const MonotonicTime deadline =
       context_.runtime.get_monotonic_time() + (is_failed_over() ? kFailedOverRequestTimeout : kImageRequestTimeout);
   while (true) {
     CO_RETURN_IF_ERROR(check_open());
-    Result<Buffer> result = co_await send_with_write_token(request, data);
-    if (result || has_error_code(result, ErrorCode::kNoSpace)) co_return result;
-    if (has_error_code(result, ErrorCode::kConflict)) continue;
+    Result<Buffer> result = co_await send_request(request, data);
+    if (result || has_error_code(result, ErrorCode::kNoSpace) || has_error_code(result, ErrorCode::kConflict))
+      co_return result;
     if (!is_retryable(result.error()) || context_.runtime.get_monotonic_time() > deadline) {
       spdlog::warn("export_request_failed export={} offset={} length={} error={}", target_.name, extent.offset,
                    extent.length, result.error().message);
@@ -96,36 +160,10 @@ Task<Result<Buffer>> ExportDevice::execute(pb::AccessVolume::Operation operation
   }
 }
 
-Task<Result<Buffer>> ExportDevice::send_with_write_token(pb::AccessVolume& request, Buffer data) {
-  while (!has_write_token()) CO_RETURN_IF_ERROR(co_await update_write_token());
-  request.set_write_token(write_token_.value_or(0));
-  Result<Buffer> result = co_await send_request(request, std::move(data));
-  if (has_error_code(result, ErrorCode::kConflict) && write_token_ == request.write_token()) write_token_.reset();
-  co_return result;
-}
-
-Task<Status> ExportDevice::update_write_token() {
-  const Semaphore::Reservation lock = co_await write_token_mutex_.acquire();
-  if (has_write_token()) co_return Status();
-  pb::AccessVolume request;
-  request.set_stream_id(target_.stream_id);
-  request.set_operation(write_token_view_ == get_copy_set()->view() ? pb::AccessVolume::OPERATION_GET_WRITE_TOKEN
-                                                                    : pb::AccessVolume::OPERATION_REPLACE_WRITE_TOKEN);
-  const Result<Buffer> reply = co_await send_request(request, {});
-  // A primary of version 0.2.0 does not know the operation.
-  if (!reply && reply.error().code != ErrorCode::kIncompatibleVersion) co_return std::unexpected(reply.error());
-  uint64_t token = 0;
-  if (reply && reply->size() == sizeof token)
-    std::ranges::copy(reply->get_span(), get_mutable_object_bytes(token).begin());
-  write_token_ = token;
-  write_token_view_ = request.view();
-  co_return Status();
-}
-
 Task<Result<Buffer>> ExportDevice::send_request(pb::AccessVolume& request, Buffer data) {
   const auto copy_set = get_copy_set();
   request.set_view(copy_set->view());
-  request.set_lowest_pending_request_id(*pending_requests_.request_ids.begin());
+  request.set_lowest_pending_request_id(*pending_request_ids_.begin());
   if (copy_set->primary() == context_.config.name) co_return co_await copies_.access_volume(request, std::move(data));
 
   OutgoingMessage message{serialize_message(request), {}};

@@ -115,6 +115,10 @@ Task<Status> FailoverWriter::write_batch(std::vector<PendingWrite> writes) {
     co_return appended;
   }
   position_ = header.get_position();
+  for (PendingWrite& pending : writes) {
+    *pending.write.record.mutable_applied_write()->mutable_position() = to_proto(position_);
+    replicator_.change_connections(pending.write.record);
+  }
   if (!writes.empty()) tasks_.spawn(complete_writes(std::move(writes), position_));
   co_return Status();
 }

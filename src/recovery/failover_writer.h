@@ -16,7 +16,8 @@ class FailoverWriter {
   struct Write {
     VolumeId volume_id = 0;
     Extent extent;
-    Buffer data;  // Empty for zeros.
+    Buffer data;                  // Empty for zeros.
+    pb::ConnectionChange record;  // See make_write_record.
   };
 
   FailoverWriter(CopyContext& context, CopyStore& store, Replicator& replicator, uint32_t generation);

@@ -7,24 +7,31 @@ namespace tidemark {
 ImageWriter::ImageWriter(CopyContext& context, CopyStore& store, Replicator& replicator)
     : context_(context), store_(store), replicator_(replicator) {}
 
-Task<Status> ImageWriter::write_all(std::vector<OverlayWrite> writes) {
+Task<Status> ImageWriter::write_all(std::vector<OverlayWrite> writes, std::optional<pb::ConnectionChange> record) {
   if (context_.resources.is_disk_full) {
     co_return make_error(ErrorCode::kNoSpace, "the disk of appliance={} is full", context_.get_appliance_name());
   }
-  CO_ASSIGN_OR_RETURN(const uint64_t version, co_await apply_writes(std::move(writes)));
+  if (writes.empty()) co_return Status();
+  const std::string image_id = writes.front().overlay_id.image_id();
+  ++uncommitted_write_count_;
+  const ScopeExit finish([this] { --uncommitted_write_count_; });
+  CO_ASSIGN_OR_RETURN(const uint64_t version, co_await apply_writes(std::move(writes), std::move(record)));
   CO_RETURN_IF_ERROR(co_await flush_version(version));
   const uint64_t barrier = replicator_.request_barrier();
   while (!co_await replicator_.wait_for_barrier(barrier)) continue;
+  store_.record_image_commit(image_id, version);
   co_return Status();
 }
 
-Task<Result<uint64_t>> ImageWriter::apply_writes(std::vector<OverlayWrite> writes) {
+Task<Result<uint64_t>> ImageWriter::apply_writes(std::vector<OverlayWrite> writes,
+                                                 std::optional<pb::ConnectionChange> record) {
   const auto lock = co_await replicator_.get_overlay_mutex().acquire();
   std::vector<OverlayWrite> aligned_writes;
   for (OverlayWrite& write : writes) {
     CO_ASSIGN_OR_RETURN(std::vector<OverlayWrite> parts, co_await align_write(std::move(write)));
     std::ranges::move(parts, std::back_inserter(aligned_writes));
   }
+  if (record) replicator_.change_connections(*record);
   CO_RETURN_IF_ERROR(co_await replicator_.update_overlays(std::move(aligned_writes), false));
   co_return store_.get_exact_overlay_version();
 }

@@ -13,21 +13,22 @@ class ImageWriter {
  public:
   ImageWriter(CopyContext& context, CopyStore& store, Replicator& replicator);
 
-  // It has no timeout once the write is applied locally, so that a retry cannot apply it twice.
-  Task<Status> write(OverlayWrite write) { return write_all({std::move(write)}); }
-  // The writes must not share a block.
-  Task<Status> write_all(std::vector<OverlayWrite> writes);
+  // The writes belong to one image and must not share a block. `record` enters the connection table together with them.
+  // It has no timeout once they are applied locally.
+  Task<Status> write_all(std::vector<OverlayWrite> writes, std::optional<pb::ConnectionChange> record = std::nullopt);
+  bool has_uncommitted_writes() const { return uncommitted_write_count_ != 0; }
 
  private:
   // Returns block-aligned writes with the effect of `write`, so that a backup never reads its own image to apply them.
   Task<Result<std::vector<OverlayWrite>>> align_write(OverlayWrite write);
   // Returns the overlay version that includes the writes.
-  Task<Result<uint64_t>> apply_writes(std::vector<OverlayWrite> writes);
+  Task<Result<uint64_t>> apply_writes(std::vector<OverlayWrite> writes, std::optional<pb::ConnectionChange> record);
   Task<Status> flush_version(uint64_t version);
 
   CopyContext& context_;
   CopyStore& store_;
   Replicator& replicator_;
+  size_t uncommitted_write_count_ = 0;
 };
 
 }  // namespace tidemark

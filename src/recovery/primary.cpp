@@ -226,21 +226,19 @@ Task<Result<Buffer>> Primary::access_volume(pb::AccessVolume request, Buffer dat
   switch (request.operation()) {
     case pb::AccessVolume::OPERATION_READ:
     case pb::AccessVolume::OPERATION_LIST_DATA_EXTENTS:
+    case pb::AccessVolume::OPERATION_LIST_FIRST_DATA_EXTENTS:
       co_return co_await read_volume(std::move(request));
     case pb::AccessVolume::OPERATION_WRITE:
     case pb::AccessVolume::OPERATION_WRITE_ZEROS:
-      if (request.write_token() != 0 && request.write_token() != write_token_) {
-        TIDEMARK_PROBE("copy_write_token_replaced");
-        co_return make_error(ErrorCode::kConflict, "write_token={:x} has been replaced", request.write_token());
-      }
-      CO_RETURN_IF_ERROR(
-          co_await deduplicator_.execute_once(request, write_volume(request, std::move(data)), kHandlerTimeout));
+      CO_RETURN_IF_ERROR(co_await deduplicator_.execute_once(request, write_volume(request, std::move(data))));
       co_return Buffer();
-    case pb::AccessVolume::OPERATION_REPLACE_WRITE_TOKEN:
-      write_token_ = context_.runtime.generate_random() | 1;
-      [[fallthrough]];
-    case pb::AccessVolume::OPERATION_GET_WRITE_TOKEN:
-      co_return Buffer::copy_from(get_object_bytes(write_token_));
+    case pb::AccessVolume::OPERATION_REGISTER: {
+      CO_ASSIGN_OR_RETURN(const uint64_t connection_id, co_await fencer_.register_connection(request.connection()));
+      co_return Buffer::copy_from(get_object_bytes(connection_id));
+    }
+    case pb::AccessVolume::OPERATION_FENCE:
+      CO_RETURN_IF_ERROR(co_await fencer_.fence_earlier_connections(request.connection_id()));
+      co_return Buffer();
     default:
       co_return make_error(ErrorCode::kIncompatibleVersion, "unknown operation={}",
                            static_cast<int>(request.operation()));
@@ -255,10 +253,11 @@ Task<Status> Primary::write_volume(pb::AccessVolume request, Buffer data) {
   }
   if (request.image_id().empty()) {
     CO_ASSIGN_OR_RETURN(FailoverWriter* const writer, find_failover_writer(request.generation()));
-    co_return co_await writer->write({request.volume_id(), extent, std::move(data)});
+    co_return co_await writer->write({request.volume_id(), extent, std::move(data), make_write_record(request)});
   }
   CO_ASSIGN_OR_RETURN(pb::OverlayId overlay_id, find_image_overlay(request));
-  co_return co_await image_writer_.write({std::move(overlay_id), extent, std::move(data)});
+  std::vector<OverlayWrite> writes{{std::move(overlay_id), extent, std::move(data)}};
+  co_return co_await image_writer_.write_all(std::move(writes), make_write_record(request));
 }
 
 Task<Result<Buffer>> Primary::read_volume(pb::AccessVolume request) {
@@ -276,7 +275,12 @@ Task<Result<Buffer>> Primary::read_volume(pb::AccessVolume request) {
   const bool is_read = request.operation() == pb::AccessVolume::OPERATION_READ;
   *(is_read ? query.mutable_read_range() : query.mutable_list_data_extents()) =
       make_volume_range(overlay_id, from_proto(request.extent()));
+  if (request.operation() == pb::AccessVolume::OPERATION_LIST_FIRST_DATA_EXTENTS)
+    query.mutable_list_data_extents()->set_lists_first_page(true);
   Result<Buffer> result = co_await read_committed(std::move(query));
+  // The read may have seen a write that the backups lack, which the next primary would apply a second time.
+  if (!is_failed_over && image_writer_.has_uncommitted_writes())
+    CO_RETURN_IF_ERROR(co_await replicator_.confirm_view());
   CO_RETURN_IF_ERROR(check_export());
   if (is_failed_over && has_error_code(result, ErrorCode::kTrimmed)) result.error().code = ErrorCode::kUnavailable;
   co_return result;

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "recovery/connection_fencer.h"
 #include "recovery/copy_set_updater.h"
 #include "recovery/failover_writer.h"
 #include "recovery/image_writer.h"
@@ -59,8 +60,8 @@ class Primary {
   CopySetUpdater updater_{context_, store_, replicator_};
   ImageWriter image_writer_{context_, store_, replicator_};
   std::unique_ptr<FailoverWriter> failover_writer_;
-  WriteDeduplicator deduplicator_{context_.runtime};
-  uint64_t write_token_ = 1;  // See pb::AccessVolume.
+  ConnectionFencer fencer_{context_, store_.get_connections(), replicator_};
+  WriteDeduplicator deduplicator_{context_.runtime, store_.get_connections(), replicator_};
   TaskScope requests_;
 };
 

@@ -32,6 +32,23 @@ void append_targets(std::vector<ExportTarget>& targets, const pb::GroupSpec& spe
 
 RecoveryService::RecoveryService(ApplianceContext& context) : context_(context), copies_(context) {
   register_copy_handlers(context.dispatcher, copies_);
+  context.dispatcher.add_handler<pb::DrainConnections>(
+      Access::kAppliances,
+      [this](pb::DrainConnections request, CallContext&) { return drain_connections(std::move(request)); });
+}
+
+Task<ReplyResult<pb::DrainConnections>> RecoveryService::drain_connections(pb::DrainConnections request) {
+  std::vector<uint64_t> handles(request.handles().begin(), request.handles().end());
+  if (request.incarnation() != context_.membership.get_incarnation()) handles.clear();
+  const Duration hold = std::clamp<Duration>(Duration(request.hold_us()), 0us, kHandlerTimeout);
+  const Status drained =
+      co_await run_with_timeout(context_.runtime, hold, connections_.drain_closed_connections(handles));
+  pb::DrainConnections::Reply reply;
+  reply.set_is_drained(drained.has_value());
+  for (const uint64_t handle : handles) {
+    if (connections_.contains_connection(handle)) reply.add_remaining_handles(handle);
+  }
+  co_return reply;
 }
 
 std::vector<ExportTarget> RecoveryService::list_targets(const std::string& name) const {
@@ -82,8 +99,7 @@ Task<Result<std::unique_ptr<BlockDevice>>> RecoveryService::open_export(std::str
     co_return make_error(ErrorCode::kNotFound,
                          "no such export; `tidemark image list` and `tidemark group status` print the current URIs");
   }
-  PendingRequests& pending_requests = pending_requests_[target->stream_id];
-  co_return std::make_unique<ExportDevice>(copies_, pending_requests, std::move(*target));
+  co_return std::make_unique<ExportDevice>(copies_, connections_, std::move(*target));
 }
 
 }  // namespace tidemark

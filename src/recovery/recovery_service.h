@@ -1,7 +1,6 @@
 // The recovery role of an appliance: its stream copies, and the NBD exports of images and failed-over volumes.
 #pragma once
 
-#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -26,10 +25,11 @@ class RecoveryService : public ExportCatalog {
   // Returns the exports of the image or failed-over group whose export names start like `name`; all if it is empty.
   std::vector<ExportTarget> list_targets(const std::string& name) const;
   std::optional<ExportTarget> find_target(const std::string& name) const;
+  Task<ReplyResult<pb::DrainConnections>> drain_connections(pb::DrainConnections request);
 
   ApplianceContext& context_;
   CopyManager copies_;
-  std::map<StreamId, PendingRequests> pending_requests_;
+  ConnectionRegistry connections_;
 };
 
 }  // namespace tidemark

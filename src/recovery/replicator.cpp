@@ -1,6 +1,7 @@
 #include "recovery/replicator.h"
 
 #include "base/log.h"
+#include "control/copy_restarts.h"
 #include "protocol/stream_summary.h"
 
 namespace tidemark {
@@ -20,6 +21,7 @@ Replicator::Replicator(CopyContext& context, CopyStore& store, CopyMaintenance& 
   window_.view = copy_set.view();
   window_.history_id = copy_set.history_id();
   window_.committed = store.get_tail();
+  store.get_connections().begin_view(copy_set.view(), get_newest_restart(copy_set).view(), store.get_tail_position());
   update_links({copy_set.in_sync().begin(), copy_set.in_sync().end()}, {});
   tasks_.spawn(follow_acknowledgements());
 }
@@ -153,6 +155,11 @@ Task<Status> Replicator::update_overlays(std::vector<OverlayWrite> writes, bool 
   if (!writes.empty()) CO_RETURN_IF_ERROR(co_await store_.write_overlays(std::move(writes), version));
   if (must_flush) CO_RETURN_IF_ERROR(co_await store_.store_state(window_.view));
   co_return Status();
+}
+
+void Replicator::change_connections(const pb::ConnectionChange& change) {
+  store_.get_connections().apply_change(change);
+  for (auto& [backup, link] : links_) link.forward_connection_change(change);
 }
 
 bool Replicator::covers_gsn(Gsn gsn) const {

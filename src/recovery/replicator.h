@@ -48,6 +48,9 @@ class Replicator {
   Task<Status> update_overlays(std::vector<OverlayWrite> writes, bool must_flush);
   Semaphore& get_overlay_mutex() { return window_.overlay_mutex; }
 
+  // Applies `change` to the connection table. Each backup applies it before any later batch, overlay update or barrier.
+  void change_connections(const pb::ConnectionChange& change);
+
   // Until then, nothing is known to be committed.
   bool is_established() const { return confirmed_barrier_ > 0; }
   uint64_t get_view() const { return window_.view; }

@@ -33,6 +33,7 @@ void SessionSender::send(pb::Replicate message, BufferChain payload, ReplyCallba
   message.set_stream_id(context_.identity.stream_id);
   message.set_session_id(session_id_);
   message.set_index(next_index_++);
+  message.mutable_connection_changes()->Swap(&connection_changes_);
   calls_.spawn(call_backup(std::move(message), std::move(payload), std::move(on_reply)));
 }
 

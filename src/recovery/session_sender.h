@@ -22,6 +22,8 @@ class SessionSender {
   // Never waits. A caller that cannot wait for `has_room` fails the session when far too much is in flight.
   void send(pb::Replicate message, BufferChain payload = {}, ReplyCallback on_reply = nullptr);
   void send_overlay_update(const std::vector<OverlayWrite>& writes, uint64_t version, bool must_flush);
+  // `change` travels with the next message.
+  void queue_connection_change(pb::ConnectionChange change) { connection_changes_.Add(std::move(change)); }
 
   bool has_room() const;
   bool has_payload_in_flight() const { return in_flight_bytes_ != 0; }
@@ -40,6 +42,7 @@ class SessionSender {
   uint64_t next_index_ = 0;
   uint64_t in_flight_bytes_ = 0;
   uint32_t in_flight_count_ = 0;
+  google::protobuf::RepeatedPtrField<pb::ConnectionChange> connection_changes_;
   Status status_;
   TaskScope calls_;
 };

@@ -4,6 +4,7 @@
 #include "control/copy_restarts.h"
 #include "io/ticks.h"
 #include "protocol/stream_summary.h"
+#include "recovery/image_versions.h"
 
 namespace tidemark {
 namespace {
@@ -194,12 +195,19 @@ Task<Status> StreamCopy::start_view(Versioned<pb::CopySet> previous_set, ViewPro
     transaction.writes.push_back(make_delete(context_.get_checkpoint().key));
   } else if (copy_set.in_sync_size() == 1) {
     CO_RETURN_IF_ERROR(store_.check_ready());
-    transaction.writes.push_back(make_put(context_.get_checkpoint().key, store_.get_progress()));
+    transaction.writes.push_back(
+        make_put(context_.get_checkpoint().key, build_checkpoint(context_, store_, store_.get_progress())));
   }
+  std::vector<std::string> revoked_image_ids;
+  if (proposal.witnessed_overlay_version)
+    revoked_image_ids = add_image_revocations(context_, store_, *proposal.witnessed_overlay_version, transaction);
   context_.replaced_set_revision = previous_set.revision;
   CO_RETURN_IF_ERROR(co_await context_.appliance.mirror.commit(std::move(transaction)));
 
   record_view_start(context_, *previous_set, proposal, was_served);
+  for (const std::string& image_id : revoked_image_ids)
+    context_.record_event("image_revoked",
+                          fmt::format("image={} was revoked because no copy has its writes", image_id));
   co_return co_await become_primary(copy_set, is_new_history);
 }
 
@@ -280,6 +288,7 @@ ReplyResult<pb::GetCopyProgress> StreamCopy::get_progress(const pb::GetCopyProgr
   *reply.mutable_progress() = store_.get_progress();
   reply.set_is_reconciled(is_reconciled());
   *reply.mutable_witnessed_progress() = context_.witness.read_progress();
+  reply.set_witnessed_overlay_version(context_.witness.read_overlay_version());
   return reply;
 }
 

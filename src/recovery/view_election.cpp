@@ -40,6 +40,7 @@ struct Poll {
 
   ProgressMap copies;
   pb::CopyProgress witnessed_progress;  // The highest of their witnesses.
+  uint64_t witnessed_overlay_version = 0;
 };
 
 // Whether a member with `progress` can hold everything that was committed.
@@ -76,6 +77,7 @@ Task<Result<bool>> poll_copies(CopyContext& context, const pb::CopySet& copy_set
     if (reply && reply->is_reconciled() && contains_name(copy_set.in_sync(), name)) co_return false;
     if (reply) {
       poll.add_copy(copy_set, name, reply->progress(), reply->witnessed_progress());
+      poll.witnessed_overlay_version = std::max(poll.witnessed_overlay_version, reply->witnessed_overlay_version());
     } else if (context.is_declared_lost(name)) {
       TIDEMARK_PROBE("copy_declared_lost");
     } else {
@@ -119,6 +121,7 @@ Task<Result<std::optional<ViewProposal>>> propose_salvage(CopyContext& context, 
   TIDEMARK_PROBE("copy_salvaged");
   ViewProposal proposal = make_proposal(context, copy_set, {own_name}, "every more recent copy was lost");
   proposal.is_salvage = true;
+  proposal.witnessed_overlay_version = poll.witnessed_overlay_version;
   co_return proposal;
 }
 
@@ -163,7 +166,7 @@ Task<Result<std::optional<ViewProposal>>> propose_reconciliation(CopyContext& co
                                                                  pb::CopyProgress own_progress) {
   const std::string& own_name = context.get_appliance_name();
   const std::vector<std::string> members(copy_set.in_sync().begin(), copy_set.in_sync().end());
-  Poll poll;
+  Poll poll{.witnessed_overlay_version = context.witness.read_overlay_version()};
   poll.add_copy(copy_set, own_name, std::move(own_progress), context.witness.read_progress());
   CO_ASSIGN_OR_RETURN(const bool is_vacant, co_await poll_copies(context, copy_set, members, poll));
   if (!is_vacant) co_return std::nullopt;
@@ -175,7 +178,10 @@ Task<Result<std::optional<ViewProposal>>> propose_reconciliation(CopyContext& co
   if (find_most_recent_copy(copy_set, complete_members) != own_name) co_return std::nullopt;
   TIDEMARK_PROBE("copy_reconciled_after_restart");
   const auto names = std::views::keys(poll.copies);
-  co_return make_proposal(context, copy_set, {names.begin(), names.end()}, "it has the longest log after a restart");
+  ViewProposal proposal =
+      make_proposal(context, copy_set, {names.begin(), names.end()}, "it has the longest log after a restart");
+  proposal.witnessed_overlay_version = poll.witnessed_overlay_version;
+  co_return proposal;
 }
 
 }  // namespace tidemark

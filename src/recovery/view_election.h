@@ -12,7 +12,8 @@ namespace tidemark {
 struct ViewProposal {
   pb::CopySet copy_set;  // Its history_id is new if the stream restarts from empty.
   std::string reason;
-  bool is_salvage = false;  // The copy is known to lack committed data.
+  bool is_salvage = false;                            // The copy is known to lack committed data.
+  std::optional<uint64_t> witnessed_overlay_version;  // Present if the view begins from a disk.
 };
 
 inline auto get_rank(const pb::CopyProgress& progress) {

@@ -1,40 +1,41 @@
-// Executes each block write once, however often its request is delivered.
+// Executes each block write once, however often and in whichever views its request is delivered.
 #pragma once
 
 #include <map>
 #include <memory>
 #include <optional>
 
-#include "io/runtime.h"
-#include "recovery/copy.pb.h"
+#include "recovery/replicator.h"
 
 namespace tidemark {
 
-// A delayed duplicate would otherwise overwrite a later write. It keeps one entry per client process, plus the writes
-// that the client has not yet reported as finished.
+// Lives for one view. The writers record each write in the connection table when they apply it.
 class WriteDeduplicator {
  public:
-  explicit WriteDeduplicator(Runtime& runtime) : runtime_(runtime) {}
+  WriteDeduplicator(Runtime& runtime, const ConnectionTable& table, Replicator& replicator)
+      : runtime_(runtime), table_(table), replicator_(replicator) {}
 
-  // Starts `write` unless the request is running or has succeeded, and returns the request's result. After `timeout`
-  // it returns kUnavailable and the write continues.
-  Task<Status> execute_once(const pb::AccessVolume& request, Task<Status> write, Duration timeout);
+  // Starts `write` unless the request is running or applied, and returns the request's result. After kHandlerTimeout it
+  // returns kUnavailable and the write continues. kConflict if the connection is revoked.
+  Task<Status> execute_once(const pb::AccessVolume& request, Task<Status> write);
 
  private:
+  using WriteId = std::pair<uint64_t, uint64_t>;  // The connection and the request.
   struct Execution {
     std::optional<Status> result;
     Signal finished;
   };
-  struct Client {
-    uint64_t lowest_pending_request_id = 0;
-    std::map<uint64_t, std::shared_ptr<Execution>> executions;
-  };
 
-  static Task<> run_write(std::shared_ptr<Execution> execution, Task<Status> write);
+  Task<> run_write(WriteId write_id, Task<Status> write);
 
   Runtime& runtime_;
-  std::map<uint64_t, Client> clients_;
+  const ConnectionTable& table_;
+  Replicator& replicator_;
+  std::map<WriteId, std::shared_ptr<Execution>> running_writes_;
   TaskScope tasks_;
 };
+
+// Returns the change that records the write of `request` as applied, without its position.
+pb::ConnectionChange make_write_record(const pb::AccessVolume& request);
 
 }  // namespace tidemark

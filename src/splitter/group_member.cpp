@@ -221,10 +221,7 @@ std::string GroupMember::find_restore_obstacle(const pb::Restore& restore) const
   for (const StreamVolume* member : list_volumes()) {
     const LocalVolume& volume = member->volume;
     if (volume.is_refused()) return volume.get_refusal().message;
-    if (volume.client_count != 0) {
-      return fmt::format("volume={} has connected clients (client_count={}); disconnect them first", volume.get_name(),
-                         volume.client_count);
-    }
+    if (std::string obstacle = volume.get_clients().find_rollback_obstacle(); !obstacle.empty()) return obstacle;
   }
   return "";
 }
@@ -242,7 +239,7 @@ void GroupMember::update_restore_intent(const pb::GroupSpec& spec) {
   if (restore.id() == record_.restore_id()) return;
   record_.set_restore_id(restore_obstacle_.empty() ? restore.id() : 0);
   if (record_.restore_id() == 0) return;
-  for (StreamVolume* member : list_volumes()) ++member->volume.export_generation;
+  for (StreamVolume* member : list_volumes()) member->volume.get_clients().begin_restore_generation(restore.id());
 }
 
 void GroupMember::update_restore_round(const pb::GroupSpec& spec) {

@@ -4,6 +4,7 @@
 #include "config/node_config.h"
 #include "protocol/gsn.h"
 #include "splitter/request_failure.h"
+#include "splitter/volume_clients.h"
 #include "splitter/volume_state/stale_volume_detector.h"
 
 namespace tidemark::splitter {
@@ -25,6 +26,8 @@ class LocalVolume {
   StaleVolumeDetector& get_evidence() { return evidence_; }
   VolumeTrust& get_trust() { return trust_; }
   const VolumeTrust& get_trust() const { return trust_; }
+  VolumeClients& get_clients() { return clients_; }
+  const VolumeClients& get_clients() const { return clients_; }
   pb::VolumeState& get_state() { return store_.get_state(); }
   const pb::VolumeState& get_state() const { return store_.get_state(); }
   bool is_protected() const { return get_state().has_group(); }
@@ -64,17 +67,15 @@ class LocalVolume {
   // Set by the stream that has the volume.
   StreamVolume* membership = nullptr;
   // Maintained by the volume's exports. A write is active from its admission to its acknowledgement.
-  uint32_t client_count = 0;
   uint32_t active_write_count = 0;
   RequestFailure request_failure;
-  // Increased by a restore. Older exports then fail every request, because their clients cache the previous content.
-  uint64_t export_generation = 0;
   bool is_being_accepted = false;
 
  private:
   VolumeConfig config_;
   VolumeFile file_;
   VolumeStateStore store_;
+  VolumeClients clients_{store_.get_state()};
   StaleVolumeDetector evidence_;
   VolumeTrust trust_;
   bool is_overwrite_durable_ = false;

@@ -1,5 +1,6 @@
 #include "splitter/volume_export.h"
 
+#include "base/log.h"
 #include "splitter/stream_writer.h"
 
 namespace tidemark::splitter {
@@ -57,18 +58,44 @@ Task<Result<WriteReceipt>> write_in_job(Runtime& runtime, LocalVolume& volume, L
   co_return receipt;
 }
 
+// A failure does not refuse the client. The next successful store records it.
+Task<> store_clients(LocalVolume& volume) {
+  if (!volume.is_protected()) co_return;
+  const Status stored = co_await volume.get_store().store();
+  if (!stored) spdlog::warn("volume_clients_not_stored volume={} error={}", volume.get_name(), stored.error().message);
+}
+
 class VolumeExport final : public BlockDevice {
  public:
   VolumeExport(HostContext& host, LocalVolume& volume)
       : host_(host),
         volume_(volume),
         file_(volume.get_file()),
+        clients_(volume.get_clients()),
         size_bytes_(volume.get_size()),
-        export_generation_(volume.export_generation) {
-    ++volume_.client_count;
+        restore_generation_(clients_.get_restore_generation()) {
+    ++clients_.export_count;
   }
-  ~VolumeExport() override { --volume_.client_count; }
+  ~VolumeExport() override {  // NOLINT(bugprone-exception-escape): a failed allocation ends the process.
+    --clients_.export_count;
+    clients_.get_connections().remove_connection(handle_);
+    if (identity_.empty()) return;
+    clients_.remove_connection(identity_, connection_->has_client_disconnected(), has_modified_);
+    if (connection_->has_client_disconnected()) volume_.get_tasks().spawn(store_clients(volume_));
+  }
 
+  Task<> attach_client(ClientConnection& connection, Attachment attachment) override {
+    connection_ = &connection;
+    handle_ = clients_.get_connections().add_connection(&connection, attachment);
+    must_fence_ = true;
+    const std::string identity = connection.get_client_identity();
+    if (identity.empty()) co_return;
+    identity_ = clients_.add_connection(identity);
+    is_stale_ = clients_.is_stale(identity_);
+    co_await store_clients(volume_);
+  }
+
+  uint64_t get_restore_generation() const override { return restore_generation_; }
   uint64_t get_size() const override { return size_bytes_; }
 
   Task<Result<Buffer>> read(Extent extent) override {
@@ -101,26 +128,34 @@ class VolumeExport final : public BlockDevice {
 
   Task<Status> flush() override {
     CO_RETURN_IF_ERROR(check_usable());
+    has_modified_ = true;
     volume_.get_evidence().note_flush();
     co_return co_await file_.sync();
   }
 
   Task<Result<std::vector<Extent>>> list_data_extents(Extent extent) override {
+    return list_extents(extent, kMaximumListedExtentCount);
+  }
+  Task<Result<std::vector<Extent>>> list_first_data_extents(Extent extent) override { return list_extents(extent, 2); }
+
+ private:
+  // The last of `maximum_count` extents covers the rest.
+  Task<Result<std::vector<Extent>>> list_extents(Extent extent, size_t maximum_count) {
     while (must_wait_for_check()) co_await host_.changed.wait();
     CO_RETURN_IF_ERROR(check_usable());
-    CO_ASSIGN_OR_RETURN(std::vector<Extent> extents, co_await file_.list_data(extent, kMaximumListedExtentCount));
-    if (extents.size() == kMaximumListedExtentCount) extents.back().length = extent.get_end() - extents.back().offset;
+    CO_ASSIGN_OR_RETURN(std::vector<Extent> extents, co_await file_.list_data(extent, maximum_count));
+    if (extents.size() == maximum_count) extents.back().length = extent.get_end() - extents.back().offset;
     co_return extents;
   }
 
- private:
   void record_failure(Extent extent, const Error& error) {
     volume_.request_failure.record_failure(extent, error, host_.runtime.get_monotonic_time());
   }
 
   Status check_usable() const {
-    if (volume_.export_generation != export_generation_) {
-      return make_error(ErrorCode::kPermissionDenied, "volume={} was restored; connect again", volume_.get_name());
+    if (is_stale_ || clients_.get_restore_generation() != restore_generation_) {
+      return make_error(ErrorCode::kPermissionDenied, "volume={} was restored; detach it and connect again",
+                        volume_.get_name());
     }
     return check_servable(host_, volume_);
   }
@@ -168,6 +203,9 @@ class VolumeExport final : public BlockDevice {
   }
 
   Task<Status> apply_write(LocalWrite write, bool force_unit_access) {
+    if (must_fence_) CO_RETURN_IF_ERROR(co_await clients_.get_connections().fence_earlier_connections(handle_));
+    must_fence_ = false;
+    has_modified_ = true;
     while (!try_admit(write)) CO_RETURN_IF_ERROR(co_await wait_for_admission(write.extent));
     ++volume_.active_write_count;
     const ScopeExit finish([this] { --volume_.active_write_count; });
@@ -209,8 +247,15 @@ class VolumeExport final : public BlockDevice {
   HostContext& host_;
   LocalVolume& volume_;
   VolumeFile& file_;
+  VolumeClients& clients_;
   uint64_t size_bytes_;
-  uint64_t export_generation_;
+  uint64_t restore_generation_;
+  ClientConnection* connection_ = nullptr;
+  uint64_t handle_ = 0;
+  std::string identity_;
+  bool is_stale_ = false;
+  bool must_fence_ = false;
+  bool has_modified_ = false;
 };
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "simulation/node.h"
 
 #include "base/log.h"
+#include "nbd/export_request.h"
 
 namespace tidemark::simulation {
 namespace {
@@ -126,6 +127,7 @@ Task<Result<Node::OpenDevice>> Node::open_device(std::string export_name) {
 
 void Node::close_device(const DeviceHandle& handle) {
   if (handle.expired() || !runtime_) return;
+  get_connection(handle.lock()).is_closed_by_client = true;
   world_.scheduler.schedule(1us, runtime_->get_process(), [this, handle] { devices_.remove(handle.lock()); });
 }
 
@@ -154,8 +156,10 @@ Task<> Node::start_daemon() {
 
 Task<Result<Node::OpenDevice>> Node::open_export(std::string export_name) {
   ExportCatalog* catalog = splitter_ ? splitter_.get() : appliance_->get_export_catalog();
-  CO_ASSIGN_OR_RETURN(auto device, co_await catalog->open_export(std::move(export_name)));
-  const DeviceHandle handle = devices_.emplace_back(std::move(device));
+  CO_ASSIGN_OR_RETURN(OpenExport opened, co_await open_requested_export(*catalog, std::move(export_name)));
+  const std::shared_ptr<BlockDevice> device(opened.device.release(), DeviceDeleter());
+  co_await device->attach_client(get_connection(device), opened.attachment);
+  const DeviceHandle handle = devices_.emplace_back(device);
   co_return OpenDevice{handle, make_undo_guard([this, handle] { close_device(handle); })};
 }
 

@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "appliance/appliance.h"
+#include "simulation/simulated_connection.h"
 #include "splitter/splitter.h"
 #include "support/simulated_etcd.h"
 
@@ -73,10 +74,23 @@ class Node {
   }
 
  private:
+  // Keeps the connection alive until its device is destroyed.
+  struct DeviceDeleter : std::default_delete<BlockDevice> {
+    std::shared_ptr<SimulatedConnection> connection = std::make_shared<SimulatedConnection>();
+  };
+  static SimulatedConnection& get_connection(const std::shared_ptr<BlockDevice>& device) {
+    return *std::get_deleter<DeviceDeleter>(device)->connection;
+  }
+
   template <typename T>
-  static Task<Result<T>> call_with_device(std::shared_ptr<BlockDevice> device,
-                                          std::function<Task<Result<T>>(BlockDevice&)> function) {
-    co_return co_await function(*device);
+  Task<Result<T>> call_with_device(std::shared_ptr<BlockDevice> device,
+                                   std::function<Task<Result<T>>(BlockDevice&)> function) {
+    const SimulatedConnection& connection = get_connection(device);
+    Result<T> result = SimulatedConnection::make_closed_error();
+    if (!connection.is_closed_by_server) result = co_await function(*device);
+    if (!connection.is_closed_by_server) co_return result;
+    devices_.remove(device);
+    co_return SimulatedConnection::make_closed_error();
   }
 
   // The delays stand for the client's socket, and make a call wait for a suspended daemon.

@@ -35,6 +35,8 @@ class MemoryExportCatalog final : public ExportCatalog {
     explicit Device(MemoryExportCatalog& catalog) : catalog_(catalog) { ++catalog_.open_count; }
     ~Device() override { --catalog_.open_count; }
 
+    Task<> attach_client(ClientConnection& /*connection*/, Attachment /*attachment*/) override { co_return; }
+    uint64_t get_restore_generation() const override { return 0; }
     uint64_t get_size() const override { return catalog_.content.size(); }
     Task<Result<Buffer>> read(Extent extent) override { co_return Buffer::copy_from(get_bytes(extent)); }
 

@@ -89,7 +89,7 @@ Task<Result<Json>> accept_volume(HostContext& host, Stream& stream, StreamVolume
     CO_RETURN_IF_ERROR(co_await prepare_volume(member));
   }
   CO_RETURN_IF_ERROR(check_replaceable(member));
-  ++volume.export_generation;
+  volume.get_clients().begin_restore_generation(host.runtime.generate_random());
   CO_RETURN_IF_ERROR(co_await volume.finish_replacement(from_proto(summary.highest_gsn()),
                                                         get_generation(summary.position().epoch())));
   spdlog::info("volume_accepted volume={} keep={}", volume.get_name(), keeps_recovery ? "recovery" : "production");

@@ -27,6 +27,7 @@ Task<Status> VolumeStateStore::load() {
 }
 
 void VolumeStateStore::reset(pb::VolumeState state) {
+  if (state_.has_clients()) *state.mutable_clients() = state_.clients();
   state_ = std::move(state);
   intents_.load(state_);
   add_content_evidence();

@@ -25,7 +25,7 @@ class VolumeStateStore {
   pb::VolumeState& get_state() { return state_; }
   const pb::VolumeState& get_state() const { return state_; }
   IntentBitmap& get_intents() { return intents_; }
-  // Replaces the state. The whole volume is marked.
+  // Replaces the state, except its clients. The whole volume is marked.
   void reset(pb::VolumeState state);
 
   // Returns whether a write to `extent` may start: its regions are durably marked, and it leaves true whatever the

@@ -117,7 +117,8 @@ TEST_F(StaleDiskTest, FailedOverStreamDoesNotCoverItsLostPoints) {
   const Gsn lost_point = last_grant_;
   restart_on_disks(disks);
   for (const char* name : {"a", "b"}) declare_lost(name);
-  ASSERT_TRUE(run_task(device->write(kBlockBytes, make_block(1002), false)));
+  EXPECT_TRUE(has_error_code(run_task(device->write(kBlockBytes, make_block(1002), false)), ErrorCode::kConflict));
+  ASSERT_TRUE(run_task(open_device("c", "group/group0/volume0")->write(kBlockBytes, make_block(1002), false)));
   const pb::StreamSummary summary = get_report(get_copy_set().primary()).summary();
   EXPECT_GT(from_proto(summary.ranges().rbegin()->first().gsn()), lost_point);
 }

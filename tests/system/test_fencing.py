@@ -1,0 +1,168 @@
+"""A closed, superseded or outdated NBD connection cannot overwrite later content."""
+
+import contextlib
+import os
+import signal
+import subprocess
+
+import nbd
+import pytest
+
+from harness import CommandError, connect_nbd, run_command, wait_until
+
+MEBIBYTE = 1 << 20
+OLD_BLOCK = b"1" * 4096
+NEW_BLOCK = b"2" * 4096
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(hosts=1, volumes_per_host=1, volume_size="128MiB")
+
+
+def get_production_uri(cluster):
+    return cluster.get_volumes()[0]["nbd_uri"]
+
+
+def add_export_parameters(uri, parameters):
+    return uri.replace("?", parameters + "?")
+
+
+def send_writes_and_close(uri, writes):
+    handle = nbd.NBD()
+    handle.connect_uri(uri)
+    for offset, data in writes:
+        handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(data)), offset)
+    while handle.aio_get_direction() & nbd.AIO_DIRECTION_WRITE:
+        handle.poll(-1)
+    del handle
+
+
+@contextlib.contextmanager
+def start_reconnecting_client(cluster, directory):
+    """Yields a handle on a qemu-nbd process, which reconnects to the splitter at its next request."""
+    server_path = get_production_uri(cluster).partition("socket=")[2]
+    options = f"driver=nbd,server.type=unix,server.path={server_path},export=host0-vol0,reconnect-delay=120"
+    socket_path = directory / "qemu.sock"
+    with subprocess.Popen(["qemu-nbd", "--socket", socket_path, "--image-opts", options]) as process:
+        try:
+            wait_until(socket_path.exists, "the socket of qemu-nbd")
+            with connect_nbd(f"nbd+unix:///?socket={socket_path}") as handle:
+                yield handle
+        finally:
+            process.kill()
+
+
+def enter_sync_mode(cluster):
+    cluster.run_admin_command("group", "set-mode", "group0", "sync")
+    cluster.wait_for_group_status(mode="sync")
+
+
+def test_queued_write_of_a_closed_connection_precedes_the_next_connection(cluster):
+    uri = get_production_uri(cluster)
+    enter_sync_mode(cluster)
+    cluster.set_link(down=True)
+    # With 4 KiB of overhead per request, these two fill the connection's 64 MiB.
+    large_writes = [(index * 32 * MEBIBYTE, b"x" * (32 * MEBIBYTE - 4096)) for index in (1, 2)]
+    small_writes = [(MEBIBYTE + index * 4096, OLD_BLOCK) for index in range(32)]
+    send_writes_and_close(uri, [*large_writes, *small_writes, (0, OLD_BLOCK)])
+    with connect_nbd(uri) as handle:
+        cookie = handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(NEW_BLOCK)), 0, flags=nbd.CMD_FLAG_FUA)
+        cluster.set_link(up=True)
+        while not handle.aio_command_completed(cookie):
+            handle.poll(-1)
+        cluster.create_bookmark()
+        assert handle.pread(4096, 0) == NEW_BLOCK
+
+
+@pytest.mark.parametrize("site", ["source", "recovery"])
+def test_attachment_supersedes_only_its_own_earlier_connections(cluster, site):
+    uri = get_production_uri(cluster) if site == "source" else cluster.fail_over()["volumes"][0]["nbd_uri"]
+    with (
+        connect_nbd(add_export_parameters(uri, "@attachment=7@sequence=1")) as superseded,
+        connect_nbd(add_export_parameters(uri, "@attachment=8@sequence=1")) as sibling,
+        connect_nbd(add_export_parameters(uri, "@attachment=7@sequence=2")) as current,
+    ):
+        current.pwrite(NEW_BLOCK, 0)
+        with pytest.raises(nbd.Error):
+            superseded.pwrite(OLD_BLOCK, 0)
+        assert superseded.aio_is_dead() or superseded.aio_is_closed()
+        sibling.pwrite(OLD_BLOCK, 4096)
+        assert current.pread(8192, 0) == NEW_BLOCK + OLD_BLOCK
+
+
+def test_restore_generation_outlasts_a_restart(cluster):
+    uri = get_production_uri(cluster)
+    cluster.run_admin_command("rollback", "group0", at=cluster.create_bookmark()["point"], yes=True)
+    cluster.kill_nodes("host0")
+    cluster.start_nodes("host0")
+    with pytest.raises(nbd.Error, match="policy"), connect_nbd(add_export_parameters(uri, "@generation=0")):
+        pass
+    handle = nbd.NBD()
+    handle.set_full_info(True)
+    handle.connect_uri(uri)
+    generation = handle.get_export_description().removeprefix("restore_generation=")
+    with connect_nbd(add_export_parameters(uri, f"@generation={generation}")) as current:
+        current.pwrite(NEW_BLOCK, 0)
+
+
+def test_uri_of_an_earlier_failover_is_refused(cluster):
+    point = cluster.create_bookmark()["point"]
+    cluster.write_and_bookmark(50)
+    uri = cluster.fail_over()["volumes"][0]["nbd_uri"]
+    cluster.fail_over(at=point)
+    with pytest.raises(nbd.Error, match="policy"), connect_nbd(uri):
+        pass
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_idle_client_prevents_a_rollback_after_a_splitter_restart(cluster, scratch_directory, signal_number):
+    point = cluster.create_bookmark()["point"]
+    with start_reconnecting_client(cluster, scratch_directory) as handle:
+        handle.pwrite(OLD_BLOCK, 0, nbd.CMD_FLAG_FUA)
+        cluster.kill_nodes("host0", signal_number=signal_number)
+        cluster.start_nodes("host0")
+        with pytest.raises(CommandError, match="process qemu-nbd pid=.*without detaching"):
+            cluster.run_admin_command("rollback", "group0", at=point, yes=True)
+    cluster.run_admin_command("rollback", "group0", at=point, yes=True)
+
+
+def test_client_from_before_a_failback_cannot_write_after_reconnecting(cluster, scratch_directory):
+    with start_reconnecting_client(cluster, scratch_directory) as stale:
+        stale.pread(4096, 0)
+        cluster.kill_nodes("host0")
+        with connect_nbd(cluster.fail_over()["volumes"][0]["nbd_uri"]) as handle:
+            handle.pwrite(NEW_BLOCK, 0)
+        cluster.start_nodes("host0")
+        cluster.run_admin_command("failback", "group0", yes=True)
+        with pytest.raises(nbd.Error):
+            stale.pwrite(OLD_BLOCK, 0)
+        with connect_nbd(get_production_uri(cluster)) as handle:
+            assert handle.pread(4096, 0) == NEW_BLOCK
+
+
+def test_sigterm_lets_a_waiting_client_resend_its_write(cluster, scratch_directory):
+    enter_sync_mode(cluster)
+    cluster.set_link(down=True)
+    with (
+        start_reconnecting_client(cluster, scratch_directory) as handle,
+        open(cluster.get_volumes()[0]["path"], "rb") as volume_file,
+    ):
+        cookie = handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(NEW_BLOCK)), 0)
+        wait_until(lambda: os.pread(volume_file.fileno(), 4096, 0) == NEW_BLOCK, "the local write")
+        cluster.stop_nodes("host0")
+        cluster.set_link(up=True)
+        cluster.start_nodes("host0")
+        while not handle.aio_command_completed(cookie):
+            handle.poll(-1)
+
+
+def test_qemu_copies_an_unaligned_write_from_an_image(cluster, scratch_directory):
+    offset, data = 1_048_676, b"x" * 1000
+    with connect_nbd(get_production_uri(cluster)) as handle:
+        handle.pwrite(data, offset)
+    copy_path = scratch_directory / "copy.raw"
+    with cluster.open_image(cluster.create_bookmark()["point"]) as image:
+        run_command("qemu-img", "convert", "-f", "raw", "-O", "raw", image["volumes"][0]["nbd_uri"], copy_path)
+    with open(copy_path, "rb") as copy:
+        assert os.pread(copy.fileno(), len(data), offset) == data
