@@ -359,6 +359,7 @@ Task<Result<FailoverPlan>> plan_failover(GroupContext& group, AdminRequest reque
   CO_ASSIGN_OR_RETURN(plan.excluded_hosts, parse_excluded_hosts(request, *group.store.get_spec()));
   CO_ASSIGN_OR_RETURN(const ResolvedPoint resolved, co_await resolve_point(group, when, plan.excluded_hosts));
   if (when != kLatestPointName) plan.target = resolved.point;
+  plan.resolution = resolved;
   co_return plan;
 }
 

@@ -11,6 +11,7 @@
 #include <optional>
 
 #include "coordinator/group_context.h"
+#include "coordinator/point_resolver.h"
 
 namespace tidemark::coordinator {
 
@@ -18,6 +19,7 @@ struct FailoverPlan {
   HostSet excluded_hosts;
   std::optional<Point> target;  // nullopt for `latest`.
   bool is_planned = false;
+  ResolvedPoint resolution;  // For the result.
 };
 
 // Validates `request` and resolves its point. It changes nothing.

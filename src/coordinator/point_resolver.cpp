@@ -246,9 +246,13 @@ Json describe_point(Point point) { return {{"point", format_gsn(point.gsn)}, {"t
 
 Json describe_point(const ResolvedPoint& resolved) {
   Json result = describe_point(resolved.point);
-  if (!resolved.warning.empty()) result["warnings"] = Json::array({resolved.warning});
-  if (resolved.earlier_by) result["earlier_by_seconds"] = to_seconds(*resolved.earlier_by);
+  add_resolution_fields(result, resolved);
   return result;
+}
+
+void add_resolution_fields(Json& result, const ResolvedPoint& resolved) {
+  if (!resolved.warning.empty()) result["warnings"].push_back(resolved.warning);
+  if (resolved.earlier_by) result["earlier_by_seconds"] = to_seconds(*resolved.earlier_by);
 }
 
 }  // namespace tidemark::coordinator

@@ -33,5 +33,7 @@ Task<Result<WallTime>> find_time_at_or_after(GroupContext& group, StreamId strea
 // Returns the `point` and `time` fields of a result.
 Json describe_point(Point point);
 Json describe_point(const ResolvedPoint& resolved);
+// Adds the warning and `earlier_by_seconds`, if `resolved` has them.
+void add_resolution_fields(Json& result, const ResolvedPoint& resolved);
 
 }  // namespace tidemark::coordinator

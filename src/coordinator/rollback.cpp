@@ -99,10 +99,12 @@ Task<Status> start_overwriting(GroupContext& group, bool is_undo_complete) {
 
 }  // namespace
 
-Task<Status> begin_rollback(GroupContext& group, AdminRequest request) {
+Task<Result<ResolvedPoint>> plan_rollback(GroupContext& group, AdminRequest request) {
   CO_RETURN_IF_ERROR(check_rollback_is_possible(*group.store.get_spec()));
-  CO_ASSIGN_OR_RETURN(const ResolvedPoint resolved, co_await resolve_point(group, request.get_argument("at"), {}));
-  const Point point = resolved.point;
+  co_return co_await resolve_point(group, request.get_argument("at"), {});
+}
+
+Task<Status> begin_rollback(GroupContext& group, AdminRequest request, Point point) {
   const uint64_t restore_id = group.runtime.generate_random();
   co_return co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
     RETURN_IF_ERROR(check_rollback_is_possible(*draft.spec));

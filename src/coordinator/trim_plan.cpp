@@ -12,8 +12,9 @@ namespace {
 
 // A trim releases between these fractions of the size limit, beyond the excess.
 constexpr uint64_t kSmallestStepDivisor = 64;
-constexpr uint64_t kLargestStepDivisor = 8;
-constexpr uint64_t kMaximumHeadroomDivisor = 2;
+constexpr uint64_t kLargestStepDivisor = 16;
+// With the largest step and one more segment, a trim then leaves three quarters of the size limit.
+constexpr uint64_t kMaximumHeadroomDivisor = 8;
 
 }  // namespace
 

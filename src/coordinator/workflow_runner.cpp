@@ -37,8 +37,10 @@ Task<Result<Json>> WorkflowRunner::fail_over(AdminRequest request) {
     co_return result;
   }
   const bool replaces_running_workflow = !plan.is_planned;
-  co_return co_await begin_and_await(begin_failover(group_, std::move(request), std::move(plan)),
-                                     replaces_running_workflow);
+  Result<Json> result =
+      co_await begin_and_await(begin_failover(group_, std::move(request), plan), replaces_running_workflow);
+  if (result) add_resolution_fields(*result, plan.resolution);
+  co_return result;
 }
 
 Task<Result<bool>> WorkflowRunner::keep_finished_failover(AdminRequest request, FailoverPlan plan) {
@@ -67,7 +69,10 @@ void WorkflowRunner::cancel_execution() {
 
 Task<Result<Json>> WorkflowRunner::roll_back(AdminRequest request) {
   if (has_begun(request)) co_return co_await await_earlier_attempt(request.get_operation_id());
-  co_return co_await begin_and_await(begin_rollback(group_, std::move(request)), false);
+  CO_ASSIGN_OR_RETURN(const ResolvedPoint target, co_await plan_rollback(group_, request));
+  Result<Json> result = co_await begin_and_await(begin_rollback(group_, std::move(request), target.point), false);
+  if (result) add_resolution_fields(*result, target);
+  co_return result;
 }
 
 Task<Result<Json>> WorkflowRunner::fail_back(AdminRequest request) {

@@ -16,6 +16,11 @@ ChecksumBytes compute_trailer(ByteSpan content) { return std::bit_cast<ChecksumB
 
 }  // namespace
 
+Buffer allocate_aligned_buffer(size_t size) {
+  const Buffer storage = Buffer::allocate(size + kDirectIoAlignmentBytes);
+  return storage.get_slice(-reinterpret_cast<uintptr_t>(storage.data()) % kDirectIoAlignmentBytes, size);
+}
+
 Status replace_file(FileSystem& file_system, const std::string& path, std::span<const ByteSpan> parts) {
   const std::string temporary_path = path + ".tmp";
   ASSIGN_OR_RETURN(const auto file, file_system.open_file(temporary_path, OpenMode::kTruncate));

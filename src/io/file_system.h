@@ -20,7 +20,14 @@ struct FileAttributes {
   uint64_t allocated_bytes = 0;
   int64_t modification_time_ns = 0;
   bool is_block_device = false;
+  uint64_t link_count = 1;
 };
+
+// Of the offset, the length and the memory of File::write_uncached.
+inline constexpr uint64_t kDirectIoAlignmentBytes = 4096;
+
+// The content is uninitialized.
+Buffer allocate_aligned_buffer(size_t size);
 
 // After a power loss, each 512-byte sector written since the last sync holds any of its versions.
 class File {
@@ -36,6 +43,8 @@ class File {
   // Starts reading `extent` into the page cache. It is only a hint.
   virtual void prefetch(Extent /*extent*/) {}
   virtual Status write(uint64_t offset, ByteSpan source) = 0;
+  // Like write, but without the page cache, whose new pages can cost more than the storage. It still needs a sync.
+  virtual Status write_uncached(uint64_t offset, ByteSpan aligned_source) { return write(offset, aligned_source); }
   virtual Status write_vector(uint64_t offset, std::span<const ByteSpan> sources) = 0;
   // Makes `extent`, which may be unaligned, read as zeros. The file size does not change.
   virtual Status write_zeros(Extent extent, bool may_deallocate) = 0;
@@ -87,6 +96,8 @@ class FileSystem {
   // Returns the entry names in ascending order.
   virtual Result<std::vector<std::string>> list_directory(const std::string& path) = 0;
   virtual Status rename_path(const std::string& old_path, const std::string& new_path) = 0;
+  // Creates a hard link. `new_path` must not exist.
+  virtual Status link_file(const std::string& existing_path, const std::string& new_path) = 0;
   // Removes a file or a directory tree. A missing path is no error.
   virtual Status remove_path(const std::string& path) = 0;
   virtual Status sync_directory(const std::string& path) = 0;

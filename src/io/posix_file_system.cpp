@@ -10,6 +10,7 @@
 #include <sys/uio.h>
 
 #include <filesystem>
+#include <mutex>
 
 #include "base/units.h"
 #include "io/exclusive_access.h"
@@ -57,8 +58,8 @@ class PosixFile final : public File {
     ASSIGN_OR_RETURN(const FileDescriptor direct, reopen_file(descriptor_, path_, O_RDONLY | O_DIRECT));
     const uint64_t begin = round_down(offset, kDeviceAlignmentBytes);
     const uint64_t length = round_up(offset + destination.size(), kDeviceAlignmentBytes) - begin;
-    const Buffer storage = Buffer::allocate(length + kDeviceAlignmentBytes);
-    uint8_t* const aligned = storage.data() + (-reinterpret_cast<uintptr_t>(storage.data()) % kDeviceAlignmentBytes);
+    const Buffer storage = allocate_aligned_buffer(length);
+    uint8_t* const aligned = storage.data();
     uint64_t filled_bytes = 0;
     // An unaligned count is the end of the file.
     while (filled_bytes < length && filled_bytes % kStatBlockBytes == 0) {
@@ -99,18 +100,19 @@ class PosixFile final : public File {
     return write_vector(offset + written_bytes, std::array{source.subspan(written_bytes)});
   }
 
+  Status write_uncached(uint64_t offset, ByteSpan aligned_source) override {
+    // Some file systems reject O_DIRECT.
+    std::call_once(direct_open_flag_, [this] {
+      if (!is_in_memory_)
+        direct_descriptor_ = reopen_file(descriptor_, path_, O_WRONLY | O_DIRECT).value_or(FileDescriptor());
+    });
+    if (!direct_descriptor_.is_valid()) return write(offset, aligned_source);
+    const WorkerPool::BlockingRegion region;
+    return write_all(direct_descriptor_, offset, std::array{aligned_source});
+  }
+
   Status write_vector(uint64_t offset, std::span<const ByteSpan> sources) override {
-    IoVector remainder(sources);
-    while (!remainder.is_empty()) {
-      const std::span<iovec> elements = remainder.get_next_elements();
-      const ssize_t count =
-          pwritev(descriptor_.get(), elements.data(), static_cast<int>(elements.size()), static_cast<off_t>(offset));
-      if (count < 0 && errno == EINTR) continue;
-      if (count <= 0) return make_file_error("write", path_, count == 0 ? ENOSPC : errno);
-      offset += count;
-      remainder.consume_bytes(count);
-    }
-    return {};
+    return write_all(descriptor_, offset, sources);
   }
 
   Status write_zeros(Extent extent, bool may_deallocate) override {
@@ -202,6 +204,20 @@ class PosixFile final : public File {
   }
 
  private:
+  Status write_all(const FileDescriptor& descriptor, uint64_t offset, std::span<const ByteSpan> sources) {
+    IoVector remainder(sources);
+    while (!remainder.is_empty()) {
+      const std::span<iovec> elements = remainder.get_next_elements();
+      const ssize_t count =
+          pwritev(descriptor.get(), elements.data(), static_cast<int>(elements.size()), static_cast<off_t>(offset));
+      if (count < 0 && errno == EINTR) continue;
+      if (count <= 0) return make_file_error("write", path_, count == 0 ? ENOSPC : errno);
+      offset += count;
+      remainder.consume_bytes(count);
+    }
+    return {};
+  }
+
   Status write_back_extents(std::span<const Extent> extents, unsigned flags) {
     for (const Extent extent : extents) {
       if (sync_file_range(descriptor_.get(), static_cast<off_t>(extent.offset), static_cast<off_t>(extent.length),
@@ -269,6 +285,8 @@ class PosixFile final : public File {
   const bool is_in_memory_;
   const bool can_sync_extents_;
   FileDescriptor device_claim_;
+  std::once_flag direct_open_flag_;
+  FileDescriptor direct_descriptor_;
 };
 
 int get_open_flags(OpenMode mode) {
@@ -338,6 +356,11 @@ Result<std::vector<std::string>> PosixFileSystem::list_directory(const std::stri
 
 Status PosixFileSystem::rename_path(const std::string& old_path, const std::string& new_path) {
   if (rename(old_path.c_str(), new_path.c_str()) != 0) return make_file_error("rename", old_path);
+  return {};
+}
+
+Status PosixFileSystem::link_file(const std::string& existing_path, const std::string& new_path) {
+  if (link(existing_path.c_str(), new_path.c_str()) != 0) return make_file_error("link", existing_path);
   return {};
 }
 

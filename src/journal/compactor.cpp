@@ -15,6 +15,20 @@ constexpr size_t kMaximumLayerCount = 48;
 // A new data file takes this fraction of the stored bytes, so that little free space suffices to evacuate it.
 constexpr uint64_t kDataFileDivisor = 128;
 constexpr uint64_t kMinimumDataFileBytes = 128 * kKibibyte;
+constexpr uint64_t kMinimumDroppedZerosCount = 4096;
+constexpr uint64_t kMaximumZerosDivisor = 4;
+
+// A copy with older layers can be brought up to date only while every later zeros record exists. So those stay until
+// they are a large part of the index.
+bool has_excess_zeros(const LayerList& layers) {
+  uint64_t zeros_count = 0;
+  uint64_t entry_count = 0;
+  for (const auto& layer : layers) {
+    zeros_count += layer->zeros_count;
+    entry_count += layer->run.descriptor.page_count * kItemsPerPage;
+  }
+  return zeros_count > std::max(kMinimumDroppedZerosCount, entry_count / kMaximumZerosDivisor);
+}
 
 }  // namespace
 
@@ -71,7 +85,8 @@ Result<bool> Compactor::merge_next_window(Merge& merge) {
   const std::shared_ptr<const View> view = state_.get_view();
   const Layout& initial = *merge.initial_layout;
   // A snapshot may have sent a record and not yet the zeros that hide it.
-  const bool drops_leading_zeros = merge.inputs == initial.layers && !initial.legacy && !state_.has_open_snapshot();
+  const bool drops_leading_zeros = merge.inputs == initial.layers && !initial.legacy && !state_.has_open_snapshot() &&
+                                   has_excess_zeros(merge.inputs);
   const WindowLimits limits = merge.evacuated_files.empty() ? kWindowLimits : kEvacuationWindowLimits;
   for (WindowBudget budget(limits); !budget.is_exhausted();) {
     if (!merge.position.seek_volume(initial.volume_ids)) {

@@ -23,6 +23,7 @@ Result<std::shared_ptr<const Layer>> Layer::open(const Directory& directory, con
     layer.files.push_back(DataFile::open(directory, file));
   }
   layer.history = decode_array<HistorySize>(metadata.history());
+  layer.zeros_count = metadata.zeros_count();
   layer.extent_bytes = metadata.extent_bytes();
   return std::make_shared<const Layer>(std::move(layer));
 }
@@ -34,6 +35,7 @@ Buffer Layer::encode_metadata() const {
   pb::LayerMetadata metadata;
   metadata.set_files(encode_array(descriptors));
   metadata.set_history(encode_array(history));
+  metadata.set_zeros_count(zeros_count);
   metadata.set_extent_bytes(extent_bytes);
   return encode_message(metadata);
 }

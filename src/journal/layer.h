@@ -58,6 +58,7 @@ struct Layer {
   std::vector<DataFile> files;       // Ascending by key.
   std::vector<HistorySize> history;  // Counts only the versions that this layer itself supersedes.
   uint64_t extent_bytes = 0;         // The sum of the entries' lengths.
+  uint64_t zeros_count = 0;          // Of entries.
 };
 
 using LayerList = std::vector<std::shared_ptr<const Layer>>;

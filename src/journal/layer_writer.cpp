@@ -45,6 +45,7 @@ Status LayerWriter::add_record(LayerRecord record) {
     TIDEMARK_CHECK(entry.delta_depth == 0 && record.live_bytes != 0, "gsn={}", entry.key.gsn);
     files_.at(entry.get_file_key()).descriptor.live_bytes += record.live_bytes;
   }
+  if (entry.is_zeros()) ++zeros_count_;
   extent_bytes_ += entry.key.length;
   written_bytes_ += sizeof(entry) + record.stored_bytes.size();
   window_entries_.push_back(entry);
@@ -90,7 +91,7 @@ Result<std::shared_ptr<const Layer>> LayerWriter::finish(std::vector<HistorySize
   RETURN_IF_ERROR(end_window());
   if (!run_writer_) return nullptr;
   if (data_writer_) RETURN_IF_ERROR(close_data_file());
-  Layer layer{.history = std::move(history), .extent_bytes = extent_bytes_};
+  Layer layer{.history = std::move(history), .extent_bytes = extent_bytes_, .zeros_count = zeros_count_};
   for (auto& [key, file] : files_) {
     if (file.descriptor.live_bytes != 0) layer.files.push_back(std::move(file));
   }

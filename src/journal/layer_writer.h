@@ -69,6 +69,7 @@ class LayerWriter {
   uint64_t data_file_bytes_ = kMaximumDataFileBytes;
   FileKey data_file_key_ = 0;
   uint64_t extent_bytes_ = 0;
+  uint64_t zeros_count_ = 0;
   uint64_t written_bytes_ = 0;
 };
 

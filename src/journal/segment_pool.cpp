@@ -33,7 +33,8 @@ Result<bool> SegmentPool::release_obsolete_files(const View& view, uint64_t avai
     // A segment that was sealed early can have a much larger, recycled file.
     ASSIGN_OR_RETURN(const FileAttributes attributes, (*file)->get_attributes());
     released_bytes += attributes.size_bytes;
-    if (!path.starts_with(directory_.get_path(kSegmentPrefix))) {
+    // The journal that this one was rebuilt from may still have a link to the file.
+    if (!path.starts_with(directory_.get_path(kSegmentPrefix)) || attributes.link_count > 1) {
       RETURN_IF_ERROR(file_system.remove_path(path));
       continue;
     }

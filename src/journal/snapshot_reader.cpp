@@ -101,8 +101,14 @@ class LayerSnapshotReader final : public SnapshotReader {
 
 // The receiver must still get every zeros record that hides a version which it has.
 Status check_resumable(const JournalState& state, const pb::SnapshotCursor& cursor) {
+  const std::shared_ptr<const Layout> layout = state.get_view()->layout;
+  const std::vector<Gsn> base_pins = decode_array<Gsn>(cursor.base_pins());
+  for (const Gsn pin : layout->pins) {
+    if (pin >= from_proto(cursor.base_gsn()) || std::ranges::binary_search(base_pins, pin)) continue;
+    return make_error(ErrorCode::kTrimmed, "the base of the snapshot lacks pin={}", pin);
+  }
   const Gsn last_gsn = from_proto(cursor.last_gsn());
-  const Gsn applied_gsn = state.get_view()->layout->applied_gsn;
+  const Gsn applied_gsn = layout->applied_gsn;
   const Gsn complete_gsn = cursor.is_in_round() && cursor.round_count() > 1 ? from_proto(cursor.after_gsn()) : last_gsn;
   if (last_gsn <= applied_gsn && state.get_dropped_zeros_gsn() <= complete_gsn) return {};
   return make_error(ErrorCode::kTrimmed, "a snapshot at gsn={} cannot resume at applied_gsn={} dropped_zeros_gsn={}",

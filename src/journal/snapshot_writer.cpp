@@ -43,6 +43,29 @@ class LayerSnapshotWriter final : public SnapshotWriter {
     return make_error(ErrorCode::kCorruption, "path={} is missing", *needed_paths.begin());
   }
 
+  Status link_layers(const Directory& base) {
+    pb::JournalManifest manifest;
+    RETURN_IF_ERROR(read_metadata_file(base.file_system, base.get_path(kManifestName), manifest));
+    if (!manifest.has_layers() || manifest.has_legacy() || !manifest.repairs().empty()) {
+      return make_error(ErrorCode::kFailedPrecondition, "the layers in directory={} are not complete", base.path);
+    }
+    const auto link_file = [&](const std::string& name) {
+      return base.file_system.link_file(base.get_path(name), directory_.get_path(name));
+    };
+    for (const LayerDescriptor& descriptor : decode_array<LayerDescriptor>(manifest.layers())) {
+      RETURN_IF_ERROR(link_file(format_run_name(descriptor.run.id, RunKind::kLayer)));
+      ASSIGN_OR_RETURN(layers_.emplace_back(), Layer::open(directory_, descriptor));
+      for (const DataFile& file : layers_.back()->files)
+        RETURN_IF_ERROR(link_file(format_file_name(file.descriptor.key)));
+    }
+    file_ids_.skip_ids_of(layers_);
+    cursor_.set_round_count(1);
+    *cursor_.mutable_last_gsn() = *cursor_.mutable_base_gsn() = manifest.applied_gsn();
+    cursor_.set_base_pins(manifest.pins());
+    RETURN_IF_ERROR(directory_.sync());
+    return store_checkpoint();
+  }
+
   std::string get_resume_token() const override { return std::string(to_text(encode_message(cursor_).get_span())); }
 
   Status write_chunk(const Buffer& bytes) override {
@@ -64,8 +87,16 @@ class LayerSnapshotWriter final : public SnapshotWriter {
                         cursor_.chunk_count());
     }
     RETURN_IF_ERROR(directory_.file_system.remove_path(directory_.get_path(kCheckpointName)));
-    trailer_->mutable_manifest()->set_layers(encode_layers(layers_));
-    return finish_initialization(directory_, trailer_->manifest(), trailer_->summary());
+    pb::JournalManifest& manifest = *trailer_->mutable_manifest();
+    manifest.set_layers(encode_layers(layers_));
+    // Linked layers have segments of their own.
+    for (const auto& layer : layers_) {
+      for (const DataFile& file : layer->files) {
+        if (file.descriptor.key >= kFirstDataFileKey) break;
+        manifest.set_first_tail_segment_id(std::max(manifest.first_tail_segment_id(), file.descriptor.key + 1));
+      }
+    }
+    return finish_initialization(directory_, manifest, trailer_->summary());
   }
 
  private:
@@ -97,6 +128,10 @@ class LayerSnapshotWriter final : public SnapshotWriter {
     writer_.reset();
     if (!layer) return {};
     layers_.push_back(layer);
+    return store_checkpoint();
+  }
+
+  Status store_checkpoint() {
     pb::SnapshotCheckpoint checkpoint;
     *checkpoint.mutable_cursor() = cursor_;
     checkpoint.set_layers(encode_layers(layers_));
@@ -120,6 +155,16 @@ Result<std::unique_ptr<SnapshotWriter>> SnapshotWriter::create(FileSystem& file_
   journal::Directory target{file_system, make_journal_cache(0), directory};
   RETURN_IF_ERROR(journal::begin_initialization(target));
   return std::make_unique<journal::LayerSnapshotWriter>(std::move(target));
+}
+
+Result<std::unique_ptr<SnapshotWriter>> SnapshotWriter::create_from_base(FileSystem& file_system,
+                                                                         const std::string& directory,
+                                                                         const std::string& base_directory) {
+  const journal::Directory target{file_system, make_journal_cache(0), directory};
+  RETURN_IF_ERROR(journal::begin_initialization(target));
+  auto writer = std::make_unique<journal::LayerSnapshotWriter>(target);
+  RETURN_IF_ERROR(writer->link_layers({file_system, target.cache, base_directory}));
+  return writer;
 }
 
 Result<std::unique_ptr<SnapshotWriter>> SnapshotWriter::resume(FileSystem& file_system, const std::string& directory) {

@@ -70,6 +70,11 @@ class SnapshotReader {
 class SnapshotWriter {
  public:
   static Result<std::unique_ptr<SnapshotWriter>> create(FileSystem& file_system, const std::string& directory);
+  // Like create, but begins with hard links to the layers of the closed journal in `base_directory`, which stays
+  // intact. Its resume token then asks only for later records. The base must have the same history, and no known
+  // damage.
+  static Result<std::unique_ptr<SnapshotWriter>> create_from_base(FileSystem& file_system, const std::string& directory,
+                                                                  const std::string& base_directory);
   // Continues an unfinished snapshot from its last durable checkpoint. kNotFound if `directory` has none.
   static Result<std::unique_ptr<SnapshotWriter>> resume(FileSystem& file_system, const std::string& directory);
   virtual ~SnapshotWriter() = default;

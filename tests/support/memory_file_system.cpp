@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 namespace tidemark {
 
@@ -9,6 +10,7 @@ struct MemoryFileSystem::Inode {
   using Entries = std::map<std::string, std::shared_ptr<Inode>, std::less<>>;
 
   bool is_directory = false;
+  bool has_been_linked = false;
   Entries entries;
   Entries durable_entries;
   FileContent content;
@@ -43,10 +45,22 @@ void set_entry(Inode::Entries& entries, const std::string& name, const std::shar
   }
 }
 
-uint64_t sum_allocated_bytes(const Inode& inode) {
+uint64_t sum_allocated_bytes(const Inode& inode, std::set<const Inode*>& counted_links) {
+  if (inode.has_been_linked && !counted_links.insert(&inode).second) return 0;
   uint64_t bytes = inode.content.get_allocated_bytes();
-  for (const auto& [name, child] : inode.entries) bytes += sum_allocated_bytes(*child);
+  for (const auto& [name, child] : inode.entries) bytes += sum_allocated_bytes(*child, counted_links);
   return bytes;
+}
+
+uint64_t sum_allocated_bytes(const Inode& inode) {
+  std::set<const Inode*> counted_links;
+  return sum_allocated_bytes(inode, counted_links);
+}
+
+uint64_t count_links(const Inode& directory, const Inode& file) {
+  uint64_t count = 0;
+  for (const auto& [name, child] : directory.entries) count += child.get() == &file ? 1 : count_links(*child, file);
+  return count;
 }
 
 std::shared_ptr<Inode> copy_tree(const Inode& inode) {
@@ -90,6 +104,13 @@ class MemoryFileSystem::OpenFile final : public File {
   }
 
   Status write(uint64_t offset, ByteSpan source) override { return write_vector(offset, {&source, 1}); }
+
+  Status write_uncached(uint64_t offset, ByteSpan aligned_source) override {
+    const auto address = reinterpret_cast<uintptr_t>(aligned_source.data());
+    TIDEMARK_CHECK((offset | aligned_source.size() | address) % kDirectIoAlignmentBytes == 0,
+                   "unaligned direct write at offset={} with length={}", offset, aligned_source.size());
+    return write(offset, aligned_source);
+  }
 
   Status write_vector(uint64_t offset, std::span<const ByteSpan> sources) override {
     const std::lock_guard lock(owner_.mutex_);
@@ -162,7 +183,8 @@ class MemoryFileSystem::OpenFile final : public File {
     const std::lock_guard lock(owner_.mutex_);
     RETURN_IF_ERROR(check_open());
     return FileAttributes{inode_->content.get_size(), inode_->content.get_allocated_bytes(),
-                          inode_->modification_time_ns};
+                          inode_->modification_time_ns, /*is_block_device=*/false,
+                          inode_->has_been_linked ? count_links(*owner_.root_, *inode_) : 1};
   }
 
   Status lock_exclusively() override {
@@ -302,6 +324,18 @@ Status MemoryFileSystem::rename_path(const std::string& old_path, const std::str
   ASSIGN_OR_RETURN(const EntryChange removal, prepare_change(old_path, nullptr));
   ASSIGN_OR_RETURN(const EntryChange creation, prepare_change(new_path, inode));
   apply_operation({removal, creation});
+  return {};
+}
+
+Status MemoryFileSystem::link_file(const std::string& existing_path, const std::string& new_path) {
+  const std::lock_guard lock(mutex_);
+  RETURN_IF_ERROR(begin_mutation(new_path));
+  const std::shared_ptr<Inode> inode = find_inode(existing_path);
+  if (!inode) return make_error(ErrorCode::kNotFound, "path={} does not exist", existing_path);
+  if (find_inode(new_path)) return make_error(ErrorCode::kIoError, "path={} exists", new_path);
+  ASSIGN_OR_RETURN(const EntryChange creation, prepare_change(new_path, inode));
+  inode->has_been_linked = true;
+  apply_operation({creation});
   return {};
 }
 

@@ -34,6 +34,7 @@ class MemoryFileSystem final : public FileSystem {
   Status create_directories(const std::string& path) override;
   Result<std::vector<std::string>> list_directory(const std::string& path) override;
   Status rename_path(const std::string& old_path, const std::string& new_path) override;
+  Status link_file(const std::string& existing_path, const std::string& new_path) override;
   Status remove_path(const std::string& path) override;
   Status sync_directory(const std::string& path) override;
   Result<DiskSpace> get_disk_space(const std::string& path) override;

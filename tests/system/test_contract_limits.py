@@ -86,6 +86,7 @@ def test_largest_write_with_the_smallest_buffer_needs_no_resync(start_cluster, m
 @pytest.mark.parametrize("write_bytes", [4096, MEBIBYTE])
 def test_small_journal_stays_within_a_quarter_of_its_size(start_cluster, write_bytes):
     cluster = start_cluster(volume_size="4MiB", journal_size="64MiB", splitter_buffer="64MiB")
+    cluster.run_admin_command("group", "update", "group0", thinned_size=0)
     model = VolumeModel(cluster.get_volumes())
     model.write_blocks()
     first_bookmark = cluster.create_bookmark()

@@ -30,24 +30,24 @@ TEST(SizeTrimTest, KeepsAJournalThatFits) { EXPECT_EQ(choose_index(10, 0, Gsn{1,
 
 TEST(SizeTrimTest, ReleasesTheOldestSegmentsOfAllStreams) { EXPECT_EQ(choose_index(14, 0, Gsn{1, 14}), 5); }
 
-TEST(SizeTrimTest, LeavesHeadroomOfAtMostHalfTheLimit) {
-  EXPECT_EQ(choose_index(10, 2 * kSegmentBytes, Gsn{1, 10}), 3);
-  EXPECT_EQ(choose_index(10, 100 * kSegmentBytes, Gsn{1, 10}), 6);
+TEST(SizeTrimTest, LeavesHeadroomOfAtMostAnEighthOfTheLimit) {
+  EXPECT_EQ(choose_index(10, kSegmentBytes / 2, Gsn{1, 10}), 1);
+  EXPECT_EQ(choose_index(10, 100 * kSegmentBytes, Gsn{1, 10}), 2);
 }
 
-TEST(SizeTrimTest, TakesLargerStepsOfAtMostAnEighthUnderFastGrowth) {
+TEST(SizeTrimTest, TakesLargerStepsOfAtMostASixteenthUnderFastGrowth) {
   const auto choose_index_for_step = [](uint64_t step_segment_count) {
     const TrimPace pace{.step_bytes = step_segment_count * kSegmentBytes};
     return choose_segment_to_trim(make_footprint(65), 64 * kSegmentBytes, pace, Gsn{1, 65})->last_gsn.index;
   };
   EXPECT_EQ(choose_index_for_step(0), 2);
-  EXPECT_EQ(choose_index_for_step(4), 5);
-  EXPECT_EQ(choose_index_for_step(100), 9);
+  EXPECT_EQ(choose_index_for_step(3), 4);
+  EXPECT_EQ(choose_index_for_step(100), 5);
 }
 
 TEST(SizeTrimTest, PassesTheLatestPointOnlyAboveTheLimitItself) {
   EXPECT_EQ(choose_index(12, 4 * kSegmentBytes, Gsn{1, 2}), 2);
-  EXPECT_EQ(choose_index(16, 4 * kSegmentBytes, Gsn{1, 2}), 11);
+  EXPECT_EQ(choose_index(16, 4 * kSegmentBytes, Gsn{1, 2}), 8);
 }
 
 TEST(AgeTrimTest, ChoosesTheNewestSampleThatHasReachedTheRetention) {

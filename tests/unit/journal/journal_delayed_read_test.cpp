@@ -56,6 +56,9 @@ class ObservedFileSystem final : public FileSystem {
   Status rename_path(const std::string& old_path, const std::string& new_path) override {
     return disk.rename_path(old_path, new_path);
   }
+  Status link_file(const std::string& existing_path, const std::string& new_path) override {
+    return disk.link_file(existing_path, new_path);
+  }
   Status remove_path(const std::string& path) override { return disk.remove_path(path); }
   Status sync_directory(const std::string& path) override { return disk.sync_directory(path); }
   Result<DiskSpace> get_disk_space(const std::string& path) override { return disk.get_disk_space(path); }

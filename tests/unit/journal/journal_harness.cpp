@@ -280,9 +280,12 @@ Status JournalHarness::check_journal(StreamJournal& checked) {
 }
 
 Result<std::shared_ptr<StreamJournal>> JournalHarness::rebuild_copy(const std::string& directory,
-                                                                    size_t busy_chunk_count) {
-  ASSIGN_OR_RETURN(const auto reader, journal->open_snapshot());
-  ASSIGN_OR_RETURN(const auto writer, SnapshotWriter::create(file_system, directory));
+                                                                    size_t busy_chunk_count,
+                                                                    const std::string& base_directory) {
+  ASSIGN_OR_RETURN(const auto writer, base_directory.empty()
+                                          ? SnapshotWriter::create(file_system, directory)
+                                          : SnapshotWriter::create_from_base(file_system, directory, base_directory));
+  ASSIGN_OR_RETURN(const auto reader, journal->open_snapshot(writer->get_resume_token()));
   for (size_t index = 0; index < busy_chunk_count; ++index) {
     ASSIGN_OR_RETURN(const SnapshotReader::Chunk chunk, reader->read_chunk(false));
     RETURN_IF_ERROR(writer->write_chunk(chunk.bytes));

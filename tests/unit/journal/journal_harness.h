@@ -41,8 +41,9 @@ class JournalHarness {
   // Checks the pins, the trim point, the head, sampled points between them, and every query.
   Status check_journal(StreamJournal& checked);
   // Rebuilds a copy in `directory` from a snapshot and the log. Random operations follow the first `busy_chunk_count`
-  // chunks.
-  Result<std::shared_ptr<StreamJournal>> rebuild_copy(const std::string& directory, size_t busy_chunk_count = 0);
+  // chunks. It starts from the layers in `base_directory`, if that is given.
+  Result<std::shared_ptr<StreamJournal>> rebuild_copy(const std::string& directory, size_t busy_chunk_count = 0,
+                                                      const std::string& base_directory = "");
 
   MemoryFileSystem file_system;
   SeededRandom random;

@@ -36,6 +36,21 @@ TEST_P(JournalModelTest, MatchesModelAcrossRestartsAndRebuilds) {
   EXPECT_EQ(harness.journal->get_repair_request(), std::nullopt);
 }
 
+TEST_P(JournalModelTest, RebuildsFromTheLayersOfAnOutdatedCopyAndLeavesThemIntact) {
+  ASSERT_OK(harness.open());
+  for (int round = 0; round < 3; ++round) {
+    ASSERT_OK(harness.run_random_operations(80));
+    harness.file_system.restore_snapshot("/base", harness.file_system.take_snapshot(JournalHarness::kDirectory));
+    ASSERT_OK(harness.run_random_operations(80));
+    const auto copy = harness.rebuild_copy("/rebuilt", round, "/base");
+    ASSERT_OK(copy);
+    ASSERT_OK(harness.check_journal(**copy));
+    const auto base = StreamJournal::open(harness.file_system, "/base", harness.cache);
+    ASSERT_OK(base);
+    ASSERT_OK((*base)->scrub_next(UINT64_MAX));
+  }
+}
+
 TEST_P(JournalModelTest, SurvivesRepeatedCrashesAndPowerLoss) {
   for (int round = 0; round < 40; ++round) {
     harness.file_system.halt_after(harness.random.draw_below(round % 4 == 0 ? 15 : 250));

@@ -375,7 +375,9 @@ TEST_F(JournalScaleTest, SnapshotDoesNotResumeAfterADiscardOfSentDataWasCompacte
   ASSERT_OK(finish_maintenance({1, last_index}));
   const auto writer = SnapshotWriter::create(file_system, "/target").value();
   ASSERT_OK(writer->write_chunk(journal->open_snapshot().value()->read_chunk(false).value().bytes));
-  builder.add_zeros({{1, ++last_index}}, kVolumeId, {0, 4 * kMebibyte});
+  for (uint64_t offset = 0; offset < 6 * kMebibyte; offset += 512) {
+    builder.add_zeros({{1, ++last_index}}, kVolumeId, {offset, 512});
+  }
   ASSERT_OK(append_batch());
   ASSERT_OK(finish_maintenance({1, last_index}));
   ASSERT_OK(open());
