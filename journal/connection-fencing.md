@@ -31,7 +31,8 @@ These were compared by argument; only the chosen ones were built.
 | **A table in memory, sent with the replication messages** | Chosen. It adds no message per write. It lists the permitted connections, so its loss revokes them. |
 
 The primary assigns the connection identifier. If the appliance chose it, a delayed duplicate of the registration would
-undo a revocation.
+undo a revocation. The first version left the unused entry of a repeated registration in the table, so a closed connection
+waited for its own drain (`reconnecting_clients`, 1 of 400 seeds). A connection's fence now removes its duplicates.
 
 For idle clients, a delay after each restart does not work: QEMU reconnects at its next request, however late. A stored
 count does not either: any `nbdinfo` would decrement it, and a client that exits while the splitter is down never would.

@@ -57,7 +57,10 @@ Task<Status> ConnectionFencer::fence_earlier_connections(uint64_t connection_id)
   for (const auto& [other_id, entry] : table_.get_entries()) {
     const pb::ExportConnection& other = entry.connection;
     if (other.export_name() != writer->connection.export_name()) continue;
-    if (get_attachment(writer->connection).supersedes(get_attachment(other))) {
+    // A repeated registration leaves an unused entry, through which a closed connection would wait for itself.
+    const bool is_duplicate = other_id != connection_id && other.handle() == writer->connection.handle() &&
+                              other.incarnation() == writer->connection.incarnation();
+    if (is_duplicate || get_attachment(writer->connection).supersedes(get_attachment(other))) {
       superseded_ids.push_back(other_id);
     } else if (other_id < connection_id) {
       groups[{other.appliance(), other.incarnation()}].push_back(other_id);

@@ -75,6 +75,21 @@ TEST_P(FencingTest, ClosedConnectionIsDrainedBeforeTheNextOneWrites) {
   EXPECT_TRUE(has_version(*second, 1002));
 }
 
+TEST_P(FencingTest, ClosedConnectionThatWasRegisteredTwiceDoesNotWaitForItself) {
+  const auto device = open_device("c", GetParam());
+  drop_replies_to_block_requests();
+  TaskScope scope;
+  scope.spawn(device->attach_client(first_connection_, {}));
+  wait_for_condition("the registration timeout", [&] { return scope.is_empty(); });
+  world_.network.set_interceptor([this, request_count = 0](SimulatedNetwork::InterceptedMessage message) mutable {
+    // The second registration is the first request, and the fence is the second.
+    const bool is_request = parse_frame(message.bytes)->header.method_id == get_method_id<pb::AccessVolume>();
+    if (is_request && ++request_count == 2) first_connection_.is_closed_by_client = true;
+    message.transmit();
+  });
+  EXPECT_TRUE(write_version(*device, 1001));
+}
+
 TEST_P(FencingTest, RevocationOutlastsThePrimary) {
   const auto first = attach_device("c", first_connection_);
   drop_requests<pb::DrainConnections>();
