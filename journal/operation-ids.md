@@ -53,3 +53,21 @@ received the request. A revision from before the source etcd was replaced can ex
 **Two cores.** Gaps and elections without a fault were expected, and did not appear: 3 hosts, six Python writers at 7 MB/s
 in total, and a loop of bookmark, image, status and verify, all under `taskset` on two cores of a shared machine, for 40 s,
 twice. The slowest write took 44 ms, against a `grant_timeout` of 70 ms.
+
+## One command log
+
+By 0.3.0, six records ordered or deduplicated commands, each added for one failure.
+
+| Record | Now |
+|---|---|
+| The revision of the empty key `commands/GROUP` | `barrier_revision` in the value of that key. An empty value means what it meant. |
+| The last 16 ids of workflows, and of mode changes | `command_ids`. The intent keeps only the id of the command that owns it. |
+| The last 256 ids of creations, and an id in each bookmark | `command_ids` |
+| A marker key that every transaction of a coordinator rewrote | `transaction_id`. Each transaction now rewrites the log, which has at most 2 KiB. |
+| Each appliance's last 64 forwarded requests, with their results | Deleted. Every command has an id, so a duplicate finds itself in the log and reports an unknown outcome. |
+
+Deletions of a group, an image or an appliance are in no log; a duplicate of one finds nothing to delete. The ids that 0.3.0 stored
+are not migrated, so an `operation_id` must not be sent again across the upgrade.
+
+The cache of requests had hidden one fault: a failover cancelled the running workflow before it checked for an earlier attempt
+of itself, so a concurrent attempt could cancel its own execution. The check now runs under the same lock as the cancellation.

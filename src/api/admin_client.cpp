@@ -55,8 +55,7 @@ bool is_conclusive(const SiteAnswers& answers) {
 }
 
 bool is_from_unconfirmed_coordinator(const Result<Json>& result) {
-  const std::string text = result ? serialize_json(result->value("warnings", Json())) : result.error().message;
-  return text.contains(kUnconfirmedCoordinatorText);
+  return result ? result->contains(kUnconfirmedCoordinatorField) : result.error().code == ErrorCode::kWrongNode;
 }
 
 // Returns an empty function if one site's answer is the result.

@@ -37,8 +37,6 @@ std::vector<std::string> AdminRequest::get_list_argument(const std::string& name
   return arguments.value(name, std::vector<std::string>());
 }
 
-uint64_t AdminRequest::get_operation_id() const { return parse_count(get_argument(kOperationIdArgument)).value_or(0); }
-
 void add_operation_id(const AdminOperation& operation, Json& arguments, uint64_t operation_id) {
   if (operation.arguments.contains(kOperationIdArgument))
     arguments.emplace(kOperationIdArgument, std::to_string(operation_id));

@@ -21,13 +21,12 @@ struct AdminRequest {
   std::string get_argument(const std::string& name) const { return find_argument(name).value_or(""); }
   std::vector<std::string> get_list_argument(const std::string& name) const;
   bool has_flag(const std::string& name) const { return get_argument(name) == "true"; }
-  // For the handlers of operations with a kOperationIdArgument.
-  uint64_t get_operation_id() const;
 
   std::string operation;
   Json arguments = Json::object();
   std::string principal;      // The caller's certificate name. The transport has checked its role.
   int64_t base_revision = 0;  // See command_order.h. 0 if the caller has sent none.
+  uint64_t operation_id = 0;  // Set by AdminService: the kOperationIdArgument, or else random.
 };
 
 struct ArgumentSpec {
@@ -44,8 +43,8 @@ void add_operation_id(const AdminOperation& operation, Json& arguments, uint64_t
 // Checks the arguments against the operation's row, and returns that row.
 Result<const AdminOperation*> validate_admin_request(const AdminRequest& request);
 
-// Part of the error, or of a status's warning, when the answering coordinator may have been replaced.
-inline constexpr std::string_view kUnconfirmedCoordinatorText = "cannot confirm that it still coordinates";
+// A status has this field if its coordinator may have been replaced.
+inline constexpr const char* kUnconfirmedCoordinatorField = "coordinator_unconfirmed";
 
 // Replaces invalid UTF-8 instead of throwing.
 std::string serialize_json(const Json& value, int indent = -1);

@@ -1,5 +1,6 @@
 #include "control/admin_service.h"
 
+#include "base/units.h"
 #include "control/command_order.h"
 #include "control/keys.h"
 #include "control/mirror_confirmation.h"
@@ -17,7 +18,6 @@ constexpr Duration kOperationTimeout = 24h * 30;
 // A caller without a base revision is assumed to wait this long, so that its concurrent commands do not fail.
 constexpr Duration kConflictRetryTimeout = 2s;
 constexpr Duration kRevisionTimeout = 1s;
-constexpr size_t kRecentRequestCount = 64;
 
 bool may_repeat(const AdminOperation& operation, const Error& error) {
   if (operation.is_read_only()) return is_retryable(error);
@@ -69,7 +69,8 @@ void AdminService::add_handler(const std::string& operation, Handler handler) {
 
 Task<Result<Json>> AdminService::execute(AdminRequest request) {
   CO_ASSIGN_OR_RETURN(const AdminOperation* operation, validate_admin_request(request));
-  add_operation_id(*operation, request.arguments, runtime_.generate_random());
+  request.operation_id = parse_count(request.get_argument(kOperationIdArgument)).value_or(runtime_.generate_random());
+  if (!operation->needs_base_revision()) request.base_revision = 0;
   const bool lacks_revision = operation->needs_base_revision() && request.base_revision == 0;
   co_return co_await run_in_scope(tasks_, lacks_revision ? route_at_current_revision(*operation, std::move(request))
                                                          : route_request(*operation, std::move(request)));
@@ -128,7 +129,10 @@ Task<Result<Json>> AdminService::route_until_answered(const AdminOperation& oper
       deadline = runtime_.get_monotonic_time() + kRoutingTimeout;
     }
     if (runtime_.get_monotonic_time() >= deadline && get_leader_revision() == leader_revision) {
-      co_return make_error(ErrorCode::kUnavailable, "the {} site cannot run operation={} now: {}{}",
+      // An appliance that reaches etcd may know a newer coordinator.
+      const bool needs_other_appliance = operation.is_read_only() && !mirror_.is_current();
+      co_return make_error(needs_other_appliance ? ErrorCode::kWrongNode : ErrorCode::kUnavailable,
+                           "the {} site cannot run operation={} now: {}{}",
                            get_site_name(get_target_site(operation, request, config_.site)), operation.name,
                            result.error().message,
                            may_have_begun ? "; it may have begun, so check `tidemark group status`" : "");
@@ -178,7 +182,7 @@ Task<Result<Json>> AdminService::forward_request(RpcCaller& route, const AdminRe
   message.set_operation(request.operation);
   message.set_arguments_json(serialize_json(request.arguments));
   message.set_principal(request.principal);
-  message.set_request_id(runtime_.generate_random());
+  message.set_operation_id(request.operation_id);
   message.set_is_routed(is_routed);
   message.set_base_revision(request.base_revision);
   co_return co_await wait_for_first(call_operation(route, std::move(message)), fail_on_silence(runtime_, route));
@@ -218,18 +222,22 @@ Task<Result<Json>> AdminService::run_coordinator_read(const Handler& handler, Ad
   }
   if (is_confirmed) co_return co_await handler(std::move(request));
   TIDEMARK_PROBE("admin_coordinator_unconfirmed");
-  const std::string problem = fmt::format("appliance={} {} group={}, because it does not reach etcd", config_.name,
-                                          kUnconfirmedCoordinatorText, group);
+  const std::string problem =
+      fmt::format("appliance={} cannot confirm that it still coordinates group={}, because it does not reach etcd",
+                  config_.name, group);
   // An operator needs the status most during an outage.
   if (request.operation != "group.status") co_return std::unexpected(Error{ErrorCode::kUnavailable, problem});
   CO_ASSIGN_OR_RETURN(Json status, co_await handler(std::move(request)));
+  status[kUnconfirmedCoordinatorField] = true;
   status["warnings"].push_back(problem + "; this status may be out of date");
   co_return status;
 }
 
 Task<Result<Json>> AdminService::run_forwarded_request(const pb::RunAdminOperation& message) {
-  AdminRequest request{
-      .operation = message.operation(), .principal = message.principal(), .base_revision = message.base_revision()};
+  AdminRequest request{.operation = message.operation(),
+                       .principal = message.principal(),
+                       .base_revision = message.base_revision(),
+                       .operation_id = message.operation_id()};
   CO_ASSIGN_OR_RETURN(request.arguments, parse_json_object(message.arguments_json()));
   CO_ASSIGN_OR_RETURN(const AdminOperation* operation, validate_admin_request(request));
   if (message.is_routed()) co_return co_await run_handler(*operation, std::move(request));
@@ -242,21 +250,9 @@ Task<Result<Json>> AdminService::run_forwarded_request(const pb::RunAdminOperati
 }
 
 Task<ReplyResult<pb::RunAdminOperation>> AdminService::serve_forwarded_request(pb::RunAdminOperation message) {
-  const auto recent = std::ranges::find(recent_requests_, message.request_id(), &ForwardedRequest::request_id);
-  const bool is_duplicate = recent != recent_requests_.end();
-  const auto forwarded = is_duplicate ? *recent : std::make_shared<ForwardedRequest>();
-  if (is_duplicate) {
-    while (!forwarded->result) co_await forwarded->completed.wait();
-  } else {
-    forwarded->request_id = message.request_id();
-    if (recent_requests_.size() == kRecentRequestCount) recent_requests_.pop_front();
-    recent_requests_.push_back(forwarded);
-    forwarded->result = co_await run_forwarded_request(message);
-    forwarded->completed.notify_all();
-  }
-  if (!*forwarded->result) co_return std::unexpected(forwarded->result->error());
+  CO_ASSIGN_OR_RETURN(const Json result, co_await run_forwarded_request(message));
   pb::RunAdminOperation::Reply reply;
-  reply.set_result_json(serialize_json(**forwarded->result));
+  reply.set_result_json(serialize_json(result));
   co_return reply;
 }
 

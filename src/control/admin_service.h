@@ -1,7 +1,6 @@
 // Runs each admin operation on the appliance that is responsible for it.
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
@@ -16,7 +15,7 @@ namespace tidemark {
 class AdminService {
  public:
   // A handler that returns kWrongNode must have changed nothing; the operation is then routed again. A
-  // repeatable operation is also routed again after kUnavailable, so its handler must recognize the operation id.
+  // repeatable operation is also routed again after kUnavailable, so its handler must consult the CommandLog.
   using Handler = std::function<Task<Result<Json>>(AdminRequest)>;
 
   AdminService(Runtime& runtime, const ApplianceConfig& config, ControlMirror& mirror, Router& router, EventLog& events,
@@ -31,12 +30,6 @@ class AdminService {
   void cancel_operations() { tasks_.cancel_all(); }
 
  private:
-  struct ForwardedRequest {
-    uint64_t request_id = 0;
-    std::optional<Result<Json>> result;
-    Signal completed;
-  };
-
   Task<Result<Json>> route_at_current_revision(const AdminOperation& operation, AdminRequest request);
   Task<Result<Json>> get_revision();
   Task<Result<Json>> route_request(const AdminOperation& operation, AdminRequest request);
@@ -57,7 +50,6 @@ class AdminService {
   Router& router_;
   EventLog& events_;
   std::map<std::string, Handler, std::less<>> handlers_;
-  std::deque<std::shared_ptr<ForwardedRequest>> recent_requests_;
   TaskScope tasks_;
 };
 

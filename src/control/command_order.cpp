@@ -1,16 +1,13 @@
 #include "control/command_order.h"
 
-#include "control/keys.h"
+#include "base/check.h"
 
 namespace tidemark {
 namespace {
 
 Task<Result<int64_t>> read_base_revision(const CommandAttempts& attempts) {
-  const Result<Json> result = co_await attempts.read_revision();
-  if (result) co_return result->value("revision", int64_t{0});
-  // An appliance of version 0.2.0 lacks the operation, and checks no revision.
-  if (result.error().code == ErrorCode::kNotFound) co_return 0;
-  co_return std::unexpected(result.error());
+  CO_ASSIGN_OR_RETURN(const Json result, co_await attempts.read_revision());
+  co_return result.value("revision", int64_t{0});
 }
 
 }  // namespace
@@ -23,12 +20,6 @@ Status check_base_revision(const AdminRequest& request, int64_t revision) {
                     "repeat the command if it is still needed",
                     request.operation, revision, request.base_revision);
 }
-
-Status check_last_command(const AdminRequest& request, const ControlMirror& mirror) {
-  return check_base_revision(request, mirror.get_key_revision(kCommandPrefix + request.get_argument("group")));
-}
-
-Transaction::Write make_command_write(const std::string& group) { return {kCommandPrefix + group, ""}; }
 
 Task<Result<Json>> send_at_current_revision(CommandAttempts attempts) {
   CO_ASSIGN_OR_RETURN(int64_t base_revision, co_await read_base_revision(attempts));

@@ -6,8 +6,8 @@
 
 #include <functional>
 
+#include "base/task.h"
 #include "control/admin_request.h"
-#include "control/control_mirror.h"
 
 namespace tidemark {
 
@@ -15,10 +15,6 @@ inline constexpr const char* kRevisionOperation = "revision.get";
 
 // Fails with kConflict if a key was written at `revision`, after the caller of `request` read its base revision.
 Status check_base_revision(const AdminRequest& request, int64_t revision);
-// The same for the last command of the request's group.
-Status check_last_command(const AdminRequest& request, const ControlMirror& mirror);
-// Returns the write that makes its transaction the last command of `group`.
-Transaction::Write make_command_write(const std::string& group);
 
 struct CommandAttempts {
   std::function<Task<Result<Json>>()> read_revision;  // Runs kRevisionOperation at the command's site.

@@ -5,7 +5,6 @@
 #include "control/command_order.h"
 #include "coordinator/admin_limits.h"
 #include "coordinator/arguments.h"
-#include "coordinator/command_record.h"
 #include "coordinator/disk_space.h"
 #include "coordinator/pins.h"
 #include "coordinator/point_resolver.h"
@@ -101,23 +100,19 @@ void set_bookmark(GroupContext& group, GroupDraft& draft, pb::BookmarkRecord rec
 
 Task<Result<Json>> create_bookmark(GroupContext& group, AdminRequest request) {
   const std::string name = request.get_argument("name");
-  // An earlier attempt of this operation may have finished, or may still be running.
-  const auto find_created_point = [&]() -> std::optional<Point> {
+  if (group.store.get_commands().contains_command(request)) {
     const Bookmark bookmark = group.store.get_bookmark(name);
-    if (!bookmark.exists() || bookmark->operation_id() != request.get_operation_id()) return std::nullopt;
-    return from_proto(bookmark->point());
-  };
-  if (const auto created_point = find_created_point()) co_return describe_bookmark(name, *created_point);
+    if (bookmark.exists()) co_return describe_bookmark(name, from_proto(bookmark->point()));
+    co_return make_error(ErrorCode::kNotFound, "the bookmark that operation_id={} created has been deleted since",
+                         request.operation_id);
+  }
   CO_RETURN_IF_ERROR(check_name_is_available(group, name));
   CO_ASSIGN_OR_RETURN(const Duration hold, parse_duration_argument(request, "hold", Duration::zero()));
   CO_ASSIGN_OR_RETURN(const Duration timeout, parse_duration_argument(request, "timeout", kDefaultBookmarkTimeout));
   CO_ASSIGN_OR_RETURN(const Point captured, co_await capture_point(group, {}, timeout));
   Point point;
   CO_RETURN_IF_ERROR(co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
-    if (const auto created_point = find_created_point()) {
-      point = *created_point;
-      return {};
-    }
+    RETURN_IF_ERROR(draft.commands.add_command(request, CommandKind::kCreation));
     const OfferedPoints& points = group.copies.get_points();
     const Point latest = points.find_latest_point().value_or(captured);
     // A small journal can trim the captured point at once. A later point of its term also holds the writes.
@@ -126,13 +121,9 @@ Task<Result<Json>> create_bookmark(GroupContext& group, AdminRequest request) {
     RETURN_IF_ERROR(check_point_is_offered(group, point.gsn, {}));
     RETURN_IF_ERROR(check_name_is_available(group, name));
     if (hold > Duration::zero()) RETURN_IF_ERROR(check_hold_is_allowed(group, *draft.retention));
-    // It does not count as a command itself, so that concurrent creations do not conflict.
-    RETURN_IF_ERROR(check_last_command(request, group.appliance.mirror));
-    RETURN_IF_ERROR(record_creation(draft, request.get_operation_id()));
     RETURN_IF_ERROR(reserve_bookmark_slot(group, draft));
     pb::BookmarkRecord record;
     record.set_name(name);
-    record.set_operation_id(request.get_operation_id());
     *record.mutable_point() = to_proto(point);
     set_bookmark(group, draft, std::move(record), hold);
     return {};

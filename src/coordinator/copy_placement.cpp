@@ -71,6 +71,8 @@ Task<Status> commit_lost_copy_keys(GroupContext& group, AdminRequest request, st
       }
       return {};
     }));
+    // Each transaction is a command of its own.
+    ++request.operation_id;
     request.base_revision = group.appliance.mirror.get_revision();
   }
   co_return Status{};

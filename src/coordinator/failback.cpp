@@ -233,7 +233,7 @@ Task<Status> begin_failback(GroupContext& group, AdminRequest request) {
       return make_error(ErrorCode::kFailedPrecondition, "group={} is not failed over, so there is nothing to fail back",
                         group.get_name());
     }
-    record_command(draft, request.get_operation_id());
+    record_command(draft, request.operation_id);
     if (draft.spec->has_restore()) {
       reactivate_failback(draft, discards_unsaved_content);
       return {};

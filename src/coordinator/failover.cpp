@@ -394,7 +394,7 @@ Task<Status> begin_failover(GroupContext& group, AdminRequest request, FailoverP
     if (plan.is_planned) RETURN_IF_ERROR(check_source_is_replicating(*draft.spec, "a planned failover"));
     if (draft.state->has_failover()) TIDEMARK_PROBE("coordinator_failover_superseded");
     set_pin(draft.retention.edit_value(), make_pin(kFailoverPin, point, plan.excluded_hosts));
-    record_command(draft, request.get_operation_id());
+    record_command(draft, request.operation_id);
     if (plan.target) draft.state.edit_value().set_is_source_drained(false);
     pb::FailoverIntent& intent = *draft.state.edit_value().mutable_failover() = {};
     intent.set_id(group.runtime.generate_random());

@@ -56,8 +56,10 @@ Task<Status> commit_new_group(ApplianceContext& appliance, const AdminRequest& r
     pb::CoordinatorState state;
     state.set_last_volume_id(last_volume_id);
     Transaction transaction{{{spec_key, 0}}, {make_put(spec_key, spec), make_put(get_state_key(spec.id()), state)}};
-    transaction.writes.push_back(make_command_write(spec.name()));
-    add_marker(transaction, mirror, kVolumeAssignmentKey, appliance.runtime.generate_random());
+    CommandLog commands(mirror, spec.name());
+    CO_RETURN_IF_ERROR(commands.add_command(request, CommandKind::kBarrier));
+    commands.add_to_transaction(transaction, appliance.runtime.generate_random());
+    order_volume_assignment(transaction, mirror);
     Status status = co_await commit_until_decided(appliance.runtime, mirror, std::move(transaction));
     if (!has_error_code(status, ErrorCode::kConflict)) co_return status;
   }
@@ -82,8 +84,8 @@ Status check_group_can_be_deleted(const pb::GroupSpec& spec) {
 
 // The keys that do not fit in one transaction are left to the KeySweeper.
 Transaction build_deletion(const ControlMirror& mirror, const Versioned<pb::GroupSpec>& spec) {
-  const auto marker = mirror.get_value<pb::TransactionMarker>(get_marker_key(spec->id()));
-  Transaction transaction{{spec.get_condition(), marker.get_condition()}, build_tombstone_writes(mirror, *spec)};
+  Transaction transaction{{spec.get_condition(), CommandLog(mirror, spec->name()).get_condition()},
+                          build_tombstone_writes(mirror, *spec)};
   for (const std::string& key :
        {spec.key, kLeaderPrefix + spec->name(), kRetentionPrefix + spec->name(), kCommandPrefix + spec->name()}) {
     transaction.writes.push_back(make_delete(key));
@@ -99,7 +101,7 @@ Task<Status> commit_deletion(ApplianceContext& appliance, const AdminRequest& re
   const auto get_spec = [&] { return appliance.mirror.get_value<pb::GroupSpec>(kGroupPrefix + name); };
   const uint64_t group_id = get_spec()->id();
   for (auto spec = get_spec(); spec.exists() && spec->id() == group_id; spec = get_spec()) {
-    CO_RETURN_IF_ERROR(check_last_command(request, appliance.mirror));
+    CO_RETURN_IF_ERROR(CommandLog(appliance.mirror, name).check_command(request));
     if (!request.has_flag("force")) CO_RETURN_IF_ERROR(check_group_can_be_deleted(*spec));
     Status status =
         co_await commit_until_decided(appliance.runtime, appliance.mirror, build_deletion(appliance.mirror, spec));

@@ -1,6 +1,5 @@
 #include "coordinator/group_store.h"
 
-#include "control/command_order.h"
 #include "control/copy_sets.h"
 
 namespace tidemark::coordinator {
@@ -43,7 +42,7 @@ bool GroupStore::is_leader() const {
   return mirror_.get_value<pb::LeaderRecord>(leadership_.guard.key).revision == leadership_.guard.revision;
 }
 
-Transaction GroupStore::build_transaction(GroupDraft draft) const {
+Transaction GroupStore::build_transaction(GroupDraft draft, uint64_t transaction_id) const {
   Transaction transaction = std::move(draft.other_keys);
   transaction.conditions.push_back(leadership_.guard);
   if (draft.spec.is_edited()) {
@@ -55,23 +54,23 @@ Transaction GroupStore::build_transaction(GroupDraft draft) const {
     draft.state.edit_value().set_elapsed_us(get_elapsed_time().count());
     transaction.writes.push_back(make_put(draft.state.get_key(), *draft.state));
   }
+  if (!transaction.writes.empty() || draft.commands.has_added_barrier())
+    draft.commands.add_to_transaction(transaction, transaction_id);
   return transaction;
 }
 
 Task<Status> GroupStore::commit_change(Change change) {
   const Semaphore::Reservation lock = co_await commit_mutex_.acquire();
-  const std::string marker_key = get_marker_key(leadership_.group_id);
   while (is_leader()) {
     GroupDraft draft = create_draft();
     CO_RETURN_IF_ERROR(change(draft));
-    Transaction transaction = build_transaction(std::move(draft));
+    const uint64_t transaction_id = runtime_.generate_random();
+    Transaction transaction = build_transaction(std::move(draft), transaction_id);
     if (transaction.writes.empty()) co_return Status{};
-    const uint64_t marker_id = runtime_.generate_random();
-    add_marker(transaction, mirror_, marker_key, marker_id);
     Status status = co_await commit_until_decided(runtime_, mirror_, std::move(transaction));
     if (!is_leader()) break;
     if (!has_error_code(status, ErrorCode::kConflict)) co_return status;
-    if (mirror_.get_value<pb::TransactionMarker>(marker_key)->id() == marker_id) {
+    if (get_commands().get_transaction_id() == transaction_id) {
       TIDEMARK_PROBE("coordinator_commit_confirmed_by_marker");
       co_return Status{};
     }
@@ -84,10 +83,9 @@ Task<Status> GroupStore::commit_change_with_timeout(Change change) {
   return limit_control_wait(runtime_, synchronize_and_commit(std::move(change)));
 }
 
-GroupStore::Change GroupStore::order_command(AdminRequest request, Change change) const {
-  return [this, request = std::move(request), change = std::move(change)](GroupDraft& draft) -> Status {
-    RETURN_IF_ERROR(check_last_command(request, mirror_));
-    draft.other_keys.writes.push_back(make_command_write(leadership_.group));
+GroupStore::Change GroupStore::order_command(AdminRequest request, Change change) {
+  return [request = std::move(request), change = std::move(change)](GroupDraft& draft) -> Status {
+    RETURN_IF_ERROR(draft.commands.add_command(request, CommandKind::kBarrier));
     return change(draft);
   };
 }
@@ -103,13 +101,6 @@ Task<Status> commit_until_decided(Runtime& runtime, ControlMirror& mirror, Trans
     if (status || status.error().code == ErrorCode::kConflict || !is_retryable(status.error())) co_return status;
     co_await sleep_for(runtime, kCommitRetryDelay);
   }
-}
-
-void add_marker(Transaction& transaction, const ControlMirror& mirror, const std::string& key, uint64_t id) {
-  pb::TransactionMarker marker;
-  marker.set_id(id);
-  transaction.conditions.push_back(mirror.get_value<pb::TransactionMarker>(key).get_condition());
-  transaction.writes.push_back(make_put(key, marker));
 }
 
 Task<Status> limit_control_wait(Runtime& runtime, Task<Status> task) {

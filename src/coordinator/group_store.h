@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 
+#include "control/command_log.h"
 #include "control/group_election.h"
 #include "coordinator/coordinator.pb.h"
 #include "coordinator/keys.h"
@@ -35,6 +36,7 @@ struct GroupDraft {
   DraftValue<pb::GroupSpec> spec;
   DraftValue<pb::Retention> retention;
   DraftValue<pb::CoordinatorState> state;
+  CommandLog commands;
   Transaction other_keys;
 };
 
@@ -50,6 +52,7 @@ class GroupStore {
   Versioned<pb::GroupSpec> get_spec() const { return mirror_.get_value<pb::GroupSpec>(spec_key_); }
   Versioned<pb::Retention> get_retention() const { return mirror_.get_value<pb::Retention>(retention_key_); }
   Versioned<pb::CoordinatorState> get_state() const { return mirror_.get_value<pb::CoordinatorState>(state_key_); }
+  CommandLog get_commands() const { return {mirror_, leadership_.group}; }
   Versioned<pb::CopySet> get_copy_set(StreamId stream_id) const;
   std::vector<Versioned<pb::ImageRecord>> list_images() const;
   std::vector<Versioned<pb::BookmarkRecord>> list_bookmarks() const;
@@ -57,7 +60,7 @@ class GroupStore {
   // Returns the current value of pb::CoordinatorState::elapsed_us.
   Duration get_elapsed_time() const;
   GroupDraft create_draft() const {
-    return {DraftValue(get_spec()), DraftValue(get_retention()), DraftValue(get_state()), {}};
+    return {DraftValue(get_spec()), DraftValue(get_retention()), DraftValue(get_state()), get_commands(), {}};
   }
 
   // Commits `change` exactly once, under the leadership guard and after the changes that were started earlier. It waits
@@ -67,9 +70,8 @@ class GroupStore {
   // As commit_change, for commands. It returns kUnavailable after kControlTimeout, and first reads etcd, because a
   // change that writes nothing would otherwise succeed on the outdated values of a deposed coordinator.
   Task<Status> commit_change_with_timeout(Change change);
-  // Returns `change` as the effect of `request`: it fails with kConflict after a later command, and makes earlier ones
-  // fail likewise, also if it changes nothing else.
-  Change order_command(AdminRequest request, Change change) const;
+  // Returns `change` as the effect of the barrier command `request`, also if it changes nothing else.
+  static Change order_command(AdminRequest request, Change change);
   Task<Status> commit_command(AdminRequest request, Change change) {
     return commit_change_with_timeout(order_command(std::move(request), std::move(change)));
   }
@@ -77,7 +79,8 @@ class GroupStore {
  private:
   bool is_leader() const;
   Task<Status> synchronize_and_commit(Change change);
-  Transaction build_transaction(GroupDraft draft) const;
+  // It has no writes if `draft` changes nothing.
+  Transaction build_transaction(GroupDraft draft, uint64_t transaction_id) const;
 
   Runtime& runtime_;
   ControlMirror& mirror_;
@@ -92,9 +95,6 @@ class GroupStore {
 // Repeats `transaction` until it succeeds or fails a condition. After kConflict, an earlier attempt may have committed.
 // The transaction must invalidate one of its own conditions.
 Task<Status> commit_until_decided(Runtime& runtime, ControlMirror& mirror, Transaction transaction);
-
-// Makes `transaction` depend on the current value of the pb::TransactionMarker at `key`, and replaces that with `id`.
-void add_marker(Transaction& transaction, const ControlMirror& mirror, const std::string& key, uint64_t id);
 
 // Returns the result of `task`, or kUnavailable after kControlTimeout.
 Task<Status> limit_control_wait(Runtime& runtime, Task<Status> task);

@@ -5,7 +5,6 @@
 #include "control/image_record.h"
 #include "coordinator/admin_limits.h"
 #include "coordinator/arguments.h"
-#include "coordinator/command_record.h"
 #include "coordinator/disk_space.h"
 #include "coordinator/exports.h"
 #include "coordinator/history_withdrawal.h"
@@ -88,7 +87,7 @@ Image get_image(const ApplianceContext& appliance, const std::string& image_id) 
 }
 
 std::string derive_image_id(const GroupContext& group, const AdminRequest& request) {
-  return format_id(request.get_operation_id() ^ group.store.get_group_id());
+  return format_id(request.operation_id ^ group.store.get_group_id());
 }
 
 void put_image(GroupDraft& draft, const pb::ImageRecord& image, Pin pin) {
@@ -109,7 +108,11 @@ Status add_test_image(const GroupContext& group, GroupDraft& draft, const AdminR
     return make_error(ErrorCode::kLimitExceeded, "group={} has reached the limit of {} open images; close one",
                       group.get_name(), kMaximumImageCount);
   }
-  RETURN_IF_ERROR(record_creation(draft, request.get_operation_id()));
+  if (draft.commands.contains_command(request)) {
+    return make_error(ErrorCode::kNotFound, "the image that operation_id={} opened has been closed since",
+                      request.operation_id);
+  }
+  RETURN_IF_ERROR(draft.commands.add_command(request, CommandKind::kCreation));
   put_image(draft, image, std::move(pin));
   return {};
 }

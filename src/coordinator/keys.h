@@ -9,13 +9,11 @@ namespace tidemark::coordinator {
 
 // Every key that starts with this prefix and format_id(group id) belongs to that group.
 inline const std::string kCoordinatorPrefix = "coordinator/";
-// A pb::TransactionMarker. Orders the transactions that assign volumes to groups.
+// Empty. Its revision orders the transactions that assign volumes to groups.
 inline const std::string kVolumeAssignmentKey = "volume_assignment";
 
 // A pb::CoordinatorState.
 inline std::string get_state_key(uint64_t group_id) { return kCoordinatorPrefix + format_id(group_id) + "/state"; }
-// A pb::TransactionMarker.
-inline std::string get_marker_key(uint64_t group_id) { return kCoordinatorPrefix + format_id(group_id) + "/marker"; }
 // A pb::GroupLoad.
 inline std::string get_load_key(uint64_t group_id) { return kCoordinatorPrefix + format_id(group_id) + "/load"; }
 // Followed by a name: a pb::BookmarkRecord.

@@ -108,7 +108,7 @@ Task<Status> begin_rollback(GroupContext& group, AdminRequest request, Point poi
   const uint64_t restore_id = group.runtime.generate_random();
   co_return co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
     RETURN_IF_ERROR(check_rollback_is_possible(*draft.spec));
-    record_command(draft, request.get_operation_id());
+    record_command(draft, request.operation_id);
     if (draft.state->restore().is_suspended()) return replace_lost_target(group, draft, point);
     if (request.has_flag("discard_unreplicated"))
       draft.state.edit_value().mutable_restore()->set_discards_unreplicated(true);

@@ -41,7 +41,7 @@ Task<Status> commit_with_frozen_points(GroupContext& group, GroupStore::Change c
 Task<Status> commit_volume_command(GroupContext& group, AdminRequest request, GroupStore::Change change) {
   return limit_control_wait(
       group.runtime,
-      commit_with_frozen_points(group, group.store.order_command(std::move(request), std::move(change))));
+      commit_with_frozen_points(group, GroupStore::order_command(std::move(request), std::move(change))));
 }
 
 // Returns a GSN at or above every point that is offered, with or without some hosts.
@@ -167,7 +167,7 @@ Task<Result<Json>> add_volumes(GroupContext& group, AdminRequest request) {
     uint32_t last_volume_id = draft.state->last_volume_id();
     RETURN_IF_ERROR(add_streams(group.appliance, selectors, inventories, spec, last_volume_id));
     draft.state.edit_value().set_last_volume_id(last_volume_id);
-    add_marker(draft.other_keys, group.appliance.mirror, kVolumeAssignmentKey, group.runtime.generate_random());
+    order_volume_assignment(draft.other_keys, group.appliance.mirror);
     stream_ids.clear();
     for (int index = first_index; index < spec.streams_size(); ++index) {
       spec.mutable_streams(index)->set_is_joining(true);
@@ -200,7 +200,7 @@ Task<Result<Json>> grow_volume(GroupContext& group, AdminRequest request) {
     return append_size(group, *location.volume, size_bytes);
   };
   GroupDraft discarded_draft = group.store.create_draft();
-  CO_RETURN_IF_ERROR(group.store.order_command(request, change)(discarded_draft));
+  CO_RETURN_IF_ERROR(GroupStore::order_command(request, change)(discarded_draft));
   CO_RETURN_IF_ERROR(co_await reserve_capacity(group, request));
   CO_RETURN_IF_ERROR(co_await commit_volume_command(group, request, change));
   const uint64_t revision = group.store.get_spec()->revision();

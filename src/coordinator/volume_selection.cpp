@@ -171,6 +171,11 @@ Status add_streams(const ApplianceContext& appliance, const std::vector<std::str
   return check_group_size(spec);
 }
 
+void order_volume_assignment(Transaction& transaction, const ControlMirror& mirror) {
+  transaction.conditions.push_back({kVolumeAssignmentKey, mirror.get_key_revision(kVolumeAssignmentKey)});
+  transaction.writes.push_back({kVolumeAssignmentKey, ""});
+}
+
 Json describe_protected_volumes(const pb::GroupSpec& spec, int first_stream_index) {
   Json volumes = Json::array();
   for (int index = first_stream_index; index < spec.streams_size(); ++index) {

@@ -16,9 +16,10 @@ Task<Result<HostInventories>> fetch_inventories(ApplianceContext& appliance, std
 
 // Appends placed streams for the selected volumes to `spec`. A selector is HOST:VOLUME, or HOST for all of its volumes
 // that no group protects. Volume identifiers continue after `last_volume_id`, which is updated. The transaction that
-// stores `spec` must replace the marker at kVolumeAssignmentKey, so that no volume gets into two groups.
+// stores `spec` must pass order_volume_assignment, so that no volume gets into two groups.
 Status add_streams(const ApplianceContext& appliance, const std::vector<std::string>& selectors,
                    const HostInventories& inventories, pb::GroupSpec& spec, uint32_t& last_volume_id);
+void order_volume_assignment(Transaction& transaction, const ControlMirror& mirror);
 
 // Returns the `volumes` field of a result, for the current volumes of the streams from `first_stream_index` on.
 Json describe_protected_volumes(const pb::GroupSpec& spec, int first_stream_index = 0);

@@ -1,8 +1,7 @@
 #include "coordinator/workflow_runner.h"
 
 #include "base/log.h"
-#include "control/command_order.h"
-#include "control/operation_history.h"
+#include "coordinator/command_record.h"
 #include "coordinator/failback.h"
 #include "coordinator/point_resolver.h"
 #include "coordinator/restore_steps.h"
@@ -26,19 +25,15 @@ Task<Result<Json>> resume_workflow(GroupContext& group) {
 WorkflowRunner::WorkflowRunner(GroupContext& group) : group_(group) { tasks_.spawn(resume_pending_workflows()); }
 
 Task<Result<Json>> WorkflowRunner::fail_over(AdminRequest request) {
-  if (has_begun(request)) co_return co_await await_earlier_attempt(request.get_operation_id());
+  if (has_begun(request)) co_return co_await await_earlier_attempt(request.operation_id);
   CO_ASSIGN_OR_RETURN(FailoverPlan plan, co_await plan_failover(group_, request));
-  // A late attempt must not cancel the running workflow.
-  CO_RETURN_IF_ERROR(check_last_command(request, group_.appliance.mirror));
   CO_ASSIGN_OR_RETURN(const bool is_finished, co_await keep_finished_failover(request, plan));
   if (is_finished) {
     Json result = co_await add_served_volumes(group_, Json::object());
     result.update(describe_point(group_.copies.get_points().find_latest_point().value_or(Point{})));
     co_return result;
   }
-  const bool replaces_running_workflow = !plan.is_planned;
-  Result<Json> result =
-      co_await begin_and_await(begin_failover(group_, std::move(request), plan), replaces_running_workflow);
+  Result<Json> result = co_await begin_and_await(replace_workflow(std::move(request), plan));
   if (result) add_resolution_fields(*result, plan.resolution);
   co_return result;
 }
@@ -48,40 +43,49 @@ Task<Result<bool>> WorkflowRunner::keep_finished_failover(AdminRequest request, 
   CO_RETURN_IF_ERROR(check_finished_failover(group_, plan));
   const Semaphore::Reservation lock = co_await start_mutex_.acquire();
   const bool cancels_failback = group_.store.get_spec()->has_restore();
-  if (cancels_failback) cancel_execution();
+  if (cancels_failback) CO_RETURN_IF_ERROR(cancel_execution(request));
   // As a command, it also stops an earlier failback that is still on its way.
   CO_RETURN_IF_ERROR(co_await group_.store.commit_command(request, [&](GroupDraft& draft) -> Status {
     if (!is_failover_finished(group_, plan))
       return make_error(ErrorCode::kConflict, "the cutover of group={} has begun", group_.get_name());
     if (draft.spec->has_restore()) remove_restore(draft);
+    record_command(draft, request.operation_id);
+    record_command_result(draft, describe_point(group_.copies.get_points().find_latest_point().value_or(Point{})));
     return {};
   }));
   if (cancels_failback) group_.record_event("failback_cancelled", "a failover keeps the volumes at the recovery site");
   co_return true;
 }
 
-void WorkflowRunner::cancel_execution() {
-  if (!execution_) return;
+Status WorkflowRunner::cancel_execution(const AdminRequest& failover) {
+  RETURN_IF_ERROR(group_.store.get_commands().check_command(failover));
+  if (!execution_) return {};
   execution_tasks_.cancel_all();
   finish_execution(make_error(ErrorCode::kFailedPrecondition, "a later failover of group={} replaced this operation",
                               group_.get_name()));
+  return {};
+}
+
+Task<Status> WorkflowRunner::replace_workflow(AdminRequest request, FailoverPlan plan) {
+  if (!plan.is_planned) CO_RETURN_IF_ERROR(cancel_execution(request));
+  co_return co_await begin_failover(group_, std::move(request), std::move(plan));
 }
 
 Task<Result<Json>> WorkflowRunner::roll_back(AdminRequest request) {
-  if (has_begun(request)) co_return co_await await_earlier_attempt(request.get_operation_id());
+  if (has_begun(request)) co_return co_await await_earlier_attempt(request.operation_id);
   CO_ASSIGN_OR_RETURN(const ResolvedPoint target, co_await plan_rollback(group_, request));
-  Result<Json> result = co_await begin_and_await(begin_rollback(group_, std::move(request), target.point), false);
+  Result<Json> result = co_await begin_and_await(begin_rollback(group_, std::move(request), target.point));
   if (result) add_resolution_fields(*result, target);
   co_return result;
 }
 
 Task<Result<Json>> WorkflowRunner::fail_back(AdminRequest request) {
-  if (has_begun(request)) co_return co_await await_earlier_attempt(request.get_operation_id());
-  co_return co_await begin_and_await(begin_failback(group_, std::move(request)), false);
+  if (has_begun(request)) co_return co_await await_earlier_attempt(request.operation_id);
+  co_return co_await begin_and_await(begin_failback(group_, std::move(request)));
 }
 
 bool WorkflowRunner::has_begun(const AdminRequest& request) const {
-  return contains_operation(group_.store.get_state()->last_command().operation_ids(), request.get_operation_id());
+  return group_.store.get_commands().contains_command(request);
 }
 
 Task<> WorkflowRunner::wait_for_stale_execution() {
@@ -97,7 +101,7 @@ Task<Result<Json>> WorkflowRunner::await_earlier_attempt(uint64_t operation_id) 
     co_await wait_for_stale_execution();
   }
   const pb::WorkflowCommand command = group_.store.get_state()->last_command();
-  if (!is_newest_operation(command.operation_ids(), operation_id) || (!execution_ && command.result_json().empty())) {
+  if (command.operation_id() != operation_id || (!execution_ && command.result_json().empty())) {
     co_return make_error(
         ErrorCode::kFailedPrecondition,
         "the operation on group={} was cancelled or followed by another; see `group status` and `event list`",
@@ -134,11 +138,10 @@ Task<> WorkflowRunner::resume_pending_workflows() {
   }
 }
 
-Task<Result<Json>> WorkflowRunner::begin_and_await(Task<Status> begin, bool replaces_running_workflow) {
+Task<Result<Json>> WorkflowRunner::begin_and_await(Task<Status> begin) {
   std::shared_ptr<Execution> execution;
   {
     const Semaphore::Reservation lock = co_await start_mutex_.acquire();
-    if (replaces_running_workflow) cancel_execution();
     CO_RETURN_IF_ERROR(co_await std::move(begin));
     co_await wait_for_stale_execution();
     execution = execution_ ? execution_ : start_execution();

@@ -33,8 +33,9 @@ class WorkflowRunner {
   // Returns false unless the recovery site already serves what `plan` would. It then cancels a failback in progress,
   // whose cutover would end the service at the URIs in the result.
   Task<Result<bool>> keep_finished_failover(AdminRequest request, FailoverPlan plan);
-  // Requires start_mutex_.
-  void cancel_execution();
+  // These two require start_mutex_. A late or repeated attempt of a failover cancels nothing, and fails.
+  Status cancel_execution(const AdminRequest& failover);
+  Task<Status> replace_workflow(AdminRequest request, FailoverPlan plan);
   // Starts an execution if an intent has none. Returns false if it cannot, because a command holds start_mutex_.
   bool try_resume_workflow();
   Task<> resume_pending_workflows();
@@ -45,7 +46,7 @@ class WorkflowRunner {
   // Waits for the end of an execution whose intent is gone, because its result may be that of another command.
   Task<> wait_for_stale_execution();
   Task<Result<Json>> await_earlier_attempt(uint64_t operation_id);
-  Task<Result<Json>> begin_and_await(Task<Status> begin, bool replaces_running_workflow);
+  Task<Result<Json>> begin_and_await(Task<Status> begin);
   std::shared_ptr<Execution> start_execution();
   static Task<Result<Json>> await_execution(std::shared_ptr<Execution> execution);
   Task<> run_execution(std::shared_ptr<Execution> execution);

@@ -1,6 +1,6 @@
 #include "source/group_discovery.h"
 
-#include "control/command_order.h"
+#include "control/command_log.h"
 #include "control/tombstones.h"
 #include "protocol/group.pb.h"
 #include "source/source.pb.h"
@@ -44,9 +44,12 @@ std::optional<Transaction> find_next_change(const ControlMirror& mirror, const p
     if (tombstone.exists() || spec->id() == group.id()) continue;
     // A recovery site that has lost its etcd cannot list the previous group of this name as deleted.
     if (spec.exists()) return make_removal_step(mirror, spec);
-    return Transaction{
-        {spec.get_condition(), tombstone.get_condition()},
-        {make_put(spec.key, make_placeholder(group.name(), group.id())), make_command_write(group.name())}};
+    Transaction transaction{{spec.get_condition(), tombstone.get_condition()},
+                            {make_put(spec.key, make_placeholder(group.name(), group.id()))}};
+    CommandLog commands(mirror, group.name());
+    commands.add_barrier();
+    commands.add_to_transaction(transaction, group.id());
+    return transaction;
   }
   return std::nullopt;
 }

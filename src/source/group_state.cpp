@@ -1,6 +1,6 @@
 #include "source/group_state.h"
 
-#include "control/command_order.h"
+#include "control/command_log.h"
 #include "protocol/group_spec.h"
 #include "source/source_keys.h"
 
@@ -37,10 +37,9 @@ Task<Status> SourceGroupState::commit(Transaction transaction) {
 }
 
 Task<Status> SourceGroupState::commit_command(const AdminRequest& request, Transaction transaction) {
-  CO_RETURN_IF_ERROR(check_last_command(request, context.mirror));
-  const Transaction::Write write = make_command_write(leadership.group);
-  transaction.conditions.push_back({write.key, context.mirror.get_key_revision(write.key)});
-  transaction.writes.push_back(write);
+  CommandLog commands(context.mirror, leadership.group);
+  CO_RETURN_IF_ERROR(commands.add_command(request, CommandKind::kBarrier));
+  commands.add_to_transaction(transaction, context.runtime.generate_random());
   co_return co_await commit(std::move(transaction));
 }
 

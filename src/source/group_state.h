@@ -35,7 +35,7 @@ class SourceGroupState {
 
   // Commits only while this coordinator leads the group.
   Task<Status> commit(Transaction transaction);
-  // As commit, for the effect of `request`; see control/command_order.h.
+  // As commit, for the effect of `request`; see control/command_log.h.
   Task<Status> commit_command(const AdminRequest& request, Transaction transaction);
 
   // Evaluates `predicate` after each change of the reports or of the mirror. Returns false if `timeout` elapses first.

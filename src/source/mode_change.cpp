@@ -2,8 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "control/command_log.h"
 #include "control/group_status.h"
-#include "control/operation_history.h"
 #include "protocol/group_spec.h"
 #include "protocol/sync_mode.h"
 
@@ -74,7 +74,7 @@ Task<Status> commit_mode(SourceGroupState& state, std::optional<uint64_t> operat
                          pb::Mode mode, Hosts stopped_hosts = {}) {
   const auto lock = co_await state.ordering_mutex.acquire();
   const auto stored = state.get_ordering();
-  if (operation_id && !is_newest_operation(stored->mode_operation_ids(), *operation_id)) {
+  if (operation_id && stored->mode_operation_id() != *operation_id) {
     co_return make_replacement_error();
   }
   if (stored->mode_revision() != expected_revision) {
@@ -92,13 +92,14 @@ Task<Status> commit_mode(SourceGroupState& state, std::optional<uint64_t> operat
 
 // A request that is repeated after a coordinator change must not undo a later one.
 Task<Status> register_operation(SourceGroupState& state, const AdminRequest& request) {
-  const uint64_t operation_id = request.get_operation_id();
+  const uint64_t operation_id = request.operation_id;
   const auto lock = co_await state.ordering_mutex.acquire();
   const auto stored = state.get_ordering();
-  if (is_newest_operation(stored->mode_operation_ids(), operation_id)) co_return Status();
-  if (contains_operation(stored->mode_operation_ids(), operation_id)) co_return make_replacement_error();
+  if (CommandLog(state.context.mirror, state.leadership.group).contains_command(request)) {
+    co_return stored->mode_operation_id() == operation_id ? Status() : make_replacement_error();
+  }
   pb::OrderingRecord ordering = *stored;
-  add_operation(*ordering.mutable_mode_operation_ids(), operation_id);
+  ordering.set_mode_operation_id(operation_id);
   co_return co_await state.commit_command(request, {{stored.get_condition()}, {make_put(stored.key, ordering)}});
 }
 
@@ -170,8 +171,8 @@ Task<Status> change_mode(SourceGroupState& state, AdminRequest request) {
     }
   }
   CO_RETURN_IF_ERROR(co_await register_operation(state, request));
-  if (mode == "sync") co_return co_await enter_sync_mode(state, request.get_operation_id(), timeout);
-  co_return co_await leave_sync_mode(state, request.get_operation_id(), stopped_hosts);
+  if (mode == "sync") co_return co_await enter_sync_mode(state, request.operation_id, timeout);
+  co_return co_await leave_sync_mode(state, request.operation_id, stopped_hosts);
 }
 
 Task<> complete_mode_changes(SourceGroupState& state) {

@@ -80,7 +80,7 @@ Task<> send_rollback_attempt(Deployment& deployment, uint64_t operation_id) {
 Task<> repeat_rollback_attempts(Simulation& simulation) {
   Deployment& deployment = simulation.deployment;
   while (deployment.get_spec().restore().phase() != pb::Restore::PHASE_OVERWRITE) co_await simulation.sleep(1ms);
-  const uint64_t operation_id = *deployment.get_coordinator_state().last_command().operation_ids().rbegin();
+  const uint64_t operation_id = deployment.get_coordinator_state().last_command().operation_id();
   TaskScope attempts;
   while (deployment.get_spec().generation() == 0) {
     attempts.spawn(send_rollback_attempt(deployment, operation_id));

@@ -154,8 +154,8 @@ TEST_F(GroupElectionTest, ReplacedLeaderAnswersNoReadAndFlagsItsStatus) {
   world.network.block_traffic("*", old_leader->context.config.name);
   world.scheduler.run_for(2s);
   ASSERT_EQ(list_leaders().size(), 2);
-  EXPECT_TRUE(has_error_code(list_images(), ErrorCode::kUnavailable));
-  EXPECT_TRUE(execute_status(*old_leader).value().at("warnings").dump().contains(kUnconfirmedCoordinatorText));
+  EXPECT_TRUE(has_error_code(list_images(), ErrorCode::kWrongNode));
+  EXPECT_TRUE(execute_status(*old_leader).value().value(kUnconfirmedCoordinatorField, false));
 }
 
 TEST_F(GroupElectionTest, MovesOffADrainingAppliance) {
