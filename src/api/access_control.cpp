@@ -91,6 +91,15 @@ Status check_role(const PeerIdentity& identity, Role required_role) {
                     required_role == Role::kAdmin ? "admin" : "viewer or admin");
 }
 
+Status check_operation(const PeerIdentity& identity, const AdminOperation& operation, const std::string& group) {
+  if (identity.role != Role::kAttacher)
+    return check_role(identity, operation.is_read_only() ? Role::kViewer : Role::kAdmin);
+  const bool lists_exports = operation.name == "group.status" || operation.name == "image.list";
+  if (operation.name == "appliance.list" || (lists_exports && identity.groups.contains(group))) return {};
+  return make_error(ErrorCode::kPermissionDenied, "\"{}\" has the attacher role, and may only attach groups={}",
+                    identity.name, fmt::join(identity.groups, ","));
+}
+
 Status check_request_origin(const HttpRequest& request) {
   // Browsers send Origin with every request other than GET. Programs, which have a certificate, need not.
   const bool is_from_program = request.peer && !request.headers.contains("origin");

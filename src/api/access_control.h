@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "control/admin_operations.h"
 #include "io/http_message.h"
 #include "io/runtime.h"
 
@@ -50,6 +51,9 @@ class AccessControl {
 
 // Only administrators and viewers have access. `required_role` is kAdmin or kViewer.
 Status check_role(const PeerIdentity& identity, Role required_role);
+
+// Checks that `identity` may run `operation`. `group` is its argument of that name, or empty.
+Status check_operation(const PeerIdentity& identity, const AdminOperation& operation, const std::string& group);
 
 // Refuses a request other than GET that a browser may have sent for another site (cross-site request forgery).
 Status check_request_origin(const HttpRequest& request);

@@ -97,6 +97,7 @@ Task<HttpResponse> ApiServer::route_request(HttpRequest request) {
                             "present an admin or viewer certificate, or open a link from `tidemark dashboard`"},
                            401);
   }
+  if (identity->role == Role::kAttacher) co_return co_await serve_operation(std::move(request), *target, *identity);
   for (const Status& status : {check_role(*identity, Role::kViewer), check_request_origin(request)}) {
     if (!status) co_return refuse_caller(*identity, *target, status.error());
   }
@@ -129,10 +130,12 @@ Task<HttpResponse> ApiServer::serve_operation(HttpRequest request, RequestTarget
   const auto match = std::ranges::find(candidates, request.method, &AdminOperation::http_method);
   if (match == candidates.end()) co_return refuse_method(request, candidates);
   const AdminOperation& operation = **match;
-  if (const Status status = check_role(identity, request.method == "GET" ? Role::kViewer : Role::kAdmin); !status) {
+  Result<Json> arguments = decode_admin_arguments(operation, target, request.body);
+  const Json group = arguments ? arguments->value("group", Json()) : Json();
+  if (const Status status = check_operation(identity, operation, group.is_string() ? group.get<std::string>() : "");
+      !status) {
     co_return refuse_caller(identity, target, status.error());
   }
-  Result<Json> arguments = decode_admin_arguments(operation, target, request.body);
   if (!arguments) co_return encode_result(arguments);
   const Result<int64_t> base_revision = decode_base_revision(request);
   if (!base_revision) co_return encode_result(std::unexpected(base_revision.error()));

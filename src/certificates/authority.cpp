@@ -122,6 +122,21 @@ Result<Fields> create_leaf_extensions(const CertificateRequest& request) {
   return extensions;
 }
 
+Result<Fields> create_leaf_subject(const CertificateRequest& request) {
+  if (request.groups.empty() == (request.role == "attacher")) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the attacher role needs at least one group, and no other role takes one; got role={} group_count={}",
+        request.role, request.groups.size());
+  }
+  Fields subject = {{NID_organizationalUnitName, request.role}, {NID_commonName, request.name}};
+  for (const std::string& group : request.groups) {
+    RETURN_IF_ERROR(validate_name("group", group));
+    subject.emplace_back(NID_organizationName, group);
+  }
+  return subject;
+}
+
 }  // namespace
 
 Result<std::string> create_authority(const std::string& directory, Duration validity) {
@@ -163,7 +178,7 @@ Result<TlsFiles> issue_certificate(const std::string& authority_directory, const
   const char* issuer_name = has_etcd_access ? kEtcdAuthorityName : kAuthorityName;
   ASSIGN_OR_RETURN(const Credentials authority,
                    read_credentials(get_certificate_paths(authority_directory, issuer_name)));
-  const Fields subject = {{NID_organizationalUnitName, request.role}, {NID_commonName, request.name}};
+  ASSIGN_OR_RETURN(const Fields subject, create_leaf_subject(request));
   ASSIGN_OR_RETURN(const Credentials credentials,
                    create_credentials(subject, extensions, request.validity, &authority));
   TlsFiles paths = get_certificate_paths(output_directory, request.name);

@@ -14,8 +14,8 @@
 namespace tidemark {
 
 // The values of a certificate's OU. Tidemark itself refuses "etcd" certificates.
-inline constexpr std::array<std::string_view, 5> kCertificateRoles = {"splitter", "appliance", "admin", "viewer",
-                                                                      "etcd"};
+inline constexpr std::array<std::string_view, 6> kCertificateRoles = {"splitter", "appliance", "admin",
+                                                                      "viewer",   "attacher",  "etcd"};
 
 inline constexpr const char* kAuthorityName = "authority";
 
@@ -31,6 +31,7 @@ struct CertificateRequest {
   std::string name;                // The CN, and the stem of the file names.
   std::vector<std::string> hosts;  // The IP addresses and DNS names at which clients reach the holder.
   Duration validity = kDefaultCertificateValidity;
+  std::vector<std::string> groups;  // Required for the attacher role, and refused for the others.
 };
 
 // Writes authority.{crt,key} and etcd-authority.{crt,key} into `directory`, which is created if it is missing. Returns

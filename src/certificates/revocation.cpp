@@ -23,6 +23,15 @@ RevocationList create_empty_list(const X509* authority) {
   return is_complete ? std::move(list) : nullptr;
 }
 
+// All authorities have the same name. Without the identifier, a node that trusts two of them during a rotation would
+// check the other's certificates against this list, and refuse them all for its signature.
+bool set_authority_key_identifier(X509_CRL* list, X509* authority) {
+  const std::unique_ptr<AUTHORITY_KEYID, Deleter<AUTHORITY_KEYID_free>> identifier(AUTHORITY_KEYID_new());
+  if (!identifier) return false;
+  identifier->keyid = ASN1_OCTET_STRING_dup(X509_get0_subject_key_id(authority));
+  return X509_CRL_add1_ext_i2d(list, NID_authority_key_identifier, identifier.get(), 0, X509V3_ADD_REPLACE) == 1;
+}
+
 bool add_entry(X509_CRL* list, X509* certificate) {
   if (X509_CRL_get0_by_cert(list, nullptr, certificate) != 0) return true;
   std::unique_ptr<X509_REVOKED, Deleter<X509_REVOKED_free>> entry(X509_REVOKED_new());
@@ -39,10 +48,11 @@ Result<std::string> revoke_certificate(const std::string& authority_directory, c
   ASSIGN_OR_RETURN(const Credentials authority, read_credentials(paths));
   ASSIGN_OR_RETURN(const Certificate certificate, read_certificate(certificate_path));
   if (X509_verify(certificate.get(), authority.key.get()) != 1 || X509_check_ca(certificate.get()) != 0) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "path={} is not a splitter, admin or viewer certificate of {}; only a new authority invalidates "
-                      "an appliance or etcd certificate",
-                      certificate_path, paths.certificate_path);
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "path={} is not a splitter, admin, viewer or attacher certificate of {}; only a new authority invalidates "
+        "an appliance or etcd certificate",
+        certificate_path, paths.certificate_path);
   }
   // Concurrent calls must not lose an entry. The key file is never replaced, so it can carry the lock.
   ASSIGN_OR_RETURN(const FileDescriptor lock, lock_file(paths.key_path));
@@ -52,6 +62,7 @@ Result<std::string> revoke_certificate(const std::string& authority_directory, c
           ? RevocationList(PEM_read_bio_X509_CRL(open_pem_text(text).get(), nullptr, nullptr, nullptr))
           : create_empty_list(authority.certificate.get());
   if (!list || !add_entry(list.get(), certificate.get()) ||
+      !set_authority_key_identifier(list.get(), authority.certificate.get()) ||
       X509_CRL_sign(list.get(), authority.key.get(), EVP_sha256()) <= 0) {
     return make_openssl_error("update the revocation list in path=" + paths.certificate_path);
   }

@@ -31,7 +31,8 @@ Result<Output> run_issue(const Arguments& arguments) {
   const CertificateRequest request{.role = arguments.get_text("ROLE"),
                                    .name = arguments.get_text("NAME"),
                                    .hosts = arguments.get_list("--host"),
-                                   .validity = arguments.get_duration("--validity")};
+                                   .validity = arguments.get_duration("--validity"),
+                                   .groups = arguments.get_list("--group")};
   if (request.hosts.empty() && (request.role == "appliance" || request.role == "etcd")) {
     return make_error(ErrorCode::kInvalidArgument, "the {} role needs --host, because clients verify the server's name",
                       request.role);
@@ -66,7 +67,8 @@ void add_certificate_commands(CommandList& commands) {
        .summary = "Issue or renew the certificate of a node or a person",
        .description = "Writes NAME.crt, NAME.key and authority.crt (for etcd, also etcd-authority.crt), replacing "
                       "earlier ones. A running daemon loads them "
-                      "on SIGHUP. An admin can do everything, and a viewer can only read.",
+                      "on SIGHUP. An admin can do everything, a viewer can only read the status, and an attacher can "
+                      "only attach its groups' volumes at the recovery site.",
        .parameters = {{.name = "ROLE",
                        .description = "What the holder may do",
                        .choices = {kCertificateRoles.begin(), kCertificateRoles.end()},
@@ -81,13 +83,19 @@ void add_certificate_commands(CommandList& commands) {
                        .description = "A DNS name or IP address at which clients reach the holder",
                        .value_name = "HOST",
                        .is_repeated = true},
+                      {.name = "--group",
+                       .type = ValueType::kName,
+                       .description = "A group whose failed-over volumes and test images an attacher may open",
+                       .value_name = "GROUP",
+                       .is_repeated = true},
                       create_validity_parameter(kDefaultCertificateValidity)},
        .examples = {"tidemark certificate issue splitter db1 --authority-dir authority --output-dir db1",
+                    "tidemark certificate issue attacher standby1 --group db --authority-dir authority",
                     "tidemark certificate issue appliance recovery0 --host dr0.example.com --authority-dir authority"},
        .run = run_issue});
   commands.push_back(
       {.name = "certificate revoke",
-       .summary = "Revoke the certificate of a person or a splitter",
+       .summary = "Revoke the certificate of a person, a splitter or an attacher",
        .description = "Adds it to the revocation list in the authority's authority.crt. Copy that file to every node "
                       "and send SIGHUP, after which new connections are refused. Restart the appliances one at a time "
                       "to end open connections and dashboard sessions.",

@@ -79,6 +79,7 @@ Json describe_appliance(const ApplianceContext& context, const pb::ApplianceReco
           {"site", get_site_name(context.config.site)},
           {"address", record.address()},
           {"api_address", record.api_address()},
+          {"nbd_address", record.nbd_address()},
           {"alive", context.membership.is_alive(record.name())},
           {"draining", record.is_draining()},
           {"group_count",

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "base/buffer.h"
@@ -12,13 +13,14 @@
 
 namespace tidemark {
 
-// A certificate names its role in the subject's OU ("splitter", "appliance", "admin" or "viewer") and its holder in the
-// CN.
-enum class Role : uint8_t { kSplitter, kAppliance, kAdmin, kViewer };
+// A certificate names its role in the subject's OU (see get_role_name), its holder in the CN, and each of an
+// attacher's groups in an O.
+enum class Role : uint8_t { kSplitter, kAppliance, kAdmin, kViewer, kAttacher };
 
 struct PeerIdentity {
   Role role = Role::kViewer;
   std::string name;
+  std::set<std::string> groups;  // Those whose exports an attacher may open.
 };
 
 // Chosen by the connecting side and applied at both ends.

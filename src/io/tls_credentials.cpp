@@ -11,19 +11,21 @@
 namespace tidemark {
 namespace {
 
-constexpr std::array kRoles = {Role::kSplitter, Role::kAppliance, Role::kAdmin, Role::kViewer};
+constexpr std::array kRoles = {Role::kSplitter, Role::kAppliance, Role::kAdmin, Role::kViewer, Role::kAttacher};
 
-// Returns nullopt unless the subject has exactly one such field.
-std::optional<std::string> read_subject_field(const X509& certificate, int field_id) {
+// Returns nothing if a value is malformed.
+std::vector<std::string> read_subject_fields(const X509& certificate, int field_id) {
   const X509_NAME* subject = X509_get_subject_name(&certificate);
-  const int index = X509_NAME_get_index_by_NID(subject, field_id, -1);
-  if (index < 0 || X509_NAME_get_index_by_NID(subject, field_id, index) >= 0) return std::nullopt;
-  unsigned char* text = nullptr;
-  const int length = ASN1_STRING_to_UTF8(&text, X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index)));
-  if (length < 0) return std::nullopt;
-  std::string value(text, text + length);
-  OPENSSL_free(text);
-  return value;
+  std::vector<std::string> values;
+  for (int index = X509_NAME_get_index_by_NID(subject, field_id, -1); index >= 0;
+       index = X509_NAME_get_index_by_NID(subject, field_id, index)) {
+    unsigned char* text = nullptr;
+    const int length = ASN1_STRING_to_UTF8(&text, X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index)));
+    if (length < 0) return {};
+    values.emplace_back(text, text + length);
+    OPENSSL_free(text);
+  }
+  return values;
 }
 
 WallTime read_expiry_time(const X509* certificate) {
@@ -86,18 +88,23 @@ std::string_view get_role_name(Role role) {
       return "admin";
     case Role::kViewer:
       return "viewer";
+    case Role::kAttacher:
+      return "attacher";
   }
   std::unreachable();
 }
 
 Result<PeerIdentity> read_certificate_identity(const X509& certificate) {
-  const std::optional<std::string> name = read_subject_field(certificate, NID_commonName);
-  const std::optional<std::string> unit = read_subject_field(certificate, NID_organizationalUnitName);
+  const std::vector<std::string> names = read_subject_fields(certificate, NID_commonName);
+  const std::vector<std::string> units = read_subject_fields(certificate, NID_organizationalUnitName);
+  const std::vector<std::string> groups = read_subject_fields(certificate, NID_organizationName);
   for (const Role role : kRoles) {
-    if (name && unit == get_role_name(role)) return PeerIdentity{.role = role, .name = *name};
+    if (names.size() == 1 && units.size() == 1 && units.front() == get_role_name(role))
+      return PeerIdentity{.role = role, .name = names.front(), .groups = {groups.begin(), groups.end()}};
   }
-  return make_error(ErrorCode::kPermissionDenied,
-                    "the certificate's subject needs one CN and one OU of splitter, appliance, admin or viewer");
+  return make_error(
+      ErrorCode::kPermissionDenied,
+      "the certificate's subject needs one CN and one OU of splitter, appliance, admin, viewer or attacher");
 }
 
 Result<TlsCredentials> TlsCredentials::load(const TlsFiles& files) {

@@ -49,6 +49,8 @@ class ExportCatalog {
   virtual std::vector<std::string> list_exports() = 0;
   // The client sees the message of a refusal.
   virtual Task<Result<std::unique_ptr<BlockDevice>>> open_export(std::string name) = 0;
+  // Returns the group whose attachers may open the export, if any.
+  virtual std::optional<std::string> find_export_group(const std::string& /*name*/) { return std::nullopt; }
 };
 
 }  // namespace tidemark

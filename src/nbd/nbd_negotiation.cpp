@@ -56,6 +56,11 @@ std::string encode_fields(const Fields&... fields) {
   return bytes;
 }
 
+OptionReplyType get_refusal_type(const Error& error) {
+  if (error.code == ErrorCode::kPermissionDenied) return kReplyErrorPolicy;
+  return is_retryable(error) ? kReplyErrorShutdown : kReplyErrorUnknown;
+}
+
 class Negotiation {
  public:
   Negotiation(ClientConnection& connection, ExportCatalog& catalog, uint32_t client_flags, TlsPolicy tls_policy)
@@ -161,8 +166,7 @@ class Negotiation {
 
     Result<OpenExport> opened = co_await open_requested_export(catalog_, name);
     if (!opened) {
-      const bool is_denied = opened.error().code == ErrorCode::kPermissionDenied;
-      co_return add_reply(is_denied ? kReplyErrorPolicy : kReplyErrorUnknown,
+      co_return add_reply(get_refusal_type(opened.error()),
                           truncate_string(opened.error().message, kMaximumStringBytes));
     }
     add_reply(kReplyInfo, encode_fields(Uint16(kInfoExport), describe_export(*opened->device)));

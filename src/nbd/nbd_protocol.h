@@ -56,6 +56,7 @@ enum OptionReplyType : uint32_t {
   kReplyErrorInvalid = 0x80000003,
   kReplyErrorTlsRequired = 0x80000005,
   kReplyErrorUnknown = 0x80000006,
+  kReplyErrorShutdown = 0x80000007,
 };
 
 enum InfoType : uint16_t { kInfoExport = 0, kInfoName = 1, kInfoDescription = 2, kInfoBlockSize = 3 };

@@ -5,6 +5,7 @@
 #include "io/address.h"
 #include "io/stream_server.h"
 #include "io/tls_stream.h"
+#include "nbd/attacher_catalog.h"
 #include "nbd/nbd_transmission.h"
 
 namespace tidemark {
@@ -23,15 +24,15 @@ class UpgradableStream final : public ByteStream {
   Task<Status> write_all(std::span<const ByteSpan> parts) override { return get_stream().write_all(parts); }
   void shut_down() override { get_stream().shut_down(); }
 
-  Task<Status> start_tls(const TlsCredentials& credentials) {
+  Task<Result<PeerIdentity>> start_tls(const TlsCredentials& credentials) {
     tls_stream_.emplace(std::move(socket_));
     // The NBD specification requires TLS 1.2 of every server that has TLS.
     CO_RETURN_IF_ERROR(
         co_await tls_stream_->run_server_handshake(credentials, ClientCertificate::kRequired, TlsVersions::kFrom12));
     CO_ASSIGN_OR_RETURN(const PeerIdentity peer, tls_stream_->get_peer_identity());
-    if (peer.role == Role::kAdmin || peer.role == Role::kAppliance) co_return {};
+    if (peer.role == Role::kAdmin || peer.role == Role::kAppliance || peer.role == Role::kAttacher) co_return peer;
     co_return make_error(ErrorCode::kPermissionDenied,
-                         "NBD requires the admin or appliance role, but name={} has role={}", peer.name,
+                         "NBD requires the attacher, admin or appliance role, but name={} has role={}", peer.name,
                          get_role_name(peer.role));
   }
 
@@ -103,11 +104,14 @@ class SocketNbdServer final : public NbdServer {
                                                   StreamConnection& connection) {
     const StreamServer::EvictionGuard guard(server, stream, context_.limits.negotiation_timeout);
     CO_ASSIGN_OR_RETURN(const uint32_t client_flags, co_await nbd::exchange_greeting(stream));
+    std::optional<AttacherCatalog> attacher_catalog;
     for (TlsPolicy policy = tls_policy_;; policy = TlsPolicy::kEstablished) {
-      CO_ASSIGN_OR_RETURN(auto session,
-                          co_await nbd::negotiate_options(stream, connection, catalog_, client_flags, policy));
+      CO_ASSIGN_OR_RETURN(
+          auto session, co_await nbd::negotiate_options(
+                            stream, connection, attacher_catalog ? *attacher_catalog : catalog_, client_flags, policy));
       if (session) co_return std::move(*session);
-      CO_RETURN_IF_ERROR(co_await stream.start_tls(runtime_.get_credentials()));
+      CO_ASSIGN_OR_RETURN(const PeerIdentity peer, co_await stream.start_tls(runtime_.get_credentials()));
+      if (peer.role == Role::kAttacher) attacher_catalog.emplace(catalog_, peer);
     }
   }
 

@@ -27,7 +27,7 @@ struct NbdServerLimits {
 class NbdServer {
  public:
   // `address` is "unix:PATH" or "HOST:PORT". A non-loopback address requires TLS and a client certificate with the
-  // admin or appliance role. `catalog` must outlive the server.
+  // attacher, admin or appliance role. `catalog` must outlive the server.
   static Result<std::unique_ptr<NbdServer>> start(SystemRuntime& runtime, const std::string& address,
                                                   ExportCatalog& catalog, NbdServerLimits limits = {});
   virtual ~NbdServer() = default;

@@ -78,6 +78,11 @@ std::optional<ExportTarget> RecoveryService::find_target(const std::string& name
   return std::nullopt;
 }
 
+std::optional<std::string> RecoveryService::find_export_group(const std::string& name) {
+  const std::optional<ExportTarget> target = find_target(name);
+  return target ? std::optional(target->group) : std::nullopt;
+}
+
 std::vector<std::string> RecoveryService::list_exports() {
   std::vector<std::string> names;
   for (ExportTarget& target : list_targets("")) names.push_back(std::move(target.name));

@@ -42,7 +42,9 @@ TEST_F(CertificatesTest, CertificateNamesItsRoleAndHolder) {
 
 TEST_F(CertificatesTest, EtcdAuthoritySignsOnlyAppliancesAndEtcd) {
   for (const std::string_view role : kCertificateRoles) {
-    EXPECT_EQ(is_signed_by_etcd_authority({std::string(role), "node"}), role == "appliance" || role == "etcd") << role;
+    CertificateRequest request{std::string(role), "node"};
+    if (role == "attacher") request.groups = {"db"};
+    EXPECT_EQ(is_signed_by_etcd_authority(request), role == "appliance" || role == "etcd") << role;
   }
 }
 
