@@ -36,6 +36,7 @@ foreach(module ${modules})
 endforeach()
 
 # These tests use real sockets with TLS, and control_test also starts etcd.
+target_link_libraries(attach_test PRIVATE tidemark_certificates)
 target_link_libraries(control_test PRIVATE tidemark_cluster)
 target_link_libraries(io_test PRIVATE tidemark_certificates)
 target_link_libraries(nbd_test PRIVATE tidemark_certificates)

@@ -52,9 +52,13 @@ Parameter create_exclude_host_parameter() {
           .is_repeated = true};
 }
 
-Result<std::unique_ptr<AdminClient>> create_admin_client(const Arguments& arguments) {
+Result<ClientConfig> read_client_config(const Arguments& arguments) {
   ASSIGN_OR_RETURN(const std::string path, find_config_path(arguments));
-  ASSIGN_OR_RETURN(const ClientConfig config, load_client_config(path));
+  return load_client_config(path);
+}
+
+Result<std::unique_ptr<AdminClient>> create_admin_client(const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const ClientConfig config, read_client_config(arguments));
   return AdminClient::create(config);
 }
 

@@ -14,6 +14,7 @@ Parameter create_when_parameter(std::string name, const std::string& subject, bo
 Parameter create_exclude_host_parameter();
 
 // Reads the file in --config, in TIDEMARK_CONFIG or at /etc/tidemark/client.toml.
+Result<ClientConfig> read_client_config(const Arguments& arguments);
 Result<std::unique_ptr<AdminClient>> create_admin_client(const Arguments& arguments);
 
 }  // namespace tidemark::cli

@@ -5,6 +5,7 @@
 #include "cli/cluster_commands.h"
 #include "cli/daemon_commands.h"
 #include "cli/deployment_commands.h"
+#include "cli/device_commands.h"
 #include "cli/reference_commands.h"
 
 namespace tidemark::cli {
@@ -14,6 +15,7 @@ void add_all_commands(CommandList& commands) {
   add_group_commands(commands);
   add_recovery_commands(commands);
   add_site_commands(commands);
+  add_device_commands(commands);
   add_daemon_commands(commands);
   add_deployment_commands(commands);
   add_certificate_commands(commands);

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "cli/configuration_check.h"
 #include "cli/daemons.h"
+#include "cli/system_service.h"
 #include "config/config_file.h"
 #include "io/thread_priority.h"
 
@@ -23,6 +24,7 @@ Result<Output> run_splitter(const Arguments& arguments) {
   if (arguments.is_given("--check")) return check_splitter_configuration(*runtime, config);
   log_invalid_certificate(*runtime, config.tls);
   configure_foreground_thread();
+  configure_io_flusher();
   RETURN_IF_ERROR(runtime->run_until_complete(serve_splitter(*runtime, config, config_path)));
   spdlog::info("splitter_stopped name={}", config.name);
   return Output();

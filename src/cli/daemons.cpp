@@ -5,6 +5,7 @@
 #include "api/api_server.h"
 #include "appliance/appliance.h"
 #include "base/log.h"
+#include "cli/system_service.h"
 #include "config/config_file.h"
 #include "control/etcd_store.h"
 #include "io/http_server.h"
@@ -82,6 +83,7 @@ Task<Status> serve_splitter(SystemRuntime& runtime, SplitterConfig config, std::
     on_reload = [&, mutex = std::make_shared<Semaphore>()] {
       reloads.spawn(reload_volumes(*splitter, config_path, mutex));
     };
+    notify_readiness();
     spdlog::info("splitter_started name={} nbd_address={:?} version={}", config.name, config.nbd_address,
                  TIDEMARK_VERSION);
     co_await runtime.wait_for_termination_signal();
@@ -111,6 +113,7 @@ Task<Status> serve_appliance(SystemRuntime& runtime, ApplianceConfig config) {
   ApiServer api(runtime, config.name, config.site, create_api_backend(appliance->get_context()));
   CO_ASSIGN_OR_RETURN(const auto http_server, start_http_server(runtime, config.api_address,
                                                                 std::bind_front(&ApiServer::handle_request, &api)));
+  notify_readiness();
   spdlog::info("appliance_started name={} site={} api_address={} version={}", config.name, get_site_name(config.site),
                config.api_address, TIDEMARK_VERSION);
   co_await runtime.wait_for_termination_signal();

@@ -9,8 +9,8 @@
 #include <string>
 #include <vector>
 
-#include "cluster/json_file.h"
 #include "config/node_config.h"
+#include "io/json_file.h"
 
 namespace tidemark::cluster {
 

@@ -5,9 +5,9 @@
 #pragma once
 
 #include "base/time.h"
-#include "cluster/json_file.h"
 #include "cluster/link_shaper.h"
 #include "cluster/process.h"
+#include "io/json_file.h"
 
 namespace tidemark::cluster {
 

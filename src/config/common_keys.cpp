@@ -1,5 +1,7 @@
 #include "config/common_keys.h"
 
+#include "config/backing_device.h"
+
 namespace tidemark {
 namespace {
 
@@ -36,6 +38,11 @@ void read_volumes(TableReader& reader, std::vector<VolumeConfig>& volumes) {
     VolumeConfig& volume = volumes.emplace_back();
     table.read_text("name", volume.name, kRequired, make_name_converter("volume"));
     table.read_path("path", volume.path, kRequired);
+    if (is_file_system_link(volume.path)) {
+      table.add_error("path",
+                      "this link also matches the attached device; use a link in /dev/disk/by-id, "
+                      "/dev/disk/by-partuuid or /dev/mapper");
+    }
     std::error_code error;
     const bool is_block_device = std::filesystem::is_block_file(volume.path, error);
     table.read_path("state_path", volume.state_path, is_block_device ? kRequired : kOptional);

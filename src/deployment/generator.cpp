@@ -39,6 +39,11 @@ printf '[Service]\nReadWritePaths="%s"\n' "$data_directory" >/etc/systemd/system
 systemctl enable --now tidemark-appliance
 )sh";
 
+// The udev rules give the backing devices in splitter.toml to the splitter.
+constexpr std::string_view kInstallHost = R"sh({}udevadm trigger --settle --subsystem-match=block
+systemctl enable --now tidemark-splitter tidemark-attach
+)sh";
+
 std::string quote_for_shell(const std::string& text) {
   return "'" + boost::replace_all_copy(text, "'", R"('\'')") + "'";
 }
@@ -57,7 +62,8 @@ class OutputDirectory {
   std::string read_file(const Path& name) const { return read_text_file(path_ / name).value_or(""); }
 
   Status ensure_certificate(const Path& authority_directory, const CertificateRequest& request, const Path& name) {
-    const std::string subject = fmt::format("{} {} {}\n", request.role, request.name, fmt::join(request.hosts, " "));
+    const std::string subject = fmt::format("{} {} {}{}\n", request.role, request.name, fmt::join(request.hosts, " "),
+                                            fmt::join(request.groups, " "));
     if (read_file(name / "subject") == subject) return {};
     RETURN_IF_ERROR(issue_certificate(authority_directory, request, path_ / name));
     return write_file(name / "subject", subject);
@@ -83,6 +89,7 @@ class Generator {
     RETURN_IF_ERROR(ensure_authority());
     for (const Appliance& appliance : inventory_.appliances) RETURN_IF_ERROR(write_appliance(appliance));
     for (const Host& host : inventory_.hosts) RETURN_IF_ERROR(write_host(host));
+    for (const Attacher& attacher : inventory_.attachers) RETURN_IF_ERROR(write_attacher(attacher));
     for (const std::string& name : inventory_.admins) RETURN_IF_ERROR(write_person("admin", name));
     for (const std::string& name : inventory_.viewers) RETURN_IF_ERROR(write_person("viewer", name));
     return report_;
@@ -182,20 +189,33 @@ class Generator {
                                 .volumes = host.volumes,
                                 .buffer_bytes = host.buffer_bytes};
     RETURN_IF_ERROR(directory.write_file("splitter.toml", format_splitter_config(config)));
-    RETURN_IF_ERROR(directory.write_file(
-        "install.sh", fmt::format("{}systemctl enable --now tidemark-splitter\n", kInstallPreamble)));
+    RETURN_IF_ERROR(directory.write_file("install.sh", fmt::format(kInstallHost, kInstallPreamble)));
+    directory.add_to_report(report_);
+    return {};
+  }
+
+  Status write_client_files(const CertificateRequest& request, OutputDirectory& directory) const {
+    RETURN_IF_ERROR(directory.ensure_certificate(authority_directory_, request, "tls"));
+    const ClientConfig config{
+        .source_endpoints = inventory_.list_endpoints(Site::kSource, &Appliance::address, kApiPort),
+        .recovery_endpoints = inventory_.list_endpoints(Site::kRecovery, &Appliance::address, kApiPort),
+        .tls = get_certificate_paths("tls", request.name)};
+    return directory.write_file("client.toml", format_client_config(config));
+  }
+
+  Status write_attacher(const Attacher& attacher) {
+    OutputDirectory directory(get_machine_directory(attacher.name));
+    RETURN_IF_ERROR(
+        write_client_files({.role = "attacher", .name = attacher.name, .groups = attacher.groups}, directory));
+    RETURN_IF_ERROR(directory.write_file("install.sh",
+                                         fmt::format("{}systemctl enable --now tidemark-attach\n", kInstallPreamble)));
     directory.add_to_report(report_);
     return {};
   }
 
   Status write_person(const std::string& role, const std::string& name) {
     OutputDirectory directory(root_ / "people" / name);
-    RETURN_IF_ERROR(directory.ensure_certificate(authority_directory_, {.role = role, .name = name}, "tls"));
-    const ClientConfig config{
-        .source_endpoints = inventory_.list_endpoints(Site::kSource, &Appliance::address, kApiPort),
-        .recovery_endpoints = inventory_.list_endpoints(Site::kRecovery, &Appliance::address, kApiPort),
-        .tls = get_certificate_paths("tls", name)};
-    RETURN_IF_ERROR(directory.write_file("client.toml", format_client_config(config)));
+    RETURN_IF_ERROR(write_client_files({.role = role, .name = name}, directory));
     directory.add_to_report(report_);
     return {};
   }

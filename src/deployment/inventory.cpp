@@ -58,6 +58,11 @@ void read_inventory(TableReader& reader, Inventory& inventory) {
   });
   reader.read_table_array("host",
                           [&](TableReader& table) { read_host(table, convert_name, inventory.hosts.emplace_back()); });
+  reader.read_table_array("attacher", [&](TableReader& table) {
+    Attacher& attacher = inventory.attachers.emplace_back();
+    table.read_text("name", attacher.name, kRequired, convert_name);
+    table.read_list("groups", attacher.groups, kRequired, make_name_converter("group"));
+  });
   for (const Site site : {Site::kSource, Site::kRecovery}) {
     if (inventory.list_etcd_members(site).empty()) {
       reader.add_error("appliance", fmt::format("site={} has no appliance with etcd = true", get_site_name(site)));

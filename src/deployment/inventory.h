@@ -22,6 +22,12 @@ struct Host {
   uint64_t buffer_bytes = SplitterConfig().buffer_bytes;
 };
 
+// A machine that attaches failed-over volumes and test images.
+struct Attacher {
+  std::string name;
+  std::vector<std::string> groups;
+};
+
 struct Inventory {
   // Returns ADDRESS:PORT for each appliance of `site`, from the given one of its addresses.
   std::vector<std::string> list_endpoints(Site site, std::string Appliance::* address, uint16_t port) const;
@@ -29,6 +35,7 @@ struct Inventory {
 
   std::vector<Appliance> appliances;
   std::vector<Host> hosts;
+  std::vector<Attacher> attachers;
   std::vector<std::string> admins;
   std::vector<std::string> viewers;
 };

@@ -165,13 +165,25 @@ void remove_stale_socket(const asio::local::stream_protocol::endpoint& endpoint)
   }
 }
 
-Result<FileDescriptor> bind_unix_socket(const std::string& path) {
+Result<asio::local::stream_protocol::endpoint> create_unix_endpoint(const std::string& path) {
   constexpr size_t kMaximumPathBytes = sizeof(sockaddr_un::sun_path) - 1;
   if (path.empty() || path.size() > kMaximumPathBytes) {
     return make_error(ErrorCode::kInvalidArgument, "Unix socket path=\"{}\" must have 1 to {} bytes", path,
                       kMaximumPathBytes);
   }
-  const asio::local::stream_protocol::endpoint endpoint(path);
+  return asio::local::stream_protocol::endpoint(path);
+}
+
+// It never waits: a full backlog is an error.
+Result<FileDescriptor> connect_unix_socket(const std::string& path) {
+  ASSIGN_OR_RETURN(const auto endpoint, create_unix_endpoint(path));
+  FileDescriptor descriptor(socket(AF_UNIX, SOCK_STREAM | kSocketFlags, 0));
+  if (descriptor.is_valid() && connect(descriptor.get(), endpoint.data(), endpoint.size()) == 0) return descriptor;
+  return make_socket_error("connect to", path, errno);
+}
+
+Result<FileDescriptor> bind_unix_socket(const std::string& path) {
+  ASSIGN_OR_RETURN(const auto endpoint, create_unix_endpoint(path));
   remove_stale_socket(endpoint);
   FileDescriptor descriptor(socket(AF_UNIX, SOCK_STREAM | kSocketFlags, 0));
   // Nobody can connect before listen, so the initial mode is harmless.
@@ -185,6 +197,10 @@ Result<FileDescriptor> bind_unix_socket(const std::string& path) {
 }  // namespace
 
 Task<Result<std::unique_ptr<Socket>>> Socket::connect(EventLoop& loop, std::string address) {
+  if (const std::optional<std::string> path = get_unix_socket_path(address)) {
+    CO_ASSIGN_OR_RETURN(FileDescriptor descriptor, connect_unix_socket(*path));
+    co_return std::make_unique<Socket>(loop, std::move(descriptor), address);
+  }
   CO_ASSIGN_OR_RETURN(const auto endpoints, co_await resolve_address(loop, address));
   Error last_error;
   for (const tcp::endpoint& endpoint : endpoints) {
@@ -273,6 +289,8 @@ Status Socket::set_congestion_control(std::string_view algorithm) {
 void Socket::move_to_loop(EventLoop& loop) {
   descriptor_ = std::make_unique<PolledDescriptor>(loop, descriptor_->release());
 }
+
+FileDescriptor Socket::release_descriptor() { return descriptor_->release(); }
 
 std::unexpected<Error> Socket::make_connection_error(int error_number) const {
   return make_error(ErrorCode::kUnavailable, "connection with peer={} failed: {}", peer_address_,

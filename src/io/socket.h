@@ -18,7 +18,7 @@ class PolledDescriptor;
 // TCP sockets have TCP_NODELAY and keepalive, and start with cubic where the system permits it.
 class Socket final : public ByteStream {
  public:
-  // `address` is "HOST:PORT".
+  // `address` is "unix:PATH" or "HOST:PORT".
   static Task<Result<std::unique_ptr<Socket>>> connect(EventLoop& loop, std::string address);
 
   Socket(EventLoop& loop, FileDescriptor descriptor, std::string peer_address);
@@ -48,6 +48,8 @@ class Socket final : public ByteStream {
   Status set_congestion_control(std::string_view algorithm);
   // No call may be pending.
   void move_to_loop(EventLoop& loop);
+  // No call may be pending, and none may follow.
+  FileDescriptor release_descriptor();
   const std::string& get_peer_address() const { return peer_address_; }
 
  private:

@@ -96,7 +96,8 @@ class VolumeExport final : public BlockDevice {
   }
 
   uint64_t get_restore_generation() const override { return restore_generation_; }
-  uint64_t get_size() const override { return size_bytes_; }
+  // A client that has learned of a growth through another connection can use the added part.
+  uint64_t get_size() const override { return std::max(size_bytes_, volume_.get_size()); }
 
   Task<Result<Buffer>> read(Extent extent) override {
     while (must_wait_for_check()) co_await host_.changed.wait();

@@ -25,6 +25,7 @@ class MemoryExportCatalog final : public ExportCatalog {
 
   Buffer content;
   Semaphore write_lock;  // A test holds it to keep writes in progress.
+  uint64_t restore_generation = 0;
   int open_count = 0;
   int started_write_count = 0;
   int flush_count = 0;  // Includes requests with FUA.
@@ -36,7 +37,7 @@ class MemoryExportCatalog final : public ExportCatalog {
     ~Device() override { --catalog_.open_count; }
 
     Task<> attach_client(ClientConnection& /*connection*/, Attachment /*attachment*/) override { co_return; }
-    uint64_t get_restore_generation() const override { return 0; }
+    uint64_t get_restore_generation() const override { return catalog_.restore_generation; }
     uint64_t get_size() const override { return catalog_.content.size(); }
     Task<Result<Buffer>> read(Extent extent) override { co_return Buffer::copy_from(get_bytes(extent)); }
 

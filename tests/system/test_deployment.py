@@ -1,48 +1,16 @@
 """`deployment generate`: its files must start a deployment that works, and that can grow."""
 
 import contextlib
-import os
 import random
 import shlex
-import subprocess
 from pathlib import Path
 
 import pytest
 
-from harness import CommandError, get_binary_path, run_command, run_tidemark, wait_until
+from harness import CommandError, run_command, run_tidemark, wait_until
+from harness.generated_deployment import format_appliance, generate_files, relocate_paths, start_machine
 
 EXAMPLE_PATH = Path(__file__).parents[2] / "packaging/examples/inventory.toml"
-
-
-def generate_files(directory, inventory):
-    (directory / "inventory.toml").write_text(inventory)
-    return run_tidemark("deployment", "generate", directory / "inventory.toml", output_dir=directory / "output")
-
-
-def format_appliance(name, site, address):
-    addresses = f'address = "{address}"\nlisten_address = "{address}"\n'
-    return f'[[appliance]]\nname = "{name}"\nsite = "{site}"\netcd = true\n{addresses}'
-
-
-def relocate_paths(text, directory):
-    """Moves the system directories in `text` below a machine's `directory`."""
-    text = text.replace("/run/tidemark-", f"{directory}/").replace("/var/lib/", f"{directory}/data/")
-    return text.replace("/etc/etcd/tls", f"{directory}/etcd")
-
-
-def start_machine(exit_stack, directory):
-    def start_process(command, **options):
-        process = exit_stack.enter_context(subprocess.Popen(command, **options))
-        exit_stack.callback(process.kill)
-
-    if (directory / "etcd").exists():
-        lines = relocate_paths((directory / "etcd/settings").read_text(), directory).splitlines()
-        # Connections between loopback addresses come from 127.0.0.1, which the members' certificates name too.
-        start_process(["etcd"], env=os.environ | dict(line.split("=", 1) for line in lines))
-    (config_path,) = directory.glob("*.toml")
-    (directory / config_path.stem).mkdir()  # The runtime directory, which systemd creates.
-    (directory / "relocated").write_text(relocate_paths(config_path.read_text(), directory))
-    start_process([get_binary_path("tidemark"), config_path.stem, "--config", directory / "relocated"])
 
 
 def test_generated_deployment_replicates_and_admits_another_etcd_member(scratch_directory):
@@ -78,7 +46,7 @@ def test_generated_deployment_replicates_and_admits_another_etcd_member(scratch_
 
 
 def test_example_gives_valid_scripts_and_a_second_run_changes_nothing(scratch_directory):
-    assert len(generate_files(scratch_directory, EXAMPLE_PATH.read_text())["new"]) == 9
+    assert len(generate_files(scratch_directory, EXAMPLE_PATH.read_text())["new"]) == 10
     for name in ["source0", "db1"]:
         run_command("sh", "-n", scratch_directory / "output/machines" / name / "install.sh")
     assert generate_files(scratch_directory, EXAMPLE_PATH.read_text()) == {"new": [], "changed": [], "manual_steps": []}

@@ -5,20 +5,15 @@ import subprocess
 
 import pytest
 
-from harness import get_binary_path, run_command, run_tidemark, wait_until
+from harness import run_command, run_tidemark, wait_until
 from harness.commands import REPOSITORY_DIRECTORY
+from harness.package import build_package, install_with_cmake
 
-BUILD_DIRECTORY = get_binary_path("tidemark").parent
 EXAMPLE_DIRECTORY = REPOSITORY_DIRECTORY / "packaging" / "examples"
 
 
-def install_with_cmake(directory):
-    run_command("cmake", "--install", BUILD_DIRECTORY, "--prefix", directory / "usr")
-
-
 def extract_package(directory):
-    run_command("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", directory)
-    (package_path,) = directory.glob("*.deb")
+    package_path = build_package(directory)
     assert "libssl3" in run_command("dpkg-deb", "--field", package_path, "Depends")
     run_command("dpkg-deb", "--extract", package_path, directory)
 

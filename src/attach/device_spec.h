@@ -1,0 +1,27 @@
+// What a device is attached to. The supervisor stores one JSON file per device.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "io/tls_files.h"
+
+namespace tidemark {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TlsFiles, authority_path, certificate_path, key_path)
+
+namespace attach {
+
+struct DeviceSpec {
+  std::string name;  // Of the link in /dev/tidemark.
+  std::string export_name;
+  // The NBD addresses that serve the export, the preferred one first.
+  std::vector<std::string> addresses;
+  // True for the recovery site. Otherwise the kernel gets a socket to the local splitter.
+  bool is_proxied = false;
+  TlsFiles tls;  // For addresses that are not local.
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DeviceSpec, name, export_name, addresses, is_proxied, tls)
+
+}  // namespace attach
+}  // namespace tidemark

@@ -1,0 +1,126 @@
+#include "attach/supervisor.h"
+
+#include "base/log.h"
+#include "base/units.h"
+#include "io/json_file.h"
+
+namespace tidemark::attach {
+namespace {
+
+// Each can block a worker thread.
+constexpr uint64_t kConcurrentCommandCount = 32;
+constexpr Duration kAttachTimeout = 30s;
+
+Status validate_spec(const DeviceSpec& spec) {
+  RETURN_IF_ERROR(validate_name("device", spec.name));
+  if (spec.addresses.empty()) return make_error(ErrorCode::kInvalidArgument, "device={} has no address", spec.name);
+  return {};
+}
+
+Result<DeviceSpec> read_spec(const Path& path) {
+  ASSIGN_OR_RETURN(DeviceSpec spec, read_json_file<DeviceSpec>(path));
+  RETURN_IF_ERROR(validate_spec(spec));
+  return spec;
+}
+
+}  // namespace
+
+Supervisor::Supervisor(SystemRuntime& runtime, NbdDriver& driver, Path state_directory)
+    : runtime_(runtime),
+      driver_(driver),
+      state_directory_(std::move(state_directory)),
+      attach_slots_(kConcurrentCommandCount),
+      detach_slots_(kConcurrentCommandCount) {
+  tasks_.spawn(dispatch_failed_sockets());
+}
+
+Status Supervisor::resume_devices() {
+  RETURN_IF_ERROR(create_private_directory(state_directory_));
+  std::map<std::string, std::optional<KernelDevice>> kernel_devices;
+  for (const KernelDevice& device : driver_.list_devices()) {
+    kernel_devices[device.identity.name] = device;
+    detached_names_.insert(device.identity.name);
+  }
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(state_directory_, error)) {
+    if (entry.path().extension() != ".json") continue;
+    // The other devices' I/O must not wait for one damaged file.
+    if (const Result<DeviceSpec> spec = read_spec(entry.path())) {
+      devices_.try_emplace(spec->name, runtime_, driver_, *spec, kernel_devices[spec->name]);
+    } else {
+      spdlog::error("device_spec_unreadable error={:?}", spec.error().message);
+    }
+  }
+  if (error) return make_file_error("opendir", state_directory_, error.value());
+  return {};
+}
+
+Status Supervisor::check_attachable(const DeviceSpec& spec) {
+  if (const auto entry = devices_.find(spec.name); entry != devices_.end()) {
+    const DeviceSpec& existing = entry->second.get_spec();
+    if (existing.export_name == spec.export_name && existing.is_proxied == spec.is_proxied &&
+        (spec.is_proxied || existing.addresses == spec.addresses)) {
+      return {};
+    }
+    return make_error(ErrorCode::kAlreadyExists,
+                      "the name is in use for export={} at {}; detach that, or pass --prefix", existing.export_name,
+                      existing.addresses.front());
+  }
+  if (!detached_names_.contains(spec.name)) return {};
+  detached_names_.clear();
+  for (const KernelDevice& device : driver_.list_devices()) detached_names_.insert(device.identity.name);
+  if (!detached_names_.contains(spec.name)) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "an earlier device of this name is still mounted or open; unmount or close it first");
+}
+
+Task<Result<nlohmann::json>> Supervisor::attach_device(DeviceSpec spec) {
+  CO_RETURN_IF_ERROR(validate_spec(spec));
+  const Semaphore::Reservation lock = co_await mutexes_.try_emplace(spec.name).first->second.acquire();
+  const Semaphore::Reservation slot = co_await attach_slots_.acquire();
+  CO_RETURN_IF_ERROR(check_attachable(spec));
+  CO_RETURN_IF_ERROR(
+      co_await run_job(runtime_, [path = get_spec_path(spec.name), spec] { return write_json_file(path, spec); }));
+  const auto [entry, is_new] = devices_.try_emplace(spec.name, runtime_, driver_, spec, std::nullopt);
+  AttachedDevice& device = entry->second;
+  device.update_spec(spec);
+  const Status status = co_await device.wait_until_connected(kAttachTimeout);
+  if (status) co_return device.describe_state();
+  if (is_new) CO_RETURN_IF_ERROR(co_await remove_device(spec.name, {.is_forced = true}));
+  co_return std::unexpected(status.error());
+}
+
+Task<Status> Supervisor::detach_device(std::string name, DetachOptions options) {
+  const Semaphore::Reservation lock = co_await mutexes_.try_emplace(name).first->second.acquire();
+  const Semaphore::Reservation slot = co_await detach_slots_.acquire();
+  if (!devices_.contains(name)) co_return make_error(ErrorCode::kNotFound, "not attached; see `tidemark device list`");
+  co_return co_await remove_device(name, options);
+}
+
+Task<Status> Supervisor::remove_device(std::string name, DetachOptions options) {
+  CO_RETURN_IF_ERROR(co_await devices_.at(name).remove_device(options.is_forced));
+  devices_.erase(name);
+  detached_names_.insert(name);
+  spdlog::info("device_detached name={}", name);
+  if (options.is_temporary) co_return Status();
+  co_return co_await run_job(runtime_, [path = get_spec_path(name)]() -> Status {
+    RETURN_IF_ERROR(remove_tree(path));
+    return PosixFileSystem().sync_directory(path.parent_path());
+  });
+}
+
+nlohmann::json Supervisor::describe_devices() const {
+  nlohmann::json descriptions = nlohmann::json::array();
+  for (const auto& [name, device] : devices_) descriptions.push_back(device.describe_state());
+  return descriptions;
+}
+
+Task<> Supervisor::dispatch_failed_sockets() {
+  while (true) {
+    for (const uint32_t index : co_await driver_.wait_for_failed_sockets()) {
+      for (auto& [name, device] : devices_) device.handle_failed_socket(index);
+    }
+  }
+}
+
+}  // namespace tidemark::attach

@@ -1,0 +1,172 @@
+#include "cli/device_commands.h"
+
+#include <csignal>
+#include <thread>
+
+#include "attach/control_socket.h"
+#include "cli/admin_connection.h"
+#include "cli/device_selection.h"
+#include "cli/system_service.h"
+#include "cli/table.h"
+#include "config/backing_device.h"
+#include "config/config_file.h"
+
+namespace tidemark::cli {
+namespace {
+
+constexpr const char* kControlAddress = "unix:/run/tidemark-attach/control.sock";
+constexpr const char* kStateDirectory = "/var/lib/tidemark-attach";
+constexpr const char* kLinkDirectory = "/dev/tidemark";
+constexpr Duration kLinkTimeout = 60s;
+constexpr Duration kLinkPollInterval = 10ms;
+
+Parameter create_splitter_config_parameter() {
+  return {"--splitter-config", ValueType::kPath, "The local splitter's configuration", "/etc/tidemark/splitter.toml",
+          "FILE"};
+}
+
+Result<Json> send_request(attach::ControlRequest request) {
+  ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create(std::nullopt));
+  return runtime->run_until_complete(attach::send_control_request(*runtime, kControlAddress, std::move(request)));
+}
+
+// udev creates the links asynchronously.
+void wait_for_links(Json& devices) {
+  auto deadline = std::chrono::steady_clock::now() + kLinkTimeout;
+  for (Json& device : devices) {
+    if (!device.contains("device")) continue;
+    const Path link = Path(kLinkDirectory) / device.at("name").get<std::string>();
+    const auto is_current = [&] {
+      std::error_code error;
+      return device.at("device") == std::filesystem::canonical(link, error).native();
+    };
+    while (!is_current() && std::chrono::steady_clock::now() < deadline) std::this_thread::sleep_for(kLinkPollInterval);
+    if (is_current()) {
+      device["path"] = link;
+      deadline = std::chrono::steady_clock::now() + kLinkTimeout;
+    } else {
+      device.update({{"state", "failed"}, {"reason", "it is attached, but udev has not created " + link.native()}});
+    }
+  }
+}
+
+Output format_devices(const Json& devices) {
+  const bool has_failure =
+      std::ranges::any_of(devices, [](const Json& device) { return device.at("state") == "failed"; });
+  return {
+      .json = {{"devices", devices}},
+      .text = format_table(devices, {"name", "path", "device", "state", "size_bytes", "export", "server", "reason"}),
+      .exit_status = has_failure ? 1 : 0};
+}
+
+Result<Output> run_attach(const Arguments& arguments) {
+  ASSIGN_OR_RETURN(auto specs, select_devices(arguments));
+  ASSIGN_OR_RETURN(Json devices, send_request({.specs_to_attach = std::move(specs)}));
+  wait_for_links(devices);
+  return format_devices(devices);
+}
+
+Result<Output> run_detach(const Arguments& arguments) {
+  std::vector<std::string> names = arguments.get_list("NAME");
+  if (names.empty() != arguments.is_given("--all"))
+    return make_error(ErrorCode::kInvalidArgument, "either name the devices or pass --all");
+  if (names.empty()) {
+    ASSIGN_OR_RETURN(const Json devices, send_request({}));
+    for (const Json& device : devices) names.push_back(device.at("name"));
+  }
+  const attach::DetachOptions options{.is_forced = arguments.is_given("--force"),
+                                      .is_temporary = arguments.is_given("--temporary")};
+  ASSIGN_OR_RETURN(const Json devices, send_request({.names_to_detach = std::move(names), .detach_options = options}));
+  return format_devices(devices);
+}
+
+Result<Output> run_device_list(const Arguments& /*arguments*/) {
+  ASSIGN_OR_RETURN(const Json devices, send_request({}));
+  return format_devices(devices);
+}
+
+Result<Output> run_supervisor(const Arguments& /*arguments*/) {
+  std::ignore = std::signal(SIGPIPE, SIG_IGN);
+  configure_io_flusher();
+  ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create(std::nullopt));
+  ASSIGN_OR_RETURN(const auto driver, attach::open_netlink_driver(*runtime));
+  attach::Supervisor supervisor(*runtime, *driver, kStateDirectory);
+  // The socket also excludes a second supervisor.
+  ASSIGN_OR_RETURN(const auto server, attach::start_control_server(*runtime, kControlAddress, supervisor));
+  RETURN_IF_ERROR(supervisor.resume_devices());
+  spdlog::info("supervisor_started version={}", TIDEMARK_VERSION);
+  notify_readiness();
+  // A signal ends the process at once. It has nothing to save, and its worker threads may be waiting for its proxy.
+  return runtime->run_until_complete(Promise<Output>().wait_for_value());
+}
+
+Result<Output> run_list_backing_links(const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const SplitterConfig config, load_splitter_config(arguments.get_text("--splitter-config")));
+  const auto links = select_backing_links(config, arguments.get_text("DEVICE"), arguments.get_list("LINK"));
+  if (!links) return Output{.exit_status = 1};
+  return Output{{{"links", *links}}, fmt::format("{}\n", fmt::join(*links, " "))};
+}
+
+Command create_attach_command() {
+  return {.name = "attach",
+          .summary = "Attach volumes as block devices in /dev/tidemark",
+          .description =
+              "Without --group, --host and --image, the volumes are those of this machine's splitter. A device's "
+              "I/O waits while its server is unavailable, and it returns after a reboot until it is detached. "
+              "Needs root and the service tidemark-attach.",
+          .parameters =
+              {{.name = "VOLUME", .type = ValueType::kName, .description = "Only these volumes", .is_repeated = true},
+               {"--all", ValueType::kFlag, "Every volume of this machine's splitter"},
+               {.name = "--group",
+                .type = ValueType::kName,
+                .description = "This group's failed-over volumes, or else its volumes on this machine",
+                .value_name = "GROUP",
+                .is_repeated = true},
+               {"--host", ValueType::kName, "Only this host's volumes; alone, its failed-over volumes in all groups",
+                "", "HOST"},
+               {"--image", ValueType::kName, "The volumes of this open test image", "", "IMAGE"},
+               {"--prefix", ValueType::kName, "Start each device's name with this text", "", "TEXT"},
+               create_splitter_config_parameter(),
+               create_config_parameter()},
+          .examples = {"tidemark attach data wal", "tidemark attach --group db --host db1",
+                       "tidemark attach --image 5f3a9c0e12b47d68 --prefix test-"},
+          .run = run_attach};
+}
+
+}  // namespace
+
+void add_device_commands(CommandList& commands) {
+  commands.push_back(create_attach_command());
+  commands.push_back(
+      {.name = "detach",
+       .summary = "Flush and remove attached block devices",
+       .description = "A device that is mounted or open, or that cannot be flushed, stays attached.",
+       .parameters =
+           {{.name = "NAME", .type = ValueType::kName, .description = "A name in /dev/tidemark", .is_repeated = true},
+            {"--all", ValueType::kFlag, "Every device of this machine"},
+            {"--force", ValueType::kFlag, "Detach it anyway, which fails its pending and later I/O"},
+            {"--temporary", ValueType::kFlag, "Attach it again when the supervisor next starts"}},
+       .examples = {"tidemark detach data wal", "tidemark detach --all"},
+       .run = run_detach});
+  commands.push_back({.name = "device list",
+                      .summary = "List this machine's attached block devices",
+                      .examples = {"tidemark device list"},
+                      .run = run_device_list});
+  commands.push_back({.name = "supervisor",
+                      .summary = "Run the daemon that keeps attached block devices connected",
+                      .description =
+                          "The service tidemark-attach runs it. Devices remain while it is stopped: those of "
+                          "a running local splitter keep working, and the I/O of the others waits.",
+                      .examples = {"tidemark supervisor"},
+                      .run = run_supervisor});
+  commands.push_back(
+      {.name = "list-backing-links",
+       .summary = "Print the links that udev may create for a backing device, or fail for another device",
+       .parameters = {{.name = "DEVICE", .description = "The kernel's name", .is_required = true},
+                      {.name = "LINK", .description = "A link, relative to /dev", .is_repeated = true},
+                      create_splitter_config_parameter()},
+       .run = run_list_backing_links,
+       .is_hidden = true});
+}
+
+}  // namespace tidemark::cli
