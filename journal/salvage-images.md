@@ -41,6 +41,9 @@ Only the last was built; the others were rejected by reasoning.
 - **Any base is correct.** The image is the base plus the difference from it, found by reading the whole volume. So it does
   not depend on marks or on the state file. A group that 0.3.0 failed over has no pin and uses the served point, which only
   makes the difference larger.
+  Measured with 0.3.0's binary, 1 MiB unreplicated and 2 MiB written after the failover: 3 MiB were saved instead of 1.
+- **Marks are trusted only after a planned failover**, and only for a known volume. The drain proves that the base has every
+  write. After any other failover, unmarked regions are exactly where the old mechanism lost data.
 - **Progress is in memory only.** The first plan was to store "saved" and "copied up to" in the state file. But a disk can
   be replaced under an intact state file, and the fingerprints are discarded during a restore. A restarted splitter instead
   proves by hash that each block is in the salvage image or in one of the two cuts. That costs one more read per restart.

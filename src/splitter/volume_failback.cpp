@@ -75,25 +75,36 @@ Task<Status> VolumeFailback::save_volume() {
   const bool is_saved = state_.stage == Stage::kSaved && state_.salvage_id == restore_.salvage_id();
   if (is_saved || state_.stage == Stage::kOverwritable) co_return Status();
   state_ = {.salvage_id = restore_.salvage_id(), .restore_id = restore_.id()};
-  CO_ASSIGN_OR_RETURN(const bool is_blank, co_await is_volume_blank());
-  if (!is_blank) {
-    // A power loss must not change blocks that have been compared.
-    CO_RETURN_IF_ERROR(co_await volume_.get_file().sync());
-    const Gsn base_gsn = get_gsn(restore_.salvage_base());
-    // What an earlier attempt has sent may be from another disk, or not on every copy.
-    CO_ASSIGN_OR_RETURN(ExtentSet sent_extents,
-                        co_await salvage_comparer_.get_remote().list_salvaged_extents(base_gsn, volume_.get_size()));
-    CO_RETURN_IF_ERROR(co_await comparer_.scan_extents(
-        std::move(sent_extents), [this](ComparisonSlice slice) { return save_extents(std::move(slice.candidates)); }));
-    RemainingBytes remaining(progress_, volume_.get_size());
-    CO_RETURN_IF_ERROR(co_await comparer_.scan_data(base_gsn, {0, volume_.get_size()}, [&](ComparisonSlice slice) {
-      return save_differences(std::move(slice), remaining);
-    }));
-    state_.base_gsn = state_.target_gsn = base_gsn;
+  const bool is_known = restore_.is_base_drained() && volume_.get_trust().get_state() == TrustState::kKnown &&
+                        volume_.get_state().generation() == get_generation(get_gsn(restore_.salvage_base()).term);
+  if (is_known) {
+    TIDEMARK_PROBE("splitter_failback_scan_skipped");
+    CO_RETURN_IF_ERROR(co_await save_ranges(volume_.get_store().get_intents().get_marked_extents()));
+  } else {
+    CO_ASSIGN_OR_RETURN(const bool is_blank, co_await is_volume_blank());
+    if (!is_blank) CO_RETURN_IF_ERROR(co_await save_ranges(ExtentSet({0, volume_.get_size()})));
   }
   state_.stage = Stage::kSaved;
   spdlog::info("volume_saved volume={} salvage={} saved_bytes={}", volume_.get_name(), state_.salvage_id,
                state_.saved_bytes);
+  co_return Status();
+}
+
+Task<Status> VolumeFailback::save_ranges(ExtentSet ranges) {
+  // A power loss must not change blocks that have been compared.
+  CO_RETURN_IF_ERROR(co_await volume_.get_file().sync());
+  const Gsn base_gsn = get_gsn(restore_.salvage_base());
+  // What an earlier attempt has sent may be from another disk, or not on every copy.
+  CO_ASSIGN_OR_RETURN(ExtentSet sent_extents,
+                      co_await salvage_comparer_.get_remote().list_salvaged_extents(base_gsn, volume_.get_size()));
+  CO_RETURN_IF_ERROR(co_await comparer_.scan_extents(
+      std::move(sent_extents), [this](ComparisonSlice slice) { return save_extents(std::move(slice.candidates)); }));
+  RemainingBytes remaining(progress_, ranges.get_total_bytes());
+  const auto save_slice = [&](ComparisonSlice slice) { return save_differences(std::move(slice), remaining); };
+  for (const Extent range : ranges.list_extents()) {
+    CO_RETURN_IF_ERROR(co_await comparer_.scan_data(base_gsn, range, save_slice));
+  }
+  state_.base_gsn = state_.target_gsn = base_gsn;
   co_return Status();
 }
 

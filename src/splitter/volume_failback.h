@@ -53,6 +53,8 @@ class VolumeFailback {
   Task<Result<bool>> is_volume_blank();
 
   Task<Status> save_volume();
+  // The volume must equal the salvage image's base outside `ranges`.
+  Task<Status> save_ranges(ExtentSet ranges);
   Task<Status> save_differences(ComparisonSlice slice, RemainingBytes& remaining);
   Task<Status> save_extents(ExtentSet extents);
 

@@ -213,6 +213,26 @@ def test_planned_failover_leaves_no_salvage(cluster):
     check_image(cluster.get_status(), cluster.loads, all_acknowledged=True)
 
 
+def test_failback_after_a_planned_failover_reads_only_what_has_changed(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="64MiB")
+    write_random_data(cluster.get_volumes()[0], 64 * MIB)
+    cluster.create_bookmark()
+    cluster.stop_nodes("host0")  # A clean stop unmarks the written regions.
+    cluster.start_nodes("host0")
+    failover = cluster.fail_over(planned=True)
+    write_random_data(failover["volumes"][0], MIB)
+    served_hashes = hash_volumes(failover)
+    counters_path = Path(f"/proc/{cluster.get_node('host0')['pid']}/io")
+
+    def get_read_bytes():
+        return int(dict(line.split(": ") for line in counters_path.read_text().splitlines())["rchar"])
+
+    initial_read_bytes = get_read_bytes()
+    fail_back(cluster)
+    assert MIB <= get_read_bytes() - initial_read_bytes < 8 * MIB
+    assert cluster.hash_production() == served_hashes
+
+
 @pytest.mark.parametrize("fault", ["lost_state", "blank_disk", "other_disk"])
 def test_failback_keeps_every_disk_when_a_host_changes_during_the_copy(small_cluster, fault):
     cluster = small_cluster
