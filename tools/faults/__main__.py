@@ -5,6 +5,7 @@ import contextlib
 import json
 import math
 import queue
+import random
 import shutil
 import signal
 import sys
@@ -17,7 +18,7 @@ from harness import Cluster
 from .audit import AuditSettings, GroupAudit
 from .group_client import GroupClient
 from .injector import FaultInjector
-from .local_faults import NORMAL_LINK
+from .local_faults import NORMAL_LINK, save_host_disk
 from .report import Report, log_event
 from .upgrade import check_upgrades
 
@@ -38,7 +39,10 @@ UNIT_SECONDS = {"s": 1, "m": 60, "h": 3600}
 EXTERNAL_HELP = """\
 Checks a group on separate machines, into which you inject the faults. Send SIGUSR1 once the source site is lost, and
 restart that site within two minutes; SIGUSR2 while no fault is in force; after that, SIGHUP for a rollback;
-SIGRTMIN for a planned failover and its failback; and SIGTERM to end the run."""
+SIGRTMIN for a planned failover and its failback; SIGRTMIN+1 like SIGUSR2, and put a host's old disk back when the log
+says old_disk_awaited; and SIGTERM to end the run."""
+# A forwarder passes a close on only after the data before it.
+FORWARDED_CLOSE_DELAY_SECONDS = 0.5
 
 
 class ExternalCluster(Cluster):
@@ -62,10 +66,13 @@ def parse_duration(text: str) -> float:
     return float(text[:-1]) * UNIT_SECONDS[text[-1]]
 
 
-def run_cycle(audit: GroupAudit, injector: FaultInjector, fault_seconds: float, failover_kind: str) -> None:
+def run_cycle(
+    cluster: Cluster, audit: GroupAudit, injector: FaultInjector, fault_seconds: float, failover_kind: str
+) -> None:
     time.sleep(fault_seconds / 2)
     with injector.suspend_faults():
         audit.check_healing()
+        restore_old_disk = save_host_disk(cluster)
     time.sleep(fault_seconds / 4)
     audit.roll_back()
     time.sleep(fault_seconds / 4)
@@ -74,9 +81,11 @@ def run_cycle(audit: GroupAudit, injector: FaultInjector, fault_seconds: float, 
     else:
         with injector.kill_source_site() if failover_kind == "killed" else injector.isolate_source_site():
             audit.fail_over()
+    if random.getrandbits(1):
+        restore_old_disk = save_host_disk(cluster)
     audit.fail_back()
     with injector.suspend_faults():
-        audit.check_healing()
+        audit.check_healing(restore_old_disk)
 
 
 def run_local(arguments: argparse.Namespace, directory: Path, report: Report) -> None:
@@ -88,36 +97,62 @@ def run_local(arguments: argparse.Namespace, directory: Path, report: Report) ->
         with FaultInjector(cluster, report, arguments.seed) as injector:
             for index in reversed(range(cycle_count)):
                 run_cycle(
-                    audit, injector, arguments.duration / cycle_count, FAILOVER_KINDS[index % len(FAILOVER_KINDS)]
+                    cluster,
+                    audit,
+                    injector,
+                    arguments.duration / cycle_count,
+                    FAILOVER_KINDS[index % len(FAILOVER_KINDS)],
                 )
         audit.stop_production()
 
 
-def wait_for_signal(signal_numbers: queue.SimpleQueue[int]) -> int:
-    """Polls, because a signal that the kernel delivers to another thread does not wake the main one."""
-    while True:
+def wait_for_signal(signal_numbers: queue.SimpleQueue[int], timeout_seconds: float) -> int:
+    """Returns the signal of a random workflow after the timeout.
+
+    Polls, because a signal that the kernel delivers to another thread does not wake the main one.
+    """
+    deadline = time.monotonic() + timeout_seconds
+    while time.monotonic() < deadline:
         with contextlib.suppress(queue.Empty):
             return signal_numbers.get(timeout=SIGNAL_POLL_SECONDS)
+    return random.choice([signal.SIGHUP, signal.SIGUSR1, signal.SIGRTMIN])
 
 
 def run_external(arguments: argparse.Namespace, directory: Path, report: Report) -> None:
     signal_numbers: queue.SimpleQueue[int] = queue.SimpleQueue()
-    for signal_number in [signal.SIGUSR1, signal.SIGUSR2, signal.SIGHUP, signal.SIGRTMIN, signal.SIGTERM]:
+    old_disk_signal = signal.SIGRTMIN + 1
+    for signal_number in [
+        signal.SIGUSR1,
+        signal.SIGUSR2,
+        signal.SIGHUP,
+        signal.SIGRTMIN,
+        old_disk_signal,
+        signal.SIGTERM,
+    ]:
         signal.signal(signal_number, lambda number, frame: signal_numbers.put(number))
     with ExternalCluster(directory, arguments.config) as cluster:
         settings = AuditSettings(
-            arguments.mode, arguments.rate, arguments.seed, arguments.change_mode, arguments.volatile_cache
+            arguments.mode,
+            arguments.rate,
+            arguments.seed,
+            arguments.change_mode,
+            arguments.volatile_cache,
+            FORWARDED_CLOSE_DELAY_SECONDS,
         )
         client = GroupClient(cluster, arguments.group, report)
         hosts = {host["name"] for host in cluster.get_group_status(arguments.group)["hosts"]}
         volumes = [volume for volume in json.load(arguments.volumes)["volumes"] if volume["host"] in hosts]
         audit = GroupAudit(client, volumes, settings)
-        while (received_number := wait_for_signal(signal_numbers)) != signal.SIGTERM:
+        if arguments.workflow_interval < math.inf:
+            audit.check_healing()  # A rollback needs its bookmark.
+        while (received_number := wait_for_signal(signal_numbers, arguments.workflow_interval)) != signal.SIGTERM:
             if received_number in [signal.SIGUSR1, signal.SIGRTMIN]:
                 audit.fail_over(is_planned=received_number == signal.SIGRTMIN)
                 audit.fail_back()
             elif received_number == signal.SIGHUP:
                 audit.roll_back()
+            elif received_number == old_disk_signal:
+                audit.check_healing(lambda: log_event("old_disk_awaited"))
             else:
                 audit.check_healing()
         audit.stop_production()
@@ -148,6 +183,12 @@ def create_parser() -> argparse.ArgumentParser:
     external.add_argument("--config", type=Path, required=True, help="the admin client's configuration")
     external.add_argument("--volumes", type=argparse.FileType(), required=True, help="JSON as from `cluster status`")
     external.add_argument("--volatile-cache", action="store_true", help="hosts can lose unflushed writes")
+    external.add_argument(
+        "--workflow-interval",
+        type=parse_duration,
+        default=math.inf,
+        help="after this long without a signal, roll back or fail over; inject no fault until the log says healed",
+    )
     return parser
 
 

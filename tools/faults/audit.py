@@ -4,6 +4,8 @@ import itertools
 import shutil
 import time
 from dataclasses import dataclass
+from pathlib import Path
+from typing import Callable
 
 from harness import CommandError, Json, Load, hash_volumes, parse_point, wait_until
 
@@ -12,7 +14,10 @@ from .group_client import AVAILABILITY_TIMEOUT_SECONDS, GroupClient
 from .history import History
 from .journal_bound import is_within_bound
 from .mode_changer import ModeChanger
+from .old_disks import check_old_disk
 from .online_checks import OnlineChecks
+from .preservation import check_salvages
+from .reconnections import ReconnectionCheck
 from .report import LOGGED_INTERRUPTION_SECONDS, Violation, log_event
 from .status_monitor import SITES
 
@@ -27,6 +32,7 @@ class AuditSettings:
     seed: int
     has_mode_changes: bool
     has_volatile_cache: bool = False
+    close_delay_seconds: float = 0
 
 
 class GroupAudit:
@@ -39,6 +45,10 @@ class GroupAudit:
         self._settings = settings
         self._load_seeds = itertools.count(settings.seed)
         self._history = History(client)
+        self._reconnections = ReconnectionCheck(client, settings.close_delay_seconds)
+        # While failed over: the history of production, and what the first failover served.
+        self._abandoned_production: tuple[History, Json] | None = None
+        self._image_directories: list[Path] = []
         self._held_bookmark: tuple[str, dict[str, str]] | None = None
         self._start_production()
 
@@ -48,7 +58,8 @@ class GroupAudit:
             volumes, settings.rate, next(self._load_seeds), settings.has_volatile_cache
         )
         self._load.wait_for_writes(1, AVAILABILITY_TIMEOUT_SECONDS)  # It fails if it is stopped while connecting.
-        self._checks = OnlineChecks(self._client, self._history, sorted({volume["host"] for volume in volumes}))
+        hosts = sorted({volume["host"] for volume in volumes})
+        self._checks = OnlineChecks(self._client, self._history, hosts, self._reconnections)
         self._bursts = Bursts(self._report, self._history, volumes, settings.has_volatile_cache)
         self._mode_changer = ModeChanger(self._client, settings.mode) if settings.has_mode_changes else None
 
@@ -78,8 +89,11 @@ class GroupAudit:
         self._checks.stop_checks()
         self._client.close_all_images()
 
-    def check_healing(self) -> None:
-        """With no fault in force, the group must become healthy under load, and equal production."""
+    def check_healing(self, restore_old_disk: Callable[[], None] | None = None) -> None:
+        """With no fault in force, the group must become healthy under load, and equal production.
+
+        `restore_old_disk` is then called while no client is connected, and that disk must be refused.
+        """
         start_time = time.monotonic()
         self._checks.monitor.journal_bound.start_enforcing()
         if self._mode_changer:
@@ -99,7 +113,10 @@ class GroupAudit:
         self._load.wait_for_writes(self._settings.rate, AVAILABILITY_TIMEOUT_SECONDS)
         self.stop_production()
         self._check_held_bookmark()
-        self._compare_with_production()
+        hashes = self._compare_with_production()
+        if restore_old_disk:
+            restore_old_disk()
+            check_old_disk(self._client, self._production, hashes)
         self._report.add_count("healing_checks")
         log_event("healed")
         self._start_production()
@@ -119,7 +136,7 @@ class GroupAudit:
 
         return self._client.retry_operation("bookmark create", attempt_creation)
 
-    def _compare_with_production(self) -> None:
+    def _compare_with_production(self) -> dict[str, str]:
         self._client.flush_volumes(self._production)  # The next history begins with this content.
         name = self._create_bookmark(hold="24h")["name"]
         with self._client.open_image(name) as image:
@@ -133,6 +150,7 @@ class GroupAudit:
             self._client.cluster.run_admin_command("verify", self._client.group)
         except CommandError as error:
             raise Violation(f"verify failed on a healthy group: {error}")
+        return hashes
 
     def roll_back(self) -> None:
         """Returns production to the held bookmark of the last check_healing."""
@@ -147,6 +165,7 @@ class GroupAudit:
             self._history.check_image("undo_bookmark", image, all_acknowledged=True)
         self._client.delete_object("bookmark", "delete", self._client.group, rollback["undo_bookmark"])
         self._report.add_count("rollbacks")
+        self._reconnections.run_trials("production", self._production)
         self._begin_history(self._production, self._create_bookmark()["point"])
         self._start_production()
 
@@ -163,8 +182,39 @@ class GroupAudit:
         else:
             self._history.check_image("failover", failover, acknowledged_before_ns=self._get_required_before_ns())
         self._report.add_count("failovers")
+        self._abandoned_production = (self._history, self._save_image(failover))
         self._begin_history(failover, failover["point"])
-        self._write_failed_over_volumes(failover)
+        failover = self._repeat_failover(failover)
+        self._reconnections.run_trials("failed_over", failover)
+        self._begin_history(failover, self._create_bookmark()["point"])
+        self._stop_load(self._start_failed_over_load(failover))
+        self._history.check_image("failed_over", failover, all_acknowledged=True)
+
+    def _repeat_failover(self, failover: Json) -> Json:
+        """Goes back to an earlier point under load. The undo bookmark must hold the writes that this abandons."""
+        load = self._start_failed_over_load(failover)
+        name = self._create_bookmark(hold="1h")["name"]
+        load.wait_for_writes(FAILED_OVER_WRITES_PER_SECOND, AVAILABILITY_TIMEOUT_SECONDS)
+        load.kill_load()  # Its writes stay in flight, and it cannot reconnect to the next generation.
+        failover = self._client.run_command("failover", self._client.group, at=name, yes=True)
+        with self._client.open_image(name) as image:
+            if self._client.read_images(hash_volumes, image) != self._client.read_images(hash_volumes, failover):
+                raise Violation(f"the volumes differ from bookmark={name} after the repeated failover")
+        # An attempt whose result was lost has an undo bookmark too, and the first one has the writes.
+        bookmarks = self._client.run_command("bookmark", "list", self._client.group)["bookmarks"]
+        undo_names = [
+            entry["name"]
+            for entry in bookmarks
+            if entry["name"].startswith("before-failover-")
+            and parse_point(entry["point"]) > parse_point(image["point"])
+        ]
+        if not undo_names:
+            raise Violation(f"the repeated failover to point={image['point']} holds no undo bookmark")
+        with self._client.open_image(undo_names[0]) as image:
+            self._history.check_image("failover_undo_bookmark", image, all_acknowledged=True)
+        for deleted_name in [name, *undo_names]:
+            self._client.delete_object("bookmark", "delete", self._client.group, deleted_name)
+        return failover
 
     def _get_required_before_ns(self) -> int:
         """An unplanned failover must hold the writes that were acknowledged before this time."""
@@ -175,19 +225,23 @@ class GroupAudit:
 
     def _begin_history(self, image: Json, point: str) -> None:
         """Later images are compared with `image`, since rollback and failover drop writes. It also speeds up checks."""
-        directory = self._client.cluster.directory / f"{self._client.group}-initial-image"
-        shutil.rmtree(directory, ignore_errors=True)
-        initial_image = self._client.save_image(image, directory)
-        self._history = History(self._client, initial_image, point)
+        while self._image_directories and not self._abandoned_production:
+            shutil.rmtree(self._image_directories.pop())
+        self._history = History(self._client, self._save_image(image), point)
 
-    def _write_failed_over_volumes(self, failover: Json) -> None:
+    def _save_image(self, image: Json) -> Json:
+        name = f"{self._client.group}-initial-image-{len(self._image_directories)}"
+        self._image_directories.append(self._client.cluster.directory / name)
+        return self._client.save_image(image, self._image_directories[-1])
+
+    def _start_failed_over_load(self, failover: Json) -> Load:
         load = self._history.start_load(failover["volumes"], FAILED_OVER_WRITES_PER_SECOND, next(self._load_seeds))
         load.wait_for_writes(FAILED_OVER_WRITE_COUNT, AVAILABILITY_TIMEOUT_SECONDS)
-        self._stop_load(load)
-        self._history.check_image("failed_over", failover, all_acknowledged=True)
+        return load
 
     def fail_back(self) -> None:
         """Waits for the source site's return, and requires production to hold every failed-over write."""
+        assert self._abandoned_production, "fail_over must precede fail_back"
 
         def attempt_failback() -> None:
             if self._client.cluster.get_group_status(self._client.group, "recovery")["state"] == "failed_over":
@@ -201,5 +255,7 @@ class GroupAudit:
         wait_until(has_failed_back, "the end of the failback", AVAILABILITY_TIMEOUT_SECONDS)
         log_event("failed_back")
         self._history.check_image("failback", self._production, all_acknowledged=True)
+        check_salvages(self._client, *self._abandoned_production)
+        self._abandoned_production = None
         self._report.add_count("failbacks")
         self._start_production()

@@ -4,7 +4,7 @@ import contextlib
 import subprocess
 import time
 from pathlib import Path
-from typing import Callable, Iterator, TypeVar
+from typing import Callable, ContextManager, Iterator, TypeVar
 
 import nbd  # type: ignore[import]
 
@@ -78,9 +78,14 @@ class GroupClient:
         for image in self.run_command("image", "list", self.group)["images"]:
             self.delete_object("image", "close", image["image"])
 
+    def open_image(self, at: str, **options: object) -> ContextManager[Json]:
+        return self._close_on_exit(self.run_command("image", "open", self.group, at=at, **options))
+
+    def open_salvage(self, salvage_id: str) -> ContextManager[Json]:
+        return self._close_on_exit(self.run_command("salvage", "open", self.group, salvage_id))
+
     @contextlib.contextmanager
-    def open_image(self, at: str, **options: object) -> Iterator[Json]:
-        image = self.run_command("image", "open", self.group, at=at, **options)
+    def _close_on_exit(self, image: Json) -> Iterator[Json]:
         try:
             yield image
         finally:

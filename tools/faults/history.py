@@ -40,13 +40,24 @@ class History:
             self.loads.append(load)
         return load
 
-    def check_image(self, kind: str, image: Json, previous_image: Json | None = None, **options: object) -> None:
-        """Requires `image` to be an exact consistent cut. `options` are those of harness.check_image."""
+    def check_image(
+        self,
+        kind: str,
+        image: Json,
+        previous_image: Json | None = None,
+        volume_name: str | None = None,
+        **options: object,
+    ) -> None:
+        """Requires `image` or one volume to be an exact consistent cut. `options` are those of harness.check_image."""
 
         def run_checker(*images: Json) -> Json:
             with self._lock:
                 loads = list(self.loads)
-            return check_image(image, loads, initial=self._initial_image, previous=previous_image, **options)
+            checked_image = image
+            if volume_name:
+                options["partial"] = True
+                checked_image = image | {"volumes": [v for v in image["volumes"] if v["name"] == volume_name]}
+            return check_image(checked_image, loads, initial=self._initial_image, previous=previous_image, **options)
 
         result = self._client.read_images(run_checker, *filter(None, [image, previous_image, self._initial_image]))
         self._client.report.add_count("checked_images")

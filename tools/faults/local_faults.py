@@ -5,12 +5,14 @@ import contextlib
 import os
 import random
 import shutil
+import signal
 import threading
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Callable
 
 from harness import Cluster, Json
+from tools.machines.volume_snapshot import VolumeSnapshot
 
 from .group_client import AVAILABILITY_TIMEOUT_SECONDS
 from .report import log_event
@@ -128,6 +130,20 @@ def restore_old_data_directory(context: FaultContext, names: list[str]) -> None:
     context.hold_fault()
     replace_data_directory(context, names[0], saved_directory)
     shutil.rmtree(saved_directory)
+
+
+def save_host_disk(cluster: Cluster) -> Callable[[], None]:
+    """Copies a random volume with its state files. Returns a function that puts it back, with or without those."""
+    volume = random.choice(cluster.get_volumes())
+    snapshot = VolumeSnapshot(Path(volume["path"]), cluster.directory / "old-volume")
+    snapshot.save_files()
+
+    def restore_host_disk() -> None:
+        cluster.kill_nodes(volume["host"], signal_number=random.choice([signal.SIGTERM, signal.SIGKILL]))
+        log_event(f"old_disk_restored paths={snapshot.restore_files()}")
+        cluster.start_nodes(volume["host"])
+
+    return restore_host_disk
 
 
 def flip_byte(path: Path, generator: random.Random) -> None:

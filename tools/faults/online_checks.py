@@ -11,6 +11,7 @@ from harness import CommandError, Json, Load, hash_volumes, is_offered, parse_po
 
 from .group_client import AVAILABILITY_TIMEOUT_SECONDS, GroupClient, ImageRevokedError, PointNotOfferedError
 from .history import History
+from .reconnections import ReconnectionCheck
 from .report import Violation
 from .status_monitor import SITES, StatusMonitor
 
@@ -28,7 +29,10 @@ def offset_point(point: str, index_count: int) -> str:
 class OnlineChecks:
     """Runs each check in its own thread, from construction until stop_checks."""
 
-    def __init__(self, client: GroupClient, history: History, hosts: list[str]) -> None:
+    def __init__(
+        self, client: GroupClient, history: History, hosts: list[str], reconnections: ReconnectionCheck
+    ) -> None:
+        self._reconnections = reconnections
         self._client = client
         self._history = history
         self._hosts = hosts
@@ -37,6 +41,7 @@ class OnlineChecks:
         self.monitor = StatusMonitor(client)
         self.latest_point = history.initial_point
         checks = [self.check_latest, self.check_bookmark, self.check_writes, self.check_gap, self.check_test_image]
+        checks.append(self.check_reconnections)
         if len(hosts) > 1:
             checks.append(self.check_excluded_host)
         self._threads = [self._start_thread(check.__name__, check, CHECK_INTERVAL_SECONDS) for check in checks]
@@ -165,6 +170,11 @@ class OnlineChecks:
                 raise Violation(f"point={point} was opened, although it lies in gap={gap}")
         except PointNotOfferedError:
             self._client.report.add_count("refused_gap_points")
+
+    def check_reconnections(self) -> None:
+        """A closed connection's writes to a test image follow no later write, through any appliance."""
+        with self._client.open_image("latest") as image:
+            self._reconnections.run_trials("test_image", image)
 
     def check_test_image(self) -> None:
         """P5: a test image keeps its writes, and its point keeps its content, also after trimming has passed it."""

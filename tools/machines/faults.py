@@ -9,9 +9,11 @@ import subprocess
 import sys
 import tempfile
 import time
+from pathlib import Path
 from typing import Callable
 
 from .machine import Machine
+from .volume_snapshot import VolumeSnapshot
 
 FAULT_SECONDS = [0.3, 1, 2, 4, 8, 12, 16]
 # Certificates are backdated by more than the largest backward jump.
@@ -87,6 +89,28 @@ def replace_disk(machine: Machine) -> None:
     print("replaced disk")
 
 
+def list_snapshots(machine: Machine) -> list[VolumeSnapshot]:
+    """Returns those of the first volume of each splitter."""
+    hosts = [node for node in machine.nodes if node.role == "splitter"]
+    paths = [Path(machine.layout.list_volumes(host)[0]["path"]) for host in hosts]
+    return [VolumeSnapshot(path, path.with_name(f"old-{path.stem}")) for path in paths]
+
+
+def save_volumes(machine: Machine) -> None:
+    for snapshot in list_snapshots(machine):
+        snapshot.save_files()
+
+
+def restore_old_volumes(machine: Machine) -> None:
+    """Puts back what save_volumes has copied."""
+    for node in machine.nodes:
+        if node.role == "splitter":
+            machine.end_node(node, random.choice([signal.SIGTERM, signal.SIGKILL]))
+    for snapshot in list_snapshots(machine):
+        print(f"restored paths={snapshot.restore_files()}")
+    machine.start_nodes()
+
+
 FAULTS: dict[str, Callable[[Machine], None]] = {
     "kill": lambda machine: interrupt_node(machine, signal.SIGKILL),
     "stop": lambda machine: interrupt_node(machine, signal.SIGTERM),
@@ -95,4 +119,6 @@ FAULTS: dict[str, Callable[[Machine], None]] = {
     "restore-clock": lambda machine: set_clock_offset(machine, 0),
     "fill-disk": fill_disk,
     "replace-disk": replace_disk,
+    "save-volumes": save_volumes,
+    "restore-old-volumes": restore_old_volumes,
 }

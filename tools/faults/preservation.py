@@ -1,0 +1,35 @@
+"""Checks that a failback has kept what it overwrote."""
+
+import contextlib
+
+from harness import CheckError, Json
+
+from .group_client import GroupClient
+from .history import History
+from .report import Violation
+
+
+def check_salvages(client: GroupClient, history: History, failover_image: Json) -> None:
+    """Each volume's acknowledged writes of `history` must be in one salvage image, or in `failover_image`.
+
+    The volumes are checked separately, because hosts lose their caches independently. Deletes the salvage images.
+    """
+    salvages = client.run_command("salvage", "list", client.group)["salvages"]
+    with contextlib.ExitStack() as stack:
+        images = [stack.enter_context(client.open_salvage(entry["salvage"])) for entry in salvages]
+        for volume in failover_image["volumes"]:
+            check_volume(history, volume["name"], [*images, failover_image])
+    for entry in salvages:
+        client.delete_object("salvage", "delete", client.group, entry["salvage"], "--yes")
+    client.report.add_count("salvage_images", len(salvages))
+
+
+def check_volume(history: History, name: str, images: list[Json]) -> None:
+    errors = []
+    for image in images:
+        try:
+            history.check_image("overwritten_volume", image, volume_name=name, all_acknowledged=True)
+            return
+        except CheckError as error:
+            errors.append(error)
+    raise Violation(f"the failback destroyed writes to volume={name}; image_count={len(errors)}: {errors[0]}")
