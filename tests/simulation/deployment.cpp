@@ -196,11 +196,11 @@ Gsn Deployment::get_trim_point() const {
   return retentions.empty() ? Gsn() : from_proto(retentions.front().trim_point());
 }
 
-bool Deployment::is_protected(const std::string& volume_name) const {
+bool Deployment::is_protected(const std::string& volume_name, Gsn point) const {
   const auto is_match = [&](const pb::VolumeSpec& volume) { return volume.name() == volume_name && is_active(volume); };
   const pb::GroupSpec spec = get_spec();
   return std::ranges::any_of(spec.streams(), [&](const pb::StreamSpec& stream) {
-    return !stream.is_joining() && std::ranges::any_of(stream.volumes(), is_match);
+    return is_required_at(stream, point) && std::ranges::any_of(stream.volumes(), is_match);
   });
 }
 

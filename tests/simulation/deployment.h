@@ -76,7 +76,8 @@ class Deployment {
   pb::GroupSpec get_spec() const;
   pb::CoordinatorState get_coordinator_state() const;
   Gsn get_trim_point() const;
-  bool is_protected(const std::string& volume_name) const;
+  // Whether the volume is in the group, and has been since `point`.
+  bool is_protected(const std::string& volume_name, Gsn point = kMaximumGsn) const;
   bool has_redundant_copies() const;
 
  private:

@@ -1,6 +1,5 @@
 #include "simulation/history.h"
 
-#include <ranges>
 #include <set>
 
 namespace tidemark::simulation {
@@ -78,41 +77,18 @@ void History::record_flush(const std::string& volume, Tick issue_tick) {
 // A write that was in flight may be in the journal and not in the volume, or the reverse. So the surviving content
 // hides older versions only once the volume has acknowledged another write.
 void History::record_crash(const std::string& volume, const VolumeImage& content, bool is_power_loss,
-                           bool may_undo_writes) {
+                           bool may_be_repaired) {
   const Tick now = counter_.take_tick();
   check_cells(volume, 0, content, {now, now},
               is_power_loss ? &Operation::durability_tick : &Operation::acknowledgement_tick,
               is_power_loss ? "production after a power loss" : "production after a crash");
-  const OperationIndex index = add_state(volume, content, {now, now, kNever, is_power_loss ? now : kNever});
+  const bool is_durable = is_power_loss && !may_be_repaired;
+  const OperationIndex index = add_state(volume, content, {now, now, kNever, is_durable ? now : kNever});
   Volume& state = volumes_.at(volume);
-  operations_.push_back({.issue_tick = now, .end_tick = now, .is_undoable = true});
-  for (size_t cell = 0; may_undo_writes && cell < content.size(); ++cell) {
-    const std::vector<Version> versions(state.cells[cell].begin(), std::prev(state.cells[cell].end()));
-    std::vector<TickRange> valid;
-    list_valid_ranges(versions, content[cell], &Operation::acknowledgement_tick, valid);
-    if (valid.back().last >= now && !is_unacknowledged(versions, content[cell])) continue;
-    state.cells[cell].back().operation_index = operations_.size() - 1;
-  }
+  if (is_power_loss) state.unflushed_operations.clear();
+  if (may_be_repaired) return;
   state.unconfirmed_crashes.push_back(index);
-  if (is_power_loss) {
-    state.unflushed_operations.clear();
-  } else {
-    state.unflushed_operations.push_back(index);
-  }
-}
-
-bool History::is_unacknowledged(const std::vector<Version>& versions, WriteId id) const {
-  Tick acknowledged_issue_tick = 0;
-  for (const Version& version : std::views::reverse(versions)) {
-    const Operation& operation = operations_[version.operation_index];
-    if (operation.acknowledgement_tick != kNever) {
-      acknowledged_issue_tick = std::max(acknowledged_issue_tick, operation.issue_tick);
-    } else if (version.id == id && (operation.cells.count > 0 || operation.is_undoable) &&
-               operation.end_tick > acknowledged_issue_tick) {
-      return true;
-    }
-  }
-  return false;
+  if (!is_power_loss) state.unflushed_operations.push_back(index);
 }
 
 void History::record_restore(const Image& image) {

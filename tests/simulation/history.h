@@ -62,9 +62,10 @@ class History {
   void record_flush(const std::string& volume, Tick issue_tick);
 
   // Checks what a crash left in a production volume, and makes that the volume's state.
-  // With `may_undo_writes`, a cell may still return to its acknowledged value, as it does in synchronous mode.
+  // With `may_be_repaired`, a cell may instead keep a value that was possible before the crash, because in synchronous
+  // mode the host copies its marked regions from the recovery site.
   void record_crash(const std::string& volume, const VolumeImage& content, bool is_power_loss,
-                    bool may_undo_writes = false);
+                    bool may_be_repaired = false);
   // The volumes change to `image` atomically and durably. No write may be in flight.
   void record_restore(const Image& image);
 
@@ -88,8 +89,7 @@ class History {
     Tick acknowledgement_tick = kNever;
     Tick durability_tick = kNever;
     std::string volume;
-    CellRange cells;           // Empty unless it is a client write.
-    bool is_undoable = false;  // See record_crash.
+    CellRange cells;  // Empty unless it is a client write.
   };
   struct Version {
     OperationIndex operation_index = 0;
@@ -110,8 +110,6 @@ class History {
   using HidingEvent = Tick Operation::*;
 
   OperationIndex add_state(const std::string& volume, const VolumeImage& content, const Operation& operation);
-  // Whether `id` is from a write that was never acknowledged, and that no acknowledged operation has followed.
-  bool is_unacknowledged(const std::vector<Version>& versions, WriteId id) const;
   void list_valid_ranges(const std::vector<Version>& versions, WriteId id, HidingEvent event,
                          std::vector<TickRange>& ranges) const;
   void check_cells(const std::string& volume, size_t first_cell, const VolumeImage& content, TickRange window,

@@ -47,7 +47,8 @@ Task<Image> KnownStateChecker::resolve_suspects() {
     const Json arguments = {{"name", fmt::format("probe{}", simulation_.counter.take_tick())}, {"timeout", "3s"}};
     if (!co_await deployment.execute("bookmark.create", arguments)) continue;
     const std::optional<std::string> volume = find_unknown_volume();
-    if (!volume) break;
+    if (!volume && co_await have_comparisons_ended()) break;
+    if (!volume) continue;
     TIDEMARK_CHECK(++unknown_bookmark_count < kMaximumUnknownBookmarkCount,
                    "volume={} is replicated with unknown content", *volume);
   }
@@ -58,6 +59,17 @@ Task<Image> KnownStateChecker::resolve_suspects() {
   choices_.clear();
   co_await simulation_.preservation.check_requirements({image});
   co_return image;
+}
+
+Task<bool> KnownStateChecker::have_comparisons_ended() {
+  co_await simulation_.sleep(kPollInterval);
+  const Result<Json> status = co_await simulation_.deployment.get_status(Site::kSource);
+  const auto has_new_report = [](const Json& host) {
+    const Json& age = host.at("report_age_seconds");
+    return host.at("presence") == "attached" && age.is_number() && age < to_seconds(kPollInterval);
+  };
+  co_return status && status->at("state") == "replicating" && !status->at("reasons").dump().contains("compar") &&
+      std::ranges::all_of(status->at("hosts"), has_new_report);
 }
 
 Task<> KnownStateChecker::accept_refused_volumes(Json status) {
@@ -77,8 +89,8 @@ Task<> KnownStateChecker::accept_refused_volumes(Json status) {
     const Json arguments = {{"volume", volume}, {"keep", choice.keep}};
     if (!co_await deployment.execute("volume.accept", arguments)) continue;
     TIDEMARK_PROBE("simulation_volume_accepted");
-    if (choice.keep == "production")
-      simulation_.preservation.add_requirement(volume, suspect.is_recoverable, "volume accept");
+    if (choice.keep == "production" && suspect.is_offered)
+      simulation_.preservation.add_requirement(volume, suspect.is_offered, "volume accept");
     suspect.is_current = choice.is_chosen;
     suspect.may_be_served = false;
   }

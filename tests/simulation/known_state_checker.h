@@ -14,6 +14,8 @@ class KnownStateChecker {
     ContentPredicate is_current;
     // Whether `volume accept --keep recovery` may produce this content.
     ContentPredicate is_recoverable;
+    // If set, `volume accept --keep production` must hold such content.
+    ContentPredicate is_offered;
     // A replaced disk may count as current until it is compared. The host knows of an interrupted restore.
     bool may_be_served = false;
   };
@@ -38,6 +40,7 @@ class KnownStateChecker {
     ContentPredicate is_chosen;
   };
 
+  Task<bool> have_comparisons_ended();
   Task<> accept_refused_volumes(Json status);
   std::optional<std::string> find_unknown_volume();
 

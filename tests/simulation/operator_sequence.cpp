@@ -60,7 +60,8 @@ Task<bool> OperatorSequence::replace_host_files(const VolumeLayout& layout, cons
   const Tick now = simulation.counter.take_tick();
   const Tick required_tick = std::max(replicated_tick, simulation.workload->get_last_synchronous_tick());
   KnownStateChecker::Suspect suspect{.is_current = match_history(history, layout.name, {required_tick, now}),
-                                     .is_recoverable = match_history(history, layout.name, {required_tick, now})};
+                                     .is_recoverable = match_history(history, layout.name, {required_tick, now}),
+                                     .is_offered = match_history(history, layout.name, {replicated_tick, now})};
   if (const KnownStateChecker::Suspect* previous = known_states.find_suspect(layout.name)) suspect = *previous;
   suspect.may_be_served = true;
   known_states.add_suspect(layout.name, std::move(suspect));

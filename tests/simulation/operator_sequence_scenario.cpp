@@ -44,9 +44,8 @@ Task<> roll_back_during_impairment(OperatorSequence& sequence) {
   std::optional<OpenImage> target = co_await sequence.open_target();
   if (!target) co_return;
   // A removed volume is not restored, and one that was added again is a new volume.
-  std::erase_if(target->content, [&](const auto& entry) {
-    return entry.first == simulation.settings.volumes.back().name && target->point < simulation.oldest_restorable_point;
-  });
+  std::erase_if(target->content,
+                [&](const auto& entry) { return !deployment.is_protected(entry.first, target->point); });
   Impairment impairment = simulation.random.draw_boolean() ? co_await impair_replication(simulation) : Impairment();
   const Tick replicated_tick = co_await sequence.find_replicated_tick();
   sequence.stop_clients();
@@ -98,6 +97,11 @@ Task<> replace_files_during_impairment(OperatorSequence& sequence) {
   const Tick replicated_tick = co_await sequence.find_replicated_tick();
   simulation.checker.begin_restore();
   co_await sequence.replace_host_files(layout, simulation.get_history(), replicated_tick);
+  // The group may replicate such content at once.
+  if (const VolumeImage content = simulation.deployment.read_production(layout);
+      sequence.known_states.find_suspect(layout.name)->is_current(content)) {
+    simulation.get_history().record_restore({{layout.name, content}});
+  }
   if (simulation.random.draw_boolean(0.7)) impairment = {};
   co_await simulation.sleep_up_to(3s);
   if (simulation.random.draw_boolean(0.3)) {
@@ -175,7 +179,6 @@ Task<> remove_or_add_volume(OperatorSequence& sequence) {
   std::ignore = co_await simulation.deployment.execute_with_retries("volume.remove", arguments, ErrorCode::kNotFound);
   co_await scope.wait_until_empty();
   co_await check_images_unchanged(simulation, std::move(images));
-  simulation.oldest_restorable_point = kMaximumGsn;
 }
 
 Task<> grow_volume_during_impairment(OperatorSequence& sequence) {
@@ -233,6 +236,7 @@ void configure_operator_sequence(Settings& settings, SeededRandom& random) {
                  random.draw_choice<uint64_t>({0, 2 * kMebibyte, 300 * kMebibyte}));
   settings.retention = random.draw_choice<Duration>({1s, 2s, 24h});
   settings.worker_count = random.draw_between(1, 3);
+  settings.reconnect_probability = random.draw_choice({0.0, 0.0, 0.05});
   settings.active_duration = 15min;
   settings.mean_fault_interval = random.draw_choice<Duration>({2s, 6s});
   if (random.draw_boolean(0.6)) {

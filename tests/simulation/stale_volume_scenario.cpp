@@ -51,6 +51,19 @@ Task<> rewrite_first_cell(Simulation& simulation, const VolumeLayout& layout, Wr
   for (int count = 0; count < kRewriteCount; ++count) (co_await connection->write_cells({0, 1}, id, true)).value();
 }
 
+// The comparison may refuse the volume at any time.
+Task<> write_dependent_cell(Simulation& simulation, const VolumeLayout& layout) {
+  constexpr CellRange kCells{1, 1};
+  const auto connection =
+      co_await VolumeConnection::open(simulation.deployment.get_node(layout.host), layout.name, layout);
+  if (!connection) co_return;
+  const WriteId id = simulation.counter.take_write_id();
+  History& history = simulation.get_history();
+  const History::OperationIndex index = history.begin_write(layout.name, kCells, id);
+  const Status status = co_await (*connection)->write_cells(kCells, id, true);
+  status ? history.acknowledge_write(index, true) : history.fail_write(index);
+}
+
 bool has_reason(const Json& status, std::string_view text) { return status.at("reasons").dump().contains(text); }
 
 Task<> wait_for_reason(Simulation& simulation, std::string_view text) {
@@ -134,6 +147,8 @@ Task<> restore_rewritten_volume(Simulation& simulation) {
   const MemoryFileSystem::Snapshot old_volume = host.get_disk().take_snapshot(path);
   co_await write_cell(simulation, layout, layout.get_region_cells(2).first, true);
   co_await simulation.sleep(kUnmarkDelay);
+  // Its region is marked at the crash, so a resync from the old volume removes it from the stream.
+  co_await write_cell(simulation, layout, VolumeLayout::kCellsPerBlock, true);
   co_await rewrite_first_cell(simulation, layout, first_id);
   const Gsn good_point = co_await simulation.create_bookmark({{"hold", "1h"}});
   co_await simulation.sleep(2s);
@@ -141,11 +156,11 @@ Task<> restore_rewritten_volume(Simulation& simulation) {
   UndoGuard outage = host.crash(simulation.random.draw_choice({CrashKind::kKill, CrashKind::kPowerLoss}));
   co_await simulation.sleep(1ms);
   host.get_disk().restore_snapshot(path, old_volume);
-  simulation.checker.begin_restore();
-  simulation.get_history().record_restore(simulation.read_production());
+  simulation.overwritten_volumes = {layout.name};
   outage.reset();
   if (simulation.settings.wan_latency == kSlowWanLatency) {
     co_await wait_for_reason(simulation, "is comparing its volumes");
+    co_await write_dependent_cell(simulation, layout);
     co_await simulation.sleep_up_to(4s);
     if (simulation.random.draw_boolean()) {
       outage = co_await host.stop_cleanly();
@@ -155,6 +170,13 @@ Task<> restore_rewritten_volume(Simulation& simulation) {
     outage.reset();
   }
   co_await wait_for_reason(simulation, "volume accept");
+  // The withdrawal follows the refusal by a few round trips.
+  co_await simulation.sleep(20 * simulation.settings.wan_latency);
+  co_await simulation.checker.check_point("latest");
+  co_await simulation.checker.check_range_ends();
+  simulation.checker.begin_restore();
+  simulation.get_history().record_restore(simulation.read_production());
+  simulation.overwritten_volumes.clear();
   co_await accept_refused_volume(simulation, layout);
   co_await simulation.create_bookmark();
   simulation.checker.end_restore();
