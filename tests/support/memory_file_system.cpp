@@ -117,6 +117,7 @@ class MemoryFileSystem::OpenFile final : public File {
     RETURN_IF_ERROR(begin_modification());
     uint64_t length = 0;
     for (const ByteSpan source : sources) length += source.size();
+    owner_.written_bytes_total_ += length;
     Status status;
     if (owner_.draw_fault(path_, owner_.faults_.write_error_probability)) {
       status = make_injected_error("write");
@@ -428,6 +429,11 @@ FileContent MemoryFileSystem::get_content(const std::string& path) const {
 uint64_t MemoryFileSystem::get_used_bytes(const std::string& path) const {
   const std::lock_guard lock(mutex_);
   return sum_allocated_bytes(get_inode(path));
+}
+
+uint64_t MemoryFileSystem::get_written_bytes_total() const {
+  const std::lock_guard lock(mutex_);
+  return written_bytes_total_;
 }
 
 uint64_t MemoryFileSystem::get_mutation_count() const {

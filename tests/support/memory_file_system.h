@@ -61,6 +61,7 @@ class MemoryFileSystem final : public FileSystem {
   FileContent get_content(const std::string& path) const;
   uint64_t get_used_bytes(const std::string& path = "/") const;
   uint64_t get_mutation_count() const;
+  uint64_t get_written_bytes_total() const;
   // Makes a file's data durable, as the kernel's writeback does.
   void write_back(const std::string& path);
   // Returns a function that flips the bit back, unless its 8-byte word has been rewritten.
@@ -102,6 +103,7 @@ class MemoryFileSystem final : public FileSystem {
   Faults faults_;
   std::optional<uint64_t> capacity_bytes_;
   uint64_t mutation_count_ = 0;  // Also the clock of modification times.
+  uint64_t written_bytes_total_ = 0;
   std::optional<uint64_t> halt_mutation_count_;
   std::function<void()> on_halt_;
   bool is_halted_ = false;

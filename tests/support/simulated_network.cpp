@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kRetransmissionInterval = 200ms;
 constexpr int kHandshakeRoundTrips = 3;
+constexpr uint64_t kPacketBytes = 9000;
 
 }  // namespace
 
@@ -207,6 +208,12 @@ void SimulatedNetwork::send_packet(const EndpointPointer& sender, std::optional<
   const uint64_t byte_count = message ? message->size() : 0;
   sender->transmission_end_time =
       std::max(now, sender->transmission_end_time) + Duration(byte_count * 1'000'000 / conditions.bytes_per_second);
+  if (conditions.node_bytes_per_second && sender->identity.name != receiver->identity.name) {
+    Duration& end_time = reception_end_times_[{receiver->identity.name, sender->identity.site}];
+    end_time = std::max(now, end_time) + Duration(byte_count * 1'000'000 / *conditions.node_bytes_per_second);
+    // TCP shares a link among connections, so a single packet does not wait for the queues of the others.
+    if (byte_count > kPacketBytes) sender->transmission_end_time = std::max(sender->transmission_end_time, end_time);
+  }
   Duration arrival_time =
       sender->transmission_end_time + conditions.latency + random.draw_duration(0us, conditions.jitter);
   if (random.draw_boolean(conditions.stall_probability)) arrival_time += draw_extra_delay();

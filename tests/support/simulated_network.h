@@ -24,7 +24,8 @@ struct NodeIdentity {
 struct LinkConditions {
   Duration latency = 50us;  // One way.
   Duration jitter = 50us;
-  uint64_t bytes_per_second = 1'000'000'000;  // Per channel and direction.
+  uint64_t bytes_per_second = 1'000'000'000;      // Per channel and direction.
+  std::optional<uint64_t> node_bytes_per_second;  // Shared by all channels of this kind that a node receives on.
   // The next three apply to each message, and add up to `maximum_extra_delay`.
   double stall_probability = 0;    // Later messages of the channel wait for it.
   double reorder_probability = 0;  // Later messages overtake it.
@@ -95,7 +96,8 @@ class SimulatedNetwork {
   LinkConditions wan_conditions_{.latency = 20ms, .jitter = 1ms};
   std::multiset<std::pair<std::string, std::string>> blocked_routes_;
   std::map<std::string, ListenerEntry> listeners_;
-  std::map<std::string, NodeIdentity> address_owners_;  // Kept after the listener has closed.
+  std::map<std::string, NodeIdentity> address_owners_;                           // Kept after the listener has closed.
+  std::map<std::pair<std::string, std::string>, Duration> reception_end_times_;  // By receiver and sender's site.
   std::list<std::weak_ptr<Endpoint>> endpoints_;
   uint64_t connection_count_ = 0;
   std::function<void(InterceptedMessage)> interceptor_;

@@ -19,9 +19,18 @@ std::unique_ptr<Timer> SimulatedRuntime::start_timer(Duration delay, Callback ca
 
 void SimulatedRuntime::submit_job(Callback job, Callback on_complete) {
   start_job_step([this, job = std::move(job), on_complete = std::move(on_complete)]() mutable {
+    const uint64_t previous_bytes = file_system_.get_written_bytes_total();
     job();
-    start_job_step(std::move(on_complete));
+    start_job_step(std::move(on_complete), reserve_disk_time(file_system_.get_written_bytes_total() - previous_bytes));
   });
+}
+
+Duration SimulatedRuntime::reserve_disk_time(uint64_t written_bytes) {
+  if (!job_delays_.disk_bytes_per_second || written_bytes == 0) return {};
+  const Duration now = scheduler_.get_time();
+  disk_idle_time_ =
+      std::max(disk_idle_time_, now) + Duration(written_bytes * 1'000'000 / *job_delays_.disk_bytes_per_second);
+  return disk_idle_time_ - now;
 }
 
 void SimulatedRuntime::suspend() {
@@ -39,9 +48,9 @@ Duration SimulatedRuntime::draw_job_delay() {
   return random.draw_duration(1us, is_stalled ? job_delays_.maximum_stall : job_delays_.maximum_delay);
 }
 
-void SimulatedRuntime::start_job_step(Callback step) {
+void SimulatedRuntime::start_job_step(Callback step, Duration disk_delay) {
   const auto timer = job_timers_.emplace(job_timers_.end());
-  *timer = start_timer(draw_job_delay(), [this, timer, step = std::move(step)]() mutable {
+  *timer = start_timer(disk_delay + draw_job_delay(), [this, timer, step = std::move(step)]() mutable {
     job_timers_.erase(timer);
     step();
   });

@@ -25,6 +25,8 @@ struct JobDelays {
   Duration maximum_delay = 200us;
   double stall_probability = 0;
   Duration maximum_stall = 300ms;
+  // If set, a job completes once the disk has written its bytes and those of earlier jobs. Reads are cached.
+  std::optional<uint64_t> disk_bytes_per_second;
 };
 
 // To crash a process: call kill, destroy the objects that use the runtime and then the runtime, and call restart or
@@ -59,7 +61,8 @@ class SimulatedRuntime final : public Runtime {
 
  private:
   Duration draw_job_delay();
-  void start_job_step(Callback step);
+  void start_job_step(Callback step, Duration disk_delay = {});
+  Duration reserve_disk_time(uint64_t written_bytes);
   void mark_dead();
 
   Scheduler& scheduler_;
@@ -70,6 +73,7 @@ class SimulatedRuntime final : public Runtime {
   MonotonicTime monotonic_origin_;
   Duration wall_clock_offset_{};
   JobDelays job_delays_;
+  Duration disk_idle_time_{};
   std::list<std::unique_ptr<Timer>> job_timers_;
 };
 
