@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "control/keys.h"
 #include "control/mirror_confirmation.h"
+#include "control/ping_timeout.h"
 #include "io/address.h"
 #include "io/ticks.h"
 
@@ -10,8 +11,6 @@ namespace tidemark {
 namespace {
 
 constexpr Duration kPingInterval = 125ms;
-// A peer fails after two consecutive timeouts, so that a pause of this process does not count against it.
-constexpr Duration kPingTimeout = 250ms;
 // Exceeds the difference between the times at which two appliances notice the start or end of an outage of etcd or
 // of the link.
 constexpr Duration kDisconnectionTimeout = 5s;
@@ -134,12 +133,16 @@ void Membership::record_contacts(Peer& peer, const pb::Ping::Reply& reply) {
 
 Task<> Membership::monitor_peer(std::string name) {
   Peer& peer = peers_.at(name);
+  PingTimeout timeout;
   while (true) {
     const auto record = mirror_.get_value<pb::ApplianceRecord>(kAppliancePrefix + name);
     if (!record.exists()) break;
     RpcClient& client = clients_.get_client(record->address(), ChannelClass::kControl);
-    auto reply = co_await client.call(pb::Ping(), kPingTimeout);
-    if (!reply) reply = co_await client.call(pb::Ping(), kPingTimeout);
+    const MonotonicTime start_time = runtime_.get_monotonic_time();
+    // A peer fails after two consecutive timeouts, so that a pause of this process does not count against it.
+    auto reply = co_await client.call(pb::Ping(), timeout.get_timeout(start_time));
+    if (!reply) reply = co_await client.call(pb::Ping(), timeout.get_timeout(start_time));
+    timeout.record_ping(start_time, runtime_.get_monotonic_time(), reply.has_value());
     if (reply) peer.certificate_expiry_time = to_wall_time(reply->certificate_expiry_time_us());
     record_contacts(peer, reply.value_or(pb::Ping::Reply()));
     if (reply && peer.failure_time) {
