@@ -15,6 +15,10 @@ namespace tidemark::coordinator {
 
 using CopyReport = pb::WatchCopies::Reply::Copy;
 
+inline uint64_t get_stored_bytes(const CopyReport& copy) {
+  return copy.log_bytes() + copy.replica_bytes() + copy.pin_bytes();
+}
+
 class CopyMonitor {
  public:
   struct ApplianceReport {

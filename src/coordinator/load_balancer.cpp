@@ -69,7 +69,7 @@ pb::GroupLoad::Stream get_stream_load(const pb::GroupLoad& load, StreamId stream
 std::optional<uint64_t> find_stored_bytes(const GroupContext& group, StreamId stream_id) {
   const CopyReport* copy = group.copies.find_copy(stream_id, group.store.get_copy_set(stream_id)->primary());
   if (copy == nullptr) return std::nullopt;
-  return copy->log_bytes() + copy->replica_bytes() + copy->pin_bytes();
+  return get_stored_bytes(*copy);
 }
 
 uint64_t get_buffered_bytes(const GroupContext& group, StreamId stream_id) {
@@ -83,10 +83,13 @@ uint64_t get_buffered_bytes(const GroupContext& group, StreamId stream_id) {
 
 bool has_changed(const pb::GroupLoad::Stream& stream, const pb::GroupLoad& published_load) {
   const pb::GroupLoad::Stream published = get_stream_load(published_load, stream.id());
-  const auto published_rate = static_cast<double>(published.bytes_per_second());
+  const auto differs = [&](uint64_t rate, uint64_t published_rate) {
+    return std::abs(static_cast<double>(rate) - static_cast<double>(published_rate)) >
+           static_cast<double>(published.bytes_per_second() + kBaseBytesPerSecond) * kPublicationThreshold;
+  };
   return stream.is_backlogged() != published.is_backlogged() ||
-         std::abs(static_cast<double>(stream.bytes_per_second()) - published_rate) >
-             (published_rate + kBaseBytesPerSecond) * kPublicationThreshold;
+         differs(stream.bytes_per_second(), published.bytes_per_second()) ||
+         differs(stream.burst_bytes_per_second(), published.burst_bytes_per_second());
 }
 
 // A target without a copy of the group has no report.
@@ -144,6 +147,7 @@ pb::GroupLoad LoadBalancer::measure_load(const pb::GroupLoad& published_load) {
     meters.rate.add_sample(sample.committed_bytes + sample.buffered_bytes, sample.time,
                            std::chrono::round<Duration>(move_duration));
     entry.set_bytes_per_second(meters.rate.get_bytes_per_second());
+    entry.set_burst_bytes_per_second(meters.rate.get_burst_bytes_per_second());
     entry.set_is_backlogged(meters.backlog.add_sample(sample));
   }
   return load;

@@ -50,6 +50,10 @@ double LoadModel::get_weight(StreamId stream_id) const {
   return static_cast<double>(get_load(stream_id).bytes_per_second() + kBaseBytesPerSecond);
 }
 
+double LoadModel::get_sustained_weight(StreamId stream_id) const {
+  return get_weight(stream_id) - static_cast<double>(get_load(stream_id).burst_bytes_per_second());
+}
+
 double LoadModel::get_pair_traffic(const std::string& primary, const std::string& backup) const {
   const auto traffic = traffic_.find(backup);
   if (traffic == traffic_.end()) return 0;
@@ -63,6 +67,7 @@ void LoadModel::count_copy(const pb::StreamSpec& stream, int copy_index) {
   Traffic& traffic = entry->second;
   const double weight = get_weight(stream.id());
   traffic.received += weight;
+  traffic.sustained += get_sustained_weight(stream.id());
   (copy_index == 0 ? traffic.primary : traffic.by_primary[stream.appliances(0)]) += weight;
   ++traffic.copy_count;
   if (get_load(stream.id()).is_backlogged()) traffic.backlogged += weight;
@@ -107,6 +112,7 @@ double LoadModel::score_move(const pb::StreamSpec& stream, const std::string& fr
   const Traffic& target = traffic_.at(to);
   const double weight = get_weight(stream.id());
   if (target.is_limited() || !narrows_imbalance(weight, source.received, target.received) ||
+      compute_gain(get_sustained_weight(stream.id()), source.sustained, target.sustained) < 0 ||
       !has_room_for_primary(to, from == stream.appliances(0) ? weight : 0) ||
       weight < source.received / static_cast<double>(source.copy_count) * kMinimumWeightShare) {
     return 0;

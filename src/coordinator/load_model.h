@@ -46,7 +46,8 @@ class LoadModel {
   void add_copies(pb::StreamSpec& stream, size_t copy_count);
 
   // Returns the move of a copy of `streams` that gains the most per byte moved, or else the best change of a primary.
-  // Each narrows a difference between two appliances, so repeated changes end.
+  // Each narrows a difference between two appliances, so repeated changes end. A move also must not worsen the balance
+  // of the sustained rates, because the streams' peaks may be from different times.
   std::optional<PlacementChange> find_best_change(const std::vector<const pb::StreamSpec*>& streams,
                                                   bool may_move_copies = true) const;
   // Returns a change of the primary of a backlogged one of `streams`, away from the appliance with the most
@@ -59,6 +60,7 @@ class LoadModel {
     bool is_limited() const { return primary_limit != std::numeric_limits<double>::infinity(); }
 
     double received = 0;
+    double sustained = 0;  // `received` without bursts.
     double primary = 0;
     std::map<std::string, double> by_primary;  // What its backups receive from each appliance.
     size_t copy_count = 0;
@@ -67,6 +69,7 @@ class LoadModel {
   };
 
   double get_weight(StreamId stream_id) const;
+  double get_sustained_weight(StreamId stream_id) const;
   double get_pair_traffic(const std::string& primary, const std::string& backup) const;
   bool has_room_for_primary(const std::string& appliance, double weight) const;
   void count_copy(const pb::StreamSpec& stream, int copy_index);

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kMinimumTimeConstant = 10s;
 // The peak decays this many times more slowly than the average.
 constexpr double kPeakLifetimeFactor = 60;
+constexpr Duration kMinimumSustainedDuration = 1min;
 
 }  // namespace
 
@@ -19,9 +20,18 @@ void RateEstimator::add_sample(uint64_t total_bytes, MonotonicTime time, Duratio
   if (!previous || time <= previous->time || total_bytes < previous->total_bytes) return;
   const double seconds = to_seconds(time - previous->time);
   const double exponent = -seconds / to_seconds(std::max(move_duration, kMinimumTimeConstant));
-  average_ =
-      std::lerp(static_cast<double>(total_bytes - previous->total_bytes) / seconds, average_, std::exp(exponent));
+  const double rate = static_cast<double>(total_bytes - previous->total_bytes) / seconds;
+  average_ = std::lerp(rate, average_, std::exp(exponent));
   peak_ = std::max(average_, peak_ * std::exp(exponent / kPeakLifetimeFactor));
+  minimum_ = std::min(minimum_, rate);
+  interval_duration_ += time - previous->time;
+  if (interval_duration_ < std::max(move_duration, kMinimumSustainedDuration)) return;
+  interval_duration_ = {};
+  previous_minimum_ = std::exchange(minimum_, rate);
+}
+
+uint64_t RateEstimator::get_burst_bytes_per_second() const {
+  return static_cast<uint64_t>(peak_ - std::min({peak_, minimum_, previous_minimum_}));
 }
 
 }  // namespace tidemark::coordinator

@@ -124,6 +124,20 @@ TEST(PlacementTest, LeavesNothingToRebalance) {
   }
 }
 
+TEST(PlacementTest, PastBurstMovesNoCopyOfEqualStreams) {
+  constexpr uint64_t kRate = 30 * kMebibyte;
+  Placement placement(make_appliances(4));
+  const pb::GroupSpec spec = place_streams(placement, 4, 2);
+  StreamLoads loads;
+  for (const pb::StreamSpec& stream : spec.streams()) loads[stream.id()].set_bytes_per_second(kRate);
+  pb::GroupLoad::Stream& busiest = loads.begin()->second;
+  busiest.set_bytes_per_second(4 * kRate);
+  EXPECT_TRUE(find_best_change(spec, 4, loads));
+
+  busiest.set_burst_bytes_per_second(3 * kRate);
+  EXPECT_FALSE(find_best_change(spec, 4, loads));
+}
+
 TEST(PlacementTest, SpreadsGroupsOfOneStream) {
   pb::GroupSpec site;
   for (int group_index = 0; group_index < 16; ++group_index) {

@@ -33,6 +33,15 @@ TEST_F(RateEstimatorTest, KeepsThePeakThroughAQuietNightAndThenForgetsIt) {
   EXPECT_LT(write_for(1h, 0, 0s), 0.01);
 }
 
+TEST_F(RateEstimatorTest, CountsARateAsABurstUntilItLastsAndAsSoonAsItEnds) {
+  write_for(50s, kRate, 0s);
+  EXPECT_EQ(estimator.get_burst_bytes_per_second(), estimator.get_bytes_per_second());
+  write_for(2min, kRate, 0s);
+  EXPECT_EQ(estimator.get_burst_bytes_per_second(), 0);
+  write_for(1s, kRate / 4, 0s);
+  EXPECT_NEAR(estimator.get_burst_bytes_per_second(), 0.75 * kRate, 0.01 * kRate);
+}
+
 TEST_F(RateEstimatorTest, ContinuesFromAPreviousEstimateAndIgnoresALowerCounter) {
   estimator = RateEstimator(kRate);
   total_bytes = 1000 * kRate;
