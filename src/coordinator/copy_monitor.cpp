@@ -139,6 +139,10 @@ Task<> CopyMonitor::follow_placement() {
       appliances_.insert(stream.appliances().begin(), stream.appliances().end());
       appliances_.insert(copy_set->in_sync().begin(), copy_set->in_sync().end());
     }
+    const auto state = store_.get_state();
+    for (const pb::CoordinatorState::Reassignment& reassignment : state->reassignments()) {
+      if (appliance_.membership.is_alive(reassignment.original())) appliances_.insert(reassignment.original());
+    }
     for (const std::string& appliance : appliances_) {
       if (watched_appliances_.insert(appliance).second) tasks_.spawn(watch_appliance(appliance));
     }

@@ -4,6 +4,7 @@
 
 #include "control/copy_sets.h"
 #include "coordinator/pins.h"
+#include "coordinator/reassignments.h"
 #include "protocol/group_spec.h"
 #include "protocol/repeated_field.h"
 
@@ -119,6 +120,7 @@ Json describe_copy_count(const ApplianceContext& appliance, const pb::GroupSpec&
 }
 
 Task<Status> repair_placement(GroupContext& group) {
+  CO_RETURN_IF_ERROR(co_await review_reassignments(group));
   size_t changed_count = 0;
   CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
     const size_t copy_count = draft.spec->settings().journal_copies();
@@ -137,6 +139,7 @@ Task<Status> repair_placement(GroupContext& group) {
       const pb::StreamSpec& stream = draft.spec->streams(index);
       pb::StreamSpec repaired = repair_stream(group, stream, copy_count, model);
       if (std::ranges::equal(repaired.appliances(), stream.appliances())) continue;
+      record_reassignments(group, draft, stream, repaired);
       *draft.spec.edit_value().mutable_streams(index) = std::move(repaired);
       ++changed_count;
     }

@@ -104,7 +104,8 @@ void CopyManager::update_copies() {
     specs_by_id[spec->id()] = spec.value.get();
     for (const pb::StreamSpec& stream : spec->streams()) {
       if (copies_.contains(stream.id()) || deleting_streams_.contains(stream.id())) continue;
-      if (contains_name(stream.appliances(), own_name) ||
+      // A copy that was reassigned runs until its replacement is in sync, because the coordinator may return to it.
+      if (group_ids_.contains(stream.id()) || contains_name(stream.appliances(), own_name) ||
           contains_name(get_copy_set(context_.mirror, stream.id())->in_sync(), own_name)) {
         create_copy(*spec, stream.id());
       }
