@@ -26,7 +26,7 @@ class Membership {
   // Those that are alive and not draining.
   std::vector<pb::ApplianceRecord> list_available_appliances() const;
 
-  // False if `name` is not registered, or has refused a connection or missed pings for about half a second.
+  // False if `name` is not registered, or has refused a connection or missed pings for 1 to 2 s; see PingTimeout.
   bool is_alive(const std::string& name) const;
   // How long `name` has not been alive; zero while it is.
   Duration get_downtime(const std::string& name) const;

@@ -153,6 +153,21 @@ void add_stall_causes(GroupContext& group, const pb::GroupSpec& spec, pb::Recove
   report.mutable_reasons()->Add(causes.begin(), causes.end());
 }
 
+// Replication has priority over the size bound while nothing can be trimmed.
+void add_size_reason(const GroupContext& group, const pb::GroupSpec& spec, pb::RecoveryReport& report) {
+  const uint64_t size_bytes = spec.settings().journal_size_bytes();
+  if (report.journal_bytes() / 5 <= size_bytes / 4) return;
+  const auto is_served = [&](const pb::StreamSpec& stream) { return group.copies.is_served(stream.id()); };
+  std::string_view cause = "trimming is catching up";
+  if (!group.appliance.mirror.is_current()) {
+    cause = "nothing is trimmed while the recovery site's etcd is unavailable";
+  } else if (!std::ranges::all_of(spec.streams(), is_served)) {
+    cause = "trimming waits for a stream that has no primary copy";
+  }
+  report.add_reasons(
+      fmt::format("the journal is more than 25% over journal_size={}: {}", format_size(size_bytes), cause));
+}
+
 void add_history_reasons(GroupContext& group, const pb::GroupSpec& spec, pb::RecoveryReport& report) {
   if (const auto stream_ids = group.copies.get_points().list_unknown_streams(); !stream_ids.empty()) {
     report.add_reasons(fmt::format("offered points are unknown until a copy of the volumes of {} is available",
@@ -266,6 +281,7 @@ pb::RecoveryReport build_recovery_report(GroupContext& group, const std::string&
   for (std::string& error : list_failover_errors(group)) report.add_failover_errors(std::move(error));
   report.set_is_failover_ready(report.failover_errors().empty());
   add_stall_causes(group, *spec, report);
+  add_size_reason(group, *spec, report);
   add_history_reasons(group, *spec, report);
   add_workflow_reasons(group, *spec, obstacle, report);
   if (const Status space = check_space_for_pin(group); !space) report.add_reasons(space.error().message);

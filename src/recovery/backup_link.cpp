@@ -7,23 +7,29 @@
 namespace tidemark {
 namespace {
 
+using BeginRebuild = pb::Replicate::BeginRebuild;
+using OverlayState = BackupProgress::OverlayState;
+using RebuildNeed = BackupProgress::RebuildNeed;
+
 // Longer than the interval of an idle stream's watermarks, which then replace the heartbeats.
 constexpr Duration kHeartbeatInterval = 600ms;
-// A required backup is removed after this long without an acknowledgement...
-constexpr Duration kStallTimeout = 3s;
-// ...or after this long if it also fails the failure detector, or this long after its session has failed.
-constexpr Duration kDeadBackupTimeout = 250ms;
-constexpr Duration kReconnectTimeout = 500ms;
+constexpr Duration kFullWindowPollInterval = 250ms;
 constexpr Duration kMinimumRetryDelay = 20ms;
 constexpr Duration kMaximumRetryDelay = 2s;
 constexpr Duration kStableSessionDuration = 10s;
-constexpr uint64_t kMessageBytes = 4 * kMebibyte;
 // A paused catch-up sends empty messages at this interval, whose replies tell when to continue.
 constexpr Duration kPausedPollInterval = 20ms;
+// After this long, the backup's write latency no longer includes the large writes of its catch-up.
+constexpr Duration kLatencyComparisonDelay = 1s;
+
+bool contains_snapshot_source(const CopyStore& store, const pb::SnapshotSource& source) {
+  return source.history_id() == store.get_progress().history_id() &&
+         find_common_position(store.get_tail(), source.summary()) == from_proto(source.summary().position());
+}
 
 }  // namespace
 
-bool is_unfit_as_primary(const CopyContext& context, const CopyStore& store) {
+bool has_storage_fault(const CopyContext& context, const CopyStore& store) {
   return context.resources.is_disk_full || store.get_damage() || store.is_append_stalled();
 }
 
@@ -34,56 +40,78 @@ BackupLink::BackupLink(CopyContext& context, CopyStore& store, ReplicationWindow
       window_(window),
       session_counter_(session_counter),
       backup_(std::move(backup)),
-      is_member_(is_member),
-      last_progress_time_(context.get_time()) {
+      peer_(context.resources.peers[backup_]),
+      progress_(context.get_time(), is_member),
+      share_(context.get_time()) {
   tasks_.spawn(run());
 }
 
 void BackupLink::set_member(bool is_member) {
-  if (std::exchange(is_member_, is_member) == is_member || is_member) return;
-  if (is_joining_) sender_->fail({ErrorCode::kUnavailable, "the backup has left the in-sync set"});
+  if (progress_.is_member() == is_member) return;
+  progress_.set_member(is_member);
+  if (is_member) return;
+  if (is_backup_slow()) peer_.admission_delay.record_slow_copy(context_.get_time());
+  if (progress_.has_joined()) sender_->fail({ErrorCode::kUnavailable, "the backup has left the in-sync set"});
   context_.log_changed.notify_all();
 }
 
 std::optional<std::string> BackupLink::find_removal_reason() const {
-  if (!is_required()) return std::nullopt;
-  const MonotonicTime now = context_.get_time();
-  const Duration silence = now - last_progress_time_;
-  if (needs_rebuild_) return "it needs a rebuild";
-  if (silence > kDeadBackupTimeout && !context_.appliance.membership.is_alive(backup_)) return "it is unreachable";
-  if (failure_time_ && now - *failure_time_ > kReconnectTimeout) return last_error_;
-  if (silence > kStallTimeout) return fmt::format("it has not been current for {}", format_duration(silence));
-  return std::nullopt;
+  if (is_backup_slow()) {
+    return fmt::format("its disk is too slow for the load, with write_latency_ms={} against {} on the primary",
+                       *find_backup_write_latency() / 1ms, store_.get_write_latency() / 1ms);
+  }
+  return progress_.find_removal_reason(context_.get_time(), context_.appliance.membership.is_alive(backup_));
+}
+
+std::optional<Duration> BackupLink::find_backup_write_latency() const {
+  if (progress_.get_current_duration(context_.get_time()) < kLatencyComparisonDelay) return std::nullopt;
+  return Duration(sender_->get_last_reply().write_latency_us());
+}
+
+bool BackupLink::is_backup_slow() const {
+  const std::optional<Duration> latency = find_backup_write_latency();
+  return latency && is_copy_slow(window_.lag.get_lag(context_.get_time()), *latency, store_.get_write_latency()) &&
+         !has_storage_fault(context_, store_);
+}
+
+pb::PrimaryCondition BackupLink::get_primary_condition() const {
+  if (has_storage_fault(context_, store_)) return pb::PRIMARY_CONDITION_STORAGE_FAULT;
+  const std::optional<Duration> latency = find_backup_write_latency();
+  return latency && is_copy_slow(window_.lag.get_lag(context_.get_time()), store_.get_write_latency(), *latency)
+             ? pb::PRIMARY_CONDITION_SLOW
+             : pb::PRIMARY_CONDITION_HEALTHY;
 }
 
 void BackupLink::record_append(uint64_t appended_bytes) {
-  if (pacer_) pacer_->record_append(appended_bytes);
+  if (transfer_) share_.record_append(appended_bytes);
 }
 
-bool BackupLink::update_priority() { return pacer_ && !is_required() && pacer_->update_priority(); }
-
-void BackupLink::record_log_pressure(bool lacks_log_space) {
-  if (pacer_) pacer_->record_log_pressure(lacks_log_space);
+void BackupLink::record_transfer(uint64_t transferred_bytes) {
+  if (transfer_) share_.record_transfer(transferred_bytes);
+  update_transfer();
 }
 
-bool BackupLink::should_pause_catch_up() const {
-  if (!pacer_ || is_required() || !store_.is_ready()) return false;
-  // The backup's log keeps the size bound too.
-  if (backup_log_size_.backlog_bytes != 0 &&
-      backup_log_size_.total_bytes > store_.get_files().get_journal().get_usage().log_bytes) {
-    return true;
-  }
-  return pacer_->should_pause_transfer(sender_->has_payload_in_flight());
+void BackupLink::record_full_log() {
+  if (transfer_) share_.record_full_log();
+  update_transfer();
 }
 
-void BackupLink::record_reply(const pb::Replicate::Reply& reply) {
-  backup_log_size_ = {.total_bytes = reply.log_bytes(), .backlog_bytes = reply.trim_backlog_bytes()};
-  if (pacer_) pacer_->record_reply(reply);
+bool BackupLink::must_appends_wait() {
+  update_transfer();
+  return transfer_ && share_.must_appends_wait();
+}
+
+void BackupLink::update_transfer() {
+  if (!transfer_) return;
+  // The first round of a snapshot ends under any load, and a slow disk would leave the set again.
+  share_.update_state(context_.get_time(),
+                      snapshot_progress_ != SnapshotReader::Progress::kScanning && get_admission_delay() == 0us);
+  transfer_->update_limits();
 }
 
 void BackupLink::forward_overlay_update(const std::vector<OverlayWrite>& writes, uint64_t version, bool must_flush) {
-  if (phase_ == Phase::kOverlays) sender_->send_overlay_update(writes, 0, false);
-  if (phase_ == Phase::kLog) sender_->send_overlay_update(writes, version, must_flush);
+  if (progress_.get_overlay_state() == OverlayState::kCopying) sender_->send_overlay_update(writes, 0, false);
+  if (progress_.get_overlay_state() == OverlayState::kEqual) sender_->send_overlay_update(writes, version, must_flush);
 }
 
 void BackupLink::forward_connection_change(const pb::ConnectionChange& change) {
@@ -95,6 +123,8 @@ Task<> BackupLink::run() {
     if (!context_.appliance.membership.is_alive(backup_)) {
       retry_delay_ = {};
       co_await wait_for_signal(context_.runtime, context_.control_changed, kMaximumRetryDelay);
+      // After a failure, a later rebuild may have to be a full one.
+      if (!snapshot_ && !is_required()) std::ignore = co_await open_snapshot({});
       continue;
     }
     const MonotonicTime start_time = context_.get_time();
@@ -107,19 +137,14 @@ Task<> BackupLink::run() {
 }
 
 void BackupLink::end_session(const Error& error) {
-  if (error.message != last_error_) {
+  if (error.message != progress_.get_last_error()) {
     spdlog::info("backup_session_ended stream={} backup={} error={}", format_id(context_.identity.stream_id), backup_,
                  error.message);
   }
-  last_error_ = error.message;
-  if (!failure_time_) failure_time_ = context_.get_time();
-  phase_ = Phase::kIdle;
-  is_joining_ = false;
-  sent_barrier_ = 0;
-  acknowledgement_ = {};
-  backup_log_size_ = {};
+  progress_.end_session(context_.get_time(), error.message);
+  snapshot_progress_ = SnapshotReader::Progress::kFinished;
   rebuild_slot_.reset();
-  pacer_.reset();
+  transfer_.reset();
   sender_.reset();
   context_.log_changed.notify_all();
   context_.control_changed.notify_all();
@@ -132,92 +157,134 @@ Task<Status> BackupLink::run_session() {
   request.set_session_number(++session_counter_);
   CO_ASSIGN_OR_RETURN(auto backup_state,
                       co_await context_.get_route(backup_, ChannelClass::kBulk).call(request, kHandlerTimeout));
-  supports_lost_data_ = backup_state.supports_lost_data();
+  progress_.begin_session();
   sender_.emplace(context_, backup_, backup_state.session_id(), window_.changed);
-  for (const pb::ConnectionChange& change : store_.get_connections().build_snapshot())
+  for (const pb::ConnectionChange& change : store_.get_connections().build_snapshot()) {
     forward_connection_change(change);
-  pacer_.emplace(context_, store_, delay_budget_);
+  }
+  share_.restart_interval(context_.get_time());
   CO_ASSIGN_OR_RETURN(const StreamPosition position, co_await align_log(backup_state));
   if (rebuild_slot_) backup_state.Clear();
+  progress_.begin_catch_up();
   // Trimming does not wait for the overlays, so a copy outside the set receives the log meanwhile.
   TaskScope overlay_transfer;
   overlay_transfer.spawn(synchronize_overlays(std::move(backup_state)));
-  if (is_member_) co_await overlay_transfer.wait_until_empty();
+  if (progress_.is_member()) co_await overlay_transfer.wait_until_empty();
   co_return co_await send_log(position);
 }
 
 Task<Result<StreamPosition>> BackupLink::align_log(const pb::StartSession::Reply& backup_state) {
-  const std::optional<StreamPosition> common_position = find_common_position(store_.get_tail(), backup_state.summary());
-  const bool has_history = backup_state.history_id() == window_.history_id && common_position;
-  if (needs_rebuild_ || !has_history || (backup_state.is_damaged() && !is_unfit_as_primary(context_, store_))) {
-    needs_rebuild_ = true;
-    // A member could still take over, so its data is deleted only after it has left the set.
-    if (is_member_) co_return make_error(ErrorCode::kUnavailable, "the backup must leave the set before its rebuild");
-    if (!backup_state.supports_live_snapshot()) {
-      co_return make_error(ErrorCode::kIncompatibleVersion, "appliance={} must be upgraded to be rebuilt", backup_);
-    }
-    co_return co_await send_snapshot();
+  if (backup_state.history_id() != window_.history_id ||
+      !find_common_position(store_.get_tail(), backup_state.summary()) ||
+      (backup_state.is_damaged() && !has_storage_fault(context_, store_))) {
+    progress_.require_rebuild(RebuildNeed::kFull);
   }
-  pacer_->hold_log(common_position);
-  if (*common_position != from_proto(backup_state.summary().position())) {
-    pb::Replicate truncation;
-    *truncation.mutable_truncate_after() = to_proto(*common_position);
-    sender_->send(std::move(truncation));
-    const Status truncated = co_await sender_->wait_until_acknowledged();
-    needs_rebuild_ = !truncated && !is_retryable(truncated.error());
-    CO_RETURN_IF_ERROR(truncated);
+  if (progress_.get_rebuild_need() != RebuildNeed::kFull) {
+    // A successful truncation also proves that the backup's layers are a valid base for an incremental rebuild.
+    CO_ASSIGN_OR_RETURN(const StreamPosition position, co_await truncate_backup(backup_state));
+    if (progress_.get_rebuild_need() == RebuildNeed::kNone) co_return position;
+    transfer_.reset();
   }
-  co_return *common_position;
+  // A member could still take over, so its data is replaced only after it has left the set.
+  if (progress_.is_member()) {
+    co_return make_error(ErrorCode::kUnavailable, "the backup must leave the set before its rebuild");
+  }
+  co_return co_await rebuild_backup(backup_state);
+}
+
+Task<Result<StreamPosition>> BackupLink::truncate_backup(const pb::StartSession::Reply& backup_state) {
+  const StreamPosition common_position = find_common_position(store_.get_tail(), backup_state.summary()).value();
+  transfer_.emplace(context_, store_, *sender_, share_, IoClass::kCatchUp).retain_log(common_position);
+  if (common_position == from_proto(backup_state.summary().position())) co_return common_position;
+  pb::Replicate truncation;
+  *truncation.mutable_truncate_after() = to_proto(common_position);
+  sender_->send(std::move(truncation));
+  const Status truncated = co_await sender_->wait_until_acknowledged();
+  if (!truncated && !is_retryable(truncated.error())) progress_.require_rebuild(RebuildNeed::kFull);
+  CO_RETURN_IF_ERROR(truncated);
+  co_return common_position;
 }
 
 template <typename Function, typename T>
 Task<T> BackupLink::read_history(Function read) {
   T result = co_await store_.run_with_files(std::move(read));
   if (has_error_code(result, ErrorCode::kCorruption)) store_.set_blocks_backup(true);
-  if (!store_.is_ready() || !store_.get_files().get_journal().has_lost_data() || supports_lost_data_) co_return result;
-  co_return make_error(ErrorCode::kIncompatibleVersion, "appliance={} must be upgraded to store lost blocks", backup_);
+  co_return result;
 }
 
-Task<Result<StreamPosition>> BackupLink::send_snapshot() {
+Task<Result<StreamPosition>> BackupLink::rebuild_backup(const pb::StartSession::Reply& backup_state) {
   TIDEMARK_PROBE("copy_rebuilt_from_snapshot");
+  const bool has_valid_layers = progress_.get_rebuild_need() == RebuildNeed::kIncremental && !backup_state.is_damaged();
+  progress_.begin_rebuild();
   rebuild_slot_ = co_await context_.resources.rebuild_slots.acquire();
-  CO_ASSIGN_OR_RETURN(std::shared_ptr<SnapshotReader> snapshot,
-                      co_await read_history([](CopyFiles& files) { return files.get_journal().open_snapshot(); }));
+  // The backup keeps its data if this copy cannot be a source.
+  CO_RETURN_IF_ERROR(co_await open_snapshot({}));
+  BeginRebuild::Base base = BeginRebuild::BASE_NONE;
+  if (contains_snapshot_source(store_, backup_state.unfinished_snapshot())) {
+    base = BeginRebuild::BASE_UNFINISHED_SNAPSHOT;
+  } else if (has_valid_layers) {
+    base = BeginRebuild::BASE_OWN_LAYERS;
+  }
+  Status begun = co_await begin_rebuild(base);
+  if (has_error_code(begun, ErrorCode::kTrimmed)) begun = co_await begin_rebuild(BeginRebuild::BASE_NONE);
+  CO_RETURN_IF_ERROR(begun);
+
+  share_.restart_interval(context_.get_time());
+  transfer_.emplace(context_, store_, *sender_, share_, IoClass::kRebuild);
+  CO_RETURN_IF_ERROR(co_await send_snapshot_chunks());
   pb::Replicate message;
-  message.mutable_begin_rebuild();
-  sender_->send(message);
-  CO_RETURN_IF_ERROR(co_await send_snapshot_chunks(std::move(snapshot)));
-  pacer_->finish_snapshot();
-  CO_RETURN_IF_ERROR(co_await sender_->wait_until_acknowledged());
   message.mutable_finish_rebuild()->set_history_id(window_.history_id);
-  StreamPosition position;
-  sender_->send(message, {},
-                [&position](const pb::Replicate::Reply& reply) { position = from_proto(reply.position()); });
-  CO_RETURN_IF_ERROR(co_await sender_->wait_until_acknowledged());
-  needs_rebuild_ = false;
-  co_return position;
+  CO_ASSIGN_OR_RETURN(const pb::Replicate::Reply reply, co_await sender_->send_alone(std::move(message)));
+  co_return from_proto(reply.position());
 }
 
-Task<Status> BackupLink::send_snapshot_chunks(std::shared_ptr<SnapshotReader> snapshot) {
-  using Progress = SnapshotReader::Progress;
+Task<Status> BackupLink::open_snapshot(std::string resume_token) {
+  const auto open = [resume_token](CopyFiles& files) { return files.get_journal().open_snapshot(resume_token); };
+  CO_ASSIGN_OR_RETURN(snapshot_, co_await read_history(open));
+  co_return Status();
+}
+
+pb::SnapshotSource BackupLink::describe_snapshot_source() {
+  pb::SnapshotSource source;
+  source.set_history_id(window_.history_id);
+  *source.mutable_summary() = copy_summary_suffix(window_.committed, kMaximumGsn);
+  return source;
+}
+
+Task<Status> BackupLink::begin_rebuild(BeginRebuild::Base base) {
   pb::Replicate message;
-  message.mutable_snapshot_chunk();
-  for (Progress progress = Progress::kScanning; progress != Progress::kFinished;) {
+  message.mutable_begin_rebuild()->set_base(base);
+  *message.mutable_begin_rebuild()->mutable_source() = describe_snapshot_source();
+  CO_ASSIGN_OR_RETURN(const pb::Replicate::Reply reply, co_await sender_->send_alone(std::move(message)));
+  spdlog::info("rebuild_started stream={} backup={} base={}", format_id(context_.identity.stream_id), backup_,
+               BeginRebuild::Base_Name(base));
+  co_return co_await open_snapshot(reply.resume_token());
+}
+
+Task<Status> BackupLink::send_snapshot_chunks() {
+  using Progress = SnapshotReader::Progress;
+  std::optional<Gsn> described_gsn;
+  bool may_finish = false;
+  for (snapshot_progress_ = Progress::kScanning; snapshot_progress_ != Progress::kFinished;) {
     CO_RETURN_IF_ERROR(co_await sender_->wait_for_room());
-    while (should_pause_catch_up() && sender_->get_status()) co_await sleep_for(context_.runtime, kPausedPollInterval);
-    // The last changes are sent while the whole log is held, so that no more follow them.
-    const bool may_finish =
-        pacer_->hold_log(progress == Progress::kScanning ? std::nullopt : std::optional(StreamPosition()));
-    if (progress == Progress::kCurrent && !may_finish) co_await sleep_for(context_.runtime, kPausedPollInterval);
-    CO_ASSIGN_OR_RETURN(SnapshotReader::Chunk chunk, co_await read_history([snapshot, may_finish](CopyFiles&) {
-                          return snapshot->read_chunk(may_finish);
-                        }));
-    const bool was_scanning = std::exchange(progress, chunk.progress) == Progress::kScanning;
-    pacer_->record_transfer(chunk.bytes.size());
-    sender_->send(message, {std::move(chunk.bytes)}, [this](const auto& reply) { record_reply(reply); });
-    // The hold does not have to cover the backup's work on a full pipeline.
-    if (was_scanning && progress != Progress::kScanning)
+    if (snapshot_progress_ == Progress::kCurrent && !may_finish) {
+      // The whole log is retained for the last round, which does not have to cover the backup's work on earlier ones.
       CO_RETURN_IF_ERROR(co_await sender_->wait_until_acknowledged());
+      share_.restart_interval(context_.get_time());
+      transfer_->retain_log(StreamPosition());
+      may_finish = true;
+    }
+    const auto read = [snapshot = snapshot_, may_finish](CopyFiles&) { return snapshot->read_chunk(may_finish); };
+    CO_ASSIGN_OR_RETURN(SnapshotReader::Chunk chunk, co_await read_history(read));
+    snapshot_progress_ = chunk.progress;
+    pb::Replicate message;
+    pb::Replicate::SnapshotChunk& header = *message.mutable_snapshot_chunk();
+    if (!described_gsn || store_.get_trim_point() > *described_gsn) {
+      *header.mutable_source() = describe_snapshot_source();
+      described_gsn = from_proto(header.source().summary().highest_gsn());
+    }
+    const uint64_t chunk_bytes = chunk.bytes.size();
+    sender_->send(std::move(message), {std::move(chunk.bytes)}, [this, chunk_bytes] { record_transfer(chunk_bytes); });
   }
   co_return Status();
 }
@@ -231,30 +298,29 @@ Task<Status> BackupLink::copy_overlays(const pb::StartSession::Reply& backup_sta
   {
     const auto lock = co_await window_.overlay_mutex.acquire();
     const bool is_equal = backup_state.exact_overlay_version() == store_.get_exact_overlay_version();
-    phase_ = is_equal ? Phase::kLog : Phase::kOverlays;
+    progress_.set_overlay_state(is_equal ? OverlayState::kEqual : OverlayState::kCopying);
     if (is_equal) co_return store_.check_ready();
   }
   OverlayTransfer transfer(context_, store_, window_, *sender_, backup_);
   CO_RETURN_IF_ERROR(co_await transfer.copy_overlays(backup_state.overlays()));
   const auto lock = co_await window_.overlay_mutex.acquire();
-  phase_ = Phase::kLog;
+  progress_.set_overlay_state(OverlayState::kEqual);
   forward_overlay_update({}, store_.get_exact_overlay_version(), false);
   co_return Status();
 }
 
 Task<Status> BackupLink::send_log(StreamPosition sent_position) {
-  pacer_->begin_log_replay();
   MonotonicTime heartbeat_time = context_.get_time();
   while (true) {
     CO_RETURN_IF_ERROR(sender_->get_status());
-    if (const auto reason = find_removal_reason(); reason && !is_member_) {
+    if (const auto reason = progress_.is_member() ? std::nullopt : find_removal_reason()) {
       co_return make_error(ErrorCode::kUnavailable, "the backup cannot join: {}", *reason);
     }
-    if (pacer_) pacer_->hold_log(sent_position);
+    if (transfer_) transfer_->retain_log(sent_position);
     const Duration heartbeat_delay = heartbeat_time - context_.get_time();
-    if (!sender_->has_room() || (!has_news(sent_position) && heartbeat_delay > 0us)) {
+    if (!sender_->has_room() || (!has_unsent_updates(sent_position) && heartbeat_delay > 0us)) {
       co_await wait_for_signal(context_.runtime, window_.changed,
-                               heartbeat_delay > 0us ? heartbeat_delay : kDeadBackupTimeout);
+                               heartbeat_delay > 0us ? heartbeat_delay : kFullWindowPollInterval);
       continue;
     }
     CO_ASSIGN_OR_RETURN(const std::vector<Batch> batches, co_await read_next_batches(sent_position));
@@ -264,16 +330,21 @@ Task<Status> BackupLink::send_log(StreamPosition sent_position) {
   }
 }
 
-bool BackupLink::has_news(StreamPosition sent_position) const {
-  if (phase_ != Phase::kLog) return sent_position < window_.get_committed_position();
-  return sent_position < store_.get_tail_position() || sent_barrier_ < window_.requested_barrier;
+bool BackupLink::has_unsent_updates(StreamPosition sent_position) const {
+  if (progress_.has_joined()) {
+    return sent_position < store_.get_tail_position() || progress_.get_sent_barrier() < window_.requested_barrier;
+  }
+  const bool may_join =
+      progress_.get_overlay_state() == OverlayState::kEqual && (progress_.is_member() || get_admission_delay() == 0us);
+  return may_join || sent_position < window_.get_committed_position();
 }
 
 Task<Result<std::vector<Batch>>> BackupLink::read_next_batches(StreamPosition after) {
   if (after >= window_.get_committed_position()) {
-    co_return try_begin_joining() ? list_uncommitted_batches(after) : std::vector<Batch>();
+    record_head_reached();
+    co_return progress_.has_joined() ? list_uncommitted_batches(after) : std::vector<Batch>();
   }
-  if (!should_pause_catch_up()) co_return co_await read_committed_batches(after);
+  if (is_required() || !transfer_->is_backup_log_full()) co_return co_await read_committed_batches(after);
   co_await sleep_for(context_.runtime, kPausedPollInterval);
   co_return std::vector<Batch>();
 }
@@ -281,27 +352,24 @@ Task<Result<std::vector<Batch>>> BackupLink::read_next_batches(StreamPosition af
 Task<Result<std::vector<Batch>>> BackupLink::read_committed_batches(StreamPosition after) {
   TIDEMARK_PROBE("copy_caught_up_from_log");
   const StreamPosition committed_position = window_.get_committed_position();
+  const uint64_t message_bytes = is_required() ? SessionSender::kMessageBytes : transfer_->get_message_bytes();
   auto batches = co_await read_history(
-      [after](CopyFiles& files) { return files.get_journal().read_batches(after, kMessageBytes); });
+      [after, message_bytes](CopyFiles& files) { return files.get_journal().read_batches(after, message_bytes); });
   if (has_error_code(batches, ErrorCode::kTrimmed)) {
     TIDEMARK_PROBE("copy_behind_trim_point");
-    needs_rebuild_ = true;
+    progress_.require_rebuild(RebuildNeed::kIncremental);
   }
   if (!batches) co_return batches;
   if (batches->empty()) co_return make_error(ErrorCode::kInternal, "the log ends at position={}", after);
   // Commits now wait for the backup, because it would otherwise stay one read behind for as long as the load lasts.
-  if (batches->back().get_header().get_position() >= committed_position) try_begin_joining();
+  if (batches->back().get_header().get_position() >= committed_position) record_head_reached();
   co_return batches;
 }
 
-bool BackupLink::try_begin_joining() {
-  if (phase_ != Phase::kLog) return false;
-  if (!is_required()) {
-    last_progress_time_ = context_.get_time();
-    failure_time_.reset();
-  }
-  is_joining_ = true;
-  return true;
+void BackupLink::record_head_reached() {
+  if (progress_.has_joined()) return;
+  share_.record_head_reached();
+  progress_.record_head_reached(context_.get_time(), get_admission_delay());
 }
 
 std::vector<Batch> BackupLink::list_uncommitted_batches(StreamPosition after) const {
@@ -311,7 +379,7 @@ std::vector<Batch> BackupLink::list_uncommitted_batches(StreamPosition after) co
   for (auto batch = std::ranges::upper_bound(window_.uncommitted_batches, after, {}, get_position);
        batch != window_.uncommitted_batches.end(); ++batch) {
     total_bytes += batch->get_bytes().size();
-    if (total_bytes > kMessageBytes && !batches.empty()) break;
+    if (total_bytes > SessionSender::kMessageBytes && !batches.empty()) break;
     batches.push_back(*batch);
   }
   return batches;
@@ -325,35 +393,36 @@ void BackupLink::send_batches(const std::vector<Batch>& batches, StreamPosition 
     append.add_batch_bytes(batch.get_header().total_bytes);
     payload.push_back(batch.get_bytes());
   }
-  const bool is_current = is_joining_ && end_position >= window_.get_committed_position();
+  const BackupProgress::Acknowledgement acknowledgement =
+      progress_.record_message(end_position, window_.get_committed_position(), window_.requested_barrier);
+  if (acknowledgement.barrier > 0) transfer_.reset();
   *append.mutable_committed_gsn() = to_proto(store_.get_committed_gsn());
-  append.set_is_current(is_current);
-  append.set_requests_takeover(is_unfit_as_primary(context_, store_));
-  if (is_current) sent_barrier_ = window_.requested_barrier;
+  append.set_is_current(acknowledgement.barrier > 0);
+  append.set_primary_condition(get_primary_condition());
+  append.set_log_limit_bytes(window_.log_limit_bytes);
+  append.set_was_backup_slow(get_admission_delay() > 0us);
 
-  if (pacer_) pacer_->record_transfer(get_total_size(payload));
-  const Acknowledgement sent{end_position, sent_barrier_};
-  sender_->send(std::move(message), std::move(payload), [this, sent](const auto& reply) {
-    record_reply(reply);
-    // Joining begins with a full pipeline, which a slow disk may need longer than kStallTimeout to write.
-    if (is_joining_ && !is_member_) last_progress_time_ = context_.get_time();
-    if (sent.barrier > 0) record_acknowledgement(sent);
-    context_.log_changed.notify_all();
+  const uint64_t payload_bytes = get_total_size(payload);
+  sender_->send(std::move(message), std::move(payload), [this, acknowledgement, payload_bytes] {
+    record_transfer(payload_bytes);
+    record_reply(acknowledgement);
   });
 }
 
-void BackupLink::record_acknowledgement(Acknowledgement acknowledgement) {
-  if (!is_current()) {
+void BackupLink::record_reply(BackupProgress::Acknowledgement acknowledgement) {
+  const bool was_current = is_current();
+  progress_.record_reply(context_.get_time(), acknowledgement);
+  context_.log_changed.notify_all();
+  if (is_current() && !was_current) {
     store_.set_blocks_backup(false);
     rebuild_slot_.reset();
-    pacer_.reset();
-    delay_budget_ = DelayBudget(kInitialDelayCapacity);
-    failure_time_.reset();
+    snapshot_.reset();
+    context_.control_changed.notify_all();
+  } else if (is_backup_slow()) {
+    TIDEMARK_PROBE("copy_slow_backup_detected");
+    peer_.admission_delay.record_slow_copy(context_.get_time());
     context_.control_changed.notify_all();
   }
-  acknowledgement_.position = std::max(acknowledgement_.position, acknowledgement.position);
-  acknowledgement_.barrier = std::max(acknowledgement_.barrier, acknowledgement.barrier);
-  last_progress_time_ = context_.get_time();
 }
 
 }  // namespace tidemark

@@ -10,19 +10,12 @@ namespace {
 
 // TLS limits one connection to about one core, so streams are spread over several.
 constexpr uint32_t kBulkConnectionCount = 4;
-constexpr Duration kSlowCommitThreshold = 200ms;
-constexpr Duration kSlowCommitLifetime = 2s;
 
 Versioned<pb::Retention> get_retention(const CopyContext& context) {
   return context.appliance.mirror.get_value<pb::Retention>(kRetentionPrefix + context.identity.group);
 }
 
 }  // namespace
-
-void CopyResources::record_commit(MonotonicTime start_time) {
-  const MonotonicTime now = appliance.runtime.get_monotonic_time();
-  if (now - start_time > kSlowCommitThreshold) slow_commit_expiry_time = now + kSlowCommitLifetime;
-}
 
 CopyContext::CopyContext(CopyResources& shared_resources, CopyIdentity copy_identity)
     : resources(shared_resources),

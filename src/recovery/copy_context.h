@@ -11,8 +11,10 @@
 #include "control/copy_sets.h"
 #include "journal/stream_journal.h"
 #include "protocol/group.pb.h"
-#include "recovery/commit_witness.h"
+#include "recovery/commit_marker.h"
 #include "recovery/copy.pb.h"
+#include "recovery/io_scheduler.h"
+#include "recovery/slow_copy_detector.h"
 
 namespace tidemark {
 
@@ -38,16 +40,18 @@ struct SpaceNeeds {
   uint64_t reclaimable_bytes = 0;
 };
 
+// What the copies of an appliance know about another appliance.
+struct PeerState {
+  IoScheduler link_scheduler;
+  AdmissionDelay admission_delay;
+};
+
 struct CopyResources {
   explicit CopyResources(ApplianceContext& context)
       : appliance(context), journal_cache(make_journal_cache(context.config.cache_bytes)) {}
 
   // Batches without records are small, and may use the reserve.
   bool has_space_for_batch(bool has_records) const { return !(has_records ? is_disk_full : is_reserve_exhausted); }
-  // Call this when a batch with records that arrived at `start_time` is committed, or durable on a current backup.
-  void record_commit(MonotonicTime start_time);
-  // Whether one of them has recently taken so long that rebuilds and catch-ups should yield.
-  bool has_slow_commits() const { return appliance.runtime.get_monotonic_time() < slow_commit_expiry_time; }
 
   ApplianceContext& appliance;
   std::shared_ptr<JournalCache> journal_cache;
@@ -58,10 +62,10 @@ struct CopyResources {
   bool is_reserve_exhausted = false;    // Almost none of it is; maintenance stops.
   bool has_write_lacked_space = false;  // Cleared by the DiskMonitor.
   Semaphore append_memory{appliance.config.buffer_bytes};  // Bytes of received batches that are not yet committed.
-  Semaphore maintenance_slots{4};                          // Leaves worker threads for appends and reads.
-  Semaphore rebuild_slots{4};                              // Rebuilds from this appliance.
+  IoScheduler disk_scheduler;
+  Semaphore rebuild_slots{4};  // Rebuilds from this appliance.
   MonotonicTime next_scrub_time;
-  MonotonicTime slow_commit_expiry_time;
+  std::map<std::string, PeerState> peers;           // By appliance name. Entries are never removed.
   std::map<std::string, GroupReportState> reports;  // By group name. Entries are never removed.
 };
 
@@ -110,7 +114,7 @@ class CopyContext {
   Runtime& runtime;
   const CopyIdentity identity;
   GroupReportState& report_state;
-  CommitWitness witness;
+  CommitMarker commit_marker;
   // Of the copy set that this copy last tried to replace. While it is current, that commit may still take effect.
   int64_t replaced_set_revision = 0;
   Signal control_changed;  // The mirror, liveness, free space, the role or a backup's state.

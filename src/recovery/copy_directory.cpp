@@ -36,7 +36,7 @@ Status remove_copy(FileSystem& file_system, const std::string& directory) {
   return remove_copy_directory(file_system, directory);
 }
 
-Status set_copy_aside(FileSystem& file_system, const std::string& directory) {
+Status rename_to_previous(FileSystem& file_system, const std::string& directory) {
   return replace_copy_directory(file_system, directory, directory + kPreviousCopySuffix);
 }
 

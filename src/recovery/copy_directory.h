@@ -18,7 +18,7 @@ Status remove_copy_directory(FileSystem& file_system, const std::string& directo
 Status remove_copy(FileSystem& file_system, const std::string& directory);
 
 // Makes `directory` the previous copy, in place of any other.
-Status set_copy_aside(FileSystem& file_system, const std::string& directory);
+Status rename_to_previous(FileSystem& file_system, const std::string& directory);
 // Replaces `directory` with the previous copy, if there is one.
 Status restore_previous_copy(FileSystem& file_system, const std::string& directory);
 

@@ -116,7 +116,7 @@ CopyMaintenance::LogSize CopyMaintenance::get_recent_log_size() {
 
 Task<Result<bool>> CopyMaintenance::maintain_journal() {
   if (!has_pending_work_ && !store_.has_index_damage() && read_inputs() == inputs_) co_return false;
-  const auto slot = co_await context_.resources.maintenance_slots.acquire();
+  const auto step = co_await context_.resources.disk_scheduler.begin_step(IoClass::kMaintenance);
   // The inputs are read after every wait, so that they cannot outlive a truncation or a rebuild.
   const auto access = co_await store_.acquire_shared_access();
   CO_RETURN_IF_ERROR(store_.check_ready());

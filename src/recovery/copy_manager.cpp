@@ -143,9 +143,9 @@ Task<> CopyManager::delete_copy(StreamId stream_id) {
   // This repeats a failed erase, and covers a copy that was not running.
   const Status status = co_await run_job(
       context_.runtime, [&file_system = context_.runtime.get_file_system(), directory = get_copy_directory(stream_id),
-                         witness_path = get_witness_path(context_.config, stream_id)] {
-        // The runtime directory may be unusable, and a leftover witness is harmless.
-        std::ignore = file_system.remove_path(witness_path);
+                         marker_path = get_commit_marker_path(context_.config, stream_id)] {
+        // The runtime directory may be unusable, and a leftover commit marker is harmless.
+        std::ignore = file_system.remove_path(marker_path);
         return remove_copy(file_system, directory);
       });
   if (status) {

@@ -32,6 +32,8 @@ bool CopyScrubber::take_turn() {
 
 Task<Status> CopyScrubber::scrub_if_due() {
   if (context_.get_time() < pass_time_ || store_.get_damage() || !take_turn()) co_return Status();
+  const auto step = context_.resources.disk_scheduler.try_begin_step(IoClass::kScrub);
+  if (!step) co_return Status();
   if (!has_scrubbed_journal_) {
     CO_ASSIGN_OR_RETURN(has_scrubbed_journal_, co_await store_.run_with_files([](CopyFiles& files) {
       return files.get_journal().scrub_next(kStepBytes);

@@ -1,5 +1,7 @@
 #include "recovery/copy_store.h"
 
+#include <ranges>
+
 #include "base/log.h"
 #include "protocol/stream_summary.h"
 #include "recovery/copy_directory.h"
@@ -62,11 +64,12 @@ Task<Status> CopyStore::run_replacement(std::function<Result<Contents>(FileSyste
   while (append_start_time_) co_await context_.log_changed.wait();
   const auto reservation = co_await access_.acquire(kExclusiveAccess);
   state_.Clear();
-  Result<Contents> contents =
-      co_await run_job(context_.runtime, [&file_system = context_.runtime.get_file_system(), load = std::move(load),
-                                          files = std::move(files_), writer = std::move(snapshot_writer_)]() mutable {
+  unfinished_snapshot_.Clear();
+  Result<Contents> contents = co_await run_job(
+      context_.runtime, [&file_system = context_.runtime.get_file_system(), load = std::move(load),
+                         files = std::move(files_), receiver = std::move(snapshot_receiver_)]() mutable {
         files.reset();
-        writer.reset();
+        receiver.reset();
         return load(file_system);
       });
   if (!contents) {
@@ -79,6 +82,8 @@ Task<Status> CopyStore::run_replacement(std::function<Result<Contents>(FileSyste
   state_ = std::move(contents->state);
   files_ = std::move(contents->files);
   has_previous_copy_ = contents->has_previous_copy;
+  unfinished_snapshot_ = std::move(contents->unfinished_snapshot);
+  snapshot_receiver_ = std::move(contents->snapshot_receiver);
   overlay_version_ = state_.overlay_version();
   exact_overlay_version_ = 0;
   load_tail();
@@ -112,7 +117,9 @@ Task<Status> CopyStore::open() {
       spdlog::error("copy_corrupt directory={} error={}", directory, contents.error().message);
       return Contents();
     }
-    if (has_error_code(contents, ErrorCode::kNotFound)) return Contents();
+    if (has_error_code(contents, ErrorCode::kNotFound)) {
+      return Contents{.unfinished_snapshot = SnapshotReceiver::read_source(file_system, directory)};
+    }
     return contents;
   });
 }
@@ -130,21 +137,25 @@ Task<Status> CopyStore::erase() {
   });
 }
 
-Task<Status> CopyStore::set_aside() {
-  if (has_previous_copy_) {
-    return replace_contents([directory = directory_](FileSystem& file_system) -> Result<Contents> {
-      RETURN_IF_ERROR(remove_copy_directory(file_system, directory));
-      return Contents{.has_previous_copy = true};
-    });
+Task<Result<std::string>> CopyStore::begin_snapshot(pb::Replicate::BeginRebuild request) {
+  bool keeps_previous = is_ready() && !has_previous_copy_;
+  // An incremental rebuild shares its files with the previous copy.
+  if (keeps_previous && request.base() != pb::Replicate::BeginRebuild::BASE_OWN_LAYERS) {
+    const JournalUsage usage = files_->get_journal().get_usage();
+    const uint64_t used_bytes = usage.log_bytes + usage.replica_bytes + usage.pin_bytes + files_->get_overlay_bytes();
+    keeps_previous = context_.resources.disk_space.available_bytes >= kRebuildSpaceFactor * used_bytes;
   }
-  if (!is_ready()) return erase();
-  const JournalUsage usage = files_->get_journal().get_usage();
-  const uint64_t used_bytes = usage.log_bytes + usage.replica_bytes + usage.pin_bytes + files_->get_overlay_bytes();
-  if (context_.resources.disk_space.available_bytes < kRebuildSpaceFactor * used_bytes) return erase();
-  return replace_contents([directory = directory_](FileSystem& file_system) -> Result<Contents> {
-    RETURN_IF_ERROR(set_copy_aside(file_system, directory));
-    return Contents{.has_previous_copy = true};
-  });
+  const auto load = [request, keeps_previous, had_previous_copy = has_previous_copy_,
+                     directory = directory_](FileSystem& file_system) -> Result<Contents> {
+    auto receiver = std::make_shared<SnapshotReceiver>(file_system, directory);
+    RETURN_IF_ERROR(receiver->begin(request, keeps_previous));
+    return Contents{.has_previous_copy = had_previous_copy || keeps_previous,
+                    .unfinished_snapshot = request.source(),
+                    .snapshot_receiver = std::move(receiver)};
+  };
+  CO_RETURN_IF_ERROR(co_await replace_contents(load));
+  if (!snapshot_receiver_) co_return make_error(ErrorCode::kUnavailable, "the copy was reopened during its rebuild");
+  co_return snapshot_receiver_->get_resume_token();
 }
 
 Task<Status> CopyStore::discard_previous_copy() { co_return co_await run_in_scope(tasks_, invalidate_previous_copy()); }
@@ -172,34 +183,25 @@ Task<> CopyStore::remove_previous_copy() {
       });
 }
 
-Task<Status> CopyStore::run_snapshot_job(std::function<Status(std::unique_ptr<SnapshotWriter>&)> function) {
+Task<Status> CopyStore::run_snapshot_job(std::function<Status(SnapshotReceiver&)> function) {
   const auto reservation = co_await access_.acquire(kExclusiveAccess);
-  if (!snapshot_writer_) snapshot_writer_ = std::make_shared<std::unique_ptr<SnapshotWriter>>();
-  co_return co_await run_job(context_.runtime,
-                             [function = std::move(function), writer = snapshot_writer_] { return function(*writer); });
+  if (!snapshot_receiver_) co_return make_error(ErrorCode::kFailedPrecondition, "no snapshot is being received");
+  co_return co_await run_job(context_.runtime, [function = std::move(function), receiver = snapshot_receiver_] {
+    return function(*receiver);
+  });
 }
 
-Task<Status> CopyStore::begin_snapshot() {
-  auto create_writer = [&file_system = context_.runtime.get_file_system(),
-                        path = CopyFiles::get_journal_directory(directory_)](auto& writer) -> Status {
-    RETURN_IF_ERROR(file_system.create_directories(path));
-    ASSIGN_OR_RETURN(writer, SnapshotWriter::create(file_system, path));
-    return {};
-  };
-  co_return co_await run_in_scope(tasks_, run_snapshot_job(std::move(create_writer)));
-}
-
-Task<Status> CopyStore::write_snapshot_chunk(Buffer chunk) {
-  auto write_chunk = [chunk = std::move(chunk)](auto& writer) -> Status {
-    if (!writer) return make_error(ErrorCode::kFailedPrecondition, "no snapshot is being received");
-    return writer->write_chunk(chunk);
+Task<Status> CopyStore::write_snapshot_chunk(pb::Replicate::SnapshotChunk header, Buffer chunk) {
+  if (snapshot_receiver_ && header.has_source()) unfinished_snapshot_ = header.source();
+  auto write_chunk = [header = std::move(header), chunk = std::move(chunk)](SnapshotReceiver& receiver) {
+    return receiver.write_chunk(header, chunk);
   };
   co_return co_await run_in_scope(tasks_, run_snapshot_job(std::move(write_chunk)));
 }
 
 Task<Status> CopyStore::finish_creation(uint64_t history_id) {
-  const auto finish_snapshot = [](auto& writer) { return writer ? writer->finish() : Status(); };
-  CO_RETURN_IF_ERROR(co_await run_in_scope(tasks_, run_snapshot_job(finish_snapshot)));
+  if (snapshot_receiver_)
+    CO_RETURN_IF_ERROR(co_await run_in_scope(tasks_, run_snapshot_job(&SnapshotReceiver::finish)));
   lacks_revert_target_ = false;
   co_return co_await replace_contents(
       [history_id, has_previous_copy = has_previous_copy_, directory = directory_,
@@ -228,6 +230,8 @@ Task<> CopyStore::write_batches() {
     append_start_time_ = context_.get_time();
     const StreamPosition position = get_tail_position();
     const Gsn gsn = from_proto(tail_.highest_gsn());
+    const bool has_records =
+        std::ranges::any_of(queued_batches_, [](const Batch& batch) { return batch.get_header().record_count > 0; });
     const Status status = co_await run_shared_job([batches = std::exchange(queued_batches_, {})](CopyFiles& files) {
       return files.get_journal().append(batches);
     });
@@ -236,6 +240,9 @@ Task<> CopyStore::write_batches() {
       close(status.error());
       break;
     }
+    const Duration latency = context_.get_time() - *append_start_time_;
+    context_.resources.disk_scheduler.record_latency(context_.get_time(), latency);
+    if (has_records) write_latency_.record_write(latency);
     durable_position_ = position;
     durable_gsn_ = gsn;
     context_.log_changed.notify_all();
@@ -253,17 +260,18 @@ bool CopyStore::is_append_stalled() const {
   return append_start_time_ && context_.get_time() - *append_start_time_ > kStalledAppendThreshold;
 }
 
-void CopyStore::move_trim_hold(std::optional<StreamPosition> previous, std::optional<StreamPosition> next) {
-  if (previous == next) return;
-  if (previous) held_positions_.erase(held_positions_.find(*previous));
-  if (next) held_positions_.insert(*next);
+void CopyStore::set_held_position(const std::string& backup, std::optional<StreamPosition> position) {
+  const std::optional<StreamPosition> previous_position = get_held_position();
+  held_positions_.erase(backup);
+  if (position) held_positions_[backup] = *position;
+  if (get_held_position() == previous_position) return;
   if (files_) files_->get_journal().set_held_position(get_held_position());
   context_.log_changed.notify_all();
 }
 
 std::optional<StreamPosition> CopyStore::get_held_position() const {
   if (held_positions_.empty()) return std::nullopt;
-  return *held_positions_.begin();
+  return std::ranges::min(std::views::values(held_positions_));
 }
 
 void CopyStore::trim_tail(Gsn trim_point) { trim_summary(tail_, trim_point); }
@@ -291,7 +299,7 @@ Task<Status> CopyStore::write_overlays(std::vector<OverlayWrite> writes, uint64_
   co_return Status();
 }
 
-Task<Status> CopyStore::store_state(uint64_t view) {
+Task<Status> CopyStore::persist_state(uint64_t view) {
   pb::StoredCopyState state = state_;
   state.set_view(view);
   state.set_overlay_version(overlay_version_);
@@ -319,7 +327,7 @@ void CopyStore::record_image_commit(const std::string& image_id, uint64_t versio
   }
   uint64_t& committed_version = committed_image_versions_[image_id];
   committed_version = std::max(committed_version, version);
-  context_.witness.record_overlay_commit(version);
+  context_.commit_marker.record_overlay_commit(version);
 }
 
 pb::CopyProgress CopyStore::get_progress() const {

@@ -1,15 +1,16 @@
 // The disk state of one copy, as seen from the runtime's thread.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
 #include "recovery/connection_table.h"
 #include "recovery/copy_context.h"
 #include "recovery/copy_files.h"
+#include "recovery/snapshot_receiver.h"
 
 namespace tidemark {
 
@@ -36,13 +37,14 @@ class CopyStore {
   // Deletes all data and leaves the store blank.
   Task<Status> erase();
   // Leaves the store blank for a rebuild. If there is room, the old data is kept as the *previous copy*, to which
-  // `open` returns until `discard_previous_copy`.
-  Task<Status> set_aside();
+  // `open` returns until `discard_previous_copy`. Returns the snapshot's resume token.
+  Task<Result<std::string>> begin_snapshot(pb::Replicate::BeginRebuild request);
+  // Empty unless the store is blank, and has received part of a snapshot.
+  const pb::SnapshotSource& get_unfinished_snapshot() const { return unfinished_snapshot_; }
   bool has_previous_copy() const { return has_previous_copy_; }
   Task<Status> discard_previous_copy();
-  // These three fill a blank store. Without chunks, the result is an empty stream.
-  Task<Status> begin_snapshot();
-  Task<Status> write_snapshot_chunk(Buffer chunk);
+  // These two fill a blank store. Without chunks, the result is an empty stream.
+  Task<Status> write_snapshot_chunk(pb::Replicate::SnapshotChunk header, Buffer chunk);
   Task<Status> finish_creation(uint64_t history_id);
 
   // Validates `batch` and queues it for the next group commit. Notifies `log_changed` when it is durable.
@@ -56,13 +58,14 @@ class CopyStore {
   void trim_tail(Gsn trim_point);
   StreamPosition get_durable_position() const { return durable_position_; }
   bool is_append_stalled() const;
+  Duration get_write_latency() const { return write_latency_.get_latency(); }
 
   // The highest GSN that is known to be committed and is durable here. It bounds trimming.
   Gsn get_committed_gsn() const { return std::min(committed_gsn_, durable_gsn_); }
   void set_committed_gsn(Gsn gsn) { committed_gsn_ = gsn; }
   Gsn get_trim_point() const { return std::min(context_.get_trim_cut(), get_committed_gsn()); }
-  // Replaces one hold on the batches after `previous` with one on those after `next`; see TrimHold.
-  void move_trim_hold(std::optional<StreamPosition> previous, std::optional<StreamPosition> next);
+  // Keeps trimming from removing the batches after `position`, which `backup` needs. nullopt ends that hold.
+  void set_held_position(const std::string& backup, std::optional<StreamPosition> position);
   // Returns the lowest position of a hold.
   std::optional<StreamPosition> get_held_position() const;
 
@@ -71,7 +74,7 @@ class CopyStore {
   // Returns 0 after a restart, and while the overlays are being copied.
   uint64_t get_exact_overlay_version() const { return exact_overlay_version_; }
   // Flushes the overlays, then records durably that the copy held everything that was committed in `view`.
-  Task<Status> store_state(uint64_t view);
+  Task<Status> persist_state(uint64_t view);
   pb::CopyProgress get_progress() const;
   // By image: the overlay version of the last write that this process has committed as the primary.
   const std::map<std::string, uint64_t>& get_committed_image_versions() const { return committed_image_versions_; }
@@ -114,6 +117,8 @@ class CopyStore {
     pb::StoredCopyState state;
     std::shared_ptr<CopyFiles> files;  // nullptr if the store is blank.
     bool has_previous_copy = false;
+    pb::SnapshotSource unfinished_snapshot;
+    std::shared_ptr<SnapshotReceiver> snapshot_receiver;
   };
 
   template <typename Function, typename T = std::invoke_result_t<Function&, CopyFiles&>>
@@ -125,7 +130,7 @@ class CopyStore {
   // Releases the open files, runs `load` in a job with exclusive access, and adopts its result.
   Task<Status> replace_contents(std::function<Result<Contents>(FileSystem&)> load);
   Task<Status> run_replacement(std::function<Result<Contents>(FileSystem&)> load);
-  Task<Status> run_snapshot_job(std::function<Status(std::unique_ptr<SnapshotWriter>&)> function);
+  Task<Status> run_snapshot_job(std::function<Status(SnapshotReceiver&)> function);
   Task<Status> run_truncation(StreamPosition last);
   Task<Status> invalidate_previous_copy();
   Task<> remove_previous_copy();
@@ -146,7 +151,8 @@ class CopyStore {
   pb::StoredCopyState state_;
   bool has_previous_copy_ = false;
   std::shared_ptr<CopyFiles> files_;
-  std::shared_ptr<std::unique_ptr<SnapshotWriter>> snapshot_writer_;
+  pb::SnapshotSource unfinished_snapshot_;
+  std::shared_ptr<SnapshotReceiver> snapshot_receiver_;
 
   pb::StreamSummary tail_;
   std::vector<Batch> queued_batches_;
@@ -154,7 +160,8 @@ class CopyStore {
   StreamPosition durable_position_;
   Gsn durable_gsn_;
   Gsn committed_gsn_;
-  std::multiset<StreamPosition> held_positions_;
+  std::map<std::string, StreamPosition> held_positions_;  // By backup.
+  WriteLatencyFilter write_latency_;
   uint64_t overlay_version_ = 0;
   uint64_t exact_overlay_version_ = 0;
   std::map<std::string, uint64_t> committed_image_versions_;

@@ -32,12 +32,12 @@ pb::CopyProgress build_checkpoint(const CopyContext& context, const CopyStore& s
 }
 
 std::vector<std::string> add_image_revocations(const CopyContext& context, const CopyStore& store,
-                                               uint64_t witnessed_overlay_version, Transaction& transaction) {
+                                               uint64_t marked_overlay_version, Transaction& transaction) {
   const uint64_t stored_version = store.get_progress().overlay_version();
   std::map<std::string, uint64_t> versions = get_image_versions(*context.get_checkpoint());
   const bool has_unattributed_loss =
-      witnessed_overlay_version > stored_version &&
-      std::ranges::all_of(versions, [&](const auto& entry) { return witnessed_overlay_version > entry.second; });
+      marked_overlay_version > stored_version &&
+      std::ranges::all_of(versions, [&](const auto& entry) { return marked_overlay_version > entry.second; });
   std::vector<std::string> image_ids;
   for (const auto& image : context.appliance.mirror.list_values<pb::ImageRecord>(kImagePrefix)) {
     if (image->is_revoked() || std::ranges::count(image->stream_ids(), context.identity.stream_id) == 0) continue;

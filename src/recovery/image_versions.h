@@ -10,9 +10,9 @@ namespace tidemark {
 pb::CopyProgress build_checkpoint(const CopyContext& context, const CopyStore& store, const pb::CopyProgress& progress);
 
 // Adds to `transaction`, which begins a view from the disk of `store`, the revocation of each image that has lost a
-// write. If a witness proves the loss of writes that the checkpoint does not attribute, that is every writable image.
-// Returns their identifiers.
+// write. If a commit marker proves the loss of writes that the checkpoint does not attribute, that is every writable
+// image. Returns their identifiers.
 std::vector<std::string> add_image_revocations(const CopyContext& context, const CopyStore& store,
-                                               uint64_t witnessed_overlay_version, Transaction& transaction);
+                                               uint64_t marked_overlay_version, Transaction& transaction);
 
 }  // namespace tidemark

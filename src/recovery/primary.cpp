@@ -77,15 +77,12 @@ Task<ReplyResult<pb::AppendBatch>> Primary::append_batch(Buffer payload) {
     co_return make_error(ErrorCode::kUnavailable, "appliance={} has no memory for more uncommitted batches",
                          context_.get_appliance_name());
   }
-  const bool has_records = batch.get_header().record_count > 0;
   if (const Status appended = co_await append_in_order(std::move(batch)); !appended) {
     // A deposed primary must not make the writer resynchronize or stop.
     if (!is_retryable(appended.error())) CO_RETURN_IF_ERROR(co_await replicator_.confirm_view());
     co_return std::unexpected(appended.error());
   }
-  const MonotonicTime append_time = context_.get_time();
   CO_RETURN_IF_ERROR(co_await replicator_.wait_for_commit(position));
-  if (has_records) context_.resources.record_commit(append_time);
   const StreamPosition committed_position = replicator_.get_committed_position();
   pb::AppendBatch::Reply reply;
   *reply.mutable_committed_position() =

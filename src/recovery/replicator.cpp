@@ -9,6 +9,7 @@ namespace {
 
 constexpr uint64_t kMaximumUncommittedBytes = 128 * kMebibyte;
 constexpr Duration kFullDiskTimeout = 1s;
+constexpr Duration kTransferPollInterval = 100ms;
 
 }  // namespace
 
@@ -17,7 +18,7 @@ Replicator::Replicator(CopyContext& context, CopyStore& store, CopyMaintenance& 
     : context_(context),
       store_(store),
       maintenance_(maintenance),
-      throttle_(context, maintenance, window_, links_, [this] { request_barrier(); }) {
+      log_limiter_(context, maintenance, window_, links_, [this] { request_barrier(); }) {
   window_.view = copy_set.view();
   window_.history_id = copy_set.history_id();
   window_.committed = store.get_tail();
@@ -66,14 +67,34 @@ Task<Status> Replicator::wait_for_credit(uint64_t record_bytes) {
   const auto has_window_room = [this] { return window_.uncommitted_bytes < kMaximumUncommittedBytes; };
   if (!has_window_room()) CO_RETURN_IF_ERROR(co_await wait_for_backups(has_window_room));
   if (!has_records) co_return Status();
-  co_return co_await throttle_.wait_for_room(record_bytes);
+  CO_RETURN_IF_ERROR(co_await wait_for_transfers());
+  co_return co_await log_limiter_.wait_for_room(record_bytes);
+}
+
+Task<Status> Replicator::wait_for_transfers() {
+  const MonotonicTime deadline = context_.get_time() + kHandlerTimeout;
+  while (std::ranges::any_of(links_, [](auto& entry) { return entry.second.must_appends_wait(); })) {
+    if (context_.get_time() > deadline) {
+      co_return make_error(ErrorCode::kUnavailable, "stream={} waits for a backup to catch up",
+                           format_id(context_.identity.stream_id));
+    }
+    co_await wait_for_signal(context_.runtime, context_.log_changed, kTransferPollInterval);
+  }
+  co_return Status();
+}
+
+void Replicator::set_log_limit(uint64_t limit_bytes, bool is_group_log_full) {
+  log_limiter_.set_log_limit(limit_bytes);
+  if (!is_group_log_full && !log_limiter_.has_waiting_batch() && !context_.resources.is_disk_full) return;
+  for (auto& [backup, link] : links_) link.record_full_log();
 }
 
 Status Replicator::append(const Batch& batch) {
   RETURN_IF_ERROR(store_.append(batch));
   window_.uncommitted_batches.push_back(batch);
+  window_.lag.record_append(context_.get_time(), batch.get_header());
   window_.uncommitted_bytes += batch.get_bytes().size();
-  throttle_.record_append(batch.get_bytes().size());
+  log_limiter_.record_append(batch.get_bytes().size());
   for (auto& [backup, link] : links_) link.record_append(batch.get_bytes().size());
   while (!tail_signals_.empty() && tail_signals_.begin()->first <= store_.get_tail_position()) {
     tail_signals_.extract(tail_signals_.begin()).mapped()->notify_all();
@@ -111,13 +132,14 @@ void Replicator::advance_commit() {
   std::deque<Batch>& batches = window_.uncommitted_batches;
   for (; !batches.empty() && batches.front().get_header().get_position() <= position; batches.pop_front()) {
     apply_batch(window_.committed, batches.front());
+    window_.lag.record_commit(context_.get_time());
     window_.uncommitted_bytes -= batches.front().get_bytes().size();
   }
   if (maintenance_.get_trim_point() > summary_trim_point_) {
     summary_trim_point_ = maintenance_.get_trim_point();
     trim_summary(window_.committed, summary_trim_point_);
   }
-  context_.witness.record_commit(window_.history_id, window_.view, get_committed_position());
+  context_.commit_marker.record_commit(window_.history_id, window_.view, get_committed_position());
   store_.set_committed_gsn(get_committed_gsn());
   committed_.notify_all();
 }
@@ -153,7 +175,7 @@ Task<Status> Replicator::update_overlays(std::vector<OverlayWrite> writes, bool 
   if (!writes.empty()) version = std::max(version, get_first_overlay_version(window_.view)) + 1;
   for (auto& [backup, link] : links_) link.forward_overlay_update(writes, version, must_flush);
   if (!writes.empty()) CO_RETURN_IF_ERROR(co_await store_.write_overlays(std::move(writes), version));
-  if (must_flush) CO_RETURN_IF_ERROR(co_await store_.store_state(window_.view));
+  if (must_flush) CO_RETURN_IF_ERROR(co_await store_.persist_state(window_.view));
   co_return Status();
 }
 

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "recovery/append_throttle.h"
+#include "recovery/log_limiter.h"
 
 namespace tidemark {
 
@@ -27,7 +27,9 @@ class Replicator {
   // Applies backpressure before a batch with `record_bytes` of records is appended. kUnavailable if the disk is full,
   // or if commits or trimming have stalled.
   Task<Status> wait_for_credit(uint64_t record_bytes);
-  AppendThrottle& get_throttle() { return throttle_; }
+  // `is_group_log_full` says that a batch of some stream of the group is waiting for log space.
+  void set_log_limit(uint64_t limit_bytes, bool is_group_log_full);
+  LogLimiter& get_log_limiter() { return log_limiter_; }
   // The batch must follow the store's tail.
   Status append(const Batch& batch);
   // Waits until the store's tail is at or after `position`. Returns false if `timeout` elapses first.
@@ -65,6 +67,8 @@ class Replicator {
  private:
   Task<> follow_acknowledgements();
   void advance_commit();
+  // Waits while the TransferShare of a backup is enforced and unmet.
+  Task<Status> wait_for_transfers();
   Task<Status> wait_for_backups(std::function<bool()> predicate);
 
   CopyContext& context_;
@@ -78,7 +82,7 @@ class Replicator {
   // By the awaited position, so that an append wakes only its successor among hundreds of waiting batches.
   std::map<StreamPosition, std::shared_ptr<Signal>> tail_signals_;
   BackupLinks links_;
-  AppendThrottle throttle_;
+  LogLimiter log_limiter_;
   TaskScope tasks_;
 };
 

@@ -28,7 +28,7 @@ Task<ReplyResult<pb::WatchCopies>> watch_copies(CopyManager& copies, pb::WatchCo
   const std::map<StreamId, uint64_t> log_limits(request.log_limits().begin(), request.log_limits().end());
   for (const auto& [stream_id, limit_bytes] : log_limits) {
     const Result<Primary*> primary = copies.find_primary(stream_id);
-    if (primary) (*primary)->get_replicator().get_throttle().set_log_limit(limit_bytes, request.is_log_full());
+    if (primary) (*primary)->get_replicator().set_log_limit(limit_bytes, request.is_log_full());
   }
   // The incarnation distinguishes the versions of different processes.
   const auto get_version = [&] { return context.membership.get_incarnation() + state.change_count; };

@@ -5,7 +5,6 @@
 namespace tidemark {
 namespace {
 
-constexpr uint64_t kPipelineBytes = 16 * kMebibyte;
 constexpr uint32_t kPipelineMessages = 32;
 constexpr uint32_t kSingleConnectionMessages = 2;
 constexpr uint64_t kMaximumInFlightBytes = 256 * kMebibyte;
@@ -14,15 +13,25 @@ constexpr uint32_t kMaximumInFlightMessages = 2048;
 }  // namespace
 
 SessionSender::SessionSender(CopyContext& context, const std::string& backup, uint64_t session_id, Signal& changed)
-    : context_(context), backup_(backup), session_id_(session_id), changed_(changed) {}
+    : context_(context),
+      backup_(backup),
+      session_id_(session_id),
+      changed_(changed),
+      link_scheduler_(context.resources.peers[backup].link_scheduler) {}
 
 void SessionSender::fail(Error error) {
   if (status_) status_ = std::unexpected(std::move(error));
   changed_.notify_all();
 }
 
+void SessionSender::set_window_bytes(uint64_t window_bytes) {
+  const bool had_room = has_room();
+  window_bytes_ = std::min(window_bytes, kPipelineBytes);
+  if (!had_room && has_room()) changed_.notify_all();
+}
+
 bool SessionSender::has_room() const {
-  return in_flight_bytes_ < kPipelineBytes && in_flight_count_ < kPipelineMessages;
+  return in_flight_bytes_ < window_bytes_ && in_flight_count_ < kPipelineMessages;
 }
 
 void SessionSender::send(pb::Replicate message, BufferChain payload, ReplyCallback on_reply) {
@@ -35,6 +44,13 @@ void SessionSender::send(pb::Replicate message, BufferChain payload, ReplyCallba
   message.set_index(next_index_++);
   message.mutable_connection_changes()->Swap(&connection_changes_);
   calls_.spawn(call_backup(std::move(message), std::move(payload), std::move(on_reply)));
+}
+
+Task<Result<pb::Replicate::Reply>> SessionSender::send_alone(pb::Replicate message) {
+  CO_RETURN_IF_ERROR(co_await wait_until_acknowledged());
+  send(std::move(message));
+  CO_RETURN_IF_ERROR(co_await wait_until_acknowledged());
+  co_return last_reply_;
 }
 
 void SessionSender::send_overlay_update(const std::vector<OverlayWrite>& writes, uint64_t version, bool must_flush) {
@@ -61,7 +77,8 @@ Task<> SessionSender::call_backup(pb::Replicate message, BufferChain payload, Re
   // them, and a transfer only one.
   const bool is_queueing = message.append().is_current() && in_flight_count_ > kSingleConnectionMessages;
   RpcCaller& route = context_.get_route(backup_, select_channel_class(payload), is_queueing ? message.index() : 0);
-  const auto reply = co_await route.call(message, kCopyCallTimeout, std::move(payload));
+  const MonotonicTime send_time = context_.get_time();
+  auto reply = co_await route.call(message, kCopyCallTimeout, std::move(payload));
   const bool had_room = has_room();
   in_flight_bytes_ -= payload_bytes;
   --in_flight_count_;
@@ -69,7 +86,9 @@ Task<> SessionSender::call_backup(pb::Replicate message, BufferChain payload, Re
     fail(reply.error());
     co_return;
   }
-  if (status_ && on_reply) on_reply(*reply);
+  link_scheduler_.record_latency(context_.get_time(), context_.get_time() - send_time);
+  last_reply_ = *std::move(reply);
+  if (status_ && on_reply) on_reply();
   if (!had_room) changed_.notify_all();
 }
 

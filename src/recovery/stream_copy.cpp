@@ -12,14 +12,6 @@ namespace {
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kReopenDelay = 500ms;
-// A backup takes over after this long without a message from a primary that fails the failure detector...
-constexpr Duration kDeadPrimaryTimeout = 250ms;
-// ...or from any primary.
-constexpr Duration kSilentPrimaryTimeout = 4s;
-// A copy outside the set checks whether the members are lost after this long without a message from a primary.
-constexpr Duration kOrphanTimeout = 1s;
-// How long a backup must have been current before it replaces a primary that is running.
-constexpr Duration kHandoverDelay = 1s;
 
 void record_view_start(const CopyContext& context, const pb::CopySet& previous_set, const ViewProposal& proposal,
                        bool was_served) {
@@ -64,6 +56,7 @@ Result<Primary*> StreamCopy::find_primary() const {
 
 void StreamCopy::end_roles() {
   primary_.reset();
+  role_.end_primary_role();
   session_.reset();
   context_.report_state.mark_changed();
 }
@@ -75,8 +68,8 @@ Task<Status> StreamCopy::erase() {
 }
 
 Task<> StreamCopy::run() {
-  co_await context_.witness.open(context_.runtime,
-                                 get_witness_path(context_.appliance.config, context_.identity.stream_id));
+  co_await context_.commit_marker.open(context_.runtime,
+                                       get_commit_marker_path(context_.appliance.config, context_.identity.stream_id));
   while (true) {
     const Status status = co_await update_role();
     const bool is_resolved = status || has_error_code(status, ErrorCode::kConflict);
@@ -94,19 +87,16 @@ Task<Status> StreamCopy::update_role() {
   if (store_.is_closed()) CO_RETURN_IF_ERROR(co_await reopen_store());
   if (context_.resources.is_disk_full && store_.has_previous_copy()) co_return co_await resolve_previous_copy();
   const auto copy_set = context_.get_copy_set();
-  if (copy_set->view() > highest_view_) {
-    highest_view_ = copy_set->view();
-    last_contact_time_ = context_.get_time();
-  }
+  role_.observe_view(context_.get_time(), copy_set->view());
   if (primary_) {
     if (primary_->get_replicator().get_view() == copy_set->view()) co_return Status();
     TIDEMARK_PROBE("copy_primary_deposed");
     end_roles();
   }
-  if (copy_set->view() < highest_view_) co_return Status();
+  if (copy_set->view() < role_.get_highest_view()) co_return Status();
 
   const bool is_member = contains_name(copy_set->in_sync(), context_.get_appliance_name());
-  if (copy_set.exists() && !is_member && context_.get_time() - last_contact_time_ < kOrphanTimeout) co_return Status();
+  if (copy_set.exists() && !is_member && !role_.has_lost_primary(context_.get_time())) co_return Status();
   if (store_.has_previous_copy()) co_return co_await resolve_previous_copy();
   CO_ASSIGN_OR_RETURN(std::optional<ViewProposal> proposal, co_await propose_view(copy_set, is_member));
   if (!proposal) co_return Status();
@@ -125,17 +115,20 @@ Task<Result<std::optional<ViewProposal>>> StreamCopy::propose_view(Versioned<pb:
   if (!copy_set.exists()) co_return propose_creation(context_);
   if (!is_member || !is_reconciled())
     co_return co_await propose_reconciliation(context_, *copy_set, store_.get_progress());
-  std::optional<std::string> reason = find_takeover_reason(*copy_set);
-  if (!reason) co_return std::nullopt;
+  std::optional<Takeover> takeover = role_.find_takeover(context_.get_time(), observe_primary(*copy_set));
+  if (!takeover) co_return std::nullopt;
   TIDEMARK_PROBE("copy_backup_took_over");
-  co_return propose_takeover(context_, *copy_set, std::move(*reason));
+  if (takeover->cause == Takeover::Cause::kSlow) {
+    context_.resources.peers[copy_set->primary()].admission_delay.record_slow_copy(context_.get_time());
+  }
+  co_return propose_takeover(context_, *copy_set, std::move(*takeover));
 }
 
 Task<Status> StreamCopy::reopen_store() {
   const auto lock = co_await role_mutex_.acquire();
   const bool was_primary = primary_ != nullptr;
   end_roles();
-  is_reconciled_ = false;
+  role_.mark_unreconciled();
   const auto copy_set = context_.get_copy_set();
   for (const std::string& member : copy_set->in_sync()) {
     if (!was_primary || member == context_.get_appliance_name()) continue;
@@ -147,35 +140,26 @@ Task<Status> StreamCopy::reopen_store() {
   co_return co_await store_.open();
 }
 
-std::optional<std::string> StreamCopy::find_takeover_reason(const pb::CopySet& copy_set) const {
+PrimaryObservation StreamCopy::observe_primary(const pb::CopySet& copy_set) const {
   const std::string& primary = copy_set.primary();
-  const Duration silence = context_.get_time() - last_contact_time_;
-  if (primary == context_.get_appliance_name()) return "the start of its previous view was interrupted";
-  if (resigned_view_ == copy_set.view()) return fmt::format("appliance={} restarted or had a disk error", primary);
-  if (silence > kSilentPrimaryTimeout ||
-      (silence > kDeadPrimaryTimeout && !context_.appliance.membership.is_alive(primary))) {
-    return fmt::format("appliance={} is unreachable", primary);
-  }
-  if (!session_ || session_->get_view() != copy_set.view() || session_->get_current_duration() < kHandoverDelay ||
-      is_unfit_as_primary(context_, store_)) {
-    return std::nullopt;
-  }
-  if (session_->is_takeover_requested()) {
-    return fmt::format("the disk of appliance={} is full, stalled or damaged", primary);
-  }
+  const std::string& own_name = context_.get_appliance_name();
   const Membership& membership = context_.appliance.membership;
-  if (membership.is_disconnected_from_remote_site(primary)) {
-    return fmt::format("appliance={} does not reach the source site", primary);
-  }
-  if (membership.has_remote_contact(primary) && !membership.has_remote_contact(context_.get_appliance_name())) {
-    return std::nullopt;
-  }
   const std::vector<std::string> placement = context_.list_placement();
-  if (std::ranges::find(placement, context_.get_appliance_name()) < std::ranges::find(placement, primary)) {
-    TIDEMARK_PROBE("copy_primary_role_handed_over");
-    return "it is the preferred primary";
+  PrimaryObservation observation{
+      .primary = primary,
+      .is_own_appliance = primary == own_name,
+      .is_alive = membership.is_alive(primary),
+      .is_disconnected_from_source = membership.is_disconnected_from_remote_site(primary),
+      .has_only_source_contact = membership.has_remote_contact(primary) && !membership.has_remote_contact(own_name),
+      .is_less_preferred = std::ranges::find(placement, own_name) < std::ranges::find(placement, primary),
+      .has_own_storage_fault = has_storage_fault(context_, store_)};
+  if (session_ && session_->get_view() == copy_set.view()) {
+    observation.current_duration = session_->get_current_duration();
+    observation.condition = session_->get_primary_condition();
+    observation.was_slow = session_->was_slow();
+    observation.exceeds_log_limit = observation.is_less_preferred && session_->exceeds_log_limit();
   }
-  return std::nullopt;
+  return observation;
 }
 
 Task<Status> StreamCopy::start_view(Versioned<pb::CopySet> previous_set, ViewProposal proposal) {
@@ -199,8 +183,8 @@ Task<Status> StreamCopy::start_view(Versioned<pb::CopySet> previous_set, ViewPro
         make_put(context_.get_checkpoint().key, build_checkpoint(context_, store_, store_.get_progress())));
   }
   std::vector<std::string> revoked_image_ids;
-  if (proposal.witnessed_overlay_version)
-    revoked_image_ids = add_image_revocations(context_, store_, *proposal.witnessed_overlay_version, transaction);
+  if (proposal.marked_overlay_version)
+    revoked_image_ids = add_image_revocations(context_, store_, *proposal.marked_overlay_version, transaction);
   context_.replaced_set_revision = previous_set.revision;
   CO_RETURN_IF_ERROR(co_await context_.appliance.mirror.commit(std::move(transaction)));
 
@@ -213,21 +197,21 @@ Task<Status> StreamCopy::start_view(Versioned<pb::CopySet> previous_set, ViewPro
 
 Task<Status> StreamCopy::become_primary(pb::CopySet copy_set, bool is_new_history) {
   const auto lock = co_await role_mutex_.acquire();
-  if (copy_set.view() < highest_view_) co_return Status();
-  highest_view_ = copy_set.view();
+  if (copy_set.view() < role_.get_highest_view()) co_return Status();
+  role_.observe_view(context_.get_time(), copy_set.view());
   // The previous primary commits nothing from here on, and what it has committed is in this log.
   end_roles();
   CO_RETURN_IF_ERROR(co_await store_.drain());
   if (is_new_history) {
-    is_reconciled_ = false;
+    role_.mark_unreconciled();
     CO_RETURN_IF_ERROR(co_await store_.erase());
     CO_RETURN_IF_ERROR(co_await store_.finish_creation(copy_set.history_id()));
   }
   if (store_.get_exact_overlay_version() == 0) {
     CO_RETURN_IF_ERROR(co_await store_.write_overlays({}, get_first_overlay_version(copy_set.view())));
   }
-  CO_RETURN_IF_ERROR(co_await store_.store_state(copy_set.view()));
-  is_reconciled_ = true;
+  CO_RETURN_IF_ERROR(co_await store_.persist_state(copy_set.view()));
+  role_.become_primary(copy_set.view());
   primary_ = std::make_unique<Primary>(context_, store_, maintenance_, copy_set);
   co_return Status();
 }
@@ -240,17 +224,17 @@ Task<ReplyResult<pb::StartSession>> StreamCopy::become_backup(pb::StartSession r
   CO_ASSIGN_OR_RETURN(const auto lock, co_await run_with_timeout(context_.runtime, kHandlerTimeout, lock_roles()));
   const bool is_same_view = session_ && session_->get_view() == request.view();
   if (is_same_view && session_->get_session_number() == request.session_number()) co_return session_->get_start_reply();
-  if (request.view() < std::max(highest_view_, context_.get_copy_set()->view()) ||
+  if (request.view() < std::max(role_.get_highest_view(), context_.get_copy_set()->view()) ||
       (is_same_view && request.session_number() < session_->get_session_number())) {
     TIDEMARK_PROBE("copy_stale_session_refused");
     co_return make_error(ErrorCode::kStaleEpoch, "session_number={} of view={} is superseded", request.session_number(),
                          request.view());
   }
-  highest_view_ = request.view();
-  last_contact_time_ = context_.get_time();
+  role_.observe_view(context_.get_time(), request.view());
+  role_.record_primary_contact(context_.get_time());
   end_roles();
   CO_RETURN_IF_ERROR(co_await store_.drain());
-  session_ = std::make_unique<BackupSession>(context_, store_, maintenance_, is_reconciled_, request);
+  session_ = std::make_unique<BackupSession>(context_, store_, maintenance_, role_, request);
   co_return session_->get_start_reply();
 }
 
@@ -261,7 +245,7 @@ Task<ReplyResult<pb::Replicate>> StreamCopy::replicate(pb::Replicate request, Bu
     co_return make_error(ErrorCode::kUnavailable, "the session has ended on appliance={}",
                          context_.get_appliance_name());
   }
-  last_contact_time_ = context_.get_time();
+  role_.record_primary_contact(context_.get_time());
   co_return co_await session_->replicate(std::move(request), std::move(payload));
 }
 
@@ -278,7 +262,7 @@ Task<Result<Buffer>> StreamCopy::query(pb::QueryCopy request) {
 ReplyResult<pb::GetCopyProgress> StreamCopy::get_progress(const pb::GetCopyProgress& request) {
   const auto copy_set = context_.get_copy_set();
   if (request.view() == copy_set->view() && request.sender() == copy_set->primary()) {
-    resigned_view_ = request.view();
+    role_.record_resignation(request.view());
     context_.control_changed.notify_all();
   }
   if (store_.is_closed() || store_.has_previous_copy()) {
@@ -287,8 +271,8 @@ ReplyResult<pb::GetCopyProgress> StreamCopy::get_progress(const pb::GetCopyProgr
   pb::GetCopyProgress::Reply reply;
   *reply.mutable_progress() = store_.get_progress();
   reply.set_is_reconciled(is_reconciled());
-  *reply.mutable_witnessed_progress() = context_.witness.read_progress();
-  reply.set_witnessed_overlay_version(context_.witness.read_overlay_version());
+  *reply.mutable_marked_progress() = context_.commit_marker.read_progress();
+  reply.set_marked_overlay_version(context_.commit_marker.read_overlay_version());
   return reply;
 }
 
@@ -316,6 +300,7 @@ pb::WatchCopies::Reply::Copy StreamCopy::build_report(Gsn first_range_end) {
   report.set_restart_view(get_newest_restart(*copy_set).view());
   report.set_problem(describe_problem(*copy_set));
   report.set_repair_count(maintenance_.get_repair_count());
+  if (session_) report.set_replica_bytes(session_->get_received_bytes());  // Of an unfinished snapshot.
   if (!store_.is_ready()) return report;
 
   report.set_is_in_sync(is_reconciled() && contains_name(copy_set->in_sync(), context_.get_appliance_name()) &&
@@ -328,7 +313,7 @@ pb::WatchCopies::Reply::Copy StreamCopy::build_report(Gsn first_range_end) {
   if (!primary_ || !primary_->get_replicator().is_established()) return report;
 
   *report.mutable_summary() = primary_->get_replicator().copy_committed_summary(first_range_end);
-  *report.mutable_log_demand() = primary_->get_replicator().get_throttle().measure_demand();
+  *report.mutable_log_demand() = primary_->get_replicator().get_log_limiter().measure_demand();
   for (const TrimCandidate& candidate : usage.candidates) {
     pb::WatchCopies::Reply::TrimCandidate& entry = *report.add_candidates();
     *entry.mutable_last_gsn() = to_proto(candidate.last_gsn);

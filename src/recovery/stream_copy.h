@@ -11,8 +11,7 @@
 
 namespace tidemark {
 
-// A copy is *reconciled* once it has been the primary or a current backup, until its process or its disk fails. A
-// reconciled member of the in-sync set holds everything that is committed.
+// Does the I/O of a CopyRole.
 class StreamCopy {
  public:
   StreamCopy(CopyResources& resources, CopyIdentity identity, std::string directory);
@@ -36,7 +35,7 @@ class StreamCopy {
   Task<Status> erase();
 
  private:
-  bool is_reconciled() const { return is_reconciled_ && store_.is_ready(); }
+  bool is_reconciled() const { return role_.get_state() != CopyRole::State::kUnreconciled && store_.is_ready(); }
   Task<Result<Semaphore::Reservation>> lock_roles();
   void end_roles();
   Task<> run();
@@ -45,7 +44,7 @@ class StreamCopy {
   // Returns to the previous copy if the rebuild has lost its source, or else discards it if the disk is full.
   Task<Status> resolve_previous_copy();
   Task<Result<std::optional<ViewProposal>>> propose_view(Versioned<pb::CopySet> copy_set, bool is_member);
-  std::optional<std::string> find_takeover_reason(const pb::CopySet& copy_set) const;
+  PrimaryObservation observe_primary(const pb::CopySet& copy_set) const;
   Task<Status> start_view(Versioned<pb::CopySet> previous_set, ViewProposal proposal);
   Task<Status> become_primary(pb::CopySet copy_set, bool is_new_history);
   Task<ReplyResult<pb::StartSession>> become_backup(pb::StartSession request);
@@ -54,10 +53,7 @@ class StreamCopy {
   CopyContext context_;
   CopyStore store_;
   CopyMaintenance maintenance_{context_, store_};
-  bool is_reconciled_ = false;
-  uint64_t highest_view_ = 0;        // Seen in the mirror or in a session.
-  uint64_t resigned_view_ = 0;       // Its primary has restarted or failed.
-  MonotonicTime last_contact_time_;  // With the primary of `highest_view_`.
+  CopyRole role_;
   MonotonicTime next_open_time_;
   int64_t reported_revision_ = 0;  // Of the copy set.
   std::string problem_;

@@ -1,7 +1,5 @@
 #include "recovery/view_election.h"
 
-#include <ranges>
-
 namespace tidemark {
 namespace {
 
@@ -22,74 +20,25 @@ ViewProposal propose_new_history(CopyContext& context, pb::CopySet copy_set, std
   return make_proposal(context, std::move(copy_set), {context.get_appliance_name()}, std::move(reason));
 }
 
-// The progress of the copies that have answered a poll, by appliance. That of another history is empty.
-using ProgressMap = std::map<std::string, pb::CopyProgress>;
-
-pb::CopyProgress validate_history(const pb::CopySet& copy_set, pb::CopyProgress progress) {
-  return progress.history_id() == copy_set.history_id() ? std::move(progress) : pb::CopyProgress();
-}
-
-// What the copies that have answered a poll know.
-struct Poll {
-  void add_copy(const pb::CopySet& copy_set, const std::string& name, pb::CopyProgress progress,
-                pb::CopyProgress witnessed) {
-    copies[name] = validate_history(copy_set, std::move(progress));
-    witnessed = validate_history(copy_set, std::move(witnessed));
-    if (get_rank(witnessed) > get_rank(witnessed_progress)) witnessed_progress = std::move(witnessed);
-  }
-
-  ProgressMap copies;
-  pb::CopyProgress witnessed_progress;  // The highest of their witnesses.
-  uint64_t witnessed_overlay_version = 0;
-};
-
-// Whether a member with `progress` can hold everything that was committed.
-bool is_complete(const CopyContext& context, const Poll& poll, const pb::CopyProgress& progress) {
-  if (progress.view() == 0) return false;
-  const auto checkpoint = context.get_checkpoint();
-  if (checkpoint->history_id() == progress.history_id() && get_rank(progress) < get_rank(*checkpoint)) {
-    TIDEMARK_PROBE("copy_behind_checkpoint");
-    return false;
-  }
-  if (get_rank(progress) >= get_rank(poll.witnessed_progress)) return true;
-  TIDEMARK_PROBE("copy_behind_witness");
-  return false;
-}
-
-// Of copies with equal progress, the previous primary wins, and then the highest name.
-const std::string& find_most_recent_copy(const pb::CopySet& copy_set, const ProgressMap& copies) {
-  return std::ranges::max_element(copies, {},
-                                  [&](const auto& entry) {
-                                    const auto& [name, progress] = entry;
-                                    return std::tuple(get_rank(progress), progress.history_id() != 0,
-                                                      name == copy_set.primary(), name);
-                                  })
-      ->first;
-}
-
-// Adds the progress of those of `names` that `poll` lacks. Returns false if one of them is a reconciled member.
-Task<Result<bool>> poll_copies(CopyContext& context, const pb::CopySet& copy_set, std::vector<std::string> names,
-                               Poll& poll) {
-  Status reachability;
+// Asks those of `names` that have not answered yet. Returns whether the poll then lacks a reconciled member.
+Task<Result<bool>> poll_copies(CopyContext& context, uint64_t view, std::vector<std::string> names,
+                               ReconciliationPoll& poll) {
   for (const std::string& name : names) {
-    if (poll.copies.contains(name)) continue;
-    const auto reply = co_await poll_member(context, name, copy_set.view());
-    if (reply && reply->is_reconciled() && contains_name(copy_set.in_sync(), name)) co_return false;
-    if (reply) {
-      poll.add_copy(copy_set, name, reply->progress(), reply->witnessed_progress());
-      poll.witnessed_overlay_version = std::max(poll.witnessed_overlay_version, reply->witnessed_overlay_version());
+    if (poll.has_answer(name)) continue;
+    if (const auto answer = co_await poll_member(context, name, view)) {
+      poll.record_answer(name, *answer);
     } else if (context.is_declared_lost(name)) {
       TIDEMARK_PROBE("copy_declared_lost");
     } else {
-      TIDEMARK_PROBE("copy_waiting_for_member");
-      reachability = make_error(ErrorCode::kUnavailable,
-                                "waiting to reconcile with the copy on appliance={}; start that appliance, or declare "
-                                "it lost with `tidemark copy declare-lost {} {}`",
-                                name, context.identity.group, name);
+      poll.record_missing_answer(name);
     }
+    if (poll.get_state() == ReconciliationPoll::State::kHasReconciledMember) co_return false;
   }
-  CO_RETURN_IF_ERROR(reachability);
-  co_return true;
+  if (poll.get_state() == ReconciliationPoll::State::kLacksReconciledMember) co_return true;
+  co_return make_error(ErrorCode::kUnavailable,
+                       "waiting to reconcile with the copy on appliance={0}; start that appliance, or declare "
+                       "it lost with `tidemark copy declare-lost {1} {0}`",
+                       poll.get_awaited_copy(), context.identity.group);
 }
 
 // After a failover no other site has the data, so only the operator may give up on the disks' return.
@@ -107,21 +56,23 @@ Status check_loss_is_acceptable(const CopyContext& context, const pb::CopySet& c
 }
 
 // No member is complete. `poll` has the members that have answered, and this copy.
-Task<Result<std::optional<ViewProposal>>> propose_salvage(CopyContext& context, pb::CopySet copy_set, Poll poll) {
+Task<Result<std::optional<ViewProposal>>> propose_salvage(CopyContext& context, pb::CopySet copy_set,
+                                                          ReconciliationPoll poll) {
   if (was_history_served(context, copy_set)) {
-    CO_ASSIGN_OR_RETURN(const bool is_vacant, co_await poll_copies(context, copy_set, context.list_placement(), poll));
-    if (!is_vacant) co_return std::nullopt;
+    CO_ASSIGN_OR_RETURN(const bool lacks_reconciled_member,
+                        co_await poll_copies(context, copy_set.view(), context.list_placement(), poll));
+    if (!lacks_reconciled_member) co_return std::nullopt;
   }
   CO_RETURN_IF_ERROR(check_loss_is_acceptable(context, copy_set));
   const std::string& own_name = context.get_appliance_name();
-  if (find_most_recent_copy(copy_set, poll.copies) != own_name) co_return std::nullopt;
-  if (poll.copies.at(own_name).history_id() == 0) {
+  if (poll.find_most_recent_copy() != own_name) co_return std::nullopt;
+  if (!poll.has_data(own_name)) {
     co_return propose_new_history(context, copy_set, "every copy is empty, corrupt or declared lost");
   }
   TIDEMARK_PROBE("copy_salvaged");
   ViewProposal proposal = make_proposal(context, copy_set, {own_name}, "every more recent copy was lost");
   proposal.is_salvage = true;
-  proposal.witnessed_overlay_version = poll.witnessed_overlay_version;
+  proposal.marked_overlay_version = poll.get_marked_overlay_version();
   co_return proposal;
 }
 
@@ -131,13 +82,10 @@ bool was_history_served(const CopyContext& context, const pb::CopySet& copy_set)
   return copy_set.in_sync_size() > 1 || context.get_checkpoint().exists();
 }
 
-ViewProposal propose_takeover(const CopyContext& context, const pb::CopySet& copy_set, std::string reason) {
+ViewProposal propose_takeover(const CopyContext& context, const pb::CopySet& copy_set, Takeover takeover) {
   std::vector<std::string> members(copy_set.in_sync().begin(), copy_set.in_sync().end());
-  if (copy_set.primary() != context.get_appliance_name() &&
-      !context.appliance.membership.is_alive(copy_set.primary())) {
-    std::erase(members, copy_set.primary());
-  }
-  return make_proposal(context, copy_set, members, std::move(reason));
+  if (takeover.cause != Takeover::Cause::kHandover) std::erase(members, copy_set.primary());
+  return make_proposal(context, copy_set, members, std::move(takeover.reason));
 }
 
 std::optional<ViewProposal> propose_creation(CopyContext& context) {
@@ -157,30 +105,32 @@ Task<ReplyResult<pb::GetCopyProgress>> poll_member(CopyContext& context, std::st
 }
 
 Task<bool> has_reconciled_member(CopyContext& context, pb::CopySet copy_set) {
-  Poll poll{.copies = {{context.get_appliance_name(), {}}}};
+  ReconciliationPoll poll(copy_set);
+  poll.record_answer(context.get_appliance_name(), {});
   const std::vector<std::string> members(copy_set.in_sync().begin(), copy_set.in_sync().end());
-  co_return !(co_await poll_copies(context, copy_set, members, poll)).value_or(true);
+  co_return !(co_await poll_copies(context, copy_set.view(), members, poll)).value_or(true);
 }
 
 Task<Result<std::optional<ViewProposal>>> propose_reconciliation(CopyContext& context, pb::CopySet copy_set,
                                                                  pb::CopyProgress own_progress) {
   const std::string& own_name = context.get_appliance_name();
   const std::vector<std::string> members(copy_set.in_sync().begin(), copy_set.in_sync().end());
-  Poll poll{.witnessed_overlay_version = context.witness.read_overlay_version()};
-  poll.add_copy(copy_set, own_name, std::move(own_progress), context.witness.read_progress());
-  CO_ASSIGN_OR_RETURN(const bool is_vacant, co_await poll_copies(context, copy_set, members, poll));
-  if (!is_vacant) co_return std::nullopt;
-  ProgressMap complete_members = poll.copies;
-  std::erase_if(complete_members, [&](const auto& entry) {
-    return !contains_name(members, entry.first) || !is_complete(context, poll, entry.second);
-  });
-  if (complete_members.empty()) co_return co_await propose_salvage(context, std::move(copy_set), std::move(poll));
-  if (find_most_recent_copy(copy_set, complete_members) != own_name) co_return std::nullopt;
+  pb::GetCopyProgress::Reply own_answer;
+  *own_answer.mutable_progress() = std::move(own_progress);
+  *own_answer.mutable_marked_progress() = context.commit_marker.read_progress();
+  own_answer.set_marked_overlay_version(context.commit_marker.read_overlay_version());
+  ReconciliationPoll poll(copy_set);
+  poll.record_answer(own_name, own_answer);
+  CO_ASSIGN_OR_RETURN(const bool lacks_reconciled_member,
+                      co_await poll_copies(context, copy_set.view(), members, poll));
+  if (!lacks_reconciled_member) co_return std::nullopt;
+  const std::optional<std::string> member = poll.find_most_recent_complete_member(*context.get_checkpoint());
+  if (!member) co_return co_await propose_salvage(context, std::move(copy_set), std::move(poll));
+  if (*member != own_name) co_return std::nullopt;
   TIDEMARK_PROBE("copy_reconciled_after_restart");
-  const auto names = std::views::keys(poll.copies);
   ViewProposal proposal =
-      make_proposal(context, copy_set, {names.begin(), names.end()}, "it has the longest log after a restart");
-  proposal.witnessed_overlay_version = poll.witnessed_overlay_version;
+      make_proposal(context, copy_set, poll.list_answering_copies(), "it has the longest log after a restart");
+  proposal.marked_overlay_version = poll.get_marked_overlay_version();
   co_return proposal;
 }
 

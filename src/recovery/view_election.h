@@ -3,30 +3,27 @@
 
 #include <optional>
 #include <string>
-#include <tuple>
 
 #include "recovery/copy_context.h"
+#include "recovery/copy_role.h"
+#include "recovery/reconciliation_poll.h"
 
 namespace tidemark {
 
 struct ViewProposal {
   pb::CopySet copy_set;  // Its history_id is new if the stream restarts from empty.
   std::string reason;
-  bool is_salvage = false;                            // The copy is known to lack committed data.
-  std::optional<uint64_t> witnessed_overlay_version;  // Present if the view begins from a disk.
+  bool is_salvage = false;                         // The copy is known to lack committed data.
+  std::optional<uint64_t> marked_overlay_version;  // Present if the view begins from a disk.
 };
-
-inline auto get_rank(const pb::CopyProgress& progress) {
-  return std::tuple(progress.view(), from_proto(progress.position()), progress.overlay_version());
-}
 
 // False if the stream is new, or its creation was interrupted.
 bool was_history_served(const CopyContext& context, const pb::CopySet& copy_set);
 
 // Each proposal makes this appliance the primary, and is valid only while the stored set still equals `copy_set`.
 
-// For a reconciled member. A primary that is unreachable leaves the set.
-ViewProposal propose_takeover(const CopyContext& context, const pb::CopySet& copy_set, std::string reason);
+// For a reconciled member.
+ViewProposal propose_takeover(const CopyContext& context, const pb::CopySet& copy_set, Takeover takeover);
 
 // For a stream without a copy set: proposes an empty one on the first appliance of the placement that is up.
 std::optional<ViewProposal> propose_creation(CopyContext& context);

@@ -5,6 +5,7 @@
 #include "simulation/delay_scenarios.h"
 #include "simulation/fault_scenarios.h"
 #include "simulation/faults.h"
+#include "simulation/healing_scenarios.h"
 #include "simulation/interrupted_write_scenario.h"
 #include "simulation/late_command_scenario.h"
 #include "simulation/leadership_scenario.h"
@@ -259,6 +260,9 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"rewritten_volume", configure_rewritten_volume, restore_rewritten_volume},
     {"lost_appliance", configure_spare_appliance, lose_appliance},
     {"rebuild_under_load", configure_rebuild_under_load, rebuild_under_load},
+    {"returning_appliance", configure_healing, cut_off_loaded_appliance},
+    {"slow_disk", configure_healing, slow_down_loaded_disk},
+    {"noisy_site", configure_healing, pause_loaded_appliances},
     {"declared_lost", configure_spare_appliance, declare_appliance_lost},
     {"lost_blocks", configure_lost_blocks, corrupt_only_copy},
     {"lost_history", keep_settings, lose_every_copy},

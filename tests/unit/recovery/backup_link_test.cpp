@@ -30,10 +30,9 @@ class BackupLinkTest : public RecoverySiteTest {
   }
 };
 
-TEST_F(BackupLinkTest, JoiningBackupThatKeepsReplyingOutlastsTheStallTimeout) {
-  constexpr Duration kStallTimeout = 3s;
+TEST_F(BackupLinkTest, BackupJoinsOverASlowLinkWithoutStallingCommits) {
   crash_node("b");
-  // Three messages of up to 4 MiB fit in the pipeline, so joining begins at once. Each then takes about 2 s.
+  // This fits in the pipeline, and takes over 5 s.
   write_blocks(11 * kMebibyte / kBlockBytes);
   wait_for_members("a", {"a"});
   world_.network.set_local_conditions({.bytes_per_second = 2 * kMebibyte});
@@ -49,7 +48,7 @@ TEST_F(BackupLinkTest, JoiningBackupThatKeepsReplyingOutlastsTheStallTimeout) {
   wait_for_members("a", {"a", "b"});
 
   EXPECT_EQ(session_ids.size(), 1);
-  EXPECT_GT(world_.scheduler.get_time() - join_start_time.value_or(world_.scheduler.get_time()), kStallTimeout);
+  EXPECT_LT(world_.scheduler.get_time() - join_start_time.value_or(0s), 500ms);
   expect_copies(2, get_last_gsn());
 }
 

@@ -84,14 +84,11 @@ class RebuildLoadTest : public RecoverySiteTest {
     }
   }
 
-  // Passes the messages to "b" at `backup_bytes_per_second_`, and those to "c" after `other_backup_delay_`.
+  // Passes the messages to all backups through one link of `backup_bytes_per_second_`.
   void intercept_message(SimulatedNetwork::InterceptedMessage message) {
     const Frame frame = parse_frame(message.bytes).value();
     if (frame.header.method_id != get_method_id<pb::Replicate>()) return message.transmit();
-    if (message.receiver.name == "c") {
-      timers_.push_back(client_runtime_.start_timer(other_backup_delay_, std::move(message.transmit)));
-      return;
-    }
+    sent_bytes_ += message.bytes.size();
     rebuild_count_ += parse_message<pb::Replicate>(frame.message.body.get_span())->has_begin_rebuild() ? 1 : 0;
     const Duration now = world_.scheduler.get_time();
     link_idle_time_ = std::max(link_idle_time_, now) + Duration(1s) * message.bytes.size() / backup_bytes_per_second_;
@@ -140,7 +137,7 @@ class RebuildLoadTest : public RecoverySiteTest {
   SeededRandom random_{1};
   pb::Retention retention_;
   int64_t backup_bytes_per_second_ = 4 * kMebibyte;
-  Duration other_backup_delay_{};
+  uint64_t sent_bytes_ = 0;
   uint64_t maximum_log_bytes_ = 0;
   size_t rebuild_count_ = 0;
 
@@ -177,13 +174,56 @@ TEST_F(RebuildLoadTest, RebuildUsesTheWholeLinkWhileCommitsAreFast) {
   EXPECT_LT(measure_rebuild_duration(), 3s);
 }
 
-TEST_F(RebuildLoadTest, RebuildYieldsWhileCommitsAreSlow) {
+TEST_F(RebuildLoadTest, RebuildUsesTheSpareCapacityOfALinkWithoutDelayingItsCommits) {
+  backup_bytes_per_second_ = 16 * kMebibyte;
   set_placement({"a", "b", "c"});
   wait_for_members("a", {"a", "c"});
-  other_backup_delay_ = 300ms;
-  run_load_step();
-  backup_bytes_per_second_ = 32 * kMebibyte;
-  EXPECT_THAT(measure_rebuild_duration(), testing::AllOf(testing::Gt(5s), testing::Lt(12s)));
+  rebuild_count_ = 0;
+  start_node("b");
+  while (rebuild_count_ == 0) run_load_step();
+  sent_bytes_ = 0;
+  const Duration start_time = world_.scheduler.get_time();
+  while (!has_backup_joined()) {
+    const Duration write_time = world_.scheduler.get_time();
+    run_load_step(50ms);
+    // A full pipeline would take 1 s.
+    ASSERT_LT(world_.scheduler.get_time() - write_time, 50ms + 600ms);
+  }
+  EXPECT_GT(sent_bytes_ / to_seconds(world_.scheduler.get_time() - start_time), 0.8 * backup_bytes_per_second_);
+}
+
+TEST_F(RebuildLoadTest, RebuildContinuesAfterARestartOfItsTargetAndOfItsSource) {
+  backup_bytes_per_second_ = 16 * kMebibyte;
+  start_node("b");
+  wait_for_condition("a third", [&] { return sent_bytes_ > kLargeVolumeBytes * 3 / 8; });
+  crash_node("a");
+  start_node("a");
+  wait_for_condition("most", [&] { return sent_bytes_ > kLargeVolumeBytes * 3 / 4; });
+  crash_node("b");
+  start_node("b");
+  wait_for_members("a", {"a", "b"});
+  EXPECT_LT(sent_bytes_, kLargeVolumeBytes * 11 / 8);
+  expect_equal_copies(get_last_gsn());
+}
+
+TEST_F(RebuildLoadTest, BackupBehindTheTrimPointReceivesOnlyWhatItMissed) {
+  constexpr uint64_t kMissedBytes = 2 * kJournalBytes;
+  backup_bytes_per_second_ = 64 * kMebibyte;
+  start_node("b");
+  wait_for_members("a", {"a", "b"});
+  crash_node("b");
+  for (uint64_t offset = 0; offset < kMissedBytes; offset += kWriteBytes) write_large_volume(offset);
+  const Gsn pin{kTerm, last_index_ - 10};
+  trim_log({pin});
+  sent_bytes_ = rebuild_count_ = 0;
+
+  start_node("b");
+  wait_for_members("a", {"a", "b"});
+
+  EXPECT_EQ(rebuild_count_, 1);
+  EXPECT_LT(sent_bytes_, kMissedBytes * 9 / 8);
+  expect_equal_copies(pin);
+  expect_equal_copies(get_last_gsn());
 }
 
 TEST_F(RebuildLoadTest, RebuildEndsUnderALoadOfTwiceItsRate) {

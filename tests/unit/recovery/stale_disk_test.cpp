@@ -133,7 +133,7 @@ TEST_F(StaleDiskTest, SynchronousStreamKnowsThatItsDisksWentBack) {
   EXPECT_GT(get_copy_set().salvage_view(), 0);
 }
 
-TEST_F(StaleDiskTest, WitnessExposesTheLossOfOneWrite) {
+TEST_F(StaleDiskTest, CommitMarkerExposesTheLossOfOneWrite) {
   write_blocks(5);
   const SavedDisks disks = save_member_disks();
   write_blocks(1);
@@ -142,7 +142,7 @@ TEST_F(StaleDiskTest, WitnessExposesTheLossOfOneWrite) {
   EXPECT_GT(get_copy_set().salvage_view(), 0);
 }
 
-TEST_F(StaleDiskTest, WitnessExposesTheLossOfAWriteThatPrecededADelayedTakeover) {
+TEST_F(StaleDiskTest, CommitMarkerExposesTheLossOfAWriteThatPrecededADelayedTakeover) {
   write_blocks(5);
   // The takeover by "b" gets no answer from etcd, and "b" continues as the backup.
   etcd_.set_quorum(false);
@@ -166,7 +166,7 @@ TEST_F(StaleDiskTest, WitnessExposesTheLossOfAWriteThatPrecededADelayedTakeover)
   EXPECT_GT(get_copy_set().salvage_view(), 0);
 }
 
-TEST_F(StaleDiskTest, WitnessAcceptsCurrentDisks) {
+TEST_F(StaleDiskTest, CommitMarkerAcceptsCurrentDisks) {
   write_blocks(5);
   restart_processes_on_disks(save_member_disks());
   wait_for_members("a", {"a", "b"});

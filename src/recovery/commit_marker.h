@@ -14,7 +14,7 @@
 namespace tidemark {
 
 // Runtime thread only. Until it is open, it stores nothing and reads as empty.
-class CommitWitness {
+class CommitMarker {
  public:
   // A failure is logged, and leaves the stream with the checkpoint in etcd.
   Task<> open(Runtime& runtime, std::string path);
@@ -31,6 +31,6 @@ class CommitWitness {
   std::unique_ptr<VolatileFile> file_;
 };
 
-std::string get_witness_path(const ApplianceConfig& config, StreamId stream_id);
+std::string get_commit_marker_path(const ApplianceConfig& config, StreamId stream_id);
 
 }  // namespace tidemark

@@ -1,4 +1,4 @@
-#include "recovery/append_throttle.h"
+#include "recovery/log_limiter.h"
 
 #include "base/log.h"
 #include "base/scope_exit.h"
@@ -20,8 +20,8 @@ constexpr Duration kLoggedDelay = 1s;
 
 }  // namespace
 
-AppendThrottle::AppendThrottle(CopyContext& context, CopyMaintenance& maintenance, const ReplicationWindow& window,
-                               BackupLinks& links, std::function<void()> poll_backups)
+LogLimiter::LogLimiter(CopyContext& context, CopyMaintenance& maintenance, ReplicationWindow& window,
+                       BackupLinks& links, std::function<void()> poll_backups)
     : context_(context),
       maintenance_(maintenance),
       window_(window),
@@ -30,14 +30,12 @@ AppendThrottle::AppendThrottle(CopyContext& context, CopyMaintenance& maintenanc
   limit_bytes_ = maintenance.measure_log().total_bytes + context.get_journal_share_bytes() / kProvisionalRoomDivisor;
 }
 
-void AppendThrottle::set_log_limit(uint64_t limit_bytes, bool is_group_log_full) {
-  limit_bytes_ = limit_bytes;
+void LogLimiter::set_log_limit(uint64_t limit_bytes) {
+  limit_bytes_ = window_.log_limit_bytes = limit_bytes;
   limit_time_ = context_.get_time();
-  const bool lacks_log_space = is_group_log_full || waiting_bytes_ != 0 || context_.resources.is_disk_full;
-  for (auto& [backup, link] : links_) link.record_log_pressure(lacks_log_space);
 }
 
-uint64_t AppendThrottle::measure_logs() {
+uint64_t LogLimiter::measure_logs() {
   const CopyMaintenance::LogSize log = maintenance_.measure_log();
   uint64_t backlog_bytes = log.backlog_bytes;
   for (const auto& [backup, link] : links_) backlog_bytes = std::max(backlog_bytes, link.get_trim_backlog_bytes());
@@ -45,7 +43,7 @@ uint64_t AppendThrottle::measure_logs() {
   return backlog_bytes;
 }
 
-pb::LogDemand AppendThrottle::measure_demand() {
+pb::LogDemand LogLimiter::measure_demand() {
   const StreamPosition position = window_.get_committed_position();
   if (std::exchange(reported_position_, position) != position || window_.uncommitted_bytes == 0) {
     commit_progress_time_ = context_.get_time();
@@ -60,37 +58,26 @@ pb::LogDemand AppendThrottle::measure_demand() {
   return demand;
 }
 
-bool AppendThrottle::has_log_room(uint64_t batch_bytes) {
+bool LogLimiter::has_log_room(uint64_t batch_bytes) {
   if (limit_bytes_ == 0 || occupied_bytes_ + batch_bytes <= limit_bytes_) return true;
   measure_logs();
   return occupied_bytes_ + batch_bytes <= limit_bytes_;
 }
 
-bool AppendThrottle::should_wait_for_backup() {
-  bool should_wait = false;
-  for (auto& [backup, link] : links_) should_wait = link.update_priority() || should_wait;
-  return should_wait;
-}
-
-Task<Status> AppendThrottle::wait_for_room(uint64_t batch_bytes) {
-  if (has_log_room(batch_bytes) && !should_wait_for_backup()) co_return Status();
+Task<Status> LogLimiter::wait_for_room(uint64_t batch_bytes) {
+  if (has_log_room(batch_bytes)) co_return Status();
   TIDEMARK_PROBE("copy_append_delayed");
   const MonotonicTime start_time = context_.get_time();
   const ScopeExit finish_waiting([this] { waiting_bytes_ = 0; });
   batch_bytes = std::min(batch_bytes, context_.get_group_spec()->settings().journal_size_bytes() / kLargeBatchDivisor);
   while (true) {
     const MonotonicTime now = context_.get_time();
-    if (now - std::max(start_time, limit_time_) > kCoordinatorTimeout) limit_bytes_ = 0;
-    const bool should_wait = should_wait_for_backup();
-    waiting_bytes_ = has_log_room(batch_bytes) ? 0 : batch_bytes;
-    if (waiting_bytes_ != 0) {
-      context_.report_state.mark_changed();
-    } else if (!should_wait) {
-      co_return Status();
-    }
+    if (now - std::max(start_time, limit_time_) > kCoordinatorTimeout) limit_bytes_ = window_.log_limit_bytes = 0;
+    if (has_log_room(batch_bytes)) co_return Status();
+    waiting_bytes_ = batch_bytes;
+    context_.report_state.mark_changed();
     if (now - start_time > kHandlerTimeout) {
-      co_return make_error(ErrorCode::kUnavailable,
-                           "stream={} waits for a backup to catch up, or for a trim below limit_bytes={}",
+      co_return make_error(ErrorCode::kUnavailable, "stream={} waits for a trim below limit_bytes={}",
                            format_id(context_.identity.stream_id), limit_bytes_);
     }
     poll_backups_();
@@ -99,10 +86,10 @@ Task<Status> AppendThrottle::wait_for_room(uint64_t batch_bytes) {
   }
 }
 
-void AppendThrottle::log_delay(Duration delay) {
+void LogLimiter::log_delay(Duration delay) {
   unlogged_delay_ += delay;
   if (unlogged_delay_ < kLoggedDelay) return;
-  spdlog::warn("appends_delayed stream={} delay_ms={} cause=\"trimming or a catch-up is slower than replication\"",
+  spdlog::warn("appends_delayed stream={} delay_ms={} cause=\"trimming is slower than replication\"",
                format_id(context_.identity.stream_id), std::exchange(unlogged_delay_, {}) / 1ms);
 }
 

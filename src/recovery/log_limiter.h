@@ -1,4 +1,4 @@
-// Delays a primary's appends: to keep its log within the coordinator's limit, and to let a backup catch up.
+// Keeps a primary's log within the coordinator's limit, by making appends wait for a trim.
 #pragma once
 
 #include <functional>
@@ -13,30 +13,30 @@ namespace tidemark {
 using BackupLinks = std::map<std::string, BackupLink>;
 
 // Lives for one view, and starts with a provisional limit just above the log's size. The arguments must outlive it.
-class AppendThrottle {
+class LogLimiter {
  public:
   // `poll_backups` makes the backups report their state.
-  AppendThrottle(CopyContext& context, CopyMaintenance& maintenance, const ReplicationWindow& window,
-                 BackupLinks& links, std::function<void()> poll_backups);
+  LogLimiter(CopyContext& context, CopyMaintenance& maintenance, ReplicationWindow& window, BackupLinks& links,
+             std::function<void()> poll_backups);
 
-  // 0 removes the limit. `is_group_log_full` says that a batch of some stream of the group is waiting for log space.
-  void set_log_limit(uint64_t limit_bytes, bool is_group_log_full);
+  // 0 removes the limit.
+  void set_log_limit(uint64_t limit_bytes);
   pb::LogDemand measure_demand();
 
   // Returns when a batch of `batch_bytes` may be appended, or kUnavailable after kHandlerTimeout.
   Task<Status> wait_for_room(uint64_t batch_bytes);
+  bool has_waiting_batch() const { return waiting_bytes_ != 0; }
   void record_append(uint64_t batch_bytes) { occupied_bytes_ += batch_bytes; }
 
  private:
   // Updates occupied_bytes_, and returns the largest backlog of trimming among the copies.
   uint64_t measure_logs();
   bool has_log_room(uint64_t batch_bytes);
-  bool should_wait_for_backup();
   void log_delay(Duration delay);
 
   CopyContext& context_;
   CopyMaintenance& maintenance_;
-  const ReplicationWindow& window_;
+  ReplicationWindow& window_;
   BackupLinks& links_;
   const std::function<void()> poll_backups_;
   uint64_t limit_bytes_ = 0;

@@ -1,0 +1,95 @@
+// What a primary knows about one backup. It does no I/O: BackupLink reports events and acts on the answers.
+//
+//   kDisconnected -> kAligning -+-----------------+-> kCatchingUp -> kJoining -> kCurrent
+//                               +-> kRebuilding --+
+//
+// The end of a session leads from every state to kDisconnected.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/time.h"
+#include "protocol/gsn.h"
+
+namespace tidemark {
+
+class BackupProgress {
+ public:
+  enum class State : uint8_t {
+    kDisconnected,
+    kAligning,    // The backup truncates what the primary lacks.
+    kRebuilding,  // It receives a snapshot. It is not a member.
+    kCatchingUp,  // It receives committed batches.
+    kJoining,     // Commits wait for it, and its overlays are equal.
+    kCurrent,     // It has confirmed that it holds everything that is committed.
+  };
+  // Advances during kCatchingUp.
+  enum class OverlayState : uint8_t { kUnknown, kCopying, kEqual };
+  // Ascending. It outlasts sessions, until a rebuild has finished.
+  enum class RebuildNeed : uint8_t {
+    kNone,
+    kIncremental,  // The backup's data is valid, but the primary has trimmed the batches that follow it.
+    kFull,
+  };
+  struct Acknowledgement {
+    StreamPosition position;
+    uint64_t barrier = 0;
+  };
+
+  BackupProgress(MonotonicTime now, bool is_member) : is_member_(is_member), last_progress_time_(now) {}
+
+  // A member is in the in-sync set, or a transaction that adds it may still commit.
+  void set_member(bool is_member);
+  void begin_session();
+  void require_rebuild(RebuildNeed need) { rebuild_need_ = std::max(rebuild_need_, need); }
+  void begin_rebuild();
+  void begin_catch_up();
+  void set_overlay_state(OverlayState overlay_state);
+  // The next message reaches the committed position. Joining begins once that has been so for `admission_delay`.
+  void record_head_reached(MonotonicTime now, Duration admission_delay);
+  // Returns what the reply to a message that ends at `end_position` will acknowledge.
+  Acknowledgement record_message(StreamPosition end_position, StreamPosition committed_position,
+                                 uint64_t requested_barrier);
+  void record_reply(MonotonicTime now, Acknowledgement acknowledgement);
+  void end_session(MonotonicTime now, std::string error);
+
+  State get_state() const { return session_.state; }
+  OverlayState get_overlay_state() const { return session_.overlay_state; }
+  RebuildNeed get_rebuild_need() const { return rebuild_need_; }
+  bool is_member() const { return is_member_; }
+  bool has_joined() const { return session_.state >= State::kJoining; }
+  // Whether commits wait for this backup.
+  bool is_required() const { return is_member_ || has_joined(); }
+  // Zero unless the state is kCurrent.
+  Duration get_current_duration(MonotonicTime now) const;
+  uint64_t get_sent_barrier() const { return session_.sent_barrier; }
+  const Acknowledgement& get_acknowledgement() const { return session_.acknowledgement; }
+  const std::string& get_last_error() const { return last_error_; }
+  // Returns why commits should stop waiting for the backup, or nullopt. `is_alive` is from the failure detector.
+  std::optional<std::string> find_removal_reason(MonotonicTime now, bool is_alive) const;
+
+ private:
+  struct Session {
+    State state = State::kDisconnected;
+    OverlayState overlay_state = OverlayState::kUnknown;
+    uint64_t sent_barrier = 0;
+    Acknowledgement acknowledgement;
+    // The first and last time of an uninterrupted series of calls of record_head_reached.
+    MonotonicTime first_head_time;
+    std::optional<MonotonicTime> last_head_time;
+    MonotonicTime current_time;  // When it entered kCurrent.
+  };
+
+  void change_state(State expected_state, State next_state);
+  void check_invariants() const;
+
+  Session session_;
+  bool is_member_;
+  RebuildNeed rebuild_need_ = RebuildNeed::kNone;
+  MonotonicTime last_progress_time_;           // When it became required, or last acknowledged after joining.
+  std::optional<MonotonicTime> failure_time_;  // Of the first failure since it was last current.
+  std::string last_error_;
+};
+
+}  // namespace tidemark

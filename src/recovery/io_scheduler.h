@@ -1,0 +1,60 @@
+// Divides one disk or one link between replication and background work. See docs/copies.md.
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "base/synchronization.h"
+#include "base/time.h"
+#include "base/units.h"
+
+namespace tidemark {
+
+// kMaintenance is indexing, trimming, re-encoding and compaction.
+enum class IoClass : uint8_t { kMaintenance, kCatchUp, kRebuild, kScrub };
+
+// Appends never wait here. Background flows share a window of bytes in flight by weight, and the window follows the
+// resource's latency, so that they take the spare capacity without building a queue in front of the appends. It does no
+// I/O, and must outlive its flows.
+class IoScheduler {
+ public:
+  static constexpr Duration kTargetLatency = 200ms;
+  static constexpr uint64_t kMinimumWindowBytes = 256 * kKibibyte;
+  static constexpr uint64_t kMaximumWindowBytes = 256 * kMebibyte;
+
+  // Has a share of the window while it exists.
+  class Flow {
+   public:
+    Flow(IoScheduler& scheduler, IoClass io_class);
+    Flow(const Flow&) = delete;
+    ~Flow();
+
+    uint64_t get_window_bytes() const;
+
+   private:
+    IoScheduler& scheduler_;
+    const IoClass io_class_;
+  };
+
+  // `latency` is that of any write to the disk or message on the link, foreground or background.
+  void record_latency(MonotonicTime now, Duration latency);
+  // If no flow exists, lowers the window to its minimum, because only background work tests the capacity.
+  void restart_if_idle();
+
+  // A step is a job whose size is unknown, so it needs a fixed share of the window. Returns nullptr without that.
+  std::unique_ptr<Flow> try_begin_step(IoClass io_class);
+  // Waits for that share, or until no other step of the class runs. Callers are served in order.
+  Task<std::unique_ptr<Flow>> begin_step(IoClass io_class);
+
+ private:
+  uint64_t sum_weights() const;
+
+  uint64_t window_bytes_ = kMaximumWindowBytes;
+  std::array<uint64_t, 4> flow_counts_{};  // By IoClass.
+  MonotonicTime adjustment_time_;
+  Duration highest_latency_{};  // Since adjustment_time_.
+  Semaphore step_queue_;
+  Signal changed_;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,148 @@
+#include "simulation/healing_scenarios.h"
+
+#include "control/keys.h"
+
+namespace tidemark::simulation {
+namespace {
+
+constexpr Duration kMaximumLag = 3s;
+// The disks and links have this multiple of the busiest appliance's load.
+constexpr uint64_t kCapacityFactor = 4;
+
+void set_disk_speed(Simulation& simulation, Node& appliance, std::optional<uint64_t> bytes_per_second) {
+  JobDelays delays = simulation.deployment.get_normal_job_delays();
+  delays.disk_bytes_per_second = bytes_per_second;
+  appliance.set_job_delays(delays);
+}
+
+void set_site_speed(Simulation& simulation, std::optional<uint64_t> bytes_per_second) {
+  for (Node* appliance : simulation.deployment.list_appliances(Site::kRecovery)) {
+    set_disk_speed(simulation, *appliance, bytes_per_second);
+  }
+  LinkConditions conditions = simulation.deployment.get_normal_local_conditions();
+  // The source site's links carry the writes of every host, uncompressed.
+  if (bytes_per_second) conditions.node_bytes_per_second = 4 * *bytes_per_second;
+  simulation.deployment.get_network().set_local_conditions(conditions);
+}
+
+struct LoadedSite {
+  Node* busiest_appliance = nullptr;
+  uint64_t bytes_per_second = 0;  // Written to its disk.
+  UndoGuard limits;
+};
+
+// Runs the heavy load for `duration`, and then limits the disks and links in proportion to it.
+Task<LoadedSite> load_site(Simulation& simulation, Duration duration) {
+  co_await simulation.wait_until_healthy();
+  simulation.workload->set_heavy(true);
+  co_await simulation.sleep(duration);
+  const auto get_written_bytes = [](Node* node) { return node->get_disk().get_written_bytes_total(); };
+  Node* appliance = std::ranges::max(simulation.deployment.list_appliances(Site::kRecovery), {}, get_written_bytes);
+  const uint64_t bytes_per_second = get_written_bytes(appliance) / (duration / 1s);
+  set_site_speed(simulation, kCapacityFactor * bytes_per_second);
+  UndoGuard limits = make_undo_guard([&simulation] {
+    set_site_speed(simulation, std::nullopt);
+    simulation.workload->set_heavy(false);
+  });
+  co_return LoadedSite{appliance, bytes_per_second, std::move(limits)};
+}
+
+// Measures at the hosts, because the reported lag also includes the takeover of a recovery coordinator.
+Task<> check_backlog_continuously(Simulation& simulation) {
+  for (;; co_await simulation.sleep(100ms)) {
+    const Result<Json> status = co_await simulation.deployment.get_status(Site::kSource);
+    if (!status) continue;
+    for (const Json& host : status->at("hosts")) {
+      const Json& lag_seconds = host.at("lag_seconds");
+      TIDEMARK_CHECK(lag_seconds.is_number() && lag_seconds < to_seconds(kMaximumLag), "host={}", host.dump());
+    }
+  }
+}
+
+// Counts the changes of view or in-sync set, except several of one stream between two polls.
+Task<> count_set_changes(Simulation& simulation, std::shared_ptr<size_t> change_count) {
+  std::map<std::string, std::string> copy_sets;
+  for (;; co_await simulation.sleep(20ms)) {
+    const auto snapshot = simulation.deployment.get_etcd(Site::kRecovery).read_prefix(kCopySetPrefix);
+    for (const StoreEntry& entry : snapshot.entries) {
+      std::string& value = copy_sets.try_emplace(entry.key, entry.value).first->second;
+      if (std::exchange(value, entry.value) != entry.value) ++*change_count;
+    }
+  }
+}
+
+}  // namespace
+
+void configure_healing(Settings& settings, SeededRandom& random) {
+  set_host_count(settings, random, 3);
+  settings.recovery_appliance_count = 3;
+  settings.journal_copies = 2;
+  settings.is_synchronous = false;
+  settings.has_initial_data = false;
+  settings.journal_size_bytes = 100 * kGibibyte;
+  settings.retention = 24h;
+  settings.buffer_bytes = 16 * kMebibyte;
+  settings.appliance_buffer_bytes = ApplianceConfig().buffer_bytes;
+  settings.wan_latency = 20ms;
+  settings.worker_count = 6;
+  settings.maximum_burst_length = 2;
+  settings.mean_burst_interval = 60ms;
+  settings.active_duration = 5min;
+}
+
+Task<> cut_off_loaded_appliance(Simulation& simulation) {
+  constexpr Duration kOutageDuration = 34s;
+  const LoadedSite site = co_await load_site(simulation, 60s);
+  Node& appliance = *site.busiest_appliance;
+  SimulatedNetwork& network = simulation.deployment.get_network();
+  network.block_traffic(appliance.get_name(), "*");
+  network.block_traffic("*", appliance.get_name());
+  TaskScope checks;
+  checks.spawn(check_backlog_continuously(simulation));
+  co_await simulation.sleep(kOutageDuration);
+  const uint64_t previous_bytes = appliance.get_disk().get_written_bytes_total();
+  const Duration return_time = simulation.world.scheduler.get_time();
+  network.unblock_traffic(appliance.get_name(), "*");
+  network.unblock_traffic("*", appliance.get_name());
+  co_await simulation.wait_until_healthy();
+
+  const Duration duration = simulation.world.scheduler.get_time() - return_time;
+  TIDEMARK_CHECK(duration < 5s + kOutageDuration * 5 / 4 / (kCapacityFactor - 1), "healing took duration_ms={}",
+                 duration / 1ms);
+  const uint64_t written_bytes = appliance.get_disk().get_written_bytes_total() - previous_bytes;
+  const uint64_t missed_bytes = site.bytes_per_second * ((kOutageDuration + duration) / 1s);
+  TIDEMARK_CHECK(written_bytes > missed_bytes / 2 && written_bytes < missed_bytes * 5 / 4,
+                 "appliance={} has written_bytes={} after missed_bytes={}", appliance.get_name(), written_bytes,
+                 missed_bytes);
+}
+
+Task<> slow_down_loaded_disk(Simulation& simulation) {
+  const LoadedSite site = co_await load_site(simulation, 8s);
+  const auto change_count = std::make_shared<size_t>();
+  TaskScope checks;
+  checks.spawn(check_backlog_continuously(simulation));
+  checks.spawn(count_set_changes(simulation, change_count));
+  set_disk_speed(simulation, *site.busiest_appliance, site.bytes_per_second / 2);
+  co_await simulation.sleep(20s);
+  const size_t stream_count = simulation.deployment.get_spec().streams_size();
+  TIDEMARK_CHECK(*change_count > 0 && *change_count <= 3 * stream_count, "change_count={}", *change_count);
+  set_disk_speed(simulation, *site.busiest_appliance, kCapacityFactor * site.bytes_per_second);
+  co_await simulation.wait_until_healthy();
+}
+
+Task<> pause_loaded_appliances(Simulation& simulation) {
+  const LoadedSite site = co_await load_site(simulation, 5s);
+  const auto change_count = std::make_shared<size_t>();
+  TaskScope checks;
+  checks.spawn(count_set_changes(simulation, change_count));
+  std::vector<Node*> appliances = simulation.deployment.list_appliances(Site::kRecovery);
+  for (int pause_count = 0; pause_count < 6; ++pause_count) {
+    UndoGuard pause = simulation.random.draw_element(appliances)->suspend();
+    co_await simulation.sleep(simulation.random.draw_duration(300ms, 950ms));
+    pause.reset();
+    co_await simulation.sleep(2s);
+  }
+  TIDEMARK_CHECK(*change_count == 0, "change_count={}", *change_count);
+}
+
+}  // namespace tidemark::simulation

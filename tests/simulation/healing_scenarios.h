@@ -1,0 +1,17 @@
+// Faults of recovery appliances under a load that takes a large part of their disks and links.
+#pragma once
+
+#include "simulation/simulation.h"
+
+namespace tidemark::simulation {
+
+void configure_healing(Settings& settings, SeededRandom& random);
+
+// An appliance returns after its copies were reassigned, and receives only what it missed.
+Task<> cut_off_loaded_appliance(Simulation& simulation);
+// A disk is far slower than the load, and the points keep flowing.
+Task<> slow_down_loaded_disk(Simulation& simulation);
+// Appliances pause for less than a second, and no in-sync set changes.
+Task<> pause_loaded_appliances(Simulation& simulation);
+
+}  // namespace tidemark::simulation

@@ -1,0 +1,49 @@
+#include "recovery/io_scheduler.h"
+
+#include <gtest/gtest.h>
+
+namespace tidemark {
+namespace {
+
+class IoSchedulerTest : public testing::Test {
+ protected:
+  void record_latency_for(Duration duration, Duration latency) {
+    for (const MonotonicTime end_time = time_ + duration; time_ < end_time; time_ += 10ms) {
+      scheduler_.record_latency(time_, latency);
+    }
+  }
+
+  IoScheduler scheduler_;
+  MonotonicTime time_;
+};
+
+TEST_F(IoSchedulerTest, DividesTheWindowByWeight) {
+  const IoScheduler::Flow catch_up(scheduler_, IoClass::kCatchUp);
+  {
+    const IoScheduler::Flow first_rebuild(scheduler_, IoClass::kRebuild);
+    const IoScheduler::Flow second_rebuild(scheduler_, IoClass::kRebuild);
+    EXPECT_EQ(catch_up.get_window_bytes(), IoScheduler::kMaximumWindowBytes / 2);
+    EXPECT_EQ(first_rebuild.get_window_bytes(), IoScheduler::kMaximumWindowBytes / 4);
+  }
+  EXPECT_EQ(catch_up.get_window_bytes(), IoScheduler::kMaximumWindowBytes);
+}
+
+TEST_F(IoSchedulerTest, BackgroundWorkYieldsWhileTheLatencyIsHigh) {
+  const IoScheduler::Flow rebuild(scheduler_, IoClass::kRebuild);
+  record_latency_for(5s, 400ms);
+  EXPECT_EQ(rebuild.get_window_bytes(), IoScheduler::kMinimumWindowBytes);
+  EXPECT_EQ(scheduler_.try_begin_step(IoClass::kScrub), nullptr);
+
+  record_latency_for(2s, 5ms);
+  EXPECT_EQ(rebuild.get_window_bytes(), IoScheduler::kMaximumWindowBytes);
+  EXPECT_NE(scheduler_.try_begin_step(IoClass::kScrub), nullptr);
+}
+
+TEST_F(IoSchedulerTest, AdmitsAtMostFourStepsOfMaintenance) {
+  std::vector<std::unique_ptr<IoScheduler::Flow>> steps;
+  while (auto step = scheduler_.try_begin_step(IoClass::kMaintenance)) steps.push_back(std::move(step));
+  EXPECT_EQ(steps.size(), 4);
+}
+
+}  // namespace
+}  // namespace tidemark
