@@ -17,8 +17,10 @@ from typing import Any
 from .capacity import measure_capacity
 from .deployment import Layout, create_deployment
 from .faults import FAULTS
+from .fio_load import FioLoad, fill_volumes, run_fio_load
 from .history_access import IMAGE_POSITIONS, measure_image, measure_restart
 from .machine import ROLES, Machine
+from .volume_hashes import hash_production_hosts, hash_restored_hosts
 
 STATUS_INTERVAL_SECONDS = 0.2
 READY_TIMEOUT_SECONDS = 300
@@ -63,10 +65,31 @@ def create_groups(layout: Layout, arguments: argparse.Namespace) -> None:
 
 def run_load(layout: Layout, arguments: argparse.Namespace) -> None:
     """Runs tidemark-load on this machine's volumes."""
-    hosts = layout.list_nodes(role="splitter", machine=arguments.machine)
-    volumes = json.dumps({"volumes": [volume for host in hosts for volume in layout.list_volumes(host)]})
+    volumes = json.dumps({"volumes": layout.list_machine_volumes(arguments.machine)})
     command = ["tidemark-load", "--volumes", "-", *arguments.options]
     sys.exit(subprocess.run(command, input=volumes, text=True).returncode)
+
+
+def create_filled_volumes(layout: Layout, arguments: argparse.Namespace) -> None:
+    """Before `start`: creates this machine's volumes, with data in the first FILLED_BYTES of each. Needs fio."""
+    Path(layout.data_directory).mkdir(parents=True, exist_ok=True)
+    fill_volumes(layout, arguments.machine, arguments.filled_bytes)
+
+
+def print_fio_result(layout: Layout, arguments: argparse.Namespace) -> None:
+    """On every host machine at once: runs fio at its share of WRITES_PER_SECOND, and prints its rate and latency."""
+    load = FioLoad(**{name: getattr(arguments, name) for name in FioLoad.__dataclass_fields__})
+    print(json.dumps(run_fio_load(layout, arguments.machine, load)))
+
+
+def print_volume_hashes(layout: Layout, arguments: argparse.Namespace) -> None:
+    """On every machine, after the load: prints each host's hash twice, from production and from group0's image."""
+    if arguments.machine in layout.recovery_machines:
+        index = layout.recovery_machines.index(arguments.machine)
+        hosts = layout.list_nodes(role="splitter")[index :: len(layout.recovery_machines)]
+        print(json.dumps({"restored": hash_restored_hosts(get_machine(layout, arguments), "group0", hosts)}))
+    elif hosts := layout.list_nodes(role="splitter", machine=arguments.machine):
+        print(json.dumps({"production": hash_production_hosts(layout, hosts)}))
 
 
 def observe_groups(layout: Layout, arguments: argparse.Namespace) -> None:
@@ -80,6 +103,8 @@ def observe_groups(layout: Layout, arguments: argparse.Namespace) -> None:
             write_count = sum(group["write_count_total"] for group in groups)
             samples.append((time.monotonic(), write_count, max(lags), time.monotonic() - start_time))
         time.sleep(STATUS_INTERVAL_SECONDS)
+    if len(samples) < 2:
+        sys.exit(f"sample_count={len(samples)} is too low: a group offers no point, or `group list` fails")
     times, write_counts, lags, poll_seconds = zip(*samples)
     lag_timeline = {int(sample_time - times[0]): round(lag, 1) for lag, sample_time in sorted(zip(lags, times))}
     summary = {
@@ -138,7 +163,8 @@ def create_parser() -> argparse.ArgumentParser:
     fault = add_command("inject-fault", inject_fault)
     image = add_command("measure-image", print_image_times)
     restart = add_command("measure-restart", print_restart_times)
-    for command in [start, fault, image, restart, add_command("import-nbd", import_nbd_sockets)]:
+    hashes = add_command("hash-volumes", print_volume_hashes)
+    for command in [start, fault, image, restart, hashes, add_command("import-nbd", import_nbd_sockets)]:
         command.add_argument("log_directory", type=Path, help="receives NODE.log and NODE.pid")
     start.add_argument("--roles", nargs="+", choices=ROLES, default=ROLES)
     start.add_argument("--export-nbd", action="store_true", help="forward NBD over TCP, without TLS or authentication")
@@ -148,6 +174,13 @@ def create_parser() -> argparse.ArgumentParser:
     create.add_argument("group_count", type=int)
     create.add_argument("options", nargs="*", help="for `group create`, after --")
     add_command("load", run_load).add_argument("options", nargs="*", help="for tidemark-load, after --")
+    add_command("fill-volumes", create_filled_volumes).add_argument("filled_bytes", type=int)
+    fio = add_command("run-fio", print_fio_result)
+    fio.add_argument("writes_per_second", type=int)
+    fio.add_argument("seconds", type=int)
+    fio.add_argument("--range-bytes", type=int, help="write only to this prefix of each volume")
+    fio.add_argument("--distribution", default="zipf:0.99", help="fio's random_distribution; `random` is uniform")
+    fio.add_argument("--queue-depth", type=int, default=512, help="per volume")
     add_command("observe", observe_groups).add_argument("seconds", type=float)
     add_command("measure-capacity", print_capacity).add_argument("seconds", type=float)
     return parser

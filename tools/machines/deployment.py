@@ -69,6 +69,10 @@ class Layout:
             for name in (f"{host.name}-vol{index}" for index in range(self.volumes_per_host))
         ]
 
+    def list_machine_volumes(self, machine: str) -> list[dict[str, str]]:
+        hosts = self.list_nodes(role="splitter", machine=machine)
+        return [volume for host in hosts for volume in self.list_volumes(host)]
+
     def get_socket_path(self, node: Node) -> str:
         return f"{self.data_directory}/{node.name}.sock"
 
