@@ -13,7 +13,7 @@ Parameter create_bookmark_parameter() {
 // Replaces "at" with its point, because a relative time moves while the operator reads the question.
 Task<Result<std::string>> fix_target_point(AdminClient& client, Json& arguments) {
   Json query = arguments;
-  for (const char* flag : {"planned", "discard_unreplicated"}) query.erase(flag);
+  for (const char* name : {"planned", "discard_unreplicated", "volumes"}) query.erase(name);
   CO_ASSIGN_OR_RETURN(const Json point, co_await client.execute("point.resolve", query));
   arguments["at"] = point.at("point");
   co_return fmt::format("point {} ({})", point.value("point", ""), point.value("time", ""));
@@ -34,10 +34,13 @@ Task<Result<std::string>> describe_failover_loss(AdminClient& client, Json& argu
 
 Task<Result<std::string>> describe_rollback_loss(AdminClient& client, Json& arguments) {
   CO_ASSIGN_OR_RETURN(const std::string point, co_await fix_target_point(client, arguments));
+  const auto volumes = arguments.value("volumes", std::vector<std::string>());
   co_return fmt::format(
-      "This overwrites the production volumes of group {}, removing every write after {}. Later points stay offered "
+      "This overwrites the production volumes{} of group {}, removing every write after {}.{} Later points stay "
+      "offered "
       "until they are trimmed, so another rollback can undo it.{}",
-      arguments.value("group", ""), point,
+      volumes.empty() ? "" : fmt::format(" {}", fmt::join(volumes, ", ")), arguments.value("group", ""), point,
+      volumes.empty() ? "" : " The other volumes keep their later writes, so they may be inconsistent with these.",
       arguments.contains("discard_unreplicated") ? " Writes that have not reached the recovery site are lost for good."
                                                  : "");
 }
@@ -140,9 +143,15 @@ std::vector<OperationCommand> list_workflow_definitions() {
            "if this command is interrupted.",
        .parameters = {group,
                       create_when_parameter("--at", "The point to return to", true),
+                      {.name = "--volume",
+                       .type = ValueType::kName,
+                       .description = "Restore only this volume; the others keep running, with their later writes",
+                       .value_name = "VOLUME",
+                       .is_repeated = true},
                       {"--discard-unreplicated", ValueType::kFlag,
                        "Do not wait for a resync; the undo bookmark then lacks the newest writes"}},
-       .examples = {"tidemark rollback db --at before-upgrade"},
+       .examples = {"tidemark rollback db --at before-upgrade",
+                    "tidemark rollback db --at '5m ago' --volume orders-data --volume orders-log"},
        .describe_loss = describe_rollback_loss,
        .shows_progress = true},
       {.operation = "failback",

@@ -59,7 +59,7 @@ constexpr auto kOperations = std::to_array<AdminOperation>({
     {"failover", "POST", "/v1/groups/{group}/failover", kRecovery, kCoordinator,
      "at? exclude_hosts[]? planned? operation_id?", "Serve the volumes at the recovery site", kDestructive},
     {"rollback", "POST", "/v1/groups/{group}/rollback", kRecovery, kCoordinator,
-     "at discard_unreplicated? operation_id?", "Return the production volumes to a point", kDestructive},
+     "at volumes[]? discard_unreplicated? operation_id?", "Return the production volumes to a point", kDestructive},
     {"failback", "POST", "/v1/groups/{group}/failback", kRecovery, kCoordinator, "discard_unreplicated? operation_id?",
      "Return a failed-over group to the source site", kDestructive},
     {"salvage.list", "GET", "/v1/groups/{group}/salvages", kRecovery, kCoordinator, "",

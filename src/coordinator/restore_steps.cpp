@@ -19,6 +19,18 @@ constexpr Duration kFirstPointTimeout = 10s;
 
 HostSet list_restored_hosts(const pb::GroupSpec& spec) { return list_stream_hosts(spec, list_restored_streams(spec)); }
 
+std::vector<std::string> list_untouched_volumes(const pb::GroupSpec& spec) {
+  const std::vector<StreamId> stream_ids = list_restored_streams(spec);
+  std::vector<std::string> names = list_volumes_outside(spec, stream_ids);
+  for (const StreamId stream_id : stream_ids) {
+    for (const pb::VolumeSpec& volume : find_stream(spec, stream_id)->volumes()) {
+      if (is_active(volume) && !is_volume_restored(spec.restore().volume_ids(), volume.id()))
+        names.push_back(volume.name());
+    }
+  }
+  return names;
+}
+
 HostSet list_unfinished_hosts(const GroupContext& group) {
   const auto spec = group.store.get_spec();
   return list_pending_hosts(group, list_restored_hosts(*spec), [&](const pb::SourceReport::Host& host) {
@@ -196,8 +208,8 @@ Task<Status> wait_for_restore_round(GroupContext& group, std::function<Status()>
 Task<Result<Json>> finish_restore(GroupContext& group, Json result, std::function<void(GroupDraft&)> finish) {
   const auto spec = group.store.get_spec();
   const pb::HostReport::RestoreProgress progress = sum_restore_progress(group, *spec);
-  result.update({{"bytes_transferred", progress.transferred_bytes()},
-                 {"untouched_volumes", list_volumes_outside(*spec, list_restored_streams(*spec))}});
+  result.update(
+      {{"bytes_transferred", progress.transferred_bytes()}, {"untouched_volumes", list_untouched_volumes(*spec)}});
   HostSet abandoned_hosts;
   CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
     abandoned_hosts = to_host_set(draft.state->restore().abandoned_hosts());

@@ -7,6 +7,7 @@
 #include "coordinator/point_resolver.h"
 #include "coordinator/restore_steps.h"
 #include "coordinator/write_stop.h"
+#include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -23,18 +24,64 @@ Status check_rollback_is_possible(const pb::GroupSpec& spec) {
                     spec.name(), spec.name());
 }
 
+// A synchronous final point could hold one host's restored volumes and another's unrestored ones.
+Status check_partial_rollback_is_possible(const GroupContext& group) {
+  if (!group.source_report || group.source_report->mode() == pb::MODE_ASYNC) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "a rollback of some volumes resyncs them, which interrupts synchronous protection; run `group "
+                    "set-mode {} async` first",
+                    group.get_name());
+}
+
+// Returns ascending ids.
+Result<std::vector<VolumeId>> find_volume_ids(const pb::GroupSpec& spec, const std::vector<std::string>& names) {
+  std::map<std::string, VolumeId> ids_by_name;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    for (const pb::VolumeSpec& volume : stream.volumes()) {
+      if (is_active(volume)) ids_by_name[volume.name()] = volume.id();
+    }
+  }
+  std::set<VolumeId> volume_ids;
+  for (const std::string& name : names) {
+    if (!ids_by_name.contains(name))
+      return make_error(ErrorCode::kNotFound, "volume={:?} is not in group={}", name, spec.name());
+    volume_ids.insert(ids_by_name.at(name));
+  }
+  return std::vector(volume_ids.begin(), volume_ids.end());
+}
+
+// An empty `volume_ids` selects every volume of `point`.
+Status add_rollback(GroupContext& group, GroupDraft& draft, uint64_t restore_id, Point point,
+                    const std::vector<VolumeId>& volume_ids) {
+  RETURN_IF_ERROR(check_point_is_offered(group, point.gsn, {}));
+  const std::vector<StreamId> available_ids = group.copies.get_points().list_streams_at(point.gsn);
+  std::vector<StreamId> selected_ids;
+  for (const pb::StreamSpec& stream : draft.spec->streams()) {
+    for (const pb::VolumeSpec& volume : stream.volumes()) {
+      if (std::ranges::count(volume_ids, volume.id()) == 0) continue;
+      if (std::ranges::count(available_ids, stream.id()) == 0) {
+        return make_error(ErrorCode::kFailedPrecondition, "point={} lacks volume={}; choose another point", point.gsn,
+                          volume.name());
+      }
+      selected_ids.push_back(stream.id());
+    }
+  }
+  add_restore(draft, restore_id, pb::Restore::KIND_ROLLBACK, point, volume_ids.empty() ? available_ids : selected_ids);
+  draft.spec.edit_value().mutable_restore()->mutable_volume_ids()->Assign(volume_ids.begin(), volume_ids.end());
+  return {};
+}
+
 // Continues a rollback that has lost its target, to `point`. The hosts overwrite the blocks that have changed since
 // `point`, which include those that they have already overwritten only if it is earlier.
-Status replace_lost_target(GroupContext& group, GroupDraft& draft, Point point) {
+Status replace_lost_target(GroupContext& group, GroupDraft& draft, Point point,
+                           const std::vector<VolumeId>& volume_ids) {
   const Gsn lost_gsn = from_proto(draft.spec->restore().cut().point());
   if (point.gsn > lost_gsn) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "group={} is partly rolled back to point={}; choose an earlier one", group.get_name(), lost_gsn);
   }
-  RETURN_IF_ERROR(check_point_is_offered(group, point.gsn, {}));
   for (const std::string& name : {kRestorePin, kPreviousRestorePin}) remove_pin(draft.retention.edit_value(), name);
-  add_restore(draft, draft.spec->restore().id(), pb::Restore::KIND_ROLLBACK, point,
-              group.copies.get_points().list_streams_at(point.gsn));
+  RETURN_IF_ERROR(add_rollback(group, draft, draft.spec->restore().id(), point, volume_ids));
   draft.spec.edit_value().mutable_restore()->set_phase(pb::Restore::PHASE_OVERWRITE);
   draft.state.edit_value().mutable_restore()->set_is_suspended(false);
   return {};
@@ -68,6 +115,9 @@ Task<Result<bool>> stop_hosts(GroupContext& group) {
     CO_RETURN_IF_ERROR(stopped);
     CO_ASSIGN_OR_RETURN(const bool is_undo_complete, co_await wait_for_undo_point(group));
     stopped = co_await confirm_write_stop(group);
+    // The source site refuses a change of mode only once it knows of the rollback.
+    if (stopped && !group.store.get_spec()->restore().volume_ids().empty())
+      stopped = check_partial_rollback_is_possible(group);
     if (stopped) co_return is_undo_complete;
   }
   const Status cancelled = co_await cancel_restore(group, stopped.error().message);
@@ -100,6 +150,8 @@ Task<Status> start_overwriting(GroupContext& group, bool is_undo_complete) {
 }  // namespace
 
 Task<Result<ResolvedPoint>> plan_rollback(GroupContext& group, AdminRequest request) {
+  if (request.arguments.contains("volumes") && request.get_list_argument("volumes").empty())
+    co_return make_error(ErrorCode::kInvalidArgument, "volumes is empty; omit it to roll back every volume");
   CO_RETURN_IF_ERROR(check_rollback_is_possible(*group.store.get_spec()));
   co_return co_await resolve_point(group, request.get_argument("at"), {});
 }
@@ -109,15 +161,18 @@ Task<Status> begin_rollback(GroupContext& group, AdminRequest request, Point poi
   co_return co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
     RETURN_IF_ERROR(check_rollback_is_possible(*draft.spec));
     record_command(draft, request.operation_id);
-    if (draft.state->restore().is_suspended()) return replace_lost_target(group, draft, point);
+    ASSIGN_OR_RETURN(const auto volume_ids, find_volume_ids(*draft.spec, request.get_list_argument("volumes")));
+    if (draft.spec->has_restore() && !std::ranges::equal(draft.spec->restore().volume_ids(), volume_ids)) {
+      return make_error(ErrorCode::kFailedPrecondition, "a rollback of other volumes of group={} has not finished",
+                        group.get_name());
+    }
+    if (draft.state->restore().is_suspended()) return replace_lost_target(group, draft, point, volume_ids);
     if (request.has_flag("discard_unreplicated"))
       draft.state.edit_value().mutable_restore()->set_discards_unreplicated(true);
     if (draft.spec->has_restore() && from_proto(draft.spec->restore().cut().point()) == point.gsn) return {};
     RETURN_IF_ERROR(check_source_is_replicating(*draft.spec, "a rollback"));
-    RETURN_IF_ERROR(check_point_is_offered(group, point.gsn, {}));
-    add_restore(draft, restore_id, pb::Restore::KIND_ROLLBACK, point,
-                group.copies.get_points().list_streams_at(point.gsn));
-    return {};
+    if (!volume_ids.empty()) RETURN_IF_ERROR(check_partial_rollback_is_possible(group));
+    return add_rollback(group, draft, restore_id, point, volume_ids);
   });
 }
 
@@ -138,6 +193,7 @@ Task<Result<Json>> resume_rollback(GroupContext& group) {
   fields["undo_bookmark"] = intent.undo_bookmark();
   fields["undo_is_complete"] = intent.is_undo_complete();
   const auto record_reverts = [&](GroupDraft& draft) {
+    if (!draft.spec->restore().volume_ids().empty()) return;
     const OfferedPoints& points = group.copies.get_points();
     raise_floor(draft.retention.edit_value(), points, points.find_latest_point().value_or(point), stream_ids);
   };

@@ -1,6 +1,7 @@
 // Queries on a group's specification.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <set>
 #include <string>
@@ -22,6 +23,11 @@ bool is_required_at(const pb::StreamSpec& stream, Gsn point);
 
 // Returns nullopt if the volume was removed before `point`.
 std::optional<uint64_t> get_volume_size(const pb::VolumeSpec& volume, Gsn point = kMaximumGsn);
+
+// `volume_ids` is a pb::Restore's.
+bool is_volume_restored(const auto& volume_ids, VolumeId volume_id) {
+  return volume_ids.empty() || std::ranges::count(volume_ids, volume_id) > 0;
+}
 
 // Returns nullptr if the group has no such stream.
 const pb::StreamSpec* find_stream(const pb::GroupSpec& spec, StreamId stream_id);

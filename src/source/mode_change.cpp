@@ -161,6 +161,9 @@ Task<Status> change_mode(SourceGroupState& state, AdminRequest request) {
   if (!state.is_source_serving()) {
     co_return make_error(ErrorCode::kFailedPrecondition, "the group is failed over; change its mode after failback");
   }
+  if (mode == "sync" && !state.get_spec()->restore().volume_ids().empty()) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "a rollback of some volumes is in progress; wait for it");
+  }
   const Hosts stopped_hosts = request.get_list_argument("stopped_hosts");
   for (const std::string& host : stopped_hosts) {
     if (!list_active_hosts(*state.get_spec()).contains(host)) {

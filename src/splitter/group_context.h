@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/batch.h"
+#include "protocol/group_spec.h"
 #include "splitter/grant_pipeline.h"
 #include "splitter/lag_tracker.h"
 
@@ -9,12 +10,21 @@ namespace tidemark::splitter {
 
 // It outlives the streams. HostContext::changed is notified when one of the admission fields changes.
 struct GroupContext {
+  // These return nullptr if the volume admits clients or writes.
+  const Error* find_client_refusal(VolumeId volume_id) const {
+    return restore_refusal && is_volume_restored(restored_volume_ids, volume_id) ? &*restore_refusal : nullptr;
+  }
+  const Error* find_write_refusal(VolumeId volume_id) const {
+    return fence_refusal ? &*fence_refusal : find_client_refusal(volume_id);
+  }
+
   GrantPipeline pipeline;
   LagTracker lag;
   Codec codec = Codec::kNone;  // For compression in the splitter.
 
-  std::optional<Error> client_refusal;
-  std::optional<Error> write_refusal;
+  std::optional<Error> restore_refusal;
+  std::vector<VolumeId> restored_volume_ids;
+  std::optional<Error> fence_refusal;
   bool is_holding_writes = false;
 
   // A stream cannot continue in its epoch; `newest_epoch` is the recovery site's. Handled in a later turn.

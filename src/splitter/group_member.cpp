@@ -17,6 +17,19 @@ constexpr Duration kDrainPollInterval = 5ms;
 constexpr Duration kDrainTimeout = 15s;
 constexpr Duration kDrainSilenceTimeout = 2500ms;
 
+// Returns an empty list if one of `records` restores every volume.
+std::vector<VolumeId> list_restored_volume_ids(std::initializer_list<const pb::GroupRecord*> records) {
+  std::vector<VolumeId> volume_ids;
+  for (const pb::GroupRecord* record : records) {
+    if (record->restore_id() == 0) continue;
+    if (record->restored_volume_ids().empty()) return {};
+    std::ranges::copy(record->restored_volume_ids(), std::back_inserter(volume_ids));
+  }
+  return volume_ids;
+}
+
+bool has_active_write(const StreamVolume* member) { return member->volume.active_write_count != 0; }
+
 bool is_skipped(const pb::Restore& restore, StreamId stream_id) {
   return std::ranges::count(restore.skipped_stream_ids(), stream_id) != 0;
 }
@@ -166,22 +179,23 @@ Task<> GroupMember::store_record_until_durable() {
 }
 
 void GroupMember::update_admission() {
-  context_.client_refusal.reset();
+  context_.restore_refusal.reset();
   if (record_.restore_id() != 0 || stored_record_.restore_id() != 0) {
-    context_.client_refusal =
+    context_.restore_refusal =
         Error{ErrorCode::kFailedPrecondition,
               fmt::format("group={} is being restored; connect again when the rollback or failback "
                           "has finished",
                           record_.name())};
   }
-  context_.write_refusal = context_.client_refusal;
+  context_.restored_volume_ids = list_restored_volume_ids({&record_, &stored_record_});
+  context_.fence_refusal.reset();
   if (record_.is_fenced() || stored_record_.is_fenced()) {
-    context_.write_refusal =
+    context_.fence_refusal =
         Error{ErrorCode::kPermissionDenied,
               fmt::format("group={} has failed over, so its production volumes are read-only until "
                           "`tidemark failback`",
                           record_.name())};
-    for (Stream* stream : list_streams()) stream->get_writer().fail_pending_writes(*context_.write_refusal);
+    for (Stream* stream : list_streams()) stream->get_writer().fail_pending_writes(*context_.fence_refusal);
   }
   const bool needs_attachment = stored_record_.is_detached() || stored_record_.mode() != pb::MODE_ASYNC;
   context_.is_holding_writes =
@@ -212,13 +226,21 @@ std::vector<Stream*> GroupMember::list_restored_streams(const pb::Restore& resto
   return streams;
 }
 
+std::vector<StreamVolume*> GroupMember::list_restored_volumes(const pb::Restore& restore) const {
+  std::vector<StreamVolume*> members = list_volumes();
+  std::erase_if(members, [&restore](const StreamVolume* member) {
+    return !is_volume_restored(restore.volume_ids(), member->id);
+  });
+  return members;
+}
+
 std::string GroupMember::find_restore_obstacle(const pb::Restore& restore) const {
   for (Stream* stream : list_restored_streams(restore)) {
     if (stream->has_missing_volume()) return stream->find_blocker();
   }
   // A fenced client can no longer write, so a failback disconnects it instead.
   if (restore.kind() == pb::Restore::KIND_FAILBACK || restore.phase() != pb::Restore::PHASE_PREPARE) return "";
-  for (const StreamVolume* member : list_volumes()) {
+  for (const StreamVolume* member : list_restored_volumes(restore)) {
     const LocalVolume& volume = member->volume;
     if (volume.is_refused()) return volume.get_refusal().message;
     if (std::string obstacle = volume.get_clients().find_rollback_obstacle(); !obstacle.empty()) return obstacle;
@@ -238,8 +260,10 @@ void GroupMember::update_restore_intent(const pb::GroupSpec& spec) {
   restore_obstacle_ = restore.id() == 0 ? "" : find_restore_obstacle(restore);
   if (restore.id() == record_.restore_id()) return;
   record_.set_restore_id(restore_obstacle_.empty() ? restore.id() : 0);
+  *record_.mutable_restored_volume_ids() = restore.volume_ids();
   if (record_.restore_id() == 0) return;
-  for (StreamVolume* member : list_volumes()) member->volume.get_clients().begin_restore_generation(restore.id());
+  for (StreamVolume* member : list_restored_volumes(restore))
+    member->volume.get_clients().begin_restore_generation(restore.id());
 }
 
 void GroupMember::update_restore_round(const pb::GroupSpec& spec) {
@@ -254,7 +278,8 @@ void GroupMember::report_restore(pb::HostReport& report) const {
   pb::HostReport::RestoreProgress& progress = *report.mutable_restore();
   progress.set_id(restore_.id());
   progress.set_round(restore_.round());
-  progress.set_is_done(restore_round_ && restore_round_->is_done() && !has_active_writes());
+  progress.set_is_done(restore_round_ && restore_round_->is_done() &&
+                       std::ranges::none_of(list_restored_volumes(restore_), has_active_write));
   if (host_.runtime.get_monotonic_time() >= restore_start_time_ + kClientDisconnectGrace) {
     progress.set_refusal(restore_obstacle_);
   }
@@ -267,10 +292,7 @@ bool GroupMember::has_started() const {
   return is_attached_ && (record_.is_fenced() || std::ranges::all_of(list_streams(), &Stream::has_checked_epoch));
 }
 
-bool GroupMember::has_active_writes() const {
-  return std::ranges::any_of(list_volumes(),
-                             [](const StreamVolume* member) { return member->volume.active_write_count != 0; });
-}
+bool GroupMember::has_active_writes() const { return std::ranges::any_of(list_volumes(), has_active_write); }
 
 pb::HostReport GroupMember::build_report() {
   if (!record_.is_quiesced() || !has_active_writes()) reported_spec_revision_ = applied_spec_revision_;

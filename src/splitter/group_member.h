@@ -51,6 +51,7 @@ class GroupMember {
   void start_streams(const pb::Assignment& assignment, uint64_t epoch);
 
   std::vector<Stream*> list_restored_streams(const pb::Restore& restore) const;
+  std::vector<StreamVolume*> list_restored_volumes(const pb::Restore& restore) const;
   std::string find_restore_obstacle(const pb::Restore& restore) const;
   void update_restore_intent(const pb::GroupSpec& spec);
   void update_restore_round(const pb::GroupSpec& spec);

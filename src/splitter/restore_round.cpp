@@ -70,8 +70,12 @@ Task<Status> RestoreRound::roll_back_stream(StreamWriter& writer) {
   CO_RETURN_IF_ERROR(co_await writer.wait_for_commit());
   ScanSlots slots(ImageCopier::kVisitorCount);
   std::vector<Task<Status>> copies;
-  for (StreamVolume* member : writer.list_volumes()) copies.push_back(roll_back_volume(*member, slots));
+  for (StreamVolume* member : writer.list_volumes()) {
+    if (is_volume_restored(restore_.volume_ids(), member->id)) copies.push_back(roll_back_volume(*member, slots));
+  }
   CO_RETURN_IF_ERROR(co_await run_all(std::move(copies)));
+  // A revert record applies to every volume of the stream. The overwritten blocks stay dirty instead.
+  if (!restore_.volume_ids().empty()) co_return Status();
   if (!writer.is_recording() || writer.get_committed_position().epoch != epoch) {
     co_return make_error(ErrorCode::kUnavailable, "epoch={} ended during the rollback", epoch);
   }

@@ -134,7 +134,7 @@ uint64_t StreamWriter::record_write(StreamVolume& member, LocalWrite write, Mono
   ++write_count_;
   written_.notify_all();
   const uint64_t ticket = last_ticket_ + 1;
-  if (group_.write_refusal) acknowledgements_->fail(ticket, *group_.write_refusal);
+  if (const Error* refusal = group_.find_write_refusal(member.id)) acknowledgements_->fail(ticket, *refusal);
   const std::optional<pb::GapReason> reason = find_drop_reason(member, write);
   member.is_overflowing = reason == pb::GAP_REASON_OVERFLOW;
   if (reason) {

@@ -20,8 +20,8 @@ struct WriteReceipt {
 Status check_servable(const HostContext& host, const LocalVolume& volume) {
   if (host.is_stopping) return make_error(ErrorCode::kUnavailable, "the splitter is stopping");
   if (volume.membership != nullptr) {
-    const std::optional<Error>& refusal = volume.membership->writer.get_group().client_refusal;
-    if (refusal) return std::unexpected(*refusal);
+    const Error* refusal = volume.membership->writer.get_group().find_client_refusal(volume.membership->id);
+    if (refusal != nullptr) return std::unexpected(*refusal);
   }
   if (volume.is_refused()) return std::unexpected(volume.get_refusal());
   return {};
@@ -168,8 +168,8 @@ class VolumeExport final : public BlockDevice {
                         volume_.get_size());
     }
     if (volume_.membership != nullptr) {
-      const std::optional<Error>& refusal = volume_.membership->writer.get_group().write_refusal;
-      if (refusal) return std::unexpected(*refusal);
+      const Error* refusal = volume_.membership->writer.get_group().find_write_refusal(volume_.membership->id);
+      if (refusal != nullptr) return std::unexpected(*refusal);
     }
     return {};
   }

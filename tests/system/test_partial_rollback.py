@@ -1,0 +1,80 @@
+"""Rollback of some volumes while the others keep running."""
+
+import concurrent.futures
+
+import nbd
+import pytest
+
+from harness import connect_nbd, hash_volumes, wait_until
+from harness.contract import expect_failure
+
+RESTORED_NAMES = ["host0-vol0", "host1-vol0"]
+
+
+def roll_back_volumes(cluster, when, names=RESTORED_NAMES):
+    return cluster.run_admin_command("rollback", "group0", at=when, volume=names, yes=True)
+
+
+def select_restored(hashes):
+    return {name: hashes[name] for name in RESTORED_NAMES}
+
+
+def start_slow_rollback(cluster, executor):
+    """Returns the future of a rollback that has begun to overwrite, and the hashes of its target."""
+    cluster.run_load(fill=True, write_size="256KiB")
+    point, target_hashes = cluster.write_and_bookmark(20)
+    cluster.run_load(fill=True, write_size="256KiB")
+    cluster.create_bookmark("damaged")
+    cluster.set_link(bandwidth="2MB/s")
+    rollback = executor.submit(roll_back_volumes, cluster, point)
+    wait_until(
+        lambda: cluster.get_group_status(site="recovery").get("restore", {}).get("transferred_bytes"), "progress"
+    )
+    return rollback, target_hashes
+
+
+def test_other_volumes_keep_their_clients_and_writes(cluster):
+    running_volumes = [volume for volume in cluster.get_volumes() if volume["name"] not in RESTORED_NAMES]
+    restored_volumes = [volume for volume in cluster.get_volumes() if volume["name"] in RESTORED_NAMES]
+    with connect_nbd(running_volumes[0]["nbd_uri"]) as handle, concurrent.futures.ThreadPoolExecutor() as executor:
+        rollback, target_hashes = start_slow_rollback(cluster, executor)
+        handle.pwrite(b"\x07" * 4096, 0, nbd.CMD_FLAG_FUA)
+        running_hashes = hash_volumes({"volumes": running_volumes})
+        with pytest.raises(nbd.Error):
+            hash_volumes({"volumes": restored_volumes})
+        cluster.set_link(bandwidth="2GB/s")
+        result = rollback.result()
+        assert handle.pread(4096, 0) == b"\x07" * 4096
+    assert sorted(result["untouched_volumes"]) == sorted(running_hashes)
+    assert cluster.hash_production() == cluster.hash_new_point() == target_hashes | running_hashes
+
+    damaged_hashes = select_restored(cluster.hash_point("damaged"))
+    (gap,) = [gap for gap in cluster.list_points()["gaps"] if "rollback" in gap["reason"]]
+    assert select_restored(cluster.hash_point(gap["after"])) == damaged_hashes
+    assert select_restored(cluster.hash_point(gap["before"])) == select_restored(target_hashes)
+    roll_back_volumes(cluster, result["undo_bookmark"])
+    assert cluster.hash_production() == cluster.hash_new_point() == damaged_hashes | running_hashes
+
+
+@pytest.mark.parametrize("fault", ["host_crash", "failover"])
+def test_interruption_exposes_no_partly_restored_volume(cluster, fault):
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        rollback, target_hashes = start_slow_rollback(cluster, executor)
+        damaged_hashes = cluster.hash_point("damaged")
+        if fault == "failover":
+            cluster.kill_site("source")
+            assert hash_volumes(cluster.fail_over()) == damaged_hashes
+            return
+        cluster.kill_nodes("host0")
+        cluster.start_nodes("host0")
+        cluster.set_link(bandwidth="2GB/s")
+        rollback.result()
+    assert cluster.hash_production() == cluster.hash_new_point() == damaged_hashes | select_restored(target_hashes)
+
+
+def test_refusals(start_cluster):
+    cluster = start_cluster(mode="sync")
+    assert "set-mode group0 async" in expect_failure(1, roll_back_volumes, cluster, "latest")
+    assert "is not in group" in expect_failure(1, roll_back_volumes, cluster, "latest", ["missing"])
+    question = expect_failure(1, cluster.run_admin_command, "rollback", "group0", at="latest", volume=RESTORED_NAMES)
+    assert "The other volumes keep their later writes" in question
