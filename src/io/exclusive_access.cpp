@@ -49,7 +49,7 @@ Result<FileDescriptor> reopen_file(const FileDescriptor& descriptor, const std::
 }
 
 Result<FileDescriptor> claim_block_device(const FileDescriptor& descriptor, const std::string& path) {
-  return reopen_file(descriptor, path, O_RDONLY | O_EXCL);
+  return reopen_file(descriptor, path, O_RDWR | O_EXCL);
 }
 
 Status lock_regular_file(const FileDescriptor& descriptor, const std::string& path) {

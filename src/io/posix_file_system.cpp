@@ -260,9 +260,11 @@ class PosixFile final : public File {
 
   Status zero_aligned_extent(Extent extent, bool may_deallocate) {
     const WorkerPool::BlockingRegion region;
+    // On a claimed block device, fallocate fails with EBUSY for every descriptor but the claim's.
+    const FileDescriptor& descriptor = device_claim_.is_valid() ? device_claim_ : descriptor_;
     for (const int mode : {FALLOC_FL_PUNCH_HOLE, FALLOC_FL_ZERO_RANGE}) {
       if (mode == FALLOC_FL_PUNCH_HOLE && !may_deallocate) continue;
-      if (fallocate(descriptor_.get(), mode | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(extent.offset),
+      if (fallocate(descriptor.get(), mode | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(extent.offset),
                     static_cast<off_t>(extent.length)) == 0) {
         return {};
       }

@@ -71,6 +71,17 @@ TEST_F(LoopDeviceTest, LockAndExclusiveOpenExcludeEachOther) {
   EXPECT_FALSE(FileDescriptor(open(device->path.c_str(), O_RDONLY | O_EXCL | O_CLOEXEC)).is_valid());
 }
 
+TEST_F(LoopDeviceTest, LockedDeviceCanBeZeroed) {
+  ASSERT_TRUE(file->lock_exclusively());
+  for (const bool may_deallocate : {false, true}) {
+    std::array<uint8_t, 1> content = {1};
+    ASSERT_TRUE(file->write(0, content));
+    EXPECT_TRUE(file->write_zeros({0, 8192}, may_deallocate));
+    ASSERT_TRUE(file->read(0, content));
+    EXPECT_EQ(content[0], 0);
+  }
+}
+
 TEST_F(LoopDeviceTest, LockIsCompatibleWithTheSharedLockOfUdev) {
   ASSERT_EQ(flock(device->descriptor.get(), LOCK_SH | LOCK_NB), 0);
   EXPECT_TRUE(file->lock_exclusively());
