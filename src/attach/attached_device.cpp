@@ -171,8 +171,9 @@ Task<Status> AttachedDevice::install_socket(FileDescriptor socket, ExportInfo in
     co_await update_size(info.size_bytes);
   } else {
     const Semaphore::Reservation lock = co_await driver_mutex_.acquire();
-    CO_ASSIGN_OR_RETURN(device_, co_await driver_.create_device({spec_.name, attachment_id_, info.restore_generation},
-                                                                std::move(socket), info));
+    CO_ASSIGN_OR_RETURN(device_, co_await driver_.create_device(
+                                     {spec_.name, attachment_id_, info.restore_generation, spec_.is_test_image},
+                                     std::move(socket), info));
     size_bytes_ = info.size_bytes;
   }
   set_state(DeviceState::kConnected);

@@ -18,10 +18,11 @@ struct DeviceSpec {
   std::vector<std::string> addresses;
   // True for the recovery site. Otherwise the kernel gets a socket to the local splitter.
   bool is_proxied = false;
+  bool is_test_image = false;
   TlsFiles tls;  // For addresses that are not local.
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DeviceSpec, name, export_name, addresses, is_proxied, tls)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DeviceSpec, name, export_name, addresses, is_proxied, is_test_image, tls)
 
 }  // namespace attach
 }  // namespace tidemark

@@ -10,6 +10,7 @@ struct DeviceIdentity {
   std::string name;
   uint64_t attachment_id = 0;
   uint64_t restore_generation = 0;
+  bool is_test_image = false;
 };
 
 struct KernelDevice {

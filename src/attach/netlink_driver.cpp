@@ -27,16 +27,19 @@ constexpr std::chrono::milliseconds kResendInterval = 2s;
 constexpr Duration kCloseTimeout = 5s;
 constexpr Duration kClosePollInterval = 10ms;
 
-// packaging/udev reads the second word.
+// packaging/udev reads the second and the last word.
 std::string format_identity(const DeviceIdentity& identity) {
-  return fmt::format("tidemark {} {} {}", identity.name, identity.attachment_id, identity.restore_generation);
+  return fmt::format("tidemark {} {} {} {}", identity.name, identity.attachment_id, identity.restore_generation,
+                     identity.is_test_image ? "image" : "volume");
 }
 
 std::optional<DeviceIdentity> read_identity(uint32_t index) {
   std::istringstream words(read_text_file(fmt::format("/sys/block/nbd{}/backend", index)).value_or(""));
   std::string owner;
+  std::string kind;
   DeviceIdentity identity;
-  words >> owner >> identity.name >> identity.attachment_id >> identity.restore_generation;
+  words >> owner >> identity.name >> identity.attachment_id >> identity.restore_generation >> kind;
+  identity.is_test_image = kind == "image";
   return words && owner == "tidemark" ? std::optional(identity) : std::nullopt;
 }
 

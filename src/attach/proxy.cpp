@@ -23,6 +23,7 @@ struct PendingRequest {
   Buffer request_payload;
   Buffer reply_payload;
   Semaphore::Reservation reservation;
+  bool has_failed_before = false;
 };
 
 class Proxy {
@@ -127,6 +128,9 @@ class Proxy {
         continue;
       }
       PendingRequest& request = entry->second;
+      // Another server may succeed, and its handshake tells whether the export has ended.
+      if (reply.error == nbd::kErrorIo && !std::exchange(request.has_failed_before, true))
+        co_return make_error(ErrorCode::kIoError, "the request at offset={} has failed", request.header.offset.value());
       if (request.header.command == nbd::kCommandRead && reply.error == 0) {
         const Buffer payload = Buffer::allocate(request.header.length);
         CO_RETURN_IF_ERROR(co_await read_exactly(server, payload.get_span()));

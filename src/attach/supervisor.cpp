@@ -9,7 +9,9 @@ namespace {
 
 // Each can block a worker thread.
 constexpr uint64_t kConcurrentCommandCount = 32;
+// It runs from the latest success, so that queued devices do not each wait that long for a server that is down.
 constexpr Duration kAttachTimeout = 30s;
+constexpr Duration kMinimumAttachTimeout = 2s;
 
 Status validate_spec(const DeviceSpec& spec) {
   RETURN_IF_ERROR(validate_name("device", spec.name));
@@ -76,6 +78,7 @@ Status Supervisor::check_attachable(const DeviceSpec& spec) {
 
 Task<Result<nlohmann::json>> Supervisor::attach_device(DeviceSpec spec) {
   CO_RETURN_IF_ERROR(validate_spec(spec));
+  attach_deadline_ = runtime_.get_monotonic_time() + kAttachTimeout;
   const Semaphore::Reservation lock = co_await mutexes_.try_emplace(spec.name).first->second.acquire();
   const Semaphore::Reservation slot = co_await attach_slots_.acquire();
   CO_RETURN_IF_ERROR(check_attachable(spec));
@@ -84,8 +87,12 @@ Task<Result<nlohmann::json>> Supervisor::attach_device(DeviceSpec spec) {
   const auto [entry, is_new] = devices_.try_emplace(spec.name, runtime_, driver_, spec, std::nullopt);
   AttachedDevice& device = entry->second;
   device.update_spec(spec);
-  const Status status = co_await device.wait_until_connected(kAttachTimeout);
-  if (status) co_return device.describe_state();
+  const Status status = co_await device.wait_until_connected(
+      std::max(attach_deadline_ - runtime_.get_monotonic_time(), kMinimumAttachTimeout));
+  if (status) {
+    attach_deadline_ = runtime_.get_monotonic_time() + kAttachTimeout;
+    co_return device.describe_state();
+  }
   if (is_new) CO_RETURN_IF_ERROR(co_await remove_device(spec.name, {.is_forced = true}));
   co_return std::unexpected(status.error());
 }

@@ -42,6 +42,7 @@ class Supervisor {
   std::map<std::string, AttachedDevice> devices_;
   std::set<std::string> detached_names_;      // A kernel device with such a name may still be open.
   std::map<std::string, Semaphore> mutexes_;  // By name. Each is held during a command for that device.
+  MonotonicTime attach_deadline_;
   Semaphore attach_slots_;
   Semaphore detach_slots_;
   TaskScope tasks_;

@@ -104,7 +104,11 @@ class GroupVolumeLister {
   // Every appliance serves every export, and the primary does so without a further hop.
   void add_remote_volume(const Json& volume, std::string export_name) {
     if (!is_selected_host(volume.at("host"))) return;
-    DeviceSpec spec{.name = volume.at("name"), .export_name = std::move(export_name), .is_proxied = true, .tls = tls_};
+    DeviceSpec spec{.name = volume.at("name"),
+                    .export_name = std::move(export_name),
+                    .is_proxied = true,
+                    .is_test_image = arguments_.is_given("--image"),
+                    .tls = tls_};
     for (const Json& appliance : appliances_) {
       const bool is_primary = appliance.at("name") == volume.at("appliance");
       spec.addresses.insert(is_primary ? spec.addresses.begin() : spec.addresses.end(),

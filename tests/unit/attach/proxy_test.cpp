@@ -7,6 +7,15 @@
 namespace tidemark::attach {
 namespace {
 
+Task<> answer_one_request(std::unique_ptr<Socket> server, uint32_t error_number, std::string payload) {
+  nbd::Request request{};
+  get_value(co_await read_exactly(*server, get_mutable_object_bytes(request)));
+  std::string reply;
+  nbd::append_fields(reply, nbd::SimpleReply{.error = error_number, .cookie = request.cookie});
+  reply += payload;
+  get_value(co_await write_bytes(*server, to_bytes(reply)));
+}
+
 class ProxyTest : public AttachFixture {
  protected:
   using SocketPair = std::pair<std::unique_ptr<Socket>, std::unique_ptr<Socket>>;
@@ -60,14 +69,15 @@ TEST_F(ProxyTest, DiscardsATruncatedReadReply) {
   const auto next_server = start_server("next", catalog);
   auto [server_end, proxy_end] = create_socket_pair();
   start_proxy(std::move(proxy_end));
-  tasks.spawn([](std::unique_ptr<Socket> server) -> Task<> {
-    nbd::Request request{};
-    get_value(co_await read_exactly(*server, get_mutable_object_bytes(request)));
-    std::string reply;
-    nbd::append_fields(reply, nbd::SimpleReply{.error = 0, .cookie = request.cookie});
-    reply += "part";
-    get_value(co_await write_bytes(*server, to_bytes(reply)));
-  }(std::move(server_end)));
+  tasks.spawn(answer_one_request(std::move(server_end), 0, "part"));
+  expect_content(*kernel, 0, std::string(100, '\0'));
+}
+
+TEST_F(ProxyTest, RetriesAnIoErrorOnTheNextServer) {
+  const auto next_server = start_server("next", catalog);
+  auto [server_end, proxy_end] = create_socket_pair();
+  start_proxy(std::move(proxy_end));
+  tasks.spawn(answer_one_request(std::move(server_end), nbd::kErrorIo, ""));
   expect_content(*kernel, 0, std::string(100, '\0'));
 }
 
