@@ -9,10 +9,15 @@ from typing import Callable
 
 from harness import Json
 
-from . import bulk, disk, full_site, image_reads, latency, peers, recovery, throughput
+from . import bulk, disk, full_site, image_reads, latency, peers, recovery, stock_client, throughput
 from .environment import Environment
 
 SCENARIOS: dict[str, Callable[[Environment], Json]] = {
+    "queue-depths": stock_client.run_queue_depths,
+    "peer-queue-depths": stock_client.run_peer_queue_depths,
+    "sparse-volumes": stock_client.run_sparse_volumes,
+    "prefilled-volumes": stock_client.run_prefilled_volumes,
+    "database": full_site.run_database_mix,
     "headline": throughput.run_headline,
     "fixed-length": throughput.run_fixed_length,
     "sweep": throughput.run_sweep,
@@ -49,7 +54,12 @@ def parse_arguments() -> argparse.Namespace:
         formatter_class=argparse.RawDescriptionHelpFormatter,
     )
     parser.add_argument("scenario", nargs="?", default="headline", choices=SCENARIOS, metavar="SCENARIO")
-    parser.add_argument("--data-directory", type=Path, default="/dev/shm", help="holds all files (default: /dev/shm)")
+    parser.add_argument(
+        "--data-directory",
+        type=Path,
+        default="/var/tmp",
+        help="holds all files (default: /var/tmp); /dev/shm isolates the CPU cost",
+    )
     parser.add_argument("--journal-gb", type=float, default=4, help="journal size, so that it fills (default: 4)")
     parser.add_argument("--memory-gb", type=float, help="for `disk`: memory that is left to processes and caches")
     parser.add_argument("--duration", type=float, help="measured seconds of each trial")

@@ -1,6 +1,7 @@
 """The scenarios on the full site: 40 hosts, 600 volumes and 8 appliances per site."""
 
 import contextlib
+import math
 import time
 from typing import Iterator
 
@@ -21,6 +22,9 @@ from .trial import WARMUP_SECONDS, read_cpu_seconds, run_trial, summarize_latenc
 
 PEAK_SECONDS = 600
 UNREPLICATED_SECONDS = 30
+DATABASE_SECONDS = 120
+DATABASE_READ_FRACTION = 0.3
+CHECKPOINT_PERIOD_SECONDS = 20
 BURST_BYTES_PER_SECOND = 3_000_000_000
 BURST_WRITE_BYTES = 64 << 10
 BURST_SECONDS = 20
@@ -80,6 +84,26 @@ def run_peak(environment: Environment) -> Json:
 def run_peak_with_forty_groups(environment: Environment) -> Json:
     """The same with one group per host."""
     return measure_peak(environment, group_count=40)
+
+
+def run_database_mix(environment: Environment) -> Json:
+    """The peak for 2 minutes as FUA log commits, reads, flushes and checkpoints, beside unreplicated nbdkit."""
+    rate = (environment.rate or FULL_SITE_PEAK_RATE) / (1 - DATABASE_READ_FRACTION)
+    # A checkpoint doubles the rate for a quarter of each period, and `rate` is the mean.
+    period = [f"{CHECKPOINT_PERIOD_SECONDS * 0.75}:{rate * 0.8}", f"{CHECKPOINT_PERIOD_SECONDS * 0.25}:{rate * 1.6}"]
+    period_count = math.ceil((environment.duration_seconds or DATABASE_SECONDS) / CHECKPOINT_PERIOD_SECONDS)
+    options: Json = {
+        "phase": period * period_count,
+        "fua_logs": True,
+        "read_fraction": DATABASE_READ_FRACTION,
+        "flush_fraction": 0.001,
+    }
+    options |= environment.load_overrides
+    nbdkit = measure_nbdkit(environment, FULL_SITE_LAYOUT, **(options | {"phase": period}))
+    with start_full_site(environment) as cluster:
+        trial = run_trial(cluster, None, **options)
+        restore = verify_restore(cluster)
+    return {"nbdkit": nbdkit, "tidemark": trial, "restore": restore, "summary": summarize_peak(trial, nbdkit)}
 
 
 def inject_burst(environment: Environment, cluster: Cluster, peak_load: Load, compressible_percent: int) -> Json:

@@ -150,18 +150,26 @@ def start_link(exit_stack: contextlib.ExitStack, directory: Path, ports: list[in
     return listen_ports
 
 
+def start_mirrors(
+    exit_stack: contextlib.ExitStack, directory: Path, copy_mode: str, round_trip_ms: int
+) -> tuple[list[QemuServer], list[QemuServer]]:
+    """Returns the sources and the targets."""
+    indexes = range(MIRROR_VOLUME_COUNT)
+    sources = [QemuServer(exit_stack, directory / f"volume{i}", MIRROR_VOLUME_BYTES) for i in indexes]
+    targets = [QemuServer(exit_stack, directory / f"copy{i}", MIRROR_VOLUME_BYTES, is_tcp=True) for i in indexes]
+    with ThreadPoolExecutor(len(indexes)) as executor:
+        list(executor.map(allocate_zeros, [Path(server.volume["path"]) for server in sources + targets]))
+    ports = [target.port or 0 for target in targets]
+    if round_trip_ms:
+        ports = start_link(exit_stack, directory, ports, round_trip_ms)
+    for source, port in zip(sources, ports):
+        source.start_mirror(port, copy_mode)
+    return sources, targets
+
+
 def measure_qemu_mirror(environment: Environment, copy_mode: str, round_trip_ms: int, **load_options: object) -> Json:
     with create_peer_directory(environment) as (directory, exit_stack):
-        indexes = range(MIRROR_VOLUME_COUNT)
-        sources = [QemuServer(exit_stack, directory / f"volume{i}", MIRROR_VOLUME_BYTES) for i in indexes]
-        targets = [QemuServer(exit_stack, directory / f"copy{i}", MIRROR_VOLUME_BYTES, is_tcp=True) for i in indexes]
-        with ThreadPoolExecutor(len(indexes)) as executor:
-            list(executor.map(allocate_zeros, [Path(server.volume["path"]) for server in sources + targets]))
-        ports = [target.port or 0 for target in targets]
-        if round_trip_ms:
-            ports = start_link(exit_stack, directory, ports, round_trip_ms)
-        for source, port in zip(sources, ports):
-            source.start_mirror(port, copy_mode)
+        sources, targets = start_mirrors(exit_stack, directory, copy_mode, round_trip_ms)
 
         def get_dirty_bytes() -> int:
             return sum(source.get_dirty_bytes() for source in sources)
