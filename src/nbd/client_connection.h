@@ -15,6 +15,7 @@ struct Attachment {
 
   uint64_t id = 0;
   uint64_t sequence = 0;
+  bool has_generation = false;  // The client has presented the export's restore generation.
 };
 
 class ClientConnection {

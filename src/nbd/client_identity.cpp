@@ -3,12 +3,14 @@
 #include <charconv>
 #include <sstream>
 
+#include "io/address.h"
 #include "io/local_files.h"
 #include "io/socket.h"
 
 namespace tidemark {
 namespace {
 
+constexpr std::string_view kAddressPrefix = "address ";
 constexpr std::string_view kProcessIdKey = " pid=";
 // Field numbers of proc_pid_stat(5).
 constexpr int kStateField = 3;
@@ -35,7 +37,7 @@ std::string read_process_identity(int process_id) {
 std::string get_client_identity(const Socket& socket) {
   if (std::string identity = read_process_identity(socket.get_peer_process_id()); !identity.empty()) return identity;
   const std::string& address = socket.get_peer_address();
-  return "address " + address.substr(0, address.rfind(':'));
+  return std::string(kAddressPrefix) + address.substr(0, address.rfind(':'));
 }
 
 bool is_process_identity(const std::string& identity) {
@@ -51,7 +53,8 @@ bool has_client_exited(const std::string& identity) {
   return !read_process_identity(process_id).ends_with(fields);
 }
 
-bool reconnects_transparently(const std::string& identity) {
+bool may_reconnect_transparently(const std::string& identity) {
+  if (identity.starts_with(kAddressPrefix)) return !is_local_address(identity.substr(kAddressPrefix.size()) + ":1");
   return identity.starts_with("process qemu") || identity.starts_with("process kvm ") ||
          identity.starts_with("process nbdkit ");
 }

@@ -24,6 +24,7 @@ Result<ExportRequest> parse_export_request(std::string_view text) {
     const bool is_number = error == std::errc() && end == digits.end();
     if (is_number && key == "generation") {
       request.restore_generation = value;
+      request.attachment.has_generation = true;
     } else if (is_number && key == "attachment") {
       request.attachment.id = value;
     } else if (is_number && key == "sequence") {

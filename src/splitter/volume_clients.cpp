@@ -19,9 +19,12 @@ const Client* VolumeClients::find_client(const std::string& identity) const {
   return client == state_.clients().entries().end() ? nullptr : &*client;
 }
 
-std::string VolumeClients::add_connection(std::string identity) {
+std::string VolumeClients::add_connection(std::string identity, bool has_generation) {
   auto& clients = *state_.mutable_clients()->mutable_entries();
-  erase_elements(clients, [](const Client& client) { return has_client_exited(client.identity()); });
+  erase_elements(clients, [&](const Client& client) {
+    const bool is_replaced = has_generation && client.is_stale() && client.identity() == identity;
+    return is_process_identity(client.identity()) ? has_client_exited(client.identity()) : is_replaced;
+  });
   if (find_client(identity) == nullptr && clients.size() >= kMaximumClientCount) identity = kOverflowIdentity;
   const bool is_recorded = find_client(identity) != nullptr;
   if (!is_recorded) clients.Add()->set_identity(identity);
@@ -38,6 +41,7 @@ void VolumeClients::remove_connection(const std::string& identity, bool has_clie
   if (!has_client_disconnected) return;
   erase_elements(*state_.mutable_clients()->mutable_entries(), [&](const Client& client) {
     if (connected_clients_.contains(client.identity())) return false;
+    if (client.is_stale() && !is_process_identity(client.identity())) return false;
     return client.identity() == identity ? has_left : has_modified && !is_process_identity(client.identity());
   });
 }
@@ -62,7 +66,7 @@ std::string VolumeClients::find_rollback_obstacle() const {
 void VolumeClients::begin_restore_generation(uint64_t generation) {
   state_.mutable_clients()->set_restore_generation(generation);
   for (Client& client : *state_.mutable_clients()->mutable_entries())
-    client.set_is_stale(reconnects_transparently(client.identity()));
+    client.set_is_stale(may_reconnect_transparently(client.identity()));
 }
 
 bool VolumeClients::is_stale(const std::string& identity) const {

@@ -17,8 +17,9 @@ class VolumeClients {
 
   ConnectionRegistry& get_connections() { return connections_; }
 
-  // Returns the identity under which the connection is recorded.
-  std::string add_connection(std::string identity);
+  // Returns the identity under which the connection is recorded. A stale address stays so until one of its
+  // connections `has_generation`.
+  std::string add_connection(std::string identity, bool has_generation);
   // A client without a process identity cannot be recognized, so any connection that `has_modified` the volume, by a
   // write or a flush, replaces the interrupted ones.
   void remove_connection(const std::string& identity, bool has_client_disconnected, bool has_modified);

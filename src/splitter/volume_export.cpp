@@ -90,7 +90,7 @@ class VolumeExport final : public BlockDevice {
     must_fence_ = true;
     const std::string identity = connection.get_client_identity();
     if (identity.empty()) co_return;
-    identity_ = clients_.add_connection(identity);
+    identity_ = clients_.add_connection(identity, attachment.has_generation);
     is_stale_ = clients_.is_stale(identity_);
     co_await store_clients(volume_);
   }

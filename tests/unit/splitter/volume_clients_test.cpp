@@ -1,0 +1,28 @@
+#include "splitter/volume_clients.h"
+
+#include <gtest/gtest.h>
+
+namespace tidemark::splitter {
+namespace {
+
+TEST(VolumeClientsTest, RemoteClientFromBeforeARestoreIsStaleUntilItPresentsTheGeneration) {
+  const std::string remote = "address 192.0.2.7";
+  const std::string other_remote = "address 192.0.2.8";
+  pb::VolumeState state;
+  VolumeClients clients(state);
+  const auto connect_and_write = [&clients](const std::string& identity, bool has_generation) {
+    const bool is_served = !clients.is_stale(clients.add_connection(identity, has_generation));
+    clients.remove_connection(identity, true, true);
+    return is_served;
+  };
+  clients.remove_connection(clients.add_connection(remote, false), false, true);
+  clients.begin_restore_generation(1);
+  EXPECT_FALSE(connect_and_write(remote, false));
+  EXPECT_TRUE(connect_and_write(other_remote, false));
+  EXPECT_FALSE(connect_and_write(remote, false));
+  EXPECT_TRUE(connect_and_write(remote, true));
+  EXPECT_TRUE(connect_and_write(remote, false));
+}
+
+}  // namespace
+}  // namespace tidemark::splitter
