@@ -5,7 +5,9 @@
 #include "base/check.h"
 #include "coordinator/final_cut.h"
 #include "coordinator/provisional_points.h"
+#include "protocol/group_spec.h"
 #include "protocol/repeated_field.h"
+#include "protocol/stream_summary.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -15,6 +17,27 @@ constexpr uint64_t kSmallestStepDivisor = 64;
 constexpr uint64_t kLargestStepDivisor = 16;
 // With the largest step and one more segment, a trim then leaves three quarters of the size limit.
 constexpr uint64_t kMaximumHeadroomDivisor = 8;
+
+const std::string kConsistentPin = "consistent";
+
+// Keeps each stream's last consistent image, for `volume accept`, while `trim_cut` is inside its resync.
+void update_consistent_pin(pb::Retention& retention, const OfferedPoints& points, const pb::GroupSpec& spec,
+                           const pb::Cut& trim_cut) {
+  Pin pin = make_pin(kConsistentPin, {});
+  *pin.mutable_cut() = trim_cut;
+  bool is_needed = false;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    const pb::StreamSummary* summary = points.find_summary(stream.id());
+    if (summary == nullptr || !summary->has_consistent_gsn() || !is_active(stream)) continue;
+    const Gsn gsn = get_read_gsn(*summary, get_consistent_gsn(*summary));
+    const bool is_readable =
+        gsn >= get_stream_gsn(retention.trim_cut(), stream.id()) || is_gsn_pinned(retention, stream.id(), gsn);
+    if (gsn.is_zero() || gsn >= get_stream_gsn(trim_cut, stream.id()) || !is_readable) continue;
+    (*pin.mutable_cut()->mutable_overrides())[stream.id()] = to_proto(gsn);
+    is_needed = true;
+  }
+  is_needed ? set_pin(retention, std::move(pin)) : remove_pin(retention, kConsistentPin);
+}
 
 }  // namespace
 
@@ -63,6 +86,7 @@ void advance_trim_point(pb::Retention& retention, const pb::GroupSpec& spec, con
     }
     if (gsn < limit) (*cut.mutable_overrides())[stream.id()] = to_proto(gsn);
   }
+  update_consistent_pin(retention, points, spec, cut);
   *retention.mutable_trim_cut() = std::move(cut);
 }
 

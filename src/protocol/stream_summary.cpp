@@ -163,11 +163,12 @@ void apply_batch(pb::StreamSummary& summary, const Batch& batch) {
   }
   *summary.mutable_position() = to_proto(header.get_position());
   *summary.mutable_consistent_gsn() = to_proto(get_consistent_gsn(summary));
+  if (header.record_count != 0) apply_records(summary, batch);
   if (header.state_counter != 0) {
+    *summary.mutable_state_write_gsn() = summary.last_write().gsn();
     summary.set_state_counter(header.state_counter);
     summary.set_state_epoch(header.epoch);
   }
-  if (header.record_count != 0) apply_records(summary, batch);
   if (header.has_watermark()) apply_watermark(summary, header);
   apply_sync_revision(summary, header);
   apply_provisional_flag(summary, header);

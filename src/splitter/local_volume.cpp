@@ -31,6 +31,29 @@ LocalVolume::LocalVolume(Runtime& runtime, VolumeConfig config)
 Task<Status> LocalVolume::open() {
   const Status opened = co_await file_.open(OpenMode::kExisting);
   if (!opened && !has_error_code(opened, ErrorCode::kNotFound)) co_return opened;
+  CO_RETURN_IF_ERROR(co_await load_state());
+  co_return co_await examine_file();
+}
+
+bool LocalVolume::is_awaiting_file() const {
+  // The state file of a new volume may have been created below a mount point, and now be hidden by the real one.
+  return !file_.is_open() && !is_being_accepted && !get_state().group().is_fenced() &&
+         trust_.get_baseline() != TrustState::kNew;
+}
+
+Task<Status> LocalVolume::open_late_file() {
+  const Semaphore::Reservation lock = co_await replacement_mutex_.acquire();
+  if (!is_awaiting_file()) co_return Status();
+  is_admission_pending_ = true;
+  const ScopeExit finish([this] { is_admission_pending_ = false; });
+  CO_RETURN_IF_ERROR(co_await file_.open(OpenMode::kExisting));
+  Status status = is_protected() ? Status() : co_await load_state();
+  if (status) status = co_await examine_file();
+  if (!status) trust_.refuse(status.error().message);
+  co_return status;
+}
+
+Task<Status> LocalVolume::load_state() {
   CO_RETURN_IF_ERROR(co_await store_.load());
   co_await evidence_.open_write_log(config_.state_path + ".writes");
   if (is_protected() && get_state().volume_name() != get_name()) {
@@ -38,6 +61,10 @@ Task<Status> LocalVolume::open() {
                          "state_path={} belongs to volume={}, not to volume={}; correct the configuration",
                          config_.state_path, get_state().volume_name(), get_name());
   }
+  co_return Status();
+}
+
+Task<Status> LocalVolume::examine_file() {
   trust_.resume();
   if (is_protected() && trust_.get_state() != TrustState::kRefused) {
     CO_ASSIGN_OR_RETURN(std::string cause, co_await evidence_.detect_stale_volume());
@@ -86,7 +113,7 @@ Error LocalVolume::get_refusal() const {
                         "the file from a backup or keep it as it is, and delete state_path={}",
                         get_name(), config_.path, cause, config_.state_path)};
   }
-  if (cause.empty()) cause = file_.is_open() ? "its replacement is not recorded yet" : "the file is missing";
+  if (cause.empty()) cause = file_.is_open() ? "its state is not stored yet" : "the file is missing";
   return {
       ErrorCode::kFailedPrecondition,
       fmt::format("volume={0} at path={1} is refused as an old or replaced disk: {2}. {3}. Either stop the "
@@ -101,6 +128,7 @@ void LocalVolume::log_refusal() const {
 }
 
 Task<Status> LocalVolume::prepare_replacement() {
+  const Semaphore::Reservation lock = co_await replacement_mutex_.acquire();
   if (!is_protected()) co_return make_error(ErrorCode::kFailedPrecondition, "volume={} has left its group", get_name());
   if (trust_.get_state() != TrustState::kRefused && !file_.is_open()) trust_.refuse("the file was missing");
   trust_.finish_repair();
@@ -114,16 +142,18 @@ Task<Status> LocalVolume::prepare_replacement() {
 }
 
 Task<Status> LocalVolume::finish_replacement(Gsn gsn, uint32_t generation) {
+  CO_RETURN_IF_ERROR(co_await evidence_.finish_fingerprints());
+  if (!is_protected()) co_return make_error(ErrorCode::kFailedPrecondition, "volume={} has left its group", get_name());
   // A write that was acknowledged earlier would be in a volume that the next start refuses again.
-  is_storing_replacement_ = is_refused();
+  is_admission_pending_ = is_refused();
   const ScopeExit restore_refusal([this] {
-    if (!std::exchange(is_storing_replacement_, false) || !is_protected()) return;
+    if (!std::exchange(is_admission_pending_, false) || !is_protected()) return;
     if (trust_.begin_overwrite()) is_overwrite_durable_ = false;
     trust_.abandon_overwrite();
   });
   trust_.finish_replacement(gsn, generation);
   const Status status = co_await store_.store();
-  is_storing_replacement_ = !status;
+  is_admission_pending_ = !status;
   co_return status;
 }
 
@@ -133,11 +163,14 @@ Task<Status> LocalVolume::overwrite(LocalWrite write) {
     if (!is_overwrite_durable_) CO_RETURN_IF_ERROR(co_await store_.store());
     is_overwrite_durable_ = true;
   }
-  co_return co_await mark_and_write(std::move(write));
+  CO_RETURN_IF_ERROR(co_await mark_and_write(write));
+  evidence_.note_write(write);
+  co_return Status();
 }
 
 Task<Status> LocalVolume::finish_rollback() {
   CO_RETURN_IF_ERROR(co_await file_.sync());
+  CO_RETURN_IF_ERROR(co_await evidence_.finish_fingerprints());
   trust_.finish_rollback();
   co_return co_await store_.store();
 }

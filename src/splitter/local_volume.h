@@ -18,6 +18,10 @@ class LocalVolume {
 
   // Opens the file and its state, and looks for the signs of an old disk. A missing file is no error.
   Task<Status> open();
+  // The file was missing, and open_late_file may be tried.
+  bool is_awaiting_file() const;
+  // Like `open`. The volume becomes protected if its state file has appeared too.
+  Task<Status> open_late_file();
 
   const std::string& get_name() const { return config_.name; }
   const VolumeConfig& get_config() const { return config_; }
@@ -42,7 +46,7 @@ class LocalVolume {
   Task<Status> grow(uint64_t size_bytes);
 
   bool is_refused() const {
-    return trust_.get_state() == TrustState::kRefused || !file_.is_open() || is_storing_replacement_;
+    return trust_.get_state() == TrustState::kRefused || !file_.is_open() || is_admission_pending_;
   }
   // Requires is_refused. The message has the operator's choices.
   Error get_refusal() const;
@@ -72,6 +76,9 @@ class LocalVolume {
   bool is_being_accepted = false;
 
  private:
+  Task<Status> load_state();
+  Task<Status> examine_file();
+
   VolumeConfig config_;
   VolumeFile file_;
   VolumeStateStore store_;
@@ -79,8 +86,9 @@ class LocalVolume {
   StaleVolumeDetector evidence_;
   VolumeTrust trust_;
   bool is_overwrite_durable_ = false;
-  bool is_storing_replacement_ = false;
+  bool is_admission_pending_ = false;
   bool was_stopped_cleanly_ = false;
+  Semaphore replacement_mutex_;
   TaskScope tasks_;
 };
 

@@ -12,6 +12,7 @@ namespace {
 
 // Clients wait this long for the attachments, which usually saves a resync and reveals old disks before they are used.
 constexpr Duration kStartupTimeout = 3s;
+constexpr Duration kLateFileInterval = 1s;
 
 Task<Status> stop_session(GroupSession& session) {
   co_await session.stop();
@@ -56,6 +57,7 @@ class HostSplitter final : public Splitter {
   Task<Status> open() {
     CO_RETURN_IF_ERROR(co_await add_volumes(config_.volumes));
     tasks_.spawn(finish_startup());
+    tasks_.spawn(open_late_files());
     co_return Status();
   }
 
@@ -79,7 +81,11 @@ class HostSplitter final : public Splitter {
     for (VolumeConfig& config : configs) {
       if (LocalVolume* known = host_.find_volume(config.name)) {
         // The operator may have created or enlarged the file of an unprotected volume.
-        if (!known->is_protected()) std::ignore = co_await known->get_file().open(OpenMode::kExisting);
+        if (known->is_awaiting_file()) {
+          co_await open_late_file(*known);
+        } else if (!known->is_protected()) {
+          std::ignore = co_await known->get_file().open(OpenMode::kExisting);
+        }
         continue;
       }
       auto volume = std::make_unique<LocalVolume>(host_.runtime, std::move(config));
@@ -125,6 +131,30 @@ class HostSplitter final : public Splitter {
     for (LocalVolume* volume : volumes) {
       find_or_create_session(volume->get_state().group()).get_member().adopt_volume(*volume);
     }
+  }
+
+  // A device or a mount can appear after the splitter has started.
+  Task<> open_late_files() {
+    while (true) {
+      co_await sleep_for(host_.runtime, kLateFileInterval);
+      const Semaphore::Reservation lock = co_await volume_list_mutex_.acquire();
+      for (const auto& entry : host_.volumes) {
+        if (entry.second->is_awaiting_file() && !host_.is_stopping) co_await open_late_file(*entry.second);
+      }
+    }
+  }
+
+  Task<> open_late_file(LocalVolume& volume) {
+    std::ignore = co_await volume.open_late_file();
+    if (!volume.get_file().is_open() || host_.is_stopping) co_return;
+    spdlog::info("volume_appeared volume={}", volume.get_name());
+    if (volume.is_protected() && volume.membership == nullptr) adopt_volumes({&volume});
+    if (volume.is_protected() && !volume.is_refused()) {
+      for (Stream* stream : find_or_create_session(volume.get_state().group()).get_member().list_streams()) {
+        if (stream->get_id() == volume.get_state().stream_id()) stream->replace_epoch();
+      }
+    }
+    directory_.set_inventory(build_inventory());
   }
 
   pb::HostInventory build_inventory() const {

@@ -172,7 +172,6 @@ void Stream::close_epoch() {
   is_blocked_ = false;
 }
 
-// The next epoch fences the batches in flight, and checks every volume again.
 void Stream::replace_epoch() {
   if (epoch_ == 0) return;
   epoch_tasks_.cancel_all();

@@ -29,6 +29,8 @@ class Stream {
   // Repeats the checks of the current epoch, after a refused volume was accepted.
   void retry_blocked_epoch();
   void close_epoch();
+  // Requests a new epoch, which fences the batches in flight and checks every volume again.
+  void replace_epoch();
   // The epoch has fenced the older ones and its checks are done, whether or not they passed.
   bool has_checked_epoch() const { return writer_.is_recording() || is_blocked_; }
   // The epoch has fenced the older ones, and the stream records nothing because of find_blocker.
@@ -56,7 +58,6 @@ class Stream {
 
   Task<> run_epoch();
   Task<> compare_in_background();
-  void replace_epoch();
   void stop_recording();
   Task<pb::OpenEpoch::Reply> call_open_epoch(uint64_t epoch);
   Task<Status> start_recording(pb::OpenEpoch::Reply reply, Duration round_trip);

@@ -35,7 +35,7 @@ Task<Status> refuse_volume(LocalVolume& volume, const LocalWrite& missing_write,
 // Compares bytes, because a client may have written a part of the block, or the recovery site may have lost it.
 Task<Status> check_block(VolumeComparer& comparer, const ContentCheck& check, Extent block) {
   StreamVolume& member = comparer.get_member();
-  const auto writes = co_await comparer.get_remote().read(kMaximumGsn, ExtentSet(block));
+  const auto writes = co_await comparer.get_remote().read(check.at, ExtentSet(block));
   CO_RETURN_IF_ERROR(co_await comparer.get_remote().require_position(check.position));
   if (has_error_code(writes, RemoteVolume::kLostBlockError)) co_return Status();
   CO_RETURN_IF_ERROR(writes);
@@ -57,19 +57,20 @@ Task<Status> check_block(VolumeComparer& comparer, const ContentCheck& check, Ex
 }
 
 Task<Status> check_unmarked_blocks(VolumeComparer& comparer, ComparisonSlice slice, StreamPosition position,
-                                   std::string_view cause) {
+                                   std::string_view cause, Gsn at = kMaximumGsn) {
   StreamVolume& member = comparer.get_member();
   // A new state marks every region, and none is known to be allowed to differ.
   if (member.volume.get_trust().get_baseline() != TrustState::kNew) slice.candidates.remove(member.unverified);
   const VolumeFile::WriteWatch watch(member.volume.get_file(), slice.candidates);
-  co_return co_await check_slice(comparer, {position, watch, cause}, slice);
+  co_return co_await check_slice(comparer, {position, watch, cause, at}, slice);
 }
 
-Task<Status> check_unmarked_regions(VolumeComparer& comparer, StreamPosition position, std::string_view cause) {
+Task<Status> check_unmarked_regions(VolumeComparer& comparer, StreamPosition position, std::string_view cause,
+                                    Gsn at = kMaximumGsn) {
   StreamVolume& member = comparer.get_member();
   LocalVolume& volume = member.volume;
-  const Status status = co_await comparer.scan_data(kMaximumGsn, {0, volume.get_size()}, [&](ComparisonSlice slice) {
-    return check_unmarked_blocks(comparer, std::move(slice), position, cause);
+  const Status status = co_await comparer.scan_data(at, {0, volume.get_size()}, [&](ComparisonSlice slice) {
+    return check_unmarked_blocks(comparer, std::move(slice), position, cause, at);
   });
   if (volume.is_refused() || !member.is_member()) co_return Status();
   CO_RETURN_IF_ERROR(status);
@@ -87,7 +88,14 @@ Task<Status> check_content(Runtime& runtime, VolumeComparer& comparer, const pb:
     if (!has_data) co_return Status();
     co_return co_await check_unmarked_regions(comparer, position, "its state file was missing or damaged");
   }
-  if (baseline == TrustState::kKnown || volume.get_trust().find_history_change(reply)) co_return Status();
+  if (baseline == TrustState::kKnown) co_return Status();
+  if (const std::optional<pb::GapReason> change = volume.get_trust().find_history_change(reply)) {
+    if (change != pb::GAP_REASON_FAILBACK) co_return Status();
+    // The resync will replace the failed-over writes, so the last image of the volume's own generation applies.
+    const Gsn generation_end{get_generation_base(volume.get_state().generation() + 1), 0};
+    const Status status = co_await check_unmarked_regions(comparer, position, kUnmarkedRegionCause, generation_end);
+    co_return has_error_code(status, ErrorCode::kTrimmed) ? Status() : status;
+  }
   Task<Status> comparison = check_unmarked_regions(comparer, position, kUnmarkedRegionCause);
   if (baseline == TrustState::kUnknown) {
     TIDEMARK_PROBE("splitter_unmarked_regions_compared");
@@ -130,7 +138,7 @@ Task<Status> repair_marked_regions(VolumeComparer& comparer, const pb::StreamSum
 
 Task<Status> check_slice(VolumeComparer& comparer, ContentCheck check, const ComparisonSlice& slice) {
   const LocalVolume& volume = comparer.get_member().volume;
-  CO_ASSIGN_OR_RETURN(ExtentSet differences, co_await comparer.find_differences(kMaximumGsn, slice));
+  CO_ASSIGN_OR_RETURN(ExtentSet differences, co_await comparer.find_differences(check.at, slice));
   differences.remove(check.watch.get_written());
   while (!differences.is_empty() && !volume.is_refused()) {
     std::vector<Task<Status>> checks;

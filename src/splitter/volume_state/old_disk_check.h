@@ -16,6 +16,7 @@ struct ContentCheck {
   StreamPosition position;              // Committed, in the stream's open epoch.
   const VolumeFile::WriteWatch& watch;  // It has every write to the slice that the batches up to `position` lack.
   std::string_view cause;               // For the refusal.
+  Gsn at = kMaximumGsn;                 // The image that the volume should equal.
 };
 
 // If a byte of the slice that no client has written differs from the newest image, refuses the volume durably and

@@ -16,6 +16,29 @@ Result<std::unique_ptr<VolatileFile>> open_log_file(FileSystem& file_system, con
   return file_system.open_volatile_file(path);
 }
 
+// Blocks. Returns at most one non-zero block from the first data of each of `part_count` equal parts.
+Result<std::set<Extent>> sample_data_blocks(File& file, uint64_t size_bytes, uint64_t part_count) {
+  constexpr uint64_t kSearchedBytes = 256 * kKibibyte;
+  std::set<Extent> blocks;
+  const uint64_t part_bytes = round_up(size_bytes / part_count + 1, kBlockBytes);
+  for (uint64_t offset = 0; offset < size_bytes; offset += part_bytes) {
+    const Extent part{offset, std::min(part_bytes, size_bytes - offset)};
+    ASSIGN_OR_RETURN(const std::vector<Extent> extents, list_file_data(file, part, kSearchedBytes / kBlockBytes));
+    ExtentSet candidates;
+    for (const Extent extent : extents) candidates.add(expand_to_blocks(extent));
+    candidates.clip(part);
+    candidates = candidates.take_prefix(kSearchedBytes);
+    while (!candidates.is_empty()) {
+      const Extent block = candidates.take_prefix(kBlockBytes).get_first();
+      ASSIGN_OR_RETURN(const Buffer data, read_file_extents(file, {block}));
+      if (is_all_zeros(data.get_span())) continue;
+      blocks.insert(block);
+      break;
+    }
+  }
+  return blocks;
+}
+
 }  // namespace
 
 Task<> StaleVolumeDetector::open_write_log(std::string path) {
@@ -75,7 +98,8 @@ Task<Result<bool>> StaleVolumeDetector::check_fingerprints() {
   if (state.fingerprints().empty()) co_return true;
   std::vector<Extent> blocks;
   for (const Fingerprint& stored : state.fingerprints()) blocks.push_back(from_proto(stored.extent()));
-  CO_ASSIGN_OR_RETURN(std::vector<Fingerprint> intact, co_await compute_fingerprints(std::move(blocks)));
+  CO_ASSIGN_OR_RETURN(std::vector<Fingerprint> intact,
+                      co_await compute_fingerprints(std::move(blocks), &File::read_uncached));
   std::erase_if(intact, [&state](const Fingerprint& current) {
     return std::ranges::none_of(state.fingerprints(), [&current](const Fingerprint& stored) {
       return stored.extent().offset() == current.extent().offset() && stored.hash() == current.hash();
@@ -87,27 +111,23 @@ Task<Result<bool>> StaleVolumeDetector::check_fingerprints() {
   co_return true;
 }
 
-Task<Result<std::vector<Fingerprint>>> StaleVolumeDetector::compute_fingerprints(std::vector<Extent> blocks) {
-  CO_ASSIGN_OR_RETURN(const Buffer data, co_await file_.read_extents(blocks));
+Task<Result<std::vector<Fingerprint>>> StaleVolumeDetector::compute_fingerprints(std::vector<Extent> blocks,
+                                                                                 decltype(&File::read) read) {
+  CO_ASSIGN_OR_RETURN(const Buffer data, co_await file_.read_extents(blocks, read));
   std::vector<Fingerprint> fingerprints;
   uint64_t position = 0;
   for (const Extent block : blocks) {
     const ByteSpan bytes = data.get_span().subspan(position, block.length);
     position += block.length;
-    if (is_all_zeros(bytes)) continue;
     Fingerprint& fingerprint = fingerprints.emplace_back();
     *fingerprint.mutable_extent() = to_proto(block);
-    fingerprint.set_hash(std::string(to_text(compute_content_hash(bytes))));
+    if (!is_all_zeros(bytes)) fingerprint.set_hash(std::string(to_text(compute_content_hash(bytes))));
   }
   co_return fingerprints;
 }
 
 void StaleVolumeDetector::note_write(const LocalWrite& write) {
-  if (write.is_zeros()) {
-    has_recent_zeros_ = true;
-  } else {
-    recent_offsets_[recent_write_count_++ % kFingerprintCount] = write.extent.offset;
-  }
+  recent_offsets_[recent_write_count_++ % kFingerprintCount] = write.extent.offset;
 }
 
 void StaleVolumeDetector::note_resync_record(const LocalWrite& write) {
@@ -124,7 +144,7 @@ std::set<Extent> StaleVolumeDetector::take_recent_blocks() {
       blocks.insert({offset, std::min(kBlockBytes, get_state().size_bytes() - offset)});
   }
   recent_write_count_ = 0;
-  has_recent_zeros_ = has_flush_request_ = false;
+  has_flush_request_ = false;
   return blocks;
 }
 
@@ -134,21 +154,50 @@ Task<Status> StaleVolumeDetector::refresh_fingerprints(bool is_idle) {
   is_idle = is_idle || !has_new_writes();
   const std::set<Extent> blocks = has_new_writes() ? take_recent_blocks() : provisional_blocks_;
   provisional_blocks_ = blocks;
+  CO_RETURN_IF_ERROR(co_await record_fingerprints(blocks, is_idle, /*are_recent=*/true));
+  if (is_idle) provisional_blocks_.clear();
+  co_return co_await sample_fingerprints();
+}
+
+Task<Status> StaleVolumeDetector::record_fingerprints(std::set<Extent> blocks, bool must_match_all, bool are_recent) {
   ExtentSet watched;
   for (const Extent block : blocks) watched.add(block);
   const VolumeFile::WriteWatch watch(file_, std::move(watched));
   uint64_t sync_round = 0;
   for (const Extent block : blocks) sync_round = file_.request_extent_sync(block);
   CO_RETURN_IF_ERROR(co_await file_.wait_for_extent_sync(sync_round));
-  CO_ASSIGN_OR_RETURN(auto fingerprints, co_await compute_fingerprints({blocks.begin(), blocks.end()}));
-  std::erase_if(fingerprints, [&watch](const Fingerprint& fingerprint) {
-    return watch.get_written().overlaps(from_proto(fingerprint.extent()));
+  CO_ASSIGN_OR_RETURN(auto fingerprints, co_await compute_fingerprints({blocks.begin(), blocks.end()}, &File::read));
+  std::erase_if(fingerprints, [&watch, must_match_all](const Fingerprint& fingerprint) {
+    return watch.get_written().overlaps(from_proto(fingerprint.extent())) ||
+           (!must_match_all && fingerprint.hash().empty());
   });
-  if (is_idle) provisional_blocks_.clear();
   if (!get_state().has_group()) co_return Status();
-  get_state().set_has_outdated_fingerprints(fingerprints.empty());
-  if (!fingerprints.empty()) store_.set_fingerprints(fingerprints, is_idle);
+  if (are_recent) get_state().set_has_outdated_fingerprints(fingerprints.empty());
+  if (!fingerprints.empty()) store_.set_fingerprints(fingerprints, must_match_all);
   co_return Status();
+}
+
+// Without a fingerprint of data, a blank disk would pass for a volume whose data is all in marked regions.
+Task<Status> StaleVolumeDetector::sample_fingerprints() {
+  std::set<Extent> blocks;
+  for (const Fingerprint& fingerprint : get_state().fingerprints()) {
+    if (!fingerprint.hash().empty()) co_return Status();
+    if (blocks.size() < kFingerprintCount) blocks.insert(from_proto(fingerprint.extent()));
+  }
+  const uint64_t size_bytes = get_state().size_bytes();
+  CO_ASSIGN_OR_RETURN(std::set<Extent> samples, co_await run_job(runtime_, [file = file_.get_handle(), size_bytes] {
+                        return sample_data_blocks(*file, size_bytes, kFingerprintCount);
+                      }));
+  if (samples.empty()) co_return Status();
+  const bool must_match_all = !blocks.empty();
+  blocks.merge(samples);
+  co_return co_await record_fingerprints(std::move(blocks), must_match_all, /*are_recent=*/false);
+}
+
+Task<Status> StaleVolumeDetector::finish_fingerprints() {
+  CO_RETURN_IF_ERROR(co_await refresh_fingerprints(/*is_idle=*/true));
+  const Semaphore::Reservation lock = co_await refresh_mutex_.acquire();
+  co_return co_await sample_fingerprints();
 }
 
 void StaleVolumeDetector::note_missing_write(const LocalWrite& write) {
@@ -182,7 +231,7 @@ Evidence StaleVolumeDetector::note_start() {
 }
 
 Task<Status> StaleVolumeDetector::note_clean_stop() {
-  CO_RETURN_IF_ERROR(co_await refresh_fingerprints(/*is_idle=*/true));
+  CO_RETURN_IF_ERROR(co_await finish_fingerprints());
   CO_RETURN_IF_ERROR(co_await file_.open(OpenMode::kExisting));
   get_state().mutable_clean_stop()->set_size_bytes(file_.get_attributes().size_bytes);
   get_state().mutable_clean_stop()->set_modification_time_ns(file_.get_attributes().modification_time_ns);

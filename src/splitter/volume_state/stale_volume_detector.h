@@ -38,11 +38,13 @@ class StaleVolumeDetector {
   // A client has asked for its writes to be durable.
   void note_flush() { has_flush_request_ = has_flush_request_ || has_new_writes(); }
   // These two refer to the time since the last refresh_fingerprints.
-  bool has_new_writes() const { return recent_write_count_ != 0 || has_recent_zeros_; }
+  bool has_new_writes() const { return recent_write_count_ != 0; }
   bool has_flushed_writes() const { return has_flush_request_; }
   // Syncs the new candidates, if there are any, and makes them the fingerprints. While `is_idle`, an overwrite that
   // waits for the state file is rare, so every fingerprint is required to match.
   Task<Status> refresh_fingerprints(bool is_idle);
+  // For a volume that is synced and idle after a restore.
+  Task<Status> finish_fingerprints();
 
  private:
   static constexpr size_t kFingerprintCount = 8;
@@ -53,14 +55,16 @@ class StaleVolumeDetector {
   Task<Result<bool>> check_fingerprints();
   Task<Result<bool>> check_logged_writes();
   std::set<Extent> take_recent_blocks();
-  Task<Result<std::vector<pb::VolumeState::Fingerprint>>> compute_fingerprints(std::vector<Extent> blocks);
+  Task<Status> record_fingerprints(std::set<Extent> blocks, bool must_match_all, bool are_recent);
+  Task<Status> sample_fingerprints();
+  Task<Result<std::vector<pb::VolumeState::Fingerprint>>> compute_fingerprints(std::vector<Extent> blocks,
+                                                                               decltype(&File::read) read);
 
   Runtime& runtime_;
   VolumeFile& file_;
   VolumeStateStore& store_;
   std::array<uint64_t, kFingerprintCount> recent_offsets_{};
   uint64_t recent_write_count_ = 0;
-  bool has_recent_zeros_ = false;
   bool has_flush_request_ = false;
   std::set<Extent> provisional_blocks_;  // Of the last refresh_fingerprints, if the volume was not idle then.
   Semaphore refresh_mutex_;

@@ -59,7 +59,8 @@ void VolumeStateStore::invalidate_fingerprints(Extent extent, bool is_zeros) {
   auto& fingerprints = *state_.mutable_fingerprints();
   erase_elements(fingerprints, [&](const pb::VolumeState::Fingerprint& fingerprint) {
     const Extent block = from_proto(fingerprint.extent());
-    return block.overlaps(extent) || std::ranges::count(evidence_.back().intact_fingerprints, block) == 0;
+    return block.overlaps(extent) || fingerprint.hash().empty() ||
+           std::ranges::count(evidence_.back().intact_fingerprints, block) == 0;
   });
   state_.clear_must_match_every_fingerprint();
   if (fingerprints.empty()) state_.set_has_outdated_fingerprints(true);
@@ -69,9 +70,16 @@ void VolumeStateStore::invalidate_fingerprints(Extent extent, bool is_zeros) {
 
 void VolumeStateStore::set_fingerprints(const std::vector<pb::VolumeState::Fingerprint>& fingerprints,
                                         bool must_match_all) {
-  state_.mutable_fingerprints()->Assign(fingerprints.begin(), fingerprints.end());
+  const bool has_data =
+      std::ranges::any_of(fingerprints, [](const auto& fingerprint) { return !fingerprint.hash().empty(); });
+  // A blank disk matches blocks of zeros, so they do not replace the intact fingerprints of data.
+  erase_elements(*state_.mutable_fingerprints(), [&](const pb::VolumeState::Fingerprint& previous) {
+    return has_data || previous.hash().empty() ||
+           std::ranges::count(evidence_.back().intact_fingerprints, from_proto(previous.extent())) == 0;
+  });
+  state_.mutable_fingerprints()->Add(fingerprints.begin(), fingerprints.end());
   state_.set_must_match_every_fingerprint(must_match_all);
-  state_.set_has_durable_data(true);
+  if (has_data) state_.set_has_durable_data(true);
   add_content_evidence();
 }
 

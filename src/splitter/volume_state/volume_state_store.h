@@ -32,7 +32,7 @@ class VolumeStateStore {
   // stored state says about the volume's content. Otherwise, `store` and try again.
   bool try_prepare_write(Extent extent, bool is_zeros);
 
-  // The blocks must be durable, non-zero, and not written since they were hashed.
+  // The blocks must be durable, not written since they were hashed, and non-zero unless `must_match_all`.
   // With `must_match_all`, the first write to any of them waits for a `store`; otherwise only a write to the last one.
   void set_fingerprints(const std::vector<pb::VolumeState::Fingerprint>& fingerprints, bool must_match_all);
   void discard_content_evidence();

@@ -109,8 +109,7 @@ pb::VolumeState VolumeTrust::unprotect() {
 }
 
 void VolumeTrust::refuse(std::string cause) {
-  TIDEMARK_CHECK(!cause.empty() && get_state() != TrustState::kUnprotected, "volume={} cannot be refused with cause={}",
-                 state_.volume_name(), cause);
+  TIDEMARK_CHECK(!cause.empty(), "the refusal of volume={} has no cause", state_.volume_name());
   TIDEMARK_PROBE("splitter_old_disk_refused");
   refusal_cause_ = std::move(cause);
   finish_repair();
@@ -135,8 +134,10 @@ std::string VolumeTrust::detect_stale_state(const pb::StreamSummary& summary, st
                        state_.committed_position().epoch(), state_.state_counter(), summary.state_epoch(),
                        summary.state_counter());
   }
-  if (!sent_gsn || last_write_gsn <= *sent_gsn || has_failed_over_records(state_, summary)) return "";
-  return fmt::format("its write log ends at gsn={}, and the recovery site has gsn={}", *sent_gsn, last_write_gsn);
+  const Gsn own_write_gsn =
+      has_failed_over_records(state_, summary) ? from_proto(summary.state_write_gsn()) : last_write_gsn;
+  if (!sent_gsn || own_write_gsn <= *sent_gsn) return "";
+  return fmt::format("its write log ends at gsn={}, and the recovery site has gsn={}", *sent_gsn, own_write_gsn);
 }
 
 void VolumeTrust::check_epoch(const pb::StreamSummary& summary, std::optional<Gsn> sent_gsn) {
@@ -149,7 +150,7 @@ void VolumeTrust::check_epoch(const pb::StreamSummary& summary, std::optional<Gs
 
 bool VolumeTrust::check_restore_generation(uint32_t restore_generation) {
   const bool is_stale = get_baseline() != TrustState::kNew && state_.generation() < restore_generation;
-  if (!is_stale || get_state() == TrustState::kRefused) return true;
+  if (!is_stale || !state_.trust().stale_state_cause().empty()) return true;
   refuse_stale_state(fmt::format("it has generation={}, and a failback restored generation={}", state_.generation(),
                                  restore_generation));
   return false;
@@ -163,13 +164,13 @@ void VolumeTrust::refuse_stale_state(std::string_view detail) {
 std::optional<pb::GapReason> VolumeTrust::find_history_change(const pb::OpenEpoch::Reply& reply) const {
   const pb::StreamSummary& summary = reply.summary();
   if (summary.ranges().empty()) return pb::GAP_REASON_INITIAL_COPY;
-  if (has_failed_over_records(state_, summary)) return pb::GAP_REASON_FAILBACK;
   if ((state_.history_id() != 0 && state_.history_id() != reply.history_id()) ||
       !contains_position(summary, from_proto(state_.committed_position())) ||
       from_proto(summary.highest_gsn()) < from_proto(state_.trust().replacement_gsn())) {
     TIDEMARK_PROBE("splitter_recovery_site_behind");
     return pb::GAP_REASON_COPY_CHANGE;
   }
+  if (has_failed_over_records(state_, summary)) return pb::GAP_REASON_FAILBACK;
   return std::nullopt;
 }
 

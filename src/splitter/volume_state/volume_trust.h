@@ -17,7 +17,7 @@
 //   begin_overwrite     any that is served             kOverwriting
 //   finish_rollback     kOverwriting                   the state before it
 //   abandon_overwrite   kOverwriting                   kRefused
-//   refuse, check_*     any but kUnprotected           kRefused
+//   refuse, check_*     any                            kRefused
 //   finish_replacement  any but kUnprotected           kKnown
 //   unprotect           any                            kUnprotected, or kRefused if it is partly overwritten
 #pragma once

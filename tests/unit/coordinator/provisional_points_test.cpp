@@ -73,5 +73,18 @@ TEST_F(ProvisionalPointsTest, PointBeforeAWithdrawalIsRetainedAsLongAsTheFirstPo
   EXPECT_EQ(format_ranges(), "1.70-1.90");
 }
 
+TEST_F(ProvisionalPointsTest, LastConsistentImageStaysPinnedDuringAResync) {
+  *summaries[2].mutable_consistent_gsn() = to_proto(Gsn{1, 40});
+  append_write(2, 1, 80);
+  trim_to(50);
+  trim_to(60);
+  remove_pin(retention, kLatestPin);
+  EXPECT_TRUE(is_gsn_pinned(retention, 2, {1, 40}));
+  *summaries[2].mutable_consistent_gsn() = to_proto(Gsn{1, 90});
+  cover_range(2, 1, 85, 90);
+  trim_to(70);
+  EXPECT_FALSE(is_gsn_pinned(retention, 2, {1, 40}));
+}
+
 }  // namespace
 }  // namespace tidemark::coordinator

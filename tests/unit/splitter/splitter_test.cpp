@@ -319,7 +319,7 @@ TEST_F(SplitterTest, VolumeHalfSecondOldIsRefusedAfterPowerLossUnderFlushingLoad
   EXPECT_THAT(restart_and_get_refusal(), HasSubstr("recently written and flushed"));
 }
 
-TEST_F(SplitterTest, OldVolumeIsRefusedAfterPowerLossThatLeftNoFingerprint) {
+TEST_F(SplitterTest, VolumeWithoutLastWriteOfZerosIsRefusedAfterPowerLoss) {
   write_block(0, 1);
   const auto old_file = disk.take_snapshot(kPath);
   write_block(0, 0);
@@ -327,7 +327,7 @@ TEST_F(SplitterTest, OldVolumeIsRefusedAfterPowerLossThatLeftNoFingerprint) {
   kill_splitter();
   disk.lose_power();
   disk.restore_snapshot(kPath, old_file);
-  EXPECT_THAT(restart_and_get_refusal(), HasSubstr("differs from the recovery copy at offset=0"));
+  EXPECT_THAT(restart_and_get_refusal(), HasSubstr("recently written and flushed"));
 }
 
 TEST_F(SplitterTest, VolumeWithoutLastWriteOfEarlierCrashIsRefusedAfterPowerLoss) {
@@ -492,6 +492,23 @@ TEST_F(SynchronousCrashTest, ReadWaitsForTheRepairUntilTheModeChanges) {
   site.is_link_up = true;
   wait_for_replication();
   EXPECT_EQ(read_production_byte(kBlock), 3);
+}
+
+TEST_F(SplitterTest, FileThatAppearsAfterTheStartIsCheckedAndReplicated) {
+  write_block(0, 1);
+  const auto old_file = disk.take_snapshot(kPath);
+  write_block(0, 2);
+  for (const bool is_current : {true, false}) {
+    stop_splitter();
+    const auto current_file = disk.take_snapshot(kPath);
+    ASSERT_TRUE(disk.remove_path(kPath));
+    EXPECT_THAT(restart_and_get_refusal(), HasSubstr("the file is missing"));
+    disk.restore_snapshot(kPath, is_current ? current_file : old_file);
+    world.scheduler.run_for(3s);
+    EXPECT_EQ(world.scheduler.run_until_complete(splitter->open_export("data")).has_value(), is_current);
+    if (is_current) wait_for_replication();
+  }
+  EXPECT_EQ(site.build_image()[0], 2);
 }
 
 TEST_F(SplitterTest, AttachExceptionAppliesAfterCrash) {
