@@ -10,6 +10,7 @@ namespace {
 
 // TLS limits one connection to about one core, so streams are spread over several.
 constexpr uint32_t kBulkConnectionCount = 4;
+constexpr uint32_t kTransferConnectionCount = 3;
 
 Versioned<pb::Retention> get_retention(const CopyContext& context) {
   return context.appliance.mirror.get_value<pb::Retention>(kRetentionPrefix + context.identity.group);
@@ -113,6 +114,11 @@ RpcCaller& CopyContext::get_route(const std::string& appliance_name, ChannelClas
   if (channel_class == ChannelClass::kBulk)
     return get_bulk_route(appliance, appliance_name, identity.stream_id + connection_offset);
   return appliance.router.get_appliance_route(Site::kRecovery, appliance_name);
+}
+
+RpcCaller& CopyContext::get_transfer_route(const std::string& appliance_name, uint64_t message_index) const {
+  const auto connection_index = static_cast<uint32_t>(kBulkConnectionCount + message_index % kTransferConnectionCount);
+  return appliance.router.get_appliance_route(Site::kRecovery, appliance_name, ChannelClass::kBulk, connection_index);
 }
 
 void CopyContext::record_event(std::string kind, const std::string& message) const {

@@ -105,6 +105,8 @@ class CopyContext {
   // `connection_offset` selects another of the bulk connections than the stream's own.
   RpcCaller& get_route(const std::string& appliance_name, ChannelClass channel_class,
                        uint64_t connection_offset = 0) const;
+  // Transfers have their own connections, so that no commit queues behind their messages.
+  RpcCaller& get_transfer_route(const std::string& appliance_name, uint64_t message_index) const;
   void record_event(std::string kind, const std::string& message) const;
   // Assigns `text` to `problem`, which the copy's report shows, and logs a change.
   void set_problem(std::string& problem, const std::string& text) const;

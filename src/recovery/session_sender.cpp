@@ -69,14 +69,22 @@ void SessionSender::send_overlay_update(const std::vector<OverlayWrite>& writes,
   send(std::move(message), std::move(payload));
 }
 
+RpcCaller& SessionSender::select_route(const pb::Replicate& message, const BufferChain& payload) const {
+  const ChannelClass channel_class = select_channel_class(payload);
+  const bool is_current = message.append().is_current();
+  if (channel_class == ChannelClass::kBulk && !is_current && !message.has_overlay_update()) {
+    return context_.get_transfer_route(backup_, message.index());
+  }
+  // One connection may be slower than the link, so a stream whose commits are queueing uses all of them.
+  const bool is_queueing = is_current && in_flight_count_ > kSingleConnectionMessages;
+  return context_.get_route(backup_, channel_class, is_queueing ? message.index() : 0);
+}
+
 Task<> SessionSender::call_backup(pb::Replicate message, BufferChain payload, ReplyCallback on_reply) {
   const uint64_t payload_bytes = get_total_size(payload);
   in_flight_bytes_ += payload_bytes;
   ++in_flight_count_;
-  // TCP shares a saturated link equally among connections. A stream whose commits are queueing therefore uses all of
-  // them, and a transfer only one.
-  const bool is_queueing = message.append().is_current() && in_flight_count_ > kSingleConnectionMessages;
-  RpcCaller& route = context_.get_route(backup_, select_channel_class(payload), is_queueing ? message.index() : 0);
+  RpcCaller& route = select_route(message, payload);
   const MonotonicTime send_time = context_.get_time();
   auto reply = co_await route.call(message, kCopyCallTimeout, std::move(payload));
   const bool had_room = has_room();

@@ -41,6 +41,7 @@ class SessionSender {
   void fail(Error error);
 
  private:
+  RpcCaller& select_route(const pb::Replicate& message, const BufferChain& payload) const;
   Task<> call_backup(pb::Replicate message, BufferChain payload, ReplyCallback on_reply);
 
   CopyContext& context_;

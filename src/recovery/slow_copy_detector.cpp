@@ -9,7 +9,7 @@ namespace tidemark {
 namespace {
 
 constexpr Duration kMinimumCommitLag = 750ms;
-constexpr Duration kMinimumWriteLatency = 150ms;
+constexpr Duration kMinimumWriteLatency = 100ms;
 constexpr int kMinimumLatencyRatio = 5;
 // The lowest offset rises by this fraction of the elapsed time, which exceeds the drift between two clocks.
 constexpr int kDriftDivisor = 1000;
@@ -19,7 +19,11 @@ constexpr Duration kAdmissionDelayLifetime = 5min;
 
 }  // namespace
 
-Duration WriteLatencyFilter::get_latency() const { return std::ranges::min(durations_); }
+Duration WriteLatencyFilter::get_latency() const {
+  auto durations = durations_;
+  std::ranges::sort(durations, std::greater());
+  return durations[2];
+}
 
 void CommitLagMeter::record_append(MonotonicTime now, const BatchHeader& header) {
   Duration delay{};

@@ -10,14 +10,14 @@
 
 namespace tidemark {
 
-// The lowest duration of a copy's last few writes of batches with records. A single stall does not raise it.
+// The third longest duration of a copy's last eight writes of batches with records. One or two stalls do not raise it.
 class WriteLatencyFilter {
  public:
   void record_write(Duration duration) { durations_.at(write_count_++ % durations_.size()) = duration; }
   Duration get_latency() const;
 
  private:
-  std::array<Duration, 3> durations_{};
+  std::array<Duration, 8> durations_{};
   uint64_t write_count_ = 0;
 };
 
