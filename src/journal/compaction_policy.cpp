@@ -20,6 +20,9 @@ constexpr uint64_t kMaximumUnmergedDivisor = 2;
 constexpr uint64_t kSmallFileDivisor = 1024;
 constexpr uint64_t kMinimumSmallFileBytes = 16 * kKibibyte;
 constexpr uint64_t kMaximumSmallFileBytes = 4 * kMebibyte;
+// These bound the work of one merge.
+constexpr uint64_t kMaximumEvacuatedBytes = 32 * kGibibyte;
+constexpr size_t kMaximumPunchedFileCount = 16;
 
 double get_utilization(const DataFileDescriptor& file) {
   return static_cast<double>(file.live_bytes) / static_cast<double>(std::max<uint64_t>(file.size_bytes, 1));
@@ -33,14 +36,14 @@ struct EstimatedPlan {
 // Evacuates the emptiest files first. Returns nullopt if not even the index fits.
 std::optional<EstimatedPlan> choose_files(const CompactionInputs& inputs, size_t first_layer_index,
                                           double minimum_utilization) {
-  uint64_t output_bytes = 0;
+  uint64_t index_bytes = 0;
   std::vector<DataFileDescriptor> files;
   for (const auto& layer : std::span(inputs.layers).subspan(first_layer_index)) {
-    output_bytes += layer->get_index_bytes();
+    index_bytes += layer->get_index_bytes();
     for (const DataFile& file : layer->files) files.push_back(file.descriptor);
   }
   const uint64_t budget_bytes = get_write_budget_bytes(inputs.available_bytes);
-  if (output_bytes > budget_bytes) return std::nullopt;
+  if (index_bytes > budget_bytes) return std::nullopt;
 
   const uint64_t small_bytes =
       std::clamp(inputs.usage.total_bytes / kSmallFileDivisor, kMinimumSmallFileBytes, kMaximumSmallFileBytes);
@@ -52,15 +55,22 @@ std::optional<EstimatedPlan> choose_files(const CompactionInputs& inputs, size_t
   std::ranges::sort(files, {},
                     [](const DataFileDescriptor& file) { return std::pair(get_utilization(file), file.key); });
 
+  const uint64_t copy_budget_bytes = std::min(budget_bytes - index_bytes, kMaximumEvacuatedBytes);
+  uint64_t copied_bytes = 0;
   EstimatedPlan estimated{{.first_layer_index = first_layer_index}};
   for (const DataFileDescriptor& file : files) {
-    const bool fits = output_bytes + file.live_bytes <= budget_bytes;
-    if (get_utilization(file) < minimum_utilization && (fits || estimated.freed_bytes != 0)) {
-      estimated.freed_bytes += file.get_garbage_bytes();
+    const bool is_sparse = get_utilization(file) < minimum_utilization;
+    if (file.live_bytes > copy_budget_bytes) {
+      const bool has_new_garbage =
+          file.punched_live_bytes == 0 ||
+          static_cast<double>(file.live_bytes) < minimum_utilization * static_cast<double>(file.punched_live_bytes);
+      if (!is_sparse || !has_new_garbage) continue;
+      if (estimated.plan.punched_files.size() < kMaximumPunchedFileCount) estimated.plan.punched_files.insert(file.key);
+    } else if (copied_bytes + file.live_bytes <= copy_budget_bytes) {
+      copied_bytes += file.live_bytes;
+      estimated.plan.evacuated_files.insert(file.key);
     }
-    if (!fits) continue;
-    output_bytes += file.live_bytes;
-    estimated.plan.evacuated_files.insert(file.key);
+    if (is_sparse) estimated.freed_bytes += file.get_garbage_bytes();
   }
   return estimated;
 }

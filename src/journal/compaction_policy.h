@@ -12,6 +12,7 @@ namespace tidemark::journal {
 struct CompactionPlan {
   size_t first_layer_index = 0;
   std::set<FileKey> evacuated_files;  // Their live records are copied to new files.
+  std::set<FileKey> punched_files;    // There is no room to evacuate them, so their unused pages are freed.
 };
 
 struct CompactionInputs {

@@ -77,7 +77,13 @@ void Compactor::start_due_merge() {
   merges_.back().writer.set_data_file_bytes(
       std::max(view->layer_usage->total_bytes / kDataFileDivisor, kMinimumDataFileBytes));
   for (const auto& layer : merges_.back().inputs) {
-    for (const DataFile& file : layer->files) merges_.back().writer.add_existing_file(file);
+    for (const DataFile& file : layer->files) {
+      if (plan->punched_files.contains(file.descriptor.key)) {
+        merges_.back().writer.add_punched_file(file);
+      } else {
+        merges_.back().writer.add_existing_file(file);
+      }
+    }
   }
 }
 
@@ -125,6 +131,7 @@ Status Compactor::install_output(Merge& merge) {
   RETURN_IF_ERROR(state_.commit_layout(std::move(layout)));
 
   state_.wait_for_readers();
+  RETURN_IF_ERROR(merge.writer.punch_holes());
   for (const auto& input : merge.inputs) {
     segment_pool_.add_obsolete_file(input->run.file->get_path());
     for (const DataFile& file : input->files) {

@@ -129,7 +129,10 @@ Result<std::optional<IndexRun>> Indexer::write_run(const SegmentList& segments, 
 Result<bool> Indexer::index_sealed_segments(Gsn trim_point) {
   const SegmentList tail = state_.get_view()->tail;
   size_t count = 0;
+  uint64_t output_bytes = 0;
   for (bool has_reencoded = false; !has_reencoded && count < std::min(tail.size() - 1, kMaximumIndexedSegments);) {
+    output_bytes += tail[count]->descriptor.total.record_count * sizeof(IndexEntry);
+    if (output_bytes > get_write_budget_bytes(state_.get_available_bytes())) break;
     ASSIGN_OR_RETURN(has_reencoded, reencoder_.try_reencode(tail[count++]->descriptor.id, trim_point));
   }
   if (count == 0) return false;

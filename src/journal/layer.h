@@ -24,8 +24,9 @@ struct DataFileDescriptor {
   uint64_t get_garbage_bytes() const { return size_bytes - std::min(size_bytes, live_bytes); }
 
   FileKey key = 0;
-  uint64_t size_bytes = 0;
-  uint64_t live_bytes = 0;  // When the layer was written.
+  uint64_t size_bytes = 0;          // Without its holes.
+  uint64_t live_bytes = 0;          // When the layer was written.
+  uint64_t punched_live_bytes = 0;  // live_bytes when holes were last punched into it, or 0.
 };
 
 struct DataFile {

@@ -36,6 +36,11 @@ void LayerWriter::add_existing_file(DataFile file) {
   files_.emplace(key, std::move(file));
 }
 
+void LayerWriter::add_punched_file(const DataFile& file) {
+  add_existing_file(file);
+  used_pages_.try_emplace(file.descriptor.key);
+}
+
 Status LayerWriter::add_record(LayerRecord record) {
   IndexEntry& entry = record.entry;
   TIDEMARK_CHECK(entry.key.gsn > after_gsn_ && entry.key.gsn <= last_gsn_, "gsn={} is outside ({}, {}]", entry.key.gsn,
@@ -43,6 +48,9 @@ Status LayerWriter::add_record(LayerRecord record) {
   if (!record.stored_bytes.empty()) RETURN_IF_ERROR(store_data(entry, record.stored_bytes.get_span()));
   if (entry.has_data()) {
     TIDEMARK_CHECK(entry.delta_depth == 0 && record.live_bytes != 0, "gsn={}", entry.key.gsn);
+    if (const auto pages = used_pages_.find(entry.get_file_key()); pages != used_pages_.end()) {
+      pages->second.add(round_outwards({entry.file_offset, entry.stored_length}, kBlockBytes));
+    }
     files_.at(entry.get_file_key()).descriptor.live_bytes += record.live_bytes;
   }
   if (entry.is_zeros()) ++zeros_count_;
@@ -87,13 +95,32 @@ Status LayerWriter::end_window() {
   return {};
 }
 
+Status LayerWriter::punch_holes() {
+  for (const auto& [key, used_pages] : used_pages_) {
+    if (used_pages.is_empty()) continue;
+    ASSIGN_OR_RETURN(const auto file, files_.at(key).file->open());
+    ASSIGN_OR_RETURN(const FileAttributes attributes, file->get_attributes());
+    if (attributes.link_count > 1) continue;  // The journal that this one was rebuilt from still has it.
+    TIDEMARK_PROBE("journal_holes_punched");
+    ExtentSet holes({0, attributes.size_bytes});
+    holes.remove(used_pages);
+    for (const Extent hole : holes.list_extents()) RETURN_IF_ERROR(file->write_zeros(hole, /*may_deallocate=*/true));
+  }
+  return {};
+}
+
 Result<std::shared_ptr<const Layer>> LayerWriter::finish(std::vector<HistorySize> history) {
   RETURN_IF_ERROR(end_window());
   if (!run_writer_) return nullptr;
   if (data_writer_) RETURN_IF_ERROR(close_data_file());
+  for (const auto& [key, used_pages] : used_pages_) {
+    DataFileDescriptor& descriptor = files_.at(key).descriptor;
+    descriptor.size_bytes = std::min(descriptor.size_bytes, used_pages.get_total_bytes());
+    descriptor.punched_live_bytes = descriptor.live_bytes;
+  }
   Layer layer{.history = std::move(history), .extent_bytes = extent_bytes_, .zeros_count = zeros_count_};
-  for (auto& [key, file] : files_) {
-    if (file.descriptor.live_bytes != 0) layer.files.push_back(std::move(file));
+  for (const auto& [key, file] : files_) {
+    if (file.descriptor.live_bytes != 0) layer.files.push_back(file);
   }
   const Buffer metadata = layer.encode_metadata();
   layer.metadata_bytes = metadata.size();

@@ -43,6 +43,7 @@ class LayerWriter {
   void set_data_file_bytes(uint64_t bytes) { data_file_bytes_ = std::min(bytes, kMaximumDataFileBytes); }
   // Lets records refer to `file`. It becomes part of the layer if one does.
   void add_existing_file(DataFile file);
+  void add_punched_file(const DataFile& file);
   // Records may arrive in any order, but those after a call of `end_window` must have higher keys than those before.
   Status add_record(LayerRecord record);
   Status end_window();
@@ -50,6 +51,8 @@ class LayerWriter {
 
   // The layer is durable on return. The result is nullptr if it has no entry.
   Result<std::shared_ptr<const Layer>> finish(std::vector<HistorySize> history = {});
+  // Frees the unused pages of the punched files, once nothing but the finished layer refers to them.
+  Status punch_holes();
   // Removes the files that were written.
   Status discard();
 
@@ -64,6 +67,7 @@ class LayerWriter {
   std::optional<RunWriter> run_writer_;
   std::vector<IndexEntry> window_entries_;
   std::map<FileKey, DataFile> files_;
+  std::map<FileKey, ExtentSet> used_pages_;  // Of the punched files.
   std::vector<std::string> created_paths_;
   std::optional<SequentialWriter> data_writer_;
   uint64_t data_file_bytes_ = kMaximumDataFileBytes;

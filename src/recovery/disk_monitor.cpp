@@ -12,8 +12,8 @@ constexpr Duration kLowSpacePollInterval = 20ms;
 // The reserve is left for trimming, view changes and failover. Appends resume at one and a half times the reserve.
 constexpr uint64_t kMaximumReserveBytes = 512 * kMebibyte;
 constexpr uint64_t kReserveDivisor = 64;
-// Journals check that their layers fit. This is for what they write unchecked: manifests and the index of a segment.
-constexpr uint64_t kMaximumMetadataBytes = 16 * kMebibyte;
+// Journals check that their layers and indexes fit. This is for the manifests, which they write unchecked.
+constexpr uint64_t kMaximumMetadataBytes = 512 * kKibibyte;
 // The file is freed in steps, because whatever has filled the disk may take what the first one frees.
 constexpr uint64_t kReserveFileBytes = 2 * kMebibyte;
 constexpr uint64_t kReserveFileStepBytes = 256 * kKibibyte;
@@ -39,6 +39,18 @@ Status shrink_reserve_file(FileSystem& file_system, const std::string& directory
   ASSIGN_OR_RETURN(const FileAttributes attributes, file->get_attributes());
   RETURN_IF_ERROR(file->resize(attributes.size_bytes - std::min(attributes.size_bytes, kReserveFileStepBytes)));
   return file->sync();
+}
+
+uint64_t get_reserve_bytes(const DiskSpace& space) {
+  return std::min(space.total_bytes / kReserveDivisor, kMaximumReserveBytes);
+}
+
+// Trimming can free far more than it takes, so it gets up to half of the file.
+Status free_space_for_trimming(FileSystem& file_system, const std::string& directory, DiskSpace space) {
+  const uint64_t size_bytes = kReserveFileBytes - std::min(get_reserve_bytes(space), kReserveFileBytes) / 2;
+  ASSIGN_OR_RETURN(const auto file, open_reserve_file(file_system, directory));
+  ASSIGN_OR_RETURN(const FileAttributes attributes, file->get_attributes());
+  return attributes.size_bytes > size_bytes ? file->resize(size_bytes) : Status();
 }
 
 }  // namespace
@@ -73,7 +85,7 @@ Task<> DiskMonitor::measure_space() {
   for (const auto& [stream_id, needs] : resources_.copy_space_needs) {
     total = {std::max(total.working_bytes, needs.working_bytes), total.reclaimable_bytes + needs.reclaimable_bytes};
   }
-  const uint64_t reserve_bytes = std::min(space->total_bytes / kReserveDivisor, kMaximumReserveBytes);
+  const uint64_t reserve_bytes = get_reserve_bytes(*space);
   resources_.is_reserve_exhausted = space->available_bytes < std::min(reserve_bytes / 4, kMaximumMetadataBytes);
   const uint64_t required_bytes = std::max(reserve_bytes, total.working_bytes + reserve_bytes / 2) +
                                   (resources_.is_disk_full ? reserve_bytes / 2 : 0);
@@ -87,6 +99,12 @@ Task<> DiskMonitor::measure_space() {
 }
 
 Task<> DiskMonitor::update_reserve_file() {
+  if (resources_.is_reserve_exhausted) {
+    is_reserve_file_full_ = false;
+    std::ignore =
+        co_await run_job(runtime_, std::bind_front(free_space_for_trimming, std::ref(runtime_.get_file_system()),
+                                                   directory_, resources_.disk_space));
+  }
   const bool should_shrink = std::exchange(resources_.has_write_lacked_space, false);
   const bool should_fill = !is_reserve_file_full_ && !resources_.is_disk_full &&
                            resources_.disk_space.available_bytes >= 2 * kReserveFileBytes;

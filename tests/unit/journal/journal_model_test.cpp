@@ -51,6 +51,17 @@ TEST_P(JournalModelTest, RebuildsFromTheLayersOfAnOutdatedCopyAndLeavesThemIntac
   }
 }
 
+TEST_P(JournalModelTest, MatchesModelWhileSpaceIsShort) {
+  ASSERT_OK(harness.open());
+  for (int round = 0; round < 12; ++round) {
+    harness.journal->set_available_bytes(harness.random.draw_below(300 * kKibibyte));
+    ASSERT_OK(harness.run_random_operations(30));
+    ASSERT_OK(harness.finish_maintenance());
+    ASSERT_OK(harness.check_journal(*harness.journal));
+    ASSERT_OK(harness.scrub());
+  }
+}
+
 TEST_P(JournalModelTest, SurvivesRepeatedCrashesAndPowerLoss) {
   for (int round = 0; round < 40; ++round) {
     harness.file_system.halt_after(harness.random.draw_below(round % 4 == 0 ? 15 : 250));

@@ -249,6 +249,23 @@ TEST_F(JournalScaleTest, TrimsALogThatIsFarLargerThanTheAvailableSpace) {
   EXPECT_EQ(read_word(kMaximumGsn, kPageBytes), expected.value());
 }
 
+TEST_F(JournalScaleTest, FreesGarbageOfAFileWhoseLiveRecordsExceedTheAvailableSpace) {
+  constexpr uint64_t kVolumeBytes = 2 * kMebibyte;
+  journal->set_segment_bytes(64 * kMebibyte);
+  std::vector<uint8_t> expected;
+  for (int count = 0; count < 4; ++count) {
+    add_write(0, expected = draw_bytes(kVolumeBytes));
+    ASSERT_OK(append_batch());
+  }
+  journal->set_available_bytes(kVolumeBytes / 8);
+  file_system.set_capacity(file_system.get_used_bytes() + kVolumeBytes / 8);
+  ASSERT_OK(finish_maintenance({1, last_index}));
+  EXPECT_LT(file_system.get_used_bytes(), kVolumeBytes * 9 / 8);
+  std::vector<uint8_t> actual(kVolumeBytes);
+  ASSERT_OK(journal->read(kVolumeId, kMaximumGsn, 0, actual));
+  EXPECT_TRUE(actual == expected);
+}
+
 TEST_F(JournalScaleTest, DiscardOfATebibyteChangesOnlyTheExtentsThatHadData) {
   constexpr uint64_t kVolumeBytes = 1024 * kGibibyte;
   add_write(kVolumeBytes / 2, draw_bytes(kPageBytes));
