@@ -88,8 +88,13 @@ Task<Result<std::string>> describe_update_loss(AdminClient& client, Json& argume
                       co_await client.execute("group.status", {{"group", group}, {"site", "recovery"}}));
   const Result<uint64_t> size_bytes = parse_size(arguments.value("journal_size", ""));
   const Result<Duration> retention = parse_duration(arguments.value("retention", ""));
-  const bool loses_history = (size_bytes && *size_bytes < status.value("journal_bytes", uint64_t{0})) ||
-                             (retention && to_seconds(*retention) < status.value("window_seconds", 0.0));
+  const Result<uint64_t> thinned_bytes = parse_size(arguments.value("thinned_size", ""));
+  const Json thinned = status.value("thinned_history", Json::object());
+  const double window_seconds = std::max(status.value("window_seconds", 0.0), thinned.value("window_seconds", 0.0));
+  const bool loses_history =
+      (size_bytes && *size_bytes < status.value("journal_bytes", uint64_t{0})) ||
+      (retention && to_seconds(*retention) < window_seconds) ||
+      (thinned_bytes && thinned.value("point_count", 0) != 0 && *thinned_bytes <= thinned.value("bytes", uint64_t{0}));
   co_return loses_history
       ? fmt::format("Group {} has more history than the new limit allows. Its oldest points will be deleted.", group)
       : "";

@@ -78,6 +78,14 @@ Result<uint64_t> LogConverter::plan_layer(size_t segment_count, uint64_t budget_
 Result<std::shared_ptr<const Layer>> LogConverter::write_layer(const Directory& directory, FileIdAllocator& ids) {
   LayerWriter writer(directory, ids, view_.layout->applied_gsn, last_gsn_);
   for (const auto& [key, file] : kept_files_) writer.add_existing_file(file);
+  if (const Status status = write_records(writer); !status) {
+    RETURN_IF_ERROR(writer.discard());
+    return std::unexpected(status.error());
+  }
+  return writer.finish(selector_.list_history_sizes());
+}
+
+Status LogConverter::write_records(LayerWriter& writer) const {
   const auto accept_loss = [&](Extent, const Status& status) {
     return is_loss(*view_.damage_log, status) ? Status() : status;
   };
@@ -91,7 +99,7 @@ Result<std::shared_ptr<const Layer>> LogConverter::write_layer(const Directory& 
     }
     RETURN_IF_ERROR(writer.end_window());
   }
-  return writer.finish(selector_.list_history_sizes());
+  return {};
 }
 
 }  // namespace tidemark::journal

@@ -34,6 +34,7 @@ class LogConverter {
   };
 
   Result<uint64_t> measure_image_changes(VolumeId volume_id) const;
+  Status write_records(LayerWriter& writer) const;
 
   const View& view_;
   const Gsn last_gsn_;
