@@ -1,5 +1,7 @@
 #include "control/etcd_store.h"
 
+#include <map>
+
 #include "control/etcd_messages.h"
 #include "io/http_client.h"
 
@@ -12,6 +14,9 @@ constexpr Duration kHedgeDelay = 250ms;
 constexpr Duration kRetryDelay = 100ms;
 // A member that has been silent for this long is probed, because a suspended one keeps its connections open.
 constexpr Duration kProbeInterval = 500ms;
+// Each concurrent request needs a connection. Hundreds of TLS handshakes at once would occupy the event loop until the
+// other appliances took over its groups, with as many transactions.
+constexpr size_t kMaximumConcurrentWriteCount = 8;
 
 constexpr const char* kRangePath = "/v3/kv/range";
 constexpr const char* kTransactionPath = "/v3/kv/txn";
@@ -55,8 +60,16 @@ class EtcdStore final : public ControlStore {
   }
 
   Task<Result<StoreSnapshot>> read_prefix(std::string prefix) override {
-    CO_ASSIGN_OR_RETURN(const std::string reply, co_await send_read(kRangePath, encode_range_request(prefix)));
-    co_return decode_range_reply(reply);
+    SharedRead& read = shared_reads_[prefix];
+    const uint64_t required_number = read.started_count + 1;
+    const Semaphore::Reservation lock = co_await read.mutex.acquire();
+    if (read.result_number < required_number) {
+      ++read.started_count;
+      const Result<std::string> reply = co_await send_read(kRangePath, encode_range_request(prefix));
+      read.result = reply ? decode_range_reply(*reply) : std::unexpected(reply.error());
+      read.result_number = read.started_count;
+    }
+    co_return read.result;
   }
 
   Task<Result<int64_t>> commit(Transaction transaction) override {
@@ -87,6 +100,14 @@ class EtcdStore final : public ControlStore {
     std::unique_ptr<HttpConnection> connection;
     int64_t revision = 0;  // Of the last modification returned.
     std::string unparsed_text;
+  };
+
+  // The callers that waited for one read share the next, which began after their calls and so is linearizable for each.
+  struct SharedRead {
+    Semaphore mutex;
+    uint64_t started_count = 0;
+    uint64_t result_number = 0;
+    Result<StoreSnapshot> result;
   };
 
   struct HedgedRead {
@@ -150,6 +171,7 @@ class EtcdStore final : public ControlStore {
   }
 
   Task<Result<std::string>> send_write(std::string body) {
+    const Semaphore::Reservation slot = co_await write_slots_.acquire();
     CO_ASSIGN_OR_RETURN(auto member, co_await connect_to_responsive_member());
     auto& [index, connection] = member;
     Result<std::string> reply = get_reply_body(
@@ -235,6 +257,8 @@ class EtcdStore final : public ControlStore {
   size_t preferred_index_ = 0;
   MonotonicTime next_probe_time_;
   std::optional<Watch> watch_;
+  std::map<std::string, SharedRead> shared_reads_;  // By prefix.
+  Semaphore write_slots_{kMaximumConcurrentWriteCount};
 };
 
 }  // namespace

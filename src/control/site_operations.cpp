@@ -10,12 +10,12 @@ namespace {
 constexpr size_t kDefaultEventLimit = 100;
 constexpr Duration kGroupStatusTimeout = 3s;
 // The statuses of 100 groups at once would occupy the event loop, and so its sequencers, for longer than grant_timeout.
-constexpr Duration kGroupStatusSpacing = 1ms;
+// The pause begins when a batch has been started, so a busy event loop slows the listing.
+constexpr size_t kStatusBatchSize = 8;
+constexpr Duration kStatusBatchPause = 1ms;
 
 // One group without a coordinator must not hide the others.
-Task<Json> get_status_or_placeholder(ApplianceContext& context, std::string group, std::string principal,
-                                     Duration delay) {
-  if (delay > 0us) co_await sleep_for(context.runtime, delay);
+Task<Json> get_status_or_placeholder(ApplianceContext& context, std::string group, std::string principal) {
   Result<Json> status = co_await run_with_timeout(
       context.runtime, kGroupStatusTimeout, context.admin.execute({"group.status", {{"group", group}}, principal}));
   if (status) co_return std::move(*status);
@@ -28,14 +28,20 @@ Task<Json> get_status_or_placeholder(ApplianceContext& context, std::string grou
                  {"reasons", Json::array({"status is unavailable: " + status.error().message})}};
 }
 
+Task<> store_status(Task<Json> query, Json& status) { status = co_await std::move(query); }
+
 Task<Result<Json>> list_groups(ApplianceContext& context, AdminRequest request) {
-  std::vector<Task<Json>> statuses;
-  for (const auto& spec : context.mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
-    const Duration delay = kGroupStatusSpacing * static_cast<int64_t>(statuses.size());
-    statuses.push_back(get_status_or_placeholder(context, spec->name(), request.principal, delay));
+  const auto specs = context.mirror.list_values<pb::GroupSpec>(kGroupPrefix);
+  Json::array_t statuses(specs.size());
+  TaskScope queries;
+  for (size_t index = 0; index < specs.size(); ++index) {
+    if (index != 0 && index % kStatusBatchSize == 0) co_await sleep_for(context.runtime, kStatusBatchPause);
+    queries.spawn(
+        store_status(get_status_or_placeholder(context, specs[index]->name(), request.principal), statuses[index]));
   }
+  co_await queries.wait_until_empty();
   Json result;
-  result["groups"] = co_await wait_for_all(std::move(statuses));
+  result["groups"] = std::move(statuses);
   co_return result;
 }
 

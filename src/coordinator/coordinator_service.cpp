@@ -115,8 +115,9 @@ void add_rpc_handlers(ApplianceContext& context, const GroupElection& election) 
 
 CoordinatorService::CoordinatorService(ApplianceContext& context)
     : election_(context,
-                [&context](Leadership leadership) {
-                  return std::make_unique<coordinator::RecoveryCoordinator>(context, std::move(leadership));
+                [&context, site_changes = std::make_shared<coordinator::SiteChangeCache>()](Leadership leadership) {
+                  return std::make_unique<coordinator::RecoveryCoordinator>(context, std::move(leadership),
+                                                                            *site_changes);
                 }),
       sweeper_(context) {
   coordinator::add_admin_handlers(context, election_);

@@ -15,6 +15,7 @@ constexpr Duration kInterval = 5s;
 // One change is often followed by another.
 constexpr Duration kFastInterval = 1s;
 constexpr Duration kFastPeriod = 15s;
+constexpr Duration kSiteChangeLifetime = 500ms;
 constexpr Duration kLimitLifetime = 30min;
 constexpr double kMoveBytesPerSecond = 100e6;
 // The rates are stored again when one has changed by this fraction of its weight.
@@ -101,7 +102,18 @@ bool has_room_for_copy(const GroupContext& group, const PlacementChange& change)
 
 }  // namespace
 
-LoadBalancer::LoadBalancer(GroupContext& group) : group_(group) { tasks_.spawn(balance_periodically()); }
+std::optional<StreamId> SiteChangeCache::find_changed_stream(const ApplianceContext& appliance) {
+  if (appliance.runtime.get_monotonic_time() >= expiry_time_) {
+    stream_id_ = find_site_change(appliance).transform([](const PlacementChange& change) { return change.stream_id; });
+    expiry_time_ = appliance.runtime.get_monotonic_time() + kSiteChangeLifetime;
+  }
+  return stream_id_;
+}
+
+LoadBalancer::LoadBalancer(GroupContext& group, SiteChangeCache& site_changes)
+    : group_(group), site_changes_(site_changes) {
+  tasks_.spawn(balance_periodically());
+}
 
 Task<> LoadBalancer::balance_periodically() {
   MonotonicTime measurement_time = group_.runtime.get_monotonic_time();
@@ -195,6 +207,8 @@ Task<Status> LoadBalancer::relieve_backlog() {
 }
 
 Task<Status> LoadBalancer::change_placement() {
+  const std::optional<StreamId> stream_id = site_changes_.find_changed_stream(group_.appliance);
+  if (!stream_id || find_stream(*group_.store.get_spec(), *stream_id) == nullptr) co_return Status{};
   std::optional<PlacementChange> change;
   bool is_move = false;
   CO_RETURN_IF_ERROR(co_await group_.store.commit_change([&](GroupDraft& draft) -> Status {

@@ -10,11 +10,22 @@
 
 namespace tidemark::coordinator {
 
+// Shared by an appliance's coordinators, because finding the site's next change takes time in proportion to all groups.
+class SiteChangeCache {
+ public:
+  // Returns the stream of a recently found change, which may be outdated.
+  std::optional<StreamId> find_changed_stream(const ApplianceContext& appliance);
+
+ private:
+  std::optional<StreamId> stream_id_;
+  MonotonicTime expiry_time_ = MonotonicTime::min();
+};
+
 // Every coordinator derives the same change from the same etcd revision, and the one whose group it concerns makes it.
 // So one copy of the site moves at a time.
 class LoadBalancer {
  public:
-  explicit LoadBalancer(GroupContext& group);
+  LoadBalancer(GroupContext& group, SiteChangeCache& site_changes);
 
  private:
   struct StreamMeters {
@@ -31,6 +42,7 @@ class LoadBalancer {
   void record_change(const PlacementChange& change, bool is_move, std::string_view reason) const;
 
   GroupContext& group_;
+  SiteChangeCache& site_changes_;
   std::map<StreamId, StreamMeters> meters_;
   MonotonicTime fast_interval_end_time_;
   TaskScope tasks_;

@@ -26,8 +26,11 @@ constexpr Duration kStatusCommitTimeout = 500ms;
 
 }  // namespace
 
-RecoveryCoordinator::RecoveryCoordinator(ApplianceContext& appliance, Leadership leadership)
-    : group_(appliance, std::move(leadership)), start_time_(appliance.runtime.get_monotonic_time()) {
+RecoveryCoordinator::RecoveryCoordinator(ApplianceContext& appliance, Leadership leadership,
+                                         SiteChangeCache& site_changes)
+    : group_(appliance, std::move(leadership)),
+      balancer_(group_, site_changes),
+      start_time_(appliance.runtime.get_monotonic_time()) {
   tasks_.spawn(maintain_group());
 }
 

@@ -13,7 +13,7 @@ namespace tidemark::coordinator {
 // Keeps all durable state in etcd, so it can be destroyed at any suspension. Run its requests in get_request_scope.
 class RecoveryCoordinator : public GroupCoordinator {
  public:
-  RecoveryCoordinator(ApplianceContext& appliance, Leadership leadership);
+  RecoveryCoordinator(ApplianceContext& appliance, Leadership leadership, SiteChangeCache& site_changes);
 
   GroupContext& get_group() { return group_; }
   WorkflowRunner& get_workflows() { return workflows_; }
@@ -32,7 +32,7 @@ class RecoveryCoordinator : public GroupCoordinator {
 
   GroupContext group_;
   Trimmer trimmer_{group_};
-  LoadBalancer balancer_{group_};
+  LoadBalancer balancer_;
   FailoverSequencer sequencer_{group_};
   WorkflowRunner workflows_{group_};
   MonotonicTime start_time_;

@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kMinimumUpdateInterval = 5ms;
+// An update wakes every copy, so this bounds its share of the event loop while etcd changes continuously.
+constexpr Duration kUpdateIntervalPerCopy = 100us;
 constexpr size_t kIdLength = 16;
 
 std::optional<uint64_t> parse_id(std::string_view text) {
@@ -89,7 +91,7 @@ Task<> CopyManager::run() {
   while (true) {
     const int64_t revision = context_.mirror.get_revision();
     if (context_.mirror.is_loaded()) update_copies();
-    co_await sleep_for(context_.runtime, kMinimumUpdateInterval);
+    co_await sleep_for(context_.runtime, kMinimumUpdateInterval + kUpdateIntervalPerCopy * std::ssize(copies_));
     if (context_.mirror.get_revision() == revision) {
       co_await wait_for_signal(context_.runtime, context_.mirror.get_change_signal(), kRetryDelay);
     }

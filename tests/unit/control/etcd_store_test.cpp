@@ -88,6 +88,24 @@ TEST_F(EtcdStoreTest, CommitsOnlyWhenEveryConditionHolds) {
       has_error_code(run_task(store->commit({.writes = {{"b", "1"}, {"b", "2"}}})), ErrorCode::kInvalidArgument));
 }
 
+Task<bool> read_own_write(ControlStore& store, std::string key) {
+  Result<int64_t> revision = make_error(ErrorCode::kUnavailable, "not sent");
+  const Transaction transaction{.writes = {{key, "value"}}};
+  while (!revision) revision = co_await store.commit(transaction);
+  Result<StoreSnapshot> snapshot = make_error(ErrorCode::kUnavailable, "not sent");
+  while (!snapshot) snapshot = co_await store.read_prefix("keys/");
+  co_return std::ranges::count(snapshot->entries, key, &StoreEntry::key) == 1;
+}
+
+TEST_F(EtcdStoreTest, SharedReadIncludesEachCallersEarlierWrite) {
+  constexpr size_t kCallerCount = 64;
+  std::vector<Task<bool>> callers;
+  callers.reserve(kCallerCount);
+  for (size_t index = 0; index < kCallerCount; ++index)
+    callers.push_back(read_own_write(*store, fmt::format("keys/{}", index)));
+  EXPECT_THAT(run_task(wait_for_all(std::move(callers))), testing::Each(true));
+}
+
 TEST_F(EtcdStoreTest, WatchReturnsWholeTransactionsAndReportsCompaction) {
   const int64_t revision = commit_writes({{"a", "1"}});
   EXPECT_FALSE(run_task(run_with_timeout(*runtime, 1200ms, store->wait_for_changes(revision))));
