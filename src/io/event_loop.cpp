@@ -26,7 +26,13 @@ void EventLoop::run_until(const bool& is_done) {
   while (!is_done) {
     if (!is_polling() || !poll_for_handler()) context_.run_one();
     ready_queue.run_ready_tasks();
+    if (due_callback_) std::exchange(due_callback_, nullptr)();
   }
+}
+
+void EventLoop::run_between_handlers(Callback callback) {
+  pending_callback_ = std::move(callback);
+  schedule_immediate_timers();
 }
 
 void EventLoop::start_polling() {
@@ -53,7 +59,7 @@ std::unique_ptr<Timer> EventLoop::start_timer(Duration delay, Callback callback)
   if (delay <= 0us) {
     auto timer = std::make_unique<ImmediateTimer>();
     timer->callback = std::move(callback);
-    if (immediate_timers_.empty()) post([this] { run_immediate_timers(); });
+    schedule_immediate_timers();
     immediate_timers_.push_back(*timer);
     return timer;
   }
@@ -85,6 +91,10 @@ void EventLoop::run_expired_timers() {
   if (!delayed_timers_.empty()) arm_system_timer(delayed_timers_.begin()->deadline);
 }
 
+void EventLoop::schedule_immediate_timers() {
+  if (!std::exchange(are_immediate_timers_scheduled_, true)) post([this] { run_immediate_timers(); });
+}
+
 void EventLoop::run_immediate_timers() {
   ImmediateTimerList timers;
   timers.swap(immediate_timers_);
@@ -93,6 +103,10 @@ void EventLoop::run_immediate_timers() {
     timers.pop_front();
     callback();
   }
+  ReadyQueue::get_current().run_ready_tasks();
+  due_callback_ = std::exchange(pending_callback_, nullptr);
+  are_immediate_timers_scheduled_ = false;
+  if (!immediate_timers_.empty()) schedule_immediate_timers();
 }
 
 }  // namespace tidemark

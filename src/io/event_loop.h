@@ -22,6 +22,9 @@ class EventLoop {
   // Runs `callback` on the loop's thread, after the callbacks posted before it.
   void post(Callback callback);
   std::unique_ptr<Timer> start_timer(Duration delay, Callback callback);
+  // Runs `callback` after the timers with zero delay, outside every handler and while no coroutine is ready. Another
+  // thread may therefore call run_until during it. At most one callback may be pending.
+  void run_between_handlers(Callback callback);
   // See Runtime. It has no effect for a while after the thread has had to share its CPU.
   void start_polling();
   bool is_polling() const { return polling_end_time_ != Clock::time_point(); }
@@ -48,6 +51,7 @@ class EventLoop {
   bool poll_for_handler();
   void arm_system_timer(Clock::time_point deadline);
   void run_expired_timers();
+  void schedule_immediate_timers();
   void run_immediate_timers();
 
   boost::asio::io_context context_{1};
@@ -58,6 +62,9 @@ class EventLoop {
   Clock::time_point armed_deadline_ = Clock::time_point::max();
   boost::intrusive::multiset<DelayedTimer, UncountedSize> delayed_timers_;
   ImmediateTimerList immediate_timers_;
+  bool are_immediate_timers_scheduled_ = false;
+  Callback pending_callback_;  // Of run_between_handlers. It becomes due when the immediate timers have run.
+  Callback due_callback_;
   Clock::time_point polling_end_time_;  // The epoch while the loop does not poll.
   Clock::time_point next_polling_time_;
 };

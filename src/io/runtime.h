@@ -1,5 +1,5 @@
 // Everything that protocol code may use of the outside world: clocks, randomness, timers, worker threads, disk and
-// network. One thread runs all coroutines and callbacks of a Runtime, and only that thread may call it.
+// network. One thread at a time runs all coroutines and callbacks of a Runtime, and only that thread may call it.
 #pragma once
 
 #include <functional>
@@ -15,6 +15,8 @@
 namespace tidemark {
 
 using Callback = std::move_only_function<void()>;
+// `blocked_time` is zero unless the job waited for a millisecond or more. Preemption does not count.
+using InlineJobCompletion = std::move_only_function<void(Duration blocked_time)>;
 
 // Cancels its callback on destruction, which is allowed inside the callback.
 class Timer {
@@ -38,8 +40,9 @@ class Runtime {
   // Runs `job` on a worker thread, then `on_complete` on the runtime's thread. Jobs run concurrently, in any order.
   virtual void submit_job(Callback job, Callback on_complete) = 0;
 
-  // How often the runtime's thread has blocked so far. Preemption does not count.
-  virtual uint64_t count_thread_blocks() { return 0; }
+  // Like submit_job, for a job that usually takes less time than two thread switches but may block without limit. It
+  // runs on the runtime's thread after the timers with zero delay. If it blocks, another thread continues the runtime.
+  virtual void submit_inline_job(Callback job, InlineJobCompletion on_complete) = 0;
 
   // A hint that a client waits for an event that is due within kPollingPeriod. For that long, the thread may poll
   // instead of sleeping, which saves its wakeup.
@@ -61,12 +64,13 @@ Task<bool> wait_until(Runtime& runtime, Signal& signal, Duration timeout, std::f
 
 // Runs `function` on a worker thread and returns its non-void result. Cancellation does not stop the job, so
 // `function` must own what it uses: capture values and shared_ptrs, never `this` or locals by reference.
-template <typename Function, typename T = std::invoke_result_t<Function&>>
-Task<T> run_job(Runtime& runtime, Function function) {
+// `executor` is a Runtime or a DeviceJobQueue.
+template <typename Executor, typename Function, typename T = std::invoke_result_t<Function&>>
+Task<T> run_job(Executor& executor, Function function) {
   const Promise<T> promise;
   auto result = std::make_shared<std::optional<T>>();
-  runtime.submit_job([function = std::move(function), result]() mutable { result->emplace(function()); },
-                     [promise, result] { promise.set_value(std::move(**result)); });
+  executor.submit_job([function = std::move(function), result]() mutable { result->emplace(function()); },
+                      [promise, result] { promise.set_value(std::move(**result)); });
   co_return co_await promise.wait_for_value();
 }
 

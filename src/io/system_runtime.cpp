@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "base/units.h"
 #include "io/event_loop.h"
+#include "io/inline_job_runner.h"
 #include "io/system_network.h"
 #include "io/worker_pool.h"
 
@@ -16,7 +17,8 @@ namespace {
 
 constexpr unsigned kMinimumJobConcurrency = 2;
 constexpr unsigned kMaximumJobConcurrency = 16;
-constexpr size_t kWorkerThreadLimit = 96;
+// Callers limit their blocking jobs per device. This leaves threads for the others when dozens of devices hang.
+constexpr size_t kWorkerThreadLimit = 2048;
 
 std::mt19937_64 create_random_generator() {
   std::random_device device;
@@ -101,9 +103,11 @@ SystemRuntime::SystemRuntime(TlsCredentials credentials)
       network_(create_system_network(*this)),
       worker_pool_(std::make_unique<WorkerPool>(
           std::clamp(std::thread::hardware_concurrency(), kMinimumJobConcurrency, kMaximumJobConcurrency),
-          kWorkerThreadLimit)) {}
+          kWorkerThreadLimit)),
+      inline_jobs_(std::make_unique<InlineJobRunner>(*event_loop_, *worker_pool_)) {}
 
-SystemRuntime::~SystemRuntime() = default;
+// Running jobs may use inline_jobs_.
+SystemRuntime::~SystemRuntime() { worker_pool_.reset(); }
 
 MonotonicTime SystemRuntime::get_monotonic_time() {
   return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now());
@@ -126,10 +130,8 @@ void SystemRuntime::submit_job(Callback job, Callback on_complete) {
       });
 }
 
-uint64_t SystemRuntime::count_thread_blocks() {
-  rusage usage{};
-  getrusage(RUSAGE_THREAD, &usage);
-  return usage.ru_nvcsw;
+void SystemRuntime::submit_inline_job(Callback job, InlineJobCompletion on_complete) {
+  inline_jobs_->submit_job(std::move(job), std::move(on_complete));
 }
 
 void SystemRuntime::start_polling() { event_loop_->start_polling(); }

@@ -13,6 +13,7 @@
 namespace tidemark {
 
 class EventLoop;
+class InlineJobRunner;
 class SignalListener;
 class WorkerPool;
 
@@ -33,7 +34,7 @@ class SystemRuntime final : public Runtime {
   uint64_t generate_random() override { return random_generator_(); }
   std::unique_ptr<Timer> start_timer(Duration delay, Callback callback) override;
   void submit_job(Callback job, Callback on_complete) override;
-  uint64_t count_thread_blocks() override;
+  void submit_inline_job(Callback job, InlineJobCompletion on_complete) override;
   void start_polling() override;
   bool is_polling() override;
   FileSystem& get_file_system() override { return file_system_; }
@@ -67,6 +68,7 @@ class SystemRuntime final : public Runtime {
   std::unique_ptr<SignalListener> signal_listener_;
   std::unique_ptr<Network> network_;
   std::unique_ptr<WorkerPool> worker_pool_;
+  std::unique_ptr<InlineJobRunner> inline_jobs_;
 };
 
 }  // namespace tidemark

@@ -8,18 +8,19 @@ namespace tidemark {
 namespace {
 
 thread_local WorkerPool* current_pool = nullptr;
+thread_local int region_depth = 0;
 
 }  // namespace
 
 WorkerPool::BlockingRegion::BlockingRegion() {
-  if (current_pool == nullptr) return;
+  if (current_pool == nullptr || region_depth++ > 0) return;
   std::unique_lock lock(current_pool->mutex_);
   --current_pool->running_count_;
   current_pool->wake_worker_if_needed(lock);
 }
 
 WorkerPool::BlockingRegion::~BlockingRegion() {
-  if (current_pool == nullptr) return;
+  if (current_pool == nullptr || --region_depth > 0) return;
   const std::lock_guard lock(current_pool->mutex_);
   ++current_pool->running_count_;
 }

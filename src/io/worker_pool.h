@@ -18,7 +18,8 @@ namespace tidemark {
 // the next one.
 class WorkerPool {
  public:
-  // Declares that the current job waits for a device, which lets another job start. No effect on other threads.
+  // Declares that the current job waits for a device, which lets another job start. Regions may nest, and have
+  // no effect on other threads.
   class BlockingRegion {
    public:
     BlockingRegion();

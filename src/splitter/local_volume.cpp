@@ -179,12 +179,12 @@ Task<Status> LocalVolume::mark_and_write(LocalWrite write) {
   evidence_.note_overwrite();
   // A cancelled restore may have left a write running.
   while (true) {
-    if (file_.must_delay_write(write.extent)) {
+    if (file_.must_delay_write(write)) {
       co_await file_.get_write_finished_signal().wait();
     } else if (!store_.try_prepare_write(write.extent, write.is_zeros())) {
       CO_RETURN_IF_ERROR(co_await store_.store());
     } else {
-      co_return co_await run_in_scope(tasks_, file_.write_in_job(std::move(write)));
+      co_return co_await file_.write(std::move(write));
     }
   }
 }
@@ -193,6 +193,7 @@ Task<Status> LocalVolume::record_clean_stop() {
   if (!file_.is_open()) co_return Status();
   // A write or resize that outlived its caller would change the recorded attributes.
   co_await tasks_.wait_until_empty();
+  co_await file_.wait_for_current_writes();
   CO_RETURN_IF_ERROR(co_await file_.sync());
   if (!is_protected() || is_refused()) co_return Status();
   CO_RETURN_IF_ERROR(co_await evidence_.note_clean_stop());

@@ -1,21 +1,13 @@
 #include "splitter/volume_export.h"
 
 #include "base/log.h"
+#include "splitter/client_write.h"
 #include "splitter/stream_writer.h"
 
 namespace tidemark::splitter {
 namespace {
 
 constexpr size_t kMaximumListedExtentCount = 4096;
-
-// What the acknowledgement of a write waits for; `queue` is null for an unprotected volume.
-struct WriteReceipt {
-  std::shared_ptr<AcknowledgementQueue> queue;
-  uint64_t ticket = 0;
-  VolumeId volume_id = 0;
-  // Shows a job's write to reads until the write's own coroutine has resumed.
-  std::unique_ptr<AcknowledgementQueue::Entry> interim_entry;
-};
 
 Status check_servable(const HostContext& host, const LocalVolume& volume) {
   if (host.is_stopping) return make_error(ErrorCode::kUnavailable, "the splitter is stopping");
@@ -25,37 +17,6 @@ Status check_servable(const HostContext& host, const LocalVolume& volume) {
   }
   if (volume.is_refused()) return std::unexpected(volume.get_refusal());
   return {};
-}
-
-// Must run in the turn in which the local write finishes, so that records keep the order of the local disk.
-Result<WriteReceipt> record_local_write(LocalVolume& volume, LocalWrite write, Status status, MonotonicTime now) {
-  StreamVolume* member = volume.membership;
-  if (!status) {
-    TIDEMARK_PROBE("splitter_local_write_failed");
-    volume.request_failure.record_failure(write.extent, status.error(), now);
-    if (member != nullptr) member->writer.mark_dirty(*member, write.extent, pb::GAP_REASON_LOCAL_WRITE_ERROR);
-    return std::unexpected(std::move(status).error());
-  }
-  volume.request_failure.record_successful_write(write.extent);
-  if (member == nullptr) return WriteReceipt();
-  volume.get_evidence().note_write(write);
-  const uint64_t ticket = member->writer.record_write(*member, std::move(write), now);
-  return WriteReceipt{member->writer.get_acknowledgements(), ticket, member->id};
-}
-
-Task<Result<WriteReceipt>> write_in_job(Runtime& runtime, LocalVolume& volume, LocalWrite write) {
-  ++volume.active_write_count;
-  const ScopeExit finish([&volume] { --volume.active_write_count; });
-  Status status = co_await volume.get_file().write_in_job(write);
-  const Extent extent = write.extent;
-  Result<WriteReceipt> receipt =
-      record_local_write(volume, std::move(write), std::move(status), runtime.get_monotonic_time());
-  if (receipt && receipt->queue && !receipt->queue->is_decided(receipt->ticket)) {
-    receipt->interim_entry = std::make_unique<AcknowledgementQueue::Entry>(
-        AcknowledgementQueue::Entry{.ticket = receipt->ticket, .volume_id = receipt->volume_id, .extent = extent});
-    receipt->queue->add_entry(*receipt->interim_entry);
-  }
-  co_return receipt;
 }
 
 // A failure does not refuse the client. The next successful store records it.
@@ -184,20 +145,20 @@ class VolumeExport final : public BlockDevice {
 
   // Returns whether the write may start in this turn.
   bool try_admit(const LocalWrite& write) const {
-    return check_writable(write.extent) && !must_wait_for_admission() && !file_.must_delay_write(write.extent) &&
+    return check_writable(write.extent) && !must_wait_for_admission() && !file_.must_delay_write(write) &&
            volume_.get_store().try_prepare_write(write.extent, write.is_zeros());
   }
 
   // Waits for the first condition that keeps try_admit from succeeding.
-  Task<Status> wait_for_admission(Extent extent) {
-    CO_RETURN_IF_ERROR(check_writable(extent));
+  Task<Status> wait_for_admission(LocalWrite write) {
+    CO_RETURN_IF_ERROR(check_writable(write.extent));
     if (must_wait_for_admission()) {
       co_await host_.changed.wait();
-    } else if (file_.must_delay_write(extent)) {
+    } else if (file_.must_delay_write(write)) {
       TIDEMARK_PROBE("splitter_write_waits_for_overlap");
       co_await file_.get_write_finished_signal().wait();
     } else if (const Status stored = co_await volume_.get_store().store(); !stored) {
-      record_failure(extent, stored.error());
+      record_failure(write.extent, stored.error());
       co_return stored;
     }
     co_return Status();
@@ -207,42 +168,8 @@ class VolumeExport final : public BlockDevice {
     if (must_fence_) CO_RETURN_IF_ERROR(co_await clients_.get_connections().fence_earlier_connections(handle_));
     must_fence_ = false;
     has_modified_ = true;
-    while (!try_admit(write)) CO_RETURN_IF_ERROR(co_await wait_for_admission(write.extent));
-    ++volume_.active_write_count;
-    const ScopeExit finish([this] { --volume_.active_write_count; });
-    AcknowledgementQueue::Entry entry{.extent = write.extent};
-
-    Result<WriteReceipt> receipt;
-    if (const MonotonicTime now = host_.runtime.get_monotonic_time(); file_.can_write_inline(write, now)) {
-      Status status = file_.write_inline(write, now);
-      receipt = record_local_write(volume_, std::move(write), std::move(status), now);
-    } else {
-      receipt = co_await run_in_scope(volume_.get_tasks(), write_in_job(host_.runtime, volume_, std::move(write)));
-    }
-    if (!receipt) co_return std::unexpected(std::move(receipt).error());
-    AcknowledgementQueue* queue = receipt->queue.get();
-    entry.ticket = receipt->ticket;
-    entry.volume_id = receipt->volume_id;
-
-    // The mode can change during either wait, so both conditions are evaluated again in the turn of the reply.
-    const bool needs_sync = force_unit_access || volume_.get_config().is_write_through;
-    uint64_t sync_round = 0;
-    bool is_durable = false;
-    while (true) {
-      if (sync_round == 0 && (needs_sync || (queue != nullptr && !queue->is_asynchronous()))) {
-        volume_.get_evidence().note_flush();
-        sync_round = file_.request_extent_sync(entry.extent);
-      }
-      if (queue != nullptr && !queue->is_decided(entry.ticket)) {
-        queue->add_entry(entry);
-        co_await entry.decided.wait();
-      } else if (sync_round != 0 && !is_durable) {
-        CO_RETURN_IF_ERROR(co_await file_.wait_for_extent_sync(sync_round));
-        is_durable = true;
-      } else {
-        co_return queue != nullptr ? queue->get_outcome(entry.ticket) : Status();
-      }
-    }
+    while (!try_admit(write)) CO_RETURN_IF_ERROR(co_await wait_for_admission(write));
+    co_return co_await execute_client_write(host_.runtime, volume_, std::move(write), force_unit_access);
   }
 
   HostContext& host_;

@@ -1,10 +1,11 @@
 // I/O on a production volume's file or block device. Use it on the runtime's thread only.
 #pragma once
 
+#include <deque>
 #include <list>
 
 #include "base/extent_set.h"
-#include "io/runtime.h"
+#include "io/device_job_queue.h"
 #include "splitter/group_commit.h"
 #include "splitter/write_log.h"
 
@@ -19,6 +20,7 @@ struct LocalWrite {
   uint32_t data_checksum = 0;  // CRC32C of `data`, or 0 if it has not been computed.
 };
 
+using WriteCompletion = std::move_only_function<void(LocalWrite, Status)>;
 using FileReader = decltype(&File::read);  // Or File::read_uncached.
 
 // Blocking helpers for jobs. The first returns the concatenated bytes of `extents`. The second returns the ascending
@@ -61,14 +63,13 @@ class VolumeFile {
   // Durably extends a regular file to at least `size_bytes`.
   Task<Status> grow(uint64_t size_bytes);
 
-  // Small writes run on the runtime's thread, unless such writes have recently blocked it.
-  bool can_write_inline(const LocalWrite& write, MonotonicTime now) const;
-  // Sets `write.data_checksum`.
-  Status write_inline(LocalWrite& write, MonotonicTime now);
-  Task<Status> write_in_job(LocalWrite write);
+  // `on_finish` runs in the turn in which the write stops being in progress, which may be this call. Overlapping writes
+  // finish in the order of their calls.
+  void start_write(LocalWrite write, WriteCompletion on_finish);
+  Task<Status> write(LocalWrite write);
 
-  // Whether a write to `extent` would overlap another write, or a read that excludes writes.
-  bool must_delay_write(Extent extent) const;
+  // Whether `write` would overlap a write that it could overtake, or a read that excludes writes.
+  bool must_delay_write(const LocalWrite& write) const;
   std::vector<Extent> list_writes_in_progress() const;
   // Notified when must_delay_write may have become false.
   Signal& get_write_finished_signal() { return write_finished_; }
@@ -87,15 +88,30 @@ class VolumeFile {
   Task<Result<std::vector<Extent>>> list_data(Extent range, size_t maximum_count);
   Task<Result<bool>> has_data(Extent range);
 
+  // The executor for every job that touches the volume's storage.
+  DeviceJobQueue& get_jobs() { return jobs_; }
+
  private:
-  struct JobWrite {
+  struct ActiveWrite {
     uint64_t serial = 0;
     Extent extent;
   };
 
+  struct WriteRequest {
+    LocalWrite write;
+    WriteCompletion on_finish;
+    Status status;
+  };
+
+  // Small writes run in order in inline jobs, unless such jobs have recently blocked.
+  bool is_inline_write(const LocalWrite& write) const;
+  Task<> run_inline_writes();
+  void finish_inline_writes(std::vector<WriteRequest>& requests);
+  Task<> run_job_write(ActiveWrite active, WriteRequest request);
+  void log_finished_write(const WriteRequest& request);
+  void account_blocked_time(Duration blocked_time);
   bool has_write_in_progress(Extent extent) const;
-  void note_write_start(Extent extent);
-  void account_blocking_time(MonotonicTime start_time, std::optional<uint64_t> initial_block_count);
+  std::optional<Buffer> try_read_cached(Extent extent);
   Task<Status> sync_file();
   Task<Status> sync_requested_extents();
   Status note_sync_result(const Status& status);
@@ -108,19 +124,23 @@ class VolumeFile {
   std::optional<Error> sync_failure_;
   WriteLog write_log_;
   bool has_unsynced_writes_ = true;  // A previous process may have left some.
-  std::list<JobWrite> job_writes_;   // In ascending order of serial.
-  ExtentSet job_extents_;            // The union of job_writes_, which are disjoint.
-  uint64_t last_job_serial_ = 0;
+  uint64_t last_write_serial_ = 0;
+  std::list<ActiveWrite> job_writes_;      // In ascending order of serial.
+  ExtentSet job_extents_;                  // The union of job_writes_, which are disjoint.
+  std::deque<ActiveWrite> inline_writes_;  // In ascending order of serial. The last ones are in queued_writes_.
+  std::vector<WriteRequest> queued_writes_;
   std::list<Extent> exclusive_reads_;
   Signal write_finished_;
   boost::intrusive::list<WriteWatch, boost::intrusive::constant_time_size<false>> watches_;
   Duration blocked_time_{};
   MonotonicTime last_blocking_time_;
-  MonotonicTime block_counting_end_time_ = MonotonicTime::min();
-  MonotonicTime next_inline_time_ = MonotonicTime::min();
+  std::unique_ptr<Timer> job_period_timer_;  // While it exists, no write is inline.
   std::vector<Extent> requested_extents_;
+  DeviceJobQueue jobs_;
   GroupCommit sync_;
   GroupCommit extent_sync_;
+  TaskScope inline_writer_;
+  TaskScope job_writers_;
 };
 
 }  // namespace tidemark::splitter

@@ -18,11 +18,23 @@ std::unique_ptr<Timer> SimulatedRuntime::start_timer(Duration delay, Callback ca
 }
 
 void SimulatedRuntime::submit_job(Callback job, Callback on_complete) {
-  start_job_step([this, job = std::move(job), on_complete = std::move(on_complete)]() mutable {
+  start_job_step(draw_job_delay(), [this, job = std::move(job), on_complete = std::move(on_complete)]() mutable {
     const uint64_t previous_bytes = file_system_.get_written_bytes_total();
     job();
-    start_job_step(std::move(on_complete), reserve_disk_time(file_system_.get_written_bytes_total() - previous_bytes));
+    const Duration disk_delay = reserve_disk_time(file_system_.get_written_bytes_total() - previous_bytes);
+    start_job_step(disk_delay + draw_job_delay(), std::move(on_complete));
   });
+}
+
+void SimulatedRuntime::submit_inline_job(Callback job, InlineJobCompletion on_complete) {
+  const Duration delay = draw_job_delay();
+  const Duration blocked_time = delay > job_delays_.maximum_delay ? delay : 0us;
+  Callback complete = [on_complete = std::move(on_complete), blocked_time]() mutable { on_complete(blocked_time); };
+  start_job_step(blocked_time / 2,
+                 [this, job = std::move(job), complete = std::move(complete), blocked_time]() mutable {
+                   job();
+                   start_job_step(blocked_time / 2, std::move(complete));
+                 });
 }
 
 Duration SimulatedRuntime::reserve_disk_time(uint64_t written_bytes) {
@@ -48,9 +60,9 @@ Duration SimulatedRuntime::draw_job_delay() {
   return random.draw_duration(1us, is_stalled ? job_delays_.maximum_stall : job_delays_.maximum_delay);
 }
 
-void SimulatedRuntime::start_job_step(Callback step, Duration disk_delay) {
+void SimulatedRuntime::start_job_step(Duration delay, Callback step) {
   const auto timer = job_timers_.emplace(job_timers_.end());
-  *timer = start_timer(disk_delay + draw_job_delay(), [this, timer, step = std::move(step)]() mutable {
+  *timer = start_timer(delay, [this, timer, step = std::move(step)]() mutable {
     job_timers_.erase(timer);
     step();
   });

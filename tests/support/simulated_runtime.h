@@ -45,6 +45,8 @@ class SimulatedRuntime final : public Runtime {
   uint64_t generate_random() override { return scheduler_.get_random().draw_bits(); }
   std::unique_ptr<Timer> start_timer(Duration delay, Callback callback) override;
   void submit_job(Callback job, Callback on_complete) override;
+  // Usually without a delay. A stall stands for a blocked job, during which the process continues.
+  void submit_inline_job(Callback job, InlineJobCompletion on_complete) override;
   FileSystem& get_file_system() override { return file_system_; }
   Network& get_network() override { return *network_; }
 
@@ -61,7 +63,7 @@ class SimulatedRuntime final : public Runtime {
 
  private:
   Duration draw_job_delay();
-  void start_job_step(Callback step, Duration disk_delay = {});
+  void start_job_step(Duration delay, Callback step);
   Duration reserve_disk_time(uint64_t written_bytes);
   void mark_dead();
 

@@ -1,59 +1,63 @@
 #include "splitter/volume_file.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "support/simulated_runtime.h"
 
 namespace tidemark::splitter {
 namespace {
 
-// Every inline write appears to take 5 ms, because each reading of the clock advances it.
-class SlowRuntime final : public Runtime {
- public:
-  SlowRuntime(Runtime& base, bool is_blocking) : base_(base), is_blocking_(is_blocking) {}
+class VolumeFileTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(world.scheduler.run_until_complete(file.open(OpenMode::kCreateIfMissing))); }
 
-  MonotonicTime get_monotonic_time() override { return time_ += 5ms; }
-  uint64_t count_thread_blocks() override { return is_blocking_ ? ++block_count_ : 0; }
-
-  WallTime get_wall_time() override { return base_.get_wall_time(); }
-  uint64_t generate_random() override { return base_.generate_random(); }
-  std::unique_ptr<Timer> start_timer(Duration delay, Callback callback) override {
-    return base_.start_timer(delay, std::move(callback));
+  static LocalWrite make_write(uint8_t value) {
+    LocalWrite write{.extent = {0, 512}, .data = Buffer::allocate(512)};
+    std::ranges::fill(write.data.get_span(), value);
+    return write;
   }
-  void submit_job(Callback job, Callback on_complete) override {
-    base_.submit_job(std::move(job), std::move(on_complete));
-  }
-  FileSystem& get_file_system() override { return base_.get_file_system(); }
-  Network& get_network() override { return base_.get_network(); }
 
- private:
-  Runtime& base_;
-  bool is_blocking_;
-  MonotonicTime time_;
-  uint64_t block_count_ = 0;
-};
-
-// Returns how many of 100 slow writes run on the event loop before the first one needs a job.
-int count_inline_writes(bool is_blocking) {
   SimulatedWorld world;
   MemoryFileSystem disk;
-  SimulatedRuntime base(world, disk);
-  SlowRuntime runtime(base, is_blocking);
-  VolumeFile file(runtime, "/volume");
-  EXPECT_TRUE(world.scheduler.run_until_complete(file.open(OpenMode::kCreateIfMissing)));
-  LocalWrite write{.extent = {0, 512}, .data = Buffer::allocate_zeros(512)};
-  int write_count = 0;
-  for (; write_count < 100; ++write_count) {
-    const MonotonicTime now = runtime.get_monotonic_time();
-    if (!file.can_write_inline(write, now)) break;
-    EXPECT_TRUE(file.write_inline(write, now));
+  SimulatedRuntime runtime{world, disk};
+  VolumeFile file{runtime, "/volume"};
+};
+
+TEST_F(VolumeFileTest, OverlappingSmallWritesFinishInOrderWithoutWaiting) {
+  std::vector<uint8_t> finished_values;
+  for (const uint8_t value : {1, 2, 3}) {
+    ASSERT_FALSE(file.must_delay_write(make_write(value)));
+    file.start_write(make_write(value), [&](const LocalWrite& write, const Status& status) {
+      EXPECT_TRUE(status);
+      finished_values.push_back(*write.data.data());
+    });
   }
-  return write_count;
+  EXPECT_TRUE(file.must_delay_write({.extent = {0, 512}}));
+  const Result<Buffer> data = world.scheduler.run_until_complete(file.read({0, 512}));
+  ASSERT_TRUE(data);
+  EXPECT_EQ(*data->data(), 3);
+  EXPECT_THAT(finished_values, testing::ElementsAre(1, 2, 3));
 }
 
-TEST(VolumeFileTest, BlockedWritesMoveToJobs) { EXPECT_LT(count_inline_writes(/*is_blocking=*/true), 10); }
+TEST_F(VolumeFileTest, BlockedWritesMoveToJobsForAWhile) {
+  // Only the writes in jobs delay an overlapping small write.
+  const auto write_uses_job = [this] {
+    Task<Status> write = file.write(make_write(1));
+    const bool uses_job = file.must_delay_write(make_write(2));
+    EXPECT_TRUE(world.scheduler.run_until_complete(std::move(write)));
+    return uses_job;
+  };
+  for (int index = 0; index < 100; ++index) ASSERT_FALSE(write_uses_job());
 
-TEST(VolumeFileTest, PreemptedWritesStayOnTheEventLoop) { EXPECT_EQ(count_inline_writes(/*is_blocking=*/false), 100); }
+  runtime.set_job_delays({.stall_probability = 1, .maximum_stall = 10ms});
+  int inline_count = 0;
+  while (inline_count < 10 && !write_uses_job()) ++inline_count;
+  EXPECT_LT(inline_count, 10);
+
+  runtime.set_job_delays({});
+  world.scheduler.run_until_complete(sleep_for(runtime, 1s));
+  EXPECT_FALSE(write_uses_job());
+}
 
 }  // namespace
 }  // namespace tidemark::splitter
