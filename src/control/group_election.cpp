@@ -8,9 +8,14 @@ namespace tidemark {
 namespace {
 
 constexpr Duration kIdleInterval = 250ms;
-constexpr Duration kVacancyInterval = 25ms;
+constexpr Duration kElectionInterval = 25ms;
 // Each candidate waits this much longer than the one ranked before it.
 constexpr Duration kRankDelay = 200ms;
+
+// A live leader is replaced by an appliance with a lower value.
+int get_election_penalty(const pb::ApplianceRecord& record) {
+  return (record.is_draining() ? 2 : 0) + (record.slow_reason().empty() ? 0 : 1);
+}
 
 }  // namespace
 
@@ -76,10 +81,10 @@ bool GroupElection::needs_leader(const std::string& group, const pb::LeaderRecor
   if (leader.appliance() == context_.config.name) return !is_own_record(leader);
   if (is_disconnected(leader.appliance())) return true;
   if (context_.membership.is_alive(leader.appliance())) {
-    const auto is_draining = [this](const std::string& name) {
-      return context_.mirror.get_value<pb::ApplianceRecord>(kAppliancePrefix + name)->is_draining();
+    const auto get_penalty = [this](const std::string& name) {
+      return get_election_penalty(*context_.mirror.get_value<pb::ApplianceRecord>(kAppliancePrefix + name));
     };
-    return is_draining(leader.appliance()) && !is_draining(context_.config.name);
+    return get_penalty(leader.appliance()) > get_penalty(context_.config.name);
   }
   if (!context_.mirror.get_value<pb::ApplianceRecord>(kAppliancePrefix + leader.appliance()).exists()) return true;
   const auto claim = claims_.find(kLeaderPrefix + group);
@@ -90,13 +95,13 @@ bool GroupElection::needs_leader(const std::string& group, const pb::LeaderRecor
   return context_.membership.get_downtime(leader.appliance()) < claim_age || probes_.should_replace(leader.appliance());
 }
 
-// Candidates are ranked by rendezvous hashing, which spreads the groups over the appliances. Draining ones come last.
+// Candidates are ranked by penalty, and then by rendezvous hashing, which spreads the groups over the appliances.
 std::optional<size_t> GroupElection::find_candidate_rank(const std::string& group) const {
-  std::vector<std::tuple<bool, ContentHash, std::string>> candidates;
+  std::vector<std::tuple<int, ContentHash, std::string>> candidates;
   const Membership& membership = context_.membership;
   for (const pb::ApplianceRecord& record : membership.list_appliances()) {
     if (!membership.is_alive(record.name()) || is_disconnected(record.name())) continue;
-    candidates.emplace_back(record.is_draining(), compute_content_hash(to_bytes(group + "/" + record.name())),
+    candidates.emplace_back(get_election_penalty(record), compute_content_hash(to_bytes(group + "/" + record.name())),
                             record.name());
   }
   std::ranges::sort(candidates);
@@ -108,13 +113,14 @@ std::optional<size_t> GroupElection::find_candidate_rank(const std::string& grou
 
 bool GroupElection::should_claim(const std::string& group, const pb::LeaderRecord& leader) {
   if (!needs_leader(group, leader)) {
-    vacancy_times_.erase(group);
+    election_start_times_.erase(group);
     return false;
   }
   const MonotonicTime now = context_.runtime.get_monotonic_time();
-  const Duration vacancy = now - vacancy_times_.try_emplace(group, now).first->second;
+  const Duration election_duration = now - election_start_times_.try_emplace(group, now).first->second;
   const std::optional<size_t> rank = find_candidate_rank(group);
-  return leader.appliance() == context_.config.name || (rank && vacancy >= kRankDelay * static_cast<int64_t>(*rank));
+  return leader.appliance() == context_.config.name ||
+         (rank && election_duration >= kRankDelay * static_cast<int64_t>(*rank));
 }
 
 Task<> GroupElection::claim_groups() {
@@ -130,12 +136,12 @@ Task<> GroupElection::claim_groups() {
       claims.push_back(mirror.commit({{leader.get_condition(), spec.get_condition()}, {make_put(leader.key, record)}}));
     }
     co_await wait_for_all(std::move(claims));
-    std::erase_if(vacancy_times_, [&](const auto& entry) {
+    std::erase_if(election_start_times_, [&](const auto& entry) {
       return !mirror.get_value<pb::GroupSpec>(kGroupPrefix + entry.first).exists();
     });
     co_await wait_for_signal(
         context_.runtime, context_.membership.get_change_signal(),
-        vacancy_times_.empty() ? get_time_until_tick(context_.runtime, kIdleInterval) : kVacancyInterval);
+        election_start_times_.empty() ? get_time_until_tick(context_.runtime, kIdleInterval) : kElectionInterval);
   }
 }
 

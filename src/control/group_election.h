@@ -66,7 +66,7 @@ class GroupElection {
   ApplianceContext& context_;
   Factory factory_;
   std::map<std::string, Entry> coordinators_;
-  std::map<std::string, MonotonicTime> vacancy_times_;
+  std::map<std::string, MonotonicTime> election_start_times_;
   std::map<std::string, ObservedClaim> claims_;
   EtcdProbes probes_{context_};
   TaskScope tasks_;

@@ -39,7 +39,7 @@ Task<Result<ChannelClass>> read_preamble(ByteStream& stream) {
                          "the peer has protocol_version={} and this node has {}; upgrade the older one",
                          preamble.version.value(), kProtocolVersion);
   }
-  if (preamble.channel_class > std::to_underlying(ChannelClass::kWanBulk)) {
+  if (preamble.channel_class > std::to_underlying(ChannelClass::kGrant)) {
     co_return make_error(ErrorCode::kIncompatibleVersion, "unknown channel_class={}", preamble.channel_class.value());
   }
   co_return static_cast<ChannelClass>(preamble.channel_class.value());

@@ -8,15 +8,20 @@ namespace {
 
 // Longer delays would overflow the nanosecond clock.
 constexpr Duration kMaximumDelay = std::chrono::years(100);
-// A yield that lasts longer gave the CPU to a thread that needs it. A sleeping loop would preempt that thread on its
-// wakeup, so polling pauses for a multiple of the lost time.
-constexpr Duration kContendedYieldTime = 500us;
-constexpr int kPollingPauseFactor = 20;
-constexpr Duration kMaximumPollingPause = 1s;
+// Every host polls, so its credit is close to the cost of a wakeup. One thread answers the grants of many hosts.
+constexpr Duration kHostPollingPeriod = 100us;
+constexpr Duration kHostPollingCredit = 40us;
+constexpr Duration kSequencerPollingPeriod = 200us;
+constexpr Duration kSequencerPollingCredit = 150us;
 
 }  // namespace
 
-EventLoop::EventLoop() : work_guard_(context_.get_executor()), system_timer_(context_) {}
+EventLoop::EventLoop()
+    : work_guard_(context_.get_executor()),
+      system_timer_(context_),
+      polling_budgets_{{{kHostPollingPeriod, kHostPollingCredit},
+                        {kHostPollingPeriod, kHostPollingCredit},
+                        {kSequencerPollingPeriod, kSequencerPollingCredit}}} {}
 
 EventLoop::~EventLoop() = default;
 
@@ -24,7 +29,7 @@ void EventLoop::run_until(const bool& is_done) {
   ReadyQueue& ready_queue = ReadyQueue::get_current();
   ready_queue.run_ready_tasks();
   while (!is_done) {
-    if (!is_polling() || !poll_for_handler()) context_.run_one();
+    if (polling_budget_ == nullptr || !poll_for_handler()) context_.run_one();
     ready_queue.run_ready_tasks();
     if (due_callback_) std::exchange(due_callback_, nullptr)();
   }
@@ -35,22 +40,21 @@ void EventLoop::run_between_handlers(Callback callback) {
   schedule_immediate_timers();
 }
 
-void EventLoop::start_polling() {
-  if (const Clock::time_point now = Clock::now(); now >= next_polling_time_) polling_end_time_ = now + kPollingPeriod;
-}
-
 bool EventLoop::poll_for_handler() {
-  for (Clock::time_point now = Clock::now(); now < polling_end_time_;) {
-    if (context_.poll_one() != 0) return true;
-    // The thread that will send the event may be waiting for this CPU.
+  PollingBudget& budget = *polling_budget_;
+  const Clock::time_point start_time = Clock::now();
+  const Clock::time_point end_time = start_time + budget.get_allowed_period(start_time);
+  Clock::time_point now = start_time;
+  while (now < end_time && context_.poll_one() == 0) {
+    // The thread that will send the event may be waiting for this CPU. Its time is charged too, so that a loop on a
+    // contended CPU sleeps, and preempts the other thread when it wakes.
     std::this_thread::yield();
-    const Clock::time_point previous_time = std::exchange(now, Clock::now());
-    if (const Clock::duration elapsed = now - previous_time; elapsed > kContendedYieldTime) {
-      next_polling_time_ = now + std::min<Clock::duration>(kPollingPauseFactor * elapsed, kMaximumPollingPause);
-    }
+    now = Clock::now();
   }
-  polling_end_time_ = {};
-  return false;
+  const bool has_run_handler = now < end_time;
+  if (now != start_time) budget.record_polling(start_time, now, has_run_handler);
+  if (!has_run_handler) polling_budget_ = nullptr;
+  return has_run_handler;
 }
 
 void EventLoop::post(Callback callback) { boost::asio::post(context_, std::move(callback)); }

@@ -1,12 +1,14 @@
 // One thread's I/O events, timers and coroutines. Private to src/io, because it includes Asio.
 #pragma once
 
+#include <array>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/intrusive/list.hpp>
 #include <boost/intrusive/set.hpp>
 
+#include "io/polling_budget.h"
 #include "io/runtime.h"
 
 namespace tidemark {
@@ -25,9 +27,8 @@ class EventLoop {
   // Runs `callback` after the timers with zero delay, outside every handler and while no coroutine is ready. Another
   // thread may therefore call run_until during it. At most one callback may be pending.
   void run_between_handlers(Callback callback);
-  // See Runtime. It has no effect for a while after the thread has had to share its CPU.
-  void start_polling();
-  bool is_polling() const { return polling_end_time_ != Clock::time_point(); }
+  // See Runtime.
+  void expect_event(ExpectedEvent event) { polling_budget_ = &polling_budgets_.at(std::to_underlying(event)); }
 
   boost::asio::io_context& get_context() { return context_; }
 
@@ -65,8 +66,8 @@ class EventLoop {
   bool are_immediate_timers_scheduled_ = false;
   Callback pending_callback_;  // Of run_between_handlers. It becomes due when the immediate timers have run.
   Callback due_callback_;
-  Clock::time_point polling_end_time_;  // The epoch while the loop does not poll.
-  Clock::time_point next_polling_time_;
+  std::array<PollingBudget, 3> polling_budgets_;  // By ExpectedEvent.
+  PollingBudget* polling_budget_ = nullptr;       // Null while no event is expected.
 };
 
 }  // namespace tidemark

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -30,6 +31,8 @@ enum class ChannelClass : uint8_t {
   // The same between the sites, where a lost packet need not mean congestion.
   kWanControl,
   kWanBulk,
+  // Like kControl, but the accepting side has a thread for these channels alone, on which their Responder runs.
+  kGrant,
 };
 
 constexpr bool is_bulk_class(ChannelClass channel_class) {
@@ -46,8 +49,13 @@ inline constexpr size_t kMaximumMessageBytes = size_t{48} << 20;
 // Destruction closes the channel and is allowed inside a callback; no callback is called afterwards.
 class Channel {
  public:
+  using Responder = std::function<std::optional<BufferChain>(const Buffer& message)>;
+
   virtual ~Channel() = default;
 
+  // Call it before `start`. `responder` sees each message first; if it returns a reply, the channel sends that and does
+  // not deliver the message. It may run on any thread, and shortly after the channel's destruction.
+  virtual void set_responder(Responder responder) = 0;
   // Callbacks are never called inline from start or send. `on_close` is the last one.
   virtual void start(std::function<void(Buffer)> on_message, std::function<void(Error)> on_close) = 0;
   // Queues one message. Callers bound what they queue; a channel whose peer stops reading closes at a fixed limit.

@@ -24,18 +24,23 @@ class Timer {
   virtual ~Timer() = default;
 };
 
-inline constexpr Duration kPollingPeriod = 500us;
+// An event that may be only microseconds away, and whose latency a client sees.
+enum class ExpectedEvent : uint8_t { kClientRequest, kGrant, kGrantRequest };
 
 class Runtime {
  public:
   virtual ~Runtime() = default;
 
   virtual MonotonicTime get_monotonic_time() = 0;
+  // Thread-safe.
   virtual WallTime get_wall_time() = 0;
   virtual uint64_t generate_random() = 0;
 
   // A zero `delay` runs `callback` after the I/O events that are ready now.
   [[nodiscard]] virtual std::unique_ptr<Timer> start_timer(Duration delay, Callback callback) = 0;
+
+  // Thread-safe. Runs `callback` on the runtime's thread, in a later turn.
+  virtual void post_callback(Callback callback) = 0;
 
   // Runs `job` on a worker thread, then `on_complete` on the runtime's thread. Jobs run concurrently, in any order.
   virtual void submit_job(Callback job, Callback on_complete) = 0;
@@ -44,10 +49,8 @@ class Runtime {
   // runs on the runtime's thread after the timers with zero delay. If it blocks, another thread continues the runtime.
   virtual void submit_inline_job(Callback job, InlineJobCompletion on_complete) = 0;
 
-  // A hint that a client waits for an event that is due within kPollingPeriod. For that long, the thread may poll
-  // instead of sleeping, which saves its wakeup.
-  virtual void start_polling() {}
-  virtual bool is_polling() { return false; }
+  // A hint that replaces the previous one. The thread may briefly poll instead of sleeping, which saves its wakeup.
+  virtual void expect_event(ExpectedEvent /*event*/) {}
 
   // Outlives every job.
   virtual FileSystem& get_file_system() = 0;

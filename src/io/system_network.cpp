@@ -24,12 +24,21 @@ using UsageToken = std::shared_ptr<void>;
 
 UsageToken create_usage_token() { return std::make_shared<bool>(); }
 
+void configure_bulk_thread() { configure_background_thread("io"); }
+
+void configure_grant_thread() {
+  pthread_setname_np(pthread_self(), "grant");
+  configure_foreground_thread();
+}
+
+enum class ChannelEnd : uint8_t { kConnecting, kAccepting };
+
 // An event loop on its own thread. Destruction runs the callbacks that were posted before.
 class IoThread {
  public:
-  IoThread()
-      : thread_([this] {
-          configure_background_thread("io");
+  explicit IoThread(void (*configure_thread)())
+      : thread_([this, configure_thread] {
+          configure_thread();
           loop_.run_until(is_stopped_);
         }) {}
   ~IoThread() {
@@ -63,7 +72,7 @@ class SystemNetwork final : public Network {
     const Status write_status = co_await write_preamble(*stream, channel_class);
     CO_RETURN_IF_ERROR(co_await read_preamble(*stream));
     CO_RETURN_IF_ERROR(write_status);
-    co_return create_channel(std::move(stream), channel_class);
+    co_return create_channel(std::move(stream), channel_class, ChannelEnd::kConnecting);
   }
 
   Result<std::unique_ptr<Listener>> listen(const std::string& address,
@@ -99,14 +108,20 @@ class SystemNetwork final : public Network {
     const Status write_status = co_await write_preamble(*stream, channel_class.value_or(ChannelClass::kControl));
     CO_RETURN_IF_ERROR(channel_class);
     CO_RETURN_IF_ERROR(write_status);
-    co_return create_channel(std::move(stream), *channel_class);
+    co_return create_channel(std::move(stream), *channel_class, ChannelEnd::kAccepting);
   }
 
-  Result<std::unique_ptr<Channel>> create_channel(std::unique_ptr<TlsStream> stream, ChannelClass channel_class) {
+  Result<std::unique_ptr<Channel>> create_channel(std::unique_ptr<TlsStream> stream, ChannelClass channel_class,
+                                                  ChannelEnd end) {
     ASSIGN_OR_RETURN(PeerIdentity peer, stream->get_peer_identity());
     stream->get_socket().set_user_timeout(kUserTimeout);
     if (channel_class == to_wan_class(channel_class)) select_wan_congestion_control(stream->get_socket());
     EventLoop& loop = runtime_.get_event_loop();
+    if (channel_class == ChannelClass::kGrant && end == ChannelEnd::kAccepting) {
+      if (!grant_thread_) grant_thread_.emplace(configure_grant_thread);
+      return create_tls_channel(loop, grant_thread_->get_loop(), std::move(stream), std::move(peer),
+                                control_usage_token_);
+    }
     if (!is_bulk_class(channel_class)) {
       return create_tls_channel(loop, loop, std::move(stream), std::move(peer), control_usage_token_);
     }
@@ -127,7 +142,8 @@ class SystemNetwork final : public Network {
     const auto least_used = std::ranges::min_element(io_threads_, {}, &IoThread::get_channel_count);
     const bool is_unused = least_used != io_threads_.end() && least_used->get_channel_count() == 0;
     const unsigned thread_limit = std::clamp(std::thread::hardware_concurrency() / 2, 1U, kMaximumIoThreadCount);
-    return is_unused || io_threads_.size() >= thread_limit ? *least_used : io_threads_.emplace_back();
+    return is_unused || io_threads_.size() >= thread_limit ? *least_used
+                                                           : io_threads_.emplace_back(configure_bulk_thread);
   }
 
   long count_channels() const {
@@ -139,6 +155,7 @@ class SystemNetwork final : public Network {
   SystemRuntime& runtime_;
   UsageToken control_usage_token_ = create_usage_token();
   std::list<IoThread> io_threads_;
+  std::optional<IoThread> grant_thread_;
   bool has_reported_missing_bbr_ = false;
 };
 

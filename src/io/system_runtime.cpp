@@ -121,6 +121,8 @@ std::unique_ptr<Timer> SystemRuntime::start_timer(Duration delay, Callback callb
   return event_loop_->start_timer(delay, std::move(callback));
 }
 
+void SystemRuntime::post_callback(Callback callback) { event_loop_->post(std::move(callback)); }
+
 void SystemRuntime::submit_job(Callback job, Callback on_complete) {
   worker_pool_->submit_job(
       [&loop = *event_loop_, job = std::move(job), on_complete = std::move(on_complete)]() mutable {
@@ -134,9 +136,7 @@ void SystemRuntime::submit_inline_job(Callback job, InlineJobCompletion on_compl
   inline_jobs_->submit_job(std::move(job), std::move(on_complete));
 }
 
-void SystemRuntime::start_polling() { event_loop_->start_polling(); }
-
-bool SystemRuntime::is_polling() { return event_loop_->is_polling(); }
+void SystemRuntime::expect_event(ExpectedEvent event) { event_loop_->expect_event(event); }
 
 void SystemRuntime::run_until_complete(Task<> task) {
   bool is_done = false;

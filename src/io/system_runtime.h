@@ -33,10 +33,10 @@ class SystemRuntime final : public Runtime {
   // Not suitable for secrets.
   uint64_t generate_random() override { return random_generator_(); }
   std::unique_ptr<Timer> start_timer(Duration delay, Callback callback) override;
+  void post_callback(Callback callback) override;
   void submit_job(Callback job, Callback on_complete) override;
   void submit_inline_job(Callback job, InlineJobCompletion on_complete) override;
-  void start_polling() override;
-  bool is_polling() override;
+  void expect_event(ExpectedEvent event) override;
   FileSystem& get_file_system() override { return file_system_; }
   Network& get_network() override { return *network_; }
 

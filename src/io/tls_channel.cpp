@@ -27,6 +27,11 @@ class Mailbox {
     return std::exchange(queued_bytes_, queued_bytes_ + message_bytes + kMessageOverheadBytes);
   }
 
+  bool is_empty() {
+    const std::lock_guard lock(mutex_);
+    return messages_.empty();
+  }
+
   std::vector<Message> take_messages() {
     const std::lock_guard lock(mutex_);
     queued_bytes_ = 0;
@@ -45,6 +50,8 @@ class ChannelDriver : public std::enable_shared_from_this<ChannelDriver> {
   ChannelDriver(EventLoop& runtime_loop, EventLoop& stream_loop, std::unique_ptr<TlsStream> stream)
       : runtime_loop_(runtime_loop), stream_loop_(stream_loop), stream_(std::move(stream)) {}
 
+  void set_responder(Channel::Responder responder) { responder_ = std::move(responder); }
+
   void start(std::function<void(Buffer)> on_message, std::function<void(Error)> on_close) {
     on_message_ = std::move(on_message);
     on_close_ = std::move(on_close);
@@ -62,7 +69,11 @@ class ChannelDriver : public std::enable_shared_from_this<ChannelDriver> {
       return;
     }
     const size_t queued_bytes = outbox_.push_message(std::move(message), message_bytes);
-    if (queued_bytes == 0) stream_loop_.post([self = shared_from_this()] { self->outbox_filled_.notify_all(); });
+    if (has_single_loop()) {
+      outbox_filled_.notify_all();
+    } else if (queued_bytes == 0) {
+      post_outbox_notification();
+    }
     if (queued_bytes > kMaximumUnsentBytes) {
       close_as_overloaded(fmt::format("the peer is not reading; unsent_bytes={}", queued_bytes));
     }
@@ -80,6 +91,12 @@ class ChannelDriver : public std::enable_shared_from_this<ChannelDriver> {
   }
 
  private:
+  bool has_single_loop() const { return &stream_loop_ == &runtime_loop_; }
+
+  void post_outbox_notification() {
+    stream_loop_.post([self = shared_from_this()] { self->outbox_filled_.notify_all(); });
+  }
+
   void close_as_overloaded(std::string message) {
     is_overloaded_ = true;
     post_failure({ErrorCode::kLimitExceeded, std::move(message)});
@@ -107,16 +124,13 @@ class ChannelDriver : public std::enable_shared_from_this<ChannelDriver> {
   Task<> send_messages() {
     while (true) {
       std::vector<BufferChain> messages = outbox_.take_messages();
-      if (messages.empty()) {
-        co_await outbox_filled_.wait();
-      } else if (const Status status = co_await write_messages(*stream_, std::move(messages)); !status) {
-        post_failure(status.error());
-        co_return;
-      } else {
-        // Lets the loop's other channels run.
-        stream_loop_.post([self = shared_from_this()] { self->outbox_filled_.notify_all(); });
-        co_await outbox_filled_.wait();
+      if (!messages.empty()) {
+        const Status status = co_await write_messages(*stream_, std::move(messages));
+        if (!status) co_return post_failure(status.error());
+        // The loop's other channels run before the next messages.
+        if (!outbox_.is_empty()) post_outbox_notification();
       }
+      co_await outbox_filled_.wait();
     }
   }
 
@@ -127,11 +141,30 @@ class ChannelDriver : public std::enable_shared_from_this<ChannelDriver> {
         post_failure(message.error());
         co_return;
       }
+      if (std::optional<BufferChain> reply = responder_ ? responder_(*message) : std::nullopt) {
+        if (const Status status = queue_reply(std::move(*reply)); !status) co_return post_failure(status.error());
+        continue;
+      }
       const size_t message_bytes = message->size();
       const size_t queued_bytes = inbox_.push_message(std::move(*message), message_bytes);
+      if (has_single_loop()) {
+        deliver_messages();
+        continue;
+      }
       if (queued_bytes == 0) runtime_loop_.post([self = shared_from_this()] { self->deliver_messages(); });
       if (queued_bytes + message_bytes > kMaximumUndeliveredBytes) co_await wait_for_delivery();
     }
+  }
+
+  Status queue_reply(BufferChain reply) {
+    const size_t reply_bytes = get_total_size(reply);
+    const size_t queued_bytes = outbox_.push_message(std::move(reply), reply_bytes);
+    if (queued_bytes > kMaximumUnsentBytes) {
+      return make_error(ErrorCode::kLimitExceeded, "the peer is not reading; unsent_bytes={}", queued_bytes);
+    }
+    outbox_filled_.notify_all();
+    if (!has_single_loop()) stream_loop_.expect_event(ExpectedEvent::kGrantRequest);
+    return {};
   }
 
   // Callbacks run in the order of posting, so this one follows the pending delivery.
@@ -155,6 +188,7 @@ class ChannelDriver : public std::enable_shared_from_this<ChannelDriver> {
 
   // Used on stream_loop_ only.
   std::unique_ptr<TlsStream> stream_;
+  Channel::Responder responder_;
   Signal outbox_filled_;
   Signal inbox_emptied_;
   TaskScope tasks_;
@@ -169,6 +203,7 @@ class TlsChannel final : public Channel {
   void start(std::function<void(Buffer)> on_message, std::function<void(Error)> on_close) override {
     driver_->start(std::move(on_message), std::move(on_close));
   }
+  void set_responder(Responder responder) override { driver_->set_responder(std::move(responder)); }
   void send(BufferChain message) override { driver_->send(std::move(message)); }
   const PeerIdentity& get_peer() const override { return peer_; }
 

@@ -2,7 +2,6 @@
 
 #include "base/object_bytes.h"
 #include "nbd/nbd_commands.h"
-#include "nbd/serial_client_detector.h"
 
 namespace tidemark::nbd {
 namespace {
@@ -86,7 +85,6 @@ class Transmission {
         co_return make_error(ErrorCode::kInvalidArgument, "invalid NBD request magic={:#x}", request.magic.value());
       }
       if (request.command == kCommandDisconnect) co_return {};
-      poll_if_client_is_serial();
       if (const Status validity = validate_request(request, session_); !validity) {
         CO_RETURN_IF_ERROR(co_await refuse_request(request, validity.error()));
         continue;
@@ -103,12 +101,6 @@ class Transmission {
                                         : complete_modification(request, take_payload(request), std::move(*memory)));
     }
     co_return send_status_;
-  }
-
-  void poll_if_client_is_serial() {
-    const bool overlaps_previous = !requests_.is_empty() || !queued_replies_.empty();
-    if (serial_client_.note_request(context_.runtime.get_monotonic_time(), overlaps_previous))
-      context_.runtime.start_polling();
   }
 
   Buffer take_payload(const Request& request) {
@@ -185,6 +177,7 @@ class Transmission {
         if (!send_status_) stream_.shut_down();
       }
       replies_in_flight_.clear();
+      context_.runtime.expect_event(ExpectedEvent::kClientRequest);
       replies_sent_.notify_all();
     }
   }
@@ -194,7 +187,6 @@ class Transmission {
   StreamConnection& connection_;
   NegotiatedExport session_;
   ReceiveBuffer input_;
-  SerialClientDetector serial_client_;
   Semaphore private_memory_{kPrivateMemoryBytes};
   Semaphore connection_memory_{context_.limits.connection_bytes};
   std::vector<PendingReply> queued_replies_;

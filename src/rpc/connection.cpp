@@ -24,6 +24,7 @@ RpcConnection::RpcConnection(Runtime& runtime, RpcDispatcher& dispatcher, std::u
 
 void RpcConnection::start(std::function<void()> on_close) {
   on_close_ = std::move(on_close);
+  channel_->set_responder(dispatcher_.create_responder(peer_));
   channel_->start([this](const Buffer& bytes) { receive_message(bytes); },
                   [this](const Error& error) { close(error.message); });
 }

@@ -1,12 +1,26 @@
 #include "rpc/dispatcher.h"
 
 #include "rpc/connection.h"
+#include "rpc/frame.h"
 
 namespace tidemark {
 
 void RpcDispatcher::add_raw_handler(MethodId method_id, Access access, RawHandler handler) {
   const bool is_new = methods_.emplace(method_id, Method{access, std::move(handler)}).second;
   TIDEMARK_CHECK(is_new, "method_id={:x} already has a handler", method_id);
+}
+
+Channel::Responder RpcDispatcher::create_responder(const PeerIdentity& peer) const {
+  if (immediate_handlers_.empty() || (peer.role != Role::kAppliance && peer.role != Role::kSplitter)) return nullptr;
+  return [handlers = immediate_handlers_, peer](const Buffer& message) -> std::optional<BufferChain> {
+    const Result<Frame> frame = parse_frame(message);
+    if (!frame || frame->header.kind != FrameKind::kRequest) return std::nullopt;
+    const auto handler = handlers.find(frame->header.method_id);
+    if (handler == handlers.end()) return std::nullopt;
+    std::optional<Buffer> reply = handler->second(frame->message.body.get_span(), peer);
+    if (!reply) return std::nullopt;
+    return encode_frame({.call_id = frame->header.call_id, .kind = FrameKind::kReply}, {std::move(*reply), {}});
+  };
 }
 
 void RpcDispatcher::dispatch(MethodId method_id, uint64_t call_id, Buffer body, CallContext context) {

@@ -42,6 +42,20 @@ class RpcDispatcher {
                     });
   }
 
+  // `handler` may answer a node's request on the thread that receives it; see Channel::set_responder. If it returns
+  // nullopt, the method's ordinary handler runs. It applies to the connections that start later.
+  template <typename Request>
+  void add_immediate_handler(
+      std::function<std::optional<typename Request::Reply>(const Request& request, const PeerIdentity& peer)> handler) {
+    immediate_handlers_[get_method_id<Request>()] = [handler](ByteSpan body, const PeerIdentity& peer) {
+      const Result<Request> request = parse_message<Request>(body);
+      const auto reply = request ? handler(*request, peer) : std::nullopt;
+      return reply ? std::optional(serialize_message(*reply)) : std::nullopt;
+    };
+  }
+  // Returns nullptr if no immediate handler is open to `peer`.
+  Channel::Responder create_responder(const PeerIdentity& peer) const;
+
   // Starts the handler and sends its reply on `context.connection`.
   void dispatch(MethodId method_id, uint64_t call_id, Buffer body, CallContext context);
 
@@ -65,6 +79,7 @@ class RpcDispatcher {
   Task<Result<Buffer>> run_handler(MethodId method_id, Buffer body, CallContext& context);
 
   std::map<MethodId, Method> methods_;
+  std::map<MethodId, std::function<std::optional<Buffer>(ByteSpan body, const PeerIdentity& peer)>> immediate_handlers_;
   TaskScope tasks_;
 };
 

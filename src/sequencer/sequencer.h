@@ -1,6 +1,8 @@
 // The counter that grants the GSNs of one term.
 #pragma once
 
+#include <mutex>
+
 #include "io/runtime.h"
 #include "protocol/gsn.h"
 #include "protocol/host.pb.h"
@@ -15,6 +17,7 @@ class Sequencer {
   ~Sequencer();
 
   uint64_t get_term() const { return term_; }
+  // Thread-safe.
   Result<pb::RequestGrant::Reply> grant(uint32_t count, bool is_activity);
   // See pb::WaitForActivity.
   Task<> wait_for_activity(Gsn after, Duration hold);
@@ -23,9 +26,12 @@ class Sequencer {
   Runtime& runtime_;
   uint64_t term_;
   uint64_t term_id_;
+  std::shared_ptr<Signal> activity_ = std::make_shared<Signal>();  // Posted callbacks can outlive this object.
+
+  std::mutex mutex_;  // Guards the members below.
   uint64_t last_index_ = 0;
   Gsn last_activity_;
-  Signal activity_;
+  bool has_waiters_ = false;
 };
 
 }  // namespace tidemark

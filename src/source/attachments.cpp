@@ -120,8 +120,7 @@ Task<ReplyResult<pb::SyncHost>> sync_host(SourceGroupState& state, std::shared_p
   Runtime& runtime = state.context.runtime;
   Duration hold = std::min(Duration(request.hold_us()), request.report().lag_us() > 0 ? kLaggingHold : kIdleHold);
   const MonotonicTime now = runtime.get_monotonic_time();
-  MonotonicTime build_time =
-      request.has_previous_reply_time_us() ? MonotonicTime(Duration(request.previous_reply_time_us())) : now;
+  MonotonicTime build_time{Duration(request.previous_reply_time_us())};
   if (build_time < state.start_time || build_time > now) {
     // The report follows no reply of this coordinator, so its age is unknown. The next one will.
     request.mutable_report()->set_is_lag_unknown(true);

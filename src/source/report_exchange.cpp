@@ -1,6 +1,7 @@
 #include "source/report_exchange.h"
 
 #include "control/group_status.h"
+#include "source/latency_monitor.h"
 #include "source/source_keys.h"
 #include "source/write_stop.h"
 
@@ -50,6 +51,9 @@ Task<Result<Json>> ReportExchange::get_status() {
                           .recovery = state_.recovery_report || !stored.exists() ? state_.recovery_report : *stored,
                           .remote_silence = runtime.get_monotonic_time() - state_.recovery_report_time,
                           .remote_report_age = runtime.get_monotonic_time() - earliest_report_time_});
+  for (const std::string& warning : list_slow_appliance_warnings(state_.context.membership)) {
+    status["warnings"].push_back(warning);
+  }
   if (state_.recovery_report && state_.recovery_report->resync_bytes_total() > stored->resync_bytes_total()) {
     // No later coordinator may show a lower total, but status stays available without etcd.
     std::ignore = co_await run_with_timeout(runtime, kStatusCommitTimeout, store_report());

@@ -13,13 +13,39 @@ constexpr Duration kHostGrantTimeout = 1s;
 
 }  // namespace
 
-SourceCoordinator::SourceCoordinator(ApplianceContext& context, Leadership leadership)
-    : state_(context, std::move(leadership)) {
+SourceCoordinator::SourceCoordinator(ApplianceContext& context, Leadership leadership, GrantTable& grant_table)
+    : grant_table_(grant_table), state_(context, std::move(leadership)) {
+  tasks_.spawn(maintain_grant_table());
   tasks_.spawn(maintain_term());
   tasks_.spawn(maintain_proxies());
   tasks_.spawn(complete_mode_changes(state_));
   tasks_.spawn(restore_sync_mode(state_));
   tasks_.spawn(maintain_write_stop(state_));
+}
+
+SourceCoordinator::~SourceCoordinator() { grant_table_.remove_group(state_.leadership.group); }
+
+bool SourceCoordinator::has_host(const std::string& host) const {
+  return state_.sessions.contains(host) || state_.get_attachment(host).exists();
+}
+
+ReplyResult<pb::RequestGrant> SourceCoordinator::grant_to_host(const pb::RequestGrant& request,
+                                                               const std::string& host) {
+  if (Sequencer* sequencer = state_.find_sequencer()) grant_table_.add_host(state_.leadership.group, host, *sequencer);
+  return grant_locally(request);
+}
+
+void SourceCoordinator::replace_sequencer(std::unique_ptr<Sequencer> sequencer) {
+  grant_table_.remove_group(state_.leadership.group);
+  state_.sequencer = std::move(sequencer);
+}
+
+Task<> SourceCoordinator::maintain_grant_table() {
+  while (true) {
+    co_await state_.context.mirror.get_change_signal().wait();
+    if (state_.find_sequencer() == nullptr) grant_table_.remove_group(state_.leadership.group);
+    grant_table_.remove_hosts(state_.leadership.group, [this](const std::string& host) { return !has_host(host); });
+  }
 }
 
 ReplyResult<pb::RequestGrant> SourceCoordinator::grant_locally(const pb::RequestGrant& request) {
@@ -28,7 +54,6 @@ ReplyResult<pb::RequestGrant> SourceCoordinator::grant_locally(const pb::Request
     return make_error(ErrorCode::kUnavailable, "appliance={} is not sequencing group={}", state_.context.config.name,
                       request.group());
   }
-  if (request.is_polling()) state_.context.runtime.start_polling();
   return sequencer->grant(request.count(), request.is_activity());
 }
 
@@ -68,7 +93,7 @@ Task<Status> SourceCoordinator::commit_new_term() {
   state_.advance_term(ordering);
   CO_RETURN_IF_ERROR(co_await state_.commit(
       {{stored.get_condition(), state_.get_spec().get_condition()}, {make_put(stored.key, ordering)}}));
-  state_.sequencer = std::make_unique<Sequencer>(state_.context.runtime, ordering.term(), ordering.term_id());
+  replace_sequencer(std::make_unique<Sequencer>(state_.context.runtime, ordering.term(), ordering.term_id()));
   state_.context.events.record_event(
       state_.leadership.group, "sequencer_started",
       fmt::format("appliance {} sequences term {}", state_.context.config.name, ordering.term()));
@@ -78,7 +103,7 @@ Task<Status> SourceCoordinator::commit_new_term() {
 Task<> SourceCoordinator::maintain_term() {
   Runtime& runtime = state_.context.runtime;
   while (true) {
-    if (!state_.is_source_serving()) state_.sequencer.reset();
+    if (!state_.is_source_serving()) replace_sequencer(nullptr);
     if (!needs_new_term()) {
       co_await wait_for_signal(runtime, state_.context.mirror.get_change_signal(), kTermCheckInterval);
     } else if (!co_await commit_new_term()) {

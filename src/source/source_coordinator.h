@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "sequencer/grant_table.h"
 #include "source/coverage_proxy.h"
 #include "source/report_exchange.h"
 
@@ -11,25 +12,31 @@ namespace tidemark {
 
 class SourceCoordinator : public GroupCoordinator {
  public:
-  SourceCoordinator(ApplianceContext& context, Leadership leadership);
+  SourceCoordinator(ApplianceContext& context, Leadership leadership, GrantTable& grant_table);
+  ~SourceCoordinator() override;
 
   SourceGroupState& get_state() { return state_; }
   // Tasks that use the coordinator across a suspension run in this scope.
   TaskScope& get_scope() { return tasks_; }
 
-  // Never suspends.
-  ReplyResult<pb::RequestGrant> grant_locally(const pb::RequestGrant& request);
+  bool has_host(const std::string& host) const;
+  // The grant table answers the host's later requests.
+  ReplyResult<pb::RequestGrant> grant_to_host(const pb::RequestGrant& request, const std::string& host);
   // Also reaches a self-sequenced host.
   Task<ReplyResult<pb::RequestGrant>> request_grant(pb::RequestGrant request);
   Task<Result<Json>> get_status() { return reports_.get_status(); }
   Task<Result<Json>> set_mode(AdminRequest request);
 
  private:
+  ReplyResult<pb::RequestGrant> grant_locally(const pb::RequestGrant& request);
+  void replace_sequencer(std::unique_ptr<Sequencer> sequencer);
+  Task<> maintain_grant_table();
   Task<> maintain_term();
   bool needs_new_term() const;
   Task<Status> commit_new_term();
   Task<> maintain_proxies();
 
+  GrantTable& grant_table_;
   SourceGroupState state_;
   ReportExchange reports_{state_};
   std::map<std::string, CoverageProxy> proxies_;

@@ -9,11 +9,12 @@
 namespace tidemark {
 
 SourceService::SourceService(ApplianceContext& context)
-    : context_(context), relay_(context), election_(context, [&context](Leadership leadership) {
-        return std::make_unique<SourceCoordinator>(context, std::move(leadership));
+    : context_(context), relay_(context), election_(context, [this](Leadership leadership) {
+        return std::make_unique<SourceCoordinator>(context_, std::move(leadership), *grant_table_);
       }) {
   add_host_registry(context);
   add_rpc_handlers();
+  add_grant_handlers();
   add_admin_handlers();
   tasks_.spawn(follow_recovery_groups(context));
 }
@@ -53,6 +54,15 @@ void SourceService::add_rpc_handlers() {
           return confirm_write_stop(coordinator.get_state(), request);
         });
       });
+}
+
+void SourceService::add_grant_handlers() {
+  RpcDispatcher& dispatcher = context_.dispatcher;
+  dispatcher.add_immediate_handler<pb::RequestGrant>(std::bind_front(&GrantTable::try_grant, grant_table_));
+  dispatcher.add_immediate_handler<pb::ProbeLatency>(
+      [](const auto&, const auto&) { return pb::ProbeLatency::Reply(); });
+  dispatcher.add_handler<pb::ReportSlowGrants>(Access::kNodes,
+                                               std::bind_front(&SourceService::serve_slow_grant_report, this));
   dispatcher.add_handler<pb::RequestGrant>(Access::kNodes, std::bind_front(&SourceService::serve_grant, this));
   dispatcher.add_handler<pb::WaitForActivity>(Access::kNodes,
                                               std::bind_front(&SourceService::serve_activity_wait, this));
@@ -80,9 +90,7 @@ void SourceService::add_admin_handlers() {
 Result<SourceCoordinator*> SourceService::find_sequencing_coordinator(const std::string& group,
                                                                       const PeerIdentity& peer) {
   ASSIGN_OR_RETURN(auto* coordinator, election_.find_coordinator<SourceCoordinator>(group));
-  const SourceGroupState& state = coordinator->get_state();
-  if (peer.role == Role::kSplitter && !state.sessions.contains(peer.name) &&
-      !state.get_attachment(peer.name).exists()) {
+  if (peer.role == Role::kSplitter && !coordinator->has_host(peer.name)) {
     return make_error(ErrorCode::kPermissionDenied, "host={} is not attached to group={}", peer.name, group);
   }
   return coordinator;
@@ -90,8 +98,15 @@ Result<SourceCoordinator*> SourceService::find_sequencing_coordinator(const std:
 
 Task<ReplyResult<pb::RequestGrant>> SourceService::serve_grant(pb::RequestGrant request, CallContext& call) {
   CO_ASSIGN_OR_RETURN(auto* coordinator, find_sequencing_coordinator(request.group(), call.peer));
-  if (call.peer.role == Role::kSplitter) co_return coordinator->grant_locally(request);
+  if (call.peer.role == Role::kSplitter) co_return coordinator->grant_to_host(request, call.peer.name);
   co_return co_await run_in_scope(coordinator->get_scope(), coordinator->request_grant(std::move(request)));
+}
+
+Task<ReplyResult<pb::ReportSlowGrants>> SourceService::serve_slow_grant_report(pb::ReportSlowGrants request,
+                                                                               CallContext& call) {
+  CO_ASSIGN_OR_RETURN(auto* coordinator, find_sequencing_coordinator(request.group(), call.peer));
+  latency_monitor_.handle_slow_grants(coordinator->get_state(), call.peer.name);
+  co_return pb::ReportSlowGrants::Reply();
 }
 
 Task<ReplyResult<pb::WaitForActivity>> SourceService::serve_activity_wait(pb::WaitForActivity request,

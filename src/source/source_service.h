@@ -3,6 +3,7 @@
 
 #include "control/group_election.h"
 #include "relay/relay.h"
+#include "source/latency_monitor.h"
 #include "source/source_coordinator.h"
 
 namespace tidemark {
@@ -17,14 +18,18 @@ class SourceService {
   std::invoke_result_t<Start, SourceCoordinator&> run_on_coordinator(std::string group, Start start);
 
   void add_rpc_handlers();
+  void add_grant_handlers();
   void add_admin_handlers();
   // Also checks that a splitter belongs to the group.
   Result<SourceCoordinator*> find_sequencing_coordinator(const std::string& group, const PeerIdentity& peer);
   Task<ReplyResult<pb::RequestGrant>> serve_grant(pb::RequestGrant request, CallContext& call);
   Task<ReplyResult<pb::WaitForActivity>> serve_activity_wait(pb::WaitForActivity request, CallContext& call);
+  Task<ReplyResult<pb::ReportSlowGrants>> serve_slow_grant_report(pb::ReportSlowGrants request, CallContext& call);
 
   ApplianceContext& context_;
   Relay relay_;
+  std::shared_ptr<GrantTable> grant_table_ = std::make_shared<GrantTable>();  // Shared with the channels' responders.
+  LatencyMonitor latency_monitor_{context_};
   GroupElection election_;
   TaskScope tasks_;
 };

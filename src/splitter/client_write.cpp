@@ -27,13 +27,14 @@ struct ClientWrite {
   void add_record(StreamVolume& member, LocalWrite write, MonotonicTime now) {
     volume.get_evidence().note_write(write);
     entry.volume_id = member.id;
-    entry.ticket = member.writer.record_write(member, std::move(write), now);
+    entry.ticket = member.writer.record_write(member, std::move(write), announcement, now);
     queue = member.writer.get_acknowledgements();
     // Reads must find the entry from this turn on.
     if (!queue->is_decided(entry.ticket)) queue->add_entry(entry);
   }
 
   LocalVolume& volume;
+  std::optional<WriteAnnouncement> announcement;
   std::optional<Status> local_status;
   Signal finished;
   std::shared_ptr<AcknowledgementQueue> queue;  // Null for an unprotected volume.
@@ -47,6 +48,7 @@ Task<Status> execute_client_write(Runtime& runtime, LocalVolume& volume, LocalWr
   const auto state = std::make_shared<ClientWrite>(volume);
   AcknowledgementQueue::Entry& entry = state->entry;
   entry.extent = write.extent;
+  if (volume.membership != nullptr) state->announcement = volume.membership->writer.announce_write(*volume.membership);
   volume.active_write_count += 2;  // One for each owner of `state`.
   const ScopeExit finish([&volume] { --volume.active_write_count; });
   file.start_write(std::move(write), [state, &runtime](LocalWrite finished_write, Status status) {

@@ -5,11 +5,8 @@
 namespace tidemark::splitter {
 namespace {
 
-constexpr uint32_t kMaximumRequestsInFlight = 4;
-// Every request wakes two threads. With a shorter round trip than this, records wait for the previous reply instead.
-constexpr Duration kOverlappingRequestInterval = 1ms;
-// The interval grows by this multiple of the time that requests queue, since overlapping ones would lengthen the queue.
-constexpr int kQueueDelayFactor = 4;
+constexpr uint32_t kMaximumRequestsPerConnection = 64;
+constexpr uint32_t kMaximumRequestsAfterTimeout = 4;
 constexpr uint64_t kMaximumGrantCount = 65536;
 constexpr Duration kRequestTimeout = 500ms;
 constexpr Duration kRetryDelay = 20ms;
@@ -17,7 +14,15 @@ constexpr Duration kBusyWatermarkInterval = 50ms;
 constexpr Duration kIdleWatermarkInterval = 500ms;
 // Lets the replies that arrived while this process was not running be read before a timeout is declared.
 constexpr Duration kTimeoutGrace = 2ms;
-constexpr int kLastTimeoutPartDivisor = 4;
+// A slower grant makes the sequencer's appliance compare itself with its peers.
+constexpr Duration kSlowGrantTime = 5ms;
+constexpr Duration kSlowGrantReportInterval = 250ms;
+
+uint32_t get_gsn_count(uint64_t record_count) { return static_cast<uint32_t>(std::max<uint64_t>(record_count, 1)); }
+
+Task<> establish_connection(RpcClient& client) {
+  std::ignore = co_await client.call(pb::ProbeLatency(), kRequestTimeout);
+}
 
 }  // namespace
 
@@ -25,7 +30,7 @@ void GrantPipeline::set_coordinator(const std::string& address) {
   if (address == coordinator_address_) return;
   coordinator_address_ = address;
   coordinator_ = address.empty() ? nullptr : &host_.clients.get_client(address, ChannelClass::kControl);
-  if (!sequencer_) restart_requests();
+  restart_requests();
 }
 
 void GrantPipeline::start(const pb::Assignment& assignment) {
@@ -75,11 +80,23 @@ void GrantPipeline::change_term(uint64_t term, uint64_t term_id) {
 
 void GrantPipeline::restart_requests() {
   requests_.cancel_all();
-  requested_count_ = 0;
-  request_count_ = 0;
-  minimum_round_trip_ = Duration::max();
-  queue_delay_ = {};
-  if (is_started_) requests_.spawn(request_watermarks());
+  connections_ = {};
+  pending_grant_.reset();
+  announced_count_ = 0;
+  if (!is_started_) return;
+  for (uint32_t index = 0; coordinator_ != nullptr && index < kConnectionCount; ++index) {
+    connections_[index].client = &host_.clients.get_client(coordinator_address_, ChannelClass::kGrant, index);
+    if (!sequencer_) requests_.spawn(establish_connection(*connections_[index].client));
+  }
+  requests_.spawn(request_watermarks());
+}
+
+uint64_t GrantPipeline::announce_record() {
+  if (!sequencer_) {
+    ++announced_count_;
+    schedule_request();
+  }
+  return get_next_request_number();
 }
 
 void GrantPipeline::schedule_request() {
@@ -91,67 +108,80 @@ void GrantPipeline::schedule_request() {
   if (request_timer_) return;
   request_timer_ = host_.runtime.start_timer(0us, [this] {
     request_timer_.reset();
+    if (count_unnumbered_records() > 0) apply_pending_grant();
     send_request(false);
   });
 }
 
-void GrantPipeline::send_request(bool is_for_watermark) {
-  if (!is_started_ || (!sequencer_ && (coordinator_ == nullptr || request_count_ >= kMaximumRequestsInFlight))) return;
-  uint64_t unnumbered_count = 0;
-  bool is_opening = false;
-  for (const GrantConsumer* consumer : consumers_) {
-    unnumbered_count += consumer->get_unnumbered_count();
-    is_opening = is_opening || consumer->needs_opening_request();
-  }
-  const uint64_t missing_count = unnumbered_count - std::min(unnumbered_count, requested_count_);
-  const bool is_activity = missing_count > 0 || is_opening;
-  if (!is_activity && !is_for_watermark) return;
-  if (!sequencer_) {
-    const MonotonicTime now = host_.runtime.get_monotonic_time();
-    const Duration interval = kOverlappingRequestInterval + kQueueDelayFactor * queue_delay_;
-    if (request_count_ > 0 && now < last_request_time_ + interval) return;
-    last_request_time_ = now;
-  }
-
-  const auto count = static_cast<uint32_t>(std::clamp<uint64_t>(missing_count, 1, kMaximumGrantCount));
-  const uint64_t request_number = ++last_request_number_;
-  for (GrantConsumer* consumer : consumers_) consumer->note_request(request_number);
-  if (sequencer_) {
-    const auto reply = sequencer_->grant(count, is_activity);
-    TIDEMARK_CHECK(reply.has_value(), "the host's own sequencer refused count={}", count);
-    apply_grant(*reply, request_number, count);
-    if (missing_count > count) send_request(false);
-    return;
-  }
-  pb::RequestGrant request;
-  request.set_group(group_);
-  request.set_count(count);
-  request.set_is_activity(is_activity);
-  request.set_is_polling(host_.runtime.is_polling());
-  requests_.spawn(run_request(std::move(request), request_number, std::min<uint64_t>(missing_count, count)));
+uint64_t GrantPipeline::count_unnumbered_records() const {
+  uint64_t record_count = 0;
+  for (const GrantConsumer* consumer : consumers_) record_count += consumer->get_unnumbered_count();
+  return record_count;
 }
 
-Task<> GrantPipeline::run_request(pb::RequestGrant request, uint64_t request_number, uint64_t record_count) {
-  requested_count_ += record_count;
-  ++request_count_;
-  const MonotonicTime start_time = last_request_time_;
-  const auto reply = co_await coordinator_->call(request, kRequestTimeout);
+void GrantPipeline::send_request(bool is_for_watermark) {
+  Connection& connection = connections_[connection_index_];
+  const uint32_t request_limit = is_timed_out_ ? kMaximumRequestsAfterTimeout : kMaximumRequestsPerConnection;
+  if (!is_started_ || (!sequencer_ && (connection.client == nullptr || connection.request_count >= request_limit)))
+    return;
+  const uint64_t unnumbered_count = count_unnumbered_records();
+  const uint64_t missing_count = std::max(std::exchange(announced_count_, 0),
+                                          unnumbered_count - std::min(unnumbered_count, connection.record_count));
+  const bool is_opening = std::ranges::any_of(consumers_, &GrantConsumer::needs_opening_request);
+  if (missing_count == 0 && !is_opening && !is_for_watermark) return;
+
+  const Request request{++last_request_number_, std::min(missing_count, kMaximumGrantCount), is_opening};
+  for (GrantConsumer* consumer : consumers_) consumer->note_request(request.number);
+  if (!sequencer_) return requests_.spawn(run_request(connection, request));
+  const uint32_t count = get_gsn_count(request.record_count);
+  const auto reply = sequencer_->grant(count, missing_count > 0 || is_opening);
+  TIDEMARK_CHECK(reply.has_value(), "the host's own sequencer refused count={}", count);
+  apply_grant({request.number, from_proto(reply->first()), count, reply->term_id()});
+  if (missing_count > count) send_request(false);
+}
+
+Task<> GrantPipeline::run_request(Connection& connection, Request request) {
+  pb::RequestGrant message;
+  message.set_group(group_);
+  message.set_count(get_gsn_count(request.record_count));
+  message.set_is_activity(request.record_count > 0 || request.is_opening);
+  connection.record_count += request.record_count;
+  ++connection.request_count;
+  host_.runtime.expect_event(ExpectedEvent::kGrant);
+  const MonotonicTime start_time = host_.runtime.get_monotonic_time();
+  const auto reply = co_await connection.client->call(message, kRequestTimeout);
   if (reply) {
-    const Duration round_trip = host_.runtime.get_monotonic_time() - start_time;
-    minimum_round_trip_ = std::min(minimum_round_trip_, round_trip);
-    queue_delay_ = round_trip - minimum_round_trip_;
-    apply_grant(*reply, request_number, request.count());
+    const bool is_slow = host_.runtime.get_monotonic_time() - start_time > kSlowGrantTime;
+    if (is_slow && slow_grant_report_.is_empty()) slow_grant_report_.spawn(report_slow_grants());
+    apply_pending_grant();
+    pending_grant_ = {request.number, from_proto(reply->first()), message.count(), reply->term_id()};
+    const bool is_early = request.record_count > 0 && !request.is_opening && count_unnumbered_records() == 0;
+    if (is_early) {
+      TIDEMARK_PROBE("splitter_grant_precedes_local_write");
+    } else {
+      apply_pending_grant();
+    }
   }
-  requested_count_ -= record_count;
+  connection.record_count -= request.record_count;
   const bool is_current_sequencer =
       reply && reply->first().gsn().term() == highest_gsn_.term && reply->term_id() == term_id_;
   if (!is_current_sequencer) co_await sleep_for(host_.runtime, kRetryDelay);
-  --request_count_;
+  --connection.request_count;
   send_request(false);
 }
 
-void GrantPipeline::apply_grant(const pb::RequestGrant::Reply& reply, uint64_t request_number, uint32_t count) {
-  const Grant grant{request_number, from_proto(reply.first()), count, reply.term_id()};
+Task<> GrantPipeline::report_slow_grants() {
+  pb::ReportSlowGrants request;
+  request.set_group(group_);
+  std::ignore = co_await coordinator_->call(request, kRequestTimeout);
+  co_await sleep_for(host_.runtime, kSlowGrantReportInterval);
+}
+
+void GrantPipeline::apply_pending_grant() {
+  if (const std::optional<Grant> grant = std::exchange(pending_grant_, std::nullopt)) apply_grant(*grant);
+}
+
+void GrantPipeline::apply_grant(const Grant& grant) {
   const uint64_t term = grant.first.gsn.term;
   if (get_generation(term) != get_generation(highest_gsn_.term)) return;
   if (term > highest_gsn_.term) {
@@ -203,17 +233,19 @@ MonotonicTime GrantPipeline::get_oldest_waiting_time() const {
   return oldest_time;
 }
 
-// The last part of the timeout starts only when this process runs, so that a request that it sent late is answered.
+// Each connection gets an equal part of the timeout. A part starts only when this process runs, so that a request that
+// it sent late is answered.
 Task<> GrantPipeline::watch_for_timeout() {
-  const Duration last_part = host_.config.grant_timeout / kLastTimeoutPartDivisor;
+  const Duration part = host_.config.grant_timeout / kConnectionCount;
   for (MonotonicTime oldest_time; (oldest_time = get_oldest_waiting_time()) != MonotonicTime::max();) {
-    const Duration remaining = oldest_time + host_.config.grant_timeout - host_.runtime.get_monotonic_time();
-    if (remaining > last_part) {
-      co_await sleep_for(host_.runtime, remaining - last_part);
-      continue;
+    co_await sleep_for(host_.runtime, oldest_time + part - host_.runtime.get_monotonic_time());
+    for (uint32_t attempt = 1; attempt < kConnectionCount && get_oldest_waiting_time() == oldest_time; ++attempt) {
+      TIDEMARK_PROBE("splitter_grant_request_repeated");
+      connection_index_ = (connection_index_ + 1) % kConnectionCount;
+      send_request(false);
+      co_await sleep_for(host_.runtime, part);
     }
-    co_await sleep_for(host_.runtime, last_part);
-    co_await sleep_for(host_.runtime, kTimeoutGrace);
+    if (get_oldest_waiting_time() == oldest_time) co_await sleep_for(host_.runtime, kTimeoutGrace);
     if (get_oldest_waiting_time() != oldest_time) continue;
     TIDEMARK_PROBE("splitter_grant_timeout");
     spdlog::warn("grant_timeout group={} coordinator={}", group_, coordinator_address_);

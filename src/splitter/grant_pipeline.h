@@ -1,6 +1,7 @@
 // Obtains the GSNs for one group's records and watermarks on a host.
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "sequencer/sequencer.h"
@@ -37,7 +38,7 @@ class GrantConsumer {
   virtual void handle_term_change() = 0;
 };
 
-// Sends one request for all records that are waiting: at once, or else after the previous reply unless that is slow.
+// Sends one request per turn of the event loop for the writes of that turn, without waiting for earlier replies.
 // While the host is idle, it requests a GSN whenever the sequencer reports activity, and twice a second otherwise.
 class GrantPipeline {
  public:
@@ -62,16 +63,38 @@ class GrantPipeline {
   // The oldest unnumbered record has waited for grant_timeout, and no grant has arrived since.
   bool is_timed_out() const { return is_timed_out_; }
 
+  // Requests a GSN for a write that has been received, so that the round trip overlaps the local write. Returns the
+  // number of the first request whose grant may number it.
+  uint64_t announce_record();
   // Call this when a consumer has a new record, or needs an opening request.
   void schedule_request();
 
  private:
+  // A lost packet stalls its TCP connection for longer than grant_timeout, so a late request is repeated on the next
+  // one.
+  static constexpr uint32_t kConnectionCount = 4;
+
+  struct Connection {
+    RpcClient* client = nullptr;
+    uint32_t request_count = 0;
+    uint64_t record_count = 0;  // For which its requests are in flight.
+  };
+
+  struct Request {
+    uint64_t number = 0;
+    uint64_t record_count = 0;
+    bool is_opening = false;
+  };
+
   void change_term(uint64_t term, uint64_t term_id);
   void restart_requests();
 
   void send_request(bool is_for_watermark);
-  Task<> run_request(pb::RequestGrant request, uint64_t request_number, uint64_t record_count);
-  void apply_grant(const pb::RequestGrant::Reply& reply, uint64_t request_number, uint32_t count);
+  Task<> run_request(Connection& connection, Request request);
+  uint64_t count_unnumbered_records() const;
+  void apply_pending_grant();
+  void apply_grant(const Grant& grant);
+  Task<> report_slow_grants();
   Task<> request_watermarks();
   Task<> wait_for_activity();
 
@@ -91,14 +114,15 @@ class GrantPipeline {
   uint64_t term_id_ = 0;
   uint64_t required_term_ = 0;
   uint64_t last_request_number_ = 0;
-  uint64_t requested_count_ = 0;  // The records for which requests are in flight.
-  uint32_t request_count_ = 0;
-  MonotonicTime last_request_time_;
-  Duration minimum_round_trip_ = Duration::max();  // To the current sequencer.
-  Duration queue_delay_{};                         // The last round trip's excess over that.
+  uint64_t announced_count_ = 0;  // Since the last request.
+  std::array<Connection, kConnectionCount> connections_;
+  uint32_t connection_index_ = 0;  // For new requests.
+  // A grant that arrives before its local writes finish counts as still in flight until the next record or grant.
+  std::optional<Grant> pending_grant_;
   bool is_timed_out_ = false;
   bool is_applying_grant_ = false;
   std::unique_ptr<Timer> request_timer_;
+  TaskScope slow_grant_report_;
   TaskScope watchdog_;
   TaskScope requests_;
 };

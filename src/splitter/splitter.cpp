@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/run_all.h"
+#include "sequencer/latency_comparison.h"
 #include "splitter/group_session.h"
 #include "splitter/host_operations.h"
 #include "splitter/volume_export.h"
@@ -47,6 +48,9 @@ class HostSplitter final : public Splitter {
     dispatcher_.add_handler<pb::WaitForActivity>(
         Access::kAppliances,
         [this](pb::WaitForActivity request, CallContext&) { return serve_activity_wait(std::move(request)); });
+    dispatcher_.add_handler<pb::CompareLatency>(Access::kAppliances, [this](pb::CompareLatency request, CallContext&) {
+      return compare_latency(host_.runtime, clients_, std::move(request));
+    });
     dispatcher_.add_handler<pb::RunHostOperation>(
         Access::kAppliances,
         [this](pb::RunHostOperation request, CallContext&) { return serve_operation(std::move(request)); });

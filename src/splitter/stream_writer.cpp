@@ -130,7 +130,13 @@ void StreamWriter::begin_session_if_needed() {
   send_batch();
 }
 
-uint64_t StreamWriter::record_write(StreamVolume& member, LocalWrite write, MonotonicTime now) {
+std::optional<WriteAnnouncement> StreamWriter::announce_write(const StreamVolume& member) {
+  if (!is_recording() || is_paused() || member.is_overflowing) return std::nullopt;
+  return WriteAnnouncement{stream_id_, group_.pipeline.announce_record()};
+}
+
+uint64_t StreamWriter::record_write(StreamVolume& member, LocalWrite write,
+                                    std::optional<WriteAnnouncement> announcement, MonotonicTime now) {
   ++write_count_;
   written_.notify_all();
   const uint64_t ticket = last_ticket_ + 1;
@@ -148,7 +154,7 @@ uint64_t StreamWriter::record_write(StreamVolume& member, LocalWrite write, Mono
   }
   // The record replaces the resync of the blocks that it covers, so no range may open before it.
   if (!member.dirty.is_empty() && member.dirty.remove_covered(write.extent)) coverage_.require_numbering(ticket);
-  queue_record(RecordKind::kClientWrite, &member, std::move(write), now);
+  queue_record(RecordKind::kClientWrite, &member, std::move(write), now, announcement);
   if (group_.pipeline.is_timed_out()) handle_grant_timeout();
   return ticket;
 }
@@ -164,12 +170,18 @@ std::optional<pb::GapReason> StreamWriter::find_drop_reason(const StreamVolume& 
   return std::nullopt;
 }
 
-void StreamWriter::queue_record(RecordKind kind, StreamVolume* member, LocalWrite write, MonotonicTime now) {
+void StreamWriter::queue_record(RecordKind kind, StreamVolume* member, LocalWrite write, MonotonicTime now,
+                                std::optional<WriteAnnouncement> announcement) {
+  // During the local write, the volume can have changed its stream, or the stream its pipeline.
+  const uint64_t first_request_number =
+      announcement && announcement->stream_id == stream_id_
+          ? std::min(announcement->first_request_number, group_.pipeline.get_next_request_number())
+          : group_.pipeline.announce_record();
   const uint64_t charged_bytes = get_charged_bytes(write);
   charge_.add(charged_bytes);
   if (member != nullptr) host_.buffer.add_volume_bytes(member->buffered_bytes, charged_bytes);
   last_queued_ticket_ = ++last_ticket_;
-  unnumbered_.push_back({kind, last_ticket_, group_.pipeline.get_next_request_number(), now, member, std::move(write)});
+  unnumbered_.push_back({kind, last_ticket_, first_request_number, now, member, std::move(write)});
   group_.pipeline.schedule_request();
 }
 

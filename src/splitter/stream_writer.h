@@ -31,6 +31,12 @@ struct StreamVolume {
   std::optional<uint64_t> stored_record_version;  // Of the pb::GroupRecord that its state file is known to hold.
 };
 
+// The first grant request that follows the receipt of a write, in the pipeline of the stream that had its volume then.
+struct WriteAnnouncement {
+  StreamId stream_id = 0;
+  uint64_t first_request_number = 0;
+};
+
 // A write is recorded after it has succeeded locally, so the order of records is the order on the local disk, and no
 // watermark can pass a failed write. Every write and record gets a ticket, which ascends in that order.
 class StreamWriter final : public GrantConsumer {
@@ -72,8 +78,11 @@ class StreamWriter final : public GrantConsumer {
   bool must_wait_for_buffer() const {
     return (host_.buffer.is_full() || !is_recording()) && !acknowledgements_->is_asynchronous();
   }
+  // Requests a write's GSN before the local write, unless the write will probably be dropped.
+  std::optional<WriteAnnouncement> announce_write(const StreamVolume& member);
   // Returns the write's ticket.
-  uint64_t record_write(StreamVolume& member, LocalWrite write, MonotonicTime now);
+  uint64_t record_write(StreamVolume& member, LocalWrite write, std::optional<WriteAnnouncement> announcement,
+                        MonotonicTime now);
   const std::shared_ptr<AcknowledgementQueue>& get_acknowledgements() const { return acknowledgements_; }
   uint64_t get_write_count() const { return write_count_; }
   void fail_pending_writes(const Error& error) { acknowledgements_->fail(last_ticket_, error); }
@@ -170,7 +179,8 @@ class StreamWriter final : public GrantConsumer {
   void begin_session_if_needed();
 
   std::optional<pb::GapReason> find_drop_reason(const StreamVolume& member, const LocalWrite& write) const;
-  void queue_record(RecordKind kind, StreamVolume* member, LocalWrite write, MonotonicTime now);
+  void queue_record(RecordKind kind, StreamVolume* member, LocalWrite write, MonotonicTime now,
+                    std::optional<WriteAnnouncement> announcement = std::nullopt);
   void append_record(const UnnumberedRecord& record, Point point);
   uint64_t get_numbered_ticket() const { return unnumbered_.empty() ? last_ticket_ : unnumbered_.front().ticket - 1; }
 

@@ -3,6 +3,7 @@
 //
 // The bug: GSNs are no longer granted in real-time order. One request gets fresh GSNs, and the next one gets GSNs that
 // were set aside before those.
+#include <mutex>
 #include <optional>
 
 #include "sequencer/sequencer.h"
@@ -16,6 +17,8 @@ GrantResult grant_out_of_order(Sequencer& sequencer, uint32_t count, bool is_act
 
 GrantResult grant_out_of_order(Sequencer& sequencer, uint32_t count, bool is_activity) {
   constexpr uint32_t kSetAsideCount = 4;
+  static std::mutex mutex;
+  const std::lock_guard lock(mutex);
   static std::optional<GrantResult> set_aside;
   if (auto older = std::exchange(set_aside, std::nullopt); older && count <= kSetAsideCount) return *std::move(older);
   set_aside = grant_in_order(sequencer, kSetAsideCount, is_activity);

@@ -44,8 +44,14 @@ class SimulatedNetwork::SimulatedChannel final : public Channel {
     endpoint_->on_close = nullptr;
   }
 
+  void set_responder(Responder responder) override { responder_ = std::move(responder); }
+
   void start(std::function<void(Buffer)> on_message, std::function<void(Error)> on_close) override {
-    endpoint_->on_message = std::make_shared<std::function<void(Buffer)>>(std::move(on_message));
+    endpoint_->on_message = std::make_shared<std::function<void(Buffer)>>([this, on_message](Buffer message) {
+      std::optional<BufferChain> reply = responder_ ? responder_(message) : std::nullopt;
+      if (reply) return send(std::move(*reply));
+      on_message(std::move(message));
+    });
     endpoint_->on_close = std::move(on_close);
     network_.schedule_delivery(endpoint_, 0us);
   }
@@ -63,6 +69,7 @@ class SimulatedNetwork::SimulatedChannel final : public Channel {
   EndpointPointer endpoint_;
   EndpointPointer peer_;
   PeerIdentity peer_identity_;
+  Responder responder_;
 };
 
 class SimulatedNetwork::SimulatedListener final : public Listener {

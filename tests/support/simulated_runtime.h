@@ -44,6 +44,7 @@ class SimulatedRuntime final : public Runtime {
   WallTime get_wall_time() override { return kInitialWallTime + scheduler_.get_time() + wall_clock_offset_; }
   uint64_t generate_random() override { return scheduler_.get_random().draw_bits(); }
   std::unique_ptr<Timer> start_timer(Duration delay, Callback callback) override;
+  void post_callback(Callback callback) override { start_job_step(0us, std::move(callback)); }
   void submit_job(Callback job, Callback on_complete) override;
   // Usually without a delay. A stall stands for a blocked job, during which the process continues.
   void submit_inline_job(Callback job, InlineJobCompletion on_complete) override;

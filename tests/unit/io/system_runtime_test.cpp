@@ -44,11 +44,16 @@ TEST_F(SystemRuntimeTest, JobsRunOnWorkersAndCompleteOnTheRuntimeThread) {
 }
 
 TEST_F(SystemRuntimeTest, PollingDeliversEventsAndEnds) {
-  EXPECT_FALSE(runtime->is_polling());
-  runtime->start_polling();
-  EXPECT_TRUE(runtime->is_polling());
+  runtime->expect_event(ExpectedEvent::kGrant);
   EXPECT_EQ(run_task(run_job(*runtime, [] { return 7; })), 7);
-  EXPECT_TRUE(run_until([&] { return !runtime->is_polling(); }));
+  const auto count_sleeps = [] {
+    rusage usage{};
+    getrusage(RUSAGE_THREAD, &usage);
+    return usage.ru_nvcsw;
+  };
+  const auto initial_count = count_sleeps();
+  runtime->expect_event(ExpectedEvent::kGrant);
+  EXPECT_TRUE(run_until([&] { return count_sleeps() > initial_count; }));
 }
 
 TEST(ThreadPriorityTest, ForegroundThreadRaisesOnlyItsOwnDefaultPriority) {

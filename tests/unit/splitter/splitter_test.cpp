@@ -78,7 +78,7 @@ class SplitterTest : public testing::Test {
   // Returns once the write's own request for a GSN is held.
   PendingWrite start_held_write(uint64_t offset, uint8_t value) {
     site.is_holding_grants = true;
-    world.scheduler.run_for(2ms);  // Requests overlap only when the previous reply is slow.
+    world.scheduler.run_for(2ms);
     const size_t request_count = site.held_grants.size();
     PendingWrite write = start_write(offset, value);
     EXPECT_TRUE(world.scheduler.run_until([&] { return site.held_grants.size() > request_count; }));
@@ -144,18 +144,41 @@ TEST_F(SplitterTest, DiscardReorderedGrants) {
   EXPECT_EQ(site.copy.summary.ranges_size(), 1);
 }
 
-TEST_F(SplitterTest, RequestsDoNotOverlapWhileTheSequencerQueuesThem) {
-  start_held_write(0, 1);
-  world.scheduler.run_for(5ms);
-  answer_held_grant(0, site.take_gsns(1));
-  for (uint8_t value = 2; value <= 5; ++value) {
-    start_write(value * kBlock, value);
-    world.scheduler.run_for(2ms);
+TEST_F(SplitterTest, EachTurnSendsOneRequestWithoutWaitingForEarlierReplies) {
+  write_block(0, 1);
+  site.is_holding_grants = true;
+  for (uint8_t write_count = 1; write_count <= 6; ++write_count) {
+    for (uint8_t index = 0; index < write_count; ++index) start_write(index * kBlock, write_count);
+    world.scheduler.run_for(200us);
+    ASSERT_EQ(site.held_grants.size(), write_count);
+    EXPECT_EQ(site.held_grants.back().count, write_count);
   }
-  ASSERT_EQ(site.held_grants.size(), 2);
+}
+
+TEST_F(SplitterTest, GrantThatPrecedesTheLocalWriteNumbersItAfterwards) {
+  write_block(0, 1);
+  runtime->set_job_delays({.stall_probability = 1, .maximum_stall = 1000s});
+  const PendingWrite write = start_held_write(0, 2);
+  runtime->set_job_delays({});
+  const Gsn gsn = site.take_gsns(1);
+  answer_held_grant(0, gsn);
+  world.scheduler.run_for(200ms);
+  ASSERT_EQ(read_production_byte(0), 1);
+  EXPECT_FALSE(write.has_value());
+  EXPECT_LT(site.get_covered_gsn(), gsn);
+  ASSERT_TRUE(world.scheduler.run_until([&] { return write.has_value(); }, 1000s));
+  EXPECT_EQ(site.held_grants.size(), 1);
+  wait_for_replication();
+  EXPECT_EQ(site.build_image(gsn)[0], 2);
+}
+
+TEST_F(SplitterTest, LateRequestIsRepeatedBeforeTheGrantTimeout) {
+  const PendingWrite write = start_held_write(0, 1);
+  ASSERT_TRUE(world.scheduler.run_until([&] { return site.held_grants.size() == 2; }, config.grant_timeout / 2));
   answer_held_grant(1, site.take_gsns(1));
-  ASSERT_EQ(site.held_grants.size(), 3);
-  EXPECT_EQ(site.held_grants[2].count, 3);
+  EXPECT_TRUE(write.has_value());
+  wait_for_replication();
+  EXPECT_EQ(site.copy.summary.ranges_size(), 1);
 }
 
 TEST_F(SplitterTest, RejectOldTerms) {

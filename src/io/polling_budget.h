@@ -1,0 +1,43 @@
+// Limits the CPU time that an event loop spends polling for one kind of event; see journal/polling.md.
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+
+#include "base/time.h"
+
+namespace tidemark {
+
+// Polling spends credit, and each event that it finds earns `credit_per_event`, for the wakeup that it saved. Polling
+// therefore uses at most that much per event, plus one part in kIdleShareDivisor of the time, with which it finds out
+// whether events have become frequent.
+class PollingBudget {
+ public:
+  using Clock = std::chrono::steady_clock;
+
+  PollingBudget(Duration period, Duration credit_per_event) : period_(period), credit_per_event_(credit_per_event) {}
+
+  // Returns how long the loop may poll from `now` on.
+  Duration get_allowed_period(Clock::time_point now) const { return now >= next_polling_time_ ? period_ : 0us; }
+
+  void record_polling(Clock::time_point start_time, Clock::time_point end_time, bool has_found_event) {
+    credit_ += (has_found_event ? credit_per_event_ : 0us) - (end_time - start_time);
+    if (credit_ < 0us) {
+      next_polling_time_ = end_time + std::min<Clock::duration>((kInitialCredit - credit_) * kIdleShareDivisor, 1s);
+      credit_ = kInitialCredit;
+    }
+    credit_ = std::min<Clock::duration>(credit_, kMaximumCredit);
+  }
+
+ private:
+  static constexpr int kIdleShareDivisor = 100;
+  static constexpr Duration kInitialCredit = 200us;
+  static constexpr Duration kMaximumCredit = 10ms;
+
+  Duration period_;
+  Duration credit_per_event_;
+  Clock::duration credit_ = kInitialCredit;
+  Clock::time_point next_polling_time_;
+};
+
+}  // namespace tidemark
