@@ -58,7 +58,7 @@ void GrantPipeline::stop() {
   restart_requests();
 }
 
-void GrantPipeline::raise_floor(Gsn gsn, uint64_t term_id) {
+void GrantPipeline::advance_minimum_gsn(Gsn gsn, uint64_t term_id) {
   if (gsn.is_zero() || gsn.term < highest_gsn_.term) return;
   if (gsn.term == highest_gsn_.term && term_id == term_id_) {
     highest_gsn_ = std::max(highest_gsn_, gsn);

@@ -52,7 +52,7 @@ class GrantPipeline {
   void start(const pb::Assignment& assignment);
   void stop();
   // Refuses the GSNs up to `gsn`, which a stream already contains.
-  void raise_floor(Gsn gsn, uint64_t term_id);
+  void advance_minimum_gsn(Gsn gsn, uint64_t term_id);
 
   // Nonzero if no usable sequencer exists until the host attaches again with this minimum term.
   uint64_t get_required_term() const { return required_term_; }

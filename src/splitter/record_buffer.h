@@ -27,6 +27,7 @@ class RecordBuffer {
       bytes_ -= released_bytes;
       buffer_->used_bytes_ -= released_bytes;
     }
+    void merge(Charge other) { bytes_ += std::exchange(other.bytes_, 0); }
     // Moves `bytes` of this charge to a new one.
     Charge split(uint64_t bytes) {
       Charge part(*buffer_);

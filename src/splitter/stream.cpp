@@ -240,7 +240,7 @@ Task<pb::OpenEpoch::Reply> Stream::call_open_epoch(uint64_t epoch) {
 
 Task<Status> Stream::start_recording(pb::OpenEpoch::Reply reply, Duration round_trip) {
   const pb::StreamSummary& summary = reply.summary();
-  group_.pipeline.raise_floor(from_proto(summary.highest_gsn()), summary.term_id());
+  group_.pipeline.advance_minimum_gsn(from_proto(summary.highest_gsn()), summary.term_id());
   if (summary.sync_sessions().empty()) writer_.get_acknowledgements()->release_until_first_session();
   ScanSlots slots;
   std::vector<Task<Status>> checks;

@@ -3,34 +3,9 @@
 #include "base/log.h"
 
 namespace tidemark::splitter {
-namespace {
-
-// A batch wakes about thirty threads on its way to both copies, whatever its size.
-constexpr uint64_t kTargetBatchBytes = 2 * kMebibyte;
-// While the link is the limit, a batch's transfer time matters more, because it delays every point in the batch.
-constexpr uint64_t kBackloggedBatchBytes = kMebibyte;
-// A lingering batch occupies the buffer without using the link, so a small buffer gets small batches.
-constexpr uint64_t kMinimumBatchesPerBuffer = 32;
-// Between these bounds, a batch lingers as long as batches queue on their way to the copies. Fewer batches then leave
-// the relays and copies more CPU to drain the queue.
-constexpr Duration kMinimumLinger = 40ms;
-constexpr Duration kMaximumLinger = 80ms;
-// Bounds the rate of batches in synchronous mode. A write that follows a longer pause is sent at once.
-constexpr Duration kSynchronousBatchInterval = 250us;
-constexpr Duration kWatermarkBatchInterval = 50ms;
-// The memory of a record or batch beyond its data.
-constexpr uint64_t kOverheadBytes = 192;
-
-uint64_t get_charged_bytes(const LocalWrite& write) { return write.data.size() + kOverheadBytes; }
-
-}  // namespace
 
 StreamWriter::StreamWriter(HostContext& host, GroupContext& group, StreamId stream_id)
-    : host_(host),
-      group_(group),
-      stream_id_(stream_id),
-      target_batch_bytes_(std::min(kTargetBatchBytes, host.buffer.get_capacity_bytes() / kMinimumBatchesPerBuffer)),
-      charge_(host.buffer) {
+    : host_(host), group_(group), stream_id_(stream_id), charge_(host.buffer) {
   group_.pipeline.add_consumer(*this);
 }
 
@@ -69,6 +44,7 @@ void StreamWriter::start_recording(uint64_t epoch, Duration round_trip, Gsn high
                                                is_rejected_ = true;
                                                progress_.notify_all();
                                              }});
+  batches_.emplace(host_, *sender_, [this] { send_batch(); });
   progress_.notify_all();
   request_opening();
 }
@@ -77,22 +53,17 @@ void StreamWriter::stop_recording() {
   if (!is_recording()) return;
   coverage_.discard_range();
   acknowledgements_->end_session();
+  std::vector<RecordedExtent> extents = batches_->list_uncommitted_extents();
+  batches_.reset();
   sender_.reset();
-  for (const BatchContent& batch : batches_) release_extents(batch.extents, true);
-  for (const UnnumberedRecord& record : unnumbered_) {
-    if (record.member == nullptr) continue;
-    content_.extents.push_back({record.member, record.write.extent, get_charged_bytes(record.write)});
+  for (const StreamRecord& record : unnumbered_) {
+    if (record.member != nullptr) extents.push_back(record.get_recorded_extent());
     if (record.kind == RecordKind::kClientWrite) note_unprotected_write(record.time);
   }
-  release_extents(content_.extents, true);
-  batches_.clear();
+  release_extents(extents, true);
   unnumbered_.clear();
   released_count_ = 0;
-  builder_ = {};
-  content_ = {};
   charge_.shrink_to(0);
-  seal_timer_.reset();
-  seal_deadline_ = MonotonicTime::max();
   committed_ticket_ = last_queued_ticket_ = 0;
   coverage_.note_numbered(last_ticket_);
   acknowledgements_->release(last_ticket_);
@@ -154,7 +125,7 @@ uint64_t StreamWriter::record_write(StreamVolume& member, LocalWrite write,
   }
   // The record replaces the resync of the blocks that it covers, so no range may open before it.
   if (!member.dirty.is_empty() && member.dirty.remove_covered(write.extent)) coverage_.require_numbering(ticket);
-  queue_record(RecordKind::kClientWrite, &member, std::move(write), now, announcement);
+  queue_record({RecordKind::kClientWrite, now, &member, std::move(write)}, announcement);
   if (group_.pipeline.is_timed_out()) handle_grant_timeout();
   return ticket;
 }
@@ -170,18 +141,19 @@ std::optional<pb::GapReason> StreamWriter::find_drop_reason(const StreamVolume& 
   return std::nullopt;
 }
 
-void StreamWriter::queue_record(RecordKind kind, StreamVolume* member, LocalWrite write, MonotonicTime now,
-                                std::optional<WriteAnnouncement> announcement) {
+void StreamWriter::queue_record(StreamRecord record, std::optional<WriteAnnouncement> announcement) {
   // During the local write, the volume can have changed its stream, or the stream its pipeline.
-  const uint64_t first_request_number =
-      announcement && announcement->stream_id == stream_id_
-          ? std::min(announcement->first_request_number, group_.pipeline.get_next_request_number())
-          : group_.pipeline.announce_record();
-  const uint64_t charged_bytes = get_charged_bytes(write);
-  charge_.add(charged_bytes);
-  if (member != nullptr) host_.buffer.add_volume_bytes(member->buffered_bytes, charged_bytes);
-  last_queued_ticket_ = ++last_ticket_;
-  unnumbered_.push_back({kind, last_ticket_, first_request_number, now, member, std::move(write)});
+  if (announcement && announcement->stream_id == stream_id_) {
+    record.first_request_number =
+        std::min(announcement->first_request_number, group_.pipeline.get_next_request_number());
+  } else {
+    record.first_request_number = group_.pipeline.announce_record();
+  }
+  charge_.add(record.get_charged_bytes());
+  if (record.member != nullptr)
+    host_.buffer.add_volume_bytes(record.member->buffered_bytes, record.get_charged_bytes());
+  record.ticket = last_queued_ticket_ = ++last_ticket_;
+  unnumbered_.push_back(std::move(record));
   group_.pipeline.schedule_request();
 }
 
@@ -239,13 +211,12 @@ void StreamWriter::end_resync_read() {
 }
 
 void StreamWriter::add_resync_record(StreamVolume& member, LocalWrite write) {
-  queue_record(RecordKind::kResync, &member, std::move(write), host_.runtime.get_monotonic_time());
+  queue_record({RecordKind::kResync, host_.runtime.get_monotonic_time(), &member, std::move(write)});
 }
 
 void StreamWriter::add_revert_record(Gsn target) {
-  revert_target_ = target;
   coverage_.require_numbering(last_ticket_ + 1);
-  queue_record(RecordKind::kRevert, nullptr, {}, host_.runtime.get_monotonic_time());
+  queue_record({.kind = RecordKind::kRevert, .time = host_.runtime.get_monotonic_time(), .revert_target = target});
 }
 
 void StreamWriter::request_opening() {
@@ -286,10 +257,9 @@ uint32_t StreamWriter::consume_grant(const Grant& grant, uint32_t used_count) {
   MonotonicTime oldest_write_time = MonotonicTime::max();
   while (used_count < grant.count && !unnumbered_.empty() &&
          unnumbered_.front().first_request_number <= grant.request_number) {
-    if (is_batch_full()) send_batch();
-    const UnnumberedRecord& record = unnumbered_.front();
+    const StreamRecord& record = unnumbered_.front();
     if (record.kind == RecordKind::kClientWrite) oldest_write_time = std::min(oldest_write_time, record.time);
-    append_record(record, grant.get_point(used_count++));
+    batches_->append_record(record, grant.get_point(used_count++), charge_.split(record.get_charged_bytes()));
     unnumbered_.pop_front();
     if (released_count_ > 0) --released_count_;
   }
@@ -303,27 +273,9 @@ uint32_t StreamWriter::consume_grant(const Grant& grant, uint32_t used_count) {
     begin_session_if_needed();
   }
   if (oldest_write_time != MonotonicTime::max()) group_.lag.add_write(grant.get_last().gsn, oldest_write_time);
-  schedule_seal();
+  if (has_unsent_content()) batches_->schedule_seal(acknowledgements_->is_in_session());
   request_opening();
   return used_count;
-}
-
-void StreamWriter::append_record(const UnnumberedRecord& record, Point point) {
-  const uint64_t charged_bytes = get_charged_bytes(record.write);
-  content_.charged_bytes += charged_bytes;
-  content_.last_gsn = point.gsn;
-  if (record.kind == RecordKind::kRevert) {
-    builder_.add_revert(point, revert_target_);
-    return;
-  }
-  const uint16_t flags = record.kind == RecordKind::kResync ? kResyncFlag : 0;
-  if (record.write.is_zeros()) {
-    builder_.add_zeros(point, record.member->id, record.write.extent, flags);
-  } else {
-    builder_.add_write(point, record.member->id, record.write.extent.offset, record.write.data, flags,
-                       record.write.data_checksum);
-  }
-  content_.extents.push_back({record.member, record.write.extent, charged_bytes});
 }
 
 void StreamWriter::handle_grant_timeout() {
@@ -338,29 +290,7 @@ void StreamWriter::handle_term_change() {
 }
 
 void StreamWriter::seal_batch() {
-  if (!builder_.is_empty() || coverage_.has_unsent_watermark()) send_batch();
-}
-
-bool StreamWriter::is_batch_full() const {
-  const uint64_t batch_bytes = builder_.get_encoded_bytes();
-  return batch_bytes >= target_batch_bytes_ || (batch_bytes >= kBackloggedBatchBytes && sender_->is_backlogged());
-}
-
-void StreamWriter::schedule_seal() {
-  if (is_batch_full()) return send_batch();
-  if (builder_.is_empty() && !coverage_.has_unsent_watermark()) return;
-  MonotonicTime deadline = last_seal_time_ + kWatermarkBatchInterval;
-  if (!builder_.is_empty()) {
-    const Duration linger = std::clamp(sender_->get_queue_delay(), kMinimumLinger, kMaximumLinger);
-    deadline = last_seal_time_ + (acknowledgements_->is_in_session() ? kSynchronousBatchInterval : linger);
-  }
-  if (deadline >= seal_deadline_) return;
-  seal_deadline_ = deadline;
-  seal_timer_ = host_.runtime.start_timer(std::max(deadline - host_.runtime.get_monotonic_time(), 0us), [this] {
-    seal_timer_.reset();
-    // While the sender is backlogged, the batch keeps growing, and the next commit seals it.
-    if (!sender_->is_backlogged()) send_batch();
-  });
+  if (has_unsent_content()) send_batch();
 }
 
 void StreamWriter::send_batch() {
@@ -368,26 +298,21 @@ void StreamWriter::send_batch() {
   for (const StreamVolume* member : members_) {
     if (member->volume.get_trust().get_baseline() == TrustState::kProvisional) header.flags |= kProvisionalFlag;
   }
-  if (!builder_.is_empty() || coverage_.has_unsent_watermark()) {
+  BatchProgress progress{.last_ticket = get_numbered_ticket(),
+                         .session_number = acknowledgements_->get_session_number(),
+                         .last_gsn = batches_->get_last_record_gsn()};
+  if (has_unsent_content()) {
     header.term = term_;
     header.term_id = term_id_;
   }
   if (const std::optional<Watermark> watermark = coverage_.take_watermark()) {
     set_watermark(header, watermark->first, watermark->last);
     header.gap_reason = static_cast<uint8_t>(watermark->preceding_gap_reason);
-    content_.range_number = range_count_;
-    content_.last_gsn = std::max(content_.last_gsn, watermark->last.gsn);
+    progress.range_number = range_count_;
+    progress.last_gsn = std::max(progress.last_gsn, watermark->last.gsn);
   }
-  if (!builder_.is_empty()) log_sent_gsn(content_.last_gsn);
-  content_.last_ticket = get_numbered_ticket();
-  content_.session_number = acknowledgements_->get_session_number();
-  RecordBuffer::Charge charge = charge_.split(content_.charged_bytes);
-  charge.add(kOverheadBytes);
-  content_.sequence = sender_->send(header, std::exchange(builder_, {}), group_.codec, std::move(charge));
-  batches_.push_back(std::exchange(content_, {}));
-  last_seal_time_ = host_.runtime.get_monotonic_time();
-  seal_deadline_ = MonotonicTime::max();
-  seal_timer_.reset();
+  if (batches_->has_records()) log_sent_gsn(progress.last_gsn);
+  batches_->seal_batch(header, group_.codec, progress);
 }
 
 void StreamWriter::log_sent_gsn(Gsn gsn) {
@@ -395,21 +320,19 @@ void StreamWriter::log_sent_gsn(Gsn gsn) {
 }
 
 void StreamWriter::handle_commit(uint64_t sequence) {
-  while (!batches_.empty() && batches_.front().sequence <= sequence) {
-    const BatchContent& batch = batches_.front();
-    release_extents(batch.extents, false);
-    committed_ticket_ = batch.last_ticket;
-    committed_gsn_ = std::max(committed_gsn_, batch.last_gsn);
-    committed_range_number_ = std::max(committed_range_number_, batch.range_number);
-    acknowledgements_->note_commit(batch.session_number, batch.last_ticket);
-    batches_.pop_front();
+  while (const auto batch = batches_->take_committed_batch(sequence)) {
+    const BatchProgress& progress = batch->progress;
+    release_extents(batch->extents, false);
+    committed_ticket_ = progress.last_ticket;
+    committed_gsn_ = std::max(committed_gsn_, progress.last_gsn);
+    committed_range_number_ = std::max(committed_range_number_, progress.range_number);
+    acknowledgements_->note_commit(progress.session_number, progress.last_ticket);
   }
   committed_position_.sequence = sequence;
   for (StreamVolume* member : members_) {
     member->volume.get_file().get_write_log().set_committed_position(committed_position_);
   }
-  const bool is_seal_overdue = seal_deadline_ != MonotonicTime::max() && !seal_timer_;
-  if (is_seal_overdue && !sender_->is_backlogged()) send_batch();
+  batches_->seal_overdue_batch();
   progress_.notify_all();
   host_.changed.notify_all();
 }

@@ -5,31 +5,11 @@
 #include <deque>
 
 #include "splitter/acknowledgement_queue.h"
-#include "splitter/batch_sender.h"
+#include "splitter/batch_assembler.h"
 #include "splitter/coverage_tracker.h"
-#include "splitter/dirty_blocks.h"
 #include "splitter/group_context.h"
 
 namespace tidemark::splitter {
-
-class StreamWriter;
-
-// A volume in a stream. It lives as long as the writer, also after the volume has left the stream. Each byte of the
-// volume is dirty, unverified, being read by a resync, or equal to the image after the stream's last record.
-struct StreamVolume {
-  bool is_member() const { return volume.membership == this; }
-  bool is_clean() const { return dirty.is_empty() && unverified.is_empty(); }
-
-  LocalVolume& volume;
-  StreamWriter& writer;
-  VolumeId id = 0;
-  DirtyBlocks dirty;
-  ExtentSet unverified;  // To be compared by hash.
-  ExtentSet mismatched;  // Found by the last `verify`, and not repaired yet.
-  uint64_t buffered_bytes = 0;
-  bool is_overflowing = false;                    // Its last write was dropped for lack of buffer space.
-  std::optional<uint64_t> stored_record_version;  // Of the pb::GroupRecord that its state file is known to hold.
-};
 
 // The first grant request that follows the receipt of a write, in the pipeline of the stream that had its volume then.
 struct WriteAnnouncement {
@@ -114,7 +94,7 @@ class StreamWriter final : public GrantConsumer {
   bool is_clean() const;
   // A range is open and committed, as is every record.
   bool is_drained() const;
-  bool has_uncommitted_batches() const { return !batches_.empty(); }
+  bool has_uncommitted_batches() const { return batches_ && batches_->has_uncommitted_batches(); }
   // Blocks were marked, and no later range is committed yet.
   bool is_resync_pending() const { return committed_range_number_ < resync_range_number_; }
   bool has_committed_range() const { return committed_range_number_ != 0; }
@@ -126,7 +106,9 @@ class StreamWriter final : public GrantConsumer {
   MonotonicTime get_last_drop_time() const { return last_drop_time_; }
   uint64_t get_buffered_bytes() const;
   // The bytes that wait for GSNs, for their batch to be sealed, or for the window.
-  uint64_t get_unsent_bytes() const { return charge_.get_bytes() + (sender_ ? sender_->get_unsent_bytes() : 0); }
+  uint64_t get_unsent_bytes() const {
+    return charge_.get_bytes() + (sender_ ? batches_->get_charged_bytes() + sender_->get_unsent_bytes() : 0);
+  }
   uint64_t get_window_bytes() const { return sender_ ? sender_->get_window_bytes() : 0; }
 
   // Notified after a commit, and when recording starts, stops or is rejected.
@@ -145,33 +127,6 @@ class StreamWriter final : public GrantConsumer {
   void handle_term_change() override;
 
  private:
-  enum class RecordKind : uint8_t { kClientWrite, kResync, kRevert };
-
-  struct UnnumberedRecord {
-    RecordKind kind = RecordKind::kClientWrite;
-    uint64_t ticket = 0;
-    uint64_t first_request_number = 0;  // Earlier requests were sent before the write was received.
-    MonotonicTime time;
-    StreamVolume* member = nullptr;
-    LocalWrite write;
-  };
-
-  struct RecordedExtent {
-    StreamVolume* member = nullptr;
-    Extent extent;
-    uint64_t charged_bytes = 0;
-  };
-
-  struct BatchContent {
-    std::vector<RecordedExtent> extents;
-    uint64_t charged_bytes = 0;
-    uint64_t sequence = 0;
-    uint64_t last_ticket = 0;     // The stream holds the records up to this ticket, or dropped them.
-    uint64_t session_number = 0;  // See AcknowledgementQueue.
-    uint64_t range_number = 0;    // Of its watermark, or 0.
-    Gsn last_gsn;
-  };
-
   bool may_open_range() const { return is_recording() && !is_paused() && !is_suspended_ && is_clean(); }
   void close_range(pb::GapReason reason);
   void note_marked_blocks(pb::GapReason reason);
@@ -179,13 +134,10 @@ class StreamWriter final : public GrantConsumer {
   void begin_session_if_needed();
 
   std::optional<pb::GapReason> find_drop_reason(const StreamVolume& member, const LocalWrite& write) const;
-  void queue_record(RecordKind kind, StreamVolume* member, LocalWrite write, MonotonicTime now,
-                    std::optional<WriteAnnouncement> announcement = std::nullopt);
-  void append_record(const UnnumberedRecord& record, Point point);
+  void queue_record(StreamRecord record, std::optional<WriteAnnouncement> announcement = std::nullopt);
   uint64_t get_numbered_ticket() const { return unnumbered_.empty() ? last_ticket_ : unnumbered_.front().ticket - 1; }
 
-  bool is_batch_full() const;
-  void schedule_seal();
+  bool has_unsent_content() const { return batches_ && (batches_->has_records() || coverage_.has_unsent_watermark()); }
   void send_batch();
   void log_sent_gsn(Gsn gsn);
   void handle_commit(uint64_t sequence);
@@ -194,7 +146,6 @@ class StreamWriter final : public GrantConsumer {
   HostContext& host_;
   GroupContext& group_;
   StreamId stream_id_;
-  uint64_t target_batch_bytes_;
   std::deque<StreamVolume> volumes_;
   std::vector<StreamVolume*> members_;
   CoverageTracker coverage_;
@@ -210,21 +161,12 @@ class StreamWriter final : public GrantConsumer {
   uint64_t last_ticket_ = 0;
   uint64_t last_queued_ticket_ = 0;
   uint64_t committed_ticket_ = 0;
-  std::deque<UnnumberedRecord> unnumbered_;
-  size_t released_count_ = 0;  // The first records of `unnumbered_` that need no GSN for their acknowledgement.
-  Gsn revert_target_;
-
-  // The batch that is being collected.
-  BatchBuilder builder_;
-  BatchContent content_;
-  uint64_t term_ = 0;
+  std::deque<StreamRecord> unnumbered_;
+  size_t released_count_ = 0;    // The first records of `unnumbered_` that need no GSN for their acknowledgement.
+  RecordBuffer::Charge charge_;  // For `unnumbered_`.
+  uint64_t term_ = 0;            // Of the last grant.
   uint64_t term_id_ = 0;
-  RecordBuffer::Charge charge_;  // For `unnumbered_` and `builder_`.
-  MonotonicTime last_seal_time_;
-  MonotonicTime seal_deadline_ = MonotonicTime::max();
-  std::unique_ptr<Timer> seal_timer_;
 
-  std::deque<BatchContent> batches_;  // Sealed and not committed.
   StreamPosition committed_position_;
   Gsn committed_gsn_;
   // Ranges are numbered from 1 in the order in which they open.
@@ -236,7 +178,9 @@ class StreamWriter final : public GrantConsumer {
   Signal progress_;
   Signal written_;
   Signal marked_;
+  // These two exist while the stream records.
   std::optional<BatchSender> sender_;
+  std::optional<BatchAssembler> batches_;
 };
 
 }  // namespace tidemark::splitter
