@@ -6,6 +6,7 @@
 #include "simulation/fault_scenarios.h"
 #include "simulation/faults.h"
 #include "simulation/healing_scenarios.h"
+#include "simulation/grant_scenarios.h"
 #include "simulation/interrupted_write_scenario.h"
 #include "simulation/late_command_scenario.h"
 #include "simulation/leadership_scenario.h"
@@ -227,6 +228,8 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"interrupted_resync", configure_overflow, interrupt_resyncs},
     {"failover_during_resync", configure_overflow, fail_over_during_resync},
     {"source_failure", configure_source_failures, fail_source_appliances},
+    {"slow_sequencer", configure_grant_faults, slow_down_sequencer},
+    {"noisy_network", configure_grant_faults, add_network_noise},
     {"split_site", configure_split_site, split_site},
     {"isolated_coordinator", configure_isolated_coordinator, isolate_source_coordinator},
     {"deposed_proxy", configure_deposed_coordinator, return_host_past_deposed_coordinator},

@@ -223,6 +223,10 @@ void SimulatedNetwork::send_packet(const EndpointPointer& sender, std::optional<
   }
   Duration arrival_time =
       sender->transmission_end_time + conditions.latency + random.draw_duration(0us, conditions.jitter);
+  for (const auto& [pattern, faults] : sender_faults_) {
+    if (!sender->identity.matches_pattern(pattern)) continue;
+    arrival_time += faults.delay + (random.draw_boolean(faults.loss_probability) ? kRetransmissionInterval : 0us);
+  }
   if (random.draw_boolean(conditions.stall_probability)) arrival_time += draw_extra_delay();
   arrival_time = sender->last_arrival_time = std::max(arrival_time, sender->last_arrival_time);
   if (message && random.draw_boolean(conditions.duplicate_probability)) {

@@ -33,6 +33,12 @@ struct LinkConditions {
   Duration maximum_extra_delay = 200ms;
 };
 
+// Applies to everything that a node sends.
+struct SenderFaults {
+  Duration delay{};
+  double loss_probability = 0;  // A lost message and its channel wait for TCP's retransmission.
+};
+
 // As with TCP, a partition holds messages back until it ends. Must outlive the processes that use it.
 class SimulatedNetwork {
  public:
@@ -52,6 +58,8 @@ class SimulatedNetwork {
 
   void set_local_conditions(const LinkConditions& conditions) { local_conditions_ = conditions; }
   void set_wan_conditions(const LinkConditions& conditions) { wan_conditions_ = conditions; }
+  // `sender` is a node name, a site name or "*".
+  void set_sender_faults(const std::string& sender, const SenderFaults& faults) { sender_faults_[sender] = faults; }
 
   // While one is set, it decides when each message is sent.
   void set_interceptor(std::function<void(InterceptedMessage)> interceptor) { interceptor_ = std::move(interceptor); }
@@ -94,6 +102,7 @@ class SimulatedNetwork {
   Scheduler& scheduler_;
   LinkConditions local_conditions_;
   LinkConditions wan_conditions_{.latency = 20ms, .jitter = 1ms};
+  std::map<std::string, SenderFaults> sender_faults_;
   std::multiset<std::pair<std::string, std::string>> blocked_routes_;
   std::map<std::string, ListenerEntry> listeners_;
   std::map<std::string, NodeIdentity> address_owners_;                           // Kept after the listener has closed.

@@ -1,0 +1,58 @@
+#include "simulation/grant_scenarios.h"
+
+namespace tidemark::simulation {
+namespace {
+
+Task<std::string> get_sequencer(Simulation& simulation) {
+  const Json status = co_await simulation.deployment.wait_for_status(Site::kSource, is_healthy);
+  co_return status.at("sequencer").get<std::string>();
+}
+
+uint64_t count_grant_timeouts() {
+  const auto counts = Probe::get_counts();
+  const auto count = counts.find("splitter_grant_timeout");
+  return count == counts.end() ? 0 : count->second;
+}
+
+}  // namespace
+
+void configure_grant_faults(Settings& settings, SeededRandom& random) {
+  settings = {.source_appliance_count = random.draw_between(2, 4), .mean_burst_interval = 40ms};
+  set_host_count(settings, random, random.draw_between(2, 4));
+}
+
+Task<> slow_down_sequencer(Simulation& simulation) {
+  SimulatedNetwork& network = simulation.deployment.get_network();
+  co_await simulation.wait_until_healthy();
+  const std::string slow_name = co_await get_sequencer(simulation);
+  const bool has_loss = simulation.random.draw_boolean();
+  network.set_sender_faults(slow_name, has_loss ? SenderFaults{.loss_probability = 0.05} : SenderFaults{.delay = 20ms});
+  // A comparison during which few packets happen to be lost is repeated.
+  co_await simulation.sleep(has_loss ? 8s : 2s);
+  const std::string successor = co_await get_sequencer(simulation);
+  TIDEMARK_CHECK(successor != slow_name, "the slow appliance={} still sequences", slow_name);
+
+  co_await simulation.sleep(10s);
+  network.set_sender_faults(slow_name, {});
+  co_await simulation.sleep(5s);
+  const Json status = co_await simulation.deployment.wait_for_status(Site::kSource, is_healthy);
+  TIDEMARK_CHECK(status.at("sequencer") == successor, "appliance={} was replaced too", successor);
+  const Json warnings = status.value("warnings", Json::array());
+  TIDEMARK_CHECK(warnings.size() == 1 && warnings.dump().contains(slow_name), "warnings={}", warnings.dump());
+}
+
+Task<> add_network_noise(Simulation& simulation) {
+  SimulatedNetwork& network = simulation.deployment.get_network();
+  co_await simulation.wait_until_healthy();
+  const std::string sequencer = co_await get_sequencer(simulation);
+  const uint64_t initial_timeout_count = count_grant_timeouts();
+  const std::string sender = simulation.random.draw_boolean() ? "source" : "host0";
+  network.set_sender_faults(sender, {.delay = simulation.random.draw_duration(0ms, 8ms), .loss_probability = 0.002});
+  co_await simulation.sleep(30s);
+  network.set_sender_faults(sender, {});
+  const std::string final_sequencer = co_await get_sequencer(simulation);
+  TIDEMARK_CHECK(final_sequencer == sequencer, "appliance={} was replaced", sequencer);
+  TIDEMARK_CHECK(count_grant_timeouts() == initial_timeout_count, "a grant timed out with noisy sender={}", sender);
+}
+
+}  // namespace tidemark::simulation
