@@ -40,6 +40,7 @@ target_link_libraries(attach_test PRIVATE tidemark_certificates)
 target_link_libraries(control_test PRIVATE tidemark_cluster)
 target_link_libraries(io_test PRIVATE tidemark_certificates)
 target_link_libraries(nbd_test PRIVATE tidemark_certificates)
+target_link_libraries(sequencer_test PRIVATE tidemark_certificates)
 pkg_check_modules(LIBNBD REQUIRED IMPORTED_TARGET libnbd)
 target_link_libraries(nbd_test PRIVATE PkgConfig::LIBNBD)
 
