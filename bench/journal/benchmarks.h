@@ -42,4 +42,32 @@ struct ReplayOptions {
 // Appends the output of capture-postgres to a journal, and measures its size, maintenance and read speed.
 void run_replay_benchmark(const ReplayOptions& options);
 
+// Replays the capture as a day that is 100 times the journal, and compares the kept points' storage with the minimum.
+void run_thinning_benchmark(const ReplayOptions& options);
+
+struct SteadyOptions {
+  std::string directory;
+  std::string distribution = "zipf";  // Or "uniform".
+  uint64_t written_bytes = 0;
+  uint64_t volume_bytes = 0;
+  uint64_t journal_bytes = 0;
+  uint64_t pin_count = 0;
+  bool is_prefilled = false;
+  bool has_cold_cache = false;
+  bool is_in_place = false;  // Runs a prototype of the replica's writes instead of the journal.
+  bool measures_rebuild = false;
+};
+
+// Measures time, device requests, bytes and space per write in four consecutive phases, and then reads.
+void run_steady_benchmark(const SteadyOptions& options);
+
+struct MetadataOptions {
+  std::string directory;
+  uint64_t segment_count = 0;
+  uint64_t gap_count = 0;
+};
+
+// Measures the CPU time of tiny appends to a journal that has so many segments and gaps.
+void run_metadata_benchmark(const MetadataOptions& options);
+
 }  // namespace tidemark::bench

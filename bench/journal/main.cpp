@@ -20,11 +20,11 @@ void add_directory_option(CLI::App& command, std::string& directory) {
       ->check(CLI::ExistingDirectory);
 }
 
-void add_size_option(CLI::App& command, uint64_t& written_bytes) {
+void add_size_option(CLI::App& command, uint64_t& bytes, const std::string& name = "--size",
+                     const std::string& description = "The bytes to write, before compression") {
   command
       .add_option_function<std::string>(
-          "--size", [&written_bytes](const std::string& text) { written_bytes = unwrap_result(parse_size(text)); },
-          "The bytes to write, before compression")
+          name, [&bytes](const std::string& text) { bytes = unwrap_result(parse_size(text)); }, description)
       ->required();
 }
 
@@ -67,6 +67,32 @@ int run_command_line(int argument_count, char** arguments) {
   replay_command.add_option("--capture", replay.capture_directory, "As for the encoding command")->required();
   replay_command.add_flag("--zstd", replay.uses_zstd, "Append batches that are compressed with zstd instead of LZ4");
   replay_command.callback([&] { run_replay_benchmark(replay); });
+
+  CLI::App& thinning_command = *application.add_subcommand("thinning", "The kept points of a PostgreSQL capture");
+  add_directory_option(thinning_command, replay.directory);
+  thinning_command.add_option("--capture", replay.capture_directory, "As for the encoding command")->required();
+  thinning_command.callback([&] { run_thinning_benchmark(replay); });
+
+  SteadyOptions steady;
+  CLI::App& steady_command = *application.add_subcommand("steady", "Trimming and compaction with large volumes");
+  add_directory_option(steady_command, steady.directory);
+  add_size_option(steady_command, steady.written_bytes);
+  add_size_option(steady_command, steady.volume_bytes, "--volume-size", "The range of the writes");
+  add_size_option(steady_command, steady.journal_bytes, "--journal-size", "The size of the log");
+  steady_command.add_option("--distribution", steady.distribution)->check(CLI::IsMember({"zipf", "uniform"}));
+  steady_command.add_option("--pins", steady.pin_count, "The number of kept points; each trim replaces one");
+  steady_command.add_flag("--prefill", steady.is_prefilled, "Write the whole volume first");
+  steady_command.add_flag("--cold", steady.has_cold_cache, "Evict the page cache before each trim");
+  steady_command.add_flag("--in-place", steady.is_in_place, "Measure only the writes of a replica in place");
+  steady_command.add_flag("--rebuild", steady.measures_rebuild, "Also copy a snapshot");
+  steady_command.callback([&] { run_steady_benchmark(steady); });
+
+  MetadataOptions metadata;
+  CLI::App& metadata_command = *application.add_subcommand("metadata", "Appends after many segments or gaps");
+  add_directory_option(metadata_command, metadata.directory);
+  metadata_command.add_option("--segments", metadata.segment_count);
+  metadata_command.add_option("--gaps", metadata.gap_count);
+  metadata_command.callback([&] { run_metadata_benchmark(metadata); });
 
   CLI11_PARSE(application, argument_count, arguments);
   return EXIT_SUCCESS;
