@@ -58,8 +58,10 @@ class PosixFile final : public File {
     ASSIGN_OR_RETURN(const FileDescriptor direct, reopen_file(descriptor_, path_, O_RDONLY | O_DIRECT));
     const uint64_t begin = round_down(offset, kDeviceAlignmentBytes);
     const uint64_t length = round_up(offset + destination.size(), kDeviceAlignmentBytes) - begin;
-    const Buffer storage = allocate_aligned_buffer(length);
-    uint8_t* const aligned = storage.data();
+    const bool is_aligned =
+        length == destination.size() && reinterpret_cast<uintptr_t>(destination.data()) % kDirectIoAlignmentBytes == 0;
+    const Buffer storage = is_aligned ? Buffer() : allocate_aligned_buffer(length);
+    uint8_t* const aligned = is_aligned ? destination.data() : storage.data();
     uint64_t filled_bytes = 0;
     // An unaligned count is the end of the file.
     while (filled_bytes < length && filled_bytes % kStatBlockBytes == 0) {
@@ -71,7 +73,7 @@ class PosixFile final : public File {
       filled_bytes += count;
     }
     std::fill(aligned + filled_bytes, aligned + length, 0);
-    std::copy_n(aligned + (offset - begin), destination.size(), destination.data());
+    if (!is_aligned) std::copy_n(aligned + (offset - begin), destination.size(), destination.data());
     return {};
   }
 

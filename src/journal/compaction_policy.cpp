@@ -20,7 +20,7 @@ constexpr uint64_t kMaximumUnmergedDivisor = 2;
 constexpr uint64_t kSmallFileDivisor = 1024;
 constexpr uint64_t kMinimumSmallFileBytes = 16 * kKibibyte;
 constexpr uint64_t kMaximumSmallFileBytes = 4 * kMebibyte;
-// These bound the work of one merge.
+// These bound the memory of one merge, which takes 12 bytes per evacuated record.
 constexpr uint64_t kMaximumEvacuatedBytes = 32 * kGibibyte;
 constexpr size_t kMaximumPunchedFileCount = 16;
 

@@ -9,7 +9,7 @@ namespace tidemark::journal {
 namespace {
 
 constexpr WindowLimits kWindowLimits{.entry_count = 64 * 1024, .stored_bytes = 256 * kMebibyte};
-// A window's records may all have to be copied.
+// A window's records may all have to be split.
 constexpr WindowLimits kEvacuationWindowLimits{.entry_count = 64 * 1024, .stored_bytes = 64 * kMebibyte};
 constexpr size_t kMaximumLayerCount = 48;
 // A new data file takes this fraction of the stored bytes, so that little free space suffices to evacuate it.
@@ -72,16 +72,18 @@ void Compactor::start_due_merge() {
   LayerList layers(layout.layers.begin() + static_cast<ptrdiff_t>(plan->first_layer_index), layout.layers.end());
   Gsn after_gsn = kMaximumGsn;
   for (const auto& layer : layers) after_gsn = std::min(after_gsn, layer->run.descriptor.after_gsn);
-  merges_.emplace_back(std::move(layers), std::move(plan->evacuated_files), view->layout, VersionSelector(layout.pins),
+  merges_.emplace_back(std::move(layers), !plan->evacuated_files.empty(), view->layout, VersionSelector(layout.pins),
                        LayerWriter(state_.get_directory(), state_.get_file_ids(), after_gsn, layout.applied_gsn));
-  merges_.back().writer.set_data_file_bytes(
-      std::max(view->layer_usage->total_bytes / kDataFileDivisor, kMinimumDataFileBytes));
+  LayerWriter& writer = merges_.back().writer;
+  writer.set_data_file_bytes(std::max(view->layer_usage->total_bytes / kDataFileDivisor, kMinimumDataFileBytes));
   for (const auto& layer : merges_.back().inputs) {
     for (const DataFile& file : layer->files) {
-      if (plan->punched_files.contains(file.descriptor.key)) {
-        merges_.back().writer.add_punched_file(file);
+      if (plan->evacuated_files.contains(file.descriptor.key)) {
+        writer.add_evacuated_file(file);
+      } else if (plan->punched_files.contains(file.descriptor.key)) {
+        writer.add_punched_file(file);
       } else {
-        merges_.back().writer.add_existing_file(file);
+        writer.add_existing_file(file);
       }
     }
   }
@@ -93,19 +95,18 @@ Result<bool> Compactor::merge_next_window(Merge& merge) {
   // A snapshot may have sent a record and not yet the zeros that hide it.
   const bool drops_leading_zeros = merge.inputs == initial.layers && !initial.legacy && !state_.has_open_snapshot() &&
                                    has_excess_zeros(merge.inputs);
-  const WindowLimits limits = merge.evacuated_files.empty() ? kWindowLimits : kEvacuationWindowLimits;
+  const WindowLimits limits = merge.evacuates_files ? kEvacuationWindowLimits : kWindowLimits;
   for (WindowBudget budget(limits); !budget.is_exhausted();) {
     if (!merge.position.seek_volume(initial.volume_ids)) {
-      RETURN_IF_ERROR(install_output(merge));
-      return true;
+      ASSIGN_OR_RETURN(const bool has_evacuated, merge.writer.evacuate_next_files());
+      if (!has_evacuated) RETURN_IF_ERROR(install_output(merge));
+      return !has_evacuated;
     }
     ASSIGN_OR_RETURN(const VersionWindow window,
                      read_version_window(merge.inputs, merge.position, {}, kMaximumGsn, limits, *view->damage_log));
     const std::vector<Version> versions =
         merge.selector.select_versions(window.entries, window.range, drops_leading_zeros);
-    RETURN_IF_ERROR(copy_versions(
-        *view, versions, window.range, [&](FileKey key) { return !merge.evacuated_files.contains(key); },
-        std::bind_front(&LayerWriter::add_record, &merge.writer)));
+    RETURN_IF_ERROR(write_versions(*view, versions, window.range, merge.writer));
     RETURN_IF_ERROR(merge.writer.end_window());
     merge.position.offset = window.range.get_end();
     budget.add_window(window);
@@ -119,7 +120,7 @@ Result<bool> Compactor::merge_next_window(Merge& merge) {
 Status Compactor::install_output(Merge& merge) {
   ASSIGN_OR_RETURN(const auto output, merge.writer.finish(merge.selector.list_history_sizes()));
   TIDEMARK_PROBE("journal_layers_merged");
-  if (!merge.evacuated_files.empty()) TIDEMARK_PROBE("journal_files_evacuated");
+  if (merge.evacuates_files) TIDEMARK_PROBE("journal_files_evacuated");
   Layout layout = *state_.get_view()->layout;
   auto position = std::ranges::find(layout.layers, merge.inputs.front());
   position = layout.layers.erase(position, position + static_cast<ptrdiff_t>(merge.inputs.size()));

@@ -27,7 +27,7 @@ class Compactor {
  private:
   struct Merge {
     LayerList inputs;
-    std::set<FileKey> evacuated_files;
+    bool evacuates_files = false;
     std::shared_ptr<const Layout> initial_layout;
     VersionSelector selector;
     LayerWriter writer;

@@ -18,6 +18,12 @@ bool VolumePosition::seek_volume(const std::set<VolumeId>& volume_ids) {
   return true;
 }
 
+void IndexEntry::set_location(FileKey file_key, uint32_t offset) {
+  is_in_data_file = file_key >= kFirstDataFileKey;
+  file_id = static_cast<uint32_t>(file_key % kFirstDataFileKey);
+  file_offset = offset;
+}
+
 RecordHeader IndexEntry::make_record_header() const {
   return {.index = key.gsn.index,
           .offset = key.offset,

@@ -54,6 +54,7 @@ struct IndexEntry {
   bool is_lost() const { return !has_data() && checksum == kLostRecordChecksum; }
   bool is_zeros() const { return !has_data() && !is_lost(); }
   FileKey get_file_key() const { return (is_in_data_file ? kFirstDataFileKey : 0) + file_id; }
+  void set_location(FileKey file_key, uint32_t offset);
   // Has the fields that decode_record needs.
   RecordHeader make_record_header() const;
   bool operator<(const IndexEntry& other) const { return key < other.key; }

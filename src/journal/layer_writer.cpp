@@ -36,9 +36,24 @@ void LayerWriter::add_existing_file(DataFile file) {
   files_.emplace(key, std::move(file));
 }
 
+void LayerWriter::add_evacuated_file(const DataFile& file) {
+  if (evacuation_target_.key == 0 || evacuation_target_.live_bytes + file.descriptor.live_bytes > data_file_bytes_) {
+    evacuation_target_ = {.key = add_data_file()};
+  }
+  evacuation_target_.live_bytes += file.descriptor.live_bytes;
+  evacuator_.add_source(file, evacuation_target_.key);
+}
+
 void LayerWriter::add_punched_file(const DataFile& file) {
   add_existing_file(file);
   used_pages_.try_emplace(file.descriptor.key);
+}
+
+FileKey LayerWriter::add_data_file() {
+  const FileKey key = kFirstDataFileKey + ids_.allocate_id();
+  add_existing_file(DataFile::open(directory_, {.key = key}));
+  created_paths_.push_back(files_.at(key).file->get_path());
+  return key;
 }
 
 Status LayerWriter::add_record(LayerRecord record) {
@@ -48,6 +63,7 @@ Status LayerWriter::add_record(LayerRecord record) {
   if (!record.stored_bytes.empty()) RETURN_IF_ERROR(store_data(entry, record.stored_bytes.get_span()));
   if (entry.has_data()) {
     TIDEMARK_CHECK(entry.delta_depth == 0 && record.live_bytes != 0, "gsn={}", entry.key.gsn);
+    if (is_evacuated(entry.get_file_key())) evacuator_.relocate_entry(entry);
     if (const auto pages = used_pages_.find(entry.get_file_key()); pages != used_pages_.end()) {
       pages->second.add(round_outwards({entry.file_offset, entry.stored_length}, kBlockBytes));
     }
@@ -63,14 +79,10 @@ Status LayerWriter::add_record(LayerRecord record) {
 Status LayerWriter::store_data(IndexEntry& entry, ByteSpan stored_bytes) {
   if (data_writer_ && data_writer_->get_size() >= data_file_bytes_) RETURN_IF_ERROR(close_data_file());
   if (!data_writer_) {
-    data_file_key_ = kFirstDataFileKey + ids_.allocate_id();
-    add_existing_file(DataFile::open(directory_, {.key = data_file_key_}));
-    created_paths_.push_back(files_.at(data_file_key_).file->get_path());
+    data_file_key_ = add_data_file();
     ASSIGN_OR_RETURN(data_writer_, SequentialWriter::create(directory_.file_system, created_paths_.back()));
   }
-  entry.is_in_data_file = true;
-  entry.file_id = static_cast<uint32_t>(data_file_key_ - kFirstDataFileKey);
-  entry.file_offset = static_cast<uint32_t>(data_writer_->get_size());
+  entry.set_location(data_file_key_, static_cast<uint32_t>(data_writer_->get_size()));
   return data_writer_->append(stored_bytes);
 }
 
@@ -95,6 +107,12 @@ Status LayerWriter::end_window() {
   return {};
 }
 
+Result<bool> LayerWriter::evacuate_next_files() {
+  ASSIGN_OR_RETURN(const std::optional<DataFileDescriptor> written, evacuator_.write_next_file(directory_));
+  if (written) files_.at(written->key).descriptor.size_bytes = written->size_bytes;
+  return written.has_value();
+}
+
 Status LayerWriter::punch_holes() {
   for (const auto& [key, used_pages] : used_pages_) {
     if (used_pages.is_empty()) continue;
@@ -113,6 +131,9 @@ Result<std::shared_ptr<const Layer>> LayerWriter::finish(std::vector<HistorySize
   RETURN_IF_ERROR(end_window());
   if (!run_writer_) return nullptr;
   if (data_writer_) RETURN_IF_ERROR(close_data_file());
+  for (bool has_written = true; has_written;) {
+    ASSIGN_OR_RETURN(has_written, evacuate_next_files());
+  }
   for (const auto& [key, used_pages] : used_pages_) {
     DataFileDescriptor& descriptor = files_.at(key).descriptor;
     descriptor.size_bytes = std::min(descriptor.size_bytes, used_pages.get_total_bytes());

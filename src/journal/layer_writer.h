@@ -5,11 +5,12 @@
 #include <map>
 
 #include "base/units.h"
+#include "journal/file_evacuator.h"
 #include "journal/layer.h"
 
 namespace tidemark::journal {
 
-inline constexpr uint64_t kMaximumDataFileBytes = 64 * kMebibyte;
+inline constexpr uint64_t kMaximumDataFileBytes = 32 * kMebibyte;
 
 // An entry of a new layer.
 struct LayerRecord {
@@ -41,14 +42,19 @@ class LayerWriter {
 
   // A file is the unit in which compaction frees space.
   void set_data_file_bytes(uint64_t bytes) { data_file_bytes_ = std::min(bytes, kMaximumDataFileBytes); }
-  // Lets records refer to `file`. It becomes part of the layer if one does.
+  // These three let records refer to `file`. It becomes part of the layer if one does, except that the records of an
+  // evacuated file are copied to new files.
   void add_existing_file(DataFile file);
+  void add_evacuated_file(const DataFile& file);
   void add_punched_file(const DataFile& file);
+  bool is_evacuated(FileKey key) const { return evacuator_.has_source(key); }
   // Records may arrive in any order, but those after a call of `end_window` must have higher keys than those before.
   Status add_record(LayerRecord record);
   Status end_window();
   uint64_t get_written_bytes() const { return written_bytes_; }
 
+  // After the last record: does one bounded part of the work of `finish`, and returns whether there was any.
+  Result<bool> evacuate_next_files();
   // The layer is durable on return. The result is nullptr if it has no entry.
   Result<std::shared_ptr<const Layer>> finish(std::vector<HistorySize> history = {});
   // Frees the unused pages of the punched files, once nothing but the finished layer refers to them.
@@ -57,6 +63,7 @@ class LayerWriter {
   Status discard();
 
  private:
+  FileKey add_data_file();
   Status store_data(IndexEntry& entry, ByteSpan stored_bytes);
   Status close_data_file();
 
@@ -68,6 +75,8 @@ class LayerWriter {
   std::vector<IndexEntry> window_entries_;
   std::map<FileKey, DataFile> files_;
   std::map<FileKey, ExtentSet> used_pages_;  // Of the punched files.
+  FileEvacuator evacuator_;
+  DataFileDescriptor evacuation_target_;  // The newest destination, with the live_bytes of its sources.
   std::vector<std::string> created_paths_;
   std::optional<SequentialWriter> data_writer_;
   uint64_t data_file_bytes_ = kMaximumDataFileBytes;

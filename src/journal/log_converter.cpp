@@ -56,28 +56,25 @@ Result<uint64_t> LogConverter::plan_layer(size_t segment_count, uint64_t budget_
 
   for (const auto [key, bytes] : live_bytes) {
     if (bytes == 0) continue;
-    if (key < view_.get_first_segment_id() + segment_count) {
-      const Segment& segment = view_.get_segment_by_id(key);
-      const Result<std::shared_ptr<File>> file = segment.file->open();
-      if (has_error_code(file, ErrorCode::kCorruption)) {
-        view_.damage_log->record_unrepairable_damage(file.error().message);
-      }
-      RETURN_IF_ERROR(file);
-      // A segment that was sealed early can have a much larger, recycled file.
-      ASSIGN_OR_RETURN(const FileAttributes attributes, (*file)->get_attributes());
-      if (bytes >= attributes.size_bytes / 2 || output_bytes + bytes > budget_bytes) {
-        kept_files_[key] = {{.key = key, .size_bytes = attributes.size_bytes}, segment.file};
-        continue;
-      }
-    }
-    output_bytes += bytes;
+    const Segment& segment = view_.get_segment_by_id(key);
+    const Result<std::shared_ptr<File>> file = segment.file->open();
+    if (has_error_code(file, ErrorCode::kCorruption))
+      view_.damage_log->record_unrepairable_damage(file.error().message);
+    RETURN_IF_ERROR(file);
+    // A segment that was sealed early can have a much larger, recycled file.
+    ASSIGN_OR_RETURN(const FileAttributes attributes, (*file)->get_attributes());
+    const bool leaves_log = key < view_.get_first_segment_id() + segment_count;
+    const bool is_kept = leaves_log && (bytes >= attributes.size_bytes / 2 || output_bytes + bytes > budget_bytes);
+    (is_kept ? kept_files_ : evacuated_files_).push_back({{key, attributes.size_bytes, bytes}, segment.file});
+    if (!is_kept) output_bytes += bytes;
   }
   return output_bytes;
 }
 
 Result<std::shared_ptr<const Layer>> LogConverter::write_layer(const Directory& directory, FileIdAllocator& ids) {
   LayerWriter writer(directory, ids, view_.layout->applied_gsn, last_gsn_);
-  for (const auto& [key, file] : kept_files_) writer.add_existing_file(file);
+  for (const DataFile& file : kept_files_) writer.add_existing_file(file);
+  for (const DataFile& file : evacuated_files_) writer.add_evacuated_file(file);
   if (const Status status = write_records(writer); !status) {
     RETURN_IF_ERROR(writer.discard());
     return std::unexpected(status.error());
@@ -90,9 +87,7 @@ Status LogConverter::write_records(LayerWriter& writer) const {
     return is_loss(*view_.damage_log, status) ? Status() : status;
   };
   for (const auto& [volume_id, versions] : versions_) {
-    RETURN_IF_ERROR(copy_versions(
-        view_, versions, kWholeVolume, [&](FileKey key) { return kept_files_.contains(key); },
-        std::bind_front(&LayerWriter::add_record, &writer)));
+    RETURN_IF_ERROR(write_versions(view_, versions, kWholeVolume, writer));
     for (const auto [since, at] : compared_images_) {
       TIDEMARK_PROBE("journal_revert_trimmed");
       RETURN_IF_ERROR(copy_image_changes(ImageReader(view_, volume_id), since, at, kWholeVolume, writer, accept_loss));

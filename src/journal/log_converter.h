@@ -44,7 +44,8 @@ class LogConverter {
   uint64_t sampled_bytes_ = 0;
   uint64_t surviving_bytes_ = 0;
   std::map<VolumeId, std::vector<Version>> versions_;
-  std::map<FileKey, DataFile> kept_files_;
+  std::vector<DataFile> kept_files_;
+  std::vector<DataFile> evacuated_files_;
 };
 
 }  // namespace tidemark::journal

@@ -10,7 +10,7 @@ namespace {
 
 // The data that is in memory at a time, and the share of it that one thread reads.
 constexpr uint64_t kGroupBytes = 16 * kMebibyte;
-constexpr uint64_t kParallelPartBytes = 4 * kMebibyte;
+constexpr uint64_t kParallelPartBytes = kMebibyte;
 // A record that has less than this fraction hidden is copied as it is stored, instead of being split.
 constexpr uint64_t kMaximumHiddenDivisor = 16;
 constexpr uint64_t kMaximumZerosBytes = 2 * kGibibyte;
@@ -22,8 +22,8 @@ struct PendingCopy {
   CopyMethod method = CopyMethod::kReference;
 };
 
-CopyMethod choose_method(const View& view, const Version& version, Extent range,
-                         const std::function<bool(FileKey)>& keeps_file) {
+// Without a `writer`, no record can stay in its file.
+CopyMethod choose_method(const View& view, const Version& version, Extent range, const LayerWriter* writer) {
   const IndexEntry& entry = version.entry;
   const bool is_inside_range = intersect_extents(entry.key.get_extent(), range).length == entry.key.length;
   if (!is_inside_range || entry.delta_depth != 0 || view.layout->repairs.contains(entry.key)) {
@@ -32,8 +32,10 @@ CopyMethod choose_method(const View& view, const Version& version, Extent range,
   const uint64_t hidden_bytes = entry.key.length - version.get_visible_bytes();
   if (!entry.has_data())
     return hidden_bytes > entry.key.length / 2 ? CopyMethod::kVisibleParts : CopyMethod::kReference;
-  if (keeps_file(entry.get_file_key())) return CopyMethod::kReference;
-  return hidden_bytes > entry.key.length / kMaximumHiddenDivisor ? CopyMethod::kVisibleParts : CopyMethod::kStoredBytes;
+  if (writer != nullptr && (hidden_bytes == 0 || !writer->is_evacuated(entry.get_file_key())))
+    return CopyMethod::kReference;
+  if (hidden_bytes > entry.key.length / kMaximumHiddenDivisor) return CopyMethod::kVisibleParts;
+  return writer != nullptr ? CopyMethod::kReference : CopyMethod::kStoredBytes;
 }
 
 Status encode_visible_parts(const View& view, const Version& version, std::vector<LayerRecord>& records) {
@@ -75,6 +77,30 @@ Status read_pending_copies(const View& view, std::span<const PendingCopy> copies
   return {};
 }
 
+Status copy_versions(const View& view, std::span<const Version> versions, Extent range, const LayerWriter* writer,
+                     const RecordConsumer& consume) {
+  for (auto version = versions.begin(); version != versions.end();) {
+    std::vector<std::vector<PendingCopy>> parts;
+    for (uint64_t bytes = 0; version != versions.end() && bytes < kGroupBytes; ++version) {
+      const CopyMethod method = choose_method(view, *version, range, writer);
+      if (method == CopyMethod::kReference) {
+        RETURN_IF_ERROR(consume({version->entry, version->get_live_bytes()}));
+        continue;
+      }
+      parts.resize(bytes / kParallelPartBytes + 1);
+      parts.back().push_back({&*version, method});
+      if (version->entry.has_data()) bytes += version->entry.key.length;
+    }
+    std::vector<std::vector<LayerRecord>> records(parts.size());
+    RETURN_IF_ERROR(run_in_parallel(
+        parts.size(), [&](size_t index) { return read_pending_copies(view, parts[index], records[index]); }));
+    for (std::vector<LayerRecord>& part : records) {
+      for (LayerRecord& record : part) RETURN_IF_ERROR(consume(std::move(record)));
+    }
+  }
+  return {};
+}
+
 Status copy_image_extent(const ImageReader& reader, const IndexKey& key, LayerWriter& writer,
                          const UnreadableBlockHandler& handle_unreadable_block) {
   const Buffer data = Buffer::allocate(key.length);
@@ -95,28 +121,12 @@ Status copy_image_extent(const ImageReader& reader, const IndexKey& key, LayerWr
 
 }  // namespace
 
-Status copy_versions(const View& view, std::span<const Version> versions, Extent range,
-                     const std::function<bool(FileKey)>& keeps_file, const RecordConsumer& consume) {
-  for (auto version = versions.begin(); version != versions.end();) {
-    std::vector<std::vector<PendingCopy>> parts;
-    for (uint64_t bytes = 0; version != versions.end() && bytes < kGroupBytes; ++version) {
-      const CopyMethod method = choose_method(view, *version, range, keeps_file);
-      if (method == CopyMethod::kReference) {
-        RETURN_IF_ERROR(consume({version->entry, version->get_live_bytes()}));
-        continue;
-      }
-      parts.resize(bytes / kParallelPartBytes + 1);
-      parts.back().push_back({&*version, method});
-      if (version->entry.has_data()) bytes += version->entry.key.length;
-    }
-    std::vector<std::vector<LayerRecord>> records(parts.size());
-    RETURN_IF_ERROR(run_in_parallel(
-        parts.size(), [&](size_t index) { return read_pending_copies(view, parts[index], records[index]); }));
-    for (std::vector<LayerRecord>& part : records) {
-      for (LayerRecord& record : part) RETURN_IF_ERROR(consume(std::move(record)));
-    }
-  }
-  return {};
+Status write_versions(const View& view, std::span<const Version> versions, Extent range, LayerWriter& writer) {
+  return copy_versions(view, versions, range, &writer, std::bind_front(&LayerWriter::add_record, &writer));
+}
+
+Status read_versions(const View& view, std::span<const Version> versions, Extent range, const RecordConsumer& consume) {
+  return copy_versions(view, versions, range, nullptr, consume);
 }
 
 Status copy_image_changes(const ImageReader& reader, Gsn since, Gsn at, Extent range, LayerWriter& writer,

@@ -11,10 +11,12 @@ namespace tidemark::journal {
 
 using RecordConsumer = std::function<Status(LayerRecord)>;
 
-// `versions` were selected for `range`. A record stays in its file if `keeps_file` accepts that file, unless it is a
-// delta, has been repaired or extends beyond `range`. Data that is read is verified.
-Status copy_versions(const View& view, std::span<const Version> versions, Extent range,
-                     const std::function<bool(FileKey)>& keeps_file, const RecordConsumer& consume);
+// In both, `versions` were selected for `range`, and data that is read is verified. A record is encoded anew if it is a
+// delta, has been repaired or extends beyond `range`, or if it leaves its file and a large part of it is hidden.
+// The writer must know the file of each version.
+Status write_versions(const View& view, std::span<const Version> versions, Extent range, LayerWriter& writer);
+// Every record has its stored bytes.
+Status read_versions(const View& view, std::span<const Version> versions, Extent range, const RecordConsumer& consume);
 
 // Receives a block that cannot be read, and the error. If it succeeds, the block is stored as lost.
 using UnreadableBlockHandler = std::function<Status(Extent block, const Status& status)>;

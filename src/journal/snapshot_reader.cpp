@@ -85,7 +85,7 @@ class LayerSnapshotReader final : public SnapshotReader {
                        read_version_window(view.layout->layers, position, from_proto(cursor_.after_gsn()),
                                            from_proto(cursor_.last_gsn()), kChunkLimits, *view.damage_log));
       const auto versions = selector.select_versions(window.entries, window.range, /*drops_leading_zeros=*/false);
-      RETURN_IF_ERROR(copy_versions(view, versions, window.range, [](FileKey) { return false; }, add_record));
+      RETURN_IF_ERROR(read_versions(view, versions, window.range, add_record));
       cursor_.set_volume_id(position.volume_id);
       cursor_.set_offset(window.range.get_end());
       budget.add_window(window);
