@@ -57,7 +57,7 @@ bool IndexScan::add_matches(std::span<const IndexEntry> sorted_entries) {
 }
 
 MemoryRun::MemoryRun(std::vector<IndexEntry> entries) : entries_(std::move(entries)) {
-  std::sort(entries_.begin(), entries_.end());
+  if (!std::is_sorted(entries_.begin(), entries_.end())) std::sort(entries_.begin(), entries_.end());
   for (const IndexEntry& entry : entries_) maximum_length_ = std::max(maximum_length_, entry.key.length);
 }
 

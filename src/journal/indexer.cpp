@@ -131,7 +131,7 @@ Result<bool> Indexer::index_sealed_segments(Gsn trim_point) {
   size_t count = 0;
   uint64_t output_bytes = 0;
   for (bool has_reencoded = false; !has_reencoded && count < std::min(tail.size() - 1, kMaximumIndexedSegments);) {
-    output_bytes += tail[count]->descriptor.total.record_count * sizeof(IndexEntry);
+    output_bytes += 2 * tail[count]->descriptor.total.record_count * sizeof(IndexEntry);
     if (output_bytes > get_write_budget_bytes(state_.get_available_bytes())) break;
     ASSIGN_OR_RETURN(has_reencoded, reencoder_.try_reencode(tail[count++]->descriptor.id, trim_point));
   }
@@ -143,7 +143,9 @@ Result<bool> Indexer::index_sealed_segments(Gsn trim_point) {
   if (run) layout.runs.push_back(*run);
   for (const auto& segment : sealed) {
     RETURN_IF_ERROR(write_segment_footer(*segment));
-    layout.segments.push_back(std::make_shared<Segment>(Segment{segment->descriptor, segment->file}));
+    if (has_entry_footer(segment->descriptor))
+      RETURN_IF_ERROR(write_entry_footer(*segment, merge_segment_entries({segment})));
+    layout.add_segment({segment->descriptor, segment->file});
     layout.reverts.insert(layout.reverts.end(), segment->reverts.begin(), segment->reverts.end());
   }
   layout.first_tail_segment_id = sealed.back()->descriptor.id + 1;

@@ -52,7 +52,7 @@ Status JournalState::load() {
   return {};
 }
 
-Result<Layout> JournalState::decode_layout(const pb::JournalManifest& manifest) const {
+Result<Layout> JournalState::decode_layout(const pb::JournalManifest& manifest) {
   Layout layout{.applied_gsn = from_proto(manifest.applied_gsn()),
                 .floor_gsn = from_proto(manifest.floor_gsn()),
                 .first_tail_segment_id = static_cast<uint32_t>(manifest.first_tail_segment_id()),
@@ -60,9 +60,8 @@ Result<Layout> JournalState::decode_layout(const pb::JournalManifest& manifest) 
                 .inherited_reverts = decode_array<Revert>(manifest.inherited_reverts()),
                 .volume_ids = {manifest.volume_ids().begin(), manifest.volume_ids().end()},
                 .needs_full_merge = manifest.needs_full_merge()};
-  for (const SegmentDescriptor& descriptor : decode_array<SegmentDescriptor>(manifest.segments())) {
-    layout.segments.push_back(std::make_shared<Segment>(Segment::open(directory_, descriptor)));
-  }
+  ASSIGN_OR_RETURN(const std::vector<SegmentDescriptor> segments, segment_pages_.load_descriptors(manifest));
+  for (const SegmentDescriptor& descriptor : segments) layout.add_segment(Segment::open(directory_, descriptor));
   for (const RunDescriptor& descriptor : decode_array<RunDescriptor>(manifest.runs())) {
     layout.runs.push_back(IndexRun::open(directory_, descriptor, RunKind::kLog));
   }
@@ -101,11 +100,12 @@ Status JournalState::reconcile_directory(const Layout& layout) const {
   }
   for (const std::string& name : unreferenced) {
     const std::optional<uint64_t> segment_id = parse_numbered_name(kSegmentPrefix, name);
+    const std::optional<uint64_t> page_number = parse_numbered_name(kSegmentPagePrefix, name);
     const auto has_prefix = [&](std::string_view prefix) { return name.starts_with(prefix); };
     const bool is_obsolete =
         (segment_id && *segment_id < layout.first_tail_segment_id) || name.ends_with(".tmp") ||
         std::ranges::any_of(std::array{kRunPrefix, kLayerPrefix, kDataFilePrefix, kSparePrefix}, has_prefix) ||
-        (!layout.legacy && is_legacy_name(name));
+        (page_number && !segment_pages_.has_page(*page_number)) || (!layout.legacy && is_legacy_name(name));
     if (is_obsolete) RETURN_IF_ERROR(directory_.file_system.remove_path(directory_.get_path(name)));
   }
   return directory_.sync();
@@ -138,7 +138,9 @@ void JournalState::update_view(const std::function<void(View&, pb::StreamSummary
 Status JournalState::commit_layout(Layout layout, const std::function<void(View&)>& update) {
   pb::JournalManifest manifest = layout.encode();
   *manifest.mutable_dropped_zeros_gsn() = to_proto(dropped_zeros_gsn_);
+  RETURN_IF_ERROR(segment_pages_.store_descriptors(layout, manifest));
   RETURN_IF_ERROR(write_manifest(directory_, manifest));
+  RETURN_IF_ERROR(segment_pages_.remove_obsolete_pages());
   const auto layer_usage = std::make_shared<const LayerUsage>(measure_layers(layout.layers, layout.pins));
   const auto shared_layout = std::make_shared<const Layout>(std::move(layout));
   update_view([&](View& view, pb::StreamSummary&) {
@@ -149,6 +151,18 @@ Status JournalState::commit_layout(Layout layout, const std::function<void(View&
     if (update) update(view);
   });
   return {};
+}
+
+Status JournalState::scrub_manifest() {
+  pb::JournalManifest manifest;
+  Status status = read_metadata_file(directory_.file_system, directory_.get_path(kManifestName), manifest);
+  if (status) {
+    const auto descriptors = SegmentPages(directory_).load_descriptors(manifest);
+    if (!descriptors) status = std::unexpected(descriptors.error());
+  }
+  if (!has_error_code(status, ErrorCode::kCorruption)) return status;
+  segment_pages_.invalidate_pages();
+  return commit_layout(*get_view()->layout);
 }
 
 void JournalState::wait_for_readers() {

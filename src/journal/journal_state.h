@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "journal/layer_writer.h"
+#include "journal/segment_pages.h"
 #include "journal/view.h"
 
 namespace tidemark::journal {
@@ -58,6 +59,8 @@ class JournalState {
   // Makes `layout` durable, then publishes it together with the result of `update`. Segments that it has indexed leave
   // the tail.
   Status commit_layout(Layout layout, const std::function<void(View&)>& update = {});
+  // Rewrites the manifest and its pages if any of them is damaged.
+  Status scrub_manifest();
   void wait_for_readers();
 
  private:
@@ -66,12 +69,13 @@ class JournalState {
     std::promise<void> ended;
   };
 
-  Result<Layout> decode_layout(const pb::JournalManifest& manifest) const;
+  Result<Layout> decode_layout(const pb::JournalManifest& manifest);
   Status reconcile_directory(const Layout& layout) const;
 
   const Directory directory_;
   const std::shared_ptr<DamageLog> damage_log_ = std::make_shared<DamageLog>();
   const std::shared_ptr<const void> snapshot_registration_ = std::make_shared<bool>();
+  SegmentPages segment_pages_{directory_};
   FileIdAllocator file_ids_;
   std::atomic<uint64_t> available_bytes_ = UINT64_MAX;
   Gsn dropped_zeros_gsn_;

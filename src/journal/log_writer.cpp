@@ -96,15 +96,17 @@ Status LogWriter::append(std::span<const Batch> batches) {
     if (is_active_segment_full()) RETURN_IF_ERROR(store_failure(seal_active_segment()));
     const LogSpan& total = active_.segment.descriptor.total;
     const uint64_t limit_offset = std::min<uint64_t>(segment_bytes_, total.end_offset + kMaximumCommitBytes);
-    pb::StreamSummary summary = summary_;
     size_t count = 0;
+    Status validity;
     for (uint64_t offset = total.end_offset; count < batches.size() && (count == 0 || offset < limit_offset); ++count) {
-      RETURN_IF_ERROR(validate_next_batch(summary, batches[count]));
-      RETURN_IF_ERROR(check_records(batches[count]));
-      apply_batch(summary, batches[count]);
+      validity = validate_next_batch(summary_, batches[count]);
+      if (validity) validity = check_records(batches[count]);
+      if (!validity) break;
+      apply_batch(summary_, batches[count]);
       offset += sizeof(FrameHeader) + batches[count].get_bytes().size();
     }
-    RETURN_IF_ERROR(store_failure(write_batches(batches.first(count), std::move(summary))));
+    if (count != 0) RETURN_IF_ERROR(store_failure(write_batches(batches.first(count))));
+    RETURN_IF_ERROR(validity);
     batches = batches.subspan(count);
   }
   return {};
@@ -140,29 +142,22 @@ Status LogWriter::check_records(const Batch& batch) const {
   return {};
 }
 
-Status LogWriter::write_batches(std::span<const Batch> batches, pb::StreamSummary summary_after) {
+Status LogWriter::write_batches(std::span<const Batch> batches) {
   Segment& segment = active_.segment;
   const uint64_t begin_offset = segment.descriptor.total.end_offset;
   BufferChain frame_bytes;
   std::vector<IndexEntry> entries;
   for (const Batch& batch : batches) segment.add_batch(batch, frame_bytes, entries);
-  std::vector<ByteSpan> sources;
-  for (const Buffer& bytes : frame_bytes) sources.push_back(bytes.get_span());
-  // Completing the last page keeps the kernel from reading the old content of a recycled file.
-  static constexpr std::array<uint8_t, kBlockBytes> kPadding{};
-  const uint64_t end_offset = segment.descriptor.total.end_offset;
-  sources.push_back(ByteSpan(kPadding).first(round_up(end_offset, kBlockBytes) - end_offset));
-  RETURN_IF_ERROR(active_.file->write_vector(begin_offset, sources));
+  RETURN_IF_ERROR(frame_writer_.write_frames(*active_.file, begin_offset, frame_bytes));
   RETURN_IF_ERROR(active_.file->sync());
-  active_.header.durable_end_offset = end_offset;
+  active_.header.durable_end_offset = segment.descriptor.total.end_offset;
   RETURN_IF_ERROR(write_segment_header(*active_.file, segment.descriptor.id, active_.header));
 
   segment.add_entries(std::move(entries));
   const auto published_segment = std::make_shared<const Segment>(segment);
-  summary_ = summary_after;
   state_.update_view([&](View& view, pb::StreamSummary& summary) {
     view.tail.back() = published_segment;
-    summary.Swap(&summary_after);
+    for (const Batch& batch : batches) apply_batch(summary, batch);
   });
   return {};
 }
@@ -175,6 +170,7 @@ Status LogWriter::seal_active_segment() {
   active_.header.has_successor = 1;
   RETURN_IF_ERROR(write_segment_header(*active_.file, segment_id, active_.header));
   active_ = std::move(next);
+  frame_writer_.reset_position();
   const auto published_segment = std::make_shared<const Segment>(active_.segment);
   state_.update_view([&](View& view, pb::StreamSummary&) { view.tail.push_back(published_segment); });
   return {};
@@ -233,6 +229,7 @@ Status LogWriter::discard_suffix(const View& view, WritableSegment kept, pb::Str
     RETURN_IF_ERROR(directory.file_system.remove_path(view.layout->runs[index].file->get_path()));
   }
   active_ = std::move(kept);
+  frame_writer_.reset_position();
   summary_ = std::move(summary);
   return reset_segment_end(active_);
 }

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "base/units.h"
+#include "journal/frame_writer.h"
 #include "journal/journal_state.h"
 #include "journal/segment_pool.h"
 
@@ -34,7 +35,7 @@ class LogWriter {
   // These require mutex_.
   bool is_active_segment_full() const;
   Status check_records(const Batch& batch) const;
-  Status write_batches(std::span<const Batch> batches, pb::StreamSummary summary_after);
+  Status write_batches(std::span<const Batch> batches);
   Status seal_active_segment();
   Status discard_suffix(const View& view, WritableSegment kept, pb::StreamSummary summary);
   Status reset_segment_end(WritableSegment& writable) const;
@@ -47,6 +48,7 @@ class LogWriter {
 
   std::mutex mutex_;
   WritableSegment active_;
+  FrameWriter frame_writer_;
   pb::StreamSummary summary_;
   Status write_status_;
 };

@@ -37,7 +37,7 @@ Result<bool> Scrubber::scrub_next(uint64_t maximum_bytes) {
   unsaved_bytes_ = 0;
   RETURN_IF_ERROR(state_.get_directory().file_system.remove_path(state_.get_directory().get_path(kCursorName)));
   view->damage_log->end_scrub_pass();
-  RETURN_IF_ERROR(scrub_manifest(*view));
+  RETURN_IF_ERROR(state_.scrub_manifest());
   return true;
 }
 
@@ -173,13 +173,6 @@ Result<uint64_t> Scrubber::scrub_layer_pages(const View& view) {
     view.damage_log->record_unrepairable_damage(status.error().message);
   RETURN_IF_ERROR(status);
   return std::min(kPagesPerParityPage, run.descriptor.page_count - page_index) * kIndexPageBytes;
-}
-
-Status Scrubber::scrub_manifest(const View& view) {
-  const Directory& directory = state_.get_directory();
-  pb::JournalManifest manifest;
-  const Status status = read_metadata_file(directory.file_system, directory.get_path(kManifestName), manifest);
-  return has_error_code(status, ErrorCode::kCorruption) ? state_.commit_layout(*view.layout) : status;
 }
 
 }  // namespace tidemark::journal

@@ -22,7 +22,6 @@ class Scrubber {
   Result<uint64_t> scrub_run_pages(const View& view);
   Result<uint64_t> scrub_layer_window(const View& view);
   Result<uint64_t> scrub_layer_pages(const View& view);
-  Status scrub_manifest(const View& view);
   uint64_t begin_phase(Phase phase);
   void load_cursor();
   void save_cursor();

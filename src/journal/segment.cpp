@@ -12,6 +12,12 @@ constexpr uint64_t kSpanBytes = 256 * kKibibyte;
 // Bounds the batches that a search by time or GSN expands.
 constexpr uint32_t kMaximumSpanWatermarks = 128;
 
+constexpr uint64_t kMinimumBytesPerFooterEntry = 2 * kKibibyte;
+
+uint64_t get_entry_footer_offset(const SegmentDescriptor& descriptor) {
+  return descriptor.total.end_offset + sizeof(uint32_t) + descriptor.span_count * sizeof(LogSpan);
+}
+
 uint32_t compute_header_checksum(uint32_t segment_id, const SegmentHeader& header) {
   return compute_located_checksum(segment_id, 0, get_object_bytes(header).subspan(sizeof(header.checksum)));
 }
@@ -54,6 +60,13 @@ Result<std::vector<LogSpan>> load_footer(const Segment& segment) {
 
 Segment Segment::open(const Directory& directory, const SegmentDescriptor& descriptor) {
   return {descriptor, std::make_shared<CachedFile>(directory, format_numbered_name(kSegmentPrefix, descriptor.id))};
+}
+
+uint64_t Segment::get_log_bytes() const {
+  if (is_empty()) return 0;
+  const uint64_t entry_bytes = descriptor.total.record_count * sizeof(IndexEntry);
+  return descriptor.total.end_offset + descriptor.span_count * sizeof(LogSpan) +
+         (has_entry_footer(descriptor) ? 2 : 1) * entry_bytes;
 }
 
 bool Segment::is_at_span_boundary() const {
@@ -187,6 +200,30 @@ Status write_segment_footer(const Segment& segment) {
   ASSIGN_OR_RETURN(const auto file, segment.file->open());
   return file->write_vector(segment.descriptor.total.end_offset,
                             std::array{get_object_bytes(checksum), to_bytes(span_bytes)});
+}
+
+bool has_entry_footer(const SegmentDescriptor& descriptor) {
+  const LogSpan& total = descriptor.total;
+  return total.record_count != 0 && total.end_offset / total.record_count >= kMinimumBytesPerFooterEntry;
+}
+
+Status write_entry_footer(const Segment& segment, const std::vector<IndexEntry>& entries) {
+  const uint64_t offset = get_entry_footer_offset(segment.descriptor);
+  const std::string bytes = encode_array(entries);
+  const uint32_t checksum = compute_located_checksum(segment.descriptor.id, offset, to_bytes(bytes));
+  ASSIGN_OR_RETURN(const auto file, segment.file->open());
+  return file->write_vector(offset, std::array{get_object_bytes(checksum), to_bytes(bytes)});
+}
+
+Result<std::optional<std::vector<IndexEntry>>> read_entry_footer(const Segment& segment, size_t entry_count) {
+  if (!has_entry_footer(segment.descriptor)) return std::nullopt;
+  const uint64_t offset = get_entry_footer_offset(segment.descriptor);
+  const Buffer footer = Buffer::allocate(sizeof(uint32_t) + entry_count * sizeof(IndexEntry));
+  RETURN_IF_ERROR(segment.file->read(offset, footer.get_span()));
+  const ByteSpan bytes = footer.get_span().subspan(sizeof(uint32_t));
+  const uint32_t checksum = compute_located_checksum(segment.descriptor.id, offset, bytes);
+  if (std::memcmp(footer.data(), &checksum, sizeof(checksum)) != 0) return std::nullopt;
+  return decode_array<IndexEntry>(to_text(bytes));
 }
 
 Result<std::vector<LogSpan>> load_spans(const Segment& segment) {

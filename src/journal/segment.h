@@ -62,6 +62,8 @@ struct Segment {
   static Segment open(const Directory& directory, const SegmentDescriptor& descriptor);
 
   bool is_empty() const { return descriptor.total.end_offset == descriptor.start.end_offset; }
+  // Includes its footer and its share of the index.
+  uint64_t get_log_bytes() const;
   // Whether the next frame begins a span, where a scan can start.
   bool is_at_span_boundary() const;
   // Calls add_frame with the next frame, which stores `batch`, and appends the frame's bytes to `frame_bytes`.
@@ -74,6 +76,7 @@ struct Segment {
 
   SegmentDescriptor descriptor;
   std::shared_ptr<const CachedFile> file;
+  uint64_t preceding_bytes = 0;  // Once it is indexed: the log bytes of its predecessors since the journal was opened.
 
   // These are empty once the segment is indexed: the spans are then in its footer, and the reverts in the manifest.
   std::vector<LogSpan> spans;
@@ -113,6 +116,12 @@ std::vector<Point> list_labels(const Batch& batch, Gsn highest_gsn);
 
 // Writes `segment.spans` after the last frame. It needs no sync, because load_spans rebuilds an invalid footer.
 Status write_segment_footer(const Segment& segment);
+// With large records, the footer also has the sorted index entries, so that a trim need not read the frames.
+bool has_entry_footer(const SegmentDescriptor& descriptor);
+// It needs no sync either.
+Status write_entry_footer(const Segment& segment, const std::vector<IndexEntry>& entries);
+// Returns nullopt if the segment has no valid one.
+Result<std::optional<std::vector<IndexEntry>>> read_entry_footer(const Segment& segment, size_t entry_count);
 // Returns `descriptor.start` followed by the segment's spans.
 Result<std::vector<LogSpan>> load_spans(const Segment& segment);
 

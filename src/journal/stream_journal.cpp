@@ -47,18 +47,18 @@ JournalUsage measure_usage(const View& view) {
   const size_t segment_count = view.get_segment_count();
   const size_t coarse_count = segment_count - std::min(segment_count, kFineCandidateCount);
   const size_t segments_per_candidate = coarse_count / kFineCandidateCount + 1;
-  for (size_t index = 0; index < segment_count; ++index) {
-    const Segment& segment = view.get_segment(index);
-    if (segment.is_empty()) continue;
-    const LogSpan& total = segment.descriptor.total;
-    if (index < kFineCandidateCount || (index - kFineCandidateCount) % segments_per_candidate == 0) {
-      usage.candidates.emplace_back();
+  const size_t indexed_count = view.layout->segments.size();
+  for (size_t index = 0; index < segment_count;) {
+    const size_t end = std::min(index + (index < kFineCandidateCount ? 1 : segments_per_candidate), segment_count);
+    uint64_t bytes = 0;
+    if (index < indexed_count) {
+      const uint64_t preceding_bytes = view.get_segment(index).preceding_bytes;
+      index = std::min(end, indexed_count) - 1;
+      bytes = view.get_segment(index).preceding_bytes - preceding_bytes;
     }
-    const uint64_t bytes =
-        total.end_offset + segment.descriptor.span_count * sizeof(LogSpan) + total.record_count * sizeof(IndexEntry);
-    usage.candidates.back().last_gsn = total.last_gsn;
-    usage.candidates.back().last_position = total.last_position;
-    usage.candidates.back().bytes += bytes;
+    for (; index < end; ++index) bytes += view.get_segment(index).get_log_bytes();
+    const LogSpan& total = view.get_segment(end - 1).descriptor.total;
+    if (bytes != 0) usage.candidates.push_back({total.last_gsn, total.last_position, bytes});
     usage.log_bytes += bytes;
   }
   return usage;

@@ -31,6 +31,27 @@ std::set<Gsn> add_revert_targets(const View& view, std::set<Gsn> pins) {
   return pins;
 }
 
+// Returns the first `segment_count` segments with their entries and reverts in memory.
+Result<SegmentList> load_segments(const View& view, size_t segment_count) {
+  SegmentList segments;
+  for (const auto& indexed : std::span(view.layout->segments).first(segment_count)) {
+    Segment segment = *indexed;
+    const SegmentDescriptor& descriptor = segment.descriptor;
+    std::ranges::copy_if(view.layout->reverts, std::back_inserter(segment.reverts), [&](const Revert& revert) {
+      return revert.gsn > descriptor.start.last_gsn && revert.gsn <= descriptor.total.last_gsn;
+    });
+    ASSIGN_OR_RETURN(auto entries, read_entry_footer(segment, descriptor.total.record_count - segment.reverts.size()));
+    if (entries) {
+      segment.add_entries(*std::move(entries));
+      segments.push_back(std::make_shared<Segment>(std::move(segment)));
+    } else {
+      ASSIGN_OR_RETURN(const SegmentList rescanned, rescan_segments({&indexed, 1}, *view.damage_log));
+      segments.push_back(rescanned.front());
+    }
+  }
+  return segments;
+}
+
 }  // namespace
 
 std::set<Gsn> list_pins_below(const View& view, const std::set<Gsn>& pins, Gsn floor_gsn) {
@@ -62,12 +83,11 @@ Status Trimmer::release_pins(const std::set<Gsn>& pins) {
   return state_.commit_layout(std::move(layout));
 }
 
-// The on-disk runs can span far more than the trimmed segments, so a trim indexes those again in memory.
+// The on-disk runs can span far more than the trimmed segments, so a trim loads the entries of those into memory.
 Result<View> Trimmer::make_trim_view(size_t segment_count, Gsn last_gsn) const {
   View view = *state_.get_view();
   if (view.get_segment(segment_count).descriptor.start.last_gsn < last_gsn) return view;
-  Result<SegmentList> segments =
-      rescan_segments(std::span(view.layout->segments).first(segment_count), state_.get_damage_log());
+  Result<SegmentList> segments = load_segments(view, segment_count);
   // With a damaged batch header, the on-disk index still locates every record.
   if (has_error_code(segments, ErrorCode::kCorruption)) return view;
   RETURN_IF_ERROR(segments);

@@ -10,9 +10,6 @@ std::string encode_layers(const LayerList& layers) {
 }
 
 pb::JournalManifest Layout::encode() const {
-  std::vector<SegmentDescriptor> segment_descriptors;
-  segment_descriptors.reserve(segments.size());
-  for (const auto& segment : segments) segment_descriptors.push_back(segment->descriptor);
   std::vector<RunDescriptor> run_descriptors;
   run_descriptors.reserve(runs.size());
   for (const IndexRun& run : runs) run_descriptors.push_back(run.descriptor);
@@ -21,7 +18,6 @@ pb::JournalManifest Layout::encode() const {
   *manifest.mutable_applied_gsn() = to_proto(applied_gsn);
   *manifest.mutable_floor_gsn() = to_proto(floor_gsn);
   manifest.set_first_tail_segment_id(first_tail_segment_id);
-  manifest.set_segments(encode_array(segment_descriptors));
   manifest.set_runs(encode_array(run_descriptors));
   manifest.set_pins(encode_array(std::vector(pins.begin(), pins.end())));
   manifest.set_layers(encode_layers(layers));
@@ -36,6 +32,11 @@ pb::JournalManifest Layout::encode() const {
   if (legacy) *manifest.mutable_legacy() = legacy->encode();
   manifest.mutable_volume_ids()->Assign(volume_ids.begin(), volume_ids.end());
   return manifest;
+}
+
+void Layout::add_segment(Segment segment) {
+  if (!segments.empty()) segment.preceding_bytes = segments.back()->preceding_bytes + segments.back()->get_log_bytes();
+  segments.push_back(std::make_shared<Segment>(std::move(segment)));
 }
 
 const Segment& View::get_segment(size_t index) const {

@@ -19,7 +19,9 @@ using SegmentList = std::vector<std::shared_ptr<const Segment>>;
 
 // The content of the manifest.
 struct Layout {
+  // Without the segments; see SegmentPages.
   pb::JournalManifest encode() const;
+  void add_segment(Segment segment);
 
   Gsn applied_gsn;  // The layers hold the records up to this GSN, and the log counts from there on.
   Gsn floor_gsn;    // Below it, only pins are readable. A repair can raise it above applied_gsn until the next trim.

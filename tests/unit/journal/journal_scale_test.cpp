@@ -154,6 +154,32 @@ TEST_F(JournalScaleTest, ReportsBoundedCandidatesAndReleasesEverything) {
   EXPECT_TRUE(has_error_code(journal->read_batches({1, 499}, 1), ErrorCode::kTrimmed));
 }
 
+TEST_F(JournalScaleTest, ManifestStaysSmallWithThousandsOfSegments) {
+  const auto append_segments = [&](uint64_t last_segment_index) -> Status {
+    journal->set_segment_bytes(1);
+    while (last_index < last_segment_index) {
+      add_write(0, encode_word(last_index + 1));
+      RETURN_IF_ERROR(append_batch());
+      if (last_index % 16 == 0) RETURN_IF_ERROR(finish_maintenance());
+    }
+    return finish_maintenance();
+  };
+  ASSERT_OK(append_segments(2500));
+  ASSERT_OK(journal->truncate({1, last_index = last_sequence = 1500}));
+  ASSERT_OK(open());
+  ASSERT_OK(append_segments(3200));
+  EXPECT_LT(file_system.get_content("/copy/manifest").get_size(), 140 * kKibibyte);
+  file_system.flip_bit("/copy/segments-0000000001", 100);
+  ASSERT_EQ(journal->scrub_next(UINT64_MAX), true);
+  ASSERT_OK(finish_maintenance({1, 1100}));
+  EXPECT_FALSE(file_system.open_file("/copy/segments-0000000000", OpenMode::kExisting));
+  const uint64_t log_bytes = journal->get_usage().log_bytes;
+  file_system.lose_power();
+  ASSERT_OK(open());
+  EXPECT_EQ(journal->get_usage().log_bytes, log_bytes);
+  for (uint64_t index = 1100; index <= last_index; ++index) ASSERT_EQ(read_word({1, index}, 0), index);
+}
+
 TEST_F(JournalScaleTest, FreesTheStorageOfAnEndedPin) {
   constexpr uint64_t kWriteBytes = 20 * kMebibyte;
   for (int count = 0; count < 2; ++count) {
