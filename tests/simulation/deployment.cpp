@@ -292,6 +292,13 @@ bool is_healthy(const Json& status) {
          status.at("degraded") == false && !status.at("latest_point").is_null();
 }
 
+bool is_volume_refused(const Json& status, const std::string& volume) {
+  return std::ranges::any_of(status.at("reasons"), [&](const Json& reason) {
+    const std::string text = reason;
+    return text.contains("volume=" + volume) && text.contains("volume accept");
+  });
+}
+
 Gsn get_point(const Json& value) { return parse_gsn(value.get<std::string>()).value(); }
 
 }  // namespace tidemark::simulation

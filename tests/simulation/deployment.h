@@ -106,6 +106,8 @@ class Deployment {
 
 // Whether a `group status` result reports a replicating group with all of its copies and without lag.
 bool is_healthy(const Json& status);
+// Whether it asks for `volume accept` of `volume`.
+bool is_volume_refused(const Json& status, const std::string& volume);
 // Parses a point in an admin result.
 Gsn get_point(const Json& value);
 

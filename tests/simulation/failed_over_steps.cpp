@@ -25,11 +25,13 @@ class FailedOverPeriod {
     for (uint64_t count = random_.draw_below(kMaximumStepCount + 1); count > 0; --count) {
       if (random_.draw_boolean()) impairment_ = {};
       co_await simulation_.sleep_up_to(1s);
-      const Step step = random_.draw_choice<Step>({{"pass_retention", &FailedOverPeriod::pass_retention},
-                                                   {"repeat_failover", &FailedOverPeriod::repeat_failover},
-                                                   {"replace_files", &FailedOverPeriod::replace_files},
-                                                   {"refuse_cutover", &FailedOverPeriod::refuse_cutover},
-                                                   {"interrupt_failback", &FailedOverPeriod::interrupt_failback}});
+      const Step step =
+          random_.draw_choice<Step>({{"pass_retention", &FailedOverPeriod::pass_retention},
+                                     {"repeat_failover", &FailedOverPeriod::repeat_failover},
+                                     {"replace_files", &FailedOverPeriod::replace_files},
+                                     {"refuse_cutover", &FailedOverPeriod::refuse_cutover},
+                                     {"fail_back_without_space", &FailedOverPeriod::fail_back_without_space},
+                                     {"interrupt_failback", &FailedOverPeriod::interrupt_failback}});
       spdlog::info("simulation_step name={}", step.first);
       co_await (this->*step.second)();
       if (deployment_.get_spec().serving_site() == pb::SERVING_SITE_SOURCE) break;
@@ -202,6 +204,21 @@ class FailedOverPeriod {
     co_await attempt_failback();
     co_await sequence_.wait_for_idle_coordinator();
     if (!saved_volumes_.empty()) co_await check_requirements();
+  }
+
+  // The recovery disks have no room for a salvage image, so the failback must not overwrite what needs one.
+  Task<> fail_back_without_space() {
+    constexpr uint64_t kFreeSpaceDivisor = 24;
+    const std::vector<Node*> appliances = deployment_.list_appliances(Site::kRecovery);
+    for (Node* node : appliances) {
+      const uint64_t used_bytes = node->get_disk().get_used_bytes();
+      node->get_disk().set_capacity(used_bytes + (used_bytes / kFreeSpaceDivisor));
+    }
+    TaskScope failback;
+    failback.spawn(refuse_cutover());
+    co_await simulation_.sleep(5s);
+    for (Node* node : appliances) node->get_disk().set_capacity(std::nullopt);
+    co_await failback.wait_until_empty();
   }
 
   // The source site fails during the failback, and the operator keeps the recovery site serving.

@@ -7,13 +7,6 @@ namespace {
 constexpr int kMaximumUnknownBookmarkCount = 30;
 constexpr Duration kPollInterval = 1s;
 
-bool is_refused(const Json& status, const std::string& volume) {
-  return std::ranges::any_of(status.at("reasons"), [&](const Json& reason) {
-    const std::string text = reason;
-    return text.contains("volume=" + volume) && text.contains("volume accept");
-  });
-}
-
 }  // namespace
 
 const KnownStateChecker::Suspect* KnownStateChecker::find_suspect(const std::string& volume) const {
@@ -75,7 +68,7 @@ Task<bool> KnownStateChecker::have_comparisons_ended() {
 Task<> KnownStateChecker::accept_refused_volumes(Json status) {
   Deployment& deployment = simulation_.deployment;
   for (auto& [volume, suspect] : suspects_) {
-    if (!is_refused(status, volume)) continue;
+    if (!is_volume_refused(status, volume)) continue;
     if (!choices_.contains(volume)) {
       const VolumeImage production = deployment.read_production(deployment.get_layout(volume));
       choices_[volume] = simulation_.random.draw_boolean()

@@ -217,8 +217,6 @@ class FailoverRun {
   Task<> fail_back() {
     // Fenced splitters may hold requests without limit, so their clients are abandoned instead of drained.
     simulation_.workload.reset();
-    // Nothing else keeps an abandoned write from reaching an excluded volume later.
-    if (!excluded_host_.empty()) deployment_.get_node(excluded_host_).crash(CrashKind::kKill).reset();
     for (const std::string& volume : served_volumes_) {
       // A rollback may have overwritten it with the operator's consent, or its disk may be new.
       if (!simulation_.overwritten_volumes.insert(volume).second) continue;
@@ -233,6 +231,8 @@ class FailoverRun {
     co_await workload_->disconnect();
     co_await scope.wait_until_empty();
 
+    // An excluded host applies or rejects its abandoned writes before it replicates again.
+    if (!excluded_host_.empty()) co_await simulation_.wait_until_healthy();
     const Image production = simulation_.read_production();
     const Tick now = simulation_.counter.take_tick();
     for (const auto& [volume, content] : production) {
