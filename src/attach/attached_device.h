@@ -1,6 +1,7 @@
 // Keeps one kernel device connected to its export.
 #pragma once
 
+#include "attach/credential_cache.h"
 #include "attach/device_spec.h"
 #include "attach/nbd_driver.h"
 
@@ -19,7 +20,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(DeviceState, {{DeviceState::kConnecting, "connectin
 // Runtime thread only. Destruction leaves the kernel device for a later instance to adopt.
 class AttachedDevice {
  public:
-  AttachedDevice(SystemRuntime& runtime, NbdDriver& driver, DeviceSpec spec,
+  AttachedDevice(SystemRuntime& runtime, NbdDriver& driver, CredentialCache& credential_cache, DeviceSpec spec,
                  std::optional<KernelDevice> adopted_device);
 
   const DeviceSpec& get_spec() const { return spec_; }
@@ -58,6 +59,7 @@ class AttachedDevice {
 
   SystemRuntime& runtime_;
   NbdDriver& driver_;
+  CredentialCache& credential_cache_;
   DeviceSpec spec_;
   std::optional<KernelDevice> device_;
   const uint64_t attachment_id_;

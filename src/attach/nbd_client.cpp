@@ -1,7 +1,6 @@
 #include "attach/nbd_client.h"
 
 #include <charconv>
-#include <cstring>
 
 #include "base/object_bytes.h"
 #include "io/tls_stream.h"
@@ -53,7 +52,7 @@ Task<Result<OptionReply>> read_option_reply(ByteStream& stream) {
 template <typename Field>
 bool consume_field(std::string_view& data, Field& field) {
   if (data.size() < sizeof(field)) return false;
-  std::memcpy(&field, data.data(), sizeof(field));
+  data.copy(reinterpret_cast<char*>(&field), sizeof(field));
   data.remove_prefix(sizeof(field));
   return true;
 }
@@ -102,8 +101,7 @@ Task<Result<std::unique_ptr<Socket>>> connect_to_server(SystemRuntime& runtime, 
   co_return socket;
 }
 
-Task<Result<std::unique_ptr<ByteStream>>> start_tls(std::unique_ptr<Socket> socket, TlsFiles files) {
-  CO_ASSIGN_OR_RETURN(const TlsCredentials credentials, TlsCredentials::load(files));
+Task<Result<std::unique_ptr<ByteStream>>> start_tls(std::unique_ptr<Socket> socket, TlsCredentials credentials) {
   CO_RETURN_IF_ERROR(co_await send_option(*socket, nbd::kOptionStartTls, ""));
   CO_RETURN_IF_ERROR(co_await read_option_reply(*socket));
   auto stream = std::make_unique<TlsStream>(std::move(socket));
