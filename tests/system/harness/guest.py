@@ -1,0 +1,126 @@
+"""Emulated Debian machines, for the tests that need the kernel's NBD driver, udev and systemd."""
+
+import base64
+import json
+import socket
+import subprocess
+import time
+from pathlib import Path
+from typing import Any, Sequence
+
+from .commands import REPOSITORY_DIRECTORY, CommandError, get_binary_path, run_command
+from .waiting import wait_until
+
+GUEST_TIMEOUT_SECONDS = 600
+KERNEL_ARGUMENTS = (
+    "root=/dev/vda rw console=ttyS0 panic=-1 mitigations=off no_timer_check cryptomgr.notests loglevel=4 "
+    "systemd.show_status=1 systemd.mask=serial-getty@ttyS0.service systemd.mask=timers.target "
+    "systemd.default_timeout_start_sec=300"
+)
+
+
+def build_guest_image() -> Path:
+    directory = get_binary_path("guest")
+    run_command(REPOSITORY_DIRECTORY / "scripts" / "build-guest", directory, timeout_seconds=1800)
+    return directory
+
+
+class Guest:
+    """A virtual machine whose disks persist across boots. As a context manager, it loses power on exit.
+
+    Each of `disk_names` is an empty disk at /dev/disk/by-id/virtio-NAME. The machine reaches the network in which
+    `command_prefix` runs a command.
+    """
+
+    def __init__(
+        self, directory: Path, command_prefix: Sequence[str], disk_names: Sequence[str], memory_mib: int
+    ) -> None:
+        self._directory = directory
+        self._command_prefix = command_prefix
+        self._disk_names = disk_names
+        self._memory_mib = memory_mib
+        self._image_directory = build_guest_image()
+        self.console_path = directory / "logs" / "console.log"
+        self.console_path.parent.mkdir(parents=True)
+        base_path = self._image_directory / "root.raw"
+        run_command("qemu-img", "create", "-f", "qcow2", "-F", "raw", "-b", base_path, directory / "root.qcow2")
+        for name in disk_names:
+            run_command("qemu-img", "create", "-f", "qcow2", directory / f"{name}.qcow2", "128M")
+
+    def __enter__(self) -> "Guest":
+        self.power_on()
+        return self
+
+    def __exit__(self, exception_type: object, *details: object) -> None:
+        try:
+            if exception_type and self._process.poll() is None:
+                print(self.run_script("journalctl --boot --lines 100 --no-hostname; tidemark device list || true"))
+        finally:
+            self.cut_power()
+
+    def power_on(self) -> None:
+        """Returns at once. The first command waits for the boot."""
+        agent_socket, emulator_socket = socket.socketpair()
+        command = [*self._command_prefix, "qemu-system-x86_64", "-append", KERNEL_ARGUMENTS]
+        command += ["-kernel", f"{self._image_directory}/vmlinuz", "-initrd", f"{self._image_directory}/initrd.img"]
+        command += f"""-accel tcg -cpu Westmere -smp 2 -m {self._memory_mib} -nodefaults -display none -no-reboot
+            -nic user,model=virtio,ipv6=off -device virtio-rng -device virtio-serial
+            -chardev file,id=console,path=logs/console.log,append=on -serial chardev:console
+            -chardev socket,id=agent,fd={emulator_socket.fileno()}
+            -device virtserialport,chardev=agent,name=org.qemu.guest_agent.0""".split()
+        for name in ["root", *self._disk_names]:
+            command += ["-drive", f"if=none,id={name},file={name}.qcow2,discard=unmap"]
+            command += ["-device", f"virtio-blk,drive={name},serial={name}"]
+        with agent_socket, emulator_socket:
+            self._process = subprocess.Popen(
+                command, cwd=self._directory, stdin=subprocess.DEVNULL, pass_fds=[emulator_socket.fileno()]
+            )
+            agent_socket.settimeout(GUEST_TIMEOUT_SECONDS)
+            self._agent = agent_socket.makefile("rw")
+
+    def cut_power(self) -> None:
+        self._process.kill()
+        self._process.wait()
+        self._agent.close()
+
+    def reboot_machine(self) -> None:
+        """Shuts down in order, and boots again."""
+        self._send_agent_request("guest-exec", path="systemctl", arg=["poweroff"])
+        self._process.wait(GUEST_TIMEOUT_SECONDS)
+        self._agent.close()
+        self.power_on()
+
+    def run_script(self, script: str, standard_input: bytes = b"\n") -> str:
+        """Runs a bash script as root. Returns its standard output, or raises CommandError at its first failure."""
+        print(f"{time.strftime('%T')} {self._directory.name}# {script[:200]}")
+        arguments = ["-e", "-o", "pipefail", "-c", script]
+        options = {"input-data": base64.b64encode(standard_input).decode(), "capture-output": True}
+        process_id = self._call_agent("guest-exec", path="bash", arg=arguments, **options)["pid"]
+
+        def get_final_status() -> Any:
+            status = self._call_agent("guest-exec-status", pid=process_id)
+            return status if status["exited"] else None
+
+        status: Any = wait_until(get_final_status, f"the guest's script={script!r}", GUEST_TIMEOUT_SECONDS)
+        output, errors = (base64.b64decode(status.get(key, "")).decode() for key in ["out-data", "err-data"])
+        if status.get("exitcode") != 0:
+            raise CommandError(subprocess.CompletedProcess([script], status.get("exitcode", -1), output, errors))
+        return output
+
+    def install_package(self, package_path: Path) -> None:
+        guest_path = f"/root/{package_path.name}"
+        self.run_script(f"cat >{guest_path}; dpkg --install {guest_path}", package_path.read_bytes())
+
+    def copy_directory(self, source_directory: Path, guest_directory: str) -> None:
+        archive = subprocess.check_output(["tar", "--create", "--directory", source_directory, "."])
+        self.run_script(f"mkdir -p {guest_directory}; tar --extract --touch --directory {guest_directory}", archive)
+
+    def _send_agent_request(self, command: str, **arguments: object) -> None:
+        print(json.dumps({"execute": command, "arguments": arguments}), file=self._agent, flush=True)
+
+    def _call_agent(self, command: str, **arguments: object) -> Any:
+        self._send_agent_request(command, **arguments)
+        response = json.loads(self._agent.readline())
+        if "error" in response:
+            raise RuntimeError(f"the guest agent's command={command} failed: {response['error']}")
+        return response["return"]
