@@ -1,0 +1,40 @@
+# Many groups at one site
+
+## Problem
+
+With a few hundred idle groups, one `group list` replaced coordinators and dropped copies. Creating 1,000 groups, four at a time,
+did not finish in 130 s: both recovery appliances ran at 85% of a core, and a profile of one showed mostly TLS handshakes.
+
+Each status confirms its coordinator with a read of etcd, and each concurrent etcd request opened a connection on the event loop.
+An appliance that stalled lost its groups, and the other claimed all of them at once, with as many connections. The simulation
+has no TLS and at most two groups, so it could not see this.
+
+## Changes
+
+They were measured only together.
+
+| Change | Cost that it removes |
+|---|---|
+| Concurrent reads of a prefix share one request that begins after their calls | A connection per status |
+| At most 8 concurrent transactions | A connection per group in an election |
+| An appliance looks for the site's next placement change at most twice a second | Every group modelled every other group every 5 s |
+| The interval between updates of the copies grows with their number | Every etcd change woke every copy within 5 ms |
+| A listing starts 8 statuses per millisecond instead of 1 | 1 s of pauses at 1,000 groups |
+
+## Result
+
+One local cluster on tmpfs: 1,000 groups of one volume, 4 hosts, 2 appliances per site, a 40 ms link. The 32-vCPU machine was
+shared with builds, at a load average of 54. Three calls of each kind.
+
+| | Seconds | Slowest synchronous write meanwhile, s |
+|---|---|---|
+| No request (one sample) | | 0.25 |
+| `tidemark group list`, both sites | 1.51, 1.47, 1.21 | 0.28, 0.31, 0.31 |
+| `/metrics`, recovery site | 1.00, 0.77, 1.54 | 0.51, 0.29, 0.34 |
+| `/metrics`, source site | 0.95, 0.99, 0.88 | 0.21, 0.29, 0.19 |
+
+No coordinator stopped, no copy was dropped and no status was unknown. The target of 1 s is missed. Creating the groups took 84 s.
+After the source site was killed, `failover --all` had finished 741 groups when it was interrupted after 70 s.
+
+The idle groups cost 0.84 of a core on each recovery appliance, and 0.43 on each source appliance. About 30% of that is lookups in
+string-keyed maps, probably the mirror's, so a hash index there is the next step.
