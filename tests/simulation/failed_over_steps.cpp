@@ -58,7 +58,7 @@ class FailedOverPeriod {
     }
     co_await fail_over(std::move(arguments), target, generation);
     co_await simulation_.sleep_up_to(500ms);
-    sequence_.stop_clients();
+    co_await sequence_.stop_clients();
     required_tick = std::max(required_tick, simulation_.workload->get_last_synchronous_tick());
     if (!target) production_history_.check_image(bases_.back(), {required_tick, kNever}, "the failover image");
     for (const std::string& volume : simulation_.protected_volumes) {
@@ -286,7 +286,7 @@ class FailedOverPeriod {
     const uint32_t generation = deployment_.get_spec().generation();
     simulation_.checker.set_history(generation, nullptr);
     co_await simulation_.create_bookmark();
-    sequence_.stop_clients();
+    co_await sequence_.stop_clients();
     const Image production = simulation_.read_production();
     for (const auto& [volume, content] : production) {
       if (bases_.back().contains(volume) || resolved.contains(volume)) continue;

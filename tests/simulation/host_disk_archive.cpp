@@ -62,9 +62,9 @@ bool HostDiskArchive::replace_files(const VolumeLayout& layout) {
   // The fault model assumes that a disk whose evidence all matches is current. In asynchronous mode, that can be true
   // of an old one that differs only in the regions that were marked at a power loss.
   const auto power_loss = power_loss_times_->find(layout.host);
-  if (!simulation_.is_synchronous && replacement.state == "current" && power_loss != power_loss_times_->end() &&
+  if (!simulation_.is_synchronous && replacement.volume != "current" && power_loss != power_loss_times_->end() &&
       simulation_.world.scheduler.get_time() < power_loss->second + kMarkDuration) {
-    replacement.state = "old";
+    replacement.state = "missing";
   }
   const size_t snapshot_index = simulation_.random.draw_below(snapshots_.at(layout.name).size());
   FileSet& files = snapshots_.at(layout.name)[snapshot_index];

@@ -2,11 +2,13 @@
 
 namespace tidemark::simulation {
 
-void OperatorSequence::stop_clients() {
+Task<> OperatorSequence::stop_clients() const {
   simulation.workload->disconnect_permanently();
   for (const VolumeLayout& layout : simulation.settings.volumes) {
     simulation.deployment.write_back_production(layout);
   }
+  // The model records a crash of this instant first.
+  co_await simulation.sleep(1us);
 }
 
 TickRange OperatorSequence::get_current_window() const {

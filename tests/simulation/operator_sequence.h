@@ -12,7 +12,7 @@ struct OperatorSequence {
   explicit OperatorSequence(Simulation& group) : simulation(group), disks(group), known_states(group) {}
 
   // Abandons the requests in flight, and makes the production files durable, as the kernel's writeback does.
-  void stop_clients();
+  Task<> stop_clients() const;
   // Returns the window that consists of this instant.
   TickRange get_current_window() const;
   // Returns a tick before which every acknowledged write is at the recovery site, as far as a client can know.

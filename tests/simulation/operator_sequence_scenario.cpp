@@ -48,7 +48,7 @@ Task<> roll_back_during_impairment(OperatorSequence& sequence) {
                 [&](const auto& entry) { return !deployment.is_protected(entry.first, target->point); });
   Impairment impairment = simulation.random.draw_boolean() ? co_await impair_replication(simulation) : Impairment();
   const Tick replicated_tick = co_await sequence.find_replicated_tick();
-  sequence.stop_clients();
+  co_await sequence.stop_clients();
   simulation.overwritten_volumes = list_keys(target->content);
   simulation.checker.begin_restore();
   Result<Json> result;
@@ -93,7 +93,7 @@ Task<> replace_files_during_impairment(OperatorSequence& sequence) {
   const VolumeLayout& layout =
       simulation.deployment.get_layout(simulation.random.draw_element(simulation.protected_volumes));
   Impairment impairment = co_await impair_replication(simulation);
-  sequence.stop_clients();
+  co_await sequence.stop_clients();
   const Tick replicated_tick = co_await sequence.find_replicated_tick();
   simulation.checker.begin_restore();
   co_await sequence.replace_host_files(layout, simulation.get_history(), replicated_tick);

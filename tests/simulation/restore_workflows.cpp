@@ -217,10 +217,12 @@ class FailoverRun {
   Task<> fail_back() {
     // Fenced splitters may hold requests without limit, so their clients are abandoned instead of drained.
     simulation_.workload.reset();
+    for (const std::string& volume : served_volumes_) write_back(volume);
+    // The model records a crash of this instant first.
+    co_await simulation_.sleep(1us);
     for (const std::string& volume : served_volumes_) {
       // A rollback may have overwritten it with the operator's consent, or its disk may be new.
       if (!simulation_.overwritten_volumes.insert(volume).second) continue;
-      write_back(volume);
       require_preservation(simulation_, old_history_, {volume}, "the failback");
     }
     const uint32_t generation = begin_generation(simulation_.protected_volumes);

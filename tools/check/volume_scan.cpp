@@ -72,13 +72,13 @@ std::vector<WriteNumber> find_first_zero_writes(const std::string& name, size_t 
 
 }  // namespace
 
-SectorMap scan_volume(const VolumeDescription& volume, const VolumeDescription* initial, const WriteIndex& index,
-                      ViolationLog& violations) {
+SectorMap scan_volume(const VolumeDescription& volume, const VolumeDescription* initial, uint64_t maximum_bytes,
+                      const WriteIndex& index, ViolationLog& violations) {
   VolumeReader reader(volume);
   std::optional<VolumeReader> initial_reader;
   if (initial != nullptr) initial_reader.emplace(*initial);
   const uint64_t volume_hash = hash_volume_name(volume.name);
-  const size_t sector_count = (reader.get_size() + kSectorBytes - 1) / kSectorBytes;
+  const size_t sector_count = (std::min(reader.get_size(), maximum_bytes) + kSectorBytes - 1) / kSectorBytes;
   SectorMap sectors{find_first_zero_writes(volume.name, sector_count, index), std::vector<bool>(sector_count)};
   std::vector<std::byte> content(kChunkBytes);
   std::vector<std::byte> initial_content(kChunkBytes);

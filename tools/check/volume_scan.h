@@ -17,9 +17,9 @@ struct SectorMap {
   std::vector<bool> is_zero;
 };
 
-// Reads every byte of `volume`. The initial content is that of `initial`, or zeros if it is null or shorter. A sector
-// that holds anything else is a "content" violation.
-SectorMap scan_volume(const VolumeDescription& volume, const VolumeDescription* initial, const WriteIndex& index,
-                      ViolationLog& violations);
+// Reads every byte of `volume` below `maximum_bytes`. The initial content is that of `initial`, or zeros if it is null
+// or shorter. A sector that holds anything else is a "content" violation.
+SectorMap scan_volume(const VolumeDescription& volume, const VolumeDescription* initial, uint64_t maximum_bytes,
+                      const WriteIndex& index, ViolationLog& violations);
 
 }  // namespace tools

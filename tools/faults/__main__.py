@@ -139,7 +139,7 @@ def run_external(arguments: argparse.Namespace, directory: Path, report: Report)
             arguments.volatile_cache,
             FORWARDED_CLOSE_DELAY_SECONDS,
         )
-        client = GroupClient(cluster, arguments.group, report)
+        client = GroupClient(cluster, arguments.group, report, arguments.working_set_bytes)
         hosts = {host["name"] for host in cluster.get_group_status(arguments.group)["hosts"]}
         volumes = [volume for volume in json.load(arguments.volumes)["volumes"] if volume["host"] in hosts]
         audit = GroupAudit(client, volumes, settings)
@@ -182,6 +182,9 @@ def create_parser() -> argparse.ArgumentParser:
     external.add_argument("group")
     external.add_argument("--config", type=Path, required=True, help="the admin client's configuration")
     external.add_argument("--volumes", type=argparse.FileType(), required=True, help="JSON as from `cluster status`")
+    external.add_argument(
+        "--working-set-bytes", type=int, default=sys.maxsize, help="use only the start of each volume"
+    )
     external.add_argument("--volatile-cache", action="store_true", help="hosts can lose unflushed writes")
     external.add_argument(
         "--workflow-interval",

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Callable
 
-from harness import CommandError, Json, Load, hash_volumes, parse_point, wait_until
+from harness import CommandError, Json, Load, parse_point, wait_until
 
 from .bursts import Bursts
 from .group_client import AVAILABILITY_TIMEOUT_SECONDS, GroupClient
@@ -126,7 +126,7 @@ class GroupAudit:
         if self._held_bookmark:
             name, expected_hashes = self._held_bookmark
             with self._client.open_image(name) as image:
-                if self._client.read_images(hash_volumes, image) != expected_hashes:
+                if self._client.hash_image(image) != expected_hashes:
                     raise Violation(f"the content of held bookmark={name} at point={image['point']} changed")
             self._client.delete_object("bookmark", "delete", self._client.group, name)
 
@@ -141,9 +141,9 @@ class GroupAudit:
         name = self._create_bookmark(hold="24h")["name"]
         with self._client.open_image(name) as image:
             self._history.check_image("healed", image, all_acknowledged=True)
-            hashes = self._client.read_images(hash_volumes, image)
+            hashes = self._client.hash_image(image)
             self._begin_history(image, image["point"])
-        if hashes != self._client.read_images(hash_volumes, self._production):
+        if hashes != self._client.hash_image(self._production):
             raise Violation(f"bookmark={name} at point={image['point']} differs from idle production")
         self._held_bookmark = (name, hashes)
         try:
@@ -159,7 +159,7 @@ class GroupAudit:
         self.stop_production()
         rollback = self._client.run_command("rollback", self._client.group, at=name, yes=True)
         log_event(f"rolled_back point={rollback['point']}")
-        if self._client.read_images(hash_volumes, self._production) != expected_hashes:
+        if self._client.hash_image(self._production) != expected_hashes:
             raise Violation(f"production differs from bookmark={name} after the rollback")
         with self._client.open_image(rollback["undo_bookmark"]) as image:
             self._history.check_image("undo_bookmark", image, all_acknowledged=True)
@@ -198,7 +198,7 @@ class GroupAudit:
         load.kill_load()  # Its writes stay in flight, and it cannot reconnect to the next generation.
         failover = self._client.run_command("failover", self._client.group, at=name, yes=True)
         with self._client.open_image(name) as image:
-            if self._client.read_images(hash_volumes, image) != self._client.read_images(hash_volumes, failover):
+            if self._client.hash_image(image) != self._client.hash_image(failover):
                 raise Violation(f"the volumes differ from bookmark={name} after the repeated failover")
         # An attempt whose result was lost has an undo bookmark too, and the first one has the writes.
         bookmarks = self._client.run_command("bookmark", "list", self._client.group)["bookmarks"]

@@ -2,13 +2,14 @@
 
 import contextlib
 import subprocess
+import sys
 import time
 from pathlib import Path
 from typing import Callable, ContextManager, Iterator, TypeVar
 
 import nbd  # type: ignore[import]
 
-from harness import Cluster, CommandError, Json, connect_nbd
+from harness import Cluster, CommandError, Json, connect_nbd, hash_volumes
 from harness.volumes import CHUNK_BYTES
 
 from .report import Report, Violation, log_event
@@ -30,9 +31,10 @@ class ImageRevokedError(Exception):
 
 
 class GroupClient:
-    """Thread-safe."""
+    """Loads and checks use the first `working_set_bytes` of each volume. Thread-safe."""
 
-    def __init__(self, cluster: Cluster, group: str, report: Report) -> None:
+    def __init__(self, cluster: Cluster, group: str, report: Report, working_set_bytes: int = sys.maxsize) -> None:
+        self.working_set_bytes = working_set_bytes
         self.cluster = cluster
         self.group = group
         self.report = report
@@ -114,6 +116,9 @@ class GroupClient:
 
         return self.retry_operation(f"read points={[image.get('point') for image in images]}", attempt_read)
 
+    def hash_image(self, image: Json) -> dict[str, str]:
+        return self.read_images(lambda current_image: hash_volumes(current_image, self.working_set_bytes), image)
+
     def flush_volumes(self, image: Json) -> None:
         def attempt_flush(current_image: Json) -> None:
             for volume in current_image["volumes"]:
@@ -128,8 +133,9 @@ class GroupClient:
         def copy_volumes(source_image: Json) -> Json:
             for volume in source_image["volumes"]:
                 with connect_nbd(volume["nbd_uri"]) as handle, open(directory / volume["name"], "wb") as file:
-                    for offset in range(0, handle.get_size(), CHUNK_BYTES):
-                        file.write(handle.pread(min(CHUNK_BYTES, handle.get_size() - offset), offset))
+                    size_bytes = min(handle.get_size(), self.working_set_bytes)
+                    for offset in range(0, size_bytes, CHUNK_BYTES):
+                        file.write(handle.pread(min(CHUNK_BYTES, size_bytes - offset), offset))
             names = [volume["name"] for volume in source_image["volumes"]]
             return {"volumes": [{"name": name, "path": str(directory / name)} for name in names]}
 

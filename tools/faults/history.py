@@ -34,7 +34,7 @@ class History:
     def add_load(self, volumes: list[Json], **options: object) -> Load:
         """Starts tidemark-load with `options`, and returns once its history file exists."""
         with self._lock:
-            load = self._client.cluster.start_load(volumes, **options)
+            load = self._client.cluster.start_load(volumes, working_set=self._client.working_set_bytes, **options)
             while load.is_running() and not load.has_history():
                 time.sleep(0.02)
             self.loads.append(load)
@@ -49,6 +49,7 @@ class History:
         **options: object,
     ) -> None:
         """Requires `image` or one volume to be an exact consistent cut. `options` are those of harness.check_image."""
+        options["working_set"] = self._client.working_set_bytes
 
         def run_checker(*images: Json) -> Json:
             with self._lock:

@@ -1,6 +1,6 @@
 """Checks that a host's old disk is refused, and is not replicated over the recovery site's copy."""
 
-from harness import Json, hash_volumes, wait_until
+from harness import Json, wait_until
 
 from .group_client import AVAILABILITY_TIMEOUT_SECONDS, GroupClient
 from .report import Violation, log_event
@@ -16,7 +16,7 @@ def check_old_disk(client: GroupClient, production: Json, expected_hashes: dict[
     """A volume of idle `production`, which was replicated with `expected_hashes`, is being replaced by an old copy."""
 
     def require_expected_content(description: str, image: Json) -> None:
-        if client.read_images(hash_volumes, image) != expected_hashes:
+        if client.hash_image(image) != expected_hashes:
             raise Violation(f"an old disk has changed {description}")
 
     def accept_refused_volumes() -> bool:

@@ -7,7 +7,7 @@ import threading
 import time
 from typing import Callable
 
-from harness import CommandError, Json, Load, hash_volumes, is_offered, parse_point
+from harness import CommandError, Json, Load, is_offered, parse_point
 
 from .group_client import AVAILABILITY_TIMEOUT_SECONDS, GroupClient, ImageRevokedError, PointNotOfferedError
 from .history import History
@@ -41,7 +41,7 @@ class OnlineChecks:
         self.monitor = StatusMonitor(client)
         self.latest_point = history.initial_point
         checks = [self.check_latest, self.check_bookmark, self.check_writes, self.check_gap, self.check_test_image]
-        checks.append(self.check_reconnections)
+        checks += [self.check_reconnections, self.check_kept_point]
         if len(hosts) > 1:
             checks.append(self.check_excluded_host)
         self._threads = [self._start_thread(check.__name__, check, CHECK_INTERVAL_SECONDS) for check in checks]
@@ -120,6 +120,14 @@ class OnlineChecks:
         except PointNotOfferedError as error:
             self._require_trimmed(point, error)
 
+    def check_kept_point(self) -> None:
+        """P2, P3: a point of the thinned history is a consistent cut."""
+        initial_point = parse_point(self._history.initial_point)
+        ranges = self._client.list_points()["ranges"]
+        points = [entry["last"] for entry in ranges if entry.get("kept") and parse_point(entry["last"]) > initial_point]
+        if points:
+            self._check_point("kept_point", random.choice(points))
+
     def check_writes(self) -> None:
         """P3: the images of two points of a range differ by exactly the writes that `point writes` lists."""
         if not (ranges := [entry for entry in self._list_ranges() if entry["first"] != entry["last"]]):
@@ -179,7 +187,7 @@ class OnlineChecks:
     def check_test_image(self) -> None:
         """P5: a test image keeps its writes, and its point keeps its content, also after trimming has passed it."""
         with self._client.open_image("latest") as image:
-            expected_hashes = self._client.read_images(hash_volumes, image)
+            expected_hashes = self._client.hash_image(image)
             writer = History(self._client)
             load = writer.start_load(image["volumes"], TEST_IMAGE_WRITES_PER_SECOND, random.getrandbits(31))
             self._stop_event.wait(TEST_IMAGE_SECONDS)
@@ -195,7 +203,7 @@ class OnlineChecks:
 
     def _compare_with_unwritten_image(self, image: Json, loads: list[Load], expected_hashes: dict[str, str]) -> None:
         with self._client.open_image(image["point"]) as unwritten_image:
-            if self._client.read_images(hash_volumes, unwritten_image) != expected_hashes:
+            if self._client.hash_image(unwritten_image) != expected_hashes:
                 raise Violation(f"the content of point={image['point']} changed while a test image was written")
             history = History(self._client, initial_image=unwritten_image)
             history.loads = loads
