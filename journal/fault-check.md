@@ -155,3 +155,48 @@ runs with `--volatile-cache` check it on ext4, for the loss of the page cache bu
 After a failed `fdatasync`, Linux marks the unwritten pages clean and keeps them. The journal rewrites such frames, but a
 restarted splitter would have compared the cached data with the recovery site's and found no difference, until eviction changed
 the volume. `File::sync` now drops the file's cached pages on failure. No test covers this: it needs a failing block device.
+
+## The check of version 0.3.0
+
+These runs checked commit `fcc14f8`. None found a wrong image, a wrong read or a lost write. **One healing check failed**, as
+[described below](#the-failed-healing-check). The [upgrade check](../docs/promises.md#upgrades) from 0.2.0 passed all 8 cases.
+
+The separate machines were 12 virtual machines with 40 ms between the sites: 4 for the hosts, 3 for each site's appliances and
+2 for the clients. Five groups with journals of 512 MiB ran side by side, at a load near the limit of the three recovery disks.
+
+| Run | Time with faults | Faults | Workflows of each group | Result |
+|---|---|---|---|---|
+| Separate machines, first | 27.5 of 35 minutes | 324 | 2 rollbacks; 2 failovers with failback, planned and with the source site cut off | The third healing check failed, which ended the run |
+| Separate machines, second, on a new deployment | 4.6 of 6 minutes | 36 | At the end: power loss of the source site, failover, failback and a healing check | Passed |
+| One machine, three side by side on 8 cores, `--duration 20m` | 20 minutes each | 280, 272, 259 | 10 rollbacks; 10 failovers with failback | Passed |
+
+Pairs of figures are from the first and the second run. The first run's writes and stalls omit its last 6 minutes, and every count of
+writes omits the bursts, which added 3.4 million in all.
+
+| Group | Operations/s | Writes | Images | Longest stall, s | Longest gap, s |
+|---|---|---|---|---|---|
+| 4 hosts, asynchronous, `write_through` | 8,000 | 11,944,564; 2,006,833 | 690; 174 | 11.7; 1.0 | 157.0; 17.3 |
+| 4 hosts, synchronous | 8,000 | 11,576,375; 1,999,984 | 793; 187 | 60.1; 21.8 | 38.6; 12.1 |
+| 4 hosts, asynchronous, `--volatile-cache` | 12,000 | 18,151,910; 3,017,844 | 768; 163 | 12.1; 8.2 | 159.4; 12.5 |
+| 4 hosts with `spill_size`, `--volatile-cache`, 282 mode changes | 8,000 | 11,914,177; 1,990,153 | 899; 187 | 39.7; 14.2 | 101.0; 13.4 |
+| 1 host, `--volatile-cache`, 377 mode changes | 3,000 | 4,631,328; 806,558 | 1,539; 187 | 18.0; 7.9 | 18.7; 12.5 |
+| One machine, asynchronous | 2,000 | 2,381,366 | 2,338 | 12.4 | 15.4 |
+| One machine, synchronous | 2,000 | 2,347,331 | 2,095 | 14.3 | 14.0 |
+| One machine, 266 mode changes | 2,000 | 2,341,995 | 2,177 | 12.6 | 14.2 |
+
+The 360 faults on separate machines were 36 power losses, 43 partitions (24 of them one-way), 5 periods of packet loss, 14 slow disks,
+207 signals, 24 clock jumps, 27 full disks and 4 replaced disks with their etcd members, two at each site.
+
+A **stall** is an acknowledged write's latency from its scheduled time, and a **gap** is a time without a new point. Both
+include the fault itself, such as a suspended host. The longest gaps outlasted the faults: hosts kept overflowing their buffers while
+catch-ups shared the recovery disks with the load, and the second healing check took up to 142 s.
+
+From 15 s after the last fault, the journal of a degraded group peaked at 1.20 times `journal_size`. While faults were in force, which
+can [stop trimming](../docs/retention.md#the-size-bound), journals reached 3.0 times.
+
+### The failed healing check
+
+One recovery appliance was unreachable for 36 s, so its copies were reassigned to the other two, 0.4 s before it returned. No copy
+moved back while another was missing. It therefore stayed idle, while the other two disks, at about 330 MB/s each,
+could not carry the load and the rebuilds. After 180 s none of the five groups had become healthy, and status said so. Within 47 s of the
+end of the load all were healthy, and `verify` passed.

@@ -261,3 +261,20 @@ reading, the catch-up held segments below the trim point, which the coordinator 
 Two fixes were considered and not built. Trimming by the total size would repeat until the reports show an effect, and could discard the
 whole window. Deferring a voluntary handover while a copy of the group catches up is local, but a catch-up that never ends would then
 block a drain.
+
+## The seeds of version 0.3.0
+
+At `fcc14f8`, with seeds between 16,000,000 and 17,000,000 that no earlier commit had run:
+
+| Run | Seeds | Failed |
+|---|---|---|
+| `random` | 102,480 | 0 |
+| 600 seeds each of 65 scenarios; 24 each of `retention_5m` and `count_limits`; 12 of `retention_24h` | 39,060 | 0 |
+| `rebuild_under_load` | 4,200 | **7** |
+| ASan and UBSan: 2,300 of `random`, and 24 each of 66 scenarios | 3,884 | 0 |
+
+The failures of `rebuild_under_load`, such as seed 16360179, are a miss of the journal's size bound. After a change of primary, a 1 MiB
+journal was 1.25 to 1.40 times its size for at least 250 ms, where the bound is 1.25.
+
+The runs reach 130 of 131 probes, all but `copy_replay_prioritized`. On the last commits before this one, new seeds of the random
+schedules still found a fault about once in 100,000, so other rare ones probably remain.
