@@ -20,7 +20,6 @@ constexpr Duration kMaximumHeadInterval = 1s;
 
 void BackupProgress::check_invariants() const {
   const auto state = std::to_underlying(session_.state);
-  TIDEMARK_CHECK(session_.state != State::kRebuilding || !is_member_, "a member is being rebuilt");
   TIDEMARK_CHECK(session_.state >= State::kCatchingUp || session_.overlay_state == OverlayState::kUnknown,
                  "overlays are sent in state={}", state);
   TIDEMARK_CHECK(!has_joined() || session_.overlay_state == OverlayState::kEqual, "overlays differ in state={}", state);
@@ -38,14 +37,10 @@ void BackupProgress::change_state(State expected_state, State next_state) {
   check_invariants();
 }
 
-void BackupProgress::set_member(bool is_member) {
-  is_member_ = is_member;
-  check_invariants();
-}
-
 void BackupProgress::begin_session() { change_state(State::kDisconnected, State::kAligning); }
 
 void BackupProgress::begin_rebuild() {
+  TIDEMARK_CHECK(!is_member_, "a member is being rebuilt");
   // If the last reply is lost, the next session finds a finished copy.
   rebuild_need_ = RebuildNeed::kIncremental;
   change_state(State::kAligning, State::kRebuilding);

@@ -40,7 +40,7 @@ class BackupProgress {
   BackupProgress(MonotonicTime now, bool is_member) : is_member_(is_member), last_progress_time_(now) {}
 
   // A member is in the in-sync set, or a transaction that adds it may still commit.
-  void set_member(bool is_member);
+  void set_member(bool is_member) { is_member_ = is_member; }
   void begin_session();
   void require_rebuild(RebuildNeed need) { rebuild_need_ = std::max(rebuild_need_, need); }
   void begin_rebuild();

@@ -92,4 +92,25 @@ Task<> rebuild_under_load(Simulation& simulation) {
   co_await simulation.checker.check_range_ends();
 }
 
+Task<> exceed_journal_size(Simulation& simulation) {
+  const uint64_t size_bytes = simulation.settings.journal_size_bytes;
+  Deployment& deployment = simulation.deployment;
+  co_await simulation.wait_until_healthy();
+  simulation.workload->set_heavy(true);
+  co_await simulation.sleep(2s);
+  deployment.get_etcd(Site::kRecovery).set_quorum(false);
+  co_await deployment.wait_for_status(Site::kRecovery, [size_bytes](const Json& status) {
+    return status.at("journal_bytes") > 3 * size_bytes && status.at("lag_seconds") < 1 &&
+           status.at("reasons").dump().contains("over journal_size=1 MiB: nothing is trimmed while");
+  });
+  deployment.get_etcd(Site::kRecovery).set_quorum(true);
+  co_await deployment.wait_for_status(Site::kRecovery, [size_bytes](const Json& status) {
+    return status.at("journal_bytes") > 0 && status.at("journal_bytes") <= size_bytes;
+  });
+  TaskScope size_check;
+  size_check.spawn(check_journal_size_continuously(simulation));
+  co_await simulation.sleep(5s);
+  simulation.workload->set_heavy(false);
+}
+
 }  // namespace tidemark::simulation

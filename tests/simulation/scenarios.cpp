@@ -263,6 +263,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"rewritten_volume", configure_rewritten_volume, restore_rewritten_volume},
     {"lost_appliance", configure_spare_appliance, lose_appliance},
     {"rebuild_under_load", configure_rebuild_under_load, rebuild_under_load},
+    {"oversized_journal", configure_rebuild_under_load, exceed_journal_size},
     {"returning_appliance", configure_healing, cut_off_loaded_appliance},
     {"slow_disk", configure_healing, slow_down_loaded_disk},
     {"noisy_site", configure_healing, pause_loaded_appliances},
