@@ -69,7 +69,8 @@ void Placement::add_copies(pb::StreamSpec& stream, size_t copy_count) {
 }
 
 size_t choose_stream_count(size_t volume_count, size_t site_host_count, size_t appliance_count) {
-  if (site_host_count >= appliance_count) return 1;
+  const size_t pair_count = appliance_count * (appliance_count - 1) / 2;
+  if (site_host_count >= std::max(appliance_count, pair_count)) return 1;
   return std::min(volume_count, (2 * appliance_count + site_host_count - 1) / site_host_count);
 }
 

@@ -40,7 +40,8 @@ class Placement {
 };
 
 // Returns the number of streams among which a host's `volume_count` volumes are divided. One is enough if
-// the site's hosts, in whichever groups, can load every appliance; each further stream makes the batches smaller.
+// the site's hosts, in whichever groups, can load every appliance and every pair of them, because the link of one pair
+// limits a stream and its rebuild. There are at most about two per appliance, since each makes the batches smaller.
 size_t choose_stream_count(size_t volume_count, size_t site_host_count, size_t appliance_count);
 
 }  // namespace tidemark::coordinator

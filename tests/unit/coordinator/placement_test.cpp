@@ -89,9 +89,10 @@ class LoadModelTest : public testing::Test {
   StreamLoads loads = make_skewed_loads(40);
 };
 
-TEST(PlacementTest, SplitsAHostOnlyWhenAppliancesOutnumberHosts) {
+TEST(PlacementTest, SplitsAHostOnlyWhenAppliancesOrTheirLinksWouldIdle) {
   EXPECT_EQ(choose_stream_count(15, 40, 8), 1);
-  EXPECT_EQ(choose_stream_count(15, 8, 8), 1);
+  EXPECT_EQ(choose_stream_count(15, 3, 3), 1);
+  EXPECT_EQ(choose_stream_count(15, 8, 8), 2);
   EXPECT_EQ(choose_stream_count(15, 3, 8), 6);
   EXPECT_EQ(choose_stream_count(2, 1, 8), 2);
 }
