@@ -147,6 +147,7 @@ Status BackupSession::check_free_space(bool has_records) const {
 }
 
 Task<Status> BackupSession::append_batches(const pb::Replicate::Append& append, Buffer payload) {
+  if (primary_condition_ != append.primary_condition()) context_.control_changed.notify_all();
   primary_condition_ = append.primary_condition();
   log_limit_bytes_ = append.log_limit_bytes();
   was_slow_ = append.was_backup_slow();

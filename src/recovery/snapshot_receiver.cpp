@@ -36,7 +36,7 @@ Result<std::string> SnapshotReceiver::detach_journal() {
     const std::string path = fmt::format("{}/{}", directory_, name);
     if (path != journal_directory) RETURN_IF_ERROR(file_system_.remove_path(path));
   }
-  const std::string base_directory = directory_ + "/base";
+  std::string base_directory = directory_ + "/base";
   RETURN_IF_ERROR(file_system_.rename_path(journal_directory, base_directory));
   RETURN_IF_ERROR(file_system_.sync_directory(directory_));
   return base_directory;

@@ -44,10 +44,7 @@ void TransferShare::record_head_reached() {
   deficit_bytes_ = 0;
 }
 
-void TransferShare::record_full_log() {
-  interval_.had_full_log = true;
-  if (state_ == State::kLosing) has_released_log_ = true;
-}
+void TransferShare::record_full_log() { interval_.had_full_log = true; }
 
 void TransferShare::update_state(MonotonicTime now, bool may_enforce) {
   if (now - interval_start_time_ < kInterval) return;
@@ -65,7 +62,6 @@ void TransferShare::update_state(MonotonicTime now, bool may_enforce) {
   } else {
     deficit_bytes_ = std::max(deficit_bytes_ + kMinimumShare * load_bytes - interval.transferred_bytes, 0.0);
   }
-  if (state_ != State::kLosing) has_released_log_ = false;
   if (deficit_bytes_ > std::max(load_bytes_per_second_ * to_seconds(kMaximumDeficit), kMinimumDeficitBytes)) {
     TIDEMARK_PROBE("copy_transfer_share_enforced");
     state_ = State::kEnforced;

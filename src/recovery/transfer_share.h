@@ -31,8 +31,8 @@ class TransferShare {
 
   State get_state() const { return state_; }
   bool must_appends_wait() const { return state_ == State::kEnforced && append_credit_bytes_ < 0; }
-  // Whether trimming must keep the batches that the backup lacks. A losing transfer gives them up for log space.
-  bool retains_log() const { return state_ != State::kLosing || !has_released_log_; }
+  // Whether trimming must keep the batches that the backup lacks. For a losing transfer, that would fill the log.
+  bool retains_log() const { return state_ != State::kLosing; }
   // The bytes in flight with which the transfer gains at `latency`.
   uint64_t get_minimum_window_bytes(Duration latency) const;
 
@@ -49,7 +49,6 @@ class TransferShare {
   double load_bytes_per_second_ = 0;  // The rate of appends when they last did not wait.
   double deficit_bytes_ = 0;          // What the transfer lacks to its minimum share.
   int64_t append_credit_bytes_ = 0;   // In kEnforced.
-  bool has_released_log_ = false;     // In kLosing.
 };
 
 }  // namespace tidemark
