@@ -10,6 +10,7 @@
 #include "control/appliance_context.h"
 #include "control/copy_sets.h"
 #include "journal/stream_journal.h"
+#include "protocol/credit_pool.h"
 #include "protocol/group.pb.h"
 #include "recovery/commit_marker.h"
 #include "recovery/copy.pb.h"
@@ -61,7 +62,7 @@ struct CopyResources {
   bool is_disk_full = false;            // Less than the reserve is available.
   bool is_reserve_exhausted = false;    // Almost none of it is; maintenance stops.
   bool has_write_lacked_space = false;  // Cleared by the DiskMonitor.
-  Semaphore append_memory{appliance.config.buffer_bytes};  // Bytes of received batches that are not yet committed.
+  CreditPool credit_pool{appliance.config.buffer_bytes};
   IoScheduler disk_scheduler;
   Semaphore rebuild_slots{4};  // Rebuilds from this appliance.
   MonotonicTime next_scrub_time;

@@ -67,16 +67,11 @@ Task<Result<Batch>> Primary::parse_batch(Buffer payload) {
   co_return batch;
 }
 
-Task<ReplyResult<pb::AppendBatch>> Primary::append_batch(Buffer payload) {
-  const auto memory = context_.resources.append_memory.try_acquire(payload.size());
+Task<ReplyResult<pb::AppendBatch>> Primary::append_batch(pb::CreditDemand demand, Buffer payload) {
+  const MonotonicTime arrival_time = context_.get_time();
+  credit_demand_ = std::move(demand);
   CO_ASSIGN_OR_RETURN(Batch batch, co_await parse_batch(std::move(payload)));
   const StreamPosition position = batch.get_header().get_position();
-  // One batch per stream is always admitted, so that batches that wait for their predecessors cannot block the others.
-  if (!memory &&
-      (replicator_.has_uncommitted_batches() || position.sequence > store_.get_tail_position().sequence + 1)) {
-    co_return make_error(ErrorCode::kUnavailable, "appliance={} has no memory for more uncommitted batches",
-                         context_.get_appliance_name());
-  }
   if (const Status appended = co_await append_in_order(std::move(batch)); !appended) {
     // A deposed primary must not make the writer resynchronize or stop.
     if (!is_retryable(appended.error())) CO_RETURN_IF_ERROR(co_await replicator_.confirm_view());
@@ -87,6 +82,9 @@ Task<ReplyResult<pb::AppendBatch>> Primary::append_batch(Buffer payload) {
   pb::AppendBatch::Reply reply;
   *reply.mutable_committed_position() =
       to_proto(committed_position.epoch == position.epoch ? committed_position : position);
+  reply.set_credit_bytes(context_.resources.credit_pool.grant_credit(
+      context_.identity.group_id, context_.identity.stream_id, credit_demand_, context_.get_time()));
+  reply.set_primary_duration_us((context_.get_time() - arrival_time) / 1us);
   co_return reply;
 }
 

@@ -25,7 +25,7 @@ class Primary {
   }
 
   Task<ReplyResult<pb::OpenEpoch>> open_epoch(pb::OpenEpoch request);
-  Task<ReplyResult<pb::AppendBatch>> append_batch(Buffer payload);
+  Task<ReplyResult<pb::AppendBatch>> append_batch(pb::CreditDemand demand, Buffer payload);
   Task<ReplyResult<pb::BeginGeneration>> begin_generation(pb::BeginGeneration request);
   Task<ReplyResult<pb::HashExtents>> hash_extents(pb::HashExtents request);
   Task<ReplyResult<pb::WriteSalvage>> write_salvage(pb::WriteSalvage request, Buffer payload);
@@ -62,6 +62,7 @@ class Primary {
   std::unique_ptr<FailoverWriter> failover_writer_;
   ConnectionFencer fencer_{context_, store_.get_connections(), replicator_};
   WriteDeduplicator deduplicator_{context_.runtime, store_.get_connections(), replicator_};
+  pb::CreditDemand credit_demand_;  // Of the batch that arrived last.
   TaskScope requests_;
 };
 

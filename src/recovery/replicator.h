@@ -34,7 +34,6 @@ class Replicator {
   Status append(const Batch& batch);
   // Waits until the store's tail is at or after `position`. Returns false if `timeout` elapses first.
   Task<bool> wait_for_tail(StreamPosition position, Duration timeout);
-  bool has_uncommitted_batches() const { return !window_.uncommitted_batches.empty(); }
   bool is_committed(StreamPosition position) const;
   // kUnavailable after kHandlerTimeout.
   Task<Status> wait_for_commit(StreamPosition position);

@@ -49,7 +49,7 @@ Task<ReplyResult<Request>> run_on_primary(CopyManager& copies, Request request, 
 
 Task<ReplyResult<pb::AppendBatch>> append_batch(CopyManager& copies, pb::AppendBatch request, CallContext& call) {
   CO_ASSIGN_OR_RETURN(Primary* const primary, copies.find_primary(request.stream_id()));
-  co_return co_await primary->run_request(primary->append_batch(std::move(call.payload)));
+  co_return co_await primary->run_request(primary->append_batch(request.demand(), std::move(call.payload)));
 }
 
 Task<ReplyResult<pb::WriteSalvage>> write_salvage(CopyManager& copies, pb::WriteSalvage request, CallContext& call) {

@@ -105,12 +105,12 @@ Task<Result<IncomingMessage>> Relay::send_batch(Destination destination, Buffer 
         co_await run_job(context_.runtime, [input = std::move(batch), codec] { return compress_batch(input, codec); });
   }
   co_await destination.group.limiter->wait_for_admission(batch.get_bytes().size());
-  WanLink& link = links_
-                      .try_emplace(destination.primary, context_.runtime, context_.router, destination.primary,
-                                   context_.config.wan_connection_count)
-                      .first->second;
+  WanLink& link =
+      links_
+          .try_emplace(destination.primary, context_.router, destination.primary, context_.config.wan_connection_count)
+          .first->second;
   OutgoingMessage request{std::move(body), {batch.get_bytes()}};
-  co_return co_await link.send_batch(destination.group.spec->id(), header.sync_revision != 0, std::move(request));
+  co_return co_await link.send_batch(header.sync_revision != 0, std::move(request));
 }
 
 // Splitters spread their batches evenly, so each relay enforces an equal share of the group's limit.

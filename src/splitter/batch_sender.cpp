@@ -47,10 +47,9 @@ BatchSender::BatchSender(HostContext& host, StreamId stream_id, uint64_t epoch, 
       stream_id_(stream_id),
       epoch_(epoch),
       callbacks_(std::move(callbacks)),
+      balancer_(host.relays, std::min(round_trip, kMaximumRoundTrip)),
       round_trip_(std::min(round_trip, kMaximumRoundTrip)),
-      last_commit_time_(host.runtime.get_monotonic_time()) {
-  window_.note_reply(0, round_trip_, last_commit_time_);
-}
+      last_commit_time_(host.runtime.get_monotonic_time()) {}
 
 uint64_t BatchSender::send(BatchHeader header, BatchBuilder builder, Codec codec, RecordBuffer::Charge charge) {
   header.stream_id = stream_id_;
@@ -74,7 +73,7 @@ uint64_t BatchSender::send(BatchHeader header, BatchBuilder builder, Codec codec
 }
 
 bool BatchSender::is_backlogged() const {
-  return window_.is_full() || sent_count_ >= kMaximumBatchesInFlight || is_sending_oldest_only_ || is_rejected_;
+  return !window_.has_credit() || sent_count_ >= kMaximumBatchesInFlight || is_sending_oldest_only_ || is_rejected_;
 }
 
 BatchSender::Entry* BatchSender::find_entry(uint64_t sequence) {
@@ -151,8 +150,7 @@ void BatchSender::send_ready_batches() {
   while (sent_count_ < entries_.size() && !entries_[sent_count_].bytes.empty() && !is_backlogged()) {
     Entry& entry = entries_[sent_count_++];
     unsent_bytes_ -= entry.size_bytes;
-    window_.add_request(entry.size_bytes);
-    entry.first_send_time = host_.runtime.get_monotonic_time();
+    entry.first_send = window_.record_send(entry.size_bytes, host_.runtime.get_monotonic_time());
     start_call(entry);
   }
   load_upcoming_batches();
@@ -163,7 +161,7 @@ void BatchSender::start_call(Entry& entry) {
   for (RelayClient* relay : host_.relays.list_relays()) {
     if (relay->is_suspected()) start_probe(*relay);
   }
-  entry.relay = &host_.relays.select_relay(entry.relay);
+  entry.relay = &balancer_.select_relay(entry.relay);
   entry.send_time = host_.runtime.get_monotonic_time();
   ++entry.active_call_count;
   const Duration timeout = kBaseCallTimeout + 1s * (entry.size_bytes / kSlowestBytesPerSecond);
@@ -173,6 +171,8 @@ void BatchSender::start_call(Entry& entry) {
 Task<> BatchSender::append_batch(RelayClient& relay, uint64_t sequence, BufferChain bytes, Duration timeout) {
   pb::AppendBatch request;
   request.set_stream_id(stream_id_);
+  *request.mutable_demand() = window_.get_demand(round_trip_);
+  const MonotonicTime start_time = host_.runtime.get_monotonic_time();
   const auto reply = co_await relay.call(request, timeout, std::move(bytes));
   if (!reply) {
     // An error can arrive before the call has suspended, while send_ready_batches is still iterating.
@@ -180,8 +180,10 @@ Task<> BatchSender::append_batch(RelayClient& relay, uint64_t sequence, BufferCh
     if (Entry* entry = find_entry(sequence)) handle_failure(*entry, reply.error());
     co_return;
   }
+  const Duration latency = host_.runtime.get_monotonic_time() - start_time;
+  balancer_.record_transit_time(relay, latency - Duration(reply->primary_duration_us()));
   const StreamPosition committed = from_proto(reply->committed_position());
-  handle_commit(committed.epoch == epoch_ ? std::max(sequence, committed.sequence) : sequence);
+  handle_commit(committed.epoch == epoch_ ? std::max(sequence, committed.sequence) : sequence, reply->credit_bytes());
 }
 
 void BatchSender::start_probe(RelayClient& relay) {
@@ -211,19 +213,16 @@ void BatchSender::reject(const Error& error) {
   if (!std::exchange(is_rejected_, true)) callbacks_.on_rejection(error);
 }
 
-void BatchSender::handle_commit(uint64_t sequence) {
+void BatchSender::handle_commit(uint64_t sequence, uint64_t credit_bytes) {
   if (sent_count_ == 0 || sequence < entries_.front().sequence) return;
   last_commit_time_ = host_.runtime.get_monotonic_time();
-  // The latency of a batch that waited for a failed relay or link says nothing about congestion.
-  const bool is_undisturbed = entries_.front().first_send_time > last_fault_time_;
+  window_.set_credit_bytes(credit_bytes);
   uint64_t committed_sequence = 0;
   while (sent_count_ > 0 && entries_.front().sequence <= sequence) {
     const Entry& entry = entries_.front();
     committed_sequence = entry.sequence;
-    window_.remove_request(entry.size_bytes);
-    const Duration latency = last_commit_time_ - entry.first_send_time;
-    round_trip_ = std::min(round_trip_, latency);
-    if (is_undisturbed) window_.note_reply(entry.size_bytes, latency, last_commit_time_);
+    window_.record_commit(entry.first_send, last_commit_time_);
+    round_trip_ = std::min(round_trip_, window_.get_commit_latency());
     resend_sequences_.erase(entry.sequence);
     entries_.pop_front();
     --sent_count_;
@@ -250,12 +249,11 @@ void BatchSender::handle_failure(Entry& entry, const Error& error) {
     return;
   }
   TIDEMARK_PROBE("splitter_batch_resent_after_failure");
-  last_fault_time_ = host_.runtime.get_monotonic_time();
   if (entry.active_call_count > 0) return;
   resend_sequences_.insert(entry.sequence);
   if (++entry.failure_count > 1 && !backoff_timer_) {
     is_sending_oldest_only_ = true;
-    window_.note_failure();
+    window_.record_path_failure();
     const Duration backoff = kInitialBackoff * (1 << std::min(entry.failure_count - 2, kMaximumBackoffDoublings));
     backoff_timer_ = host_.runtime.start_timer(backoff, [this] {
       backoff_timer_.reset();
@@ -273,7 +271,7 @@ bool BatchSender::is_overdue(const Entry& entry, Duration stall_time) const {
   const Duration silence = host_.runtime.get_monotonic_time() - entry.relay->get_last_answer_time();
   const Duration transfer_time = 1s * (entry.size_bytes / kSlowestBytesPerSecond);
   return std::min(stall_time, silence) >= (kSilenceTimeout + 2 * round_trip_) * backoff_factor ||
-         stall_time >= (kLossTimeout + 2 * window_.get_smoothed_latency() + transfer_time) * backoff_factor;
+         stall_time >= (kLossTimeout + 2 * window_.get_commit_latency() + transfer_time) * backoff_factor;
 }
 
 Task<> BatchSender::watch_for_stalls() {
@@ -281,12 +279,13 @@ Task<> BatchSender::watch_for_stalls() {
     co_await sleep_for(host_.runtime, kStallCheckInterval);
     if (sent_count_ == 0 || is_rejected_) break;
     Entry& oldest = entries_.front();
-    const Duration stall_time = host_.runtime.get_monotonic_time() - std::max(last_commit_time_, oldest.send_time);
-    if (stall_time >= kStallCheckInterval + round_trip_) start_probe(*oldest.relay);
+    const MonotonicTime now = host_.runtime.get_monotonic_time();
+    const Duration stall_time = now - std::max(last_commit_time_, oldest.send_time);
+    // While every batch queues, only a probe measures the round trip.
+    if (now - oldest.send_time >= kStallCheckInterval + round_trip_) start_probe(*oldest.relay);
     if (!is_overdue(oldest, stall_time)) continue;
     TIDEMARK_PROBE("splitter_batch_duplicated_after_stall");
     ++stall_count_;
-    last_fault_time_ = host_.runtime.get_monotonic_time();
     oldest.relay->suspect();
     if (std::ranges::count(stalled_relays_, oldest.relay) == 0) stalled_relays_.push_back(oldest.relay);
     start_call(oldest);

@@ -7,7 +7,9 @@
 
 #include "protocol/batch.h"
 #include "splitter/compression_sampler.h"
+#include "splitter/credit_window.h"
 #include "splitter/host_context.h"
+#include "splitter/relay_balancer.h"
 
 namespace tidemark::splitter {
 
@@ -28,13 +30,13 @@ class BatchSender {
   // Sets the header's stream and position, encodes the batch and queues it. Returns its sequence.
   uint64_t send(BatchHeader header, BatchBuilder builder, Codec codec, RecordBuffer::Charge charge);
 
-  // Whether a new batch would have to wait for the window.
+  // Whether a new batch would have to wait for credit.
   bool is_backlogged() const;
   // The oldest batch has failed repeatedly or is overdue.
   bool is_stalled() const { return is_sending_oldest_only_ || stall_count_ > 0; }
   uint64_t get_unsent_bytes() const { return unsent_bytes_; }
-  Duration get_queue_delay() const { return window_.get_queue_delay(); }
-  uint64_t get_window_bytes() const { return window_.get_window_bytes(); }
+  Duration get_queue_delay() const { return window_.get_commit_latency() - round_trip_; }
+  uint64_t get_window_bytes() const { return window_.get_credit_bytes(); }
 
  private:
   struct Entry {
@@ -44,7 +46,7 @@ class BatchSender {
     SpillFile::AllocationPointer spilled;
     uint64_t record_count = 0;
     uint64_t size_bytes = 0;
-    MonotonicTime first_send_time;
+    CreditWindow::SentBatch first_send;
     MonotonicTime send_time;       // Of the last call.
     RelayClient* relay = nullptr;  // Likewise.
     uint32_t active_call_count = 0;
@@ -67,7 +69,7 @@ class BatchSender {
   void start_probe(RelayClient& relay);
   Task<> probe_relay(RelayClient& relay);
   void reject(const Error& error);
-  void handle_commit(uint64_t sequence);
+  void handle_commit(uint64_t sequence, uint64_t credit_bytes);
   void handle_failure(Entry& entry, const Error& error);
 
   bool is_overdue(const Entry& entry, Duration stall_time) const;
@@ -77,7 +79,8 @@ class BatchSender {
   StreamId stream_id_;
   uint64_t epoch_;
   Callbacks callbacks_;
-  CongestionWindow window_;
+  CreditWindow window_;
+  RelayBalancer balancer_;
   CompressionSampler compression_sampler_;
   std::deque<Entry> entries_;  // Uncommitted, ascending. The first `sent_count_` have been sent.
   size_t sent_count_ = 0;
@@ -90,7 +93,6 @@ class BatchSender {
   std::unique_ptr<Timer> backoff_timer_;
   Duration round_trip_;  // Of the last probe, or of a faster batch since.
   MonotonicTime last_commit_time_;
-  MonotonicTime last_fault_time_ = MonotonicTime::min();
   uint32_t stall_count_ = 0;
   std::vector<const RelayClient*> stalled_relays_;
   std::map<const RelayClient*, MonotonicTime> next_probe_times_;

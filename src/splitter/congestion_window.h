@@ -1,4 +1,4 @@
-// Limits the bytes in flight across the link by the latency of their replies. It does no I/O.
+// Limits the bytes of concurrent extent requests to the recovery site by the latency of their replies. It does no I/O.
 #pragma once
 
 #include "base/time.h"

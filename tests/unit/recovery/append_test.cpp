@@ -70,14 +70,17 @@ class SmallBufferTest : public RecoverySiteTest {
   SmallBufferTest() { buffer_bytes_ = kBlockBytes; }
 };
 
-TEST_F(SmallBufferTest, FullBufferAdmitsOnlyTheNextBatch) {
+TEST_F(SmallBufferTest, FullBufferLowersTheCreditAndKeepsReceivedBatches) {
   const Batch first = make_batch();
   const Batch second = make_batch();
   const Batch third = make_batch();
   EXPECT_TRUE(has_error_code(run_task(append_batch(second, 0s)), ErrorCode::kTimeout));
-  EXPECT_THAT(run_task(append_batch(third, 0s)).error().message, testing::HasSubstr("no memory"));
-  EXPECT_TRUE(run_task(append_batch(first)));
-  EXPECT_TRUE(run_task(append_batch(third)));
+  EXPECT_TRUE(has_error_code(run_task(append_batch(third, 0s)), ErrorCode::kTimeout));
+  pb::AppendBatch request;
+  request.mutable_demand()->set_bytes(kMaximumCreditBytes);
+  EXPECT_EQ(run_task(call_primary(request, {first.get_bytes()}, kTimeout)).value().credit_bytes(), kMinimumCreditBytes);
+  EXPECT_TRUE(run_task(append_batch(make_batch())));
+  EXPECT_EQ(get_report("a").summary().write_count_total(), 4);
 }
 
 class LogLimitTest : public RecoverySiteTest {

@@ -18,16 +18,16 @@ class WanLinkTest : public testing::Test {
     world.scheduler.run_for(2s);
   }
 
-  Task<> send_batches(uint64_t group_id, bool is_synchronous) {
-    const OutgoingMessage request{{}, {Buffer::allocate_zeros(100'000)}};
-    while (co_await link.send_batch(group_id, is_synchronous, request)) ++batch_counts[group_id];
+  Task<> send_batches(uint64_t group_id, bool is_synchronous, size_t batch_bytes = 100'000) {
+    const OutgoingMessage request{{}, {Buffer::allocate_zeros(batch_bytes)}};
+    while (co_await link.send_batch(is_synchronous, request)) ++batch_counts[group_id];
   }
 
   void start_senders(uint64_t group_id, int sender_count, bool is_synchronous = false) {
     for (int index = 0; index < sender_count; ++index) senders.spawn(send_batches(group_id, is_synchronous));
   }
 
-  // Lets the window settle, then counts the batches of 10 s.
+  // Lets the queues fill, then counts the batches of 10 s.
   void measure_batch_counts() {
     world.scheduler.run_for(5s);
     batch_counts.clear();
@@ -37,17 +37,17 @@ class WanLinkTest : public testing::Test {
   SimulatedWorld world;
   SiteAppliance source{world, Site::kSource, "source0", "recovery0"};
   SiteAppliance recovery{world, Site::kRecovery, "recovery0", "source0"};
-  WanLink link{source.runtime, source.context.router, "recovery0", 1};
+  WanLink link{source.context.router, "recovery0", 1};
   std::map<uint64_t, int> batch_counts;
   TaskScope senders;
 };
 
-TEST_F(WanLinkTest, FillsTheLinkAndSharesItEquallyBetweenGroups) {
+TEST_F(WanLinkTest, SendsSmallBatchesAheadOfTheQueueOfAFullLink) {
   start_senders(1, 400);
-  start_senders(2, 40);
+  senders.spawn(send_batches(2, false, 20'000));
   measure_batch_counts();
-  EXPECT_NEAR(batch_counts[1], 500, 50);
-  EXPECT_NEAR(batch_counts[2], 500, 50);
+  EXPECT_NEAR(batch_counts[1], 1000, 50);
+  EXPECT_GT(batch_counts[2], 10s / 60ms);
 }
 
 TEST_F(WanLinkTest, SendsSynchronousBatchesAheadOfTheQueue) {
@@ -58,11 +58,10 @@ TEST_F(WanLinkTest, SendsSynchronousBatchesAheadOfTheQueue) {
 }
 
 TEST_F(WanLinkTest, KeepsSequentialSynchronousBatchesOnOneConnection) {
-  WanLink wide_link(source.runtime, source.context.router, "recovery0", 4);
+  WanLink wide_link(source.context.router, "recovery0", 4);
   const auto measure_latency = [&] {
     const MonotonicTime start_time = source.runtime.get_monotonic_time();
-    EXPECT_TRUE(
-        world.scheduler.run_until_complete(wide_link.send_batch(1, true, {{}, {Buffer::allocate_zeros(8192)}})));
+    EXPECT_TRUE(world.scheduler.run_until_complete(wide_link.send_batch(true, {{}, {Buffer::allocate_zeros(8192)}})));
     return source.runtime.get_monotonic_time() - start_time;
   };
   EXPECT_GT(measure_latency(), 60ms);
@@ -71,11 +70,11 @@ TEST_F(WanLinkTest, KeepsSequentialSynchronousBatchesOnOneConnection) {
 
 TEST_F(WanLinkTest, OpensEveryConnectionAtTheFirstLargeBatch) {
   world.network.set_wan_conditions({.latency = 20ms});
-  WanLink wide_link(source.runtime, source.context.router, "recovery0", 4);
+  WanLink wide_link(source.context.router, "recovery0", 4);
   const auto measure_latency = [&](size_t batch_count) {
     std::vector<Task<Result<IncomingMessage>>> batches;
     while (batches.size() < batch_count) {
-      batches.push_back(wide_link.send_batch(1, false, {{}, {Buffer::allocate_zeros(2 << 20)}}));
+      batches.push_back(wide_link.send_batch(false, {{}, {Buffer::allocate_zeros(2 << 20)}}));
     }
     const MonotonicTime start_time = source.runtime.get_monotonic_time();
     for (const auto& reply : world.scheduler.run_until_complete(wait_for_all(std::move(batches)))) EXPECT_TRUE(reply);
@@ -87,13 +86,13 @@ TEST_F(WanLinkTest, OpensEveryConnectionAtTheFirstLargeBatch) {
   EXPECT_LT(measure_latency(4), 60ms);
 }
 
-TEST_F(WanLinkTest, ReleasesTheWindowOfCancelledBatches) {
-  start_senders(1, 400);
-  world.scheduler.run_for(1s);
-  senders.cancel_all();
-  start_senders(2, 40);
-  measure_batch_counts();
-  EXPECT_NEAR(batch_counts[2], 1000, 100);
+TEST_F(WanLinkTest, UsesTheBandwidthOfEveryConnection) {
+  WanLink wide_link(source.context.router, "recovery0", 4);
+  std::vector<Task<Result<IncomingMessage>>> batches;
+  while (batches.size() < 40) batches.push_back(wide_link.send_batch(false, {{}, {Buffer::allocate_zeros(1'000'000)}}));
+  const MonotonicTime start_time = source.runtime.get_monotonic_time();
+  for (const auto& reply : world.scheduler.run_until_complete(wait_for_all(std::move(batches)))) EXPECT_TRUE(reply);
+  EXPECT_LT(source.runtime.get_monotonic_time() - start_time, 1300ms);
 }
 
 }  // namespace

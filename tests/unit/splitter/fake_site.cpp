@@ -57,6 +57,7 @@ Task<ReplyResult<Request>> FakeSite::serve_request(size_t appliance_index, Task<
   if (!is_reachable) co_return make_error(ErrorCode::kUnavailable, "the site is down");
   constexpr bool kIsStreamRequest = requires(Request request) { request.stream_id(); };
   if (kIsStreamRequest && appliance_index == isolated_relay_index) co_await std::suspend_always();
+  if (kIsStreamRequest && appliance_index == slow_relay_index) co_await sleep_for(get_runtime(appliance_index), 400ms);
   co_return co_await std::move(reply);
 }
 
@@ -156,8 +157,9 @@ Task<ReplyResult<pb::OpenEpoch>> FakeSite::open_epoch(pb::OpenEpoch request, Buf
   co_return reply;
 }
 
-Task<ReplyResult<pb::AppendBatch>> FakeSite::append_batch(pb::AppendBatch /*request*/, Buffer payload) {
+Task<ReplyResult<pb::AppendBatch>> FakeSite::append_batch(pb::AppendBatch request, Buffer payload) {
   CO_RETURN_IF_ERROR(co_await cross_link(payload.size()));
+  const MonotonicTime arrival_time = get_runtime(0).get_monotonic_time();
   CO_ASSIGN_OR_RETURN(const Batch batch, Batch::parse(payload));
   const StreamPosition position = batch.get_header().get_position();
   const bool has_predecessors = co_await wait_until(get_runtime(0), committed_, 60s, [this, position] {
@@ -171,6 +173,9 @@ Task<ReplyResult<pb::AppendBatch>> FakeSite::append_batch(pb::AppendBatch /*requ
   if (position > last) commit_batch(batch);
   pb::AppendBatch::Reply reply;
   *reply.mutable_committed_position() = copy.summary.position();
+  const MonotonicTime now = get_runtime(0).get_monotonic_time();
+  reply.set_credit_bytes(credit_pool_.grant_credit(1, request.stream_id(), request.demand(), now));
+  reply.set_primary_duration_us((now - arrival_time) / 1us);
   co_return reply;
 }
 

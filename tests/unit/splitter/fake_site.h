@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "protocol/batch.h"
+#include "protocol/credit_pool.h"
 #include "protocol/host.pb.h"
 #include "protocol/stream.pb.h"
 #include "rpc/server.h"
@@ -51,6 +52,7 @@ class FakeSite {
   // The host must attach again, and its request is treated as if it had been built before the host knew a term.
   bool needs_outdated_attachment = false;
   std::optional<size_t> isolated_relay_index;  // This appliance never answers a stream request.
+  std::optional<size_t> slow_relay_index;      // This appliance delays each stream request by 400 ms.
   Duration link_round_trip = 40ms;
   uint64_t link_bytes_per_second = 1'000'000'000;
 
@@ -92,6 +94,7 @@ class FakeSite {
   uint64_t epoch_ = 0;
   uint64_t last_index_ = 0;
   MonotonicTime link_idle_time_ = MonotonicTime::min();
+  CreditPool credit_pool_{kGibibyte};
   Signal committed_;
 };
 

@@ -642,6 +642,19 @@ TEST_F(SplitterTest, BatchesOfRelayWithoutLinkAreResent) {
   EXPECT_TRUE(world.scheduler.run_until([this] { return site.copy.summary.write_count_total() == 20; }, 1200ms));
 }
 
+TEST_F(SplitterTest, SlowRelayDelaysFewBatches) {
+  site.slow_relay_index = 1;
+  world.scheduler.run_for(5s);
+  int delayed_count = 0;
+  for (uint8_t value = 1; value <= 100; ++value) {
+    write_block(0, value);
+    const auto is_committed = [this, value] { return site.copy.summary.write_count_total() == value; };
+    if (!world.scheduler.run_until(is_committed, 200ms)) ++delayed_count;
+    ASSERT_TRUE(world.scheduler.run_until(is_committed, 1s));
+  }
+  EXPECT_LE(delayed_count, 5);
+}
+
 TEST_F(SplitterTest, SlowLinkCausesNoResendStorm) {
   constexpr uint64_t kWriteBytes = 128 * kKibibyte;
   site.link_bytes_per_second = 100'000;

@@ -1,0 +1,60 @@
+#include "protocol/credit_pool.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tidemark {
+namespace {
+
+// The demand of a group whose headroom equals its demand.
+constexpr uint64_t kHeadroomScaleBytes = 2 * kMebibyte;
+constexpr Duration kDemandLifetime = 5s;
+
+uint64_t get_square_root(uint64_t value) { return static_cast<uint64_t>(std::sqrt(static_cast<double>(value))); }
+
+}  // namespace
+
+uint64_t CreditPool::Group::get_headroom_bytes() const {
+  return get_square_root(demand_bytes) * get_square_root(kHeadroomScaleBytes);
+}
+
+uint64_t CreditPool::grant_credit(uint64_t group_id, StreamId stream_id, const pb::CreditDemand& demand,
+                                  MonotonicTime now) {
+  remove_expired_streams(now);
+  Stream& stream = streams_.try_emplace(stream_id, Stream{.group_id = group_id}).first->second;
+  stream.update_time = now;
+  set_demand(stream, std::clamp<uint64_t>(demand.bytes(), 1, kMaximumCreditBytes));
+
+  const Group& group = groups_.at(stream.group_id);
+  uint64_t credit_bytes =
+      stream.demand_bytes + group.get_headroom_bytes() * get_square_root(stream.demand_bytes) / group.demand_root_sum;
+  if (total_bytes_ > capacity_bytes_) {
+    const double share = static_cast<double>(credit_bytes) / static_cast<double>(total_bytes_);
+    credit_bytes = static_cast<uint64_t>(share * static_cast<double>(capacity_bytes_));
+  }
+  if (!demand.is_congested()) {
+    credit_bytes = std::max(credit_bytes, std::min(kInitialCreditBytes, capacity_bytes_ / streams_.size()));
+  }
+  return std::clamp(credit_bytes, kMinimumCreditBytes, kMaximumCreditBytes);
+}
+
+void CreditPool::set_demand(Stream& stream, uint64_t demand_bytes) {
+  Group& group = groups_[stream.group_id];
+  total_bytes_ -= group.demand_bytes + group.get_headroom_bytes();
+  group.demand_bytes = group.demand_bytes - stream.demand_bytes + demand_bytes;
+  group.demand_root_sum = group.demand_root_sum - get_square_root(stream.demand_bytes) + get_square_root(demand_bytes);
+  total_bytes_ += group.demand_bytes + group.get_headroom_bytes();
+  stream.demand_bytes = demand_bytes;
+  if (group.demand_bytes == 0) groups_.erase(stream.group_id);
+}
+
+void CreditPool::remove_expired_streams(MonotonicTime now) {
+  if (now < next_expiry_time_) return;
+  next_expiry_time_ = now + kDemandLifetime;
+  for (auto& [stream_id, stream] : streams_) {
+    if (now - stream.update_time > kDemandLifetime) set_demand(stream, 0);
+  }
+  std::erase_if(streams_, [](const auto& entry) { return entry.second.demand_bytes == 0; });
+}
+
+}  // namespace tidemark
