@@ -12,6 +12,8 @@ from .deployment import FIRST_FORWARDED_PORT, Layout
 
 PORT = FIRST_FORWARDED_PORT - 1
 ROUTE_BYTES = 1024
+# With one, single connections and machine pairs limit the result, instead of the machines.
+ROUTES_PER_RELAY = 4
 CHUNK_BYTES = 256 << 10
 FILE_BYTES = 16 << 20
 # Covers the different start times of the machines, and slow start.
@@ -37,13 +39,14 @@ def connect_route(route: list[str]) -> socket.socket:
 
 
 def list_routes(layout: Layout, host_index: int) -> list[list[str]]:
-    """Returns a relay, a primary and a backup for each source machine. All hosts together load them evenly."""
+    """Returns ROUTES_PER_RELAY primaries and backups for each source machine. All hosts together load them evenly."""
     machines = layout.recovery_machines
     routes = []
     for relay_index, relay in enumerate(layout.source_machines):
-        primary_index = host_index + relay_index
-        backup_index = primary_index + 1 + host_index % (len(machines) - 1)
-        routes.append([relay, machines[primary_index % len(machines)], machines[backup_index % len(machines)]])
+        for route_index in range(ROUTES_PER_RELAY):
+            primary_index = host_index * ROUTES_PER_RELAY + relay_index + route_index
+            backup_index = primary_index + 1 + (host_index + relay_index) % (len(machines) - 1)
+            routes.append([relay, machines[primary_index % len(machines)], machines[backup_index % len(machines)]])
     return routes
 
 
