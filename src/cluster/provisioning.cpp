@@ -81,7 +81,8 @@ SplitterConfig create_splitter_config(const Layout& layout, const Node& node, co
                         .appliances = layout.select_addresses(NodeRole::kAppliance, Site::kSource, &Node::peer_address),
                         .tls = get_certificate_paths(layout.get_credentials_directory(), node.name),
                         .buffer_bytes = options.splitter_buffer_bytes,
-                        .spill_bytes = options.splitter_spill_bytes};
+                        .spill_bytes = options.splitter_spill_bytes,
+                        .runtime_directory = layout.get_run_path(node.name)};
   for (const Volume& volume : layout.get_volumes()) {
     if (volume.host == node.name) config.volumes.push_back({.name = volume.name, .path = volume.path});
   }

@@ -42,6 +42,13 @@ struct SplitterConfig {
   uint64_t spill_bytes = 0;
   Duration grant_timeout = 70ms;
   CompressionStage compression_stage = CompressionStage::kSplitter;
+  std::string runtime_directory = "/run/tidemark-splitter";  // For what must outlast the process, but not the boot.
+  // Of the chunks that all volumes together keep marked for their next writes. It has no key in the configuration file.
+  uint64_t marked_chunk_bytes = 2048 * kMebibyte;
+  // Saves scattered writes one sync of the state file each. It is off because a power loss of the host then stops the
+  // group's points until whole volumes are compared. Turn it on for small or expendable groups whose latency matters
+  // more; see journal/crash-state.md.
+  bool marks_ahead = false;
 };
 
 struct ApplianceConfig {

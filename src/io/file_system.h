@@ -67,7 +67,7 @@ class File {
 // lost. Calls do not fail or block, and must not run concurrently. A crash can tear the write in progress only.
 class VolatileFile {
  public:
-  static constexpr uint64_t kSizeBytes = 4032;
+  static constexpr uint64_t kSizeBytes = 4032;  // The size that takes one page.
 
   virtual ~VolatileFile() = default;
 
@@ -90,7 +90,7 @@ class FileSystem {
 
   virtual Result<std::shared_ptr<File>> open_file(const std::string& path, OpenMode mode) = 0;
   // Creates the file if it is missing.
-  virtual Result<std::unique_ptr<VolatileFile>> open_volatile_file(const std::string& path) = 0;
+  virtual Result<std::unique_ptr<VolatileFile>> open_volatile_file(const std::string& path, uint64_t size_bytes) = 0;
   // Creates missing parents too. The directory is durable on return, also if it existed.
   virtual Status create_directories(const std::string& path) = 0;
   // Returns the entry names in ascending order.

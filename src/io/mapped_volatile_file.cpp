@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <atomic>
 #include <csignal>
 #include <cstring>
@@ -14,18 +15,19 @@ namespace tidemark {
 namespace {
 
 constexpr const char* kBootIdPath = "/proc/sys/kernel/random/boot_id";
-constexpr size_t kFileBytes = 4096;
-constexpr size_t kHeaderBytes = kFileBytes - VolatileFile::kSizeBytes;  // The boot identifier, padded with zeros.
+constexpr size_t kHeaderBytes = 64;  // The boot identifier, padded with zeros.
 
 // The mapping that this thread is accessing, for the signal handler.
 thread_local std::atomic<void*> accessed_mapping = nullptr;
+thread_local std::atomic<size_t> accessed_mapping_bytes = 0;
 struct sigaction previous_bus_action;
 
 // The faulting instruction runs again after the return, on anonymous memory or with the previous handler.
 void handle_bus_error(int signal_number) {
   void* mapping = accessed_mapping.load(std::memory_order_relaxed);
   if (mapping == nullptr ||
-      mmap(mapping, kFileBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) == MAP_FAILED) {
+      mmap(mapping, accessed_mapping_bytes.load(std::memory_order_relaxed), PROT_READ | PROT_WRITE,
+           MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) == MAP_FAILED) {
     sigaction(signal_number, &previous_bus_action, nullptr);
   }
 }
@@ -38,9 +40,10 @@ void install_bus_error_handler() {
 
 class MappedVolatileFile final : public VolatileFile {
  public:
-  explicit MappedVolatileFile(void* mapping) : mapping_(static_cast<uint8_t*>(mapping)) {}
+  MappedVolatileFile(void* mapping, size_t file_bytes)
+      : mapping_(static_cast<uint8_t*>(mapping)), file_bytes_(file_bytes) {}
   MappedVolatileFile(const MappedVolatileFile&) = delete;
-  ~MappedVolatileFile() override { munmap(mapping_, kFileBytes); }
+  ~MappedVolatileFile() override { munmap(mapping_, file_bytes_); }
 
   void read(uint64_t offset, MutableByteSpan destination) override {
     copy_bytes(destination.data(), get_address(offset, destination.size()), destination.size());
@@ -51,17 +54,20 @@ class MappedVolatileFile final : public VolatileFile {
   }
 
   bool is_cached() const {
-    unsigned char residency = 0;
-    return mincore(mapping_, kFileBytes, &residency) == 0 && (residency & 1) != 0;
+    std::vector<unsigned char> residency((file_bytes_ - 1) / sysconf(_SC_PAGESIZE) + 1);
+    return mincore(mapping_, file_bytes_, residency.data()) == 0 &&
+           std::ranges::all_of(residency, [](unsigned char flags) { return (flags & 1) != 0; });
   }
 
  private:
   uint8_t* get_address(uint64_t offset, size_t length) const {
-    TIDEMARK_CHECK(offset + length <= kSizeBytes, "offset={} length={} exceeds a volatile file", offset, length);
+    TIDEMARK_CHECK(kHeaderBytes + offset + length <= file_bytes_, "offset={} length={} exceeds a volatile file", offset,
+                   length);
     return mapping_ + kHeaderBytes + offset;
   }
 
   void copy_bytes(void* destination, const void* source, size_t length) const {
+    accessed_mapping_bytes.store(file_bytes_, std::memory_order_relaxed);
     accessed_mapping.store(mapping_, std::memory_order_relaxed);
     std::atomic_signal_fence(std::memory_order_seq_cst);
     std::memcpy(destination, source, length);
@@ -70,40 +76,44 @@ class MappedVolatileFile final : public VolatileFile {
   }
 
   uint8_t* mapping_;
+  size_t file_bytes_;
 };
 
-Result<std::string> build_empty_content() {
+Result<std::string> build_empty_content(size_t file_bytes) {
   std::string content;
   if (!std::getline(std::ifstream(kBootIdPath), content) || content.empty() || content.size() > kHeaderBytes) {
     return make_error(ErrorCode::kIoError, "path={} holds no boot identifier", kBootIdPath);
   }
-  content.resize(kFileBytes);
+  content.resize(file_bytes);
   return content;
 }
 
 bool has_same_header(const FileDescriptor& descriptor, const std::string& expected_content) {
-  std::string content(kFileBytes, '\0');
-  return pread(descriptor.get(), content.data(), kFileBytes, 0) == kFileBytes &&
+  std::string content(expected_content.size(), '\0');
+  return pread(descriptor.get(), content.data(), content.size(), 0) == std::ssize(content) &&
          content.compare(0, kHeaderBytes, expected_content, 0, kHeaderBytes) == 0;
 }
 
 }  // namespace
 
-Result<std::unique_ptr<VolatileFile>> map_volatile_file(const std::string& path, const FileDescriptor& descriptor) {
+Result<std::unique_ptr<VolatileFile>> map_volatile_file(const std::string& path, const FileDescriptor& descriptor,
+                                                        uint64_t size_bytes) {
+  const size_t file_bytes = kHeaderBytes + size_bytes;
   static std::once_flag handler_flag;
   std::call_once(handler_flag, install_bus_error_handler);
   const auto make_mapping_error = [&path](std::string_view operation, int error_number) {
     return make_error(ErrorCode::kIoError, "{} failed for path={}: {}", operation, path,
                       std::system_category().message(error_number));
   };
-  ASSIGN_OR_RETURN(const std::string empty_content, build_empty_content());
-  void* mapping = mmap(nullptr, kFileBytes, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor.get(), 0);
+  ASSIGN_OR_RETURN(const std::string empty_content, build_empty_content(file_bytes));
+  void* mapping = mmap(nullptr, file_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor.get(), 0);
   if (mapping == MAP_FAILED) return make_mapping_error("mmap", errno);
-  auto file = std::make_unique<MappedVolatileFile>(mapping);
+  auto file = std::make_unique<MappedVolatileFile>(mapping, file_bytes);
   // A page that is not cached may be outdated: its file system can have been mounted again after losing its cache.
   if (file->is_cached() && has_same_header(descriptor, empty_content)) return file;
-  const ssize_t written_bytes = pwrite(descriptor.get(), empty_content.data(), kFileBytes, 0);
-  if (written_bytes != kFileBytes) return make_mapping_error("write", written_bytes < 0 ? errno : ENOSPC);
+  const ssize_t written_bytes = pwrite(descriptor.get(), empty_content.data(), file_bytes, 0);
+  if (written_bytes != std::ssize(empty_content))
+    return make_mapping_error("write", written_bytes < 0 ? errno : ENOSPC);
   return file;
 }
 

@@ -8,6 +8,7 @@ namespace tidemark {
 
 // `descriptor` is `path`, open for reading and writing. The first call installs a SIGBUS handler, so that a failed file
 // system discards later writes instead of ending the process.
-Result<std::unique_ptr<VolatileFile>> map_volatile_file(const std::string& path, const FileDescriptor& descriptor);
+Result<std::unique_ptr<VolatileFile>> map_volatile_file(const std::string& path, const FileDescriptor& descriptor,
+                                                        uint64_t size_bytes);
 
 }  // namespace tidemark

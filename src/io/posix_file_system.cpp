@@ -323,10 +323,11 @@ Result<std::shared_ptr<File>> PosixFileSystem::open_file(const std::string& path
   return std::make_shared<PosixFile>(path, std::move(descriptor), is_block_device, file_system_status.f_type);
 }
 
-Result<std::unique_ptr<VolatileFile>> PosixFileSystem::open_volatile_file(const std::string& path) {
+Result<std::unique_ptr<VolatileFile>> PosixFileSystem::open_volatile_file(const std::string& path,
+                                                                          uint64_t size_bytes) {
   const FileDescriptor descriptor(open(path.c_str(), get_open_flags(OpenMode::kCreateIfMissing), S_IRUSR | S_IWUSR));
   if (!descriptor.is_valid()) return make_file_error("open", path);
-  return map_volatile_file(path, descriptor);
+  return map_volatile_file(path, descriptor, size_bytes);
 }
 
 Status PosixFileSystem::create_directories(const std::string& path) {

@@ -14,7 +14,7 @@ std::unexpected<Error> make_file_error(std::string_view operation, const std::st
 class PosixFileSystem final : public FileSystem {
  public:
   Result<std::shared_ptr<File>> open_file(const std::string& path, OpenMode mode) override;
-  Result<std::unique_ptr<VolatileFile>> open_volatile_file(const std::string& path) override;
+  Result<std::unique_ptr<VolatileFile>> open_volatile_file(const std::string& path, uint64_t size_bytes) override;
   Status create_directories(const std::string& path) override;
   Result<std::vector<std::string>> list_directory(const std::string& path) override;
   Status rename_path(const std::string& old_path, const std::string& new_path) override;

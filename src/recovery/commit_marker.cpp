@@ -19,7 +19,7 @@ struct CommitMarkerRecord {
 
 Result<std::unique_ptr<VolatileFile>> open_commit_marker_file(FileSystem& file_system, const std::string& path) {
   RETURN_IF_ERROR(file_system.create_directories(path.substr(0, path.rfind('/'))));
-  return file_system.open_volatile_file(path);
+  return file_system.open_volatile_file(path, VolatileFile::kSizeBytes);
 }
 
 }  // namespace

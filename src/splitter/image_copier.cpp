@@ -13,9 +13,10 @@ VolumeComparer::SliceVisitor ImageCopier::make_visitor(RemainingBytes& remaining
   return [this, &remaining](ComparisonSlice slice) { return copy_slice(std::move(slice), remaining); };
 }
 
-Task<Status> ImageCopier::copy_range(Extent range) {
-  RemainingBytes remaining(progress_, range.length);
-  co_return co_await comparer_.scan_data(at_, range, make_visitor(remaining));
+Task<Status> ImageCopier::copy_ranges(ExtentSet ranges) {
+  if (ranges.is_empty()) co_return Status();
+  RemainingBytes remaining(progress_, ranges.get_bounds().length);
+  co_return co_await comparer_.scan_ranges(at_, std::move(ranges), make_visitor(remaining));
 }
 
 Task<Status> ImageCopier::copy_blocks(ExtentSet blocks) {

@@ -39,9 +39,9 @@ class ImageCopier {
   ImageCopier(VolumeComparer& comparer, Gsn at, CopyProgress& progress)
       : comparer_(comparer), member_(comparer.get_member()), at_(at), progress_(progress) {}
 
-  Task<Status> copy_range(Extent range);
+  Task<Status> copy_ranges(ExtentSet ranges);
   Task<Status> copy_blocks(ExtentSet blocks);
-  Task<Status> copy_volume() { return copy_range({0, member_.volume.get_size()}); }
+  Task<Status> copy_volume() { return copy_ranges(ExtentSet({0, member_.volume.get_size()})); }
   // Copies the blocks that may differ between the images at `since` and `until`, or the whole volume if that history
   // has been trimmed.
   Task<Status> copy_changes(Gsn since, Gsn until);

@@ -1,6 +1,7 @@
 #include "splitter/local_volume.h"
 
 #include "base/log.h"
+#include "splitter/dirty_blocks.h"
 
 namespace tidemark::splitter {
 namespace {
@@ -21,10 +22,13 @@ std::string describe_recovery_copy(const pb::VolumeState& state) {
 
 }  // namespace
 
-LocalVolume::LocalVolume(Runtime& runtime, VolumeConfig config)
-    : config_(apply_default_state_path(std::move(config))),
+LocalVolume::LocalVolume(Runtime& runtime, VolumeConfig config, std::string runtime_directory,
+                         std::shared_ptr<IntentPolicy> policy)
+    : runtime_(runtime),
+      config_(apply_default_state_path(std::move(config))),
+      runtime_directory_(std::move(runtime_directory)),
       file_(runtime, config_.path),
-      store_(runtime, config_.state_path),
+      store_(runtime, config_.state_path, std::move(policy)),
       evidence_(runtime, file_, store_),
       trust_(store_.get_state()) {}
 
@@ -55,7 +59,8 @@ Task<Status> LocalVolume::open_late_file() {
 
 Task<Status> LocalVolume::load_state() {
   CO_RETURN_IF_ERROR(co_await store_.load());
-  co_await evidence_.open_write_log(config_.state_path + ".writes");
+  co_await evidence_.open_write_log(config_.state_path + ".writes",
+                                    fmt::format("{}/{}.uncommitted", runtime_directory_, get_name()));
   if (is_protected() && get_state().volume_name() != get_name()) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "state_path={} belongs to volume={}, not to volume={}; correct the configuration",
@@ -75,8 +80,35 @@ Task<Status> LocalVolume::examine_file() {
   if (!is_protected() || is_refused()) co_return get_state().has_missing_write() ? co_await store_.store() : Status();
   was_stopped_cleanly_ = get_state().has_clean_stop();
   trust_.advance_committed_position(file_.get_write_log().get_committed_position().value_or(StreamPosition()));
+  recover_backlog();
   trust_.start(evidence_.note_start(), store_.get_intents().has_marks());
   co_return co_await store_.store();
+}
+
+void LocalVolume::recover_backlog() {
+  WriteLog& log = file_.get_write_log();
+  ExtentSet backlog = store_.get_intents().get_marked_extents();
+  if (const std::optional<ExtentSet> uncommitted = log.list_uncommitted_extents()) {
+    TIDEMARK_PROBE("splitter_uncommitted_extents_recovered");
+    ExtentSet committed = backlog;
+    for (const Extent extent : uncommitted->list_extents()) committed.remove(expand_to_blocks(extent));
+    backlog.remove(committed);
+  }
+  UncommittedExtents& ring = log.get_uncommitted_extents();
+  ring.restart(runtime_.generate_random());
+  const UncommittedExtents::Position first = ring.get_position();
+  for (const Extent extent : backlog.list_extents()) ring.append_extent(extent);
+  log.set_first_uncommitted(first);
+  recovered_backlog_ = std::move(backlog);
+}
+
+ExtentSet LocalVolume::take_initial_backlog() {
+  return recovered_backlog_ ? *std::exchange(recovered_backlog_, {}) : store_.get_intents().get_marked_extents();
+}
+
+void LocalVolume::mark_backlog(Extent extent) {
+  file_.get_write_log().get_uncommitted_extents().append_extent(extent);
+  store_.get_intents().mark(extent);
 }
 
 void LocalVolume::protect(const pb::GroupRecord& group, StreamId stream_id, VolumeId volume_id, uint64_t size_bytes) {
@@ -88,6 +120,7 @@ void LocalVolume::protect(const pb::GroupRecord& group, StreamId stream_id, Volu
   state.set_size_bytes(file_.is_open() ? std::min(size_bytes, get_size()) : size_bytes);
   store_.reset(std::move(state));
   evidence_.reset_write_log();
+  recover_backlog();
 }
 
 void LocalVolume::unprotect() {
@@ -136,6 +169,7 @@ Task<Status> LocalVolume::prepare_replacement() {
   if (is_refused() && trust_.begin_overwrite()) is_overwrite_durable_ = false;
   store_.discard_content_evidence();
   evidence_.reset_write_log();
+  recover_backlog();
   CO_RETURN_IF_ERROR(co_await store_.store());
   CO_RETURN_IF_ERROR(co_await file_.open(OpenMode::kCreateIfMissing));
   co_return co_await run_in_scope(tasks_, file_.grow(get_size()));

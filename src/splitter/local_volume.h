@@ -14,7 +14,8 @@ struct StreamVolume;
 // Lives as long as the splitter. Use it on the runtime's thread only.
 class LocalVolume {
  public:
-  LocalVolume(Runtime& runtime, VolumeConfig config);
+  LocalVolume(Runtime& runtime, VolumeConfig config, std::string runtime_directory,
+              std::shared_ptr<IntentPolicy> policy);
 
   // Opens the file and its state, and looks for the signs of an old disk. A missing file is no error.
   Task<Status> open();
@@ -44,6 +45,11 @@ class LocalVolume {
   void unprotect();
   // Makes the volume `size_bytes` long, in the file and then in the state in memory.
   Task<Status> grow(uint64_t size_bytes);
+
+  // Returns the blocks that may differ from the stream, when the volume joins it.
+  ExtentSet take_initial_backlog();
+  // Makes a later start compare `extent`, which needs a resync or a comparison.
+  void mark_backlog(Extent extent);
 
   bool is_refused() const {
     return trust_.get_state() == TrustState::kRefused || !file_.is_open() || is_admission_pending_;
@@ -78,8 +84,12 @@ class LocalVolume {
  private:
   Task<Status> load_state();
   Task<Status> examine_file();
+  void recover_backlog();
 
+  Runtime& runtime_;
   VolumeConfig config_;
+  std::string runtime_directory_;
+  std::optional<ExtentSet> recovered_backlog_;
   VolumeFile file_;
   VolumeStateStore store_;
   VolumeClients clients_{store_.get_state()};

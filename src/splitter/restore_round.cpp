@@ -95,9 +95,7 @@ Task<Status> RestoreRound::roll_back_volume(StreamVolume& member, ScanSlots& slo
   VolumeComparer comparer(host_, member, slots);
   ImageCopier copier(comparer, target, progress_);
   if (!member.is_clean()) {
-    for (const Extent range : member.volume.get_store().get_intents().get_marked_extents().list_extents()) {
-      CO_RETURN_IF_ERROR(co_await copier.copy_range(range));
-    }
+    CO_RETURN_IF_ERROR(co_await copier.copy_ranges(member.volume.get_store().get_intents().get_marked_extents()));
   }
   CO_RETURN_IF_ERROR(co_await copier.copy_changes(target, kMaximumGsn));
   co_return co_await member.volume.finish_rollback();

@@ -116,8 +116,8 @@ Task<> Resynchronizer::compare_unverified_extents() {
 Task<Status> Resynchronizer::compare_volume(StreamVolume& member) {
   VolumeComparer comparer(host_, member, slots_);
   while (!member.unverified.is_empty()) {
-    CO_RETURN_IF_ERROR(co_await comparer.scan_data(
-        kMaximumGsn, member.unverified.get_first(),
+    CO_RETURN_IF_ERROR(co_await comparer.scan_ranges(
+        kMaximumGsn, member.unverified,
         [this, &comparer](ComparisonSlice slice) { return compare_slice(comparer, std::move(slice)); }));
   }
   co_return Status();
@@ -131,14 +131,22 @@ Task<Status> Resynchronizer::compare_slice(VolumeComparer& comparer, ComparisonS
     co_await sleep_for(host_.runtime, kBacklogCheckInterval);
   }
   if (!member.is_member()) co_return Status();
+  // Against an image of zeros, as in the initial copy, one read both compares and sends.
+  while (!slice.has_remote_data && !slice.candidates.is_empty()) {
+    while (!has_room_for_read()) co_await host_.changed.wait();
+    if (!member.is_member()) co_return Status();
+    CO_RETURN_IF_ERROR(
+        co_await send_blocks(member, slice.candidates.take_prefix(get_read_bytes()), /*is_remote_zero=*/true));
+  }
   CO_ASSIGN_OR_RETURN(const ExtentSet differences, co_await comparer.find_differences(kMaximumGsn, slice));
   for (const Extent extent : differences.list_extents()) writer_.mark_dirty(member, extent, pb::GAP_REASON_HOST_CRASH);
-  period_bytes_ += slice.span.length - differences.get_total_bytes();
   // The writes that were in progress may hide a difference, so no range opens before they have their GSNs.
   co_await member.volume.get_file().wait_for_current_writes();
-  if (!member.is_member()) co_return Status();
+  if (!member.is_member() || !member.unverified.overlaps(slice.span)) co_return Status();
   writer_.begin_resync_read();
-  member.unverified.remove(slice.span);
+  uint64_t verified_bytes = 0;
+  member.unverified.remove(slice.span, [&verified_bytes](Extent extent) { verified_bytes += extent.length; });
+  period_bytes_ += verified_bytes - std::min(verified_bytes, differences.get_total_bytes());
   writer_.end_resync_read();
   co_return Status();
 }
@@ -152,25 +160,34 @@ StreamVolume* Resynchronizer::select_dirty_volume() {
   return nullptr;
 }
 
+bool Resynchronizer::has_room_for_read() const {
+  return writer_.get_unsent_bytes() <
+             std::max(kMinimumUnsentBytes, writer_.get_window_bytes() / kUnsentWindowDivisor) &&
+         host_.buffer.has_room_for_resync(writer_.get_buffered_bytes());
+}
+
+uint64_t Resynchronizer::get_read_bytes() const {
+  return std::clamp(round_down(host_.buffer.get_capacity_bytes() / kBufferShareDivisor, kBlockBytes), kBlockBytes,
+                    kMaximumReadBytes);
+}
+
 Task<> Resynchronizer::send_dirty_blocks() {
   while (true) {
     StreamVolume* member = select_dirty_volume();
     if (member == nullptr) {
       co_await writer_.get_marked_signal().wait();
-    } else if (writer_.get_unsent_bytes() >=
-                   std::max(kMinimumUnsentBytes, writer_.get_window_bytes() / kUnsentWindowDivisor) ||
-               !host_.buffer.has_room_for_resync(writer_.get_buffered_bytes())) {
+    } else if (!has_room_for_read()) {
       co_await host_.changed.wait();
-    } else if (Status status = co_await send_next_blocks(*member); !status) {
+    } else if (Status status =
+                   co_await send_blocks(*member, member->dirty.take_next(get_read_bytes()), /*is_remote_zero=*/false);
+               !status) {
       co_await wait_after_error(std::move(status).error());
     }
   }
 }
 
-Task<Status> Resynchronizer::send_next_blocks(StreamVolume& member) {
+Task<Status> Resynchronizer::send_blocks(StreamVolume& member, ExtentSet unsent, bool is_remote_zero) {
   VolumeFile& file = member.volume.get_file();
-  ExtentSet unsent = member.dirty.take_next(
-      std::clamp(host_.buffer.get_capacity_bytes() / kBufferShareDivisor, kBlockBytes, kMaximumReadBytes));
   unsent.clip({0, member.volume.get_size()});
   member.volume.get_trust().note_unconfirmed_points();
   writer_.begin_resync_read();
@@ -178,23 +195,26 @@ Task<Status> Resynchronizer::send_next_blocks(StreamVolume& member) {
     for (const Extent extent : unsent.list_extents()) writer_.mark_dirty(member, extent, pb::GAP_REASON_OVERFLOW);
     writer_.end_resync_read();
   });
-  bool has_only_zeros = true;
+  bool has_only_zeros = !is_remote_zero;
   {
     const std::vector<Extent> extents = unsent.list_extents();
     const VolumeFile::WriteWatch watch(file, unsent);
     RecordBuffer::Charge charge(host_.buffer);
     charge.add(unsent.get_total_bytes());
-    const Result<Buffer> data = co_await file.read_extents(extents);
+    const Result<Buffer> data =
+        co_await file.read_extents(extents, is_remote_zero ? &File::read_uncached : &File::read);
     host_.changed.notify_all();
     CO_RETURN_IF_ERROR(data);
     if (!member.is_member()) co_return Status();
     for (LocalWrite& write : split_into_writes(extents, *data, watch.get_written())) {
+      if (is_remote_zero && write.is_zeros()) continue;
       has_only_zeros = has_only_zeros && write.is_zeros();
       member.volume.get_evidence().note_resync_record(write);
       writer_.add_resync_record(member, std::move(write));
     }
   }
   writer_.get_written_signal().notify_all();
+  if (is_remote_zero) member.unverified.remove(unsent);
   period_bytes_ += std::exchange(unsent, {}).get_total_bytes();
   Status status;
   if (has_only_zeros && !is_sending_zero_run_) status = co_await send_zero_run(member);

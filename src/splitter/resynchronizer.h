@@ -24,7 +24,9 @@ class Resynchronizer {
 
   StreamVolume* select_dirty_volume();
   Task<> send_dirty_blocks();
-  Task<Status> send_next_blocks(StreamVolume& member);
+  bool has_room_for_read() const;
+  uint64_t get_read_bytes() const;
+  Task<Status> send_blocks(StreamVolume& member, ExtentSet unsent, bool is_remote_zero);
   Task<Status> send_zero_run(StreamVolume& member);
 
   HostContext& host_;

@@ -92,7 +92,8 @@ class HostSplitter final : public Splitter {
         }
         continue;
       }
-      auto volume = std::make_unique<LocalVolume>(host_.runtime, std::move(config));
+      auto volume = std::make_unique<LocalVolume>(host_.runtime, std::move(config),
+                                                  config_.runtime_directory + "/" + config_.name, intent_policy_);
       CO_RETURN_IF_ERROR(co_await volume->open());
       added.emplace(volume->get_name(), std::move(volume));
     }
@@ -251,6 +252,8 @@ class HostSplitter final : public Splitter {
   }
 
   SplitterConfig config_;
+  std::shared_ptr<IntentPolicy> intent_policy_ =
+      std::make_shared<IntentPolicy>(config_.marked_chunk_bytes, config_.marks_ahead);
   RpcDispatcher dispatcher_;
   RpcClientPool clients_;
   RelayPool relays_;

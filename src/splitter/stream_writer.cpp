@@ -169,14 +169,14 @@ void StreamWriter::mark_dirty(StreamVolume& member, Extent extent, pb::GapReason
   if (!member.is_member() || extent.offset >= member.volume.get_size()) return;
   extent.length = std::min(extent.length, member.volume.get_size() - extent.offset);
   member.dirty.add(extent);
-  member.volume.get_store().get_intents().mark(extent);
+  member.volume.mark_backlog(extent);
   note_marked_blocks(reason);
 }
 
 void StreamWriter::mark_unverified(StreamVolume& member, const ExtentSet& extents, pb::GapReason reason) {
   if (extents.is_empty()) return;
   member.unverified.add(extents);
-  for (const Extent extent : extents.list_extents()) member.volume.get_store().get_intents().mark(extent);
+  for (const Extent extent : extents.list_extents()) member.volume.mark_backlog(extent);
   note_marked_blocks(reason);
 }
 

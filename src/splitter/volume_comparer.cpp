@@ -8,6 +8,8 @@ namespace {
 constexpr uint64_t kSliceBytes = 16 * kMebibyte;
 constexpr uint64_t kReadBytes = kMebibyte;
 constexpr size_t kMaximumListedExtentCount = 16384;
+// Scattered ranges below kSliceBytes are hashed without a listing, at most this many per slice.
+constexpr size_t kMaximumSliceRangeCount = 256;
 
 // Calls `visit(block, bytes)` for each kBlockBytes of each extent.
 template <typename Visitor>
@@ -51,6 +53,18 @@ Result<std::vector<CopyDifferences>> find_mismatching_blocks(File& file, const s
   return copies;
 }
 
+ComparisonSlice take_short_ranges(ExtentSet& ranges) {
+  ComparisonSlice slice{.has_remote_data = true};
+  for (size_t count = 0; count < kMaximumSliceRangeCount && !ranges.is_empty(); ++count) {
+    const Extent range = ranges.get_first();
+    if (slice.candidates.get_total_bytes() + range.length > kSliceBytes) break;
+    slice.candidates.add(range);
+    ranges.remove(range);
+  }
+  slice.span = slice.candidates.get_bounds();
+  return slice;
+}
+
 Task<> run_visitor(Task<Status> visit, Semaphore::Reservation slot, Status& first_error) {
   const Semaphore::Reservation held_slot = std::move(slot);
   Status status = co_await std::move(visit);
@@ -66,11 +80,18 @@ VolumeComparer::VolumeComparer(HostContext& host, StreamVolume& member, ScanSlot
       slots_(slots) {}
 
 Task<Status> VolumeComparer::scan_data(Gsn at, Extent range, SliceVisitor visitor) {
-  return scan({}, at, range, std::move(visitor));
+  return scan_ranges(at, ExtentSet(range), std::move(visitor));
+}
+
+Task<Status> VolumeComparer::scan_ranges(Gsn at, ExtentSet ranges, SliceVisitor visitor) {
+  for (const Extent range : ranges.list_extents()) {
+    ranges.add(Extent{round_down(range.offset, kBlockBytes), range.length + range.offset % kBlockBytes});
+  }
+  return scan({}, at, std::move(ranges), std::move(visitor));
 }
 
 Task<Status> VolumeComparer::scan_changes(Gsn since, Gsn until, SliceVisitor visitor) {
-  return scan(since, until, {0, member_.volume.get_size()}, std::move(visitor));
+  return scan(since, until, ExtentSet({0, member_.volume.get_size()}), std::move(visitor));
 }
 
 Task<Status> VolumeComparer::scan_extents(ExtentSet extents, SliceVisitor visitor) {
@@ -86,14 +107,23 @@ Task<Status> VolumeComparer::scan_extents(ExtentSet extents, SliceVisitor visito
   co_return status;
 }
 
-Task<Status> VolumeComparer::scan(Gsn since, Gsn until, Extent range, SliceVisitor visitor) {
+Task<Status> VolumeComparer::scan(Gsn since, Gsn until, ExtentSet ranges, SliceVisitor visitor) {
   Status status;
   TaskScope visits;
-  uint64_t offset = round_down(range.offset, kBlockBytes);
-  while (offset < range.get_end() && status) {
-    CO_ASSIGN_OR_RETURN(auto listing, co_await remote_.list_changes(until, since, {offset, range.get_end() - offset}));
+  while (!ranges.is_empty() && status) {
+    const Extent bounds = ranges.get_bounds();
+    if (ranges.get_first().length < std::min(kSliceBytes, bounds.length)) {
+      Semaphore::Reservation slot = co_await slots_.visitors.acquire();
+      visits.spawn(run_visitor(visitor(take_short_ranges(ranges)), std::move(slot), status));
+      continue;
+    }
+    uint64_t offset = bounds.offset;
+    CO_ASSIGN_OR_RETURN(auto listing, co_await remote_.list_changes(until, since, bounds));
     const ExtentSet remote_extents = listing.extents;
     if (since.is_zero()) CO_RETURN_IF_ERROR(co_await add_local_data(listing, offset));
+    ExtentSet gaps({offset, listing.end_offset - offset});
+    ranges.remove(Extent{offset, listing.end_offset - offset}, [&gaps](Extent range) { gaps.remove(range); });
+    listing.extents.remove(gaps);
     while (offset < listing.end_offset && status) {
       ComparisonSlice slice{.candidates = listing.extents.take_prefix(kSliceBytes)};
       slice.span = {offset, (listing.extents.is_empty() ? listing.end_offset : slice.candidates.get_end()) - offset};

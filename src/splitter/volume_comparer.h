@@ -40,6 +40,8 @@ class VolumeComparer {
 
   // Visits the blocks of `range` that hold data locally or in the image at `at`, so holes cost nothing.
   Task<Status> scan_data(Gsn at, Extent range, SliceVisitor visitor);
+  // The same for scattered `ranges`, without a round trip for each. A slice's span may include the gaps between them.
+  Task<Status> scan_ranges(Gsn at, ExtentSet ranges, SliceVisitor visitor);
   // Visits the blocks that may differ between the images at `since` and `until`.
   Task<Status> scan_changes(Gsn since, Gsn until, SliceVisitor visitor);
   Task<Status> scan_extents(ExtentSet extents, SliceVisitor visitor);
@@ -48,7 +50,7 @@ class VolumeComparer {
   Task<Result<std::vector<CopyDifferences>>> find_differences_of_every_copy(Gsn at, const ComparisonSlice& slice);
 
  private:
-  Task<Status> scan(Gsn since, Gsn until, Extent range, SliceVisitor visitor);
+  Task<Status> scan(Gsn since, Gsn until, ExtentSet ranges, SliceVisitor visitor);
   Task<Status> add_local_data(RemoteVolume::ChangeListing& listing, uint64_t offset);
   Task<Result<std::vector<CopyDifferences>>> compare_hashes(Gsn at, std::vector<Extent> extents, bool from_every_copy);
 

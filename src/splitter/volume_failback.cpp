@@ -101,9 +101,7 @@ Task<Status> VolumeFailback::save_ranges(ExtentSet ranges) {
       std::move(sent_extents), [this](ComparisonSlice slice) { return save_extents(std::move(slice.candidates)); }));
   RemainingBytes remaining(progress_, ranges.get_total_bytes());
   const auto save_slice = [&](ComparisonSlice slice) { return save_differences(std::move(slice), remaining); };
-  for (const Extent range : ranges.list_extents()) {
-    CO_RETURN_IF_ERROR(co_await comparer_.scan_data(base_gsn, range, save_slice));
-  }
+  CO_RETURN_IF_ERROR(co_await comparer_.scan_ranges(base_gsn, std::move(ranges), save_slice));
   state_.base_gsn = state_.target_gsn = base_gsn;
   co_return Status();
 }

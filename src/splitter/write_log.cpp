@@ -21,7 +21,8 @@ struct Slot {
 
 constexpr uint64_t kSentGsnOffset = 0;
 constexpr uint64_t kCommittedPositionOffset = 24;
-constexpr uint64_t kEntriesOffset = 48;
+constexpr uint64_t kFirstUncommittedOffset = 48;
+constexpr uint64_t kEntriesOffset = 72;
 constexpr uint64_t kEntrySlotBytes = 40;
 constexpr uint64_t kEntryCount = (VolatileFile::kSizeBytes - kEntriesOffset) / kEntrySlotBytes;
 // Bounds the time of a start after large trims.
@@ -57,7 +58,10 @@ void WriteLog::open(std::unique_ptr<VolatileFile> file, uint32_t id) {
   last_sequence_ = entries.empty() ? 0 : entries.front().sequence;
 }
 
-void WriteLog::append_start(Extent extent) { append_entry({.extent = extent}); }
+void WriteLog::append_start(Extent extent) {
+  uncommitted_extents_.append_extent(extent);
+  append_entry({.extent = extent});
+}
 
 void WriteLog::append_finish(Extent extent, std::optional<uint32_t> data_checksum) {
   append_entry({.extent = extent,
@@ -115,6 +119,16 @@ void WriteLog::set_committed_position(StreamPosition position) {
 
 std::optional<StreamPosition> WriteLog::get_committed_position() const {
   return is_open() ? read_slot<StreamPosition>(*file_, kCommittedPositionOffset, id_) : std::nullopt;
+}
+
+void WriteLog::set_first_uncommitted(UncommittedExtents::Position position) {
+  if (is_open()) write_slot(*file_, kFirstUncommittedOffset, id_, position);
+}
+
+std::optional<ExtentSet> WriteLog::list_uncommitted_extents() const {
+  if (!is_open()) return std::nullopt;
+  const auto first = read_slot<UncommittedExtents::Position>(*file_, kFirstUncommittedOffset, id_);
+  return first ? uncommitted_extents_.list_extents(*first) : std::nullopt;
 }
 
 Result<bool> has_finished_write(File& file, const WriteLog::FinishedWrite& write) {

@@ -5,6 +5,7 @@
 #include "io/file_system.h"
 #include "protocol/gsn.h"
 #include "splitter/volume_state.pb.h"
+#include "splitter/volume_state/uncommitted_extents.h"
 
 namespace tidemark::splitter {
 
@@ -33,6 +34,11 @@ class WriteLog {
   void set_committed_position(StreamPosition position);
   std::optional<StreamPosition> get_committed_position() const;
 
+  // append_start appends to it too. This log says where it begins, so that it counts only for this disk and page cache.
+  UncommittedExtents& get_uncommitted_extents() { return uncommitted_extents_; }
+  void set_first_uncommitted(UncommittedExtents::Position position);
+  std::optional<ExtentSet> list_uncommitted_extents() const;
+
  private:
   struct Entry;
 
@@ -40,6 +46,7 @@ class WriteLog {
   std::vector<Entry> list_entries() const;
 
   std::unique_ptr<VolatileFile> file_;
+  UncommittedExtents uncommitted_extents_;
   uint32_t id_ = 0;
   uint64_t last_sequence_ = 0;
 };

@@ -225,6 +225,8 @@ void Deployment::add_host(const std::string& name) {
                         .maximum_dirty_page_count = settings_.maximum_dirty_page_count,
                         .spill_bytes = settings_.spill_bytes,
                         .compression_stage = settings_.compression_stage};
+  // The volumes are smaller than a chunk, so only a host without chunks logs single writes.
+  if (name == "host0") config.marked_chunk_bytes = 0;
   for (const VolumeLayout& layout : list_host_volumes(name)) {
     const std::string path = get_volume_path(layout);
     config.volumes.push_back({layout.name, path, path + ".tidemark", layout.is_write_through});

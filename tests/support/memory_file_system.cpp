@@ -281,12 +281,13 @@ Result<std::shared_ptr<File>> MemoryFileSystem::open_file(const std::string& pat
   return file;
 }
 
-Result<std::unique_ptr<VolatileFile>> MemoryFileSystem::open_volatile_file(const std::string& path) {
+Result<std::unique_ptr<VolatileFile>> MemoryFileSystem::open_volatile_file(const std::string& path,
+                                                                           uint64_t size_bytes) {
   const std::lock_guard lock(mutex_);
   RETURN_IF_ERROR(open_file(path, OpenMode::kCreateIfMissing));
   std::shared_ptr<Inode> inode = find_inode(path);
   if (std::exchange(inode->power_loss_count, power_loss_count_) != power_loss_count_) inode->volatile_bytes.clear();
-  inode->volatile_bytes.resize(VolatileFile::kSizeBytes);
+  inode->volatile_bytes.resize(size_bytes);
   return std::make_unique<OpenVolatileFile>(*this, std::move(inode));
 }
 

@@ -30,7 +30,7 @@ class MemoryFileSystem final : public FileSystem {
   explicit MemoryFileSystem(uint64_t seed = 0);
 
   Result<std::shared_ptr<File>> open_file(const std::string& path, OpenMode mode) override;
-  Result<std::unique_ptr<VolatileFile>> open_volatile_file(const std::string& path) override;
+  Result<std::unique_ptr<VolatileFile>> open_volatile_file(const std::string& path, uint64_t size_bytes) override;
   Status create_directories(const std::string& path) override;
   Result<std::vector<std::string>> list_directory(const std::string& path) override;
   Status rename_path(const std::string& old_path, const std::string& new_path) override;

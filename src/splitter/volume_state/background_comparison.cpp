@@ -15,6 +15,10 @@ bool is_provisional(const StreamVolume* member) {
 
 uint64_t get_next_offset(const LocalVolume& volume) { return volume.get_state().trust().comparison().next_offset(); }
 
+uint64_t get_remaining_bytes(const LocalVolume& volume) {
+  return volume.get_size() - volume.get_state().trust().comparison().compared_bytes();
+}
+
 // A failed sync may have discarded replicated writes from the page cache.
 bool is_comparable(StreamVolume& member) {
   return member.writer.is_clean() && !member.writer.is_suspended() && !member.volume.get_file().get_sync_failure();
@@ -53,9 +57,9 @@ Task<Status> compare_volume(HostContext& host, StreamVolume& member) {
   VolumeComparer comparer(host, member, slots);
   const uint64_t offset = get_next_offset(volume);
   CO_RETURN_IF_ERROR(co_await comparer.scan_data(
-      kMaximumGsn, {offset, volume.get_size() - offset},
+      kMaximumGsn, {offset, std::min(volume.get_size() - offset, get_remaining_bytes(volume))},
       [&](ComparisonSlice slice) { return advance_comparison(host.runtime, comparer, std::move(slice)); }));
-  if (!member.is_member()) co_return Status();
+  if (!member.is_member() || get_remaining_bytes(volume) != 0) co_return Status();
   spdlog::info("comparison_finished volume={}", volume.get_name());
   volume.get_trust().finish_comparison();
   co_return co_await volume.get_store().store();
@@ -85,7 +89,7 @@ Task<bool> run_pending_comparisons(HostContext& host, StreamWriter& writer) {
 uint64_t count_uncompared_bytes(const StreamWriter& writer) {
   uint64_t total_bytes = 0;
   for (const StreamVolume* member : writer.list_volumes()) {
-    if (is_provisional(member)) total_bytes += member->volume.get_size() - get_next_offset(member->volume);
+    if (is_provisional(member)) total_bytes += get_remaining_bytes(member->volume);
   }
   return total_bytes;
 }

@@ -17,6 +17,7 @@ constexpr Duration kRenewalCost = 1s;
 constexpr Duration kFlushRenewalInterval = 250ms;
 // A region is unmarked after one to two intervals without a write.
 constexpr Duration kUnmarkInterval = 10s;
+constexpr Duration kRetirementInterval = 50ms;
 
 void log_checkpoint_error(const Status& status, const StreamWriter& writer) {
   if (status || is_retryable(status.error())) return;
@@ -40,6 +41,7 @@ Checkpointer::Checkpointer(HostContext& host, StreamWriter& writer) : host_(host
   tasks_.spawn(renew_evidence_after_writes());
   tasks_.spawn(renew_evidence_after_flushes());
   tasks_.spawn(unmark_regions_periodically());
+  tasks_.spawn(retire_committed_extents());
 }
 
 Task<Status> Checkpointer::advance_state_counter(uint64_t minimum) {
@@ -111,7 +113,7 @@ Task<Status> Checkpointer::renew_evidence(std::vector<StreamVolume*> members, bo
 Task<> Checkpointer::unmark_regions_periodically() {
   while (true) {
     co_await sleep_for(host_.runtime, kUnmarkInterval);
-    if (writer_.is_recording() && writer_.is_clean() && !writer_.is_suspended()) {
+    if (has_every_record()) {
       log_checkpoint_error(co_await unmark_idle_regions(), writer_);
     }
   }
@@ -121,28 +123,55 @@ Task<> Checkpointer::unmark_regions_periodically() {
 // durable at both sites.
 Task<Status> Checkpointer::unmark_idle_regions() {
   std::vector<StreamVolume*> members;
-  std::vector<IntentBitmap::Regions> idle_regions;
+  std::vector<WriteIntents::Checkpoint> checkpoints;
   for (StreamVolume* member : writer_.list_volumes()) {
-    IntentBitmap& intents = member->volume.get_store().get_intents();
-    for (const Extent extent : member->volume.get_file().list_writes_in_progress()) {
-      if (extent.get_end() <= member->volume.get_size()) intents.mark(extent);
-    }
-    const IntentBitmap::Regions idle = intents.take_idle_regions();
-    if (idle.none() || member->volume.get_file().get_sync_failure()) continue;
+    const auto checkpoint =
+        member->volume.get_store().get_intents().begin_checkpoint(host_.runtime.get_monotonic_time());
+    if (!checkpoint || member->volume.get_file().get_sync_failure()) continue;
     members.push_back(member);
-    idle_regions.push_back(idle);
+    checkpoints.push_back(*checkpoint);
   }
   if (members.empty()) co_return Status();
   const uint64_t epoch = writer_.get_committed_position().epoch;
+  // Each of them becomes a record, or marks its blocks again.
+  for (StreamVolume* member : members) co_await member->volume.get_file().wait_for_current_writes();
+  CO_RETURN_IF_ERROR(co_await store_states(members));
   CO_RETURN_IF_ERROR(co_await writer_.wait_for_commit());
   for (StreamVolume* member : members) CO_RETURN_IF_ERROR(co_await member->volume.get_file().sync());
   if (!writer_.is_recording() || writer_.get_committed_position().epoch != epoch) co_return Status();
   TIDEMARK_PROBE("splitter_regions_unmarked");
   update_committed_position();
   for (size_t index = 0; index < members.size(); ++index) {
-    if (members[index]->is_member()) members[index]->volume.get_store().get_intents().unmark(idle_regions[index]);
+    if (members[index]->is_member())
+      members[index]->volume.get_store().get_intents().finish_checkpoint(checkpoints[index]);
   }
   co_return co_await store_states(members);
+}
+
+Task<> Checkpointer::retire_committed_extents() {
+  uint64_t retired_sequence_sum = 0;
+  while (true) {
+    co_await writer_.get_progress_signal().wait();
+    std::vector<std::pair<StreamVolume*, UncommittedExtents::Position>> positions;
+    uint64_t sequence_sum = 0;
+    for (StreamVolume* member : writer_.list_volumes()) {
+      positions.emplace_back(member,
+                             member->volume.get_file().get_write_log().get_uncommitted_extents().get_position());
+      sequence_sum += positions.back().second.sequence;
+    }
+    if (sequence_sum == retired_sequence_sum) continue;
+    const uint64_t epoch = writer_.get_committed_position().epoch;
+    for (const auto& entry : positions) co_await entry.first->volume.get_file().wait_for_current_writes();
+    if (!has_every_record()) continue;
+    const Status committed = co_await writer_.wait_for_commit();
+    if (!committed || writer_.get_committed_position().epoch != epoch) continue;
+    for (const auto& [member, position] : positions) {
+      VolumeFile& file = member->volume.get_file();
+      if (member->is_member() && !file.get_sync_failure()) file.get_write_log().set_first_uncommitted(position);
+    }
+    retired_sequence_sum = sequence_sum;
+    co_await sleep_for(host_.runtime, kRetirementInterval);
+  }
 }
 
 }  // namespace tidemark::splitter

@@ -21,6 +21,8 @@ class Checkpointer {
   Task<Status> renew_evidence(std::vector<StreamVolume*> members, bool is_idle);
   Task<> unmark_regions_periodically();
   Task<Status> unmark_idle_regions();
+  Task<> retire_committed_extents();
+  bool has_every_record() const { return writer_.is_recording() && writer_.is_clean() && !writer_.is_suspended(); }
 
   HostContext& host_;
   StreamWriter& writer_;

@@ -8,6 +8,8 @@ namespace tidemark::splitter {
 namespace {
 
 constexpr size_t kByteBits = 8;
+// Uniform writes mark a whole volume in 128 steps.
+constexpr uint64_t kMarkAheadRegionCount = 64;
 
 uint64_t choose_region_bytes(uint64_t size_bytes) {
   uint64_t region_bytes = IntentBitmap::kMinimumRegionBytes;
@@ -34,6 +36,8 @@ void IntentBitmap::load(const pb::VolumeState& state) {
 }
 
 void IntentBitmap::save(pb::VolumeState& state) {
+  if (saved_ == marked_ && is_encoded_) return;
+  is_encoded_ = true;
   std::string bytes(kMaximumRegionCount / kByteBits, '\0');
   for (size_t region = 0; region * region_bytes_ < size_bytes_; ++region) {
     if (marked_[region]) bytes[region / kByteBits] |= static_cast<char>(1 << (region % kByteBits));
@@ -46,6 +50,7 @@ void IntentBitmap::save(pb::VolumeState& state) {
 void IntentBitmap::resize(uint64_t size_bytes) {
   const ExtentSet marked_extents = get_marked_extents();
   size_bytes_ = size_bytes;
+  is_encoded_ = false;
   if (choose_region_bytes(size_bytes) == region_bytes_) return;
   region_bytes_ = choose_region_bytes(size_bytes);
   marked_ = saved_ = durable_ = Regions();
@@ -62,6 +67,22 @@ bool IntentBitmap::mark(Extent extent) {
     is_durable = is_durable && durable_[region];
   }
   return is_durable;
+}
+
+void IntentBitmap::mark_ahead(Extent extent) {
+  mark(extent);
+  const uint64_t step_bytes = kMarkAheadRegionCount * region_bytes_;
+  const uint64_t end_offset = std::min(round_up(extent.get_end(), step_bytes), size_bytes_);
+  for (uint64_t offset = round_down(extent.offset, step_bytes); offset < end_offset; offset += region_bytes_) {
+    marked_[offset / region_bytes_] = true;
+  }
+}
+
+bool IntentBitmap::is_marked(Extent extent) const {
+  for (size_t region = extent.offset / region_bytes_; region * region_bytes_ < extent.get_end(); ++region) {
+    if (!marked_[region]) return false;
+  }
+  return true;
 }
 
 IntentBitmap::Regions IntentBitmap::take_idle_regions() {

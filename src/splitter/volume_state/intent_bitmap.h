@@ -28,6 +28,9 @@ class IntentBitmap {
 
   // Marks the regions of `extent` as recently written. Returns whether they are durable.
   bool mark(Extent extent);
+  // Also marks their neighbours, as not written.
+  void mark_ahead(Extent extent);
+  bool is_marked(Extent extent) const;
 
   // Returns the marked regions that have not been written since the previous call.
   Regions take_idle_regions();
@@ -35,6 +38,7 @@ class IntentBitmap {
   void unmark(const Regions& regions);
   void unmark_all();
 
+  size_t count_marked_regions() const { return marked_.count(); }
   bool has_marks() const { return marked_.any(); }
   ExtentSet get_marked_extents() const;
 
@@ -43,7 +47,8 @@ class IntentBitmap {
   uint64_t region_bytes_ = kMinimumRegionBytes;
   Regions marked_;
   Regions saved_;
-  Regions durable_;  // A subset of `marked_`.
+  bool is_encoded_ = false;  // The state holds `saved_`.
+  Regions durable_;          // A subset of `marked_`.
   Regions written_;
 };
 

@@ -11,6 +11,7 @@ namespace {
 
 // A volume whose pending comparison ends within this time is refused before anything is replicated from it.
 constexpr Duration kInitialComparisonTimeout = 1s;
+constexpr uint64_t kMaximumInitialComparisonBytes = 1024 * kMebibyte;
 constexpr size_t kConcurrentBlockCheckCount = 64;
 
 Task<Result<bool>> has_remote_data(const RemoteVolume& remote, uint64_t size_bytes) {
@@ -101,7 +102,9 @@ Task<Status> check_content(Runtime& runtime, VolumeComparer& comparer, const pb:
     TIDEMARK_PROBE("splitter_unmarked_regions_compared");
     co_return co_await std::move(comparison);
   }
-  if (volume.get_state().trust().comparison().next_offset() != 0) co_return Status();
+  if (volume.get_state().trust().comparison().compared_bytes() != 0 ||
+      volume.get_size() > kMaximumInitialComparisonBytes)
+    co_return Status();
   // After a timeout or an error, the background comparison decides.
   std::ignore = co_await run_with_timeout(runtime, kInitialComparisonTimeout, std::move(comparison));
   co_return Status();
@@ -117,10 +120,7 @@ Task<Status> repair_marked_regions(VolumeComparer& comparer, const pb::StreamSum
   extents.clip(member.volume.get_trust().get_repair_range());
   CopyProgress progress;
   ImageCopier copier(comparer, read_gsn, progress);
-  Status status;
-  for (const Extent extent : extents.list_extents()) {
-    if (status) status = co_await copier.copy_range(extent);
-  }
+  const Status status = co_await copier.copy_ranges(extents);
   CO_RETURN_IF_ERROR(co_await comparer.get_remote().require_position(from_proto(summary.position())));
   // Only the volume has what the recovery site has lost.
   if (has_error_code(status, RemoteVolume::kLostBlockError) || has_error_code(status, ErrorCode::kTrimmed)) {

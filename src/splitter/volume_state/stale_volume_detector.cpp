@@ -11,9 +11,16 @@ namespace {
 
 using Fingerprint = pb::VolumeState::Fingerprint;
 
-Result<std::unique_ptr<VolatileFile>> open_log_file(FileSystem& file_system, const std::string& path) {
-  RETURN_IF_ERROR(file_system.create_directories(std::filesystem::path(path).parent_path()));
-  return file_system.open_volatile_file(path);
+// Returns nullptr after a failure.
+Task<std::unique_ptr<VolatileFile>> open_log_file(Runtime& runtime, std::string path, uint64_t size_bytes) {
+  auto file = co_await run_job(
+      runtime, [file_system = &runtime.get_file_system(), path, size_bytes]() -> Result<std::unique_ptr<VolatileFile>> {
+        RETURN_IF_ERROR(file_system->create_directories(std::filesystem::path(path).parent_path()));
+        return file_system->open_volatile_file(path, size_bytes);
+      });
+  if (file) co_return std::move(*file);
+  spdlog::warn("write_log_unavailable error={}", file.error().message);
+  co_return nullptr;
 }
 
 // Blocks. Returns at most one non-zero block from the first data of each of `part_count` equal parts.
@@ -41,15 +48,14 @@ Result<std::set<Extent>> sample_data_blocks(File& file, uint64_t size_bytes, uin
 
 }  // namespace
 
-Task<> StaleVolumeDetector::open_write_log(std::string path) {
-  auto log_file = co_await run_job(
-      runtime_, [file_system = &runtime_.get_file_system(), path] { return open_log_file(*file_system, path); });
-  if (log_file) {
-    file_.get_write_log().open(std::move(*log_file), get_state().write_log_id());
-    if (!get_state().has_group() || get_state().write_log_id() == 0) reset_write_log();
-  } else {
-    spdlog::warn("write_log_unavailable error={}", log_file.error().message);
-  }
+Task<> StaleVolumeDetector::open_write_log(std::string path, std::string uncommitted_path) {
+  std::unique_ptr<VolatileFile> log_file = co_await open_log_file(runtime_, std::move(path), VolatileFile::kSizeBytes);
+  if (!log_file) co_return;
+  WriteLog& log = file_.get_write_log();
+  log.get_uncommitted_extents().open(
+      co_await open_log_file(runtime_, std::move(uncommitted_path), UncommittedExtents::kFileBytes));
+  log.open(std::move(log_file), get_state().write_log_id());
+  if (!get_state().has_group() || get_state().write_log_id() == 0) reset_write_log();
 }
 
 void StaleVolumeDetector::reset_write_log() {
@@ -216,6 +222,8 @@ Evidence StaleVolumeDetector::classify_evidence() {
                               attributes.modification_time_ns == state.clean_stop().modification_time_ns();
     return is_unchanged ? Evidence::kUnchanged : Evidence::kMissing;
   }
+  // A clean stop has left a fingerprint unless it found no data.
+  if (state.has_clean_stop()) return Evidence::kMatching;
   const bool is_missing = state.has_outdated_fingerprints() && file_.get_write_log().list_current_writes().empty();
   return is_missing ? Evidence::kMissing : Evidence::kMatching;
 }

@@ -4,12 +4,14 @@
 #include <filesystem>
 
 #include "base/checksum.h"
+#include "base/object_bytes.h"
 
 namespace tidemark::splitter {
 namespace {
 
 constexpr uint32_t kSlotMagic = 0x53564d54;  // "TMVS"
 constexpr size_t kSlotCount = 2;
+constexpr uint64_t kExtentLogOffset = kSlotCount * StateFile::kSlotBytes;
 
 struct SlotHeader {
   uint32_t magic = kSlotMagic;
@@ -21,6 +23,10 @@ struct SlotHeader {
 static_assert(sizeof(SlotHeader) == 24);
 
 uint32_t compute_slot_checksum(ByteSpan slot) { return compute_crc32c(slot.subspan(offsetof(SlotHeader, version))); }
+
+uint32_t compute_sector_checksum(const ExtentSector& sector) {
+  return compute_crc32c(get_object_bytes(sector).subspan(sizeof(sector.checksum)));
+}
 
 Buffer encode_slot(const pb::VolumeState& state, uint64_t sequence) {
   const Buffer slot = Buffer::allocate_zeros(StateFile::kSlotBytes);
@@ -70,10 +76,50 @@ Result<LoadedState> StateFile::load() {
       loaded.state = std::move(state);
     }
   }
+  RETURN_IF_ERROR(load_sectors(loaded));
   return loaded;
 }
 
-Status StateFile::store(const pb::VolumeState& state) {
+Status StateFile::load_sectors(LoadedState& loaded) {
+  const Buffer bytes = Buffer::allocate(ExtentLog::kSectorCount * sizeof(ExtentSector));
+  RETURN_IF_ERROR(file_->read(kExtentLogOffset, bytes.get_span()));
+  for (uint64_t offset = 0; offset < bytes.size(); offset += sizeof(ExtentSector)) {
+    ExtentSector sector;
+    std::memcpy(&sector, bytes.data() + offset, sizeof(sector));
+    if (is_all_zeros(get_object_bytes(sector))) continue;
+    if (sector.checksum == compute_sector_checksum(sector)) {
+      loaded.sectors.push_back(sector);
+    } else {
+      loaded.has_invalid_sector = true;
+      invalid_sector_offsets_.push_back(kExtentLogOffset + offset);
+    }
+  }
+  return {};
+}
+
+Status StateFile::write_sectors(std::vector<ExtentSector> sectors) {
+  // A stored state has marked the whole volume because of them.
+  while (!invalid_sector_offsets_.empty() && !stored_payload_.empty()) {
+    const ExtentSector empty_sector;
+    RETURN_IF_ERROR(file_->write(invalid_sector_offsets_.back(), get_object_bytes(empty_sector)));
+    invalid_sector_offsets_.pop_back();
+  }
+  for (ExtentSector& sector : sectors) {
+    sector.checksum = compute_sector_checksum(sector);
+    const uint64_t offset = kExtentLogOffset + sector.sequence % ExtentLog::kSectorCount * sizeof(sector);
+    std::erase(invalid_sector_offsets_, offset);
+    RETURN_IF_ERROR(file_->write(offset, get_object_bytes(sector)));
+  }
+  return {};
+}
+
+Status StateFile::store(const pb::VolumeState& state, std::vector<ExtentSector> sectors) {
+  std::string payload = state.SerializeAsString();
+  const bool needs_slot = sectors.empty() || payload != stored_payload_;
+  if (!file_ && !sectors.empty()) return make_error(ErrorCode::kNotFound, "path={} does not exist yet", path_);
+  RETURN_IF_ERROR(write_sectors(std::move(sectors)));
+  if (!needs_slot) return file_->sync();
+  stored_payload_.clear();
   const Buffer slot = encode_slot(state, sequence_ + 1);
   if (file_) {
     RETURN_IF_ERROR(file_->write(next_slot_index_ * kSlotBytes, slot.get_span()));
@@ -81,6 +127,7 @@ Status StateFile::store(const pb::VolumeState& state) {
   } else {
     RETURN_IF_ERROR(create_file(slot.get_span()));
   }
+  stored_payload_ = std::move(payload);
   ++sequence_;
   next_slot_index_ = (next_slot_index_ + 1) % kSlotCount;
   return {};

@@ -1,11 +1,12 @@
-// The file that holds a volume's state: two checksummed slots that are overwritten alternately, so that an update costs
-// one write and one fdatasync. docs/splitter.md specifies the format.
+// The file that holds a volume's state: two checksummed slots that are overwritten alternately, and the extent log. An
+// update costs one write and one fdatasync. docs/splitter.md specifies the format.
 #pragma once
 
 #include <optional>
 
 #include "io/file_system.h"
 #include "splitter/volume_state.pb.h"
+#include "splitter/volume_state/extent_log.h"
 
 namespace tidemark::splitter {
 
@@ -13,6 +14,8 @@ struct LoadedState {
   std::optional<pb::VolumeState> state;  // Absent if the file is missing or has no valid slot.
   // The other slot is invalid. It was torn by a crash or damaged later, and in that case `state` may be outdated.
   bool has_invalid_slot = false;
+  std::vector<ExtentSector> sectors;
+  bool has_invalid_sector = false;
 };
 
 // Calls block, and must not run concurrently.
@@ -26,9 +29,11 @@ class StateFile {
   // kIncompatibleVersion if a slot has a newer format version.
   Result<LoadedState> load();
   // Durable on return. After a failure, the previous state is intact and the call may be repeated.
-  Status store(const pb::VolumeState& state);
+  Status store(const pb::VolumeState& state, std::vector<ExtentSector> sectors);
 
  private:
+  Status load_sectors(LoadedState& loaded);
+  Status write_sectors(std::vector<ExtentSector> sectors);
   Status create_file(ByteSpan slot);
 
   FileSystem& file_system_;
@@ -36,6 +41,8 @@ class StateFile {
   std::shared_ptr<File> file_;
   uint64_t sequence_ = 0;  // Of the newest valid slot.
   size_t next_slot_index_ = 0;
+  std::vector<uint64_t> invalid_sector_offsets_;
+  std::string stored_payload_;  // Empty unless the last call has stored it.
 };
 
 }  // namespace tidemark::splitter

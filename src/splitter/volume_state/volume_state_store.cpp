@@ -6,22 +6,22 @@
 
 namespace tidemark::splitter {
 
-VolumeStateStore::VolumeStateStore(Runtime& runtime, const std::string& path)
+VolumeStateStore::VolumeStateStore(Runtime& runtime, const std::string& path, std::shared_ptr<IntentPolicy> policy)
     : runtime_(runtime),
       file_(std::make_shared<StateFile>(runtime.get_file_system(), path)),
+      intents_(std::move(policy)),
       evidence_(1),
       commit_([this] { return write_state(); }) {}
 
 Task<Status> VolumeStateStore::load() {
   CO_ASSIGN_OR_RETURN(LoadedState loaded, co_await run_job(runtime_, [file = file_] { return file->load(); }));
-  if (!loaded.state) co_return Status();
-  state_ = std::move(*loaded.state);
-  if (loaded.has_invalid_slot) {
+  state_ = loaded.state.value_or(pb::VolumeState());
+  if (loaded.has_invalid_slot || loaded.has_invalid_sector) {
     TIDEMARK_PROBE("splitter_state_slot_invalid");
     spdlog::warn("state_slot_invalid volume={}", state_.volume_name());
     state_.clear_marked_regions();
   }
-  intents_.load(state_);
+  intents_.load(state_, std::move(loaded.sectors));
   add_content_evidence();
   co_return Status();
 }
@@ -29,7 +29,7 @@ Task<Status> VolumeStateStore::load() {
 void VolumeStateStore::reset(pb::VolumeState state) {
   if (state_.has_clients()) *state.mutable_clients() = state_.clients();
   state_ = std::move(state);
-  intents_.load(state_);
+  intents_.reset(state_);
   add_content_evidence();
 }
 
@@ -42,7 +42,7 @@ bool VolumeStateStore::ContentEvidence::is_invalidated_by(Extent extent, bool is
 
 bool VolumeStateStore::try_prepare_write(Extent extent, bool is_zeros) {
   if (!state_.has_group()) return true;
-  bool may_start = intents_.mark(extent);
+  bool may_start = intents_.mark_write(extent);
   if (evidence_.back().is_invalidated_by(extent, is_zeros)) invalidate_fingerprints(extent, is_zeros);
   for (ContentEvidence& evidence : evidence_) {
     if (evidence.is_invalidated_by(extent, is_zeros)) {
@@ -103,10 +103,17 @@ void VolumeStateStore::add_content_evidence() {
 }
 
 Task<Status> VolumeStateStore::write_state() {
-  intents_.save(state_);
+  const std::vector<ExtentSector> sectors = intents_.save(state_);
+  const MonotonicTime start_time = runtime_.get_monotonic_time();
   const uint64_t version = evidence_.back().version;
-  CO_RETURN_IF_ERROR(co_await run_job(runtime_, [file = file_, state = state_] { return file->store(state); }));
-  intents_.confirm_save();
+  const Status status =
+      co_await run_job(runtime_, [file = file_, state = state_, sectors] { return file->store(state, sectors); });
+  if (!status && !sectors.empty()) {
+    intents_.fold_extent_log();
+    co_return co_await write_state();
+  }
+  CO_RETURN_IF_ERROR(status);
+  intents_.confirm_save(start_time, runtime_.get_monotonic_time());
   std::erase_if(evidence_, [version](const ContentEvidence& evidence) { return evidence.version < version; });
   co_return Status();
 }

@@ -5,15 +5,15 @@
 
 #include "io/runtime.h"
 #include "splitter/group_commit.h"
-#include "splitter/volume_state/intent_bitmap.h"
 #include "splitter/volume_state/state_file.h"
+#include "splitter/volume_state/write_intents.h"
 
 namespace tidemark::splitter {
 
 // Changes take effect in memory at once, and are durable after the next `store`.
 class VolumeStateStore {
  public:
-  VolumeStateStore(Runtime& runtime, const std::string& path);
+  VolumeStateStore(Runtime& runtime, const std::string& path, std::shared_ptr<IntentPolicy> policy);
 
   // A missing file leaves the state empty. If a slot is invalid, the whole volume is marked, and the other slot's
   // evidence applies: it is current after a torn write, and after later damage it can only cause a needless refusal.
@@ -24,7 +24,7 @@ class VolumeStateStore {
   // `region_bytes`, `marked_regions` and `fingerprints` are maintained by this class.
   pb::VolumeState& get_state() { return state_; }
   const pb::VolumeState& get_state() const { return state_; }
-  IntentBitmap& get_intents() { return intents_; }
+  WriteIntents& get_intents() { return intents_; }
   // Replaces the state, except its clients. The whole volume is marked.
   void reset(pb::VolumeState state);
 
@@ -55,7 +55,7 @@ class VolumeStateStore {
   Runtime& runtime_;
   std::shared_ptr<StateFile> file_;
   pb::VolumeState state_;
-  IntentBitmap intents_;
+  WriteIntents intents_;
   std::vector<ContentEvidence> evidence_;  // Oldest first; the last describes `state_`.
   GroupCommit commit_;
 };

@@ -60,6 +60,7 @@ void VolumeTrust::migrate_flags() {
   if (state_.legacy_is_unknown()) trust.set_baseline(Trust::BASELINE_UNKNOWN);
   if (state_.legacy_is_new()) trust.set_baseline(Trust::BASELINE_NEW);
   trust.mutable_comparison()->set_next_offset(state_.legacy_comparison().next_offset());
+  trust.mutable_comparison()->set_compared_bytes(state_.legacy_comparison().next_offset());
   trust.set_is_partly_overwritten(state_.legacy_is_partly_overwritten());
   if (state_.legacy_is_stale()) trust.set_stale_state_cause("its state file is older than the recovery copy");
   if (state_.state_counter() == 0 && !state_.legacy_is_new()) *trust.mutable_replacement_gsn() = to_proto(kMaximumGsn);
@@ -88,7 +89,7 @@ void VolumeTrust::start(Evidence evidence, bool has_marks) {
   // In synchronous mode a gap is an outage, and an old disk cannot change the stream's content.
   const bool is_provisional = evidence == Evidence::kMatching || group.mode() != pb::MODE_ASYNC;
   edit_trust().set_baseline(is_provisional ? Trust::BASELINE_PROVISIONAL : Trust::BASELINE_UNKNOWN);
-  edit_trust().mutable_comparison()->clear_next_offset();
+  edit_trust().mutable_comparison()->clear_compared_bytes();
 }
 
 pb::VolumeState VolumeTrust::protect() {
@@ -211,7 +212,9 @@ void VolumeTrust::advance_state_counter(uint64_t state_counter) {
 
 void VolumeTrust::advance_comparison(uint64_t next_offset) {
   require_baseline({TrustState::kProvisional}, "advance_comparison");
-  edit_trust().mutable_comparison()->set_next_offset(next_offset);
+  pb::VolumeState::Comparison& comparison = *edit_trust().mutable_comparison();
+  comparison.set_compared_bytes(comparison.compared_bytes() + next_offset - comparison.next_offset());
+  comparison.set_next_offset(next_offset < state_.size_bytes() ? next_offset : 0);
 }
 
 void VolumeTrust::finish_comparison() {

@@ -20,7 +20,9 @@ class VolatileFileTest : public TemporaryDirectoryTest {
   }
 
   std::string get_path() const { return directory / "file"; }
-  std::unique_ptr<VolatileFile> open_file() { return get_value(file_system.open_volatile_file(get_path())); }
+  std::unique_ptr<VolatileFile> open_file() {
+    return get_value(file_system.open_volatile_file(get_path(), VolatileFile::kSizeBytes));
+  }
 
   std::string read_last_bytes() {
     std::array<uint8_t, 4> bytes{};

@@ -46,8 +46,8 @@ class ObservedFileSystem final : public FileSystem {
     ASSIGN_OR_RETURN(std::shared_ptr<File> file, disk.open_file(path, mode));
     return std::make_shared<ObservedFile>(std::move(file), path, after_read);
   }
-  Result<std::unique_ptr<VolatileFile>> open_volatile_file(const std::string& path) override {
-    return disk.open_volatile_file(path);
+  Result<std::unique_ptr<VolatileFile>> open_volatile_file(const std::string& path, uint64_t size_bytes) override {
+    return disk.open_volatile_file(path, size_bytes);
   }
   Status create_directories(const std::string& path) override { return disk.create_directories(path); }
   Result<std::vector<std::string>> list_directory(const std::string& path) override {

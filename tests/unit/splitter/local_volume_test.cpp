@@ -31,7 +31,7 @@ class LocalVolumeTest : public testing::Test {
   Status run_task(Task<Status> task) { return world.scheduler.run_until_complete(std::move(task)); }
 
   Status open_volume(const std::string& name = "data") {
-    volume.emplace(runtime, VolumeConfig{.name = name, .path = kPath});
+    volume.emplace(runtime, VolumeConfig{.name = name, .path = kPath}, "/run", std::make_shared<IntentPolicy>());
     return run_task(volume->open());
   }
 
@@ -78,7 +78,7 @@ TEST_F(LocalVolumeTest, WrittenRegionIsMarkedAfterPowerLoss) {
   lose_power();
   EXPECT_EQ(get_refusal_after_restart(), "");
   EXPECT_THAT(volume->get_store().get_intents().get_marked_extents().list_extents(),
-              testing::ElementsAre(Extent{IntentBitmap::kMinimumRegionBytes, IntentBitmap::kMinimumRegionBytes}));
+              testing::ElementsAre(Extent{IntentBitmap::kMinimumRegionBytes, 4096}));
 }
 
 TEST_F(LocalVolumeTest, FileChangedAfterCleanStopIsRefusedUntilRightFileReturns) {
@@ -91,6 +91,38 @@ TEST_F(LocalVolumeTest, FileChangedAfterCleanStopIsRefusedUntilRightFileReturns)
   stop_cleanly();
   disk.restore_snapshot(kPath, current_file);
   EXPECT_EQ(get_refusal_after_restart(), "");
+}
+
+TEST_F(LocalVolumeTest, CommittedWriteIsComparedAfterPowerLossButNotAfterProcessCrashes) {
+  write_block(0, 1);
+  WriteLog& log = volume->get_file().get_write_log();
+  log.set_first_uncommitted(log.get_uncommitted_extents().get_position());
+  write_block(8192, 2);
+  for (int crash_count = 0; crash_count < 2; ++crash_count) {
+    crash_process();
+    EXPECT_EQ(get_refusal_after_restart(), "");
+    EXPECT_THAT(volume->take_initial_backlog().list_extents(), testing::ElementsAre(Extent{8192, 4096}));
+  }
+  lose_power();
+  EXPECT_EQ(get_refusal_after_restart(), "");
+  EXPECT_EQ(volume->take_initial_backlog().get_total_bytes(), 8192);
+}
+
+TEST_F(LocalVolumeTest, OverflowOfUncommittedExtentsFallsBackToTheMarks) {
+  write_block(0, 1);
+  write_block(8192, 2);
+  for (uint64_t count = 0; count < UncommittedExtents::kEntryCount; ++count) volume->mark_backlog({8192, 512});
+  crash_process();
+  EXPECT_EQ(get_refusal_after_restart(), "");
+  EXPECT_EQ(volume->take_initial_backlog().get_total_bytes(), 8192);
+}
+
+TEST_F(LocalVolumeTest, DamagedExtentSectorMarksWholeVolume) {
+  write_block(0, 1);
+  lose_power();
+  disk.flip_bit(kStatePath, 2 * StateFile::kSlotBytes + 20);
+  EXPECT_EQ(get_refusal_after_restart(), "");
+  EXPECT_EQ(volume->take_initial_backlog().get_total_bytes(), kSizeBytes);
 }
 
 TEST_F(LocalVolumeTest, MissingFileIsRefused) {

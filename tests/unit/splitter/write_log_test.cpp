@@ -15,7 +15,7 @@ class WriteLogTest : public testing::Test {
  protected:
   WriteLogTest() { open_log(); }
 
-  void open_log(uint32_t id = 1) { log.open(*disk.open_volatile_file("/log"), id); }
+  void open_log(uint32_t id = 1) { log.open(*disk.open_volatile_file("/log", VolatileFile::kSizeBytes), id); }
 
   void append_write(Extent extent) {
     log.append_start(extent);
@@ -60,7 +60,7 @@ TEST_F(WriteLogTest, AnotherIdentifierHidesEveryRecord) {
 
 TEST_F(WriteLogTest, DamagedEntryHidesOlderOnes) {
   for (const uint64_t offset : {0, 100, 200}) append_write({offset, 10});
-  (*disk.open_volatile_file("/log"))->write(32 + 3 * 40, to_bytes("damage"));
+  (*disk.open_volatile_file("/log", VolatileFile::kSizeBytes))->write(72 + 3 * 40, to_bytes("damage"));
   EXPECT_THAT(list_offsets(), ElementsAre(200, 100));
 }
 
