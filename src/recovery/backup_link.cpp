@@ -13,6 +13,8 @@ using RebuildNeed = BackupProgress::RebuildNeed;
 
 // Longer than the interval of an idle stream's watermarks, which then replace the heartbeats.
 constexpr Duration kHeartbeatInterval = 600ms;
+// Small enough that a full pipeline has several messages on every connection.
+constexpr uint64_t kUncommittedMessageBytes = kMebibyte;
 constexpr Duration kFullWindowPollInterval = 250ms;
 constexpr Duration kMinimumRetryDelay = 20ms;
 constexpr Duration kMaximumRetryDelay = 2s;
@@ -379,7 +381,7 @@ std::vector<Batch> BackupLink::list_uncommitted_batches(StreamPosition after) co
   for (auto batch = std::ranges::upper_bound(window_.uncommitted_batches, after, {}, get_position);
        batch != window_.uncommitted_batches.end(); ++batch) {
     total_bytes += batch->get_bytes().size();
-    if (total_bytes > SessionSender::kMessageBytes && !batches.empty()) break;
+    if (total_bytes > kUncommittedMessageBytes && !batches.empty()) break;
     batches.push_back(*batch);
   }
   return batches;

@@ -71,7 +71,11 @@ std::string BackupSession::describe_problem() const {
 }
 
 Task<ReplyResult<pb::Replicate>> BackupSession::replicate(pb::Replicate request, Buffer payload) {
-  co_return co_await run_in_scope(tasks_, apply_in_order(std::move(request), std::move(payload)));
+  Runtime& runtime = context_.runtime;  // The session can end during the request.
+  const MonotonicTime arrival_time = runtime.get_monotonic_time();
+  auto reply = co_await run_in_scope(tasks_, apply_in_order(std::move(request), std::move(payload)));
+  if (reply) reply->set_backup_duration_us((runtime.get_monotonic_time() - arrival_time) / 1us);
+  co_return reply;
 }
 
 Task<ReplyResult<pb::Replicate>> BackupSession::apply_in_order(pb::Replicate request, Buffer payload) {

@@ -8,8 +8,6 @@
 namespace tidemark {
 namespace {
 
-// TLS limits one connection to about one core, so streams are spread over several.
-constexpr uint32_t kBulkConnectionCount = 4;
 constexpr uint32_t kTransferConnectionCount = 3;
 
 Versioned<pb::Retention> get_retention(const CopyContext& context) {

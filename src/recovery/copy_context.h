@@ -22,6 +22,8 @@ namespace tidemark {
 // Bounds a wait in a request handler, and a call between copies.
 inline constexpr Duration kHandlerTimeout = 5s;
 inline constexpr Duration kCopyCallTimeout = 10s;
+// Between two appliances, for the batches of copies that are in sync.
+inline constexpr uint32_t kBulkConnectionCount = 8;
 
 // The state behind one group's WatchCopies replies.
 struct GroupReportState {

@@ -5,8 +5,7 @@
 namespace tidemark {
 namespace {
 
-constexpr uint32_t kPipelineMessages = 32;
-constexpr uint32_t kSingleConnectionMessages = 2;
+constexpr uint32_t kPipelineMessages = 64;
 constexpr uint64_t kMaximumInFlightBytes = 256 * kMebibyte;
 constexpr uint32_t kMaximumInFlightMessages = 2048;
 
@@ -69,24 +68,32 @@ void SessionSender::send_overlay_update(const std::vector<OverlayWrite>& writes,
   send(std::move(message), std::move(payload));
 }
 
-RpcCaller& SessionSender::select_route(const pb::Replicate& message, const BufferChain& payload) const {
-  const ChannelClass channel_class = select_channel_class(payload);
-  const bool is_current = message.append().is_current();
-  if (channel_class == ChannelClass::kBulk && !is_current && !message.has_overlay_update()) {
-    return context_.get_transfer_route(backup_, message.index());
+Task<ReplyResult<pb::Replicate>> SessionSender::call_on_selected_route(pb::Replicate message, BufferChain payload) {
+  const auto call_route = [&](RpcCaller& route) { return route.call(message, kCopyCallTimeout, std::move(payload)); };
+  if (select_channel_class(payload) == ChannelClass::kControl) {
+    co_return co_await call_route(context_.get_route(backup_, ChannelClass::kControl));
   }
-  // One connection may be slower than the link, so a stream whose commits are queueing uses all of them.
-  const bool is_queueing = is_current && in_flight_count_ > kSingleConnectionMessages;
-  return context_.get_route(backup_, channel_class, is_queueing ? message.index() : 0);
+  if (!message.append().is_current() && !message.has_overlay_update()) {
+    co_return co_await call_route(context_.get_transfer_route(backup_, message.index()));
+  }
+  const uint64_t payload_bytes = get_total_size(payload);
+  const uint32_t index = bulk_connections_.begin_request(payload_bytes);
+  const ScopeExit end_request([&] { bulk_connections_.end_request(index, payload_bytes); });
+  const MonotonicTime send_time = context_.get_time();
+  auto reply = co_await call_route(context_.get_route(backup_, ChannelClass::kBulk, index));
+  if (reply) {
+    bulk_connections_.record_transit_time(index,
+                                          context_.get_time() - send_time - Duration(reply->backup_duration_us()));
+  }
+  co_return reply;
 }
 
 Task<> SessionSender::call_backup(pb::Replicate message, BufferChain payload, ReplyCallback on_reply) {
   const uint64_t payload_bytes = get_total_size(payload);
   in_flight_bytes_ += payload_bytes;
   ++in_flight_count_;
-  RpcCaller& route = select_route(message, payload);
   const MonotonicTime send_time = context_.get_time();
-  auto reply = co_await route.call(message, kCopyCallTimeout, std::move(payload));
+  auto reply = co_await call_on_selected_route(std::move(message), std::move(payload));
   const bool had_room = has_room();
   in_flight_bytes_ -= payload_bytes;
   --in_flight_count_;

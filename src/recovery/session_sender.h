@@ -8,13 +8,14 @@
 
 #include "recovery/copy_context.h"
 #include "recovery/copy_files.h"
+#include "rpc/connection_balancer.h"
 
 namespace tidemark {
 
 // The first error ends the session. Destruction abandons the messages in flight.
 class SessionSender {
  public:
-  static constexpr uint64_t kPipelineBytes = 16 * kMebibyte;
+  static constexpr uint64_t kPipelineBytes = 32 * kMebibyte;
   static constexpr uint64_t kMessageBytes = 4 * kMebibyte;
 
   using ReplyCallback = std::function<void()>;
@@ -41,7 +42,7 @@ class SessionSender {
   void fail(Error error);
 
  private:
-  RpcCaller& select_route(const pb::Replicate& message, const BufferChain& payload) const;
+  Task<ReplyResult<pb::Replicate>> call_on_selected_route(pb::Replicate message, BufferChain payload);
   Task<> call_backup(pb::Replicate message, BufferChain payload, ReplyCallback on_reply);
 
   CopyContext& context_;
@@ -49,6 +50,7 @@ class SessionSender {
   const uint64_t session_id_;
   Signal& changed_;
   IoScheduler& link_scheduler_;
+  ConnectionBalancer bulk_connections_{kBulkConnectionCount};
   uint64_t window_bytes_ = kPipelineBytes;
   pb::Replicate::Reply last_reply_;
   uint64_t next_index_ = 0;

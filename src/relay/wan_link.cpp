@@ -1,15 +1,11 @@
 #include "relay/wan_link.h"
 
-#include "base/units.h"
 #include "protocol/stream.pb.h"
 #include "rpc/channel_selection.h"
 
 namespace tidemark {
 namespace {
 
-// Batches move to the next connection when one has this much more in flight. A light load therefore stays on one
-// connection, whose congestion control has a current estimate of the link.
-constexpr uint64_t kConnectionStepBytes = 256 * kKibibyte;
 constexpr Duration kBatchTimeout = 120s;
 
 }  // namespace
@@ -18,8 +14,9 @@ constexpr Duration kBatchTimeout = 120s;
 WanLink::WanLink(Router& router, std::string appliance, uint32_t connection_count)
     : router_(router),
       appliance_(std::move(appliance)),
-      asynchronous_connections_{1, std::vector<uint64_t>(connection_count)},
-      synchronous_connections_{1 + connection_count, std::vector<uint64_t>(connection_count)} {}
+      connection_count_(connection_count),
+      asynchronous_connections_{1, ConnectionBalancer(connection_count)},
+      synchronous_connections_{1 + connection_count, ConnectionBalancer(connection_count)} {}
 
 RpcCaller& WanLink::get_route(ChannelClass channel_class, uint32_t connection_index) {
   return router_.get_appliance_route(Site::kRecovery, appliance_, channel_class, connection_index);
@@ -33,16 +30,13 @@ Task<Result<IncomingMessage>> WanLink::send_batch(bool is_synchronous, OutgoingM
     co_return co_await route.call_raw(method_id, std::move(request), kBatchTimeout);
   }
   const uint64_t batch_bytes = get_total_size(request.payload);
-  const auto in_flight_bytes = std::ranges::min_element(
-      connections.in_flight_bytes, {}, [](uint64_t total_bytes) { return total_bytes / kConnectionStepBytes; });
-  *in_flight_bytes += batch_bytes;
-  const ScopeExit finish_batch([&] { *in_flight_bytes -= batch_bytes; });
-  if (*in_flight_bytes >= kConnectionStepBytes && !std::exchange(connections.is_open, true)) {
-    for (uint32_t offset = 1; offset < connections.in_flight_bytes.size(); ++offset) {
-      tasks_.spawn(open_connection(connections.first_index + offset));
+  const uint32_t offset = connections.balancer.begin_request(batch_bytes);
+  const ScopeExit end_request([&] { connections.balancer.end_request(offset, batch_bytes); });
+  if (connections.balancer.is_first_connection_busy() && !std::exchange(connections.is_open, true)) {
+    for (uint32_t index = 1; index < connection_count_; ++index) {
+      tasks_.spawn(open_connection(connections.first_index + index));
     }
   }
-  const auto offset = static_cast<uint32_t>(in_flight_bytes - connections.in_flight_bytes.begin());
   RpcCaller& route = get_route(ChannelClass::kBulk, connections.first_index + offset);
   co_return co_await route.call_raw(method_id, std::move(request), kBatchTimeout);
 }

@@ -2,9 +2,9 @@
 #pragma once
 
 #include <string>
-#include <vector>
 
 #include "control/router.h"
+#include "rpc/connection_balancer.h"
 
 namespace tidemark {
 
@@ -19,7 +19,7 @@ class WanLink {
  private:
   struct ConnectionSet {
     uint32_t first_index = 0;
-    std::vector<uint64_t> in_flight_bytes;  // Of each bulk connection.
+    ConnectionBalancer balancer;
     bool is_open = false;
   };
 
@@ -28,6 +28,7 @@ class WanLink {
 
   Router& router_;
   std::string appliance_;
+  uint32_t connection_count_;
   ConnectionSet asynchronous_connections_;
   ConnectionSet synchronous_connections_;
   TaskScope tasks_;

@@ -3,22 +3,9 @@
 #include <ranges>
 
 namespace tidemark::splitter {
-namespace {
-
-// Shorter times differ only by noise.
-constexpr Duration kMinimumTransitTime = 20ms;
-// A slower relay keeps a small share, which shows when it has recovered.
-constexpr Duration kMaximumTransitTime = 1s;
-
-}  // namespace
-
-double RelayBalancer::Path::get_weight() const {
-  const double seconds = to_seconds(std::max(transit_time, kMinimumTransitTime));
-  return 1 / (seconds * seconds);
-}
 
 RelayBalancer::Path& RelayBalancer::get_path(const RelayClient& relay) {
-  return paths_.try_emplace(&relay, Path{.transit_time = initial_transit_time_}).first->second;
+  return paths_.try_emplace(&relay, Path{.transit_time = TransitTime(initial_transit_time_)}).first->second;
 }
 
 RelayClient& RelayBalancer::select_relay(const RelayClient* avoided) {
@@ -27,10 +14,10 @@ RelayClient& RelayBalancer::select_relay(const RelayClient* avoided) {
   });
   if (candidates.empty()) return relays_.select_relay(avoided);
   double total_weight = 0;
-  for (const RelayClient* relay : candidates) total_weight += get_path(*relay).get_weight();
+  for (const RelayClient* relay : candidates) total_weight += get_path(*relay).transit_time.get_weight();
   for (const RelayClient* relay : candidates) {
     Path& path = get_path(*relay);
-    path.deficit_batch_count += path.get_weight() / total_weight;
+    path.deficit_batch_count += path.transit_time.get_weight() / total_weight;
   }
   RelayClient& selected = **std::ranges::max_element(
       candidates, {}, [this](const RelayClient* relay) { return get_path(*relay).deficit_batch_count; });
@@ -39,8 +26,7 @@ RelayClient& RelayBalancer::select_relay(const RelayClient* avoided) {
 }
 
 void RelayBalancer::record_transit_time(const RelayClient& relay, Duration transit_time) {
-  Path& path = get_path(relay);
-  path.transit_time = (path.transit_time + std::min(transit_time, kMaximumTransitTime)) / 2;
+  get_path(relay).transit_time.add_sample(transit_time);
 }
 
 }  // namespace tidemark::splitter

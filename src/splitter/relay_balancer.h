@@ -3,12 +3,13 @@
 
 #include <map>
 
+#include "rpc/connection_balancer.h"
 #include "splitter/relay_pool.h"
 
 namespace tidemark::splitter {
 
 // Batches commit in order, so equal shares would limit a stream to its slowest relay times their number. This is a
-// smooth weighted round robin, whose weights are the inverse squares of the relays' transit times.
+// smooth weighted round robin.
 class RelayBalancer {
  public:
   RelayBalancer(RelayPool& relays, Duration initial_transit_time)
@@ -21,9 +22,7 @@ class RelayBalancer {
 
  private:
   struct Path {
-    double get_weight() const;
-
-    Duration transit_time{};
+    TransitTime transit_time;
     double deficit_batch_count = 0;
   };
 

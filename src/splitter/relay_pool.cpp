@@ -10,13 +10,15 @@ namespace {
 
 constexpr Duration kSilenceBeforePing = 250ms;
 constexpr Duration kPingTimeout = 500ms;
+constexpr uint32_t kBulkConnectionCount = 4;
 
 }  // namespace
 
 RelayClient::RelayClient(Runtime& runtime, RpcClientPool& clients, std::string address)
     : runtime_(runtime),
       address_(std::move(address)),
-      bulk_client_(clients.get_client(address_, ChannelClass::kBulk)),
+      clients_(clients),
+      bulk_connections_(kBulkConnectionCount),
       control_client_(clients.get_client(address_, ChannelClass::kControl)),
       last_answer_time_(runtime.get_monotonic_time()) {}
 
@@ -30,7 +32,10 @@ Task<Result<IncomingMessage>> RelayClient::call_raw(MethodId method_id, Outgoing
 Task<Result<IncomingMessage>> RelayClient::run_call(MethodId method_id, OutgoingMessage request, Duration timeout) {
   const bool is_small_batch =
       method_id == get_method_id<pb::AppendBatch>() && select_channel_class(request.payload) == ChannelClass::kControl;
-  RpcClient& client = is_small_batch ? control_client_ : bulk_client_;
+  const uint64_t bulk_bytes = is_small_batch ? 0 : get_total_size(request.payload);
+  const uint32_t bulk_index = bulk_connections_.begin_request(bulk_bytes);
+  const ScopeExit end_request([&] { bulk_connections_.end_request(bulk_index, bulk_bytes); });
+  RpcClient& client = is_small_batch ? control_client_ : clients_.get_client(address_, ChannelClass::kBulk, bulk_index);
   auto reply = co_await client.call_raw(method_id, std::move(request), timeout);
   is_suspected_ = !reply && is_retryable(reply.error());
   if (!is_suspected_) last_answer_time_ = last_reply_time_ = runtime_.get_monotonic_time();

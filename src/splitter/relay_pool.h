@@ -6,10 +6,11 @@
 #include <vector>
 
 #include "rpc/client.h"
+#include "rpc/connection_balancer.h"
 
 namespace tidemark::splitter {
 
-// One appliance's bulk connection. A reply may take long on a congested link, so silence alone proves nothing: the
+// One appliance's connections. A reply may take long on a congested link, so silence alone proves nothing: the
 // relay is pinged then, and if that fails too, its calls fail with kUnavailable.
 class RelayClient : public RpcCaller {
  public:
@@ -29,7 +30,8 @@ class RelayClient : public RpcCaller {
 
   Runtime& runtime_;
   std::string address_;
-  RpcClient& bulk_client_;
+  RpcClientPool& clients_;
+  ConnectionBalancer bulk_connections_;
   RpcClient& control_client_;
   bool is_suspected_ = false;
   MonotonicTime last_answer_time_;
