@@ -183,7 +183,8 @@ std::vector<OperationCommand> list_group_definitions() {
        .shows_progress = true,
        .create_output = create_status_output},
       {.operation = "verify",
-       .description = "Works while the volumes are in use. Exits with 1 if there is a mismatch.",
+       .description = "Works while the volumes are in use. After a mismatch it exits with 1, holds the copies' content "
+                      "for 24h as a bookmark, and replaces the differing blocks with production's.",
        .parameters = {group},
        .examples = {"tidemark verify db"},
        .shows_progress = true,

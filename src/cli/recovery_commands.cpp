@@ -28,7 +28,8 @@ Task<Result<std::string>> describe_failover_loss(AdminClient& client, Json& argu
     loss = fmt::format("Every write after {} will be missing.", point);
   }
   co_return fmt::format(
-      "Group {} will be served at the recovery site, and its production volumes will refuse writes. {}",
+      "Group {} will be served at the recovery site. A host refuses writes once it learns of that, but one that is cut "
+      "off goes on writing, so stop its applications. {}",
       arguments.value("group", ""), loss);
 }
 

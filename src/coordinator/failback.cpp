@@ -178,7 +178,7 @@ Task<Status> stop_serving(GroupContext& group) {
   TIDEMARK_PROBE("coordinator_cutover_refused");
   co_return make_error(
       ErrorCode::kFailedPrecondition,
-      "the cutover of group={} is refused: client_count={} clients are connected to its volumes at the "
+      "the cutover of group={} is refused: clients (client_count={}) are connected to its volumes at the "
       "recovery site; the data so far is copied, so disconnect them and run `failback` again",
       group.get_name(), client_count);
 }

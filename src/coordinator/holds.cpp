@@ -129,7 +129,8 @@ void maintain_holds(GroupContext& group, GroupDraft& draft) {
     }
   }
   for (const auto& [cause, bookmarks] : evictable_bookmarks) {
-    if (bookmarks.size() > kMaximumBookmarkCountPerCause) remove_bookmark(draft, bookmarks.front());
+    // The oldest stays, because it alone has the content from before a series of attempts.
+    if (bookmarks.size() > kMaximumBookmarkCountPerCause) remove_bookmark(draft, bookmarks[1]);
   }
 }
 

@@ -99,8 +99,8 @@ def test_rollbacks_evict_only_their_own_bookmarks(start_cluster):
         cluster.run_admin_command("rollback", "group0", at="before-rollback-test", yes=True)["undo_bookmark"]
         for _ in range(17)
     ]
-    wait_until(lambda: undo_names[0] not in list_bookmarks(cluster), "the eviction of the oldest undo bookmark")
-    assert set(list_bookmarks(cluster)) == {"before-rollback-test", *undo_names[1:]}
+    wait_until(lambda: undo_names[1] not in list_bookmarks(cluster), "the eviction of the second undo bookmark")
+    assert set(list_bookmarks(cluster)) == {"before-rollback-test", undo_names[0], *undo_names[2:]}
 
 
 def test_planned_failover_succeeds_only_if_production_was_drained(cluster):

@@ -97,12 +97,15 @@ def upgrade_while_failed_over(old: Cluster, new: Cluster, mode: str) -> dict[str
 
 
 def upgrade_one_node_at_a_time(old: Cluster, new: Cluster, mode: str) -> dict[str, str]:
+    """Hosts keep writing while their peers have another protocol version. Synchronous writes would wait."""
+    old.run_admin_command("group", "set-mode", GROUP, "async")
     load = new.start_load(new.get_volumes(), rate=500, **WORKLOAD_OPTIONS)
     for name in old.get_node_names(role="appliance") + old.get_node_names(role="splitter"):
         old.stop_nodes(name)
         new.start_nodes(name)
-        wait_for_health(new, mode)
         load.wait_for_writes(100)
+    wait_for_health(new, "async")
+    new.run_admin_command("group", "set-mode", GROUP, mode)
     load.stop_load()
     with new.open_image("unheld") as initial_image:
         check_image(new.get_status(), [load], initial=initial_image, all_acknowledged=True)

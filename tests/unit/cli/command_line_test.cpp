@@ -144,8 +144,13 @@ TEST_F(CommandLineTest, EveryOperationHasACommandWithAllOfItsArguments) {
     ASSERT_NE(command, commands.end()) << operation.name;
     std::map<std::string, ArgumentSpec> specs = list_argument_specs(operation);
     specs.erase(kOperationIdArgument);  // The client chooses it.
-    for (const Parameter& parameter : command->parameters) {
-      if (parameter.name == "--config" || parameter.name == "--yes" || parameter.name == "--watch") continue;
+    const bool takes_several_groups = std::ranges::count(command->parameters, "--all", &Parameter::name) == 1;
+    for (Parameter parameter : command->parameters) {
+      if (parameter.name == "--config" || parameter.name == "--yes" || parameter.name == "--watch" ||
+          parameter.name == "--all")
+        continue;
+      // The client sends one request per group.
+      if (takes_several_groups && parameter.name == "GROUP") parameter = {.name = "GROUP", .is_required = true};
       const auto spec = specs.extract(get_argument_name(parameter));
       ASSERT_TRUE(spec) << operation.name << ' ' << parameter.name;
       EXPECT_EQ(spec.mapped().is_list, parameter.is_repeated);
