@@ -1,7 +1,7 @@
 // A host's part of one group: its streams, and the durable record of what the group's assignments demand.
 #pragma once
 
-#include "splitter/restore_round.h"
+#include "splitter/restore/restore_round.h"
 
 namespace tidemark::splitter {
 

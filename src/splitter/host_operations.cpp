@@ -3,8 +3,8 @@
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
+#include "splitter/restore/volume_acceptance.h"
 #include "splitter/verifier.h"
-#include "splitter/volume_state/volume_acceptance.h"
 
 namespace tidemark::splitter {
 namespace {

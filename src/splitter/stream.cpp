@@ -37,7 +37,8 @@ void Stream::add_volume(LocalVolume& volume) {
   const bool is_new = volume.get_state().state_counter() == 0;
   const pb::GapReason reason = volume.was_stopped_cleanly() ? pb::GAP_REASON_HOST_RESTART : pb::GAP_REASON_HOST_CRASH;
   writer_.set_gap_reason(reason);
-  writer_.mark_unverified(member, volume.get_store().get_intents().get_marked_extents(), reason);
+  writer_.mark_unverified(member, volume.take_initial_backlog(), reason);
+  writer_.get_written_signal().notify_all();  // For the fingerprints of the previous run's writes.
   // Even the committed writes of an earlier run may be in no offered point yet.
   if (!is_new) writer_.note_unprotected_write(kUnknownWriteTime);
   is_initializing_ = is_initializing_ || (is_new && !member.is_clean());

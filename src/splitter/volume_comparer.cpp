@@ -8,7 +8,7 @@ namespace {
 constexpr uint64_t kSliceBytes = 16 * kMebibyte;
 constexpr uint64_t kReadBytes = kMebibyte;
 constexpr size_t kMaximumListedExtentCount = 16384;
-// Scattered ranges below kSliceBytes are hashed without a listing, at most this many per slice.
+// Short scattered ranges are hashed without a listing, at most this many per slice.
 constexpr size_t kMaximumSliceRangeCount = 256;
 
 // Calls `visit(block, bytes)` for each kBlockBytes of each extent.
@@ -53,11 +53,11 @@ Result<std::vector<CopyDifferences>> find_mismatching_blocks(File& file, const s
   return copies;
 }
 
-ComparisonSlice take_short_ranges(ExtentSet& ranges) {
+ComparisonSlice take_short_ranges(ExtentSet& ranges, uint64_t length_limit) {
   ComparisonSlice slice{.has_remote_data = true};
   for (size_t count = 0; count < kMaximumSliceRangeCount && !ranges.is_empty(); ++count) {
     const Extent range = ranges.get_first();
-    if (slice.candidates.get_total_bytes() + range.length > kSliceBytes) break;
+    if (range.length >= length_limit || slice.candidates.get_total_bytes() + range.length > kSliceBytes) break;
     slice.candidates.add(range);
     ranges.remove(range);
   }
@@ -110,11 +110,12 @@ Task<Status> VolumeComparer::scan_extents(ExtentSet extents, SliceVisitor visito
 Task<Status> VolumeComparer::scan(Gsn since, Gsn until, ExtentSet ranges, SliceVisitor visitor) {
   Status status;
   TaskScope visits;
+  uint64_t minimum_listed_bytes = kReadBytes;
   while (!ranges.is_empty() && status) {
     const Extent bounds = ranges.get_bounds();
-    if (ranges.get_first().length < std::min(kSliceBytes, bounds.length)) {
+    if (ranges.get_first().length < std::min(minimum_listed_bytes, bounds.length)) {
       Semaphore::Reservation slot = co_await slots_.visitors.acquire();
-      visits.spawn(run_visitor(visitor(take_short_ranges(ranges)), std::move(slot), status));
+      visits.spawn(run_visitor(visitor(take_short_ranges(ranges, minimum_listed_bytes)), std::move(slot), status));
       continue;
     }
     uint64_t offset = bounds.offset;
@@ -124,6 +125,8 @@ Task<Status> VolumeComparer::scan(Gsn since, Gsn until, ExtentSet ranges, SliceV
     ExtentSet gaps({offset, listing.end_offset - offset});
     ranges.remove(Extent{offset, listing.end_offset - offset}, [&gaps](Extent range) { gaps.remove(range); });
     listing.extents.remove(gaps);
+    // In a fragmented volume, the gaps fill each listing.
+    if (listing.end_offset - offset - gaps.get_total_bytes() < 4 * kSliceBytes) minimum_listed_bytes = kSliceBytes;
     while (offset < listing.end_offset && status) {
       ComparisonSlice slice{.candidates = listing.extents.take_prefix(kSliceBytes)};
       slice.span = {offset, (listing.extents.is_empty() ? listing.end_offset : slice.candidates.get_end()) - offset};

@@ -4,7 +4,7 @@
 #include "base/log.h"
 #include "base/run_all.h"
 #include "protocol/stream_summary.h"
-#include "splitter/image_copier.h"
+#include "splitter/restore/image_copier.h"
 
 namespace tidemark::splitter {
 namespace {
@@ -86,7 +86,7 @@ Task<Status> check_content(Runtime& runtime, VolumeComparer& comparer, const pb:
   if (baseline == TrustState::kNew) {
     if (reply.summary().state_counter() == 0) co_return Status();
     CO_ASSIGN_OR_RETURN(const bool has_data, co_await has_remote_data(comparer.get_remote(), volume.get_size()));
-    if (!has_data) co_return Status();
+    if (!has_data && reply.summary().ranges().empty()) co_return Status();
     co_return co_await check_unmarked_regions(comparer, position, "its state file was missing or damaged");
   }
   if (baseline == TrustState::kKnown) co_return Status();

@@ -359,6 +359,7 @@ TEST_F(SplitterTest, VolumeWithoutLastWriteOfEarlierCrashIsRefusedAfterPowerLoss
   const auto old_file = disk.take_snapshot(kPath);
   write_block(kBlock, 2);
   kill_splitter();
+  ASSERT_TRUE(disk.remove_path("/volume.tidemark.writes"));  // It would supply a fingerprint.
   start_splitter();
   world.scheduler.run_for(1min);  // The region is no longer marked.
   kill_splitter();
@@ -532,6 +533,25 @@ TEST_F(SplitterTest, FileThatAppearsAfterTheStartIsCheckedAndReplicated) {
     if (is_current) wait_for_replication();
   }
   EXPECT_EQ(site.build_image()[0], 2);
+}
+
+TEST_F(SplitterTest, CrashLeavesOnlyUncommittedWritesToCompare) {
+  for (uint64_t index = 0; index < 100; ++index) write_block(index * 2 * kBlock, 1);
+  world.scheduler.run_for(1s);
+  site.is_link_up = false;
+  write_block(kBlock, 2);
+  kill_splitter();
+  start_splitter();
+  EXPECT_EQ(site.last_report.streams(0).resync_remaining_bytes(), kBlock);
+  site.is_link_up = true;
+  wait_for_replication();
+}
+
+TEST_F(SplitterTest, VolumeWithoutStateFileIsRefusedIfTheRecoveryCopyIsEmpty) {
+  stop_splitter();
+  ASSERT_TRUE(disk.remove_path(kStatePath));
+  ASSERT_TRUE((*disk.open_file(kPath, OpenMode::kExisting))->write(0, to_bytes("old data")));
+  EXPECT_THAT(restart_and_get_refusal(), HasSubstr("state file was missing"));
 }
 
 TEST_F(SplitterTest, AttachExceptionAppliesAfterCrash) {

@@ -1,4 +1,4 @@
-#include "splitter/image_copier.h"
+#include "splitter/restore/image_copier.h"
 
 #include "base/run_all.h"
 

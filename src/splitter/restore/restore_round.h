@@ -1,8 +1,8 @@
 // A host's part of one round of a rollback or failback.
 #pragma once
 
+#include "splitter/restore/volume_failback.h"
 #include "splitter/stream.h"
-#include "splitter/volume_failback.h"
 
 namespace tidemark::splitter {
 

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "splitter/image_copier.h"
+#include "splitter/restore/image_copier.h"
 
 namespace tidemark::splitter {
 

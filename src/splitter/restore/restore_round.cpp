@@ -1,4 +1,4 @@
-#include "splitter/restore_round.h"
+#include "splitter/restore/restore_round.h"
 
 #include "base/log.h"
 #include "base/run_all.h"

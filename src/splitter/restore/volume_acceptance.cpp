@@ -1,8 +1,8 @@
-#include "splitter/volume_state/volume_acceptance.h"
+#include "splitter/restore/volume_acceptance.h"
 
 #include "base/log.h"
 #include "protocol/stream_summary.h"
-#include "splitter/image_copier.h"
+#include "splitter/restore/image_copier.h"
 
 namespace tidemark::splitter {
 namespace {

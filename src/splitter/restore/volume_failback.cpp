@@ -1,4 +1,4 @@
-#include "splitter/volume_failback.h"
+#include "splitter/restore/volume_failback.h"
 
 #include "base/checksum.h"
 #include "base/log.h"
