@@ -21,6 +21,7 @@ class SegmentPool {
 
   // No reader may be using the file.
   void add_obsolete_file(std::string path) { obsolete_paths_.push_back(std::move(path)); }
+  void add_trimmed_bytes(uint64_t bytes) { trimmed_bytes_ += bytes; }
   // Keeps or removes a bounded amount of the obsolete files, and returns whether more are left.
   Result<bool> release_obsolete_files(const View& view, uint64_t available_bytes);
   std::optional<std::string> take_spare_path();
@@ -31,11 +32,13 @@ class SegmentPool {
     uint64_t size_bytes = 0;
   };
 
+  Result<bool> try_keep_as_spare(const std::string& path, uint64_t size_bytes, uint64_t limit_bytes);
   // Returns nullopt if the spares take at most `kept_bytes`.
   std::optional<std::string> take_spare_above(uint64_t kept_bytes);
 
   const Directory directory_;
   std::deque<std::string> obsolete_paths_;
+  uint64_t trimmed_bytes_ = 0;  // Since the last release_obsolete_files.
   uint64_t last_spare_id_ = 0;
   std::mutex mutex_;
   std::vector<Spare> spares_;

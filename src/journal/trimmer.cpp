@@ -153,6 +153,7 @@ Status Trimmer::release_segments(const Layout& previous, size_t segment_count, c
   state_.get_damage_log().remove_segment_damage(0, state_.get_view()->get_first_segment_id());
   for (size_t index = 0; index < segment_count; ++index) {
     const Segment& segment = *previous.segments[index];
+    segment_pool_.add_trimmed_bytes(segment.get_log_bytes());
     if (layer != nullptr && layer->find_file(segment.descriptor.id) != nullptr) {
       TIDEMARK_PROBE("journal_segment_kept_in_layer");
     } else {

@@ -180,7 +180,7 @@ TEST_F(JournalScaleTest, ManifestStaysSmallWithThousandsOfSegments) {
   for (uint64_t index = 1100; index <= last_index; ++index) ASSERT_EQ(read_word({1, index}, 0), index);
 }
 
-TEST_F(JournalScaleTest, FreesTheStorageOfAnEndedPin) {
+TEST_F(JournalScaleTest, DeletesLargePinInBoundedSteps) {
   constexpr uint64_t kWriteBytes = 20 * kMebibyte;
   for (int count = 0; count < 2; ++count) {
     add_write(0, draw_bytes(kWriteBytes));
@@ -191,7 +191,12 @@ TEST_F(JournalScaleTest, FreesTheStorageOfAnEndedPin) {
   const uint64_t used_bytes = file_system.get_used_bytes();
   ASSERT_EQ(journal->run_maintenance({1, 2}, {}), true);
   EXPECT_TRUE(has_error_code(read_word({1, 1}, 0), ErrorCode::kTrimmed));
-  ASSERT_OK(finish_maintenance({1, 2}));
+  EXPECT_LT(used_bytes, file_system.get_used_bytes() + kWriteBytes / 2);
+  for (bool has_more_work = true; has_more_work;) {
+    const uint64_t previous_bytes = file_system.get_used_bytes();
+    has_more_work = journal->run_maintenance({1, 2}, {}).value();
+    EXPECT_LT(previous_bytes, file_system.get_used_bytes() + kWriteBytes / 2);
+  }
   EXPECT_GE(used_bytes - file_system.get_used_bytes(), kWriteBytes);
 }
 
