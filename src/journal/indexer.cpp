@@ -155,10 +155,12 @@ Result<bool> Indexer::index_sealed_segments(Gsn trim_point) {
 
 Result<bool> Indexer::rebuild_damaged_run() {
   const std::shared_ptr<const View> view = state_.get_view();
+  const auto is_damaged = [&](const IndexRun& run) {
+    return state_.get_damage_log().is_run_damaged(run.descriptor.id);
+  };
+  if (std::ranges::none_of(view->layout->runs, is_damaged)) return false;
   Layout layout = *view->layout;
-  auto damaged = std::ranges::find_if(
-      layout.runs, [&](const IndexRun& run) { return state_.get_damage_log().is_run_damaged(run.descriptor.id); });
-  if (damaged == layout.runs.end()) return false;
+  auto damaged = std::ranges::find_if(layout.runs, is_damaged);
   TIDEMARK_PROBE("journal_index_rebuilt");
   RETURN_IF_ERROR(cancel_merge());
 
