@@ -1,4 +1,4 @@
-"""The drill of docs/runbooks.md: PostgreSQL on Debian's kernel and systemd, from protection to failback."""
+"""The drill of docs/drill.md: PostgreSQL on Debian's kernel and systemd, from protection to failback."""
 
 import json
 
@@ -44,7 +44,7 @@ APPEND_ROW = (
 
 
 def check_documented(text):
-    pages = [(REPOSITORY_DIRECTORY / "docs" / name).read_text() for name in ["attaching.md", "runbooks.md"]]
+    pages = [(REPOSITORY_DIRECTORY / "docs" / name).read_text() for name in ["attaching.md", "drill.md"]]
     assert f"\n{text.strip()}\n" in "".join(pages)
     return text
 
