@@ -1,6 +1,7 @@
 #include "simulation/failed_over_steps.h"
 
 #include "base/log.h"
+#include "simulation/faults.h"
 
 namespace tidemark::simulation {
 namespace {
@@ -54,6 +55,8 @@ class FailedOverPeriod {
     if (!target && !deployment_.get_spec().has_restore() && random_.draw_boolean(0.25)) {
       Json planned_arguments = arguments;
       planned_arguments["planned"] = "true";
+      TaskScope scope;
+      if (random_.draw_boolean()) scope.spawn(cut_link_during_drain());
       if (co_await deployment_.execute("failover", planned_arguments)) required_tick = simulation_.counter.take_tick();
     }
     co_await fail_over(std::move(arguments), target, generation);
@@ -69,6 +72,13 @@ class FailedOverPeriod {
     }
     if (simulation_.overwritten_volumes.empty()) sequence_.disks.take_snapshots();
     co_await check_newest_images_held(newest_images);
+  }
+
+  // The source site resumes production if the cut lasts long enough.
+  Task<> cut_link_during_drain() {
+    co_await simulation_.sleep_up_to(100ms + 6 * simulation_.settings.wan_latency);
+    const UndoGuard partition = partition_network(simulation_, "source", "recovery");
+    co_await simulation_.sleep(random_.draw_duration(8s, 14s));
   }
 
   // Production may be lost with its site, so the recovery site must keep the newest content that it has of each volume.

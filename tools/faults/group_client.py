@@ -1,5 +1,6 @@
 """Operations on one group that outlast faults."""
 
+import concurrent.futures
 import contextlib
 import subprocess
 import sys
@@ -10,7 +11,7 @@ from typing import Callable, ContextManager, Iterator, TypeVar
 import nbd  # type: ignore[import]
 
 from harness import Cluster, CommandError, Json, connect_nbd, hash_volumes
-from harness.volumes import CHUNK_BYTES
+from harness.volumes import CHUNK_BYTES, READER_COUNT
 
 from .report import Report, Violation, log_event
 
@@ -130,14 +131,17 @@ class GroupClient:
     def save_image(self, image: Json, directory: Path) -> Json:
         """Copies `image` to files in `directory`, and returns it in a form that tidemark-check accepts."""
 
+        def copy_volume(volume: Json) -> Json:
+            path = directory / volume["name"]
+            with connect_nbd(volume["nbd_uri"]) as handle, open(path, "wb") as file:
+                size_bytes = min(handle.get_size(), self.working_set_bytes)
+                for offset in range(0, size_bytes, CHUNK_BYTES):
+                    file.write(handle.pread(min(CHUNK_BYTES, size_bytes - offset), offset))
+            return {"name": volume["name"], "path": str(path)}
+
         def copy_volumes(source_image: Json) -> Json:
-            for volume in source_image["volumes"]:
-                with connect_nbd(volume["nbd_uri"]) as handle, open(directory / volume["name"], "wb") as file:
-                    size_bytes = min(handle.get_size(), self.working_set_bytes)
-                    for offset in range(0, size_bytes, CHUNK_BYTES):
-                        file.write(handle.pread(min(CHUNK_BYTES, size_bytes - offset), offset))
-            names = [volume["name"] for volume in source_image["volumes"]]
-            return {"volumes": [{"name": name, "path": str(directory / name)} for name in names]}
+            with concurrent.futures.ThreadPoolExecutor(READER_COUNT) as executor:
+                return {"volumes": list(executor.map(copy_volume, source_image["volumes"]))}
 
         directory.mkdir(parents=True)
         return self.read_images(copy_volumes, image)

@@ -1,5 +1,6 @@
 """Direct NBD access to volumes and images."""
 
+import concurrent.futures
 import contextlib
 import hashlib
 import sys
@@ -10,6 +11,7 @@ import nbd  # type: ignore[import]
 from .commands import Json
 
 CHUNK_BYTES = 4 << 20
+READER_COUNT = 8
 
 
 @contextlib.contextmanager
@@ -26,12 +28,14 @@ def connect_nbd(nbd_uri: str) -> Iterator[Any]:
 
 def hash_volumes(image: Json, maximum_bytes: int = sys.maxsize) -> dict[str, str]:
     """Returns the SHA-256 of each of image["volumes"], up to `maximum_bytes`, by name."""
-    hashes = {}
-    for volume in image["volumes"]:
+
+    def hash_volume(volume: Json) -> tuple[str, str]:
         digest = hashlib.sha256()
         with connect_nbd(volume["nbd_uri"]) as handle:
             size_bytes = min(handle.get_size(), maximum_bytes)
             for offset in range(0, size_bytes, CHUNK_BYTES):
                 digest.update(handle.pread(min(CHUNK_BYTES, size_bytes - offset), offset))
-        hashes[volume["name"]] = digest.hexdigest()
-    return hashes
+        return volume["name"], digest.hexdigest()
+
+    with concurrent.futures.ThreadPoolExecutor(READER_COUNT) as executor:
+        return dict(executor.map(hash_volume, image["volumes"]))
