@@ -288,7 +288,7 @@ class FailedOverPeriod {
       const KnownStateChecker::Suspect* previous = sequence_.known_states.find_suspect(volume);
       if (previous == nullptr) continue;
       KnownStateChecker::Suspect suspect = *previous;
-      suspect.is_recoverable = match_history(*history, volume, {});
+      suspect.is_offered = suspect.is_recoverable = match_history(*history, volume, {});
       sequence_.known_states.add_suspect(volume, std::move(suspect));
     }
     const Image resolved = co_await sequence_.known_states.resolve_suspects();

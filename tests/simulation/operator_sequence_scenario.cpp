@@ -202,11 +202,23 @@ Task<> grow_volume_during_impairment(OperatorSequence& sequence) {
   }
 }
 
+Task<> change_mode_during_outage(OperatorSequence& sequence) {
+  Simulation& simulation = sequence.simulation;
+  TaskScope scope;
+  scope.spawn(end_impairment_later(simulation, start_outage(simulation)));
+  co_await set_mode(simulation, !simulation.is_synchronous);
+  co_await scope.wait_until_empty();
+}
+
 const std::map<std::string, Task<> (*)(OperatorSequence&)>& get_steps() {
   static const std::map<std::string, Task<> (*)(OperatorSequence&)> steps = {
-      {"failover", fail_over_during_impairment},       {"grow_volume", grow_volume_during_impairment},
-      {"old_volume", replace_files_during_impairment}, {"remove_volume", remove_or_add_volume},
-      {"rollback", roll_back_during_impairment},       {"verify", verify_corrupt_production},
+      {"mode", change_mode_during_outage},
+      {"failover", fail_over_during_impairment},
+      {"grow_volume", grow_volume_during_impairment},
+      {"old_volume", replace_files_during_impairment},
+      {"remove_volume", remove_or_add_volume},
+      {"rollback", roll_back_during_impairment},
+      {"verify", verify_corrupt_production},
   };
   return steps;
 }

@@ -161,13 +161,15 @@ class GroupAudit:
         log_event(f"rolled_back point={rollback['point']}")
         if self._client.hash_image(self._production) != expected_hashes:
             raise Violation(f"production differs from bookmark={name} after the rollback")
-        with self._client.open_image(rollback["undo_bookmark"]) as image:
-            self._history.check_image("undo_bookmark", image, all_acknowledged=True)
+        self._check_undo_bookmark("undo_bookmark", rollback["undo_bookmark"])
         self._client.delete_object("bookmark", "delete", self._client.group, rollback["undo_bookmark"])
         self._report.add_count("rollbacks")
         self._reconnections.run_trials("production", self._production)
         self._begin_history(self._production, self._create_bookmark()["point"])
         self._start_production()
+
+    def _check_undo_bookmark(self, kind: str, name: str) -> None:
+        self._client.use_held_point(name, lambda image: self._history.check_image(kind, image, all_acknowledged=True))
 
     def fail_over(self, is_planned: bool = False) -> None:
         """Checks the failed-over volumes, writes to them and checks again. The old source may still be running."""
@@ -193,25 +195,24 @@ class GroupAudit:
     def _repeat_failover(self, failover: Json) -> Json:
         """Goes back to an earlier point under load. The undo bookmark must hold the writes that this abandons."""
         load = self._start_failed_over_load(failover)
-        name = self._create_bookmark(hold="1h")["name"]
+        bookmark = self._create_bookmark(hold="1h")
+        name = bookmark["name"]
         load.wait_for_writes(FAILED_OVER_WRITES_PER_SECOND, AVAILABILITY_TIMEOUT_SECONDS)
         load.kill_load()  # Its writes stay in flight, and it cannot reconnect to the next generation.
         failover = self._client.run_command("failover", self._client.group, at=name, yes=True)
-        with self._client.open_image(name) as image:
-            if self._client.hash_image(image) != self._client.hash_image(failover):
-                raise Violation(f"the volumes differ from bookmark={name} after the repeated failover")
+        if self._client.use_held_point(name, self._client.hash_image) != self._client.hash_image(failover):
+            raise Violation(f"the volumes differ from bookmark={name} after the repeated failover")
         # An attempt whose result was lost has an undo bookmark too, and the first one has the writes.
         bookmarks = self._client.run_command("bookmark", "list", self._client.group)["bookmarks"]
         undo_names = [
             entry["name"]
             for entry in bookmarks
             if entry["name"].startswith("before-failover-")
-            and parse_point(entry["point"]) > parse_point(image["point"])
+            and parse_point(entry["point"]) > parse_point(bookmark["point"])
         ]
         if not undo_names:
-            raise Violation(f"the repeated failover to point={image['point']} holds no undo bookmark")
-        with self._client.open_image(undo_names[0]) as image:
-            self._history.check_image("failover_undo_bookmark", image, all_acknowledged=True)
+            raise Violation(f"the repeated failover to point={bookmark['point']} holds no undo bookmark")
+        self._check_undo_bookmark("failover_undo_bookmark", undo_names[0])
         for deleted_name in [name, *undo_names]:
             self._client.delete_object("bookmark", "delete", self._client.group, deleted_name)
         return failover

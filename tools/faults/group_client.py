@@ -84,6 +84,26 @@ class GroupClient:
     def open_image(self, at: str, **options: object) -> ContextManager[Json]:
         return self._close_on_exit(self.run_command("image", "open", self.group, at=at, **options))
 
+    def use_held_point(self, at: str, use: Callable[[Json], Result]) -> Result:
+        """Returns use(image) for a test image of `at`, which must stay offered without it."""
+
+        def attempt_use() -> Result:
+            with self.open_image(at) as image:
+                return use(image)
+
+        return self.repeat_after_revocation(attempt_use)
+
+    def repeat_after_revocation(self, check: Callable[[], Result]) -> Result:
+        """`check` opens its own test images, which a full disk may revoke."""
+        deadline = time.monotonic() + AVAILABILITY_TIMEOUT_SECONDS
+        while True:
+            try:
+                return check()
+            except ImageRevokedError:
+                self.report.add_count("revoked_images")
+                if time.monotonic() > deadline:
+                    raise
+
     def open_salvage(self, salvage_id: str) -> ContextManager[Json]:
         return self._close_on_exit(self.run_command("salvage", "open", self.group, salvage_id))
 

@@ -15,10 +15,14 @@ def check_salvages(client: GroupClient, history: History, failover_image: Json) 
     The volumes are checked separately, because hosts lose their caches independently. Deletes the salvage images.
     """
     salvages = client.run_command("salvage", "list", client.group)["salvages"]
-    with contextlib.ExitStack() as stack:
-        images = [stack.enter_context(client.open_salvage(entry["salvage"])) for entry in salvages]
-        for volume in failover_image["volumes"]:
-            check_volume(history, volume["name"], [*images, failover_image])
+
+    def check_volumes() -> None:
+        with contextlib.ExitStack() as stack:
+            images = [stack.enter_context(client.open_salvage(entry["salvage"])) for entry in salvages]
+            for volume in failover_image["volumes"]:
+                check_volume(history, volume["name"], [*images, failover_image])
+
+    client.repeat_after_revocation(check_volumes)
     for entry in salvages:
         client.delete_object("salvage", "delete", client.group, entry["salvage"], "--yes")
     client.report.add_count("salvage_images", len(salvages))
