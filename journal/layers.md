@@ -58,7 +58,9 @@ The last two changes were not separated, since direct appends without the footer
 `tidemark-journal-bench metadata --gaps 6000`: a 64-byte append took 9,300 µs of CPU against 6.8 without gaps, because each
 commit copied the stream's summary. Applying batches to it in place gives 7.2 against 6.4. A new segment still stores the whole
 summary, which takes 4 ms with those gaps. A journal of 20,000 segments, a fortieth of 50 TB, opens in 0.11 s, and an image's
-first read takes 1 ms; its index is far smaller than a real one. Version 0.3.0 did not build that journal within 150 s.
+first read takes 1 ms; its index is far smaller than a real one.
+A tiny append to it takes 8.4 µs against 6.3, after a copy of the segment list in each maintenance step was removed (329 µs).
+A new segment still copies that list, which adds 0.6 ms. Version 0.3.0 did not build that journal within 150 s.
 
 ## Wrong guesses and failures
 

@@ -23,7 +23,7 @@ coordinator does not drop more while it waits for compaction.
 ## Measurement
 
 `tidemark-journal-bench thinning` replays a PostgreSQL capture with its WAL as one day: 4.6 GB of writes, with a log of the last
-1%. One run, before the changes after `e8ff7a7`. It kept 210 points over 24.0 hours in 2,759 MB with the replica, and a sample of every point's blocks
+1%. It kept 210 points over 24.0 hours in 2,764 MB with the replica, and a sixteenth of the needed block versions was read and
 was exact. The computed minimum, with each needed 4 KiB block version compressed by LZ4, is 3,628 MB. The ratio of 0.76 is below 1
 because the journal compresses whole records, many of them with zstd, so it does not show how much garbage there was.
 

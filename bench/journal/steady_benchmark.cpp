@@ -192,6 +192,7 @@ class SteadyBenchmark {
     evict_page_cache(options_.directory);
     const Buffer buffer = Buffer::allocate(kReadBytes);
     std::vector<double> latencies;
+    latencies.reserve(kRandomReadCount);
     for (size_t index = 0; index < kRandomReadCount; ++index) {
       latencies.push_back(read_and_verify(choose_block(mix_bits(index) % source_.get_last_gsn().index),
                                           buffer.get_span().first(kWriteBytes)));

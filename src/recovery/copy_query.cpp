@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/units.h"
+#include "journal/extents.h"
 #include "nbd/block_device.h"
 #include "protocol/extent_batch.h"
 #include "recovery/extent_list.h"
@@ -14,6 +15,8 @@ constexpr uint64_t kMaximumHashedBytes = 64 * kMebibyte;
 constexpr uint64_t kMaximumHashCount = 1 << 20;
 constexpr uint64_t kHashReadBytes = kMebibyte;
 constexpr size_t kMaximumListedExtents = 65536;
+// The journal lists thousands of extents per call, so a search for the first ones doubles its range from this length.
+constexpr uint64_t kFirstListingBytes = 256 * kKibibyte;
 
 using ExtentField = google::protobuf::RepeatedPtrField<pb::Extent>;
 
@@ -147,9 +150,11 @@ Result<Buffer> list_data_extents(CopyFiles& files, const pb::VolumeRange& range)
     pb::ListChangedExtents request;
     request.set_volume_id(range.volume_id());
     *request.mutable_at() = range.at();
-    *request.mutable_extent() = to_proto(Extent{offset, bounds.get_end() - offset});
+    const uint64_t maximum_length =
+        range.lists_first_page() ? kFirstListingBytes + (offset - bounds.offset) : UINT64_MAX;
+    *request.mutable_extent() = to_proto(Extent{offset, std::min(maximum_length, bounds.get_end() - offset)});
     ASSIGN_OR_RETURN(const auto page, files.get_journal().list_changed_extents(request));
-    for (const pb::Extent& extent : page.extents()) extents.push_back(from_proto(extent));
+    for (const pb::Extent& extent : page.extents()) journal::append_extent(extents, from_proto(extent));
     return page.next_offset();
   }));
   for (std::optional overlay_id = get_overlay_id(range); overlay_id;
