@@ -262,6 +262,7 @@ Status VolumeFile::note_sync_result(const Status& status) {
   if (status) return {};
   TIDEMARK_PROBE("splitter_local_sync_failed");
   write_log_.append_start({0, attributes_.size_bytes});  // The unsynced writes may be lost.
+  write_log_.set_first_uncommitted({});
   spdlog::error("volume_sync_failed path={} error={}", path_, status.error().message);
   sync_failure_ = Error{ErrorCode::kIoError,
                         fmt::format("path={} accepts no writes after a failed fdatasync ({}); repair the disk and "

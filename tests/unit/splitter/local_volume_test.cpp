@@ -125,6 +125,23 @@ TEST_F(LocalVolumeTest, DamagedExtentSectorMarksWholeVolume) {
   EXPECT_EQ(volume->take_initial_backlog().get_total_bytes(), kSizeBytes);
 }
 
+TEST_F(LocalVolumeTest, FailedSyncDuringAStartInvalidatesTheUncommittedExtents) {
+  write_block(0, 1);
+  WriteLog& log = volume->get_file().get_write_log();
+  log.set_first_uncommitted(log.get_uncommitted_extents().get_position());
+  crash_process();
+  VolumeFile file(runtime, kPath);
+  ASSERT_TRUE(run_task(file.open(OpenMode::kExisting)));
+  const uint32_t log_id = StateFile(disk, kStatePath).load()->state->write_log_id();
+  file.get_write_log().open(*disk.open_volatile_file("/volume.tidemark.writes", VolatileFile::kSizeBytes), log_id);
+  file.get_write_log().get_uncommitted_extents().open(
+      *disk.open_volatile_file("/run/data.uncommitted", UncommittedExtents::kFileBytes));
+  ASSERT_TRUE(file.get_write_log().list_uncommitted_extents());
+  disk.set_faults({.sync_error_probability = 1});
+  EXPECT_FALSE(run_task(file.sync()));
+  EXPECT_FALSE(file.get_write_log().list_uncommitted_extents());
+}
+
 TEST_F(LocalVolumeTest, MissingFileIsRefused) {
   volume.reset();
   ASSERT_TRUE(disk.remove_path(kPath));
