@@ -9,11 +9,8 @@ namespace {
 constexpr uint64_t kReserveDivisor = 20;
 constexpr uint64_t kMaximumReserveBytes = 2 * kGibibyte;
 
-// Freeing space takes a compaction, so a large history begins to yield at this fraction of its size.
-constexpr uint64_t kHistoryHeadroomDivisor = 4;
-
-uint64_t get_reserve_bytes(const pb::WatchCopies::Reply& report, uint64_t maximum_bytes) {
-  return std::min(report.disk_total_bytes() / kReserveDivisor, maximum_bytes);
+uint64_t get_reserve_bytes(const pb::WatchCopies::Reply& report) {
+  return std::min(report.disk_total_bytes() / kReserveDivisor, kMaximumReserveBytes);
 }
 
 std::set<std::string> list_appliances_below(const GroupContext& group, double reserve_fraction) {
@@ -21,7 +18,7 @@ std::set<std::string> list_appliances_below(const GroupContext& group, double re
   for (const std::string& appliance : group.copies.get_appliances()) {
     const CopyMonitor::ApplianceReport* report = group.copies.find_report(appliance);
     if (report == nullptr) continue;
-    const uint64_t reserve_bytes = get_reserve_bytes(report->reply, kMaximumReserveBytes);
+    const uint64_t reserve_bytes = get_reserve_bytes(report->reply);
     if (report->reply.disk_available_bytes() < reserve_fraction * reserve_bytes) appliances.insert(appliance);
   }
   return appliances;
@@ -40,10 +37,8 @@ Status check_space_for_pin(const GroupContext& group) {
 
 std::set<std::string> list_exhausted_appliances(const GroupContext& group) { return list_appliances_below(group, 0.5); }
 
-uint64_t compute_missing_bytes(const pb::WatchCopies::Reply& report, uint64_t history_bytes) {
-  const uint64_t required_bytes =
-      report.disk_working_bytes() +
-      get_reserve_bytes(report, std::max(kMaximumReserveBytes, history_bytes / kHistoryHeadroomDivisor));
+uint64_t compute_missing_bytes(const pb::WatchCopies::Reply& report) {
+  const uint64_t required_bytes = report.disk_working_bytes() + get_reserve_bytes(report);
   return required_bytes - std::min(required_bytes, report.disk_available_bytes() + report.disk_reclaimable_bytes());
 }
 

@@ -11,7 +11,7 @@ Status check_space_for_pin(const GroupContext& group);
 // Returns the appliances of the group that are so short of space that test images must be revoked.
 std::set<std::string> list_exhausted_appliances(const GroupContext& group);
 
-// Returns how many bytes the thinned history must free on the appliance of `report`, where it takes `history_bytes`.
-uint64_t compute_missing_bytes(const pb::WatchCopies::Reply& report, uint64_t history_bytes);
+// Returns how many bytes the thinned history must free on the appliance of `report`.
+uint64_t compute_missing_bytes(const pb::WatchCopies::Reply& report);
 
 }  // namespace tidemark::coordinator

@@ -164,7 +164,7 @@ void Thinner::reduce_to_available_space(GroupDraft& draft, std::vector<KeptPoint
     if (report == nullptr) continue;
     HistorySize local_size;
     for (const CopyReport& copy : report->reply.copies()) local_size.add_copy(copy.history(), points);
-    const uint64_t missing_bytes = compute_missing_bytes(report->reply, local_size.total_bytes);
+    const uint64_t missing_bytes = compute_missing_bytes(report->reply);
     if (missing_bytes == 0 || local_size.total_bytes == 0) continue;
     reduction.add_low_appliances(appliance);
     if (missing_bytes > excess_bytes) std::tie(size, excess_bytes) = std::pair(std::move(local_size), missing_bytes);

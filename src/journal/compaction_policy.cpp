@@ -1,5 +1,7 @@
 #include "journal/compaction_policy.h"
 
+#include <cmath>
+
 #include "base/units.h"
 
 namespace tidemark::journal {
@@ -9,7 +11,11 @@ constexpr size_t kMergeFanIn = 4;
 // A file is evacuated while its live share is below the first value, or below the second if space is short.
 constexpr double kMinimumUtilization = 0.5;
 constexpr double kMinimumUtilizationWhenShort = 0.875;
-// Space is short once a journal's possible garbage exceeds this fraction of the available bytes.
+// Space becomes short gradually, as the disk's available share falls from the first value to the second. Evacuating
+// files that are 7/8 live costs seven times the writes, so it must not be the steady state of a disk that has room.
+constexpr double kAmpleAvailableShare = 0.12;
+constexpr double kShortAvailableShare = 0.04;
+// It never does for a journal whose possible garbage is below this fraction of the available bytes.
 constexpr uint64_t kGarbageAllowanceDivisor = 8;
 // A full merge rewrites the index, so it waits for possible garbage of this multiple of the index's size.
 constexpr uint64_t kFullMergeCostFactor = 24;
@@ -23,9 +29,20 @@ constexpr uint64_t kMaximumSmallFileBytes = 4 * kMebibyte;
 // These bound the memory of one merge, which takes 12 bytes per evacuated record.
 constexpr uint64_t kMaximumEvacuatedBytes = 32 * kGibibyte;
 constexpr size_t kMaximumPunchedFileCount = 16;
+// All copies on a disk may be merging at once, so a large merge takes only this fraction of the available bytes.
+constexpr uint64_t kEvacuatedShareDivisor = 16;
+constexpr uint64_t kMinimumEvacuatedBytes = 128 * kMebibyte;
 
 double get_utilization(const DataFileDescriptor& file) {
   return static_cast<double>(file.live_bytes) / static_cast<double>(std::max<uint64_t>(file.size_bytes, 1));
+}
+
+// Returns 0 with ample space, and up to 1 when it is short.
+double measure_space_pressure(const CompactionInputs& inputs, uint64_t garbage_bytes) {
+  if (garbage_bytes <= inputs.available_bytes / kGarbageAllowanceDivisor) return 0;
+  const double available_share =
+      static_cast<double>(inputs.available_bytes) / static_cast<double>(std::max<uint64_t>(inputs.disk_bytes, 1));
+  return std::clamp((kAmpleAvailableShare - available_share) / (kAmpleAvailableShare - kShortAvailableShare), 0.0, 1.0);
 }
 
 struct EstimatedPlan {
@@ -55,7 +72,9 @@ std::optional<EstimatedPlan> choose_files(const CompactionInputs& inputs, size_t
   std::ranges::sort(files, {},
                     [](const DataFileDescriptor& file) { return std::pair(get_utilization(file), file.key); });
 
-  const uint64_t copy_budget_bytes = std::min(budget_bytes - index_bytes, kMaximumEvacuatedBytes);
+  const uint64_t copy_budget_bytes = std::min(
+      budget_bytes - index_bytes,
+      std::clamp(inputs.available_bytes / kEvacuatedShareDivisor, kMinimumEvacuatedBytes, kMaximumEvacuatedBytes));
   uint64_t copied_bytes = 0;
   EstimatedPlan estimated{{.first_layer_index = first_layer_index}};
   for (const DataFileDescriptor& file : files) {
@@ -96,13 +115,13 @@ std::optional<CompactionPlan> plan_compaction(const CompactionInputs& inputs) {
   uint64_t unmerged_bytes = usage.unpinned_bytes;
   for (const auto& layer : std::span(inputs.layers).subspan(1)) unmerged_bytes += layer->extent_bytes;
   unmerged_bytes = std::min(unmerged_bytes, usage.total_bytes);
-  const uint64_t allowance_bytes = inputs.available_bytes / kGarbageAllowanceDivisor;
   const double minimum_utilization =
-      usage.garbage_bytes > allowance_bytes ? kMinimumUtilizationWhenShort : kMinimumUtilization;
+      std::lerp(kMinimumUtilization, kMinimumUtilizationWhenShort, measure_space_pressure(inputs, usage.garbage_bytes));
 
   if (inputs.first_idle_layer_index == 0) {
-    const bool is_space_short = usage.garbage_bytes + unmerged_bytes > allowance_bytes;
-    const uint64_t factor = is_space_short ? kFullMergeCostFactorWhenShort : kFullMergeCostFactor;
+    const auto factor =
+        static_cast<uint64_t>(std::lerp(double{kFullMergeCostFactor}, double{kFullMergeCostFactorWhenShort},
+                                        measure_space_pressure(inputs, usage.garbage_bytes + unmerged_bytes)));
     const uint64_t threshold_bytes = std::min(factor * usage.index_bytes, usage.total_bytes / kMaximumUnmergedDivisor);
     if (inputs.needs_full_merge || unmerged_bytes + usage.garbage_bytes > threshold_bytes) {
       std::optional<EstimatedPlan> full = choose_files(inputs, 0, minimum_utilization);

@@ -21,6 +21,7 @@ struct CompactionInputs {
   size_t first_idle_layer_index = 0;  // The older layers are being merged already.
   bool needs_full_merge = false;
   uint64_t available_bytes = 0;  // On the disk.
+  uint64_t disk_bytes = UINT64_MAX;
 };
 
 std::optional<CompactionPlan> plan_compaction(const CompactionInputs& inputs);

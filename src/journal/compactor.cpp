@@ -38,6 +38,11 @@ bool Compactor::has_excess_layers() const {
 }
 
 Result<bool> Compactor::continue_compaction() {
+  // Other writers have taken the space that a merge was planned for. A new plan is smaller, and frees space sooner.
+  const auto exceeds_space = [this](const Merge& merge) {
+    return state_.get_available_bytes() < get_write_budget_bytes(merge.initial_available_bytes);
+  };
+  if (std::ranges::any_of(merges_, exceeds_space)) RETURN_IF_ERROR(cancel_merges());
   start_due_merge();
   const bool has_work = !merges_.empty();
   for (auto merge = merges_.begin(); merge != merges_.end();) {
@@ -66,6 +71,7 @@ void Compactor::start_due_merge() {
   const auto is_of_layer = [&](const auto& repair) { return repair.first.gsn <= layout.applied_gsn; };
   inputs.needs_full_merge = layout.needs_full_merge || std::ranges::any_of(layout.repairs, is_of_layer);
   inputs.available_bytes = state_.get_available_bytes();
+  inputs.disk_bytes = state_.get_disk_bytes();
   std::optional<CompactionPlan> plan = plan_compaction(inputs);
   if (!plan) return;
 
@@ -73,7 +79,8 @@ void Compactor::start_due_merge() {
   Gsn after_gsn = kMaximumGsn;
   for (const auto& layer : layers) after_gsn = std::min(after_gsn, layer->run.descriptor.after_gsn);
   merges_.emplace_back(std::move(layers), !plan->evacuated_files.empty(), view->layout, VersionSelector(layout.pins),
-                       LayerWriter(state_.get_directory(), state_.get_file_ids(), after_gsn, layout.applied_gsn));
+                       LayerWriter(state_.get_directory(), state_.get_file_ids(), after_gsn, layout.applied_gsn),
+                       inputs.available_bytes);
   LayerWriter& writer = merges_.back().writer;
   writer.set_data_file_bytes(std::max(view->layer_usage->total_bytes / kDataFileDivisor, kMinimumDataFileBytes));
   for (const auto& layer : merges_.back().inputs) {

@@ -31,6 +31,7 @@ class Compactor {
     std::shared_ptr<const Layout> initial_layout;
     VersionSelector selector;
     LayerWriter writer;
+    uint64_t initial_available_bytes = 0;
     VolumePosition position;
   };
 

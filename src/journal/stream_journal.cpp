@@ -37,6 +37,7 @@ JournalUsage measure_usage(const View& view) {
   const LayerUsage& layers = *view.layer_usage;
   JournalUsage usage{.replica_bytes = layers.total_bytes - std::min(layers.total_bytes, layers.pinned_bytes),
                      .pin_bytes = layers.pinned_bytes,
+                     .garbage_bytes = layers.garbage_bytes + layers.unpinned_bytes,
                      .reclaimable_bytes = estimate_reclaimable_bytes(layers),
                      .working_bytes = kWriteBudgetDivisor * layers.index_bytes};
   if (const std::optional<LegacyStores>& legacy = view.layout->legacy) {
@@ -97,6 +98,7 @@ class DiskJournal final : public StreamJournal {
     return usage;
   }
   std::vector<PinUsage> list_pin_usage() override { return state_.get_view()->layer_usage->pins; }
+  void set_disk_bytes(uint64_t total_bytes) override { state_.set_disk_bytes(total_bytes); }
   void set_available_bytes(uint64_t available_bytes) override { state_.set_available_bytes(available_bytes); }
   void set_segment_bytes(uint64_t segment_bytes) override { log_writer_.set_segment_bytes(segment_bytes); }
   void set_segment_duration(Duration duration) override { log_writer_.set_segment_duration(duration); }

@@ -38,7 +38,8 @@ struct JournalUsage {
   uint64_t log_bytes = 0;          // Log and index.
   uint64_t replica_bytes = 0;      // The layers, without pin_bytes.
   uint64_t pin_bytes = 0;          // The versions that only pins need, as far as compaction has found them.
-  uint64_t reclaimable_bytes = 0;  // The part of replica_bytes that compaction frees when the disk is short of space.
+  uint64_t garbage_bytes = 0;      // The part of replica_bytes that no image needs.
+  uint64_t reclaimable_bytes = 0;  // The part of garbage_bytes that compaction frees when the disk is short of space.
   uint64_t working_bytes = 0;      // The available space that trimming and compaction need.
   bool is_trim_blocked = false;    // A due trim is waiting for that space.
   double surviving_fraction = 1;   // Of the bytes that the last trim passed, with its pins as close as they were.
@@ -106,13 +107,14 @@ class StreamJournal {
   // Returns the batches that follow `after`, at least one if there is any. kTrimmed if they have left the log.
   virtual Result<std::vector<Batch>> read_batches(StreamPosition after, size_t maximum_bytes) = 0;
 
-  // These eight do no I/O and may be called on the runtime's thread.
+  // These nine do no I/O and may be called on the runtime's thread.
   virtual pb::StreamSummary get_summary() = 0;
   virtual JournalUsage get_usage() = 0;
   // Returns the pins below the trim point, ascending.
   virtual std::vector<PinUsage> list_pin_usage() = 0;
   // The free space of the disk. Maintenance starts only work that fits, and tolerates less garbage as it shrinks.
   virtual void set_available_bytes(uint64_t available_bytes) = 0;
+  virtual void set_disk_bytes(uint64_t total_bytes) = 0;
   // A log segment is the unit of trimming. It is sealed at this size, or when its time labels span this duration.
   virtual void set_segment_bytes(uint64_t segment_bytes) = 0;
   virtual void set_segment_duration(Duration duration) = 0;

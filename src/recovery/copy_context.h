@@ -41,6 +41,8 @@ struct GroupReportState {
 struct SpaceNeeds {
   uint64_t working_bytes = 0;
   uint64_t reclaimable_bytes = 0;
+  uint64_t garbage_bytes = 0;
+  uint64_t pin_bytes = 0;
 };
 
 // What the copies of an appliance know about another appliance.
@@ -60,7 +62,8 @@ struct CopyResources {
   std::shared_ptr<JournalCache> journal_cache;
   DiskSpace disk_space;
   std::map<StreamId, SpaceNeeds> copy_space_needs;
-  SpaceNeeds space_needs;               // The highest working_bytes of a copy, and the sum of their reclaimable_bytes.
+  SpaceNeeds space_needs;               // The highest working_bytes of a copy, and the sums of the other fields.
+  uint64_t history_headroom_bytes = 0;  // The further space that kept points must leave available.
   bool is_disk_full = false;            // Less than the reserve is available.
   bool is_reserve_exhausted = false;    // Almost none of it is; maintenance stops.
   bool has_write_lacked_space = false;  // Cleared by the DiskMonitor.

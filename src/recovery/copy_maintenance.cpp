@@ -74,6 +74,7 @@ void CopyMaintenance::configure_journal(const pb::GroupSpec& spec) {
   const uint64_t share_bytes = context_.get_journal_share_bytes();
   StreamJournal& journal = store_.get_files().get_journal();
   journal.set_segment_bytes(std::clamp(share_bytes / kSegmentsPerStream, kMinimumSegmentBytes, kMaximumSegmentBytes));
+  journal.set_disk_bytes(context_.resources.disk_space.total_bytes);
   journal.set_segment_duration(Duration(spec.settings().retention_us()) / kSegmentsPerStream);
   const pb::StreamSpec* stream = find_stream(spec, context_.identity.stream_id);
   if (stream == nullptr) return;
@@ -136,7 +137,8 @@ Task<Result<bool>> CopyMaintenance::maintain_journal() {
   has_pending_work_ = *has_more_work;
   if (store_.is_ready()) {
     const JournalUsage usage = store_.get_files().get_journal().get_usage();
-    context_.resources.copy_space_needs[context_.identity.stream_id] = {usage.working_bytes, usage.reclaimable_bytes};
+    context_.resources.copy_space_needs[context_.identity.stream_id] = {usage.working_bytes, usage.reclaimable_bytes,
+                                                                        usage.garbage_bytes, usage.pin_bytes};
   }
   co_return has_more_work;
 }

@@ -53,6 +53,13 @@ Status free_space_for_trimming(FileSystem& file_system, const std::string& direc
   return attributes.size_bytes > size_bytes ? file->resize(size_bytes) : Status();
 }
 
+// Kept points leave room for cheap compaction, catch-ups and rebuilds: twice their own size, up to 2/5 of the disk.
+// Garbage counts as room, so that a dropped point counts at once. The coordinator adds its reclaimable part.
+uint64_t compute_history_headroom_bytes(const DiskSpace& space, const SpaceNeeds& needs) {
+  const uint64_t room_bytes = std::min(2 * needs.pin_bytes, space.total_bytes / 5 * 2);
+  return room_bytes - std::min(room_bytes, needs.garbage_bytes - needs.reclaimable_bytes);
+}
+
 }  // namespace
 
 DiskMonitor::DiskMonitor(CopyResources& resources, std::string directory, std::function<void()> on_change)
@@ -83,8 +90,10 @@ Task<> DiskMonitor::measure_space() {
   resources_.disk_space = *space;
   SpaceNeeds& total = resources_.space_needs = {};
   for (const auto& [stream_id, needs] : resources_.copy_space_needs) {
-    total = {std::max(total.working_bytes, needs.working_bytes), total.reclaimable_bytes + needs.reclaimable_bytes};
+    total = {std::max(total.working_bytes, needs.working_bytes), total.reclaimable_bytes + needs.reclaimable_bytes,
+             total.garbage_bytes + needs.garbage_bytes, total.pin_bytes + needs.pin_bytes};
   }
+  resources_.history_headroom_bytes = compute_history_headroom_bytes(*space, total);
   const uint64_t reserve_bytes = get_reserve_bytes(*space);
   resources_.is_reserve_exhausted = space->available_bytes < std::min(reserve_bytes / 4, kMaximumMetadataBytes);
   const uint64_t required_bytes = std::max(reserve_bytes, total.working_bytes + reserve_bytes / 2) +

@@ -254,6 +254,11 @@ TEST_F(JournalScaleTest, GarbageIsBoundedAndShrinksWhenSpaceIsShort) {
     ASSERT_LT(file_system.get_used_bytes(), 2 * kVolumeBytes);
   }
   journal->set_available_bytes(kVolumeBytes / 4);
+  const uint64_t replica_bytes = journal->get_usage().replica_bytes;
+  journal->set_disk_bytes(kVolumeBytes);
+  ASSERT_OK(finish_maintenance({1, last_index}));
+  EXPECT_EQ(journal->get_usage().replica_bytes, replica_bytes);
+  journal->set_disk_bytes(10 * kVolumeBytes);
   file_system.set_capacity(file_system.get_used_bytes() + kVolumeBytes / 4);
   ASSERT_OK(finish_maintenance({1, last_index}));
   EXPECT_LT(file_system.get_used_bytes(), kVolumeBytes * 8 / 7);
