@@ -71,6 +71,9 @@ A new segment still copies that list, which adds 0.6 ms. Version 0.3.0 did not b
   free. Such files now have holes punched into them.
 - Converting 456 journals that 0.3.0 had left after crashes and repairs failed for a few. A revert had let it tear a replica
   block whose intact bytes were only in a pin's store. An unfinished trim is therefore completed by comparing images.
+- Kept points first yielded only at 5% free. On separate machines they then filled each disk to that level, where compaction
+  copied files that were 7/8 live: 400 MB/s read and 420 written for 190 MB/s of appends, and catch-ups ran out of space. They
+  now leave up to 2/5 of the disk, and the expensive compaction starts at 12% free.
 - Dropping every discard that hides nothing made a returning copy's layers useless as the base of a rebuild.
 
 ## Costs

@@ -120,9 +120,14 @@ void Thinner::keep_points_below(GroupDraft& draft, Gsn target) const {
   std::map<Gsn, KeptPoint> passed;
   const auto add_candidate = [&](const KeptPoint& candidate) {
     const Gsn gsn = candidate.point.gsn;
-    if (gsn >= trim_point.gsn && gsn < target && offered.is_offered(gsn, candidate.excluded_hosts)) {
-      passed.emplace(gsn, candidate);
+    if (gsn < trim_point.gsn || gsn >= target || !offered.is_offered(gsn, candidate.excluded_hosts)) return;
+    // A host that was lagging when the point was sampled may have covered it since.
+    HostSet excluded_hosts = candidate.excluded_hosts;
+    for (const std::string& host : candidate.excluded_hosts) {
+      excluded_hosts.erase(host);
+      if (!offered.is_offered(gsn, excluded_hosts)) excluded_hosts.insert(host);
     }
+    passed.emplace(gsn, KeptPoint{candidate.point, std::move(excluded_hosts)});
   };
   for (auto range = offered.find_range_at_or_after(trim_point.gsn); range && range->last.gsn < target;
        range = offered.find_range_at_or_after(get_next_gsn(range->last.gsn))) {

@@ -184,7 +184,8 @@ class PosixFile final : public File {
     FileAttributes attributes{.size_bytes = static_cast<uint64_t>(status.st_size),
                               .allocated_bytes = static_cast<uint64_t>(status.st_blocks) * kStatBlockBytes,
                               .modification_time_ns = modification_time.count(),
-                              .is_block_device = is_block_device_};
+                              .is_block_device = is_block_device_,
+                              .link_count = status.st_nlink};
     if (is_block_device_) {
       if (ioctl(descriptor_.get(), BLKGETSIZE64, &attributes.size_bytes) != 0) {
         return make_file_error("BLKGETSIZE64", path_);

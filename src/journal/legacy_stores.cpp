@@ -86,6 +86,8 @@ Result<pb::JournalManifest> upgrade_manifest(const Directory& directory, pb::Jou
   *legacy.mutable_applied_gsn() = manifest.applied_gsn();
   legacy.set_pins(manifest.pins() + manifest.retired_pins());
   legacy.set_patches(manifest.patches());
+  // The replica has no record of the discards that it has applied.
+  *manifest.mutable_dropped_zeros_gsn() = manifest.floor_gsn();
   return manifest;
 }
 

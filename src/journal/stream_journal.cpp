@@ -92,8 +92,7 @@ class DiskJournal final : public StreamJournal {
   pb::StreamSummary get_summary() override { return state_.get_summary(); }
   JournalUsage get_usage() override {
     JournalUsage usage = measure_usage(*state_.get_view());
-    usage.working_bytes = std::max(usage.working_bytes, trimmer_.get_awaited_bytes());
-    usage.is_trim_blocked = trimmer_.get_awaited_bytes() != 0;
+    usage.awaited_trim_bytes = trimmer_.get_awaited_bytes();
     usage.surviving_fraction = trimmer_.get_surviving_fraction();
     return usage;
   }

@@ -35,14 +35,14 @@ struct PinUsage {
 };
 
 struct JournalUsage {
-  uint64_t log_bytes = 0;          // Log and index.
-  uint64_t replica_bytes = 0;      // The layers, without pin_bytes.
-  uint64_t pin_bytes = 0;          // The versions that only pins need, as far as compaction has found them.
-  uint64_t garbage_bytes = 0;      // The part of replica_bytes that no image needs.
-  uint64_t reclaimable_bytes = 0;  // The part of garbage_bytes that compaction frees when the disk is short of space.
-  uint64_t working_bytes = 0;      // The available space that trimming and compaction need.
-  bool is_trim_blocked = false;    // A due trim is waiting for that space.
-  double surviving_fraction = 1;   // Of the bytes that the last trim passed, with its pins as close as they were.
+  uint64_t log_bytes = 0;           // Log and index.
+  uint64_t replica_bytes = 0;       // The layers, without pin_bytes.
+  uint64_t pin_bytes = 0;           // The versions that only pins need, as far as compaction has found them.
+  uint64_t garbage_bytes = 0;       // The part of replica_bytes that no image needs.
+  uint64_t reclaimable_bytes = 0;   // The part of garbage_bytes that compaction frees when the disk is short of space.
+  uint64_t working_bytes = 0;       // The available space that compaction needs.
+  uint64_t awaited_trim_bytes = 0;  // The available space that a due trim is waiting for, or 0.
+  double surviving_fraction = 1;    // Of the bytes that the last trim passed, with its pins as close as they were.
   std::vector<TrimCandidate> candidates;  // Oldest first; the bytes are not cumulative.
 };
 

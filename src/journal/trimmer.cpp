@@ -8,6 +8,7 @@ namespace tidemark::journal {
 namespace {
 
 constexpr uint64_t kMaximumTrimBytes = 256 * kMebibyte;
+constexpr uint64_t kMaximumMarginBytes = kGibibyte;
 constexpr uint64_t kMaximumTrimRecords = 512 * 1024;
 
 size_t count_due_segments(const Layout& layout, Gsn trim_point, std::optional<StreamPosition> held_position) {
@@ -127,8 +128,9 @@ Result<bool> Trimmer::trim_segments(size_t segment_count, const std::set<Gsn>& p
   const uint64_t available_bytes = state_.get_available_bytes();
   ASSIGN_OR_RETURN(const uint64_t layer_bytes,
                    converter.plan_layer(segment_count, get_write_budget_bytes(available_bytes)));
-  // Unlike other maintenance, a trim has no smaller alternative, so it may take half of the available space.
-  awaited_bytes_ = layer_bytes > available_bytes / 2 ? 2 * layer_bytes : 0;
+  // Unlike other maintenance, a trim has no smaller alternative, so it leaves only a margin.
+  const uint64_t required_bytes = layer_bytes + std::min(layer_bytes, kMaximumMarginBytes);
+  awaited_bytes_ = required_bytes > available_bytes ? required_bytes : 0;
   if (awaited_bytes_ != 0) return false;
   ASSIGN_OR_RETURN(const auto layer, converter.write_layer(state_.get_directory(), state_.get_file_ids()));
 

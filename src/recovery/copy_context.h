@@ -43,6 +43,7 @@ struct SpaceNeeds {
   uint64_t reclaimable_bytes = 0;
   uint64_t garbage_bytes = 0;
   uint64_t pin_bytes = 0;
+  uint64_t awaited_trim_bytes = 0;
 };
 
 // What the copies of an appliance know about another appliance.

@@ -87,7 +87,7 @@ CopyMaintenance::LogSize CopyMaintenance::measure_log() const {
   if (!store_.is_ready()) return {};
   const JournalUsage usage = store_.get_files().get_journal().get_usage();
   LogSize size{.total_bytes = usage.log_bytes};
-  if (!problem_.empty() || context_.resources.is_reserve_exhausted || usage.is_trim_blocked) return size;
+  if (!problem_.empty() || context_.resources.is_reserve_exhausted || usage.awaited_trim_bytes != 0) return size;
   const Gsn trim_point = store_.get_trim_point();
   for (const TrimCandidate& candidate : usage.candidates) {
     if (candidate.last_gsn <= trim_point) size.backlog_bytes += candidate.bytes;
@@ -137,8 +137,12 @@ Task<Result<bool>> CopyMaintenance::maintain_journal() {
   has_pending_work_ = *has_more_work;
   if (store_.is_ready()) {
     const JournalUsage usage = store_.get_files().get_journal().get_usage();
-    context_.resources.copy_space_needs[context_.identity.stream_id] = {usage.working_bytes, usage.reclaimable_bytes,
-                                                                        usage.garbage_bytes, usage.pin_bytes};
+    context_.resources.copy_space_needs[context_.identity.stream_id] = {
+        usage.working_bytes, usage.reclaimable_bytes, usage.garbage_bytes, usage.pin_bytes, usage.awaited_trim_bytes};
+    if (usage.awaited_trim_bytes != 0 && !std::exchange(has_pending_work_, true)) {
+      co_return make_error(ErrorCode::kUnavailable, "trimming waits until {} of disk space are available",
+                           format_size(usage.awaited_trim_bytes));
+    }
   }
   co_return has_more_work;
 }

@@ -91,9 +91,10 @@ Task<> DiskMonitor::measure_space() {
   SpaceNeeds& total = resources_.space_needs = {};
   for (const auto& [stream_id, needs] : resources_.copy_space_needs) {
     total = {std::max(total.working_bytes, needs.working_bytes), total.reclaimable_bytes + needs.reclaimable_bytes,
-             total.garbage_bytes + needs.garbage_bytes, total.pin_bytes + needs.pin_bytes};
+             total.garbage_bytes + needs.garbage_bytes, total.pin_bytes + needs.pin_bytes,
+             total.awaited_trim_bytes + needs.awaited_trim_bytes};
   }
-  resources_.history_headroom_bytes = compute_history_headroom_bytes(*space, total);
+  resources_.history_headroom_bytes = std::max(compute_history_headroom_bytes(*space, total), total.awaited_trim_bytes);
   const uint64_t reserve_bytes = get_reserve_bytes(*space);
   resources_.is_reserve_exhausted = space->available_bytes < std::min(reserve_bytes / 4, kMaximumMetadataBytes);
   const uint64_t required_bytes = std::max(reserve_bytes, total.working_bytes + reserve_bytes / 2) +

@@ -194,6 +194,16 @@ TEST_P(FormatTest, MigratesAnInterruptedTrimWithATornBlock) {
   EXPECT_TRUE(has_error_code(file_system.list_directory("/copy/replica"), ErrorCode::kNotFound));
 }
 
+TEST_P(FormatTest, ConvertedJournalDoesNotExtendABaseThatPrecedesItsReplica) {
+  ASSERT_OK(check_sample());
+  while (journal->run_maintenance({}, {}).value()) continue;
+  const auto base = StreamJournal::open(file_system, "/base", make_journal_cache(kMebibyte)).value();
+  ASSERT_OK(base->append(std::array{make_epoch_batch(1, 3), make_sample_batch(1)}));
+  while (base->run_maintenance(kPin, {}).value()) continue;
+  const auto writer = SnapshotWriter::create_from_base(file_system, "/rebuilt", "/base").value();
+  EXPECT_TRUE(has_error_code(journal->open_snapshot(writer->get_resume_token()), ErrorCode::kTrimmed));
+}
+
 TEST_P(FormatTest, ExtendsAndRepairsStoredActiveSegment) {
   ASSERT_OK(check_sample());
   const uint64_t last_index = last_stored_index + kIdleBatchCount;
