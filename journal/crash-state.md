@@ -1,0 +1,52 @@
+# What a host compares after a crash
+
+## Problem
+
+Version 0.3.0 had one record for both a killed process and a power loss: a bitmap of at most 8,192 regions. 250 uniform writes
+per second on 500 GiB marked 184 GiB of it within 15 s, and each marked range then cost a round trip. The whole group had no points meanwhile.
+
+## A killed process
+
+The page cache survives, so only the writes that the recovery site had not committed can differ.
+
+| Option | Verdict |
+|---|---|
+| Keep the uncommitted records in shared memory | Rejected on paper: one more copy of every write, and a restart leaves a gap anyway |
+| **Keep their extents in shared memory, and compare them** | Chosen: 32 bytes of stores per write |
+
+The ring counts only if the write log beside the volume names it, which ties it to one boot, one page cache and one disk.
+
+## A power loss
+
+| Option | Verdict |
+|---|---|
+| Mark regions ahead | No wait, and no bound. It is the fallback, and the `mark_ahead` setting. |
+| Regions under an LRU budget | Rejected by calculation: 4 GiB are 64 regions of a 500 GiB volume, and each eviction needs a sync and a remote commit, so uniform writes would stall for a round trip of the link |
+| **A group-committed extent log, with a budget of 4 MiB chunks for hot and sequential writes** | Chosen. A scattered write waits for one sync of a sector. |
+| Sync that log after the local write | Unsound: the kernel may write the page first, and nothing would then name it |
+| Acknowledge from shared memory, and delay the local write until the log is synced | The only design with both the bound and no wait. Not built: a local write error could no longer reach the client, and reads and restarts would need an overlay. |
+
+The log gives way to regions when it is stored more than 500 times a second, or 60% of the time, because it would otherwise limit the
+write rate. The bound does not hold then. The first threshold was 20% of the time, which 250 writes per second exceeded on a shared disk. With
+that disk down to about 100 flushes per second, the final one gave way too.
+
+## Results
+
+One sparse 500 GiB volume in a group of two hosts, ext4, 40 ms between the sites, 15 s of 250 uniform 8 KiB writes per second from fio. A power
+loss is a kill and the deletion of the write log. Three alternating runs on a shared 32-core machine with a load average of 14 to 52; `verify` passed after each run of the new version.
+
+| | 0.3.0 | New |
+|---|---|---|
+| Kill: from the start to a new point | over 20 s each | 0.34, 0.33, 0.33 s |
+| Power loss: marked | 184, 185, 187 GiB | 1.01 GiB each |
+| Power loss: to a new point | over 20 s each | 0.54, 0.52, 0.43 s |
+
+The changes in the order in which they were made:
+
+| Change | Time to a new point |
+|---|---|
+| The extent log, with every chunk hashed without a listing | 5.1 s, spent on holes |
+| The same, with one listing for all ranges of 1 MiB or more | 0.5 s |
+| The ring as well | 0.33 s |
+
+A wrong first measurement showed 0.7 s for 0.3.0. It ran within 20 s of the initial copy, when the whole volume is one marked range.
