@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
+#include <ranges>
 
 #include "coordinator/pins.h"
 #include "coordinator/point_resolver.h"
@@ -144,9 +145,21 @@ Task<ReplyResult<pb::HoldNewestPoint>> hold_newest_point(GroupContext& group, pb
   pb::HoldNewestPoint::Reply reply;
   CO_RETURN_IF_ERROR(co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
     reply.clear_bookmark();
-    for (const Hold& hold : plan_newest_holds(group, request.cause(), to_host_set(request.hosts()))) {
-      const std::string name = hold_point(group, draft, hold);
-      if (reply.bookmark().empty()) reply.set_bookmark(name);
+    const HostSet hosts = to_host_set(request.hosts());
+    const auto offer_bookmark = [&](const std::string& name, Gsn gsn) {
+      const HostSet held_hosts =
+          list_stream_hosts(*group.store.get_spec(), group.copies.get_points().list_streams_at(gsn));
+      const bool has_host =
+          std::ranges::any_of(hosts, [&](const std::string& host) { return held_hosts.contains(host); });
+      if (has_host && reply.bookmark().empty()) reply.set_bookmark(name);
+    };
+    for (const Hold& hold : plan_newest_holds(group, request.cause(), hosts)) {
+      offer_bookmark(hold_point(group, draft, hold), hold.point.gsn);
+    }
+    // The points since a failover lack the hosts that it has excluded.
+    for (const Bookmark& bookmark :
+         list_indefinite_holds(group.store, pb::HOLD_CAUSE_EXCLUSION) | std::views::reverse) {
+      offer_bookmark(bookmark->name(), from_proto(bookmark->point().gsn()));
     }
     return {};
   }));
