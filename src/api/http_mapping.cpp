@@ -77,6 +77,8 @@ int get_http_status(ErrorCode code) {
     case ErrorCode::kFailedPrecondition:
     case ErrorCode::kConflict:
     case ErrorCode::kStaleEpoch:
+    case ErrorCode::kLostData:
+    case ErrorCode::kUnsavedContent:
     case ErrorCode::kIncompatibleVersion:
       return 409;
     case ErrorCode::kTrimmed:

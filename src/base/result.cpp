@@ -40,6 +40,10 @@ std::string_view get_error_name(ErrorCode code) {
       return "incompatible_version";
     case ErrorCode::kLimitExceeded:
       return "limit_exceeded";
+    case ErrorCode::kLostData:
+      return "lost_data";
+    case ErrorCode::kUnsavedContent:
+      return "unsaved_content";
   }
   return "unknown";
 }

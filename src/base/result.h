@@ -31,6 +31,8 @@ enum class ErrorCode : uint8_t {
   kPointNotOffered,
   kIncompatibleVersion,
   kLimitExceeded,
+  kLostData,        // The data is corrupt on every copy. Neither a repair nor a rebuild brings it back.
+  kUnsavedContent,  // A failback would overwrite content that is in no salvage image.
 };
 
 struct Error {

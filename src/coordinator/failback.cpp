@@ -20,7 +20,6 @@ constexpr int kMaximumCopyRounds = 8;
 // An appliance needs a moment to notice that a client has disconnected.
 constexpr int kClientCheckCount = 10;
 constexpr Duration kClientCheckInterval = 200ms;
-constexpr ErrorCode kUnsavedContentError = ErrorCode::kNotFound;
 
 // Returns the newest point of the served volumes.
 Result<Point> get_served_point(GroupContext& group) {
@@ -93,7 +92,7 @@ pb::HostReport::RestoreProgress sum_round_progress(const GroupContext& group) {
   return total;
 }
 
-// Returns kFailedPrecondition if the round cannot finish, or kUnsavedContentError if a new salvage image is needed.
+// Returns kFailedPrecondition if the round cannot finish, or kUnsavedContent if a new salvage image is needed.
 Status check_round(const GroupContext& group) {
   const pb::HostReport::RestoreProgress progress = sum_round_progress(group);
   const auto spec = group.store.get_spec();
@@ -105,7 +104,7 @@ Status check_round(const GroupContext& group) {
   if (!progress.refusal().empty()) return std::unexpected(Error{ErrorCode::kFailedPrecondition, progress.refusal()});
   if (progress.has_unsaved_content() ||
       (is_saving && get_image(group.appliance, spec->restore().salvage_id())->is_revoked())) {
-    return make_error(kUnsavedContentError, "group={} needs a new salvage image", group.get_name());
+    return make_error(ErrorCode::kUnsavedContent, "group={} needs a new salvage image", group.get_name());
   }
   return {};
 }
@@ -119,7 +118,7 @@ Task<Status> finish_copy_round(GroupContext& group) {
     if (has_error_code(status, ErrorCode::kFailedPrecondition)) {
       co_return co_await stop_failback(group, status.error().message);
     }
-    if (has_error_code(status, kUnsavedContentError)) {
+    if (has_error_code(status, ErrorCode::kUnsavedContent)) {
       TIDEMARK_PROBE("coordinator_save_round_repeated");
       CO_RETURN_IF_ERROR(co_await start_save_round(group));
       continue;

@@ -118,7 +118,7 @@ Status BlockStore::read_in_sector(const LocatedSector& sector, uint64_t offset, 
     const MutableByteSpan bytes = destination.subspan(cursor - offset, run.length);
     const Extent blocks = round_outwards(run, kBlockBytes);
     if (sector.entries.states[get_entry_index(cursor)] == BlockState::kLost) {
-      return make_error(kLostDataError, "the block at offset={} was lost to corruption", blocks.offset);
+      return make_error(ErrorCode::kLostData, "the block at offset={} was lost to corruption", blocks.offset);
     }
     if (!has_data(sector.entries.states[get_entry_index(cursor)])) {
       std::ranges::fill(bytes, 0);

@@ -54,7 +54,7 @@ class BlockStore {
   // Offsets and lengths are multiples of kBlockBytes. A write that covers a damaged table sector replaces it.
   Status write(VolumeId volume_id, uint64_t offset, ByteSpan source, WriteMode mode);
   Status write_zeros(VolumeId volume_id, Extent extent);
-  // Reads of the blocks fail with kLostDataError until they are written again. They are listed as data.
+  // Reads of the blocks fail with kLostData until they are written again. They are listed as data.
   Status mark_lost(VolumeId volume_id, Extent extent);
   Status flush();
   // Frees the data of the chunk that contains `offset`, which must not be read again.

@@ -172,8 +172,8 @@ Status ImageReader::read_pieces(std::span<const Piece> pieces, uint64_t offset, 
     } else if (piece->repaired_data != nullptr) {
       std::copy_n(piece->repaired_data->data() + (part.offset - piece->entry.key.offset), part.length, bytes.data());
     } else if (piece->entry.is_lost()) {
-      return make_error(kLostDataError, "the record gsn={} at offset={} was lost to corruption", piece->entry.key.gsn,
-                        part.offset);
+      return make_error(ErrorCode::kLostData, "the record gsn={} at offset={} was lost to corruption",
+                        piece->entry.key.gsn, part.offset);
     } else if (piece->entry.is_zeros()) {
       std::ranges::fill(bytes, 0);
     } else {

@@ -23,7 +23,7 @@ Status verify_record(const View& view, uint64_t term, const EncodedRecord& recor
 
 bool is_loss(DamageLog& damage_log, const Status& status) {
   const bool is_lost =
-      has_error_code(status, kLostDataError) ||
+      has_error_code(status, ErrorCode::kLostData) ||
       (has_error_code(status, ErrorCode::kCorruption) && damage_log.accepts_losses() && !damage_log.has_run_damage());
   if (is_lost) damage_log.record_loss();
   return is_lost;

@@ -106,7 +106,7 @@ Status copy_image_extent(const ImageReader& reader, const IndexKey& key, LayerWr
   const Buffer data = Buffer::allocate(key.length);
   const Status status = reader.read(key.gsn, key.offset, data.get_span());
   if (status) return writer.add_record(LayerRecord::encode_data(key, data.get_span(), Codec::kLz4));
-  if (!has_error_code(status, ErrorCode::kCorruption) && !has_error_code(status, kLostDataError)) return status;
+  if (!has_error_code(status, ErrorCode::kCorruption) && !has_error_code(status, ErrorCode::kLostData)) return status;
   const std::vector<Extent> blocks = split_extent(key.get_extent(), kBlockBytes);
   if (blocks.size() == 1) {
     RETURN_IF_ERROR(handle_unreadable_block(blocks.front(), status));

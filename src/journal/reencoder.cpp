@@ -92,7 +92,7 @@ class RecordEncoder {
 
 template <typename T>
 bool is_unreadable(const Result<T>& result) {
-  return has_error_code(result, ErrorCode::kCorruption) || has_error_code(result, kLostDataError);
+  return has_error_code(result, ErrorCode::kCorruption) || has_error_code(result, ErrorCode::kLostData);
 }
 
 Result<bool> is_worth_reencoding(const View& view, const Segment& segment) {

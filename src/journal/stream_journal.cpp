@@ -111,7 +111,7 @@ class DiskJournal final : public StreamJournal {
     const JournalState::ReadGuard guard = state_.acquire_view();
     RETURN_IF_ERROR(guard.view->check_readable(at));
     Status status = ImageReader(*guard.view, volume_id).read(at, offset, destination);
-    if (is_loss(state_.get_damage_log(), status)) status.error().code = kLostDataError;
+    if (is_loss(state_.get_damage_log(), status)) status.error().code = ErrorCode::kLostData;
     return status;
   }
 

@@ -19,9 +19,6 @@ namespace tidemark {
 class JournalCache;
 std::shared_ptr<JournalCache> make_journal_cache(uint64_t capacity_bytes);
 
-// The error of a read of data that was corrupt and had no other copy. Neither a repair nor a rebuild brings it back.
-inline constexpr ErrorCode kLostDataError = ErrorCode::kFailedPrecondition;
-
 // A prefix of the log that one trim can release.
 struct TrimCandidate {
   Gsn last_gsn;

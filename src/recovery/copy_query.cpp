@@ -61,8 +61,8 @@ Status append_hashes(CopyFiles& files, const pb::HashExtents& request, uint64_t 
   for (uint64_t start = 0; start < buffer.size(); start += request.block_bytes()) {
     const MutableByteSpan block =
         buffer.subspan(start, std::min<uint64_t>(request.block_bytes(), buffer.size() - start));
-    const Status status = has_error_code(buffer_status, kLostDataError) ? read(start, block) : buffer_status;
-    if (!has_error_code(status, kLostDataError)) RETURN_IF_ERROR(status);
+    const Status status = has_error_code(buffer_status, ErrorCode::kLostData) ? read(start, block) : buffer_status;
+    if (!has_error_code(status, ErrorCode::kLostData)) RETURN_IF_ERROR(status);
     const ContentHash hash = status ? compute_content_hash(block) : ContentHash{};
     hashes.insert(hashes.end(), hash.begin(), hash.end());
   }

@@ -9,9 +9,6 @@ namespace tidemark::splitter {
 // Requests are repeated until they are answered, so callers that cannot wait add a timeout. Replies are validated.
 class RemoteVolume {
  public:
-  // What `read` returns for a block that is corrupt on every copy.
-  static constexpr ErrorCode kLostBlockError = ErrorCode::kFailedPrecondition;
-
   // With a `salvage_id`, listings and hashes are of that salvage image, and `at` must be its base.
   RemoteVolume(HostContext& host, StreamId stream_id, VolumeId volume_id, std::string salvage_id = "")
       : host_(host), stream_id_(stream_id), volume_id_(volume_id), salvage_id_(std::move(salvage_id)) {}

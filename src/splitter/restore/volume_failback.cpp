@@ -156,7 +156,7 @@ Task<Status> VolumeFailback::check_slice_is_saved(ComparisonSlice slice, Remaini
   }
   remaining.subtract_bytes(slice.span.length);
   if (slice.candidates.is_empty()) co_return Status();
-  co_return make_error(kUnsavedContentError, "volume={} has content at offset={} that is in no salvage image",
+  co_return make_error(ErrorCode::kUnsavedContent, "volume={} has content at offset={} that is in no salvage image",
                        volume_.get_name(), slice.candidates.get_first().offset);
 }
 

@@ -36,9 +36,6 @@ Task<Status> check_volume_capacity(LocalVolume& volume, uint64_t size_bytes);
 // failback. The arguments must outlive it.
 class VolumeFailback {
  public:
-  // What `run_round` returns if the volume needs another PHASE_SAVE round.
-  static constexpr ErrorCode kUnsavedContentError = ErrorCode::kConflict;
-
   VolumeFailback(HostContext& host, const pb::Restore& restore, StreamVolume& member, ScanSlots& slots,
                  FailbackVolumeState& state, CopyProgress& progress);
 

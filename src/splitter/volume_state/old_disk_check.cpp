@@ -38,7 +38,7 @@ Task<Status> check_block(VolumeComparer& comparer, const ContentCheck& check, Ex
   StreamVolume& member = comparer.get_member();
   const auto writes = co_await comparer.get_remote().read(check.at, ExtentSet(block));
   CO_RETURN_IF_ERROR(co_await comparer.get_remote().require_position(check.position));
-  if (has_error_code(writes, RemoteVolume::kLostBlockError)) co_return Status();
+  if (has_error_code(writes, ErrorCode::kLostData)) co_return Status();
   CO_RETURN_IF_ERROR(writes);
   CO_ASSIGN_OR_RETURN(const Buffer local_data,
                       co_await member.volume.get_file().read_extents({block}, &File::read_uncached));
@@ -123,7 +123,7 @@ Task<Status> repair_marked_regions(VolumeComparer& comparer, const pb::StreamSum
   const Status status = co_await copier.copy_ranges(extents);
   CO_RETURN_IF_ERROR(co_await comparer.get_remote().require_position(from_proto(summary.position())));
   // Only the volume has what the recovery site has lost.
-  if (has_error_code(status, RemoteVolume::kLostBlockError) || has_error_code(status, ErrorCode::kTrimmed)) {
+  if (has_error_code(status, ErrorCode::kLostData) || has_error_code(status, ErrorCode::kTrimmed)) {
     co_return Status();
   }
   CO_RETURN_IF_ERROR(status);

@@ -125,7 +125,7 @@ class JournalRepairTest : public testing::Test {
           const Status status = journal.read(window.volume_id, at, window.extent.offset + offset, block);
           lost_count += status ? 0 : 1;
           EXPECT_TRUE(status ? std::ranges::equal(block, ByteSpan(expected).subspan(offset, block.size()))
-                             : has_error_code(status, kLostDataError))
+                             : has_error_code(status, ErrorCode::kLostData))
               << fmt::format("gsn={} offset={}", at, offset);
         }
       }
