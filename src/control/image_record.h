@@ -1,6 +1,8 @@
 // What the copies and the coordinator derive from a pb::ImageRecord.
 #pragma once
 
+#include <algorithm>
+#include <functional>
 #include <string>
 
 #include "control/site.pb.h"
@@ -21,6 +23,15 @@ inline std::string get_underlying_salvage_id(const std::string& image_id) {
 // Returns the GSN of the stream's image under the overlays.
 inline Gsn get_image_gsn(const pb::ImageRecord& image, StreamId stream_id) {
   return image.has_cut() ? get_stream_gsn(image.cut(), stream_id) : from_proto(image.point().gsn());
+}
+
+// Removes the streams that have lost their part of a complete salvage image, because the others may hold the only copy
+// of their data. Returns false, and changes nothing, if the image must be revoked instead.
+inline bool try_remove_lost_streams(pb::ImageRecord& image, const std::function<bool(StreamId)>& is_lost) {
+  if (!image.salvage().is_complete() || std::ranges::all_of(image.stream_ids(), is_lost)) return false;
+  auto& stream_ids = *image.mutable_stream_ids();
+  stream_ids.erase(std::remove_if(stream_ids.begin(), stream_ids.end(), is_lost), stream_ids.end());
+  return true;
 }
 
 // Returns the point whose volumes and sizes the image has.

@@ -79,13 +79,7 @@ Withdrawal withdraw_lost_data(GroupDraft& draft, const GroupStore& store, const 
       return kept_gsns.contains(stream_id) && kept_gsns.at(stream_id) < get_image_gsn(*image, stream_id);
     };
     if (image->is_revoked() || std::ranges::none_of(image->stream_ids(), lacks_point)) continue;
-    // The other streams of a salvage image may hold the only copy of their data.
-    if (image->salvage().is_complete() && !std::ranges::all_of(image->stream_ids(), lacks_point)) {
-      pb::ImageRecord record = *image;
-      record.clear_stream_ids();
-      for (const StreamId stream_id : image->stream_ids()) {
-        if (!lacks_point(stream_id)) record.add_stream_ids(stream_id);
-      }
+    if (pb::ImageRecord record = *image; try_remove_lost_streams(record, lacks_point)) {
       replace_image(draft, image, record);
       continue;
     }

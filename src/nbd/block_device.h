@@ -30,6 +30,8 @@ class BlockDevice {
   virtual uint64_t get_size() const = 0;
   // Changes whenever Tidemark replaces the export's content.
   virtual uint64_t get_restore_generation() const = 0;
+  // Whether a client can know `generation` before this server does.
+  virtual bool is_later_generation(uint64_t /*generation*/) const { return false; }
   virtual Task<Result<Buffer>> read(Extent extent) = 0;
   // `data` may be a slice of a receive buffer, which stays allocated while the slice is retained.
   virtual Task<Status> write(uint64_t offset, Buffer data, bool force_unit_access) = 0;

@@ -41,6 +41,10 @@ Task<Result<OpenExport>> open_requested_export(ExportCatalog& catalog, std::stri
   CO_ASSIGN_OR_RETURN(const ExportRequest request, parse_export_request(text));
   CO_ASSIGN_OR_RETURN(std::unique_ptr<BlockDevice> device, co_await catalog.open_export(request.name));
   const uint64_t generation = device->get_restore_generation();
+  if (request.restore_generation && device->is_later_generation(*request.restore_generation)) {
+    co_return make_error(ErrorCode::kUnavailable, "this server does not know generation={} of export={} yet",
+                         *request.restore_generation, request.name);
+  }
   if (request.restore_generation && *request.restore_generation != generation) {
     co_return make_error(ErrorCode::kPermissionDenied,
                          "export={} was restored after generation={} and has generation={}; detach it, so that its "

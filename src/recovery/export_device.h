@@ -32,6 +32,9 @@ class ExportDevice : public BlockDevice {
 
   Task<> attach_client(ClientConnection& connection, Attachment attachment) override;
   uint64_t get_restore_generation() const override { return is_failed_over() ? target_.generation : 0; }
+  bool is_later_generation(uint64_t generation) const override {
+    return is_failed_over() && generation > target_.generation;
+  }
   uint64_t get_size() const override { return target_.size_bytes; }
   Task<Result<Buffer>> read(Extent extent) override;
   Task<Status> write(uint64_t offset, Buffer data, bool force_unit_access) override;

@@ -1,5 +1,7 @@
 #include "recovery/image_versions.h"
 
+#include "control/image_record.h"
+
 namespace tidemark {
 namespace {
 
@@ -42,9 +44,11 @@ std::vector<std::string> add_image_revocations(const CopyContext& context, const
   for (const auto& image : context.appliance.mirror.list_values<pb::ImageRecord>(kImagePrefix)) {
     if (image->is_revoked() || std::ranges::count(image->stream_ids(), context.identity.stream_id) == 0) continue;
     const bool is_writable = !image->salvage().is_complete();
-    if (versions[image->id()] <= stored_version && !(has_unattributed_loss && is_writable)) continue;
+    const uint64_t version = std::max(versions[image->id()], versions[get_underlying_salvage_id(image->id())]);
+    if (version <= stored_version && !(has_unattributed_loss && is_writable)) continue;
     pb::ImageRecord record = *image;
-    record.set_is_revoked(true);
+    const auto is_lost = [&](StreamId stream_id) { return stream_id == context.identity.stream_id; };
+    record.set_is_revoked(!try_remove_lost_streams(record, is_lost));
     transaction.conditions.push_back(image.get_condition());
     transaction.writes.push_back(make_put(image.key, record));
     image_ids.push_back(record.id());

@@ -112,14 +112,13 @@ Task<Status> RestoreRound::fail_back_stream(StreamWriter& writer) {
 
 Task<Status> RestoreRound::fail_back_volume(StreamVolume& member, ScanSlots& slots) {
   Status status = co_await check_volume_capacity(member.volume, volume_sizes_[member.id]);
-  if (has_error_code(status, ErrorCode::kFailedPrecondition) || has_error_code(status, ErrorCode::kLostData)) {
-    refusal_ = status.error().message;
-  }
+  if (has_error_code(status, ErrorCode::kFailedPrecondition)) refusal_ = status.error().message;
   if (!status || restore_.phase() == pb::Restore::PHASE_PREPARE) co_return status;
 
   VolumeFailback failback(host_, restore_, member, slots, failback_states_[member.id], progress_);
   status = co_await failback.run_round(generation_);
   if (has_error_code(status, ErrorCode::kUnsavedContent)) has_unsaved_content_ = true;
+  if (has_error_code(status, ErrorCode::kLostData)) refusal_ = status.error().message;
   if (has_error_code(status, ErrorCode::kNoSpace) && restore_.phase() == pb::Restore::PHASE_SAVE) {
     refusal_ = fmt::format("volume={} cannot be saved: {}", member.volume.get_name(), status.error().message);
   }

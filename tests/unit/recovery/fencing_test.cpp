@@ -1,4 +1,5 @@
 // The order of writes across connections, views and restarts.
+#include "control/image_record.h"
 #include "recovery_site.h"
 #include "rpc/frame.h"
 #include "simulation/simulated_connection.h"
@@ -132,6 +133,18 @@ TEST_P(FencingTest, WriteThatIsRetriedInTheNextViewIsAppliedOnce) {
 INSTANTIATE_TEST_SUITE_P(Exports, FencingTest, testing::Values("image/image0/volume0", "group/group0/volume0"));
 
 using ImageLossTest = RecoverySiteTest;
+
+TEST(ImageRecordTest, OnlyACompleteSalvageImageOutlivesOneOfItsStreams) {
+  pb::ImageRecord image;
+  for (const StreamId stream_id : {1, 2}) image.add_stream_ids(stream_id);
+  const auto is_first = [](StreamId stream_id) { return stream_id == 1; };
+  EXPECT_FALSE(try_remove_lost_streams(image, is_first));
+  image.mutable_salvage()->set_is_complete(true);
+  EXPECT_FALSE(try_remove_lost_streams(image, [](StreamId /*stream_id*/) { return true; }));
+  ASSERT_TRUE(try_remove_lost_streams(image, is_first));
+  ASSERT_EQ(image.stream_ids_size(), 1);
+  EXPECT_EQ(image.stream_ids(0), 2);
+}
 
 TEST_F(ImageLossTest, OnlyTheImageWhoseWritesEveryDiskLacksIsRevoked) {
   write_blocks(5);
