@@ -19,6 +19,8 @@ constexpr double kMinimumWeightShare = 0.25;
 constexpr double kSlowApplianceShare = 1.0 / 3;
 // For the choice of a replacement, an appliance with a limit counts as this much busier.
 constexpr double kLimitedApplianceFactor = 1.2;
+// Of an appliance's mean traffic to its backups. In a small site, a pair may have twice its equal share instead.
+constexpr double kMaximumPairShare = 0.5;
 // The time of a move of nothing, in bytes.
 constexpr double kMoveOverheadBytes = 256 * kMebibyte;
 
@@ -85,6 +87,17 @@ bool LoadModel::has_room_for_primary(const std::string& appliance, double weight
          (traffic.primary + weight) * kBalancedRatio < traffic.primary_limit;
 }
 
+// A pair of machines carries less than either does with all of its peers.
+bool LoadModel::overloads_pair(const std::string& primary, const std::string& backup, double weight) const {
+  if (traffic_.size() <= 2) return false;
+  double total_traffic = 0;
+  for (const auto& [name, traffic] : traffic_) total_traffic += traffic.primary;
+  const auto appliance_count = static_cast<double>(traffic_.size());
+  const double share = std::max(kMaximumPairShare, 2 / (appliance_count - 1));
+  const double pair_traffic = get_pair_traffic(primary, backup);
+  return pair_traffic > weight * kMinimumWeightShare && pair_traffic + weight > share * total_traffic / appliance_count;
+}
+
 void LoadModel::count_group(const pb::GroupSpec& spec) {
   for (const pb::StreamSpec& stream : spec.streams()) {
     for (int index = 0; index < stream.appliances_size(); ++index) count_copy(stream, index);
@@ -136,7 +149,8 @@ double LoadModel::score_handover(const pb::StreamSpec& stream, const std::string
   const double weight = get_weight(stream.id());
   const double source = traffic_.at(from).primary;
   const double target = traffic_.at(to).primary;
-  return narrows_imbalance(weight, source, target) && has_room_for_primary(to, weight)
+  return narrows_imbalance(weight, source, target) && has_room_for_primary(to, weight) &&
+                 !overloads_pair(to, from, weight)
              ? compute_gain(weight, source, target)
              : 0;
 }
@@ -170,6 +184,7 @@ std::optional<PlacementChange> LoadModel::find_relief(const std::vector<const pb
     const std::string& from = stream->appliances(0);
     for (const std::string& to : stream->appliances()) {
       if (to == from || !traffic_.contains(to) || !has_room_for_primary(to, weight)) continue;
+      if (overloads_pair(to, from, weight)) continue;
       const std::pair rank(traffic_.at(from).backlogged, -get_primary_traffic(to) - weight);
       if (rank.first < traffic_.at(to).backlogged || rank <= best_rank) continue;
       best_rank = rank;

@@ -72,6 +72,7 @@ class LoadModel {
   double get_sustained_weight(StreamId stream_id) const;
   double get_pair_traffic(const std::string& primary, const std::string& backup) const;
   bool has_room_for_primary(const std::string& appliance, double weight) const;
+  bool overloads_pair(const std::string& primary, const std::string& backup, double weight) const;
   void count_copy(const pb::StreamSpec& stream, int copy_index);
   // These return 0 if the change is not worth making.
   double score_move(const pb::StreamSpec& stream, const std::string& from, const std::string& to) const;

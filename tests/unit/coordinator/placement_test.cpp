@@ -219,6 +219,23 @@ TEST_F(LoadModelTest, RelievesTheApplianceThatAllBackloggedStreamsShare) {
   EXPECT_EQ(create_model(spec, 8, loads).find_relief(streams).value().from_appliance, "recovery3");
 }
 
+TEST(PlacementTest, ReliefPutsNoTwoBusyStreamsOnOnePairOfASmallSite) {
+  Placement placement(make_appliances(4));
+  const pb::GroupSpec spec = place_streams(placement, 8, 2);
+  size_t refused_count = 0;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    StreamLoads loads;
+    for (const pb::StreamSpec& other : spec.streams()) loads[other.id()].set_bytes_per_second(50'000'000);
+    loads[stream.id()].set_is_backlogged(true);
+    const bool is_reverse_pair_used = std::ranges::any_of(spec.streams(), [&](const pb::StreamSpec& other) {
+      return other.appliances(0) == stream.appliances(1) && other.appliances(1) == stream.appliances(0);
+    });
+    EXPECT_NE(create_model(spec, 4, loads).find_relief({&stream}).has_value(), is_reverse_pair_used);
+    if (is_reverse_pair_used) ++refused_count;
+  }
+  EXPECT_GT(refused_count, 0);
+}
+
 TEST_F(LoadModelTest, FindsNoReliefWhenEveryApplianceIsBacklogged) {
   for (auto& [id, load] : loads) load.set_is_backlogged(true);
   EXPECT_FALSE(create_model(spec, 8, loads).find_relief({&spec.streams(0)}));
