@@ -60,7 +60,7 @@ Task<Status> LocalVolume::open_late_file() {
 Task<Status> LocalVolume::load_state() {
   CO_RETURN_IF_ERROR(co_await store_.load());
   co_await evidence_.open_write_log(config_.state_path + ".writes",
-                                    fmt::format("{}/{}.uncommitted", runtime_directory_, get_name()));
+                                    fmt::format("{}/{}", runtime_directory_, get_name()));
   if (is_protected() && get_state().volume_name() != get_name()) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "state_path={} belongs to volume={}, not to volume={}; correct the configuration",

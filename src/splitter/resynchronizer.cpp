@@ -234,7 +234,7 @@ Task<Status> Resynchronizer::send_zero_run(StreamVolume& member) {
   VolumeFile& file = member.volume.get_file();
   const VolumeFile::WriteWatch watch(file, run);
   CO_ASSIGN_OR_RETURN(const Extent prefix,
-                      co_await run_job(host_.runtime, [handle = file.get_handle(), range = run.get_first()] {
+                      co_await run_job(file.get_jobs(), [handle = file.get_handle(), range = run.get_first()] {
                         return find_zero_prefix(*handle, range);
                       }));
   if (!member.is_member()) co_return Status();

@@ -87,3 +87,24 @@ def test_other_volumes_and_groups_continue(start_cluster, scratch_directory, hun
                 hung.poll(-1)
             assert hung.pread(4096, 0) == (b"2" if hung_request == "write" else b"1") * 4096
         cluster.stop_nodes("host0")
+
+
+def test_frozen_file_system_with_the_state_files_stalls_no_other_volume(start_cluster, scratch_directory):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, appliances=1, volume_size="4MiB")
+    healthy_uri = cluster.get_volumes()[0]["nbd_uri"]
+    image_path, mount_point = scratch_directory / "ext4", scratch_directory / "mount"
+    mount_point.mkdir()
+    run_command("mkfs.ext4", "-q", image_path, "32M")
+    with contextlib.ExitStack() as exit_stack:
+        run_command("mount", "-o", "loop", image_path, mount_point)
+        exit_stack.callback(run_command, "umount", "--lazy", mount_point)
+        run_command("truncate", "--size=4M", mount_point / "disk")
+        protect_file(cluster, mount_point / "disk")
+        hung = exit_stack.enter_context(connect_nbd(healthy_uri.replace("host0-vol0", "hung")))
+        hung.pwrite(b"1" * 4096, 0)
+        run_command("fsfreeze", "--freeze", mount_point)
+        exit_stack.callback(run_command, "fsfreeze", "--unfreeze", mount_point)
+        hung.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"2" * 4096)), 4096)
+        run_command("qemu-io", "--format=raw", "--cmd", "write 0 4k", healthy_uri, timeout_seconds=20)
+        cluster.create_bookmark()
+        assert hung.poll(0) == 0 and hung.aio_in_flight() == 1

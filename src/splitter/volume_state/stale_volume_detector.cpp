@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/log.h"
+#include "io/mirrored_volatile_file.h"
 #include "splitter/dirty_blocks.h"
 
 namespace tidemark::splitter {
@@ -48,12 +49,16 @@ Result<std::set<Extent>> sample_data_blocks(File& file, uint64_t size_bytes, uin
 
 }  // namespace
 
-Task<> StaleVolumeDetector::open_write_log(std::string path, std::string uncommitted_path) {
+Task<> StaleVolumeDetector::open_write_log(std::string path, std::string runtime_prefix) {
   std::unique_ptr<VolatileFile> log_file = co_await open_log_file(runtime_, std::move(path), VolatileFile::kSizeBytes);
   if (!log_file) co_return;
+  if (auto primary =
+          co_await open_log_file(runtime_, runtime_prefix + ".writes", MirroredVolatileFile::kPrimaryBytes)) {
+    log_file = std::make_unique<MirroredVolatileFile>(runtime_, std::move(primary), std::move(log_file));
+  }
   WriteLog& log = file_.get_write_log();
   log.get_uncommitted_extents().open(
-      co_await open_log_file(runtime_, std::move(uncommitted_path), UncommittedExtents::kFileBytes));
+      co_await open_log_file(runtime_, runtime_prefix + ".uncommitted", UncommittedExtents::kFileBytes));
   log.open(std::move(log_file), get_state().write_log_id());
   if (!get_state().has_group() || get_state().write_log_id() == 0) reset_write_log();
 }
@@ -191,7 +196,8 @@ Task<Status> StaleVolumeDetector::sample_fingerprints() {
     if (blocks.size() < kFingerprintCount) blocks.insert(from_proto(fingerprint.extent()));
   }
   const uint64_t size_bytes = get_state().size_bytes();
-  CO_ASSIGN_OR_RETURN(std::set<Extent> samples, co_await run_job(runtime_, [file = file_.get_handle(), size_bytes] {
+  CO_ASSIGN_OR_RETURN(std::set<Extent> samples,
+                      co_await run_job(file_.get_jobs(), [file = file_.get_handle(), size_bytes] {
                         return sample_data_blocks(*file, size_bytes, kFingerprintCount);
                       }));
   if (samples.empty()) co_return Status();

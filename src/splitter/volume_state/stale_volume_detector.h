@@ -17,7 +17,8 @@ class StaleVolumeDetector {
       : runtime_(runtime), file_(file), store_(store) {}
 
   // Requires the loaded state. If `path` cannot be created, as in a full directory, the volume has no write log.
-  Task<> open_write_log(std::string path, std::string uncommitted_path);
+  // The paths of its files in memory begin with `runtime_prefix`.
+  Task<> open_write_log(std::string path, std::string runtime_prefix);
   // Discards the logged writes. The state must be stored before the next write.
   void reset_write_log();
   // Returns the cause for a refusal, or an empty string. The volume must be protected.

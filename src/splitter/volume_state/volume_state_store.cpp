@@ -1,6 +1,7 @@
 #include "splitter/volume_state/volume_state_store.h"
 
 #include "base/log.h"
+#include "io/worker_pool.h"
 #include "protocol/gsn.h"
 #include "protocol/repeated_field.h"
 
@@ -106,8 +107,10 @@ Task<Status> VolumeStateStore::write_state() {
   const std::vector<ExtentSector> sectors = intents_.save(state_);
   const MonotonicTime start_time = runtime_.get_monotonic_time();
   const uint64_t version = evidence_.back().version;
-  const Status status =
-      co_await run_job(runtime_, [file = file_, state = state_, sectors] { return file->store(state, sectors); });
+  const Status status = co_await run_job(runtime_, [file = file_, state = state_, sectors] {
+    const WorkerPool::BlockingRegion region;
+    return file->store(state, sectors);
+  });
   if (!status && !sectors.empty()) {
     intents_.fold_extent_log();
     co_return co_await write_state();

@@ -1,0 +1,76 @@
+#include "io/mirrored_volatile_file.h"
+
+#include "base/checksum.h"
+#include "base/object_bytes.h"
+#include "io/ticks.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Duration kUpdateInterval = 50ms;
+// The primary ends with the checksums of the mirror before and after the current copy.
+constexpr uint64_t kPreviousChecksumOffset = VolatileFile::kSizeBytes;
+constexpr uint64_t kNextChecksumOffset = kPreviousChecksumOffset + sizeof(uint64_t);
+
+Buffer read_content(VolatileFile& file) {
+  Buffer content = Buffer::allocate(VolatileFile::kSizeBytes);
+  file.read(0, content.get_span());
+  return content;
+}
+
+// Never 0. A CRC would not do, because it is the same for all contents whose records end with their own CRC.
+uint64_t compute_checksum(const Buffer& content) {
+  uint64_t checksum = 0;
+  std::copy_n(compute_content_hash(content.get_span()).begin(), sizeof checksum,
+              get_mutable_object_bytes(checksum).begin());
+  return checksum | 1;
+}
+
+uint64_t read_checksum(VolatileFile& file, uint64_t offset) {
+  uint64_t checksum = 0;
+  file.read(offset, get_mutable_object_bytes(checksum));
+  return checksum;
+}
+
+void write_checksum(VolatileFile& file, uint64_t offset, uint64_t checksum) {
+  file.write(offset, get_object_bytes(checksum));
+}
+
+}  // namespace
+
+MirroredVolatileFile::MirroredVolatileFile(Runtime& runtime, std::unique_ptr<VolatileFile> primary,
+                                           std::unique_ptr<VolatileFile> mirror)
+    : runtime_(runtime), primary_(std::move(primary)), mirror_(std::move(mirror)) {
+  const Buffer content = read_content(*mirror_);
+  const uint64_t checksum = compute_checksum(content);
+  const uint64_t previous_checksum = read_checksum(*primary_, kPreviousChecksumOffset);
+  const bool has_last_copy = checksum == previous_checksum || checksum == read_checksum(*primary_, kNextChecksumOffset);
+  // A mirror of zeros may have lost its page cache even if it was never written.
+  if (previous_checksum != 0 && (!has_last_copy || is_all_zeros(content.get_span())))
+    primary_->write(0, content.get_span());
+  write_checksum(*primary_, kPreviousChecksumOffset, checksum);
+  write_checksum(*primary_, kNextChecksumOffset, checksum);
+}
+
+void MirroredVolatileFile::write(uint64_t offset, ByteSpan source) {
+  primary_->write(offset, source);
+  is_mirror_outdated_ = true;
+  if (tasks_.is_empty()) tasks_.spawn(update_mirror());
+}
+
+Task<> MirroredVolatileFile::update_mirror() {
+  while (is_mirror_outdated_) {
+    is_mirror_outdated_ = false;
+    const Buffer content = read_content(*primary_);
+    const uint64_t checksum = compute_checksum(content);
+    write_checksum(*primary_, kNextChecksumOffset, checksum);
+    const Promise<Duration> blocked_time;
+    runtime_.submit_inline_job([mirror = mirror_, content] { mirror->write(0, content.get_span()); },
+                               [blocked_time](Duration time) { blocked_time.set_value(time); });
+    co_await blocked_time.wait_for_value();
+    write_checksum(*primary_, kPreviousChecksumOffset, checksum);
+    co_await sleep_for(runtime_, get_time_until_tick(runtime_, kUpdateInterval));
+  }
+}
+
+}  // namespace tidemark

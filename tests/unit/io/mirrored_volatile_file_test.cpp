@@ -1,0 +1,63 @@
+#include "io/mirrored_volatile_file.h"
+
+#include <gtest/gtest.h>
+
+#include "support/simulated_runtime.h"
+
+namespace tidemark {
+namespace {
+
+class MirroredVolatileFileTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    reopen_and_read();
+    write_value(1);
+    world.scheduler.run_for(1s);
+  }
+
+  std::unique_ptr<VolatileFile> open_mirror() {
+    return disk.open_volatile_file("/mirror", VolatileFile::kSizeBytes).value();
+  }
+
+  uint8_t reopen_and_read() {
+    file.emplace(runtime, disk.open_volatile_file("/primary", MirroredVolatileFile::kPrimaryBytes).value(),
+                 open_mirror());
+    uint8_t value = 0;
+    file->read(0, {&value, 1});
+    return value;
+  }
+
+  void write_value(uint8_t value) { file->write(0, {&value, 1}); }
+
+  SimulatedWorld world;
+  MemoryFileSystem disk;
+  SimulatedRuntime runtime{world, disk};
+  std::optional<MirroredVolatileFile> file;
+};
+
+TEST_F(MirroredVolatileFileTest, WriteSurvivesACrashBeforeItsCopy) {
+  write_value(2);
+  EXPECT_EQ(reopen_and_read(), 2);
+  EXPECT_EQ(reopen_and_read(), 2);
+}
+
+TEST_F(MirroredVolatileFileTest, OlderMirrorReplacesTheContent) {
+  write_value(2);
+  world.scheduler.run_for(1s);
+  open_mirror()->write(0, to_bytes("\x01"));
+  EXPECT_EQ(reopen_and_read(), 1);
+}
+
+TEST_F(MirroredVolatileFileTest, LostMirrorDiscardsTheContent) {
+  ASSERT_TRUE(disk.remove_path("/mirror"));
+  EXPECT_EQ(reopen_and_read(), 0);
+}
+
+TEST_F(MirroredVolatileFileTest, LostPrimaryDiscardsTheContent) {
+  ASSERT_TRUE(disk.remove_path("/primary"));
+  EXPECT_EQ(reopen_and_read(), 0);
+  EXPECT_EQ(reopen_and_read(), 0);
+}
+
+}  // namespace
+}  // namespace tidemark
