@@ -8,11 +8,12 @@ namespace {
 
 // Longer delays would overflow the nanosecond clock.
 constexpr Duration kMaximumDelay = std::chrono::years(100);
-// Every host polls, so its credit is close to the cost of a wakeup. One thread answers the grants of many hosts.
-constexpr Duration kHostPollingPeriod = 100us;
-constexpr Duration kHostPollingCredit = 40us;
-constexpr Duration kSequencerPollingPeriod = 200us;
-constexpr Duration kSequencerPollingCredit = 150us;
+// Every host polls, so its credit is close to the cost of a wakeup on a virtual machine. One thread answers the grants
+// of many hosts.
+constexpr Duration kHostPollingPeriod = 300us;
+constexpr Duration kHostPollingCredit = 100us;
+constexpr Duration kSequencerPollingPeriod = 500us;
+constexpr Duration kSequencerPollingCredit = 200us;
 
 }  // namespace
 

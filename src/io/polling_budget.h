@@ -21,22 +21,23 @@ class PollingBudget {
   Duration get_allowed_period(Clock::time_point now) const { return now >= next_polling_time_ ? period_ : 0us; }
 
   void record_polling(Clock::time_point start_time, Clock::time_point end_time, bool has_found_event) {
-    credit_ += (has_found_event ? credit_per_event_ : 0us) - (end_time - start_time);
+    // Beyond the period, another thread had the CPU.
+    credit_ += (has_found_event ? credit_per_event_ : 0us) - std::min<Clock::duration>(end_time - start_time, period_);
     if (credit_ < 0us) {
-      next_polling_time_ = end_time + std::min<Clock::duration>((kInitialCredit - credit_) * kIdleShareDivisor, 1s);
-      credit_ = kInitialCredit;
+      next_polling_time_ = end_time + (kInitialPeriodCount * period_ - credit_) * kIdleShareDivisor;
+      credit_ = kInitialPeriodCount * period_;
     }
     credit_ = std::min<Clock::duration>(credit_, kMaximumCredit);
   }
 
  private:
-  static constexpr int kIdleShareDivisor = 100;
-  static constexpr Duration kInitialCredit = 200us;
+  static constexpr int kIdleShareDivisor = 20;
+  static constexpr int kInitialPeriodCount = 4;  // The first events are late, because their senders sleep too.
   static constexpr Duration kMaximumCredit = 10ms;
 
   Duration period_;
   Duration credit_per_event_;
-  Clock::duration credit_ = kInitialCredit;
+  Clock::duration credit_ = kInitialPeriodCount * period_;
   Clock::time_point next_polling_time_;
 };
 
