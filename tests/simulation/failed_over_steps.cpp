@@ -57,7 +57,9 @@ class FailedOverPeriod {
       planned_arguments["planned"] = "true";
       TaskScope scope;
       if (random_.draw_boolean()) scope.spawn(cut_link_during_drain());
-      if (co_await deployment_.execute("failover", planned_arguments)) required_tick = simulation_.counter.take_tick();
+      const bool is_drained = (co_await deployment_.execute("failover", planned_arguments)).has_value();
+      // The history may end with a restore that never happened.
+      if (is_drained && simulation_.overwritten_volumes.empty()) required_tick = simulation_.counter.take_tick();
     }
     co_await fail_over(std::move(arguments), target, generation);
     co_await simulation_.sleep_up_to(500ms);

@@ -35,12 +35,13 @@ LOCAL_CLUSTER_OPTIONS = {
 CYCLE_SECONDS = 120
 SIGNAL_POLL_SECONDS = 0.1
 FAILOVER_KINDS = ["killed", "isolated", "planned"]
+WORKFLOW_SIGNALS = [signal.SIGHUP, signal.SIGUSR1, signal.SIGRTMIN]
 UNIT_SECONDS = {"s": 1, "m": 60, "h": 3600}
 EXTERNAL_HELP = """\
 Checks a group on separate machines, into which you inject the faults. Send SIGUSR1 once the source site is lost, and
 restart that site within two minutes; SIGUSR2 while no fault is in force; after that, SIGHUP for a rollback;
 SIGRTMIN for a planned failover and its failback; SIGRTMIN+1 like SIGUSR2, and put a host's old disk back when the log
-says old_disk_awaited; and SIGTERM to end the run."""
+says old_disk_awaited; SIGRTMIN+2 to end --workflow-interval; and SIGTERM to end the run."""
 # A forwarder passes a close on only after the data before it.
 FORWARDED_CLOSE_DELAY_SECONDS = 0.5
 
@@ -115,20 +116,13 @@ def wait_for_signal(signal_numbers: queue.SimpleQueue[int], timeout_seconds: flo
     while time.monotonic() < deadline:
         with contextlib.suppress(queue.Empty):
             return signal_numbers.get(timeout=SIGNAL_POLL_SECONDS)
-    return random.choice([signal.SIGHUP, signal.SIGUSR1, signal.SIGRTMIN])
+    return random.choice(WORKFLOW_SIGNALS)
 
 
 def run_external(arguments: argparse.Namespace, directory: Path, report: Report) -> None:
     signal_numbers: queue.SimpleQueue[int] = queue.SimpleQueue()
-    old_disk_signal = signal.SIGRTMIN + 1
-    for signal_number in [
-        signal.SIGUSR1,
-        signal.SIGUSR2,
-        signal.SIGHUP,
-        signal.SIGRTMIN,
-        old_disk_signal,
-        signal.SIGTERM,
-    ]:
+    old_disk_signal, interval_end_signal = signal.SIGRTMIN + 1, signal.SIGRTMIN + 2
+    for signal_number in [*WORKFLOW_SIGNALS, signal.SIGUSR2, old_disk_signal, interval_end_signal, signal.SIGTERM]:
         signal.signal(signal_number, lambda number, frame: signal_numbers.put(number))
     with ExternalCluster(directory, arguments.config) as cluster:
         settings = AuditSettings(
@@ -151,6 +145,8 @@ def run_external(arguments: argparse.Namespace, directory: Path, report: Report)
                 audit.fail_back()
             elif received_number == signal.SIGHUP:
                 audit.roll_back()
+            elif received_number == interval_end_signal:
+                arguments.workflow_interval = math.inf
             elif received_number == old_disk_signal:
                 audit.check_healing(lambda: log_event("old_disk_awaited"))
             else:
