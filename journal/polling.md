@@ -1,4 +1,4 @@
-# Polling for a serial client
+# Polling
 
 ## Problem
 
@@ -6,7 +6,7 @@ With one write in flight, a single-host group took 115 µs against a target of 1
 QEMU's 147. The work is about 15 µs. The rest is wakeups of halted vCPUs, two per write in a single-host group and four in a multi-host one:
 a 64-byte loopback round trip between two cores takes 107 µs on the development machine, and 16 µs with busy polling.
 
-## Options
+## First design: only for a serial client
 
 | Option | Outcome |
 |---|---|
@@ -19,8 +19,6 @@ by 8 for any other. Independent arrivals overlap at high rates and leave gaps at
 them at every mean interval from 20 to 1,000 µs. A streak would do the same, but each slow request would end it. The poll loop yields, and
 pauses for 20 times the duration of a yield that took over 500 µs, so a contended CPU turns it off.
 
-## Results
-
 Three alternating runs on the otherwise idle machine without AVX-512, 1 s each:
 
 | | p50 before, µs | p50 after, µs | CPU µs per write before | After |
@@ -31,6 +29,31 @@ Three alternating runs on the otherwise idle machine without AVX-512, 1 s each:
 CPU per write, which includes both sites and etcd, does not rise, because the rate doubles or triples. The polling threads use a core each
 meanwhile. On an 8-vCPU guest, one of three multi-host runs gained nothing (252 against 246 µs, with a p99 of 2.3 ms); the others went from
 261 and 221 to 86 and 89 µs. The cause of that run was not isolated; the pause after a slow yield is the suspect.
+
+## Second design: a budget
+
+The detector helped no client with two writes in flight, and so no database. It was deleted. Now a loop polls after it has sent a
+grant request or an NBD reply, and the [grant thread](grants.md) after each reply. Each of the three has a `PollingBudget`: polling
+spends credit, an event that it finds earns a fixed amount, and an empty budget pauses it.
+
+Eight hosts with fio on an idle 32-core guest, three rounds of 1 s per variant, switched at run time in one deployment.
+The last two columns are for 30,000 writes/s with Poisson arrivals. CPU includes both sites.
+
+| Host: period, credit per event, µs | Depth 1, thousand writes/s | CPU µs per write | Depth 4 | Poisson p50, µs | CPU µs per write |
+|---|---|---|---|---|---|
+| No polling anywhere | 21, 22, 22 | 273, 267, 258 | 70, 68, 67 | 362, 354, 326 | 220, 227, 214 |
+| 300, 50 | 38, 37, 38 | 258, 269, 258 | 67, 109, 84 | 214, 210, 206 | 228, 223, 236 |
+| **300, 100** | 43, 42, 44 | 250, 261, 247 | 100, 109, 120 | 202, 204, 194 | 248, 243, 227 |
+| 500, 150 | 42, 41, 42 | 271, 270, 260 | 115, 110, 110 | 202, 200, 204 | 265, 280, 292 |
+| 1,000, 1,000: no budget in effect | 39, 43, 43 | 293, 272, 270 | 114, 113, 115 | 161, 200, 146 | 394, 387, 376 |
+| 300, 100, without `sched_yield` | 34, 47, 45 | 318, 239, 244 | 116, 116, 115 | 208, 196, 187 | 264, 257, 249 |
+
+For independent arrivals, the chosen budget cuts the median by 42% for 9% more CPU. Polling without one costs 75% more.
+
+**The first constants were wrong:** a period of 100 µs, a credit of 40 µs, and the whole of a slow yield charged. Depth 1 reached 33, 34
+and 31 thousand, against 23, 22 and 21 without polling. The guess was that a wakeup costs about 10 µs of CPU. On this guest it costs
+as much CPU as latency, which is why polling at depth 1 is free. A sleeping peer also answers later than 100 µs, so a loop that had
+paused rarely resumed.
 
 ## Synchronous mode
 

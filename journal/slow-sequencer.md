@@ -1,0 +1,40 @@
+# Replacing a slow sequencer
+
+## Problem
+
+Every write waits for its grant. With 20 ms of delay on the sequencer's machine, version 0.3.0 took 45 ms per write, and with 5% loss its
+ranges kept closing. The appliance still answered pings, so it was not replaced, and the status was healthy.
+
+## Lost packets
+
+TCP retransmits a single lost packet after 200 ms, and `grant_timeout` is 70 ms, so one lost packet was a gap. A longer timeout would
+stall every host for that long when a sequencer dies. Instead a host keeps four connections, and repeats a late request on the next one
+after each quarter of the timeout. A surplus grant only leaves GSNs unused.
+
+## Deciding that the sequencer is slow
+
+| Option | Verdict |
+|---|---|
+| A limit on the grants' latency | Rejected. A loaded site has round trips of 7 to 15 ms to every appliance, and each replacement is a gap. |
+| Appliances compare their pings | Rejected. Two appliances cannot tell which of them is slow, and pings wait for the busy main loop. |
+| Hosts always probe every appliance | Rejected. Finding 5% loss within a second takes hundreds of probes per second. |
+| **A slow grant starts a comparison by up to three hosts** | Built. It costs nothing while grants take under 5 ms. |
+
+Probes go to the grant threads, one at a time, and their mean is compared. A median would hide loss, and so would overlapping probes,
+which trigger fast retransmission. Three of four rounds of 250 ms and most of the hosts must agree, so neither one pause nor one slow
+host moves the sequencer. The verdict is a field of the appliance's record, which the election already reads for draining.
+
+## Results
+
+Two hosts and three source appliances on separate machines, with a round trip of 2 to 3 ms and one write in flight per host. One run each:
+
+| Fault on the sequencer's machine | First slow write to the new term | Longest write | Grant timeouts |
+|---|---|---|---|
+| 20 ms of delay | 0.95 s | 80 ms | 0 |
+| 5% loss | 1.36 s | 55 ms | 0 |
+| None, for 13 minutes, with about 60 writes per host above 15 ms | No replacement | | 1 |
+
+That timeout hit both hosts within 80 ms, so the sequencer's machine or its network had stopped for longer than `grant_timeout`.
+Repeating a request cannot help then. The target of 30 minutes without a gap is therefore missed on these machines.
+
+The simulation's `slow_sequencer` and `noisy_network` passed 150 seeds each.
