@@ -76,47 +76,22 @@ Task<ReplyResult<pb::Replicate>> SessionSender::call_on_selected_route(pb::Repli
   if (!message.append().is_current() && !message.has_overlay_update()) {
     co_return co_await call_route(context_.get_transfer_route(backup_, message.index()));
   }
-  const ReplyPromise first_reply;
-  const MonotonicTime send_time = context_.get_time();
   const uint64_t payload_bytes = get_total_size(payload);
   const uint32_t index = bulk_connections_.begin_request(payload_bytes);
-  bulk_calls_.spawn(call_on_bulk_connection(index, message, payload, first_reply));
-  std::unique_ptr<Timer> hedge_timer;
-  const std::function<void()> hedge_if_late = [&] {
-    const Duration delay = hedging_.get_hedge_time(send_time) - context_.get_time();
-    if (delay > 0us || message.index() > oldest_unanswered_index_) {
-      hedge_timer =
-          context_.runtime.start_timer(delay > 0us ? delay : HedgingPolicy::kMinimumStall, std::ref(hedge_if_late));
-    } else if (message.index() == oldest_unanswered_index_ && hedging_.may_hedge(payload_bytes)) {
-      hedging_.record_hedge();
-      const uint32_t other_index = bulk_connections_.begin_request(payload_bytes, index);
-      bulk_calls_.spawn(call_on_bulk_connection(other_index, message, payload, first_reply));
-    }
-  };
-  if (hedging_.may_hedge(payload_bytes)) hedge_if_late();
-  co_return co_await first_reply.wait_for_value();
-}
-
-Task<> SessionSender::call_on_bulk_connection(uint32_t index, pb::Replicate message, BufferChain payload,
-                                              ReplyPromise first_reply) {
-  const uint64_t payload_bytes = get_total_size(payload);
-  RpcCaller& route = context_.get_route(backup_, ChannelClass::kBulk, index);
+  const ScopeExit end_request([&] { bulk_connections_.end_request(index, payload_bytes); });
   const MonotonicTime send_time = context_.get_time();
-  auto reply = co_await route.call(message, kCopyCallTimeout, std::move(payload));
-  bulk_connections_.end_request(index, payload_bytes);
+  auto reply = co_await call_route(context_.get_route(backup_, ChannelClass::kBulk, index));
   if (reply) {
-    const Duration transit_time = context_.get_time() - send_time - Duration(reply->backup_duration_us());
-    bulk_connections_.record_transit_time(index, transit_time);
-    hedging_.record_reply(payload_bytes, transit_time, context_.get_time());
+    bulk_connections_.record_transit_time(index,
+                                          context_.get_time() - send_time - Duration(reply->backup_duration_us()));
   }
-  first_reply.set_value(std::move(reply));
+  co_return reply;
 }
 
 Task<> SessionSender::call_backup(pb::Replicate message, BufferChain payload, ReplyCallback on_reply) {
   const uint64_t payload_bytes = get_total_size(payload);
   in_flight_bytes_ += payload_bytes;
   ++in_flight_count_;
-  const uint64_t index = message.index();
   const MonotonicTime send_time = context_.get_time();
   auto reply = co_await call_on_selected_route(std::move(message), std::move(payload));
   const bool had_room = has_room();
@@ -127,7 +102,6 @@ Task<> SessionSender::call_backup(pb::Replicate message, BufferChain payload, Re
     co_return;
   }
   link_scheduler_.record_latency(context_.get_time(), context_.get_time() - send_time);
-  oldest_unanswered_index_ = std::max(oldest_unanswered_index_, index + 1);
   last_reply_ = *std::move(reply);
   if (status_ && on_reply) on_reply();
   if (!had_room) changed_.notify_all();

@@ -9,7 +9,6 @@
 #include "recovery/copy_context.h"
 #include "recovery/copy_files.h"
 #include "rpc/connection_balancer.h"
-#include "rpc/hedging_policy.h"
 
 namespace tidemark {
 
@@ -43,11 +42,7 @@ class SessionSender {
   void fail(Error error);
 
  private:
-  using ReplyPromise = Promise<ReplyResult<pb::Replicate>>;
-
   Task<ReplyResult<pb::Replicate>> call_on_selected_route(pb::Replicate message, BufferChain payload);
-  // Ends the request that the caller has begun on the connection with `index`.
-  Task<> call_on_bulk_connection(uint32_t index, pb::Replicate message, BufferChain payload, ReplyPromise first_reply);
   Task<> call_backup(pb::Replicate message, BufferChain payload, ReplyCallback on_reply);
 
   CopyContext& context_;
@@ -56,16 +51,13 @@ class SessionSender {
   Signal& changed_;
   IoScheduler& link_scheduler_;
   ConnectionBalancer bulk_connections_{kBulkConnectionCount};
-  HedgingPolicy hedging_;
   uint64_t window_bytes_ = kPipelineBytes;
   pb::Replicate::Reply last_reply_;
   uint64_t next_index_ = 0;
-  uint64_t oldest_unanswered_index_ = 0;
   uint64_t in_flight_bytes_ = 0;
   uint32_t in_flight_count_ = 0;
   google::protobuf::RepeatedPtrField<pb::ConnectionChange> connection_changes_;
   Status status_;
-  TaskScope bulk_calls_;  // A call that loses to its duplicate continues, because its connection is still occupied.
   TaskScope calls_;
 };
 

@@ -1,7 +1,6 @@
 #include "rpc/connection_balancer.h"
 
 #include <algorithm>
-#include <limits>
 
 #include "base/units.h"
 
@@ -26,9 +25,8 @@ double TransitTime::get_weight() const {
   return 1 / (seconds * seconds);
 }
 
-uint32_t ConnectionBalancer::begin_request(uint64_t request_bytes, std::optional<uint32_t> avoided_index) {
-  const auto selected = std::ranges::min_element(connections_, {}, [&](const Connection& connection) {
-    if (avoided_index && &connection == &connections_[*avoided_index]) return std::numeric_limits<double>::max();
+uint32_t ConnectionBalancer::begin_request(uint64_t request_bytes) {
+  const auto selected = std::ranges::min_element(connections_, {}, [](const Connection& connection) {
     if (connection.in_flight_bytes < kBusyConnectionBytes) return 0.0;
     return static_cast<double>(connection.in_flight_bytes) / connection.transit_time.get_weight();
   });

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <vector>
 
 #include "base/time.h"
@@ -29,7 +28,7 @@ class ConnectionBalancer {
   explicit ConnectionBalancer(uint32_t connection_count) : connections_(connection_count) {}
 
   // Returns the index of the request's connection.
-  uint32_t begin_request(uint64_t request_bytes, std::optional<uint32_t> avoided_index = std::nullopt);
+  uint32_t begin_request(uint64_t request_bytes);
   void end_request(uint32_t index, uint64_t request_bytes) { connections_[index].in_flight_bytes -= request_bytes; }
   void record_transit_time(uint32_t index, Duration time) { connections_[index].transit_time.add_sample(time); }
   bool is_first_connection_busy() const;

@@ -155,7 +155,6 @@ void BatchSender::send_ready_batches() {
   }
   load_upcoming_batches();
   if (sent_count_ > 0 && watchdog_.is_empty()) watchdog_.spawn(watch_for_stalls());
-  if (sent_count_ > 0 && hedging_.has_budget() && hedging_task_.is_empty()) hedging_task_.spawn(hedge_late_batches());
 }
 
 void BatchSender::start_call(Entry& entry) {
@@ -174,7 +173,6 @@ Task<> BatchSender::append_batch(RelayClient& relay, uint64_t sequence, BufferCh
   request.set_stream_id(stream_id_);
   *request.mutable_demand() = window_.get_demand(round_trip_);
   const MonotonicTime start_time = host_.runtime.get_monotonic_time();
-  const uint64_t size_bytes = get_total_size(bytes);
   const auto reply = co_await relay.call(request, timeout, std::move(bytes));
   if (!reply) {
     // An error can arrive before the call has suspended, while send_ready_batches is still iterating.
@@ -182,10 +180,8 @@ Task<> BatchSender::append_batch(RelayClient& relay, uint64_t sequence, BufferCh
     if (Entry* entry = find_entry(sequence)) handle_failure(*entry, reply.error());
     co_return;
   }
-  const MonotonicTime now = host_.runtime.get_monotonic_time();
-  const Duration transit_time = now - start_time - Duration(reply->primary_duration_us());
-  balancer_.record_transit_time(relay, transit_time);
-  hedging_.record_reply(size_bytes, transit_time, now);
+  const Duration latency = host_.runtime.get_monotonic_time() - start_time;
+  balancer_.record_transit_time(relay, latency - Duration(reply->primary_duration_us()));
   const StreamPosition committed = from_proto(reply->committed_position());
   handle_commit(committed.epoch == epoch_ ? std::max(sequence, committed.sequence) : sequence, reply->credit_bytes());
 }
@@ -265,21 +261,6 @@ void BatchSender::handle_failure(Entry& entry, const Error& error) {
     });
   }
   send_ready_batches();
-}
-
-Task<> BatchSender::hedge_late_batches() {
-  Duration delay = HedgingPolicy::kMinimumStall;
-  while (true) {
-    co_await sleep_for(host_.runtime, delay);
-    if (sent_count_ == 0 || is_rejected_ || is_stalled() || !hedging_.has_budget()) co_return;
-    Entry& oldest = entries_.front();
-    delay = hedging_.get_hedge_time(oldest.send_time) - host_.runtime.get_monotonic_time();
-    if (delay > 0us) continue;
-    delay = HedgingPolicy::kMinimumStall;
-    if (oldest.active_call_count != 1 || !hedging_.may_hedge(oldest.size_bytes)) continue;
-    hedging_.record_hedge();
-    start_call(oldest);
-  }
 }
 
 // A batch that only queues behind a slow link is not duplicated, because its relay still answers probes.

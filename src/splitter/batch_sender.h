@@ -6,7 +6,6 @@
 #include <set>
 
 #include "protocol/batch.h"
-#include "rpc/hedging_policy.h"
 #include "splitter/compression_sampler.h"
 #include "splitter/credit_window.h"
 #include "splitter/host_context.h"
@@ -73,7 +72,6 @@ class BatchSender {
   void handle_commit(uint64_t sequence, uint64_t credit_bytes);
   void handle_failure(Entry& entry, const Error& error);
 
-  Task<> hedge_late_batches();
   bool is_overdue(const Entry& entry, Duration stall_time) const;
   Task<> watch_for_stalls();
 
@@ -83,7 +81,6 @@ class BatchSender {
   Callbacks callbacks_;
   CreditWindow window_;
   RelayBalancer balancer_;
-  HedgingPolicy hedging_;
   CompressionSampler compression_sampler_;
   std::deque<Entry> entries_;  // Uncommitted, ascending. The first `sent_count_` have been sent.
   size_t sent_count_ = 0;
@@ -99,7 +96,6 @@ class BatchSender {
   uint32_t stall_count_ = 0;
   std::vector<const RelayClient*> stalled_relays_;
   std::map<const RelayClient*, MonotonicTime> next_probe_times_;
-  TaskScope hedging_task_;
   TaskScope watchdog_;
   TaskScope tasks_;
 };
