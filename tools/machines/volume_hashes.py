@@ -5,7 +5,8 @@ import hashlib
 import os
 import subprocess
 import tempfile
-from typing import Iterable, Iterator
+from concurrent.futures import ProcessPoolExecutor
+from typing import Callable, Iterator
 
 from .deployment import Layout, Node
 from .history_access import list_local_exports
@@ -13,6 +14,8 @@ from .machine import Machine
 
 BLOCK_BYTES = 4096
 READ_BYTES = 1 << 20
+# Copying a sparse export mostly waits for the listings of its extents.
+CONCURRENT_VOLUME_COUNT = 16
 ZERO_BLOCK = bytes(BLOCK_BYTES)
 
 
@@ -32,24 +35,26 @@ def read_allocated_chunks(path: str) -> Iterator[tuple[int, bytes]]:
                 yield offset, os.pread(file.fileno(), min(READ_BYTES, end_offset - offset), offset)
 
 
-def hash_files(paths: Iterable[str]) -> str:
-    """Hashes each file's size, and the offset and content of its nonzero blocks, so that holes equal zeros."""
-    digest = hashlib.sha256()
-    for path in paths:
-        digest.update(os.path.getsize(path).to_bytes(8, "little"))
-        for offset, chunk in read_allocated_chunks(path):
-            for start in range(0, len(chunk), BLOCK_BYTES):
-                if (block := chunk[start : start + BLOCK_BYTES]) != ZERO_BLOCK:
-                    digest.update((offset + start).to_bytes(8, "little") + block)
-    return digest.hexdigest()
+def hash_file(path: str) -> bytes:
+    """Hashes the file's size, and the offset and content of its nonzero blocks, so that holes equal zeros."""
+    digest = hashlib.sha256(os.path.getsize(path).to_bytes(8, "little"))
+    for offset, chunk in read_allocated_chunks(path):
+        for start in range(0, len(chunk), BLOCK_BYTES):
+            if (block := chunk[start : start + BLOCK_BYTES]) != ZERO_BLOCK:
+                digest.update((offset + start).to_bytes(8, "little") + block)
+    return digest.digest()
 
 
-def restore_volumes(uris: list[str]) -> Iterator[str]:
-    """Yields the path of a sparse temporary copy of each export, which exists until the next one is requested."""
-    for uri in uris:
-        with tempfile.NamedTemporaryFile() as file:
-            subprocess.run(["nbdcopy", uri, file.name], check=True)
-            yield file.name
+def hash_export(uri: str) -> bytes:
+    with tempfile.NamedTemporaryFile() as file:
+        subprocess.run(["nbdcopy", uri, file.name], check=True)
+        return hash_file(file.name)
+
+
+def hash_hosts(hash_volume: Callable[[str], bytes], locations_by_host: dict[str, list[str]]) -> dict[str, str]:
+    with ProcessPoolExecutor(CONCURRENT_VOLUME_COUNT) as executor:
+        hashes = {host: executor.map(hash_volume, locations) for host, locations in locations_by_host.items()}
+        return {host: hashlib.sha256(b"".join(volume_hashes)).hexdigest() for host, volume_hashes in hashes.items()}
 
 
 def hash_restored_hosts(machine: Machine, group: str, hosts: list[Node]) -> dict[str, str]:
@@ -57,13 +62,12 @@ def hash_restored_hosts(machine: Machine, group: str, hosts: list[Node]) -> dict
     image = layout.run_checked_command("image", "open", group, "--at", "latest")
     try:
         uris = {volume["name"]: volume["nbd_uri"] for volume in list_local_exports(machine, image)}
-        return {
-            host.name: hash_files(restore_volumes([uris[volume["name"]] for volume in layout.list_volumes(host)]))
-            for host in hosts
-        }
+        locations = {host.name: [uris[volume["name"]] for volume in layout.list_volumes(host)] for host in hosts}
+        return hash_hosts(hash_export, locations)
     finally:
         layout.run_checked_command("image", "close", image["image"])
 
 
 def hash_production_hosts(layout: Layout, hosts: list[Node]) -> dict[str, str]:
-    return {host.name: hash_files(volume["path"] for volume in layout.list_volumes(host)) for host in hosts}
+    locations = {host.name: [volume["path"] for volume in layout.list_volumes(host)] for host in hosts}
+    return hash_hosts(hash_file, locations)
