@@ -70,6 +70,7 @@ Task<Status> LocalVolume::load_state() {
 }
 
 Task<Status> LocalVolume::examine_file() {
+  was_stopped_cleanly_ = get_state().has_clean_stop();
   trust_.resume();
   if (is_protected() && trust_.get_state() != TrustState::kRefused) {
     CO_ASSIGN_OR_RETURN(std::string cause, co_await evidence_.detect_stale_volume());
@@ -78,7 +79,6 @@ Task<Status> LocalVolume::examine_file() {
   }
   log_refusal();
   if (!is_protected() || is_refused()) co_return get_state().has_missing_write() ? co_await store_.store() : Status();
-  was_stopped_cleanly_ = get_state().has_clean_stop();
   trust_.advance_committed_position(file_.get_write_log().get_committed_position().value_or(StreamPosition()));
   recover_backlog();
   trust_.start(evidence_.note_start(), store_.get_intents().has_marks());

@@ -1,6 +1,7 @@
 #include "splitter/volume_state/stale_volume_detector.h"
 
 #include <filesystem>
+#include <ranges>
 
 #include "base/checksum.h"
 #include "base/log.h"
@@ -237,8 +238,12 @@ Evidence StaleVolumeDetector::classify_evidence() {
 Evidence StaleVolumeDetector::note_start() {
   const Evidence evidence = classify_evidence();
   pb::VolumeState& state = get_state();
-  // The last writes before a crash have no fingerprints, and their regions will be unmarked.
+  // The last writes before a crash have no fingerprints, unless the write log supplies them.
   if (!state.has_clean_stop() && store_.get_intents().has_marks()) state.set_has_outdated_fingerprints(true);
+  for (const WriteLog::FinishedWrite& write : file_.get_write_log().list_current_writes() | std::views::reverse) {
+    note_write({.extent = from_proto(write.extent())});
+  }
+  note_flush();
   state.clear_clean_stop();
   if (!file_.get_write_log().is_open()) state.clear_write_log_id();
   return evidence;
