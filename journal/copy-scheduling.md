@@ -1,0 +1,63 @@
+# Healing copies under load
+
+This replaces the pacing in [rebuild-under-load.md](rebuild-under-load.md).
+
+## Problem
+
+With 0.3.0 on separate machines, at 30,000 writes/s, an appliance that was cut off for 40 s left its group unhealthy for 227 s. It idled
+while its copies were rebuilt elsewhere. A disk at 50 MiB/s made a host overflow after 8 s. The balancer turned 2/2/2/2 copies of four
+equal streams into 1/1/3/3. Pauses of half a second changed the in-sync sets. Time slices, transfer credits, a doubling delay budget and
+three triggers of priority paced each other, and each had been added for one failed run.
+
+## Who yields
+
+| Option | Decision |
+|---|---|
+| Fair queueing against a configured or calibrated bandwidth, as in Seastar | Not built. One pair of the test machines carried between 63 and 198 MB/s within minutes, so any constant is wrong. |
+| A background rate that follows the commit latency | Not built. Until the first slow commit, every transfer has 16 MiB in flight, which stalls the in-sync copies of a slow disk. |
+| **A window of background bytes per disk and link, which follows the latency** | Chosen. A queue serves its clients in proportion to their bytes in flight, so weights need no knowledge of the bandwidth. A link's window starts at its minimum. |
+| Appends never wait for a transfer | Rejected. A closed-loop load would keep its stream on one copy for ever. |
+
+One rule remains that delays appends, in `TransferShare`. A deficit against 1.25 times the load replaces the three triggers. At 13 s of load
+it fires after about 21 s for a transfer at 0.64 times the load, after 65 s at 1.05, and never from 1.25 on. Measuring the deficit against the
+enforced share of 2 would have been simpler, but would throttle a long transfer that gains well at 1.5.
+
+The delay budget existed because a backup that trimming had passed was rebuilt from zero. Layers can be sent by GSN interval, so that
+backup now receives only the changed blocks, and giving up the log is cheap. The first version still retained the log for a losing
+transfer until a batch waited. Behind a slow disk the journal then filled, and the lag rose to 2.2 s for 5 s. Now only a gaining one retains it.
+
+## Slow copies
+
+| Signal | Decision |
+|---|---|
+| The backup acknowledges later than the primary writes | Rejected: that is true of every backup once a link is saturated, so each burst would cost the second copy. |
+| The age of the oldest uncommitted batch | Not enough: flow control keeps the backlog on the host. The batches' time labels include it. |
+| Lag, and the lowest of three write times above 150 ms and five times the peer's | Built. It found a slow backup within 2 s, but a slow primary only after 5 s, with a lag of 4.3 s. |
+| **Lag, and three of eight writes above 100 ms and five times the peer's** | Chosen. In the next run the lag was 3.0 s. |
+
+With an admission delay of 2 s, a simulated disk at half the load rejoined, took the primary role back and failed again: 3 of 8 seeds broke
+the limits of `slow_disk`. One cause was a removal that did not record the delay. The delay now starts at 10 s, and the role stays away for 5 minutes.
+
+## Placement
+
+Undoing a reassignment only when the original lacks less than the replacement ignores two costs: the original idles, and the balancer later
+moves a whole copy to it. So the original may lack twice as much. The missed bytes are counted uncompressed, which favours the replacement.
+
+The balancer placed streams by their peaks, which decay over 10 minutes or more. Peaks from different times, as after filling hosts one by
+one, make equal streams look unequal. That cause is inferred from the rule, and a unit test reproduces the move; the original run was not repeated.
+
+## The size bound
+
+The seven failing seeds of `rebuild_under_load` ended with a change of primary. A copy that has just caught up can have a larger log, because
+it has not re-encoded the same segments. It now takes over voluntarily only when its log is within the stream's limit. The seeds pass, but
+other changes have altered their schedules, so the new seeds below are the evidence.
+
+A journal reaches three times its size when etcd has no quorum: no trim commits, and the limits end after 2 s. `oversized_journal` reproduces
+that. It is the intended priority, and status now names it. Whether the fault run's 3.0 had this cause or a missing coordinator is not known.
+
+## Wrong guesses
+
+- An empty snapshot sent a resume token for GSN 0, which a source that had itself been rebuilt refused for ever.
+- Some transfers ran at 55 to 65 MB/s, just above their stream's 54 MB/s. Three connections instead of one did not change that, and plain
+  TCP with BBR was no faster than with cubic. The senders' socket queues were full, at about 1.5% loss: the path between those two machines
+  was the limit. So hosts are now split into streams until every pair of appliances can be used.
