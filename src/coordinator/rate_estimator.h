@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <optional>
 
 #include "base/time.h"
@@ -18,7 +19,7 @@ class RateEstimator {
   // `total_bytes` is the stream's counter at `time`. `move_duration` is about how long moving a copy would take.
   void add_sample(uint64_t total_bytes, MonotonicTime time, Duration move_duration);
   uint64_t get_bytes_per_second() const { return static_cast<uint64_t>(peak_); }
-  // The part of the estimate above the lowest rate of the last one to two minutes, or durations of a move if longer.
+  // The part of the estimate above the lowest rate of the last 20 s, or duration of a move if that is longer.
   uint64_t get_burst_bytes_per_second() const;
 
  private:
@@ -30,10 +31,8 @@ class RateEstimator {
   std::optional<Sample> last_sample_;
   double average_ = 0;
   double peak_;
-  // The lowest rates between two samples, in the current interval and in the one before it.
-  double minimum_ = 0;
-  double previous_minimum_ = 0;
-  Duration interval_duration_{};
+  // The rates between two samples in that window which no later one undercuts, with their end times.
+  std::deque<std::pair<MonotonicTime, double>> lowest_rates_;
 };
 
 }  // namespace tidemark::coordinator

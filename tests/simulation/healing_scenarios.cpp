@@ -122,7 +122,7 @@ Task<> slow_down_loaded_disk(Simulation& simulation) {
   TaskScope checks;
   checks.spawn(check_backlog_continuously(simulation));
   checks.spawn(count_set_changes(simulation, change_count));
-  set_disk_speed(simulation, *site.busiest_appliance, site.bytes_per_second / 2);
+  set_disk_speed(simulation, *site.busiest_appliance, site.bytes_per_second / 3);
   co_await simulation.sleep(20s);
   const size_t stream_count = simulation.deployment.get_spec().streams_size();
   TIDEMARK_CHECK(*change_count > 0 && *change_count <= 3 * stream_count, "change_count={}", *change_count);

@@ -34,7 +34,7 @@ TEST_F(RateEstimatorTest, KeepsThePeakThroughAQuietNightAndThenForgetsIt) {
 }
 
 TEST_F(RateEstimatorTest, CountsARateAsABurstUntilItLastsAndAsSoonAsItEnds) {
-  write_for(50s, kRate, 0s);
+  write_for(15s, kRate, 0s);
   EXPECT_EQ(estimator.get_burst_bytes_per_second(), estimator.get_bytes_per_second());
   write_for(2min, kRate, 0s);
   EXPECT_EQ(estimator.get_burst_bytes_per_second(), 0);
