@@ -38,6 +38,9 @@ transfer until a batch waited. Behind a slow disk the journal then filled, and t
 With an admission delay of 2 s, a simulated disk at half the load rejoined, took the primary role back and failed again: 3 of 8 seeds broke
 the limits of `slow_disk`. One cause was a removal that did not record the delay. The delay now starts at 10 s, and the role stays away for 5 minutes.
 
+`slow_catch_up` then found a cycle. Appends waited for a disk below the load, the released backlog stalled its join for 3 s, and the
+next session made appends wait again until a host overflowed. A failed join or enforcement now counts as slow, and that lasts while the transfer is losing.
+
 ## Placement
 
 Undoing a reassignment only when the original lacks less than the replacement ignores two costs: the original idles, and the balancer later
@@ -45,6 +48,7 @@ moves a whole copy to it. So the original may lack twice as much. The missed byt
 
 The balancer placed streams by their peaks, which decay over 10 minutes or more. Peaks from different times, as after filling hosts one by
 one, make equal streams look unequal. That cause is inferred from the rule, and a unit test reproduces the move; the original run was not repeated.
+A move now must not worsen the balance of the lowest recent rates. A window of one to two minutes for those delayed needed moves too long.
 
 ## The size bound
 

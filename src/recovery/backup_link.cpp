@@ -106,8 +106,15 @@ bool BackupLink::must_appends_wait() {
 void BackupLink::update_transfer() {
   if (!transfer_) return;
   // The first round of a snapshot ends under any load, and a slow disk would leave the set again.
-  share_.update_state(context_.get_time(),
-                      snapshot_progress_ != SnapshotReader::Progress::kScanning && get_admission_delay() == 0us);
+  const bool may_enforce = snapshot_progress_ != SnapshotReader::Progress::kScanning && get_admission_delay() == 0us &&
+                           !sender_->get_last_reply().was_slow();
+  const bool was_enforced = share_.get_state() == TransferShare::State::kEnforced;
+  const MonotonicTime now = context_.get_time();
+  share_.update_state(now, may_enforce);
+  if (share_.get_state() == TransferShare::State::kLosing) {
+    if (was_enforced && may_enforce) peer_.admission_delay.record_slow_copy(now);
+    peer_.admission_delay.extend_lifetime(now);
+  }
   transfer_->update_limits();
 }
 
@@ -316,6 +323,7 @@ Task<Status> BackupLink::send_log(StreamPosition sent_position) {
   while (true) {
     CO_RETURN_IF_ERROR(sender_->get_status());
     if (const auto reason = progress_.is_member() ? std::nullopt : find_removal_reason()) {
+      if (context_.appliance.membership.is_alive(backup_)) peer_.admission_delay.record_slow_copy(context_.get_time());
       co_return make_error(ErrorCode::kUnavailable, "the backup cannot join: {}", *reason);
     }
     if (transfer_) transfer_->retain_log(sent_position);

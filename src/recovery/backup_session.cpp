@@ -3,6 +3,9 @@
 namespace tidemark {
 namespace {
 
+// Exceeds the interval between the messages of a session.
+constexpr Duration kSlowReportLifetime = 10s;
+
 // Removes the first `length` bytes from `payload` and returns them.
 Result<Buffer> take_prefix(Buffer& payload, uint64_t length) {
   if (length > payload.size()) {
@@ -67,7 +70,7 @@ std::string BackupSession::describe_problem() const {
   if (state_ == State::kCurrent) return "";
   return fmt::format("{}: {} received{}",
                      state_ == State::kRebuilding || !store_.is_ready() ? "rebuilding" : "catching up",
-                     format_size(received_bytes_), was_slow_ ? "; its disk was too slow for the load" : "");
+                     format_size(received_bytes_), was_slow() ? "; its disk was too slow for the load" : "");
 }
 
 Task<ReplyResult<pb::Replicate>> BackupSession::replicate(pb::Replicate request, Buffer payload) {
@@ -116,6 +119,7 @@ pb::Replicate::Reply BackupSession::build_reply() {
   reply.set_trim_backlog_bytes(log_size.backlog_bytes);
   reply.set_log_bytes(log_size.total_bytes);
   reply.set_write_latency_us(store_.get_write_latency().count());
+  reply.set_was_slow(was_slow());
   if (disk_flow_) reply.set_window_bytes(disk_flow_->get_window_bytes());
   if (state_ == State::kRebuilding) reply.set_resume_token(resume_token_);
   return reply;
@@ -154,7 +158,7 @@ Task<Status> BackupSession::append_batches(const pb::Replicate::Append& append, 
   if (primary_condition_ != append.primary_condition()) context_.control_changed.notify_all();
   primary_condition_ = append.primary_condition();
   log_limit_bytes_ = append.log_limit_bytes();
-  was_slow_ = append.was_backup_slow();
+  if (append.was_backup_slow()) context_.resources.slow_expiry_time = context_.get_time() + kSlowReportLifetime;
   // A damaged backup ends its session once the primary can serve as the source of a rebuild.
   if (store_.get_damage() && primary_condition_ != pb::PRIMARY_CONDITION_STORAGE_FAULT) {
     co_return std::unexpected(*store_.get_damage());

@@ -26,7 +26,7 @@ class BackupSession {
   pb::PrimaryCondition get_primary_condition() const { return primary_condition_; }
   // Whether this log is larger than the primary's limit.
   bool exceeds_log_limit() const;
-  bool was_slow() const { return was_slow_; }
+  bool was_slow() const { return context_.get_time() < context_.resources.slow_expiry_time; }
   uint64_t get_received_bytes() const { return received_bytes_; }
   // Empty while the backup is current.
   std::string describe_problem() const;
@@ -65,7 +65,6 @@ class BackupSession {
   // From the last Append.
   pb::PrimaryCondition primary_condition_ = pb::PRIMARY_CONDITION_HEALTHY;
   uint64_t log_limit_bytes_ = 0;
-  bool was_slow_ = false;
   uint64_t received_bytes_ = 0;
   Signal applied_;
   TaskScope tasks_;

@@ -72,7 +72,8 @@ struct CopyResources {
   IoScheduler disk_scheduler;
   Semaphore rebuild_slots{4};  // Rebuilds from this appliance.
   MonotonicTime next_scrub_time;
-  std::map<std::string, PeerState> peers;           // By appliance name. Entries are never removed.
+  MonotonicTime slow_expiry_time;          // Until then, the primary of some stream counts this appliance as slow.
+  std::map<std::string, PeerState> peers;  // By appliance name. Entries are never removed.
   std::map<std::string, GroupReportState> reports;  // By group name. Entries are never removed.
 };
 

@@ -69,6 +69,8 @@ std::optional<Takeover> CopyRole::find_takeover(MonotonicTime now, const Primary
     return Takeover{fmt::format("the disk of {} is too slow for the load", primary), Takeover::Cause::kSlow};
   }
   if (!observation.is_less_preferred || observation.exceeds_log_limit || observation.was_slow) return std::nullopt;
+  // The log limit is only as recent as the last message.
+  if (now - last_contact_time_ >= kHandoverDelay) return std::nullopt;
   TIDEMARK_PROBE("copy_primary_role_handed_over");
   return Takeover{"it is the preferred primary", cause};
 }

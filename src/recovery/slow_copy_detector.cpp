@@ -59,10 +59,13 @@ void AdmissionDelay::record_slow_copy(MonotonicTime now) {
     delay_ = std::clamp(2 * get_delay(now), kMinimumAdmissionDelay, kMaximumAdmissionDelay);
   }
   failure_time_ = now;
+  expiry_time_ = now + kAdmissionDelayLifetime;
 }
 
-Duration AdmissionDelay::get_delay(MonotonicTime now) const {
-  return now - failure_time_ < kAdmissionDelayLifetime ? delay_ : Duration();
+void AdmissionDelay::extend_lifetime(MonotonicTime now) {
+  if (now < expiry_time_) expiry_time_ = now + kAdmissionDelayLifetime;
 }
+
+Duration AdmissionDelay::get_delay(MonotonicTime now) const { return now < expiry_time_ ? delay_ : Duration(); }
 
 }  // namespace tidemark

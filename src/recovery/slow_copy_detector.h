@@ -44,11 +44,14 @@ bool is_copy_slow(Duration commit_lag, Duration write_latency, Duration peer_wri
 class AdmissionDelay {
  public:
   void record_slow_copy(MonotonicTime now);
+  // Keeps a delay from expiring, because the appliance is still falling behind.
+  void extend_lifetime(MonotonicTime now);
   Duration get_delay(MonotonicTime now) const;
 
  private:
   Duration delay_{};
   MonotonicTime failure_time_;
+  MonotonicTime expiry_time_;
 };
 
 }  // namespace tidemark

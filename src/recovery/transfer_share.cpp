@@ -14,9 +14,8 @@ constexpr Duration kInterval = 2s;
 constexpr double kMinimumShare = 1.25;
 constexpr int64_t kEnforcedShare = 2;
 constexpr double kFailedShare = 0.25;
-// The share is enforced at a deficit of this much load, and at least this size.
+// The share is enforced at a deficit of this much load.
 constexpr Duration kMaximumDeficit = 13s;
-constexpr double kMinimumDeficitBytes = 64 * kMebibyte;
 constexpr int64_t kMaximumCreditBytes = 64 * kMebibyte;
 
 }  // namespace
@@ -62,7 +61,7 @@ void TransferShare::update_state(MonotonicTime now, bool may_enforce) {
   } else {
     deficit_bytes_ = std::max(deficit_bytes_ + kMinimumShare * load_bytes - interval.transferred_bytes, 0.0);
   }
-  if (deficit_bytes_ > std::max(load_bytes_per_second_ * to_seconds(kMaximumDeficit), kMinimumDeficitBytes)) {
+  if (deficit_bytes_ > load_bytes_per_second_ * to_seconds(kMaximumDeficit)) {
     TIDEMARK_PROBE("copy_transfer_share_enforced");
     state_ = State::kEnforced;
     append_credit_bytes_ = 0;

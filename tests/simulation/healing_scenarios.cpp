@@ -94,6 +94,8 @@ Task<> cut_off_loaded_appliance(Simulation& simulation) {
   constexpr Duration kOutageDuration = 34s;
   const LoadedSite site = co_await load_site(simulation, 60s);
   Node& appliance = *site.busiest_appliance;
+  // Small appends rewrite pages and a catch-up does not, so the stored bytes bound its writes from below.
+  const uint64_t missed_stored_bytes = appliance.get_disk().get_used_bytes() * kOutageDuration / 60s;
   SimulatedNetwork& network = simulation.deployment.get_network();
   network.block_traffic(appliance.get_name(), "*");
   network.block_traffic("*", appliance.get_name());
@@ -111,7 +113,7 @@ Task<> cut_off_loaded_appliance(Simulation& simulation) {
                  duration / 1ms);
   const uint64_t written_bytes = appliance.get_disk().get_written_bytes_total() - previous_bytes;
   const uint64_t missed_bytes = site.bytes_per_second * ((kOutageDuration + duration) / 1s);
-  TIDEMARK_CHECK(written_bytes > missed_bytes / 2 && written_bytes < missed_bytes * 5 / 4,
+  TIDEMARK_CHECK(written_bytes > missed_stored_bytes / 2 && written_bytes < missed_bytes * 5 / 4,
                  "appliance={} has written_bytes={} after missed_bytes={}", appliance.get_name(), written_bytes,
                  missed_bytes);
 }
@@ -126,6 +128,23 @@ Task<> slow_down_loaded_disk(Simulation& simulation) {
   co_await simulation.sleep(20s);
   const size_t stream_count = simulation.deployment.get_spec().streams_size();
   TIDEMARK_CHECK(*change_count > 0 && *change_count <= 3 * stream_count, "change_count={}", *change_count);
+  set_disk_speed(simulation, *site.busiest_appliance, kCapacityFactor * site.bytes_per_second);
+  co_await simulation.wait_until_healthy();
+}
+
+Task<> outrun_catch_up(Simulation& simulation) {
+  const LoadedSite site = co_await load_site(simulation, 5s);
+  const uint64_t previous_bytes = site.busiest_appliance->get_disk().get_used_bytes();
+  co_await simulation.sleep(5s);
+  const uint64_t stored_bytes_per_second = (site.busiest_appliance->get_disk().get_used_bytes() - previous_bytes) / 5;
+  UndoGuard outage = site.busiest_appliance->suspend();
+  co_await simulation.sleep(10s);
+  set_disk_speed(simulation, *site.busiest_appliance, stored_bytes_per_second * 3 / 4);
+  outage.reset();
+  co_await simulation.sleep(140s);
+  TaskScope checks;
+  checks.spawn(check_backlog_continuously(simulation));
+  co_await simulation.sleep(40s);
   set_disk_speed(simulation, *site.busiest_appliance, kCapacityFactor * site.bytes_per_second);
   co_await simulation.wait_until_healthy();
 }

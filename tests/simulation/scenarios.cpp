@@ -266,6 +266,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"oversized_journal", configure_rebuild_under_load, exceed_journal_size},
     {"returning_appliance", configure_healing, cut_off_loaded_appliance},
     {"slow_disk", configure_healing, slow_down_loaded_disk},
+    {"slow_catch_up", configure_healing, outrun_catch_up},
     {"noisy_site", configure_healing, pause_loaded_appliances},
     {"declared_lost", configure_spare_appliance, declare_appliance_lost},
     {"lost_blocks", configure_lost_blocks, corrupt_only_copy},
