@@ -4,6 +4,7 @@
 #include "simulation/failed_over_steps.h"
 #include "simulation/faults.h"
 #include "simulation/workflows.h"
+#include "source/source_keys.h"
 
 namespace tidemark::simulation {
 namespace {
@@ -16,8 +17,7 @@ Task<> fail_over_during_impairment(OperatorSequence& sequence) {
   co_await run_failed_over_steps(sequence, std::move(impairment), replicated_tick);
 }
 
-Task<> attempt_rollback(Simulation& simulation, Gsn point, Result<Json>& result) {
-  const Json arguments = {{"at", format_gsn(point)}};
+Task<> attempt_rollback(Simulation& simulation, Json arguments, Result<Json>& result) {
   result = co_await simulation.deployment.execute("rollback", arguments);
 }
 
@@ -46,6 +46,11 @@ Task<> roll_back_during_impairment(OperatorSequence& sequence) {
   // A removed volume is not restored, and one that was added again is a new volume.
   std::erase_if(target->content,
                 [&](const auto& entry) { return !deployment.is_protected(entry.first, target->point); });
+  Json arguments = {{"at", format_gsn(target->point)}};
+  if (!simulation.is_synchronous && target->content.size() > 1 && simulation.random.draw_boolean(0.3)) {
+    target->content.erase(std::string(simulation.random.draw_element(target->content).first));
+    arguments["volumes"] = list_keys(target->content);
+  }
   Impairment impairment = simulation.random.draw_boolean() ? co_await impair_replication(simulation) : Impairment();
   const Tick replicated_tick = co_await sequence.find_replicated_tick();
   co_await sequence.stop_clients();
@@ -53,7 +58,7 @@ Task<> roll_back_during_impairment(OperatorSequence& sequence) {
   simulation.checker.begin_restore();
   Result<Json> result;
   TaskScope rollback;
-  rollback.spawn(attempt_rollback(simulation, target->point, result));
+  rollback.spawn(attempt_rollback(simulation, arguments, result));
   if (!impairment.is_outage && simulation.random.draw_boolean(0.7)) {
     impairment.guards.push_back(throttle_link(simulation));
     const auto phase = simulation.random.draw_boolean(0.7) ? pb::Restore::PHASE_OVERWRITE : pb::Restore::PHASE_PREPARE;
@@ -205,8 +210,12 @@ Task<> grow_volume_during_impairment(OperatorSequence& sequence) {
 Task<> change_mode_during_outage(OperatorSequence& sequence) {
   Simulation& simulation = sequence.simulation;
   TaskScope scope;
-  scope.spawn(end_impairment_later(simulation, start_outage(simulation)));
-  co_await set_mode(simulation, !simulation.is_synchronous);
+  scope.spawn(set_mode(simulation, !simulation.is_synchronous));
+  // The command is recorded first, and then the mode.
+  for (uint64_t count = simulation.random.draw_below(3); count > 0; --count)
+    co_await simulation.deployment.get_etcd(Site::kSource).wait_for_change(kOrderingPrefix);
+  co_await simulation.sleep(1us);
+  co_await end_impairment_later(simulation, start_outage(simulation));
   co_await scope.wait_until_empty();
 }
 
