@@ -50,6 +50,11 @@ The last two columns are for 30,000 writes/s with Poisson arrivals. CPU includes
 
 For independent arrivals, the chosen budget cuts the median by 42% for 9% more CPU. Polling without one costs 75% more.
 
+On a saturated machine it gains nothing. Three 8-core guests each ran 10 hosts and both sites with a database mix at 30,000 writes/s:
+197 to 210 µs of CPU per write with polling, 179 to 186 without, and the same latency. Most of that is the grant thread, which costs at
+most one core per appliance. With 2 hosts and 60,000 writes/s on the same guests, polling halved the median (264 to 385 against 553 to 627 µs), and raised the CPU of
+hosts and source appliances from 41 to 57 µs.
+
 **The first constants were wrong:** a period of 100 µs, a credit of 40 µs, and the whole of a slow yield charged. Depth 1 reached 33, 34
 and 31 thousand, against 23, 22 and 21 without polling. The guess was that a wakeup costs about 10 µs of CPU. On this guest it costs
 as much CPU as latency, which is why polling at depth 1 is free. A sleeping peer also answers later than 100 µs, so a loop that had
