@@ -214,6 +214,17 @@ class FailoverRun {
     }
   }
 
+  // The interrupted rollback may have overwritten a part of an excluded volume, which is then refused.
+  Task<> accept_when_refused(std::string volume) {
+    const Json arguments = {{"volume", volume}, {"keep", "production"}};
+    while (true) {
+      co_await deployment_.wait_for_status(Site::kSource,
+                                           [&](const Json& status) { return is_volume_refused(status, volume); });
+      std::ignore = co_await deployment_.execute("volume.accept", arguments);
+      co_await simulation_.sleep(kRetryInterval);
+    }
+  }
+
   Task<> fail_back() {
     // Fenced splitters may hold requests without limit, so their clients are abandoned instead of drained.
     simulation_.workload.reset();
@@ -234,7 +245,13 @@ class FailoverRun {
     co_await scope.wait_until_empty();
 
     // An excluded host applies or rejects its abandoned writes before it replicates again.
-    if (!excluded_host_.empty()) co_await simulation_.wait_until_healthy();
+    if (!excluded_host_.empty()) {
+      TaskScope acceptances;
+      for (const std::string& volume : simulation_.overwritten_volumes) {
+        if (!served_volumes_.contains(volume)) acceptances.spawn(accept_when_refused(volume));
+      }
+      co_await simulation_.wait_until_healthy();
+    }
     const Image production = simulation_.read_production();
     const Tick now = simulation_.counter.take_tick();
     for (const auto& [volume, content] : production) {
