@@ -59,6 +59,7 @@ constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 constexpr int kKeepaliveIdleSeconds = 10;
 constexpr int kKeepaliveIntervalSeconds = 5;
 constexpr int kKeepaliveProbeCount = 6;
+constexpr int kTcpRtoMinUsOption = 45;  // TCP_RTO_MIN_US, which Debian 12's headers lack.
 constexpr mode_t kUnixSocketMode = 0660;
 
 bool is_transient(int error_number) { return error_number == EAGAIN || error_number == EINTR; }
@@ -278,6 +279,10 @@ int Socket::get_peer_process_id() const {
 
 void Socket::set_user_timeout(Duration timeout) {
   set_option(descriptor_->get(), IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(timeout / 1ms));
+}
+
+void Socket::set_minimum_retransmission_timeout(Duration timeout) {
+  set_option(descriptor_->get(), IPPROTO_TCP, kTcpRtoMinUsOption, static_cast<int>(timeout / 1us));
 }
 
 Status Socket::set_congestion_control(std::string_view algorithm) {

@@ -45,6 +45,8 @@ class Socket final : public ByteStream {
   int get_peer_process_id() const;
   // Fails the connection when sent data stays unacknowledged, or the peer's window closed, for `timeout`.
   void set_user_timeout(Duration timeout);
+  // Has no effect before Linux 6.15, where the minimum is 200 ms.
+  void set_minimum_retransmission_timeout(Duration timeout);
   Status set_congestion_control(std::string_view algorithm);
   // No call may be pending.
   void move_to_loop(EventLoop& loop);

@@ -15,6 +15,8 @@ namespace {
 
 constexpr Duration kHandshakeTimeout = 10s;
 constexpr Duration kUserTimeout = 30s;
+// The loss of a batch's last packet delays every later commit by this. It exceeds the 40 ms of a delayed ACK.
+constexpr Duration kMinimumRetransmissionTimeout = 50ms;
 constexpr size_t kMaximumHandshakeCount = 1024;
 constexpr long kMaximumChannelCount = 8192;
 constexpr unsigned kMaximumIoThreadCount = 4;
@@ -115,6 +117,7 @@ class SystemNetwork final : public Network {
                                                   ChannelEnd end) {
     ASSIGN_OR_RETURN(PeerIdentity peer, stream->get_peer_identity());
     stream->get_socket().set_user_timeout(kUserTimeout);
+    stream->get_socket().set_minimum_retransmission_timeout(kMinimumRetransmissionTimeout);
     if (channel_class == to_wan_class(channel_class)) select_wan_congestion_control(stream->get_socket());
     EventLoop& loop = runtime_.get_event_loop();
     if (channel_class == ChannelClass::kGrant && end == ChannelEnd::kAccepting) {
