@@ -44,7 +44,14 @@ History::OperationIndex History::begin_write(const std::string& volume, CellRang
   return index;
 }
 
-void History::fail_write(OperationIndex index) { operations_[index].end_tick = counter_.take_tick(); }
+void History::fail_write(OperationIndex index) {
+  Operation& operation = operations_[index];
+  operation.end_tick = counter_.take_tick();
+  // As on any disk, a crash may undo an unacknowledged write that a read has returned.
+  for (size_t cell = operation.cells.first; cell < operation.cells.get_end(); ++cell) {
+    volumes_.at(operation.volume).observations[cell].clear();
+  }
+}
 
 void History::fail_pending_writes() {
   const Tick now = counter_.take_tick();
