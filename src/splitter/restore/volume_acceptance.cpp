@@ -9,6 +9,9 @@ namespace {
 
 using Json = nlohmann::json;
 
+// A refusal is reported before the stream has opened the epoch that an acceptance needs.
+constexpr Duration kEpochTimeout = 10s;
+
 // Returns the stream's newest consistent GSN, or the group's latest point, which is pinned, if that one is trimmed.
 Task<Result<Gsn>> find_restorable_gsn(VolumeComparer& comparer, pb::StreamSummary summary) {
   const StreamVolume& member = comparer.get_member();
@@ -77,6 +80,9 @@ Status check_acceptable(const Stream& stream, const LocalVolume& volume) {
 
 Task<Result<Json>> accept_volume(HostContext& host, Stream& stream, StreamVolume& member, bool keeps_recovery) {
   LocalVolume& volume = member.volume;
+  co_await wait_until(host.runtime, host.changed, kEpochTimeout, [&] {
+    return stream.is_blocked() || !volume.is_refused() || volume.get_state().group().is_fenced();
+  });
   CO_RETURN_IF_ERROR(check_acceptable(stream, volume));
   volume.is_being_accepted = true;
   const ScopeExit finish([&volume] { volume.is_being_accepted = false; });
