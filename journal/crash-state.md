@@ -50,3 +50,21 @@ The changes in the order in which they were made:
 | The ring as well | 0.33 s |
 
 A wrong first measurement showed 0.7 s for 0.3.0. It ran within 20 s of the initial copy, when the whole volume is one marked range.
+
+## The cost for writes
+
+Three alternating runs of 2 to 4 s on an idle machine. They compare whole versions, so the rows at full rate include the new write path. One
+`verify` of the twelve did not end within its 6 s; the others passed.
+
+| Load | 0.3.0 | Current |
+|---|---|---|
+| 250 writes/s on 256 MiB: p50 / p99, µs | 200 / 510, 367 / 684, 346 / 750 | 202 / 481, 358 / 659, 461 / 864 |
+| 250 writes/s on 500 GiB | 545 / 1,122, 733 / 1,319, 725 / 1,368 | 498 / 1,221, 774 / 1,352, 913 / 1,630 |
+| The same with `mark_ahead` | | 224 / 610, 305 / 700, 350 / 807 |
+| 500 GiB at depth 1, writes/s | 4,438, 2,482, 2,556 | 4,739, 6,211, 4,942 |
+| 500 GiB at depth 4, writes/s | 9,434, 8,125, 8,510 | 14,348, 17,049, 12,895 |
+| Sequential write plus flush, share of `nbdkit -t 1` | 0.39, 0.40, 0.41 | 0.54, 0.39, 0.43 |
+
+Two targets were missed. At 250 writes/s, 500 GiB against 256 MiB is 2.0 to 2.5 times at p50, where 1.15 was the aim. `mark_ahead` reaches 0.8 to 1.1, but
+0.4 ms on a scattered page write was judged cheaper than hours without points for a whole group. Write plus flush stayed near 0.4 of nbdkit, against 0.9. Marks
+are unlikely to be the cause, with one wait per 512 writes; it was not profiled.
