@@ -5,7 +5,7 @@
 #include <unordered_map>
 
 #include "benchmarks.h"
-#include "coordinator/kept_points.h"
+#include "coordinator/retention/kept_points.h"
 #include "io/posix_file_system.h"
 #include "journal/stream_journal.h"
 #include "protocol/compression.h"

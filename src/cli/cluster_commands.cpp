@@ -6,8 +6,8 @@
 #include "cluster/etcd_member.h"
 #include "cluster/launcher.h"
 #include "cluster/node_control.h"
-#include "coordinator/admin_limits.h"
-#include "coordinator/arguments.h"
+#include "coordinator/commands/admin_limits.h"
+#include "coordinator/commands/arguments.h"
 
 namespace tidemark::cli {
 namespace {

@@ -1,14 +1,14 @@
 #include "coordinator/coordinator_service.h"
 
-#include "coordinator/bookmarks.h"
-#include "coordinator/copy_placement.h"
-#include "coordinator/group_operations.h"
-#include "coordinator/holds.h"
-#include "coordinator/images.h"
-#include "coordinator/point_operations.h"
+#include "coordinator/commands/group_operations.h"
+#include "coordinator/commands/images.h"
+#include "coordinator/commands/volume_operations.h"
+#include "coordinator/placement/copy_placement.h"
+#include "coordinator/points/bookmarks.h"
+#include "coordinator/points/point_operations.h"
 #include "coordinator/recovery_coordinator.h"
-#include "coordinator/salvage_images.h"
-#include "coordinator/volume_operations.h"
+#include "coordinator/workflows/holds.h"
+#include "coordinator/workflows/salvage_images.h"
 
 namespace tidemark {
 namespace coordinator {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "control/copy_restarts.h"
-#include "coordinator/history_withdrawal.h"
+#include "coordinator/points/history_withdrawal.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {

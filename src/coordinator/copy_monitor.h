@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "coordinator/group_store.h"
-#include "coordinator/log_budget.h"
-#include "coordinator/offered_points.h"
-#include "coordinator/trim_plan.h"
+#include "coordinator/points/offered_points.h"
+#include "coordinator/retention/log_budget.h"
+#include "coordinator/retention/trim_plan.h"
 
 namespace tidemark::coordinator {
 

@@ -5,7 +5,7 @@
 
 #include "coordinator/copy_monitor.h"
 #include "coordinator/group_store.h"
-#include "coordinator/journal_size_estimator.h"
+#include "coordinator/retention/journal_size_estimator.h"
 
 namespace tidemark::coordinator {
 

@@ -4,14 +4,14 @@
 
 #include "base/log.h"
 #include "control/group_status.h"
-#include "coordinator/copy_placement.h"
-#include "coordinator/history_withdrawal.h"
-#include "coordinator/holds.h"
-#include "coordinator/images.h"
-#include "coordinator/recovery_report.h"
-#include "coordinator/salvage_images.h"
-#include "coordinator/salvaged_point.h"
-#include "coordinator/volume_operations.h"
+#include "coordinator/commands/images.h"
+#include "coordinator/commands/volume_operations.h"
+#include "coordinator/placement/copy_placement.h"
+#include "coordinator/points/history_withdrawal.h"
+#include "coordinator/points/salvaged_point.h"
+#include "coordinator/status/recovery_report.h"
+#include "coordinator/workflows/holds.h"
+#include "coordinator/workflows/salvage_images.h"
 
 namespace tidemark::coordinator {
 namespace {

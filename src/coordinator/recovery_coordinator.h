@@ -1,12 +1,12 @@
 // The coordinator of one group at the recovery site.
 #pragma once
 
-#include "coordinator/failover_sequencer.h"
 #include "coordinator/group_context.h"
-#include "coordinator/load_balancer.h"
-#include "coordinator/status_event_recorder.h"
-#include "coordinator/trimmer.h"
-#include "coordinator/workflow_runner.h"
+#include "coordinator/placement/load_balancer.h"
+#include "coordinator/retention/trimmer.h"
+#include "coordinator/status/status_event_recorder.h"
+#include "coordinator/workflows/failover_sequencer.h"
+#include "coordinator/workflows/workflow_runner.h"
 
 namespace tidemark::coordinator {
 

@@ -12,10 +12,10 @@
 #include "journal/stream_journal.h"
 #include "protocol/credit_pool.h"
 #include "protocol/group.pb.h"
-#include "recovery/commit_marker.h"
 #include "recovery/copy.pb.h"
-#include "recovery/io_scheduler.h"
-#include "recovery/slow_copy_detector.h"
+#include "recovery/replication/commit_marker.h"
+#include "recovery/replication/slow_copy_detector.h"
+#include "recovery/storage/io_scheduler.h"
 
 namespace tidemark {
 

@@ -4,7 +4,7 @@
 
 #include "base/log.h"
 #include "protocol/group_spec.h"
-#include "recovery/copy_directory.h"
+#include "recovery/storage/copy_directory.h"
 
 namespace tidemark {
 namespace {

@@ -6,7 +6,7 @@
 #include <set>
 #include <string>
 
-#include "recovery/disk_monitor.h"
+#include "recovery/storage/disk_monitor.h"
 #include "recovery/stream_copy.h"
 
 namespace tidemark {

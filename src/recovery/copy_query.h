@@ -1,7 +1,7 @@
 // Executes the reads of pb::QueryCopy on one copy's files.
 #pragma once
 
-#include "recovery/copy_files.h"
+#include "recovery/storage/copy_files.h"
 
 namespace tidemark {
 

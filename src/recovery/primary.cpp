@@ -4,7 +4,7 @@
 #include "protocol/group_spec.h"
 #include "protocol/stream_summary.h"
 #include "recovery/copy_query.h"
-#include "recovery/salvage_writes.h"
+#include "recovery/exports/salvage_writes.h"
 
 namespace tidemark {
 namespace {

@@ -5,11 +5,11 @@
 #include <string>
 #include <vector>
 
-#include "recovery/connection_fencer.h"
-#include "recovery/copy_set_updater.h"
-#include "recovery/failover_writer.h"
-#include "recovery/image_writer.h"
-#include "recovery/write_deduplicator.h"
+#include "recovery/exports/connection_fencer.h"
+#include "recovery/exports/failover_writer.h"
+#include "recovery/exports/image_writer.h"
+#include "recovery/exports/write_deduplicator.h"
+#include "recovery/replication/copy_set_updater.h"
 
 namespace tidemark {
 

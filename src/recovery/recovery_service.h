@@ -7,7 +7,7 @@
 
 #include "control/appliance_context.h"
 #include "nbd/block_device.h"
-#include "recovery/export_device.h"
+#include "recovery/exports/export_device.h"
 
 namespace tidemark {
 

@@ -4,7 +4,7 @@
 #include "control/copy_restarts.h"
 #include "io/ticks.h"
 #include "protocol/stream_summary.h"
-#include "recovery/image_versions.h"
+#include "recovery/exports/image_versions.h"
 
 namespace tidemark {
 namespace {

@@ -5,9 +5,9 @@
 #include <optional>
 #include <string>
 
-#include "recovery/backup_session.h"
 #include "recovery/primary.h"
-#include "recovery/view_election.h"
+#include "recovery/replication/backup_session.h"
+#include "recovery/replication/view_election.h"
 
 namespace tidemark {
 

@@ -3,8 +3,8 @@
 
 #include "protocol/batch.h"
 #include "protocol/group_spec.h"
-#include "splitter/grant_pipeline.h"
-#include "splitter/lag_tracker.h"
+#include "splitter/shipping/lag_tracker.h"
+#include "splitter/write_path/grant_pipeline.h"
 
 namespace tidemark::splitter {
 

@@ -5,11 +5,11 @@
 
 #include "config/node_config.h"
 #include "splitter/appliance_directory.h"
-#include "splitter/congestion_window.h"
 #include "splitter/local_volume.h"
-#include "splitter/record_buffer.h"
-#include "splitter/relay_pool.h"
-#include "splitter/spill_file.h"
+#include "splitter/shipping/congestion_window.h"
+#include "splitter/shipping/record_buffer.h"
+#include "splitter/shipping/relay_pool.h"
+#include "splitter/shipping/spill_file.h"
 
 namespace tidemark::splitter {
 

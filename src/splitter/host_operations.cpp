@@ -4,7 +4,7 @@
 
 #include "base/log.h"
 #include "splitter/restore/volume_acceptance.h"
-#include "splitter/verifier.h"
+#include "splitter/resync/verifier.h"
 
 namespace tidemark::splitter {
 namespace {

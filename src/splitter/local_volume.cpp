@@ -1,7 +1,7 @@
 #include "splitter/local_volume.h"
 
 #include "base/log.h"
-#include "splitter/dirty_blocks.h"
+#include "splitter/resync/dirty_blocks.h"
 
 namespace tidemark::splitter {
 namespace {

@@ -3,9 +3,9 @@
 
 #include "config/node_config.h"
 #include "protocol/gsn.h"
-#include "splitter/request_failure.h"
-#include "splitter/volume_clients.h"
 #include "splitter/volume_state/stale_volume_detector.h"
+#include "splitter/write_path/request_failure.h"
+#include "splitter/write_path/volume_clients.h"
 
 namespace tidemark::splitter {
 

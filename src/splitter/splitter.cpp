@@ -5,7 +5,7 @@
 #include "sequencer/latency_comparison.h"
 #include "splitter/group_session.h"
 #include "splitter/host_operations.h"
-#include "splitter/volume_export.h"
+#include "splitter/write_path/volume_export.h"
 
 namespace tidemark {
 namespace splitter {

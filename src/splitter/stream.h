@@ -1,7 +1,7 @@
 // One of a host's streams: its volumes, its epoch at the recovery site, and its background work.
 #pragma once
 
-#include "splitter/resynchronizer.h"
+#include "splitter/resync/resynchronizer.h"
 #include "splitter/volume_state/checkpointer.h"
 
 namespace tidemark::splitter {

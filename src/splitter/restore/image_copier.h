@@ -1,7 +1,7 @@
 // Makes a production volume equal to one of its images, transferring only the blocks that differ.
 #pragma once
 
-#include "splitter/volume_comparer.h"
+#include "splitter/resync/volume_comparer.h"
 
 namespace tidemark::splitter {
 

@@ -1,7 +1,7 @@
 // Compares the volumes that may have been replaced by an old copy with the recovery site, while they are replicated.
 #pragma once
 
-#include "splitter/stream_writer.h"
+#include "splitter/write_path/stream_writer.h"
 
 namespace tidemark::splitter {
 

@@ -1,7 +1,7 @@
 // Keeps the state files of a stream's volumes current: it unmarks idle regions and renews the old-disk evidence.
 #pragma once
 
-#include "splitter/stream_writer.h"
+#include "splitter/write_path/stream_writer.h"
 
 namespace tidemark::splitter {
 

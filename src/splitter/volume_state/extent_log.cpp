@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "splitter/dirty_blocks.h"
+#include "splitter/resync/dirty_blocks.h"
 
 namespace tidemark::splitter {
 namespace {

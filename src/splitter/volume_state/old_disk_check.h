@@ -1,7 +1,7 @@
 // The signs of an old disk that only the recovery site can reveal.
 #pragma once
 
-#include "splitter/volume_comparer.h"
+#include "splitter/resync/volume_comparer.h"
 
 namespace tidemark::splitter {
 

@@ -6,7 +6,7 @@
 #include "base/checksum.h"
 #include "base/log.h"
 #include "io/mirrored_volatile_file.h"
-#include "splitter/dirty_blocks.h"
+#include "splitter/resync/dirty_blocks.h"
 
 namespace tidemark::splitter {
 namespace {

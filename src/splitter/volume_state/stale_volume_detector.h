@@ -4,9 +4,9 @@
 #include <array>
 #include <set>
 
-#include "splitter/volume_file.h"
 #include "splitter/volume_state/volume_state_store.h"
 #include "splitter/volume_state/volume_trust.h"
+#include "splitter/write_path/volume_file.h"
 
 namespace tidemark::splitter {
 

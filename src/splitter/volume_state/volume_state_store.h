@@ -4,9 +4,9 @@
 #include <vector>
 
 #include "io/runtime.h"
-#include "splitter/group_commit.h"
 #include "splitter/volume_state/state_file.h"
 #include "splitter/volume_state/write_intents.h"
+#include "splitter/write_path/group_commit.h"
 
 namespace tidemark::splitter {
 

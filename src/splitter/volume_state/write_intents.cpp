@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "base/check.h"
-#include "splitter/dirty_blocks.h"
+#include "splitter/resync/dirty_blocks.h"
 
 namespace tidemark::splitter {
 namespace {

@@ -1,4 +1,4 @@
-#include "coordinator/arguments.h"
+#include "coordinator/commands/arguments.h"
 
 #include <gmock/gmock.h>
 

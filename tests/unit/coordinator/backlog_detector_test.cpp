@@ -1,4 +1,4 @@
-#include "coordinator/backlog_detector.h"
+#include "coordinator/placement/backlog_detector.h"
 
 #include <gtest/gtest.h>
 

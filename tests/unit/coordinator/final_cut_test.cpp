@@ -1,8 +1,8 @@
-#include "coordinator/final_cut.h"
+#include "coordinator/workflows/final_cut.h"
 
 #include <gmock/gmock.h>
 
-#include "coordinator/trim_plan.h"
+#include "coordinator/retention/trim_plan.h"
 #include "history_fixture.h"
 
 namespace tidemark::coordinator {

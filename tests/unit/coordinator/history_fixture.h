@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/offered_points.h"
+#include "coordinator/points/offered_points.h"
 
 namespace tidemark::coordinator {
 

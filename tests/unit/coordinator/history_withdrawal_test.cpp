@@ -1,10 +1,10 @@
-#include "coordinator/history_withdrawal.h"
+#include "coordinator/points/history_withdrawal.h"
 
 #include <gmock/gmock.h>
 
 #include "control/copy_restarts.h"
-#include "coordinator/final_cut.h"
-#include "coordinator/pins.h"
+#include "coordinator/points/pins.h"
+#include "coordinator/workflows/final_cut.h"
 #include "history_fixture.h"
 
 namespace tidemark::coordinator {

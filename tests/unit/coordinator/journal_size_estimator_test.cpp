@@ -1,4 +1,4 @@
-#include "coordinator/journal_size_estimator.h"
+#include "coordinator/retention/journal_size_estimator.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "coordinator/kept_points.h"
+#include "coordinator/retention/kept_points.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "coordinator/log_budget.h"
+#include "coordinator/retention/log_budget.h"
 
 #include <gtest/gtest.h>
 

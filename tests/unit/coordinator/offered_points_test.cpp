@@ -3,7 +3,7 @@
 #include <random>
 #include <set>
 
-#include "coordinator/pins.h"
+#include "coordinator/points/pins.h"
 #include "history_fixture.h"
 
 namespace tidemark::coordinator {

@@ -1,10 +1,10 @@
-#include "coordinator/placement.h"
+#include "coordinator/placement/placement.h"
 
 #include <gmock/gmock.h>
 
 #include <algorithm>
 
-#include "coordinator/load_model.h"
+#include "coordinator/placement/load_model.h"
 
 namespace tidemark::coordinator {
 namespace {

@@ -1,9 +1,9 @@
-#include "coordinator/provisional_points.h"
+#include "coordinator/points/provisional_points.h"
 
 #include <gmock/gmock.h>
 
-#include "coordinator/final_cut.h"
-#include "coordinator/trim_plan.h"
+#include "coordinator/retention/trim_plan.h"
+#include "coordinator/workflows/final_cut.h"
 #include "history_fixture.h"
 
 namespace tidemark::coordinator {

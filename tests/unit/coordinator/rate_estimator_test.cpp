@@ -1,4 +1,4 @@
-#include "coordinator/rate_estimator.h"
+#include "coordinator/placement/rate_estimator.h"
 
 #include <gtest/gtest.h>
 

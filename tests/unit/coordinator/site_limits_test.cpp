@@ -2,8 +2,8 @@
 #include <gtest/gtest.h>
 
 #include "control/tombstones.h"
-#include "coordinator/group_operations.h"
-#include "coordinator/volume_selection.h"
+#include "coordinator/commands/group_operations.h"
+#include "coordinator/commands/volume_selection.h"
 #include "support/simulated_etcd.h"
 #include "support/simulated_runtime.h"
 

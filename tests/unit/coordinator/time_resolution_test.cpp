@@ -1,4 +1,4 @@
-#include "coordinator/time_resolution.h"
+#include "coordinator/points/time_resolution.h"
 
 #include "history_fixture.h"
 

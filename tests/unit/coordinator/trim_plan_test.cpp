@@ -1,6 +1,6 @@
-#include "coordinator/trim_plan.h"
+#include "coordinator/retention/trim_plan.h"
 
-#include "coordinator/pins.h"
+#include "coordinator/points/pins.h"
 #include "history_fixture.h"
 
 namespace tidemark::coordinator {

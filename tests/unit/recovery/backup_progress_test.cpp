@@ -1,4 +1,4 @@
-#include "recovery/backup_progress.h"
+#include "recovery/replication/backup_progress.h"
 
 #include <gtest/gtest.h>
 

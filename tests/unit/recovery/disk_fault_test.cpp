@@ -1,6 +1,6 @@
 // The recovery cases of docs/copies.md that concern full, failing and corrupt disks.
-#include "recovery/copy_directory.h"
-#include "recovery/copy_state_file.h"
+#include "recovery/storage/copy_directory.h"
+#include "recovery/storage/copy_state_file.h"
 #include "recovery_site.h"
 
 namespace tidemark {

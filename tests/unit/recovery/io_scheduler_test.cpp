@@ -1,4 +1,4 @@
-#include "recovery/io_scheduler.h"
+#include "recovery/storage/io_scheduler.h"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 // A copy's background work that no request triggers.
-#include "recovery/copy_scrubber.h"
+#include "recovery/storage/copy_scrubber.h"
 #include "recovery_site.h"
 
 namespace tidemark {

@@ -1,4 +1,4 @@
-#include "recovery/slow_copy_detector.h"
+#include "recovery/replication/slow_copy_detector.h"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 // Most tests are named after the rule of the synchronous-mode protocol that they check.
-#include "splitter/acknowledgement_queue.h"
+#include "splitter/write_path/acknowledgement_queue.h"
 
 #include <gtest/gtest.h>
 

@@ -3,7 +3,7 @@
 
 #include <random>
 
-#include "splitter/dirty_blocks.h"
+#include "splitter/resync/dirty_blocks.h"
 #include "splitter/volume_state/intent_bitmap.h"
 
 namespace tidemark::splitter {

@@ -1,4 +1,4 @@
-#include "splitter/compression_sampler.h"
+#include "splitter/shipping/compression_sampler.h"
 
 #include <gtest/gtest.h>
 

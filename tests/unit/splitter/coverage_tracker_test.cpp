@@ -1,5 +1,5 @@
 // Each test is named after the rule of the coverage protocol that it checks.
-#include "splitter/coverage_tracker.h"
+#include "splitter/write_path/coverage_tracker.h"
 
 #include <gtest/gtest.h>
 

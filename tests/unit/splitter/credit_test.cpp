@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "splitter/credit_window.h"
+#include "splitter/shipping/credit_window.h"
 
 namespace tidemark::splitter {
 namespace {

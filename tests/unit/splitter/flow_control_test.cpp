@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
-#include "splitter/congestion_window.h"
-#include "splitter/lag_tracker.h"
-#include "splitter/record_buffer.h"
+#include "splitter/shipping/congestion_window.h"
+#include "splitter/shipping/lag_tracker.h"
+#include "splitter/shipping/record_buffer.h"
 
 namespace tidemark::splitter {
 namespace {

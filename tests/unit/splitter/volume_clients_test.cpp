@@ -1,4 +1,4 @@
-#include "splitter/volume_clients.h"
+#include "splitter/write_path/volume_clients.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "splitter/volume_file.h"
+#include "splitter/write_path/volume_file.h"
 
 #include <gmock/gmock.h>
 

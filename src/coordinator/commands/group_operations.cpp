@@ -1,0 +1,178 @@
+#include "coordinator/commands/group_operations.h"
+
+#include "control/command_order.h"
+#include "control/tombstones.h"
+#include "coordinator/commands/admin_limits.h"
+#include "coordinator/commands/arguments.h"
+#include "coordinator/commands/volume_selection.h"
+#include "coordinator/placement/copy_placement.h"
+#include "coordinator/retention/kept_points.h"
+#include "coordinator/workflows/host_progress.h"
+#include "coordinator/workflows/restore_steps.h"
+#include "protocol/group_spec.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+constexpr Duration kHostConfirmationTimeout = 5s;
+
+Json describe_settings(const ApplianceContext& appliance, const pb::GroupSpec& spec) {
+  const pb::GroupSettings& settings = spec.settings();
+  Json result = describe_copy_count(appliance, spec);
+  result.update({{"group", spec.name()},
+                 {"journal_size_bytes", settings.journal_size_bytes()},
+                 {"thinned_size_bytes", get_thinned_size_bytes(spec)},
+                 {"retention_seconds", to_seconds(Duration(settings.retention_us()))},
+                 {"lag_limit_seconds", to_seconds(Duration(settings.lag_limit_us()))},
+                 {"bandwidth_limit_bytes_per_second", settings.bandwidth_limit_bytes_per_second()},
+                 {"compression", settings.uses_zstd() ? "zstd" : "lz4"}});
+  return result;
+}
+
+Status check_group_can_be_created(const ControlMirror& mirror, const AdminRequest& request) {
+  const std::string name = request.get_argument("group");
+  if (mirror.get_value<pb::GroupSpec>(kGroupPrefix + name).exists()) {
+    return make_error(ErrorCode::kAlreadyExists, "group={} already exists", name);
+  }
+  if (mirror.list_values<pb::GroupSpec>(kGroupPrefix).size() >= kMaximumGroupCount) {
+    return make_error(ErrorCode::kLimitExceeded, "the site has reached the limit of {} groups", kMaximumGroupCount);
+  }
+  for (const auto& tombstone : mirror.list_values<pb::GroupSpec>(kDeletedGroupPrefix)) {
+    if (tombstone->name() == name) RETURN_IF_ERROR(check_base_revision(request, tombstone.revision));
+  }
+  return {};
+}
+
+// `empty_spec` has everything but the streams.
+Task<Status> commit_new_group(ApplianceContext& appliance, const AdminRequest& request, pb::GroupSpec empty_spec,
+                              HostInventories inventories) {
+  ControlMirror& mirror = appliance.mirror;
+  const std::string spec_key = kGroupPrefix + empty_spec.name();
+  while (mirror.get_value<pb::GroupSpec>(spec_key)->id() != empty_spec.id()) {
+    CO_RETURN_IF_ERROR(check_group_can_be_created(mirror, request));
+    pb::GroupSpec spec = empty_spec;
+    uint32_t last_volume_id = 0;
+    CO_RETURN_IF_ERROR(add_streams(appliance, request.get_list_argument("volumes"), inventories, spec, last_volume_id));
+    pb::CoordinatorState state;
+    state.set_last_volume_id(last_volume_id);
+    Transaction transaction{{{spec_key, 0}}, {make_put(spec_key, spec), make_put(get_state_key(spec.id()), state)}};
+    CommandLog commands(mirror, spec.name());
+    CO_RETURN_IF_ERROR(commands.add_command(request, CommandKind::kBarrier));
+    commands.add_to_transaction(transaction, appliance.runtime.generate_random());
+    order_volume_assignment(transaction, mirror);
+    Status status = co_await commit_until_decided(appliance.runtime, mirror, std::move(transaction));
+    if (!has_error_code(status, ErrorCode::kConflict)) co_return status;
+  }
+  co_return Status{};
+}
+
+Status check_group_can_be_deleted(const pb::GroupSpec& spec) {
+  if (spec.serving_site() != pb::SERVING_SITE_SOURCE) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "group={} is failed over, so the recovery site has the only current data; run `failback` first, "
+                      "or pass --force to discard that data",
+                      spec.name());
+  }
+  if (spec.has_restore()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "a rollback of group={} is in progress; wait for it, or pass --force to leave the volumes partly "
+                      "overwritten",
+                      spec.name());
+  }
+  return {};
+}
+
+// The keys that do not fit in one transaction are left to the KeySweeper.
+Transaction build_deletion(const ControlMirror& mirror, const Versioned<pb::GroupSpec>& spec) {
+  Transaction transaction{{spec.get_condition(), CommandLog(mirror, spec->name()).get_condition()},
+                          build_tombstone_writes(mirror, *spec)};
+  for (const std::string& key :
+       {spec.key, kLeaderPrefix + spec->name(), kRetentionPrefix + spec->name(), kCommandPrefix + spec->name()}) {
+    transaction.writes.push_back(make_delete(key));
+  }
+  for (const auto& image : mirror.list_values<pb::ImageRecord>(kImagePrefix)) {
+    if (image->group() == spec->name()) transaction.writes.push_back(make_delete(image.key));
+  }
+  return transaction;
+}
+
+Task<Status> commit_deletion(ApplianceContext& appliance, const AdminRequest& request) {
+  const std::string name = request.get_argument("group");
+  const auto get_spec = [&] { return appliance.mirror.get_value<pb::GroupSpec>(kGroupPrefix + name); };
+  const uint64_t group_id = get_spec()->id();
+  for (auto spec = get_spec(); spec.exists() && spec->id() == group_id; spec = get_spec()) {
+    CO_RETURN_IF_ERROR(CommandLog(appliance.mirror, name).check_command(request));
+    if (!request.has_flag("force")) CO_RETURN_IF_ERROR(check_group_can_be_deleted(*spec));
+    Status status =
+        co_await commit_until_decided(appliance.runtime, appliance.mirror, build_deletion(appliance.mirror, spec));
+    if (!has_error_code(status, ErrorCode::kConflict)) co_return status;
+  }
+  co_return Status{};
+}
+
+Status check_group_can_be_paused(const pb::GroupSpec& spec) {
+  RETURN_IF_ERROR(check_source_is_serving(spec, "a pause"));
+  if (spec.settings().initial_mode() == pb::MODE_SYNC) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "group={} is synchronous, so a pause would stop its writes; run `group set-mode {} async` first",
+                      spec.name(), spec.name());
+  }
+  return {};
+}
+
+Task<Result<Json>> set_paused(GroupContext& group, AdminRequest request, bool is_paused) {
+  CO_RETURN_IF_ERROR(co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
+    if (draft.spec->settings().is_paused() == is_paused) return {};
+    if (is_paused) RETURN_IF_ERROR(check_group_can_be_paused(*draft.spec));
+    draft.spec.edit_value().mutable_settings()->set_is_paused(is_paused);
+    return {};
+  }));
+  const HostSet pending_hosts = co_await wait_for_hosts_to_apply_spec(group, list_active_hosts(*group.store.get_spec()),
+                                                                      kHostConfirmationTimeout);
+  co_return Json{{"group", group.get_name()}, {"paused", is_paused}, {"unconfirmed_hosts", pending_hosts}};
+}
+
+}  // namespace
+
+Task<Result<Json>> create_group(ApplianceContext& appliance, AdminRequest request) {
+  pb::GroupSpec spec;
+  spec.set_name(request.get_argument("group"));
+  spec.set_id(appliance.runtime.generate_random());
+  spec.set_revision(1);
+  CO_RETURN_IF_ERROR(validate_name("group", spec.name()));
+  CO_ASSIGN_OR_RETURN(*spec.mutable_settings(), parse_settings(request, get_default_settings()));
+  CO_RETURN_IF_ERROR(co_await appliance.mirror.synchronize());
+  CO_RETURN_IF_ERROR(check_group_can_be_created(appliance.mirror, request));
+  CO_ASSIGN_OR_RETURN(HostInventories inventories,
+                      co_await fetch_inventories(appliance, request.get_list_argument("volumes")));
+  CO_RETURN_IF_ERROR(co_await limit_control_wait(appliance.runtime,
+                                                 commit_new_group(appliance, request, spec, std::move(inventories))));
+  const auto stored = appliance.mirror.get_value<pb::GroupSpec>(kGroupPrefix + spec.name());
+  Json result = describe_settings(appliance, *stored);
+  result["volumes"] = describe_protected_volumes(*stored);
+  co_return result;
+}
+
+Task<Result<Json>> delete_group(ApplianceContext& appliance, AdminRequest request) {
+  CO_RETURN_IF_ERROR(co_await limit_control_wait(appliance.runtime, commit_deletion(appliance, request)));
+  co_return Json{{"group", request.get_argument("group")}};
+}
+
+Task<Result<Json>> update_group(GroupContext& group, AdminRequest request) {
+  CO_RETURN_IF_ERROR(co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
+    ASSIGN_OR_RETURN(pb::GroupSettings settings, parse_settings(request, draft.spec->settings()));
+    *draft.spec.edit_value().mutable_settings() = std::move(settings);
+    return {};
+  }));
+  CO_RETURN_IF_ERROR(co_await limit_control_wait(group.runtime, repair_placement(group)));
+  co_return describe_settings(group.appliance, *group.store.get_spec());
+}
+
+Task<Result<Json>> pause_group(GroupContext& group, AdminRequest request) {
+  return set_paused(group, std::move(request), true);
+}
+Task<Result<Json>> resume_group(GroupContext& group, AdminRequest request) {
+  return set_paused(group, std::move(request), false);
+}
+
+}  // namespace tidemark::coordinator

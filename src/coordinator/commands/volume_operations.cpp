@@ -1,0 +1,271 @@
+#include "coordinator/commands/volume_operations.h"
+
+#include <algorithm>
+
+#include "coordinator/commands/admin_limits.h"
+#include "coordinator/commands/arguments.h"
+#include "coordinator/commands/volume_selection.h"
+#include "coordinator/points/point_resolver.h"
+#include "coordinator/workflows/host_progress.h"
+#include "coordinator/workflows/restore_steps.h"
+#include "protocol/group_spec.h"
+#include "protocol/repeated_field.h"
+#include "protocol/sync_mode.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+constexpr Duration kHostTimeout = 15s;
+constexpr uint64_t kSectorBytes = 512;
+
+struct VolumeLocation {
+  pb::StreamSpec* stream = nullptr;
+  pb::VolumeSpec* volume = nullptr;
+};
+
+Result<VolumeLocation> locate_volume(pb::GroupSpec& spec, const std::string& name) {
+  for (pb::StreamSpec& stream : *spec.mutable_streams()) {
+    for (pb::VolumeSpec& volume : *stream.mutable_volumes()) {
+      if (is_active(volume) && volume.name() == name) return VolumeLocation{&stream, &volume};
+    }
+  }
+  return make_error(ErrorCode::kNotFound, "volume={} is not in group={}", name, spec.name());
+}
+
+// Commits `change` while no further point becomes offered, so that it alters the volumes of no offered point.
+Task<Status> commit_with_frozen_points(GroupContext& group, GroupStore::Change change) {
+  const Semaphore::Reservation freeze = co_await group.copies.freeze_points();
+  co_return co_await group.store.commit_change(std::move(change));
+}
+
+Task<Status> commit_volume_command(GroupContext& group, AdminRequest request, GroupStore::Change change) {
+  return limit_control_wait(
+      group.runtime,
+      commit_with_frozen_points(group, GroupStore::order_command(std::move(request), std::move(change))));
+}
+
+// Returns a GSN at or above every point that is offered, with or without some hosts.
+pb::Gsn get_offered_bound(GroupContext& group) {
+  return to_proto(group.copies.get_points().find_newest_label().value_or(Point{}).gsn);
+}
+
+bool is_ready_to_join(GroupContext& group, const pb::StreamSpec& stream) {
+  if (!stream.is_joining() || !group.source_report) return false;
+  const OfferedPoints& points = group.copies.get_points();
+  if (points.get_last_covered_gsn(stream.id()).is_zero()) return false;
+  const auto is_current_session = [&](const pb::SyncSession& session) {
+    return !session.has_ended() && session.revision() == get_session_revision(*group.source_report);
+  };
+  if (group.source_report->mode() == pb::MODE_SYNC &&
+      std::ranges::none_of(points.find_summary(stream.id())->sync_sessions(), is_current_session)) {
+    return false;
+  }
+  return list_pending_hosts(
+             group, {stream.host()},
+             [&](const pb::SourceReport::Host& host) {
+               const auto report = std::ranges::find(host.report().streams(), stream.id(), &pb::HostReport::Stream::id);
+               return host.presence() == pb::SourceReport::PRESENCE_ATTACHED &&
+                      report != host.report().streams().end() && report->state() == pb::STREAM_STATE_REPLICATING;
+             })
+      .empty();
+}
+
+// Returns whether an offered point includes every one of `stream_ids`.
+Result<bool> are_streams_protected(GroupContext& group, const std::vector<StreamId>& stream_ids) {
+  const auto spec = group.store.get_spec();
+  const Gsn latest = group.copies.get_points().find_latest_point().value_or(Point{}).gsn;
+  bool are_protected = true;
+  for (const StreamId stream_id : stream_ids) {
+    const pb::StreamSpec* stream = find_stream(*spec, stream_id);
+    if (stream == nullptr || !is_active(*stream) || spec->serving_site() != pb::SERVING_SITE_SOURCE) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the volumes were removed, or group={} failed over, before they were protected", spec->name());
+    }
+    are_protected = are_protected && is_required_at(*stream, latest);
+  }
+  return are_protected;
+}
+
+Status append_size(GroupContext& group, pb::VolumeSpec& volume, uint64_t size_bytes) {
+  const uint64_t current_bytes = *get_volume_size(volume);
+  if (size_bytes < current_bytes) {
+    return make_error(ErrorCode::kFailedPrecondition, "volume={} has size_bytes={} and cannot shrink to size_bytes={}",
+                      volume.name(), current_bytes, size_bytes);
+  }
+  if (size_bytes == current_bytes) return {};
+  if (static_cast<size_t>(volume.sizes_size()) > kMaximumSizeChangeCount) {
+    return make_error(ErrorCode::kLimitExceeded, "volume={} has reached the limit of {} size changes in its history",
+                      volume.name(), kMaximumSizeChangeCount);
+  }
+  pb::VolumeSpec::Size& size = *volume.add_sizes();
+  *size.mutable_after() = get_offered_bound(group);
+  size.set_bytes(size_bytes);
+  return {};
+}
+
+// A size cannot be withdrawn once points have it, so the host first makes sure that it can serve it.
+Task<Status> reserve_capacity(GroupContext& group, AdminRequest request) {
+  pb::RunHostOperation message;
+  message.set_group(group.get_name());
+  message.set_operation(request.operation);
+  message.set_arguments_json(serialize_json(request.arguments));
+  RpcCaller& route = group.appliance.router.get_coordinator_route(Site::kSource, group.get_name());
+  const auto reply = co_await route.call(message, kHostTimeout);
+  if (reply) co_return Status();
+  co_return make_error(ErrorCode::kFailedPrecondition,
+                       "volume={} keeps its size, because its host cannot provide size={}: {}",
+                       request.get_argument("volume"), request.get_argument("size"), reply.error().message);
+}
+
+Status retire_volume(GroupContext& group, pb::GroupSpec& spec, VolumeLocation location) {
+  // The newest point that has the volume, with any other hosts excluded. The host may be gone for good, so the stream
+  // cannot be required to cover anything later.
+  const auto find_latest_gsn = [&](const HostSet& excluded_hosts) {
+    return group.copies.get_points().find_latest_point(excluded_hosts).value_or(Point{}).gsn;
+  };
+  const pb::Gsn last_gsn =
+      to_proto(std::max(find_latest_gsn({}), find_latest_gsn(list_other_hosts(spec, location.stream->host()))));
+  *location.volume->mutable_removed_after() = last_gsn;
+  if (std::ranges::any_of(location.stream->volumes(), [](const auto& volume) { return is_active(volume); })) return {};
+  *location.stream->mutable_retired_after() = last_gsn;
+  if (std::ranges::any_of(spec.streams(), [](const auto& stream) { return is_required_at(stream, kMaximumGsn); }))
+    return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "volume={} is the last protected volume of group={}; use `group delete`", location.volume->name(),
+                    spec.name());
+}
+
+// Returns the lowest GSN whose image must stay readable.
+Gsn get_oldest_needed_gsn(const pb::Retention& retention) {
+  Gsn oldest = from_proto(retention.trim_point());
+  for (const Pin& pin : retention.pins()) oldest = std::min(oldest, from_proto(pin.cut().point()));
+  return oldest;
+}
+
+void drop_trimmed_volumes(pb::StreamSpec& stream, Gsn oldest) {
+  erase_elements(*stream.mutable_volumes(),
+                 [&](const pb::VolumeSpec& volume) { return !get_volume_size(volume, oldest); });
+  for (pb::VolumeSpec& volume : *stream.mutable_volumes()) {
+    while (volume.sizes_size() > 1 && from_proto(volume.sizes(1).after()) < oldest) {
+      volume.mutable_sizes()->erase(volume.sizes().begin());
+    }
+  }
+}
+
+}  // namespace
+
+Task<Result<Json>> add_volumes(GroupContext& group, AdminRequest request) {
+  const std::vector<std::string> selectors = request.get_list_argument("volumes");
+  CO_RETURN_IF_ERROR(check_source_is_replicating(*group.store.get_spec(), "adding volumes"));
+  CO_ASSIGN_OR_RETURN(const HostInventories inventories, co_await fetch_inventories(group.appliance, selectors));
+  std::vector<StreamId> stream_ids;
+  Json volumes;
+  CO_RETURN_IF_ERROR(co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
+    RETURN_IF_ERROR(check_source_is_replicating(*draft.spec, "adding volumes"));
+    pb::GroupSpec& spec = draft.spec.edit_value();
+    const int first_index = spec.streams_size();
+    uint32_t last_volume_id = draft.state->last_volume_id();
+    RETURN_IF_ERROR(add_streams(group.appliance, selectors, inventories, spec, last_volume_id));
+    draft.state.edit_value().set_last_volume_id(last_volume_id);
+    order_volume_assignment(draft.other_keys, group.appliance.mirror);
+    stream_ids.clear();
+    for (int index = first_index; index < spec.streams_size(); ++index) {
+      spec.mutable_streams(index)->set_is_joining(true);
+      stream_ids.push_back(spec.streams(index).id());
+    }
+    volumes = describe_protected_volumes(spec, first_index);
+    return {};
+  }));
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const bool are_protected, are_streams_protected(group, stream_ids));
+    if (are_protected) co_return Json{{"group", group.get_name()}, {"volumes", std::move(volumes)}};
+    co_await group.changed.wait();
+  }
+}
+
+Task<Result<Json>> grow_volume(GroupContext& group, AdminRequest request) {
+  const std::string name = request.get_argument("volume");
+  CO_ASSIGN_OR_RETURN(const uint64_t size_bytes,
+                      parse_size_argument(request, "size", 0, kSectorBytes, kMaximumVolumeBytes));
+  if (size_bytes % kSectorBytes != 0) {
+    co_return make_error(ErrorCode::kInvalidArgument, "size_bytes={} is not a multiple of {}", size_bytes,
+                         kSectorBytes);
+  }
+  CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
+  std::string host;
+  const GroupStore::Change change = [&](GroupDraft& draft) -> Status {
+    RETURN_IF_ERROR(check_source_is_serving(*draft.spec, "growing a volume"));
+    ASSIGN_OR_RETURN(const VolumeLocation location, locate_volume(draft.spec.edit_value(), name));
+    host = location.stream->host();
+    return append_size(group, *location.volume, size_bytes);
+  };
+  GroupDraft discarded_draft = group.store.create_draft();
+  CO_RETURN_IF_ERROR(GroupStore::order_command(request, change)(discarded_draft));
+  CO_RETURN_IF_ERROR(co_await reserve_capacity(group, request));
+  CO_RETURN_IF_ERROR(co_await commit_volume_command(group, request, change));
+  const uint64_t revision = group.store.get_spec()->revision();
+  co_await wait_for_hosts_to_apply_spec(group, {host}, kHostTimeout);
+  const HostSet pending_hosts = list_pending_hosts(
+      group, {host}, [&](const pb::SourceReport::Host& entry) { return entry.report().spec_revision() >= revision; });
+  Json result{
+      {"group", group.get_name()}, {"volume", name}, {"size_bytes", size_bytes}, {"unconfirmed_hosts", pending_hosts}};
+  if (!pending_hosts.empty())
+    result["warnings"].push_back(fmt::format("host={} serves the old size until it reconnects", host));
+  co_return result;
+}
+
+Task<Result<Json>> remove_volume(GroupContext& group, AdminRequest request) {
+  const std::string name = request.get_argument("volume");
+  CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
+  CO_RETURN_IF_ERROR(co_await commit_volume_command(group, request, [&](GroupDraft& draft) -> Status {
+    RETURN_IF_ERROR(check_source_is_serving(*draft.spec, "removing a volume"));
+    ASSIGN_OR_RETURN(const VolumeLocation location, locate_volume(draft.spec.edit_value(), name));
+    return retire_volume(group, draft.spec.edit_value(), location);
+  }));
+  co_return Json{{"group", group.get_name()}, {"volume", name}};
+}
+
+Task<Status> admit_joining_streams(GroupContext& group) {
+  const auto is_ready = [&](const pb::StreamSpec& stream) {
+    return is_active(stream) && is_ready_to_join(group, stream);
+  };
+  const auto can_admit = [&](const pb::GroupSpec& spec) {
+    return std::ranges::any_of(spec.streams(), is_ready) && check_source_is_serving(spec, "admitting volumes") &&
+           group.copies.get_points().list_unknown_streams().empty();
+  };
+  if (!can_admit(*group.store.get_spec())) co_return Status{};
+  co_return co_await commit_with_frozen_points(group, [&](GroupDraft& draft) -> Status {
+    if (!can_admit(*draft.spec)) return {};
+    for (pb::StreamSpec& stream : *draft.spec.edit_value().mutable_streams()) {
+      if (!is_ready(stream)) continue;
+      stream.set_is_joining(false);
+      *stream.mutable_required_after() = get_offered_bound(group);
+    }
+    return {};
+  });
+}
+
+void drop_trimmed_definitions(GroupDraft& draft) {
+  const Gsn oldest = get_oldest_needed_gsn(*draft.retention);
+  const auto is_trimmed = [&](const pb::CoordinatorState::Exclusion& exclusion) {
+    return exclusion.generation() < get_generation(oldest.term);
+  };
+  if (std::ranges::any_of(draft.state->exclusions(), is_trimmed)) {
+    erase_elements(*draft.state.edit_value().mutable_exclusions(), is_trimmed);
+  }
+  pb::GroupSpec spec = *draft.spec;
+  for (pb::StreamSpec& stream : *spec.mutable_streams()) drop_trimmed_volumes(stream, oldest);
+  erase_elements(*spec.mutable_streams(), [&](const pb::StreamSpec& stream) {
+    const bool is_unused = stream.volumes().empty() || (stream.is_joining() && !is_active(stream));
+    if (!is_unused) return false;
+    draft.state.edit_value().mutable_history_ids()->erase(stream.id());
+    draft.retention.edit_value().mutable_adoptions()->erase(stream.id());
+    return true;
+  });
+  // Only removals were made, so the size shows whether there was one.
+  if (spec.ByteSizeLong() == draft.spec->ByteSizeLong()) return;
+  TIDEMARK_PROBE("coordinator_trimmed_definitions_dropped");
+  draft.spec.edit_value() = std::move(spec);
+}
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,191 @@
+#include "coordinator/commands/volume_selection.h"
+
+#include <algorithm>
+
+#include "coordinator/commands/admin_limits.h"
+#include "coordinator/placement/copy_placement.h"
+#include "protocol/group_spec.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+constexpr Duration kRegistrationTimeout = 10s;
+constexpr Duration kInventoryTimeout = 8s;
+constexpr Duration kInventoryRetryDelay = 200ms;
+
+using Volume = pb::HostInventory::Volume;
+// Maps a host and a volume name to the group that protects the volume.
+using VolumeOwners = std::map<std::pair<std::string, std::string>, std::string>;
+using VolumesByHost = std::map<std::string, std::vector<Volume>>;
+
+struct Selector {
+  std::string host;
+  std::optional<std::string> volume;
+};
+
+Result<Selector> parse_selector(const std::string& text) {
+  const size_t separator = text.find(':');
+  Selector selector{.host = text.substr(0, separator)};
+  if (separator != std::string::npos) selector.volume = text.substr(separator + 1);
+  RETURN_IF_ERROR(validate_name("host", selector.host));
+  if (selector.volume) RETURN_IF_ERROR(validate_name("volume", *selector.volume));
+  return selector;
+}
+
+Task<Result<HostInventories>> fetch_registered_inventories(ApplianceContext& appliance, HostSet hosts) {
+  auto reply =
+      co_await appliance.router.get_site_route(Site::kSource).call(pb::ListHostInventories(), kInventoryTimeout);
+  if (!reply) {
+    co_return make_error(ErrorCode::kUnavailable, "the source site cannot list its hosts: {}", reply.error().message);
+  }
+  HostInventories inventories;
+  for (const pb::HostInventory& inventory : reply->inventories()) {
+    hosts.erase(inventory.host());
+    inventories[inventory.host()] = inventory;
+  }
+  if (hosts.empty()) co_return inventories;
+  co_return make_error(ErrorCode::kNotFound, "hosts={} have not registered; start their splitters and see `host list`",
+                       format_names(hosts));
+}
+
+VolumeOwners list_volume_owners(const ControlMirror& mirror) {
+  VolumeOwners owners;
+  for (const auto& spec : mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
+    for (const pb::StreamSpec& stream : spec->streams()) {
+      for (const pb::VolumeSpec& volume : stream.volumes()) {
+        if (is_active(volume)) owners[{stream.host(), volume.name()}] = spec->name();
+      }
+    }
+  }
+  return owners;
+}
+
+Result<std::vector<Volume>> match_selector(const Selector& selector, const pb::HostInventory& inventory,
+                                           const VolumeOwners& owners) {
+  std::vector<Volume> volumes;
+  for (const Volume& volume : inventory.volumes()) {
+    if (selector.volume && volume.name() != *selector.volume) continue;
+    const auto owner = owners.find({selector.host, volume.name()});
+    if (owner == owners.end()) {
+      volumes.push_back(volume);
+    } else if (selector.volume) {
+      return make_error(ErrorCode::kFailedPrecondition, "volume={} of host={} is already in group={}", volume.name(),
+                        selector.host, owner->second);
+    }
+  }
+  if (!volumes.empty()) return volumes;
+  if (!selector.volume) {
+    return make_error(ErrorCode::kFailedPrecondition, "host={} has no unprotected volume; see `host list`",
+                      selector.host);
+  }
+  return make_error(ErrorCode::kNotFound, "host={} has no volume={}; add it to the splitter's configuration",
+                    selector.host, *selector.volume);
+}
+
+Status check_volume_is_usable(const std::string& host, const Volume& volume) {
+  RETURN_IF_ERROR(validate_name("volume", volume.name()));
+  if (volume.size_bytes() == 0 || volume.size_bytes() > kMaximumVolumeBytes) {
+    return make_error(ErrorCode::kFailedPrecondition, "volume={} of host={} has size_bytes={}; the range is 1 to {}",
+                      volume.name(), host, volume.size_bytes(), kMaximumVolumeBytes);
+  }
+  return {};
+}
+
+Result<VolumesByHost> select_volumes(const ControlMirror& mirror, const std::vector<std::string>& selectors,
+                                     const HostInventories& inventories, const std::string& group) {
+  const VolumeOwners owners = list_volume_owners(mirror);
+  std::map<std::string, std::string> hosts_by_volume_name;
+  for (const auto& [volume, owner] : owners) {
+    if (owner == group) hosts_by_volume_name[volume.second] = volume.first;
+  }
+  VolumesByHost volumes_by_host;
+  for (const std::string& text : selectors) {
+    ASSIGN_OR_RETURN(const Selector selector, parse_selector(text));
+    ASSIGN_OR_RETURN(const auto volumes, match_selector(selector, inventories.at(selector.host), owners));
+    for (const Volume& volume : volumes) {
+      RETURN_IF_ERROR(check_volume_is_usable(selector.host, volume));
+      const auto [entry, is_new] = hosts_by_volume_name.emplace(volume.name(), selector.host);
+      if (is_new) volumes_by_host[selector.host].push_back(volume);
+      if (entry->second == selector.host) continue;
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "host={} and host={} both have a volume={}; volume names must be unique in a group",
+                        entry->second, selector.host, volume.name());
+    }
+  }
+  return volumes_by_host;
+}
+
+Status check_group_size(const pb::GroupSpec& spec) {
+  size_t volume_count = 0;
+  for (const pb::StreamSpec& stream : spec.streams()) volume_count += stream.volumes_size();
+  if (volume_count <= kMaximumVolumeCount && static_cast<size_t>(spec.streams_size()) <= kMaximumStreamCount) return {};
+  return make_error(ErrorCode::kLimitExceeded,
+                    "group={} would have volume_count={} and stream_count={}; the limits are {} and {}", spec.name(),
+                    volume_count, spec.streams_size(), kMaximumVolumeCount, kMaximumStreamCount);
+}
+
+}  // namespace
+
+Task<Result<HostInventories>> fetch_inventories(ApplianceContext& appliance, std::vector<std::string> selectors) {
+  if (selectors.empty())
+    co_return make_error(ErrorCode::kInvalidArgument, "volumes is empty; name HOST or HOST:VOLUME");
+  HostSet hosts;
+  for (const std::string& text : selectors) {
+    CO_ASSIGN_OR_RETURN(const Selector selector, parse_selector(text));
+    hosts.insert(selector.host);
+  }
+  const MonotonicTime deadline = appliance.runtime.get_monotonic_time() + kRegistrationTimeout;
+  while (true) {
+    Result<HostInventories> inventories = co_await fetch_registered_inventories(appliance, hosts);
+    if (inventories || appliance.runtime.get_monotonic_time() >= deadline) co_return inventories;
+    co_await sleep_for(appliance.runtime, kInventoryRetryDelay);
+  }
+}
+
+Status add_streams(const ApplianceContext& appliance, const std::vector<std::string>& selectors,
+                   const HostInventories& inventories, pb::GroupSpec& spec, uint32_t& last_volume_id) {
+  ASSIGN_OR_RETURN(const VolumesByHost volumes_by_host,
+                   select_volumes(appliance.mirror, selectors, inventories, spec.name()));
+  const size_t appliance_count = appliance.membership.list_available_appliances().size();
+  if (appliance_count == 0) {
+    return make_error(ErrorCode::kFailedPrecondition, "every recovery appliance is draining; see `appliance list`");
+  }
+  Placement placement = create_placement(appliance, spec);
+  for (const auto& [host, volumes] : volumes_by_host) {
+    const int first_index = spec.streams_size();
+    const size_t stream_count = choose_stream_count(volumes.size(), inventories.size(), appliance_count);
+    for (size_t index = 0; index < stream_count; ++index) {
+      pb::StreamSpec& stream = *spec.add_streams();
+      stream.set_id(appliance.runtime.generate_random());
+      stream.set_host(host);
+      placement.add_copies(stream, spec.settings().journal_copies());
+    }
+    for (size_t index = 0; index < volumes.size(); ++index) {
+      pb::VolumeSpec& volume =
+          *spec.mutable_streams(first_index + static_cast<int>(index % stream_count))->add_volumes();
+      volume.set_id(++last_volume_id);
+      volume.set_name(volumes[index].name());
+      volume.add_sizes()->set_bytes(volumes[index].size_bytes());
+    }
+  }
+  return check_group_size(spec);
+}
+
+void order_volume_assignment(Transaction& transaction, const ControlMirror& mirror) {
+  transaction.conditions.push_back({kVolumeAssignmentKey, mirror.get_key_revision(kVolumeAssignmentKey)});
+  transaction.writes.push_back({kVolumeAssignmentKey, ""});
+}
+
+Json describe_protected_volumes(const pb::GroupSpec& spec, int first_stream_index) {
+  Json volumes = Json::array();
+  for (int index = first_stream_index; index < spec.streams_size(); ++index) {
+    for (const pb::VolumeSpec& volume : spec.streams(index).volumes()) {
+      if (!is_active(volume)) continue;
+      volumes.push_back(
+          {{"name", volume.name()}, {"host", spec.streams(index).host()}, {"size_bytes", *get_volume_size(volume)}});
+    }
+  }
+  return volumes;
+}
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,175 @@
+#include "coordinator/placement/copy_placement.h"
+
+#include <algorithm>
+
+#include "control/copy_sets.h"
+#include "coordinator/placement/reassignments.h"
+#include "coordinator/points/pins.h"
+#include "protocol/group_spec.h"
+#include "protocol/repeated_field.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+// An appliance that returns sooner catches up from the log instead of being replaced.
+constexpr Duration kReplacementDowntime = 30s;
+
+std::set<std::string> list_available_appliances(const ApplianceContext& appliance) {
+  std::set<std::string> names;
+  for (const pb::ApplianceRecord& record : appliance.membership.list_available_appliances())
+    names.insert(record.name());
+  return names;
+}
+
+Versioned<pb::ApplianceRecord> get_appliance_record(const ApplianceContext& appliance, const std::string& name) {
+  return appliance.mirror.get_value<pb::ApplianceRecord>(kAppliancePrefix + name);
+}
+
+bool needs_replacement(const GroupContext& group, StreamId stream_id, const std::string& name) {
+  const ApplianceContext& appliance = group.appliance;
+  const auto record = get_appliance_record(appliance, name);
+  if (!record.exists() || record->is_draining()) return true;
+  if (appliance.membership.is_alive(name)) return false;
+  if (is_declared_lost(appliance.mirror, stream_id, name)) return true;
+  // The appliance may have the only copy, in sync or not, and a replacement would have nothing to rebuild from.
+  const bool is_indispensable = group.store.get_copy_set(stream_id).exists() && !group.copies.is_served(stream_id);
+  return !is_indispensable && appliance.membership.get_downtime(name) >= kReplacementDowntime;
+}
+
+// Returns `stream` with the appliances that it should have.
+pb::StreamSpec repair_stream(const GroupContext& group, pb::StreamSpec stream, size_t copy_count, LoadModel& model) {
+  std::vector<std::string> unsuitable;
+  for (const std::string& name : stream.appliances()) {
+    if (needs_replacement(group, stream.id(), name)) unsuitable.push_back(name);
+  }
+  model.add_copies(stream, copy_count + unsuitable.size());
+  // Without a replacement, a copy on an unsuitable appliance is better than none, unless that appliance was removed.
+  for (const std::string& name : unsuitable) {
+    const size_t minimum_count = get_appliance_record(group.appliance, name).exists() ? copy_count : 1;
+    if (static_cast<size_t>(stream.appliances_size()) <= minimum_count) continue;
+    erase_elements(*stream.mutable_appliances(), [&](const std::string& entry) { return entry == name; });
+  }
+  // A lower journal_copies removes only spare copies, and only while all are healthy.
+  if (group.copies.count_healthy_copies(stream.id()) >= static_cast<size_t>(stream.appliances_size())) {
+    while (static_cast<size_t>(stream.appliances_size()) > copy_count) stream.mutable_appliances()->RemoveLast();
+  }
+  return stream;
+}
+
+bool needs_repair(const GroupContext& group, const pb::StreamSpec& stream, size_t copy_count) {
+  return static_cast<size_t>(stream.appliances_size()) != copy_count ||
+         std::ranges::any_of(stream.appliances(),
+                             [&](const auto& name) { return needs_replacement(group, stream.id(), name); });
+}
+
+Task<Status> commit_lost_copy_keys(GroupContext& group, AdminRequest request, std::vector<StreamId> stream_ids) {
+  const std::string name = request.get_argument("appliance");
+  constexpr size_t kKeysPerTransaction = kMaximumTransactionOperations / 2;
+  for (size_t start = 0; start < stream_ids.size(); start += kKeysPerTransaction) {
+    CO_RETURN_IF_ERROR(co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
+      for (size_t index = start; index < std::min(start + kKeysPerTransaction, stream_ids.size()); ++index) {
+        draft.other_keys.writes.push_back({get_lost_copy_key(stream_ids[index], name), ""});
+      }
+      return {};
+    }));
+    // Each transaction is a command of its own.
+    ++request.operation_id;
+    request.base_revision = group.appliance.mirror.get_revision();
+  }
+  co_return Status{};
+}
+
+}  // namespace
+
+Placement create_placement(const ApplianceContext& appliance, const pb::GroupSpec& spec) {
+  Placement placement(list_available_appliances(appliance));
+  placement.count_own_group(spec);
+  for (const auto& other : appliance.mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
+    if (other->name() != spec.name()) placement.count_other_group(*other);
+  }
+  return placement;
+}
+
+LoadModel create_load_model(const ApplianceContext& appliance) {
+  const auto specs = appliance.mirror.list_values<pb::GroupSpec>(kGroupPrefix);
+  StreamLoads loads;
+  std::vector<pb::GroupLoad::Limit> limits;
+  for (const auto& spec : specs) {
+    const auto load = appliance.mirror.get_value<pb::GroupLoad>(get_load_key(spec->id()));
+    for (const pb::GroupLoad::Stream& stream : load->streams()) loads[stream.id()] = stream;
+    limits.insert(limits.end(), load->limits().begin(), load->limits().end());
+  }
+  LoadModel model(list_available_appliances(appliance), std::move(loads));
+  for (const auto& spec : specs) model.count_group(*spec);
+  for (const pb::GroupLoad::Limit& limit : limits) model.add_limit(limit);
+  return model;
+}
+
+Json describe_copy_count(const ApplianceContext& appliance, const pb::GroupSpec& spec) {
+  const uint32_t configured_count = spec.settings().journal_copies();
+  uint32_t copy_count = configured_count;
+  for (const pb::StreamSpec& stream : spec.streams())
+    copy_count = std::min<uint32_t>(copy_count, stream.appliances_size());
+  Json fields = {{"journal_copies", copy_count}, {"configured_journal_copies", configured_count}};
+  if (copy_count < configured_count) {
+    fields["warnings"] = {
+        fmt::format("journal_copies={} is limited to {}: the recovery site has {} available appliances",
+                    configured_count, copy_count, list_available_appliances(appliance).size())};
+  }
+  return fields;
+}
+
+Task<Status> repair_placement(GroupContext& group) {
+  CO_RETURN_IF_ERROR(co_await review_reassignments(group));
+  size_t changed_count = 0;
+  CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
+    const size_t copy_count = draft.spec->settings().journal_copies();
+    changed_count = 0;
+    std::vector<int> indexes;
+    for (int index = 0; index < draft.spec->streams_size(); ++index) {
+      if (needs_repair(group, draft.spec->streams(index), copy_count)) indexes.push_back(index);
+    }
+    if (indexes.empty()) return {};
+    LoadModel model = create_load_model(group.appliance);
+    // The busiest streams go first, so that the others can fill the differences.
+    std::ranges::sort(indexes, std::greater(), [&](int index) {
+      return std::pair(model.get_load(draft.spec->streams(index).id()).bytes_per_second(), -index);
+    });
+    for (const int index : indexes) {
+      const pb::StreamSpec& stream = draft.spec->streams(index);
+      pb::StreamSpec repaired = repair_stream(group, stream, copy_count, model);
+      if (std::ranges::equal(repaired.appliances(), stream.appliances())) continue;
+      record_reassignments(group, draft, stream, repaired);
+      *draft.spec.edit_value().mutable_streams(index) = std::move(repaired);
+      ++changed_count;
+    }
+    return {};
+  }));
+  if (changed_count > 0) {
+    TIDEMARK_PROBE("coordinator_placement_repaired");
+    group.record_event("placement_changed",
+                       fmt::format("the copies of stream_count={} streams were reassigned", changed_count));
+  }
+  co_return Status{};
+}
+
+Task<Result<Json>> declare_copies_lost(GroupContext& group, AdminRequest request) {
+  const std::string name = request.get_argument("appliance");
+  const auto spec = group.store.get_spec();
+  std::vector<StreamId> stream_ids;
+  for (const pb::StreamSpec& stream : spec->streams()) {
+    const CopyReport* copy = group.copies.find_copy(stream.id(), name);
+    const bool is_healthy = copy != nullptr && copy->is_in_sync();
+    const bool is_awaited = contains_name(group.store.get_copy_set(stream.id())->in_sync(), name) ||
+                            (contains_name(stream.appliances(), name) && !group.copies.is_served(stream.id()));
+    if (!is_healthy && is_awaited) stream_ids.push_back(stream.id());
+  }
+  if (stream_ids.empty()) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "no stream of group={} is waiting for appliance={}",
+                         group.get_name(), name);
+  }
+  CO_RETURN_IF_ERROR(co_await commit_lost_copy_keys(group, request, stream_ids));
+  co_return Json{{"group", group.get_name()}, {"appliance", name}, {"stream_count", stream_ids.size()}};
+}
+
+}  // namespace tidemark::coordinator

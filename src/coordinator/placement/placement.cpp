@@ -1,0 +1,77 @@
+#include "coordinator/placement/placement.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "control/copy_sets.h"
+#include "protocol/group_spec.h"
+
+namespace tidemark::coordinator {
+
+Placement::Placement(const std::set<std::string>& appliances) {
+  for (const std::string& appliance : appliances) loads_[appliance] = {};
+}
+
+void Placement::count_copy(const pb::StreamSpec& stream, int copy_index, bool is_own_group) {
+  const auto entry = loads_.find(stream.appliances(copy_index));
+  if (entry == loads_.end()) return;
+  Load& load = entry->second;
+  if (copy_index == 0) {
+    ++load.site_primary_count;
+    if (is_own_group) ++load.group_primary_count;
+  } else {
+    ++load.backup_counts[stream.appliances(0)];
+    if (is_own_group) ++load.group_backup_count;
+  }
+  ++load.site_copy_count;
+}
+
+void Placement::count_group(const pb::GroupSpec& spec, bool is_own_group) {
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    if (!is_active(stream)) continue;
+    for (int index = 0; index < stream.appliances_size(); ++index) {
+      count_copy(stream, index, is_own_group);
+    }
+  }
+}
+
+void Placement::count_own_group(const pb::GroupSpec& spec) { count_group(spec, true); }
+void Placement::count_other_group(const pb::GroupSpec& spec) { count_group(spec, false); }
+
+std::optional<std::string> Placement::choose_appliance(const pb::StreamSpec& stream) const {
+  const bool is_primary = stream.appliances().empty();
+  const auto get_rank = [&](const Load& load) {
+    if (is_primary)
+      return std::tuple(load.group_primary_count, load.site_primary_count, load.site_copy_count, size_t{0});
+    // A primary's streams get different backups, so that no pair of machines carries all of its traffic.
+    const auto shared = load.backup_counts.find(stream.appliances(0));
+    return std::tuple(load.group_backup_count, load.site_copy_count, load.site_copy_count - load.site_primary_count,
+                      shared == load.backup_counts.end() ? 0 : shared->second);
+  };
+  // Ties go to the appliance that follows the stream's last one.
+  auto candidate = is_primary ? loads_.begin() : loads_.upper_bound(*stream.appliances().rbegin());
+  auto best = loads_.end();
+  for (size_t step = 0; step < loads_.size(); ++step, ++candidate) {
+    if (candidate == loads_.end()) candidate = loads_.begin();
+    if (contains_name(stream.appliances(), candidate->first)) continue;
+    if (best == loads_.end() || get_rank(candidate->second) < get_rank(best->second)) best = candidate;
+  }
+  return best == loads_.end() ? std::nullopt : std::optional(best->first);
+}
+
+void Placement::add_copies(pb::StreamSpec& stream, size_t copy_count) {
+  while (static_cast<size_t>(stream.appliances_size()) < copy_count) {
+    const std::optional<std::string> appliance = choose_appliance(stream);
+    if (!appliance) return;
+    stream.add_appliances(*appliance);
+    count_copy(stream, stream.appliances_size() - 1, true);
+  }
+}
+
+size_t choose_stream_count(size_t volume_count, size_t site_host_count, size_t appliance_count) {
+  const size_t pair_count = appliance_count * (appliance_count - 1) / 2;
+  if (site_host_count >= std::max(appliance_count, pair_count)) return 1;
+  return std::min(volume_count, (2 * appliance_count + site_host_count - 1) / site_host_count);
+}
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,324 @@
+#include "coordinator/points/offered_points.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "base/check.h"
+#include "control/copy_restarts.h"
+#include "coordinator/points/gap_reasons.h"
+#include "coordinator/points/pins.h"
+#include "protocol/group_spec.h"
+#include "protocol/stream_summary.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+Gsn get_first_gsn(const OfferedRange& range) { return range.first.gsn; }
+Gsn get_last_gsn(const OfferedRange& range) { return range.last.gsn; }
+
+// Accumulates the intersection of ranges that share a GSN.
+class Intersection {
+ public:
+  void add_range(const OfferedRange& range) {
+    if (!result_) result_ = range;
+    if (range.first.gsn > result_->first.gsn) result_->first = range.first;
+    if (range.last.gsn < result_->last.gsn) result_->last = range.last;
+    has_one_term_id_ = has_one_term_id_ && range.term_id == result_->term_id;
+  }
+
+  const OfferedRange& get_range() const { return *result_; }
+  // False if two sequencers have used the same term, whose GSNs then order nothing.
+  bool has_one_term_id() const { return has_one_term_id_; }
+
+ private:
+  std::optional<OfferedRange> result_;
+  bool has_one_term_id_ = true;
+};
+
+}  // namespace
+
+void OfferedPoints::Stream::truncate(Point kept) {
+  if (!summary) return;
+  has_restarted = true;
+  summary->clear_position();  // A fence may be lost too.
+  *summary->mutable_highest_gsn() = to_proto(std::min(from_proto(summary->highest_gsn()), kept.gsn));
+  std::erase_if(ranges, [&](const CoveredRange& range) { return range.first.gsn > kept.gsn; });
+  if (ranges.empty() || ranges.back().last.gsn <= kept.gsn) return;
+  ranges.back().last = {kept.gsn, kept.time == WallTime() ? ranges.back().last.time : kept.time};
+}
+
+void OfferedPoints::set_streams(const pb::GroupSpec& spec, const pb::CoordinatorState& state) {
+  std::map<StreamId, Stream> previous_streams = std::exchange(streams_, {});
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    const auto history = state.history_ids().find(stream.id());
+    const uint64_t history_id = history == state.history_ids().end() ? 0 : history->second;
+    const auto previous = previous_streams.find(stream.id());
+    if (previous != previous_streams.end() && previous->second.history_id == history_id) {
+      streams_.insert(previous_streams.extract(previous));
+    } else {
+      streams_[stream.id()] = {.id = stream.id(), .host = stream.host(), .history_id = history_id};
+    }
+  }
+  build_intervals(spec, state);
+}
+
+void OfferedPoints::build_intervals(const pb::GroupSpec& spec, const pb::CoordinatorState& state) {
+  std::set<Gsn> last_gsns{kMaximumGsn};
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    last_gsns.insert(from_proto(stream.required_after()));
+    if (!is_active(stream)) last_gsns.insert(from_proto(stream.retired_after()));
+  }
+  std::set<std::pair<uint32_t, StreamId>> exclusions;
+  for (const pb::CoordinatorState::Exclusion& exclusion : state.exclusions()) {
+    last_gsns.insert({get_generation_base(exclusion.generation()), 0});
+    last_gsns.insert({get_generation_base(exclusion.generation() + 1), 0});
+    for (const StreamId stream_id : exclusion.stream_ids()) exclusions.emplace(exclusion.generation(), stream_id);
+  }
+  intervals_.clear();
+  for (const Gsn last : last_gsns) {
+    Interval interval{.first = intervals_.empty() ? Gsn{} : get_next_gsn(intervals_.back().last), .last = last};
+    for (const pb::StreamSpec& stream : spec.streams()) {
+      if (is_required_at(stream, interval.first) &&
+          !exclusions.contains({get_generation(interval.first.term), stream.id()})) {
+        interval.streams.push_back(&streams_.at(stream.id()));
+      }
+    }
+    intervals_.push_back(std::move(interval));
+  }
+}
+
+void OfferedPoints::set_retention(const pb::Retention& retention) {
+  trim_point_ = {from_proto(retention.trim_point()), to_wall_time(retention.trim_time_us())};
+  pins_.clear();
+  oldest_kept_gsn_ = kMaximumGsn;
+  for (const pb::Retention::Pin& pin : retention.pins()) {
+    const Point point{from_proto(pin.cut().point()), to_wall_time(pin.time_us())};
+    if (pin.name().starts_with(kKeptPinPrefix)) oldest_kept_gsn_ = std::min(oldest_kept_gsn_, point.gsn);
+    if (pin.cut().overrides().empty() && point.gsn < trim_point_.gsn) {
+      pins_.emplace(point.gsn, PinnedPoint{point, to_host_set(pin.excluded_hosts())});
+    }
+  }
+  for (auto& [stream_id, stream] : streams_) {
+    const pb::Retention::Adoption& adoption = get_adoption(retention, stream_id);
+    if (std::exchange(stream.restart_view, adoption.restart_view()) != adoption.restart_view()) {
+      stream.truncate({from_proto(adoption.kept_gsn()), to_wall_time(adoption.kept_time_us())});
+    }
+    if (stream.ranges.empty()) continue;
+    const auto first_retained = std::ranges::lower_bound(stream.ranges.begin(), std::prev(stream.ranges.end()),
+                                                         trim_point_.gsn, {}, get_last_gsn);
+    stream.ranges.erase(stream.ranges.begin(), first_retained);
+  }
+}
+
+void OfferedPoints::apply_summary(StreamId stream_id, const pb::StreamSummary& summary) {
+  const auto entry = streams_.find(stream_id);
+  if (entry == streams_.end()) return;
+  Stream& stream = entry->second;
+  if (std::exchange(stream.has_restarted, false)) {
+    stream.ranges.clear();
+  } else if (stream.summary && from_proto(summary.position()) <= from_proto(stream.summary->position())) {
+    return;
+  }
+  if (stream.summary && stream.summary->withdrawn_size() != summary.withdrawn_size()) {
+    std::erase_if(stream.ranges, [&](const CoveredRange& range) { return is_withdrawn(summary, range.last.gsn); });
+  }
+  for (const pb::CoverageRange& range : summary.ranges()) {
+    if (is_withdrawn(summary, from_proto(range.last().gsn()))) continue;
+    const CoveredRange covered{{from_proto(range.first()), from_proto(range.last()), range.term_id()},
+                               range.preceding_gap_reason()};
+    if (stream.ranges.empty() || covered.first.gsn > stream.ranges.back().last.gsn) {
+      stream.ranges.push_back(covered);
+    } else if (covered.last.gsn > stream.ranges.back().last.gsn) {
+      stream.ranges.back().last = covered.last;
+    }
+  }
+  stream.summary = summary;
+  stream.summary->clear_ranges();
+}
+
+const pb::StreamSummary* OfferedPoints::find_summary(StreamId stream_id) const {
+  const auto entry = streams_.find(stream_id);
+  return entry == streams_.end() || !entry->second.summary ? nullptr : &*entry->second.summary;
+}
+
+Gsn OfferedPoints::get_last_covered_gsn(StreamId stream_id) const {
+  const auto entry = streams_.find(stream_id);
+  if (entry == streams_.end() || entry->second.ranges.empty() || entry->second.has_restarted) return {};
+  return entry->second.ranges.back().last.gsn;
+}
+
+std::optional<Point> OfferedPoints::find_newest_label() const {
+  Point newest;
+  for (const auto& [stream_id, stream] : streams_) {
+    if (!stream.summary) continue;
+    newest = std::ranges::max(newest, from_proto(stream.summary->last_write()), {}, &Point::gsn);
+    if (!stream.ranges.empty()) newest = std::ranges::max(newest, stream.ranges.back().last, {}, &Point::gsn);
+  }
+  return newest.gsn.is_zero() ? std::nullopt : std::optional(newest);
+}
+
+std::vector<StreamId> OfferedPoints::list_unknown_streams(const HostSet& excluded_hosts) const {
+  std::set<StreamId> stream_ids;
+  for (const Interval& interval : intervals_) {
+    if (interval.last < trim_point_.gsn) continue;
+    for (const Stream* stream : interval.streams) {
+      if (!stream->summary && !excluded_hosts.contains(stream->host)) stream_ids.insert(stream->id);
+    }
+  }
+  return {stream_ids.begin(), stream_ids.end()};
+}
+
+const OfferedPoints::Interval& OfferedPoints::get_interval(Gsn gsn) const {
+  return *std::ranges::lower_bound(intervals_, gsn, {}, &Interval::last);
+}
+
+OfferedPoints::StreamList OfferedPoints::select_streams(const Interval& interval, const HostSet& excluded_hosts) {
+  StreamList streams = interval.streams;
+  std::erase_if(streams, [&](const Stream* stream) { return excluded_hosts.contains(stream->host); });
+  return streams;
+}
+
+std::vector<StreamId> OfferedPoints::list_streams_at(Gsn point, const HostSet& excluded_hosts) const {
+  std::vector<StreamId> stream_ids;
+  for (const Stream* stream : select_streams(get_interval(point), excluded_hosts)) stream_ids.push_back(stream->id);
+  return stream_ids;
+}
+
+OfferedRange OfferedPoints::clip_range(OfferedRange range, const Interval& interval) const {
+  // The bounds of an interval have no label. The label of the range's end is not earlier than their grant.
+  if (range.first.gsn < interval.first) range.first = {interval.first, range.last.time};
+  if (range.first.gsn < trim_point_.gsn) range.first = trim_point_;
+  range.last.gsn = std::min(range.last.gsn, interval.last);
+  return range;
+}
+
+std::optional<OfferedRange> OfferedPoints::search_backward(const Interval& interval, Gsn start,
+                                                           const StreamList& streams) const {
+  const Gsn lowest = std::max(interval.first, trim_point_.gsn);
+  for (Gsn candidate = std::min(start, interval.last); !streams.empty() && candidate >= lowest;) {
+    Intersection intersection;
+    for (const Stream* stream : streams) {
+      const auto following = std::ranges::upper_bound(stream->ranges, candidate, {}, get_first_gsn);
+      if (following == stream->ranges.begin()) return std::nullopt;
+      intersection.add_range(*std::prev(following));
+    }
+    const OfferedRange& range = intersection.get_range();
+    if (range.last.gsn < candidate) {
+      candidate = range.last.gsn;
+    } else if (intersection.has_one_term_id()) {
+      return clip_range(range, interval);
+    } else {
+      candidate = get_previous_gsn(range.first.gsn);
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<OfferedRange> OfferedPoints::search_forward(const Interval& interval, Gsn start,
+                                                          const StreamList& streams) const {
+  for (Gsn candidate = std::max({start, interval.first, trim_point_.gsn});
+       !streams.empty() && candidate <= interval.last;) {
+    Intersection intersection;
+    for (const Stream* stream : streams) {
+      const auto covering = std::ranges::lower_bound(stream->ranges, candidate, {}, get_last_gsn);
+      if (covering == stream->ranges.end()) return std::nullopt;
+      intersection.add_range(*covering);
+    }
+    const OfferedRange& range = intersection.get_range();
+    if (range.first.gsn > candidate) {
+      candidate = range.first.gsn;
+    } else if (intersection.has_one_term_id()) {
+      return clip_range(range, interval);
+    } else {
+      candidate = get_next_gsn(range.last.gsn);
+    }
+  }
+  return std::nullopt;
+}
+
+bool OfferedPoints::is_pin_offered(const PinnedPoint& pin, const HostSet& excluded_hosts) const {
+  const StreamList streams = select_streams(get_interval(pin.point.gsn), excluded_hosts);
+  return !streams.empty() && std::ranges::none_of(streams, [&](const Stream* stream) {
+    return pin.excluded_hosts.contains(stream->host) ||
+           (stream->summary && is_withdrawn(*stream->summary, pin.point.gsn));
+  });
+}
+
+std::optional<OfferedRange> OfferedPoints::find_range_at_or_before(Gsn gsn, const HostSet& excluded_hosts) const {
+  for (auto interval = intervals_.rbegin(); interval != intervals_.rend(); ++interval) {
+    if (interval->first > gsn) continue;
+    if (auto range = search_backward(*interval, gsn, select_streams(*interval, excluded_hosts))) return range;
+  }
+  for (auto pin = std::make_reverse_iterator(pins_.upper_bound(gsn)); pin != pins_.rend(); ++pin) {
+    if (is_pin_offered(pin->second, excluded_hosts)) return OfferedRange{pin->second.point, pin->second.point};
+  }
+  return std::nullopt;
+}
+
+std::optional<OfferedRange> OfferedPoints::find_range_at_or_after(Gsn gsn, const HostSet& excluded_hosts) const {
+  for (auto pin = pins_.lower_bound(gsn); pin != pins_.end(); ++pin) {
+    if (is_pin_offered(pin->second, excluded_hosts)) return OfferedRange{pin->second.point, pin->second.point};
+  }
+  for (const Interval& interval : intervals_) {
+    if (interval.last < gsn) continue;
+    if (auto range = search_forward(interval, gsn, select_streams(interval, excluded_hosts))) return range;
+  }
+  return std::nullopt;
+}
+
+std::optional<Point> OfferedPoints::find_latest_point(const HostSet& excluded_hosts) const {
+  const std::optional<OfferedRange> range = find_range_at_or_before(kMaximumGsn, excluded_hosts);
+  return range ? std::optional(range->last) : std::nullopt;
+}
+
+bool OfferedPoints::is_offered(Gsn gsn, const HostSet& excluded_hosts) const {
+  const std::optional<OfferedRange> range = find_range_at_or_before(gsn, excluded_hosts);
+  return range && range->contains(gsn);
+}
+
+std::optional<Point> OfferedPoints::find_last_common_point() const {
+  const Interval& interval = intervals_.back();
+  Intersection intersection;
+  for (const Stream* stream : interval.streams) {
+    if (stream->ranges.empty()) return std::nullopt;
+    intersection.add_range(stream->ranges.back());
+  }
+  if (interval.streams.empty() || !intersection.has_one_term_id()) return std::nullopt;
+  const OfferedRange& range = intersection.get_range();
+  return range.last.gsn >= std::max(range.first.gsn, interval.first) ? std::optional(range.last) : std::nullopt;
+}
+
+bool OfferedPoints::has_restarted_stream() const {
+  return std::ranges::any_of(streams_, [](const auto& entry) { return entry.second.has_restarted; });
+}
+
+std::vector<OfferedRange> OfferedPoints::list_ranges(const HostSet& excluded_hosts) const {
+  std::vector<OfferedRange> ranges;
+  Gsn start;
+  while (const std::optional<OfferedRange> range = find_range_at_or_after(start, excluded_hosts)) {
+    const bool continues_previous =
+        !ranges.empty() && range->first.gsn == start && start > trim_point_.gsn && get_interval(start).first == start;
+    if (continues_previous) {
+      ranges.back().last = range->last;
+    } else {
+      ranges.push_back(*range);
+    }
+    start = get_next_gsn(range->last.gsn);
+  }
+  return ranges;
+}
+
+std::string OfferedPoints::describe_gap(Gsn after, Gsn before, const HostSet& excluded_hosts) const {
+  if (is_in_thinned_history(after)) return "thinned: the points in between were trimmed to fit journal_size";
+  if (after < trim_point_.gsn) return "trimmed: the earlier point is kept by a pin";
+  std::map<pb::GapReason, HostSet> hosts_by_reason;
+  for (const Stream* stream : select_streams(get_interval(before), excluded_hosts)) {
+    for (auto range = std::ranges::upper_bound(stream->ranges, after, {}, get_first_gsn);
+         range != stream->ranges.end() && range->first.gsn <= before; ++range) {
+      hosts_by_reason[range->preceding_gap_reason].insert(stream->host);
+    }
+  }
+  return format_gap_reasons(hosts_by_reason);
+}
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,258 @@
+#include "coordinator/points/point_resolver.h"
+
+#include <algorithm>
+
+#include "coordinator/points/time_resolution.h"
+#include "coordinator/stream_calls.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+// The wait for a point or time after the latest offered point, which may be in transit.
+constexpr Duration kArrivalTimeout = 2s;
+constexpr Duration kGrantTimeout = 5s;
+constexpr Duration kGrantRetryDelay = 100ms;
+constexpr std::string_view kRelativeTimeSuffix = " ago";
+
+std::string format_neighbour(const std::optional<Point>& point) {
+  return point ? fmt::format("{} ({})", point->gsn, format_time(point->time)) : "none";
+}
+
+// `position` is not offered, or is the offered point just before the requested time.
+std::unexpected<Error> make_not_offered_error(GroupContext& group, const std::string& subject, Gsn position,
+                                              const HostSet& excluded_hosts) {
+  const OfferedPoints& points = group.copies.get_points();
+  std::optional<Point> earlier;
+  std::optional<Point> later;
+  if (const auto range = points.find_range_at_or_before(position, excluded_hosts)) earlier = range->last;
+  if (const auto range = points.find_range_at_or_after(earlier ? get_next_gsn(earlier->gsn) : Gsn{}, excluded_hosts)) {
+    later = range->first;
+  }
+  std::string cause = "the group offers no point yet";
+  if (earlier && later) {
+    cause = fmt::format("it is in a gap ({})", points.describe_gap(earlier->gsn, later->gsn, excluded_hosts));
+  } else if (earlier) {
+    cause = "it is after the latest offered point";
+  } else if (later) {
+    cause = "it was trimmed or precedes the group's history";
+  }
+  return make_error(
+      ErrorCode::kPointNotOffered,
+      "{} is not offered in group={}: {}; nearest offered point before: {}; nearest offered point after: {}", subject,
+      group.get_name(), cause, format_neighbour(earlier), format_neighbour(later));
+}
+
+// Fails unless a point that is still missing afterwards has not been offered by any coordinator.
+Task<Status> wait_for_latest_point(GroupContext& group, HostSet excluded_hosts, Duration timeout,
+                                   std::function<bool(Point)> predicate) {
+  const bool has_arrived = co_await wait_until(group.runtime, group.changed, timeout, [&] {
+    const std::optional<Point> latest = group.copies.get_points().find_latest_point(excluded_hosts);
+    return latest && predicate(*latest);
+  });
+  if (has_arrived) co_return Status{};
+  const std::vector<StreamId> stream_ids = group.copies.get_points().list_streams_at(kMaximumGsn, excluded_hosts);
+  CO_RETURN_IF_ERROR(co_await group.copies.refresh_summaries(stream_ids));
+  co_return Status{};
+}
+
+// Returns the labels that `stream_ids` have around the key of `request`.
+Task<Result<std::vector<Point>>> find_labels(GroupContext& group, pb::FindLabel request,
+                                             std::vector<StreamId> stream_ids, Duration timeout) {
+  CO_ASSIGN_OR_RETURN(const auto replies,
+                      co_await call_primaries(group.appliance, address_to_streams(request, stream_ids), timeout));
+  std::vector<Point> labels;
+  for (const pb::FindLabel::Reply& reply : replies) {
+    if (reply.has_preceding()) labels.push_back(from_proto(reply.preceding()));
+    if (reply.has_following()) labels.push_back(from_proto(reply.following()));
+  }
+  co_return labels;
+}
+
+pb::FindLabel make_label_request(Gsn gsn) {
+  pb::FindLabel request;
+  *request.mutable_gsn() = to_proto(gsn);
+  return request;
+}
+
+// Bookmarks and pins keep labels that no stream's log needs to have.
+std::vector<Point> list_recorded_labels(const GroupStore& store) {
+  std::vector<Point> labels;
+  for (const auto& bookmark : store.list_bookmarks()) labels.push_back(from_proto(bookmark->point()));
+  for (const auto& image : store.list_images()) labels.push_back(from_proto(image->point()));
+  return labels;
+}
+
+Task<Result<ResolvedPoint>> resolve_gsn(GroupContext& group, Gsn gsn, HostSet excluded_hosts) {
+  CO_RETURN_IF_ERROR(co_await wait_for_latest_point(group, excluded_hosts, kArrivalTimeout,
+                                                    [&](Point latest) { return latest.gsn >= gsn; }));
+  // A stale mirror may lack the pin that keeps the point offered.
+  if (!check_point_is_offered(group, gsn, excluded_hosts))
+    CO_RETURN_IF_ERROR(co_await group.appliance.mirror.synchronize());
+  CO_RETURN_IF_ERROR(check_point_is_offered(group, gsn, excluded_hosts));
+  const OfferedPoints& points = group.copies.get_points();
+  const OfferedRange range = *points.find_range_at_or_before(gsn, excluded_hosts);
+  std::vector<Point> labels = list_recorded_labels(group.store);
+  labels.insert(labels.end(), {range.first, range.last});
+  if (std::ranges::find(labels, gsn, &Point::gsn) == labels.end()) {
+    CO_ASSIGN_OR_RETURN(const std::vector<Point> stream_labels,
+                        co_await find_labels(group, make_label_request(gsn),
+                                             points.list_streams_at(gsn, excluded_hosts), kCopyTimeout));
+    labels.insert(labels.end(), stream_labels.begin(), stream_labels.end());
+  }
+  // A GSN without a label has no write, so the preceding label names the same image.
+  std::erase_if(labels, [&](const Point& label) { return label.gsn > gsn; });
+  co_return ResolvedPoint{{gsn, std::ranges::max(labels, {}, &Point::gsn).time}};
+}
+
+// Returns the streams of the images in the range around `time`.
+std::vector<StreamId> list_streams_near(const OfferedPoints& points, WallTime time, const HostSet& excluded_hosts) {
+  std::set<StreamId> stream_ids;
+  for (auto range = points.find_range_at_or_after({}, excluded_hosts); range && range->first.time <= time;
+       range = points.find_range_at_or_after(get_next_gsn(range->last.gsn), excluded_hosts)) {
+    if (range->last.time < time) continue;
+    for (const Gsn gsn : {range->first.gsn, get_next_gsn(range->last.gsn)}) {
+      std::ranges::copy(points.list_streams_at(gsn, excluded_hosts), std::inserter(stream_ids, stream_ids.end()));
+    }
+  }
+  return {stream_ids.begin(), stream_ids.end()};
+}
+
+Task<Result<ResolvedPoint>> resolve_wall_time(GroupContext& group, WallTime time, HostSet excluded_hosts) {
+  CO_RETURN_IF_ERROR(co_await wait_for_latest_point(group, excluded_hosts, kArrivalTimeout,
+                                                    [&](Point latest) { return latest.time >= time; }));
+  // Labels that are fetched after this snapshot include every write in its ranges.
+  const std::vector<OfferedRange> ranges = group.copies.get_points().list_ranges(excluded_hosts);
+  pb::FindLabel request;
+  request.set_time_us(to_microseconds(time));
+  CO_ASSIGN_OR_RETURN(
+      std::vector<Point> labels,
+      co_await find_labels(group, request, list_streams_near(group.copies.get_points(), time, excluded_hosts),
+                           kCopyTimeout));
+  std::ranges::copy(list_recorded_labels(group.store), std::back_inserter(labels));
+  const TimeResolution resolution = resolve_time(time, std::move(labels), ranges);
+  const std::string warning =
+      resolution.has_backward_labels
+          ? "the sequencer's clock ran backwards, so later points also have labels at or before "
+            "this time; select those by point"
+          : "";
+  if (resolution.has_backward_labels) TIDEMARK_PROBE("coordinator_backward_labels");
+  if (resolution.point && group.copies.get_points().is_offered(resolution.point->gsn, excluded_hosts)) {
+    co_return ResolvedPoint{*resolution.point, warning};
+  }
+  const OfferedPoints& points = group.copies.get_points();
+  const auto kept = points.find_range_at_or_before(resolution.position, excluded_hosts);
+  // A time after the latest point is not rounded down, since that would hide a lag.
+  if (kept && points.is_in_thinned_history(kept->last.gsn) && points.is_in_thinned_history(resolution.position) &&
+      kept->last.time <= time && points.find_latest_point(excluded_hosts).value().time > time) {
+    TIDEMARK_PROBE("coordinator_time_rounded_down");
+    const std::string rounding =
+        fmt::format("the history at time={} is thinned, so point={} is {} earlier", format_time(time), kept->last.gsn,
+                    format_duration(time - kept->last.time));
+    co_return ResolvedPoint{kept->last, warning.empty() ? rounding : rounding + "; " + warning, time - kept->last.time};
+  }
+  Error error = make_not_offered_error(group, "time=" + format_time(time), resolution.position, excluded_hosts).error();
+  if (!warning.empty()) error.message += "; " + warning;
+  co_return std::unexpected(std::move(error));
+}
+
+Result<WallTime> parse_absolute_or_relative_time(std::string_view text, WallTime now) {
+  if (!text.ends_with(kRelativeTimeSuffix)) return parse_time(text);
+  text.remove_suffix(kRelativeTimeSuffix.size());
+  ASSIGN_OR_RETURN(const Duration age, parse_duration(text));
+  return now - std::min(age, now.time_since_epoch());
+}
+
+Task<Result<pb::RequestGrant::Reply>> request_grant(GroupContext& group) {
+  pb::RequestGrant request;
+  request.set_group(group.get_name());
+  request.set_count(1);
+  request.set_is_activity(true);
+  const Site site = group.store.get_spec()->serving_site() == pb::SERVING_SITE_SOURCE ? Site::kSource : Site::kRecovery;
+  co_return co_await group.appliance.router.get_coordinator_route(site, group.get_name()).call(request, kGrantTimeout);
+}
+
+// `obstacle` receives a description of what the call is waiting for.
+Task<Result<Point>> capture_point_without_timeout(GroupContext& group, HostSet excluded_hosts, std::string& obstacle) {
+  while (true) {
+    obstacle = "the sequencer does not answer";
+    const Result<pb::RequestGrant::Reply> grant = co_await request_grant(group);
+    if (!grant) {
+      obstacle = fmt::format("the sequencer is unavailable ({})", grant.error().message);
+      co_await sleep_for(group.runtime, kGrantRetryDelay);
+      continue;
+    }
+    const Point granted = from_proto(grant->first());
+    obstacle = fmt::format("point={} was granted but is not offered yet", granted.gsn);
+    std::optional<OfferedRange> range;
+    while (!(range = group.copies.get_points().find_range_at_or_after(granted.gsn, excluded_hosts))) {
+      co_await group.changed.wait();
+    }
+    // Only within one term does a higher GSN imply a later grant.
+    if (range->first.gsn.term == granted.gsn.term && range->term_id == grant->term_id()) {
+      co_return range->contains(granted.gsn) ? granted : range->last;
+    }
+    TIDEMARK_PROBE("coordinator_grant_repeated");
+    co_await sleep_for(group.runtime, kGrantRetryDelay);
+  }
+}
+
+}  // namespace
+
+Task<Result<ResolvedPoint>> resolve_point(GroupContext& group, std::string when, HostSet excluded_hosts) {
+  const WallTime now = group.runtime.get_wall_time();
+  CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries(excluded_hosts, kCopyTimeout));
+  if (when == kLatestPointName) {
+    if (const auto latest = group.copies.get_points().find_latest_point(excluded_hosts))
+      co_return ResolvedPoint{*latest};
+    co_return make_not_offered_error(group, when, kMaximumGsn, excluded_hosts);
+  }
+  if (const Result<Gsn> gsn = parse_gsn(when)) co_return co_await resolve_gsn(group, *gsn, excluded_hosts);
+  if (validate_name("bookmark", when)) {
+    const auto bookmark = group.store.get_bookmark(when);
+    if (bookmark.exists()) co_return co_await resolve_gsn(group, from_proto(bookmark->point().gsn()), excluded_hosts);
+    co_return make_error(ErrorCode::kNotFound,
+                         "bookmark={} does not exist in group={}; use latest, a point such as 1.42, a name from "
+                         "`bookmark list`, an RFC 3339 time with a zone, or a relative time such as \"5m ago\"",
+                         when, group.get_name());
+  }
+  CO_ASSIGN_OR_RETURN(const WallTime time, parse_absolute_or_relative_time(when, now));
+  co_return co_await resolve_wall_time(group, time, excluded_hosts);
+}
+
+Status check_point_is_offered(GroupContext& group, Gsn gsn, const HostSet& excluded_hosts) {
+  if (group.copies.get_points().is_offered(gsn, excluded_hosts)) return {};
+  return make_not_offered_error(group, "point=" + format_gsn(gsn), gsn, excluded_hosts);
+}
+
+Task<Result<Point>> capture_point(GroupContext& group, HostSet excluded_hosts, Duration timeout) {
+  std::string obstacle;
+  Result<Point> point = co_await run_with_timeout(
+      group.runtime, timeout, capture_point_without_timeout(group, std::move(excluded_hosts), obstacle));
+  if (point) co_return point;
+  co_return make_error(ErrorCode::kTimeout, "group={} offered no new point within timeout={}: {}; see `group status`",
+                       group.get_name(), format_duration(timeout), obstacle);
+}
+
+Task<Result<WallTime>> find_time_at_or_after(GroupContext& group, StreamId stream_id, Gsn gsn, Duration timeout) {
+  CO_ASSIGN_OR_RETURN(const std::vector<Point> labels,
+                      co_await find_labels(group, make_label_request(gsn), {stream_id}, timeout));
+  for (const Point& label : labels) {
+    if (label.gsn >= gsn) co_return label.time;
+  }
+  co_return make_error(ErrorCode::kNotFound, "stream={:x} has no label at or after gsn={}", stream_id, gsn);
+}
+
+Json describe_point(Point point) { return {{"point", format_gsn(point.gsn)}, {"time", format_time(point.time)}}; }
+
+Json describe_point(const ResolvedPoint& resolved) {
+  Json result = describe_point(resolved.point);
+  add_resolution_fields(result, resolved);
+  return result;
+}
+
+void add_resolution_fields(Json& result, const ResolvedPoint& resolved) {
+  if (!resolved.warning.empty()) result["warnings"].push_back(resolved.warning);
+  if (resolved.earlier_by) result["earlier_by_seconds"] = to_seconds(*resolved.earlier_by);
+}
+
+}  // namespace tidemark::coordinator

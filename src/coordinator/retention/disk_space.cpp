@@ -1,0 +1,45 @@
+#include "coordinator/retention/disk_space.h"
+
+#include <algorithm>
+
+namespace tidemark::coordinator {
+namespace {
+
+// The reserve is 5% of the disk, and at most 2 GiB.
+constexpr uint64_t kReserveDivisor = 20;
+constexpr uint64_t kMaximumReserveBytes = 2 * kGibibyte;
+
+uint64_t get_reserve_bytes(const pb::WatchCopies::Reply& report) {
+  return std::min(report.disk_total_bytes() / kReserveDivisor, kMaximumReserveBytes);
+}
+
+std::set<std::string> list_appliances_below(const GroupContext& group, double reserve_fraction) {
+  std::set<std::string> appliances;
+  for (const std::string& appliance : group.copies.get_appliances()) {
+    const CopyMonitor::ApplianceReport* report = group.copies.find_report(appliance);
+    if (report == nullptr) continue;
+    const uint64_t reserve_bytes = get_reserve_bytes(report->reply);
+    if (report->reply.disk_available_bytes() < reserve_fraction * reserve_bytes) appliances.insert(appliance);
+  }
+  return appliances;
+}
+
+}  // namespace
+
+Status check_space_for_pin(const GroupContext& group) {
+  const std::set<std::string> appliances = list_appliances_below(group, 1.0);
+  if (appliances.empty()) return {};
+  return make_error(
+      ErrorCode::kNoSpace,
+      "appliances={} are low on disk space; close test images, delete held bookmarks or lower journal_size",
+      format_names(appliances));
+}
+
+std::set<std::string> list_exhausted_appliances(const GroupContext& group) { return list_appliances_below(group, 0.5); }
+
+uint64_t compute_missing_bytes(const pb::WatchCopies::Reply& report) {
+  const uint64_t required_bytes = report.disk_working_bytes() + get_reserve_bytes(report);
+  return required_bytes - std::min(required_bytes, report.disk_available_bytes() + report.disk_reclaimable_bytes());
+}
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,51 @@
+// The decisions of thinning: which points below the trim point stay offered. They do no I/O. See docs/retention.md.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "coordinator/points/pins.h"
+
+namespace tidemark::coordinator {
+
+struct KeptPoint {
+  bool operator==(const KeptPoint&) const = default;
+
+  Point point;
+  HostSet excluded_hosts;  // They did not cover it.
+};
+
+// Every list of kept points is ascending by GSN.
+std::vector<KeptPoint> list_kept_points(const pb::Retention& retention);
+// Adds and removes pins, and leaves those of unchanged points as they are. A new point must be offered, and at or above
+// the trim point that the copies know.
+void store_kept_points(pb::Retention& retention, const std::vector<KeptPoint>& points);
+
+// `age` counts back from the trim point.
+Duration get_scheduled_spacing(Duration age, Duration retention);
+// Keeps the oldest point and the newest one of each scheduled interval.
+void apply_schedule(std::vector<KeptPoint>& points, Duration retention);
+// Keeps the oldest point and the newest one of each interval of `spacing`.
+void apply_uniform_spacing(std::vector<KeptPoint>& points, Duration spacing);
+
+// Removes up to a quarter of the points, and fewer once their `exclusive_bytes` add up to `excess_bytes`. Those that
+// are nearest each other for their age go first, points that hold almost nothing go late, and the oldest goes last.
+void drop_nearest_points(std::vector<KeptPoint>& points, const std::map<Gsn, uint64_t>& exclusive_bytes,
+                         uint64_t excess_bytes, Duration retention);
+
+// Returns thinned_size, or its default. 0 means that thinning is off.
+uint64_t get_thinned_size_bytes(const pb::GroupSpec& spec);
+
+// Consecutive points with one scheduled spacing.
+struct SpacingTier {
+  WallTime oldest_time;
+  WallTime newest_time;
+  size_t point_count = 0;
+  Duration maximum_spacing{};  // From one of them to the next offered point.
+};
+
+// Newest first.
+std::vector<SpacingTier> list_spacing_tiers(const std::vector<KeptPoint>& points, WallTime trim_time,
+                                            Duration retention);
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,51 @@
+// Keeps points of the history that journal_size trims, within thinned_size and the disks' free space.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "control/admin_request.h"
+#include "coordinator/group_context.h"
+#include "coordinator/retention/kept_points.h"
+
+namespace tidemark::coordinator {
+
+// It edits the Trimmer's transactions, so a point is pinned by the commit that lets the copies trim past it. The caller
+// ensures that no required stream is unknown.
+class Thinner {
+ public:
+  explicit Thinner(GroupContext& group) : group_(group) {}
+
+  // Remembers the newest offered point as a candidate. Call it after each report.
+  void sample_point();
+  // Pins the candidates that a trim to `target` passes. Call it before the draft's trim point is advanced.
+  void keep_points_below(GroupDraft& draft, Gsn target) const;
+  // Drops the kept points that have expired, and some more if space is short.
+  void drop_points(GroupDraft& draft);
+  // Call it after each successful transaction with drop_points. It records an event for points that were dropped early.
+  void finish_transaction();
+
+ private:
+  std::optional<KeptPoint> find_newest_candidate() const;
+  void reduce_to_available_space(GroupDraft& draft, std::vector<KeptPoint>& points) const;
+
+  GroupContext& group_;
+  // At or above the trim point. They are lost with the coordinator, whose successor has coarser ones until they are
+  // trimmed.
+  std::vector<KeptPoint> candidates_;
+  Duration sample_spacing_ = 1s;
+  MonotonicTime next_drop_time_;
+  bool has_checked_points_ = false;  // In the current transaction.
+  int64_t reported_reduction_us_ = group_.store.get_state()->last_thinning_reduction().elapsed_us();
+  std::map<bool, MonotonicTime> next_event_times_;  // By whether a disk is the cause.
+};
+
+// Returns the `thinned_history` field of `group status`. `required_journal_bytes` is what every write of the retention
+// would need.
+Json describe_thinned_history(const GroupContext& group, std::optional<uint64_t> required_journal_bytes);
+// Returns a sentence for `reasons` about the kept points, or an empty string if there are none and none were dropped.
+std::string summarize_thinned_history(const GroupContext& group);
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,177 @@
+#include "coordinator/retention/trimmer.h"
+
+#include <google/protobuf/util/message_differencer.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "coordinator/points/pins.h"
+#include "coordinator/points/point_resolver.h"
+#include "protocol/repeated_field.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+constexpr Duration kIdleInterval = 1s;
+constexpr Duration kMinimumInterval = 2ms;
+// A refresh copies and compares every pin, and there can be hundreds.
+constexpr Duration kRefreshIntervalPerPin = 250us;
+constexpr Duration kLabelTimeout = 200ms;
+// The time constant of the growth estimate.
+constexpr Duration kGrowthWindow = 250ms;
+// The expected time from a copy's report until the copies have released what was trimmed in response.
+constexpr Duration kTrimLatency = 60ms;
+// The time constant with which the headroom shrinks again after a trim came too late.
+constexpr Duration kHeadroomWindow = 2s;
+// Each trim is an etcd transaction that every appliance of the site receives.
+constexpr Duration kPreferredTrimInterval = 400ms;
+// The copies report at least this often per turnover of the journal.
+constexpr double kReportsPerTurnover = 128;
+// The achieved window exceeds the retention by at most one sample interval.
+constexpr int kAgeSamplesPerRetention = 64;
+constexpr Duration kMinimumAgeSampleInterval = 1s;
+
+}  // namespace
+
+Trimmer::Trimmer(GroupContext& group) : group_(group), growth_time_(group.runtime.get_monotonic_time()) {
+  tasks_.spawn(trim_continuously());
+}
+
+Task<> Trimmer::trim_continuously() {
+  while (true) {
+    co_await sleep_for(group_.runtime, kMinimumInterval);
+    co_await wait_for_signal(group_.runtime, group_.changed, kIdleInterval);
+    if (!group_.copies.get_points().list_unknown_streams().empty()) continue;
+    thinner_.sample_point();
+    JournalFootprint footprint = group_.copies.get_footprint();
+    observe_growth(footprint.retained_bytes);
+    const std::optional<TrimTarget> target = co_await choose_target(std::move(footprint));
+    // The commit pins the latest point if it passes it. A newer one that was offered meanwhile would be lost.
+    std::optional<Semaphore::Reservation> freeze;
+    if (target && target->point.gsn > group_.copies.get_points().find_latest_point().value_or(Point{}).gsn) {
+      freeze = co_await group_.copies.freeze_points();
+    }
+    const Status committed = co_await group_.store.commit_change([&](GroupDraft& draft) -> Status {
+      if (!group_.copies.get_points().list_unknown_streams().empty()) return {};
+      if (target) {
+        apply_target(draft, *target);
+      } else {
+        refresh_retention(draft);
+      }
+      thinner_.drop_points(draft);
+      sample_age(draft);
+      return {};
+    });
+    if (!committed) continue;  // This coordinator is about to be destroyed.
+    thinner_.finish_transaction();
+    if (target) previous_retained_bytes_ = group_.copies.get_footprint().retained_bytes;
+  }
+}
+
+void Trimmer::observe_growth(uint64_t retained_bytes) {
+  const MonotonicTime now = group_.runtime.get_monotonic_time();
+  recent_growth_bytes_ *= std::exp(-to_seconds(now - growth_time_) / to_seconds(kGrowthWindow));
+  if (previous_retained_bytes_ && retained_bytes > *previous_retained_bytes_) {
+    recent_growth_bytes_ += retained_bytes - *previous_retained_bytes_;
+  }
+  extra_headroom_bytes_ *= std::exp(-to_seconds(now - growth_time_) / to_seconds(kHeadroomWindow));
+  growth_time_ = now;
+  previous_retained_bytes_ = retained_bytes;
+  const uint64_t size_limit_bytes = group_.store.get_spec()->settings().journal_size_bytes();
+  if (retained_bytes > size_limit_bytes) {
+    // The copies now delay appends, so the growth understates the demand.
+    extra_headroom_bytes_ = std::min<double>(extra_headroom_bytes_ + recent_growth_bytes_ / 2, size_limit_bytes / 2.0);
+  }
+  const double turnover_seconds = to_seconds(kGrowthWindow) * size_limit_bytes / (recent_growth_bytes_ + 1);
+  group_.copies.set_poll_delay(turnover_seconds / kReportsPerTurnover);
+}
+
+uint64_t Trimmer::predict_growth_bytes(Duration duration) const {
+  return static_cast<uint64_t>(recent_growth_bytes_ * to_seconds(duration) / to_seconds(kGrowthWindow));
+}
+
+Task<std::optional<Point>> Trimmer::choose_size_target(JournalFootprint footprint) {
+  const OfferedPoints& points = group_.copies.get_points();
+  std::optional<Point> latest = points.find_latest_point();
+  // One that trimming has passed is pinned already.
+  if (latest && latest->gsn < from_proto(group_.store.get_retention()->trim_point())) latest.reset();
+  const std::optional<Point> newest = points.find_newest_label();
+  const TrimPace pace{
+      .headroom_bytes = predict_growth_bytes(kTrimLatency) + static_cast<uint64_t>(extra_headroom_bytes_),
+      .step_bytes = predict_growth_bytes(kPreferredTrimInterval)};
+  const std::optional<LogSegment> segment =
+      choose_segment_to_trim(std::move(footprint), group_.store.get_spec()->settings().journal_size_bytes(), pace,
+                             latest ? std::optional(latest->gsn) : std::nullopt);
+  if (!segment || !newest) co_return std::nullopt;
+  if (segment->last_gsn >= newest->gsn) co_return newest;
+  const Result<WallTime> time =
+      co_await find_time_at_or_after(group_, segment->stream_id, segment->last_gsn, kLabelTimeout);
+  co_return Point{segment->last_gsn, time.value_or(newest->time)};
+}
+
+Task<std::optional<Trimmer::TrimTarget>> Trimmer::choose_target(JournalFootprint footprint) {
+  const auto state = group_.store.get_state();
+  if (!state->has_offered_point()) {
+    if (const auto range = group_.copies.get_points().find_range_at_or_after({})) {
+      co_return TrimTarget{range->first, TrimCause::kInitialCopy};
+    }
+  }
+  const Gsn trim_gsn = from_proto(group_.store.get_retention()->trim_point());
+  const Duration retention(group_.store.get_spec()->settings().retention_us());
+  const std::optional<Point> expired = find_expired_point(*state, group_.store.get_elapsed_time(), retention);
+  if (expired && expired->gsn > trim_gsn) co_return TrimTarget{*expired, TrimCause::kAge};
+  const std::optional<Point> size_target = co_await choose_size_target(std::move(footprint));
+  if (size_target && size_target->gsn > trim_gsn) co_return TrimTarget{*size_target, TrimCause::kSize};
+  co_return std::nullopt;
+}
+
+void Trimmer::apply_target(GroupDraft& draft, const TrimTarget& target) {
+  const OfferedPoints& points = group_.copies.get_points();
+  const bool is_size_limited = target.cause == TrimCause::kSize && draft.state->has_offered_point();
+  if (is_size_limited) thinner_.keep_points_below(draft, target.point.gsn);
+  advance_trim_point(draft.retention.edit_value(), *draft.spec, points, target.point);
+  update_failover_pins(draft.retention.edit_value(), points);
+  if (target.cause == TrimCause::kInitialCopy) draft.state.edit_value().set_has_offered_point(true);
+  if (is_size_limited != draft.state->is_size_limited()) draft.state.edit_value().set_is_size_limited(is_size_limited);
+}
+
+void Trimmer::refresh_retention(GroupDraft& draft) {
+  const OfferedPoints& points = group_.copies.get_points();
+  if (draft.retention->pins().empty() && draft.retention->trim_cut().overrides().empty()) return;
+  const MonotonicTime now = group_.runtime.get_monotonic_time();
+  if (now < next_refresh_time_) return;
+  next_refresh_time_ = now + draft.retention->pins_size() * kRefreshIntervalPerPin;
+  pb::Retention retention = *draft.retention;
+  // A stream that was behind the trim point has caught up far enough to release a segment.
+  const Gsn trim_gsn = from_proto(retention.trim_point());
+  if (std::ranges::any_of(group_.copies.get_footprint().segments,
+                          [&](const LogSegment& segment) { return segment.last_gsn <= trim_gsn; })) {
+    advance_trim_point(retention, *draft.spec, points, {});
+  }
+  update_failover_pins(retention, points);
+  if (!google::protobuf::util::MessageDifferencer::Equals(retention, *draft.retention)) {
+    draft.retention.edit_value() = std::move(retention);
+  }
+}
+
+void Trimmer::sample_age(GroupDraft& draft) {
+  const Duration elapsed = group_.store.get_elapsed_time();
+  const Duration interval =
+      std::max(Duration(draft.spec->settings().retention_us()) / kAgeSamplesPerRetention, kMinimumAgeSampleInterval);
+  const auto& samples = draft.state->age_samples();
+  if (!samples.empty() && elapsed < Duration(samples.rbegin()->elapsed_us()) + interval) return;
+  const std::optional<Point> newest = group_.copies.get_points().find_newest_label();
+  if (!newest || (!samples.empty() && newest->gsn <= from_proto(samples.rbegin()->point().gsn()))) return;
+  pb::CoordinatorState& state = draft.state.edit_value();
+  const std::vector<KeptPoint> kept_points = list_kept_points(*draft.retention);
+  const Gsn oldest_gsn =
+      kept_points.empty() ? from_proto(draft.retention->trim_point()) : kept_points.front().point.gsn;
+  erase_elements(*state.mutable_age_samples(), [&](const pb::CoordinatorState::AgeSample& sample) {
+    return from_proto(sample.point().gsn()) <= oldest_gsn;
+  });
+  pb::CoordinatorState::AgeSample& sample = *state.add_age_samples();
+  sample.set_elapsed_us(elapsed.count());
+  *sample.mutable_point() = to_proto(*newest);
+}
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,34 @@
+#include "coordinator/status/failover_readiness.h"
+
+#include "protocol/group_spec.h"
+
+namespace tidemark::coordinator {
+
+std::vector<std::string> list_failover_errors(GroupContext& group) {
+  std::vector<std::string> errors;
+  if (const Status status = group.appliance.heartbeat.check_writable(); !status) {
+    errors.push_back(fmt::format("the recovery site's etcd commits no writes; check its quorum and its quota ({})",
+                                 status.error().message));
+  }
+  const auto spec = group.store.get_spec();
+  HostSet hosts_without_primary;
+  HostSet hosts_without_intact_copy;
+  for (const pb::StreamSpec& stream : spec->streams()) {
+    if (!is_required_at(stream, kMaximumGsn) || stream.is_excluded()) continue;
+    if (!group.copies.is_served(stream.id())) {
+      hosts_without_primary.insert(stream.host());
+    } else if (group.copies.count_healthy_copies(stream.id()) == 0) {
+      hosts_without_intact_copy.insert(stream.host());
+    }
+  }
+  if (!hosts_without_primary.empty()) {
+    errors.push_back(fmt::format("volumes of {} have no primary copy", format_names(hosts_without_primary)));
+  }
+  if (!hosts_without_intact_copy.empty()) {
+    errors.push_back(fmt::format("volumes of {} have no intact copy", format_names(hosts_without_intact_copy)));
+  }
+  if (!group.copies.get_points().find_latest_point()) errors.emplace_back("no offered point is known");
+  return errors;
+}
+
+}  // namespace tidemark::coordinator

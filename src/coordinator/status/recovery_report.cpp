@@ -1,0 +1,323 @@
+#include "coordinator/status/recovery_report.h"
+
+#include <algorithm>
+
+#include "coordinator/commands/exports.h"
+#include "coordinator/placement/copy_placement.h"
+#include "coordinator/retention/disk_space.h"
+#include "coordinator/retention/thinner.h"
+#include "coordinator/status/failover_readiness.h"
+#include "coordinator/workflows/host_progress.h"
+#include "protocol/group_spec.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+constexpr size_t kMaximumProblemCount = 16;
+// The latest point of a healthy group advances several times per second, even without writes.
+constexpr Duration kStalledPointAge = 1s;
+
+// The offered history at and above the trim point.
+struct RetentionWindow {
+  std::optional<Point> oldest;
+  Duration length{};
+  bool has_shortfall = false;
+  std::optional<uint64_t> required_journal_bytes;
+};
+
+struct StreamTotals {
+  uint64_t resync_bytes = 0;
+  uint64_t written_bytes = 0;
+  uint64_t write_count = 0;
+  bool is_complete = true;
+};
+
+StreamTotals sum_stream_totals(GroupContext& group) {
+  const auto spec = group.store.get_spec();
+  const OfferedPoints& points = group.copies.get_points();
+  StreamTotals totals;
+  for (const pb::StreamSpec& stream : spec->streams()) {
+    const pb::StreamSummary* summary = points.find_summary(stream.id());
+    if (summary == nullptr) {
+      totals.is_complete = false;
+      continue;
+    }
+    totals.resync_bytes += summary->resync_bytes_total();
+    totals.written_bytes += summary->written_bytes_total();
+    totals.write_count += summary->write_count_total();
+  }
+  return totals;
+}
+
+uint64_t compute_resync_total(const pb::CoordinatorState& state, const StreamTotals& totals) {
+  return std::max(state.resync_bytes_total(), state.resync_bytes_retired() + totals.resync_bytes);
+}
+
+std::optional<uint64_t> estimate_journal_size(GroupContext& group, Point oldest, Duration retention) {
+  const OfferedPoints& points = group.copies.get_points();
+  const StreamTotals totals = sum_stream_totals(group);
+  const std::optional<Point> newest = points.find_newest_label();
+  if (!totals.is_complete || !newest) return std::nullopt;
+  group.journal_size_estimator.add_sample(
+      {group.runtime.get_monotonic_time(), newest->gsn, totals.written_bytes, totals.resync_bytes}, retention);
+  const auto stored = group.store.get_retention();
+  const Point trim_point = stored->trim_time_us() == 0
+                               ? oldest
+                               : Point{from_proto(stored->trim_point()), to_wall_time(stored->trim_time_us())};
+  return group.journal_size_estimator.estimate_size({.trim_gsn = trim_point.gsn,
+                                                     .bytes = group.copies.get_footprint().retained_bytes,
+                                                     .duration = newest->time - trim_point.time,
+                                                     .starts_in_gap = !points.is_offered(trim_point.gsn)},
+                                                    retention);
+}
+
+RetentionWindow measure_window(GroupContext& group) {
+  const OfferedPoints& points = group.copies.get_points();
+  const std::optional<Point> latest = points.find_latest_point();
+  if (!latest) return {};
+  const auto first_range = points.find_range_at_or_after(from_proto(group.store.get_retention()->trim_point()));
+  RetentionWindow window{.oldest = first_range ? first_range->first : *latest};
+  window.length = std::max(latest->time - window.oldest->time, Duration::zero());
+  const Duration retention(group.store.get_spec()->settings().retention_us());
+  window.has_shortfall = group.store.get_state()->is_size_limited() && window.length < retention;
+  window.required_journal_bytes = estimate_journal_size(group, *window.oldest, retention);
+  return window;
+}
+
+void add_stream_fields(const pb::GroupSpec& spec, const OfferedPoints& points, pb::RecoveryReport& report) {
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    const pb::StreamSummary* summary = points.find_summary(stream.id());
+    if (summary == nullptr) continue;
+    if (summary->highest_gsn().term() > report.highest_term()) {
+      report.set_highest_term(summary->highest_gsn().term());
+      report.set_highest_term_id(summary->term_id());
+    }
+    uint32_t open_revision = 0;
+    for (const pb::SyncSession& session : summary->sync_sessions()) {
+      report.set_highest_mode_revision(std::max(report.highest_mode_revision(), session.revision()));
+      if (!session.has_ended()) open_revision = session.revision();
+    }
+    if (open_revision != 0) (*report.mutable_sync_revisions())[stream.id()] = open_revision;
+  }
+}
+
+void add_copy_health(const GroupContext& group, const pb::GroupSpec& spec, pb::RecoveryReport& report) {
+  std::set<std::string> down_appliances;
+  std::set<std::string> rebuilding_appliances;
+  std::set<std::string> problems;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    const bool is_degraded =
+        group.copies.count_healthy_copies(stream.id()) < static_cast<size_t>(stream.appliances_size());
+    if (is_degraded) report.set_is_degraded(true);
+    for (const std::string& appliance : stream.appliances()) {
+      const CopyReport* copy = group.copies.find_copy(stream.id(), appliance);
+      if (copy != nullptr && !copy->problem().empty() && problems.size() < kMaximumProblemCount) {
+        problems.insert(fmt::format("copy on {}: {}", appliance, copy->problem()));
+      }
+      if (!is_degraded || (copy != nullptr && copy->is_in_sync())) continue;
+      (group.copies.find_report(appliance) == nullptr ? down_appliances : rebuilding_appliances).insert(appliance);
+    }
+  }
+  if (!down_appliances.empty()) {
+    report.add_reasons(fmt::format("degraded: recovery appliance {} is down", format_names(down_appliances)));
+  }
+  if (!rebuilding_appliances.empty()) {
+    report.add_reasons(fmt::format("degraded: copies on {} are not in sync yet", format_names(rebuilding_appliances)));
+  }
+  report.mutable_reasons()->Add(problems.begin(), problems.end());
+}
+
+// Reports which hosts are ahead of a stalled latest point, and what the appends of the others wait for.
+void add_stall_causes(GroupContext& group, const pb::GroupSpec& spec, pb::RecoveryReport& report) {
+  if (!report.has_latest_point() || group.copies.get_point_age().value_or(Duration::max()) < kStalledPointAge) return;
+  const HostSet hosts = list_active_hosts(spec);
+  for (const std::string& host : hosts) {
+    HostSet other_hosts = hosts;
+    other_hosts.erase(host);
+    if (const std::optional<Point> point = group.copies.get_points().find_latest_point(other_hosts)) {
+      (*report.mutable_coverage_lead_us())[host] =
+          std::max(point->time - from_proto(report.latest_point()).time, 0us).count();
+    }
+  }
+  std::set<std::string> causes;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    const std::string primary = group.store.get_copy_set(stream.id())->primary();
+    const CopyReport* copy = group.copies.find_copy(stream.id(), primary);
+    if (copy == nullptr) continue;
+    if (copy->log_demand().has_stalled_commit()) {
+      causes.insert(fmt::format("commits on {} wait for its disk or for a backup", primary));
+    } else if (copy->log_demand().waiting_bytes() != 0) {
+      causes.insert(fmt::format("appends on {} wait for the journal to be trimmed", primary));
+    }
+  }
+  report.mutable_reasons()->Add(causes.begin(), causes.end());
+}
+
+// Replication has priority over the size bound while nothing can be trimmed.
+void add_size_reason(const GroupContext& group, const pb::GroupSpec& spec, pb::RecoveryReport& report) {
+  const uint64_t size_bytes = spec.settings().journal_size_bytes();
+  if (report.journal_bytes() / 5 <= size_bytes / 4) return;
+  const auto is_served = [&](const pb::StreamSpec& stream) { return group.copies.is_served(stream.id()); };
+  std::string_view cause = "trimming is catching up";
+  if (!group.appliance.mirror.is_current()) {
+    cause = "nothing is trimmed while the recovery site's etcd is unavailable";
+  } else if (!std::ranges::all_of(spec.streams(), is_served)) {
+    cause = "trimming waits for a stream that has no primary copy";
+  }
+  report.add_reasons(
+      fmt::format("the journal is more than 25% over journal_size={}: {}", format_size(size_bytes), cause));
+}
+
+void add_history_reasons(GroupContext& group, const pb::GroupSpec& spec, pb::RecoveryReport& report) {
+  if (const auto stream_ids = group.copies.get_points().list_unknown_streams(); !stream_ids.empty()) {
+    report.add_reasons(fmt::format("offered points are unknown until a copy of the volumes of {} is available",
+                                   format_names(list_stream_hosts(spec, stream_ids))));
+    return;
+  }
+  if (const int64_t time_us = group.store.get_state()->withdrawal_time_us();
+      time_us != 0 && !report.has_latest_point()) {
+    report.add_reasons(fmt::format("history was withdrawn at {} because every copy of some volumes was lost",
+                                   format_time(to_wall_time(time_us))));
+  }
+  if (const RetentionWindow window = measure_window(group); window.has_shortfall) {
+    std::string reason = fmt::format(
+        "journal_size={} cuts the retention of {} short, to {}", format_size(spec.settings().journal_size_bytes()),
+        format_duration(Duration(spec.settings().retention_us())), format_duration(window.length));
+    if (window.required_journal_bytes > spec.settings().journal_size_bytes()) {
+      reason += "; it needs about " + format_size(*window.required_journal_bytes);
+      if (const std::string thinned = summarize_thinned_history(group); !thinned.empty()) reason += "; " + thinned;
+    }
+    report.add_reasons(std::move(reason));
+  }
+}
+
+std::string describe_workflow(const pb::GroupSpec& spec, const pb::CoordinatorState& state) {
+  if (state.has_failover())
+    return state.failover().is_draining() ? "a planned failover is draining" : "a failover is in progress";
+  const bool is_rollback = spec.restore().kind() == pb::Restore::KIND_ROLLBACK;
+  if (state.restore().is_suspended()) {
+    return is_rollback ? "the rollback has lost its target: run `rollback` to an earlier point"
+                       : "failback is suspended: disconnect the clients and run `failback` again";
+  }
+  if (spec.has_restore()) return is_rollback ? "a rollback is in progress" : "a failback is in progress";
+  return spec.serving_site() == pb::SERVING_SITE_NONE ? "no site serves the volumes: repeat the failover" : "";
+}
+
+void add_workflow_reasons(const GroupContext& group, const pb::GroupSpec& spec, const std::string& obstacle,
+                          pb::RecoveryReport& report) {
+  if (const std::string workflow = describe_workflow(spec, *group.store.get_state()); !workflow.empty()) {
+    report.add_reasons(obstacle.empty() ? workflow : fmt::format("{}; its last delay: {}", workflow, obstacle));
+  }
+  std::set<std::string> joining_volumes;
+  std::set<std::string> excluded_volumes;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    if (!stream.is_joining() && !stream.is_excluded()) continue;
+    for (const pb::VolumeSpec& volume : stream.volumes()) {
+      if (is_active(volume)) (stream.is_excluded() ? excluded_volumes : joining_volumes).insert(volume.name());
+    }
+  }
+  if (!joining_volumes.empty()) {
+    report.add_reasons(fmt::format("volumes {} are joining and not yet protected", format_names(joining_volumes)));
+  }
+  if (!excluded_volumes.empty()) {
+    report.add_reasons(fmt::format("volumes {} are excluded from the failover", format_names(excluded_volumes)));
+  }
+}
+
+Json describe_copies(const GroupContext& group) {
+  Json entries = Json::array();
+  for (const std::string& appliance : group.copies.get_appliances()) {
+    const CopyMonitor::ApplianceReport* report = group.copies.find_report(appliance);
+    const pb::WatchCopies::Reply& reply =
+        report != nullptr ? report->reply : pb::WatchCopies::Reply::default_instance();
+    const auto sum_field = [&](auto get_field) {
+      uint64_t sum = 0;
+      for (const CopyReport& copy : reply.copies()) sum += std::invoke(get_field, copy);
+      return sum;
+    };
+    entries.push_back({{"appliance", appliance},
+                       {"alive", report != nullptr},
+                       {"stream_count", reply.copies_size()},
+                       {"in_sync_count", sum_field(&CopyReport::is_in_sync)},
+                       {"primary_count", sum_field(&CopyReport::has_summary)},
+                       {"journal_bytes", sum_field(&CopyReport::log_bytes)},
+                       {"replica_bytes", sum_field(&CopyReport::replica_bytes)},
+                       {"pin_bytes", sum_field(&CopyReport::pin_bytes)},
+                       {"repair_count", sum_field(&CopyReport::repair_count)},
+                       {"disk_available_bytes", reply.disk_available_bytes()}});
+  }
+  return entries;
+}
+
+Json describe_restore(const GroupContext& group, const pb::GroupSpec& spec) {
+  constexpr std::array kPhaseNames = {"prepare", "copy", "overwrite", "save"};
+  const pb::HostReport::RestoreProgress progress = sum_restore_progress(group, spec);
+  return {{"kind", spec.restore().kind() == pb::Restore::KIND_ROLLBACK ? "rollback" : "failback"},
+          {"phase", kPhaseNames.at(spec.restore().phase())},
+          {"point", format_gsn(from_proto(spec.restore().cut().point()))},
+          {"transferred_bytes", progress.transferred_bytes()},
+          {"saved_bytes", progress.saved_bytes()},
+          {"remaining_bytes", progress.remaining_bytes()}};
+}
+
+}  // namespace
+
+pb::RecoveryReport build_recovery_report(GroupContext& group, const std::string& obstacle) {
+  const auto spec = group.store.get_spec();
+  const auto state = group.store.get_state();
+  const OfferedPoints& points = group.copies.get_points();
+  pb::RecoveryReport report;
+  if (const std::optional<Point> latest = points.find_latest_point(); latest && points.list_unknown_streams().empty()) {
+    *report.mutable_latest_point() = to_proto(*latest);
+  }
+  report.set_is_latest_point_unknown(state->has_offered_point() && !points.list_unknown_streams().empty());
+  report.set_highest_mode_revision(state->highest_mode_revision());
+  report.set_point_age_us(group.copies.get_point_age().value_or(-1us).count());
+  report.set_journal_bytes(group.copies.get_footprint().total_bytes);
+  report.set_resync_bytes_total(compute_resync_total(*state, sum_stream_totals(group)));
+  add_stream_fields(*spec, points, report);
+  report.set_has_unrecorded_session(report.highest_mode_revision() > state->highest_mode_revision());
+  add_copy_health(group, *spec, report);
+  for (std::string& error : list_failover_errors(group)) report.add_failover_errors(std::move(error));
+  report.set_is_failover_ready(report.failover_errors().empty());
+  add_stall_causes(group, *spec, report);
+  add_size_reason(group, *spec, report);
+  add_history_reasons(group, *spec, report);
+  add_workflow_reasons(group, *spec, obstacle, report);
+  if (const Status space = check_space_for_pin(group); !space) report.add_reasons(space.error().message);
+  return report;
+}
+
+Json describe_recovery_details(GroupContext& group) {
+  const auto spec = group.store.get_spec();
+  const RetentionWindow window = measure_window(group);
+  const StreamTotals totals = sum_stream_totals(group);
+  Json details = describe_copy_count(group.appliance, *spec);
+  details.update(
+      {{"recovery_coordinator", group.appliance.config.name},
+       {"oldest_point", window.oldest ? Json(format_gsn(window.oldest->gsn)) : Json()},
+       {"oldest_time", window.oldest ? Json(format_time(window.oldest->time)) : Json()},
+       {"window_seconds", to_seconds(window.length)},
+       {"retention_shortfall", window.has_shortfall},
+       {"required_journal_size_bytes", window.required_journal_bytes ? Json(*window.required_journal_bytes) : Json()},
+       {"thinned_history", describe_thinned_history(group, window.required_journal_bytes)},
+       {"written_bytes_total", totals.written_bytes},
+       {"write_count_total", totals.write_count},
+       {"replicated_bytes_total", totals.written_bytes + totals.resync_bytes},
+       {"copies", describe_copies(group)}});
+  if (spec->has_restore()) details["restore"] = describe_restore(group, *spec);
+  if (spec->serving_site() != pb::SERVING_SITE_SOURCE) details["sequencer"] = group.appliance.config.name;
+  if (spec->serving_site() == pb::SERVING_SITE_RECOVERY) details["volumes"] = describe_served_volumes(group);
+  return details;
+}
+
+void record_resync_total(GroupContext& group, GroupDraft& draft) {
+  const StreamTotals totals = sum_stream_totals(group);
+  const uint64_t total_bytes = compute_resync_total(*draft.state, totals);
+  if (total_bytes != draft.state->resync_bytes_total()) draft.state.edit_value().set_resync_bytes_total(total_bytes);
+  if (totals.is_complete && draft.state->resync_bytes_retired() + totals.resync_bytes < total_bytes) {
+    draft.state.edit_value().set_resync_bytes_retired(total_bytes - totals.resync_bytes);
+  }
+}
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,74 @@
+#include "coordinator/status/status_event_recorder.h"
+
+#include "control/condition_tracker.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+constexpr Duration kObservationInterval = 1s;
+constexpr Duration kLinkTimeout = 2s;
+
+std::string join_texts(const Json& texts) {
+  return fmt::to_string(fmt::join(texts.get<std::vector<std::string>>(), "; "));
+}
+
+std::vector<Condition> list_conditions(const Json& status, Duration source_silence) {
+  std::vector<Condition> conditions;
+  const std::string reasons = join_texts(status.at("reasons"));
+  if (source_silence > kLinkTimeout) {
+    conditions.push_back({{"link_lost", "the source site sends no reports: the link or that site is down"},
+                          {"link_restored", "the source site reports again"}});
+  }
+  for (const Json& host : status.at("hosts")) {
+    if (host.at("presence") != "silent") continue;
+    const std::string name = host.at("name");
+    conditions.push_back({{"host_silent", fmt::format("host {} sends no reports", name)},
+                          {"host_silence_ended", fmt::format("host {} is no longer silent", name)}});
+  }
+  if (status.at("state") == "initializing") return conditions;
+  if (status.at("state") == "tracking" || status.at("state") == "resyncing") {
+    conditions.push_back(
+        {{"resync_started", reasons}, {"resync_ended", "the group is no longer tracking or resyncing"}});
+  }
+  if (status.at("lagging") == true) {
+    conditions.push_back({{"lagging_started", reasons}, {"lagging_ended", "the lag is below its limit"}});
+  }
+  if (status.at("degraded") == true) {
+    conditions.push_back({{"copies_degraded", reasons}, {"copies_restored", "every copy is in sync"}});
+  }
+  if (status.at("failover_ready") == false) {
+    conditions.push_back({{"failover_impossible", join_texts(status.at("failover_errors"))},
+                          {"failover_possible", "a failover would work again"}});
+  }
+  return conditions;
+}
+
+}  // namespace
+
+StatusEventRecorder::StatusEventRecorder(GroupContext& group, StatusGetter get_status)
+    : group_(group), get_status_(std::move(get_status)) {
+  tasks_.spawn(record_changes());
+}
+
+Task<> StatusEventRecorder::record_changes() {
+  ConditionTracker tracker;
+  uint64_t recorded_resync_bytes = group_.store.get_state()->resync_bytes_total();
+  while (true) {
+    co_await sleep_for(group_.runtime, kObservationInterval);
+    const Result<Json> status = co_await get_status_();
+    if (!status) continue;
+    const Duration source_silence = group_.runtime.get_monotonic_time() - group_.source_report_time;
+    for (ConditionEvent& event : tracker.add_observation(list_conditions(*status, source_silence))) {
+      group_.record_event(std::move(event.kind), std::move(event.message));
+    }
+    // The counter also reveals a resync that began and ended between two observations.
+    const uint64_t resync_bytes = status->at("resync_bytes_total");
+    if (resync_bytes > recorded_resync_bytes && status->at("state") == "replicating") {
+      group_.record_event("resync_copied", fmt::format("a resync or an initial copy sent {}",
+                                                       format_size(resync_bytes - recorded_resync_bytes)));
+      recorded_resync_bytes = resync_bytes;
+    }
+  }
+}
+
+}  // namespace tidemark::coordinator

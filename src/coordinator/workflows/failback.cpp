@@ -1,0 +1,274 @@
+#include "coordinator/workflows/failback.h"
+
+#include "coordinator/commands/command_record.h"
+#include "coordinator/commands/exports.h"
+#include "coordinator/commands/images.h"
+#include "coordinator/points/point_resolver.h"
+#include "coordinator/retention/disk_space.h"
+#include "coordinator/workflows/fencing.h"
+#include "coordinator/workflows/restore_steps.h"
+#include "coordinator/workflows/salvage_images.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+// The source site may just have been started.
+constexpr Duration kAbsenceTimeout = 30s;
+// The copy rounds end when one leaves less than this to the cutover, or after kMaximumCopyRounds.
+constexpr uint64_t kCutoverBytes = 64 * kMebibyte;
+constexpr int kMaximumCopyRounds = 8;
+// An appliance needs a moment to notice that a client has disconnected.
+constexpr int kClientCheckCount = 10;
+constexpr Duration kClientCheckInterval = 200ms;
+
+// Returns the newest point of the served volumes.
+Result<Point> get_served_point(GroupContext& group) {
+  const std::optional<Point> latest = group.copies.get_points().find_latest_point();
+  if (latest && get_generation(latest->gsn.term) == group.store.get_spec()->generation()) return *latest;
+  return make_error(ErrorCode::kUnavailable, "group={} offers no point of its failed-over volumes yet",
+                    group.get_name());
+}
+
+uint64_t sum_written_bytes(GroupContext& group) {
+  uint64_t written_bytes = 0;
+  for (const StreamId stream_id : list_served_streams(*group.store.get_spec())) {
+    const pb::StreamSummary* summary = group.copies.get_points().find_summary(stream_id);
+    if (summary != nullptr) written_bytes += summary->written_bytes_total();
+  }
+  return written_bytes;
+}
+
+// Ends the command with `reason`. The cutover is only suspended, because no site serves the volumes without it.
+Task<Status> stop_failback(GroupContext& group, std::string reason) {
+  TIDEMARK_PROBE("coordinator_failback_stopped");
+  const bool is_cutting_over = group.store.get_spec()->serving_site() == pb::SERVING_SITE_NONE;
+  CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
+    is_cutting_over ? draft.state.edit_value().mutable_restore()->set_is_suspended(true) : remove_restore(draft);
+    return {};
+  }));
+  const std::string message = fmt::format(
+      "the failback of group={} has stopped without losing data, and {} serves the volumes: {}; then run "
+      "`failback` again",
+      group.get_name(), is_cutting_over ? "no site" : "the recovery site", reason);
+  group.record_event("failback_stopped", message);
+  co_return std::unexpected(Error{ErrorCode::kFailedPrecondition, message});
+}
+
+// Starts a round with the same cuts.
+void change_phase(GroupDraft& draft, pb::Restore::Phase phase) {
+  pb::Restore& restore = *draft.spec.edit_value().mutable_restore();
+  restore.set_phase(phase);
+  restore.set_round(restore.round() + 1);
+}
+
+// Returns the phase that a PHASE_SAVE round precedes or has interrupted.
+pb::Restore::Phase get_copy_phase(const pb::GroupSpec& spec) {
+  return spec.serving_site() == pb::SERVING_SITE_NONE ? pb::Restore::PHASE_OVERWRITE : pb::Restore::PHASE_COPY;
+}
+
+Task<Status> start_save_round(GroupContext& group) {
+  const Status status = co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
+    change_phase(draft, pb::Restore::PHASE_SAVE);
+    return add_salvage_image(group, draft);
+  });
+  if (!has_error_code(status, ErrorCode::kLimitExceeded)) co_return status;
+  co_return co_await stop_failback(group, status.error().message);
+}
+
+// Returns the sum of what the hosts report for the current round, with the first refusal.
+pb::HostReport::RestoreProgress sum_round_progress(const GroupContext& group) {
+  pb::HostReport::RestoreProgress total;
+  if (!group.source_report) return total;
+  const auto spec = group.store.get_spec();
+  for (const pb::SourceReport::Host& host : group.source_report->hosts()) {
+    const pb::HostReport::RestoreProgress& progress = host.report().restore();
+    if (progress.id() != spec->restore().id() || progress.round() != spec->restore().round()) continue;
+    total.set_saved_bytes(total.saved_bytes() + progress.saved_bytes());
+    if (progress.has_unsaved_content()) total.set_has_unsaved_content(true);
+    if (total.refusal().empty() && !progress.refusal().empty()) {
+      total.set_refusal(fmt::format("host={} refused: {}", host.name(), progress.refusal()));
+    }
+  }
+  return total;
+}
+
+// Returns kFailedPrecondition if the round cannot finish, or kUnsavedContent if a new salvage image is needed.
+Status check_round(const GroupContext& group) {
+  const pb::HostReport::RestoreProgress progress = sum_round_progress(group);
+  const auto spec = group.store.get_spec();
+  const bool is_saving = spec->restore().phase() == pb::Restore::PHASE_SAVE;
+  if (const Status space = check_space_for_pin(group); is_saving && progress.saved_bytes() > 0 && !space) {
+    return make_error(ErrorCode::kFailedPrecondition, "there is no room for a salvage image: {}",
+                      space.error().message);
+  }
+  if (!progress.refusal().empty()) return std::unexpected(Error{ErrorCode::kFailedPrecondition, progress.refusal()});
+  if (progress.has_unsaved_content() ||
+      (is_saving && get_image(group.appliance, spec->restore().salvage_id())->is_revoked())) {
+    return make_error(ErrorCode::kUnsavedContent, "group={} needs a new salvage image", group.get_name());
+  }
+  return {};
+}
+
+// Returns when every host has copied the current cut, after any PHASE_SAVE rounds that this takes.
+Task<Status> finish_copy_round(GroupContext& group) {
+  while (true) {
+    Status status = co_await wait_for_restore_round(group, [&] { return check_round(group); });
+    const bool is_saving = group.store.get_spec()->restore().phase() == pb::Restore::PHASE_SAVE;
+    if (status && is_saving) status = check_round(group);
+    if (has_error_code(status, ErrorCode::kFailedPrecondition)) {
+      co_return co_await stop_failback(group, status.error().message);
+    }
+    if (has_error_code(status, ErrorCode::kUnsavedContent)) {
+      TIDEMARK_PROBE("coordinator_save_round_repeated");
+      CO_RETURN_IF_ERROR(co_await start_save_round(group));
+      continue;
+    }
+    if (!status || !is_saving) co_return status;
+    const uint64_t saved_bytes = sum_round_progress(group).saved_bytes();
+    CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
+      change_phase(draft, get_copy_phase(*draft.spec));
+      return complete_salvage_image(group, draft, saved_bytes);
+    }));
+    if (saved_bytes == 0) continue;
+    group.record_event("salvage_created", fmt::format("salvage={} holds saved_bytes={} of the production volumes",
+                                                      group.store.get_spec()->restore().salvage_id(), saved_bytes));
+  }
+}
+
+Task<Status> run_copy_rounds(GroupContext& group) {
+  // A host relies on the previous round's pin until it has finished the current round.
+  CO_RETURN_IF_ERROR(co_await finish_copy_round(group));
+  CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
+  for (int round_index = 0; round_index < kMaximumCopyRounds; ++round_index) {
+    const uint64_t initial_written_bytes = sum_written_bytes(group);
+    CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
+      ASSIGN_OR_RETURN(const Point point, get_served_point(group));
+      start_restore_round(draft, pb::Restore::PHASE_COPY, make_pin(kRestorePin, point));
+      return {};
+    }));
+    CO_RETURN_IF_ERROR(co_await finish_copy_round(group));
+    if (sum_written_bytes(group) < initial_written_bytes + kCutoverBytes) break;
+    TIDEMARK_PROBE("coordinator_failback_round_repeated");
+  }
+  co_return Status{};
+}
+
+Task<Result<uint32_t>> count_remaining_clients(GroupContext& group) {
+  for (int check_count = 1;; ++check_count) {
+    CO_ASSIGN_OR_RETURN(const uint32_t client_count,
+                        co_await group.copies.refresh_summaries(list_served_streams(*group.store.get_spec())));
+    if (client_count == 0 || check_count == kClientCheckCount) co_return client_count;
+    co_await sleep_for(group.runtime, kClientCheckInterval);
+  }
+}
+
+Task<Status> stop_serving(GroupContext& group) {
+  CO_ASSIGN_OR_RETURN(const uint32_t client_count, co_await count_remaining_clients(group));
+  CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
+    if (client_count > 0) {
+      draft.state.edit_value().mutable_restore()->set_is_suspended(true);
+    } else {
+      draft.spec.edit_value().set_generation(draft.spec->generation() + 1);
+      draft.spec.edit_value().set_serving_site(pb::SERVING_SITE_NONE);
+    }
+    return {};
+  }));
+  if (client_count == 0) co_return Status{};
+  TIDEMARK_PROBE("coordinator_cutover_refused");
+  co_return make_error(
+      ErrorCode::kFailedPrecondition,
+      "the cutover of group={} is refused: clients (client_count={}) are connected to its volumes at the "
+      "recovery site; the data so far is copied, so disconnect them and run `failback` again",
+      group.get_name(), client_count);
+}
+
+Task<Status> start_last_round(GroupContext& group) {
+  const std::vector<StreamId> stream_ids = list_served_streams(*group.store.get_spec());
+  CO_RETURN_IF_ERROR(co_await fence_streams(group, stream_ids));
+  co_return co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
+    Pin pin = *find_pin(*draft.retention, kRestorePin);
+    for (const StreamId stream_id : stream_ids) {
+      const pb::StreamSummary* summary = group.copies.get_points().find_summary(stream_id);
+      if (summary != nullptr) (*pin.mutable_cut()->mutable_overrides())[stream_id] = summary->highest_gsn();
+    }
+    start_restore_round(draft, pb::Restore::PHASE_OVERWRITE, std::move(pin));
+    return {};
+  });
+}
+
+void serve_at_source(GroupDraft& draft) {
+  pb::GroupSpec& spec = draft.spec.edit_value();
+  spec.set_serving_site(pb::SERVING_SITE_SOURCE);
+  for (pb::StreamSpec& stream : *spec.mutable_streams()) {
+    if (std::ranges::count(spec.restore().skipped_stream_ids(), stream.id()) == 0) {
+      stream.set_restore_generation(spec.generation());
+    }
+    stream.set_is_excluded(false);
+  }
+  remove_pin(draft.retention.edit_value(), kFailbackBasePin);
+  draft.state.edit_value().clear_new_salvage_ids();
+}
+
+// Hosts do not continue a round that they have refused, nor notice a change within one.
+void reactivate_failback(GroupDraft& draft, bool discards_unsaved_content) {
+  const pb::Restore::Phase phase = draft.spec->restore().phase();
+  if (discards_unsaved_content) {
+    draft.spec.edit_value().mutable_restore()->set_discards_unsaved_content(true);
+    change_phase(draft, phase == pb::Restore::PHASE_SAVE ? get_copy_phase(*draft.spec) : phase);
+  } else if (draft.state->restore().is_suspended() && draft.spec->serving_site() == pb::SERVING_SITE_NONE) {
+    change_phase(draft, phase);
+  }
+  draft.state.edit_value().mutable_restore()->set_is_suspended(false);
+}
+
+}  // namespace
+
+Task<Status> begin_failback(GroupContext& group, AdminRequest request) {
+  CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
+  const bool discards_unsaved_content = request.has_flag("discard_unreplicated");
+  const uint64_t restore_id = group.runtime.generate_random();
+  co_return co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
+    if (draft.spec->serving_site() == pb::SERVING_SITE_SOURCE) {
+      return make_error(ErrorCode::kFailedPrecondition, "group={} is not failed over, so there is nothing to fail back",
+                        group.get_name());
+    }
+    record_command(draft, request.operation_id);
+    if (draft.spec->has_restore()) {
+      reactivate_failback(draft, discards_unsaved_content);
+      return {};
+    }
+    if (draft.spec->serving_site() == pb::SERVING_SITE_NONE) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the failover of group={} has not finished; wait for it or repeat it before the failback",
+                        group.get_name());
+    }
+    ASSIGN_OR_RETURN(const Point point, get_served_point(group));
+    add_restore(draft, restore_id, pb::Restore::KIND_FAILBACK, point, list_served_streams(*draft.spec));
+    draft.spec.edit_value().mutable_restore()->set_discards_unsaved_content(discards_unsaved_content);
+    return {};
+  });
+}
+
+Task<Result<Json>> resume_failback(GroupContext& group) {
+  const auto get_phase = [&] { return group.store.get_spec()->restore().phase(); };
+  if (get_phase() == pb::Restore::PHASE_PREPARE) {
+    CO_RETURN_IF_ERROR(co_await confirm_restore(group, kAbsenceTimeout));
+    if (!group.store.get_spec()->restore().discards_unsaved_content()) {
+      CO_RETURN_IF_ERROR(co_await start_save_round(group));
+    }
+  }
+  if (group.store.get_spec()->serving_site() == pb::SERVING_SITE_RECOVERY) {
+    CO_RETURN_IF_ERROR(co_await run_copy_rounds(group));
+    CO_RETURN_IF_ERROR(co_await stop_serving(group));
+  }
+  if (get_phase() == pb::Restore::PHASE_COPY) CO_RETURN_IF_ERROR(co_await start_last_round(group));
+  CO_RETURN_IF_ERROR(co_await finish_copy_round(group));
+  const auto salvage_ids = group.store.get_state()->new_salvage_ids();
+  Json fields{{"salvages", std::vector(salvage_ids.begin(), salvage_ids.end())}};
+  CO_ASSIGN_OR_RETURN(Json result, co_await finish_restore(group, std::move(fields), serve_at_source));
+  group.record_event("failed_back",
+                     fmt::format("the source site serves generation={}", group.store.get_spec()->generation()));
+  co_return result;
+}
+
+}  // namespace tidemark::coordinator

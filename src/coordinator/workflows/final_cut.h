@@ -1,0 +1,44 @@
+// The cut that `failover --at latest` uses: the newest offered point, extended by the acknowledged writes after it.
+//
+// Each stream contributes the highest of three GSNs:
+//  - The newest offered point.
+//  - Its entry in the floor pin. The floor is a consistent cut that a workflow has recorded before any later point was
+//    offered: the revert records of a finished rollback, or the fenced heads of volumes that the recovery site served.
+//  - The end of its last sync session of the newest mode revision that every stream has begun. If one session ends
+//    after the offered point, no host had left synchronous mode when that point was granted, so the point holds
+//    everything that the streams with earlier ends acknowledged.
+#pragma once
+
+#include <vector>
+
+#include "coordinator/points/offered_points.h"
+#include "coordinator/points/pins.h"
+
+namespace tidemark::coordinator {
+
+// Returns those of `stream_ids` that have lost committed batches after `latest`. If there are any, the final cut is
+// `latest`, because the other streams' later writes may depend on a lost one.
+std::vector<StreamId> list_truncated_streams(const pb::Retention& retention, Gsn latest,
+                                             std::vector<StreamId> stream_ids);
+
+// The summaries of `stream_ids` must be known, and from after fencing. The cut has no overrides if `latest` contains
+// every acknowledged write.
+pb::Cut compute_final_cut(const OfferedPoints& points, const pb::CoordinatorState& state,
+                          const pb::Retention& retention, Gsn latest, const std::vector<StreamId>& stream_ids);
+
+// Returns the pins that keep the session ends after `latest` readable once `trim_cut` is published.
+std::vector<Pin> list_session_pins(const OfferedPoints& points, Point latest, const pb::Cut& trim_cut);
+
+// Raises the floor of each of `stream_ids` to its highest GSN. `latest` is the newest offered point.
+void raise_floor(pb::Retention& retention, const OfferedPoints& points, Point latest,
+                 const std::vector<StreamId>& stream_ids);
+
+// Keeps what the sync sessions have acknowledged in every later final cut, before `state` stops using the sessions. The
+// hosts must have stopped writing, and the summaries must be known and from after that.
+void raise_floor_to_final_cut(pb::Retention& retention, const OfferedPoints& points, const pb::CoordinatorState& state,
+                              Point latest);
+
+// Removes the floor once `latest` contains it.
+void release_floor(pb::Retention& retention, Gsn latest);
+
+}  // namespace tidemark::coordinator

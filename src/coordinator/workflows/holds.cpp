@@ -1,0 +1,169 @@
+#include "coordinator/workflows/holds.h"
+
+#include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
+#include <ranges>
+
+#include "coordinator/points/pins.h"
+#include "coordinator/points/point_resolver.h"
+#include "protocol/group_spec.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+constexpr size_t kMaximumBookmarkCountPerCause = 16;
+// Each hold is one operation of an etcd transaction.
+constexpr size_t kMaximumPlannedHoldCount = kMaximumTransactionOperations / 2;
+constexpr size_t kMaximumNewerHoldCount = 4;
+constexpr Duration kCaptureTimeout = 15s;
+
+std::string choose_bookmark_name(const GroupStore& store, const Hold& hold) {
+  const std::string cause = pb::HoldCause_Name(hold.cause).substr(std::string_view("HOLD_CAUSE_").size());
+  const std::string base_name = fmt::format("before-{}-{}", boost::to_lower_copy(cause), hold.point.gsn);
+  std::string name = base_name;
+  for (int suffix = 2; store.get_bookmark(name).exists() && store.get_bookmark(name)->cause() != hold.cause; ++suffix) {
+    name = fmt::format("{}-{}", base_name, suffix);
+  }
+  return name;
+}
+
+HostSet list_uncovering_hosts(const pb::GroupSpec& spec, const OfferedPoints& points, Gsn gsn) {
+  HostSet hosts = list_stream_hosts(spec, points.list_streams_at(gsn));
+  std::erase_if(hosts, [&](const std::string& host) { return points.is_offered(gsn, list_other_hosts(spec, host)); });
+  return hosts;
+}
+
+bool has_write_after(const pb::GroupSpec& spec, const OfferedPoints& points, const std::string& host, Gsn gsn) {
+  return std::ranges::any_of(spec.streams(), [&](const pb::StreamSpec& stream) {
+    const pb::StreamSummary* summary = points.find_summary(stream.id());
+    return stream.host() == host && summary != nullptr && from_proto(summary->last_write().gsn()) > gsn;
+  });
+}
+
+// Whether a point of the current generation has every stream of `bookmark` that is still in the group.
+bool are_volumes_protected_again(GroupContext& group, const GroupDraft& draft, const pb::BookmarkRecord& bookmark) {
+  const OfferedPoints& points = group.copies.get_points();
+  const Gsn held_gsn = from_proto(bookmark.point().gsn());
+  const Gsn latest_gsn = points.find_latest_point().value_or(Point{}).gsn;
+  if (draft.state->has_failover() || get_generation(latest_gsn.term) != draft.spec->generation()) return false;
+  const std::vector<StreamId> protected_ids = points.list_streams_at(latest_gsn);
+  return std::ranges::all_of(points.list_streams_at(held_gsn), [&](StreamId stream_id) {
+    return !is_active(*find_stream(*draft.spec, stream_id)) || std::ranges::count(protected_ids, stream_id) > 0;
+  });
+}
+
+}  // namespace
+
+std::string hold_point(GroupContext& group, GroupDraft& draft, const Hold& hold) {
+  TIDEMARK_CHECK(hold.cause != pb::HOLD_CAUSE_OPERATOR, "the hold of point={} has no cause", hold.point.gsn);
+  pb::BookmarkRecord record;
+  record.set_name(choose_bookmark_name(group.store, hold));
+  record.set_cause(hold.cause);
+  record.set_is_held_indefinitely(hold.is_indefinite);
+  record.mutable_excluded_hosts()->Add(hold.excluded_hosts.begin(), hold.excluded_hosts.end());
+  *record.mutable_point() = to_proto(hold.point);
+  set_bookmark(group, draft, record, kAutomaticHoldDuration);
+  return record.name();
+}
+
+std::vector<Hold> plan_newest_holds(GroupContext& group, pb::HoldCause cause, const HostSet& hosts) {
+  const auto spec = group.store.get_spec();
+  const OfferedPoints& points = group.copies.get_points();
+  std::vector<Hold> holds;
+  const std::optional<Point> latest = points.find_latest_point();
+  if (latest) holds.push_back({cause, *latest});
+  const Gsn latest_gsn = latest.value_or(Point{}).gsn;
+  for (const std::string& host : hosts) {
+    if (!has_write_after(*spec, points, host, latest_gsn)) continue;
+    const Point point = points.find_latest_point(list_other_hosts(*spec, host)).value_or(Point{});
+    const bool is_planned = std::ranges::any_of(holds, [&](const Hold& hold) { return hold.point.gsn == point.gsn; });
+    if (point.gsn <= latest_gsn || is_planned || holds.size() == kMaximumPlannedHoldCount) continue;
+    holds.push_back({cause, point, list_uncovering_hosts(*spec, points, point.gsn)});
+  }
+  return holds;
+}
+
+std::vector<Hold> plan_newer_holds(GroupContext& group, const pb::Cut& cut, const std::vector<StreamId>& stream_ids) {
+  std::vector<StreamId> newer_ids = stream_ids;
+  std::erase_if(newer_ids, [&](StreamId stream_id) {
+    const pb::StreamSummary* summary = group.copies.get_points().find_summary(stream_id);
+    return summary == nullptr || from_proto(summary->last_write().gsn()) <= get_stream_gsn(cut, stream_id);
+  });
+  std::vector<Hold> candidates =
+      plan_newest_holds(group, pb::HOLD_CAUSE_FAILOVER, list_stream_hosts(*group.store.get_spec(), newer_ids));
+  std::ranges::sort(candidates, {}, [](const Hold& hold) { return hold.point.gsn; });
+  std::multimap<Duration, Hold, std::greater<>> holds_by_added_time;
+  WallTime previous_time;
+  for (const Hold& hold : candidates) {
+    const Duration added_time = hold.point.time - std::exchange(previous_time, hold.point.time);
+    if (hold.point.gsn > from_proto(cut.point())) holds_by_added_time.emplace(added_time, hold);
+  }
+  std::vector<Hold> holds;
+  for (const auto& [added_time, hold] : holds_by_added_time) {
+    if (holds.size() < kMaximumNewerHoldCount) holds.push_back(hold);
+  }
+  return holds;
+}
+
+std::vector<Bookmark> list_indefinite_holds(const GroupStore& store, pb::HoldCause cause) {
+  std::vector<Bookmark> bookmarks = list_bookmarks_by_point(store);
+  std::erase_if(bookmarks, [&](const Bookmark& bookmark) {
+    return bookmark->cause() != cause || !bookmark->is_held_indefinitely();
+  });
+  return bookmarks;
+}
+
+void start_hold_expiry(GroupContext& group, GroupDraft& draft, const Bookmark& bookmark) {
+  pb::BookmarkRecord record = *bookmark;
+  record.set_is_held_indefinitely(false);
+  set_bookmark(group, draft, std::move(record), kAutomaticHoldDuration);
+}
+
+void maintain_holds(GroupContext& group, GroupDraft& draft) {
+  std::map<pb::HoldCause, std::vector<Bookmark>> evictable_bookmarks;
+  for (const Bookmark& bookmark : list_bookmarks_by_point(group.store)) {
+    if (bookmark->cause() == pb::HOLD_CAUSE_OPERATOR) continue;
+    if (!bookmark->is_held_indefinitely()) {
+      evictable_bookmarks[bookmark->cause()].push_back(bookmark);
+    } else if (bookmark->cause() == pb::HOLD_CAUSE_EXCLUSION && are_volumes_protected_again(group, draft, *bookmark)) {
+      start_hold_expiry(group, draft, bookmark);
+    }
+  }
+  for (const auto& [cause, bookmarks] : evictable_bookmarks) {
+    // The oldest stays, because it alone has the content from before a series of attempts.
+    if (bookmarks.size() > kMaximumBookmarkCountPerCause) remove_bookmark(draft, bookmarks[1]);
+  }
+}
+
+Task<ReplyResult<pb::HoldNewestPoint>> hold_newest_point(GroupContext& group, pb::HoldNewestPoint request) {
+  if (request.cause() == pb::HOLD_CAUSE_OPERATOR || !pb::HoldCause_IsValid(request.cause())) {
+    co_return make_error(ErrorCode::kInvalidArgument, "cause={} is invalid", static_cast<int>(request.cause()));
+  }
+  CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
+  // `verify` compares committed writes, which the newest offered point may lack.
+  if (request.cause() == pb::HOLD_CAUSE_REPAIR) CO_RETURN_IF_ERROR(co_await capture_point(group, {}, kCaptureTimeout));
+  pb::HoldNewestPoint::Reply reply;
+  CO_RETURN_IF_ERROR(co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
+    reply.clear_bookmark();
+    const HostSet hosts = to_host_set(request.hosts());
+    const auto offer_bookmark = [&](const std::string& name, Gsn gsn) {
+      const HostSet held_hosts =
+          list_stream_hosts(*group.store.get_spec(), group.copies.get_points().list_streams_at(gsn));
+      const bool has_host =
+          std::ranges::any_of(hosts, [&](const std::string& host) { return held_hosts.contains(host); });
+      if (has_host && reply.bookmark().empty()) reply.set_bookmark(name);
+    };
+    for (const Hold& hold : plan_newest_holds(group, request.cause(), hosts)) {
+      offer_bookmark(hold_point(group, draft, hold), hold.point.gsn);
+    }
+    // The points since a failover lack the hosts that it has excluded.
+    for (const Bookmark& bookmark :
+         list_indefinite_holds(group.store, pb::HOLD_CAUSE_EXCLUSION) | std::views::reverse) {
+      offer_bookmark(bookmark->name(), from_proto(bookmark->point().gsn()));
+    }
+    return {};
+  }));
+  co_return reply;
+}
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,40 @@
+// The one way in which a workflow keeps the content that it is about to overwrite or abandon: it holds a point of that
+// content as the bookmark before-CAUSE-POINT, in or before the transaction that allows the overwriting.
+#pragma once
+
+#include "control/hold.pb.h"
+#include "coordinator/points/bookmarks.h"
+
+namespace tidemark::coordinator {
+
+struct Hold {
+  pb::HoldCause cause{};
+  Point point;  // Must be offered without `excluded_hosts`.
+  HostSet excluded_hosts;
+  // Its kAutomaticHoldDuration begins only at start_hold_expiry, and no newer hold evicts it until then.
+  bool is_indefinite = false;
+};
+
+// Returns the bookmark's name. Holding a point again for the same cause renews the hold.
+std::string hold_point(GroupContext& group, GroupDraft& draft, const Hold& hold);
+
+// Returns holds of the newest offered point, and then of the newest point of each of `hosts` that is later because
+// another host has stopped covering.
+std::vector<Hold> plan_newest_holds(GroupContext& group, pb::HoldCause cause, const HostSet& hosts);
+
+// Returns holds of the points that have writes which `cut` of `stream_ids` lacks, because some host stopped covering
+// earlier than others. Hosts that fail together stop milliseconds apart, so it returns only those that add most
+// history.
+std::vector<Hold> plan_newer_holds(GroupContext& group, const pb::Cut& cut, const std::vector<StreamId>& stream_ids);
+
+// In ascending order of their points.
+std::vector<Bookmark> list_indefinite_holds(const GroupStore& store, pb::HoldCause cause);
+void start_hold_expiry(GroupContext& group, GroupDraft& draft, const Bookmark& bookmark);
+
+// Starts the expiry of each exclusion hold whose volumes are protected again, and deletes the oldest bookmark of each
+// cause that has too many.
+void maintain_holds(GroupContext& group, GroupDraft& draft);
+
+Task<ReplyResult<pb::HoldNewestPoint>> hold_newest_point(GroupContext& group, pb::HoldNewestPoint request);
+
+}  // namespace tidemark::coordinator

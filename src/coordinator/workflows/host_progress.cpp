@@ -1,0 +1,48 @@
+#include "coordinator/workflows/host_progress.h"
+
+namespace tidemark::coordinator {
+
+HostSet list_pending_hosts(const GroupContext& group, HostSet hosts, const HostPredicate& is_done) {
+  if (!group.source_report) return hosts;
+  for (const pb::SourceReport::Host& host : group.source_report->hosts()) {
+    if (is_done(host)) hosts.erase(host.name());
+  }
+  return hosts;
+}
+
+Task<HostSet> wait_for_hosts_to_apply_spec(GroupContext& group, HostSet hosts, Duration timeout) {
+  const uint64_t revision = group.store.get_spec()->revision();
+  co_await wait_until(group.runtime, group.changed, timeout, [&] {
+    hosts = list_pending_hosts(group, hosts, [&](const pb::SourceReport::Host& host) {
+      return host.report().spec_revision() >= revision || host.presence() == pb::SourceReport::PRESENCE_DETACHED;
+    });
+    return hosts.empty();
+  });
+  co_return hosts;
+}
+
+uint64_t sum_unreplicated_bytes(const GroupContext& group) {
+  uint64_t total_bytes = 0;
+  if (!group.source_report) return total_bytes;
+  for (const pb::SourceReport::Host& host : group.source_report->hosts()) {
+    for (const pb::HostReport::Stream& stream : host.report().streams()) {
+      total_bytes += stream.buffered_bytes() + stream.resync_remaining_bytes();
+    }
+  }
+  return total_bytes;
+}
+
+pb::HostReport::RestoreProgress sum_restore_progress(const GroupContext& group, const pb::GroupSpec& spec) {
+  pb::HostReport::RestoreProgress total;
+  if (!group.source_report) return total;
+  for (const pb::SourceReport::Host& host : group.source_report->hosts()) {
+    const pb::HostReport::RestoreProgress& progress = host.report().restore();
+    if (progress.id() != spec.restore().id()) continue;
+    total.set_transferred_bytes(total.transferred_bytes() + progress.transferred_bytes());
+    total.set_remaining_bytes(total.remaining_bytes() + progress.remaining_bytes());
+    total.set_saved_bytes(total.saved_bytes() + progress.saved_bytes());
+  }
+  return total;
+}
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,45 @@
+// The steps that rollback and failback share. Both make the production volumes equal to a cut; see pb::Restore.
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "coordinator/group_context.h"
+#include "coordinator/points/pins.h"
+
+namespace tidemark::coordinator {
+
+// Returns kFailedPrecondition, naming `operation`, unless the source site serves the group and no workflow is running.
+Status check_source_is_serving(const pb::GroupSpec& spec, std::string_view operation);
+// As check_source_is_serving, and replication must not be paused.
+Status check_source_is_replicating(const pb::GroupSpec& spec, std::string_view operation);
+
+// Adds a restore of `stream_ids` to `point`, in PHASE_PREPARE.
+void add_restore(GroupDraft& draft, uint64_t id, pb::Restore::Kind kind, Point point,
+                 const std::vector<StreamId>& stream_ids);
+// Starts the next round in `phase`, with the cut of `pin`, which the caller has checked to be readable.
+void start_restore_round(GroupDraft& draft, pb::Restore::Phase phase, Pin pin);
+// Removes the restore, if there is one, with its intent and pins.
+void remove_restore(GroupDraft& draft);
+
+std::vector<StreamId> list_restored_streams(const pb::GroupSpec& spec);
+
+// Waits for every host's confirmation. If one refuses, or is absent for `absence_timeout`, cancels the restore and
+// returns kFailedPrecondition naming it.
+Task<Status> confirm_restore(GroupContext& group, Duration absence_timeout);
+// Removes a restore in PHASE_PREPARE, and returns kFailedPrecondition with `reason`.
+Task<Status> cancel_restore(GroupContext& group, std::string reason);
+// Waits without limit until every host has finished the current round. If an old disk has lost the round's cut, it
+// suspends a rollback or cancels a failback, and returns kPointNotOffered. An error of `check_round` also ends the
+// wait.
+Task<Status> wait_for_restore_round(GroupContext& group, std::function<Status()> check_round = {});
+
+// Removes the restore in one transaction with `finish`, and waits until production serves again. Returns `result` with
+// the fields that the results of rollback and failback share, or kFailedPrecondition if a stream was lost meanwhile.
+Task<Result<Json>> finish_restore(GroupContext& group, Json result, std::function<void(GroupDraft&)> finish);
+
+// Waits until `hosts` serve their restored volumes and offer a point, and returns `result`, with a warning after a
+// timeout.
+Task<Json> wait_for_production(GroupContext& group, HostSet hosts, Json result);
+
+}  // namespace tidemark::coordinator

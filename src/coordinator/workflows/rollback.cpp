@@ -1,0 +1,206 @@
+#include "coordinator/workflows/rollback.h"
+
+#include "coordinator/commands/command_record.h"
+#include "coordinator/points/point_resolver.h"
+#include "coordinator/workflows/final_cut.h"
+#include "coordinator/workflows/holds.h"
+#include "coordinator/workflows/host_progress.h"
+#include "coordinator/workflows/restore_steps.h"
+#include "coordinator/workflows/write_stop.h"
+#include "protocol/group_spec.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+constexpr Duration kAbsenceTimeout = 8s;
+constexpr Duration kUndoPointTimeout = 15s;
+constexpr Duration kDrainStallTimeout = 30s;
+
+Status check_rollback_is_possible(const pb::GroupSpec& spec) {
+  if (spec.serving_site() == pb::SERVING_SITE_SOURCE) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "group={} is failed over; `failover {} --at WHEN` returns the served volumes to a point, and "
+                    "`failback` returns them to the source site",
+                    spec.name(), spec.name());
+}
+
+// A synchronous final point could hold one host's restored volumes and another's unrestored ones.
+Status check_partial_rollback_is_possible(const GroupContext& group) {
+  if (!group.source_report || group.source_report->mode() == pb::MODE_ASYNC) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "a rollback of some volumes resyncs them, which interrupts synchronous protection; run `group "
+                    "set-mode {} async` first",
+                    group.get_name());
+}
+
+// Returns ascending ids.
+Result<std::vector<VolumeId>> find_volume_ids(const pb::GroupSpec& spec, const std::vector<std::string>& names) {
+  std::map<std::string, VolumeId> ids_by_name;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    for (const pb::VolumeSpec& volume : stream.volumes()) {
+      if (is_active(volume)) ids_by_name[volume.name()] = volume.id();
+    }
+  }
+  std::set<VolumeId> volume_ids;
+  for (const std::string& name : names) {
+    if (!ids_by_name.contains(name))
+      return make_error(ErrorCode::kNotFound, "volume={:?} is not in group={}", name, spec.name());
+    volume_ids.insert(ids_by_name.at(name));
+  }
+  return std::vector(volume_ids.begin(), volume_ids.end());
+}
+
+// An empty `volume_ids` selects every volume of `point`.
+Status add_rollback(GroupContext& group, GroupDraft& draft, uint64_t restore_id, Point point,
+                    const std::vector<VolumeId>& volume_ids) {
+  RETURN_IF_ERROR(check_point_is_offered(group, point.gsn, {}));
+  const std::vector<StreamId> available_ids = group.copies.get_points().list_streams_at(point.gsn);
+  std::vector<StreamId> selected_ids;
+  for (const pb::StreamSpec& stream : draft.spec->streams()) {
+    for (const pb::VolumeSpec& volume : stream.volumes()) {
+      if (std::ranges::count(volume_ids, volume.id()) == 0) continue;
+      if (std::ranges::count(available_ids, stream.id()) == 0) {
+        return make_error(ErrorCode::kFailedPrecondition, "point={} lacks volume={}; choose another point", point.gsn,
+                          volume.name());
+      }
+      selected_ids.push_back(stream.id());
+    }
+  }
+  add_restore(draft, restore_id, pb::Restore::KIND_ROLLBACK, point, volume_ids.empty() ? available_ids : selected_ids);
+  draft.spec.edit_value().mutable_restore()->mutable_volume_ids()->Assign(volume_ids.begin(), volume_ids.end());
+  return {};
+}
+
+// Continues a rollback that has lost its target, to `point`. The hosts overwrite the blocks that have changed since
+// `point`, which include those that they have already overwritten only if it is earlier.
+Status replace_lost_target(GroupContext& group, GroupDraft& draft, Point point,
+                           const std::vector<VolumeId>& volume_ids) {
+  const Gsn lost_gsn = from_proto(draft.spec->restore().cut().point());
+  if (point.gsn > lost_gsn) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "group={} is partly rolled back to point={}; choose an earlier one", group.get_name(), lost_gsn);
+  }
+  for (const std::string& name : {kRestorePin, kPreviousRestorePin}) remove_pin(draft.retention.edit_value(), name);
+  RETURN_IF_ERROR(add_rollback(group, draft, draft.spec->restore().id(), point, volume_ids));
+  draft.spec.edit_value().mutable_restore()->set_phase(pb::Restore::PHASE_OVERWRITE);
+  draft.state.edit_value().mutable_restore()->set_is_suspended(false);
+  return {};
+}
+
+// Waits for a point that holds every write, as long as the hosts' backlog changes. Returns false if the operator has
+// chosen to go on without one, and otherwise cancels the rollback if there is none.
+Task<Result<bool>> wait_for_undo_point(GroupContext& group) {
+  uint64_t backlog_bytes = sum_unreplicated_bytes(group);
+  MonotonicTime progress_time = group.runtime.get_monotonic_time();
+  while (true) {
+    const Result<Point> point = co_await capture_point(group, {}, kUndoPointTimeout);
+    if (point || group.store.get_state()->restore().discards_unreplicated()) co_return point.has_value();
+    TIDEMARK_PROBE("coordinator_undo_point_awaited");
+    const uint64_t previous_bytes = std::exchange(backlog_bytes, sum_unreplicated_bytes(group));
+    const MonotonicTime now = group.runtime.get_monotonic_time();
+    if (backlog_bytes != previous_bytes) progress_time = now;
+    if (now - progress_time < kDrainStallTimeout) continue;
+    const Status cancelled =
+        co_await cancel_restore(group, fmt::format("the newest writes do not reach the recovery site, so nothing could "
+                                                   "undo it ({}); --discard-unreplicated overwrites them for good",
+                                                   point.error().message));
+    co_return std::unexpected(cancelled.error());
+  }
+}
+
+// Returns as wait_for_undo_point, once no host can resume its writes.
+Task<Result<bool>> stop_hosts(GroupContext& group) {
+  Status stopped = co_await wait_for_first(confirm_restore(group, kAbsenceTimeout), fail_on_aborted_write_stop(group));
+  if (!has_error_code(stopped, ErrorCode::kStaleEpoch)) {
+    CO_RETURN_IF_ERROR(stopped);
+    CO_ASSIGN_OR_RETURN(const bool is_undo_complete, co_await wait_for_undo_point(group));
+    stopped = co_await confirm_write_stop(group);
+    // The source site refuses a change of mode only once it knows of the rollback.
+    if (stopped && !group.store.get_spec()->restore().volume_ids().empty())
+      stopped = check_partial_rollback_is_possible(group);
+    if (stopped) co_return is_undo_complete;
+  }
+  const Status cancelled = co_await cancel_restore(group, stopped.error().message);
+  co_return std::unexpected(cancelled.error());
+}
+
+// Bookmarks the state before the rollback, and lets the hosts overwrite it.
+Task<Status> start_overwriting(GroupContext& group, bool is_undo_complete) {
+  if (!is_undo_complete) TIDEMARK_PROBE("coordinator_undo_point_incomplete");
+  CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
+  if (!is_undo_complete)
+    CO_RETURN_IF_ERROR(co_await group.copies.refresh_summaries(list_restored_streams(*group.store.get_spec())));
+  co_return co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
+    const OfferedPoints& points = group.copies.get_points();
+    if (!points.list_unknown_streams().empty()) {
+      return make_error(ErrorCode::kUnavailable, "a stream of group={} has a new history", group.get_name());
+    }
+    pb::RestoreIntent& intent = *draft.state.edit_value().mutable_restore();
+    if (const std::optional<Point> latest = points.find_latest_point()) {
+      raise_floor_to_final_cut(draft.retention.edit_value(), points, *draft.state, *latest);
+      intent.set_undo_bookmark(hold_point(group, draft, {pb::HOLD_CAUSE_ROLLBACK, *latest}));
+      intent.set_is_undo_complete(is_undo_complete);
+    }
+    draft.state.edit_value().set_tail_rule(pb::CoordinatorState::TAIL_RULE_NONE);
+    start_restore_round(draft, pb::Restore::PHASE_OVERWRITE, *find_pin(*draft.retention, kRestorePin));
+    return {};
+  });
+}
+
+}  // namespace
+
+Task<Result<ResolvedPoint>> plan_rollback(GroupContext& group, AdminRequest request) {
+  if (request.arguments.contains("volumes") && request.get_list_argument("volumes").empty())
+    co_return make_error(ErrorCode::kInvalidArgument, "volumes is empty; omit it to roll back every volume");
+  CO_RETURN_IF_ERROR(check_rollback_is_possible(*group.store.get_spec()));
+  co_return co_await resolve_point(group, request.get_argument("at"), {});
+}
+
+Task<Status> begin_rollback(GroupContext& group, AdminRequest request, Point point) {
+  const uint64_t restore_id = group.runtime.generate_random();
+  co_return co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
+    RETURN_IF_ERROR(check_rollback_is_possible(*draft.spec));
+    record_command(draft, request.operation_id);
+    ASSIGN_OR_RETURN(const auto volume_ids, find_volume_ids(*draft.spec, request.get_list_argument("volumes")));
+    if (draft.spec->has_restore() && !std::ranges::equal(draft.spec->restore().volume_ids(), volume_ids)) {
+      return make_error(ErrorCode::kFailedPrecondition, "a rollback of other volumes of group={} has not finished",
+                        group.get_name());
+    }
+    if (draft.state->restore().is_suspended()) return replace_lost_target(group, draft, point, volume_ids);
+    if (request.has_flag("discard_unreplicated"))
+      draft.state.edit_value().mutable_restore()->set_discards_unreplicated(true);
+    if (draft.spec->has_restore() && from_proto(draft.spec->restore().cut().point()) == point.gsn) return {};
+    RETURN_IF_ERROR(check_source_is_replicating(*draft.spec, "a rollback"));
+    if (!volume_ids.empty()) RETURN_IF_ERROR(check_partial_rollback_is_possible(group));
+    return add_rollback(group, draft, restore_id, point, volume_ids);
+  });
+}
+
+Task<Result<Json>> resume_rollback(GroupContext& group) {
+  if (group.store.get_spec()->restore().phase() == pb::Restore::PHASE_PREPARE) {
+    Result<bool> is_undo_complete = co_await stop_hosts(group);
+    if (!is_undo_complete && !group.store.get_spec()->has_restore())
+      is_undo_complete.error().message += "; " + co_await describe_resumption(group);
+    CO_RETURN_IF_ERROR(is_undo_complete);
+    CO_RETURN_IF_ERROR(co_await start_overwriting(group, *is_undo_complete));
+  }
+  CO_RETURN_IF_ERROR(co_await wait_for_restore_round(group));
+  const std::vector<StreamId> stream_ids = list_restored_streams(*group.store.get_spec());
+  CO_RETURN_IF_ERROR(co_await group.copies.refresh_summaries(stream_ids));
+  const pb::RestoreIntent intent = group.store.get_state()->restore();
+  const Point point = from_proto(intent.point());
+  Json fields = describe_point(point);
+  fields["undo_bookmark"] = intent.undo_bookmark();
+  fields["undo_is_complete"] = intent.is_undo_complete();
+  const auto record_reverts = [&](GroupDraft& draft) {
+    if (!draft.spec->restore().volume_ids().empty()) return;
+    const OfferedPoints& points = group.copies.get_points();
+    raise_floor(draft.retention.edit_value(), points, points.find_latest_point().value_or(point), stream_ids);
+  };
+  CO_ASSIGN_OR_RETURN(Json result, co_await finish_restore(group, std::move(fields), record_reverts));
+  group.record_event("rolled_back", fmt::format("production equals point={}; bookmark={} undoes it", point.gsn,
+                                                intent.undo_bookmark()));
+  co_return result;
+}
+
+}  // namespace tidemark::coordinator

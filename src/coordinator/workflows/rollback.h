@@ -1,0 +1,21 @@
+// Rollback: makes the production volumes equal to an offered point, on every host or on none.
+//
+//   intent and pin committed   every host confirms and drains   undo bookmark, PHASE_OVERWRITE
+//   every host has overwritten and committed its revert records   restore removed
+#pragma once
+
+#include "coordinator/group_context.h"
+#include "coordinator/points/point_resolver.h"
+
+namespace tidemark::coordinator {
+
+// Validates `request` and resolves its point. It changes nothing.
+Task<Result<ResolvedPoint>> plan_rollback(GroupContext& group, AdminRequest request);
+
+// Commits the intent. If a rollback to the same point is in progress, it succeeds and changes nothing.
+Task<Status> begin_rollback(GroupContext& group, AdminRequest request, Point point);
+
+// Continues the committed rollback from whichever step it has reached. After a retryable error, call it again.
+Task<Result<Json>> resume_rollback(GroupContext& group);
+
+}  // namespace tidemark::coordinator

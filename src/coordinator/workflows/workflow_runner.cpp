@@ -1,0 +1,192 @@
+#include "coordinator/workflows/workflow_runner.h"
+
+#include "base/log.h"
+#include "coordinator/commands/command_record.h"
+#include "coordinator/points/point_resolver.h"
+#include "coordinator/workflows/failback.h"
+#include "coordinator/workflows/restore_steps.h"
+#include "coordinator/workflows/rollback.h"
+#include "protocol/group_spec.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+constexpr Duration kResumeInterval = 1s;
+constexpr Duration kRetryDelay = 200ms;
+
+Task<Result<Json>> resume_workflow(GroupContext& group) {
+  if (group.store.get_state()->has_failover()) return resume_failover(group);
+  return group.store.get_spec()->restore().kind() == pb::Restore::KIND_ROLLBACK ? resume_rollback(group)
+                                                                                : resume_failback(group);
+}
+
+}  // namespace
+
+WorkflowRunner::WorkflowRunner(GroupContext& group) : group_(group) { tasks_.spawn(resume_pending_workflows()); }
+
+Task<Result<Json>> WorkflowRunner::fail_over(AdminRequest request) {
+  if (has_begun(request)) co_return co_await await_earlier_attempt(request.operation_id);
+  CO_ASSIGN_OR_RETURN(FailoverPlan plan, co_await plan_failover(group_, request));
+  CO_ASSIGN_OR_RETURN(const bool is_finished, co_await keep_finished_failover(request, plan));
+  if (is_finished) {
+    Json result = co_await add_served_volumes(group_, Json::object());
+    result.update(describe_point(group_.copies.get_points().find_latest_point().value_or(Point{})));
+    co_return result;
+  }
+  Result<Json> result = co_await begin_and_await(replace_workflow(std::move(request), plan));
+  if (result) add_resolution_fields(*result, plan.resolution);
+  co_return result;
+}
+
+Task<Result<bool>> WorkflowRunner::keep_finished_failover(AdminRequest request, FailoverPlan plan) {
+  if (!is_failover_finished(group_, plan)) co_return false;
+  CO_RETURN_IF_ERROR(check_finished_failover(group_, plan));
+  const Semaphore::Reservation lock = co_await start_mutex_.acquire();
+  const bool cancels_failback = group_.store.get_spec()->has_restore();
+  if (cancels_failback) CO_RETURN_IF_ERROR(cancel_execution(request));
+  // As a command, it also stops an earlier failback that is still on its way.
+  CO_RETURN_IF_ERROR(co_await group_.store.commit_command(request, [&](GroupDraft& draft) -> Status {
+    if (!is_failover_finished(group_, plan))
+      return make_error(ErrorCode::kConflict, "the cutover of group={} has begun", group_.get_name());
+    if (draft.spec->has_restore()) remove_restore(draft);
+    record_command(draft, request.operation_id);
+    record_command_result(draft, describe_point(group_.copies.get_points().find_latest_point().value_or(Point{})));
+    return {};
+  }));
+  if (cancels_failback) group_.record_event("failback_cancelled", "a failover keeps the volumes at the recovery site");
+  co_return true;
+}
+
+Status WorkflowRunner::cancel_execution(const AdminRequest& failover) {
+  RETURN_IF_ERROR(group_.store.get_commands().check_command(failover));
+  if (!execution_) return {};
+  execution_tasks_.cancel_all();
+  finish_execution(make_error(ErrorCode::kFailedPrecondition, "a later failover of group={} replaced this operation",
+                              group_.get_name()));
+  return {};
+}
+
+Task<Status> WorkflowRunner::replace_workflow(AdminRequest request, FailoverPlan plan) {
+  if (!plan.is_planned) CO_RETURN_IF_ERROR(cancel_execution(request));
+  co_return co_await begin_failover(group_, std::move(request), std::move(plan));
+}
+
+Task<Result<Json>> WorkflowRunner::roll_back(AdminRequest request) {
+  if (has_begun(request)) co_return co_await await_earlier_attempt(request.operation_id);
+  CO_ASSIGN_OR_RETURN(const ResolvedPoint target, co_await plan_rollback(group_, request));
+  Result<Json> result = co_await begin_and_await(begin_rollback(group_, std::move(request), target.point));
+  if (result) add_resolution_fields(*result, target);
+  co_return result;
+}
+
+Task<Result<Json>> WorkflowRunner::fail_back(AdminRequest request) {
+  if (has_begun(request)) co_return co_await await_earlier_attempt(request.operation_id);
+  co_return co_await begin_and_await(begin_failback(group_, std::move(request)));
+}
+
+bool WorkflowRunner::has_begun(const AdminRequest& request) const {
+  return group_.store.get_commands().contains_command(request);
+}
+
+Task<> WorkflowRunner::wait_for_stale_execution() {
+  while (execution_ && execution_->workflow_id != get_pending_workflow_id()) co_await execution_->finished.wait();
+}
+
+// An attempt never begins the workflow again: it may come from an appliance that was suspended while its client went
+// on.
+Task<Result<Json>> WorkflowRunner::await_earlier_attempt(uint64_t operation_id) {
+  co_await wait_for_stale_execution();
+  while (!try_resume_workflow()) {
+    co_await sleep_for(group_.runtime, kRetryDelay);
+    co_await wait_for_stale_execution();
+  }
+  const pb::WorkflowCommand command = group_.store.get_state()->last_command();
+  if (command.operation_id() != operation_id || (!execution_ && command.result_json().empty())) {
+    co_return make_error(
+        ErrorCode::kFailedPrecondition,
+        "the operation on group={} was cancelled or followed by another; see `group status` and `event list`",
+        group_.get_name());
+  }
+  if (execution_) co_return co_await await_execution(execution_);
+  TIDEMARK_PROBE("coordinator_stored_result_returned");
+  CO_ASSIGN_OR_RETURN(Json result, parse_json_object(command.result_json()));
+  const auto spec = group_.store.get_spec();
+  if (spec->serving_site() == pb::SERVING_SITE_RECOVERY)
+    co_return co_await add_served_volumes(group_, std::move(result));
+  co_return co_await wait_for_production(group_, list_active_hosts(*spec), std::move(result));
+}
+
+uint64_t WorkflowRunner::get_pending_workflow_id() const {
+  const auto state = group_.store.get_state();
+  if (state->has_failover()) return state->failover().id();
+  return state->restore().is_suspended() ? 0 : group_.store.get_spec()->restore().id();
+}
+
+bool WorkflowRunner::try_resume_workflow() {
+  if (execution_ || get_pending_workflow_id() == 0) return true;
+  const auto lock = start_mutex_.try_acquire();
+  if (!lock) return false;
+  TIDEMARK_PROBE("coordinator_workflow_resumed");
+  start_execution();
+  return true;
+}
+
+Task<> WorkflowRunner::resume_pending_workflows() {
+  while (true) {
+    try_resume_workflow();
+    co_await sleep_for(group_.runtime, kResumeInterval);
+  }
+}
+
+Task<Result<Json>> WorkflowRunner::begin_and_await(Task<Status> begin) {
+  std::shared_ptr<Execution> execution;
+  {
+    const Semaphore::Reservation lock = co_await start_mutex_.acquire();
+    CO_RETURN_IF_ERROR(co_await std::move(begin));
+    co_await wait_for_stale_execution();
+    execution = execution_ ? execution_ : start_execution();
+  }
+  co_return co_await await_execution(execution);
+}
+
+Task<Result<Json>> WorkflowRunner::await_execution(std::shared_ptr<Execution> execution) {
+  while (!execution->result) co_await execution->finished.wait();
+  co_return *execution->result;
+}
+
+std::shared_ptr<WorkflowRunner::Execution> WorkflowRunner::start_execution() {
+  auto execution = execution_ = std::make_shared<Execution>();
+  execution->workflow_id = get_pending_workflow_id();
+  execution_tasks_.spawn(run_execution(execution));
+  return execution;
+}
+
+Task<> WorkflowRunner::run_execution(std::shared_ptr<Execution> execution) {
+  Result<Json> result =
+      make_error(ErrorCode::kUnavailable, "the operation on group={} has ended; see `group status`", group_.get_name());
+  // A change that a replaced execution or a timed-out command left in flight cannot commit after this one.
+  const Status settled = co_await group_.store.commit_change([](GroupDraft& draft) -> Status {
+    draft.state.edit_value();
+    return {};
+  });
+  const auto is_pending = [&] {
+    return execution->workflow_id != 0 && execution->workflow_id == get_pending_workflow_id();
+  };
+  while (settled && is_pending()) {
+    result = co_await resume_workflow(group_);
+    if (result || !is_pending()) break;
+    TIDEMARK_PROBE("coordinator_workflow_step_repeated");
+    spdlog::warn("workflow_step_failed group={} error=\"{}\"", group_.get_name(), result.error().message);
+    execution->obstacle = result.error().message;
+    co_await sleep_for(group_.runtime, kRetryDelay);
+  }
+  finish_execution(std::move(result));
+}
+
+void WorkflowRunner::finish_execution(Result<Json> result) {
+  const std::shared_ptr<Execution> execution = std::exchange(execution_, nullptr);
+  execution->result = std::move(result);
+  execution->finished.notify_all();
+}
+
+}  // namespace tidemark::coordinator

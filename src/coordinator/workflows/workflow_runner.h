@@ -1,0 +1,63 @@
+// Runs a group's failover, rollback or failback, one at a time.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "coordinator/workflows/failover.h"
+
+namespace tidemark::coordinator {
+
+// A command only commits an intent and waits for the result. The runner executes whichever intent it finds in etcd, so
+// a workflow also finishes when its command or its first coordinator is gone.
+class WorkflowRunner {
+ public:
+  explicit WorkflowRunner(GroupContext& group);
+
+  Task<Result<Json>> fail_over(AdminRequest request);
+  Task<Result<Json>> roll_back(AdminRequest request);
+  Task<Result<Json>> fail_back(AdminRequest request);
+
+  // Returns the error after which the running workflow last had to repeat a step, or an empty string.
+  std::string get_obstacle() const { return execution_ ? execution_->obstacle : ""; }
+
+ private:
+  struct Execution {
+    uint64_t workflow_id = 0;
+    std::string obstacle;
+    std::optional<Result<Json>> result;
+    Signal finished;
+  };
+
+  // Returns false unless the recovery site already serves what `plan` would. It then cancels a failback in progress,
+  // whose cutover would end the service at the URIs in the result.
+  Task<Result<bool>> keep_finished_failover(AdminRequest request, FailoverPlan plan);
+  // These two require start_mutex_. A late or repeated attempt of a failover cancels nothing, and fails.
+  Status cancel_execution(const AdminRequest& failover);
+  Task<Status> replace_workflow(AdminRequest request, FailoverPlan plan);
+  // Starts an execution if an intent has none. Returns false if it cannot, because a command holds start_mutex_.
+  bool try_resume_workflow();
+  Task<> resume_pending_workflows();
+  // Returns 0 if there is nothing to execute.
+  uint64_t get_pending_workflow_id() const;
+  // Whether an earlier attempt of `request` has committed an intent.
+  bool has_begun(const AdminRequest& request) const;
+  // Waits for the end of an execution whose intent is gone, because its result may be that of another command.
+  Task<> wait_for_stale_execution();
+  Task<Result<Json>> await_earlier_attempt(uint64_t operation_id);
+  Task<Result<Json>> begin_and_await(Task<Status> begin);
+  std::shared_ptr<Execution> start_execution();
+  static Task<Result<Json>> await_execution(std::shared_ptr<Execution> execution);
+  Task<> run_execution(std::shared_ptr<Execution> execution);
+  void finish_execution(Result<Json> result);
+
+  GroupContext& group_;
+  // Held for every start of an execution, so that one that a failover has cancelled stays so until its commit.
+  Semaphore start_mutex_;
+  std::shared_ptr<Execution> execution_;  // Null while none is running.
+  TaskScope execution_tasks_;
+  TaskScope tasks_;
+};
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,184 @@
+#include "recovery/exports/export_device.h"
+
+#include "base/log.h"
+#include "base/object_bytes.h"
+#include "recovery/extent_list.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Duration kRetryDelay = 20ms;
+// How long the handshake waits for a primary. After that, the first write registers the connection.
+constexpr Duration kRegistrationTimeout = 1s;
+// How long a request waits for a primary before the client gets an I/O error. Production workloads wait longer.
+constexpr Duration kImageRequestTimeout = 60s;
+constexpr Duration kFailedOverRequestTimeout = 10min;
+
+}  // namespace
+
+ExportDevice::ExportDevice(CopyManager& copies, ConnectionRegistry& registry, ExportTarget target)
+    : copies_(copies), context_(copies.get_resources().appliance), registry_(registry), target_(std::move(target)) {
+  add_to_client_count(1);
+}
+
+ExportDevice::~ExportDevice() {  // NOLINT(bugprone-exception-escape): allocates nothing.
+  add_to_client_count(-1);
+  registry_.remove_connection(handle_);
+}
+
+Task<> ExportDevice::attach_client(ClientConnection& connection, Attachment attachment) {
+  connection_ = &connection;
+  attachment_ = attachment;
+  std::ignore = co_await run_with_timeout(context_.runtime, kRegistrationTimeout, register_connection());
+}
+
+Task<Status> ExportDevice::register_connection() {
+  if (handle_ == 0) handle_ = registry_.add_connection(connection_, attachment_);
+  CO_ASSIGN_OR_RETURN(const Buffer reply, co_await execute(pb::AccessVolume::OPERATION_REGISTER, {}));
+  if (reply.size() != sizeof(connection_id_)) {
+    co_return make_error(ErrorCode::kInternal, "the registration has reply_bytes={}", reply.size());
+  }
+  std::ranges::copy(reply.get_span(), get_mutable_object_bytes(connection_id_).begin());
+  co_return Status();
+}
+
+pb::ExportConnection ExportDevice::describe_connection() const {
+  pb::ExportConnection connection;
+  connection.set_export_name(target_.name);
+  connection.set_is_image(!is_failed_over());
+  connection.set_appliance(context_.config.name);
+  connection.set_incarnation(context_.membership.get_incarnation());
+  connection.set_handle(handle_);
+  connection.set_attachment_id(attachment_.id);
+  connection.set_attachment_sequence(attachment_.sequence);
+  return connection;
+}
+
+Task<Status> ExportDevice::prepare_first_write() {
+  const Semaphore::Reservation lock = co_await fence_mutex_.acquire();
+  if (has_fenced_) co_return Status();
+  if (connection_id_ == 0) {
+    CO_RETURN_IF_ERROR(co_await register_connection());
+    // A later connection may have written before the primary knew this one.
+    if (connection_ != nullptr && !co_await connection_->confirm_open()) {
+      connection_id_ = 0;
+      co_return make_error(ErrorCode::kConflict, "the connection was closed before its registration");
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await execute(pb::AccessVolume::OPERATION_FENCE, {}));
+  has_fenced_ = true;
+  co_return Status();
+}
+
+Task<Status> ExportDevice::execute_write(pb::AccessVolume::Operation operation, Extent extent, Buffer data) {
+  Status status;
+  if (!has_fenced_) status = co_await prepare_first_write();
+  if (status) {
+    const Result<Buffer> reply = co_await execute(operation, extent, std::move(data));
+    if (!reply) status = std::unexpected(reply.error());
+  }
+  if (has_error_code(status, ErrorCode::kConflict) && connection_ != nullptr) connection_->close();
+  co_return status;
+}
+
+void ExportDevice::add_to_client_count(int change) {
+  if (!is_failed_over()) return;
+  GroupReportState& report_state = copies_.get_resources().reports[target_.group];
+  report_state.volume_client_count += change;
+  report_state.mark_changed();
+}
+
+Task<Result<Buffer>> ExportDevice::read(Extent extent) { return execute(pb::AccessVolume::OPERATION_READ, extent); }
+
+Task<Status> ExportDevice::write(uint64_t offset, Buffer data, bool /*force_unit_access*/) {
+  const Extent extent{offset, data.size()};
+  return execute_write(pb::AccessVolume::OPERATION_WRITE, extent, std::move(data));
+}
+
+Task<Status> ExportDevice::write_zeros(Extent extent, bool /*may_deallocate*/, bool /*force_unit_access*/) {
+  return execute_write(pb::AccessVolume::OPERATION_WRITE_ZEROS, extent, {});
+}
+
+Task<Status> ExportDevice::flush() { co_return check_open(); }
+
+Task<Result<std::vector<Extent>>> ExportDevice::list_data_extents(Extent extent) {
+  return execute_listing(pb::AccessVolume::OPERATION_LIST_DATA_EXTENTS, extent);
+}
+
+Task<Result<std::vector<Extent>>> ExportDevice::list_first_data_extents(Extent extent) {
+  return execute_listing(pb::AccessVolume::OPERATION_LIST_FIRST_DATA_EXTENTS, extent);
+}
+
+Task<Result<std::vector<Extent>>> ExportDevice::execute_listing(pb::AccessVolume::Operation operation, Extent extent) {
+  CO_ASSIGN_OR_RETURN(const Buffer list, co_await execute(operation, extent));
+  co_return decode_extent_list(list);
+}
+
+Status ExportDevice::check_open() const {
+  if (is_failed_over()) {
+    const auto spec = context_.mirror.get_value<pb::GroupSpec>(kGroupPrefix + target_.group);
+    const bool is_same_generation = spec->id() == target_.group_id && spec->generation() == target_.generation;
+    if (is_same_generation && is_served_at_recovery_site(*spec, target_.stream_id)) return {};
+    return make_error(ErrorCode::kIoError, "generation={} of group={} has ended", target_.generation, target_.group);
+  }
+  if (is_image_open(context_.mirror.get_value<pb::ImageRecord>(kImagePrefix + target_.image_id))) return {};
+  return make_error(ErrorCode::kIoError, "image={} is closed or revoked", target_.image_id);
+}
+
+Versioned<pb::CopySet> ExportDevice::get_copy_set() const {
+  return tidemark::get_copy_set(context_.mirror, target_.stream_id);
+}
+
+Task<Result<Buffer>> ExportDevice::execute(pb::AccessVolume::Operation operation, Extent extent, Buffer data) {
+  pb::AccessVolume request;
+  request.set_stream_id(target_.stream_id);
+  request.set_operation(operation);
+  request.set_image_id(target_.image_id);
+  request.set_generation(target_.generation);
+  request.set_volume_id(target_.volume_id);
+  *request.mutable_extent() = to_proto(extent);
+  if (operation == pb::AccessVolume::OPERATION_REGISTER) *request.mutable_connection() = describe_connection();
+  request.set_connection_id(connection_id_);
+  request.set_request_id(next_request_id_++);
+  const auto entry = pending_request_ids_.insert(request.request_id()).first;
+  const ScopeExit finish_request([this, entry] { pending_request_ids_.erase(entry); });
+
+  const MonotonicTime deadline =
+      context_.runtime.get_monotonic_time() + (is_failed_over() ? kFailedOverRequestTimeout : kImageRequestTimeout);
+  while (true) {
+    CO_RETURN_IF_ERROR(check_open());
+    Result<Buffer> result = co_await send_request(request, data);
+    if (result || has_error_code(result, ErrorCode::kNoSpace) || has_error_code(result, ErrorCode::kConflict))
+      co_return result;
+    if (!is_retryable(result.error()) || context_.runtime.get_monotonic_time() > deadline) {
+      spdlog::warn("export_request_failed export={} offset={} length={} error={}", target_.name, extent.offset,
+                   extent.length, result.error().message);
+      co_return make_error(ErrorCode::kIoError, "{}", result.error().message);
+    }
+    TIDEMARK_PROBE("copy_export_request_retried");
+    co_await sleep_for(context_.runtime, kRetryDelay);
+  }
+}
+
+Task<Result<Buffer>> ExportDevice::send_request(pb::AccessVolume& request, Buffer data) {
+  const auto copy_set = get_copy_set();
+  request.set_view(copy_set->view());
+  request.set_lowest_pending_request_id(*pending_request_ids_.begin());
+  if (copy_set->primary() == context_.config.name) co_return co_await copies_.access_volume(request, std::move(data));
+
+  OutgoingMessage message{serialize_message(request), {}};
+  if (!data.empty()) message.payload.push_back(std::move(data));
+  RpcCaller& route = get_bulk_route(context_, copy_set->primary(), target_.stream_id);
+  CO_ASSIGN_OR_RETURN(
+      IncomingMessage reply,
+      co_await wait_for_first(route.call_raw(get_method_id<pb::AccessVolume>(), std::move(message), kCopyCallTimeout),
+                              wait_for_view_change(copy_set->view())));
+  co_return std::move(reply.payload);
+}
+
+Task<Result<IncomingMessage>> ExportDevice::wait_for_view_change(uint64_t view) {
+  while (get_copy_set()->view() == view) co_await context_.mirror.get_change_signal().wait();
+  co_return make_error(ErrorCode::kWrongNode, "view={} has ended", view);
+}
+
+}  // namespace tidemark

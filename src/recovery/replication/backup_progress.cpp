@@ -1,0 +1,115 @@
+#include "recovery/replication/backup_progress.h"
+
+#include <utility>
+
+#include "base/check.h"
+#include "base/units.h"
+
+namespace tidemark {
+namespace {
+
+// A required backup is removed after this long without an acknowledgement...
+constexpr Duration kStallTimeout = 3s;
+// ...or after this long if it also fails the failure detector, or this long after its session has failed.
+constexpr Duration kDeadBackupTimeout = 250ms;
+constexpr Duration kReconnectTimeout = 500ms;
+// A backup keeps up while it reaches the head at least this often.
+constexpr Duration kMaximumHeadInterval = 1s;
+
+}  // namespace
+
+void BackupProgress::check_invariants() const {
+  const auto state = std::to_underlying(session_.state);
+  TIDEMARK_CHECK(session_.state >= State::kCatchingUp || session_.overlay_state == OverlayState::kUnknown,
+                 "overlays are sent in state={}", state);
+  TIDEMARK_CHECK(!has_joined() || session_.overlay_state == OverlayState::kEqual, "overlays differ in state={}", state);
+  TIDEMARK_CHECK(has_joined() || session_.sent_barrier == 0, "barrier={} was sent in state={}", session_.sent_barrier,
+                 state);
+  const uint64_t barrier = session_.acknowledgement.barrier;
+  TIDEMARK_CHECK(barrier <= session_.sent_barrier && (barrier > 0) == (session_.state == State::kCurrent),
+                 "barrier={} is acknowledged with sent_barrier={} in state={}", barrier, session_.sent_barrier, state);
+}
+
+void BackupProgress::change_state(State expected_state, State next_state) {
+  TIDEMARK_CHECK(session_.state == expected_state, "state={} cannot change to next_state={}",
+                 std::to_underlying(session_.state), std::to_underlying(next_state));
+  session_.state = next_state;
+  check_invariants();
+}
+
+void BackupProgress::begin_session() { change_state(State::kDisconnected, State::kAligning); }
+
+void BackupProgress::begin_rebuild() {
+  TIDEMARK_CHECK(!is_member_, "a member is being rebuilt");
+  // If the last reply is lost, the next session finds a finished copy.
+  rebuild_need_ = RebuildNeed::kIncremental;
+  change_state(State::kAligning, State::kRebuilding);
+}
+
+void BackupProgress::begin_catch_up() {
+  const bool was_rebuilt = std::exchange(rebuild_need_, RebuildNeed::kNone) != RebuildNeed::kNone;
+  change_state(was_rebuilt ? State::kRebuilding : State::kAligning, State::kCatchingUp);
+}
+
+void BackupProgress::set_overlay_state(OverlayState overlay_state) {
+  session_.overlay_state = overlay_state;
+  check_invariants();
+}
+
+void BackupProgress::record_head_reached(MonotonicTime now, Duration admission_delay) {
+  if (has_joined()) return;
+  if (!session_.last_head_time || now - *session_.last_head_time > kMaximumHeadInterval) session_.first_head_time = now;
+  session_.last_head_time = now;
+  if (session_.overlay_state != OverlayState::kEqual) return;
+  if (!is_member_) {
+    if (now - session_.first_head_time < admission_delay) return;
+    last_progress_time_ = now;
+    failure_time_.reset();
+  }
+  change_state(State::kCatchingUp, State::kJoining);
+}
+
+BackupProgress::Acknowledgement BackupProgress::record_message(StreamPosition end_position,
+                                                               StreamPosition committed_position,
+                                                               uint64_t requested_barrier) {
+  if (has_joined() && end_position >= committed_position) session_.sent_barrier = requested_barrier;
+  TIDEMARK_CHECK(session_.sent_barrier == 0 || end_position >= committed_position,
+                 "committed_position={} has passed a required backup at end_position={}", committed_position,
+                 end_position);
+  return {end_position, session_.sent_barrier};
+}
+
+void BackupProgress::record_reply(MonotonicTime now, Acknowledgement acknowledgement) {
+  // Joining begins with a full pipeline, which a slow disk may need longer than kStallTimeout to write.
+  if (has_joined() && !is_member_) last_progress_time_ = now;
+  if (acknowledgement.barrier == 0) return;
+  session_.acknowledgement.position = std::max(session_.acknowledgement.position, acknowledgement.position);
+  session_.acknowledgement.barrier = std::max(session_.acknowledgement.barrier, acknowledgement.barrier);
+  last_progress_time_ = now;
+  if (session_.state == State::kCurrent) return check_invariants();
+  session_.current_time = now;
+  failure_time_.reset();
+  change_state(State::kJoining, State::kCurrent);
+}
+
+void BackupProgress::end_session(MonotonicTime now, std::string error) {
+  last_error_ = std::move(error);
+  if (!failure_time_) failure_time_ = now;
+  session_ = {};
+}
+
+Duration BackupProgress::get_current_duration(MonotonicTime now) const {
+  return session_.state == State::kCurrent ? now - session_.current_time : Duration();
+}
+
+std::optional<std::string> BackupProgress::find_removal_reason(MonotonicTime now, bool is_alive) const {
+  if (!is_required()) return std::nullopt;
+  const Duration silence = now - last_progress_time_;
+  if (rebuild_need_ != RebuildNeed::kNone) return "it needs a rebuild";
+  if (silence > kDeadBackupTimeout && !is_alive) return "it is unreachable";
+  if (failure_time_ && now - *failure_time_ > kReconnectTimeout) return last_error_;
+  if (silence > kStallTimeout) return fmt::format("it has not been current for {}", format_duration(silence));
+  return std::nullopt;
+}
+
+}  // namespace tidemark

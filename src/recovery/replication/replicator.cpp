@@ -1,0 +1,198 @@
+#include "recovery/replication/replicator.h"
+
+#include "base/log.h"
+#include "control/copy_restarts.h"
+#include "protocol/stream_summary.h"
+
+namespace tidemark {
+namespace {
+
+constexpr uint64_t kMaximumUncommittedBytes = 128 * kMebibyte;
+constexpr Duration kFullDiskTimeout = 1s;
+constexpr Duration kTransferPollInterval = 100ms;
+
+}  // namespace
+
+Replicator::Replicator(CopyContext& context, CopyStore& store, CopyMaintenance& maintenance,
+                       const pb::CopySet& copy_set)
+    : context_(context),
+      store_(store),
+      maintenance_(maintenance),
+      log_limiter_(context, maintenance, window_, links_, [this] { request_barrier(); }) {
+  window_.view = copy_set.view();
+  window_.history_id = copy_set.history_id();
+  window_.committed = store.get_tail();
+  store.get_connections().begin_view(copy_set.view(), get_newest_restart(copy_set).view(), store.get_tail_position());
+  update_links({copy_set.in_sync().begin(), copy_set.in_sync().end()}, {});
+  tasks_.spawn(follow_acknowledgements());
+}
+
+void Replicator::update_links(const std::set<std::string>& members, const std::vector<std::string>& placement) {
+  std::set<std::string> backups = members;
+  backups.insert(placement.begin(), placement.end());
+  backups.erase(context_.get_appliance_name());
+  if (std::erase_if(links_, [&](const auto& entry) { return !backups.contains(entry.first); }) > 0) {
+    context_.log_changed.notify_all();
+  }
+  for (const std::string& backup : backups) {
+    const bool is_member = members.contains(backup);
+    links_.try_emplace(backup, context_, store_, window_, session_counter_, backup, is_member)
+        .first->second.set_member(is_member);
+  }
+}
+
+std::vector<std::string> Replicator::list_current_backups() const {
+  std::vector<std::string> backups;
+  for (const auto& [backup, link] : links_) {
+    if (link.is_current()) backups.push_back(backup);
+  }
+  return backups;
+}
+
+Error Replicator::classify_read_error(Error error) const {
+  const bool has_backup = std::ranges::any_of(links_, [](const auto& entry) { return entry.second.is_required(); });
+  if (has_backup && is_media_error(error)) error.code = ErrorCode::kUnavailable;
+  return error;
+}
+
+Task<Status> Replicator::wait_for_credit(uint64_t record_bytes) {
+  const bool has_records = record_bytes != 0;
+  if (!context_.resources.has_space_for_batch(has_records)) {
+    TIDEMARK_PROBE("copy_credit_withheld_for_full_disk");
+    if (!co_await wait_until(context_.runtime, context_.control_changed, kFullDiskTimeout,
+                             [&] { return context_.resources.has_space_for_batch(has_records); })) {
+      co_return make_error(ErrorCode::kUnavailable, "the disk of appliance={} is full", context_.get_appliance_name());
+    }
+  }
+  const auto has_window_room = [this] { return window_.uncommitted_bytes < kMaximumUncommittedBytes; };
+  if (!has_window_room()) CO_RETURN_IF_ERROR(co_await wait_for_backups(has_window_room));
+  if (!has_records) co_return Status();
+  CO_RETURN_IF_ERROR(co_await wait_for_transfers());
+  co_return co_await log_limiter_.wait_for_room(record_bytes);
+}
+
+Task<Status> Replicator::wait_for_transfers() {
+  const MonotonicTime deadline = context_.get_time() + kHandlerTimeout;
+  while (std::ranges::any_of(links_, [](auto& entry) { return entry.second.must_appends_wait(); })) {
+    if (context_.get_time() > deadline) {
+      co_return make_error(ErrorCode::kUnavailable, "stream={} waits for a backup to catch up",
+                           format_id(context_.identity.stream_id));
+    }
+    co_await wait_for_signal(context_.runtime, context_.log_changed, kTransferPollInterval);
+  }
+  co_return Status();
+}
+
+void Replicator::set_log_limit(uint64_t limit_bytes, bool is_group_log_full) {
+  log_limiter_.set_log_limit(limit_bytes);
+  if (!is_group_log_full && !log_limiter_.has_waiting_batch() && !context_.resources.is_disk_full) return;
+  for (auto& [backup, link] : links_) link.record_full_log();
+}
+
+Status Replicator::append(const Batch& batch) {
+  RETURN_IF_ERROR(store_.append(batch));
+  window_.uncommitted_batches.push_back(batch);
+  window_.lag.record_append(context_.get_time(), batch.get_header());
+  window_.uncommitted_bytes += batch.get_bytes().size();
+  log_limiter_.record_append(batch.get_bytes().size());
+  for (auto& [backup, link] : links_) link.record_append(batch.get_bytes().size());
+  while (!tail_signals_.empty() && tail_signals_.begin()->first <= store_.get_tail_position()) {
+    tail_signals_.extract(tail_signals_.begin()).mapped()->notify_all();
+  }
+  window_.changed.notify_all();
+  return {};
+}
+
+Task<bool> Replicator::wait_for_tail(StreamPosition position, Duration timeout) {
+  const std::shared_ptr<Signal> signal = tail_signals_.try_emplace(position, std::make_shared<Signal>()).first->second;
+  co_return co_await wait_until(context_.runtime, *signal, timeout,
+                                [&] { return store_.get_tail_position() >= position; });
+}
+
+Task<> Replicator::follow_acknowledgements() {
+  while (true) {
+    advance_commit();
+    co_await context_.log_changed.wait();
+  }
+}
+
+void Replicator::advance_commit() {
+  if (!store_.is_ready()) return;
+  StreamPosition position = store_.get_durable_position();
+  uint64_t barrier = window_.requested_barrier;
+  for (const auto& [backup, link] : links_) {
+    if (!link.is_required()) continue;
+    position = std::min(position, link.get_acknowledgement().position);
+    barrier = std::min(barrier, link.get_acknowledgement().barrier);
+  }
+  if (barrier == 0 || (barrier <= confirmed_barrier_ && position <= get_committed_position())) return;
+
+  if (!is_established() || position > get_committed_position()) context_.report_state.mark_changed();
+  confirmed_barrier_ = std::max(confirmed_barrier_, barrier);
+  std::deque<Batch>& batches = window_.uncommitted_batches;
+  for (; !batches.empty() && batches.front().get_header().get_position() <= position; batches.pop_front()) {
+    apply_batch(window_.committed, batches.front());
+    window_.lag.record_commit(context_.get_time());
+    window_.uncommitted_bytes -= batches.front().get_bytes().size();
+  }
+  if (maintenance_.get_trim_point() > summary_trim_point_) {
+    summary_trim_point_ = maintenance_.get_trim_point();
+    trim_summary(window_.committed, summary_trim_point_);
+  }
+  context_.commit_marker.record_commit(window_.history_id, window_.view, get_committed_position());
+  store_.set_committed_gsn(get_committed_gsn());
+  committed_.notify_all();
+}
+
+bool Replicator::is_committed(StreamPosition position) const {
+  return is_established() && get_committed_position() >= position;
+}
+
+Task<Status> Replicator::wait_for_backups(std::function<bool()> predicate) {
+  if (co_await wait_until(context_.runtime, committed_, kHandlerTimeout, std::move(predicate))) co_return Status();
+  co_return make_error(ErrorCode::kUnavailable, "the copies of stream={} have not acknowledged within {}",
+                       format_id(context_.identity.stream_id), format_duration(kHandlerTimeout));
+}
+
+Task<Status> Replicator::wait_for_commit(StreamPosition position) {
+  return wait_for_backups([this, position] { return is_committed(position); });
+}
+
+uint64_t Replicator::request_barrier() {
+  ++window_.requested_barrier;
+  window_.changed.notify_all();
+  advance_commit();
+  return window_.requested_barrier;
+}
+
+Task<Status> Replicator::wait_for_barrier(uint64_t barrier) {
+  return wait_for_backups([this, barrier] { return confirmed_barrier_ >= barrier; });
+}
+
+Task<Status> Replicator::update_overlays(std::vector<OverlayWrite> writes, bool must_flush) {
+  CO_RETURN_IF_ERROR(store_.check_ready());
+  uint64_t version = store_.get_exact_overlay_version();
+  if (!writes.empty()) version = std::max(version, get_first_overlay_version(window_.view)) + 1;
+  for (auto& [backup, link] : links_) link.forward_overlay_update(writes, version, must_flush);
+  if (!writes.empty()) CO_RETURN_IF_ERROR(co_await store_.write_overlays(std::move(writes), version));
+  if (must_flush) CO_RETURN_IF_ERROR(co_await store_.persist_state(window_.view));
+  co_return Status();
+}
+
+void Replicator::change_connections(const pb::ConnectionChange& change) {
+  store_.get_connections().apply_change(change);
+  for (auto& [backup, link] : links_) link.forward_connection_change(change);
+}
+
+bool Replicator::covers_gsn(Gsn gsn) const {
+  const auto& ranges = window_.committed.ranges();
+  const auto covering = std::ranges::partition_point(
+      ranges, [gsn](const pb::CoverageRange& range) { return from_proto(range.last().gsn()) < gsn; });
+  return covering != ranges.end() && from_proto(covering->first().gsn()) <= gsn;
+}
+
+pb::StreamSummary Replicator::copy_committed_summary(Gsn first_range_end) {
+  return copy_summary_suffix(window_.committed, first_range_end);
+}
+
+}  // namespace tidemark

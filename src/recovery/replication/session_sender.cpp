@@ -1,0 +1,120 @@
+#include "recovery/replication/session_sender.h"
+
+#include "rpc/channel_selection.h"
+
+namespace tidemark {
+namespace {
+
+constexpr uint32_t kPipelineMessages = 64;
+constexpr uint64_t kMaximumInFlightBytes = 256 * kMebibyte;
+constexpr uint32_t kMaximumInFlightMessages = 2048;
+
+}  // namespace
+
+SessionSender::SessionSender(CopyContext& context, const std::string& backup, uint64_t session_id, Signal& changed)
+    : context_(context),
+      backup_(backup),
+      session_id_(session_id),
+      changed_(changed),
+      link_scheduler_(context.resources.peers[backup].link_scheduler) {}
+
+void SessionSender::fail(Error error) {
+  if (status_) status_ = std::unexpected(std::move(error));
+  changed_.notify_all();
+}
+
+void SessionSender::set_window_bytes(uint64_t window_bytes) {
+  const bool had_room = has_room();
+  window_bytes_ = std::min(window_bytes, kPipelineBytes);
+  if (!had_room && has_room()) changed_.notify_all();
+}
+
+bool SessionSender::has_room() const {
+  return in_flight_bytes_ < window_bytes_ && in_flight_count_ < kPipelineMessages;
+}
+
+void SessionSender::send(pb::Replicate message, BufferChain payload, ReplyCallback on_reply) {
+  if (in_flight_bytes_ > kMaximumInFlightBytes || in_flight_count_ > kMaximumInFlightMessages) {
+    fail({ErrorCode::kUnavailable, fmt::format("the backup is in_flight_bytes={} behind", in_flight_bytes_)});
+  }
+  if (!status_) return;
+  message.set_stream_id(context_.identity.stream_id);
+  message.set_session_id(session_id_);
+  message.set_index(next_index_++);
+  message.mutable_connection_changes()->Swap(&connection_changes_);
+  calls_.spawn(call_backup(std::move(message), std::move(payload), std::move(on_reply)));
+}
+
+Task<Result<pb::Replicate::Reply>> SessionSender::send_alone(pb::Replicate message) {
+  CO_RETURN_IF_ERROR(co_await wait_until_acknowledged());
+  send(std::move(message));
+  CO_RETURN_IF_ERROR(co_await wait_until_acknowledged());
+  co_return last_reply_;
+}
+
+void SessionSender::send_overlay_update(const std::vector<OverlayWrite>& writes, uint64_t version, bool must_flush) {
+  pb::Replicate message;
+  pb::OverlayUpdate& update = *message.mutable_overlay_update();
+  update.set_version(version);
+  update.set_must_flush(must_flush);
+  BufferChain payload;
+  for (const OverlayWrite& write : writes) {
+    pb::OverlayUpdate::Write& entry = *update.add_writes();
+    *entry.mutable_overlay() = write.overlay_id;
+    *entry.mutable_extent() = to_proto(write.extent);
+    entry.set_is_zeros(write.data.empty());
+    if (!write.data.empty()) payload.push_back(write.data);
+  }
+  send(std::move(message), std::move(payload));
+}
+
+Task<ReplyResult<pb::Replicate>> SessionSender::call_on_selected_route(pb::Replicate message, BufferChain payload) {
+  const auto call_route = [&](RpcCaller& route) { return route.call(message, kCopyCallTimeout, std::move(payload)); };
+  if (select_channel_class(payload) == ChannelClass::kControl) {
+    co_return co_await call_route(context_.get_route(backup_, ChannelClass::kControl));
+  }
+  if (!message.append().is_current() && !message.has_overlay_update()) {
+    co_return co_await call_route(context_.get_transfer_route(backup_, message.index()));
+  }
+  const uint64_t payload_bytes = get_total_size(payload);
+  const uint32_t index = bulk_connections_.begin_request(payload_bytes);
+  const ScopeExit end_request([&] { bulk_connections_.end_request(index, payload_bytes); });
+  const MonotonicTime send_time = context_.get_time();
+  auto reply = co_await call_route(context_.get_route(backup_, ChannelClass::kBulk, index));
+  if (reply) {
+    bulk_connections_.record_transit_time(index,
+                                          context_.get_time() - send_time - Duration(reply->backup_duration_us()));
+  }
+  co_return reply;
+}
+
+Task<> SessionSender::call_backup(pb::Replicate message, BufferChain payload, ReplyCallback on_reply) {
+  const uint64_t payload_bytes = get_total_size(payload);
+  in_flight_bytes_ += payload_bytes;
+  ++in_flight_count_;
+  const MonotonicTime send_time = context_.get_time();
+  auto reply = co_await call_on_selected_route(std::move(message), std::move(payload));
+  const bool had_room = has_room();
+  in_flight_bytes_ -= payload_bytes;
+  --in_flight_count_;
+  if (!reply) {
+    fail(reply.error());
+    co_return;
+  }
+  link_scheduler_.record_latency(context_.get_time(), context_.get_time() - send_time);
+  last_reply_ = *std::move(reply);
+  if (status_ && on_reply) on_reply();
+  if (!had_room) changed_.notify_all();
+}
+
+Task<Status> SessionSender::wait_for_room() {
+  while (status_ && !has_room()) co_await changed_.wait();
+  co_return status_;
+}
+
+Task<Status> SessionSender::wait_until_acknowledged() {
+  co_await calls_.wait_until_empty();
+  co_return status_;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,82 @@
+#include "recovery/replication/snapshot_receiver.h"
+
+#include "base/check.h"
+#include "base/log.h"
+#include "journal/format.h"
+#include "recovery/storage/copy_directory.h"
+#include "recovery/storage/copy_files.h"
+
+namespace tidemark {
+namespace {
+
+using BeginRebuild = pb::Replicate::BeginRebuild;
+
+std::string get_source_path(const std::string& copy_directory) { return copy_directory + "/source"; }
+
+}  // namespace
+
+pb::SnapshotSource SnapshotReceiver::read_source(FileSystem& file_system, const std::string& copy_directory) {
+  pb::SnapshotSource source;
+  if (!journal::read_metadata_file(file_system, get_source_path(copy_directory), source)) source.Clear();
+  return source;
+}
+
+SnapshotReceiver::SnapshotReceiver(FileSystem& file_system, std::string copy_directory)
+    : file_system_(file_system), directory_(std::move(copy_directory)) {}
+
+Status SnapshotReceiver::write_source(const pb::SnapshotSource& source) {
+  return journal::write_metadata_file(file_system_, get_source_path(directory_), source);
+}
+
+Result<std::string> SnapshotReceiver::detach_journal() {
+  const std::string journal_directory = CopyFiles::get_journal_directory(directory_);
+  RETURN_IF_ERROR(invalidate_copy_directory(file_system_, directory_));
+  ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(directory_));
+  for (const std::string& name : names) {
+    const std::string path = fmt::format("{}/{}", directory_, name);
+    if (path != journal_directory) RETURN_IF_ERROR(file_system_.remove_path(path));
+  }
+  std::string base_directory = directory_ + "/base";
+  RETURN_IF_ERROR(file_system_.rename_path(journal_directory, base_directory));
+  RETURN_IF_ERROR(file_system_.sync_directory(directory_));
+  return base_directory;
+}
+
+Status SnapshotReceiver::begin(const BeginRebuild& request, bool keeps_previous) {
+  const std::string journal_directory = CopyFiles::get_journal_directory(directory_);
+  if (keeps_previous) RETURN_IF_ERROR(rename_to_previous(file_system_, directory_));
+  Result<std::unique_ptr<SnapshotWriter>> writer = nullptr;
+  if (request.base() == BeginRebuild::BASE_UNFINISHED_SNAPSHOT) {
+    writer = SnapshotWriter::resume(file_system_, journal_directory);
+    if (writer) TIDEMARK_PROBE("copy_rebuild_resumed");
+  } else if (request.base() == BeginRebuild::BASE_OWN_LAYERS) {
+    std::string base_directory = CopyFiles::get_journal_directory(directory_ + kPreviousCopySuffix);
+    if (!keeps_previous) {
+      ASSIGN_OR_RETURN(base_directory, detach_journal());
+    }
+    writer = SnapshotWriter::create_from_base(file_system_, journal_directory, base_directory);
+    if (!keeps_previous) RETURN_IF_ERROR(file_system_.remove_path(base_directory));
+    if (writer) TIDEMARK_PROBE("copy_rebuilt_incrementally");
+  }
+  if (!writer) spdlog::info("rebuild_base_unusable directory={} error={}", directory_, writer.error().message);
+  writer_ = std::move(writer).value_or(nullptr);
+  if (writer_) {
+    resume_token_ = writer_->get_resume_token();
+  } else {
+    RETURN_IF_ERROR(remove_copy_directory(file_system_, directory_));
+    ASSIGN_OR_RETURN(writer_, SnapshotWriter::create(file_system_, journal_directory));
+  }
+  return write_source(request.source());
+}
+
+Status SnapshotReceiver::write_chunk(const pb::Replicate::SnapshotChunk& header, const Buffer& chunk) {
+  if (header.has_source()) RETURN_IF_ERROR(write_source(header.source()));
+  return writer_->write_chunk(chunk);
+}
+
+Status SnapshotReceiver::finish() {
+  RETURN_IF_ERROR(writer_->finish());
+  return file_system_.remove_path(get_source_path(directory_));
+}
+
+}  // namespace tidemark

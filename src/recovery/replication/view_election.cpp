@@ -1,0 +1,137 @@
+#include "recovery/replication/view_election.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Duration kPollTimeout = 1s;
+// How long the preferred primary must be down before another appliance creates the stream.
+constexpr Duration kCreationDowntime = 1s;
+
+ViewProposal make_proposal(const CopyContext& context, pb::CopySet copy_set, const std::vector<std::string>& members,
+                           std::string reason) {
+  copy_set.set_view(copy_set.view() + 1);
+  copy_set.set_primary(context.get_appliance_name());
+  copy_set.mutable_in_sync()->Assign(members.begin(), members.end());
+  return {std::move(copy_set), std::move(reason)};
+}
+
+ViewProposal propose_new_history(CopyContext& context, pb::CopySet copy_set, std::string reason) {
+  copy_set.set_history_id(context.runtime.generate_random() | 1);
+  return make_proposal(context, std::move(copy_set), {context.get_appliance_name()}, std::move(reason));
+}
+
+// Asks those of `names` that have not answered yet. Returns whether the poll then lacks a reconciled member.
+Task<Result<bool>> poll_copies(CopyContext& context, uint64_t view, std::vector<std::string> names,
+                               ReconciliationPoll& poll) {
+  for (const std::string& name : names) {
+    if (poll.has_answer(name)) continue;
+    if (const auto answer = co_await poll_member(context, name, view)) {
+      poll.record_answer(name, *answer);
+    } else if (context.is_declared_lost(name)) {
+      TIDEMARK_PROBE("copy_declared_lost");
+    } else {
+      poll.record_missing_answer(name);
+    }
+    if (poll.get_state() == ReconciliationPoll::State::kHasReconciledMember) co_return false;
+  }
+  if (poll.get_state() == ReconciliationPoll::State::kLacksReconciledMember) co_return true;
+  co_return make_error(ErrorCode::kUnavailable,
+                       "waiting to reconcile with the copy on appliance={0}; start that appliance, or declare "
+                       "it lost with `tidemark copy declare-lost {1} {0}`",
+                       poll.get_awaited_copy(), context.identity.group);
+}
+
+// After a failover no other site has the data, so only the operator may give up on the disks' return.
+Status check_loss_is_acceptable(const CopyContext& context, const pb::CopySet& copy_set) {
+  const auto is_declared_lost = [&](const std::string& member) { return context.is_declared_lost(member); };
+  if (context.get_group_spec()->serving_site() == pb::SERVING_SITE_SOURCE ||
+      std::ranges::all_of(copy_set.in_sync(), is_declared_lost)) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kUnavailable,
+      "the copies on appliances={} are empty, corrupt or old, and the group is failed over; restore their "
+      "disks, or give up what they lack with `tidemark copy declare-lost {} APPLIANCE` for each",
+      fmt::join(copy_set.in_sync(), ","), context.identity.group);
+}
+
+// No member is complete. `poll` has the members that have answered, and this copy.
+Task<Result<std::optional<ViewProposal>>> propose_salvage(CopyContext& context, pb::CopySet copy_set,
+                                                          ReconciliationPoll poll) {
+  if (was_history_served(context, copy_set)) {
+    CO_ASSIGN_OR_RETURN(const bool lacks_reconciled_member,
+                        co_await poll_copies(context, copy_set.view(), context.list_placement(), poll));
+    if (!lacks_reconciled_member) co_return std::nullopt;
+  }
+  CO_RETURN_IF_ERROR(check_loss_is_acceptable(context, copy_set));
+  const std::string& own_name = context.get_appliance_name();
+  if (poll.find_most_recent_copy() != own_name) co_return std::nullopt;
+  if (!poll.has_data(own_name)) {
+    co_return propose_new_history(context, copy_set, "every copy is empty, corrupt or declared lost");
+  }
+  TIDEMARK_PROBE("copy_salvaged");
+  ViewProposal proposal = make_proposal(context, copy_set, {own_name}, "every more recent copy was lost");
+  proposal.is_salvage = true;
+  proposal.marked_overlay_version = poll.get_marked_overlay_version();
+  co_return proposal;
+}
+
+}  // namespace
+
+bool was_history_served(const CopyContext& context, const pb::CopySet& copy_set) {
+  return copy_set.in_sync_size() > 1 || context.get_checkpoint().exists();
+}
+
+ViewProposal propose_takeover(const CopyContext& context, const pb::CopySet& copy_set, Takeover takeover) {
+  std::vector<std::string> members(copy_set.in_sync().begin(), copy_set.in_sync().end());
+  if (takeover.cause != Takeover::Cause::kHandover) std::erase(members, copy_set.primary());
+  return make_proposal(context, copy_set, members, std::move(takeover.reason));
+}
+
+std::optional<ViewProposal> propose_creation(CopyContext& context) {
+  for (const std::string& candidate : context.list_placement()) {
+    if (candidate == context.get_appliance_name()) return propose_new_history(context, {}, "the stream is new");
+    if (context.appliance.membership.get_downtime(candidate) < kCreationDowntime) break;
+  }
+  return std::nullopt;
+}
+
+Task<ReplyResult<pb::GetCopyProgress>> poll_member(CopyContext& context, std::string member, uint64_t view) {
+  pb::GetCopyProgress request;
+  request.set_stream_id(context.identity.stream_id);
+  request.set_sender(context.get_appliance_name());
+  request.set_view(view);
+  co_return co_await context.get_route(member, ChannelClass::kControl).call(request, kPollTimeout);
+}
+
+Task<bool> has_reconciled_member(CopyContext& context, pb::CopySet copy_set) {
+  ReconciliationPoll poll(copy_set);
+  poll.record_answer(context.get_appliance_name(), {});
+  const std::vector<std::string> members(copy_set.in_sync().begin(), copy_set.in_sync().end());
+  co_return !(co_await poll_copies(context, copy_set.view(), members, poll)).value_or(true);
+}
+
+Task<Result<std::optional<ViewProposal>>> propose_reconciliation(CopyContext& context, pb::CopySet copy_set,
+                                                                 pb::CopyProgress own_progress) {
+  const std::string& own_name = context.get_appliance_name();
+  const std::vector<std::string> members(copy_set.in_sync().begin(), copy_set.in_sync().end());
+  pb::GetCopyProgress::Reply own_answer;
+  *own_answer.mutable_progress() = std::move(own_progress);
+  *own_answer.mutable_marked_progress() = context.commit_marker.read_progress();
+  own_answer.set_marked_overlay_version(context.commit_marker.read_overlay_version());
+  ReconciliationPoll poll(copy_set);
+  poll.record_answer(own_name, own_answer);
+  CO_ASSIGN_OR_RETURN(const bool lacks_reconciled_member,
+                      co_await poll_copies(context, copy_set.view(), members, poll));
+  if (!lacks_reconciled_member) co_return std::nullopt;
+  const std::optional<std::string> member = poll.find_most_recent_complete_member(*context.get_checkpoint());
+  if (!member) co_return co_await propose_salvage(context, std::move(copy_set), std::move(poll));
+  if (*member != own_name) co_return std::nullopt;
+  TIDEMARK_PROBE("copy_reconciled_after_restart");
+  ViewProposal proposal =
+      make_proposal(context, copy_set, poll.list_answering_copies(), "it has the longest log after a restart");
+  proposal.marked_overlay_version = poll.get_marked_overlay_version();
+  co_return proposal;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,43 @@
+// Decides whether a copy that is not the primary may start a new view.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "recovery/copy_context.h"
+#include "recovery/replication/copy_role.h"
+#include "recovery/replication/reconciliation_poll.h"
+
+namespace tidemark {
+
+struct ViewProposal {
+  pb::CopySet copy_set;  // Its history_id is new if the stream restarts from empty.
+  std::string reason;
+  bool is_salvage = false;                         // The copy is known to lack committed data.
+  std::optional<uint64_t> marked_overlay_version;  // Present if the view begins from a disk.
+};
+
+// False if the stream is new, or its creation was interrupted.
+bool was_history_served(const CopyContext& context, const pb::CopySet& copy_set);
+
+// Each proposal makes this appliance the primary, and is valid only while the stored set still equals `copy_set`.
+
+// For a reconciled member.
+ViewProposal propose_takeover(const CopyContext& context, const pb::CopySet& copy_set, Takeover takeover);
+
+// For a stream without a copy set: proposes an empty one on the first appliance of the placement that is up.
+std::optional<ViewProposal> propose_creation(CopyContext& context);
+
+// For a member that is not reconciled, or a copy outside the set whose primary is silent. Polls the other copies, and
+// returns nullopt if one of them should be the primary. If no member can hold everything that was committed, the most
+// recent copy of all continues the stream. The error names a copy that it waits for.
+Task<Result<std::optional<ViewProposal>>> propose_reconciliation(CopyContext& context, pb::CopySet copy_set,
+                                                                 pb::CopyProgress own_progress);
+
+// Whether another member answers a poll as reconciled.
+Task<bool> has_reconciled_member(CopyContext& context, pb::CopySet copy_set);
+
+// Asks `member` for its progress, which also tells it that this appliance is not the primary of `view`.
+Task<ReplyResult<pb::GetCopyProgress>> poll_member(CopyContext& context, std::string member, uint64_t view);
+
+}  // namespace tidemark

@@ -1,0 +1,66 @@
+// Schedules a copy's background work. Repair, the journal's steps and the scrub take turns, in that order of priority.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "recovery/storage/copy_repairer.h"
+#include "recovery/storage/copy_scrubber.h"
+
+namespace tidemark {
+
+// Runs in every role, while the store is ready.
+class CopyMaintenance {
+ public:
+  struct LogSize {
+    uint64_t total_bytes = 0;
+    uint64_t backlog_bytes = 0;  // At or below the trim point. 0 while trimming is failing.
+  };
+
+  CopyMaintenance(CopyContext& context, CopyStore& store);
+  CopyMaintenance(const CopyMaintenance&) = delete;
+  ~CopyMaintenance();
+
+  LogSize measure_log() const;
+  // Returns the size as it was at most a few milliseconds ago.
+  LogSize get_recent_log_size();
+  // The store must be ready.
+  pb::HistoryUsage describe_history(const JournalUsage& usage) const;
+  uint64_t get_repair_count() const { return repairer_.get_repair_count(); }
+  // The trim point that was last passed to the journal.
+  Gsn get_trim_point() const { return inputs_.trim_point; }
+  // Empty unless the last repair or step failed, or some blocks are lost.
+  const std::string& get_problem() const;
+
+ private:
+  // What determines the journal's pending work.
+  struct Inputs {
+    bool operator==(const Inputs&) const = default;
+
+    StreamPosition position;
+    Gsn trim_point;
+    std::set<Gsn> pins;
+    std::optional<StreamPosition> held_position;
+    int64_t recheck_interval_index = 0;
+  };
+
+  Task<> run();
+  // These two return whether more work is pending.
+  Task<Result<bool>> run_step();
+  Task<Result<bool>> maintain_journal();
+  Inputs read_inputs() const;
+  void configure_journal(const pb::GroupSpec& spec);
+
+  CopyContext& context_;
+  CopyStore& store_;
+  Inputs inputs_;
+  bool has_pending_work_ = true;
+  LogSize recent_log_size_;
+  MonotonicTime next_measurement_time_;
+  std::string problem_;
+  CopyRepairer repairer_{context_, store_};
+  CopyScrubber scrubber_{context_, store_};
+  TaskScope tasks_;
+};
+
+}  // namespace tidemark

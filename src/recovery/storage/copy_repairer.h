@@ -1,0 +1,43 @@
+// Repairs a copy's corrupt data from the other copies, or gives it up when none has it.
+#pragma once
+
+#include <string>
+
+#include "recovery/storage/copy_store.h"
+
+namespace tidemark {
+
+// The caller excludes the journal's other maintenance, and calls the methods that change state only while the store is
+// ready. The arguments must outlive it.
+class CopyRepairer {
+ public:
+  CopyRepairer(CopyContext& context, CopyStore& store) : context_(context), store_(store) {}
+
+  // Tells the journal whether to mark corrupt data as lost, and returns that decision.
+  bool update_loss_policy();
+  // Reports the appearance and the end of lost blocks.
+  void update_loss_problem();
+  // Returns whether it repaired something.
+  Task<bool> repair_if_due();
+
+  // Whether there is damage whose repair has not failed yet.
+  bool has_new_damage() const { return store_.has_repair_request() && problem_.empty() && !store_.get_damage(); }
+  uint64_t get_repair_count() const { return repair_count_; }
+  // Empty unless the last repair failed.
+  const std::string& get_problem() const { return problem_; }
+  // Empty unless some blocks are lost.
+  const std::string& get_loss_problem() const { return loss_problem_; }
+
+ private:
+  Task<Status> repair_damage(std::string request);
+  bool has_no_repair_source() const;
+
+  CopyContext& context_;
+  CopyStore& store_;
+  uint64_t repair_count_ = 0;
+  std::string problem_;
+  std::string loss_problem_;
+  MonotonicTime next_repair_time_;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,360 @@
+#include "recovery/storage/copy_store.h"
+
+#include <ranges>
+
+#include "base/log.h"
+#include "protocol/stream_summary.h"
+#include "recovery/copy_query.h"
+#include "recovery/storage/copy_directory.h"
+#include "recovery/storage/copy_state_file.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Duration kErrorEventInterval = 1min;
+constexpr Duration kStalledAppendThreshold = 5s;
+// A rebuild keeps the old data if this multiple of its size is available.
+constexpr uint64_t kRebuildSpaceFactor = 2;
+
+}  // namespace
+
+CopyStore::CopyStore(CopyContext& context, std::string directory)
+    : context_(context), directory_(std::move(directory)) {}
+
+Status CopyStore::check_ready() const {
+  if (is_ready()) return {};
+  return make_error(ErrorCode::kUnavailable, "the copy on appliance={} is not usable: {}",
+                    context_.get_appliance_name(), failure_ ? failure_->message : "it has no data");
+}
+
+void CopyStore::close(Error error) {
+  TIDEMARK_PROBE("copy_closed_by_disk_error");
+  if (context_.get_time() >= next_error_event_time_) {
+    next_error_event_time_ = context_.get_time() + kErrorEventInterval;
+    context_.record_event("copy_disk_error", error.message);
+  }
+  if (error.code == ErrorCode::kNoSpace) context_.resources.has_write_lacked_space = true;
+  failure_ = std::move(error);
+  queued_batches_.clear();
+  context_.control_changed.notify_all();
+  context_.log_changed.notify_all();
+  context_.report_state.mark_changed();
+}
+
+Status CopyStore::close_on_error(Status status) {
+  if (status) return {};
+  if (status.error().code != ErrorCode::kUnavailable) close(status.error());
+  return check_ready();
+}
+
+void CopyStore::mark_damaged(Error error) {
+  if (damage_) return;
+  TIDEMARK_PROBE("copy_damaged_beyond_repair");
+  context_.record_event("copy_damaged", error.message);
+  damage_ = std::move(error);
+  context_.control_changed.notify_all();
+  context_.report_state.mark_changed();
+}
+
+Task<Status> CopyStore::replace_contents(std::function<Result<Contents>(FileSystem&)> load) {
+  co_return co_await run_in_scope(tasks_, run_replacement(std::move(load)));
+}
+
+Task<Status> CopyStore::run_replacement(std::function<Result<Contents>(FileSystem&)> load) {
+  while (append_start_time_) co_await context_.log_changed.wait();
+  const auto reservation = co_await access_.acquire(kExclusiveAccess);
+  state_.Clear();
+  unfinished_snapshot_.Clear();
+  Result<Contents> contents = co_await run_job(
+      context_.runtime, [&file_system = context_.runtime.get_file_system(), load = std::move(load),
+                         files = std::move(files_), receiver = std::move(snapshot_receiver_)]() mutable {
+        files.reset();
+        receiver.reset();
+        return load(file_system);
+      });
+  if (!contents) {
+    close(contents.error());
+    co_return check_ready();
+  }
+  failure_.reset();
+  damage_.reset();
+  blocks_backup_ = false;
+  state_ = std::move(contents->state);
+  files_ = std::move(contents->files);
+  has_previous_copy_ = contents->has_previous_copy;
+  unfinished_snapshot_ = std::move(contents->unfinished_snapshot);
+  snapshot_receiver_ = std::move(contents->snapshot_receiver);
+  overlay_version_ = state_.overlay_version();
+  exact_overlay_version_ = 0;
+  load_tail();
+  context_.report_state.mark_changed();
+  co_return Status();
+}
+
+void CopyStore::load_tail() {
+  tail_ = files_ ? files_->get_journal().get_summary() : pb::StreamSummary();
+  durable_position_ = get_tail_position();
+  durable_gsn_ = from_proto(tail_.highest_gsn());
+  committed_gsn_ = {};
+}
+
+Task<Status> CopyStore::open() {
+  const auto load = [directory = directory_,
+                     cache = context_.resources.journal_cache](FileSystem& file_system) -> Result<Contents> {
+    ASSIGN_OR_RETURN(auto state, read_copy_state(file_system, directory));
+    // After a kill or a failed sync, the state may be only in the page cache, and its view is about to be checkpointed.
+    RETURN_IF_ERROR(write_copy_state(file_system, directory, state));
+    // So may its directory entry, after an interrupted creation.
+    RETURN_IF_ERROR(file_system.sync_directory(directory));
+    ASSIGN_OR_RETURN(auto files, CopyFiles::open(file_system, directory, cache));
+    return Contents{std::move(state), std::move(files)};
+  };
+  return replace_contents([load, directory = directory_](FileSystem& file_system) -> Result<Contents> {
+    RETURN_IF_ERROR(restore_previous_copy(file_system, directory));
+    Result<Contents> contents = load(file_system);
+    if (has_error_code(contents, ErrorCode::kCorruption)) {
+      TIDEMARK_PROBE("copy_corrupt_at_open");
+      spdlog::error("copy_corrupt directory={} error={}", directory, contents.error().message);
+      return Contents();
+    }
+    if (has_error_code(contents, ErrorCode::kNotFound)) {
+      return Contents{.unfinished_snapshot = SnapshotReceiver::read_source(file_system, directory)};
+    }
+    return contents;
+  });
+}
+
+Task<Status> CopyStore::drain() {
+  while (append_start_time_) co_await context_.log_changed.wait();
+  co_await access_.acquire(kExclusiveAccess);
+  co_return is_closed() ? check_ready() : Status();
+}
+
+Task<Status> CopyStore::erase() {
+  return replace_contents([directory = directory_](FileSystem& file_system) -> Result<Contents> {
+    RETURN_IF_ERROR(remove_copy(file_system, directory));
+    return Contents();
+  });
+}
+
+Task<Result<std::string>> CopyStore::begin_snapshot(pb::Replicate::BeginRebuild request) {
+  bool keeps_previous = is_ready() && !has_previous_copy_;
+  // An incremental rebuild shares its files with the previous copy.
+  if (keeps_previous && request.base() != pb::Replicate::BeginRebuild::BASE_OWN_LAYERS) {
+    const JournalUsage usage = files_->get_journal().get_usage();
+    const uint64_t used_bytes = usage.log_bytes + usage.replica_bytes + usage.pin_bytes + files_->get_overlay_bytes();
+    keeps_previous = context_.resources.disk_space.available_bytes >= kRebuildSpaceFactor * used_bytes;
+  }
+  const auto load = [request, keeps_previous, had_previous_copy = has_previous_copy_,
+                     directory = directory_](FileSystem& file_system) -> Result<Contents> {
+    auto receiver = std::make_shared<SnapshotReceiver>(file_system, directory);
+    RETURN_IF_ERROR(receiver->begin(request, keeps_previous));
+    return Contents{.has_previous_copy = had_previous_copy || keeps_previous,
+                    .unfinished_snapshot = request.source(),
+                    .snapshot_receiver = std::move(receiver)};
+  };
+  CO_RETURN_IF_ERROR(co_await replace_contents(load));
+  if (!snapshot_receiver_) co_return make_error(ErrorCode::kUnavailable, "the copy was reopened during its rebuild");
+  co_return snapshot_receiver_->get_resume_token();
+}
+
+Task<Status> CopyStore::discard_previous_copy() { co_return co_await run_in_scope(tasks_, invalidate_previous_copy()); }
+
+Task<Status> CopyStore::invalidate_previous_copy() {
+  const auto access = co_await acquire_shared_access();
+  if (!has_previous_copy_) co_return Status();
+  const Status status = co_await run_job(
+      context_.runtime, [&file_system = context_.runtime.get_file_system(), path = directory_ + kPreviousCopySuffix] {
+        return invalidate_copy_directory(file_system, path);
+      });
+  CO_RETURN_IF_ERROR(close_on_error(status));
+  has_previous_copy_ = false;
+  tasks_.spawn(remove_previous_copy());
+  co_return Status();
+}
+
+// It can take longer than commits wait for a backup. After a failure, the next `open` repeats it.
+Task<> CopyStore::remove_previous_copy() {
+  const auto access = co_await acquire_shared_access();
+  if (has_previous_copy_) co_return;  // Another rebuild has begun.
+  std::ignore = co_await run_job(
+      context_.runtime, [&file_system = context_.runtime.get_file_system(), path = directory_ + kPreviousCopySuffix] {
+        return remove_copy_directory(file_system, path);
+      });
+}
+
+Task<Status> CopyStore::run_snapshot_job(std::function<Status(SnapshotReceiver&)> function) {
+  const auto reservation = co_await access_.acquire(kExclusiveAccess);
+  if (!snapshot_receiver_) co_return make_error(ErrorCode::kFailedPrecondition, "no snapshot is being received");
+  co_return co_await run_job(context_.runtime, [function = std::move(function), receiver = snapshot_receiver_] {
+    return function(*receiver);
+  });
+}
+
+Task<Status> CopyStore::write_snapshot_chunk(pb::Replicate::SnapshotChunk header, Buffer chunk) {
+  if (snapshot_receiver_ && header.has_source()) unfinished_snapshot_ = header.source();
+  auto write_chunk = [header = std::move(header), chunk = std::move(chunk)](SnapshotReceiver& receiver) {
+    return receiver.write_chunk(header, chunk);
+  };
+  co_return co_await run_in_scope(tasks_, run_snapshot_job(std::move(write_chunk)));
+}
+
+Task<Status> CopyStore::finish_creation(uint64_t history_id) {
+  if (snapshot_receiver_)
+    CO_RETURN_IF_ERROR(co_await run_in_scope(tasks_, run_snapshot_job(&SnapshotReceiver::finish)));
+  lacks_revert_target_ = false;
+  co_return co_await replace_contents(
+      [history_id, has_previous_copy = has_previous_copy_, directory = directory_,
+       cache = context_.resources.journal_cache](FileSystem& file_system) -> Result<Contents> {
+        Contents contents{.has_previous_copy = has_previous_copy};
+        contents.state.set_history_id(history_id);
+        RETURN_IF_ERROR(file_system.create_directories(CopyFiles::get_journal_directory(directory)));
+        ASSIGN_OR_RETURN(contents.files, CopyFiles::open(file_system, directory, cache));
+        RETURN_IF_ERROR(write_copy_state(file_system, directory, contents.state));
+        RETURN_IF_ERROR(file_system.sync_directory(directory));
+        return contents;
+      });
+}
+
+Status CopyStore::append(Batch batch) {
+  RETURN_IF_ERROR(check_ready());
+  RETURN_IF_ERROR(validate_next_batch(tail_, batch));
+  apply_batch(tail_, batch);
+  queued_batches_.push_back(std::move(batch));
+  if (!append_start_time_) tasks_.spawn(write_batches());
+  return {};
+}
+
+Task<> CopyStore::write_batches() {
+  while (!queued_batches_.empty()) {
+    append_start_time_ = context_.get_time();
+    const StreamPosition position = get_tail_position();
+    const Gsn gsn = from_proto(tail_.highest_gsn());
+    const bool has_records =
+        std::ranges::any_of(queued_batches_, [](const Batch& batch) { return batch.get_header().record_count > 0; });
+    const Status status = co_await run_shared_job([batches = std::exchange(queued_batches_, {})](CopyFiles& files) {
+      return files.get_journal().append(batches);
+    });
+    if (!status) {
+      if (status.error().code == ErrorCode::kTrimmed) lacks_revert_target_ = true;
+      close(status.error());
+      break;
+    }
+    const Duration latency = context_.get_time() - *append_start_time_;
+    context_.resources.disk_scheduler.record_latency(context_.get_time(), latency);
+    if (has_records) write_latency_.record_write(latency);
+    durable_position_ = position;
+    durable_gsn_ = gsn;
+    context_.log_changed.notify_all();
+  }
+  append_start_time_.reset();
+}
+
+Task<Status> CopyStore::wait_for_appends() {
+  const StreamPosition position = get_tail_position();
+  while (!is_closed() && durable_position_ < position) co_await context_.log_changed.wait();
+  co_return is_closed() ? check_ready() : Status();
+}
+
+bool CopyStore::is_append_stalled() const {
+  return append_start_time_ && context_.get_time() - *append_start_time_ > kStalledAppendThreshold;
+}
+
+void CopyStore::set_held_position(const std::string& backup, std::optional<StreamPosition> position) {
+  const std::optional<StreamPosition> previous_position = get_held_position();
+  held_positions_.erase(backup);
+  if (position) held_positions_[backup] = *position;
+  if (get_held_position() == previous_position) return;
+  if (files_) files_->get_journal().set_held_position(get_held_position());
+  context_.log_changed.notify_all();
+}
+
+std::optional<StreamPosition> CopyStore::get_held_position() const {
+  if (held_positions_.empty()) return std::nullopt;
+  return std::ranges::min(std::views::values(held_positions_));
+}
+
+void CopyStore::trim_tail(Gsn trim_point) { trim_summary(tail_, trim_point); }
+
+Task<Status> CopyStore::truncate(StreamPosition last) { co_return co_await run_in_scope(tasks_, run_truncation(last)); }
+
+Task<Status> CopyStore::run_truncation(StreamPosition last) {
+  const auto reservation = co_await access_.acquire(kExclusiveAccess);
+  CO_RETURN_IF_ERROR(check_ready());
+  const Status status =
+      co_await run_job(context_.runtime, [files = files_, last] { return files->get_journal().truncate(last); });
+  load_tail();
+  if (has_error_code(status, ErrorCode::kTrimmed) || has_error_code(status, ErrorCode::kCorruption)) co_return status;
+  co_return close_on_error(status);
+}
+
+Task<Status> CopyStore::write_overlays(std::vector<OverlayWrite> writes, uint64_t version) {
+  exact_overlay_version_ = 0;
+  CO_RETURN_IF_ERROR(co_await change_overlays([writes = std::move(writes)](CopyFiles& files) -> Status {
+    for (const OverlayWrite& write : writes) RETURN_IF_ERROR(files.write_overlay(write));
+    return {};
+  }));
+  exact_overlay_version_ = version;
+  if (version != 0) overlay_version_ = version;
+  co_return Status();
+}
+
+Task<Status> CopyStore::persist_state(uint64_t view) {
+  pb::StoredCopyState state = state_;
+  state.set_view(view);
+  state.set_overlay_version(overlay_version_);
+  CO_RETURN_IF_ERROR(co_await change_overlays(
+      [&file_system = context_.runtime.get_file_system(), directory = directory_, state](CopyFiles& files) -> Status {
+        RETURN_IF_ERROR(files.flush_overlays());
+        return write_copy_state(file_system, directory, state);
+      }));
+  state_ = std::move(state);
+  co_return Status();
+}
+
+Task<Status> CopyStore::change_overlays(std::function<Status(CopyFiles&)> change) {
+  co_return co_await run_in_scope(tasks_, run_overlay_change(std::move(change)));
+}
+
+Task<Status> CopyStore::run_overlay_change(std::function<Status(CopyFiles&)> change) {
+  co_return close_on_error(co_await run_shared_job(std::move(change)));
+}
+
+void CopyStore::record_image_commit(const std::string& image_id, uint64_t version) {
+  if (!committed_image_versions_.contains(image_id)) {
+    std::erase_if(committed_image_versions_,
+                  [this](const auto& entry) { return !context_.find_overlay_id(entry.first, 0); });
+  }
+  uint64_t& committed_version = committed_image_versions_[image_id];
+  committed_version = std::max(committed_version, version);
+  context_.commit_marker.record_overlay_commit(version);
+}
+
+pb::CopyProgress CopyStore::get_progress() const {
+  pb::CopyProgress progress;
+  progress.set_history_id(state_.history_id());
+  progress.set_view(state_.view());
+  *progress.mutable_position() = to_proto(durable_position_);
+  progress.set_overlay_version(state_.overlay_version());
+  return progress;
+}
+
+Task<Result<Buffer>> CopyStore::run_query(pb::QueryCopy query) {
+  const auto execute = [query](CopyFiles& files) { return execute_query(files, query); };
+  Result<Buffer> result = co_await run_with_files(execute);
+  if (has_error_code(result, ErrorCode::kCorruption) && !query.has_repair_request()) {
+    context_.log_changed.notify_all();
+    // Maintenance repairs the damage that the journal has recorded. Any other, as in an overlay, needs a rebuild.
+    const auto is_repairable = [this] { return has_repair_request() || has_index_damage(); };
+    if (!is_repairable()) result = co_await run_with_files(execute);
+    if (has_error_code(result, ErrorCode::kCorruption) && !is_repairable()) mark_damaged(result.error());
+  }
+  // An overlay is deleted only after the mirror has lost its image, so this check follows the read.
+  const std::string& image_id = get_queried_image_id(query);
+  if (!image_id.empty()) CO_RETURN_IF_ERROR(context_.find_overlay_id(image_id, 0));
+  co_return result;
+}
+
+bool CopyStore::has_repair_request() const { return is_ready() && files_->get_journal().get_repair_request(); }
+
+}  // namespace tidemark

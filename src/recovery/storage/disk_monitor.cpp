@@ -1,0 +1,130 @@
+#include "recovery/storage/disk_monitor.h"
+
+#include "base/log.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Duration kPollInterval = 500ms;
+// Below this much available space, the appends of one interval could exhaust the reserve.
+constexpr uint64_t kLowSpaceBytes = 2 * kGibibyte;
+constexpr Duration kLowSpacePollInterval = 20ms;
+// The reserve is left for trimming, view changes and failover. Appends resume at one and a half times the reserve.
+constexpr uint64_t kMaximumReserveBytes = 512 * kMebibyte;
+constexpr uint64_t kReserveDivisor = 64;
+// Journals check that their layers and indexes fit. This is for the manifests, which they write unchecked.
+constexpr uint64_t kMaximumMetadataBytes = 512 * kKibibyte;
+// The file is freed in steps, because whatever has filled the disk may take what the first one frees.
+constexpr uint64_t kReserveFileBytes = 2 * kMebibyte;
+constexpr uint64_t kReserveFileStepBytes = 256 * kKibibyte;
+
+Result<std::shared_ptr<File>> open_reserve_file(FileSystem& file_system, const std::string& directory) {
+  return file_system.open_file(directory + "/reserve", OpenMode::kCreateIfMissing);
+}
+
+Status fill_reserve_file(FileSystem& file_system, const std::string& directory) {
+  ASSIGN_OR_RETURN(const auto file, open_reserve_file(file_system, directory));
+  ASSIGN_OR_RETURN(const FileAttributes attributes, file->get_attributes());
+  if (attributes.size_bytes >= kReserveFileBytes) return {};
+  RETURN_IF_ERROR(file->write(0, std::vector<uint8_t>(kReserveFileBytes, UINT8_MAX)));
+  RETURN_IF_ERROR(file->sync());
+  return file_system.sync_directory(directory);
+}
+
+Status shrink_reserve_file(FileSystem& file_system, const std::string& directory) {
+  ASSIGN_OR_RETURN(const DiskSpace space, file_system.get_disk_space(directory));
+  if (space.available_bytes >= kReserveFileStepBytes) return {};
+  TIDEMARK_PROBE("copy_reserve_file_used");
+  ASSIGN_OR_RETURN(const auto file, open_reserve_file(file_system, directory));
+  ASSIGN_OR_RETURN(const FileAttributes attributes, file->get_attributes());
+  RETURN_IF_ERROR(file->resize(attributes.size_bytes - std::min(attributes.size_bytes, kReserveFileStepBytes)));
+  return file->sync();
+}
+
+uint64_t get_reserve_bytes(const DiskSpace& space) {
+  return std::min(space.total_bytes / kReserveDivisor, kMaximumReserveBytes);
+}
+
+// Trimming can free far more than it takes, so it gets up to half of the file.
+Status free_space_for_trimming(FileSystem& file_system, const std::string& directory, DiskSpace space) {
+  const uint64_t size_bytes = kReserveFileBytes - std::min(get_reserve_bytes(space), kReserveFileBytes) / 2;
+  ASSIGN_OR_RETURN(const auto file, open_reserve_file(file_system, directory));
+  ASSIGN_OR_RETURN(const FileAttributes attributes, file->get_attributes());
+  return attributes.size_bytes > size_bytes ? file->resize(size_bytes) : Status();
+}
+
+// Kept points leave room for cheap compaction, catch-ups and rebuilds: twice their own size, up to 2/5 of the disk.
+// Garbage counts as room, so that a dropped point counts at once. The coordinator adds its reclaimable part.
+uint64_t compute_history_headroom_bytes(const DiskSpace& space, const SpaceNeeds& needs) {
+  const uint64_t room_bytes = std::min(2 * needs.pin_bytes, space.total_bytes / 5 * 2);
+  return room_bytes - std::min(room_bytes, needs.garbage_bytes - needs.reclaimable_bytes);
+}
+
+}  // namespace
+
+DiskMonitor::DiskMonitor(CopyResources& resources, std::string directory, std::function<void()> on_change)
+    : resources_(resources),
+      runtime_(resources.appliance.runtime),
+      directory_(std::move(directory)),
+      on_change_(std::move(on_change)) {}
+
+Task<> DiskMonitor::start() {
+  co_await measure_space();
+  tasks_.spawn(measure_periodically());
+}
+
+Task<> DiskMonitor::measure_periodically() {
+  while (true) {
+    const bool is_space_low = resources_.disk_space.available_bytes < kLowSpaceBytes;
+    co_await sleep_for(runtime_, is_space_low ? kLowSpacePollInterval : kPollInterval);
+    co_await measure_space();
+    co_await update_reserve_file();
+  }
+}
+
+Task<> DiskMonitor::measure_space() {
+  const Result<DiskSpace> space = co_await run_job(
+      runtime_,
+      [&file_system = runtime_.get_file_system(), path = directory_] { return file_system.get_disk_space(path); });
+  if (!space) co_return;
+  resources_.disk_space = *space;
+  SpaceNeeds& total = resources_.space_needs = {};
+  for (const auto& [stream_id, needs] : resources_.copy_space_needs) {
+    total = {std::max(total.working_bytes, needs.working_bytes), total.reclaimable_bytes + needs.reclaimable_bytes,
+             total.garbage_bytes + needs.garbage_bytes, total.pin_bytes + needs.pin_bytes,
+             total.awaited_trim_bytes + needs.awaited_trim_bytes};
+  }
+  resources_.history_headroom_bytes = std::max(compute_history_headroom_bytes(*space, total), total.awaited_trim_bytes);
+  const uint64_t reserve_bytes = get_reserve_bytes(*space);
+  resources_.is_reserve_exhausted = space->available_bytes < std::min(reserve_bytes / 4, kMaximumMetadataBytes);
+  const uint64_t required_bytes = std::max(reserve_bytes, total.working_bytes + reserve_bytes / 2) +
+                                  (resources_.is_disk_full ? reserve_bytes / 2 : 0);
+  const bool is_full = space->available_bytes < required_bytes;
+  if (std::exchange(resources_.is_disk_full, is_full) == is_full) co_return;
+  resources_.appliance.events.record_event(
+      "", is_full ? "disk_full" : "disk_space_recovered",
+      fmt::format("{} has {} available", directory_, format_size(space->available_bytes)));
+  for (auto& [group, report_state] : resources_.reports) report_state.mark_changed();
+  on_change_();
+}
+
+Task<> DiskMonitor::update_reserve_file() {
+  if (resources_.is_reserve_exhausted) {
+    is_reserve_file_full_ = false;
+    std::ignore =
+        co_await run_job(runtime_, std::bind_front(free_space_for_trimming, std::ref(runtime_.get_file_system()),
+                                                   directory_, resources_.disk_space));
+  }
+  const bool should_shrink = std::exchange(resources_.has_write_lacked_space, false);
+  const bool should_fill = !is_reserve_file_full_ && !resources_.is_disk_full &&
+                           resources_.disk_space.available_bytes >= 2 * kReserveFileBytes;
+  if (!should_shrink && !should_fill) co_return;
+  const Status status =
+      co_await run_job(runtime_, [&file_system = runtime_.get_file_system(), path = directory_, should_shrink] {
+        return should_shrink ? shrink_reserve_file(file_system, path) : fill_reserve_file(file_system, path);
+      });
+  is_reserve_file_full_ = status && !should_shrink;
+  if (!status) spdlog::debug("reserve_file_unusable error={}", status.error().message);
+}
+
+}  // namespace tidemark

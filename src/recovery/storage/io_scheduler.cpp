@@ -1,0 +1,67 @@
+#include "recovery/storage/io_scheduler.h"
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+namespace tidemark {
+namespace {
+
+// By IoClass. Appends wait for trimming, and a catch-up restores a copy sooner than a rebuild.
+constexpr std::array<uint64_t, 4> kWeights = {16, 4, 2, 1};
+// The largest window then admits four steps of maintenance, which leaves worker threads for appends and reads.
+constexpr uint64_t kStepBytesPerWeight = 4 * kMebibyte;
+// The window changes once per latency, at most this often, and by a factor within these bounds.
+constexpr Duration kMinimumAdjustmentInterval = 100ms;
+constexpr double kMinimumFactor = 0.25;
+constexpr double kMaximumFactor = 1.5;
+
+}  // namespace
+
+IoScheduler::Flow::Flow(IoScheduler& scheduler, IoClass io_class) : scheduler_(scheduler), io_class_(io_class) {
+  ++scheduler_.flow_counts_.at(std::to_underlying(io_class_));
+}
+
+IoScheduler::Flow::~Flow() {
+  --scheduler_.flow_counts_[std::to_underlying(io_class_)];
+  scheduler_.changed_.notify_all();
+}
+
+uint64_t IoScheduler::Flow::get_window_bytes() const {
+  return scheduler_.window_bytes_ * kWeights.at(std::to_underlying(io_class_)) / scheduler_.sum_weights();
+}
+
+uint64_t IoScheduler::sum_weights() const {
+  return std::inner_product(kWeights.begin(), kWeights.end(), flow_counts_.begin(), uint64_t{0});
+}
+
+void IoScheduler::record_latency(MonotonicTime now, Duration latency) {
+  highest_latency_ = std::max({highest_latency_, latency, Duration(1)});
+  if (now - adjustment_time_ < std::max(latency, kMinimumAdjustmentInterval)) return;
+  adjustment_time_ = now;
+  const double factor = std::clamp(to_seconds(kTargetLatency) / to_seconds(std::exchange(highest_latency_, {})),
+                                   kMinimumFactor, kMaximumFactor);
+  window_bytes_ = std::clamp(static_cast<uint64_t>(static_cast<double>(window_bytes_) * factor), kMinimumWindowBytes,
+                             kMaximumWindowBytes);
+  changed_.notify_all();
+}
+
+void IoScheduler::restart_if_idle() {
+  if (sum_weights() == 0) window_bytes_ = kMinimumWindowBytes;
+}
+
+std::unique_ptr<IoScheduler::Flow> IoScheduler::try_begin_step(IoClass io_class) {
+  const uint64_t total_weight = sum_weights() + kWeights.at(std::to_underlying(io_class));
+  return window_bytes_ >= total_weight * kStepBytesPerWeight ? std::make_unique<Flow>(*this, io_class) : nullptr;
+}
+
+Task<std::unique_ptr<IoScheduler::Flow>> IoScheduler::begin_step(IoClass io_class) {
+  const auto turn = co_await step_queue_.acquire();
+  while (flow_counts_.at(std::to_underlying(io_class)) != 0) {
+    if (auto step = try_begin_step(io_class)) co_return step;
+    co_await changed_.wait();
+  }
+  co_return std::make_unique<Flow>(*this, io_class);
+}
+
+}  // namespace tidemark

@@ -1,0 +1,36 @@
+// Divides one stream's batches among the relays by their speed. It does no I/O.
+#pragma once
+
+#include <map>
+
+#include "rpc/connection_balancer.h"
+#include "splitter/shipping/relay_pool.h"
+
+namespace tidemark::splitter {
+
+// Batches commit in order, so equal shares would limit a stream to its slowest relay times their number. This is a
+// smooth weighted round robin.
+class RelayBalancer {
+ public:
+  RelayBalancer(RelayPool& relays, Duration initial_transit_time)
+      : relays_(relays), initial_transit_time_(initial_transit_time) {}
+
+  // Avoids suspected relays and `avoided`, unless there is no other.
+  RelayClient& select_relay(const RelayClient* avoided);
+  // `transit_time` is a batch's latency without its time in the primary, where it waits for other relays' batches.
+  void record_transit_time(const RelayClient& relay, Duration transit_time);
+
+ private:
+  struct Path {
+    TransitTime transit_time;
+    double deficit_batch_count = 0;
+  };
+
+  Path& get_path(const RelayClient& relay);
+
+  RelayPool& relays_;
+  Duration initial_transit_time_;
+  std::map<const RelayClient*, Path> paths_;
+};
+
+}  // namespace tidemark::splitter

@@ -1,0 +1,83 @@
+#include "splitter/write_path/client_write.h"
+
+#include "splitter/write_path/stream_writer.h"
+
+namespace tidemark::splitter {
+namespace {
+
+// Shared by the client's request and the local write, either of which may end first.
+struct ClientWrite {
+  explicit ClientWrite(LocalVolume& written_volume) : volume(written_volume) {}
+
+  // Runs in the turn in which the local write finishes, so that records keep the order of the local disk.
+  void record_result(LocalWrite write, Status status, MonotonicTime now) {
+    StreamVolume* member = volume.membership;
+    if (!status) {
+      TIDEMARK_PROBE("splitter_local_write_failed");
+      volume.request_failure.record_failure(write.extent, status.error(), now);
+      if (member != nullptr) member->writer.mark_dirty(*member, write.extent, pb::GAP_REASON_LOCAL_WRITE_ERROR);
+    } else {
+      volume.request_failure.record_successful_write(write.extent);
+      if (member != nullptr) add_record(*member, std::move(write), now);
+    }
+    local_status = std::move(status);
+    finished.notify_all();
+  }
+
+  void add_record(StreamVolume& member, LocalWrite write, MonotonicTime now) {
+    volume.get_evidence().note_write(write);
+    entry.volume_id = member.id;
+    entry.ticket = member.writer.record_write(member, std::move(write), announcement, now);
+    queue = member.writer.get_acknowledgements();
+    // Reads must find the entry from this turn on.
+    if (!queue->is_decided(entry.ticket)) queue->add_entry(entry);
+  }
+
+  LocalVolume& volume;
+  std::optional<WriteAnnouncement> announcement;
+  std::optional<Status> local_status;
+  Signal finished;
+  std::shared_ptr<AcknowledgementQueue> queue;  // Null for an unprotected volume.
+  AcknowledgementQueue::Entry entry;
+};
+
+}  // namespace
+
+Task<Status> execute_client_write(Runtime& runtime, LocalVolume& volume, LocalWrite write, bool force_unit_access) {
+  VolumeFile& file = volume.get_file();
+  const auto state = std::make_shared<ClientWrite>(volume);
+  AcknowledgementQueue::Entry& entry = state->entry;
+  entry.extent = write.extent;
+  if (volume.membership != nullptr) state->announcement = volume.membership->writer.announce_write(*volume.membership);
+  volume.active_write_count += 2;  // One for each owner of `state`.
+  const ScopeExit finish([&volume] { --volume.active_write_count; });
+  file.start_write(std::move(write), [state, &runtime](LocalWrite finished_write, Status status) {
+    state->record_result(std::move(finished_write), std::move(status), runtime.get_monotonic_time());
+    --state->volume.active_write_count;
+  });
+  while (!state->local_status) co_await state->finished.wait();
+  CO_RETURN_IF_ERROR(*state->local_status);
+
+  // The mode can change during either wait, so both conditions are evaluated again in the turn of the reply.
+  AcknowledgementQueue* queue = state->queue.get();
+  const bool needs_sync = force_unit_access || volume.get_config().is_write_through;
+  uint64_t sync_round = 0;
+  bool is_durable = false;
+  while (true) {
+    if (sync_round == 0 && (needs_sync || (queue != nullptr && !queue->is_asynchronous()))) {
+      volume.get_evidence().note_flush();
+      sync_round = file.request_extent_sync(entry.extent);
+    }
+    if (queue != nullptr && !queue->is_decided(entry.ticket)) {
+      if (!entry.is_linked()) queue->add_entry(entry);
+      co_await entry.decided.wait();
+    } else if (sync_round != 0 && !is_durable) {
+      CO_RETURN_IF_ERROR(co_await file.wait_for_extent_sync(sync_round));
+      is_durable = true;
+    } else {
+      co_return queue != nullptr ? queue->get_outcome(entry.ticket) : Status();
+    }
+  }
+}
+
+}  // namespace tidemark::splitter

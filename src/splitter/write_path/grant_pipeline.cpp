@@ -1,0 +1,259 @@
+#include "splitter/write_path/grant_pipeline.h"
+
+#include "base/log.h"
+
+namespace tidemark::splitter {
+namespace {
+
+constexpr uint32_t kMaximumRequestsPerConnection = 64;
+constexpr uint32_t kMaximumRequestsAfterTimeout = 4;
+constexpr uint64_t kMaximumGrantCount = 65536;
+constexpr Duration kRequestTimeout = 500ms;
+constexpr Duration kRetryDelay = 20ms;
+constexpr Duration kBusyWatermarkInterval = 50ms;
+constexpr Duration kIdleWatermarkInterval = 500ms;
+// Lets the replies that arrived while this process was not running be read before a timeout is declared.
+constexpr Duration kTimeoutGrace = 2ms;
+// A slower grant makes the sequencer's appliance compare itself with its peers.
+constexpr Duration kSlowGrantTime = 5ms;
+constexpr Duration kSlowGrantReportInterval = 250ms;
+
+uint32_t get_gsn_count(uint64_t record_count) { return static_cast<uint32_t>(std::max<uint64_t>(record_count, 1)); }
+
+Task<> establish_connection(RpcClient& client) {
+  std::ignore = co_await client.call(pb::ProbeLatency(), kRequestTimeout);
+}
+
+}  // namespace
+
+void GrantPipeline::set_coordinator(const std::string& address) {
+  if (address == coordinator_address_) return;
+  coordinator_address_ = address;
+  coordinator_ = address.empty() ? nullptr : &host_.clients.get_client(address, ChannelClass::kControl);
+  restart_requests();
+}
+
+void GrantPipeline::start(const pb::Assignment& assignment) {
+  const uint64_t term = assignment.term();
+  const bool is_new_own_term = assignment.is_self_sequenced() && term > last_own_term_;
+  const bool is_unchanged = !is_new_own_term && term == highest_gsn_.term && assignment.term_id() == term_id_;
+  if (is_started_ && is_unchanged && required_term_ == 0) return;
+  is_started_ = true;
+  if (term > highest_gsn_.term) change_term(term, assignment.term_id());
+  const bool is_current_term = term == highest_gsn_.term && assignment.term_id() == term_id_;
+  if (is_current_term && is_new_own_term) {
+    sequencer_ = std::make_unique<Sequencer>(host_.runtime, term, term_id_);
+    last_own_term_ = term;
+  }
+  const bool lacks_own_sequencer = assignment.is_self_sequenced() && !sequencer_;
+  const bool is_term_reused = term == highest_gsn_.term && !is_current_term;
+  required_term_ = lacks_own_sequencer || is_term_reused ? highest_gsn_.term + 1 : 0;
+  restart_requests();
+}
+
+void GrantPipeline::stop() {
+  is_started_ = false;
+  required_term_ = 0;
+  sequencer_.reset();
+  restart_requests();
+}
+
+void GrantPipeline::advance_minimum_gsn(Gsn gsn, uint64_t term_id) {
+  if (gsn.is_zero() || gsn.term < highest_gsn_.term) return;
+  if (gsn.term == highest_gsn_.term && term_id == term_id_) {
+    highest_gsn_ = std::max(highest_gsn_, gsn);
+    return;
+  }
+  // The source site has lost its terms, or has just begun a newer one; attaching again settles both cases.
+  TIDEMARK_PROBE("splitter_stream_has_unknown_term");
+  change_term(gsn.term, term_id);
+  highest_gsn_ = gsn;
+  required_term_ = gsn.term;
+}
+
+void GrantPipeline::change_term(uint64_t term, uint64_t term_id) {
+  for (GrantConsumer* consumer : consumers_) consumer->handle_term_change();
+  highest_gsn_ = {term, 0};
+  term_id_ = term_id;
+  sequencer_.reset();
+}
+
+void GrantPipeline::restart_requests() {
+  requests_.cancel_all();
+  connections_ = {};
+  pending_grant_.reset();
+  announced_count_ = 0;
+  if (!is_started_) return;
+  for (uint32_t index = 0; coordinator_ != nullptr && index < kConnectionCount; ++index) {
+    connections_[index].client = &host_.clients.get_client(coordinator_address_, ChannelClass::kGrant, index);
+    if (!sequencer_) requests_.spawn(establish_connection(*connections_[index].client));
+  }
+  requests_.spawn(request_watermarks());
+}
+
+uint64_t GrantPipeline::announce_record() {
+  if (!sequencer_) {
+    ++announced_count_;
+    schedule_request();
+  }
+  return get_next_request_number();
+}
+
+void GrantPipeline::schedule_request() {
+  if (sequencer_ && !is_applying_grant_) {
+    send_request(false);
+    return;
+  }
+  if (!sequencer_ && !is_timed_out_ && watchdog_.is_empty()) watchdog_.spawn(watch_for_timeout());
+  if (request_timer_) return;
+  request_timer_ = host_.runtime.start_timer(0us, [this] {
+    request_timer_.reset();
+    if (count_unnumbered_records() > 0) apply_pending_grant();
+    send_request(false);
+  });
+}
+
+uint64_t GrantPipeline::count_unnumbered_records() const {
+  uint64_t record_count = 0;
+  for (const GrantConsumer* consumer : consumers_) record_count += consumer->get_unnumbered_count();
+  return record_count;
+}
+
+void GrantPipeline::send_request(bool is_for_watermark) {
+  Connection& connection = connections_[connection_index_];
+  const uint32_t request_limit = is_timed_out_ ? kMaximumRequestsAfterTimeout : kMaximumRequestsPerConnection;
+  if (!is_started_ || (!sequencer_ && (connection.client == nullptr || connection.request_count >= request_limit)))
+    return;
+  const uint64_t unnumbered_count = count_unnumbered_records();
+  const uint64_t missing_count = std::max(std::exchange(announced_count_, 0),
+                                          unnumbered_count - std::min(unnumbered_count, connection.record_count));
+  const bool is_opening = std::ranges::any_of(consumers_, &GrantConsumer::needs_opening_request);
+  if (missing_count == 0 && !is_opening && !is_for_watermark) return;
+
+  const Request request{++last_request_number_, std::min(missing_count, kMaximumGrantCount), is_opening};
+  for (GrantConsumer* consumer : consumers_) consumer->note_request(request.number);
+  if (!sequencer_) return requests_.spawn(run_request(connection, request));
+  const uint32_t count = get_gsn_count(request.record_count);
+  const auto reply = sequencer_->grant(count, missing_count > 0 || is_opening);
+  TIDEMARK_CHECK(reply.has_value(), "the host's own sequencer refused count={}", count);
+  apply_grant({request.number, from_proto(reply->first()), count, reply->term_id()});
+  if (missing_count > count) send_request(false);
+}
+
+Task<> GrantPipeline::run_request(Connection& connection, Request request) {
+  pb::RequestGrant message;
+  message.set_group(group_);
+  message.set_count(get_gsn_count(request.record_count));
+  message.set_is_activity(request.record_count > 0 || request.is_opening);
+  connection.record_count += request.record_count;
+  ++connection.request_count;
+  host_.runtime.expect_event(ExpectedEvent::kGrant);
+  const MonotonicTime start_time = host_.runtime.get_monotonic_time();
+  const auto reply = co_await connection.client->call(message, kRequestTimeout);
+  if (reply) {
+    const bool is_slow = host_.runtime.get_monotonic_time() - start_time > kSlowGrantTime;
+    if (is_slow && slow_grant_report_.is_empty()) slow_grant_report_.spawn(report_slow_grants());
+    apply_pending_grant();
+    pending_grant_ = {request.number, from_proto(reply->first()), message.count(), reply->term_id()};
+    const bool is_early = request.record_count > 0 && !request.is_opening && count_unnumbered_records() == 0;
+    if (is_early) {
+      TIDEMARK_PROBE("splitter_grant_precedes_local_write");
+    } else {
+      apply_pending_grant();
+    }
+  }
+  connection.record_count -= request.record_count;
+  const bool is_current_sequencer =
+      reply && reply->first().gsn().term() == highest_gsn_.term && reply->term_id() == term_id_;
+  if (!is_current_sequencer) co_await sleep_for(host_.runtime, kRetryDelay);
+  --connection.request_count;
+  send_request(false);
+}
+
+Task<> GrantPipeline::report_slow_grants() {
+  pb::ReportSlowGrants request;
+  request.set_group(group_);
+  std::ignore = co_await coordinator_->call(request, kRequestTimeout);
+  co_await sleep_for(host_.runtime, kSlowGrantReportInterval);
+}
+
+void GrantPipeline::apply_pending_grant() {
+  if (const std::optional<Grant> grant = std::exchange(pending_grant_, std::nullopt)) apply_grant(*grant);
+}
+
+void GrantPipeline::apply_grant(const Grant& grant) {
+  const uint64_t term = grant.first.gsn.term;
+  if (get_generation(term) != get_generation(highest_gsn_.term)) return;
+  if (term > highest_gsn_.term) {
+    TIDEMARK_PROBE("splitter_term_learned_from_grant");
+    change_term(term, grant.term_id);
+  }
+  if (term == highest_gsn_.term && grant.term_id != term_id_) required_term_ = term + 1;
+  if (grant.first.gsn <= highest_gsn_ || grant.term_id != term_id_) {
+    TIDEMARK_PROBE("splitter_stale_grant_discarded");
+    return;
+  }
+  highest_gsn_ = grant.get_last().gsn;
+  is_timed_out_ = false;
+  is_applying_grant_ = true;
+  uint32_t used_count = 0;
+  for (GrantConsumer* consumer : consumers_) used_count = consumer->consume_grant(grant, used_count);
+  is_applying_grant_ = false;
+  if (!sequencer_ && watchdog_.is_empty()) watchdog_.spawn(watch_for_timeout());
+}
+
+Task<> GrantPipeline::request_watermarks() {
+  while (true) {
+    send_request(true);
+    // While the host's own writes obtain grants, they extend the watermarks too.
+    for (uint64_t request_number = 0; request_number != last_request_number_;) {
+      request_number = last_request_number_;
+      co_await sleep_for(host_.runtime, kBusyWatermarkInterval);
+    }
+    co_await wait_for_activity();
+  }
+}
+
+Task<> GrantPipeline::wait_for_activity() {
+  if (sequencer_) co_return co_await sequencer_->wait_for_activity(highest_gsn_, kIdleWatermarkInterval);
+  if (coordinator_ == nullptr) co_return co_await sleep_for(host_.runtime, kIdleWatermarkInterval);
+  pb::WaitForActivity request;
+  request.set_group(group_);
+  *request.mutable_after() = to_proto(highest_gsn_);
+  request.set_hold_us(kIdleWatermarkInterval.count());
+  const auto reply = co_await coordinator_->call(request, kIdleWatermarkInterval + kRequestTimeout);
+  if (!reply) co_await sleep_for(host_.runtime, 5 * kRetryDelay);
+}
+
+MonotonicTime GrantPipeline::get_oldest_waiting_time() const {
+  MonotonicTime oldest_time = MonotonicTime::max();
+  for (const GrantConsumer* consumer : consumers_) {
+    oldest_time = std::min(oldest_time, consumer->get_oldest_waiting_time());
+  }
+  return oldest_time;
+}
+
+// Each connection gets an equal part of the timeout. A part starts only when this process runs, so that a request that
+// it sent late is answered.
+Task<> GrantPipeline::watch_for_timeout() {
+  const Duration part = host_.config.grant_timeout / kConnectionCount;
+  for (MonotonicTime oldest_time; (oldest_time = get_oldest_waiting_time()) != MonotonicTime::max();) {
+    co_await sleep_for(host_.runtime, oldest_time + part - host_.runtime.get_monotonic_time());
+    for (uint32_t attempt = 1; attempt < kConnectionCount && get_oldest_waiting_time() == oldest_time; ++attempt) {
+      TIDEMARK_PROBE("splitter_grant_request_repeated");
+      connection_index_ = (connection_index_ + 1) % kConnectionCount;
+      send_request(false);
+      co_await sleep_for(host_.runtime, part);
+    }
+    if (get_oldest_waiting_time() == oldest_time) co_await sleep_for(host_.runtime, kTimeoutGrace);
+    if (get_oldest_waiting_time() != oldest_time) continue;
+    TIDEMARK_PROBE("splitter_grant_timeout");
+    spdlog::warn("grant_timeout group={} coordinator={}", group_, coordinator_address_);
+    is_timed_out_ = true;
+    for (GrantConsumer* consumer : consumers_) consumer->handle_grant_timeout();
+    host_.directory.report_failure(coordinator_address_);
+    co_return;
+  }
+}
+
+}  // namespace tidemark::splitter

@@ -1,0 +1,32 @@
+#include "splitter/write_path/group_commit.h"
+
+namespace tidemark::splitter {
+
+uint64_t GroupCommit::request_round() {
+  const uint64_t round = started_round_ + 1;
+  requested_round_ = round;
+  if (tasks_.is_empty()) tasks_.spawn(run_requested_rounds());
+  return round;
+}
+
+Task<Status> GroupCommit::wait_for_round(uint64_t round) {
+  while (finished_round_ < round) co_await round_finished_.wait();
+  if (successful_round_ < round) co_return std::unexpected(last_error_);
+  co_return Status();
+}
+
+Task<> GroupCommit::run_requested_rounds() {
+  while (started_round_ < requested_round_) {
+    ++started_round_;
+    const Status status = co_await operation_();
+    finished_round_ = started_round_;
+    if (status) {
+      successful_round_ = finished_round_;
+    } else {
+      last_error_ = status.error();
+    }
+    round_finished_.notify_all();
+  }
+}
+
+}  // namespace tidemark::splitter

@@ -1,0 +1,54 @@
+// A stream's volumes and records, as its writer holds them in memory.
+#pragma once
+
+#include "splitter/local_volume.h"
+#include "splitter/resync/dirty_blocks.h"
+
+namespace tidemark::splitter {
+
+class StreamWriter;
+
+// The memory of a record or batch beyond its data.
+inline constexpr uint64_t kRecordOverheadBytes = 192;
+
+// A volume in a stream. It lives as long as the writer, also after the volume has left the stream. Each byte of the
+// volume is dirty, unverified, being read by a resync, or equal to the image after the stream's last record.
+struct StreamVolume {
+  bool is_member() const { return volume.membership == this; }
+  bool is_clean() const { return dirty.is_empty() && unverified.is_empty(); }
+
+  LocalVolume& volume;
+  StreamWriter& writer;
+  VolumeId id = 0;
+  DirtyBlocks dirty;
+  ExtentSet unverified;  // To be compared by hash.
+  ExtentSet mismatched;  // Found by the last `verify`, and not repaired yet.
+  uint64_t buffered_bytes = 0;
+  bool is_overflowing = false;                    // Its last write was dropped for lack of buffer space.
+  std::optional<uint64_t> stored_record_version;  // Of the pb::GroupRecord that its state file is known to hold.
+};
+
+enum class RecordKind : uint8_t { kClientWrite, kResync, kRevert };
+
+// What remains of a record in memory until it is committed.
+struct RecordedExtent {
+  StreamVolume* member = nullptr;
+  Extent extent;
+  uint64_t charged_bytes = 0;
+};
+
+// A record that has no GSN yet.
+struct StreamRecord {
+  uint64_t get_charged_bytes() const { return write.data.size() + kRecordOverheadBytes; }
+  RecordedExtent get_recorded_extent() const { return {member, write.extent, get_charged_bytes()}; }
+
+  RecordKind kind = RecordKind::kClientWrite;
+  MonotonicTime time;
+  StreamVolume* member = nullptr;  // Null for kRevert.
+  LocalWrite write;
+  Gsn revert_target;
+  uint64_t ticket = 0;
+  uint64_t first_request_number = 0;  // Earlier grant requests were sent before the write was received.
+};
+
+}  // namespace tidemark::splitter

@@ -1,0 +1,357 @@
+#include "splitter/write_path/stream_writer.h"
+
+#include "base/log.h"
+
+namespace tidemark::splitter {
+
+StreamWriter::StreamWriter(HostContext& host, GroupContext& group, StreamId stream_id)
+    : host_(host), group_(group), stream_id_(stream_id), charge_(host.buffer) {
+  group_.pipeline.add_consumer(*this);
+}
+
+StreamWriter::~StreamWriter() {
+  while (!members_.empty()) remove_volume(*members_.back());
+  stop_recording();
+  group_.pipeline.remove_consumer(*this);
+}
+
+StreamVolume& StreamWriter::add_volume(LocalVolume& volume) {
+  StreamVolume& member = volumes_.emplace_back(volume, *this, volume.get_state().volume_id(),
+                                               DirtyBlocks(host_.config.maximum_dirty_page_count));
+  volume.membership = &member;
+  members_.push_back(&member);
+  return member;
+}
+
+void StreamWriter::remove_volume(StreamVolume& member) {
+  member.volume.membership = nullptr;
+  member.dirty.clear();
+  member.unverified = {};
+  std::erase(members_, &member);
+}
+
+void StreamWriter::start_recording(uint64_t epoch, Duration round_trip, Gsn highest_gsn) {
+  committed_position_ = {epoch, 0};
+  committed_gsn_ = highest_gsn;
+  is_rejected_ = false;
+  log_sent_gsn(highest_gsn);
+  sender_.emplace(host_, stream_id_, epoch, round_trip,
+                  BatchSender::Callbacks{.on_commit = [this](uint64_t sequence) { handle_commit(sequence); },
+                                         .on_rejection =
+                                             [this](const Error& error) {
+                                               spdlog::warn("batch_rejected stream={:x} error={}", stream_id_,
+                                                            error.message);
+                                               is_rejected_ = true;
+                                               progress_.notify_all();
+                                             }});
+  batches_.emplace(host_, *sender_, [this] { send_batch(); });
+  progress_.notify_all();
+  request_opening();
+}
+
+void StreamWriter::stop_recording() {
+  if (!is_recording()) return;
+  coverage_.discard_range();
+  acknowledgements_->end_session();
+  std::vector<RecordedExtent> extents = batches_->list_uncommitted_extents();
+  batches_.reset();
+  sender_.reset();
+  for (const StreamRecord& record : unnumbered_) {
+    if (record.member != nullptr) extents.push_back(record.get_recorded_extent());
+    if (record.kind == RecordKind::kClientWrite) note_unprotected_write(record.time);
+  }
+  release_extents(extents, true);
+  unnumbered_.clear();
+  released_count_ = 0;
+  charge_.shrink_to(0);
+  committed_ticket_ = last_queued_ticket_ = 0;
+  coverage_.note_numbered(last_ticket_);
+  acknowledgements_->release(last_ticket_);
+  progress_.notify_all();
+  host_.changed.notify_all();
+}
+
+void StreamWriter::set_mode(pb::Mode mode, uint32_t revision, uint32_t session_revision) {
+  // A batch without the revision ends the session at the recovery site.
+  if (acknowledgements_->set_mode(mode, revision, session_revision)) send_batch();
+  if (group_.pipeline.is_timed_out()) handle_grant_timeout();
+  set_paused(is_pause_requested_);
+  begin_session_if_needed();
+  host_.changed.notify_all();
+}
+
+void StreamWriter::set_paused(bool is_paused) {
+  is_pause_requested_ = is_paused;
+  if (this->is_paused()) close_range(pb::GAP_REASON_PAUSED);
+  request_opening();
+}
+
+void StreamWriter::set_suspended(bool is_suspended) {
+  is_suspended_ = is_suspended;
+  if (is_suspended) {
+    close_range(pb::GAP_REASON_ROLLBACK);
+    acknowledgements_->end_session();
+  }
+  request_opening();
+}
+
+void StreamWriter::begin_session_if_needed() {
+  if (!acknowledgements_->needs_session() || !coverage_.is_range_open()) return;
+  acknowledgements_->begin_session();
+  send_batch();
+}
+
+std::optional<WriteAnnouncement> StreamWriter::announce_write(const StreamVolume& member) {
+  if (!is_recording() || is_paused() || member.is_overflowing) return std::nullopt;
+  return WriteAnnouncement{stream_id_, group_.pipeline.announce_record()};
+}
+
+uint64_t StreamWriter::record_write(StreamVolume& member, LocalWrite write,
+                                    std::optional<WriteAnnouncement> announcement, MonotonicTime now) {
+  ++write_count_;
+  written_.notify_all();
+  const uint64_t ticket = last_ticket_ + 1;
+  if (const Error* refusal = group_.find_write_refusal(member.id)) acknowledgements_->fail(ticket, *refusal);
+  const std::optional<pb::GapReason> reason = find_drop_reason(member, write);
+  member.is_overflowing = reason == pb::GAP_REASON_OVERFLOW;
+  if (reason) {
+    if (member.is_overflowing) TIDEMARK_PROBE("splitter_buffer_overflow");
+    last_ticket_ = ticket;
+    last_drop_time_ = now;
+    note_unprotected_write(now);
+    mark_dirty(member, write.extent, *reason);
+    release_unnumbered_writes(*reason);
+    return ticket;
+  }
+  // The record replaces the resync of the blocks that it covers, so no range may open before it.
+  if (!member.dirty.is_empty() && member.dirty.remove_covered(write.extent)) coverage_.require_numbering(ticket);
+  queue_record({RecordKind::kClientWrite, now, &member, std::move(write)}, announcement);
+  if (group_.pipeline.is_timed_out()) handle_grant_timeout();
+  return ticket;
+}
+
+std::optional<pb::GapReason> StreamWriter::find_drop_reason(const StreamVolume& member, const LocalWrite& write) const {
+  if (!is_recording()) return pb::GAP_REASON_HOST_RESTART;
+  if (is_paused()) return pb::GAP_REASON_PAUSED;
+  // The write began while the volume was unprotected, and the group defines a smaller size.
+  if (write.extent.get_end() > member.volume.get_size()) return pb::GAP_REASON_INITIAL_COPY;
+  const bool lacks_space = member.is_overflowing ? host_.buffer.should_keep_dropping(member.buffered_bytes)
+                                                 : host_.buffer.should_drop(member.buffered_bytes);
+  if (lacks_space && acknowledgements_->is_asynchronous()) return pb::GAP_REASON_OVERFLOW;
+  return std::nullopt;
+}
+
+void StreamWriter::queue_record(StreamRecord record, std::optional<WriteAnnouncement> announcement) {
+  // During the local write, the volume can have changed its stream, or the stream its pipeline.
+  if (announcement && announcement->stream_id == stream_id_) {
+    record.first_request_number =
+        std::min(announcement->first_request_number, group_.pipeline.get_next_request_number());
+  } else {
+    record.first_request_number = group_.pipeline.announce_record();
+  }
+  charge_.add(record.get_charged_bytes());
+  if (record.member != nullptr)
+    host_.buffer.add_volume_bytes(record.member->buffered_bytes, record.get_charged_bytes());
+  record.ticket = last_queued_ticket_ = ++last_ticket_;
+  unnumbered_.push_back(std::move(record));
+  group_.pipeline.schedule_request();
+}
+
+void StreamWriter::release_unnumbered_writes(pb::GapReason reason) {
+  close_range(reason);
+  coverage_.require_numbering(last_queued_ticket_);
+  if (released_count_ < unnumbered_.size()) note_unprotected_write(unnumbered_[released_count_].time);
+  released_count_ = unnumbered_.size();
+  acknowledgements_->release(last_ticket_);
+}
+
+void StreamWriter::mark_dirty(StreamVolume& member, Extent extent, pb::GapReason reason) {
+  if (!member.is_member() || extent.offset >= member.volume.get_size()) return;
+  extent.length = std::min(extent.length, member.volume.get_size() - extent.offset);
+  member.dirty.add(extent);
+  member.volume.mark_backlog(extent);
+  note_marked_blocks(reason);
+}
+
+void StreamWriter::mark_unverified(StreamVolume& member, const ExtentSet& extents, pb::GapReason reason) {
+  if (extents.is_empty()) return;
+  member.unverified.add(extents);
+  for (const Extent extent : extents.list_extents()) member.volume.mark_backlog(extent);
+  note_marked_blocks(reason);
+}
+
+void StreamWriter::note_restored(pb::GapReason reason) {
+  for (StreamVolume* member : members_) {
+    member->dirty.clear();
+    member->unverified = {};
+  }
+  resync_range_number_ = 0;
+  unprotected_time_ = MonotonicTime::max();
+  coverage_.set_gap_reason(reason);
+}
+
+void StreamWriter::note_marked_blocks(pb::GapReason reason) {
+  close_range(reason);
+  resync_range_number_ = range_count_ + 1;
+  marked_.notify_all();
+}
+
+void StreamWriter::close_range(pb::GapReason reason) {
+  if (coverage_.is_range_open()) {
+    spdlog::info("range_closed stream={:x} reason={}", stream_id_, pb::GapReason_Name(reason));
+  }
+  coverage_.close_range(reason);
+  if (coverage_.has_unsent_watermark()) send_batch();
+}
+
+void StreamWriter::end_resync_read() {
+  --resync_read_count_;
+  coverage_.require_numbering(last_queued_ticket_);
+  request_opening();
+}
+
+void StreamWriter::add_resync_record(StreamVolume& member, LocalWrite write) {
+  queue_record({RecordKind::kResync, host_.runtime.get_monotonic_time(), &member, std::move(write)});
+}
+
+void StreamWriter::add_revert_record(Gsn target) {
+  coverage_.require_numbering(last_ticket_ + 1);
+  queue_record({.kind = RecordKind::kRevert, .time = host_.runtime.get_monotonic_time(), .revert_target = target});
+}
+
+void StreamWriter::request_opening() {
+  if (needs_opening_request()) group_.pipeline.schedule_request();
+}
+
+bool StreamWriter::is_clean() const {
+  return resync_read_count_ == 0 && std::ranges::all_of(members_, &StreamVolume::is_clean);
+}
+
+bool StreamWriter::is_drained() const {
+  return coverage_.is_range_open() && committed_range_number_ == range_count_ &&
+         committed_ticket_ >= last_queued_ticket_;
+}
+
+uint64_t StreamWriter::get_buffered_bytes() const {
+  uint64_t total_bytes = 0;
+  for (const StreamVolume& member : volumes_) total_bytes += member.buffered_bytes;
+  return total_bytes;
+}
+
+MonotonicTime StreamWriter::get_oldest_waiting_time() const {
+  return released_count_ < unnumbered_.size() ? unnumbered_[released_count_].time : MonotonicTime::max();
+}
+
+bool StreamWriter::needs_opening_request() const {
+  return !coverage_.is_range_open() && coverage_.needs_opening_request(may_open_range());
+}
+
+void StreamWriter::note_request(uint64_t request_number) {
+  if (!coverage_.is_range_open()) coverage_.note_request(request_number, may_open_range());
+}
+
+uint32_t StreamWriter::consume_grant(const Grant& grant, uint32_t used_count) {
+  if (!is_recording()) return used_count;
+  term_ = grant.first.gsn.term;
+  term_id_ = grant.term_id;
+  MonotonicTime oldest_write_time = MonotonicTime::max();
+  while (used_count < grant.count && !unnumbered_.empty() &&
+         unnumbered_.front().first_request_number <= grant.request_number) {
+    const StreamRecord& record = unnumbered_.front();
+    if (record.kind == RecordKind::kClientWrite) oldest_write_time = std::min(oldest_write_time, record.time);
+    batches_->append_record(record, grant.get_point(used_count++), charge_.split(record.get_charged_bytes()));
+    unnumbered_.pop_front();
+    if (released_count_ > 0) --released_count_;
+  }
+  coverage_.note_numbered(get_numbered_ticket());
+  acknowledgements_->release(get_numbered_ticket());
+  if (coverage_.note_grant(grant.request_number, grant.first, grant.get_last())) {
+    spdlog::info("range_opened stream={:x} gsn={}", stream_id_, grant.first.gsn);
+    ++range_count_;
+    oldest_write_time = std::min(oldest_write_time, get_unprotected_time());
+    unprotected_time_ = MonotonicTime::max();
+    begin_session_if_needed();
+  }
+  if (oldest_write_time != MonotonicTime::max()) group_.lag.add_write(grant.get_last().gsn, oldest_write_time);
+  if (has_unsent_content()) batches_->schedule_seal(acknowledgements_->is_in_session());
+  request_opening();
+  return used_count;
+}
+
+void StreamWriter::handle_grant_timeout() {
+  if (acknowledgements_->is_asynchronous() && released_count_ < unnumbered_.size()) {
+    release_unnumbered_writes(pb::GAP_REASON_GRANT_TIMEOUT);
+  }
+}
+
+void StreamWriter::handle_term_change() {
+  close_range(pb::GAP_REASON_TERM_CHANGE);
+  seal_batch();
+}
+
+void StreamWriter::seal_batch() {
+  if (has_unsent_content()) send_batch();
+}
+
+void StreamWriter::send_batch() {
+  BatchHeader header{.sync_revision = acknowledgements_->get_session_revision(), .state_counter = state_counter_};
+  for (const StreamVolume* member : members_) {
+    if (member->volume.get_trust().get_baseline() == TrustState::kProvisional) header.flags |= kProvisionalFlag;
+  }
+  BatchProgress progress{.last_ticket = get_numbered_ticket(),
+                         .session_number = acknowledgements_->get_session_number(),
+                         .last_gsn = batches_->get_last_record_gsn()};
+  if (has_unsent_content()) {
+    header.term = term_;
+    header.term_id = term_id_;
+  }
+  if (const std::optional<Watermark> watermark = coverage_.take_watermark()) {
+    set_watermark(header, watermark->first, watermark->last);
+    header.gap_reason = static_cast<uint8_t>(watermark->preceding_gap_reason);
+    progress.range_number = range_count_;
+    progress.last_gsn = std::max(progress.last_gsn, watermark->last.gsn);
+  }
+  if (batches_->has_records()) log_sent_gsn(progress.last_gsn);
+  batches_->seal_batch(header, group_.codec, progress);
+}
+
+void StreamWriter::log_sent_gsn(Gsn gsn) {
+  for (StreamVolume* member : members_) member->volume.get_file().get_write_log().set_sent_gsn(gsn);
+}
+
+void StreamWriter::handle_commit(uint64_t sequence) {
+  while (const auto batch = batches_->take_committed_batch(sequence)) {
+    const BatchProgress& progress = batch->progress;
+    release_extents(batch->extents, false);
+    committed_ticket_ = progress.last_ticket;
+    committed_gsn_ = std::max(committed_gsn_, progress.last_gsn);
+    committed_range_number_ = std::max(committed_range_number_, progress.range_number);
+    acknowledgements_->note_commit(progress.session_number, progress.last_ticket);
+  }
+  committed_position_.sequence = sequence;
+  for (StreamVolume* member : members_) {
+    member->volume.get_file().get_write_log().set_committed_position(committed_position_);
+  }
+  batches_->seal_overdue_batch();
+  progress_.notify_all();
+  host_.changed.notify_all();
+}
+
+void StreamWriter::release_extents(const std::vector<RecordedExtent>& extents, bool is_discarded) {
+  for (const RecordedExtent& recorded : extents) {
+    host_.buffer.remove_volume_bytes(recorded.member->buffered_bytes, recorded.charged_bytes);
+    if (is_discarded) mark_dirty(*recorded.member, recorded.extent, pb::GAP_REASON_COPY_CHANGE);
+  }
+}
+
+Task<Status> StreamWriter::wait_for_commit() {
+  const uint64_t epoch = committed_position_.epoch;
+  const uint64_t ticket = last_queued_ticket_;
+  while (is_recording() && committed_position_.epoch == epoch) {
+    if (committed_ticket_ >= ticket) co_return Status();
+    co_await progress_.wait();
+  }
+  co_return make_error(ErrorCode::kUnavailable, "stream={:x} has no open epoch at the recovery site", stream_id_);
+}
+
+}  // namespace tidemark::splitter

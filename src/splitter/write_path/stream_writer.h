@@ -1,0 +1,186 @@
+// Turns one stream's writes into numbered records, batches and watermarks, and tracks the blocks that it could not
+// record.
+#pragma once
+
+#include <deque>
+
+#include "splitter/group_context.h"
+#include "splitter/shipping/batch_assembler.h"
+#include "splitter/write_path/acknowledgement_queue.h"
+#include "splitter/write_path/coverage_tracker.h"
+
+namespace tidemark::splitter {
+
+// The first grant request that follows the receipt of a write, in the pipeline of the stream that had its volume then.
+struct WriteAnnouncement {
+  StreamId stream_id = 0;
+  uint64_t first_request_number = 0;
+};
+
+// A write is recorded after it has succeeded locally, so the order of records is the order on the local disk, and no
+// watermark can pass a failed write. Every write and record gets a ticket, which ascends in that order.
+class StreamWriter final : public GrantConsumer {
+ public:
+  StreamWriter(HostContext& host, GroupContext& group, StreamId stream_id);
+  ~StreamWriter() override;
+
+  StreamId get_stream_id() const { return stream_id_; }
+  GroupContext& get_group() const { return group_; }
+
+  StreamVolume& add_volume(LocalVolume& volume);
+  void remove_volume(StreamVolume& member);
+  const std::vector<StreamVolume*>& list_volumes() const { return members_; }
+
+  // `epoch` is open. Until this call, writes are tracked as dirty blocks.
+  void start_recording(uint64_t epoch, Duration round_trip, Gsn highest_gsn);
+  // Discards the uncommitted records and marks their blocks dirty.
+  void stop_recording();
+  bool is_recording() const { return sender_.has_value(); }
+  // The recovery site refused a batch, so the epoch must be replaced.
+  bool is_rejected() const { return is_rejected_; }
+  bool is_stalled() const { return sender_ && sender_->is_stalled(); }
+
+  void set_mode(pb::Mode mode, uint32_t revision, uint32_t session_revision);
+  // Pausing applies only while the stream acknowledges asynchronously.
+  void set_paused(bool is_paused);
+  bool is_paused() const { return is_pause_requested_ && acknowledgements_->is_asynchronous(); }
+  // While a restore suspends the stream, it has no open range and no sync session.
+  void set_suspended(bool is_suspended);
+  bool is_suspended() const { return is_suspended_; }
+  // No point includes a joining stream, so its initial copy is no lag.
+  void set_joining(bool is_joining) { is_joining_ = is_joining; }
+  uint64_t get_state_counter() const { return state_counter_; }
+  // The value for later batches; it must be durable in every volume's state.
+  void raise_state_counter(uint64_t state_counter) { state_counter_ = std::max(state_counter_, state_counter); }
+  void set_gap_reason(pb::GapReason reason) { coverage_.set_gap_reason(reason); }
+
+  // The write path. Outside asynchronous mode, a write waits until it can become a record before it starts.
+  bool must_wait_for_buffer() const {
+    return (host_.buffer.is_full() || !is_recording()) && !acknowledgements_->is_asynchronous();
+  }
+  // Requests a write's GSN before the local write, unless the write will probably be dropped.
+  std::optional<WriteAnnouncement> announce_write(const StreamVolume& member);
+  // Returns the write's ticket.
+  uint64_t record_write(StreamVolume& member, LocalWrite write, std::optional<WriteAnnouncement> announcement,
+                        MonotonicTime now);
+  const std::shared_ptr<AcknowledgementQueue>& get_acknowledgements() const { return acknowledgements_; }
+  uint64_t get_write_count() const { return write_count_; }
+  void fail_pending_writes(const Error& error) { acknowledgements_->fail(last_ticket_, error); }
+
+  // These two close the range until a resync has handled the blocks.
+  void mark_dirty(StreamVolume& member, Extent extent, pb::GapReason reason);
+  void mark_unverified(StreamVolume& member, const ExtentSet& extents, pb::GapReason reason);
+  // Acknowledged writes from `time` on may be missing from every point before the next range.
+  void note_unprotected_write(MonotonicTime time) { unprotected_time_ = std::min(unprotected_time_, time); }
+
+  // A restore has made every volume equal to the stream's image, so no block needs a resync.
+  void note_restored(pb::GapReason reason);
+
+  // No range opens between these two calls, nor before the records added until then have GSNs.
+  void begin_resync_read() { ++resync_read_count_; }
+  void end_resync_read();
+  // These two require is_recording.
+  void add_resync_record(StreamVolume& member, LocalWrite write);
+  void add_revert_record(Gsn target);
+  // Requests the GSN that opens a range, if one may open.
+  void request_opening();
+
+  // Sends what has been collected, without lingering.
+  void seal_batch();
+  // Waits until the records added so far are committed. kUnavailable if the epoch ends first.
+  Task<Status> wait_for_commit();
+
+  // The stream has every write that was applied locally.
+  bool is_clean() const;
+  // A range is open and committed, as is every record.
+  bool is_drained() const;
+  bool has_uncommitted_batches() const { return batches_ && batches_->has_uncommitted_batches(); }
+  // Blocks were marked, and no later range is committed yet.
+  bool is_resync_pending() const { return committed_range_number_ < resync_range_number_; }
+  bool has_committed_range() const { return committed_range_number_ != 0; }
+  StreamPosition get_committed_position() const { return committed_position_; }
+  // The committed image is the same at every GSN from this one on.
+  Gsn get_committed_gsn() const { return committed_gsn_; }
+  // When the oldest write outside every range was acknowledged; MonotonicTime::max() if there is none.
+  MonotonicTime get_unprotected_time() const { return is_joining_ ? MonotonicTime::max() : unprotected_time_; }
+  MonotonicTime get_last_drop_time() const { return last_drop_time_; }
+  uint64_t get_buffered_bytes() const;
+  // The bytes that wait for GSNs, for their batch to be sealed, or for the window.
+  uint64_t get_unsent_bytes() const {
+    return charge_.get_bytes() + (sender_ ? batches_->get_charged_bytes() + sender_->get_unsent_bytes() : 0);
+  }
+  uint64_t get_window_bytes() const { return sender_ ? sender_->get_window_bytes() : 0; }
+
+  // Notified after a commit, and when recording starts, stops or is rejected.
+  Signal& get_progress_signal() { return progress_; }
+  // Notified after each client write and resync read.
+  Signal& get_written_signal() { return written_; }
+  // Notified when blocks are marked.
+  Signal& get_marked_signal() { return marked_; }
+
+  size_t get_unnumbered_count() const override { return unnumbered_.size(); }
+  MonotonicTime get_oldest_waiting_time() const override;
+  bool needs_opening_request() const override;
+  void note_request(uint64_t request_number) override;
+  uint32_t consume_grant(const Grant& grant, uint32_t used_count) override;
+  void handle_grant_timeout() override;
+  void handle_term_change() override;
+
+ private:
+  bool may_open_range() const { return is_recording() && !is_paused() && !is_suspended_ && is_clean(); }
+  void close_range(pb::GapReason reason);
+  void note_marked_blocks(pb::GapReason reason);
+  void release_unnumbered_writes(pb::GapReason reason);
+  void begin_session_if_needed();
+
+  std::optional<pb::GapReason> find_drop_reason(const StreamVolume& member, const LocalWrite& write) const;
+  void queue_record(StreamRecord record, std::optional<WriteAnnouncement> announcement = std::nullopt);
+  uint64_t get_numbered_ticket() const { return unnumbered_.empty() ? last_ticket_ : unnumbered_.front().ticket - 1; }
+
+  bool has_unsent_content() const { return batches_ && (batches_->has_records() || coverage_.has_unsent_watermark()); }
+  void send_batch();
+  void log_sent_gsn(Gsn gsn);
+  void handle_commit(uint64_t sequence);
+  void release_extents(const std::vector<RecordedExtent>& extents, bool is_discarded);
+
+  HostContext& host_;
+  GroupContext& group_;
+  StreamId stream_id_;
+  std::deque<StreamVolume> volumes_;
+  std::vector<StreamVolume*> members_;
+  CoverageTracker coverage_;
+  std::shared_ptr<AcknowledgementQueue> acknowledgements_ = std::make_shared<AcknowledgementQueue>();
+  bool is_pause_requested_ = false;
+  bool is_suspended_ = false;
+  bool is_joining_ = false;
+  bool is_rejected_ = false;
+  uint64_t state_counter_ = 0;
+  uint32_t resync_read_count_ = 0;
+
+  uint64_t write_count_ = 0;
+  uint64_t last_ticket_ = 0;
+  uint64_t last_queued_ticket_ = 0;
+  uint64_t committed_ticket_ = 0;
+  std::deque<StreamRecord> unnumbered_;
+  size_t released_count_ = 0;    // The first records of `unnumbered_` that need no GSN for their acknowledgement.
+  RecordBuffer::Charge charge_;  // For `unnumbered_`.
+  uint64_t term_ = 0;            // Of the last grant.
+  uint64_t term_id_ = 0;
+
+  StreamPosition committed_position_;
+  Gsn committed_gsn_;
+  // Ranges are numbered from 1 in the order in which they open.
+  uint64_t range_count_ = 0;
+  uint64_t committed_range_number_ = 0;
+  uint64_t resync_range_number_ = 0;
+  MonotonicTime unprotected_time_ = MonotonicTime::max();
+  MonotonicTime last_drop_time_ = MonotonicTime::min();
+  Signal progress_;
+  Signal written_;
+  Signal marked_;
+  // These two exist while the stream records.
+  std::optional<BatchSender> sender_;
+  std::optional<BatchAssembler> batches_;
+};
+
+}  // namespace tidemark::splitter

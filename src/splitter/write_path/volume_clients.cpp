@@ -1,0 +1,77 @@
+#include "splitter/write_path/volume_clients.h"
+
+#include "nbd/client_identity.h"
+#include "protocol/repeated_field.h"
+
+namespace tidemark::splitter {
+namespace {
+
+using Client = pb::VolumeState::Client;
+
+// The state file's slots have a fixed size, so further clients share one identity.
+constexpr int kMaximumClientCount = 8;
+constexpr const char* kOverflowIdentity = "unidentified";
+
+}  // namespace
+
+const Client* VolumeClients::find_client(const std::string& identity) const {
+  const auto client = std::ranges::find(state_.clients().entries(), identity, &Client::identity);
+  return client == state_.clients().entries().end() ? nullptr : &*client;
+}
+
+std::string VolumeClients::add_connection(std::string identity, bool has_generation) {
+  auto& clients = *state_.mutable_clients()->mutable_entries();
+  erase_elements(clients, [&](const Client& client) {
+    const bool is_replaced = has_generation && client.is_stale() && client.identity() == identity;
+    return is_process_identity(client.identity()) ? has_client_exited(client.identity()) : is_replaced;
+  });
+  if (find_client(identity) == nullptr && clients.size() >= kMaximumClientCount) identity = kOverflowIdentity;
+  const bool is_recorded = find_client(identity) != nullptr;
+  if (!is_recorded) clients.Add()->set_identity(identity);
+  ConnectedClient& connected = connected_clients_[identity];
+  if (connected.connection_count++ == 0) connected.is_interrupted = is_recorded && !is_process_identity(identity);
+  return identity;
+}
+
+void VolumeClients::remove_connection(const std::string& identity, bool has_client_disconnected, bool has_modified) {
+  ConnectedClient& connected = connected_clients_.at(identity);
+  if (has_modified) connected.is_interrupted = false;
+  const bool has_left = !connected.is_interrupted;
+  if (--connected.connection_count == 0) connected_clients_.erase(identity);
+  if (!has_client_disconnected) return;
+  erase_elements(*state_.mutable_clients()->mutable_entries(), [&](const Client& client) {
+    if (connected_clients_.contains(client.identity())) return false;
+    if (client.is_stale() && !is_process_identity(client.identity())) return false;
+    return client.identity() == identity ? has_left : has_modified && !is_process_identity(client.identity());
+  });
+}
+
+std::string VolumeClients::find_rollback_obstacle() const {
+  if (export_count != 0) {
+    return fmt::format("volume={} has connected clients (client_count={}); disconnect them first", state_.volume_name(),
+                       export_count);
+  }
+  for (const Client& client : state_.clients().entries()) {
+    if (client.is_stale() || has_client_exited(client.identity())) continue;
+    return fmt::format(
+        "volume={} has a client ({}) that lost its connection without detaching, and can reconnect with cached "
+        "content; detach it, and then {}",
+        state_.volume_name(), describe_client(client.identity()),
+        is_process_identity(client.identity()) ? "end that process if this refusal remains"
+                                               : "confirm that with `nbdsh -u URI -c 'h.flush()'`");
+  }
+  return "";
+}
+
+void VolumeClients::begin_restore_generation(uint64_t generation) {
+  state_.mutable_clients()->set_restore_generation(generation);
+  for (Client& client : *state_.mutable_clients()->mutable_entries())
+    client.set_is_stale(may_reconnect_transparently(client.identity()));
+}
+
+bool VolumeClients::is_stale(const std::string& identity) const {
+  const Client* client = find_client(identity);
+  return client != nullptr && client->is_stale();
+}
+
+}  // namespace tidemark::splitter

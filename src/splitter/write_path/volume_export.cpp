@@ -1,0 +1,196 @@
+#include "splitter/write_path/volume_export.h"
+
+#include "base/log.h"
+#include "splitter/write_path/client_write.h"
+#include "splitter/write_path/stream_writer.h"
+
+namespace tidemark::splitter {
+namespace {
+
+constexpr size_t kMaximumListedExtentCount = 4096;
+
+Status check_servable(const HostContext& host, const LocalVolume& volume) {
+  if (host.is_stopping) return make_error(ErrorCode::kUnavailable, "the splitter is stopping");
+  if (volume.membership != nullptr) {
+    const Error* refusal = volume.membership->writer.get_group().find_client_refusal(volume.membership->id);
+    if (refusal != nullptr) return std::unexpected(*refusal);
+  }
+  if (volume.is_refused()) return std::unexpected(volume.get_refusal());
+  return {};
+}
+
+// A failure does not refuse the client. The next successful store records it.
+Task<> store_clients(LocalVolume& volume) {
+  if (!volume.is_protected()) co_return;
+  const Status stored = co_await volume.get_store().store();
+  if (!stored) spdlog::warn("volume_clients_not_stored volume={} error={}", volume.get_name(), stored.error().message);
+}
+
+class VolumeExport final : public BlockDevice {
+ public:
+  VolumeExport(HostContext& host, LocalVolume& volume)
+      : host_(host),
+        volume_(volume),
+        file_(volume.get_file()),
+        clients_(volume.get_clients()),
+        size_bytes_(volume.get_size()),
+        restore_generation_(clients_.get_restore_generation()) {
+    ++clients_.export_count;
+  }
+  ~VolumeExport() override {  // NOLINT(bugprone-exception-escape): a failed allocation ends the process.
+    --clients_.export_count;
+    clients_.get_connections().remove_connection(handle_);
+    if (identity_.empty()) return;
+    clients_.remove_connection(identity_, connection_->has_client_disconnected(), has_modified_);
+    if (connection_->has_client_disconnected()) volume_.get_tasks().spawn(store_clients(volume_));
+  }
+
+  Task<> attach_client(ClientConnection& connection, Attachment attachment) override {
+    connection_ = &connection;
+    handle_ = clients_.get_connections().add_connection(&connection, attachment);
+    must_fence_ = true;
+    const std::string identity = connection.get_client_identity();
+    if (identity.empty()) co_return;
+    identity_ = clients_.add_connection(identity, attachment.has_generation);
+    is_stale_ = clients_.is_stale(identity_);
+    co_await store_clients(volume_);
+  }
+
+  uint64_t get_restore_generation() const override { return restore_generation_; }
+  // A client that has learned of a growth through another connection can use the added part.
+  uint64_t get_size() const override { return std::max(size_bytes_, volume_.get_size()); }
+
+  Task<Result<Buffer>> read(Extent extent) override {
+    while (must_wait_for_check()) co_await host_.changed.wait();
+    CO_RETURN_IF_ERROR(check_usable());
+    Result<Buffer> data = co_await file_.read(extent);
+    if (!data) record_failure(extent, data.error());
+    // A client must not act on a write that could still be missing from a later point. A read can wait for writes, so
+    // this check follows it.
+    if (const StreamVolume* member = volume_.membership) {
+      const std::shared_ptr<AcknowledgementQueue> queue = member->writer.get_acknowledgements();
+      AcknowledgementQueue::Entry entry{.ticket = queue->find_undecided_write(member->id, extent)};
+      if (entry.ticket != 0) {
+        queue->add_entry(entry);
+        co_await entry.decided.wait();
+      }
+    }
+    CO_RETURN_IF_ERROR(check_usable());
+    co_return data;
+  }
+
+  Task<Status> write(uint64_t offset, Buffer data, bool force_unit_access) override {
+    const Extent extent{offset, data.size()};
+    return apply_write({.extent = extent, .data = std::move(data)}, force_unit_access);
+  }
+
+  Task<Status> write_zeros(Extent extent, bool may_deallocate, bool force_unit_access) override {
+    return apply_write({.extent = extent, .may_deallocate = may_deallocate}, force_unit_access);
+  }
+
+  Task<Status> flush() override {
+    CO_RETURN_IF_ERROR(check_usable());
+    has_modified_ = true;
+    volume_.get_evidence().note_flush();
+    co_return co_await file_.sync();
+  }
+
+  Task<Result<std::vector<Extent>>> list_data_extents(Extent extent) override {
+    return list_extents(extent, kMaximumListedExtentCount);
+  }
+  Task<Result<std::vector<Extent>>> list_first_data_extents(Extent extent) override { return list_extents(extent, 2); }
+
+ private:
+  // The last of `maximum_count` extents covers the rest.
+  Task<Result<std::vector<Extent>>> list_extents(Extent extent, size_t maximum_count) {
+    while (must_wait_for_check()) co_await host_.changed.wait();
+    CO_RETURN_IF_ERROR(check_usable());
+    CO_ASSIGN_OR_RETURN(std::vector<Extent> extents, co_await file_.list_data(extent, maximum_count));
+    if (extents.size() == maximum_count) extents.back().length = extent.get_end() - extents.back().offset;
+    co_return extents;
+  }
+
+  void record_failure(Extent extent, const Error& error) {
+    volume_.request_failure.record_failure(extent, error, host_.runtime.get_monotonic_time());
+  }
+
+  Status check_usable() const {
+    if (is_stale_ || clients_.get_restore_generation() != restore_generation_) {
+      return make_error(ErrorCode::kPermissionDenied, "volume={} was restored; detach it and connect again",
+                        volume_.get_name());
+    }
+    return check_servable(host_, volume_);
+  }
+
+  Status check_writable(Extent extent) const {
+    RETURN_IF_ERROR(check_usable());
+    if (extent.get_end() > volume_.get_size()) {
+      return make_error(ErrorCode::kInvalidArgument, "volume={} now has size_bytes={}", volume_.get_name(),
+                        volume_.get_size());
+    }
+    if (volume_.membership != nullptr) {
+      const Error* refusal = volume_.membership->writer.get_group().find_write_refusal(volume_.membership->id);
+      if (refusal != nullptr) return std::unexpected(*refusal);
+    }
+    return {};
+  }
+
+  bool must_wait_for_check() const { return volume_.get_trust().is_awaiting_repair() && check_writable({}); }
+
+  bool must_wait_for_admission() const {
+    if (must_wait_for_check()) return true;
+    const StreamVolume* member = volume_.membership;
+    return member != nullptr && (member->writer.get_group().is_holding_writes || member->writer.must_wait_for_buffer());
+  }
+
+  // Returns whether the write may start in this turn.
+  bool try_admit(const LocalWrite& write) const {
+    return check_writable(write.extent) && !must_wait_for_admission() && !file_.must_delay_write(write) &&
+           volume_.get_store().try_prepare_write(write.extent, write.is_zeros());
+  }
+
+  // Waits for the first condition that keeps try_admit from succeeding.
+  Task<Status> wait_for_admission(LocalWrite write) {
+    CO_RETURN_IF_ERROR(check_writable(write.extent));
+    if (must_wait_for_admission()) {
+      co_await host_.changed.wait();
+    } else if (file_.must_delay_write(write)) {
+      TIDEMARK_PROBE("splitter_write_waits_for_overlap");
+      co_await file_.get_write_finished_signal().wait();
+    } else if (const Status stored = co_await volume_.get_store().store(); !stored) {
+      record_failure(write.extent, stored.error());
+      co_return stored;
+    }
+    co_return Status();
+  }
+
+  Task<Status> apply_write(LocalWrite write, bool force_unit_access) {
+    if (must_fence_) CO_RETURN_IF_ERROR(co_await clients_.get_connections().fence_earlier_connections(handle_));
+    must_fence_ = false;
+    has_modified_ = true;
+    while (!try_admit(write)) CO_RETURN_IF_ERROR(co_await wait_for_admission(write));
+    co_return co_await execute_client_write(host_.runtime, volume_, std::move(write), force_unit_access);
+  }
+
+  HostContext& host_;
+  LocalVolume& volume_;
+  VolumeFile& file_;
+  VolumeClients& clients_;
+  uint64_t size_bytes_;
+  uint64_t restore_generation_;
+  ClientConnection* connection_ = nullptr;
+  uint64_t handle_ = 0;
+  std::string identity_;
+  bool is_stale_ = false;
+  bool must_fence_ = false;
+  bool has_modified_ = false;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<BlockDevice>> open_volume_export(HostContext& host, LocalVolume& volume) {
+  RETURN_IF_ERROR(check_servable(host, volume));
+  return std::make_unique<VolumeExport>(host, volume);
+}
+
+}  // namespace tidemark::splitter

@@ -1,0 +1,315 @@
+#include "splitter/write_path/volume_file.h"
+
+#include <filesystem>
+
+#include "base/checksum.h"
+#include "base/log.h"
+#include "base/units.h"
+
+namespace tidemark::splitter {
+namespace {
+
+// Copying this much takes about as long as the two thread switches of a job.
+constexpr uint64_t kMaximumInlineBytes = 256 * kKibibyte;
+// Inline writes may block for one part in kBlockingShareDivisor of the time, plus kBlockingAllowance. Beyond that, each
+// write gets a worker for kJobPeriod.
+constexpr Duration kBlockingAllowance = 20ms;
+constexpr int kBlockingShareDivisor = 5;
+constexpr Duration kJobPeriod = 500ms;
+// Beyond this many separate extents, one fdatasync of the whole file is cheaper.
+constexpr size_t kMaximumSyncExtentCount = 64;
+// The write log retains about this many finished writes.
+constexpr size_t kLoggedWriteCount = 32;
+
+struct OpenedFile {
+  std::shared_ptr<File> file;
+  std::shared_ptr<File> extent_sync_file;
+  FileAttributes attributes;
+};
+
+Result<OpenedFile> open_volume_file(FileSystem& file_system, const std::string& path, OpenMode mode,
+                                    OpenedFile opened) {
+  if (!opened.file) {
+    const std::string directory = std::filesystem::path(path).parent_path();
+    if (mode != OpenMode::kExisting) RETURN_IF_ERROR(file_system.create_directories(directory));
+    ASSIGN_OR_RETURN(opened.file, file_system.open_file(path, mode));
+    RETURN_IF_ERROR(opened.file->lock_exclusively());
+    ASSIGN_OR_RETURN(opened.extent_sync_file, file_system.open_file(path, OpenMode::kExisting));
+    if (mode != OpenMode::kExisting) RETURN_IF_ERROR(file_system.sync_directory(directory));
+  }
+  ASSIGN_OR_RETURN(opened.attributes, opened.file->get_attributes());
+  return opened;
+}
+
+Status apply_write(File& file, LocalWrite& write) {
+  if (write.is_zeros()) return file.write_zeros(write.extent, write.may_deallocate);
+  RETURN_IF_ERROR(file.write(write.extent.offset, write.data.get_span()));
+  write.data_checksum = compute_crc32c(write.data.get_span());
+  return {};
+}
+
+}  // namespace
+
+Result<Buffer> read_file_extents(File& file, const std::vector<Extent>& extents, FileReader reader) {
+  uint64_t total_bytes = 0;
+  for (const Extent extent : extents) total_bytes += extent.length;
+  Buffer data = Buffer::allocate(total_bytes);
+  uint64_t position = 0;
+  for (const Extent extent : extents) {
+    RETURN_IF_ERROR((file.*reader)(extent.offset, data.get_span().subspan(position, extent.length)));
+    position += extent.length;
+  }
+  return data;
+}
+
+Result<std::vector<Extent>> list_file_data(File& file, Extent range, size_t maximum_count) {
+  std::vector<Extent> extents;
+  uint64_t offset = range.offset;
+  while (offset < range.get_end() && extents.size() < maximum_count) {
+    ASSIGN_OR_RETURN(const std::optional<Extent> data, file.find_next_data(offset));
+    if (!data || data->offset >= range.get_end()) break;
+    const uint64_t start = std::max(data->offset, offset);
+    offset = std::min(data->get_end(), range.get_end());
+    extents.push_back({start, offset - start});
+  }
+  return extents;
+}
+
+VolumeFile::WriteWatch::WriteWatch(VolumeFile& file, ExtentSet watched) : watched_(std::move(watched)) {
+  for (const Extent extent : file.list_writes_in_progress()) note_write(extent);
+  file.watches_.push_back(*this);
+}
+
+void VolumeFile::WriteWatch::note_write(Extent extent) {
+  if (watched_.overlaps(extent)) written_.add(extent);
+}
+
+VolumeFile::VolumeFile(Runtime& runtime, std::string path)
+    : runtime_(runtime),
+      path_(std::move(path)),
+      jobs_(runtime),
+      sync_([this] { return sync_file(); }),
+      extent_sync_([this] { return sync_requested_extents(); }) {}
+
+Task<Status> VolumeFile::open(OpenMode mode) {
+  CO_ASSIGN_OR_RETURN(OpenedFile opened,
+                      co_await run_job(jobs_, [file_system = &runtime_.get_file_system(), path = path_, mode,
+                                               current = OpenedFile{file_, extent_sync_file_}] {
+                        return open_volume_file(*file_system, path, mode, current);
+                      }));
+  file_ = std::move(opened.file);
+  extent_sync_file_ = std::move(opened.extent_sync_file);
+  attributes_ = opened.attributes;
+  co_return Status();
+}
+
+Task<Status> VolumeFile::grow(uint64_t size_bytes) {
+  CO_RETURN_IF_ERROR(co_await open(OpenMode::kExisting));
+  if (attributes_.size_bytes < size_bytes) {
+    if (attributes_.is_block_device) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "block device path={} has size_bytes={}; enlarge it to at least {}", path_,
+                           attributes_.size_bytes, size_bytes);
+    }
+    CO_RETURN_IF_ERROR(co_await run_job(jobs_, [file = file_, size_bytes] { return file->resize(size_bytes); }));
+    attributes_.size_bytes = size_bytes;
+    has_unsynced_writes_ = true;
+  }
+  co_return co_await sync();
+}
+
+bool VolumeFile::is_inline_write(const LocalWrite& write) const {
+  return !write.is_zeros() && write.extent.length <= kMaximumInlineBytes && !job_period_timer_;
+}
+
+void VolumeFile::start_write(LocalWrite write, WriteCompletion on_finish) {
+  if (sync_failure_) return on_finish(std::move(write), std::unexpected(*sync_failure_));
+  for (WriteWatch& watch : watches_) watch.note_write(write.extent);
+  const ActiveWrite active{++last_write_serial_, write.extent};
+  if (!is_inline_write(write))
+    return job_writers_.spawn(run_job_write(active, {std::move(write), std::move(on_finish)}));
+  inline_writes_.push_back(active);
+  queued_writes_.push_back({std::move(write), std::move(on_finish)});
+  if (inline_writer_.is_empty()) inline_writer_.spawn(run_inline_writes());
+}
+
+Task<Status> VolumeFile::write(LocalWrite write) {
+  const Promise<Status> outcome;
+  start_write(std::move(write), [outcome](const LocalWrite&, Status status) { outcome.set_value(std::move(status)); });
+  return outcome.wait_for_value();
+}
+
+Task<> VolumeFile::run_inline_writes() {
+  while (!queued_writes_.empty()) {
+    co_await sleep_for(runtime_, 0us);  // Collects the writes of this turn.
+    const auto requests = std::make_shared<std::vector<WriteRequest>>(std::exchange(queued_writes_, {}));
+    for (const WriteRequest& request : *requests) write_log_.append_start(request.write.extent);
+    const Promise<Duration> blocked_time;
+    runtime_.submit_inline_job(
+        [file = file_, batch = std::span(*requests)] {
+          for (WriteRequest& request : batch) request.status = apply_write(*file, request.write);
+        },
+        // It owns the batch, whose callbacks must be destroyed on the runtime's thread.
+        [blocked_time, requests](Duration time) { blocked_time.set_value(time); });
+    account_blocked_time(co_await blocked_time.wait_for_value());
+    finish_inline_writes(*requests);
+  }
+}
+
+void VolumeFile::finish_inline_writes(std::vector<WriteRequest>& requests) {
+  has_unsynced_writes_ = true;
+  for (size_t index = 0; index < requests.size(); ++index) {
+    WriteRequest& request = requests[index];
+    // The log must not claim data that the volume no longer has, even if the process crashes in this loop.
+    const std::span later_requests = std::span(requests).subspan(index + 1);
+    const auto overwrites = [&](const WriteRequest& later) {
+      return later.write.extent.overlaps(request.write.extent);
+    };
+    if (later_requests.size() < kLoggedWriteCount && std::ranges::none_of(later_requests, overwrites)) {
+      log_finished_write(request);
+    }
+    inline_writes_.pop_front();
+    request.on_finish(std::move(request.write), std::move(request.status));
+  }
+  write_finished_.notify_all();
+}
+
+void VolumeFile::account_blocked_time(Duration blocked_time) {
+  if (blocked_time == 0us) return;
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  const Duration decayed_time = (now - blocked_time - last_blocking_time_) / kBlockingShareDivisor;
+  blocked_time_ = std::max(blocked_time_ - decayed_time, 0us) + blocked_time;
+  last_blocking_time_ = now;
+  if (blocked_time_ < kBlockingAllowance) return;
+  blocked_time_ = 0us;
+  job_period_timer_ = runtime_.start_timer(kJobPeriod, [this] { job_period_timer_.reset(); });
+}
+
+Task<> VolumeFile::run_job_write(ActiveWrite active, WriteRequest request) {
+  write_log_.append_start(active.extent);
+  const auto entry = job_writes_.insert(job_writes_.end(), active);
+  job_extents_.add(active.extent);
+  std::tie(request.status, request.write.data_checksum) =
+      co_await run_job(jobs_, [file = file_, write = request.write]() mutable {
+        Status status = apply_write(*file, write);
+        return std::pair(std::move(status), write.data_checksum);
+      });
+  job_extents_.remove(active.extent);
+  job_writes_.erase(entry);
+  has_unsynced_writes_ = true;
+  log_finished_write(request);
+  request.on_finish(std::move(request.write), std::move(request.status));
+  write_finished_.notify_all();
+}
+
+void VolumeFile::log_finished_write(const WriteRequest& request) {
+  if (!request.status || sync_failure_) return;
+  const LocalWrite& write = request.write;
+  write_log_.append_finish(write.extent, write.is_zeros() ? std::nullopt : std::optional(write.data_checksum));
+}
+
+bool VolumeFile::has_write_in_progress(Extent extent) const {
+  return job_extents_.overlaps(extent) || std::ranges::any_of(inline_writes_, [extent](const ActiveWrite& write) {
+           return write.extent.overlaps(extent);
+         });
+}
+
+bool VolumeFile::must_delay_write(const LocalWrite& write) const {
+  const Extent extent = write.extent;
+  return (is_inline_write(write) ? job_extents_.overlaps(extent) : has_write_in_progress(extent)) ||
+         std::ranges::any_of(exclusive_reads_, [extent](Extent read) { return read.overlaps(extent); });
+}
+
+std::vector<Extent> VolumeFile::list_writes_in_progress() const {
+  std::vector<Extent> extents;
+  for (const ActiveWrite& write : job_writes_) extents.push_back(write.extent);
+  for (const ActiveWrite& write : inline_writes_) extents.push_back(write.extent);
+  return extents;
+}
+
+Task<> VolumeFile::wait_for_current_writes() {
+  const auto has_current_write = [last_serial = last_write_serial_](const auto& writes) {
+    return !writes.empty() && writes.front().serial <= last_serial;
+  };
+  while (has_current_write(job_writes_) || has_current_write(inline_writes_)) co_await write_finished_.wait();
+}
+
+Task<Status> VolumeFile::sync_file() {
+  if (sync_failure_) co_return std::unexpected(*sync_failure_);
+  if (!std::exchange(has_unsynced_writes_, false)) co_return Status();
+  co_return note_sync_result(co_await run_job(runtime_, [file = file_] { return file->sync(); }));
+}
+
+uint64_t VolumeFile::request_extent_sync(Extent extent) {
+  if (!requested_extents_.empty() && requested_extents_.back().get_end() == extent.offset) {
+    requested_extents_.back().length += extent.length;
+  } else if (requested_extents_.size() <= kMaximumSyncExtentCount) {
+    requested_extents_.push_back(extent);
+  }
+  return extent_sync_.request_round();
+}
+
+Task<Status> VolumeFile::sync_requested_extents() {
+  if (sync_failure_) co_return std::unexpected(*sync_failure_);
+  co_return note_sync_result(
+      co_await run_job(runtime_, [file = extent_sync_file_, extents = std::exchange(requested_extents_, {})] {
+        return extents.size() > kMaximumSyncExtentCount ? file->sync() : file->sync_extents(extents);
+      }));
+}
+
+Status VolumeFile::note_sync_result(const Status& status) {
+  if (sync_failure_) return std::unexpected(*sync_failure_);
+  if (status) return {};
+  TIDEMARK_PROBE("splitter_local_sync_failed");
+  write_log_.append_start({0, attributes_.size_bytes});  // The unsynced writes may be lost.
+  write_log_.set_first_uncommitted({});
+  spdlog::error("volume_sync_failed path={} error={}", path_, status.error().message);
+  sync_failure_ = Error{ErrorCode::kIoError,
+                        fmt::format("path={} accepts no writes after a failed fdatasync ({}); repair the disk and "
+                                    "restart the splitter",
+                                    path_, status.error().message)};
+  return std::unexpected(*sync_failure_);
+}
+
+// The kernel does not keep a write from changing a page that a read is copying, which would tear a sector. So a read
+// that has met a write is repeated, and only then holds writes back; otherwise reads could starve them.
+Task<Result<Buffer>> VolumeFile::read(Extent extent) {
+  if (!has_write_in_progress(extent)) {
+    if (std::optional<Buffer> cached = try_read_cached(extent)) co_return std::move(*cached);
+    const WriteWatch watch(*this, ExtentSet(extent));
+    Result<Buffer> data = co_await read_extents({extent});
+    if (watch.get_written().is_empty()) co_return data;
+  }
+  const auto entry = exclusive_reads_.insert(exclusive_reads_.end(), extent);
+  const ScopeExit admit_writes([this, entry] {
+    exclusive_reads_.erase(entry);
+    write_finished_.notify_all();
+  });
+  while (has_write_in_progress(extent)) co_await write_finished_.wait();
+  if (std::optional<Buffer> cached = try_read_cached(extent)) co_return std::move(*cached);
+  co_return co_await read_extents({extent});
+}
+
+std::optional<Buffer> VolumeFile::try_read_cached(Extent extent) {
+  if (extent.length > kMaximumInlineBytes) return std::nullopt;
+  Buffer data = Buffer::allocate(extent.length);
+  if (!file_->try_read_cached(extent.offset, data.get_span())) return std::nullopt;
+  return data;
+}
+
+Task<Result<Buffer>> VolumeFile::read_extents(std::vector<Extent> extents, FileReader reader) {
+  return run_job(jobs_, [file = file_, extents = std::move(extents), reader] {
+    return read_file_extents(*file, extents, reader);
+  });
+}
+
+Task<Result<std::vector<Extent>>> VolumeFile::list_data(Extent range, size_t maximum_count) {
+  return run_job(jobs_, [file = file_, range, maximum_count] { return list_file_data(*file, range, maximum_count); });
+}
+
+Task<Result<bool>> VolumeFile::has_data(Extent range) {
+  CO_ASSIGN_OR_RETURN(const std::vector<Extent> extents, co_await list_data(range, 1));
+  co_return !extents.empty();
+}
+
+}  // namespace tidemark::splitter
