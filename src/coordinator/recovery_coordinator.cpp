@@ -53,7 +53,7 @@ Task<Result<Json>> RecoveryCoordinator::get_status() {
   GroupObservation observation{
       .site = Site::kRecovery,
       .source = group_.source_report,
-      .recovery = build_recovery_report(group_, workflows_.get_obstacle()),
+      .recovery = build_recovery_report(group_, workflows_.get_last_error()),
       .remote_silence = now - group_.source_report_time,
       .remote_report_age = earliest_report_time_.transform([now](MonotonicTime time) { return now - time; })};
   observation.recovery->set_details_json(serialize_json(describe_recovery_details(group_)));
@@ -104,7 +104,7 @@ Task<ReplyResult<pb::ExchangeGroupState>> RecoveryCoordinator::exchange_state(pb
   pb::ExchangeGroupState::Reply reply;
   reply.set_reply_time_us(group_.runtime.get_monotonic_time().time_since_epoch().count());
   if (spec->revision() > request.known_spec_revision()) *reply.mutable_spec() = *spec;
-  *reply.mutable_report() = build_recovery_report(group_, workflows_.get_obstacle());
+  *reply.mutable_report() = build_recovery_report(group_, workflows_.get_last_error());
   reply.mutable_report()->set_details_json(details_json_);
   co_return reply;
 }

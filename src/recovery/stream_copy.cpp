@@ -190,8 +190,9 @@ Task<Status> StreamCopy::start_view(Versioned<pb::CopySet> previous_set, ViewPro
 
   record_view_start(context_, *previous_set, proposal, was_served);
   for (const std::string& image_id : revoked_image_ids)
-    context_.record_event("image_revoked",
-                          fmt::format("image={} was revoked because no copy has its writes", image_id));
+    context_.record_event(
+        "image_revoked",
+        fmt::format("image={} no longer serves this stream, because no copy has its writes", image_id));
   co_return co_await become_primary(copy_set, is_new_history);
 }
 

@@ -96,7 +96,7 @@ Task<Status> GroupMember::apply_assignment(pb::Assignment assignment, uint64_t e
   applied_spec_revision_ = spec.revision();
   applied_mode_revision_ = record_.mode_revision();
   update_admission();
-  if (restore_.id() != record_.restore_id()) co_return make_error(ErrorCode::kUnavailable, "{}", restore_obstacle_);
+  if (restore_.id() != record_.restore_id()) co_return make_error(ErrorCode::kUnavailable, "{}", restore_refusal_);
   co_return completeness;
 }
 
@@ -234,16 +234,16 @@ std::vector<StreamVolume*> GroupMember::list_restored_volumes(const pb::Restore&
   return members;
 }
 
-std::string GroupMember::find_restore_obstacle(const pb::Restore& restore) const {
+std::string GroupMember::find_restore_refusal(const pb::Restore& restore) const {
   for (Stream* stream : list_restored_streams(restore)) {
-    if (stream->has_missing_volume()) return stream->find_blocker();
+    if (stream->has_missing_volume()) return stream->find_recording_error();
   }
   // A fenced client can no longer write, so a failback disconnects it instead.
   if (restore.kind() == pb::Restore::KIND_FAILBACK || restore.phase() != pb::Restore::PHASE_PREPARE) return "";
   for (const StreamVolume* member : list_restored_volumes(restore)) {
     const LocalVolume& volume = member->volume;
     if (volume.is_refused()) return volume.get_refusal().message;
-    if (std::string obstacle = volume.get_clients().find_rollback_obstacle(); !obstacle.empty()) return obstacle;
+    if (std::string refusal = volume.get_clients().find_rollback_refusal(); !refusal.empty()) return refusal;
   }
   return "";
 }
@@ -257,9 +257,9 @@ void GroupMember::update_restore_intent(const pb::GroupSpec& spec) {
   }
   if (!record_.is_fenced()) failback_states_.clear();
   restore_ = restore;
-  restore_obstacle_ = restore.id() == 0 ? "" : find_restore_obstacle(restore);
+  restore_refusal_ = restore.id() == 0 ? "" : find_restore_refusal(restore);
   if (restore.id() == record_.restore_id()) return;
-  record_.set_restore_id(restore_obstacle_.empty() ? restore.id() : 0);
+  record_.set_restore_id(restore_refusal_.empty() ? restore.id() : 0);
   *record_.mutable_restored_volume_ids() = restore.volume_ids();
   if (record_.restore_id() == 0) return;
   for (StreamVolume* member : list_restored_volumes(restore))
@@ -267,7 +267,7 @@ void GroupMember::update_restore_intent(const pb::GroupSpec& spec) {
 }
 
 void GroupMember::update_restore_round(const pb::GroupSpec& spec) {
-  if (record_.restore_id() == 0 || restore_round_ || !restore_obstacle_.empty()) return;
+  if (record_.restore_id() == 0 || restore_round_ || !restore_refusal_.empty()) return;
   spdlog::info("restore_round_started group={} round={} phase={}", record_.name(), restore_.round(),
                pb::Restore::Phase_Name(restore_.phase()));
   restore_round_.emplace(host_, spec, list_restored_streams(restore_), restore_progress_, failback_states_,
@@ -281,7 +281,7 @@ void GroupMember::report_restore(pb::HostReport& report) const {
   progress.set_is_done(restore_round_ && restore_round_->is_done() &&
                        std::ranges::none_of(list_restored_volumes(restore_), has_active_write));
   if (host_.runtime.get_monotonic_time() >= restore_start_time_ + kClientDisconnectGrace) {
-    progress.set_refusal(restore_obstacle_);
+    progress.set_refusal(restore_refusal_);
   }
   progress.set_transferred_bytes(restore_progress_.transferred_bytes);
   progress.set_remaining_bytes(restore_progress_.remaining_bytes);

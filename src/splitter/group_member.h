@@ -52,7 +52,7 @@ class GroupMember {
 
   std::vector<Stream*> list_restored_streams(const pb::Restore& restore) const;
   std::vector<StreamVolume*> list_restored_volumes(const pb::Restore& restore) const;
-  std::string find_restore_obstacle(const pb::Restore& restore) const;
+  std::string find_restore_refusal(const pb::Restore& restore) const;
   void update_restore_intent(const pb::GroupSpec& spec);
   void update_restore_round(const pb::GroupSpec& spec);
   void report_restore(pb::HostReport& report) const;
@@ -74,7 +74,7 @@ class GroupMember {
 
   pb::Restore restore_;  // The assigned one; its id is 0 if there is none or it skips every stream.
   MonotonicTime restore_start_time_;
-  std::string restore_obstacle_;
+  std::string restore_refusal_;
   CopyProgress restore_progress_;
   FailbackStates failback_states_;
   std::optional<RestoreRound> restore_round_;

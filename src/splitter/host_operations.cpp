@@ -15,7 +15,7 @@ constexpr size_t kMaximumListedMismatchCount = 1000;
 
 Task<Result<std::string>> verify_streams(HostContext& host, std::vector<Stream*> streams) {
   for (const Stream* stream : streams) {
-    const std::string blocker = stream->find_blocker();
+    const std::string blocker = stream->find_recording_error();
     if (!blocker.empty()) co_return make_error(ErrorCode::kFailedPrecondition, "{}", blocker);
   }
   std::vector<Task<Result<VerifyResult>>> tasks;

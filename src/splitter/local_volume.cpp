@@ -78,11 +78,12 @@ Task<Status> LocalVolume::examine_file() {
     if (!cause.empty()) trust_.refuse(std::move(cause));
   }
   log_refusal();
-  if (!is_protected() || is_refused()) co_return get_state().has_missing_write() ? co_await store_.store() : Status();
+  if (!is_protected() || is_refused())
+    co_return get_state().has_missing_write() ? co_await store_.persist_state() : Status();
   trust_.advance_committed_position(file_.get_write_log().get_committed_position().value_or(StreamPosition()));
   recover_backlog();
   trust_.start(evidence_.note_start(), store_.get_intents().has_marks());
-  co_return co_await store_.store();
+  co_return co_await store_.persist_state();
 }
 
 void LocalVolume::recover_backlog() {
@@ -170,7 +171,7 @@ Task<Status> LocalVolume::prepare_replacement() {
   store_.discard_content_evidence();
   evidence_.reset_write_log();
   recover_backlog();
-  CO_RETURN_IF_ERROR(co_await store_.store());
+  CO_RETURN_IF_ERROR(co_await store_.persist_state());
   CO_RETURN_IF_ERROR(co_await file_.open(OpenMode::kCreateIfMissing));
   co_return co_await run_in_scope(tasks_, file_.grow(get_size()));
 }
@@ -186,7 +187,7 @@ Task<Status> LocalVolume::finish_replacement(Gsn gsn, uint32_t generation) {
     trust_.abandon_overwrite();
   });
   trust_.finish_replacement(gsn, generation);
-  const Status status = co_await store_.store();
+  const Status status = co_await store_.persist_state();
   is_admission_pending_ = !status;
   co_return status;
 }
@@ -194,7 +195,7 @@ Task<Status> LocalVolume::finish_replacement(Gsn gsn, uint32_t generation) {
 Task<Status> LocalVolume::overwrite(LocalWrite write) {
   if (!trust_.is_awaiting_repair()) {
     if (trust_.begin_overwrite()) is_overwrite_durable_ = false;
-    if (!is_overwrite_durable_) CO_RETURN_IF_ERROR(co_await store_.store());
+    if (!is_overwrite_durable_) CO_RETURN_IF_ERROR(co_await store_.persist_state());
     is_overwrite_durable_ = true;
   }
   CO_RETURN_IF_ERROR(co_await mark_and_write(write));
@@ -206,7 +207,7 @@ Task<Status> LocalVolume::finish_rollback() {
   CO_RETURN_IF_ERROR(co_await file_.sync());
   CO_RETURN_IF_ERROR(co_await evidence_.finish_fingerprints());
   trust_.finish_rollback();
-  co_return co_await store_.store();
+  co_return co_await store_.persist_state();
 }
 
 Task<Status> LocalVolume::mark_and_write(LocalWrite write) {
@@ -216,7 +217,7 @@ Task<Status> LocalVolume::mark_and_write(LocalWrite write) {
     if (file_.must_delay_write(write)) {
       co_await file_.get_write_finished_signal().wait();
     } else if (!store_.try_prepare_write(write.extent, write.is_zeros())) {
-      CO_RETURN_IF_ERROR(co_await store_.store());
+      CO_RETURN_IF_ERROR(co_await store_.persist_state());
     } else {
       co_return co_await file_.write(std::move(write));
     }
@@ -231,7 +232,7 @@ Task<Status> LocalVolume::record_clean_stop() {
   CO_RETURN_IF_ERROR(co_await file_.sync());
   if (!is_protected() || is_refused()) co_return Status();
   CO_RETURN_IF_ERROR(co_await evidence_.note_clean_stop());
-  co_return co_await store_.store();
+  co_return co_await store_.persist_state();
 }
 
 }  // namespace tidemark::splitter

@@ -17,7 +17,7 @@ constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kRecentDropPeriod = 1s;
 
 Task<> store_released_state(LocalVolume& volume) {
-  const Status status = co_await volume.get_store().store();
+  const Status status = co_await volume.get_store().persist_state();
   if (!status) spdlog::error("state_store_failed volume={} error={}", volume.get_name(), status.error().message);
 }
 
@@ -94,7 +94,7 @@ Task<Status> Stream::grow_volume(StreamVolume& member, uint64_t size_bytes) {
   if (has_data || !writer_.is_recording())
     writer_.mark_unverified(member, ExtentSet(added), pb::GAP_REASON_INITIAL_COPY);
   spdlog::info("volume_grown volume={} size_bytes={}", volume.get_name(), size_bytes);
-  co_return co_await volume.get_store().store();
+  co_return co_await volume.get_store().persist_state();
 }
 
 void Stream::release_volume(StreamVolume& member) {
@@ -161,7 +161,7 @@ void Stream::open_epoch(uint64_t epoch) {
 }
 
 void Stream::retry_blocked_epoch() {
-  if (!is_blocked_ || !find_blocker().empty()) return;
+  if (!is_blocked_ || !find_recording_error().empty()) return;
   is_blocked_ = false;
   epoch_tasks_.spawn(run_epoch());
 }
@@ -187,7 +187,7 @@ void Stream::stop_recording() {
   writer_.stop_recording();
 }
 
-std::string Stream::find_blocker() const {
+std::string Stream::find_recording_error() const {
   for (const StreamVolume* member : writer_.list_volumes()) {
     if (member->volume.is_refused()) return member->volume.get_refusal().message;
   }
@@ -255,7 +255,7 @@ Task<Status> Stream::start_recording(pb::OpenEpoch::Reply reply, Duration round_
     co_return co_await withdraw_points();
   }
   checked_summary_ = summary;
-  is_blocked_ = !find_blocker().empty();
+  is_blocked_ = !find_recording_error().empty();
   host_.changed.notify_all();
   if (is_blocked_) co_return Status();
 
@@ -313,7 +313,7 @@ std::string Stream::describe_pending_check() const {
 }
 
 pb::StreamState Stream::get_state() const {
-  if (!find_blocker().empty()) return pb::STREAM_STATE_REFUSED;
+  if (!find_recording_error().empty()) return pb::STREAM_STATE_REFUSED;
   if (!writer_.is_resync_pending()) {
     return describe_pending_check().empty() ? pb::STREAM_STATE_REPLICATING : pb::STREAM_STATE_TRACKING;
   }
@@ -330,7 +330,7 @@ pb::HostReport::Stream Stream::build_report() {
   report.set_state(get_state());
   report.set_buffered_bytes(writer_.get_buffered_bytes());
   if (writer_.is_recording()) report.set_uncompared_bytes(count_uncompared_bytes(writer_));
-  std::string problem = find_blocker();
+  std::string problem = find_recording_error();
   for (StreamVolume* member : writer_.list_volumes()) {
     report.set_resync_remaining_bytes(report.resync_remaining_bytes() + member->dirty.get_total_bytes() +
                                       member->unverified.get_total_bytes());

@@ -33,11 +33,11 @@ class Stream {
   void replace_epoch();
   // The epoch has fenced the older ones and its checks are done, whether or not they passed.
   bool has_checked_epoch() const { return writer_.is_recording() || is_blocked_; }
-  // The epoch has fenced the older ones, and the stream records nothing because of find_blocker.
+  // The epoch has fenced the older ones, and the stream records nothing because of find_recording_error.
   bool is_blocked() const { return is_blocked_; }
   bool has_missing_volume() const { return !missing_volume_problem_.empty(); }
   // Why the stream cannot record, or an empty string.
-  std::string find_blocker() const;
+  std::string find_recording_error() const;
 
   // The summary against which the volumes were last checked.
   const pb::StreamSummary& get_checked_summary() const { return checked_summary_; }

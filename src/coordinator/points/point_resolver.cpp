@@ -171,18 +171,19 @@ Task<Result<pb::RequestGrant::Reply>> request_grant(GroupContext& group) {
   co_return co_await group.appliance.router.get_coordinator_route(site, group.get_name()).call(request, kGrantTimeout);
 }
 
-// `obstacle` receives a description of what the call is waiting for.
-Task<Result<Point>> capture_point_without_timeout(GroupContext& group, HostSet excluded_hosts, std::string& obstacle) {
+// `wait_cause` receives a description of what the call is waiting for.
+Task<Result<Point>> capture_point_without_timeout(GroupContext& group, HostSet excluded_hosts,
+                                                  std::string& wait_cause) {
   while (true) {
-    obstacle = "the sequencer does not answer";
+    wait_cause = "the sequencer does not answer";
     const Result<pb::RequestGrant::Reply> grant = co_await request_grant(group);
     if (!grant) {
-      obstacle = fmt::format("the sequencer is unavailable ({})", grant.error().message);
+      wait_cause = fmt::format("the sequencer is unavailable ({})", grant.error().message);
       co_await sleep_for(group.runtime, kGrantRetryDelay);
       continue;
     }
     const Point granted = from_proto(grant->first());
-    obstacle = fmt::format("point={} was granted but is not offered yet", granted.gsn);
+    wait_cause = fmt::format("point={} was granted but is not offered yet", granted.gsn);
     std::optional<OfferedRange> range;
     while (!(range = group.copies.get_points().find_range_at_or_after(granted.gsn, excluded_hosts))) {
       co_await group.changed.wait();
@@ -225,12 +226,12 @@ Status check_point_is_offered(GroupContext& group, Gsn gsn, const HostSet& exclu
 }
 
 Task<Result<Point>> capture_point(GroupContext& group, HostSet excluded_hosts, Duration timeout) {
-  std::string obstacle;
+  std::string wait_cause;
   Result<Point> point = co_await run_with_timeout(
-      group.runtime, timeout, capture_point_without_timeout(group, std::move(excluded_hosts), obstacle));
+      group.runtime, timeout, capture_point_without_timeout(group, std::move(excluded_hosts), wait_cause));
   if (point) co_return point;
   co_return make_error(ErrorCode::kTimeout, "group={} offered no new point within timeout={}: {}; see `group status`",
-                       group.get_name(), format_duration(timeout), obstacle);
+                       group.get_name(), format_duration(timeout), wait_cause);
 }
 
 Task<Result<WallTime>> find_time_at_or_after(GroupContext& group, StreamId stream_id, Gsn gsn, Duration timeout) {

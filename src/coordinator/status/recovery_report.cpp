@@ -203,10 +203,10 @@ std::string describe_workflow(const pb::GroupSpec& spec, const pb::CoordinatorSt
   return spec.serving_site() == pb::SERVING_SITE_NONE ? "no site serves the volumes: repeat the failover" : "";
 }
 
-void add_workflow_reasons(const GroupContext& group, const pb::GroupSpec& spec, const std::string& obstacle,
+void add_workflow_reasons(const GroupContext& group, const pb::GroupSpec& spec, const std::string& wait_cause,
                           pb::RecoveryReport& report) {
   if (const std::string workflow = describe_workflow(spec, *group.store.get_state()); !workflow.empty()) {
-    report.add_reasons(obstacle.empty() ? workflow : fmt::format("{}; its last delay: {}", workflow, obstacle));
+    report.add_reasons(wait_cause.empty() ? workflow : fmt::format("{}; its last delay: {}", workflow, wait_cause));
   }
   std::set<std::string> joining_volumes;
   std::set<std::string> excluded_volumes;
@@ -262,7 +262,7 @@ Json describe_restore(const GroupContext& group, const pb::GroupSpec& spec) {
 
 }  // namespace
 
-pb::RecoveryReport build_recovery_report(GroupContext& group, const std::string& obstacle) {
+pb::RecoveryReport build_recovery_report(GroupContext& group, const std::string& wait_cause) {
   const auto spec = group.store.get_spec();
   const auto state = group.store.get_state();
   const OfferedPoints& points = group.copies.get_points();
@@ -283,7 +283,7 @@ pb::RecoveryReport build_recovery_report(GroupContext& group, const std::string&
   add_stall_causes(group, *spec, report);
   add_size_reason(group, *spec, report);
   add_history_reasons(group, *spec, report);
-  add_workflow_reasons(group, *spec, obstacle, report);
+  add_workflow_reasons(group, *spec, wait_cause, report);
   if (const Status space = check_space_for_pin(group); !space) report.add_reasons(space.error().message);
   return report;
 }

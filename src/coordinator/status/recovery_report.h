@@ -7,8 +7,8 @@
 
 namespace tidemark::coordinator {
 
-// `obstacle` is what the running workflow is waiting for, if anything. The report has no details_json.
-pb::RecoveryReport build_recovery_report(GroupContext& group, const std::string& obstacle);
+// `wait_cause` is what the running workflow is waiting for, if anything. The report has no details_json.
+pb::RecoveryReport build_recovery_report(GroupContext& group, const std::string& wait_cause);
 
 // Returns the content of details_json.
 Json describe_recovery_details(GroupContext& group);

@@ -17,7 +17,8 @@ void record_served_heads(GroupDraft& draft, const OfferedPoints& points, std::ve
     return summary == nullptr || get_generation(summary->highest_gsn().term()) != draft.state->served_generation();
   });
   const Point trim_point{from_proto(draft.retention->trim_point()), {}};
-  raise_floor(draft.retention.edit_value(), points, points.find_latest_point().value_or(trim_point), stream_ids);
+  advance_minimum_gsn(draft.retention.edit_value(), points, points.find_latest_point().value_or(trim_point),
+                      stream_ids);
 }
 
 }  // namespace

@@ -79,8 +79,8 @@ std::vector<Pin> list_session_pins(const OfferedPoints& points, Point latest, co
   return pins;
 }
 
-void raise_floor(pb::Retention& retention, const OfferedPoints& points, Point latest,
-                 const std::vector<StreamId>& stream_ids) {
+void advance_minimum_gsn(pb::Retention& retention, const OfferedPoints& points, Point latest,
+                         const std::vector<StreamId>& stream_ids) {
   if (stream_ids.empty()) return;
   const Pin* previous = find_pin(retention, kFloorPin);
   Pin floor = previous != nullptr ? *previous : make_pin(kFloorPin, latest);
@@ -92,8 +92,8 @@ void raise_floor(pb::Retention& retention, const OfferedPoints& points, Point la
   set_pin(retention, std::move(floor));
 }
 
-void raise_floor_to_final_cut(pb::Retention& retention, const OfferedPoints& points, const pb::CoordinatorState& state,
-                              Point latest) {
+void advance_minimum_gsn_to_final_cut(pb::Retention& retention, const OfferedPoints& points,
+                                      const pb::CoordinatorState& state, Point latest) {
   Pin floor = make_pin(kFloorPin, latest);
   *floor.mutable_cut() = compute_final_cut(points, state, retention, latest.gsn, points.list_streams_at(latest.gsn));
   if (!floor.cut().overrides().empty()) set_pin(retention, std::move(floor));

@@ -30,13 +30,13 @@ pb::Cut compute_final_cut(const OfferedPoints& points, const pb::CoordinatorStat
 std::vector<Pin> list_session_pins(const OfferedPoints& points, Point latest, const pb::Cut& trim_cut);
 
 // Raises the floor of each of `stream_ids` to its highest GSN. `latest` is the newest offered point.
-void raise_floor(pb::Retention& retention, const OfferedPoints& points, Point latest,
-                 const std::vector<StreamId>& stream_ids);
+void advance_minimum_gsn(pb::Retention& retention, const OfferedPoints& points, Point latest,
+                         const std::vector<StreamId>& stream_ids);
 
 // Keeps what the sync sessions have acknowledged in every later final cut, before `state` stops using the sessions. The
 // hosts must have stopped writing, and the summaries must be known and from after that.
-void raise_floor_to_final_cut(pb::Retention& retention, const OfferedPoints& points, const pb::CoordinatorState& state,
-                              Point latest);
+void advance_minimum_gsn_to_final_cut(pb::Retention& retention, const OfferedPoints& points,
+                                      const pb::CoordinatorState& state, Point latest);
 
 // Removes the floor once `latest` contains it.
 void release_floor(pb::Retention& retention, Gsn latest);

@@ -137,7 +137,7 @@ Task<Status> start_overwriting(GroupContext& group, bool is_undo_complete) {
     }
     pb::RestoreIntent& intent = *draft.state.edit_value().mutable_restore();
     if (const std::optional<Point> latest = points.find_latest_point()) {
-      raise_floor_to_final_cut(draft.retention.edit_value(), points, *draft.state, *latest);
+      advance_minimum_gsn_to_final_cut(draft.retention.edit_value(), points, *draft.state, *latest);
       intent.set_undo_bookmark(hold_point(group, draft, {pb::HOLD_CAUSE_ROLLBACK, *latest}));
       intent.set_is_undo_complete(is_undo_complete);
     }
@@ -195,7 +195,7 @@ Task<Result<Json>> resume_rollback(GroupContext& group) {
   const auto record_reverts = [&](GroupDraft& draft) {
     if (!draft.spec->restore().volume_ids().empty()) return;
     const OfferedPoints& points = group.copies.get_points();
-    raise_floor(draft.retention.edit_value(), points, points.find_latest_point().value_or(point), stream_ids);
+    advance_minimum_gsn(draft.retention.edit_value(), points, points.find_latest_point().value_or(point), stream_ids);
   };
   CO_ASSIGN_OR_RETURN(Json result, co_await finish_restore(group, std::move(fields), record_reverts));
   group.record_event("rolled_back", fmt::format("production equals point={}; bookmark={} undoes it", point.gsn,

@@ -177,7 +177,7 @@ Task<> WorkflowRunner::run_execution(std::shared_ptr<Execution> execution) {
     if (result || !is_pending()) break;
     TIDEMARK_PROBE("coordinator_workflow_step_repeated");
     spdlog::warn("workflow_step_failed group={} error=\"{}\"", group_.get_name(), result.error().message);
-    execution->obstacle = result.error().message;
+    execution->last_error = result.error().message;
     co_await sleep_for(group_.runtime, kRetryDelay);
   }
   finish_execution(std::move(result));

@@ -20,12 +20,12 @@ class WorkflowRunner {
   Task<Result<Json>> fail_back(AdminRequest request);
 
   // Returns the error after which the running workflow last had to repeat a step, or an empty string.
-  std::string get_obstacle() const { return execution_ ? execution_->obstacle : ""; }
+  std::string get_last_error() const { return execution_ ? execution_->last_error : ""; }
 
  private:
   struct Execution {
     uint64_t workflow_id = 0;
-    std::string obstacle;
+    std::string last_error;
     std::optional<Result<Json>> result;
     Signal finished;
   };

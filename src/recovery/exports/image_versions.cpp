@@ -24,7 +24,7 @@ pb::CopyProgress build_checkpoint(const CopyContext& context, const CopyStore& s
   pb::CopyProgress checkpoint = progress;
   checkpoint.clear_image_versions();
   for (const auto& [image_id, version] : versions) {
-    // The newest entry outlasts its image, because it attributes the witnessed version.
+    // The newest entry outlasts its image, because it attributes the marked version.
     if (version != highest_version && !context.find_overlay_id(image_id, 0)) continue;
     pb::CopyProgress::ImageVersion& entry = *checkpoint.add_image_versions();
     entry.set_image_id(image_id);

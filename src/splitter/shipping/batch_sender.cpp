@@ -286,7 +286,7 @@ Task<> BatchSender::watch_for_stalls() {
     if (!is_overdue(oldest, stall_time)) continue;
     TIDEMARK_PROBE("splitter_batch_duplicated_after_stall");
     ++stall_count_;
-    oldest.relay->suspect();
+    oldest.relay->mark_unresponsive();
     if (std::ranges::count(stalled_relays_, oldest.relay) == 0) stalled_relays_.push_back(oldest.relay);
     start_call(oldest);
   }

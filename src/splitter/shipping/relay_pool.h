@@ -20,7 +20,7 @@ class RelayClient : public RpcCaller {
   Task<Result<IncomingMessage>> call_raw(MethodId method_id, OutgoingMessage request, Duration timeout) override;
 
   bool is_suspected() const { return is_suspected_; }
-  void suspect() { is_suspected_ = true; }
+  void mark_unresponsive() { is_suspected_ = true; }
   // When a reply from the recovery site last arrived.
   MonotonicTime get_last_answer_time() const { return last_answer_time_; }
 

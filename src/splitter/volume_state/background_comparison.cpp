@@ -62,7 +62,7 @@ Task<Status> compare_volume(HostContext& host, StreamVolume& member) {
   if (!member.is_member() || get_remaining_bytes(volume) != 0) co_return Status();
   spdlog::info("comparison_finished volume={}", volume.get_name());
   volume.get_trust().finish_comparison();
-  co_return co_await volume.get_store().store();
+  co_return co_await volume.get_store().persist_state();
 }
 
 StreamVolume* find_pending_volume(const StreamWriter& writer) {

@@ -33,7 +33,7 @@ bool can_refresh_fingerprints(const StreamVolume& member) {
 Task<Status> store_states(const std::vector<StreamVolume*>& members) {
   std::vector<Task<Status>> stores;
   stores.reserve(members.size());
-  for (StreamVolume* member : members) stores.push_back(member->volume.get_store().store());
+  for (StreamVolume* member : members) stores.push_back(member->volume.get_store().persist_state());
   return run_all(std::move(stores));
 }
 

@@ -30,7 +30,7 @@ Task<Status> refuse_volume(LocalVolume& volume, const LocalWrite& missing_write,
       fmt::format("{}, and it differs from the recovery copy at offset={}", cause, missing_write.extent.offset));
   volume.get_evidence().note_missing_write(missing_write);
   volume.log_refusal();
-  return volume.get_store().store();
+  return volume.get_store().persist_state();
 }
 
 // Compares bytes, because a client may have written a part of the block, or the recovery site may have lost it.
@@ -161,7 +161,7 @@ Task<Status> check_against_recovery_site(HostContext& host, StreamVolume& member
   if (volume.is_refused() || !member.is_member()) co_return Status();
   trust.check_epoch(reply.summary(), volume.get_file().get_write_log().get_sent_gsn());
   volume.log_refusal();
-  if (volume.is_refused()) co_return co_await volume.get_store().store();
+  if (volume.is_refused()) co_return co_await volume.get_store().persist_state();
   VolumeComparer comparer(host, member, slots);
   CO_RETURN_IF_ERROR(co_await check_content(host.runtime, comparer, reply));
   if (trust.is_repairable(reply)) CO_RETURN_IF_ERROR(co_await repair_marked_regions(comparer, reply.summary()));

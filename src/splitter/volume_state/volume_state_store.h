@@ -19,7 +19,7 @@ class VolumeStateStore {
   // evidence applies: it is current after a torn write, and after later damage it can only cause a needless refusal.
   Task<Status> load();
   // Concurrent calls share one write.
-  Task<Status> store() { return commit_.run_round(); }
+  Task<Status> persist_state() { return commit_.run_round(); }
 
   // `region_bytes`, `marked_regions` and `fingerprints` are maintained by this class.
   pb::VolumeState& get_state() { return state_; }

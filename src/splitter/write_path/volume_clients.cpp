@@ -46,7 +46,7 @@ void VolumeClients::remove_connection(const std::string& identity, bool has_clie
   });
 }
 
-std::string VolumeClients::find_rollback_obstacle() const {
+std::string VolumeClients::find_rollback_refusal() const {
   if (export_count != 0) {
     return fmt::format("volume={} has connected clients (client_count={}); disconnect them first", state_.volume_name(),
                        export_count);

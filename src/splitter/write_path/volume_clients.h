@@ -24,7 +24,7 @@ class VolumeClients {
   // write or a flush, replaces the interrupted ones.
   void remove_connection(const std::string& identity, bool has_client_disconnected, bool has_modified);
   // Returns why a rollback must not begin, or an empty string.
-  std::string find_rollback_obstacle() const;
+  std::string find_rollback_refusal() const;
 
   uint64_t get_restore_generation() const { return state_.clients().restore_generation(); }
   // Call it before the content is replaced. Clients of the previous generation then fail every request.

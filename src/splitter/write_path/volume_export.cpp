@@ -22,7 +22,7 @@ Status check_servable(const HostContext& host, const LocalVolume& volume) {
 // A failure does not refuse the client. The next successful store records it.
 Task<> store_clients(LocalVolume& volume) {
   if (!volume.is_protected()) co_return;
-  const Status stored = co_await volume.get_store().store();
+  const Status stored = co_await volume.get_store().persist_state();
   if (!stored) spdlog::warn("volume_clients_not_stored volume={} error={}", volume.get_name(), stored.error().message);
 }
 
@@ -157,7 +157,7 @@ class VolumeExport final : public BlockDevice {
     } else if (file_.must_delay_write(write)) {
       TIDEMARK_PROBE("splitter_write_waits_for_overlap");
       co_await file_.get_write_finished_signal().wait();
-    } else if (const Status stored = co_await volume_.get_store().store(); !stored) {
+    } else if (const Status stored = co_await volume_.get_store().persist_state(); !stored) {
       record_failure(write.extent, stored.error());
       co_return stored;
     }

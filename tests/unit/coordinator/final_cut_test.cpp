@@ -70,7 +70,7 @@ TEST_F(FinalCutTest, IncludesTheRevertOfAStreamWhoseSessionEndedBeforeARollback)
   add_session(1, 1, 11);
   append_write(1, 1, 20);
   append_write(2, 1, 21);
-  raise_floor(retention, points, make_point(1, 10), {1, 2});
+  advance_minimum_gsn(retention, points, make_point(1, 10), {1, 2});
   add_session(2, 1, 25);
   EXPECT_THAT(compute_indexes(), ElementsAre(20, 25));
 

@@ -86,7 +86,7 @@ TEST_F(LostPinTest, AdoptedRestartDoesNotAffectLaterPins) {
 TEST_F(LostPinTest, FailoverUsesNoTailAfterAKnownLoss) {
   append_write(1, 1, 120);
   append_write(2, 1, 110);
-  raise_floor(retention, points, make_point(1, 100), {1, 2});
+  advance_minimum_gsn(retention, points, make_point(1, 100), {1, 2});
   ASSERT_EQ(compute_final_cut(points, state, retention, {1, 100}, {1, 2}).overrides().size(), 2);
   restart_stream(100);
   commit_adoption();
@@ -96,7 +96,7 @@ TEST_F(LostPinTest, FailoverUsesNoTailAfterAKnownLoss) {
 
 TEST_F(LostPinTest, FailoverUsesNoTailAfterASalvageThatPrecedesTheCoordinator) {
   append_write(1, 1, 120);
-  raise_floor(retention, points, make_point(1, 100), {1});
+  advance_minimum_gsn(retention, points, make_point(1, 100), {1});
   restart_stream(100);
   copy_set_.set_salvage_view(copy_set_.view());
   EXPECT_TRUE(commit_adoption());

@@ -25,7 +25,7 @@ class LocalVolumeTest : public testing::Test {
     group.set_name("group0");
     volume->protect(group, 1, 1, kSizeBytes);
     volume->get_store().get_intents().unmark_all();
-    EXPECT_TRUE(run_task(volume->get_store().store()));
+    EXPECT_TRUE(run_task(volume->get_store().persist_state()));
   }
 
   Status run_task(Task<Status> task) { return world.scheduler.run_until_complete(std::move(task)); }
@@ -44,7 +44,7 @@ class LocalVolumeTest : public testing::Test {
 
   void renew_evidence(bool is_idle = false) {
     ASSERT_TRUE(run_task(volume->get_evidence().refresh_fingerprints(is_idle)) &&
-                run_task(volume->get_store().store()));
+                run_task(volume->get_store().persist_state()));
   }
 
   void stop_cleanly() {
