@@ -47,9 +47,11 @@ History::OperationIndex History::begin_write(const std::string& volume, CellRang
 void History::fail_write(OperationIndex index) {
   Operation& operation = operations_[index];
   operation.end_tick = counter_.take_tick();
+  Volume& volume = volumes_.at(operation.volume);
   // As on any disk, a crash may undo an unacknowledged write that a read has returned.
   for (size_t cell = operation.cells.first; cell < operation.cells.get_end(); ++cell) {
-    volumes_.at(operation.volume).observations[cell].clear();
+    const WriteId id = std::ranges::find(volume.cells[cell], index, &Version::operation_index)->id;
+    std::erase_if(volume.observations[cell], [id](const Observation& observation) { return observation.id == id; });
   }
 }
 
