@@ -59,6 +59,23 @@ other changes have altered their schedules, so the new seeds below are the evide
 A journal reaches three times its size when etcd has no quorum: no trim commits, and the limits end after 2 s. `oversized_journal` reproduces
 that. It is the intended priority, and status now names it. Whether the fault run's 3.0 had this cause or a missing coordinator is not known.
 
+## Measurements
+
+[Performance](../docs/performance.md#faults-on-separate-machines) has the method and the table. Its first runs used these changes before the
+credits of 42b8bda. The others used a82eb65, the last loss and the runs after the table with the changes up to 2fa4cf9. Before those, one run each at 50,000 writes/s:
+
+| Build | Healthy after a partition of 40 s | Highest lag in it | Highest lag with a slow disk |
+|---|---|---|---|
+| Scheduler, undone reassignments, incremental rebuilds | 63 s | 3.4 s | 4.3 s |
+| Transfers on their own connections, three of eight writes | About 80 s | 1.8 s | 3.0 s |
+| Two streams per host, no log for a losing transfer | 22 s | 1.8 s | 2.3 s |
+
+`rebuild_under_load` first failed 1 of 2,000 new seeds, at 1.27 times the size: the backup had compared its log with a limit from a delayed message.
+It now needs a message from the last second, and 2,000 further seeds passed.
+
+On a saturated site, equal weights let several transfers each run just below their stream's load, so none ends. Each is passed by the trim
+point and starts another incremental round, which also resets its deficit. Finishing one transfer at a time should heal sooner, and was not tried.
+
 ## Wrong guesses
 
 - An empty snapshot sent a resume token for GSN 0, which a source that had itself been rebuilt refused for ever.
