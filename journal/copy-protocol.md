@@ -3,7 +3,7 @@
 ## Problem
 
 A stream must survive the loss of a recovery appliance with etcd off the write path, and a restarted appliance may bring an
-old or empty disk. `docs/copies.md` describes the result.
+old or empty disk. `docs/internals/copies.md` describes the result.
 
 ## Options
 

@@ -192,7 +192,7 @@ include the fault itself, such as a suspended host. The longest gaps outlasted t
 catch-ups shared the recovery disks with the load, and the second healing check took up to 142 s.
 
 From 15 s after the last fault, the journal of a degraded group peaked at 1.20 times `journal_size`. While faults were in force, which
-can [stop trimming](../docs/retention.md#the-size-bound), journals reached 3.0 times.
+can [stop trimming](../docs/internals/control-plane.md#the-size-bound), journals reached 3.0 times.
 
 ### The failed healing check
 

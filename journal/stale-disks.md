@@ -60,6 +60,6 @@ in every crash under load. The dependency passes through the application, which 
 The witness is a `VolatileFile`. It is outside the data directory, because a file-level copy of that directory would take the
 witness back with it. It gives positive evidence only, so it adds no refusal to any fault that loses nothing. What remains
 needs every in-sync disk to lose synced writes, all of them newer than the checkpoint, and the primary's machine to restart;
-docs/copies.md states that as an assumption about disks.
+docs/internals/copies.md states that as an assumption about disks.
 
 Without the witness, `stale_sync_tail` failed in 22 of 40 seeds (before random faults were added to it).

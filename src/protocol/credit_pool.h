@@ -1,4 +1,5 @@
-// Divides one recovery appliance's memory for uncommitted batches among its streams. See docs/flow-control.md.
+// Divides one recovery appliance's memory for uncommitted batches among its streams. See
+// docs/internals/flow-control.md.
 #pragma once
 
 #include <map>

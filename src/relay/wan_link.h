@@ -8,7 +8,8 @@
 
 namespace tidemark {
 
-// It queues nothing: the streams' credits bound what is in flight, and TCP paces it. See docs/flow-control.md.
+// It queues nothing: the streams' credits bound what is in flight, and TCP paces it. See
+// docs/internals/flow-control.md.
 class WanLink {
  public:
   WanLink(Router& router, std::string appliance, uint32_t connection_count);

@@ -1,5 +1,6 @@
 // A volume's most recent writes, in a file that lives exactly as long as the page cache that holds them. After a crash
-// of the process, the volume must still have each of them, flushed or not. docs/splitter.md specifies the format.
+// of the process, the volume must still have each of them, flushed or not. docs/internals/splitter.md specifies the
+// format.
 #pragma once
 
 #include "io/file_system.h"

@@ -1,4 +1,4 @@
-// The command line of tidemark-simulation; see docs/simulation.md.
+// The command line of tidemark-simulation; see docs/internals/simulation.md.
 #include <fmt/ranges.h>
 
 #include <CLI/CLI.hpp>

@@ -1,4 +1,4 @@
-"""Fixtures of the system tests. docs/testing.md describes how to write and run them."""
+"""Fixtures of the system tests. docs/internals/testing.md describes how to write and run them."""
 
 import contextlib
 import os

@@ -5,7 +5,7 @@
 
 namespace tidemark {
 
-// Lives for one view. See "Exports" in docs/copies.md.
+// Lives for one view. See "Exports" in docs/internals/copies.md.
 class ConnectionFencer {
  public:
   ConnectionFencer(CopyContext& context, const ConnectionTable& table, Replicator& replicator);

@@ -1,4 +1,4 @@
-// Divides one disk or one link between replication and background work. See docs/copies.md.
+// Divides one disk or one link between replication and background work. See docs/internals/copies.md.
 #pragma once
 
 #include <array>

@@ -5,7 +5,7 @@
 
 namespace tidemark::splitter {
 
-// See docs/flow-control.md.
+// See docs/internals/flow-control.md.
 class CreditWindow {
  public:
   struct SentBatch {

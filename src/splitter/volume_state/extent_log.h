@@ -1,5 +1,5 @@
 // The extents that may differ from the recovery site after a power loss, as a ring of sectors in the state file. It
-// does no I/O. docs/splitter.md specifies the format.
+// does no I/O. docs/internals/splitter.md specifies the format.
 #pragma once
 
 #include <array>

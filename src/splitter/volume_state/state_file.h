@@ -1,5 +1,5 @@
 // The file that holds a volume's state: two checksummed slots that are overwritten alternately, and the extent log. An
-// update costs one write and one fdatasync. docs/splitter.md specifies the format.
+// update costs one write and one fdatasync. docs/internals/splitter.md specifies the format.
 #pragma once
 
 #include <optional>

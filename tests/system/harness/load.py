@@ -71,7 +71,7 @@ class Load:
         wait_until(has_reached_target, f"{write_count} acknowledged writes", timeout_seconds, interval_seconds=0.02)
 
     def wait_for_summary(self, timeout_seconds: float = COMMAND_TIMEOUT_SECONDS) -> Json:
-        """Waits until the generator ends by itself. docs/testing.md describes the summary's fields."""
+        """Waits until the generator ends by itself. docs/internals/testing.md describes the summary's fields."""
         if self.process.wait(timeout_seconds) != 0:
             raise RuntimeError(f"tidemark-load: exit_status={self.process.returncode} {self._summary_path.read_text()}")
         summary: Json = json.loads(self._summary_path.read_text())

@@ -1,4 +1,4 @@
-// The recovery cases of docs/copies.md that concern full, failing and corrupt disks.
+// The recovery cases of docs/internals/copies.md that concern full, failing and corrupt disks.
 #include "recovery/storage/copy_directory.h"
 #include "recovery/storage/copy_state_file.h"
 #include "recovery_site.h"

@@ -1,4 +1,4 @@
-// The recovery cases of docs/copies.md that concern crashes, partitions, replaced disks and placement.
+// The recovery cases of docs/internals/copies.md that concern crashes, partitions, replaced disks and placement.
 #include <algorithm>
 
 #include "recovery_site.h"
