@@ -24,6 +24,21 @@ bool may_repeat(const AdminOperation& operation, const Error& error) {
   return error.code == ErrorCode::kWrongNode || (operation.is_repeatable() && error.code == ErrorCode::kUnavailable);
 }
 
+bool is_lookup_error(const Error& error) {
+  return error.code == ErrorCode::kNotFound || error.code == ErrorCode::kAlreadyExists ||
+         error.code == ErrorCode::kPointNotOffered;
+}
+
+Status check_coordinator(const ApplianceConfig& config, const Router& router, const std::string& group) {
+  if (router.find_coordinator(config.site, group) == config.name) return {};
+  return make_error(ErrorCode::kWrongNode, "appliance={} does not coordinate group={}", config.name, group);
+}
+
+std::string describe_unconfirmed_coordinator(const ApplianceConfig& config, const std::string& group) {
+  return fmt::format("appliance={} cannot confirm that it still coordinates group={}, because it does not reach etcd",
+                     config.name, group);
+}
+
 Site get_target_site(const AdminOperation& operation, const AdminRequest& request, Site own_site) {
   if (operation.site) return *operation.site;
   const std::optional<std::string> site = request.find_argument("site");
@@ -209,7 +224,15 @@ Task<Result<Json>> AdminService::run_handler(const AdminOperation& operation, Ad
   if (operation.is_read_only() && operation.target != OperationTarget::kAnyAppliance) {
     co_return co_await run_coordinator_read(handler->second, std::move(request));
   }
-  co_return co_await handler->second(std::move(request));
+  const std::string group = request.get_argument("group");
+  Result<Json> result = co_await handler->second(std::move(request));
+  if (result || operation.target == OperationTarget::kAnyAppliance || !is_lookup_error(result.error()))
+    co_return result;
+  // Such a refusal has passed no leadership guard in etcd, so it may come from a replaced coordinator's state.
+  const bool is_confirmed = co_await confirm_mirror(runtime_, config_, mirror_, router_);
+  CO_RETURN_IF_ERROR(check_coordinator(config_, router_, group));
+  if (is_confirmed) co_return result;
+  co_return std::unexpected(Error{ErrorCode::kUnavailable, describe_unconfirmed_coordinator(config_, group)});
 }
 
 // A change fails its leadership guard in etcd, but nothing else would stop a replaced coordinator from answering a
@@ -217,14 +240,10 @@ Task<Result<Json>> AdminService::run_handler(const AdminOperation& operation, Ad
 Task<Result<Json>> AdminService::run_coordinator_read(const Handler& handler, AdminRequest request) {
   const std::string group = request.get_argument("group");
   const bool is_confirmed = co_await confirm_mirror(runtime_, config_, mirror_, router_);
-  if (router_.find_coordinator(config_.site, group) != config_.name) {
-    co_return make_error(ErrorCode::kWrongNode, "appliance={} does not coordinate group={}", config_.name, group);
-  }
+  CO_RETURN_IF_ERROR(check_coordinator(config_, router_, group));
   if (is_confirmed) co_return co_await handler(std::move(request));
   TIDEMARK_PROBE("admin_coordinator_unconfirmed");
-  const std::string problem =
-      fmt::format("appliance={} cannot confirm that it still coordinates group={}, because it does not reach etcd",
-                  config_.name, group);
+  const std::string problem = describe_unconfirmed_coordinator(config_, group);
   // An operator needs the status most during an outage.
   if (request.operation != "group.status") co_return std::unexpected(Error{ErrorCode::kUnavailable, problem});
   CO_ASSIGN_OR_RETURN(Json status, co_await handler(std::move(request)));

@@ -158,6 +158,25 @@ TEST_F(GroupElectionTest, ReplacedLeaderAnswersNoReadAndFlagsItsStatus) {
   EXPECT_TRUE(execute_status(*old_leader).value().value(kUnconfirmedCoordinatorField, false));
 }
 
+Task<Result<Json>> report_missing_bookmark(AdminRequest /*request*/) {
+  co_return make_error(ErrorCode::kNotFound, "the bookmark does not exist");
+}
+
+TEST_F(GroupElectionTest, ReplacedLeaderDoesNotReportAnObjectAsMissing) {
+  Node* old_leader = list_leaders().front();
+  old_leader->context.admin.add_handler("image.open", report_missing_bookmark);
+  const auto open_image = [&] {
+    return world.scheduler.run_until_complete(
+        old_leader->context.admin.execute({"image.open", {{"group", "group"}, {"at", "bookmark"}}}));
+  };
+  EXPECT_TRUE(has_error_code(open_image(), ErrorCode::kNotFound));
+  world.network.block_traffic(old_leader->context.config.name, "*");
+  world.network.block_traffic("*", old_leader->context.config.name);
+  world.scheduler.run_for(2s);
+  ASSERT_EQ(list_leaders().size(), 2);
+  EXPECT_TRUE(has_error_code(open_image(), ErrorCode::kUnavailable));
+}
+
 TEST_F(GroupElectionTest, MovesOffADrainingAppliance) {
   Node* old_leader = list_leaders().front();
   const auto stored =
