@@ -158,7 +158,9 @@ Task<Status> Workload::write_cells(Client& client, ConnectionPointer connection)
   const bool is_synchronous = is_issued_synchronously && is_synchronous_;
   if (is_synchronous) last_synchronous_tick_ = counter_.take_tick() + 1;
 
-  history_.acknowledge_write(index, force_unit_access || layout.is_write_through || is_synchronous);
+  // A write that waits for admission while its volume is removed is applied to an unprotected volume, without a sync.
+  const bool is_synced = is_synchronous && protected_volumes_.contains(layout.name);
+  history_.acknowledge_write(index, force_unit_access || layout.is_write_through || is_synced);
   ++client.acknowledged_write_count;
   co_return status;
 }
