@@ -87,6 +87,8 @@ class LagSampler:
 
     def _record_gaps(self, group: str, gaps: list[Json]) -> None:
         for gap in gaps:
+            if gap["reason"].startswith("thinned"):  # Replication did not stop; the journal was full.
+                continue
             if gap["before"] and parse_point(gap["before"]) > parse_point(self._initial_points[group]):
                 self.gaps[group, gap["before"]] = gap["reason"]
 
