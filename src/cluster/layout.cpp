@@ -94,7 +94,9 @@ std::string Layout::allocate_address() { return fmt::format("{}:{}", manifest_.l
 // A Unix socket is faster, but its path must fit in a socket address.
 std::string Layout::allocate_nbd_address(const std::string& node_name) {
   const std::string path = get_run_path(node_name + ".sock");
-  return path.size() < sizeof(sockaddr_un::sun_path) ? "unix:" + path : allocate_address();
+  if (path.size() < sizeof(sockaddr_un::sun_path)) return "unix:" + path;
+  if (manifest_.socket_directory_id == 0) return allocate_address();
+  return fmt::format("unix:{}/{}.sock", get_socket_directory().native(), node_name);
 }
 
 std::vector<std::string> Layout::get_group_names() const {

@@ -25,10 +25,13 @@ struct Manifest {
   uint32_t first_port = 0;
   bool has_groups = false;  // Set once `cluster up` has created all groups.
   std::string directory;    // Where it was created. Empty in a manifest of version 0.1.0.
+  // For NBD sockets whose path in `directory` would be too long. 0 before version 0.4.0, which used TCP instead.
+  uint64_t socket_directory_id = 0;
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Manifest, host_count, volumes_per_host, volume_size_bytes, group_count,
-                                                appliance_count, loopback_address, first_port, has_groups, directory)
+                                                appliance_count, loopback_address, first_port, has_groups, directory,
+                                                socket_directory_id)
 
 enum class NodeRole : uint8_t { kEtcd, kLink, kAppliance, kSplitter };
 
@@ -84,6 +87,7 @@ class Layout {
   Path get_credentials_directory() const { return directory_ / "credentials"; }
   Path get_data_directory(const Node& node) const { return directory_ / "data" / node.name; }
   Path get_log_path(const Node& node) const { return directory_ / "logs" / (node.name + ".log"); }
+  Path get_socket_directory() const { return fmt::format("/tmp/tidemark-sockets-{:x}", manifest_.socket_directory_id); }
   Path get_run_path(const std::string& file_name) const { return directory_ / "run" / file_name; }
   Path get_config_path(const Node& node) const;
 

@@ -7,6 +7,7 @@
 
 #include "base/log.h"
 #include "cluster/etcd_member.h"
+#include "io/address.h"
 #include "io/socket.h"
 
 namespace tidemark::cluster {
@@ -103,6 +104,9 @@ Result<std::vector<Node>> start_stopped_nodes(const Layout& layout, const std::v
   for (const Node& node : nodes) {
     if (find_node_process(layout, node).is_running()) continue;
     RETURN_IF_ERROR(create_private_directory(layout.get_data_directory(node)));
+    if (const auto socket_path = get_unix_socket_path(node.nbd_address)) {
+      RETURN_IF_ERROR(create_private_directory(Path(*socket_path).parent_path()));
+    }
     ASSIGN_OR_RETURN(const Command command, create_node_command(layout, node));
     ASSIGN_OR_RETURN(const Process process,
                      Process::start_detached(command, layout.get_log_path(node), get_pid_path(layout, node)));
@@ -146,7 +150,7 @@ Status stop_all_nodes(const Layout& layout) {
   }
   // etcd needs no clean stop, and would spend seconds transferring its leadership to members that are stopping too.
   const auto running_names = signal_and_wait(layout, layout.get_nodes(), SIGKILL, kKillTimeout);
-  if (running_names.empty()) return {};
+  if (running_names.empty()) return remove_tree(layout.get_socket_directory());
   return make_error(ErrorCode::kTimeout, "nodes still run after SIGKILL: {}", fmt::join(running_names, ", "));
 }
 

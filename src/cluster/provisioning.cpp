@@ -38,6 +38,7 @@ Status check_ports_are_free(const Layout& layout) {
 Result<Layout> choose_addresses(const Path& directory, Manifest manifest) {
   manifest.directory = directory;
   std::random_device entropy;
+  manifest.socket_directory_id = std::uniform_int_distribution<uint64_t>(1)(entropy);
   std::uniform_int_distribution<int> octet(1, 254);
   for (int attempt = 1;; ++attempt) {
     manifest.loopback_address = fmt::format("127.{}.{}.{}", octet(entropy), octet(entropy), octet(entropy));

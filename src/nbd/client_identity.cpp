@@ -3,7 +3,6 @@
 #include <charconv>
 #include <sstream>
 
-#include "io/address.h"
 #include "io/local_files.h"
 #include "io/socket.h"
 
@@ -54,7 +53,7 @@ bool has_client_exited(const std::string& identity) {
 }
 
 bool may_reconnect_transparently(const std::string& identity) {
-  if (identity.starts_with(kAddressPrefix)) return !is_local_address(identity.substr(kAddressPrefix.size()) + ":1");
+  if (identity.starts_with(kAddressPrefix)) return true;
   return identity.starts_with("process qemu") || identity.starts_with("process kvm ") ||
          identity.starts_with("process nbdkit ");
 }

@@ -122,10 +122,10 @@ def test_link_settings_persist_and_take_effect(cluster):
     cluster.check_replication()
 
 
-def test_directory_too_long_for_unix_sockets_uses_loopback(scratch_directory):
+def test_directory_too_long_for_unix_sockets_has_them_elsewhere(scratch_directory):
     with Cluster(scratch_directory / ("long name " * 12)) as cluster:
         status = cluster.start_cluster(volume_size="4MiB")
-        assert all(volume["nbd_uri"].startswith("nbd://127.") for volume in status["volumes"])
+        assert all("socket=/tmp/tidemark-sockets-" in volume["nbd_uri"] for volume in status["volumes"])
         check_image(status, [cluster.run_load(count=100)], all_acknowledged=True)
         cluster.check_replication()
 

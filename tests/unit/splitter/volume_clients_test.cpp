@@ -5,9 +5,9 @@
 namespace tidemark::splitter {
 namespace {
 
-TEST(VolumeClientsTest, RemoteClientFromBeforeARestoreIsStaleUntilItPresentsTheGeneration) {
-  const std::string remote = "address 192.0.2.7";
-  const std::string other_remote = "address 192.0.2.8";
+TEST(VolumeClientsTest, TcpClientFromBeforeARestoreIsStaleUntilItPresentsTheGeneration) {
+  const std::string client = "address 127.0.0.1";
+  const std::string other_client = "address 192.0.2.8";
   pb::VolumeState state;
   VolumeClients clients(state);
   const auto connect_and_write = [&clients](const std::string& identity, bool has_generation) {
@@ -15,13 +15,13 @@ TEST(VolumeClientsTest, RemoteClientFromBeforeARestoreIsStaleUntilItPresentsTheG
     clients.remove_connection(identity, true, true);
     return is_served;
   };
-  clients.remove_connection(clients.add_connection(remote, false), false, true);
+  clients.remove_connection(clients.add_connection(client, false), false, true);
   clients.begin_restore_generation(1);
-  EXPECT_FALSE(connect_and_write(remote, false));
-  EXPECT_TRUE(connect_and_write(other_remote, false));
-  EXPECT_FALSE(connect_and_write(remote, false));
-  EXPECT_TRUE(connect_and_write(remote, true));
-  EXPECT_TRUE(connect_and_write(remote, false));
+  EXPECT_FALSE(connect_and_write(client, false));
+  EXPECT_TRUE(connect_and_write(other_client, false));
+  EXPECT_FALSE(connect_and_write(client, false));
+  EXPECT_TRUE(connect_and_write(client, true));
+  EXPECT_TRUE(connect_and_write(client, false));
 }
 
 }  // namespace
