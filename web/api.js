@@ -2,13 +2,17 @@
 
 const READ_TIMEOUT_MS = 15000;
 
+export class UnreachableError extends Error {}
+
 async function sendRequest(path, options) {
   let response;
   try {
     response = await fetch(path, options);
   } catch {
     const consequence = options.method === "GET" ? "" : " The outcome is unknown; check the status before you retry.";
-    throw new Error(`This appliance does not answer. \`tidemark dashboard\` links to one that does.${consequence}`);
+    throw new UnreachableError(
+      `This appliance does not answer. \`tidemark dashboard\` links to one that does.${consequence}`,
+    );
   }
   if (response.status === 401) location.reload();
   const body = await response.json();

@@ -1,5 +1,6 @@
 // The base of the pages.
 
+import { UnreachableError } from "./api.js";
 import { SampleSeries } from "./charts.js";
 import { markAsOld } from "./components.js";
 import { formatDuration } from "./format.js";
@@ -50,7 +51,9 @@ export class View {
       this.resultTimesMs[name] = Date.now();
       delete this.errors[name];
     } catch (error) {
-      this.errors[name] = error.message;
+      // Every result comes through the same appliance.
+      const failedNames = error instanceof UnreachableError ? Object.keys(this.queries) : [name];
+      for (const failedName of failedNames) this.errors[failedName] = error.message;
     }
     this.requestRender();
   }
