@@ -40,3 +40,7 @@ bypassed the splitter, and break scripts. It repairs as before, after the hold.
 - A host's own newest point was held whenever it was later than the group's. Idle watermarks differ by a few indexes, so most
   such bookmarks had the same content and needed `--exclude-host` to open. One is now held only if the host has a later write.
 - The point before a repair can hold blocks that the only copy has lost. It is held all the same, for its other blocks.
+- The failover's transaction was assumed to know the excluded host's newest point. A coordinator that starts while that host's
+  copies are down does not, so it held nothing, or an old pinned point, and trimming removed the image after the copies returned.
+  Three of the first 23,000 seeds of a sweep found it. The failover must not wait for those copies, so it now marks the exclusion
+  with `is_hold_deferred`. The trimmer, which already waits for every summary, adds the holds before it trims again.

@@ -47,6 +47,9 @@ Only the last was built; the others were rejected by reasoning.
 - **Progress is in memory only.** The first plan was to store "saved" and "copied up to" in the state file. But a disk can
   be replaced under an intact state file, and the fingerprints are discarded during a restore. A restarted splitter instead
   proves by hash that each block is in the salvage image or in one of the two cuts. That costs one more read per restart.
+- **That proof is per block.** An old disk that is put back between rounds can consist only of blocks of the salvage image and
+  of the cuts, exactly like a partly overwritten disk. It gets no new image: each block is kept, but not their combination.
+  Saving every such disk would add an image for each splitter restart during a copy, up to the limit of 32.
 - **An interrupted save sends its blocks again.** Comparing with the partly written image would resume faster, but the
   primary can show a block that no backup has yet. For the same reason the copy uses the host's own list of saved blocks.
 - **Each write reads etcd.** With its mirror alone, a primary could accept a write from a host that has restarted with an

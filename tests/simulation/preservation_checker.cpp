@@ -37,6 +37,12 @@ Task<> PreservationChecker::check_held_images() {
 }
 
 Task<std::vector<PreservationChecker::Opener>> PreservationChecker::list_held_images() {
+  // A failover does not wait for the copies of an excluded host. Their holds follow when they return.
+  const auto has_deferred_hold = [this] {
+    return std::ranges::any_of(deployment_.get_coordinator_state().exclusions(),
+                               &pb::CoordinatorState::Exclusion::is_hold_deferred);
+  };
+  while (has_deferred_hold()) co_await sleep_for(deployment_.get_runtime(), kRetryInterval);
   std::vector<Opener> openers;
   const Json bookmarks = co_await deployment_.execute_until_success("bookmark.list");
   for (const Json& bookmark : bookmarks.at("bookmarks")) {

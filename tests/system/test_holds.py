@@ -92,6 +92,24 @@ def test_last_image_of_an_excluded_host_is_held_until_it_is_protected_again(clus
     assert cluster.hash_point(name) == hashes
 
 
+def test_last_image_of_an_excluded_host_is_held_when_its_only_copy_returns(start_cluster):
+    cluster = start_cluster(volumes_per_host=1, journal_copies=1)
+    _, hashes = cluster.write_and_bookmark()
+    with cluster.open_image() as image:
+        appliances = {volume["host"]: volume["appliance"] for volume in image["volumes"]}
+    cluster.kill_site("source")
+    cluster.kill_nodes(*appliances.values())  # The next coordinator has no summary of host1's stream.
+    cluster.start_nodes(appliances["host0"])
+    wait_until(lambda: cluster.hash_point("latest", exclude_host="host1"), "a point without host1")
+    failover = cluster.fail_over(exclude_host="host1")
+
+    cluster.start_nodes(appliances["host1"])
+    wait_until_history_is_trimmed(cluster)
+    (name,) = [name for name, entry in list_bookmarks(cluster).items() if entry.get("held_indefinitely")]
+    assert cluster.hash_point(name) == hashes
+    assert "no available copy" in str(failover["warnings"])
+
+
 def test_rollbacks_evict_only_their_own_bookmarks(start_cluster):
     cluster = start_cluster(hosts=1, volumes_per_host=1, rtt="1ms")
     cluster.create_bookmark("before-rollback-test", hold="1h")

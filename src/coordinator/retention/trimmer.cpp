@@ -7,6 +7,7 @@
 
 #include "coordinator/points/pins.h"
 #include "coordinator/points/point_resolver.h"
+#include "coordinator/workflows/holds.h"
 #include "protocol/repeated_field.h"
 
 namespace tidemark::coordinator {
@@ -53,6 +54,7 @@ Task<> Trimmer::trim_continuously() {
     }
     const Status committed = co_await group_.store.commit_change([&](GroupDraft& draft) -> Status {
       if (!group_.copies.get_points().list_unknown_streams().empty()) return {};
+      if (hold_deferred_exclusion(group_, draft)) return {};
       if (target) {
         apply_target(draft, *target);
       } else {

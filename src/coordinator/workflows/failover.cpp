@@ -149,21 +149,21 @@ std::optional<Selection> select_undo_cut(GroupContext& group, const GroupDraft& 
   return std::ranges::any_of(undo->stream_ids, is_abandoned) ? std::optional(std::move(*undo)) : std::nullopt;
 }
 
-// Holds the newest points of the streams that are marked as excluded in `draft`.
-void hold_excluded_streams(GroupContext& group, GroupDraft& draft) {
-  HostSet hosts;
-  for (const pb::StreamSpec& stream : draft.spec->streams()) {
-    if (stream.is_excluded()) hosts.insert(stream.host());
+// Excludes the streams outside `included_ids` from the specification's generation, and holds their newest points.
+void exclude_streams(GroupContext& group, GroupDraft& draft, const std::vector<StreamId>& included_ids) {
+  pb::CoordinatorState& state = draft.state.edit_value();
+  std::vector<StreamId> excluded_ids;
+  for (pb::StreamSpec& stream : *draft.spec.edit_value().mutable_streams()) {
+    stream.set_is_excluded(false);
+    if (!is_active(stream) || std::ranges::count(included_ids, stream.id()) > 0) continue;
+    exclude_stream(stream, draft.spec->generation(), state);
+    excluded_ids.push_back(stream.id());
   }
-  const auto is_excluded = [&](StreamId stream_id) { return find_stream(*draft.spec, stream_id)->is_excluded(); };
-  for (Hold& hold : plan_newest_holds(group, pb::HOLD_CAUSE_EXCLUSION, hosts)) {
-    const std::vector<StreamId> stream_ids =
-        group.copies.get_points().list_streams_at(hold.point.gsn, hold.excluded_hosts);
-    if (std::ranges::none_of(stream_ids, is_excluded)) continue;
-    hold.is_indefinite = true;
-    std::string name = hold_point(group, draft, hold);
-    add_unique_element(*draft.state.edit_value().mutable_failover()->mutable_exclusion_bookmarks(), std::move(name));
-  }
+  if (excluded_ids.empty()) return;
+  for (std::string& name : hold_excluded_streams(group, draft, excluded_ids))
+    add_unique_element(*state.mutable_failover()->mutable_exclusion_bookmarks(), std::move(name));
+  if (!group.copies.get_points().list_unknown_streams().empty())
+    state.mutable_exclusions()->rbegin()->set_is_hold_deferred(true);
 }
 
 // Holds what the hosts have replicated beyond the final cut, while another host was silent.
@@ -181,12 +181,7 @@ void plan_generation(GroupContext& group, GroupDraft& draft, Selection selection
   set_pin(draft.retention.edit_value(), std::move(selection.pin));
   pb::CoordinatorState& state = draft.state.edit_value();
   const uint32_t generation = draft.spec->generation();
-  for (pb::StreamSpec& stream : *draft.spec.edit_value().mutable_streams()) {
-    stream.set_is_excluded(false);
-    if (is_active(stream) && std::ranges::count(selection.stream_ids, stream.id()) == 0)
-      exclude_stream(stream, generation, state);
-  }
-  hold_excluded_streams(group, draft);
+  exclude_streams(group, draft, selection.stream_ids);
   // The two sites' clocks differ, and the labels of one history should not run backwards.
   const WallTime newest_time = group.copies.get_points().find_newest_label().value_or(Point{}).time;
   *state.mutable_failover()->mutable_first_point() =
@@ -420,6 +415,11 @@ Task<Result<Json>> resume_failover(GroupContext& group) {
   if (!intent.undo_bookmark().empty()) result["undo_bookmark"] = intent.undo_bookmark();
   for (const std::string& name : intent.exclusion_bookmarks()) result["exclusion_bookmarks"].push_back(name);
   for (const std::string& name : intent.newer_bookmarks()) result["newer_bookmarks"].push_back(name);
+  if (std::ranges::any_of(group.store.get_state()->exclusions(), &pb::CoordinatorState::Exclusion::is_hold_deferred)) {
+    result["warnings"].push_back(
+        "some excluded volumes have no available copy; their newest point is held when one returns: see `bookmark "
+        "list`");
+  }
   const std::string provisional_warning =
       describe_provisional_point(*group.store.get_spec(), group.copies.get_points(), from_proto(intent.target().gsn()),
                                  to_host_set(intent.excluded_hosts()));

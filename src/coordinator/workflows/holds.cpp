@@ -66,21 +66,50 @@ std::string hold_point(GroupContext& group, GroupDraft& draft, const Hold& hold)
   return record.name();
 }
 
-std::vector<Hold> plan_newest_holds(GroupContext& group, pb::HoldCause cause, const HostSet& hosts) {
+std::vector<Hold> plan_newest_holds(GroupContext& group, pb::HoldCause cause, const HostSet& hosts, Gsn last_gsn) {
   const auto spec = group.store.get_spec();
   const OfferedPoints& points = group.copies.get_points();
+  const auto find_newest_point = [&](const HostSet& excluded_hosts) {
+    const std::optional<OfferedRange> range = points.find_range_at_or_before(last_gsn, excluded_hosts);
+    return range ? std::optional(range->last) : std::nullopt;
+  };
   std::vector<Hold> holds;
-  const std::optional<Point> latest = points.find_latest_point();
+  const std::optional<Point> latest = find_newest_point({});
   if (latest) holds.push_back({cause, *latest});
   const Gsn latest_gsn = latest.value_or(Point{}).gsn;
   for (const std::string& host : hosts) {
     if (!has_write_after(*spec, points, host, latest_gsn)) continue;
-    const Point point = points.find_latest_point(list_other_hosts(*spec, host)).value_or(Point{});
+    const Point point = find_newest_point(list_other_hosts(*spec, host)).value_or(Point{});
     const bool is_planned = std::ranges::any_of(holds, [&](const Hold& hold) { return hold.point.gsn == point.gsn; });
     if (point.gsn <= latest_gsn || is_planned || holds.size() == kMaximumPlannedHoldCount) continue;
     holds.push_back({cause, point, list_uncovering_hosts(*spec, points, point.gsn)});
   }
   return holds;
+}
+
+std::vector<std::string> hold_excluded_streams(GroupContext& group, GroupDraft& draft,
+                                               const std::vector<StreamId>& stream_ids, Gsn last_gsn) {
+  const HostSet hosts = list_stream_hosts(*draft.spec, stream_ids);
+  const auto is_excluded = [&](StreamId stream_id) { return std::ranges::count(stream_ids, stream_id) > 0; };
+  std::vector<std::string> names;
+  for (Hold& hold : plan_newest_holds(group, pb::HOLD_CAUSE_EXCLUSION, hosts, last_gsn)) {
+    const std::vector<StreamId> held_ids =
+        group.copies.get_points().list_streams_at(hold.point.gsn, hold.excluded_hosts);
+    if (std::ranges::none_of(held_ids, is_excluded)) continue;
+    hold.is_indefinite = true;
+    names.push_back(hold_point(group, draft, hold));
+  }
+  return names;
+}
+
+bool hold_deferred_exclusion(GroupContext& group, GroupDraft& draft) {
+  const auto is_deferred = &pb::CoordinatorState::Exclusion::is_hold_deferred;
+  if (std::ranges::none_of(draft.state->exclusions(), is_deferred)) return false;
+  const auto exclusion = std::ranges::find_if(*draft.state.edit_value().mutable_exclusions(), is_deferred);
+  exclusion->clear_is_hold_deferred();
+  hold_excluded_streams(group, draft, {exclusion->stream_ids().begin(), exclusion->stream_ids().end()},
+                        {get_generation_base(exclusion->generation()), 0});
+  return true;
 }
 
 std::vector<Hold> plan_newer_holds(GroupContext& group, const pb::Cut& cut, const std::vector<StreamId>& stream_ids) {

@@ -19,8 +19,16 @@ struct Hold {
 std::string hold_point(GroupContext& group, GroupDraft& draft, const Hold& hold);
 
 // Returns holds of the newest offered point, and then of the newest point of each of `hosts` that is later because
-// another host has stopped covering.
-std::vector<Hold> plan_newest_holds(GroupContext& group, pb::HoldCause cause, const HostSet& hosts);
+// another host has stopped covering. Points after `last_gsn`, which must end a generation, are ignored.
+std::vector<Hold> plan_newest_holds(GroupContext& group, pb::HoldCause cause, const HostSet& hosts,
+                                    Gsn last_gsn = kMaximumGsn);
+
+// Indefinitely holds the newest points up to `last_gsn` that have any of `stream_ids`. Returns the bookmarks' names.
+std::vector<std::string> hold_excluded_streams(GroupContext& group, GroupDraft& draft,
+                                               const std::vector<StreamId>& stream_ids, Gsn last_gsn = kMaximumGsn);
+// Adds the holds of one exclusion with `is_hold_deferred`, or returns false if there is none. Every stream must have a
+// summary. Trimming must wait until it returns false.
+bool hold_deferred_exclusion(GroupContext& group, GroupDraft& draft);
 
 // Returns holds of the points that have writes which `cut` of `stream_ids` lacks, because some host stopped covering
 // earlier than others. Hosts that fail together stop milliseconds apart, so it returns only those that add most
