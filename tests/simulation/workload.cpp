@@ -155,7 +155,7 @@ Task<Status> Workload::write_cells(Client& client, ConnectionPointer connection)
     history_.fail_write(index);
     co_return status;
   }
-  const bool is_synchronous = is_issued_synchronously && is_synchronous_;
+  const bool is_synchronous = is_issued_synchronously && is_synchronous_ && protected_volumes_.contains(layout.name);
   if (is_synchronous) last_synchronous_tick_ = counter_.take_tick() + 1;
 
   // A write that waits for admission while its volume is removed is applied to an unprotected volume, without a sync.
