@@ -212,8 +212,11 @@ Task<Status> LocalVolume::finish_rollback() {
 
 Task<Status> LocalVolume::mark_and_write(LocalWrite write) {
   evidence_.note_overwrite();
-  // A cancelled restore may have left a write running.
-  while (true) {
+  const StreamId stream_id = get_state().stream_id();
+  const VolumeId volume_id = get_state().volume_id();
+  // A removal from the group during a wait admits client writes, which `write` must not overwrite.
+  while (is_protected() && get_state().stream_id() == stream_id && get_state().volume_id() == volume_id) {
+    // A cancelled restore may have left a write running.
     if (file_.must_delay_write(write)) {
       co_await file_.get_write_finished_signal().wait();
     } else if (!store_.try_prepare_write(write.extent, write.is_zeros())) {
@@ -222,6 +225,7 @@ Task<Status> LocalVolume::mark_and_write(LocalWrite write) {
       co_return co_await file_.write(std::move(write));
     }
   }
+  co_return make_error(ErrorCode::kFailedPrecondition, "volume={} has left its group", get_name());
 }
 
 Task<Status> LocalVolume::record_clean_stop() {

@@ -81,6 +81,27 @@ TEST_F(LocalVolumeTest, WrittenRegionIsMarkedAfterPowerLoss) {
               testing::ElementsAre(Extent{IntentBitmap::kMinimumRegionBytes, 4096}));
 }
 
+TEST_F(LocalVolumeTest, PendingRepairWriteDoesNotOverwriteClientWriteAfterRemoval) {
+  write_block(0, 1);
+  renew_evidence();
+  // It overlaps a fingerprint, so it waits until the state is stored.
+  const Promise<Status> repair_status;
+  TaskScope tasks;
+  tasks.spawn(detail::fulfill_promise(volume->mark_and_write({.extent = {0, 8192}}), repair_status));
+  ASSERT_FALSE(repair_status.has_value());
+
+  volume->unprotect();
+  const LocalWrite client_write{.extent = {4096, 4096}, .data = Buffer::allocate(4096)};
+  std::ranges::fill(client_write.data.get_span(), 2);
+  ASSERT_FALSE(volume->get_file().must_delay_write(client_write));
+  ASSERT_TRUE(run_task(volume->get_file().write(client_write)));
+
+  EXPECT_TRUE(has_error_code(run_task(repair_status.wait_for_value()), ErrorCode::kFailedPrecondition));
+  uint8_t byte = 0;
+  disk.get_content(kPath).read(4096, {&byte, 1});
+  EXPECT_EQ(byte, 2);
+}
+
 TEST_F(LocalVolumeTest, FileChangedAfterCleanStopIsRefusedUntilRightFileReturns) {
   const auto old_file = disk.take_snapshot(kPath);
   write_block(0, 1);
