@@ -47,7 +47,7 @@ def hash_file(path: str) -> bytes:
 
 def hash_export(uri: str) -> bytes:
     with tempfile.NamedTemporaryFile() as file:
-        subprocess.run(["nbdcopy", uri, file.name], check=True)
+        subprocess.run(["nbdcopy", "--connections=1", "--requests=16", uri, file.name], check=True)
         return hash_file(file.name)
 
 
