@@ -38,8 +38,11 @@ Task<Status> VolumeFailback::run_round(uint32_t generation) {
   if (restore_.phase() == pb::Restore::PHASE_SAVE) co_return co_await save_volume();
 
   const bool is_last_round = restore_.phase() == pb::Restore::PHASE_OVERWRITE;
+  // After a failed store in finish_replacement, the state can have the new generation and still be kOverwriting.
+  const bool is_replaced = volume_.get_state().generation() == generation && !volume_.is_refused() &&
+                           volume_.get_trust().get_state() != TrustState::kOverwriting;
   // An earlier process has finished, and the coordinator may already rely on its report.
-  if (is_last_round && volume_.get_state().generation() == generation && !volume_.is_refused()) co_return Status();
+  if (is_last_round && is_replaced) co_return Status();
   const bool is_saved = state_.stage == Stage::kSaved && state_.salvage_id == restore_.salvage_id();
   if (state_.stage != Stage::kOverwritable && !is_saved && !restore_.discards_unsaved_content()) {
     CO_RETURN_IF_ERROR(co_await check_volume_is_saved());

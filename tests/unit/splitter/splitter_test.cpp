@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "fake_site.h"
 #include "protocol/stream_summary.h"
+#include "splitter/local_volume.h"
 
 namespace tidemark::splitter {
 namespace {
@@ -516,6 +517,38 @@ TEST_F(SynchronousCrashTest, ReadWaitsForTheRepairUntilTheModeChanges) {
   site.is_link_up = true;
   wait_for_replication();
   EXPECT_EQ(read_production_byte(kBlock), 3);
+}
+
+TEST_F(SplitterTest, RestartRepeatsLastFailbackRoundOfPartlyOverwrittenVolume) {
+  pb::GroupSpec& spec = *site.assignment.mutable_spec();
+  spec.set_serving_site(pb::SERVING_SITE_NONE);
+  pb::Restore& restore = *spec.mutable_restore();
+  restore.set_id(1);
+  restore.set_kind(pb::Restore::KIND_FAILBACK);
+  restore.set_phase(pb::Restore::PHASE_OVERWRITE);
+  restore.set_discards_unsaved_content(true);
+  site.publish_assignment();
+  ASSERT_TRUE(world.scheduler.run_until([&] { return site.last_report.restore().is_done(); }));
+  kill_splitter();
+  {
+    // A retry after a failed store in finish_replacement stores the final generation with is_partly_overwritten.
+    SimulatedRuntime volume_runtime(world, disk);
+    LocalVolume volume(volume_runtime, config.volumes[0], "/run", std::make_shared<IntentPolicy>());
+    ASSERT_TRUE(world.scheduler.run_until_complete(volume.open()));
+    ASSERT_EQ(volume.get_state().generation(), spec.generation());
+    ASSERT_TRUE(volume.get_trust().begin_overwrite());
+    ASSERT_TRUE(world.scheduler.run_until_complete(volume.get_store().persist_state()));
+  }
+  site.last_report.Clear();
+  start_splitter();
+  ASSERT_TRUE(world.scheduler.run_until([&] { return site.last_report.restore().is_done(); }));
+
+  spec.clear_restore();
+  spec.set_serving_site(pb::SERVING_SITE_SOURCE);
+  site.publish_assignment();
+  world.scheduler.run_for(1s);
+  const auto opened = world.scheduler.run_until_complete(splitter->open_export("data"));
+  EXPECT_TRUE(opened) << opened.error().message;
 }
 
 TEST_F(SplitterTest, FileThatAppearsAfterTheStartIsCheckedAndReplicated) {
