@@ -1,6 +1,7 @@
 #include "simulation/fault_scenarios.h"
 
 #include "simulation/faults.h"
+#include "simulation/old_volume_workflow.h"
 #include "simulation/restore_workflows.h"
 
 namespace tidemark::simulation {
@@ -179,9 +180,9 @@ Task<> replace_host_volume(Simulation& simulation) {
   simulation.may_requests_stall = true;
   co_await simulation.wait_until_healthy();
   const MemoryFileSystem::Snapshot old_volume = disk.take_snapshot(path);
+  const VolumeImage old_content = simulation.deployment.read_production(layout);
   co_await simulation.sleep(2s);
-  co_await simulation.workload->write_every_volume();
-  co_await simulation.workload->pause();
+  co_await write_until_content_differs(simulation, layout, old_content);
   const OpenImage good_image = co_await check_new_bookmark(simulation);
 
   UndoGuard outage = co_await host.stop_cleanly();

@@ -28,6 +28,13 @@ Task<> accept_old_volume(Simulation& simulation, const VolumeLayout& layout) {
 
 }  // namespace
 
+Task<> write_until_content_differs(Simulation& simulation, const VolumeLayout& layout, VolumeImage old_content) {
+  do {
+    co_await simulation.workload->write_every_volume();
+    co_await simulation.workload->pause();
+  } while (simulation.deployment.read_production(layout) == old_content);
+}
+
 Task<bool> restore_old_volume(Simulation& simulation) {
   const VolumeLayout& layout = simulation.settings.volumes.front();
   const std::string path = Deployment::get_volume_path(layout);
@@ -37,11 +44,7 @@ Task<bool> restore_old_volume(Simulation& simulation) {
   const MemoryFileSystem::Snapshot old_volume = host.get_disk().take_snapshot(path);
   const VolumeImage old_content = simulation.deployment.read_production(layout);
   co_await simulation.workload->disconnect();
-  // A file that differs only in its modification time is no old disk.
-  do {
-    co_await simulation.workload->write_every_volume();
-    co_await simulation.workload->pause();
-  } while (simulation.deployment.read_production(layout) == old_content);
+  co_await write_until_content_differs(simulation, layout, old_content);
   co_await simulation.create_bookmark();
   const UndoGuard outage = co_await host.stop_cleanly();
   if (!host.has_stopped_cleanly()) co_return false;
