@@ -305,6 +305,10 @@ class FailedOverPeriod {
       if (previous == nullptr) continue;
       KnownStateChecker::Suspect suspect = *previous;
       suspect.is_offered = suspect.is_recoverable = match_history(*history, volume, {});
+      // A replaced disk that equals the end of its stream passes the comparison.
+      suspect.is_current = [is_unchanged = suspect.is_current,
+                            is_stream_end = match_history(*history, volume, sequence_.get_current_window())](
+                               const VolumeImage& content) { return is_unchanged(content) || is_stream_end(content); };
       sequence_.known_states.add_suspect(volume, std::move(suspect));
     }
     const Image resolved = co_await sequence_.known_states.resolve_suspects();
