@@ -105,6 +105,28 @@ void History::record_restore(const Image& image) {
   for (const auto& [volume, content] : image) add_state(volume, content, {now, now, now, now});
 }
 
+void History::inherit_possible_values(const History& previous, const std::string& volume) {
+  auto& cells = volumes_.at(volume).cells;
+  const Tick now = counter_.take_tick();
+  const OperationIndex current_state = operations_.size();
+  operations_.push_back({now, now, now, now});
+  std::vector<TickRange> valid;
+  for (size_t cell = 0; cell < cells.size(); ++cell) {
+    const std::vector<Version>& previous_versions = previous.volumes_.at(volume).cells[cell];
+    const Version base = cells[cell].front();
+    std::vector<Version> current_versions = {{current_state, base.id}};
+    for (const Version& version : previous_versions) {
+      previous.list_valid_ranges(previous_versions, version.id, &Operation::acknowledgement_tick, valid);
+      if (valid.back().last < now) continue;
+      cells[cell].push_back({base.operation_index, version.id});
+      const Operation& operation = previous.operations_[version.operation_index];
+      if (operation.cells.count > 0 && operation.acknowledgement_tick == kNever)
+        current_versions.push_back({current_state, version.id});
+    }
+    std::ranges::copy(current_versions, std::back_inserter(cells[cell]));
+  }
+}
+
 void History::check_read(const std::string& volume, size_t first_cell, const VolumeImage& content, TickRange window,
                          const std::string& source) const {
   check_cells(volume, first_cell, content, window, &Operation::acknowledgement_tick, source);

@@ -69,6 +69,9 @@ class History {
                     bool may_be_repaired = false);
   // The volumes change to `image` atomically and durably. No write may be in flight.
   void record_restore(const Image& image);
+  // Until now, each cell of `volume` may also have held any value that `previous` still allows, and an
+  // unacknowledged write of `previous` may still be applied. Call it before any write to `volume`.
+  void inherit_possible_values(const History& previous, const std::string& volume);
 
   // Each cell must have had its value at some tick of `window`.
   void check_read(const std::string& volume, size_t first_cell, const VolumeImage& content, TickRange window,

@@ -244,7 +244,7 @@ class FailoverRun {
     co_await workload_->disconnect();
     co_await scope.wait_until_empty();
 
-    // An excluded host applies or rejects its abandoned writes before it replicates again.
+    // An excluded host replicates again before the next history begins.
     if (!excluded_host_.empty()) {
       TaskScope acceptances;
       for (const std::string& volume : simulation_.overwritten_volumes) {
@@ -266,7 +266,12 @@ class FailoverRun {
     TIDEMARK_PROBE("simulation_failback_checked");
     bases_.push_back(production);
     checker_.end_restore();
-    checker_.set_history(generation, &simulation_.add_history(production));
+    History& new_history = simulation_.add_history(production);
+    // An excluded host may apply the writes of closed connections after its first points.
+    for (const std::string& volume : list_keys(production)) {
+      if (!simulation_.overwritten_volumes.contains(volume)) new_history.inherit_possible_values(old_history_, volume);
+    }
+    checker_.set_history(generation, &new_history);
     simulation_.create_production_workload();
     simulation_.workload->resume();
     // The points in between lack the excluded volumes.

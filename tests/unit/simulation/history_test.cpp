@@ -57,6 +57,21 @@ TEST_F(HistoryTest, RejectsAPartOfAnAcknowledgedWriteButNotOfAFailedOne) {
   EXPECT_DEATH(check_image({2, 0}, {0, 0}), "only a part of write=2");
 }
 
+TEST_F(HistoryTest, InheritsUnacknowledgedWritesButNoOverwrittenValues) {
+  write("a", {0, 2}, 1);
+  history.fail_write(history.begin_write("a", {0, 1}, 2));
+  history.begin_write("a", {1, 1}, 3);
+  History next(counter, layouts, {{"a", {2, 1}}});
+  next.inherit_possible_values(history, "a");
+  const Tick now = counter.take_tick();
+  EXPECT_TRUE(next.is_consistent("a", {1, 1}, {}));
+  EXPECT_FALSE(next.is_consistent("a", {0, 1}, {}));
+  EXPECT_FALSE(next.is_consistent("a", {1, 1}, {now, now}));
+  EXPECT_TRUE(next.is_consistent("a", {2, 3}, {now, now}));
+  next.acknowledge_write(next.begin_write("a", {1, 1}, 4), false);
+  EXPECT_FALSE(next.is_consistent("a", {2, 3}, {counter.take_tick(), kNever}));
+}
+
 TEST_F(HistoryTest, PowerLossMayDropOnlyUnflushedWrites) {
   write("a", {0, 1}, 1);
   history.record_flush("a", counter.take_tick());
