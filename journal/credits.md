@@ -85,3 +85,14 @@ this small regression remains. At 32,000 writes/s the first two rows were 0.92 a
 
 The slowest recovery guest, since every stream has a fixed pair of machines and plain TCP does not. Merging adds 180 to 530 MB/s of reads
 to each disk once thinned history has filled its share of the 24 GB. Not built: moving a copy off a slow machine, and smaller batches.
+
+## Seen in the final runs
+
+- The overflow at 80,000, the first alternating run of 0.4.0 and the 10-minute run of the full site used c89feec with the 50 ms timeout; the
+  later runs used 9587edd.
+- The balancer takes the rates of an initial copy for load. On guests A it made eight handovers and moved a copy within 50 s, and the
+  highest lag of that run was during the move.
+- Uniform writes first failed: `fdatasync` of the sparse volumes returned ENOSPC on the guests' root file systems, with 20 GB free. Plain
+  fio did not reproduce that in 45 s, and ext4 on a loop device worked. The cause is unknown.
+- `nbdcopy` of an image with 2.7 million scattered blocks ran at a few MB/s; `verify` compared the same data in 57 s.
+- 128 concurrent `nbdcopy` processes with default settings made some image reads time out after 10 s, which failed one copy.
