@@ -30,6 +30,10 @@ std::vector<VolumeId> list_restored_volume_ids(std::initializer_list<const pb::G
 
 bool has_active_write(const StreamVolume* member) { return member->volume.active_write_count != 0; }
 
+bool has_recorded_every_write(const StreamVolume* member) {
+  return member->writer.is_recording() && member->writer.is_clean() && !has_active_write(member);
+}
+
 bool is_skipped(const pb::Restore& restore, StreamId stream_id) {
   return std::ranges::count(restore.skipped_stream_ids(), stream_id) != 0;
 }
@@ -357,13 +361,17 @@ Task<std::optional<Gsn>> GroupMember::stop(bool is_drained) {
                                   [](Stream* stream) { return stream->get_writer().has_uncommitted_batches(); });
     });
   }
-  stop_replication();
-  if (!may_detach) co_return std::nullopt;
+  std::vector<StreamVolume*> recorded_members;
+  if (record_.restore_id() == 0)
+    std::ranges::copy_if(list_volumes(), std::back_inserter(recorded_members), has_recorded_every_write);
+  stop_replication();  // It marks the blocks of uncommitted records dirty.
 
-  for (StreamVolume* member : list_volumes()) {
+  // A marked region is exempt from the next start's check for an old disk, so marks are removed without a detach too.
+  for (StreamVolume* member : may_detach ? list_volumes() : recorded_members) {
     if (!co_await member->volume.get_file().sync()) co_return std::nullopt;
     if (member->is_clean()) member->volume.get_store().get_intents().unmark_all();
   }
+  if (!may_detach) co_return std::nullopt;
   record_.set_is_detached(true);
   if (!co_await store_record()) co_return std::nullopt;
   co_return context_.pipeline.get_highest_gsn();

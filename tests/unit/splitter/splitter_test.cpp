@@ -610,6 +610,35 @@ TEST_F(SplitterTest, DrainBeforeDetachAndAttachBeforeAck) {
   EXPECT_TRUE(wait_for_write(write));
 }
 
+TEST_F(SplitterTest, OldDiskIsRefusedAfterStopWithoutDetachIfEveryWriteWasCommitted) {
+  write_block(0, 1);
+  const auto old_file = disk.take_snapshot(kPath);
+  write_block(kBlock, 2);
+  for (int count = 0; count < 60; ++count) write_block(0, 1);  // `old_file` then matches every fingerprint.
+  wait_for_replication();
+  site.is_link_up = false;
+  world.scheduler.run_for(2s);
+  stop_splitter();
+  ASSERT_FALSE(site.detach_gsn);
+  disk.restore_snapshot(kPath, old_file);
+  site.is_link_up = true;
+  start_splitter();
+  world.scheduler.run_for(5s);
+  EXPECT_EQ(site.last_report.streams(0).state(), pb::STREAM_STATE_REFUSED);
+  EXPECT_EQ(site.build_image()[kBlock], 2);
+}
+
+TEST_F(SplitterTest, UncommittedWriteIsReplicatedAfterStopWithoutDetach) {
+  site.is_link_up = false;
+  write_block(kBlock, 2);
+  stop_splitter();
+  ASSERT_EQ(site.build_image()[kBlock], 0);
+  site.is_link_up = true;
+  start_splitter();
+  wait_for_replication();
+  EXPECT_EQ(site.build_image()[kBlock], 2);
+}
+
 TEST_F(SplitterTest, DetachNeedsOpenRange) {
   site.assignment.mutable_spec()->mutable_settings()->set_is_paused(true);
   site.publish_assignment();
