@@ -144,7 +144,8 @@ void StaleVolumeDetector::note_write(const LocalWrite& write) {
 
 void StaleVolumeDetector::note_resync_record(const LocalWrite& write) {
   if (write.is_zeros() || get_state().has_durable_data()) return;
-  note_write(write);
+  // An old disk may have the record's data too, so its offset must not replace that of a client write.
+  if (recent_write_count_ < kFingerprintCount) note_write(write);
   note_flush();
 }
 

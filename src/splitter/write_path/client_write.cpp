@@ -18,6 +18,8 @@ struct ClientWrite {
       if (member != nullptr) member->writer.mark_dirty(*member, write.extent, pb::GAP_REASON_LOCAL_WRITE_ERROR);
     } else {
       volume.request_failure.record_successful_write(write.extent);
+      // An unprotected write is fingerprinted when the volume joins a group.
+      volume.get_evidence().note_write(write);
       if (member != nullptr) add_record(*member, std::move(write), now);
     }
     local_status = std::move(status);
@@ -25,7 +27,6 @@ struct ClientWrite {
   }
 
   void add_record(StreamVolume& member, LocalWrite write, MonotonicTime now) {
-    volume.get_evidence().note_write(write);
     entry.volume_id = member.id;
     entry.ticket = member.writer.record_write(member, std::move(write), announcement, now);
     queue = member.writer.get_acknowledgements();

@@ -102,6 +102,18 @@ TEST_F(LocalVolumeTest, PendingRepairWriteDoesNotOverwriteClientWriteAfterRemova
   EXPECT_EQ(byte, 2);
 }
 
+TEST_F(LocalVolumeTest, ResyncRecordsDoNotReplaceFingerprintOfClientWrite) {
+  write_block(0, 1);
+  const auto old_file = disk.take_snapshot(kPath);
+  write_block(4096, 2);
+  const LocalWrite record{.extent = {0, 4096}, .data = Buffer::allocate(4096)};
+  std::ranges::fill(record.data.get_span(), 1);
+  for (int count = 0; count < 20; ++count) volume->get_evidence().note_resync_record(record);
+  stop_cleanly();
+  disk.restore_snapshot(kPath, old_file);
+  EXPECT_THAT(get_refusal_after_restart(), HasSubstr("recently written"));
+}
+
 TEST_F(LocalVolumeTest, FileChangedAfterCleanStopIsRefusedUntilRightFileReturns) {
   const auto old_file = disk.take_snapshot(kPath);
   write_block(0, 1);

@@ -639,6 +639,22 @@ TEST_F(SplitterTest, UncommittedWriteIsReplicatedAfterStopWithoutDetach) {
   EXPECT_EQ(site.build_image()[kBlock], 2);
 }
 
+TEST_F(SplitterTest, WriteBeforeProtectionIsFingerprinted) {
+  write_block(0, 1);
+  stop_splitter();
+  const auto old_file = disk.take_snapshot(kPath);
+  ASSERT_TRUE(disk.remove_path(kStatePath));
+  site.copy = {};
+  site.is_reachable = false;
+  start_splitter();
+  write_block(kBlock, 2);
+  site.is_reachable = true;
+  wait_for_replication();
+  stop_splitter();
+  disk.restore_snapshot(kPath, old_file);
+  EXPECT_THAT(restart_and_get_refusal(), HasSubstr("recently written"));
+}
+
 TEST_F(SplitterTest, DetachNeedsOpenRange) {
   site.assignment.mutable_spec()->mutable_settings()->set_is_paused(true);
   site.publish_assignment();
