@@ -57,3 +57,10 @@ of our own. A relay that forwards without decrypting could save about 5 µs. Nei
 At depth 1, unlimited polling leaves the median at 140 µs, so the sleeping client's wakeup is what remains. The p99 of about 850 µs
 is the same in every variant. It equals the time to compress one batch, which suggests a client or loop that shares a CPU with a worker. That
 was not confirmed.
+
+## The result, and a regression
+
+[Performance](../docs/performance.md#few-writes-in-flight) has the tables. Against 0.3.0, depth 1 gained 13%, depth 4 gained 123% and depth 32 gained 10%. A minimal server that
+only writes locally and waits for one plaintext grant reached 78, 213 and 670 thousand writes/s in the same runs, with a p99 of 232 µs at depth 1.
+
+The headline lost 13%, and the hosts' CPU per write rose from between 28 and 34 µs to 41. The write path had been tuned on fio's depths, and the headline ran only at the end.

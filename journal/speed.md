@@ -228,7 +228,7 @@ Two rounds each, against 264,000 and 275,000 writes/s; a variant that changed no
 ### The result
 
 `1e89754` against the baseline: 206,000, 277,000 and 315,000 writes/s against 211,000, 208,000 and 221,000, at 66 to 75 µs per
-write against 98. [Performance](../docs/performance.md#headline) has the table. **The median misses 300,000.** The three runs
+write against 98. [The record of 0.3.0](figures-0.3.0.md#headline) has the table. **The median misses 300,000.** The three runs
 follow the time for which the hypervisor withheld the vCPUs, 317, 104 and 4 s. In the undisturbed one, 332,000 offered writes/s gave
 320,000 with a growing lag. The same 66 µs, plus 14 for the load generator and the link shaper, would fill 32 cores at 400,000, and
 the link is full at 467,000, so that run is at 79% of the machine's limit.
@@ -272,7 +272,7 @@ The first three rows are alternating runs of 3 hosts at 70,000 writes/s on an id
 ### The result
 
 `5b4d575` sustained 327,000, 308,000 and 313,000 writes/s against the baseline's 208,000, 205,000 and 205,000; see
-[Performance](../docs/performance.md#headline). The hypervisor withheld 3 to 20 vCPU seconds, against up to 317 in the second round, whose one
+[The record of 0.3.0](figures-0.3.0.md#headline). The hypervisor withheld 3 to 20 vCPU seconds, against up to 317 in the second round, whose one
 undisturbed run gave 315,000. **So the higher median comes mostly from a quieter machine, not from this round's changes.** The margin over 300,000 is 3 to 9%.
 
 ### Other request sizes
