@@ -200,3 +200,36 @@ One recovery appliance was unreachable for 36 s, so its copies were reassigned t
 moved back while another was missing. It therefore stayed idle, while the other two disks, at about 330 MB/s each,
 could not carry the load and the rebuilds. After 180 s none of the five groups had become healthy, and status said so. Within 47 s of the
 end of the load all were healthy, and `verify` passed.
+
+## The check of version 0.4.0
+
+One run of `9587edd` had 30 minutes of overlapping faults. It ended with a power loss of the source site, a failover, a failback
+and a healing check. **It found no violation**, and every restart of a splitter or an appliance matches an injected fault.
+
+The 12 virtual machines had 40 ms between the sites: 4 for the hosts, 3 for each site's appliances and 2 for the clients. Each of
+four groups had 4 hosts, 8 sparse volumes of 128 GiB, a journal of 512 MiB and the default thinning. The recovery disks had 8 GiB.
+
+| Group | Operations/s | Writes | Image checks | Reconnections | Rollbacks | Failovers with failback | Longest stall, s | Longest gap, s |
+|---|---|---|---|---|---|---|---|---|
+| Asynchronous, `--volatile-cache` | 12,000 | 11,152,900 | 209 | 743 | 0 | 6 | 12.0 | 56.3 |
+| Synchronous | 8,000 | 7,514,114 | 261 | 1,056 | 3 | 5 | 53.9 | 27.3 |
+| 118 mode changes, `--volatile-cache` | 8,000 | 8,032,749 | 256 | 900 | 1 | 6 | 37.4 | 24.9 |
+| Asynchronous, `write_through` | 11,000 | 11,577,629 | 282 | 1,115 | 3 | 4 | 16.6 | 39.8 |
+
+The 430 faults were 21 power losses of one machine and one of each site, 28 partitions (11 of them one-way), 14 slow disks, 284 signals,
+43 clock jumps, 32 full disks, 5 replaced disks with their etcd members, and 3 minutes of 1% loss at MTU 1500 between the sites.
+While faults were in force, journals reached 2.4 times `journal_size`.
+
+| Limit of the run | Detail |
+|---|---|
+| Small working set | The load and the image checks used the first 32 MiB of each volume. |
+| Pauses of the load | A group's production load stops during its own workflows. The writes average about 55% of the nominal rates. |
+| Late healing check | It began 1 to 2 minutes after the source site had returned, with no load in between. So the run does not show how fast a loaded site heals. |
+| Forwarded NBD | No fault cut off the clients, and reconnecting clients waited 0.5 s after each close. |
+
+Two shorter runs came first, without partitions:
+
+| Commit | Finding | Result |
+|---|---|---|
+| `e8ca4fc` | The recovery disks filled during catch-ups without an injected fault, because kept points left too little space. Test images were revoked, and the harness did not repeat one of its checks after that. | `a3fc2b5` leaves more space; `1b09baa` repeats the check. |
+| `1b09baa` | None in 4 minutes of faults, mostly at MTU 1500. Each group also refused an old host disk. | |

@@ -53,9 +53,24 @@ first violation, so frequent faults hide rare ones.
 | The same with `--workflows rollback`, 20003000 to 20003499: **206 fail** | Among them: a half-overwritten volume is served | 2 | 20003472 |
 | `reconnecting_clients`, 20000000 to 20000999: **133 fail** | A closed connection's write follows a later one | 133 | 20000028 |
 | `interrupted_writes`, 20000000 to 20000399: **120 fail** | The same, at the recovery site; a write is applied twice | 115; 5 | 20000000; 20000089 |
+| `rewritten_volume` with its points checked, 20000000 to 20000099: **49 fail** | A point of an old disk stays offered | 49 | 20000001 |
 
 The fault harness failed in 3 of 3 runs, at its first repeated failover. Its reconnecting clients found nothing in 528 trials under
 random faults before that, and a violation in 2 of 2 batches of 12 trials while an appliance was suspended for 5 s.
+
+## Siblings in the fixes
+
+The same checks then ran on the fixes. A seed replays only on the commit of its time.
+
+| Fault | `operator_sequence` seed |
+|---|---|
+| An empty disk was replicated after a crash, if the volume held only the data of its initial copy | 20020548 |
+| The same after a stop with the link down, after `volume accept`, and after a failback: no fingerprint remained, and all differences were in marked regions | 20052187, 20052449, 20061979 |
+| A host that one failover included and the next excluded was never compared | 20061229 |
+| An old disk without a state file was replicated over a volume of zeros | 20201015 |
+| A failover with a silent host held none of the other hosts' later points; found by reading | 20030011 |
+| `volume accept --keep recovery` found no image of an excluded volume after trimming | 20100542 |
+| `salvage open` listed a removed volume | 20040315 |
 
 ## Wrong guesses
 
