@@ -64,3 +64,7 @@ was not confirmed.
 only writes locally and waits for one plaintext grant reached 78, 213 and 670 thousand writes/s in the same runs, with a p99 of 232 µs at depth 1.
 
 The headline lost 13%, and the hosts' CPU per write rose from between 28 and 34 µs to 41. The write path had been tuned on fio's depths, and the headline ran only at the end.
+
+The cause was not isolated. With 320,000 writes/s offered for 2 s on a noisy guest, three rounds achieved 211, 163 and 195 thousand. Without polling they
+achieved 196, 210 and 194, and without polling, pipelining and early requests 205, 169 and 205. Polling cost 1 to 6 µs of CPU per write there, mostly on the
+grant thread. Still unmeasured by themselves are the batching of inline writes, the mirrored write log, the ring of uncommitted extents and the recovery site's new work.
