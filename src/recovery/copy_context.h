@@ -70,6 +70,7 @@ struct CopyResources {
   bool has_write_lacked_space = false;  // Cleared by the DiskMonitor.
   CreditPool credit_pool{appliance.config.buffer_bytes};
   IoScheduler disk_scheduler;
+  DiskLatencyPeak disk_latency_peak;
   Semaphore rebuild_slots{4};  // Rebuilds from this appliance.
   MonotonicTime next_scrub_time;
   MonotonicTime slow_expiry_time;          // Until then, the primary of some stream counts this appliance as slow.

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kMinimumCommitLag = 750ms;
 constexpr Duration kMinimumWriteLatency = 100ms;
 constexpr int kMinimumLatencyRatio = 5;
+constexpr Duration kLatencyPeakLifetime = 2s;
 // The lowest offset rises by this fraction of the elapsed time, which exceeds the drift between two clocks.
 constexpr int kDriftDivisor = 1000;
 constexpr Duration kMinimumAdmissionDelay = 10s;
@@ -23,6 +24,12 @@ Duration WriteLatencyFilter::get_latency() const {
   auto durations = durations_;
   std::ranges::sort(durations, std::greater());
   return durations[2];
+}
+
+void DiskLatencyPeak::record_latency(MonotonicTime now, Duration latency) {
+  if (latency < get_latency(now)) return;
+  latency_ = latency;
+  expiry_time_ = now + kLatencyPeakLifetime;
 }
 
 void CommitLagMeter::record_append(MonotonicTime now, const BatchHeader& header) {

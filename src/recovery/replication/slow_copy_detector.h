@@ -21,6 +21,18 @@ class WriteLatencyFilter {
   uint64_t write_count_ = 0;
 };
 
+// The highest latency that a WriteLatencyFilter of a disk has had recently. A copy with few, long writes would
+// otherwise need seconds to measure what another copy on its disk has already found.
+class DiskLatencyPeak {
+ public:
+  void record_latency(MonotonicTime now, Duration latency);
+  Duration get_latency(MonotonicTime now) const { return now < expiry_time_ ? latency_ : Duration(); }
+
+ private:
+  Duration latency_{};
+  MonotonicTime expiry_time_;
+};
+
 // How much later than usual a primary commits batches after their time labels. That includes the backlog on the host,
 // and does not depend on the offset between the clocks.
 class CommitLagMeter {

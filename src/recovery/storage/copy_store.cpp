@@ -242,7 +242,10 @@ Task<> CopyStore::write_batches() {
     }
     const Duration latency = context_.get_time() - *append_start_time_;
     context_.resources.disk_scheduler.record_latency(context_.get_time(), latency);
-    if (has_records) write_latency_.record_write(latency);
+    if (has_records) {
+      write_latency_.record_write(latency);
+      context_.resources.disk_latency_peak.record_latency(context_.get_time(), write_latency_.get_latency());
+    }
     durable_position_ = position;
     durable_gsn_ = gsn;
     context_.log_changed.notify_all();

@@ -58,7 +58,10 @@ class CopyStore {
   void trim_tail(Gsn trim_point);
   StreamPosition get_durable_position() const { return durable_position_; }
   bool is_append_stalled() const;
-  Duration get_write_latency() const { return write_latency_.get_latency(); }
+  Duration get_write_latency() const {
+    return std::max(write_latency_.get_latency(),
+                    context_.resources.disk_latency_peak.get_latency(context_.get_time()));
+  }
 
   // The highest GSN that is known to be committed and is durable here. It bounds trimming.
   Gsn get_committed_gsn() const { return std::min(committed_gsn_, durable_gsn_); }

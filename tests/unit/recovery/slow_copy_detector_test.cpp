@@ -22,6 +22,14 @@ TEST(SlowCopyDetectorTest, SingleStallDoesNotRaiseTheWriteLatency) {
   EXPECT_EQ(filter.get_latency(), 300ms);
 }
 
+TEST(SlowCopyDetectorTest, DiskKeepsItsHighestLatencyForTwoSeconds) {
+  DiskLatencyPeak peak;
+  peak.record_latency(kStartTime, 300ms);
+  peak.record_latency(kStartTime + 1s, 5ms);
+  EXPECT_EQ(peak.get_latency(kStartTime + 1s), 300ms);
+  EXPECT_EQ(peak.get_latency(kStartTime + 2s), 0ms);
+}
+
 TEST(SlowCopyDetectorTest, LagIncludesTheHostsBacklogButNotTheClockOffset) {
   const auto make_header = [](Duration label) {
     return BatchHeader{.covered_last_index = 1, .covered_last_time_us = label.count()};
