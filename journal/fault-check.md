@@ -233,3 +233,10 @@ Two shorter runs came first, without partitions:
 |---|---|---|
 | `e8ca4fc` | The recovery disks filled during catch-ups without an injected fault, because kept points left too little space. Test images were revoked, and the harness did not repeat one of its checks after that. | `a3fc2b5` leaves more space; `1b09baa` repeats the check. |
 | `1b09baa` | None in 4 minutes of faults, mostly at MTU 1500. Each group also refused an old host disk. | |
+
+A shorter repeat on the final source, `95ad185`, **found no violation**: 73 faults in 5.5 minutes, 8,057,859 writes, 248 image checks,
+2 rollbacks, 6 failovers with failback, and all healing checks. One of the four groups failed over only after the source site had
+returned. The 30-minute run was not repeated on this commit.
+
+**Open:** in the 30-minute run and in the repeat, one recovery disk filled once without an injected fill. In the former, the recovery
+site's etcd was unavailable at the time, and test images were revoked. No write was lost. `a3fc2b5` has not removed this failure.
