@@ -20,6 +20,8 @@ struct MemoryFileSystem::Inode {
   // The content of a VolatileFile, which is valid while the file system has this power_loss_count_.
   std::vector<uint8_t> volatile_bytes;
   uint64_t power_loss_count = 0;
+  // Shared by a file that has had a bit flip and by its later snapshots, all of which it lists. Otherwise null.
+  std::shared_ptr<std::vector<std::weak_ptr<Inode>>> corrupt_copies;
 };
 
 namespace {
@@ -68,7 +70,9 @@ std::shared_ptr<Inode> copy_tree(const Inode& inode) {
                                             .content = inode.content,
                                             .modification_time_ns = inode.modification_time_ns,
                                             .volatile_bytes = inode.volatile_bytes,
-                                            .power_loss_count = inode.power_loss_count});
+                                            .power_loss_count = inode.power_loss_count,
+                                            .corrupt_copies = inode.corrupt_copies});
+  if (copy->corrupt_copies) copy->corrupt_copies->push_back(copy);
   copy->content.make_durable();
   for (const auto& [name, child] : inode.entries) copy->entries[name] = copy_tree(*child);
   copy->durable_entries = copy->entries;
@@ -444,23 +448,29 @@ uint64_t MemoryFileSystem::get_mutation_count() const {
 
 void MemoryFileSystem::write_back(const std::string& path) {
   const std::lock_guard lock(mutex_);
-  get_inode(path).content.sync();
+  get_inode(path).content.make_durable();
 }
 
 std::function<void()> MemoryFileSystem::flip_bit(const std::string& path, uint64_t offset, unsigned bit_index) {
   const std::lock_guard lock(mutex_);
   FileContent& content = get_inode(path).content;
+  const std::shared_ptr<Inode> file = find_inode(path);
+  if (!file->corrupt_copies) file->corrupt_copies = std::make_shared<std::vector<std::weak_ptr<Inode>>>(1, file);
   TIDEMARK_CHECK(offset < content.get_size(), "offset={} is past the end of path={}", offset, path);
   content.flip_bit(offset, bit_index);
   constexpr uint64_t kComparedBytes = 8;
   const uint64_t start = round_down(offset, kComparedBytes);
   std::vector<uint8_t> damaged_bytes(std::min(kComparedBytes, content.get_size() - start));
   content.read(start, damaged_bytes);
-  return [this, inode = find_inode(path), offset, bit_index, start, damaged_bytes] {
+  return [this, copies = file->corrupt_copies, offset, bit_index, start, damaged_bytes] {
     const std::lock_guard undo_lock(mutex_);
     std::vector<uint8_t> bytes(damaged_bytes.size());
-    inode->content.read(start, bytes);
-    if (offset < inode->content.get_size() && bytes == damaged_bytes) inode->content.flip_bit(offset, bit_index);
+    for (const std::weak_ptr<Inode>& copy : *copies) {
+      const std::shared_ptr<Inode> inode = copy.lock();
+      if (!inode) continue;
+      inode->content.read(start, bytes);
+      if (offset < inode->content.get_size() && bytes == damaged_bytes) inode->content.flip_bit(offset, bit_index);
+    }
   };
 }
 

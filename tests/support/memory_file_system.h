@@ -62,9 +62,9 @@ class MemoryFileSystem final : public FileSystem {
   uint64_t get_used_bytes(const std::string& path = "/") const;
   uint64_t get_mutation_count() const;
   uint64_t get_written_bytes_total() const;
-  // Makes a file's data durable, as the kernel's writeback does.
+  // Makes a file's data durable, including the pages of a failed sync.
   void write_back(const std::string& path);
-  // Returns a function that flips the bit back, unless its 8-byte word has been rewritten.
+  // Returns a function that flips the bit back, also in later snapshots, unless its 8-byte word has been rewritten.
   std::function<void()> flip_bit(const std::string& path, uint64_t offset, unsigned bit_index = 0);
   // Copies a file or a directory tree, including its unsynced data.
   Snapshot take_snapshot(const std::string& path) const;

@@ -91,5 +91,29 @@ TEST(MemoryFileSystemTest, ASnapshotIsIndependentOfLaterWrites) {
   EXPECT_EQ(read_text(disk, "/a"), "old");
 }
 
+TEST(MemoryFileSystemTest, WriteBackSavesThePagesOfAFailedSync) {
+  MemoryFileSystem disk;
+  const auto file = create_durable_file(disk, "/a", "old");
+  disk.set_faults({.sync_error_probability = 1});
+  ASSERT_TRUE(file->write(0, to_bytes("new")));
+  EXPECT_FALSE(file->sync());
+  disk.write_back("/a");
+  disk.lose_power(PowerLossMode::kDropAll);
+  EXPECT_EQ(read_text(disk, "/a"), "new");
+}
+
+TEST(MemoryFileSystemTest, UndoingABitFlipIncludesSnapshotsAndRestoredFiles) {
+  MemoryFileSystem disk;
+  create_durable_file(disk, "/a", "old");
+  const auto undo_flip = disk.flip_bit("/a", 0);
+  const MemoryFileSystem::Snapshot snapshot = disk.take_snapshot("/a");
+  disk.restore_snapshot("/a", snapshot);
+  EXPECT_EQ(read_text(disk, "/a"), "nld");
+  undo_flip();
+  disk.restore_snapshot("/b", snapshot);
+  EXPECT_EQ(read_text(disk, "/a"), "old");
+  EXPECT_EQ(read_text(disk, "/b"), "old");
+}
+
 }  // namespace
 }  // namespace tidemark
