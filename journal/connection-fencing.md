@@ -38,8 +38,19 @@ For idle clients, a delay after each restart does not work: QEMU reconnects at i
 count does not either: any `nbdinfo` would decrement it, and a client that exits while the splitter is down never would.
 The splitter therefore stores each client's process identity, and counts it while that process exists.
 
-A failback cannot wait for clients in the same way, since a lost site always has interrupted ones. It refuses the later
-connections of QEMU and nbdkit only. Other programs see the disconnection, and may validly open the volume again.
+A failback cannot wait for clients in the same way, since a lost site always has interrupted ones. On the wire, a program that
+reconnects with its cache is identical to one that opens the volume afresh, so the splitter must treat both alike.
+
+| Option | Verdict |
+|---|---|
+| Refuse QEMU and nbdkit by process name | The first version. Any other reconnecting program could write stale data. So could nbdkit's `retry` filter, because disconnecting after the error cleared its entry. |
+| Refuse a process that still holds its old socket, or that tried to connect during the restore | Misses a client that closed the socket and reconnects at its next request, as QEMU does after `reconnect-delay`. |
+| Admit writes once the client has read every block that the restore changed | Keeps more scripts working, but a backup with direct I/O through an idle stale mount would admit that mount. |
+| Fail every request of every such process | Also breaks scripts that only verify the volume after a failback. |
+| **Every such process is read-only, except on connections that give the new generation** | Chosen. A script that holds a connection through a site loss, and writes after the failback from the same process, must add `@generation`. |
+
+Two siblings were fixed with it. A client that disconnects after a failover has refused its write is remembered, since that is how
+`retry` begins a reconnection. A client beyond the eight stored identities was admitted once an entry became free.
 
 ## What remains
 

@@ -17,6 +17,16 @@ constexpr Duration kSizePollInterval = 2s;
 constexpr Duration kFlushTimeout = 60s;
 constexpr Duration kForcedFlushTimeout = 10s;
 
+// A new device has no cache, so it presents the current generation. The splitter would otherwise take this process for
+// the client of an earlier device.
+Task<Result<ExportInfo>> select_export_generation(ByteStream& stream, ExportRequest request) {
+  if (!request.restore_generation) {
+    CO_ASSIGN_OR_RETURN(const ExportInfo info, co_await query_export(stream, request));
+    request.restore_generation = info.restore_generation;
+  }
+  co_return co_await select_export(stream, request);
+}
+
 }  // namespace
 
 AttachedDevice::AttachedDevice(SystemRuntime& runtime, NbdDriver& driver, CredentialCache& credential_cache,
@@ -144,7 +154,7 @@ Task<Result<AttachedDevice::Connection>> AttachedDevice::open_connection(std::st
   if (device_) request.restore_generation = device_->identity.restore_generation;
   Connection connection;
   if (!spec_.is_proxied) {
-    CO_ASSIGN_OR_RETURN(connection.info, co_await select_export(*socket, request));
+    CO_ASSIGN_OR_RETURN(connection.info, co_await select_export_generation(*socket, request));
     connection.socket = socket->release_descriptor();
     co_return connection;
   }
@@ -154,7 +164,7 @@ Task<Result<AttachedDevice::Connection>> AttachedDevice::open_connection(std::st
     CO_ASSIGN_OR_RETURN(const TlsCredentials credentials, credential_cache_.get_credentials(spec_.tls));
     CO_ASSIGN_OR_RETURN(connection.stream, co_await start_tls(std::move(socket), credentials));
   }
-  CO_ASSIGN_OR_RETURN(connection.info, co_await select_export(*connection.stream, request));
+  CO_ASSIGN_OR_RETURN(connection.info, co_await select_export_generation(*connection.stream, request));
   co_return connection;
 }
 

@@ -6,10 +6,10 @@
 #include <unistd.h>
 
 #include <csignal>
-#include <iterator>
 #include <sstream>
 
 #include "io/child_process.h"
+#include "io/process_status.h"
 
 namespace tidemark::cluster {
 namespace {
@@ -20,23 +20,6 @@ constexpr Duration kAutogroupRetryDelay = 110ms;
 constexpr int kAutogroupAttemptCount = 5;
 constexpr uint64_t kExitingFlag = 0x4;  // PF_EXITING
 
-// The fields of /proc/PID/stat that are used here.
-struct ProcessState {
-  char state = 0;
-  uint64_t flags = 0;
-  std::string start_ticks;
-};
-
-std::optional<ProcessState> read_process_state(int pid) {
-  const Result<std::string> text = read_text_file(fmt::format("/proc/{}/stat", pid));
-  if (!text) return std::nullopt;
-  // Field 2 is the command in parentheses, which may contain anything.
-  std::istringstream stream(text->substr(text->rfind(')') + 1));
-  const std::vector<std::string> fields(std::istream_iterator<std::string>(stream), {});
-  const auto get_field = [&](size_t number) { return fields.at(number - 3); };
-  return ProcessState{get_field(3).front(), std::stoull(get_field(9)), get_field(22)};
-}
-
 // A SIGKILL stays in the process-wide pending set from its delivery until the process is reaped.
 bool has_received_sigkill(int pid) {
   constexpr std::string_view kField = "\nShdPnd:";
@@ -46,9 +29,8 @@ bool has_received_sigkill(int pid) {
          (std::stoull(status.substr(position + kField.size()), nullptr, 16) >> (SIGKILL - 1) & 1) != 0;
 }
 
-std::string format_pid_file(int pid, const ProcessState& state) {
-  return fmt::format("{}\n{}\n{}", pid, state.start_ticks,
-                     read_text_file("/proc/sys/kernel/random/boot_id").value_or(""));
+std::string format_pid_file(int pid, const ProcessStatus& status) {
+  return fmt::format("{}\n{}\n{}\n", pid, status.start_ticks, read_boot_id());
 }
 
 }  // namespace
@@ -59,10 +41,10 @@ Process Process::find_recorded(const Path& pid_path) {
   std::istringstream(record) >> process.pid_;
   // The pidfd is opened before the identity is compared, so it cannot refer to a later process.
   FileDescriptor pidfd(static_cast<int>(syscall(SYS_pidfd_open, process.pid_, 0)));
-  const std::optional<ProcessState> state = read_process_state(process.pid_);
-  if (!state || format_pid_file(process.pid_, *state) != record) return process;
+  const std::optional<ProcessStatus> status = read_process_status(process.pid_);
+  if (!status || format_pid_file(process.pid_, *status) != record) return process;
   process.pidfd_ = std::move(pidfd);
-  if ((state->flags & kExitingFlag) != 0 || has_received_sigkill(process.pid_)) process.wait_for_exit(kExitTimeout);
+  if ((status->flags & kExitingFlag) != 0 || has_received_sigkill(process.pid_)) process.wait_for_exit(kExitTimeout);
   return process;
 }
 
@@ -70,7 +52,7 @@ Result<Process> Process::start_detached(const Command& command, const Path& log_
   const FileDescriptor log(open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
   if (!log.is_valid()) return make_file_error("open", log_path.native());
   ASSIGN_OR_RETURN(const int pid, spawn_process(command, {.output_descriptor = log.get(), .is_detached = true}));
-  const std::string record = format_pid_file(pid, read_process_state(pid).value_or(ProcessState()));
+  const std::string record = format_pid_file(pid, read_process_status(pid).value_or(ProcessStatus()));
   if (Status status = write_text_file(pid_path, record); !status) {
     kill(pid, SIGKILL);  // No later command could find it.
     return std::unexpected(status.error());
@@ -79,7 +61,7 @@ Result<Process> Process::start_detached(const Command& command, const Path& log_
 }
 
 bool Process::is_suspended() const {
-  return is_running() && read_process_state(pid_).value_or(ProcessState()).state == 'T';
+  return is_running() && read_process_status(pid_).value_or(ProcessStatus()).state == 'T';
 }
 
 void Process::send_signal(int signal_number) const {

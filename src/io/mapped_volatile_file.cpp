@@ -6,15 +6,14 @@
 #include <atomic>
 #include <csignal>
 #include <cstring>
-#include <fstream>
 #include <mutex>
 
 #include "base/check.h"
+#include "io/process_status.h"
 
 namespace tidemark {
 namespace {
 
-constexpr const char* kBootIdPath = "/proc/sys/kernel/random/boot_id";
 constexpr size_t kHeaderBytes = 64;  // The boot identifier, padded with zeros.
 
 // The mapping that this thread is accessing, for the signal handler.
@@ -80,10 +79,9 @@ class MappedVolatileFile final : public VolatileFile {
 };
 
 Result<std::string> build_empty_content(size_t file_bytes) {
-  std::string content;
-  if (!std::getline(std::ifstream(kBootIdPath), content) || content.empty() || content.size() > kHeaderBytes) {
-    return make_error(ErrorCode::kIoError, "path={} holds no boot identifier", kBootIdPath);
-  }
+  std::string content = read_boot_id();
+  if (content.empty() || content.size() > kHeaderBytes)
+    return make_error(ErrorCode::kIoError, "/proc provides no boot identifier");
   content.resize(file_bytes);
   return content;
 }

@@ -1,9 +1,8 @@
 #include "nbd/client_identity.h"
 
 #include <charconv>
-#include <sstream>
 
-#include "io/local_files.h"
+#include "io/process_status.h"
 #include "io/socket.h"
 
 namespace tidemark {
@@ -11,24 +10,14 @@ namespace {
 
 constexpr std::string_view kAddressPrefix = "address ";
 constexpr std::string_view kProcessIdKey = " pid=";
-// Field numbers of proc_pid_stat(5).
-constexpr int kStateField = 3;
-constexpr int kStartTimeField = 22;
 
 // Returns an empty string if the process has exited or is not visible.
 std::string read_process_identity(int process_id) {
-  const std::string status = read_text_file(fmt::format("/proc/{}/stat", process_id)).value_or("");
-  const size_t name_begin = status.find('(') + 1;
-  const size_t name_end = status.rfind(')');
-  if (name_end == std::string::npos || status.substr(name_end).starts_with(") Z")) return "";
-  std::string name = status.substr(name_begin, name_end - name_begin);
-  std::erase_if(name, [](char character) { return character < '!' || character > '~'; });
-  std::istringstream fields(status.substr(name_end + 1));
-  std::string start_time;
-  for (int field = kStateField; field <= kStartTimeField; ++field) fields >> start_time;
-  const std::string boot_id = read_text_file("/proc/sys/kernel/random/boot_id").value_or("");
-  return fmt::format("process {}{}{} start={} boot={}", name, kProcessIdKey, process_id, start_time,
-                     boot_id.substr(0, boot_id.find('\n')));
+  std::optional<ProcessStatus> status = read_process_status(process_id);
+  if (!status || status->state == 'Z') return "";
+  std::erase_if(status->name, [](char character) { return character < '!' || character > '~'; });
+  return fmt::format("process {}{}{} start={} boot={}", status->name, kProcessIdKey, process_id, status->start_ticks,
+                     read_boot_id());
 }
 
 }  // namespace
@@ -50,12 +39,6 @@ bool has_client_exited(const std::string& identity) {
   int process_id = 0;
   std::from_chars(fields.begin() + kProcessIdKey.size(), fields.end(), process_id);
   return !read_process_identity(process_id).ends_with(fields);
-}
-
-bool may_reconnect_transparently(const std::string& identity) {
-  if (identity.starts_with(kAddressPrefix)) return true;
-  return identity.starts_with("process qemu") || identity.starts_with("process kvm ") ||
-         identity.starts_with("process nbdkit ");
 }
 
 std::string describe_client(const std::string& identity) { return identity.substr(0, identity.find(" start=")); }

@@ -14,9 +14,6 @@ std::string get_client_identity(const Socket& socket);
 bool is_process_identity(const std::string& identity);
 // Always false for an address.
 bool has_client_exited(const std::string& identity);
-// True for QEMU and nbdkit, which reconnect without notifying the file system or guest above them, and for any client
-// whose process is unknown.
-bool may_reconnect_transparently(const std::string& identity);
 // Omits the fields that an operator does not need.
 std::string describe_client(const std::string& identity);
 

@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import subprocess
+import sys
 
 import nbd
 import pytest
@@ -26,6 +27,13 @@ def get_production_uri(cluster):
 
 def add_export_parameters(uri, parameters):
     return uri.replace("?", parameters + "?")
+
+
+def read_restore_generation(uri):
+    handle = nbd.NBD()
+    handle.set_full_info(True)
+    handle.connect_uri(uri)
+    return handle.get_export_description().removeprefix("restore_generation=")
 
 
 def send_writes_and_close(uri, writes):
@@ -98,11 +106,7 @@ def test_restore_generation_outlasts_a_restart(cluster):
     cluster.start_nodes("host0")
     with pytest.raises(nbd.Error, match="policy"), connect_nbd(add_export_parameters(uri, "@generation=0")):
         pass
-    handle = nbd.NBD()
-    handle.set_full_info(True)
-    handle.connect_uri(uri)
-    generation = handle.get_export_description().removeprefix("restore_generation=")
-    with connect_nbd(add_export_parameters(uri, f"@generation={generation}")) as current:
+    with connect_nbd(add_export_parameters(uri, f"@generation={read_restore_generation(uri)}")) as current:
         current.pwrite(NEW_BLOCK, 0)
 
 
@@ -127,18 +131,65 @@ def test_idle_client_prevents_a_rollback_after_a_splitter_restart(cluster, scrat
     cluster.run_admin_command("rollback", "group0", at=point, yes=True)
 
 
-def test_client_from_before_a_failback_cannot_write_after_reconnecting(cluster, scratch_directory):
+def lose_host_and_fail_back(cluster):
+    cluster.kill_nodes("host0")
+    with connect_nbd(cluster.fail_over()["volumes"][0]["nbd_uri"]) as handle:
+        handle.pwrite(NEW_BLOCK, 0)
+    cluster.start_nodes("host0")
+    cluster.run_admin_command("failback", "group0", yes=True)
+
+
+def assert_process_needs_generation_to_write(uri):
+    # The second connection follows a disconnection by the client, which must not end the refusal.
+    for _ in range(2):
+        with connect_nbd(uri) as handle:
+            with pytest.raises(nbd.Error, match="not permitted"):
+                handle.pwrite(OLD_BLOCK, 0)
+            assert handle.pread(4096, 0) == NEW_BLOCK
+    with connect_nbd(add_export_parameters(uri, f"@generation={read_restore_generation(uri)}")) as handle:
+        handle.pwrite(NEW_BLOCK, 4096)
+    run_command(sys.executable, "-m", "nbd", "-u", uri, "-c", "h.pwrite(b'3' * 4096, 8192)")
+
+
+def test_qemu_from_before_a_failback_cannot_write_after_reconnecting(cluster, scratch_directory):
     with start_reconnecting_client(cluster, scratch_directory) as stale:
         stale.pread(4096, 0)
-        cluster.kill_nodes("host0")
-        with connect_nbd(cluster.fail_over()["volumes"][0]["nbd_uri"]) as handle:
-            handle.pwrite(NEW_BLOCK, 0)
-        cluster.start_nodes("host0")
-        cluster.run_admin_command("failback", "group0", yes=True)
+        lose_host_and_fail_back(cluster)
         with pytest.raises(nbd.Error):
             stale.pwrite(OLD_BLOCK, 0)
         with connect_nbd(get_production_uri(cluster)) as handle:
             assert handle.pread(4096, 0) == NEW_BLOCK
+
+
+def test_any_interrupted_process_is_read_only_after_a_failback(cluster):
+    uri = get_production_uri(cluster)
+    with connect_nbd(uri) as interrupted:
+        interrupted.pwrite(OLD_BLOCK, 0)
+        lose_host_and_fail_back(cluster)
+    assert_process_needs_generation_to_write(uri)
+
+
+def test_process_that_disconnects_after_a_refused_write_is_read_only_after_a_failback(cluster):
+    uri = get_production_uri(cluster)
+    with connect_nbd(uri) as refused:
+        refused.pwrite(NEW_BLOCK, 0)
+        cluster.fail_over(planned=True)
+        with pytest.raises(nbd.Error):
+            refused.pwrite(OLD_BLOCK, 0)
+    cluster.run_admin_command("failback", "group0", yes=True)
+    assert_process_needs_generation_to_write(uri)
+
+
+def test_process_that_detached_before_the_failover_writes_after_a_failback(cluster):
+    uri = get_production_uri(cluster)
+    with connect_nbd(uri) as handle:
+        handle.pwrite(OLD_BLOCK, 0)
+    # The bookmark gives the splitter a round trip in which to store the disconnection.
+    cluster.create_bookmark()
+    lose_host_and_fail_back(cluster)
+    with connect_nbd(uri) as handle:
+        handle.pwrite(OLD_BLOCK, 4096)
+        assert handle.pread(8192, 0) == NEW_BLOCK + OLD_BLOCK
 
 
 def test_sigterm_lets_a_waiting_client_resend_its_write(cluster, scratch_directory):

@@ -19,13 +19,16 @@ const Client* VolumeClients::find_client(const std::string& identity) const {
   return client == state_.clients().entries().end() ? nullptr : &*client;
 }
 
-std::string VolumeClients::add_connection(std::string identity, bool has_generation) {
+std::string VolumeClients::add_connection(std::string identity, Attachment attachment) {
+  const bool is_confirmation = attachment.has_generation && attachment.id == 0;
   auto& clients = *state_.mutable_clients()->mutable_entries();
   erase_elements(clients, [&](const Client& client) {
-    const bool is_replaced = has_generation && client.is_stale() && client.identity() == identity;
+    const bool is_replaced = is_confirmation && client.is_stale() &&
+                             (client.identity() == identity || client.identity() == kOverflowIdentity);
     return is_process_identity(client.identity()) ? has_client_exited(client.identity()) : is_replaced;
   });
-  if (find_client(identity) == nullptr && clients.size() >= kMaximumClientCount) identity = kOverflowIdentity;
+  const bool may_be_unidentified = clients.size() >= kMaximumClientCount || is_stale(kOverflowIdentity);
+  if (find_client(identity) == nullptr && may_be_unidentified) identity = kOverflowIdentity;
   const bool is_recorded = find_client(identity) != nullptr;
   if (!is_recorded) clients.Add()->set_identity(identity);
   ConnectedClient& connected = connected_clients_[identity];
@@ -40,10 +43,15 @@ void VolumeClients::remove_connection(const std::string& identity, bool has_clie
   if (--connected.connection_count == 0) connected_clients_.erase(identity);
   if (!has_client_disconnected) return;
   erase_elements(*state_.mutable_clients()->mutable_entries(), [&](const Client& client) {
-    if (connected_clients_.contains(client.identity())) return false;
-    if (client.is_stale() && !is_process_identity(client.identity())) return false;
+    if (connected_clients_.contains(client.identity()) || client.is_stale() || client.is_write_refused()) return false;
     return client.identity() == identity ? has_left : has_modified && !is_process_identity(client.identity());
   });
+}
+
+void VolumeClients::set_write_refused(const std::string& identity, bool is_refused) {
+  for (Client& client : *state_.mutable_clients()->mutable_entries()) {
+    if (client.identity() == identity) client.set_is_write_refused(is_refused);
+  }
 }
 
 std::string VolumeClients::find_rollback_refusal() const {
@@ -52,7 +60,7 @@ std::string VolumeClients::find_rollback_refusal() const {
                        export_count);
   }
   for (const Client& client : state_.clients().entries()) {
-    if (client.is_stale() || has_client_exited(client.identity())) continue;
+    if (client.is_stale() || client.is_write_refused() || has_client_exited(client.identity())) continue;
     return fmt::format(
         "volume={} has a client ({}) that lost its connection without detaching, and can reconnect with cached "
         "content; detach it, and then {}",
@@ -65,8 +73,7 @@ std::string VolumeClients::find_rollback_refusal() const {
 
 void VolumeClients::begin_restore_generation(uint64_t generation) {
   state_.mutable_clients()->set_restore_generation(generation);
-  for (Client& client : *state_.mutable_clients()->mutable_entries())
-    client.set_is_stale(may_reconnect_transparently(client.identity()));
+  for (Client& client : *state_.mutable_clients()->mutable_entries()) client.set_is_stale(true);
 }
 
 bool VolumeClients::is_stale(const std::string& identity) const {

@@ -10,26 +10,31 @@
 namespace tidemark::splitter {
 
 // A client is *interrupted* if the splitter, and not the client, ended its last connection. It stays in the volume's
-// state until it exits, or reconnects and disconnects. The caller stores the state.
+// state until it exits, or reconnects and disconnects. A restore makes every client in the state *stale*. The caller
+// stores the state.
 class VolumeClients {
  public:
   explicit VolumeClients(pb::VolumeState& state) : state_(state) {}
 
   ConnectionRegistry& get_connections() { return connections_; }
 
-  // Returns the identity under which the connection is recorded. A stale address stays so until one of its
-  // connections `has_generation`.
-  std::string add_connection(std::string identity, bool has_generation);
+  // Returns the identity under which the connection is recorded. A process stays stale until it exits. An address stays
+  // stale until one of its connections presents the generation without an attachment identifier.
+  std::string add_connection(std::string identity, Attachment attachment);
   // A client without a process identity cannot be recognized, so any connection that `has_modified` the volume, by a
   // write or a flush, replaces the interrupted ones.
   void remove_connection(const std::string& identity, bool has_client_disconnected, bool has_modified);
+  // Some clients react to an error by reconnecting, with their cache. So a client whose write a failover or restore has
+  // refused stays in the state when it disconnects, until one of its writes is admitted. It does not prevent a
+  // rollback.
+  void set_write_refused(const std::string& identity, bool is_refused);
   // Returns why a rollback must not begin, or an empty string.
   std::string find_rollback_refusal() const;
 
   uint64_t get_restore_generation() const { return state_.clients().restore_generation(); }
-  // Call it before the content is replaced. Clients of the previous generation then fail every request.
+  // Call it before the content is replaced. Open connections then fail every request.
   void begin_restore_generation(uint64_t generation);
-  // Whether the client has reconnected with content from an earlier generation.
+  // Whether the client may have cached content of an earlier generation.
   bool is_stale(const std::string& identity) const;
 
   // Of open exports, including those that are still negotiating.

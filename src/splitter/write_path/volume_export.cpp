@@ -1,6 +1,7 @@
 #include "splitter/write_path/volume_export.h"
 
 #include "base/log.h"
+#include "nbd/client_identity.h"
 #include "splitter/write_path/client_write.h"
 #include "splitter/write_path/stream_writer.h"
 
@@ -51,8 +52,9 @@ class VolumeExport final : public BlockDevice {
     must_fence_ = true;
     const std::string identity = connection.get_client_identity();
     if (identity.empty()) co_return;
-    identity_ = clients_.add_connection(identity, attachment.has_generation);
-    is_stale_ = clients_.is_stale(identity_);
+    identity_ = clients_.add_connection(identity, attachment);
+    is_stale_ = !attachment.has_generation && clients_.is_stale(identity_);
+    if (is_stale_) spdlog::warn("stale_client_connected error={:?}", describe_stale_client());
     co_await store_clients(volume_);
   }
 
@@ -76,6 +78,7 @@ class VolumeExport final : public BlockDevice {
       }
     }
     CO_RETURN_IF_ERROR(check_usable());
+    has_transferred_data_ = true;
     co_return data;
   }
 
@@ -115,24 +118,35 @@ class VolumeExport final : public BlockDevice {
   }
 
   Status check_usable() const {
-    if (is_stale_ || clients_.get_restore_generation() != restore_generation_) {
+    if (clients_.get_restore_generation() != restore_generation_) {
       return make_error(ErrorCode::kPermissionDenied, "volume={} was restored; detach it and connect again",
                         volume_.get_name());
     }
     return check_servable(host_, volume_);
   }
 
+  std::string describe_stale_client() const {
+    return fmt::format(
+        "volume={0} is read-only for this client ({1}), which may have cached its content before a restore; {2} "
+        "discard its cache and connect to export={0}@generation={3}",
+        volume_.get_name(), describe_client(identity_),
+        is_process_identity(identity_) ? "to write, restart the client, or" : "to write,", restore_generation_);
+  }
+
   Status check_writable(Extent extent) const {
     RETURN_IF_ERROR(check_usable());
+    if (is_stale_) return make_error(ErrorCode::kPermissionDenied, "{}", describe_stale_client());
     if (extent.get_end() > volume_.get_size()) {
       return make_error(ErrorCode::kInvalidArgument, "volume={} now has size_bytes={}", volume_.get_name(),
                         volume_.get_size());
     }
-    if (volume_.membership != nullptr) {
-      const Error* refusal = volume_.membership->writer.get_group().find_write_refusal(volume_.membership->id);
-      if (refusal != nullptr) return std::unexpected(*refusal);
-    }
+    if (const Error* refusal = find_write_refusal()) return std::unexpected(*refusal);
     return {};
+  }
+
+  const Error* find_write_refusal() const {
+    const StreamVolume* member = volume_.membership;
+    return member == nullptr ? nullptr : member->writer.get_group().find_write_refusal(member->id);
   }
 
   bool must_wait_for_check() const { return volume_.get_trust().is_awaiting_repair() && check_writable({}); }
@@ -151,6 +165,10 @@ class VolumeExport final : public BlockDevice {
 
   // Waits for the first condition that keeps try_admit from succeeding.
   Task<Status> wait_for_admission(LocalWrite write) {
+    if (has_transferred_data_ && find_write_refusal() != nullptr) {
+      clients_.set_write_refused(identity_, true);
+      is_write_admitted_ = false;
+    }
     CO_RETURN_IF_ERROR(check_writable(write.extent));
     if (must_wait_for_admission()) {
       co_await host_.changed.wait();
@@ -169,6 +187,8 @@ class VolumeExport final : public BlockDevice {
     must_fence_ = false;
     has_modified_ = true;
     while (!try_admit(write)) CO_RETURN_IF_ERROR(co_await wait_for_admission(write));
+    has_transferred_data_ = true;
+    if (!std::exchange(is_write_admitted_, true)) clients_.set_write_refused(identity_, false);
     co_return co_await execute_client_write(host_.runtime, volume_, std::move(write), force_unit_access);
   }
 
@@ -184,6 +204,8 @@ class VolumeExport final : public BlockDevice {
   bool is_stale_ = false;
   bool must_fence_ = false;
   bool has_modified_ = false;
+  bool has_transferred_data_ = false;  // Otherwise the client can have cached nothing through this connection.
+  bool is_write_admitted_ = false;     // Of the connection's latest write.
 };
 
 }  // namespace
