@@ -19,6 +19,8 @@ to slow when other machines joined. Small differences therefore mean nothing.
 | Plus a constant | Not built. Shares converge, but a constant small enough for a slow link needs minutes at 2 GB/s. |
 | Plus headroom by the square root of the demand, per group | Chosen (42b8bda). In `CreditTest`, a late group of one stream gets 43% of a link against a group of ten. |
 | Leave the part of a batch beyond the credit out of the rate | 45%. Kept. |
+| The same headroom for every group, from the appliance's total demand | 49.8%. Kept. A headroom that grows with the group's own demand halves the speed of convergence, and doubles the advantage that ten streams get from each taking its own peak rate. |
+| While congested, the last rate sample instead of the peak | In a model of the test, 46% alone and 50% with the previous row. Not built. |
 
 The relay's fair queue was exact, but only among the groups on one pair of appliances, and only when the link was the limit. Credits
 also divide a slow disk. Their price: beside a group that saturates the link, a lighter group's batches above 32 KiB wait about 0.5 s,

@@ -17,7 +17,7 @@ inline constexpr uint64_t kMinimumCreditBytes = 128 * kKibibyte;
 inline constexpr uint64_t kMaximumCreditBytes = 256 * kMebibyte;
 
 // A credit is the stream's demand plus headroom. Demands alone would preserve any division of a saturated path. The
-// headroom grows with the square root of the demand, so it moves groups, and the streams of each, to equal rates.
+// headroom grows more slowly than the demand, so it moves groups, and the streams of each, to equal rates.
 class CreditPool {
  public:
   explicit CreditPool(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
@@ -29,20 +29,21 @@ class CreditPool {
   struct Stream {
     uint64_t group_id = 0;
     uint64_t demand_bytes = 0;
+    uint64_t headroom_bytes = 0;
     MonotonicTime update_time;
   };
   struct Group {
-    uint64_t get_headroom_bytes() const;
-
     uint64_t demand_bytes = 0;
     uint64_t demand_root_sum = 0;
   };
 
   void set_demand(Stream& stream, uint64_t demand_bytes);
+  void set_headroom(Stream& stream, uint64_t headroom_bytes);
   void remove_expired_streams(MonotonicTime now);
 
   uint64_t capacity_bytes_;
-  uint64_t total_bytes_ = 0;  // The demand and headroom of all groups.
+  uint64_t total_demand_bytes_ = 0;
+  uint64_t total_headroom_bytes_ = 0;
   std::map<StreamId, Stream> streams_;
   std::map<uint64_t, Group> groups_;
   MonotonicTime next_expiry_time_ = MonotonicTime::min();

@@ -97,7 +97,7 @@ TEST_F(CreditTest, LateGroupOfOneStreamGetsAboutAsMuchAsGroupOfTen) {
   streams.push_back({.group_id = 1});
   run_for(40s);
   run_for(10s);
-  EXPECT_NEAR(static_cast<double>(streams[10].committed_bytes), 500e6, 75e6);
+  EXPECT_NEAR(static_cast<double>(streams[10].committed_bytes), 500e6, 50e6);
   for (const Stream& stream : streams) EXPECT_GT(stream.committed_bytes, 35'000'000);
 }
 
@@ -106,6 +106,17 @@ TEST_F(CreditTest, LightStreamKeepsItsRateBesideSaturatingOne) {
   streams.push_back({.group_id = 1, .offered_bytes_per_second = 5e6});
   run_for(5s);
   EXPECT_LT(streams[1].unsent_bytes, kBatchBytes);
+}
+
+TEST_F(CreditTest, SlowGroupGetsNoExtraHeadroomBesideFastGroup) {
+  pb::CreditDemand slow_demand;
+  slow_demand.set_bytes(500'000);
+  slow_demand.set_is_congested(true);
+  const uint64_t expected_credit_bytes = pool.grant_credit(0, 0, slow_demand, now);
+  pb::CreditDemand fast_demand;
+  fast_demand.set_bytes(200'000'000);
+  pool.grant_credit(1, 1, fast_demand, now);
+  EXPECT_EQ(pool.grant_credit(0, 0, slow_demand, now), expected_credit_bytes);
 }
 
 TEST_F(CreditTest, CreditsFitTheAppliancesMemory) {
