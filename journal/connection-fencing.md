@@ -49,8 +49,9 @@ reconnects with its cache is identical to one that opens the volume afresh, so t
 | Fail every request of every such process | Also breaks scripts that only verify the volume after a failback. |
 | **Every such process is read-only, except on connections that give the new generation** | Chosen. A script that holds a connection through a site loss, and writes after the failback from the same process, must add `@generation`. |
 
-Two siblings were fixed with it. A client that disconnects after a failover has refused its write is remembered, since that is how
-`retry` begins a reconnection. A client beyond the eight stored identities was admitted once an entry became free.
+Three siblings were fixed with it. A client that disconnects after a failover has refused its write is remembered, since that is how
+`retry` begins a reconnection. A client beyond the eight stored identities was admitted once an entry became free. And all TCP clients
+of one address share an entry, which any writer among them cleared; now only the operator's flush-only connection does.
 
 ## What remains
 

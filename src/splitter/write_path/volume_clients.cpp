@@ -19,14 +19,9 @@ const Client* VolumeClients::find_client(const std::string& identity) const {
   return client == state_.clients().entries().end() ? nullptr : &*client;
 }
 
-std::string VolumeClients::add_connection(std::string identity, Attachment attachment) {
-  const bool is_confirmation = attachment.has_generation && attachment.id == 0;
+std::string VolumeClients::add_connection(std::string identity) {
   auto& clients = *state_.mutable_clients()->mutable_entries();
-  erase_elements(clients, [&](const Client& client) {
-    const bool is_replaced = is_confirmation && client.is_stale() &&
-                             (client.identity() == identity || client.identity() == kOverflowIdentity);
-    return is_process_identity(client.identity()) ? has_client_exited(client.identity()) : is_replaced;
-  });
+  erase_elements(clients, [](const Client& client) { return has_client_exited(client.identity()); });
   const bool may_be_unidentified = clients.size() >= kMaximumClientCount || is_stale(kOverflowIdentity);
   if (find_client(identity) == nullptr && may_be_unidentified) identity = kOverflowIdentity;
   const bool is_recorded = find_client(identity) != nullptr;
@@ -36,15 +31,17 @@ std::string VolumeClients::add_connection(std::string identity, Attachment attac
   return identity;
 }
 
-void VolumeClients::remove_connection(const std::string& identity, bool has_client_disconnected, bool has_modified) {
+void VolumeClients::remove_connection(const std::string& identity, ConnectionSummary summary) {
   ConnectedClient& connected = connected_clients_.at(identity);
-  if (has_modified) connected.is_interrupted = false;
+  connected.is_interrupted |= !summary.is_ended_by_client && !is_process_identity(identity);
   const bool has_left = !connected.is_interrupted;
   if (--connected.connection_count == 0) connected_clients_.erase(identity);
-  if (!has_client_disconnected) return;
+  if (!summary.is_ended_by_client) return;
   erase_elements(*state_.mutable_clients()->mutable_entries(), [&](const Client& client) {
-    if (connected_clients_.contains(client.identity()) || client.is_stale() || client.is_write_refused()) return false;
-    return client.identity() == identity ? has_left : has_modified && !is_process_identity(client.identity());
+    if (connected_clients_.contains(client.identity())) return false;
+    if (summary.has_only_flushed && !is_process_identity(client.identity()))
+      return !client.is_stale() || summary.has_generation;
+    return client.identity() == identity && has_left && !client.is_stale() && !client.is_write_refused();
   });
 }
 

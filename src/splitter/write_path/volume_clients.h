@@ -14,16 +14,21 @@ namespace tidemark::splitter {
 // stores the state.
 class VolumeClients {
  public:
+  struct ConnectionSummary {
+    bool is_ended_by_client = false;
+    bool has_only_flushed = false;
+    bool has_generation = false;
+  };
+
   explicit VolumeClients(pb::VolumeState& state) : state_(state) {}
 
   ConnectionRegistry& get_connections() { return connections_; }
 
-  // Returns the identity under which the connection is recorded. A process stays stale until it exits. An address stays
-  // stale until one of its connections presents the generation without an attachment identifier.
-  std::string add_connection(std::string identity, Attachment attachment);
-  // A client without a process identity cannot be recognized, so any connection that `has_modified` the volume, by a
-  // write or a flush, replaces the interrupted ones.
-  void remove_connection(const std::string& identity, bool has_client_disconnected, bool has_modified);
+  // Returns the identity under which the connection is recorded.
+  std::string add_connection(std::string identity);
+  // Clients without a process identity cannot be told apart, so only the operator removes the interrupted ones, with a
+  // connection that `has_only_flushed`. For stale ones it must also have presented the generation.
+  void remove_connection(const std::string& identity, ConnectionSummary summary);
   // Some clients react to an error by reconnecting, with their cache. So a client whose write a failover or restore has
   // refused stays in the state when it disconnects, until one of its writes is admitted. It does not prevent a
   // rollback.

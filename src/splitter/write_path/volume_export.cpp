@@ -42,7 +42,9 @@ class VolumeExport final : public BlockDevice {
     --clients_.export_count;
     clients_.get_connections().remove_connection(handle_);
     if (identity_.empty()) return;
-    clients_.remove_connection(identity_, connection_->has_client_disconnected(), has_modified_);
+    clients_.remove_connection(identity_, {.is_ended_by_client = connection_->has_client_disconnected(),
+                                           .has_only_flushed = has_flushed_ && !has_transferred_data_,
+                                           .has_generation = has_generation_});
     if (connection_->has_client_disconnected()) volume_.get_tasks().spawn(store_clients(volume_));
   }
 
@@ -52,8 +54,9 @@ class VolumeExport final : public BlockDevice {
     must_fence_ = true;
     const std::string identity = connection.get_client_identity();
     if (identity.empty()) co_return;
-    identity_ = clients_.add_connection(identity, attachment);
-    is_stale_ = !attachment.has_generation && clients_.is_stale(identity_);
+    identity_ = clients_.add_connection(identity);
+    has_generation_ = attachment.has_generation;
+    is_stale_ = !has_generation_ && clients_.is_stale(identity_);
     if (is_stale_) spdlog::warn("stale_client_connected error={:?}", describe_stale_client());
     co_await store_clients(volume_);
   }
@@ -93,7 +96,7 @@ class VolumeExport final : public BlockDevice {
 
   Task<Status> flush() override {
     CO_RETURN_IF_ERROR(check_usable());
-    has_modified_ = true;
+    has_flushed_ = true;
     volume_.get_evidence().note_flush();
     co_return co_await file_.sync();
   }
@@ -127,10 +130,12 @@ class VolumeExport final : public BlockDevice {
 
   std::string describe_stale_client() const {
     return fmt::format(
-        "volume={0} is read-only for this client ({1}), which may have cached its content before a restore; {2} "
-        "discard its cache and connect to export={0}@generation={3}",
-        volume_.get_name(), describe_client(identity_),
-        is_process_identity(identity_) ? "to write, restart the client, or" : "to write,", restore_generation_);
+        "volume={0} is read-only for this client ({1}), which may have cached its content before a restore; to write, "
+        "discard its cache and connect to export={0}@generation={2}, or {3}",
+        volume_.get_name(), describe_client(identity_), restore_generation_,
+        is_process_identity(identity_)
+            ? "restart the client"
+            : "stop every such client and confirm that on that export with `nbdsh -u URI -c 'h.flush()'`");
   }
 
   Status check_writable(Extent extent) const {
@@ -185,7 +190,6 @@ class VolumeExport final : public BlockDevice {
   Task<Status> apply_write(LocalWrite write, bool force_unit_access) {
     if (must_fence_) CO_RETURN_IF_ERROR(co_await clients_.get_connections().fence_earlier_connections(handle_));
     must_fence_ = false;
-    has_modified_ = true;
     while (!try_admit(write)) CO_RETURN_IF_ERROR(co_await wait_for_admission(write));
     has_transferred_data_ = true;
     if (!std::exchange(is_write_admitted_, true)) clients_.set_write_refused(identity_, false);
@@ -203,7 +207,8 @@ class VolumeExport final : public BlockDevice {
   std::string identity_;
   bool is_stale_ = false;
   bool must_fence_ = false;
-  bool has_modified_ = false;
+  bool has_generation_ = false;
+  bool has_flushed_ = false;
   bool has_transferred_data_ = false;  // Otherwise the client can have cached nothing through this connection.
   bool is_write_admitted_ = false;     // Of the connection's latest write.
 };
