@@ -110,7 +110,8 @@ Result<bool> Compactor::merge_next_window(Merge& merge) {
       return !has_evacuated;
     }
     ASSIGN_OR_RETURN(const VersionWindow window,
-                     read_version_window(merge.inputs, merge.position, {}, kMaximumGsn, limits, *view->damage_log));
+                     read_version_window(merge.inputs, initial.revert_effects.abandoned_intervals, merge.position, {},
+                                         kMaximumGsn, limits, *view->damage_log));
     const std::vector<Version> versions =
         merge.selector.select_versions(window.entries, window.range, drops_leading_zeros);
     RETURN_IF_ERROR(write_versions(*view, versions, window.range, merge.writer));
@@ -133,7 +134,10 @@ Status Compactor::install_output(Merge& merge) {
   position = layout.layers.erase(position, position + static_cast<ptrdiff_t>(merge.inputs.size()));
   if (output) layout.layers.insert(position, output);
   if (merge.inputs == merge.initial_layout->layers) {
-    layout.needs_full_merge = false;
+    // The merge has not dropped the records that were abandoned after it began.
+    layout.needs_full_merge =
+        layout.revert_effects.active_reverts.size() < merge.initial_layout->revert_effects.active_reverts.size() ||
+        layout.trimmed_reverts.size() != merge.initial_layout->trimmed_reverts.size();
     for (const auto& [key, data] : merge.initial_layout->repairs) layout.repairs.erase(key);
   }
   RETURN_IF_ERROR(state_.commit_layout(std::move(layout)));

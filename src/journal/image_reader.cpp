@@ -46,15 +46,18 @@ Result<T> record_legacy_damage(const View& view, Result<T> result) {
 }  // namespace
 
 std::vector<ImageReader::Source> ImageReader::list_sources(Gsn at, Gsn log_start) const {
-  const std::vector<Revert> reverts = view_.list_reverts();
   std::vector<Source> sources;
-  while (true) {
-    const auto next_revert = std::ranges::upper_bound(reverts, at, {}, &Revert::gsn);
-    if (next_revert == reverts.begin() || std::prev(next_revert)->gsn <= log_start) break;
-    sources.push_back({SourceKind::kLog, std::prev(next_revert)->gsn, at});
-    at = std::prev(next_revert)->target;
-  }
+  const auto follow_reverts = [&](SourceKind kind, const std::vector<Revert>& reverts, Gsn after) {
+    while (true) {
+      const auto next_revert = std::ranges::upper_bound(reverts, at, {}, &Revert::gsn);
+      if (next_revert == reverts.begin() || std::prev(next_revert)->gsn <= after) return;
+      sources.push_back({kind, std::prev(next_revert)->gsn, at});
+      at = std::prev(next_revert)->target;
+    }
+  };
+  follow_reverts(SourceKind::kLog, view_.list_reverts(), log_start);
   if (at > log_start) sources.push_back({SourceKind::kLog, log_start, at});
+  follow_reverts(SourceKind::kLayers, view_.layout->revert_effects.active_reverts, {});
   sources.push_back({SourceKind::kLayers, {}, at});
   if (const std::optional<LegacyStores>& legacy = view_.layout->legacy) {
     for (BlockStore* store : legacy->list_pin_stores(at)) {
@@ -69,8 +72,10 @@ template <typename Visitor>
 Status ImageReader::visit_runs(const Source& source, Visitor visit) const {
   if (source.kind == SourceKind::kLayers) {
     for (const auto& layer : std::views::reverse(view_.layout->layers)) {
-      ASSIGN_OR_RETURN(const bool continues,
-                       visit([&](IndexScan& scan) { return scan_layer(*layer, scan, *view_.damage_log); }));
+      ASSIGN_OR_RETURN(const bool continues, visit([&](IndexScan& scan) {
+                         scan.skipped_intervals = view_.layout->revert_effects.abandoned_intervals;
+                         return scan_layer(*layer, scan, *view_.damage_log);
+                       }));
       if (!continues) break;
     }
     return {};
@@ -224,7 +229,9 @@ Status ImageReader::read(Gsn at, uint64_t offset, MutableByteSpan destination) c
 Result<ExtentListing> ImageReader::list_written_extents(Gsn since, Gsn at, Extent range) const {
   if (since == at) return ExtentListing{.next_offset = range.get_end()};
   if (since > at) std::swap(since, at);
-  const std::vector<Revert> reverts = view_.list_reverts();
+  std::vector<Revert> reverts = view_.layout->revert_effects.active_reverts;
+  std::ranges::copy_if(view_.list_reverts(), std::back_inserter(reverts),
+                       [this](const Revert& revert) { return revert.gsn > view_.layout->applied_gsn; });
   for (auto revert = reverts.rbegin(); revert != reverts.rend() && revert->gsn > since; ++revert) {
     if (revert->gsn <= at) since = std::min(since, revert->target);
   }

@@ -18,6 +18,11 @@ bool VolumePosition::seek_volume(const std::set<VolumeId>& volume_ids) {
   return true;
 }
 
+bool is_in_intervals(std::span<const GsnInterval> intervals, Gsn gsn) {
+  const auto interval = std::ranges::lower_bound(intervals, gsn, {}, &GsnInterval::last);
+  return interval != intervals.end() && interval->contains(gsn);
+}
+
 void IndexEntry::set_location(FileKey file_key, uint32_t offset) {
   is_in_data_file = file_key >= kFirstDataFileKey;
   file_id = static_cast<uint32_t>(file_key % kFirstDataFileKey);
@@ -46,6 +51,7 @@ bool IndexScan::add_matches(std::span<const IndexEntry> sorted_entries) {
       return false;
     }
     if (key.offset + key.length <= range.offset || key.gsn <= after || key.gsn > at) continue;
+    if (is_in_intervals(skipped_intervals, key.gsn)) continue;
     stored_bytes += entry.stored_length;
     if (!includes_all_versions && !matches.empty() && matches.back().key.has_same_extent(key)) {
       matches.back() = entry;

@@ -45,6 +45,17 @@ inline constexpr FileKey kFirstDataFileKey = uint64_t{1} << 32;
 // The GSN of the image that a delta record at `gsn` is based on.
 constexpr Gsn get_predecessor(Gsn gsn) { return {gsn.term, gsn.index - 1}; }
 
+// The GSNs in (after, last].
+struct GsnInterval {
+  bool contains(Gsn gsn) const { return gsn > after && gsn <= last; }
+
+  Gsn after;
+  Gsn last;
+};
+
+// `intervals` are ascending and disjoint.
+bool is_in_intervals(std::span<const GsnInterval> intervals, Gsn gsn);
+
 // The data_checksum of a zeros record that stands for lost data; see lost_data.h.
 inline constexpr uint32_t kLostRecordChecksum = UINT32_MAX;
 
@@ -82,6 +93,7 @@ struct IndexScan {
   size_t maximum_count = SIZE_MAX;  // It also bounds the entries that are examined without matching.
   uint64_t maximum_stored_bytes = UINT64_MAX;
   bool includes_all_versions = false;
+  std::span<const GsnInterval> skipped_intervals;
 
   size_t examined_count = 0;
   uint64_t stored_bytes = 0;

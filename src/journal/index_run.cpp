@@ -87,11 +87,12 @@ Result<Buffer> load_page(const IndexRun& run, uint32_t page_index, const IndexSc
   return page;
 }
 
-// Whether a child holds only versions of one extent, none of which is the newest at or below `at`. This keeps the cost
-// of a scan logarithmic in the number of versions.
-bool has_only_irrelevant_versions(const IndexFence& child, const IndexFence& next_child, Gsn at) {
+// Whether a child holds only versions of one extent, none of which is the newest that `scan` accepts. This keeps the
+// cost of a scan logarithmic in the number of versions.
+bool has_only_irrelevant_versions(const IndexFence& child, const IndexFence& next_child, const IndexScan& scan) {
+  const Gsn next_gsn = next_child.first_key.gsn;
   return child.first_key.has_same_extent(next_child.first_key) &&
-         (next_child.first_key.gsn <= at || child.first_key.gsn > at);
+         ((next_gsn <= scan.at && !is_in_intervals(scan.skipped_intervals, next_gsn)) || child.first_key.gsn > scan.at);
 }
 
 Status scan_subtree(const IndexRun& run, uint32_t page_index, IndexScan& scan) {
@@ -107,7 +108,7 @@ Status scan_subtree(const IndexRun& run, uint32_t page_index, IndexScan& scan) {
     const std::pair first_start(fence.first_key.volume_id, fence.first_key.offset);
     if (first_start >= std::pair(scan.volume_id, scan.range.get_end())) break;
     if (!scan.includes_all_versions && index + 1 < fences.size() &&
-        has_only_irrelevant_versions(fence, fences[index + 1], scan.at)) {
+        has_only_irrelevant_versions(fence, fences[index + 1], scan)) {
       continue;
     }
     RETURN_IF_ERROR(scan_subtree(run, fence.page_index, scan));

@@ -58,6 +58,7 @@ Result<Layout> JournalState::decode_layout(const pb::JournalManifest& manifest) 
                 .first_tail_segment_id = static_cast<uint32_t>(manifest.first_tail_segment_id()),
                 .reverts = decode_array<Revert>(manifest.reverts()),
                 .inherited_reverts = decode_array<Revert>(manifest.inherited_reverts()),
+                .trimmed_reverts = decode_array<Revert>(manifest.trimmed_reverts()),
                 .volume_ids = {manifest.volume_ids().begin(), manifest.volume_ids().end()},
                 .needs_full_merge = manifest.needs_full_merge()};
   ASSIGN_OR_RETURN(const std::vector<SegmentDescriptor> segments, segment_pages_.load_descriptors(manifest));
@@ -69,6 +70,7 @@ Result<Layout> JournalState::decode_layout(const pb::JournalManifest& manifest) 
     ASSIGN_OR_RETURN(layout.layers.emplace_back(), Layer::open(directory_, descriptor));
   }
   for (const Gsn pin : decode_array<Gsn>(manifest.pins())) layout.pins.insert(pin);
+  layout.revert_effects = compute_revert_effects(layout.trimmed_reverts, layout.pins);
   for (const pb::JournalManifest::Repair& repair : manifest.repairs()) {
     layout.repairs.emplace(decode_array<IndexKey>(repair.key()).at(0), Buffer::copy_from(to_bytes(repair.data())));
   }
@@ -141,6 +143,7 @@ Status JournalState::commit_layout(Layout layout, const std::function<void(View&
   RETURN_IF_ERROR(segment_pages_.store_descriptors(layout, manifest));
   RETURN_IF_ERROR(write_manifest(directory_, manifest));
   RETURN_IF_ERROR(segment_pages_.remove_obsolete_pages());
+  layout.revert_effects = compute_revert_effects(layout.trimmed_reverts, layout.pins);
   const auto layer_usage = std::make_shared<const LayerUsage>(measure_layers(layout.layers, layout.pins));
   const auto shared_layout = std::make_shared<const Layout>(std::move(layout));
   update_view([&](View& view, pb::StreamSummary&) {
@@ -153,10 +156,10 @@ Status JournalState::commit_layout(Layout layout, const std::function<void(View&
   return {};
 }
 
-Status JournalState::scrub_manifest() {
+Status JournalState::scrub_manifest(bool includes_pages) {
   pb::JournalManifest manifest;
   Status status = read_metadata_file(directory_.file_system, directory_.get_path(kManifestName), manifest);
-  if (status) {
+  if (status && includes_pages) {
     const auto descriptors = SegmentPages(directory_).load_descriptors(manifest);
     if (!descriptors) status = std::unexpected(descriptors.error());
   }

@@ -61,8 +61,8 @@ class JournalState {
   // Makes `layout` durable, then publishes it together with the result of `update`. Segments that it has indexed leave
   // the tail.
   Status commit_layout(Layout layout, const std::function<void(View&)>& update = {});
-  // Rewrites the manifest and its pages if any of them is damaged.
-  Status scrub_manifest();
+  // Verifies the manifest, and its pages if `includes_pages`. Rewrites all of them if one is damaged.
+  Status scrub_manifest(bool includes_pages);
   void wait_for_readers();
 
  private:

@@ -22,6 +22,9 @@ Result<std::shared_ptr<const Layer>> Layer::open(const Directory& directory, con
   for (const DataFileDescriptor& file : decode_array<DataFileDescriptor>(metadata.files())) {
     layer.files.push_back(DataFile::open(directory, file));
   }
+  for (size_t index = 0; const uint64_t end_offset : metadata.live_end_offsets()) {
+    layer.files.at(index++).live_end_offset = end_offset;
+  }
   layer.history = decode_array<HistorySize>(metadata.history());
   layer.zeros_count = metadata.zeros_count();
   layer.extent_bytes = metadata.extent_bytes();
@@ -34,6 +37,9 @@ Buffer Layer::encode_metadata() const {
   for (const DataFile& file : files) descriptors.push_back(file.descriptor);
   pb::LayerMetadata metadata;
   metadata.set_files(encode_array(descriptors));
+  for (const DataFile& file : files) {
+    if (file.live_end_offset != 0) metadata.add_live_end_offsets(file.live_end_offset);
+  }
   metadata.set_history(encode_array(history));
   metadata.set_zeros_count(zeros_count);
   metadata.set_extent_bytes(extent_bytes);

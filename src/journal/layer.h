@@ -34,6 +34,7 @@ struct DataFile {
 
   DataFileDescriptor descriptor;
   std::shared_ptr<const CachedFile> file;
+  uint64_t live_end_offset = 0;  // Of the last record that the layer refers to, or 0 if that was not stored.
 };
 
 // Stored bytes that only the images from `first_pin` to `last_pin` have.

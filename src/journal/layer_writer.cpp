@@ -31,7 +31,7 @@ uint32_t FileIdAllocator::allocate_id() {
 }
 
 void LayerWriter::add_existing_file(DataFile file) {
-  file.descriptor.live_bytes = 0;
+  file.descriptor.live_bytes = file.live_end_offset = 0;
   const FileKey key = file.descriptor.key;
   files_.emplace(key, std::move(file));
 }
@@ -67,7 +67,9 @@ Status LayerWriter::add_record(LayerRecord record) {
     if (const auto pages = used_pages_.find(entry.get_file_key()); pages != used_pages_.end()) {
       pages->second.add(round_outwards({entry.file_offset, entry.stored_length}, kBlockBytes));
     }
-    files_.at(entry.get_file_key()).descriptor.live_bytes += record.live_bytes;
+    DataFile& file = files_.at(entry.get_file_key());
+    file.descriptor.live_bytes += record.live_bytes;
+    file.live_end_offset = std::max<uint64_t>(file.live_end_offset, entry.file_offset + entry.stored_length);
   }
   if (entry.is_zeros()) ++zeros_count_;
   extent_bytes_ += entry.key.length;

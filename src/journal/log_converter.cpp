@@ -6,19 +6,23 @@
 namespace tidemark::journal {
 
 LogConverter::LogConverter(const View& view, const std::set<Gsn>& pins, Gsn last_gsn)
-    : view_(view), last_gsn_(last_gsn), selector_(pins) {
-  const std::vector<Revert> reverts = view.list_reverts();
+    : view_(view), last_gsn_(last_gsn), selector_(pins), trimmed_reverts_(view.layout->trimmed_reverts) {
+  const GsnInterval trimmed{view.layout->applied_gsn, last_gsn};
+  std::vector<Gsn> points(pins.upper_bound(trimmed.after), pins.end());
+  sampled_images_ = points.size() < 2 ? trimmed : GsnInterval{points.end()[-2], points.back()};
   // An unfinished trim or a repair by 0.3.0 can have left blocks that only the pins' stores or a patch have intact.
-  const bool is_legacy_trim = view.layout->legacy && view.layout->applied_gsn < view.layout->floor_gsn;
-  Gsn since = view.layout->applied_gsn;
-  std::vector<Gsn> points(pins.upper_bound(since), pins.end());
-  sampled_images_ = points.size() < 2 ? ImagePair{since, last_gsn} : ImagePair{points.end()[-2], points.back()};
-  points.push_back(last_gsn);
-  for (const Gsn at : points) {
-    const auto is_between = [&](const Revert& revert) { return revert.gsn > since && revert.gsn <= at; };
-    if (is_legacy_trim || std::ranges::any_of(reverts, is_between)) compared_images_.push_back({since, at});
-    since = at;
+  if (view.layout->legacy && view.layout->applied_gsn < view.layout->floor_gsn) {
+    points.push_back(last_gsn);
+    for (Gsn since = trimmed.after; const Gsn at : points) compared_images_.push_back({std::exchange(since, at), at});
+    skipped_intervals_ = {trimmed};
+    return;
   }
+  for (const Revert& revert : view.list_reverts()) {
+    if (!trimmed.contains(revert.gsn)) continue;
+    TIDEMARK_PROBE("journal_revert_trimmed");
+    trimmed_reverts_.push_back(revert);
+  }
+  skipped_intervals_ = compute_revert_effects(trimmed_reverts_, pins).abandoned_intervals;
 }
 
 Result<uint64_t> LogConverter::measure_image_changes(VolumeId volume_id) const {
@@ -39,14 +43,12 @@ Result<uint64_t> LogConverter::plan_layer(size_t segment_count, uint64_t budget_
   std::map<FileKey, uint64_t> live_bytes;
   for (const VolumeId volume_id : view_.list_volume_ids()) {
     ASSIGN_OR_RETURN(std::vector<IndexEntry> entries, ImageReader(view_, volume_id).list_log_entries(last_gsn_));
-    for (const ImagePair images : compared_images_) {
-      std::erase_if(entries, [&](const IndexEntry& entry) { return images.encloses(entry.key.gsn); });
-    }
+    std::erase_if(entries, [&](const IndexEntry& entry) { return is_in_intervals(skipped_intervals_, entry.key.gsn); });
     versions_[volume_id] = selector_.select_versions(entries, kWholeVolume, /*drops_leading_zeros=*/false);
     for (const IndexEntry& entry : entries)
-      sampled_bytes_ += sampled_images_.encloses(entry.key.gsn) ? entry.stored_length : 0;
+      sampled_bytes_ += sampled_images_.contains(entry.key.gsn) ? entry.stored_length : 0;
     for (const Version& version : versions_[volume_id]) {
-      if (sampled_images_.encloses(version.entry.key.gsn)) surviving_bytes_ += version.get_live_bytes();
+      if (sampled_images_.contains(version.entry.key.gsn)) surviving_bytes_ += version.get_live_bytes();
       output_bytes += sizeof(IndexEntry) + (version.entry.delta_depth == 0 ? 0 : version.get_visible_bytes());
       if (version.entry.delta_depth == 0) live_bytes[version.entry.get_file_key()] += version.get_live_bytes();
     }
@@ -89,7 +91,6 @@ Status LogConverter::write_records(LayerWriter& writer) const {
   for (const auto& [volume_id, versions] : versions_) {
     RETURN_IF_ERROR(write_versions(view_, versions, kWholeVolume, writer));
     for (const auto [since, at] : compared_images_) {
-      TIDEMARK_PROBE("journal_revert_trimmed");
       RETURN_IF_ERROR(copy_image_changes(ImageReader(view_, volume_id), since, at, kWholeVolume, writer, accept_loss));
     }
     RETURN_IF_ERROR(writer.end_window());

@@ -10,8 +10,8 @@
 
 namespace tidemark::journal {
 
-// Covers the records in (applied_gsn, last_gsn] of `view`, which must outlive it. A layer has no reverts, so where one
-// lies between two consecutive images, the layer gets their difference instead of the records between them.
+// Covers the records in (applied_gsn, last_gsn] of `view`, which must outlive it. To complete a trim or a repair of
+// 0.3.0, the layer gets the differences between consecutive images instead.
 class LogConverter {
  public:
   // `pins` are all pins below `last_gsn`.
@@ -22,25 +22,22 @@ class LogConverter {
   Result<uint64_t> plan_layer(size_t segment_count, uint64_t budget_bytes);
   // After `plan_layer`: the share of the bytes written between the last two pins, or else of all bytes, that is needed.
   double get_surviving_fraction() const { return (surviving_bytes_ + 1.0) / (sampled_bytes_ + 1.0); }
+  // The new value of Layout::trimmed_reverts.
+  const std::vector<Revert>& get_trimmed_reverts() const { return trimmed_reverts_; }
   // The result is nullptr if no record is needed.
   Result<std::shared_ptr<const Layer>> write_layer(const Directory& directory, FileIdAllocator& ids);
 
  private:
-  struct ImagePair {
-    bool encloses(Gsn gsn) const { return gsn > since && gsn <= at; }
-
-    Gsn since;
-    Gsn at;
-  };
-
   Result<uint64_t> measure_image_changes(VolumeId volume_id) const;
   Status write_records(LayerWriter& writer) const;
 
   const View& view_;
   const Gsn last_gsn_;
   VersionSelector selector_;
-  std::vector<ImagePair> compared_images_;
-  ImagePair sampled_images_;
+  std::vector<Revert> trimmed_reverts_;
+  std::vector<GsnInterval> skipped_intervals_;
+  std::vector<GsnInterval> compared_images_;
+  GsnInterval sampled_images_;
   uint64_t sampled_bytes_ = 0;
   uint64_t surviving_bytes_ = 0;
   std::map<VolumeId, std::vector<Version>> versions_;

@@ -139,7 +139,8 @@ Status replace_record(JournalState& state, const TrimSettings& settings, const I
     const auto is_applied_by_peer = [&](const Revert& revert) {
       return revert.target == expected_gsn && revert.gsn <= floor_gsn;
     };
-    const bool is_final = std::ranges::any_of(view->list_reverts(), is_applied_by_peer);
+    const bool is_final = std::ranges::any_of(view->list_reverts(), is_applied_by_peer) ||
+                          std::ranges::any_of(layout.revert_effects.active_reverts, is_applied_by_peer);
     return make_error(is_final ? ErrorCode::kTrimmed : ErrorCode::kUnavailable, "the peer sent no image at gsn={}",
                       expected_gsn);
   }

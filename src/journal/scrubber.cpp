@@ -37,7 +37,7 @@ Result<bool> Scrubber::scrub_next(uint64_t maximum_bytes) {
   unsaved_bytes_ = 0;
   RETURN_IF_ERROR(state_.get_directory().file_system.remove_path(state_.get_directory().get_path(kCursorName)));
   view->damage_log->end_scrub_pass();
-  RETURN_IF_ERROR(state_.scrub_manifest());
+  RETURN_IF_ERROR(state_.scrub_manifest(/*includes_pages=*/true));
   return true;
 }
 
@@ -129,8 +129,9 @@ Result<uint64_t> Scrubber::scrub_layer_window(const View& view) {
   if (!position.seek_volume(view.layout->volume_ids)) return begin_phase(Phase::kLayerPages);
   object_id_ = position.volume_id;
   position_ = kWholeVolume.get_end();  // Where a damaged index leaves the cursor.
-  ASSIGN_OR_RETURN(const VersionWindow window, read_version_window(view.layout->layers, position, {}, kMaximumGsn,
-                                                                   kWindowLimits, *view.damage_log));
+  ASSIGN_OR_RETURN(const VersionWindow window,
+                   read_version_window(view.layout->layers, view.layout->revert_effects.abandoned_intervals, position,
+                                       {}, kMaximumGsn, kWindowLimits, *view.damage_log));
   position_ = window.range.get_end();
 
   uint64_t bytes = 0;

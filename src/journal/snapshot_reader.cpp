@@ -16,6 +16,7 @@ pb::JournalManifest encode_snapshot_manifest(const View& view) {
                 .floor_gsn = source.floor_gsn,
                 .pins = source.pins,
                 .inherited_reverts = source.inherited_reverts,
+                .trimmed_reverts = source.trimmed_reverts,
                 .volume_ids = source.volume_ids,
                 .needs_full_merge = true};
   std::ranges::copy(view.list_reverts(), std::back_inserter(layout.inherited_reverts));
@@ -55,10 +56,11 @@ class LayerSnapshotReader final : public SnapshotReader {
     return is_current ? Progress::kCurrent : Progress::kResending;
   }
 
-  void begin_round(Gsn last_gsn) {
+  void begin_round(const Layout& layout) {
     if (cursor_.round_count() != 0) TIDEMARK_PROBE("journal_snapshot_blocks_resent");
     *cursor_.mutable_after_gsn() = cursor_.last_gsn();
-    *cursor_.mutable_last_gsn() = to_proto(last_gsn);
+    *cursor_.mutable_last_gsn() = to_proto(layout.applied_gsn);
+    cursor_.set_trimmed_revert_count(layout.trimmed_reverts.size());
     cursor_.set_volume_id(0);
     cursor_.set_offset(0);
     cursor_.set_is_in_round(true);
@@ -69,7 +71,7 @@ class LayerSnapshotReader final : public SnapshotReader {
     const JournalState::ReadGuard guard = state_.acquire_view();
     const View& view = *guard.view;
     if (!cursor_.is_in_round() && from_proto(cursor_.last_gsn()) < view.layout->applied_gsn) {
-      begin_round(view.layout->applied_gsn);
+      begin_round(*view.layout);
     }
     const auto add_record = [&](const LayerRecord& record) -> Status {
       chunk.mutable_entries()->append(to_text(get_object_bytes(record.entry)));
@@ -82,8 +84,9 @@ class LayerSnapshotReader final : public SnapshotReader {
       cursor_.set_is_in_round(position.seek_volume(view.layout->volume_ids));
       if (!cursor_.is_in_round() || budget.is_exhausted()) break;
       ASSIGN_OR_RETURN(const VersionWindow window,
-                       read_version_window(view.layout->layers, position, from_proto(cursor_.after_gsn()),
-                                           from_proto(cursor_.last_gsn()), kChunkLimits, *view.damage_log));
+                       read_version_window(view.layout->layers, view.layout->revert_effects.abandoned_intervals,
+                                           position, from_proto(cursor_.after_gsn()), from_proto(cursor_.last_gsn()),
+                                           kChunkLimits, *view.damage_log));
       const auto versions = selector.select_versions(window.entries, window.range, /*drops_leading_zeros=*/false);
       RETURN_IF_ERROR(read_versions(view, versions, window.range, add_record));
       cursor_.set_volume_id(position.volume_id);
@@ -103,11 +106,19 @@ class LayerSnapshotReader final : public SnapshotReader {
 Status check_resumable(const JournalState& state, const pb::SnapshotCursor& cursor) {
   const std::shared_ptr<const Layout> layout = state.get_view()->layout;
   const std::vector<Gsn> base_pins = decode_array<Gsn>(cursor.base_pins());
-  for (const Gsn pin : layout->pins) {
+  const Gsn last_gsn = from_proto(cursor.last_gsn());
+  const auto later_revert = std::ranges::upper_bound(layout->trimmed_reverts, last_gsn, {}, &Revert::gsn);
+  // The conversion of an older journal copies the changes of its reverts, so its layers differ from another copy's.
+  if (std::cmp_not_equal(later_revert - layout->trimmed_reverts.begin(), cursor.trimmed_revert_count())) {
+    return make_error(ErrorCode::kTrimmed, "a snapshot with trimmed_revert_count={} cannot resume from these layers",
+                      cursor.trimmed_revert_count());
+  }
+  std::set<Gsn> pins = layout->pins;
+  for (const Revert& revert : std::span(later_revert, layout->trimmed_reverts.end())) pins.insert(revert.target);
+  for (const Gsn pin : pins) {
     if (pin >= from_proto(cursor.base_gsn()) || std::ranges::binary_search(base_pins, pin)) continue;
     return make_error(ErrorCode::kTrimmed, "the base of the snapshot lacks pin={}", pin);
   }
-  const Gsn last_gsn = from_proto(cursor.last_gsn());
   const Gsn applied_gsn = layout->applied_gsn;
   const Gsn complete_gsn = cursor.is_in_round() && cursor.round_count() > 1 ? from_proto(cursor.after_gsn()) : last_gsn;
   if (last_gsn <= applied_gsn && state.get_dropped_zeros_gsn() <= complete_gsn) return {};

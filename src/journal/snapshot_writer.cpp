@@ -62,6 +62,7 @@ class LayerSnapshotWriter final : public SnapshotWriter {
     cursor_.set_round_count(1);
     *cursor_.mutable_last_gsn() = *cursor_.mutable_base_gsn() = manifest.applied_gsn();
     cursor_.set_base_pins(manifest.pins());
+    cursor_.set_trimmed_revert_count(manifest.trimmed_reverts().size() / sizeof(Revert));
     RETURN_IF_ERROR(directory_.sync());
     return store_checkpoint();
   }

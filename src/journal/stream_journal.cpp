@@ -2,6 +2,7 @@
 
 #include "journal/compaction_policy.h"
 #include "journal/compactor.h"
+#include "journal/file_checker.h"
 #include "journal/image_reader.h"
 #include "journal/log_queries.h"
 #include "journal/lost_data.h"
@@ -165,6 +166,10 @@ class DiskJournal final : public StreamJournal {
     });
   }
 
+  Status check_next_files() override {
+    return run_exclusively([&] { return file_checker_.check_next_files(); });
+  }
+
   Result<bool> scrub_next(uint64_t maximum_bytes) override {
     return run_exclusively([&] { return scrubber_.scrub_next(maximum_bytes); });
   }
@@ -230,6 +235,7 @@ class DiskJournal final : public StreamJournal {
   Trimmer trimmer_{state_, segment_pool_, indexer_};
   Compactor compactor_{state_, segment_pool_};
   Migrator migrator_{state_, compactor_};
+  FileChecker file_checker_{state_};
   Scrubber scrubber_{state_, log_writer_};
   VolumeReleaser volume_releaser_{state_, compactor_};
   Status maintenance_status_;

@@ -84,9 +84,9 @@ class SnapshotWriter {
 };
 
 // Every method blocks and is thread-safe, except that the caller runs at most one of {append, truncate} and at most one
-// of {run_maintenance, scrub_next, apply_repair} at a time. No method returns bytes that fail their checksum: it
-// returns kCorruption and records the damage. After a failed write or sync, append fails until the journal is opened
-// again.
+// of {run_maintenance, check_next_files, scrub_next, apply_repair} at a time. No method returns bytes that fail their
+// checksum: it returns kCorruption and records the damage. After a failed write or sync, append fails until the journal
+// is opened again.
 //
 // Volumes are sparse and unbounded: bytes that were never written read as zeros. The image at GSN `at` is readable if
 // `at` is at or above the trim point, or pinned; otherwise the error is kTrimmed.
@@ -130,6 +130,8 @@ class StreamJournal {
   // the images at `pins`, and of compaction, which frees the storage of other pins. Returns whether more is pending.
   virtual Result<bool> run_maintenance(Gsn trim_point, const std::set<Gsn>& pins) = 0;
 
+  // Looks for deleted and truncated files among the next few thousand. kCorruption if the copy needs a rebuild.
+  virtual Status check_next_files() = 0;
   // Verifies about `maximum_bytes` more of the stored data. Returns true when a full pass has ended.
   virtual Result<bool> scrub_next(uint64_t maximum_bytes) = 0;
   // Repair: an opaque request for the oldest recorded damage is answered by read_repair_data on another copy. If that

@@ -75,12 +75,21 @@ std::optional<StreamPosition> Trimmer::get_held_position() {
 
 Status Trimmer::release_pins(const std::set<Gsn>& pins) {
   const std::shared_ptr<const View> view = state_.get_view();
-  const std::set<Gsn> revert_targets = add_revert_targets(*view, {});
-  const auto is_unneeded = [&](Gsn pin) { return !pins.contains(pin) && !revert_targets.contains(pin); };
-  if (std::ranges::none_of(view->layout->pins, is_unneeded)) return {};
+  const Layout& previous = *view->layout;
+  std::set<Gsn> needed_pins;
+  std::ranges::set_intersection(previous.pins, add_revert_targets(*view, pins),
+                                std::inserter(needed_pins, needed_pins.end()));
+  const std::vector<Revert> active_reverts =
+      compute_revert_effects(previous.trimmed_reverts, needed_pins).active_reverts;
+  // The stores of 0.3.0 have no versions to abandon, so their conversion needs the image at each target.
+  for (const Revert& revert : previous.legacy ? previous.trimmed_reverts : active_reverts) {
+    if (previous.pins.contains(revert.target)) needed_pins.insert(revert.target);
+  }
+  if (needed_pins.size() == previous.pins.size()) return {};
   TIDEMARK_PROBE("journal_pin_released");
-  Layout layout = *view->layout;
-  std::erase_if(layout.pins, is_unneeded);
+  Layout layout = previous;
+  layout.pins = std::move(needed_pins);
+  layout.needs_full_merge |= active_reverts.size() < previous.revert_effects.active_reverts.size();
   return state_.commit_layout(std::move(layout));
 }
 
@@ -136,6 +145,8 @@ Result<bool> Trimmer::trim_segments(size_t segment_count, const std::set<Gsn>& p
 
   surviving_fraction_ = converter.get_surviving_fraction();
   if (layer) layout.layers.push_back(layer);
+  layout.needs_full_merge |= converter.get_trimmed_reverts().size() != layout.trimmed_reverts.size();
+  layout.trimmed_reverts = converter.get_trimmed_reverts();
   std::erase_if(layout.repairs, [&](const auto& repair) { return repair.first.gsn > layout.applied_gsn; });
   layout.applied_gsn = layout.floor_gsn = last_gsn;
   layout.volume_ids = trim_view.list_volume_ids();

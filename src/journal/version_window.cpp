@@ -19,7 +19,8 @@ Status scan_layer(const Layer& layer, IndexScan& scan, DamageLog& damage_log) {
   return status;
 }
 
-Result<VersionWindow> read_version_window(std::span<const std::shared_ptr<const Layer>> layers, VolumePosition position,
+Result<VersionWindow> read_version_window(std::span<const std::shared_ptr<const Layer>> layers,
+                                          std::span<const GsnInterval> skipped_intervals, VolumePosition position,
                                           Gsn after, Gsn at, WindowLimits limits, DamageLog& damage_log) {
   std::vector<const Layer*> overlapping_layers;
   double total_page_count = 0;
@@ -39,7 +40,8 @@ Result<VersionWindow> read_version_window(std::span<const std::shared_ptr<const 
                    .at = at,
                    .maximum_count = static_cast<size_t>(share * static_cast<double>(limits.entry_count)),
                    .maximum_stored_bytes = static_cast<uint64_t>(share * static_cast<double>(limits.stored_bytes)),
-                   .includes_all_versions = true};
+                   .includes_all_versions = true,
+                   .skipped_intervals = skipped_intervals};
     RETURN_IF_ERROR(scan_layer(*layer, scan, damage_log));
     window.range = scan.range;
     if (window.entries.empty() || scan.matches.empty()) {

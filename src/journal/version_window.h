@@ -32,8 +32,9 @@ class WindowBudget {
   WindowLimits used_;
 };
 
-// Returns the window that starts at `position`, with the entries in (after, at].
-Result<VersionWindow> read_version_window(std::span<const std::shared_ptr<const Layer>> layers, VolumePosition position,
+// Returns the window that starts at `position`, with the entries in (after, at] that are not skipped.
+Result<VersionWindow> read_version_window(std::span<const std::shared_ptr<const Layer>> layers,
+                                          std::span<const GsnInterval> skipped_intervals, VolumePosition position,
                                           Gsn after, Gsn at, WindowLimits limits, DamageLog& damage_log);
 
 // Scans the layer's index. Damage that its parity cannot restore is recorded as unrepairable.

@@ -23,6 +23,7 @@ pb::JournalManifest Layout::encode() const {
   manifest.set_layers(encode_layers(layers));
   manifest.set_reverts(encode_array(reverts));
   manifest.set_inherited_reverts(encode_array(inherited_reverts));
+  manifest.set_trimmed_reverts(encode_array(trimmed_reverts));
   for (const auto& [key, data] : repairs) {
     pb::JournalManifest::Repair& repair = *manifest.add_repairs();
     repair.set_key(encode_array(std::vector{key}));

@@ -11,6 +11,7 @@
 #include "journal/journal.pb.h"
 #include "journal/layer.h"
 #include "journal/legacy_stores.h"
+#include "journal/revert_history.h"
 #include "journal/segment.h"
 
 namespace tidemark::journal {
@@ -32,6 +33,8 @@ struct Layout {
   std::set<Gsn> pins;                     // Those below floor_gsn.
   std::vector<Revert> reverts;            // Of `segments`, ascending.
   std::vector<Revert> inherited_reverts;  // In the log of the snapshot's source; they only keep their targets pinned.
+  std::vector<Revert> trimmed_reverts;    // Every one that a trim has passed without copying its changes, ascending.
+  RevertEffects revert_effects;           // Derived from `trimmed_reverts` and `pins` by JournalState.
   // The data that replaces a damaged record until a trim or a full merge has stored it. Empty if it is lost.
   std::map<IndexKey, Buffer> repairs;
   std::set<VolumeId> volume_ids;  // Every retained volume that an indexed record has written.
@@ -53,6 +56,7 @@ struct View {
   size_t find_segment(Predicate predicate) const;
 
   Gsn get_highest_gsn() const { return tail.back()->descriptor.total.last_gsn; }
+  // Returns those of the log.
   std::vector<Revert> list_reverts() const;
   // Includes those of the tail.
   std::set<VolumeId> list_volume_ids() const;

@@ -2,7 +2,6 @@
 
 #include "io/ticks.h"
 #include "protocol/group_spec.h"
-#include "recovery/storage/deletion_detector.h"
 #include "recovery/storage/overlay_collector.h"
 
 namespace tidemark {
@@ -24,7 +23,6 @@ constexpr Duration kMeasurementInterval = 1ms;
 CopyMaintenance::CopyMaintenance(CopyContext& context, CopyStore& store) : context_(context), store_(store) {
   tasks_.spawn(run());
   tasks_.spawn(remove_closed_overlays(context, store));
-  tasks_.spawn(detect_deleted_files(context, store));
 }
 
 CopyMaintenance::~CopyMaintenance() { context_.resources.copy_space_needs.erase(context_.identity.stream_id); }
@@ -44,6 +42,7 @@ Task<> CopyMaintenance::run() {
 }
 
 Task<Result<bool>> CopyMaintenance::run_step() {
+  if (store_.is_ready()) co_await scrubber_.check_files_if_due();
   // Running out of space would close the store, and the copy could then serve no reads.
   if (!store_.is_ready() || !context_.get_group_spec().exists() || context_.resources.is_reserve_exhausted) {
     inputs_ = read_inputs();

@@ -1,5 +1,8 @@
 #include "recovery/storage/copy_scrubber.h"
 
+#include "journal/file_checker.h"
+#include "recovery/storage/copy_state_file.h"
+
 namespace tidemark {
 namespace {
 
@@ -9,6 +12,7 @@ constexpr Duration kStepInterval = 250ms;
 constexpr Duration kMinimumPause = 10s;
 constexpr Duration kMaximumPause = 24h;
 constexpr int kUptimeDivisor = 4;
+constexpr Duration kFileCheckInterval = 2s;
 
 }  // namespace
 
@@ -28,6 +32,23 @@ bool CopyScrubber::take_turn() {
   if (context_.get_time() < *turn_time_) return false;
   turn_time_.reset();
   return true;
+}
+
+Task<> CopyScrubber::check_files_if_due() {
+  if (context_.get_time() < file_check_time_ || store_.get_damage()) co_return;
+  file_check_time_ = context_.get_time() + kFileCheckInterval;
+  // The access is held until the result is applied, so that no rebuild replaces the files in between.
+  const auto access = co_await store_.acquire_shared_access();
+  const Status status =
+      co_await store_.run_with_access([&file_system = context_.runtime.get_file_system(),
+                                       directory = store_.get_directory()](CopyFiles& files) -> Status {
+        RETURN_IF_ERROR(journal::check_file_size(file_system, get_state_path(directory), kStateSlotBytes));
+        return files.get_journal().check_next_files();
+      });
+  if (has_error_code(status, ErrorCode::kCorruption)) store_.mark_damaged(status.error());
+  if (has_error_code(status, ErrorCode::kIoError) || has_error_code(status, ErrorCode::kNoSpace)) {
+    store_.close(status.error());
+  }
 }
 
 Task<Status> CopyScrubber::scrub_if_due() {

@@ -1,4 +1,4 @@
-// Paces the verification of one copy's checksums.
+// Paces the verification of one copy's files and checksums.
 #pragma once
 
 #include <optional>
@@ -14,6 +14,8 @@ class CopyScrubber {
 
   // Verifies a bounded amount, if a step is due. The caller excludes the journal's other maintenance.
   Task<Status> scrub_if_due();
+  // Likewise looks for deleted and truncated files. It marks the copy as damaged if it needs a rebuild.
+  Task<> check_files_if_due();
 
  private:
   bool take_turn();
@@ -22,6 +24,7 @@ class CopyScrubber {
   CopyStore& store_;
   const MonotonicTime start_time_;
   MonotonicTime pass_time_;
+  MonotonicTime file_check_time_;
   std::optional<MonotonicTime> turn_time_;
   bool has_scrubbed_journal_ = false;
 };

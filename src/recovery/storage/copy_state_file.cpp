@@ -20,7 +20,7 @@ struct Slot {
   uint32_t length = 0;
   std::array<uint8_t, 504> message{};
 };
-static_assert(sizeof(Slot) == 512);
+static_assert(sizeof(Slot) == kStateSlotBytes);
 
 }  // namespace
 

@@ -12,6 +12,8 @@
 
 namespace tidemark {
 
+inline constexpr uint64_t kStateSlotBytes = 512;
+
 inline std::string get_state_path(const std::string& copy_directory) { return copy_directory + "/state"; }
 
 // Durable on return, except for the directory entry of a new file. Sets the format version.

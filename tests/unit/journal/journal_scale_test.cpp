@@ -285,6 +285,40 @@ TEST_F(JournalScaleTest, TrimsALogThatIsFarLargerThanTheAvailableSpace) {
   EXPECT_EQ(read_word(kMaximumGsn, kPageBytes), expected.value());
 }
 
+// Every page is overwritten, and then rolled back. A pin keeps the overwritten image, as the undo bookmark does.
+TEST_F(JournalScaleTest, TrimsPastARollbackThatIsFarLargerThanTheAvailableSpace) {
+  constexpr uint64_t kPageCount = 1024;
+  constexpr uint64_t kVolumeBytes = kPageCount * kPageBytes;
+  while (last_index < 2 * kPageCount) {
+    std::vector<uint8_t> page = draw_bytes(kPageBytes);
+    std::ranges::copy(encode_word(last_index + 1), page.begin());
+    add_write(last_index % kPageCount * kPageBytes, page);
+    if (last_index % 16 == 0) ASSERT_OK(append_batch());
+  }
+  const Gsn target{1, kPageCount};
+  const Gsn undo_pin{1, last_index};
+  ASSERT_OK(finish_maintenance({1, last_index - 100}, {target}));
+  builder.add_revert({{1, ++last_index}}, target);
+  ASSERT_OK(append_batch());
+  const Gsn revert{1, last_index};
+  const uint64_t capacity_bytes = file_system.get_used_bytes() + kVolumeBytes / 8;
+  file_system.set_capacity(capacity_bytes);
+  for (const std::set<Gsn>& pins : {std::set{undo_pin}, std::set<Gsn>()}) {
+    for (Result<bool> has_more_work = true; *has_more_work;) {
+      journal->set_available_bytes(capacity_bytes - file_system.get_used_bytes());
+      has_more_work = journal->run_maintenance(revert, pins);
+      ASSERT_OK(has_more_work);
+    }
+    ASSERT_OK(open());
+    EXPECT_EQ(journal->get_usage().log_bytes, 0);
+    EXPECT_LT(file_system.get_used_bytes(), (1 + pins.size()) * kVolumeBytes * 9 / 8);
+    for (uint64_t page_index = 0; page_index < kPageCount; ++page_index) {
+      ASSERT_EQ(read_word(revert, page_index * kPageBytes), page_index + 1);
+      for (const Gsn pin : pins) ASSERT_EQ(read_word(pin, page_index * kPageBytes), kPageCount + page_index + 1);
+    }
+  }
+}
+
 TEST_F(JournalScaleTest, FreesGarbageOfAFileWhoseLiveRecordsExceedTheAvailableSpace) {
   constexpr uint64_t kVolumeBytes = 2 * kMebibyte;
   journal->set_segment_bytes(64 * kMebibyte);
