@@ -42,6 +42,12 @@ A copy with deleted files is marked as damaged, not closed. Closing would free t
 readable data. A damaged copy is rebuilt once another one is intact. The check covers the state file and the manifest; it
 does not notice the deletion of a single segment.
 
+The first version took a primary's report for evidence, but reports come from memory. With the only copy's disk hung, `failover_ready`
+stayed true. Three related states had the same result: a disk that fails writes while nothing appends, appends that fail while
+reopening the copy succeeds, and a primary that alone has lost etcd and so never learns of the new generation. Each primary now reports
+whether it can append and reach etcd. An append per stream as the probe would cost 1,000 idle groups thousands of syncs, so one
+`DiskProbe` per appliance syncs a block every 2 s. A failed probe is a storage fault, so a healthy backup takes over.
+
 A host's failed request cannot be cleared by the next success, because a full disk still accepts overwrites. It stays for
 15 minutes, or until the same extent is written.
 

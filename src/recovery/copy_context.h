@@ -15,6 +15,7 @@
 #include "recovery/copy.pb.h"
 #include "recovery/replication/commit_marker.h"
 #include "recovery/replication/slow_copy_detector.h"
+#include "recovery/storage/disk_probe.h"
 #include "recovery/storage/io_scheduler.h"
 
 namespace tidemark {
@@ -69,6 +70,7 @@ struct CopyResources {
   bool is_reserve_exhausted = false;    // Almost none of it is; maintenance stops.
   bool has_write_lacked_space = false;  // Cleared by the DiskMonitor.
   CreditPool credit_pool{appliance.config.buffer_bytes};
+  DiskProbe disk_probe{appliance.runtime};
   IoScheduler disk_scheduler;
   DiskLatencyPeak disk_latency_peak;
   Semaphore rebuild_slots{4};  // Rebuilds from this appliance.

@@ -87,6 +87,7 @@ Task<> CopyManager::run() {
     spdlog::error("data_directory_unusable path={} error={}", copies_directory_, opened.error().message);
     co_await sleep_for(context_.runtime, kRetryDelay);
   }
+  resources_.disk_probe.start(copies_directory_);
   co_await disk_monitor_.start();
   while (true) {
     const int64_t revision = context_.mirror.get_revision();

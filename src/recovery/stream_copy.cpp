@@ -32,6 +32,15 @@ void record_view_start(const CopyContext& context, const pb::CopySet& previous_s
   }
 }
 
+// In a failover, a primary appends batches, reads the new generation from etcd, and may have to remove a backup.
+std::string describe_failover_error(const CopyContext& context, const CopyStore& store) {
+  if (const Status status = store.check_writable(); !status) return status.error().message;
+  if (const Status status = store.get_recent_append_status(); !status) {
+    return "its last append failed: " + status.error().message;
+  }
+  return context.appliance.heartbeat.check_writable() ? "" : "it cannot write to the recovery site's etcd";
+}
+
 }  // namespace
 
 StreamCopy::StreamCopy(CopyResources& resources, CopyIdentity identity, std::string directory)
@@ -281,6 +290,7 @@ std::string StreamCopy::describe_problem(const pb::CopySet& copy_set) const {
   if (!problem_.empty()) return problem_;
   if (store_.is_closed()) return store_.check_ready().error().message;
   if (store_.get_damage()) return store_.get_damage()->message;
+  if (const Status status = store_.check_writable(); !status) return status.error().message;
   if (context_.resources.is_disk_full) {
     return fmt::format("the disk is full, with {} available",
                        format_size(context_.resources.disk_space.available_bytes));
@@ -305,7 +315,7 @@ pb::WatchCopies::Reply::Copy StreamCopy::build_report(Gsn first_range_end) {
   if (!store_.is_ready()) return report;
 
   report.set_is_in_sync(is_reconciled() && contains_name(copy_set->in_sync(), context_.get_appliance_name()) &&
-                        !store_.get_damage() && !store_.has_repair_request());
+                        !store_.get_damage() && !store_.has_repair_request() && store_.check_writable());
   const JournalUsage usage = store_.get_files().get_journal().get_usage();
   report.set_log_bytes(usage.log_bytes);
   report.set_replica_bytes(usage.replica_bytes);
@@ -315,6 +325,7 @@ pb::WatchCopies::Reply::Copy StreamCopy::build_report(Gsn first_range_end) {
 
   *report.mutable_summary() = primary_->get_replicator().copy_committed_summary(first_range_end);
   *report.mutable_log_demand() = primary_->get_replicator().get_log_limiter().measure_demand();
+  report.set_failover_error(describe_failover_error(context_, store_));
   for (const TrimCandidate& candidate : usage.candidates) {
     pb::WatchCopies::Reply::TrimCandidate& entry = *report.add_candidates();
     *entry.mutable_last_gsn() = to_proto(candidate.last_gsn);

@@ -15,6 +15,7 @@
 #include "simulation/operator_sequence_scenario.h"
 #include "simulation/ordering_scenarios.h"
 #include "simulation/random_schedule.h"
+#include "simulation/readiness_scenario.h"
 #include "simulation/rebuild_scenario.h"
 #include "simulation/replacement_scenarios.h"
 #include "simulation/retention_scenario.h"
@@ -268,6 +269,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"slow_disk", configure_healing, slow_down_loaded_disk},
     {"slow_catch_up", configure_healing, outrun_catch_up},
     {"noisy_site", configure_healing, pause_loaded_appliances},
+    {"failover_readiness", configure_failover_readiness, check_failover_readiness},
     {"declared_lost", configure_spare_appliance, declare_appliance_lost},
     {"lost_blocks", configure_lost_blocks, corrupt_only_copy},
     {"lost_history", keep_settings, lose_every_copy},

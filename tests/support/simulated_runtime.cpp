@@ -20,9 +20,20 @@ std::unique_ptr<Timer> SimulatedRuntime::start_timer(Duration delay, Callback ca
 void SimulatedRuntime::submit_job(Callback job, Callback on_complete) {
   start_job_step(draw_job_delay(), [this, job = std::move(job), on_complete = std::move(on_complete)]() mutable {
     const uint64_t previous_bytes = file_system_.get_written_bytes_total();
+    const uint64_t previous_mutation_count = file_system_.get_mutation_count();
     job();
     const Duration disk_delay = reserve_disk_time(file_system_.get_written_bytes_total() - previous_bytes);
-    start_job_step(disk_delay + draw_job_delay(), std::move(on_complete));
+    if (file_system_.get_mutation_count() == previous_mutation_count) {
+      start_job_step(draw_job_delay(), std::move(on_complete));
+    } else {
+      complete_disk_job(disk_delay + draw_job_delay(), std::move(on_complete));
+    }
+  });
+}
+
+void SimulatedRuntime::complete_disk_job(Duration delay, Callback on_complete) {
+  start_job_step(delay, [this, on_complete = std::move(on_complete)]() mutable {
+    job_delays_.is_disk_hung ? complete_disk_job(100ms, std::move(on_complete)) : on_complete();
   });
 }
 

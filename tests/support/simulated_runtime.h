@@ -27,6 +27,7 @@ struct JobDelays {
   Duration maximum_stall = 300ms;
   // If set, a job completes once the disk has written its bytes and those of earlier jobs. Reads are cached.
   std::optional<uint64_t> disk_bytes_per_second;
+  bool is_disk_hung = false;  // No job that changes the disk completes.
 };
 
 // To crash a process: call kill, destroy the objects that use the runtime and then the runtime, and call restart or
@@ -65,6 +66,7 @@ class SimulatedRuntime final : public Runtime {
  private:
   Duration draw_job_delay();
   void start_job_step(Duration delay, Callback step);
+  void complete_disk_job(Duration delay, Callback on_complete);
   Duration reserve_disk_time(uint64_t written_bytes);
   void mark_dead();
 

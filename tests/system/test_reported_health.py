@@ -11,6 +11,7 @@ import nbd
 import pytest
 
 from harness import CommandError, connect_nbd, get_binary_path, run_command, run_tidemark, wait_until
+from harness.block_devices import find_missing_kernel_support
 from harness.https import get_credentials_directory, send_request
 
 
@@ -78,6 +79,30 @@ def test_deleted_only_copy_is_critical(start_cluster):
     cluster = start_cluster(appliances=1, journal_copies=1)
     shutil.rmtree(Path(cluster.get_node("recovery0")["data_directory"]) / "copies")
     wait_for_check(cluster, "critical", "its files were deleted")
+
+
+@pytest.mark.skipif(find_missing_kernel_support() is not None, reason="needs loop devices")
+def test_hung_disk_of_the_only_copy_is_critical_without_appends(start_cluster, scratch_directory, request):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="4MiB", appliances=1, journal_copies=1)
+    cluster.stop_nodes("host0")
+    cluster.stop_nodes("recovery0")
+    copies_directory = Path(cluster.get_node("recovery0")["data_directory"]) / "copies"
+    saved_directory = copies_directory.rename(copies_directory.with_name("saved"))
+    copies_directory.mkdir()
+    run_command("mkfs.ext4", "-q", scratch_directory / "ext4", "256M")
+    run_command("mount", "-o", "loop", scratch_directory / "ext4", copies_directory)
+    request.addfinalizer(lambda: run_command("umount", "--lazy", copies_directory))
+    run_command("cp", "--archive", "--no-target-directory", saved_directory, copies_directory)
+    cluster.start_nodes("recovery0")
+    cluster.wait_for_group_status(site="recovery", failover_ready=True)
+    run_command("fsfreeze", "--freeze", copies_directory)
+    try:
+        cluster.wait_for_group_status(site="recovery", failover_ready=False)
+        wait_for_check(cluster, "critical", "appliance=recovery0 has a primary copy, but its disk has")
+    finally:
+        run_command("fsfreeze", "--unfreeze", copies_directory)
+    cluster.wait_for_group_status(site="recovery", failover_ready=True)
+    cluster.fail_over()
 
 
 def test_writes_that_fail_on_a_full_host_disk_are_reported_until_they_succeed(cluster, scratch_directory, request):

@@ -6,20 +6,32 @@ namespace tidemark::coordinator {
 
 std::vector<std::string> list_failover_errors(GroupContext& group) {
   std::vector<std::string> errors;
-  if (const Status status = group.appliance.heartbeat.check_writable(); !status) {
+  const Status etcd_status = group.appliance.heartbeat.check_writable();
+  if (!etcd_status) {
     errors.push_back(fmt::format("the recovery site's etcd commits no writes; check its quorum and its quota ({})",
-                                 status.error().message));
+                                 etcd_status.error().message));
   }
   const auto spec = group.store.get_spec();
   HostSet hosts_without_primary;
   HostSet hosts_without_intact_copy;
+  std::map<std::string, std::string> errors_by_primary;
   for (const pb::StreamSpec& stream : spec->streams()) {
     if (!is_required_at(stream, kMaximumGsn) || stream.is_excluded()) continue;
     if (!group.copies.is_served(stream.id())) {
       hosts_without_primary.insert(stream.host());
+      continue;
+    }
+    const std::string primary = group.store.get_copy_set(stream.id())->primary();
+    if (const std::string& error = group.copies.find_copy(stream.id(), primary)->failover_error(); !error.empty()) {
+      errors_by_primary[primary] = error;
     } else if (group.copies.count_healthy_copies(stream.id()) == 0) {
       hosts_without_intact_copy.insert(stream.host());
     }
+  }
+  // Without a quorum, every primary would repeat the first error.
+  if (!etcd_status) errors_by_primary.clear();
+  for (const auto& [primary, error] : errors_by_primary) {
+    errors.push_back(fmt::format("appliance={} has a primary copy, but {}", primary, error));
   }
   if (!hosts_without_primary.empty()) {
     errors.push_back(fmt::format("volumes of {} have no primary copy", format_names(hosts_without_primary)));

@@ -32,7 +32,7 @@ bool contains_snapshot_source(const CopyStore& store, const pb::SnapshotSource& 
 }  // namespace
 
 bool has_storage_fault(const CopyContext& context, const CopyStore& store) {
-  return context.resources.is_disk_full || store.get_damage() || store.is_append_stalled();
+  return context.resources.is_disk_full || store.get_damage() || !store.check_writable();
 }
 
 BackupLink::BackupLink(CopyContext& context, CopyStore& store, ReplicationWindow& window, uint64_t& session_counter,

@@ -12,7 +12,6 @@ namespace tidemark {
 namespace {
 
 constexpr Duration kErrorEventInterval = 1min;
-constexpr Duration kStalledAppendThreshold = 5s;
 // A rebuild keeps the old data if this multiple of its size is available.
 constexpr uint64_t kRebuildSpaceFactor = 2;
 
@@ -235,6 +234,8 @@ Task<> CopyStore::write_batches() {
     const Status status = co_await run_shared_job([batches = std::exchange(queued_batches_, {})](CopyFiles& files) {
       return files.get_journal().append(batches);
     });
+    append_status_ = status;
+    append_end_time_ = context_.get_time();
     if (!status) {
       if (status.error().code == ErrorCode::kTrimmed) lacks_revert_target_ = true;
       close(status.error());
@@ -259,8 +260,15 @@ Task<Status> CopyStore::wait_for_appends() {
   co_return is_closed() ? check_ready() : Status();
 }
 
-bool CopyStore::is_append_stalled() const {
-  return append_start_time_ && context_.get_time() - *append_start_time_ > kStalledAppendThreshold;
+Status CopyStore::check_writable() const {
+  RETURN_IF_ERROR(context_.resources.disk_probe.check_writable());
+  if (!append_start_time_ || context_.get_time() - *append_start_time_ <= kDiskWriteTimeout) return {};
+  return make_error(ErrorCode::kUnavailable, "its disk has not completed an append for over {}",
+                    format_duration(kDiskWriteTimeout));
+}
+
+Status CopyStore::get_recent_append_status() const {
+  return context_.get_time() - append_end_time_ <= kDiskWriteTimeout ? append_status_ : Status();
 }
 
 void CopyStore::set_held_position(const std::string& backup, std::optional<StreamPosition> position) {

@@ -57,7 +57,10 @@ class CopyStore {
   pb::StreamSummary copy_tail_suffix() { return copy_summary_suffix(tail_, kMaximumGsn); }
   void trim_tail(Gsn trim_point);
   StreamPosition get_durable_position() const { return durable_position_; }
-  bool is_append_stalled() const;
+  // Fails while an append or the DiskProbe has exceeded kDiskWriteTimeout.
+  Status check_writable() const;
+  // The result of the last append, for kDiskWriteTimeout. It outlasts the reopening that follows a failure.
+  Status get_recent_append_status() const;
   Duration get_write_latency() const {
     return std::max(write_latency_.get_latency(),
                     context_.resources.disk_latency_peak.get_latency(context_.get_time()));
@@ -160,6 +163,8 @@ class CopyStore {
   pb::StreamSummary tail_;
   std::vector<Batch> queued_batches_;
   std::optional<MonotonicTime> append_start_time_;  // Set while write_batches runs.
+  Status append_status_;
+  MonotonicTime append_end_time_;
   StreamPosition durable_position_;
   Gsn durable_gsn_;
   Gsn committed_gsn_;

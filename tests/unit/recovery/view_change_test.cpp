@@ -8,7 +8,7 @@ namespace {
 
 class ViewChangeTest : public RecoverySiteTest {
  protected:
-  static constexpr size_t kApplianceFileCount = 2;  // The lock and the reserve.
+  static constexpr size_t kApplianceFileCount = 3;  // The lock, reserve and probe files.
 
   bool has_copy_files(const std::string& name) {
     return get_node(name).disk.list_files(kDataDirectory).size() > kApplianceFileCount;

@@ -1,0 +1,47 @@
+#include "recovery/storage/disk_probe.h"
+
+#include <array>
+
+#include "base/units.h"
+#include "io/ticks.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Duration kProbeInterval = 2s;
+constexpr std::array<uint8_t, 4096> kProbeBlock = {1};
+
+// Opens the file if `file` is null, and returns it.
+Result<std::shared_ptr<File>> write_probe_block(FileSystem& file_system, const std::string& path,
+                                                std::shared_ptr<File> file) {
+  if (!file) {
+    ASSIGN_OR_RETURN(file, file_system.open_file(path, OpenMode::kCreateIfMissing));
+  }
+  RETURN_IF_ERROR(file->write(0, kProbeBlock));
+  RETURN_IF_ERROR(file->sync());
+  return file;
+}
+
+}  // namespace
+
+void DiskProbe::start(const std::string& directory) { tasks_.spawn(write_periodically(directory + "/probe")); }
+
+Status DiskProbe::check_writable() const {
+  if (!attempt_time_ || runtime_.get_monotonic_time() - *attempt_time_ <= kDiskWriteTimeout) return {};
+  return make_error(ErrorCode::kUnavailable, "its disk has completed no write for over {}{}{}",
+                    format_duration(kDiskWriteTimeout), last_error_.empty() ? "" : ": ", last_error_);
+}
+
+Task<> DiskProbe::write_periodically(std::string path) {
+  for (std::shared_ptr<File> file;; co_await sleep_for(runtime_, get_time_until_tick(runtime_, kProbeInterval))) {
+    if (!attempt_time_) attempt_time_ = runtime_.get_monotonic_time();
+    const Result<std::shared_ptr<File>> written = co_await run_job(
+        runtime_, std::bind_front(write_probe_block, std::ref(runtime_.get_file_system()), path, file));
+    file = written.value_or(file);
+    const bool has_failed = !written && written.error().code != ErrorCode::kNoSpace;
+    last_error_ = has_failed ? written.error().message : "";
+    if (!has_failed) attempt_time_.reset();
+  }
+}
+
+}  // namespace tidemark

@@ -1,0 +1,36 @@
+// Shows that the disk of an appliance's copies completes writes, also while no stream appends to it.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/task_scope.h"
+#include "io/file_system.h"
+#include "io/runtime.h"
+
+namespace tidemark {
+
+// A disk has failed when a write has not succeeded after this long.
+inline constexpr Duration kDiskWriteTimeout = 5s;
+
+// Overwrites and syncs one block of a file periodically.
+class DiskProbe {
+ public:
+  explicit DiskProbe(Runtime& runtime) : runtime_(runtime) {}
+
+  // The file is created in `directory`, which must exist.
+  void start(const std::string& directory);
+  // Fails once writes have hung or failed for kDiskWriteTimeout. A full disk does not count.
+  Status check_writable() const;
+
+ private:
+  Task<> write_periodically(std::string path);
+
+  Runtime& runtime_;
+  std::optional<MonotonicTime> attempt_time_;  // Of the first attempt since the last success.
+  std::string last_error_;                     // Of an attempt since then.
+  TaskScope tasks_;
+};
+
+}  // namespace tidemark
