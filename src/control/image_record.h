@@ -34,6 +34,12 @@ inline bool try_remove_lost_streams(pb::ImageRecord& image, const std::function<
   return true;
 }
 
+// Returns the kind and the message of the event for `image`, which has been revoked or has lost some of its streams.
+inline std::pair<std::string, std::string> describe_image_loss(const pb::ImageRecord& image, const std::string& cause) {
+  if (image.is_revoked()) return {"image_revoked", "image=" + image.id() + " was revoked because " + cause};
+  return {"salvage_volumes_lost", "salvage=" + image.id() + " has lost some of its volumes because " + cause};
+}
+
 // Returns the point whose volumes and sizes the image has.
 inline Gsn get_image_size_point(const pb::ImageRecord& image) {
   return from_proto(image.has_size_point() ? image.size_point() : image.point().gsn());

@@ -45,6 +45,7 @@ struct SpaceNeeds {
   uint64_t garbage_bytes = 0;
   uint64_t pin_bytes = 0;
   uint64_t awaited_trim_bytes = 0;
+  uint64_t stored_bytes = 0;  // Of the log and the layers.
 };
 
 // What the copies of an appliance know about another appliance.

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "control/copy_restarts.h"
+#include "control/image_record.h"
 #include "io/ticks.h"
 #include "protocol/stream_summary.h"
 #include "recovery/exports/image_versions.h"
@@ -191,17 +192,17 @@ Task<Status> StreamCopy::start_view(Versioned<pb::CopySet> previous_set, ViewPro
     transaction.writes.push_back(
         make_put(context_.get_checkpoint().key, build_checkpoint(context_, store_, store_.get_progress())));
   }
-  std::vector<std::string> revoked_image_ids;
+  std::vector<pb::ImageRecord> damaged_images;
   if (proposal.marked_overlay_version)
-    revoked_image_ids = add_image_revocations(context_, store_, *proposal.marked_overlay_version, transaction);
+    damaged_images = add_image_revocations(context_, store_, *proposal.marked_overlay_version, transaction);
   context_.replaced_set_revision = previous_set.revision;
   CO_RETURN_IF_ERROR(co_await context_.appliance.mirror.commit(std::move(transaction)));
 
   record_view_start(context_, *previous_set, proposal, was_served);
-  for (const std::string& image_id : revoked_image_ids)
-    context_.record_event(
-        "image_revoked",
-        fmt::format("image={} no longer serves this stream, because no copy has its writes", image_id));
+  for (const pb::ImageRecord& image : damaged_images) {
+    const auto [kind, message] = describe_image_loss(image, "no copy has its writes");
+    context_.record_event(kind, message);
+  }
   co_return co_await become_primary(copy_set, is_new_history);
 }
 

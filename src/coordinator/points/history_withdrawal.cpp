@@ -54,7 +54,7 @@ std::vector<StreamId> update_history_ids(GroupDraft& draft, const GroupStore& st
 struct Withdrawal {
   std::vector<StreamId> lost_stream_ids;       // They have a new history.
   std::vector<StreamId> truncated_stream_ids;  // They have restarted without some committed batches.
-  std::vector<std::string> revoked_image_ids;
+  std::vector<pb::ImageRecord> damaged_images;
 };
 
 Withdrawal withdraw_lost_data(GroupDraft& draft, const GroupStore& store, const OfferedPoints& points) {
@@ -79,12 +79,13 @@ Withdrawal withdraw_lost_data(GroupDraft& draft, const GroupStore& store, const 
       return kept_gsns.contains(stream_id) && kept_gsns.at(stream_id) < get_image_gsn(*image, stream_id);
     };
     if (image->is_revoked() || std::ranges::none_of(image->stream_ids(), lacks_point)) continue;
-    if (pb::ImageRecord record = *image; try_remove_lost_streams(record, lacks_point)) {
+    pb::ImageRecord& record = withdrawal.damaged_images.emplace_back(*image);
+    record.set_is_revoked(!try_remove_lost_streams(record, lacks_point));
+    if (record.is_revoked()) {
+      revoke_image(draft, image);
+    } else {
       replace_image(draft, image, record);
-      continue;
     }
-    revoke_image(draft, image);
-    withdrawal.revoked_image_ids.push_back(image->id());
   }
   return withdrawal;
 }
@@ -109,8 +110,8 @@ void record_events(ApplianceContext& appliance, const GroupStore& store, const W
         fmt::format("volumes of hosts={} have restarted from an old disk; the points that it lacks are withdrawn",
                     format_hosts(withdrawal.truncated_stream_ids)));
   }
-  for (const std::string& image_id : withdrawal.revoked_image_ids) {
-    record_event("image_revoked", fmt::format("image={} was revoked because no copy has its point", image_id));
+  for (const pb::ImageRecord& image : withdrawal.damaged_images) {
+    std::apply(record_event, describe_image_loss(image, "no copy has its point"));
   }
 }
 

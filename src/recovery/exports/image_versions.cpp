@@ -33,14 +33,14 @@ pb::CopyProgress build_checkpoint(const CopyContext& context, const CopyStore& s
   return checkpoint;
 }
 
-std::vector<std::string> add_image_revocations(const CopyContext& context, const CopyStore& store,
-                                               uint64_t marked_overlay_version, Transaction& transaction) {
+std::vector<pb::ImageRecord> add_image_revocations(const CopyContext& context, const CopyStore& store,
+                                                   uint64_t marked_overlay_version, Transaction& transaction) {
   const uint64_t stored_version = store.get_progress().overlay_version();
   std::map<std::string, uint64_t> versions = get_image_versions(*context.get_checkpoint());
   const bool has_unattributed_loss =
       marked_overlay_version > stored_version &&
       std::ranges::all_of(versions, [&](const auto& entry) { return marked_overlay_version > entry.second; });
-  std::vector<std::string> image_ids;
+  std::vector<pb::ImageRecord> records;
   for (const auto& image : context.appliance.mirror.list_values<pb::ImageRecord>(kImagePrefix)) {
     if (image->is_revoked() || std::ranges::count(image->stream_ids(), context.identity.stream_id) == 0) continue;
     const bool is_writable = !image->salvage().is_complete();
@@ -51,9 +51,9 @@ std::vector<std::string> add_image_revocations(const CopyContext& context, const
     record.set_is_revoked(!try_remove_lost_streams(record, is_lost));
     transaction.conditions.push_back(image.get_condition());
     transaction.writes.push_back(make_put(image.key, record));
-    image_ids.push_back(record.id());
+    records.push_back(std::move(record));
   }
-  return image_ids;
+  return records;
 }
 
 }  // namespace tidemark

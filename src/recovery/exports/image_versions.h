@@ -11,8 +11,8 @@ pb::CopyProgress build_checkpoint(const CopyContext& context, const CopyStore& s
 
 // Adds to `transaction`, which begins a view from the disk of `store`, the revocation of each image that has lost a
 // write. If a commit marker proves the loss of writes that the checkpoint does not attribute, that is every writable
-// image. Returns their identifiers.
-std::vector<std::string> add_image_revocations(const CopyContext& context, const CopyStore& store,
-                                               uint64_t marked_overlay_version, Transaction& transaction);
+// image. Returns their new records.
+std::vector<pb::ImageRecord> add_image_revocations(const CopyContext& context, const CopyStore& store,
+                                                   uint64_t marked_overlay_version, Transaction& transaction);
 
 }  // namespace tidemark

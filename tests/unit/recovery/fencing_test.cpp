@@ -146,6 +146,21 @@ TEST(ImageRecordTest, OnlyACompleteSalvageImageOutlivesOneOfItsStreams) {
   EXPECT_EQ(image.stream_ids(0), 2);
 }
 
+TEST_F(ImageLossTest, SalvageImageThatKeepsAStreamIsNotReportedAsRevoked) {
+  write_blocks(5);
+  create_image("image0", get_last_gsn());
+  const SavedDisks disks = save_member_disks();
+  ASSERT_TRUE(run_task(open_device("c", "image/image0/volume0")->write(0, make_block(1000), false)));
+  pb::ImageRecord image = *get_node("a").process->context.mirror.get_value<pb::ImageRecord>(kImagePrefix + "image0");
+  image.add_stream_ids(kStreamId + 1);
+  image.mutable_salvage()->set_is_complete(true);
+  put_value(kImagePrefix + "image0", image);
+  world_.scheduler.run_for(2s);
+  restart_on_disks(disks);
+  wait_for_condition("the event", [&] { return has_event("salvage_volumes_lost"); });
+  EXPECT_FALSE(has_event("image_revoked"));
+}
+
 TEST_F(ImageLossTest, OnlyTheImageWhoseWritesEveryDiskLacksIsRevoked) {
   write_blocks(5);
   for (const char* image_id : {"image0", "image1"}) create_image(image_id, get_last_gsn());
