@@ -35,6 +35,26 @@ Acknowledged writes after the newest point form a cut with a different GSN per s
 `verify` could have become read-only, with a `--repair` option. That would leave new points wrong by default after a write that
 bypassed the splitter, and break scripts. It repairs as before, after the hold.
 
+## Writes that no generation can offer
+
+A generation needs every stream of the cut to be available, and stops production. So it does nothing for an excluded host whose copy
+is down, or for `volume accept` in a synchronous group.
+
+| Option | Outcome |
+|---|---|
+| A generation for the returning streams alone | Not built. A new generation fences the volumes that are being served. |
+| Suspend the trimming of excluded streams | Not built. It keeps the writes, but no command reads them, and the resync after the failback ends it. |
+| A salvage image without overlays, at each stream's last consistent GSN (kept) | Image records already have a cut, and trimming already keeps that GSN readable. So the image can be made whenever the stream is fenced. |
+
+With one stream per host, only 3 of 100 seeds of `excluded_tail` had such writes, because a batch usually carries the watermark of its
+own records. They are common when a host's other stream stops first, so the scenario uses two.
+
+## A second failover that excludes the silent host
+
+It resolved `latest` among the first failover's points, so it only took volumes away. Always changing to the newer point would abandon
+what clients have written since, and refusing would break the exclusion of a host whose copies are lost. So it changes only while no
+client has written and no failover had `--at`. Otherwise it names the command.
+
 ## Wrong guesses
 
 - A host's own newest point was held whenever it was later than the group's. Idle watermarks differ by a few indexes, so most

@@ -102,7 +102,8 @@ Task<Result<std::string>> describe_update_loss(AdminClient& client, Json& argume
 
 Task<Result<std::string>> describe_deletion_loss(AdminClient& /*client*/, Json& arguments) {
   co_return fmt::format(
-      "This deletes group {} at the recovery site: its replica, all points, bookmarks and test images. The production "
+      "This deletes group {} at the recovery site: its replica, all points, bookmarks, test images and salvage images. "
+      "The production "
       "volumes keep their data and are no longer protected.{}",
       arguments.value("group", ""),
       arguments.contains("force") ? " Everything written at the recovery site since a failover is lost." : "");
@@ -157,7 +158,9 @@ std::vector<OperationCommand> list_group_definitions() {
        .examples = {"tidemark group update db --bandwidth-limit 100MB/s --lag-limit 1m"},
        .describe_loss = describe_update_loss},
       {.operation = "group.delete",
-       .parameters = {group, {"--force", ValueType::kFlag, "Delete it even while it is failed over or being restored"}},
+       .parameters = {group,
+                      {"--force", ValueType::kFlag,
+                       "Delete it even if it is failed over, is being restored or has salvage images"}},
        .examples = {"tidemark group delete db"},
        .describe_loss = describe_deletion_loss},
       {.operation = "group.pause",

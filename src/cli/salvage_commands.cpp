@@ -17,7 +17,8 @@ std::vector<OperationCommand> list_salvage_definitions() {
   const Parameter salvage{.name = "SALVAGE", .description = "The identifier from `salvage list`", .is_required = true};
   return {
       {.operation = "salvage.list",
-       .description = "A salvage image holds the production volumes as a failback found them. It stays until it is "
+       .description = "A salvage image holds writes that a command overwrote or abandoned and that no point has. It "
+                      "stays until it is "
                       "deleted.",
        .parameters = {group},
        .examples = {"tidemark salvage list db"}},

@@ -29,4 +29,8 @@ std::string format_names(const std::set<std::string>& names) {
                      names.size() - kMaximumListedNames);
 }
 
+std::string format_exclusion_options(const HostSet& hosts) {
+  return fmt::format("--exclude-host {}", fmt::join(hosts, " --exclude-host "));
+}
+
 }  // namespace tidemark::coordinator

@@ -26,4 +26,7 @@ HostSet list_other_hosts(const pb::GroupSpec& spec, const std::string& host);
 // Joins the first few names and counts the others.
 std::string format_names(const std::set<std::string>& names);
 
+// Returns "--exclude-host A --exclude-host B".
+std::string format_exclusion_options(const HostSet& hosts);
+
 }  // namespace tidemark::coordinator

@@ -10,8 +10,10 @@
 #include "coordinator/points/history_withdrawal.h"
 #include "coordinator/points/salvaged_point.h"
 #include "coordinator/status/recovery_report.h"
+#include "coordinator/workflows/exclusion_holds.h"
 #include "coordinator/workflows/holds.h"
 #include "coordinator/workflows/salvage_images.h"
+#include "coordinator/workflows/write_stop.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -125,6 +127,7 @@ Task<Status> RecoveryCoordinator::run_maintenance_pass() {
     delete_unneeded_salvage_images(group_, draft);
     release_expired_holds(group_, draft);
     maintain_holds(group_, draft);
+    record_resumption(group_, draft);
     drop_trimmed_definitions(draft);
     if (group_.store.get_elapsed_time() >= Duration(draft.state->elapsed_us()) + kElapsedTimeSaveInterval)
       draft.state.edit_value();
@@ -134,7 +137,8 @@ Task<Status> RecoveryCoordinator::run_maintenance_pass() {
   CO_RETURN_IF_ERROR(co_await revoke_image_if_space_is_low(group_));
   CO_RETURN_IF_ERROR(co_await revoke_withdrawn_images(group_.appliance, group_.store, group_.copies.get_points()));
   CO_RETURN_IF_ERROR(co_await repair_placement(group_));
-  co_return co_await pin_salvaged_point(group_);
+  CO_RETURN_IF_ERROR(co_await pin_salvaged_point(group_));
+  co_return co_await fence_excluded_streams(group_);
 }
 
 Task<> RecoveryCoordinator::maintain_group() {

@@ -40,15 +40,22 @@ Task<Result<Json>> run_host_operation(SourceGroupState& state, std::string host,
                                     fail_on_silence(state, host, connection));
 }
 
-// Returns the name of the bookmark.
-Task<Result<std::string>> hold_newest_point(SourceGroupState& state, pb::HoldCause cause, std::set<std::string> hosts) {
+// Returns the fields of a command's result that name what is held.
+Task<Result<Json>> hold_newest_point(SourceGroupState& state, pb::HoldCause cause, std::set<std::string> hosts,
+                                     std::optional<StreamId> refused_stream_id = {}) {
   pb::HoldNewestPoint request;
   request.set_group(state.leadership.group);
   request.set_cause(cause);
   request.mutable_hosts()->Add(hosts.begin(), hosts.end());
+  if (refused_stream_id) request.set_refused_stream_id(*refused_stream_id);
   RpcCaller& route = state.context.router.get_coordinator_route(Site::kRecovery, request.group());
   const auto reply = co_await route.call(request, kHoldTimeout);
-  if (reply) co_return reply->bookmark();
+  if (reply) {
+    Json fields = Json::object();
+    if (!reply->bookmark().empty()) fields["undo_bookmark"] = reply->bookmark();
+    if (!reply->salvage_id().empty()) fields["salvages"].push_back(reply->salvage_id());
+    co_return fields;
+  }
   co_return make_error(ErrorCode::kFailedPrecondition,
                        "volumes of hosts={} differ from their copies, which stay unchanged because the recovery site "
                        "cannot hold a point of them: {}",
@@ -102,8 +109,9 @@ Task<Result<Json>> verify_group(SourceGroupState& state, AdminRequest request) {
   }
   Json result{{"ok", mismatches.empty()}, {"mismatches", mismatches}, {"compared_bytes", compared_bytes}};
   if (mismatches.empty()) co_return result;
-  CO_ASSIGN_OR_RETURN(result["undo_bookmark"],
+  CO_ASSIGN_OR_RETURN(const Json hold_fields,
                       co_await hold_newest_point(state, pb::HOLD_CAUSE_REPAIR, mismatching_hosts));
+  result.update(hold_fields);
   request.operation = "verify.repair";
   for (const std::string& host : mismatching_hosts)
     CO_RETURN_IF_ERROR(co_await run_host_operation(state, host, request));
@@ -113,7 +121,7 @@ Task<Result<Json>> verify_group(SourceGroupState& state, AdminRequest request) {
 Task<Result<Json>> accept_volume(SourceGroupState& state, AdminRequest request) {
   const std::string name = request.get_argument("volume");
   CO_ASSIGN_OR_RETURN(const pb::StreamSpec stream, find_volume_stream(state, name));
-  std::string undo_bookmark;
+  Json hold_fields = Json::object();
   if (request.get_argument("keep") == "production") {
     if (!co_await state.wait_until(kConnectionTimeout, [&] { return is_reported_as_refused(state, stream); })) {
       CO_RETURN_IF_ERROR(state.find_connection(stream.host()));
@@ -121,11 +129,11 @@ Task<Result<Json>> accept_volume(SourceGroupState& state, AdminRequest request) 
                            name);
     }
     const std::set hosts{stream.host()};
-    CO_ASSIGN_OR_RETURN(undo_bookmark, co_await hold_newest_point(state, pb::HOLD_CAUSE_ACCEPT, hosts));
+    CO_ASSIGN_OR_RETURN(hold_fields, co_await hold_newest_point(state, pb::HOLD_CAUSE_ACCEPT, hosts, stream.id()));
   }
   CO_RETURN_IF_ERROR(co_await state.commit_command(request, {}));
   CO_ASSIGN_OR_RETURN(Json result, co_await run_host_operation(state, stream.host(), request));
-  if (!undo_bookmark.empty()) result["undo_bookmark"] = undo_bookmark;
+  result.update(hold_fields);
   co_return result;
 }
 

@@ -51,6 +51,9 @@ Task<Result<Json>> ReportExchange::get_status() {
                           .recovery = state_.recovery_report || !stored.exists() ? state_.recovery_report : *stored,
                           .remote_silence = runtime.get_monotonic_time() - state_.recovery_report_time,
                           .remote_report_age = runtime.get_monotonic_time() - earliest_report_time_});
+  if (const std::string reason = describe_blocked_hosts(state_); !reason.empty()) {
+    status["reasons"].insert(status["reasons"].begin(), reason);
+  }
   for (const std::string& warning : list_slow_appliance_warnings(state_.context.membership)) {
     status["warnings"].push_back(warning);
   }

@@ -6,6 +6,7 @@ namespace tidemark {
 namespace {
 
 constexpr Duration kCheckInterval = 200ms;
+constexpr Duration kReportedSilence = 1500ms;
 
 using WriteStop = pb::OrderingRecord::WriteStop;
 
@@ -64,6 +65,21 @@ Task<ReplyResult<pb::ConfirmWriteStop>> confirm_write_stop(SourceGroupState& sta
   reply.set_is_confirmed(state.get_ordering()->write_stop() != pb::OrderingRecord::WRITE_STOP_ABORTED);
   if (reply.is_confirmed()) CO_RETURN_IF_ERROR(co_await commit_state(state, pb::OrderingRecord::WRITE_STOP_CONFIRMED));
   co_return reply;
+}
+
+std::string describe_blocked_hosts(const SourceGroupState& state) {
+  if (state.context.runtime.get_monotonic_time() - state.recovery_report_time < kReportedSilence) return "";
+  const pb::GroupSpec spec = get_effective_spec(state);
+  if (!state.is_source_serving() || (!spec.is_quiesced() && !spec.has_restore())) return "";
+  const std::string_view workflow = spec.is_quiesced() ? "planned failover" : "rollback";
+  if (requests_write_stop(spec) && state.get_ordering()->write_stop() == pb::OrderingRecord::WRITE_STOP_UNDECIDED) {
+    return fmt::format("the hosts block clients for a {}, and resume after {} without contact with the recovery site",
+                       workflow, format_duration(kWriteStopTimeout));
+  }
+  return fmt::format(
+      "the hosts block clients until the link returns, because only the recovery site knows the outcome of the {}; "
+      "restore the link, or run `failover {}` and use the volumes at the recovery site",
+      workflow, spec.name());
 }
 
 Task<> maintain_write_stop(SourceGroupState& state) {

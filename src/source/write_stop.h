@@ -17,6 +17,9 @@ pb::GroupSpec get_effective_spec(const SourceGroupState& state);
 
 Task<ReplyResult<pb::ConfirmWriteStop>> confirm_write_stop(SourceGroupState& state, pb::ConfirmWriteStop request);
 
+// Returns the status reason for hosts that block clients while the recovery site is unreachable, or an empty string.
+std::string describe_blocked_hosts(const SourceGroupState& state);
+
 // Makes the other transitions. Never returns.
 Task<> maintain_write_stop(SourceGroupState& state);
 

@@ -78,9 +78,11 @@ class FailedOverPeriod {
     if (!target) production_history_.check_image(bases_.back(), {required_tick, kNever}, "the failover image");
     for (const std::string& volume : simulation_.protected_volumes) {
       if (deployment_.get_layout(volume).host != excluded_host) continue;
-      simulation_.preservation.add_requirement(production_history_, volume,
-                                               {replicated_tick_, simulation_.counter.take_tick()},
-                                               "the exclusion of its host");
+      simulation_.preservation.add_requirement(
+          production_history_, volume,
+          {std::max(replicated_tick_, simulation_.workload->get_last_synchronous_tick()),
+           simulation_.counter.take_tick()},
+          "the exclusion of its host");
     }
     if (simulation_.overwritten_volumes.empty()) sequence_.disks.take_snapshots();
     co_await check_newest_images_held(newest_images);

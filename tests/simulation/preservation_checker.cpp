@@ -1,6 +1,7 @@
 #include "simulation/preservation_checker.h"
 
 #include "base/log.h"
+#include "coordinator/workflows/exclusion_holds.h"
 
 namespace tidemark::simulation {
 
@@ -39,8 +40,7 @@ Task<> PreservationChecker::check_held_images() {
 Task<std::vector<PreservationChecker::Opener>> PreservationChecker::list_held_images() {
   // A failover does not wait for the copies of an excluded host. Their holds follow when they return.
   const auto has_deferred_hold = [this] {
-    return std::ranges::any_of(deployment_.get_coordinator_state().exclusions(),
-                               &pb::CoordinatorState::Exclusion::is_hold_deferred);
+    return std::ranges::any_of(deployment_.get_coordinator_state().exclusions(), coordinator::has_deferred_holds);
   };
   while (has_deferred_hold()) co_await sleep_for(deployment_.get_runtime(), kRetryInterval);
   std::vector<Opener> openers;

@@ -23,6 +23,7 @@
 #include "simulation/stale_volume_scenario.h"
 #include "simulation/thinning_scenarios.h"
 #include "simulation/undo_point_scenario.h"
+#include "simulation/workflow_scenarios.h"
 #include "simulation/workflows.h"
 
 namespace tidemark::simulation {
@@ -223,6 +224,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"large_volumes", configure_large_volumes, run_random_schedule},
     {"thinning_race", configure_thinning, race_with_thinning},
     {"thinning_limits", configure_thinning, limit_thinned_history},
+    {"thinning_lag", configure_thinning_with_lagging_host, thin_with_lagging_host},
     {"trim_race", configure_trim_race, run_random_schedule},
     {"sync_failover", configure_synchronous_failover, run_random_schedule},
     {"handshake_restart", configure_handshakes, interrupt_handshakes},
@@ -283,6 +285,8 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"stale_stopped_host", configure_stale_disks, lose_stopped_host_watermarks},
     {"stale_sync_tail", configure_stale_synchronous_tail, lose_synchronous_tail},
     {"undo_point", configure_undo_point, roll_back_with_backlog},
+    {"excluded_tail", configure_excluded_tail, exclude_host_without_copy},
+    {"lost_write_stop_vote", configure_lost_write_stop_vote, lose_write_stop_vote},
     {"late_retry", keep_settings, repeat_deleted_creations},
     {"late_command", configure_late_commands, delay_commands},
     {"count_limits", configure_count_limits, reach_count_limits},

@@ -1,5 +1,7 @@
 #include "simulation/thinning_scenarios.h"
 
+#include "protocol/stream.pb.h"
+#include "simulation/rebuild_scenario.h"
 #include "simulation/workflows.h"
 
 namespace tidemark::simulation {
@@ -9,8 +11,8 @@ constexpr int kDisturbanceCount = 6;
 // It makes the disk large enough for its reserve, 1/64, to hold several segments.
 constexpr uint64_t kFillerFileBytes = 64 * kMebibyte;
 
-Task<std::vector<Point>> list_kept_points(Simulation& simulation) {
-  const Json result = co_await simulation.deployment.execute_until_success("point.list");
+Task<std::vector<Point>> list_kept_points(Simulation& simulation, Json arguments = Json::object()) {
+  const Json result = co_await simulation.deployment.execute_until_success("point.list", arguments);
   std::vector<Point> points;
   for (const Json& range : result.at("ranges")) {
     if (!range.contains("kept")) continue;
@@ -118,15 +120,7 @@ Task<> wait_for_drop_event(Simulation& simulation, std::string cause) {
 }  // namespace
 
 void configure_thinning(Settings& settings, SeededRandom& random) {
-  set_host_count(settings, random, random.draw_between(1, 2));
-  settings.recovery_appliance_count = 2;
-  settings.journal_copies = 2;
-  settings.journal_size_bytes = kMebibyte;
-  settings.retention = 24h;
-  settings.buffer_bytes = 4 * kMebibyte;
-  settings.worker_count = 2;
-  settings.maximum_burst_length = 8;
-  settings.mean_burst_interval = 100ms;
+  configure_rebuild_under_load(settings, random);
   settings.active_duration = 5min;
 }
 
@@ -169,6 +163,53 @@ Task<> limit_thinned_history(Simulation& simulation) {
   simulation.workload->set_heavy(false);
   co_await deployment.execute_until_success("group.update", {{"retention", "1s"}});
   co_await wait_for_thinned_history(simulation, [](const Json& thinned) { return thinned.at("point_count") == 0; });
+}
+
+void configure_thinning_with_lagging_host(Settings& settings, SeededRandom& random) {
+  configure_thinning(settings, random);
+  set_host_count(settings, random, 2);
+  settings.is_synchronous = false;
+}
+
+Task<> thin_with_lagging_host(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  const std::string lagging_host = "host1";
+  const Json exclusion = {{"exclude_hosts", Json::array({lagging_host})}};
+  co_await deployment.execute_until_success("group.update", {{"thinned_size", "100GiB"}});
+  co_await write_until_points_are_kept(simulation);
+  std::optional<CallDelay> batches(std::in_place, deployment.get_calls(),
+                                   CallPattern{get_method_id<pb::AppendBatch>(), lagging_host});
+  co_await simulation.sleep(3s);
+  const Gsn last_common_point = (co_await simulation.checker.check_point("latest")).value().point;
+  const auto is_after_common_point = [&](const Point& point) { return point.gsn > last_common_point; };
+  while (std::ranges::count_if(co_await list_kept_points(simulation, exclusion), is_after_common_point) < 3) {
+    co_await simulation.sleep(1s);
+  }
+  const Gsn trim_point = deployment.get_trim_point();
+
+  batches.reset();
+  const Gsn recovered_point = co_await simulation.create_bookmark();
+  while (deployment.get_trim_point() <= recovered_point) co_await simulation.sleep(1s);
+  simulation.workload->set_heavy(false);
+  co_await simulation.workload->pause();
+  co_await simulation.sleep(2s);
+  std::vector<Point> partial_points = co_await list_kept_points(simulation, exclusion);
+  std::erase_if(partial_points,
+                [&](const Point& point) { return !is_after_common_point(point) || point.gsn >= trim_point; });
+  TIDEMARK_CHECK(!partial_points.empty(), "no point between {} and {} is kept", last_common_point, trim_point);
+  for (const Point& point : partial_points) {
+    const std::string when = format_gsn(point.gsn);
+    const bool is_offered = (co_await simulation.checker.check_point(when, lagging_host)).has_value();
+    TIDEMARK_CHECK(is_offered, "the kept point={} is refused without host={}", when, lagging_host);
+    const Result<Json> result =
+        co_await deployment.execute_with_retries("point.resolve", {{"at", when}}, ErrorCode::kPointNotOffered);
+    TIDEMARK_CHECK(!result && result.error().message.contains("--exclude-host " + lagging_host),
+                   "point={}, which host={} had not covered, resolves to {}", when, lagging_host,
+                   result ? result->dump() : result.error().message);
+  }
+  for (const Point& point : co_await list_kept_points(simulation)) {
+    co_await simulation.checker.check_point(format_gsn(point.gsn));
+  }
 }
 
 }  // namespace tidemark::simulation

@@ -13,4 +13,8 @@ Task<> race_with_thinning(Simulation& simulation);
 // Kept points yield to thinned_size, to a low disk and to the retention, and never silently.
 Task<> limit_thinned_history(Simulation& simulation);
 
+// While one host's batches are delayed, the other's points are kept. They stay exact, and are offered only without it.
+void configure_thinning_with_lagging_host(Settings& settings, SeededRandom& random);
+Task<> thin_with_lagging_host(Simulation& simulation);
+
 }  // namespace tidemark::simulation

@@ -143,16 +143,77 @@ def test_accepting_production_holds_the_replaced_copy(cluster):
     assert cluster.hash_point(result["undo_bookmark"]) == hashes
 
 
-def test_failover_holds_what_other_hosts_wrote_while_one_was_silent(cluster):
+def test_accepting_production_holds_every_synchronous_write(start_cluster):
+    cluster = start_cluster(mode="sync", volumes_per_host=1)
+    (volume,) = cluster.get_volumes(host="host0")
+    blocks = []
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        executor.submit(write_until_fenced, volume, blocks)
+        wait_until(lambda: len(blocks) > 3, "acknowledged writes")
+        cluster.kill_nodes("host0")
+    Path(volume["path"]).unlink()
+    Path(volume["path"]).write_bytes(os.urandom(volume["size_bytes"]))
+    cluster.start_nodes("host0")
+    wait_until(lambda: "volume accept" in str(cluster.get_group_status()["reasons"]), "the refusal")
+    result = cluster.run_admin_command("volume", "accept", "group0", volume["name"], keep="production", yes=True)
+    wait_until_history_is_trimmed(cluster)
+    if "salvages" in result:  # The last watermark preceded the last acknowledged write.
+        image = cluster.run_admin_command("salvage", "open", "group0", result["salvages"][0])
+    else:
+        name = [name for name in list_bookmarks(cluster) if name.startswith("before-accept")][-1]
+        image = cluster.run_admin_command("image", "open", "group0", at=name, exclude_host="host1")
+    check_volumes_start_with(image["volumes"], {volume["name"]: b"".join(blocks)})
+
+
+def write_while_host1_is_silent(cluster):
+    """Returns the hashes of the last point of both hosts, and the newer ones of host0."""
     _, hashes = cluster.write_and_bookmark(20)
     cluster.kill_nodes("host1")
     volumes = cluster.get_volumes(host="host0")
     cluster.run_load(volumes, count=100)
     newer_hashes = hash_volumes({"volumes": volumes})
     wait_until(lambda: cluster.hash_point("latest", exclude_host="host1") == newer_hashes, "the replication")
+    return hashes, newer_hashes
+
+
+def test_failover_holds_what_other_hosts_wrote_while_one_was_silent(cluster):
+    hashes, newer_hashes = write_while_host1_is_silent(cluster)
     failover = cluster.fail_over()
     assert hash_volumes(failover) == hashes
     wait_until_history_is_trimmed(cluster)
     (name,) = failover["newer_bookmarks"]
     assert list_bookmarks(cluster)[name]["excluded_hosts"] == ["host1"]
     assert cluster.hash_point(name, exclude_host="host1") == newer_hashes
+    with pytest.raises(CommandError, match="with --exclude-host host1"):
+        cluster.fail_over(at=name)
+    assert hash_volumes(cluster.fail_over(exclude_host="host1")) == newer_hashes
+
+
+def test_later_exclusion_keeps_served_writes_and_names_the_newer_point(cluster):
+    _, newer_hashes = write_while_host1_is_silent(cluster)
+    first = cluster.fail_over()
+    volumes = [volume for volume in first["volumes"] if volume["host"] == "host0"]
+    cluster.run_load(volumes, count=10)
+    served_hashes = hash_volumes({"volumes": volumes})
+    second = cluster.fail_over(exclude_host="host1")
+    assert hash_volumes(second) == served_hashes
+    (name,) = first["newer_bookmarks"]
+    assert f"`failover group0 --at {name} --exclude-host host1`" in str(second["warnings"])
+    assert hash_volumes(cluster.fail_over(at=name, exclude_host="host1")) == newer_hashes
+
+
+def test_later_exclusion_keeps_a_chosen_point(cluster):
+    point, hashes = cluster.write_and_bookmark(20)
+    write_while_host1_is_silent(cluster)
+    cluster.fail_over(at=point)
+    assert hash_volumes(cluster.fail_over(exclude_host="host1")).items() < hashes.items()
+
+
+def test_deleting_a_group_with_a_salvage_image_requires_force(cluster):
+    point, _ = cluster.write_and_bookmark(20)
+    cluster.write_and_bookmark(20)
+    cluster.fail_over(at=point)
+    (salvage,) = cluster.run_admin_command("failback", "group0", yes=True)["salvages"]
+    with pytest.raises(CommandError, match=f"salvage={salvage} .* --force"):
+        cluster.run_admin_command("group", "delete", "group0", yes=True)
+    cluster.run_admin_command("group", "delete", "group0", yes=True, force=True)

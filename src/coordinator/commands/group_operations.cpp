@@ -9,6 +9,7 @@
 #include "coordinator/retention/kept_points.h"
 #include "coordinator/workflows/host_progress.h"
 #include "coordinator/workflows/restore_steps.h"
+#include "coordinator/workflows/salvage_images.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
@@ -66,7 +67,7 @@ Task<Status> commit_new_group(ApplianceContext& appliance, const AdminRequest& r
   co_return Status{};
 }
 
-Status check_group_can_be_deleted(const pb::GroupSpec& spec) {
+Status check_group_can_be_deleted(const ControlMirror& mirror, const pb::GroupSpec& spec) {
   if (spec.serving_site() != pb::SERVING_SITE_SOURCE) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "group={} is failed over, so the recovery site has the only current data; run `failback` first, "
@@ -78,6 +79,13 @@ Status check_group_can_be_deleted(const pb::GroupSpec& spec) {
                       "a rollback of group={} is in progress; wait for it, or pass --force to leave the volumes partly "
                       "overwritten",
                       spec.name());
+  }
+  for (const auto& image : mirror.list_values<pb::ImageRecord>(kImagePrefix)) {
+    if (image->group() != spec.name() || image->is_revoked() || !has_saved_data(*image)) continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "salvage={} of group={} may hold the only copy of some writes; see `salvage list` and run "
+                      "`salvage delete` first, or pass --force to discard them",
+                      image->id(), spec.name());
   }
   return {};
 }
@@ -102,7 +110,7 @@ Task<Status> commit_deletion(ApplianceContext& appliance, const AdminRequest& re
   const uint64_t group_id = get_spec()->id();
   for (auto spec = get_spec(); spec.exists() && spec->id() == group_id; spec = get_spec()) {
     CO_RETURN_IF_ERROR(CommandLog(appliance.mirror, name).check_command(request));
-    if (!request.has_flag("force")) CO_RETURN_IF_ERROR(check_group_can_be_deleted(*spec));
+    if (!request.has_flag("force")) CO_RETURN_IF_ERROR(check_group_can_be_deleted(appliance.mirror, *spec));
     Status status =
         co_await commit_until_decided(appliance.runtime, appliance.mirror, build_deletion(appliance.mirror, spec));
     if (!has_error_code(status, ErrorCode::kConflict)) co_return status;

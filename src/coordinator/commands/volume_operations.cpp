@@ -248,7 +248,7 @@ Task<Status> admit_joining_streams(GroupContext& group) {
 void drop_trimmed_definitions(GroupDraft& draft) {
   const Gsn oldest = get_oldest_needed_gsn(*draft.retention);
   const auto is_trimmed = [&](const pb::CoordinatorState::Exclusion& exclusion) {
-    return exclusion.generation() < get_generation(oldest.term);
+    return exclusion.generation() < get_generation(oldest.term) && exclusion.unfenced_stream_ids().empty();
   };
   if (std::ranges::any_of(draft.state->exclusions(), is_trimmed)) {
     erase_elements(*draft.state.edit_value().mutable_exclusions(), is_trimmed);

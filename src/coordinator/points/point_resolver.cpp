@@ -220,9 +220,22 @@ Task<Result<ResolvedPoint>> resolve_point(GroupContext& group, std::string when,
   co_return co_await resolve_wall_time(group, time, excluded_hosts);
 }
 
+HostSet list_uncovering_hosts(GroupContext& group, Gsn gsn) {
+  const auto spec = group.store.get_spec();
+  const OfferedPoints& points = group.copies.get_points();
+  HostSet hosts = list_stream_hosts(*spec, points.list_streams_at(gsn));
+  std::erase_if(hosts, [&](const std::string& host) { return points.is_offered(gsn, list_other_hosts(*spec, host)); });
+  return hosts;
+}
+
 Status check_point_is_offered(GroupContext& group, Gsn gsn, const HostSet& excluded_hosts) {
   if (group.copies.get_points().is_offered(gsn, excluded_hosts)) return {};
-  return make_not_offered_error(group, "point=" + format_gsn(gsn), gsn, excluded_hosts);
+  Error error = make_not_offered_error(group, "point=" + format_gsn(gsn), gsn, excluded_hosts).error();
+  HostSet hosts = list_uncovering_hosts(group, gsn);
+  hosts.insert(excluded_hosts.begin(), excluded_hosts.end());
+  if (group.copies.get_points().is_offered(gsn, hosts))
+    error.message += "; the other hosts' volumes are offered at this point with " + format_exclusion_options(hosts);
+  return std::unexpected(std::move(error));
 }
 
 Task<Result<Point>> capture_point(GroupContext& group, HostSet excluded_hosts, Duration timeout) {

@@ -21,7 +21,11 @@ struct ResolvedPoint {
 // the caller suspends, so a transaction that pins it calls check_point_is_offered.
 Task<Result<ResolvedPoint>> resolve_point(GroupContext& group, std::string when, HostSet excluded_hosts);
 
-// The error is kPointNotOffered and names the nearest offered point on each side.
+// Returns the hosts of the image at `gsn` that do not cover it.
+HostSet list_uncovering_hosts(GroupContext& group, Gsn gsn);
+
+// The error is kPointNotOffered. It names the nearest offered point on each side, and the hosts without which `gsn` is
+// offered.
 Status check_point_is_offered(GroupContext& group, Gsn gsn, const HostSet& excluded_hosts);
 
 // Returns an offered point that holds every write acknowledged before the call, or kTimeout.

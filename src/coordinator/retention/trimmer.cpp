@@ -7,7 +7,7 @@
 
 #include "coordinator/points/pins.h"
 #include "coordinator/points/point_resolver.h"
-#include "coordinator/workflows/holds.h"
+#include "coordinator/workflows/exclusion_holds.h"
 #include "protocol/repeated_field.h"
 
 namespace tidemark::coordinator {

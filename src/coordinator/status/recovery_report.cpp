@@ -8,6 +8,7 @@
 #include "coordinator/retention/thinner.h"
 #include "coordinator/status/failover_readiness.h"
 #include "coordinator/workflows/host_progress.h"
+#include "coordinator/workflows/write_stop.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
@@ -208,6 +209,7 @@ void add_workflow_reasons(const GroupContext& group, const pb::GroupSpec& spec, 
   if (const std::string workflow = describe_workflow(spec, *group.store.get_state()); !workflow.empty()) {
     report.add_reasons(wait_cause.empty() ? workflow : fmt::format("{}; its last delay: {}", workflow, wait_cause));
   }
+  if (std::string reason = describe_pending_resumption(group); !reason.empty()) report.add_reasons(std::move(reason));
   std::set<std::string> joining_volumes;
   std::set<std::string> excluded_volumes;
   for (const pb::StreamSpec& stream : spec.streams()) {

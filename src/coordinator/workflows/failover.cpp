@@ -9,10 +9,13 @@
 #include "coordinator/points/point_resolver.h"
 #include "coordinator/points/provisional_points.h"
 #include "coordinator/stream_calls.h"
+#include "coordinator/workflows/exclusion_holds.h"
 #include "coordinator/workflows/fencing.h"
 #include "coordinator/workflows/final_cut.h"
 #include "coordinator/workflows/holds.h"
 #include "coordinator/workflows/host_progress.h"
+#include "coordinator/workflows/journal_tails.h"
+#include "coordinator/workflows/newer_points.h"
 #include "coordinator/workflows/restore_steps.h"
 #include "coordinator/workflows/write_stop.h"
 #include "protocol/group_spec.h"
@@ -52,8 +55,11 @@ Result<std::vector<StreamId>> list_servable_streams(GroupContext& group, Gsn poi
 void commit_new_generation(GroupDraft& draft) {
   remove_restore(draft);
   pb::GroupSpec& spec = draft.spec.edit_value();
-  if (spec.serving_site() == pb::SERVING_SITE_SOURCE)
+  if (spec.serving_site() == pb::SERVING_SITE_SOURCE) {
     draft.state.edit_value().set_is_source_drained(draft.state->failover().is_draining());
+    draft.state.edit_value().clear_newer_points();
+    draft.state.edit_value().clear_resumption_spec_revision();
+  }
   spec.set_generation(spec.generation() + 1);
   spec.set_serving_site(pb::SERVING_SITE_NONE);
   spec.set_is_quiesced(false);
@@ -95,6 +101,7 @@ Task<Status> drain_source(GroupContext& group) {
                               wait_for_first(fail_on_aborted_write_stop(group), fail_on_source_silence(group)));
   CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
     drained ? commit_new_generation(draft) : remove_failover(draft);
+    if (!drained) record_write_stop_cancellation(draft);
     return {};
   }));
   if (drained) co_return Status{};
@@ -149,31 +156,17 @@ std::optional<Selection> select_undo_cut(GroupContext& group, const GroupDraft& 
   return std::ranges::any_of(undo->stream_ids, is_abandoned) ? std::optional(std::move(*undo)) : std::nullopt;
 }
 
-// Excludes the streams outside `included_ids` from the specification's generation, and holds their newest points.
+// Excludes the streams outside `included_ids` from the specification's generation, and holds their content.
 void exclude_streams(GroupContext& group, GroupDraft& draft, const std::vector<StreamId>& included_ids) {
   pb::CoordinatorState& state = draft.state.edit_value();
-  std::vector<StreamId> excluded_ids;
+  bool has_exclusion = false;
   for (pb::StreamSpec& stream : *draft.spec.edit_value().mutable_streams()) {
     stream.set_is_excluded(false);
     if (!is_active(stream) || std::ranges::count(included_ids, stream.id()) > 0) continue;
     exclude_stream(stream, draft.spec->generation(), state);
-    excluded_ids.push_back(stream.id());
+    has_exclusion = true;
   }
-  if (excluded_ids.empty()) return;
-  for (std::string& name : hold_excluded_streams(group, draft, excluded_ids))
-    add_unique_element(*state.mutable_failover()->mutable_exclusion_bookmarks(), std::move(name));
-  if (!group.copies.get_points().list_unknown_streams().empty())
-    state.mutable_exclusions()->rbegin()->set_is_hold_deferred(true);
-}
-
-// Holds what the hosts have replicated beyond the final cut, while another host was silent.
-void hold_newer_points(GroupContext& group, GroupDraft& draft) {
-  const Result<Selection> newest = select_cut(group, draft, kUndoPin, std::nullopt, get_excluded_hosts(*draft.state));
-  if (!newest) return;
-  for (const Hold& hold : plan_newer_holds(group, newest->pin.cut(), newest->stream_ids)) {
-    std::string name = hold_point(group, draft, hold);
-    add_unique_element(*draft.state.edit_value().mutable_failover()->mutable_newer_bookmarks(), std::move(name));
-  }
+  if (has_exclusion) hold_excluded_streams(group, draft);
 }
 
 // Fixes the streams and the first point of the specification's generation.
@@ -188,12 +181,32 @@ void plan_generation(GroupContext& group, GroupDraft& draft, Selection selection
       to_proto(Point{{get_generation_base(generation), 1}, std::max(group.runtime.get_wall_time(), newest_time + 1us)});
 }
 
+// The final cut omits the tails of all served streams if one of them has lost committed batches.
+void hold_omitted_tails(GroupContext& group, GroupDraft& draft, const Selection& served) {
+  TailHold hold{.cause = "failover", .image_stream_ids = served.stream_ids};
+  for (const StreamId stream_id : served.stream_ids)
+    hold.kept_gsns[stream_id] = get_stream_gsn(served.pin.cut(), stream_id);
+  if (const auto salvage_id = hold_journal_tails(group, draft, hold))
+    draft.state.edit_value().mutable_failover()->add_salvage_ids(*salvage_id);
+}
+
+// Holds what the included streams have beyond the final cut.
+void hold_writes_after_final_cut(GroupContext& group, GroupDraft& draft) {
+  const Result<Selection> newest = select_cut(group, draft, kUndoPin, std::nullopt, get_excluded_hosts(*draft.state));
+  if (!newest) return;
+  hold_newer_points(group, draft, newest->pin.cut(), newest->stream_ids);
+  if (!list_truncated_streams(*draft.retention, from_proto(newest->pin.cut().point()), newest->stream_ids).empty())
+    hold_omitted_tails(group, draft, *newest);
+}
+
 Status resolve_cut(GroupContext& group, GroupDraft& draft, const HostSet& unfenced_hosts) {
   pb::FailoverIntent& intent = *draft.state.edit_value().mutable_failover();
   const HostSet excluded_hosts = get_excluded_hosts(*draft.state);
-  const auto target = intent.has_target() ? std::optional(from_proto(intent.target())) : std::nullopt;
+  const bool has_chosen_target = intent.has_target();
+  const auto target = has_chosen_target ? std::optional(from_proto(intent.target())) : select_newer_point(group, draft);
   ASSIGN_OR_RETURN(Selection served, select_cut(group, draft, kFailoverPin, target, excluded_hosts));
-  hold_newer_points(group, draft);
+  if (target) *intent.mutable_target() = to_proto(*target);
+  hold_writes_after_final_cut(group, draft);
   if (std::optional<Selection> undo = select_undo_cut(group, draft, served, unfenced_hosts)) {
     TIDEMARK_PROBE("coordinator_undo_generation_begun");
     intent.set_is_offering_undo_point(true);
@@ -212,6 +225,7 @@ Status resolve_cut(GroupContext& group, GroupDraft& draft, const HostSet& unfenc
         hold_point(group, draft, {pb::HOLD_CAUSE_FAILOVER, latest, has_every_host ? HostSet() : excluded_hosts}));
   }
   if (!served.pin.cut().overrides().empty()) TIDEMARK_PROBE("coordinator_final_point_used");
+  has_chosen_target ? draft.state.edit_value().clear_newer_points() : record_newer_points(draft, target.has_value());
   plan_generation(group, draft, std::move(served));
   return {};
 }
@@ -390,7 +404,9 @@ Task<Status> begin_failover(GroupContext& group, AdminRequest request, FailoverP
     if (draft.state->has_failover()) TIDEMARK_PROBE("coordinator_failover_superseded");
     set_pin(draft.retention.edit_value(), make_pin(kFailoverPin, point, plan.excluded_hosts));
     record_command(draft, request.operation_id);
-    if (plan.target) draft.state.edit_value().set_is_source_drained(false);
+    // Until the drained cut has been served, a failover with other exclusions can resolve to an earlier one.
+    if (plan.target || find_pin(*draft.retention, kFailbackBasePin) == nullptr)
+      draft.state.edit_value().set_is_source_drained(false);
     pb::FailoverIntent& intent = *draft.state.edit_value().mutable_failover() = {};
     intent.set_id(group.runtime.generate_random());
     intent.mutable_excluded_hosts()->Add(plan.excluded_hosts.begin(), plan.excluded_hosts.end());
@@ -415,10 +431,17 @@ Task<Result<Json>> resume_failover(GroupContext& group) {
   if (!intent.undo_bookmark().empty()) result["undo_bookmark"] = intent.undo_bookmark();
   for (const std::string& name : intent.exclusion_bookmarks()) result["exclusion_bookmarks"].push_back(name);
   for (const std::string& name : intent.newer_bookmarks()) result["newer_bookmarks"].push_back(name);
-  if (std::ranges::any_of(group.store.get_state()->exclusions(), &pb::CoordinatorState::Exclusion::is_hold_deferred)) {
+  for (const std::string& salvage_id : intent.salvage_ids()) result["salvages"].push_back(salvage_id);
+  if (std::ranges::any_of(group.store.get_state()->exclusions(), has_deferred_holds)) {
     result["warnings"].push_back(
-        "some excluded volumes have no available copy; their newest point is held when one returns: see `bookmark "
-        "list`");
+        "some excluded volumes have no available copy; their newest content is held when one returns: see `bookmark "
+        "list` and `salvage list`");
+  }
+  if (!intent.unserved_bookmark().empty()) {
+    result["warnings"].push_back(fmt::format(
+        "the volumes keep what was written since the first failover, so they lack the newer writes of production; to "
+        "serve those instead, run `failover {} --at {} {}`",
+        group.get_name(), intent.unserved_bookmark(), format_exclusion_options(to_host_set(intent.excluded_hosts()))));
   }
   const std::string provisional_warning =
       describe_provisional_point(*group.store.get_spec(), group.copies.get_points(), from_proto(intent.target().gsn()),

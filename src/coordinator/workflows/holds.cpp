@@ -6,6 +6,7 @@
 
 #include "coordinator/points/pins.h"
 #include "coordinator/points/point_resolver.h"
+#include "coordinator/workflows/journal_tails.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
@@ -14,7 +15,6 @@ namespace {
 constexpr size_t kMaximumBookmarkCountPerCause = 16;
 // Each hold is one operation of an etcd transaction.
 constexpr size_t kMaximumPlannedHoldCount = kMaximumTransactionOperations / 2;
-constexpr size_t kMaximumNewerHoldCount = 4;
 constexpr Duration kCaptureTimeout = 15s;
 
 std::string choose_bookmark_name(const GroupStore& store, const Hold& hold) {
@@ -25,12 +25,6 @@ std::string choose_bookmark_name(const GroupStore& store, const Hold& hold) {
     name = fmt::format("{}-{}", base_name, suffix);
   }
   return name;
-}
-
-HostSet list_uncovering_hosts(const pb::GroupSpec& spec, const OfferedPoints& points, Gsn gsn) {
-  HostSet hosts = list_stream_hosts(spec, points.list_streams_at(gsn));
-  std::erase_if(hosts, [&](const std::string& host) { return points.is_offered(gsn, list_other_hosts(spec, host)); });
-  return hosts;
 }
 
 bool has_write_after(const pb::GroupSpec& spec, const OfferedPoints& points, const std::string& host, Gsn gsn) {
@@ -50,6 +44,18 @@ bool are_volumes_protected_again(GroupContext& group, const GroupDraft& draft, c
   return std::ranges::all_of(points.list_streams_at(held_gsn), [&](StreamId stream_id) {
     return !is_active(*find_stream(*draft.spec, stream_id)) || std::ranges::count(protected_ids, stream_id) > 0;
   });
+}
+
+// The image also has the host's other streams.
+std::optional<std::string> hold_refused_tail(GroupContext& group, GroupDraft& draft,
+                                             const pb::HoldNewestPoint& request) {
+  const StreamId refused_id = request.refused_stream_id();
+  TailHold hold{.cause = "accept", .kept_gsns = {{refused_id, find_newest_host_gsn(group, refused_id)}}};
+  for (const pb::StreamSpec& stream : draft.spec->streams()) {
+    if (is_active(stream) && std::ranges::count(request.hosts(), stream.host()) > 0)
+      hold.image_stream_ids.push_back(stream.id());
+  }
+  return hold_journal_tails(group, draft, hold);
 }
 
 }  // namespace
@@ -82,56 +88,18 @@ std::vector<Hold> plan_newest_holds(GroupContext& group, pb::HoldCause cause, co
     const Point point = find_newest_point(list_other_hosts(*spec, host)).value_or(Point{});
     const bool is_planned = std::ranges::any_of(holds, [&](const Hold& hold) { return hold.point.gsn == point.gsn; });
     if (point.gsn <= latest_gsn || is_planned || holds.size() == kMaximumPlannedHoldCount) continue;
-    holds.push_back({cause, point, list_uncovering_hosts(*spec, points, point.gsn)});
+    holds.push_back({cause, point, list_uncovering_hosts(group, point.gsn)});
   }
   return holds;
 }
 
-std::vector<std::string> hold_excluded_streams(GroupContext& group, GroupDraft& draft,
-                                               const std::vector<StreamId>& stream_ids, Gsn last_gsn) {
-  const HostSet hosts = list_stream_hosts(*draft.spec, stream_ids);
-  const auto is_excluded = [&](StreamId stream_id) { return std::ranges::count(stream_ids, stream_id) > 0; };
-  std::vector<std::string> names;
-  for (Hold& hold : plan_newest_holds(group, pb::HOLD_CAUSE_EXCLUSION, hosts, last_gsn)) {
-    const std::vector<StreamId> held_ids =
-        group.copies.get_points().list_streams_at(hold.point.gsn, hold.excluded_hosts);
-    if (std::ranges::none_of(held_ids, is_excluded)) continue;
-    hold.is_indefinite = true;
-    names.push_back(hold_point(group, draft, hold));
-  }
-  return names;
-}
-
-bool hold_deferred_exclusion(GroupContext& group, GroupDraft& draft) {
-  const auto is_deferred = &pb::CoordinatorState::Exclusion::is_hold_deferred;
-  if (std::ranges::none_of(draft.state->exclusions(), is_deferred)) return false;
-  const auto exclusion = std::ranges::find_if(*draft.state.edit_value().mutable_exclusions(), is_deferred);
-  exclusion->clear_is_hold_deferred();
-  hold_excluded_streams(group, draft, {exclusion->stream_ids().begin(), exclusion->stream_ids().end()},
-                        {get_generation_base(exclusion->generation()), 0});
-  return true;
-}
-
-std::vector<Hold> plan_newer_holds(GroupContext& group, const pb::Cut& cut, const std::vector<StreamId>& stream_ids) {
-  std::vector<StreamId> newer_ids = stream_ids;
-  std::erase_if(newer_ids, [&](StreamId stream_id) {
-    const pb::StreamSummary* summary = group.copies.get_points().find_summary(stream_id);
-    return summary == nullptr || from_proto(summary->last_write().gsn()) <= get_stream_gsn(cut, stream_id);
-  });
-  std::vector<Hold> candidates =
-      plan_newest_holds(group, pb::HOLD_CAUSE_FAILOVER, list_stream_hosts(*group.store.get_spec(), newer_ids));
-  std::ranges::sort(candidates, {}, [](const Hold& hold) { return hold.point.gsn; });
-  std::multimap<Duration, Hold, std::greater<>> holds_by_added_time;
-  WallTime previous_time;
-  for (const Hold& hold : candidates) {
-    const Duration added_time = hold.point.time - std::exchange(previous_time, hold.point.time);
-    if (hold.point.gsn > from_proto(cut.point())) holds_by_added_time.emplace(added_time, hold);
-  }
-  std::vector<Hold> holds;
-  for (const auto& [added_time, hold] : holds_by_added_time) {
-    if (holds.size() < kMaximumNewerHoldCount) holds.push_back(hold);
-  }
-  return holds;
+Gsn find_newest_host_gsn(GroupContext& group, StreamId stream_id, Gsn last_gsn) {
+  const auto spec = group.store.get_spec();
+  const pb::StreamSpec* stream = find_stream(*spec, stream_id);
+  if (stream == nullptr) return {};
+  const auto range =
+      group.copies.get_points().find_range_at_or_before(last_gsn, list_other_hosts(*spec, stream->host()));
+  return range ? range->last.gsn : Gsn();
 }
 
 std::vector<Bookmark> list_indefinite_holds(const GroupStore& store, pb::HoldCause cause) {
@@ -171,9 +139,14 @@ Task<ReplyResult<pb::HoldNewestPoint>> hold_newest_point(GroupContext& group, pb
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
   // `verify` compares committed writes, which the newest offered point may lack.
   if (request.cause() == pb::HOLD_CAUSE_REPAIR) CO_RETURN_IF_ERROR(co_await capture_point(group, {}, kCaptureTimeout));
+  if (request.has_refused_stream_id()) {
+    const std::vector<StreamId> stream_ids{request.refused_stream_id()};
+    CO_RETURN_IF_ERROR(co_await group.copies.refresh_summaries(stream_ids));
+  }
   pb::HoldNewestPoint::Reply reply;
   CO_RETURN_IF_ERROR(co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
     reply.clear_bookmark();
+    if (request.has_refused_stream_id()) reply.set_salvage_id(hold_refused_tail(group, draft, request).value_or(""));
     const HostSet hosts = to_host_set(request.hosts());
     const auto offer_bookmark = [&](const std::string& name, Gsn gsn) {
       const HostSet held_hosts =

@@ -23,17 +23,8 @@ std::string hold_point(GroupContext& group, GroupDraft& draft, const Hold& hold)
 std::vector<Hold> plan_newest_holds(GroupContext& group, pb::HoldCause cause, const HostSet& hosts,
                                     Gsn last_gsn = kMaximumGsn);
 
-// Indefinitely holds the newest points up to `last_gsn` that have any of `stream_ids`. Returns the bookmarks' names.
-std::vector<std::string> hold_excluded_streams(GroupContext& group, GroupDraft& draft,
-                                               const std::vector<StreamId>& stream_ids, Gsn last_gsn = kMaximumGsn);
-// Adds the holds of one exclusion with `is_hold_deferred`, or returns false if there is none. Every stream must have a
-// summary. Trimming must wait until it returns false.
-bool hold_deferred_exclusion(GroupContext& group, GroupDraft& draft);
-
-// Returns holds of the points that have writes which `cut` of `stream_ids` lacks, because some host stopped covering
-// earlier than others. Hosts that fail together stop milliseconds apart, so it returns only those that add most
-// history.
-std::vector<Hold> plan_newer_holds(GroupContext& group, const pb::Cut& cut, const std::vector<StreamId>& stream_ids);
+// Returns the newest offered point of the stream's host up to `last_gsn`, or zero. plan_newest_holds keeps its content.
+Gsn find_newest_host_gsn(GroupContext& group, StreamId stream_id, Gsn last_gsn = kMaximumGsn);
 
 // In ascending order of their points.
 std::vector<Bookmark> list_indefinite_holds(const GroupStore& store, pb::HoldCause cause);

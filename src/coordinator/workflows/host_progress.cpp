@@ -10,12 +10,16 @@ HostSet list_pending_hosts(const GroupContext& group, HostSet hosts, const HostP
   return hosts;
 }
 
+HostSet list_hosts_without_spec(const GroupContext& group, HostSet hosts, uint64_t spec_revision) {
+  return list_pending_hosts(group, std::move(hosts), [&](const pb::SourceReport::Host& host) {
+    return host.report().spec_revision() >= spec_revision || host.presence() == pb::SourceReport::PRESENCE_DETACHED;
+  });
+}
+
 Task<HostSet> wait_for_hosts_to_apply_spec(GroupContext& group, HostSet hosts, Duration timeout) {
   const uint64_t revision = group.store.get_spec()->revision();
   co_await wait_until(group.runtime, group.changed, timeout, [&] {
-    hosts = list_pending_hosts(group, hosts, [&](const pb::SourceReport::Host& host) {
-      return host.report().spec_revision() >= revision || host.presence() == pb::SourceReport::PRESENCE_DETACHED;
-    });
+    hosts = list_hosts_without_spec(group, hosts, revision);
     return hosts.empty();
   });
   co_return hosts;

@@ -6,6 +6,7 @@
 #include "coordinator/commands/exports.h"
 #include "coordinator/points/point_resolver.h"
 #include "coordinator/workflows/host_progress.h"
+#include "coordinator/workflows/write_stop.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
@@ -183,6 +184,7 @@ Task<Status> cancel_restore(GroupContext& group, std::string reason) {
   TIDEMARK_PROBE("coordinator_restore_cancelled");
   const auto spec = group.store.get_spec();
   CO_RETURN_IF_ERROR(co_await group.store.commit_change([](GroupDraft& draft) -> Status {
+    if (draft.spec->restore().kind() == pb::Restore::KIND_ROLLBACK) record_write_stop_cancellation(draft);
     remove_restore(draft);
     return {};
   }));

@@ -21,9 +21,6 @@ std::vector<Image> list_salvage_records(const GroupStore& store) {
   return images;
 }
 
-// Operators see only these images. `saved_bytes` is 0 until an image is complete.
-bool has_saved_data(const pb::ImageRecord& image) { return image.salvage().saved_bytes() > 0; }
-
 Result<Image> find_salvage_record(const GroupContext& group, const std::string& salvage_id) {
   Image image = get_image(group.appliance, salvage_id);
   if (image->group() == group.get_name() && has_saved_data(*image)) return image;
@@ -54,6 +51,7 @@ Json describe_salvage(const GroupContext& group, const pb::ImageRecord& image) {
   for (const Json& volume : describe_image_volumes(group, image)) volume_names.push_back(volume.at("name"));
   return {{"salvage", image.id()},
           {"time", format_time(to_wall_time(image.salvage().creation_time_us()))},
+          {"cause", image.salvage().cause().empty() ? "failback" : image.salvage().cause()},
           {"base_point", format_gsn(from_proto(image.point().gsn()))},
           {"saved_bytes", image.salvage().saved_bytes()},
           {"revoked", image.is_revoked()},
@@ -76,8 +74,12 @@ Status check_salvage_is_unused(const GroupContext& group, const pb::GroupSpec& s
 
 }  // namespace
 
+bool has_saved_data(const pb::ImageRecord& image) {
+  return image.salvage().saved_bytes() > 0 || !image.salvage().cause().empty();
+}
+
 Status add_salvage_image(GroupContext& group, GroupDraft& draft) {
-  const auto is_kept = [](const Image& image) { return has_saved_data(*image); };
+  const auto is_kept = [](const Image& image) { return image->salvage().saved_bytes() > 0; };
   if (static_cast<size_t>(std::ranges::count_if(list_salvage_records(group.store), is_kept)) >= kMaximumSalvageCount) {
     return make_error(ErrorCode::kLimitExceeded, "it has reached the limit of {} salvage images; delete one",
                       kMaximumSalvageCount);

@@ -6,6 +6,9 @@
 
 namespace tidemark::coordinator {
 
+// Whether `image` is a salvage image that operators see: a complete one with `saved_bytes`, or one of journal_tails.h.
+bool has_saved_data(const pb::ImageRecord& image);
+
 // Adds an incomplete salvage image for the failback in `draft`, and names it in the pb::Restore.
 Status add_salvage_image(GroupContext& group, GroupDraft& draft);
 // Makes the failback's salvage image read-only. kUnavailable if it has been revoked.

@@ -15,6 +15,12 @@ std::unexpected<Error> make_abort_error() {
                     format_duration(kWriteStopTimeout));
 }
 
+HostSet list_unresumed_hosts(const GroupContext& group) {
+  const uint64_t revision = group.store.get_state()->resumption_spec_revision();
+  if (revision == 0) return {};
+  return list_hosts_without_spec(group, list_active_hosts(*group.store.get_spec()), revision);
+}
+
 }  // namespace
 
 Task<Status> fail_on_aborted_write_stop(GroupContext& group) {
@@ -39,14 +45,32 @@ Task<Status> confirm_write_stop(GroupContext& group) {
   }
 }
 
+void record_write_stop_cancellation(GroupDraft& draft) {
+  // The commit increments the revision.
+  draft.state.edit_value().set_resumption_spec_revision(draft.spec->revision() + 1);
+}
+
+void record_resumption(const GroupContext& group, GroupDraft& draft) {
+  if (draft.state->resumption_spec_revision() != 0 && list_unresumed_hosts(group).empty())
+    draft.state.edit_value().clear_resumption_spec_revision();
+}
+
+std::string describe_pending_resumption(const GroupContext& group) {
+  const HostSet hosts = list_unresumed_hosts(group);
+  if (hosts.empty()) return "";
+  return fmt::format(
+      "hosts={} have not confirmed the cancellation of a planned failover or rollback, and may block clients until "
+      "they "
+      "receive it; if the link is down, `group status {} --site source` says whether they do: then restore the link, "
+      "or "
+      "run `failover {}`",
+      format_names(hosts), group.get_name(), group.get_name());
+}
+
 Task<std::string> describe_resumption(GroupContext& group) {
-  const HostSet pending_hosts =
-      co_await wait_for_hosts_to_apply_spec(group, list_active_hosts(*group.store.get_spec()), kResumptionTimeout);
-  if (pending_hosts.empty()) co_return "production continues";
-  co_return fmt::format(
-      "hosts={} have not confirmed the cancellation and may still block clients; if the link is down, see `group "
-      "status {} --site source`",
-      format_names(pending_hosts), group.get_name());
+  const bool has_resumed = co_await wait_until(group.runtime, group.changed, kResumptionTimeout,
+                                               [&] { return list_unresumed_hosts(group).empty(); });
+  co_return has_resumed ? "production continues" : describe_pending_resumption(group);
 }
 
 }  // namespace tidemark::coordinator

@@ -11,6 +11,13 @@ Task<Status> fail_on_aborted_write_stop(GroupContext& group);
 // On success, the source site has not aborted the write stop and never will. Otherwise the workflow must be cancelled.
 Task<Status> confirm_write_stop(GroupContext& group);
 
+// Call it in the transaction that cancels the workflow.
+void record_write_stop_cancellation(GroupDraft& draft);
+// Clears that record once every host has applied the cancellation.
+void record_resumption(const GroupContext& group, GroupDraft& draft);
+// Names the hosts that may not have applied it yet, and the remedy. Returns an empty string if there are none.
+std::string describe_pending_resumption(const GroupContext& group);
+
 // After a cancellation, waits briefly for the hosts and says whether they accept writes again.
 Task<std::string> describe_resumption(GroupContext& group);
 

@@ -1,0 +1,23 @@
+// Holds the content of the streams that a failover leaves out: their newest points, and their tails (journal_tails.h).
+//
+// A failover does not wait for their copies. So a stream without a summary gets its holds when it has one, and a stream
+// that the failover has not fenced gets them again when it is fenced.
+#pragma once
+
+#include "coordinator/group_context.h"
+
+namespace tidemark::coordinator {
+
+// Adds the holds of the newest exclusion in `draft`, and lists them in the failover's intent.
+void hold_excluded_streams(GroupContext& group, GroupDraft& draft);
+
+bool has_deferred_holds(const pb::CoordinatorState::Exclusion& exclusion);
+
+// Fences the excluded streams whose copies have returned.
+Task<Status> fence_excluded_streams(GroupContext& group);
+
+// Adds the deferred holds of one exclusion, or returns false if none can be added now. Every stream must have a
+// summary. Trimming must wait until it returns false.
+bool hold_deferred_exclusion(GroupContext& group, GroupDraft& draft);
+
+}  // namespace tidemark::coordinator

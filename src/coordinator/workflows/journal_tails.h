@@ -1,0 +1,20 @@
+// A stream's tail is the writes after its newest point that were acknowledged only after their commit: in synchronous
+// mode, or by the recovery site. No bookmark can hold a tail. If no new point can offer it either, it is held as a
+// salvage image without overlays, whose cut is each stream's last consistent image.
+#pragma once
+
+#include "coordinator/group_context.h"
+
+namespace tidemark::coordinator {
+
+struct TailHold {
+  std::string cause;                  // For `salvage list`.
+  std::map<StreamId, Gsn> kept_gsns;  // The streams that are being abandoned, each with its newest held or served GSN.
+  std::vector<StreamId> image_stream_ids;
+  Gsn last_gsn = kMaximumGsn;  // Ends a generation. Later records are ignored.
+};
+
+// Returns the id of the new salvage image, or nullopt if no stream of `hold.kept_gsns` has a tail that needs one.
+std::optional<std::string> hold_journal_tails(GroupContext& group, GroupDraft& draft, const TailHold& hold);
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,130 @@
+#include "simulation/workflow_scenarios.h"
+
+#include "simulation/faults.h"
+
+namespace tidemark::simulation {
+namespace {
+
+Node& get_primary_node(Deployment& deployment, const std::string& host) {
+  const pb::GroupSpec spec = deployment.get_spec();
+  return deployment.get_node(std::ranges::find(spec.streams(), host, &pb::StreamSpec::host)->appliances(0));
+}
+
+// Returns the volumes to the source site, and begins a new history from their content.
+Task<> fail_back_to_new_history(Simulation& simulation) {
+  simulation.overwritten_volumes = simulation.protected_volumes;
+  co_await simulation.deployment.execute_until_success("failback");
+  co_await simulation.create_bookmark();
+  simulation.checker.set_history(simulation.deployment.get_spec().generation(),
+                                 &simulation.add_history(simulation.read_production()));
+  simulation.create_production_workload();
+}
+
+Task<> run_cancelled_workflow(Simulation& simulation, std::string operation, Json arguments) {
+  const Result<Json> result = co_await simulation.deployment.execute(operation, arguments);
+  // A command that was sent to a source appliance loses its result with the link.
+  if (has_error_code(result, ErrorCode::kTimeout)) co_return co_await simulation.sleep(20s);
+  TIDEMARK_CHECK(!result && result.error().message.contains("may block clients") &&
+                     result.error().message.contains("restore the link"),
+                 "operation={} returned {}", operation, result ? result->dump() : result.error().message);
+}
+
+Task<> check_status_reason(Simulation& simulation, Site site, std::string expected_text) {
+  const std::string reasons = (co_await simulation.deployment.get_status(site)).value().at("reasons").dump();
+  TIDEMARK_CHECK(reasons.contains(expected_text) && reasons.contains("restore the link"),
+                 "reasons={} lack expected_text={:?} or the remedy", reasons, expected_text);
+}
+
+}  // namespace
+
+void configure_excluded_tail(Settings& settings, SeededRandom& random) {
+  // host1 has two streams. One of them acknowledges writes after the other has stopped the host's points.
+  do {
+    set_host_count(settings, random, 2);
+  } while (settings.volumes.size() != 3 || settings.volumes[1].host != "host1");
+  settings.recovery_appliance_count = 3;
+  settings.journal_copies = 1;
+  settings.is_synchronous = true;
+  settings.mean_burst_interval = 20ms;
+  settings.active_duration = 1min;
+}
+
+Task<> exclude_host_without_copy(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  simulation.may_requests_fail = true;
+  co_await simulation.wait_until_healthy();
+  co_await deployment.wait_for_status(Site::kSource, [](const Json& status) { return status.at("mode") == "sync"; });
+  simulation.workload->set_synchronous(true);
+  simulation.workload->set_heavy(true);
+  co_await simulation.sleep(1s);
+  co_await simulation.workload->write_every_volume();
+
+  // The coordinator keeps an outdated summary, or has none if it ran on the crashed appliance.
+  const std::string excluded_host = "host1";
+  UndoGuard copy_outage = get_primary_node(deployment, excluded_host).crash(CrashKind::kPowerLoss);
+  co_await simulation.sleep_up_to(1s);
+  UndoGuard partition = partition_network(simulation, "source", "recovery");
+  simulation.checker.set_history(1, nullptr);
+  simulation.checker.require_volumes({get_generation_base(1), 0}, {});
+  const Json arguments = {{"exclude_hosts", Json::array({excluded_host})}};
+  co_await deployment.execute_until_success("failover", arguments);
+  simulation.workload->disconnect_permanently();
+  for (const VolumeLayout& layout : simulation.settings.volumes) {
+    if (layout.host != excluded_host) continue;
+    simulation.preservation.add_requirement(simulation.get_history(), layout.name,
+                                            {simulation.workload->get_last_synchronous_tick(), kNever},
+                                            "the exclusion of its host");
+  }
+
+  co_await simulation.sleep_up_to(8s);
+  copy_outage.reset();
+  co_await simulation.sleep_up_to(8s);
+  co_await simulation.preservation.check_requirements();
+  partition.reset();
+  co_await fail_back_to_new_history(simulation);
+  co_await simulation.workload->write_every_volume();
+  co_await simulation.sleep(8s);
+  co_await simulation.preservation.check_held_images();
+}
+
+void configure_lost_write_stop_vote(Settings& settings, SeededRandom& random) {
+  set_host_count(settings, random, settings.host_count);
+  settings.active_duration = 1min;
+}
+
+Task<> lose_write_stop_vote(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  simulation.may_requests_stall = true;
+  co_await simulation.wait_until_healthy();
+  const Gsn point = co_await simulation.create_bookmark({{"hold", "1h"}});
+  co_await simulation.workload->write_every_volume();
+  co_await simulation.workload->pause();
+  const Image production = simulation.read_production();
+
+  CallDelay votes(deployment.get_calls(),
+                  {.method_id = get_method_id<pb::ConfirmWriteStop>(), .phase = CallPhase::kReply});
+  TaskScope workflow;
+  workflow.spawn(simulation.random.draw_boolean()
+                     ? run_cancelled_workflow(simulation, "rollback", {{"at", format_gsn(point)}})
+                     : run_cancelled_workflow(simulation, "failover", {{"planned", "true"}}));
+  while (votes.get_held_count() == 0) co_await simulation.sleep(1ms);
+  UndoGuard partition = partition_network(simulation, "source", "recovery");
+  co_await workflow.wait_until_empty();
+  co_await check_status_reason(simulation, Site::kRecovery, "may block clients");
+  co_await check_status_reason(simulation, Site::kSource, "block clients until the link returns");
+
+  if (simulation.random.draw_boolean()) {
+    partition.reset();
+    co_await deployment.wait_for_status(
+        Site::kRecovery, [](const Json& status) { return !status.at("reasons").dump().contains("block clients"); });
+    co_return;
+  }
+  simulation.checker.set_history(1, nullptr);
+  co_await deployment.execute_until_success("failover");
+  const Image served = co_await deployment.read_served_volumes();
+  TIDEMARK_CHECK(served == production, "the failover after a confirmed write stop lacks writes of production");
+  partition.reset();
+  co_await fail_back_to_new_history(simulation);
+}
+
+}  // namespace tidemark::simulation

@@ -1,0 +1,18 @@
+// Directed schedules for faults at one particular step of a failover or rollback.
+#pragma once
+
+#include "simulation/simulation.h"
+
+namespace tidemark::simulation {
+
+// A synchronous group fails over without a host whose only copy is down. Once the copy returns, a held image must have
+// every write that the host acknowledged.
+void configure_excluded_tail(Settings& settings, SeededRandom& random);
+Task<> exclude_host_without_copy(Simulation& simulation);
+
+// The link is cut while the source site's confirmation of a write stop is in transit. The command and both sites must
+// report the blocked hosts and the remedy, and each remedy must work.
+void configure_lost_write_stop_vote(Settings& settings, SeededRandom& random);
+Task<> lose_write_stop_vote(Simulation& simulation);
+
+}  // namespace tidemark::simulation
