@@ -10,7 +10,7 @@ struct MemoryFileSystem::Inode {
   using Entries = std::map<std::string, std::shared_ptr<Inode>, std::less<>>;
 
   bool is_directory = false;
-  bool has_been_linked = false;
+  uint64_t link_count = 0;
   Entries entries;
   Entries durable_entries;
   FileContent content;
@@ -48,7 +48,7 @@ void set_entry(Inode::Entries& entries, const std::string& name, const std::shar
 }
 
 uint64_t sum_allocated_bytes(const Inode& inode, std::set<const Inode*>& counted_links) {
-  if (inode.has_been_linked && !counted_links.insert(&inode).second) return 0;
+  if (inode.link_count > 1 && !counted_links.insert(&inode).second) return 0;
   uint64_t bytes = inode.content.get_allocated_bytes();
   for (const auto& [name, child] : inode.entries) bytes += sum_allocated_bytes(*child, counted_links);
   return bytes;
@@ -59,24 +59,26 @@ uint64_t sum_allocated_bytes(const Inode& inode) {
   return sum_allocated_bytes(inode, counted_links);
 }
 
-uint64_t count_links(const Inode& directory, const Inode& file) {
-  uint64_t count = 0;
-  for (const auto& [name, child] : directory.entries) count += child.get() == &file ? 1 : count_links(*child, file);
-  return count;
+// `copies` preserves the hard links within the tree.
+std::shared_ptr<Inode> copy_tree(const Inode& inode, std::map<const Inode*, std::shared_ptr<Inode>>& copies) {
+  std::shared_ptr<Inode>& copy = copies[&inode];
+  if (copy) return copy;
+  copy = std::make_shared<Inode>(Inode{.is_directory = inode.is_directory,
+                                       .content = inode.content,
+                                       .modification_time_ns = inode.modification_time_ns,
+                                       .volatile_bytes = inode.volatile_bytes,
+                                       .power_loss_count = inode.power_loss_count,
+                                       .corrupt_copies = inode.corrupt_copies});
+  if (copy->corrupt_copies) copy->corrupt_copies->push_back(copy);
+  copy->content.make_durable();
+  for (const auto& [name, child] : inode.entries) copy->entries[name] = copy_tree(*child, copies);
+  copy->durable_entries = copy->entries;
+  return copy;
 }
 
 std::shared_ptr<Inode> copy_tree(const Inode& inode) {
-  auto copy = std::make_shared<Inode>(Inode{.is_directory = inode.is_directory,
-                                            .content = inode.content,
-                                            .modification_time_ns = inode.modification_time_ns,
-                                            .volatile_bytes = inode.volatile_bytes,
-                                            .power_loss_count = inode.power_loss_count,
-                                            .corrupt_copies = inode.corrupt_copies});
-  if (copy->corrupt_copies) copy->corrupt_copies->push_back(copy);
-  copy->content.make_durable();
-  for (const auto& [name, child] : inode.entries) copy->entries[name] = copy_tree(*child);
-  copy->durable_entries = copy->entries;
-  return copy;
+  std::map<const Inode*, std::shared_ptr<Inode>> copies;
+  return copy_tree(inode, copies);
 }
 
 void visit_tree(Inode& inode, const std::function<void(Inode&)>& visit_inode) {
@@ -188,8 +190,7 @@ class MemoryFileSystem::OpenFile final : public File {
     const std::lock_guard lock(owner_.mutex_);
     RETURN_IF_ERROR(check_open());
     return FileAttributes{inode_->content.get_size(), inode_->content.get_allocated_bytes(),
-                          inode_->modification_time_ns, /*is_block_device=*/false,
-                          inode_->has_been_linked ? count_links(*owner_.root_, *inode_) : 1};
+                          inode_->modification_time_ns, /*is_block_device=*/false, inode_->link_count};
   }
 
   Status lock_exclusively() override {
@@ -340,7 +341,6 @@ Status MemoryFileSystem::link_file(const std::string& existing_path, const std::
   if (!inode) return make_error(ErrorCode::kNotFound, "path={} does not exist", existing_path);
   if (find_inode(new_path)) return make_error(ErrorCode::kIoError, "path={} exists", new_path);
   ASSIGN_OR_RETURN(const EntryChange creation, prepare_change(new_path, inode));
-  inode->has_been_linked = true;
   apply_operation({creation});
   return {};
 }
@@ -407,7 +407,9 @@ void MemoryFileSystem::lose_power(PowerLossMode mode) {
   unsynced_operations_.remove_if(
       [&](const DirectoryOperation&) { return mode == PowerLossMode::kDropAll || random_.draw_boolean(); });
   commit_operations(nullptr);
+  visit_tree(*root_, [](Inode& inode) { inode.link_count = 0; });
   visit_tree(*root_, [&](Inode& inode) {
+    ++inode.link_count;
     inode.entries = inode.durable_entries;
     inode.content.lose_power(mode, random_);
   });
@@ -518,7 +520,12 @@ Result<MemoryFileSystem::EntryChange> MemoryFileSystem::prepare_change(const std
 }
 
 void MemoryFileSystem::apply_operation(DirectoryOperation operation) {
-  for (const EntryChange& change : operation) set_entry(change.directory.lock()->entries, change.name, change.inode);
+  for (const EntryChange& change : operation) {
+    Inode::Entries& entries = change.directory.lock()->entries;
+    if (entries.contains(change.name)) visit_tree(*entries[change.name], [](Inode& inode) { --inode.link_count; });
+    if (change.inode) visit_tree(*change.inode, [](Inode& inode) { ++inode.link_count; });
+    set_entry(entries, change.name, change.inode);
+  }
   unsynced_operations_.push_back(std::move(operation));
 }
 
