@@ -46,3 +46,27 @@ bytes around a small write. They now wait, as their acknowledgement did anyway.
 
 **Found by the new oracle:** a volume that only held the data of its initial copy had no fingerprint, so an empty file passed for it while
 its regions were marked. The initial copy now supplies fingerprints.
+
+## Marked blocks after a clean stop
+
+A stop that cannot drain keeps its marks, and the comparison skips them. An old disk that matched its fingerprints and differed only there was
+replicated unasked, although its modification time had changed (`operator_sequence` 23012662 on `95ad185`; 2 of 20,000 seeds on `a410f7f`).
+
+| Option | Verdict |
+|---|---|
+| Refuse every difference after a changed modification time | It refuses an intact volume that was stopped with the link down and then archived, and does nothing for a block device. |
+| Look for the differing block among the journal's older versions | An old disk can be older than the retention. |
+| **Store a digest of the marked blocks at the stop** | Chosen. With the comparison of the unmarked blocks, it covers every byte, and it needs no link. |
+
+The stop reads at most 1 GiB, for at most 5 s. Without a digest, a file with changed attributes is refused, as in 0.3.0. Scenario `marked_volume`
+returns with the old or the intact file. After a crash there is no digest; the write log and the fingerprints are then the evidence for the marked blocks.
+
+## Siblings found by a review
+
+| Fault | Change |
+|---|---|
+| A volume without a state file was served as unprotected while no appliance answered. A coordinator covered for its detached host, so a failover had a data page without its log record. | A missing state means an unknown membership. An unprotected volume gets a state file too, so only its first start needs an appliance. |
+| Losing the state file reset the restore generation to 0, and admitted stale clients | Protecting a volume without a state begins a random generation. |
+| `volume remove` ended a refusal | The cause is stored in the unprotected state. |
+| An abandoned rollback refused the data volume, and served the small log volume rolled back | Two barriers per host: every copy precedes every revert record, and those precede the end of "overwriting". |
+| A host that one failover included and the next excluded skipped its comparison if the image was trimmed | That image is pinned until a splitter writes the stream again. Refusing instead would have hit every block device. It remains the fallback. |

@@ -188,6 +188,10 @@ Gsn get_read_gsn(const pb::StreamSummary& summary, Gsn gsn) {
   return from_proto(summary.last_write().gsn()) <= gsn ? kMaximumGsn : gsn;
 }
 
+Gsn get_production_end_gsn(const pb::StreamSummary& summary) {
+  return {get_generation_base(get_generation(summary.state_epoch()) + 1), 0};
+}
+
 bool contains_gsn(const pb::ProvisionalInterval& interval, Gsn gsn) {
   return from_proto(interval.after()) < gsn && gsn <= from_proto(interval.last());
 }

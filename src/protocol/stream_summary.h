@@ -25,6 +25,8 @@ Point get_highest_point(const pb::StreamSummary& summary);
 Gsn get_consistent_gsn(const pb::StreamSummary& summary);
 // Returns `gsn`, or kMaximumGsn, which is never trimmed, if it names the same image.
 Gsn get_read_gsn(const pb::StreamSummary& summary, Gsn gsn);
+// Returns the GSN that ends the last generation in which a splitter wrote the stream.
+Gsn get_production_end_gsn(const pb::StreamSummary& summary);
 
 bool contains_gsn(const pb::ProvisionalInterval& interval, Gsn gsn);
 bool is_withdrawn(const pb::StreamSummary& summary, Gsn gsn);

@@ -32,6 +32,7 @@ class GroupMember {
 
   // The attachment is committed and each stream has been checked against the recovery site.
   bool has_started() const;
+  bool is_attached() const { return is_attached_; }
   pb::HostReport build_report();
 
   // Waits a bounded time for the writes in flight and the commit of every record. Returns whether every range is open.

@@ -34,7 +34,8 @@ struct HostContext {
   RecordBuffer buffer;
   SpillFile spill_file;
   std::map<std::string, std::unique_ptr<LocalVolume>> volumes;
-  RequestWindow read_window;  // For ReadExtents requests.
+  std::map<std::string, Error> open_errors;  // Of the configured volumes that `volumes` lacks.
+  RequestWindow read_window;                 // For ReadExtents requests.
   // Notified when buffer space is released, and when the conditions for admitting a write change.
   Signal changed;
   bool is_stopping = false;

@@ -20,6 +20,11 @@ std::string describe_recovery_copy(const pb::VolumeState& state) {
                      from_proto(trust.comparison().last_trusted_gsn()));
 }
 
+Task<> store_unprotected_state(LocalVolume& volume) {
+  const Status status = co_await volume.get_store().persist_state();
+  if (!status) spdlog::error("state_store_failed volume={} error={}", volume.get_name(), status.error().message);
+}
+
 }  // namespace
 
 LocalVolume::LocalVolume(Runtime& runtime, VolumeConfig config, std::string runtime_directory,
@@ -113,6 +118,10 @@ void LocalVolume::mark_backlog(Extent extent) {
 }
 
 void LocalVolume::protect(const pb::GroupRecord& group, StreamId stream_id, VolumeId volume_id, uint64_t size_bytes) {
+  // Clients may have cached the content of another disk, or of a restore generation that a lost state file named.
+  if (!has_state() || trust_.get_state() == TrustState::kRefused) {
+    clients_.begin_restore_generation(runtime_.generate_random());
+  }
   pb::VolumeState state = trust_.protect();
   state.set_volume_name(get_name());
   *state.mutable_group() = group;
@@ -125,8 +134,9 @@ void LocalVolume::protect(const pb::GroupRecord& group, StreamId stream_id, Volu
 }
 
 void LocalVolume::unprotect() {
-  store_.reset(trust_.unprotect());
+  store_.reset(trust_.unprotect(file_.is_open()));
   log_refusal();
+  tasks_.spawn(store_unprotected_state(*this));
 }
 
 Task<Status> LocalVolume::grow(uint64_t size_bytes) {
@@ -204,7 +214,6 @@ Task<Status> LocalVolume::overwrite(LocalWrite write) {
 }
 
 Task<Status> LocalVolume::finish_rollback() {
-  CO_RETURN_IF_ERROR(co_await file_.sync());
   CO_RETURN_IF_ERROR(co_await evidence_.finish_fingerprints());
   trust_.finish_rollback();
   co_return co_await store_.persist_state();

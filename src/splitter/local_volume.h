@@ -36,12 +36,15 @@ class LocalVolume {
   pb::VolumeState& get_state() { return store_.get_state(); }
   const pb::VolumeState& get_state() const { return store_.get_state(); }
   bool is_protected() const { return get_state().has_group(); }
+  // Without a state, only an appliance knows whether the volume is in a group.
+  bool has_state() const { return is_protected() || get_state().has_trust(); }
   uint64_t get_size() const { return is_protected() ? get_state().size_bytes() : file_.get_attributes().size_bytes; }
   // For work that must finish even if the request that began it is cancelled.
   TaskScope& get_tasks() { return tasks_; }
 
-  // These two change the state in memory only. A newly protected volume is marked entirely.
+  // Changes the state in memory only. The whole volume is marked.
   void protect(const pb::GroupRecord& group, StreamId stream_id, VolumeId volume_id, uint64_t size_bytes);
+  // Stores the state in the background.
   void unprotect();
   // Makes the volume `size_bytes` long, in the file and then in the state in memory.
   Task<Status> grow(uint64_t size_bytes);
@@ -64,7 +67,7 @@ class LocalVolume {
 
   // For restores: durably enters TrustState::kOverwriting, unless the volume awaits its repair, and then writes.
   Task<Status> overwrite(LocalWrite write);
-  // Syncs the file, which equals a rollback's target, and durably leaves TrustState::kOverwriting.
+  // Durably leaves TrustState::kOverwriting. The file is synced, and equals a rollback's target.
   Task<Status> finish_rollback();
   // Marks the write's regions durably, then writes.
   Task<Status> mark_and_write(LocalWrite write);

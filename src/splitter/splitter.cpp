@@ -27,6 +27,11 @@ bool is_release_outdated(const ApplianceDirectory::Listing& listing, const pb::G
   return release != listing.releases().end() && release->spec_revision() < record.joining_spec_revision();
 }
 
+// The other errors of LocalVolume::open mean a wrong configuration, or another program that uses the volume.
+bool is_storage_error(const Error& error) {
+  return error.code != ErrorCode::kFailedPrecondition && error.code != ErrorCode::kIncompatibleVersion;
+}
+
 class HostSplitter final : public Splitter {
  public:
   HostSplitter(Runtime& runtime, SplitterConfig config)
@@ -73,9 +78,17 @@ class HostSplitter final : public Splitter {
   }
 
   Task<Result<std::unique_ptr<BlockDevice>>> open_export(std::string name) override {
+    if (host_.open_errors.contains(name)) co_return std::unexpected(host_.open_errors.at(name));
     LocalVolume* volume = host_.find_volume(name);
     if (volume == nullptr) co_return make_error(ErrorCode::kNotFound, "host={} has no such volume", config_.name);
     while (is_starting_ && !host_.is_stopping) co_await host_.changed.wait();
+    create_unprotected_state(*volume);
+    if (!volume->has_state() && volume->get_file().is_open()) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "volume={} has no state file at state_path={}, so it is served only when an appliance has "
+                           "reported whether it is in a group",
+                           name, volume->get_config().state_path);
+    }
     co_return open_volume_export(host_, *volume);
   }
 
@@ -94,12 +107,19 @@ class HostSplitter final : public Splitter {
       }
       auto volume = std::make_unique<LocalVolume>(host_.runtime, std::move(config),
                                                   config_.runtime_directory + "/" + config_.name, intent_policy_);
-      CO_RETURN_IF_ERROR(co_await volume->open());
-      added.emplace(volume->get_name(), std::move(volume));
+      const Status opened = co_await volume->open();
+      if (!opened && !is_storage_error(opened.error())) co_return opened;
+      if (opened) {
+        added.emplace(volume->get_name(), std::move(volume));
+      } else {
+        record_open_error(volume->get_config(), opened.error());
+      }
     }
     if (host_.is_stopping) co_return make_error(ErrorCode::kUnavailable, "the splitter is stopping");
     std::vector<LocalVolume*> protected_volumes;
     for (const auto& [name, volume] : added) {
+      host_.open_errors.erase(name);
+      unopened_volumes_.erase(name);
       if (volume->is_protected()) protected_volumes.push_back(volume.get());
     }
     host_.volumes.merge(added);
@@ -138,13 +158,42 @@ class HostSplitter final : public Splitter {
     }
   }
 
-  // A device or a mount can appear after the splitter has started.
+  void record_open_error(const VolumeConfig& config, const Error& cause) {
+    const Error error{ErrorCode::kUnavailable,
+                      fmt::format("volume={} cannot be opened: {}", config.name, cause.message)};
+    if (std::exchange(host_.open_errors[config.name], error).message != error.message) {
+      spdlog::error("volume_open_failed {}", error.message);
+    }
+    unopened_volumes_[config.name] = config;
+  }
+
+  // Whether every group of the host has assigned its volumes, and none has the one with `name`.
+  bool is_confirmed_unprotected(const std::string& name) const {
+    const auto lacks_volume = [&name](const Stream* stream) { return stream->lacks_volume(name); };
+    return directory_.has_listing() && std::ranges::all_of(sessions_, [&](const auto& entry) {
+             const GroupMember& member = entry.second->get_member();
+             return member.is_attached() && std::ranges::none_of(member.list_streams(), lacks_volume);
+           });
+  }
+
+  // With that state, later starts serve the volume without an appliance.
+  void create_unprotected_state(LocalVolume& volume) {
+    if (volume.has_state() || volume.is_refused() || host_.is_stopping) return;
+    if (is_confirmed_unprotected(volume.get_name())) volume.unprotect();
+  }
+
+  // A device, a mount or a permission can appear after the splitter has started.
   Task<> open_late_files() {
     while (true) {
       co_await sleep_for(host_.runtime, kLateFileInterval);
+      for (const auto& entry : std::map(unopened_volumes_)) {
+        const Status status = co_await add_volumes(std::vector(1, entry.second));
+        if (!status) record_open_error(entry.second, status.error());
+      }
       const Semaphore::Reservation lock = co_await volume_list_mutex_.acquire();
       for (const auto& entry : host_.volumes) {
         if (entry.second->is_awaiting_file() && !host_.is_stopping) co_await open_late_file(*entry.second);
+        create_unprotected_state(*entry.second);
       }
     }
   }
@@ -182,6 +231,7 @@ class HostSplitter final : public Splitter {
       const auto group = std::ranges::find(listing.groups(), group_id, &ApplianceDirectory::Listing::Group::id);
       session->set_coordinator(group == listing.groups().end() ? "" : group->coordinator_address());
     }
+    for (const auto& [name, volume] : host_.volumes) create_unprotected_state(*volume);
     host_.changed.notify_all();
   }
 
@@ -260,6 +310,7 @@ class HostSplitter final : public Splitter {
   ApplianceDirectory directory_;
   HostContext host_;
   bool is_starting_ = true;
+  std::map<std::string, VolumeConfig> unopened_volumes_;  // See HostContext::open_errors.
   Semaphore volume_list_mutex_;
   std::map<uint64_t, std::unique_ptr<GroupSession>> sessions_;  // By group identifier.
   TaskScope tasks_;

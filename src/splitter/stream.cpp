@@ -16,9 +16,12 @@ constexpr Duration kRetryDelay = 200ms;
 // A stream that dropped a record this recently is reported as tracking, not as resyncing.
 constexpr Duration kRecentDropPeriod = 1s;
 
-Task<> store_released_state(LocalVolume& volume) {
-  const Status status = co_await volume.get_store().persist_state();
-  if (!status) spdlog::error("state_store_failed volume={} error={}", volume.get_name(), status.error().message);
+std::string describe_missing_volume(const HostContext& host, const std::string& name) {
+  if (const auto error = host.open_errors.find(name); error != host.open_errors.end()) return error->second.message;
+  return fmt::format("volume={} {}", name,
+                     host.find_volume(name) == nullptr
+                         ? "is not in the host's configuration; add it and reload, or remove it from the group"
+                         : "still belongs to another stream");
 }
 
 }  // namespace
@@ -35,7 +38,8 @@ void Stream::add_volume(LocalVolume& volume) {
   if (!is_blocked_) replace_epoch();
   StreamVolume& member = writer_.add_volume(volume);
   const bool is_new = volume.get_state().state_counter() == 0;
-  const pb::GapReason reason = volume.was_stopped_cleanly() ? pb::GAP_REASON_HOST_RESTART : pb::GAP_REASON_HOST_CRASH;
+  const pb::GapReason reason =
+      volume.was_stopped_cleanly() || is_new ? pb::GAP_REASON_HOST_RESTART : pb::GAP_REASON_HOST_CRASH;
   writer_.set_gap_reason(reason);
   writer_.mark_unverified(member, volume.take_initial_backlog(), reason);
   writer_.get_written_signal().notify_all();  // For the fingerprints of the previous run's writes.
@@ -51,7 +55,7 @@ Task<Status> Stream::apply_spec(const pb::StreamSpec& spec, const pb::GroupRecor
     if (volume_spec == spec.volumes().end() || !is_active(*volume_spec)) release_volume(*member);
   }
   Status status;
-  std::string missing_volume_problem;
+  std::map<std::string, std::string> missing_volumes;
   for (const pb::VolumeSpec& volume_spec : spec.volumes()) {
     if (!is_active(volume_spec)) continue;
     const uint64_t size_bytes = get_volume_size(volume_spec).value_or(0);
@@ -61,11 +65,8 @@ Task<Status> Stream::apply_spec(const pb::StreamSpec& spec, const pb::GroupRecor
       add_volume(*volume);
     }
     if (volume == nullptr || volume->membership == nullptr || &volume->membership->writer != &writer_) {
-      missing_volume_problem = fmt::format(
-          "volume={} {}", volume_spec.name(),
-          volume == nullptr ? "is not in the host's configuration; add it and reload, or remove it from the group"
-                            : "still belongs to another stream");
-      status = make_error(ErrorCode::kUnavailable, "{}", missing_volume_problem);
+      missing_volumes[volume_spec.name()] = describe_missing_volume(host_, volume_spec.name());
+      status = make_error(ErrorCode::kUnavailable, "{}", missing_volumes[volume_spec.name()]);
       continue;
     }
     if (!volume->get_trust().check_restore_generation(spec.restore_generation())) volume->log_refusal();
@@ -76,7 +77,7 @@ Task<Status> Stream::apply_spec(const pb::StreamSpec& spec, const pb::GroupRecor
       }
     }
   }
-  missing_volume_problem_ = std::move(missing_volume_problem);
+  missing_volumes_ = std::move(missing_volumes);
   co_return status;
 }
 
@@ -101,7 +102,6 @@ void Stream::release_volume(StreamVolume& member) {
   spdlog::info("volume_released volume={}", member.volume.get_name());
   writer_.remove_volume(member);
   member.volume.unprotect();
-  member.volume.get_tasks().spawn(store_released_state(member.volume));
   host_.changed.notify_all();
 }
 
@@ -191,7 +191,7 @@ std::string Stream::find_recording_error() const {
   for (const StreamVolume* member : writer_.list_volumes()) {
     if (member->volume.is_refused()) return member->volume.get_refusal().message;
   }
-  return missing_volume_problem_;
+  return has_missing_volume() ? missing_volumes_.begin()->second : "";
 }
 
 Task<> Stream::run_epoch() {

@@ -35,7 +35,8 @@ class Stream {
   bool has_checked_epoch() const { return writer_.is_recording() || is_blocked_; }
   // The epoch has fenced the older ones, and the stream records nothing because of find_recording_error.
   bool is_blocked() const { return is_blocked_; }
-  bool has_missing_volume() const { return !missing_volume_problem_.empty(); }
+  bool has_missing_volume() const { return !missing_volumes_.empty(); }
+  bool lacks_volume(const std::string& name) const { return missing_volumes_.contains(name); }
   // Why the stream cannot record, or an empty string.
   std::string find_recording_error() const;
 
@@ -72,7 +73,7 @@ class Stream {
 
   bool is_initializing_ = false;
   bool is_blocked_ = false;
-  std::string missing_volume_problem_;
+  std::map<std::string, std::string> missing_volumes_;  // From the name to the cause.
   std::string problem_;
   uint64_t epoch_ = 0;
   pb::StreamSummary checked_summary_;

@@ -1,5 +1,7 @@
 #include "simulation/stale_volume_scenario.h"
 
+#include "simulation/faults.h"
+
 namespace tidemark::simulation {
 namespace {
 
@@ -75,8 +77,13 @@ Task<> accept_refused_volume(Simulation& simulation, const VolumeLayout& layout)
   Node& host = simulation.deployment.get_node(layout.host);
   const bool is_served = (co_await VolumeConnection::open(host, layout.name, layout)).has_value();
   TIDEMARK_CHECK(!is_served, "the stale copy of volume={} is served", layout.name);
+  simulation.checker.begin_restore();
+  simulation.get_history().record_restore(simulation.read_production());
+  simulation.overwritten_volumes.clear();
   const Json arguments = {{"volume", layout.name}, {"keep", "production"}};
   co_await simulation.deployment.execute_until_success("volume.accept", arguments);
+  co_await simulation.create_bookmark();
+  simulation.checker.end_restore();
 }
 
 Task<> check_bookmark_retained(Simulation& simulation, Gsn point) {
@@ -119,7 +126,8 @@ Task<> restore_stale_volume(Simulation& simulation) {
   co_await simulation.sleep(1ms);
   for (const auto& [copied_path, snapshot] : copies) host.get_disk().restore_snapshot(copied_path, snapshot);
   if (variant.removes_state) host.get_disk().remove_path(path + ".tidemark").value();
-  simulation.get_history().record_restore(simulation.read_production());
+  // In synchronous mode, every point holds the acknowledged write unless the operator keeps the old disk.
+  if (!simulation.is_synchronous) simulation.get_history().record_restore(simulation.read_production());
   outage.reset();
 
   if (co_await wait_for_verdict(simulation, variant.is_detectable)) co_await accept_refused_volume(simulation, layout);
@@ -174,12 +182,37 @@ Task<> restore_rewritten_volume(Simulation& simulation) {
   co_await simulation.sleep(20 * simulation.settings.wan_latency);
   co_await simulation.checker.check_point("latest");
   co_await simulation.checker.check_range_ends();
-  simulation.checker.begin_restore();
-  simulation.get_history().record_restore(simulation.read_production());
-  simulation.overwritten_volumes.clear();
   co_await accept_refused_volume(simulation, layout);
-  co_await simulation.create_bookmark();
-  simulation.checker.end_restore();
+  co_await check_bookmark_retained(simulation, good_point);
+}
+
+void configure_marked_volume(Settings& settings, SeededRandom& /*random*/) { settings.is_synchronous = false; }
+
+Task<> restore_marked_volume(Simulation& simulation) {
+  const VolumeLayout& layout = simulation.settings.volumes.front();
+  const std::string path = Deployment::get_volume_path(layout);
+  Node& host = simulation.deployment.get_node(layout.host);
+  simulation.may_requests_stall = true;
+  co_await simulation.wait_until_healthy();
+  co_await simulation.workload->pause();
+  const WriteId first_id = co_await write_cell(simulation, layout, 0, true);
+  const MemoryFileSystem::Snapshot old_volume = host.get_disk().take_snapshot(path);
+  co_await write_cell(simulation, layout, VolumeLayout::kCellsPerBlock, true);
+  const Gsn good_point = co_await simulation.create_bookmark({{"hold", "1h"}});
+  UndoGuard partition = partition_network(simulation, "source", "recovery");
+  co_await write_cell(simulation, layout, VolumeLayout::kCellsPerBlock, true);
+  co_await rewrite_first_cell(simulation, layout, first_id);
+
+  UndoGuard outage = co_await host.stop_cleanly();
+  co_await simulation.sleep(1ms);
+  const bool is_replaced = simulation.random.draw_boolean();
+  if (is_replaced) host.get_disk().restore_snapshot(path, old_volume);
+  simulation.deployment.write_production(layout, {0, 1}, first_id);  // It changes only the modification time.
+  partition.reset();
+  outage.reset();
+  const bool is_refused = co_await wait_for_verdict(simulation, is_replaced);
+  TIDEMARK_CHECK(is_refused == is_replaced, "the intact volume={} is refused", layout.name);
+  if (is_refused) co_await accept_refused_volume(simulation, layout);
   co_await check_bookmark_retained(simulation, good_point);
 }
 

@@ -14,4 +14,9 @@ Task<> restore_stale_volume(Simulation& simulation);
 void configure_rewritten_volume(Settings& settings, SeededRandom& random);
 Task<> restore_rewritten_volume(Simulation& simulation);
 
+// A host stops with the link down. It returns with a changed modification time, and either its intact volume or an old
+// one that differs only in a block with an unreplicated write.
+void configure_marked_volume(Settings& settings, SeededRandom& random);
+Task<> restore_marked_volume(Simulation& simulation);
+
 }  // namespace tidemark::simulation

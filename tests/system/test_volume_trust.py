@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import os
+import resource
 import shutil
 from pathlib import Path
 
@@ -10,6 +11,7 @@ import nbd
 import pytest
 
 from harness import CommandError, connect_nbd, parse_point, wait_until
+from test_holds import wait_until_history_is_trimmed
 
 BLOCK_BYTES = 4096
 MEBIBYTE = 1 << 20
@@ -81,6 +83,29 @@ def test_partly_rolled_back_volume_of_excluded_host_is_refused(start_cluster):
     accept_volume(cluster, volume, "recovery")
     assert read_volume(volume, len(previous_data)) == previous_data
     assert cluster.hash_new_point() == cluster.hash_production()
+
+
+def test_abandoned_rollback_also_refuses_the_volume_that_it_had_finished(cluster):
+    log, data = cluster.get_volumes(host="host1")
+    point = cluster.create_bookmark()["point"]
+    write_volume(log, os.urandom(BLOCK_BYTES))
+    write_volume(data, os.urandom(BLOCK_BYTES), 8 * MEBIBYTE)
+    expected_hashes = cluster.hash_new_point()
+    resource.prlimit(cluster.get_node("host1")["pid"], resource.RLIMIT_FSIZE, (4 * MEBIBYTE, 4 * MEBIBYTE))
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        executor.submit(cluster.run_admin_command, "rollback", "group0", at=point, yes=True)
+        wait_until(lambda: "restore_step_failed" in cluster.read_log("host1"), "the failure on the data volume")
+        wait_until(lambda: not any(Path(log["path"]).read_bytes()[:BLOCK_BYTES]), "the rollback of the log volume")
+        cluster.kill_nodes("host1")
+        cluster.fail_over(exclude_host="host1")
+    cluster.start_nodes("host1")
+    cluster.run_admin_command("failback", "group0", yes=True)
+
+    wait_for_reason(cluster, "interrupted")
+    for volume in [data, log]:
+        check_not_served(volume)
+        accept_volume(cluster, volume, "recovery")
+    assert cluster.hash_production() == expected_hashes
 
 
 def test_partly_rolled_back_volume_of_deleted_group_is_refused_until_its_state_is_deleted(start_cluster):
@@ -211,3 +236,76 @@ def test_points_from_old_disk_are_withdrawn_before_failover(start_cluster):
 
     wait_until(is_withdrawn, "the withdrawal")
     assert cluster.hash_point(cluster.fail_over()["point"]) == expected_hashes
+
+
+def start_with_changed_block(cluster, volume, offset=0):
+    """Changes one block of a stopped host's volume, and starts that host."""
+    with open(volume["path"], "r+b") as file:
+        file.seek(offset)
+        file.write(os.urandom(BLOCK_BYTES))
+    cluster.start_nodes(volume["host"])
+
+
+def test_refusal_outlasts_removal_until_the_volume_is_added_again(cluster):
+    volume = cluster.get_volumes(host="host0")[0]
+    cluster.stop_nodes("host0")
+    start_with_changed_block(cluster, volume)
+    wait_for_reason(cluster, "is refused")
+    cluster.run_admin_command("volume", "remove", "group0", volume["name"], yes=True)
+    wait_until(lambda: "it has left its group" in cluster.read_log("host0"), "the release of the volume")
+    check_not_served(volume)
+    cluster.stop_nodes("host0")
+    cluster.start_nodes("host0")
+    check_not_served(volume)
+
+    cluster.run_admin_command("volume", "add", "group0", f"host0:{volume['name']}")
+    assert cluster.hash_new_point() == cluster.hash_production()
+
+
+def test_gap_after_clean_stops_and_accept_is_no_crash(cluster):
+    volume = cluster.get_volumes(host="host0")[0]
+    cluster.stop_nodes("host0")
+    start_with_changed_block(cluster, volume)
+    wait_for_reason(cluster, "is refused")
+    cluster.stop_nodes("host0")
+    cluster.start_nodes("host0")
+    accept_volume(cluster, volume, "recovery")
+    cluster.create_bookmark()
+    reasons = str([gap["reason"] for gap in cluster.list_points()["gaps"]])
+    assert "splitter restart on host0" in reasons and "crash" not in reasons
+
+
+@pytest.mark.parametrize("is_changed", [False, True])
+def test_host_that_is_included_and_then_excluded_is_compared_after_trimming(cluster, is_changed):
+    volume = cluster.get_volumes(host="host1")[0]
+    cluster.stop_nodes("host1")
+    served = {entry["name"]: entry for entry in cluster.fail_over()["volumes"]}
+    write_volume(served[volume["name"]], os.urandom(BLOCK_BYTES))
+    wait_until_history_is_trimmed(cluster)
+    cluster.fail_over(at=cluster.create_bookmark(hold="1h")["point"], exclude_host="host1")
+    cluster.run_admin_command("failback", "group0", yes=True)
+    if is_changed:
+        start_with_changed_block(cluster, volume, MEBIBYTE)
+        assert f"offset={MEBIBYTE}" in wait_for_reason(cluster, "is refused")
+    else:
+        os.utime(volume["path"], (1, 1))
+        cluster.start_nodes("host1")
+        cluster.run_admin_command("group", "update", "group0", retention="1h")
+        assert cluster.hash_new_point() == cluster.hash_production()
+
+
+@pytest.mark.parametrize("suffix", STATE_SUFFIXES)
+def test_file_that_cannot_be_opened_affects_only_its_volume(cluster, scratch_directory, suffix):
+    volume, other_volume = cluster.get_volumes(host="host0")
+    path = Path(volume["path"] + suffix)
+    cluster.stop_nodes("host0")
+    shutil.move(path, scratch_directory / "original")
+    path.symlink_to(path)  # Unlike EACCES, ELOOP also applies to root.
+    cluster.start_nodes("host0")
+    assert str(path) in wait_for_reason(cluster, "cannot be opened")
+    check_not_served(volume)
+    write_volume(other_volume, os.urandom(BLOCK_BYTES))
+
+    shutil.move(scratch_directory / "original", path.with_name("original"))
+    path.with_name("original").replace(path)
+    assert cluster.hash_new_point() == cluster.hash_production()

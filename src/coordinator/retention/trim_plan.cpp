@@ -18,25 +18,35 @@ constexpr uint64_t kLargestStepDivisor = 16;
 // With the largest step and one more segment, a trim then leaves three quarters of the size limit.
 constexpr uint64_t kMaximumHeadroomDivisor = 8;
 
-const std::string kConsistentPin = "consistent";
+// An image of each stream that its host may have to read.
+struct HostImage {
+  const char* pin_name;
+  Gsn (*get_gsn)(const pb::StreamSummary& summary);
+};
 
-// Keeps each stream's last consistent image, for `volume accept`, while `trim_cut` is inside its resync.
-void update_consistent_pin(pb::Retention& retention, const OfferedPoints& points, const pb::GroupSpec& spec,
-                           const pb::Cut& trim_cut) {
-  Pin pin = make_pin(kConsistentPin, {});
+constexpr auto kHostImages = std::to_array<HostImage>({
+    // For `volume accept`, while the trim cut is inside a resync.
+    {"consistent", [](const pb::StreamSummary& summary) { return get_read_gsn(summary, get_consistent_gsn(summary)); }},
+    // For the comparison of a host that one failover includes and a later one excludes.
+    {"production", get_production_end_gsn},
+});
+
+void update_host_image_pin(pb::Retention& retention, const OfferedPoints& points, const pb::GroupSpec& spec,
+                           const pb::Cut& trim_cut, HostImage image) {
+  Pin pin = make_pin(image.pin_name, {});
   *pin.mutable_cut() = trim_cut;
   bool is_needed = false;
   for (const pb::StreamSpec& stream : spec.streams()) {
     const pb::StreamSummary* summary = points.find_summary(stream.id());
     if (summary == nullptr || !summary->has_consistent_gsn() || !is_active(stream)) continue;
-    const Gsn gsn = get_read_gsn(*summary, get_consistent_gsn(*summary));
+    const Gsn gsn = image.get_gsn(*summary);
     const bool is_readable =
         gsn >= get_stream_gsn(retention.trim_cut(), stream.id()) || is_gsn_pinned(retention, stream.id(), gsn);
     if (gsn.is_zero() || gsn >= get_stream_gsn(trim_cut, stream.id()) || !is_readable) continue;
     (*pin.mutable_cut()->mutable_overrides())[stream.id()] = to_proto(gsn);
     is_needed = true;
   }
-  is_needed ? set_pin(retention, std::move(pin)) : remove_pin(retention, kConsistentPin);
+  is_needed ? set_pin(retention, std::move(pin)) : remove_pin(retention, image.pin_name);
 }
 
 }  // namespace
@@ -86,7 +96,7 @@ void advance_trim_point(pb::Retention& retention, const pb::GroupSpec& spec, con
     }
     if (gsn < limit) (*cut.mutable_overrides())[stream.id()] = to_proto(gsn);
   }
-  update_consistent_pin(retention, points, spec, cut);
+  for (const HostImage image : kHostImages) update_host_image_pin(retention, points, spec, cut, image);
   *retention.mutable_trim_cut() = std::move(cut);
 }
 

@@ -26,7 +26,7 @@ RestoreRound::RestoreRound(HostContext& host, const pb::GroupSpec& spec, const s
       volume_sizes_[volume.id()] = get_volume_size(volume).value_or(0);
     }
   }
-  remaining_stream_count_ = streams.size();
+  remaining_stream_count_ = stream_count_ = streams.size();
   for (Stream* stream : streams) tasks_.spawn(restore_stream(*stream));
 }
 
@@ -74,8 +74,25 @@ Task<Status> RestoreRound::roll_back_stream(StreamWriter& writer) {
     if (is_volume_restored(restore_.volume_ids(), member->id)) copies.push_back(roll_back_volume(*member, slots));
   }
   CO_RETURN_IF_ERROR(co_await run_all(std::move(copies)));
+  // If the rollback is abandoned, the host must not serve a restored volume beside one that is not restored.
+  co_await wait_for_other_streams(copied_stream_ids_, writer.get_stream_id());
   // A revert record applies to every volume of the stream. The overwritten blocks stay dirty instead.
-  if (!restore_.volume_ids().empty()) co_return Status();
+  if (restore_.volume_ids().empty()) CO_RETURN_IF_ERROR(co_await commit_revert(writer, epoch));
+  co_await wait_for_other_streams(reverted_stream_ids_, writer.get_stream_id());
+  std::vector<Task<Status>> stores;
+  for (StreamVolume* member : writer.list_volumes()) {
+    if (is_volume_restored(restore_.volume_ids(), member->id)) stores.push_back(member->volume.finish_rollback());
+  }
+  co_return co_await run_all(std::move(stores));
+}
+
+Task<> RestoreRound::wait_for_other_streams(std::set<StreamId>& arrived_ids, StreamId stream_id) {
+  arrived_ids.insert(stream_id);
+  stream_arrived_.notify_all();
+  while (arrived_ids.size() < stream_count_) co_await stream_arrived_.wait();
+}
+
+Task<Status> RestoreRound::commit_revert(StreamWriter& writer, uint64_t epoch) {
   if (!writer.is_recording() || writer.get_committed_position().epoch != epoch) {
     co_return make_error(ErrorCode::kUnavailable, "epoch={} ended during the rollback", epoch);
   }
@@ -98,7 +115,7 @@ Task<Status> RestoreRound::roll_back_volume(StreamVolume& member, ScanSlots& slo
     CO_RETURN_IF_ERROR(co_await copier.copy_ranges(member.volume.get_store().get_intents().get_marked_extents()));
   }
   CO_RETURN_IF_ERROR(co_await copier.copy_changes(target, kMaximumGsn));
-  co_return co_await member.volume.finish_rollback();
+  co_return co_await member.volume.get_file().sync();
 }
 
 Task<Status> RestoreRound::fail_back_stream(StreamWriter& writer) {

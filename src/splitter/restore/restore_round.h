@@ -1,6 +1,8 @@
 // A host's part of one round of a rollback or failback.
 #pragma once
 
+#include <set>
+
 #include "splitter/restore/volume_failback.h"
 #include "splitter/stream.h"
 
@@ -24,6 +26,8 @@ class RestoreRound {
   Task<> restore_stream(Stream& stream);
   Task<Status> roll_back_stream(StreamWriter& writer);
   Task<Status> roll_back_volume(StreamVolume& member, ScanSlots& slots);
+  Task<> wait_for_other_streams(std::set<StreamId>& arrived_ids, StreamId stream_id);
+  Task<Status> commit_revert(StreamWriter& writer, uint64_t epoch);
   Task<Status> fail_back_stream(StreamWriter& writer);
   Task<Status> fail_back_volume(StreamVolume& member, ScanSlots& slots);
   Gsn get_target(const StreamWriter& writer) const { return get_stream_gsn(restore_.cut(), writer.get_stream_id()); }
@@ -39,7 +43,12 @@ class RestoreRound {
   // Either one ends the round unfinished; the coordinator then replaces it.
   std::string refusal_;
   bool has_unsaved_content_ = false;
+  size_t stream_count_ = 0;
   size_t remaining_stream_count_ = 0;
+  // The two barriers of a rollback.
+  std::set<StreamId> copied_stream_ids_;
+  std::set<StreamId> reverted_stream_ids_;
+  Signal stream_arrived_;
   TaskScope tasks_;
 };
 

@@ -99,6 +99,7 @@ Task<Result<Json>> accept_volume(HostContext& host, Stream& stream, StreamVolume
   CO_RETURN_IF_ERROR(co_await volume.finish_replacement(from_proto(summary.highest_gsn()),
                                                         get_generation(summary.position().epoch())));
   spdlog::info("volume_accepted volume={} keep={}", volume.get_name(), keeps_recovery ? "recovery" : "production");
+  member.writer.set_gap_reason(pb::GAP_REASON_HOST_RESTART);
   stream.retry_blocked_epoch();
   co_return result;
 }

@@ -79,6 +79,19 @@ Task<Status> check_unmarked_regions(VolumeComparer& comparer, StreamPosition pos
   co_return Status();
 }
 
+// The resync will replace the failed-over writes, so the image from before the failover applies.
+Task<Status> check_against_last_production_image(VolumeComparer& comparer, pb::StreamSummary summary) {
+  LocalVolume& volume = comparer.get_member().volume;
+  // Summaries that version 0.3.0 stored lack the field.
+  if (summary.state_epoch() == 0) summary.set_state_epoch(get_generation_base(volume.get_state().generation()));
+  const Status status = co_await check_unmarked_regions(comparer, from_proto(summary.position()), kUnmarkedRegionCause,
+                                                        get_production_end_gsn(summary));
+  if (!has_error_code(status, ErrorCode::kTrimmed)) co_return status;
+  volume.get_trust().refuse("it needs a comparison with its image from before the failover, which was trimmed");
+  volume.log_refusal();
+  co_return Status();
+}
+
 Task<Status> check_content(Runtime& runtime, VolumeComparer& comparer, const pb::OpenEpoch::Reply& reply) {
   const LocalVolume& volume = comparer.get_member().volume;
   const TrustState baseline = volume.get_trust().get_baseline();
@@ -92,10 +105,7 @@ Task<Status> check_content(Runtime& runtime, VolumeComparer& comparer, const pb:
   if (baseline == TrustState::kKnown) co_return Status();
   if (const std::optional<pb::GapReason> change = volume.get_trust().find_history_change(reply)) {
     if (change != pb::GAP_REASON_FAILBACK) co_return Status();
-    // The resync will replace the failed-over writes, so the last image of the volume's own generation applies.
-    const Gsn generation_end{get_generation_base(volume.get_state().generation() + 1), 0};
-    const Status status = co_await check_unmarked_regions(comparer, position, kUnmarkedRegionCause, generation_end);
-    co_return has_error_code(status, ErrorCode::kTrimmed) ? Status() : status;
+    co_return co_await check_against_last_production_image(comparer, reply.summary());
   }
   Task<Status> comparison = check_unmarked_regions(comparer, position, kUnmarkedRegionCause);
   if (baseline == TrustState::kUnknown) {

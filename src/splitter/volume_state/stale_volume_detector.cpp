@@ -7,11 +7,16 @@
 #include "base/log.h"
 #include "io/mirrored_volatile_file.h"
 #include "splitter/resync/dirty_blocks.h"
+#include "splitter/volume_state/content_digest.h"
 
 namespace tidemark::splitter {
 namespace {
 
 using Fingerprint = pb::VolumeState::Fingerprint;
+
+// These two bound the delay of a clean stop.
+constexpr uint64_t kMaximumDigestBytes = kGibibyte;
+constexpr Duration kDigestTimeout = 5s;
 
 // Returns nullptr after a failure.
 Task<std::unique_ptr<VolatileFile>> open_log_file(Runtime& runtime, std::string path, uint64_t size_bytes) {
@@ -86,8 +91,29 @@ Task<Result<std::string>> StaleVolumeDetector::detect_stale_volume() {
   CO_ASSIGN_OR_RETURN(const bool has_fingerprinted_blocks, co_await check_fingerprints());
   if (!has_fingerprinted_blocks) co_return "it lacks blocks that were recently written and flushed";
   CO_ASSIGN_OR_RETURN(const bool has_logged_writes, co_await check_logged_writes());
-  if (has_logged_writes) co_return std::string();
+  if (has_logged_writes) co_return co_await check_marked_content();
   co_return fmt::format("it lacks the recent write at offset={}", state.missing_write().extent().offset());
+}
+
+// The comparison with the recovery site cannot check the marked blocks, in which the sites may differ.
+Task<Result<std::string>> StaleVolumeDetector::check_marked_content() {
+  const pb::VolumeState& state = get_state();
+  if (!state.has_clean_stop() || has_attributes_of_clean_stop()) co_return "";
+  ExtentSet marks = store_.get_intents().get_marked_extents();
+  const uint64_t marked_bytes = marks.get_total_bytes();
+  if (marked_bytes == 0 || state.trust().baseline() == pb::VolumeState::Trust::BASELINE_NEW) co_return "";
+  if (state.clean_stop().digested_bytes() != marked_bytes) {
+    if (file_.get_attributes().is_block_device) co_return "";
+    co_return fmt::format(
+        "its size or modification time changed while the splitter was stopped, and its unreplicated_bytes={} have no "
+        "checksum",
+        marked_bytes);
+  }
+  CO_ASSIGN_OR_RETURN(const uint64_t digest,
+                      co_await compute_content_digest(file_, std::move(marks), UINT64_MAX, &File::read_uncached));
+  if (digest == state.clean_stop().digest()) co_return "";
+  TIDEMARK_PROBE("splitter_marked_content_changed");
+  co_return "its recently written blocks differ from those that the splitter left when it stopped";
 }
 
 Task<Result<bool>> StaleVolumeDetector::check_logged_writes() {
@@ -221,14 +247,17 @@ void StaleVolumeDetector::note_missing_write(const LocalWrite& write) {
   stored.set_data_checksum(compute_crc32c(write.data.get_span()));
 }
 
+bool StaleVolumeDetector::has_attributes_of_clean_stop() {
+  const FileAttributes& attributes = file_.get_attributes();
+  return !attributes.is_block_device && attributes.size_bytes == get_state().clean_stop().size_bytes() &&
+         attributes.modification_time_ns == get_state().clean_stop().modification_time_ns();
+}
+
 Evidence StaleVolumeDetector::classify_evidence() {
   const pb::VolumeState& state = get_state();
-  const FileAttributes& attributes = file_.get_attributes();
-  if (state.has_clean_stop() && !attributes.is_block_device) {
+  if (state.has_clean_stop() && !file_.get_attributes().is_block_device) {
     // A power loss or an archiver changes the attributes of an intact file too.
-    const bool is_unchanged = attributes.size_bytes == state.clean_stop().size_bytes() &&
-                              attributes.modification_time_ns == state.clean_stop().modification_time_ns();
-    return is_unchanged ? Evidence::kUnchanged : Evidence::kMissing;
+    return has_attributes_of_clean_stop() ? Evidence::kUnchanged : Evidence::kMissing;
   }
   // A clean stop has left a fingerprint unless it found no data.
   if (state.has_clean_stop()) return Evidence::kMatching;
@@ -252,7 +281,12 @@ Evidence StaleVolumeDetector::note_start() {
 
 Task<Status> StaleVolumeDetector::note_clean_stop() {
   CO_RETURN_IF_ERROR(co_await finish_fingerprints());
+  const ExtentSet marks = store_.get_intents().get_marked_extents();
+  const Result<uint64_t> digest = co_await run_with_timeout(
+      runtime_, kDigestTimeout, compute_content_digest(file_, marks, kMaximumDigestBytes, &File::read));
   CO_RETURN_IF_ERROR(co_await file_.open(OpenMode::kExisting));
+  get_state().mutable_clean_stop()->set_digested_bytes(digest ? marks.get_total_bytes() : 0);
+  get_state().mutable_clean_stop()->set_digest(digest.value_or(0));
   get_state().mutable_clean_stop()->set_size_bytes(file_.get_attributes().size_bytes);
   get_state().mutable_clean_stop()->set_modification_time_ns(file_.get_attributes().modification_time_ns);
   // The next writer may be another host, or a version without a write log.

@@ -51,7 +51,10 @@ class StaleVolumeDetector {
   static constexpr size_t kFingerprintCount = 8;
 
   pb::VolumeState& get_state() { return store_.get_state(); }
+  bool has_attributes_of_clean_stop();
   Evidence classify_evidence();
+  // Returns as detect_stale_volume.
+  Task<Result<std::string>> check_marked_content();
   // These two return whether the volume passes.
   Task<Result<bool>> check_fingerprints();
   Task<Result<bool>> check_logged_writes();

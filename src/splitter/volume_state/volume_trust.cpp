@@ -62,7 +62,7 @@ void VolumeTrust::migrate_flags() {
   trust.mutable_comparison()->set_next_offset(state_.legacy_comparison().next_offset());
   trust.mutable_comparison()->set_compared_bytes(state_.legacy_comparison().next_offset());
   trust.set_is_partly_overwritten(state_.legacy_is_partly_overwritten());
-  if (state_.legacy_is_stale()) trust.set_stale_state_cause("its state file is older than the recovery copy");
+  if (state_.legacy_is_stale()) trust.set_stored_refusal_cause("its state file is older than the recovery copy");
   if (state_.state_counter() == 0 && !state_.legacy_is_new()) *trust.mutable_replacement_gsn() = to_proto(kMaximumGsn);
   state_.clear_legacy_comparison();
   state_.clear_legacy_is_unknown();
@@ -73,7 +73,7 @@ void VolumeTrust::migrate_flags() {
 
 void VolumeTrust::resume() {
   if (state_.has_group() && !state_.has_trust()) migrate_flags();
-  refusal_cause_ = state_.trust().stale_state_cause();
+  refusal_cause_ = state_.trust().stored_refusal_cause();
   if (state_.group().restore_id() == 0) abandon_overwrite();
 }
 
@@ -94,17 +94,19 @@ void VolumeTrust::start(Evidence evidence, bool has_marks) {
 
 pb::VolumeState VolumeTrust::protect() {
   TIDEMARK_CHECK(!state_.has_group(), "volume={} is protected already", state_.volume_name());
+  if (!state_.trust().is_partly_overwritten()) refusal_cause_.clear();
   pb::VolumeState state;
   state.mutable_trust()->set_baseline(Trust::BASELINE_NEW);
   state.mutable_trust()->set_is_partly_overwritten(state_.trust().is_partly_overwritten());
   return state;
 }
 
-pb::VolumeState VolumeTrust::unprotect() {
-  refusal_cause_.clear();
+pb::VolumeState VolumeTrust::unprotect(bool has_file) {
+  if (!has_file) refusal_cause_.clear();
   finish_repair();
   abandon_overwrite();
   pb::VolumeState state;
+  state.mutable_trust()->set_stored_refusal_cause(refusal_cause_);
   state.mutable_trust()->set_is_partly_overwritten(state_.trust().is_partly_overwritten());
   return state;
 }
@@ -151,15 +153,15 @@ void VolumeTrust::check_epoch(const pb::StreamSummary& summary, std::optional<Gs
 
 bool VolumeTrust::check_restore_generation(uint32_t restore_generation) {
   const bool is_stale = get_baseline() != TrustState::kNew && state_.generation() < restore_generation;
-  if (!is_stale || !state_.trust().stale_state_cause().empty()) return true;
+  if (!is_stale || !state_.trust().stored_refusal_cause().empty()) return true;
   refuse_stale_state(fmt::format("it has generation={}, and a failback restored generation={}", state_.generation(),
                                  restore_generation));
   return false;
 }
 
 void VolumeTrust::refuse_stale_state(std::string_view detail) {
-  edit_trust().set_stale_state_cause(fmt::format("its state file is older than the recovery copy ({})", detail));
-  refuse(state_.trust().stale_state_cause());
+  edit_trust().set_stored_refusal_cause(fmt::format("its state file is older than the recovery copy ({})", detail));
+  refuse(state_.trust().stored_refusal_cause());
 }
 
 std::optional<pb::GapReason> VolumeTrust::find_history_change(const pb::OpenEpoch::Reply& reply) const {

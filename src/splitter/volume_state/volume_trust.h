@@ -10,7 +10,7 @@
 //   kRefused      contradicts the evidence, or its restore was abandoned.         no      no
 //
 //   Event               From                           To
-//   protect             kUnprotected                   kNew
+//   protect             any without a group            kNew, or kRefused if it is partly overwritten
 //   start               kKnown, kProvisional           the same, kProvisional or kUnknown, by the Evidence
 //   finish_comparison   kUnknown, kProvisional         kKnown
 //   adopt_epoch         kNew; any after a lost history kKnown
@@ -19,7 +19,7 @@
 //   abandon_overwrite   kOverwriting                   kRefused
 //   refuse, check_*     any                            kRefused
 //   finish_replacement  any but kUnprotected           kKnown
-//   unprotect           any                            kUnprotected, or kRefused if it is partly overwritten
+//   unprotect           any                            kUnprotected; kRefused from kRefused and kOverwriting
 #pragma once
 
 #include <optional>
@@ -55,7 +55,7 @@ class VolumeTrust {
   void start(Evidence evidence, bool has_marks);
   // These two return the state that must replace the current one.
   pb::VolumeState protect();
-  pb::VolumeState unprotect();
+  pb::VolumeState unprotect(bool has_file);
 
   // The refusal lasts until the next start, which examines the file again.
   void refuse(std::string cause);

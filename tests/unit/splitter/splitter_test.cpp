@@ -587,6 +587,31 @@ TEST_F(SplitterTest, VolumeWithoutStateFileIsRefusedIfTheRecoveryCopyIsEmpty) {
   EXPECT_THAT(restart_and_get_refusal(), HasSubstr("state file was missing"));
 }
 
+TEST_F(SplitterTest, VolumeWithoutStateFileIsNotServedUntilAnApplianceAnswers) {
+  const uint64_t restore_generation = device->get_restore_generation();
+  stop_splitter();
+  ASSERT_TRUE(disk.remove_path(kStatePath));
+  site.is_reachable = false;
+  start_splitter();
+  EXPECT_EQ(device, nullptr);
+  site.is_reachable = true;
+  wait_for_replication();
+  device = world.scheduler.run_until_complete(splitter->open_export("data")).value();
+  EXPECT_NE(device->get_restore_generation(), restore_generation);
+}
+
+TEST_F(SplitterTest, VolumeThatWasConfirmedAsUnprotectedIsServedWithoutAnAppliance) {
+  ASSERT_TRUE((*disk.open_file("/spare", OpenMode::kCreateIfMissing))->resize(kMebibyte));
+  config.volumes.push_back({.name = "spare", .path = "/spare"});
+  for (const bool is_reachable : {true, false}) {
+    stop_splitter();
+    site.is_reachable = is_reachable;
+    start_splitter();
+    world.scheduler.run_for(2s);
+  }
+  EXPECT_TRUE(world.scheduler.run_until_complete(splitter->open_export("spare")));
+}
+
 TEST_F(SplitterTest, AttachExceptionAppliesAfterCrash) {
   kill_splitter();
   site.is_reachable = false;
@@ -644,6 +669,9 @@ TEST_F(SplitterTest, WriteBeforeProtectionIsFingerprinted) {
   stop_splitter();
   const auto old_file = disk.take_snapshot(kPath);
   ASSERT_TRUE(disk.remove_path(kStatePath));
+  pb::VolumeState unprotected_state;
+  unprotected_state.mutable_trust();
+  ASSERT_TRUE(StateFile(disk, kStatePath).store(unprotected_state, {}));
   site.copy = {};
   site.is_reachable = false;
   start_splitter();

@@ -100,7 +100,7 @@ TEST_F(VolumeTrustTest, PartlyOverwrittenVolumeStaysRefusedInAnotherGroup) {
   state.mutable_group()->set_restore_id(1);
   trust.begin_overwrite();
   EXPECT_EQ(restart(Evidence::kMatching), kOverwriting);
-  state = trust.unprotect();
+  state = trust.unprotect(/*has_file=*/true);
   EXPECT_EQ(restart(Evidence::kUnchanged), kRefused);
   state = trust.protect();
   state.mutable_group()->set_name("group1");
