@@ -63,7 +63,6 @@ class Deployment {
   // Runs an admin operation through a random appliance. The `group` argument is added where the operation has one.
   // Aborts on kInternal and kInvalidArgument.
   Task<Result<Json>> execute(std::string operation, Json arguments = Json::object());
-  bool has_executed(const std::string& operation) const { return last_results_.contains(operation + " "); }
   // Repeats the operation until it succeeds or fails with `final_error`.
   Task<Result<Json>> execute_with_retries(std::string operation, Json arguments, std::optional<ErrorCode> final_error);
   Task<Json> execute_until_success(std::string operation, Json arguments = Json::object());
