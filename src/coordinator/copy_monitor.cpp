@@ -105,7 +105,7 @@ Task<Result<uint32_t>> CopyMonitor::refresh_summaries(std::vector<StreamId> stre
   CO_RETURN_IF_ERROR(co_await appliance_.mirror.synchronize());
   std::vector<Task<Result<pb::WatchCopies::Reply>>> calls;
   for (const std::string& appliance : appliances_) {
-    if (appliance_.membership.is_alive(appliance)) calls.push_back(fetch_report(appliance, 0, Duration::zero()));
+    if (appliance_.membership.is_alive(appliance)) calls.push_back(fetch_current_report(appliance));
   }
   std::set<StreamId> stale_stream_ids(stream_ids.begin(), stream_ids.end());
   uint32_t client_count = 0;

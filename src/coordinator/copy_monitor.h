@@ -50,6 +50,10 @@ class CopyMonitor {
   // On success, the summaries of `stream_ids` include every batch that was committed before the call. Returns the
   // number of NBD clients of the group's failed-over volumes.
   Task<Result<uint32_t>> refresh_summaries(std::vector<StreamId> stream_ids);
+  // Returns a report that `appliance` has built after the call. A stored report can be several seconds old.
+  Task<Result<pb::WatchCopies::Reply>> fetch_current_report(std::string appliance) {
+    return fetch_report(std::move(appliance), 0, Duration::zero());
+  }
   // No further point becomes offered while the reservation is held.
   Task<Semaphore::Reservation> freeze_points() { return apply_mutex_.acquire(); }
 

@@ -98,6 +98,27 @@ Task<> lose_etcd_before_mode_is_recorded(Simulation& simulation) {
   TIDEMARK_CHECK(status.at("mode") == "sync", "the group has left synchronous mode: {}", status.dump());
 }
 
+Task<> lose_terms(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  simulation.may_requests_fail = simulation.may_requests_stall = true;
+  simulation.workload->set_heavy(true);
+  for (uint64_t count = simulation.random.draw_below(3); count > 0; --count) {
+    co_await simulation.create_bookmark();
+    crash_nodes(deployment.list_appliances(Site::kSource), CrashKind::kKill).clear();
+  }
+  const Gsn old_point = co_await simulation.create_bookmark();
+  {
+    // Without reports of the copies, the recovery coordinator cannot tell the source site the highest term.
+    const CallDelay reports(deployment.get_calls(), {get_method_id<pb::WatchCopies>()});
+    deployment.get_etcd(Site::kSource).erase_data();
+    crash_nodes(deployment.list_nodes(), CrashKind::kKill).clear();
+    co_await simulation.sleep(simulation.random.draw_duration(2s, 8s));
+  }
+  const Gsn new_point = co_await simulation.create_bookmark();
+  TIDEMARK_CHECK(new_point > old_point, "new_point={} does not follow old_point={}", new_point, old_point);
+  simulation.workload->set_heavy(false);
+}
+
 Task<> fail_volume_acceptance(Simulation& simulation) {
   const VolumeLayout& layout = simulation.settings.volumes.front();
   const std::string path = Deployment::get_volume_path(layout);

@@ -21,5 +21,7 @@ Task<> fail_volume_acceptance(Simulation& simulation);
 Task<> fail_over_after_etcd_loss(Simulation& simulation);
 // The source etcd is replaced after `group set-mode sync`, which the recovery etcd could not record.
 Task<> lose_etcd_before_mode_is_recorded(Simulation& simulation);
+// The source etcd is replaced and every node restarts, so that only the streams have the previous terms.
+Task<> lose_terms(Simulation& simulation);
 
 }  // namespace tidemark::simulation

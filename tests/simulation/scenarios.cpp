@@ -7,6 +7,7 @@
 #include "simulation/faults.h"
 #include "simulation/grant_scenarios.h"
 #include "simulation/healing_scenarios.h"
+#include "simulation/image_revocation_scenario.h"
 #include "simulation/interrupted_write_scenario.h"
 #include "simulation/late_command_scenario.h"
 #include "simulation/leadership_scenario.h"
@@ -254,10 +255,12 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"deposed_command", configure_deposed_command, resume_through_deposed_coordinator},
     {"deposed_failover", configure_deposed_command, depose_coordinator_during_failover},
     {"delayed_trim", configure_delayed_trim, delay_trim_commit},
+    {"delayed_space_report", configure_delayed_space_report, delay_space_report},
     {"partial_link", configure_spare_appliance, cut_link_of_one_appliance},
     {"replaced_etcd", configure_replaced_etcd, replace_source_etcd},
     {"replaced_etcd_failover", configure_final_point, fail_over_after_etcd_loss},
     {"unrecorded_mode", configure_synchronous_restart, lose_etcd_before_mode_is_recorded},
+    {"lost_terms", keep_settings, lose_terms},
     {"stale_release", configure_stale_release, restart_host_at_stale_appliance},
     {"failed_accept", keep_settings, fail_volume_acceptance},
     {"stopped_host", configure_several_hosts, stop_and_silence_host},

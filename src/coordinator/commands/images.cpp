@@ -80,6 +80,22 @@ Task<Result<std::string>> create_image(GroupContext& group, AdminRequest request
   co_return resolved.warning;
 }
 
+Task<Status> commit_revocation(GroupContext& group, std::string image_id, std::string appliance) {
+  bool was_open = false;
+  CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
+    const Image image = get_image(group.appliance, image_id);
+    was_open = image.exists() && !image->is_revoked();
+    if (was_open) revoke_image(draft, image);
+    return {};
+  }));
+  if (was_open) {
+    TIDEMARK_PROBE("coordinator_image_revoked");
+    group.record_event("image_revoked", fmt::format("image={} was revoked because appliance={} is out of disk space",
+                                                    image_id, appliance));
+  }
+  co_return Status{};
+}
+
 }  // namespace
 
 Image get_image(const ApplianceContext& appliance, const std::string& image_id) {
@@ -165,23 +181,13 @@ void release_closed_images(const GroupContext& group, GroupDraft& draft) {
 
 Task<Status> revoke_image_if_space_is_low(GroupContext& group) {
   const std::set<std::string> appliances = list_exhausted_appliances(group);
-  if (appliances.empty()) co_return Status{};
-  std::string image_id;
-  CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
-    image_id.clear();
-    for (const Image& image : list_test_images(group.store)) {
-      const auto holds_image = [&](const std::string& appliance) { return takes_space_on(group, *image, appliance); };
-      if (image->is_revoked() || std::ranges::none_of(appliances, holds_image)) continue;
-      image_id = image->id();
-      revoke_image(draft, image);
-      break;
+  // The image is selected before the confirmation, so it has existed while the disk was exhausted.
+  for (const Image& image : list_test_images(group.store)) {
+    for (const std::string& appliance : appliances) {
+      if (image->is_revoked() || !takes_space_on(group, *image, appliance)) continue;
+      if (!co_await confirm_exhaustion(group, appliance)) co_return Status{};
+      co_return co_await commit_revocation(group, image->id(), appliance);
     }
-    return {};
-  }));
-  if (!image_id.empty()) {
-    TIDEMARK_PROBE("coordinator_image_revoked");
-    group.record_event("image_revoked", fmt::format("image={} was revoked because appliances={} are out of disk space",
-                                                    image_id, format_names(appliances)));
   }
   co_return Status{};
 }

@@ -8,18 +8,21 @@ namespace {
 // The reserve is 5% of the disk, and at most 2 GiB.
 constexpr uint64_t kReserveDivisor = 20;
 constexpr uint64_t kMaximumReserveBytes = 2 * kGibibyte;
+constexpr double kExhaustedReserveFraction = 0.5;
 
 uint64_t get_reserve_bytes(const pb::WatchCopies::Reply& report) {
   return std::min(report.disk_total_bytes() / kReserveDivisor, kMaximumReserveBytes);
+}
+
+bool is_space_below(const pb::WatchCopies::Reply& report, double reserve_fraction) {
+  return report.disk_available_bytes() < reserve_fraction * get_reserve_bytes(report);
 }
 
 std::set<std::string> list_appliances_below(const GroupContext& group, double reserve_fraction) {
   std::set<std::string> appliances;
   for (const std::string& appliance : group.copies.get_appliances()) {
     const CopyMonitor::ApplianceReport* report = group.copies.find_report(appliance);
-    if (report == nullptr) continue;
-    const uint64_t reserve_bytes = get_reserve_bytes(report->reply);
-    if (report->reply.disk_available_bytes() < reserve_fraction * reserve_bytes) appliances.insert(appliance);
+    if (report != nullptr && is_space_below(report->reply, reserve_fraction)) appliances.insert(appliance);
   }
   return appliances;
 }
@@ -35,7 +38,14 @@ Status check_space_for_pin(const GroupContext& group) {
       format_names(appliances));
 }
 
-std::set<std::string> list_exhausted_appliances(const GroupContext& group) { return list_appliances_below(group, 0.5); }
+std::set<std::string> list_exhausted_appliances(const GroupContext& group) {
+  return list_appliances_below(group, kExhaustedReserveFraction);
+}
+
+Task<bool> confirm_exhaustion(GroupContext& group, std::string appliance) {
+  const Result<pb::WatchCopies::Reply> report = co_await group.copies.fetch_current_report(std::move(appliance));
+  co_return report.has_value() && is_space_below(*report, kExhaustedReserveFraction);
+}
 
 uint64_t compute_missing_bytes(const pb::WatchCopies::Reply& report) {
   const uint64_t required_bytes = report.disk_working_bytes() + get_reserve_bytes(report);

@@ -10,6 +10,8 @@ Status check_space_for_pin(const GroupContext& group);
 
 // Returns the appliances of the group that are so short of space that test images must be revoked.
 std::set<std::string> list_exhausted_appliances(const GroupContext& group);
+// Returns whether a report that is requested now shows `appliance` as exhausted.
+Task<bool> confirm_exhaustion(GroupContext& group, std::string appliance);
 
 // Returns how many bytes the thinned history must free on the appliance of `report`.
 uint64_t compute_missing_bytes(const pb::WatchCopies::Reply& report);
