@@ -35,7 +35,7 @@ struct SplitterConfig {
   std::vector<VolumeConfig> volumes;
   uint64_t buffer_bytes = 256 * kMebibyte;
   // Of each volume's dirty bitmap, beyond which its blocks grow. It has no key in the configuration file.
-  size_t maximum_dirty_page_count = 65536;
+  uint64_t dirty_bitmap_bytes = 8 * kMebibyte;
   // Disk space in `data_directory` for batches beyond the buffer. It keeps every point through a longer burst or link
   // cut. It is off because it writes the host's load to disk twice, and lag recovers later than after a resync, which
   // sends an overwritten block once. Turn it on where every point matters more than lag; see journal/spilling.md.

@@ -222,7 +222,7 @@ void Deployment::add_host(const std::string& name) {
                         .nbd_address = name + ":10809",
                         .appliances = list_addresses(Site::kSource),
                         .buffer_bytes = settings_.buffer_bytes,
-                        .maximum_dirty_page_count = settings_.maximum_dirty_page_count,
+                        .dirty_bitmap_bytes = settings_.dirty_bitmap_bytes,
                         .spill_bytes = settings_.spill_bytes,
                         .compression_stage = settings_.compression_stage};
   // The volumes are smaller than a chunk, so only a host without chunks logs single writes.

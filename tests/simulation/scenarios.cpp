@@ -36,7 +36,7 @@ void configure_random(Settings& settings, SeededRandom& random) {
   settings.faults = draw_subset(random, list_fault_names());
   settings.workflows = draw_subset(random, list_workflow_names());
   // A coarse block must fit into the buffer, as it does by far with the real limit.
-  if (settings.buffer_bytes >= 4 * kMebibyte && random.draw_boolean()) settings.maximum_dirty_page_count = 2;
+  if (settings.buffer_bytes >= 4 * kMebibyte && random.draw_boolean()) settings.dirty_bitmap_bytes = 160;
   if (random.draw_boolean(0.2)) settings.appliance_buffer_bytes = random.draw_choice({64 * kKibibyte, 512 * kKibibyte});
   if (random.draw_boolean(0.2)) settings.reconnect_probability = 0.05;
   if (random.draw_boolean(0.15)) add_second_group(settings, random);

@@ -38,7 +38,7 @@ struct Settings {
   bool uses_zstd = false;
   uint64_t buffer_bytes = 4 * kMebibyte;
   uint64_t spill_bytes = 0;
-  size_t maximum_dirty_page_count = SplitterConfig().maximum_dirty_page_count;
+  uint64_t dirty_bitmap_bytes = SplitterConfig().dirty_bitmap_bytes;
   uint64_t appliance_buffer_bytes = ApplianceConfig().buffer_bytes;
   uint64_t cache_bytes = 64 * kMebibyte;
   CompressionStage compression_stage = CompressionStage::kRelay;

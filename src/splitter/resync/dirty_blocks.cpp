@@ -1,42 +1,58 @@
 #include "splitter/resync/dirty_blocks.h"
 
+#include <roaring/roaring.h>
+
 #include <algorithm>
 
 #include "base/check.h"
 
 namespace tidemark::splitter {
+namespace {
 
-DirtyBlocks::Page DirtyBlocks::make_mask(uint64_t page_index, uint64_t first_block, uint64_t end_block) {
-  const uint64_t page_start = page_index * kPageBlocks;
-  const uint64_t first = std::max(first_block, page_start) - page_start;
-  const uint64_t end = std::min(end_block, page_start + kPageBlocks) - page_start;
-  return Page().set() >> (kPageBlocks - (end - first)) << first;
+constexpr uint64_t kMaximumBlockCount = uint64_t{1} << 32;
+// The memory of a container beyond its values: two allocations and its entry in the bitmap's index.
+constexpr uint64_t kContainerOverheadBytes = 64;
+
+// Returns an iterator at the first value that is not below `block`.
+roaring_uint32_iterator_t seek_block(const roaring_bitmap_t& bitmap, uint64_t block) {
+  roaring_uint32_iterator_t iterator;
+  roaring_init_iterator(&bitmap, &iterator);
+  iterator.has_value = block < kMaximumBlockCount && roaring_move_uint32_iterator_equalorlarger(&iterator, block);
+  return iterator;
 }
+
+// Returns the first block in [block, limit) that is not in `bitmap`, or `limit`.
+uint64_t find_run_end(const roaring_bitmap_t& bitmap, uint64_t block, uint64_t limit) {
+  for (uint64_t step = 1; step > 0 && block < limit;) {
+    step = std::min(step, limit - block);
+    const bool is_full = roaring_bitmap_range_cardinality(&bitmap, block, block + step) == step;
+    if (is_full) block += step;
+    step = is_full ? step * 2 : step / 2;
+  }
+  return block;
+}
+
+}  // namespace
+
+DirtyBlocks::DirtyBlocks(uint64_t maximum_memory_bytes)
+    : maximum_memory_bytes_(maximum_memory_bytes), bitmap_(roaring_bitmap_create(), roaring_bitmap_free) {}
 
 void DirtyBlocks::add(Extent extent) {
   if (extent.length == 0) return;
-  while (extent.length / block_bytes_ / kPageBlocks > maximum_page_count_) double_block_size();
+  while ((extent.get_end() - 1) / block_bytes_ >= kMaximumBlockCount) double_block_size();
   const uint64_t first_block = extent.offset / block_bytes_;
   const uint64_t end_block = (extent.get_end() - 1) / block_bytes_ + 1;
-  for (uint64_t page_index = first_block / kPageBlocks; page_index * kPageBlocks < end_block; ++page_index) {
-    Page& page = pages_[page_index];
-    const Page added = make_mask(page_index, first_block, end_block) & ~page;
-    page |= added;
-    block_count_ += added.count();
-  }
-  while (pages_.size() > maximum_page_count_) double_block_size();
+  const uint64_t added_count =
+      end_block - first_block - roaring_bitmap_range_cardinality(bitmap_.get(), first_block, end_block);
+  if (added_count == 0) return;
+  roaring_bitmap_add_range(bitmap_.get(), first_block, end_block);
+  block_count_ += added_count;
+  limit_memory(kContainerOverheadBytes + added_count * sizeof(uint16_t));
 }
 
 bool DirtyBlocks::remove_covered(Extent extent) {
-  const uint64_t first_block = round_up(extent.offset, block_bytes_) / block_bytes_;
-  const uint64_t end_block = extent.get_end() / block_bytes_;
-  if (first_block >= end_block) return false;
-  const uint64_t previous_count = block_count_;
-  auto page = pages_.lower_bound(first_block / kPageBlocks);
-  while (page != pages_.end() && page->first * kPageBlocks < end_block) {
-    page = clear_bits(page, make_mask(page->first, first_block, end_block));
-  }
-  const bool has_removed = block_count_ != previous_count;
+  const bool has_removed = remove_range(round_up(extent.offset, block_bytes_) / block_bytes_,
+                                        std::min(extent.get_end() / block_bytes_, kMaximumBlockCount));
   if (is_empty()) clear();
   return has_removed;
 }
@@ -44,22 +60,12 @@ bool DirtyBlocks::remove_covered(Extent extent) {
 ExtentSet DirtyBlocks::take_next(uint64_t maximum_bytes) {
   ExtentSet extents;
   while (!is_empty() && extents.get_total_bytes() < maximum_bytes) {
-    const uint64_t sweep_block = sweep_offset_ / block_bytes_;
-    const auto page = pages_.lower_bound(sweep_block / kPageBlocks);
-    if (page == pages_.end()) {
-      sweep_offset_ = 0;
-      continue;
-    }
-    const uint64_t page_start = page->first * kPageBlocks;
-    uint64_t block = std::max(sweep_block, page_start);
-    Page taken;
-    for (; block < page_start + kPageBlocks && extents.get_total_bytes() < maximum_bytes; ++block) {
-      if (!page->second[block - page_start]) continue;
-      taken.set(block - page_start);
-      extents.add(Extent{block * block_bytes_, block_bytes_});
-    }
-    sweep_offset_ = block * block_bytes_;
-    clear_bits(page, taken);
+    const roaring_uint32_iterator_t next = seek_block(*bitmap_, sweep_offset_ / block_bytes_);
+    sweep_offset_ = (next.has_value ? next.current_value : roaring_bitmap_minimum(bitmap_.get())) * block_bytes_;
+    const Extent run = find_next_run(maximum_bytes - extents.get_total_bytes());
+    remove_range(run.offset / block_bytes_, run.get_end() / block_bytes_);
+    extents.add(run);
+    sweep_offset_ = run.get_end();
   }
   if (is_empty()) clear();
   return extents;
@@ -67,46 +73,54 @@ ExtentSet DirtyBlocks::take_next(uint64_t maximum_bytes) {
 
 Extent DirtyBlocks::find_next_run(uint64_t maximum_bytes) const {
   const uint64_t first_block = sweep_offset_ / block_bytes_;
-  uint64_t block = first_block;
-  while ((block - first_block) * block_bytes_ < maximum_bytes) {
-    const auto page = pages_.find(block / kPageBlocks);
-    if (page == pages_.end() || !page->second[block % kPageBlocks]) break;
-    block += block % kPageBlocks == 0 && page->second.all() ? kPageBlocks : 1;
-  }
-  return {first_block * block_bytes_, (block - first_block) * block_bytes_};
+  const uint64_t maximum_count = maximum_bytes / block_bytes_ + (maximum_bytes % block_bytes_ == 0 ? 0 : 1);
+  const uint64_t end_block = find_run_end(*bitmap_, first_block, first_block + maximum_count);
+  return {first_block * block_bytes_, (end_block - first_block) * block_bytes_};
 }
 
 bool DirtyBlocks::contains(uint64_t offset) const {
-  const uint64_t block = offset / block_bytes_;
-  const auto page = pages_.find(block / kPageBlocks);
-  return page != pages_.end() && page->second[block % kPageBlocks];
+  return offset / block_bytes_ < kMaximumBlockCount && roaring_bitmap_contains(bitmap_.get(), offset / block_bytes_);
 }
 
 void DirtyBlocks::clear() {
-  pages_.clear();
+  bitmap_.reset(roaring_bitmap_create());
   block_bytes_ = kBlockBytes;
   block_count_ = 0;
+  estimated_memory_bytes_ = 0;
 }
 
-DirtyBlocks::PageMap::iterator DirtyBlocks::clear_bits(PageMap::iterator page, const Page& mask) {
-  block_count_ -= (page->second & mask).count();
-  page->second &= ~mask;
-  return page->second.none() ? pages_.erase(page) : std::next(page);
+bool DirtyBlocks::remove_range(uint64_t first_block, uint64_t end_block) {
+  const uint64_t removed_count = roaring_bitmap_range_cardinality(bitmap_.get(), first_block, end_block);
+  if (removed_count == 0) return false;
+  roaring_bitmap_remove_range(bitmap_.get(), first_block, end_block);
+  block_count_ -= removed_count;
+  return true;
+}
+
+void DirtyBlocks::limit_memory(uint64_t growth_bytes) {
+  estimated_memory_bytes_ += growth_bytes;
+  if (estimated_memory_bytes_ <= maximum_memory_bytes_) return;
+  // A measurement visits every container, so it leaves a quarter of the limit for the additions before the next one.
+  while (true) {
+    roaring_bitmap_run_optimize(bitmap_.get());
+    roaring_bitmap_shrink_to_fit(bitmap_.get());
+    estimated_memory_bytes_ = roaring_bitmap_portable_size_in_bytes(bitmap_.get()) +
+                              bitmap_->high_low_container.size * kContainerOverheadBytes;
+    if (estimated_memory_bytes_ <= maximum_memory_bytes_ / 4 * 3) return;
+    double_block_size();
+  }
 }
 
 void DirtyBlocks::double_block_size() {
   TIDEMARK_PROBE("splitter_dirty_blocks_coarsened");
-  PageMap coarse_pages;
-  block_count_ = 0;
-  for (const auto& [page_index, page] : pages_) {
-    Page half;
-    for (uint64_t bit = 0; bit < kPageBlocks; bit += 2) {
-      if (page[bit] || page[bit + 1]) half.set(bit / 2);
-    }
-    block_count_ += half.count();
-    coarse_pages.try_emplace(coarse_pages.end(), page_index / 2)->second |= half << (page_index % 2 * kPageBlocks / 2);
+  Bitmap coarse(roaring_bitmap_create(), roaring_bitmap_free);
+  for (roaring_uint32_iterator_t run = seek_block(*bitmap_, 0); run.has_value;) {
+    const uint64_t end_block = find_run_end(*bitmap_, run.current_value, kMaximumBlockCount);
+    roaring_bitmap_add_range(coarse.get(), run.current_value / 2, (end_block + 1) / 2);
+    run = seek_block(*bitmap_, end_block);
   }
-  pages_ = std::move(coarse_pages);
+  bitmap_ = std::move(coarse);
+  block_count_ = roaring_bitmap_get_cardinality(bitmap_.get());
   block_bytes_ *= 2;
 }
 

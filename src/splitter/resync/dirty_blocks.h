@@ -1,10 +1,11 @@
 // The blocks of a volume that a resync must send.
 #pragma once
 
-#include <bitset>
-#include <map>
+#include <memory>
 
 #include "base/extent_set.h"
+
+struct roaring_bitmap_s;
 
 namespace tidemark::splitter {
 
@@ -16,11 +17,11 @@ constexpr Extent expand_to_blocks(Extent extent) {
   return {offset, round_up(extent.get_end(), kBlockBytes) - offset};
 }
 
-// A sparse bitmap in bounded memory: when it needs more than `maximum_page_count` pages, its block size doubles. The
-// default bound takes 7 MiB and keeps 4 KiB blocks for any 128 GiB of the volume.
+// A compressed bitmap. Its block size doubles when an addition takes it beyond `maximum_memory_bytes`, which must be at
+// least 128, or beyond 2^32 blocks. The default keeps 4 KiB blocks for a million scattered writes or any 128 GiB.
 class DirtyBlocks {
  public:
-  explicit DirtyBlocks(size_t maximum_page_count) : maximum_page_count_(maximum_page_count) {}
+  explicit DirtyBlocks(uint64_t maximum_memory_bytes);
 
   // Adds every block that `extent` touches.
   void add(Extent extent);
@@ -34,23 +35,21 @@ class DirtyBlocks {
   void clear();
 
   bool contains(uint64_t offset) const;
-  bool is_empty() const { return pages_.empty(); }
+  bool is_empty() const { return block_count_ == 0; }
   uint64_t get_total_bytes() const { return block_count_ * block_bytes_; }
   uint64_t get_block_bytes() const { return block_bytes_; }
 
  private:
-  static constexpr uint64_t kPageBlocks = 512;
-  using Page = std::bitset<kPageBlocks>;
-  using PageMap = std::map<uint64_t, Page>;
+  using Bitmap = std::unique_ptr<roaring_bitmap_s, void (*)(const roaring_bitmap_s*)>;
 
-  // Returns the bits of page `page_index` for the blocks [first_block, end_block).
-  static Page make_mask(uint64_t page_index, uint64_t first_block, uint64_t end_block);
+  // Returns whether a block in [first_block, end_block) was dirty.
+  bool remove_range(uint64_t first_block, uint64_t end_block);
+  void limit_memory(uint64_t growth_bytes);
   void double_block_size();
-  // Returns the page after `page`.
-  PageMap::iterator clear_bits(PageMap::iterator page, const Page& mask);
 
-  size_t maximum_page_count_;
-  PageMap pages_;  // No page is all zeros.
+  uint64_t maximum_memory_bytes_;
+  Bitmap bitmap_;
+  uint64_t estimated_memory_bytes_ = 0;  // The last measurement plus an upper bound for each addition since.
   uint64_t block_bytes_ = kBlockBytes;
   uint64_t block_count_ = 0;
   uint64_t sweep_offset_ = 0;

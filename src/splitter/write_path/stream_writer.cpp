@@ -17,7 +17,7 @@ StreamWriter::~StreamWriter() {
 
 StreamVolume& StreamWriter::add_volume(LocalVolume& volume) {
   StreamVolume& member = volumes_.emplace_back(volume, *this, volume.get_state().volume_id(),
-                                               DirtyBlocks(host_.config.maximum_dirty_page_count));
+                                               DirtyBlocks(host_.config.dirty_bitmap_bytes));
   volume.membership = &member;
   members_.push_back(&member);
   return member;

@@ -21,14 +21,14 @@ ExtentSet take_all(DirtyBlocks& blocks) {
 }
 
 TEST(DirtyBlocksTest, UnalignedExtentMarksEveryTouchedBlock) {
-  DirtyBlocks blocks(65536);
+  DirtyBlocks blocks(8 * kMebibyte);
   blocks.add({2 * kMebibyte - 1, 2});
   EXPECT_EQ(blocks.get_total_bytes(), 2 * kBlockBytes);
   EXPECT_THAT(take_all(blocks).list_extents(), ElementsAre(Extent{2 * kMebibyte - kBlockBytes, 2 * kBlockBytes}));
 }
 
 TEST(DirtyBlocksTest, PartlyCoveredBlockStaysDirty) {
-  DirtyBlocks blocks(65536);
+  DirtyBlocks blocks(8 * kMebibyte);
   blocks.add({0, 3 * kBlockBytes});
   EXPECT_FALSE(blocks.remove_covered({1, kBlockBytes}));
   EXPECT_TRUE(blocks.remove_covered({1, 2 * kBlockBytes}));
@@ -37,7 +37,7 @@ TEST(DirtyBlocksTest, PartlyCoveredBlockStaysDirty) {
 }
 
 TEST(DirtyBlocksTest, BlockMarkedAgainDoesNotStarveOthers) {
-  DirtyBlocks blocks(65536);
+  DirtyBlocks blocks(8 * kMebibyte);
   blocks.add({0, 1});
   blocks.add({kGibibyte, 1});
   EXPECT_EQ(blocks.take_next(1).get_first().offset, 0);
@@ -47,7 +47,7 @@ TEST(DirtyBlocksTest, BlockMarkedAgainDoesNotStarveOthers) {
 }
 
 TEST(DirtyBlocksTest, NextRunStartsAtTheSweepAndEndsAtACleanBlock) {
-  DirtyBlocks blocks(65536);
+  DirtyBlocks blocks(8 * kMebibyte);
   blocks.add({kBlockBytes, 5 * kMebibyte});
   blocks.add({6 * kMebibyte, 1});
   EXPECT_EQ(blocks.find_next_run(kGibibyte).length, 0);
@@ -58,7 +58,7 @@ TEST(DirtyBlocksTest, NextRunStartsAtTheSweepAndEndsAtACleanBlock) {
 
 TEST(DirtyBlocksTest, CoarseningLosesNoBlockOfLargeVolume) {
   std::mt19937_64 random(2);
-  DirtyBlocks blocks(64);
+  DirtyBlocks blocks(8 * kKibibyte);
   ExtentSet written;
   for (int step = 0; step < 2000; ++step) {
     const Extent extent{random() % (64 * kTebibyte), 1 + random() % kMebibyte};
@@ -72,6 +72,36 @@ TEST(DirtyBlocksTest, CoarseningLosesNoBlockOfLargeVolume) {
   written.remove(taken);
   EXPECT_TRUE(written.is_empty());
   EXPECT_EQ(blocks.get_block_bytes(), kBlockBytes);
+}
+
+// The extents' lengths and densities cover the bitmap's array, bitset and run containers, and its last block.
+TEST(DirtyBlocksTest, RandomOperationsMatchAnExtentSet) {
+  for (uint64_t seed = 0; seed < 24; ++seed) {
+    std::mt19937_64 random(seed);
+    constexpr uint64_t kBlockCount = 200'000;
+    const uint64_t base_block = seed % 2 * ((uint64_t{1} << 32) - kBlockCount);
+    DirtyBlocks blocks(8 * kMebibyte);
+    ExtentSet expected;
+    for (int step = 0; step < 20'000; ++step) {
+      const uint64_t block = random() % kBlockCount;
+      const uint64_t count = std::min(1 + random() % (uint64_t{1} << random() % (seed + 1)), kBlockCount - block);
+      const Extent extent{(base_block + block) * kBlockBytes, count * kBlockBytes};
+      ASSERT_EQ(blocks.contains(extent.offset), expected.overlaps({extent.offset, 1}));
+      if (const uint64_t choice = random() % 10; choice < 6) {
+        blocks.add(extent);
+        expected.add(extent);
+      } else if (choice < 9) {
+        ASSERT_EQ(blocks.remove_covered(extent), expected.overlaps(extent));
+        expected.remove(extent);
+      } else {
+        const ExtentSet taken = blocks.take_next(extent.length);
+        ASSERT_EQ(taken.get_total_bytes(), std::min(extent.length, expected.get_total_bytes()));
+        expected.remove(taken);
+      }
+      ASSERT_EQ(blocks.get_total_bytes(), expected.get_total_bytes());
+    }
+    ASSERT_EQ(take_all(blocks).list_extents(), expected.list_extents());
+  }
 }
 
 class IntentBitmapTest : public testing::Test {
