@@ -87,6 +87,7 @@ def test_partly_rolled_back_volume_of_excluded_host_is_refused(start_cluster):
 
 def test_abandoned_rollback_also_refuses_the_volume_that_it_had_finished(cluster):
     log, data = cluster.get_volumes(host="host1")
+    write_volume(data, os.urandom(BLOCK_BYTES), 8 * MEBIBYTE)
     point = cluster.create_bookmark()["point"]
     write_volume(log, os.urandom(BLOCK_BYTES))
     write_volume(data, os.urandom(BLOCK_BYTES), 8 * MEBIBYTE)
