@@ -47,7 +47,7 @@ reconnects with its cache is identical to one that opens the volume afresh, so t
 | Refuse a process that still holds its old socket, or that tried to connect during the restore | Misses a client that closed the socket and reconnects at its next request, as QEMU does after `reconnect-delay`. |
 | Admit writes once the client has read every block that the restore changed | Keeps more scripts working, but a backup with direct I/O through an idle stale mount would admit that mount. |
 | Fail every request of every such process | Also breaks scripts that only verify the volume after a failback. |
-| **Every such process is read-only, except on connections that give the new generation** | Chosen. A script that holds a connection through a site loss, and writes after the failback from the same process, must add `@generation`. |
+| **Every such process is read-only, except on connections that give the new generation** | Chosen. By itself it broke drill scripts that hold a connection through the site loss and then run the failback. So the command sends the identities of its ancestors, which are exempt. A virtual machine or a daemon is never one. |
 
 Three siblings were fixed with it. A client that disconnects after a failover has refused its write is remembered, since that is how
 `retry` begins a reconnection. A client beyond the eight stored identities was admitted once an entry became free. And all TCP clients

@@ -3,6 +3,7 @@
 #include "api/http_mapping.h"
 #include "api/status_warnings.h"
 #include "control/command_order.h"
+#include "io/process_status.h"
 
 namespace tidemark {
 namespace {
@@ -101,6 +102,8 @@ Task<Result<Json>> AdminClient::execute(std::string operation_name, Json argumen
   const AnswerMerger merge = find_answer_merger(operation_name, arguments);
   const bool asks_both_sites = merge && has_endpoints(Site::kSource) && has_endpoints(Site::kRecovery);
   add_operation_id(*operation, arguments, runtime_->generate_random());
+  if (operation->arguments.contains(kCallerProcessesArgument))
+    arguments[kCallerProcessesArgument] = list_ancestor_process_keys();
   CO_ASSIGN_OR_RETURN(HttpRequest request, encode_admin_request(*operation, std::move(arguments)));
   if (operation->needs_base_revision()) co_return co_await send_command(*operation, std::move(request), site);
   Result<Json> result = co_await (

@@ -16,6 +16,8 @@ enum class OperationTarget : uint8_t {
 
 // The idempotency key of the operations that have this argument: a number that all attempts of one command share.
 inline constexpr const char* kOperationIdArgument = "operation_id";
+// The keys (see io/process_status.h) of the processes that have started the command line, nearest first.
+inline constexpr const char* kCallerProcessesArgument = "caller_processes";
 
 struct AdminOperation {
   bool is_read_only() const { return http_method == "GET"; }

@@ -7,6 +7,9 @@
 namespace tidemark {
 namespace {
 
+// The list is stored in the group's specification, which every host receives.
+constexpr size_t kMaximumCallerProcessesBytes = 16 * kKibibyte;
+
 bool has_expected_type(const Json& value, const ArgumentSpec& spec) {
   if (!spec.is_list) return value.is_string();
   return value.is_array() && std::ranges::all_of(value, [](const Json& element) { return element.is_string(); });
@@ -67,6 +70,10 @@ Result<const AdminOperation*> validate_admin_request(const AdminRequest& request
     RETURN_IF_ERROR(parse_count(*operation_id));
   if (const auto site = request.find_argument("site"); site && *site != "source" && *site != "recovery") {
     return make_error(ErrorCode::kInvalidArgument, "site={:?} is neither source nor recovery", *site);
+  }
+  if (serialize_json(request.get_list_argument(kCallerProcessesArgument)).size() > kMaximumCallerProcessesBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "argument={} exceeds limit_bytes={}", kCallerProcessesArgument,
+                      kMaximumCallerProcessesBytes);
   }
   return operation;
 }

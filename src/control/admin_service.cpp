@@ -123,6 +123,7 @@ Task<Result<Json>> AdminService::route_request(const AdminOperation& operation, 
 void AdminService::record_request(const AdminRequest& request, std::string_view outcome) {
   Json arguments = request.arguments;
   arguments.erase(kOperationIdArgument);
+  arguments.erase(kCallerProcessesArgument);
   events_.record_event(request.get_argument("group"), request.operation,
                        fmt::format("{} {}", serialize_json(arguments), outcome), request.principal);
 }

@@ -1,8 +1,9 @@
 #include "io/process_status.h"
 
+#include <unistd.h>
+
 #include <iterator>
 #include <sstream>
-#include <vector>
 
 #include "io/local_files.h"
 
@@ -11,6 +12,7 @@ namespace {
 
 // Field numbers of proc_pid_stat(5).
 constexpr size_t kStateField = 3;
+constexpr size_t kParentField = 4;
 constexpr size_t kFlagsField = 9;
 constexpr size_t kStartTimeField = 22;
 
@@ -27,6 +29,7 @@ std::optional<ProcessStatus> read_process_status(int process_id) {
   const auto get_field = [&fields](size_t number) { return fields.at(number - kStateField); };
   return ProcessStatus{.name = text.substr(name_begin, name_end - name_begin),
                        .state = get_field(kStateField).front(),
+                       .parent_id = std::stoi(get_field(kParentField)),
                        .flags = std::stoull(get_field(kFlagsField)),
                        .start_ticks = std::stoull(get_field(kStartTimeField))};
 }
@@ -34,6 +37,20 @@ std::optional<ProcessStatus> read_process_status(int process_id) {
 std::string read_boot_id() {
   const std::string text = read_text_file("/proc/sys/kernel/random/boot_id").value_or("");
   return text.substr(0, text.find('\n'));
+}
+
+std::string format_process_key(int process_id, const ProcessStatus& status) {
+  return fmt::format("pid={} start={} boot={}", process_id, status.start_ticks, read_boot_id());
+}
+
+std::vector<std::string> list_ancestor_process_keys() {
+  std::vector<std::string> keys;
+  int process_id = getppid();
+  while (const std::optional<ProcessStatus> status = read_process_status(process_id)) {
+    keys.push_back(format_process_key(process_id, *status));
+    process_id = status->parent_id;
+  }
+  return keys;
 }
 
 }  // namespace tidemark

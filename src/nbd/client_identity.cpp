@@ -16,8 +16,7 @@ std::string read_process_identity(int process_id) {
   std::optional<ProcessStatus> status = read_process_status(process_id);
   if (!status || status->state == 'Z') return "";
   std::erase_if(status->name, [](char character) { return character < '!' || character > '~'; });
-  return fmt::format("process {}{}{} start={} boot={}", status->name, kProcessIdKey, process_id, status->start_ticks,
-                     read_boot_id());
+  return fmt::format("process {} {}", status->name, format_process_key(process_id, *status));
 }
 
 }  // namespace
@@ -39,6 +38,10 @@ bool has_client_exited(const std::string& identity) {
   int process_id = 0;
   std::from_chars(fields.begin() + kProcessIdKey.size(), fields.end(), process_id);
   return !read_process_identity(process_id).ends_with(fields);
+}
+
+bool has_process_key(const std::string& identity, const std::string& process_key) {
+  return is_process_identity(identity) && identity.substr(identity.find(kProcessIdKey) + 1) == process_key;
 }
 
 std::string describe_client(const std::string& identity) { return identity.substr(0, identity.find(" start=")); }

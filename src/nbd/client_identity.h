@@ -14,6 +14,8 @@ std::string get_client_identity(const Socket& socket);
 bool is_process_identity(const std::string& identity);
 // Always false for an address.
 bool has_client_exited(const std::string& identity);
+// See format_process_key.
+bool has_process_key(const std::string& identity, const std::string& process_key);
 // Omits the fields that an operator does not need.
 std::string describe_client(const std::string& identity);
 

@@ -247,7 +247,8 @@ std::string GroupMember::find_restore_refusal(const pb::Restore& restore) const 
   for (const StreamVolume* member : list_restored_volumes(restore)) {
     const LocalVolume& volume = member->volume;
     if (volume.is_refused()) return volume.get_refusal().message;
-    if (std::string refusal = volume.get_clients().find_rollback_refusal(); !refusal.empty()) return refusal;
+    if (std::string refusal = volume.get_clients().find_rollback_refusal(restore.caller_processes()); !refusal.empty())
+      return refusal;
   }
   return "";
 }
@@ -271,6 +272,8 @@ void GroupMember::update_restore_intent(const pb::GroupSpec& spec) {
 }
 
 void GroupMember::update_restore_round(const pb::GroupSpec& spec) {
+  for (StreamVolume* member : list_restored_volumes(restore_))
+    member->volume.get_clients().forget_stale_callers(restore_.caller_processes());
   if (record_.restore_id() == 0 || restore_round_ || !restore_refusal_.empty()) return;
   spdlog::info("restore_round_started group={} round={} phase={}", record_.name(), restore_.round(),
                pb::Restore::Phase_Name(restore_.phase()));

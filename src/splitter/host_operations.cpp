@@ -74,6 +74,11 @@ Task<Result<std::string>> run_accept(HostContext& host, std::vector<Stream*> str
   StreamVolume& member = *host.find_volume(name)->membership;
   CO_ASSIGN_OR_RETURN(Json result, co_await run_in_scope(stream->get_tasks(),
                                                          accept_volume(host, *stream, member, keep == "recovery")));
+  VolumeClients::CallerKeys callers;
+  for (const Json& key : arguments.value("caller_processes", Json::array())) {
+    if (key.is_string()) callers.Add(key.get<std::string>());
+  }
+  host.find_volume(name)->get_clients().forget_stale_callers(callers);
   result.update({{"volume", name}, {"keep", keep}});
   co_return result.dump();
 }

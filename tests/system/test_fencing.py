@@ -14,6 +14,15 @@ from harness import CommandError, connect_nbd, run_command, wait_until
 MEBIBYTE = 1 << 20
 OLD_BLOCK = b"1" * 4096
 NEW_BLOCK = b"2" * 4096
+CLIENT_PROGRAM = """
+import nbd, sys
+for statement in sys.stdin:
+    try:
+        exec(statement)
+        print("ok", flush=True)
+    except nbd.Error as error:
+        print(error.errno, flush=True)
+"""
 
 
 @pytest.fixture
@@ -139,16 +148,42 @@ def lose_host_and_fail_back(cluster):
     cluster.run_admin_command("failback", "group0", yes=True)
 
 
-def assert_process_needs_generation_to_write(uri):
+class ChildClient:
+    """A libnbd client in a child process, which is no ancestor of the test's admin commands."""
+
+    def __init__(self, process):
+        self._process = process
+
+    def execute_statement(self, statement):
+        """Returns "ok" or the name of the error number."""
+        print(statement, file=self._process.stdin, flush=True)
+        return self._process.stdout.readline().strip()
+
+    def replace_connection(self, uri):
+        assert self.execute_statement(f"handle = nbd.NBD(); handle.connect_uri({uri!r})") == "ok"
+
+    def write_block(self, block):
+        return self.execute_statement(f"handle.pwrite({block!r}, 0)")
+
+
+@pytest.fixture
+def child_client(cluster):
+    command = [sys.executable, "-c", CLIENT_PROGRAM]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+        client = ChildClient(process)
+        client.replace_connection(get_production_uri(cluster))
+        assert client.write_block(OLD_BLOCK) == "ok"
+        yield client
+
+
+def assert_client_needs_generation_to_write(client, uri):
     # The second connection follows a disconnection by the client, which must not end the refusal.
     for _ in range(2):
-        with connect_nbd(uri) as handle:
-            with pytest.raises(nbd.Error, match="not permitted"):
-                handle.pwrite(OLD_BLOCK, 0)
-            assert handle.pread(4096, 0) == NEW_BLOCK
-    with connect_nbd(add_export_parameters(uri, f"@generation={read_restore_generation(uri)}")) as handle:
-        handle.pwrite(NEW_BLOCK, 4096)
-    run_command(sys.executable, "-m", "nbd", "-u", uri, "-c", "h.pwrite(b'3' * 4096, 8192)")
+        client.replace_connection(uri)
+        assert client.write_block(OLD_BLOCK) == "EPERM"
+        assert client.execute_statement(f"assert handle.pread(4096, 0) == {NEW_BLOCK!r}") == "ok"
+    client.replace_connection(add_export_parameters(uri, f"@generation={read_restore_generation(uri)}"))
+    assert client.write_block(NEW_BLOCK) == "ok"
 
 
 def test_qemu_from_before_a_failback_cannot_write_after_reconnecting(cluster, scratch_directory):
@@ -161,35 +196,49 @@ def test_qemu_from_before_a_failback_cannot_write_after_reconnecting(cluster, sc
             assert handle.pread(4096, 0) == NEW_BLOCK
 
 
-def test_any_interrupted_process_is_read_only_after_a_failback(cluster):
-    uri = get_production_uri(cluster)
-    with connect_nbd(uri) as interrupted:
-        interrupted.pwrite(OLD_BLOCK, 0)
-        lose_host_and_fail_back(cluster)
-    assert_process_needs_generation_to_write(uri)
-
-
-def test_process_that_disconnects_after_a_refused_write_is_read_only_after_a_failback(cluster):
-    uri = get_production_uri(cluster)
-    with connect_nbd(uri) as refused:
-        refused.pwrite(NEW_BLOCK, 0)
-        cluster.fail_over(planned=True)
-        with pytest.raises(nbd.Error):
-            refused.pwrite(OLD_BLOCK, 0)
-    cluster.run_admin_command("failback", "group0", yes=True)
-    assert_process_needs_generation_to_write(uri)
-
-
-def test_process_that_detached_before_the_failover_writes_after_a_failback(cluster):
-    uri = get_production_uri(cluster)
-    with connect_nbd(uri) as handle:
-        handle.pwrite(OLD_BLOCK, 0)
-    # The bookmark gives the splitter a round trip in which to store the disconnection.
-    cluster.create_bookmark()
+def test_any_interrupted_process_is_read_only_after_a_failback(cluster, child_client):
     lose_host_and_fail_back(cluster)
-    with connect_nbd(uri) as handle:
-        handle.pwrite(OLD_BLOCK, 4096)
-        assert handle.pread(8192, 0) == NEW_BLOCK + OLD_BLOCK
+    assert_client_needs_generation_to_write(child_client, get_production_uri(cluster))
+
+
+def test_process_that_disconnects_after_a_refused_write_is_read_only_after_a_failback(cluster, child_client):
+    assert child_client.write_block(NEW_BLOCK) == "ok"
+    cluster.fail_over(planned=True)
+    assert child_client.write_block(OLD_BLOCK) != "ok"
+    assert child_client.execute_statement("handle.shutdown()") == "ok"
+    cluster.run_admin_command("failback", "group0", yes=True)
+    assert_client_needs_generation_to_write(child_client, get_production_uri(cluster))
+
+
+def test_process_that_detached_before_the_failover_writes_after_a_failback(cluster, child_client):
+    assert child_client.execute_statement("handle.shutdown()") == "ok"
+    # The splitter stores its clients before it accepts this connection.
+    with connect_nbd(get_production_uri(cluster)):
+        pass
+    lose_host_and_fail_back(cluster)
+    child_client.replace_connection(get_production_uri(cluster))
+    assert child_client.write_block(OLD_BLOCK) == "ok"
+
+
+@pytest.mark.parametrize("workflow", ["failback", "planned_failback", "rollback"])
+def test_process_that_orders_a_restore_writes_afterwards(cluster, workflow):
+    uri = get_production_uri(cluster)
+    with connect_nbd(uri) as earlier:
+        earlier.pwrite(NEW_BLOCK, 0)
+        if workflow == "failback":
+            lose_host_and_fail_back(cluster)
+        elif workflow == "planned_failback":
+            cluster.fail_over(planned=True)
+            cluster.run_admin_command("failback", "group0", yes=True)
+        else:
+            point = cluster.create_bookmark()["point"]
+            earlier.pwrite(OLD_BLOCK, 0)
+            cluster.kill_nodes("host0")
+            cluster.start_nodes("host0")
+            cluster.run_admin_command("rollback", "group0", at=point, yes=True)
+        with connect_nbd(uri) as handle:
+            handle.pwrite(OLD_BLOCK, 4096)
+            assert handle.pread(8192, 0) == NEW_BLOCK + OLD_BLOCK
 
 
 def test_sigterm_lets_a_waiting_client_resend_its_write(cluster, scratch_directory):

@@ -6,6 +6,7 @@
 #include "coordinator/points/point_resolver.h"
 #include "coordinator/retention/disk_space.h"
 #include "coordinator/workflows/fencing.h"
+#include "coordinator/workflows/restore_callers.h"
 #include "coordinator/workflows/restore_steps.h"
 #include "coordinator/workflows/salvage_images.h"
 
@@ -235,6 +236,7 @@ Task<Status> begin_failback(GroupContext& group, AdminRequest request) {
     record_command(draft, request.operation_id);
     if (draft.spec->has_restore()) {
       reactivate_failback(draft, discards_unsaved_content);
+      set_restore_callers(draft, request);
       return {};
     }
     if (draft.spec->serving_site() == pb::SERVING_SITE_NONE) {
@@ -245,6 +247,7 @@ Task<Status> begin_failback(GroupContext& group, AdminRequest request) {
     ASSIGN_OR_RETURN(const Point point, get_served_point(group));
     add_restore(draft, restore_id, pb::Restore::KIND_FAILBACK, point, list_served_streams(*draft.spec));
     draft.spec.edit_value().mutable_restore()->set_discards_unsaved_content(discards_unsaved_content);
+    set_restore_callers(draft, request);
     return {};
   });
 }

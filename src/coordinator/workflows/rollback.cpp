@@ -5,6 +5,7 @@
 #include "coordinator/workflows/final_cut.h"
 #include "coordinator/workflows/holds.h"
 #include "coordinator/workflows/host_progress.h"
+#include "coordinator/workflows/restore_callers.h"
 #include "coordinator/workflows/restore_steps.h"
 #include "coordinator/workflows/write_stop.h"
 #include "protocol/group_spec.h"
@@ -172,7 +173,9 @@ Task<Status> begin_rollback(GroupContext& group, AdminRequest request, Point poi
     if (draft.spec->has_restore() && from_proto(draft.spec->restore().cut().point()) == point.gsn) return {};
     RETURN_IF_ERROR(check_source_is_replicating(*draft.spec, "a rollback"));
     if (!volume_ids.empty()) RETURN_IF_ERROR(check_partial_rollback_is_possible(group));
-    return add_rollback(group, draft, restore_id, point, volume_ids);
+    RETURN_IF_ERROR(add_rollback(group, draft, restore_id, point, volume_ids));
+    set_restore_callers(draft, request);
+    return {};
   });
 }
 

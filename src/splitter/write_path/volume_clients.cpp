@@ -12,6 +12,10 @@ using Client = pb::VolumeState::Client;
 constexpr int kMaximumClientCount = 8;
 constexpr const char* kOverflowIdentity = "unidentified";
 
+bool is_caller(const Client& client, const VolumeClients::CallerKeys& callers) {
+  return std::ranges::any_of(callers, [&](const std::string& key) { return has_process_key(client.identity(), key); });
+}
+
 }  // namespace
 
 const Client* VolumeClients::find_client(const std::string& identity) const {
@@ -51,13 +55,15 @@ void VolumeClients::set_write_refused(const std::string& identity, bool is_refus
   }
 }
 
-std::string VolumeClients::find_rollback_refusal() const {
+std::string VolumeClients::find_rollback_refusal(const CallerKeys& callers) const {
   if (export_count != 0) {
     return fmt::format("volume={} has connected clients (client_count={}); disconnect them first", state_.volume_name(),
                        export_count);
   }
   for (const Client& client : state_.clients().entries()) {
-    if (client.is_stale() || client.is_write_refused() || has_client_exited(client.identity())) continue;
+    if (client.is_stale() || client.is_write_refused() || is_caller(client, callers) ||
+        has_client_exited(client.identity()))
+      continue;
     return fmt::format(
         "volume={} has a client ({}) that lost its connection without detaching, and can reconnect with cached "
         "content; detach it, and then {}",
@@ -71,6 +77,11 @@ std::string VolumeClients::find_rollback_refusal() const {
 void VolumeClients::begin_restore_generation(uint64_t generation) {
   state_.mutable_clients()->set_restore_generation(generation);
   for (Client& client : *state_.mutable_clients()->mutable_entries()) client.set_is_stale(true);
+}
+
+void VolumeClients::forget_stale_callers(const CallerKeys& callers) {
+  erase_elements(*state_.mutable_clients()->mutable_entries(),
+                 [&](const Client& client) { return client.is_stale() && is_caller(client, callers); });
 }
 
 bool VolumeClients::is_stale(const std::string& identity) const {

@@ -14,6 +14,9 @@ namespace tidemark::splitter {
 // stores the state.
 class VolumeClients {
  public:
+  // Of the processes that have ordered a restore, and so know of it; see format_process_key.
+  using CallerKeys = google::protobuf::RepeatedPtrField<std::string>;
+
   struct ConnectionSummary {
     bool is_ended_by_client = false;
     bool has_only_flushed = false;
@@ -34,11 +37,12 @@ class VolumeClients {
   // rollback.
   void set_write_refused(const std::string& identity, bool is_refused);
   // Returns why a rollback must not begin, or an empty string.
-  std::string find_rollback_refusal() const;
+  std::string find_rollback_refusal(const CallerKeys& callers = {}) const;
 
   uint64_t get_restore_generation() const { return state_.clients().restore_generation(); }
   // Call it before the content is replaced. Open connections then fail every request.
   void begin_restore_generation(uint64_t generation);
+  void forget_stale_callers(const CallerKeys& callers);
   // Whether the client may have cached content of an earlier generation.
   bool is_stale(const std::string& identity) const;
 

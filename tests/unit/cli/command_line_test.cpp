@@ -144,6 +144,7 @@ TEST_F(CommandLineTest, EveryOperationHasACommandWithAllOfItsArguments) {
     ASSERT_NE(command, commands.end()) << operation.name;
     std::map<std::string, ArgumentSpec> specs = list_argument_specs(operation);
     specs.erase(kOperationIdArgument);  // The client chooses it.
+    specs.erase(kCallerProcessesArgument);  // The client chooses it.
     const bool takes_several_groups = std::ranges::count(command->parameters, "--all", &Parameter::name) == 1;
     for (Parameter parameter : command->parameters) {
       if (parameter.name == "--config" || parameter.name == "--yes" || parameter.name == "--watch" ||
