@@ -75,6 +75,20 @@ Task<> write_volume(Simulation& simulation, const VolumeLayout& layout) {
   }
 }
 
+// A failover to a point from before a volume's addition leaves it partly overwritten by the restore that it replaces.
+Task<> accept_partly_overwritten_volume(Simulation& simulation) {
+  const std::string& volume = simulation.settings.volumes.back().name;
+  const auto is_partly_overwritten = [&volume](const Json& status) {
+    return is_volume_refused(status, volume) && status.at("reasons").dump().contains("begun to overwrite");
+  };
+  while (true) {
+    co_await simulation.deployment.wait_for_status(Site::kSource, is_partly_overwritten);
+    const Json arguments = {{"volume", volume}, {"keep", simulation.random.draw_boolean() ? "production" : "recovery"}};
+    std::ignore = co_await simulation.deployment.execute("volume.accept", arguments);
+    co_await simulation.sleep(kRetryInterval);
+  }
+}
+
 Task<> return_to_production(Simulation& simulation) {
   Deployment& deployment = simulation.deployment;
   // An appliance stops repeating an abandoned command after 2 s. A later command of its site then invalidates it.
@@ -91,7 +105,10 @@ Task<> return_to_production(Simulation& simulation) {
     co_await simulation.sleep(kRetryInterval);
   }
   co_await deployment.execute_until_success("group.resume");
+  TaskScope acceptance;
+  acceptance.spawn(accept_partly_overwritten_volume(simulation));
   co_await set_mode(simulation, false);
+  co_await simulation.wait_until_healthy();
 }
 
 }  // namespace

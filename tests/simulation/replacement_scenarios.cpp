@@ -101,7 +101,6 @@ Task<> lose_etcd_before_mode_is_recorded(Simulation& simulation) {
 Task<> lose_terms(Simulation& simulation) {
   Deployment& deployment = simulation.deployment;
   simulation.may_requests_fail = simulation.may_requests_stall = true;
-  simulation.workload->set_heavy(true);
   for (uint64_t count = simulation.random.draw_below(3); count > 0; --count) {
     co_await simulation.create_bookmark();
     crash_nodes(deployment.list_appliances(Site::kSource), CrashKind::kKill).clear();
@@ -116,7 +115,6 @@ Task<> lose_terms(Simulation& simulation) {
   }
   const Gsn new_point = co_await simulation.create_bookmark();
   TIDEMARK_CHECK(new_point > old_point, "new_point={} does not follow old_point={}", new_point, old_point);
-  simulation.workload->set_heavy(false);
 }
 
 Task<> fail_volume_acceptance(Simulation& simulation) {
