@@ -224,7 +224,8 @@ void Deployment::add_host(const std::string& name) {
                         .buffer_bytes = settings_.buffer_bytes,
                         .dirty_bitmap_bytes = settings_.dirty_bitmap_bytes,
                         .spill_bytes = settings_.spill_bytes,
-                        .compression_stage = settings_.compression_stage};
+                        .compression_stage = settings_.compression_stage,
+                        .marks_ahead = settings_.marks_ahead};
   // The volumes are smaller than a chunk, so only a host without chunks logs single writes.
   if (name == "host0") config.marked_chunk_bytes = 0;
   for (const VolumeLayout& layout : list_host_volumes(name)) {
