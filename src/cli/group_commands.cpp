@@ -52,7 +52,7 @@ Output create_status_output(const Json& status) {
     summary["thinned_history"] = fmt::format(
         "{} points since {} in {} (limit {})", thinned["point_count"].dump(), thinned.value("oldest_time", ""),
         format_value("size_bytes", thinned["bytes"]), format_value("size_bytes", thinned["limit_bytes"]));
-    summary["one_second_spacing_bytes"] = thinned["one_second_spacing_bytes"];
+    summary["needed_for_a_point_per_second_bytes"] = thinned["one_second_spacing_bytes"];
   }
   std::string text = format_result(summary);
   if (!thinned.value("spacing", Json()).empty()) {

@@ -243,6 +243,14 @@ Json describe_thinned_history(const GroupContext& group, std::optional<uint64_t>
       {"spacing", std::move(spacing)}};
 }
 
+bool is_thinning_accepted(const GroupContext& group) {
+  const auto state = group.store.get_state();
+  const pb::CoordinatorState::ThinningReduction* reduction = find_recent_reduction(group.store, *state);
+  return group.store.get_spec()->settings().thinned_size_bytes() != 0 &&
+         (reduction == nullptr || reduction->low_appliances().empty()) &&
+         !list_kept_points(*group.store.get_retention()).empty();
+}
+
 std::string summarize_thinned_history(const GroupContext& group) {
   const auto state = group.store.get_state();
   const std::vector<KeptPoint> points = list_kept_points(*group.store.get_retention());

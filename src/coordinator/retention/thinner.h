@@ -45,6 +45,8 @@ class Thinner {
 // Returns the `thinned_history` field of `group status`. `required_journal_bytes` is what every write of the retention
 // would need.
 Json describe_thinned_history(const GroupContext& group, std::optional<uint64_t> required_journal_bytes);
+// Whether the operator has chosen thinning by setting thinned_size, and no disk has recently limited it.
+bool is_thinning_accepted(const GroupContext& group);
 // Returns a sentence for `reasons` about the kept points, or an empty string if there are none and none were dropped.
 std::string summarize_thinned_history(const GroupContext& group);
 

@@ -80,7 +80,8 @@ RetentionWindow measure_window(GroupContext& group) {
   RetentionWindow window{.oldest = first_range ? first_range->first : *latest};
   window.length = std::max(latest->time - window.oldest->time, Duration::zero());
   const Duration retention(group.store.get_spec()->settings().retention_us());
-  window.has_shortfall = group.store.get_state()->is_size_limited() && window.length < retention;
+  window.has_shortfall =
+      group.store.get_state()->is_size_limited() && window.length < retention && !is_thinning_accepted(group);
   window.required_journal_bytes = estimate_journal_size(group, *window.oldest, retention);
   return window;
 }
