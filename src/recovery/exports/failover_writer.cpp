@@ -8,7 +8,10 @@
 namespace tidemark {
 namespace {
 
-constexpr size_t kMaximumWritesPerBatch = 1024;
+constexpr size_t kMaximumWritesPerGrant = 1024;
+constexpr size_t kMaximumPendingGrants = 8;
+// Compressing a smaller batch costs less than passing it to a worker thread.
+constexpr size_t kInlineCompressionBytes = 40 * kKibibyte;
 constexpr uint64_t kBatchDataBytes = 2 * kMebibyte;
 constexpr Duration kGrantTimeout = 500ms;
 constexpr Duration kRetryDelay = 20ms;
@@ -56,56 +59,104 @@ Task<> FailoverWriter::run() {
   if (status_) status_ = replicator_.append(make_epoch_batch(context_.identity.stream_id, position_.epoch));
   // Another primary may choose the same epoch until this batch is committed.
   while (status_ && !co_await replicator_.wait_for_commit(position_)) continue;
+  tasks_.spawn(request_grants());
   while (status_) {
-    while (queue_.empty() && !needs_watermark_) co_await work_added_.wait();
+    while (grants_.empty() || !grants_.front()->is_answered) co_await grant_answered_.wait();
+    std::vector<Grant> grants = list_usable_grants();
+    if (grants.empty()) {
+      TIDEMARK_PROBE("copy_failover_grant_retried");
+      co_await sleep_for(context_.runtime, kRetryDelay);
+      grants_.clear();  // The repeated grant will be above the later ones.
+      needs_watermark_ = true;
+      work_added_.notify_all();
+      continue;
+    }
+    uint64_t record_bytes = 0;
+    for (const Grant& grant : grants) record_bytes += grant.record_bytes;
     // The failover waits for the first watermark, so a full disk must not withhold it.
-    const bool is_first_watermark = position_.sequence == 0 && queue_.empty();
-    const BatchPlan plan = plan_batch();
-    if (is_first_watermark || co_await replicator_.wait_for_credit(plan.record_bytes))
-      status_ = co_await write_batch(take_writes(plan.write_count));
+    const bool is_first_watermark = position_.sequence == 0 && record_bytes == 0;
+    if (is_first_watermark || co_await replicator_.wait_for_credit(record_bytes))
+      status_ = co_await write_batch(std::move(grants));
   }
   spdlog::info("failover_writer_stopped stream={} reason={}", format_id(context_.identity.stream_id),
                status_.error().message);
   for (const PendingWrite& pending : std::exchange(queue_, {})) pending.completion.set_value(status_);
 }
 
-FailoverWriter::BatchPlan FailoverWriter::plan_batch() const {
-  BatchPlan plan;
-  while (plan.write_count < std::min(queue_.size(), kMaximumWritesPerBatch) && plan.record_bytes < kBatchDataBytes) {
-    plan.record_bytes += sizeof(RecordHeader) + queue_[plan.write_count++].write.data.size();
-  }
-  return plan;
+Point FailoverWriter::Grant::get_point(uint32_t index) const {
+  Point point = from_proto(reply.first());
+  point.gsn.index += index;
+  return point;
 }
 
-std::vector<FailoverWriter::PendingWrite> FailoverWriter::take_writes(size_t write_count) {
-  std::vector<PendingWrite> writes;
-  for (; writes.size() < write_count; queue_.pop_front()) writes.push_back(std::move(queue_.front()));
-  return writes;
-}
-
-Task<Status> FailoverWriter::write_batch(std::vector<PendingWrite> writes) {
-  needs_watermark_ = false;
-  const auto grant_count = static_cast<uint32_t>(std::max<size_t>(writes.size(), 1));
-  const pb::RequestGrant::Reply grant = co_await request_grant(grant_count, !writes.empty());
-  const Point first = from_proto(grant.first());
-
-  BatchBuilder builder;
-  Point point = first;
-  for (const PendingWrite& pending : writes) {
-    const Write& write = pending.write;
-    if (write.data.empty()) {
-      builder.add_zeros(point, write.volume_id, write.extent);
-    } else {
-      builder.add_write(point, write.volume_id, write.extent.offset, write.data);
+Task<> FailoverWriter::request_grants() {
+  while (status_) {
+    size_t index = 0;
+    for (const auto& grant : grants_) index += grant->write_count;
+    if (grants_.size() == kMaximumPendingGrants || (index == queue_.size() && !needs_watermark_)) {
+      co_await work_added_.wait();
+      continue;
     }
-    ++point.gsn.index;
+    needs_watermark_ = false;
+    const std::shared_ptr<Grant> grant = grants_.emplace_back(std::make_shared<Grant>());
+    while (index < queue_.size() && grant->write_count < kMaximumWritesPerGrant &&
+           grant->record_bytes < kBatchDataBytes) {
+      grant->record_bytes += sizeof(RecordHeader) + queue_[index++].write.data.size();
+      ++grant->write_count;
+    }
+    tasks_.spawn(request_grant(grant));
   }
-  point.gsn.index = first.gsn.index + grant_count - 1;
-  const BatchHeader header = make_header(first, point, grant.term_id());
+}
+
+Task<> FailoverWriter::request_grant(std::shared_ptr<Grant> grant) {
+  pb::RequestGrant request;
+  request.set_group(context_.identity.group);
+  request.set_count(grant->get_gsn_count());
+  request.set_is_activity(grant->write_count != 0);
+  grant->reply = (co_await get_sequencer().call(request, kGrantTimeout)).value_or(pb::RequestGrant::Reply());
+  grant->is_answered = true;
+  grant_answered_.notify_all();
+}
+
+std::vector<FailoverWriter::Grant> FailoverWriter::list_usable_grants() const {
+  std::vector<Grant> usable;
+  const uint64_t term = grants_.front()->get_point(0).gsn.term;
+  if (tidemark::get_generation(term) != generation_) return usable;
+  Gsn highest_gsn = from_proto(store_.get_tail().highest_gsn());
+  uint64_t record_bytes = 0;
+  for (const auto& grant : grants_) {
+    const Gsn first_gsn = grant->get_point(0).gsn;
+    if (first_gsn.term != term || first_gsn <= highest_gsn || record_bytes >= kBatchDataBytes) break;
+    highest_gsn = grant->get_point(grant->get_gsn_count() - 1).gsn;
+    record_bytes += grant->record_bytes;
+    usable.push_back(*grant);
+  }
+  return usable;
+}
+
+Task<Status> FailoverWriter::write_batch(std::vector<Grant> grants) {
+  BatchBuilder builder;
+  std::vector<PendingWrite> writes;
+  for (const Grant& grant : grants) {
+    for (uint32_t index = 0; index < grant.write_count; ++index, queue_.pop_front()) {
+      const Write& write = writes.emplace_back(std::move(queue_.front())).write;
+      if (write.data.empty()) {
+        builder.add_zeros(grant.get_point(index), write.volume_id, write.extent);
+      } else {
+        builder.add_write(grant.get_point(index), write.volume_id, write.extent.offset, write.data);
+      }
+    }
+    grants_.pop_front();
+  }
+  work_added_.notify_all();
+  const Point last_point = grants.back().get_point(grants.back().get_gsn_count() - 1);
+  const BatchHeader header = make_header(grants.front().get_point(0), last_point, grants.front().reply.term_id());
   const Codec codec = context_.get_group_spec()->settings().uses_zstd() ? Codec::kZstd : Codec::kLz4;
-  const Batch batch = co_await run_job(context_.runtime, [builder = std::move(builder), header, codec] {
+  const bool is_small = builder.get_encoded_bytes() <= kInlineCompressionBytes;
+  auto compress = [builder = std::move(builder), header, codec] {
     return build_compressed_batch(builder, header, codec);
-  });
+  };
+  const Batch batch = is_small ? compress() : co_await run_job(context_.runtime, std::move(compress));
 
   Status appended = check_serving();
   if (appended) appended = replicator_.append(batch);
@@ -142,22 +193,6 @@ BatchHeader FailoverWriter::make_header(Point first_granted, Point last_granted,
 
 RpcCaller& FailoverWriter::get_sequencer() const {
   return context_.appliance.router.get_coordinator_route(Site::kRecovery, context_.identity.group);
-}
-
-Task<pb::RequestGrant::Reply> FailoverWriter::request_grant(uint32_t count, bool is_activity) {
-  pb::RequestGrant request;
-  request.set_group(context_.identity.group);
-  request.set_count(count);
-  request.set_is_activity(is_activity);
-  while (true) {
-    const auto grant = co_await get_sequencer().call(request, kGrantTimeout);
-    const Gsn first = grant ? from_proto(grant->first().gsn()) : Gsn();
-    if (tidemark::get_generation(first.term) == generation_ && first > from_proto(store_.get_tail().highest_gsn())) {
-      co_return *grant;
-    }
-    TIDEMARK_PROBE("copy_failover_grant_retried");
-    co_await sleep_for(context_.runtime, kRetryDelay);
-  }
 }
 
 Task<> FailoverWriter::complete_writes(std::vector<PendingWrite> writes, StreamPosition position) {

@@ -2,15 +2,16 @@
 #pragma once
 
 #include <deque>
-#include <optional>
+#include <memory>
 #include <vector>
 
 #include "recovery/replication/replicator.h"
 
 namespace tidemark {
 
-// Opens an epoch in `generation`, numbers writes with the recovery coordinator's GSNs, and writes watermarks. One grant
-// is requested at a time and every write is acknowledged with its GSN, so each batch covers everything up to its grant.
+// Opens an epoch in `generation`, numbers writes with the recovery coordinator's GSNs, and writes watermarks. Grants
+// are pipelined but used in ascending order, and every write is acknowledged with its GSN, so each batch covers
+// everything up to its last grant.
 class FailoverWriter {
  public:
   struct Write {
@@ -33,19 +34,25 @@ class FailoverWriter {
     Write write;
     Promise<Status> completion;
   };
-  // The prefix of the queue that forms the next batch.
-  struct BatchPlan {
-    size_t write_count = 0;
+  // A request for the GSNs of consecutive writes of the queue. Without writes, it is for a watermark.
+  struct Grant {
+    uint32_t get_gsn_count() const { return std::max(write_count, 1U); }
+    Point get_point(uint32_t index) const;
+
+    uint32_t write_count = 0;
     uint64_t record_bytes = 0;
+    bool is_answered = false;
+    pb::RequestGrant::Reply reply;  // Empty if the request failed.
   };
 
   Task<Status> enqueue_write(Write write);
   Task<> run();
-  BatchPlan plan_batch() const;
-  std::vector<PendingWrite> take_writes(size_t write_count);
-  Task<Status> write_batch(std::vector<PendingWrite> writes);
-  // Retries until it has `count` GSNs above the stream's highest.
-  Task<pb::RequestGrant::Reply> request_grant(uint32_t count, bool is_activity);
+  Task<> request_grants();
+  Task<> request_grant(std::shared_ptr<Grant> grant);
+  // Returns the leading grants that can form the next batch: those of one term that ascend from the stream's highest
+  // GSN.
+  std::vector<Grant> list_usable_grants() const;
+  Task<Status> write_batch(std::vector<Grant> grants);
   BatchHeader make_header(Point first_granted, Point last_granted, uint64_t term_id) const;
   Task<> complete_writes(std::vector<PendingWrite> writes, StreamPosition position);
   Task<> request_idle_watermarks();
@@ -58,8 +65,10 @@ class FailoverWriter {
   StreamPosition position_;  // Of this writer's last batch.
   Status status_;
   std::deque<PendingWrite> queue_;
+  std::deque<std::shared_ptr<Grant>> grants_;  // For a prefix of `queue_`, in its order.
   bool needs_watermark_ = true;
   Signal work_added_;
+  Signal grant_answered_;
   TaskScope tasks_;
 };
 

@@ -162,6 +162,37 @@ TEST_F(ExportTest, DataExtentsIncludeTheImageAndItsOverlay) {
                                                     Extent{60 * kBlockBytes, kBlockBytes}));
 }
 
+TEST_F(ExportTest, FirstDataExtentIncludesShortHoles) {
+  fail_over(1, kPoint);
+  const auto device = open_device("c", kFailoverExport);
+  ASSERT_TRUE(run_task(device->write(60 * kBlockBytes, make_block(1000), false)));
+  EXPECT_THAT(run_task(device->list_first_data_extents({0, device->get_size()})).value(),
+              testing::ElementsAre(Extent{kBlockBytes, 60 * kBlockBytes}));
+  EXPECT_EQ(run_task(device->list_data_extents({0, device->get_size()})).value().size(), 2);
+}
+
+TEST_F(ExportTest, FailedOverGrantThatOvertakesAnotherIsRepeated) {
+  fail_over(1, kPoint);
+  const auto device = open_device("c", kFailoverExport);
+  write_randomly(*device, 1);
+  const auto write_after = [](Runtime& runtime, Duration delay, BlockDevice& target, Buffer data) -> Task<Status> {
+    co_await sleep_for(runtime, delay);
+    co_return co_await target.write(0, std::move(data), false);
+  };
+  Runtime& runtime = get_node("c").process->runtime;
+  const uint64_t previous_index = last_grant_.index;
+  next_grant_delay_ = 100ms;
+  std::vector<Task<Status>> writes;
+  writes.push_back(write_after(runtime, 0ms, *device, make_block(1001)));
+  writes.push_back(write_after(runtime, 30ms, *device, make_block(1002)));
+
+  for (const Status& status : run_task(wait_for_all(std::move(writes)))) EXPECT_TRUE(status);
+
+  EXPECT_EQ(last_grant_.index, previous_index + 3);
+  expected_image_.replace(0, kBlockBytes, to_text(make_block(1002).get_span()));
+  EXPECT_TRUE(has_expected_content(*device));
+}
+
 TEST_F(ExportTest, FailedOverWritesSurviveThePrimaryWithoutAGap) {
   fail_over(1, kPoint);
   const auto device = open_device("c", kFailoverExport);

@@ -16,7 +16,9 @@ ApplianceConfig make_config(const std::string& name, const std::string& data_dir
           .buffer_bytes = buffer_bytes};
 }
 
-Task<ReplyResult<pb::RequestGrant>> grant_gsns(Gsn& last_grant, pb::RequestGrant request) {
+Task<ReplyResult<pb::RequestGrant>> grant_gsns(Runtime& runtime, Duration delay, Gsn& last_grant,
+                                               pb::RequestGrant request) {
+  if (delay > Duration::zero()) co_await sleep_for(runtime, delay);
   pb::RequestGrant::Reply reply;
   *reply.mutable_first()->mutable_gsn() = to_proto(Gsn{last_grant.term, last_grant.index + 1});
   reply.set_term_id(1);
@@ -68,9 +70,10 @@ void RecoverySiteTest::start_node(const std::string& name) {
 
 void RecoverySiteTest::add_sequencer_handlers(Process& process) {
   RpcDispatcher& dispatcher = process.context.dispatcher;
-  dispatcher.add_handler<pb::RequestGrant>(Access::kAppliances, [this](pb::RequestGrant request, CallContext&) {
-    return grant_gsns(last_grant_, std::move(request));
-  });
+  dispatcher.add_handler<pb::RequestGrant>(
+      Access::kAppliances, [this, &process](pb::RequestGrant request, CallContext&) {
+        return grant_gsns(process.runtime, std::exchange(next_grant_delay_, {}), last_grant_, std::move(request));
+      });
   dispatcher.add_handler<pb::WaitForActivity>(Access::kAppliances,
                                               [&process](pb::WaitForActivity request, CallContext&) {
                                                 return hold_request(process.runtime, std::move(request));

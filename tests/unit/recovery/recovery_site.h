@@ -121,6 +121,7 @@ class RecoverySiteTest : public testing::Test {
   StreamPosition position_;
   uint64_t last_index_ = 0;
   Gsn last_grant_;
+  Duration next_grant_delay_{};
   MemoryFileSystem client_disk_;
   SimulatedRuntime client_runtime_{world_, client_disk_, {.name = "client", .site = "recovery"}};
 
