@@ -124,10 +124,13 @@ Task<> slow_down_loaded_disk(Simulation& simulation) {
   TaskScope checks;
   checks.spawn(check_backlog_continuously(simulation));
   checks.spawn(count_set_changes(simulation, change_count));
-  set_disk_speed(simulation, *site.busiest_appliance, site.bytes_per_second / 3);
+  // Padding inflates bytes_per_second, so a disk may keep up at half of it.
+  const bool may_keep_up = simulation.random.draw_boolean();
+  set_disk_speed(simulation, *site.busiest_appliance, site.bytes_per_second / (may_keep_up ? 2 : 3));
   co_await simulation.sleep(20s);
   const size_t stream_count = simulation.deployment.get_spec().streams_size();
-  TIDEMARK_CHECK(*change_count > 0 && *change_count <= 3 * stream_count, "change_count={}", *change_count);
+  TIDEMARK_CHECK((may_keep_up || *change_count > 0) && *change_count <= 3 * stream_count, "change_count={}",
+                 *change_count);
   set_disk_speed(simulation, *site.busiest_appliance, kCapacityFactor * site.bytes_per_second);
   co_await simulation.wait_until_healthy();
 }

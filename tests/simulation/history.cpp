@@ -64,6 +64,7 @@ void History::acknowledge_write(OperationIndex index, bool is_durable) {
   Operation& operation = operations_[index];
   Volume& volume = volumes_.at(operation.volume);
   operation.end_tick = operation.acknowledgement_tick = counter_.take_tick();
+  volume.first_acknowledgement_tick = std::min(volume.first_acknowledgement_tick, operation.end_tick);
   if (is_durable) {
     operation.durability_tick = operation.end_tick;
   } else {
@@ -120,8 +121,9 @@ void History::inherit_possible_values(const History& previous, const std::string
       if (valid.back().last < now) continue;
       cells[cell].push_back({base.operation_index, version.id});
       const Operation& operation = previous.operations_[version.operation_index];
-      if (operation.cells.count > 0 && operation.acknowledgement_tick == kNever)
-        current_versions.push_back({current_state, version.id});
+      if (operation.cells.count == 0 || operation.acknowledgement_tick != kNever) continue;
+      current_versions.push_back({current_state, version.id});
+      if (version.id != kZerosId) volumes_.at(volume).inherited_write_ids.push_back(version.id);
     }
     std::ranges::copy(current_versions, std::back_inserter(cells[cell]));
   }
@@ -148,6 +150,15 @@ void History::record_read(const std::string& volume, size_t first_cell, const Vo
         replacement == observations.end(),
         "{} has applied a write twice: reads returned write={} within {}, write={} within {}, and within {}: {}",
         source, id, format_range(first->window), replacement->id, format_range(replacement->window),
+        format_range(window), describe_cell(volume, first_cell + index, id));
+    const Volume& state = volumes_.at(volume);
+    const auto follows_fence = [&](const Observation& other) {
+      return other.id != id && other.window.first > state.first_acknowledgement_tick &&
+             other.window.last < window.first;
+    };
+    TIDEMARK_CHECK(
+        std::ranges::count(state.inherited_write_ids, id) == 0 || std::ranges::none_of(observations, follows_fence),
+        "{} has applied a closed connection's write after a later connection's, within {}: {}", source,
         format_range(window), describe_cell(volume, first_cell + index, id));
     observations.push_back({id, window});
   }

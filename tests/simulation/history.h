@@ -70,7 +70,7 @@ class History {
   // The volumes change to `image` atomically and durably. No write may be in flight.
   void record_restore(const Image& image);
   // Until now, each cell of `volume` may also have held any value that `previous` still allows, and an
-  // unacknowledged write of `previous` may still be applied. Call it before any write to `volume`.
+  // unacknowledged write of `previous` may be applied until `volume` acknowledges one. Call it before any write to it.
   void inherit_possible_values(const History& previous, const std::string& volume);
 
   // Each cell must have had its value at some tick of `window`.
@@ -113,6 +113,8 @@ class History {
     std::vector<std::vector<Observation>> observations;  // Per cell, since the last crash or restore; by end tick.
     std::vector<OperationIndex> unflushed_operations;
     std::vector<OperationIndex> unconfirmed_crashes;
+    std::vector<WriteId> inherited_write_ids;  // Of closed connections, which the first acknowledgement fences.
+    Tick first_acknowledgement_tick = kNever;
   };
   // Selects the event from which an operation hides older ones.
   using HidingEvent = Tick Operation::*;

@@ -155,12 +155,11 @@ Task<Status> Workload::write_cells(Client& client, ConnectionPointer connection)
     history_.fail_write(index);
     co_return status;
   }
+  // A write that waits for admission while its volume is removed is applied to an unprotected volume, without a sync.
   const bool is_synchronous = is_issued_synchronously && is_synchronous_ && protected_volumes_.contains(layout.name);
   if (is_synchronous) last_synchronous_tick_ = counter_.take_tick() + 1;
 
-  // A write that waits for admission while its volume is removed is applied to an unprotected volume, without a sync.
-  const bool is_synced = is_synchronous && protected_volumes_.contains(layout.name);
-  history_.acknowledge_write(index, force_unit_access || layout.is_write_through || is_synced);
+  history_.acknowledge_write(index, force_unit_access || layout.is_write_through || is_synchronous);
   ++client.acknowledged_write_count;
   co_return status;
 }

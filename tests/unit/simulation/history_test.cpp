@@ -72,6 +72,18 @@ TEST_F(HistoryTest, InheritsUnacknowledgedWritesButNoOverwrittenValues) {
   EXPECT_FALSE(next.is_consistent("a", {2, 3}, {counter.take_tick(), kNever}));
 }
 
+TEST_F(HistoryTest, RejectsAnInheritedWriteAfterTheFirstAcknowledgement) {
+  history.begin_write("a", {0, 1}, 1);
+  History next(counter, layouts);
+  next.inherit_possible_values(history, "a");
+  const auto read_first_cell = [&](WriteId id) {
+    next.record_read("a", 0, {id}, {counter.take_tick(), counter.take_tick()}, "production");
+  };
+  next.acknowledge_write(next.begin_write("a", {1, 1}, 2), false);
+  read_first_cell(0);
+  EXPECT_DEATH(read_first_cell(1), "after a later connection's");
+}
+
 TEST_F(HistoryTest, PowerLossMayDropOnlyUnflushedWrites) {
   write("a", {0, 1}, 1);
   history.record_flush("a", counter.take_tick());
