@@ -36,16 +36,18 @@ def copy_image(directory, volumes, **fields):
     return {"volumes": [{"name": v["name"], "path": shutil.copy(v["path"], directory)} for v in volumes], **fields}
 
 
-def read_records(load):
-    """Returns the records of the history's plain writes (those without flags) by write identifier."""
+def read_records(load, kind=0):
+    """Returns the records of one RecordKind, by default the data writes, without FUA, by write identifier."""
     history = load.history_path.read_bytes()
     (records_offset,) = struct.unpack_from("<Q", history, 32)
     return {
-        write_id: Record(issue, acknowledge, address % 2**48 * SECTOR_BYTES, address >> 48, count * SECTOR_BYTES, log)
+        write_id: Record(
+            issue, acknowledge, address % 2**48 * SECTOR_BYTES, address >> 48, count % 2**23 * SECTOR_BYTES, log
+        )
         for write_id, (issue, acknowledge, address, count, log) in enumerate(
             struct.iter_unpack("<qqQII", history[records_offset:])
         )
-        if issue and count < 2**23
+        if issue and count >> 23 == kind << 1
     }
 
 
@@ -198,6 +200,54 @@ def write_first_block(scratch_directory, volume, **options):
     """Writes the first 8 KiB, by default once."""
     options = {"count": 1, "queue_depth": 1, "log_fraction": 0} | options
     return run_load(scratch_directory, [volume], working_set="8KiB", **options)
+
+
+def drop_acknowledgement(load, record):
+    replace_times(load, record, record.issue_ns, 0)
+
+
+@pytest.mark.parametrize("zero_fraction", [0, 1])
+def test_unanswered_write_must_not_follow_a_later_connection(scratch_directory, volumes, zero_fraction):
+    image = {"volumes": volumes[:1]}
+    loads = [write_first_block(scratch_directory, volumes[0], zero_fraction=zero_fraction)]
+    (record,) = read_records(loads[0], kind=zero_fraction).values()
+    drop_acknowledgement(loads[0], record)
+    unanswered_data = read_range(volumes[0], 0, 8192)
+    loads.append(write_first_block(scratch_directory, volumes[0]))
+    check_image(image, loads, all_acknowledged=True)
+    write_range(volumes[0], 0, unanswered_data)
+    assert get_violation_kinds(image, loads, all_acknowledged=True) == {"lost_write"}
+
+
+def test_unanswered_write_may_follow_a_connection_that_was_already_open(scratch_directory, volumes):
+    with Load(scratch_directory, volumes[:1], working_set="8KiB", queue_depth=1, log_fraction=0) as open_load:
+        open_load.wait_for_writes(1)
+        open_load.process.send_signal(signal.SIGSTOP)
+        closed_load = write_first_block(scratch_directory, volumes[0], count=100)
+        unanswered_data = read_range(volumes[0], 0, 8192)
+        open_load.process.send_signal(signal.SIGCONT)
+        open_load.wait_for_writes(10)
+        open_load.stop_load()
+    write_range(volumes[0], 0, unanswered_data)
+    image, loads = {"volumes": volumes[:1]}, [open_load, closed_load]
+    assert get_violation_kinds(image, loads, all_acknowledged=True) == {"lost_write"}
+    drop_acknowledgement(closed_load, max(read_records(closed_load).values()))
+    check_image(image, loads, all_acknowledged=True)
+
+
+def test_strided_working_set_is_checked_whole_or_in_samples(scratch_directory, volumes):
+    image, stride_bytes = {"volumes": volumes[:1]}, (2 << 20) + 4096
+    layout = {"working_set": "2MiB", "stride": stride_bytes}
+    options = {"write_size": ["512", "8KiB", "1MiB:0.02"], "read_fraction": 0.2, "fresh_reads": True}
+    loads = [run_load(scratch_directory, volumes[:1], count=2000, queue_depth=4, **layout, **options)]
+    assert not any(read_range(volumes[0], 1 << 20, stride_bytes - (1 << 20)))
+    assert check_image(image, loads, all_acknowledged=True, **layout)["checked_bytes"] == 2 << 20
+    sample = {"working_set": "1MiB", "stride": 2 * stride_bytes, "all_acknowledged": True}
+    results = [check_image(image, loads, first_offset=offset, **sample) for offset in [0, stride_bytes]]
+    assert sum(result["checked_writes"] for result in results) == loads[0].get_acknowledged_count()
+    write_range(volumes[0], stride_bytes, bytes(1 << 20))
+    check_image(image, loads, **sample)
+    assert "lost_write" in get_violation_kinds(image, loads, first_offset=stride_bytes, **sample)
 
 
 def test_lost_zeros_fail(scratch_directory, volumes):

@@ -64,10 +64,10 @@ void CutCheck::classify_write(WriteNumber number, const SectorMap& sectors, cons
     if (holder == number) {
       state.is_visible = true;
     } else if (sectors.is_zero[sector]) {
-      if (!write.is_zeros) explained_ns = std::max(explained_ns, zeros.find_overwrite_time_ns(sector, write.issue_ns));
+      if (!write.is_zeros) explained_ns = std::max(explained_ns, zeros.find_overwrite_time_ns(sector, write));
     } else if (sector > write.first_sector && holder == holders[sector - 1] && !sectors.is_zero[sector - 1]) {
       continue;
-    } else if (index_.get_write(holder).acknowledge_ns < write.issue_ns) {
+    } else if (index_.get_write(holder).must_precede(write)) {
       explained_ns = kNever;
     } else {
       overwrites.emplace_back(number, holder);

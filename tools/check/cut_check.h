@@ -1,8 +1,8 @@
 // Decides whether an image is a consistent cut of the recorded writes.
 //
 // A write is *visible* if one of its sectors holds it. It is *missing* if one of its sectors holds the initial content
-// or a write that was acknowledged before it was issued. The image is a cut at instant T exactly when every visible
-// write was issued before T and every missing write was acknowledged after T, so such a T exists when
+// or a write that must precede it. The image is a cut at instant T exactly when every visible write was issued before T
+// and every missing write was acknowledged after T, so such a T exists when
 //
 //   latest issue time of a visible write  <=  earliest acknowledgement time of a missing write.
 //

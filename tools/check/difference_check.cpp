@@ -26,7 +26,8 @@ DifferenceCheck::DifferenceCheck(const nlohmann::json& listing, const std::strin
     const std::string write_point = entry.at("point");
     const auto parsed_point = parse_point(write_point);
     if (parsed_point <= parse_point(previous_point) || parsed_point > parse_point(point)) continue;
-    const uint64_t offset = entry.at("offset");
+    if (!index.get_working_set().contains_offset(entry.at("offset"))) continue;
+    const uint64_t offset = index.get_working_set().pack_offset(entry.at("offset"));
     const uint64_t length = entry.at("length");
     writes_by_volume_[entry.at("volume")].push_back(
         {write_point, offset / kSectorBytes, (offset + length + kSectorBytes - 1) / kSectorBytes});
@@ -63,7 +64,8 @@ void DifferenceCheck::compare_volume(const std::string& name, const SectorMap& p
       }
     }
     violations_.add_violation("difference", [&] {
-      return fmt::format("the sector at offset={} of volume={} went from {} to {}, but {}", sector * kSectorBytes, name,
+      return fmt::format("the sector at offset={} of volume={} went from {} to {}, but {}",
+                         index_.get_working_set().unpack_offset(sector * kSectorBytes), name,
                          index_.describe_write(previous.holders[sector]),
                          index_.describe_write(current.holders[sector]),
                          listed == nullptr ? "no listed write covers it"

@@ -24,7 +24,7 @@ struct CheckOptions {
   bool requires_all_acknowledged = false;
   std::optional<double> time_tolerance_seconds;
   bool is_partial = false;
-  uint64_t working_set_bytes = UINT64_MAX;
+  WorkingSet working_set;
   unsigned thread_count = std::clamp(std::thread::hardware_concurrency(), 4U, 16U);
 };
 
@@ -78,7 +78,8 @@ nlohmann::json check_image(const CheckOptions& options) {
   const Image image(options.image_path);
   const Image initial(options.initial_path);
   const Image previous(options.previous_path);
-  const WriteIndex index(options.history_paths);
+  options.working_set.validate_layout();
+  const WriteIndex index(options.history_paths, options.working_set);
   const CutRequirements requirements = create_requirements(options, image, index);
   ViolationLog violations;
   CutCheck cut_check(index, violations);
@@ -93,15 +94,14 @@ nlohmann::json check_image(const CheckOptions& options) {
   run_in_parallel(image.volumes.size(), options.thread_count, [&](size_t volume_index) {
     const VolumeDescription& volume = image.volumes[volume_index];
     const VolumeDescription* initial_volume = initial.find_volume(volume.name);
-    const SectorMap sectors = scan_volume(volume, initial_volume, options.working_set_bytes, index, violations);
+    const SectorMap sectors = scan_volume(volume, initial_volume, index, violations);
     checked_bytes += sectors.holders.size() * kSectorBytes;
     cut_check.add_volume(volume.name, sectors);
     if (!difference_check) return;
     const VolumeDescription* previous_volume = previous.find_volume(volume.name);
     if (previous_volume == nullptr) throw_error("the previous image lacks volume={}", volume.name);
-    difference_check->compare_volume(
-        volume.name, scan_volume(*previous_volume, initial_volume, options.working_set_bytes, index, violations),
-        sectors);
+    difference_check->compare_volume(volume.name, scan_volume(*previous_volume, initial_volume, index, violations),
+                                     sectors);
   });
 
   nlohmann::json result = cut_check.finish_check(requirements);
@@ -131,8 +131,10 @@ void add_options(CLI::App& app, CheckOptions& options) {
   previous->needs(listing);
   listing->needs(previous);
   app.add_flag("--partial", options.is_partial, "Accept an image that omits some of the histories' volumes");
-  app.add_option("--working-set", options.working_set_bytes, "Read only this many bytes at the start of each volume")
+  app.add_option("--working-set", options.working_set.size_bytes, "Read only this many bytes of each volume")
       ->transform(CLI::AsSizeValue(true));
+  app.add_option("--stride", options.working_set.stride_bytes, "That of tidemark-load, or a multiple to read a sample");
+  app.add_option("--first-offset", options.working_set.first_offset, "The start of the first MiB to read");
   app.add_option("--threads", options.thread_count, "Volumes read at once")->check(CLI::Range(1, 1024));
 }
 

@@ -9,7 +9,7 @@
 namespace tools {
 namespace {
 
-constexpr size_t kChunkBytes = 1 << 20;
+constexpr size_t kChunkBytes = WorkingSet::kExtentBytes;
 constexpr std::array<std::byte, kSectorBytes> kZeroSector{};
 
 // Reads through NBD if the volume has a URI, and otherwise from its file.
@@ -72,25 +72,26 @@ std::vector<WriteNumber> find_first_zero_writes(const std::string& name, size_t 
 
 }  // namespace
 
-SectorMap scan_volume(const VolumeDescription& volume, const VolumeDescription* initial, uint64_t maximum_bytes,
-                      const WriteIndex& index, ViolationLog& violations) {
+SectorMap scan_volume(const VolumeDescription& volume, const VolumeDescription* initial, const WriteIndex& index,
+                      ViolationLog& violations) {
   VolumeReader reader(volume);
   std::optional<VolumeReader> initial_reader;
   if (initial != nullptr) initial_reader.emplace(*initial);
   const uint64_t volume_hash = hash_volume_name(volume.name);
-  const size_t sector_count = (std::min(reader.get_size(), maximum_bytes) + kSectorBytes - 1) / kSectorBytes;
+  const WorkingSet& working_set = index.get_working_set();
+  const size_t sector_count = (working_set.get_packed_size(reader.get_size()) + kSectorBytes - 1) / kSectorBytes;
   SectorMap sectors{find_first_zero_writes(volume.name, sector_count, index), std::vector<bool>(sector_count)};
   std::vector<std::byte> content(kChunkBytes);
   std::vector<std::byte> initial_content(kChunkBytes);
   for (uint64_t sector = 0; sector < sector_count; ++sector) {
-    const uint64_t offset = sector * kSectorBytes;
-    const size_t position = offset % kChunkBytes;
+    const uint64_t offset = working_set.unpack_offset(sector * kSectorBytes);
+    const size_t position = sector * kSectorBytes % kChunkBytes;
     if (position == 0) {
       reader.read_range(offset, content);
       if (initial_reader) initial_reader->read_range(offset, initial_content);
     }
     sectors.is_zero[sector] = std::memcmp(&content[position], kZeroSector.data(), kSectorBytes) == 0;
-    if (const auto number = index.identify_sector({volume_hash, sector}, &content[position])) {
+    if (const auto number = index.identify_sector({volume_hash, offset / kSectorBytes}, &content[position])) {
       sectors.holders[sector] = *number;
     } else if (std::memcmp(&content[position], &initial_content[position], kSectorBytes) == 0) {
       sectors.holders[sector] = kNoWrite;

@@ -9,7 +9,7 @@
 
 namespace tools {
 
-// Both vectors are indexed by sector.
+// Both vectors are indexed by the sectors of the packed working set.
 struct SectorMap {
   // The write that the sector holds, or kNoWrite for the initial content. Zeros do not name their write, so zeros that
   // replaced other initial content count as the first trim or write-zeroes request of the sector.
@@ -17,9 +17,9 @@ struct SectorMap {
   std::vector<bool> is_zero;
 };
 
-// Reads every byte of `volume` below `maximum_bytes`. The initial content is that of `initial`, or zeros if it is null
-// or shorter. A sector that holds anything else is a "content" violation.
-SectorMap scan_volume(const VolumeDescription& volume, const VolumeDescription* initial, uint64_t maximum_bytes,
-                      const WriteIndex& index, ViolationLog& violations);
+// Reads the working set of `volume`. The initial content is that of `initial`, or zeros if it is null or shorter. A
+// sector that holds anything else is a "content" violation.
+SectorMap scan_volume(const VolumeDescription& volume, const VolumeDescription* initial, const WriteIndex& index,
+                      ViolationLog& violations);
 
 }  // namespace tools

@@ -13,12 +13,30 @@ struct ConnectionSuffix {
 
 }  // namespace
 
-WriteIndex::WriteIndex(const std::vector<std::string>& history_paths) {
+WriteIndex::WriteIndex(const std::vector<std::string>& history_paths, const WorkingSet& working_set)
+    : working_set_(working_set) {
   for (const std::string& path : history_paths) {
     const IndexedHistory& history = histories_.emplace_back(path, number_limit_);
     number_limit_ += history.reader.get_records().size();
     if (number_limit_ > UINT32_MAX) throw_error("the histories exceed the limit of {} writes", UINT32_MAX);
+    connections_by_write_.resize(number_limit_);
     index_history(history);
+  }
+  compute_fence_times();
+}
+
+WriteIndex::Connection& WriteIndex::add_connection(const std::string& volume_name) {
+  return connections_by_volume_[volume_name].emplace_back();
+}
+
+void WriteIndex::compute_fence_times() {
+  for (auto& [volume_name, connections] : connections_by_volume_) {
+    for (Connection& earlier : connections) {
+      for (const Connection& later : connections) {
+        if (earlier.close_ns <= later.open_ns)
+          earlier.fence_ns = std::min(earlier.fence_ns, later.first_acknowledge_ns);
+      }
+    }
   }
 }
 
@@ -30,6 +48,9 @@ void WriteIndex::index_history(const IndexedHistory& history) {
   volume_writes.reserve(names.size());
   for (const auto& name : names) volume_writes.push_back(&writes_by_volume_[name]);
   std::vector<ConnectionSuffix> suffixes(names.size());
+  std::vector<Connection*> connections;
+  connections.reserve(names.size());
+  for (const auto& name : names) connections.push_back(&add_connection(name));
   const std::span<const WriteRecord> records = history.reader.get_records();
   for (size_t write_id = records.size(); write_id-- > 0;) {
     const WriteRecord& record = records[write_id];
@@ -37,13 +58,22 @@ void WriteIndex::index_history(const IndexedHistory& history) {
     if (issue_ns == 0) continue;
     const int64_t acknowledge_ns = record.acknowledge_ns;
     ConnectionSuffix& suffix = suffixes.at(record.volume_index);
+    Connection*& connection = connections[record.volume_index];
     if (acknowledge_ns != 0) suffix.alive_ns = std::max(suffix.alive_ns, issue_ns);
     if (record.kind == RecordKind::kDisconnection) {
       suffix = {};
+      connection->open_ns = issue_ns;
+      connection = &add_connection(names[record.volume_index]);
+      connection->close_ns = issue_ns;
     } else if (record.kind == RecordKind::kFlush) {
       if (acknowledge_ns != 0) suffix.flushed_ns = std::max(suffix.flushed_ns, issue_ns);
     } else {
       const WriteNumber number = history.base_number + write_id;
+      connections_by_write_[number] = connection;
+      if (acknowledge_ns != 0) {
+        connection->first_acknowledge_ns = std::min(connection->first_acknowledge_ns, acknowledge_ns);
+      }
+      if (!working_set_.contains_offset(record.first_sector * kSectorBytes)) continue;
       volume_writes[record.volume_index]->push_back(number);
       if (record.kind == RecordKind::kZeros) zero_writes_by_volume_[names[record.volume_index]].push_back(number);
       const bool is_durable = acknowledge_ns != 0 && (record.is_fua != 0 || acknowledge_ns < suffix.flushed_ns);
@@ -73,10 +103,16 @@ Write WriteIndex::get_write(WriteNumber number) const {
   const IndexedHistory& history = find_history(number);
   const WriteRecord& record = history.reader.get_records()[number - history.base_number];
   const int64_t acknowledge_ns = record.acknowledge_ns;
+  const Connection connection =
+      connections_by_write_[number] == nullptr ? Connection() : *connections_by_write_[number];
+  const uint64_t first_sector = working_set_.pack_offset(record.first_sector * kSectorBytes) / kSectorBytes;
   return {.issue_ns = record.issue_ns,
           .acknowledge_ns = acknowledge_ns == 0 ? kNever : acknowledge_ns,
-          .first_sector = record.first_sector,
-          .end_sector = record.first_sector + uint64_t{record.sector_count},
+          .end_ns = acknowledge_ns == 0 ? connection.fence_ns : acknowledge_ns,
+          .open_ns = connection.open_ns,
+          .close_ns = connection.close_ns,
+          .first_sector = first_sector,
+          .end_sector = first_sector + uint64_t{record.sector_count},
           .dependency = record.dependency_id == kNoWrite ? kNoWrite : history.base_number + record.dependency_id,
           .is_zeros = record.kind == RecordKind::kZeros};
 }
@@ -89,8 +125,9 @@ std::string WriteIndex::describe_write(WriteNumber number) const {
   return fmt::format("{}(history={} id={} volume={} offset={} length={} issue_ns={} acknowledge_ns={})",
                      write.is_zeros ? "zeros" : "write", history.reader.get_path(), write_id,
                      history.reader.get_volume_names()[history.reader.get_records()[write_id].volume_index],
-                     write.first_sector * kSectorBytes, (write.end_sector - write.first_sector) * kSectorBytes,
-                     write.issue_ns, write.acknowledge_ns == kNever ? "unknown" : std::to_string(write.acknowledge_ns));
+                     working_set_.unpack_offset(write.first_sector * kSectorBytes),
+                     (write.end_sector - write.first_sector) * kSectorBytes, write.issue_ns,
+                     write.acknowledge_ns == kNever ? "unknown" : std::to_string(write.acknowledge_ns));
 }
 
 std::optional<WriteNumber> WriteIndex::identify_sector(SectorAddress address, const std::byte* sector) const {

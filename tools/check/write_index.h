@@ -10,30 +10,44 @@
 
 #include "common/content.h"
 #include "common/history.h"
+#include "common/working_set.h"
 
 namespace tools {
 
 // Numbers the writes of all histories. kNoWrite stands for the initial content.
 using WriteNumber = uint32_t;
 
-// Later than all times. A write with this acknowledgement time has an unknown outcome: it may take effect at any time
-// after its issue, or never.
+// Later than all times. A write with this acknowledgement time has an unknown outcome, and may never take effect.
 constexpr int64_t kNever = INT64_MAX;
 
+// Sectors are those of the packed working set.
 struct Write {
   int64_t issue_ns = 0;
   int64_t acknowledge_ns = 0;
+  // It takes no effect after this time: its acknowledgement, or else the first one of a later connection.
+  int64_t end_ns = 0;
+  // Its connection was opened and closed within this interval.
+  int64_t open_ns = 0;
+  int64_t close_ns = 0;
   uint64_t first_sector = 0;
   uint64_t end_sector = 0;
   WriteNumber dependency = kNoWrite;
   bool is_zeros = false;
+
+  // Requires a write to the same volume.
+  bool must_precede(const Write& other) const {
+    return end_ns < other.issue_ns || (acknowledge_ns == kNever && close_ns <= other.open_ns);
+  }
 };
 
 // The writes of several histories, which must come from one machine, since they share its monotonic clock. All methods
 // are thread-safe. A history may still be growing; writes issued after construction are not indexed.
 class WriteIndex {
  public:
-  explicit WriteIndex(const std::vector<std::string>& history_paths);
+  // Omits the writes between the extents of `working_set`.
+  WriteIndex(const std::vector<std::string>& history_paths, const WorkingSet& working_set);
+
+  const WorkingSet& get_working_set() const { return working_set_; }
 
   // One more than the largest write number.
   size_t get_number_limit() const { return number_limit_; }
@@ -62,10 +76,22 @@ class WriteIndex {
     WriteNumber base_number;
   };
 
+  struct Connection {
+    int64_t open_ns = 0;
+    int64_t close_ns = kNever;
+    int64_t first_acknowledge_ns = kNever;
+    int64_t fence_ns = kNever;  // The first acknowledgement of a write on a connection that was opened after close_ns.
+  };
+
+  Connection& add_connection(const std::string& volume_name);
   void index_history(const IndexedHistory& history);
+  void compute_fence_times();
   const IndexedHistory& find_history(WriteNumber number) const;
 
+  WorkingSet working_set_;
   std::deque<IndexedHistory> histories_;
+  std::map<std::string, std::deque<Connection>> connections_by_volume_;
+  std::vector<const Connection*> connections_by_write_;
   std::map<std::string, std::vector<WriteNumber>> writes_by_volume_;
   std::map<std::string, std::vector<WriteNumber>> zero_writes_by_volume_;
   std::unordered_map<WriteNumber, int64_t> loss_times_ns_;

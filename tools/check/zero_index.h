@@ -13,8 +13,8 @@ class ZeroIndex {
  public:
   ZeroIndex(const std::string& volume_name, const SectorMap& sectors, const WriteIndex& index);
 
-  // The earliest time at which zeros can have replaced, in `sector`, a write issued at `issue_ns`; or kNever.
-  int64_t find_overwrite_time_ns(uint64_t sector, int64_t issue_ns) const;
+  // The earliest time at which zeros can have replaced `write` in `sector`; or kNever.
+  int64_t find_overwrite_time_ns(uint64_t sector, const Write& write) const;
 
  private:
   struct Request {
@@ -22,8 +22,9 @@ class ZeroIndex {
     int64_t issue_ns;
   };
 
-  // Per sector, in descending order of both times. A request whose interval lies within another's is omitted.
+  // The acknowledged requests, in descending order of both times. One whose interval lies within another's is omitted.
   std::unordered_map<uint64_t, std::vector<Request>> requests_by_sector_;
+  std::unordered_map<uint64_t, std::vector<Write>> unanswered_requests_by_sector_;
 };
 
 }  // namespace tools

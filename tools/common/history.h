@@ -35,7 +35,7 @@ enum class RecordKind : uint8_t {
   kData,
   kZeros,  // A trim or write-zeroes request.
   kFlush,
-  kDisconnection,
+  kDisconnection,  // The volume has no connection at this time. Also its first record, and its last unless killed.
 };
 
 // Times are CLOCK_MONOTONIC.

@@ -13,7 +13,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from harness import Cluster
+from harness import Cluster, Json, connect_nbd
 
 from .audit import AuditSettings, GroupAudit
 from .group_client import GroupClient
@@ -21,11 +21,11 @@ from .injector import FaultInjector
 from .local_faults import NORMAL_LINK, save_host_disk
 from .report import Report, log_event
 from .upgrade import check_upgrades
+from .working_set import create_working_set
 
 LOCAL_CLUSTER_OPTIONS = {
     "hosts": 4,
     "volumes_per_host": 2,
-    "volume_size": "8MiB",
     "appliances": 3,
     "journal_size": "128MiB",
     "splitter_buffer": "16MiB",
@@ -35,15 +35,22 @@ LOCAL_CLUSTER_OPTIONS = {
 CYCLE_SECONDS = 120
 SIGNAL_POLL_SECONDS = 0.1
 FAILOVER_KINDS = ["killed", "isolated", "planned"]
-WORKFLOW_SIGNALS = [signal.SIGHUP, signal.SIGUSR1, signal.SIGRTMIN]
 UNIT_SECONDS = {"s": 1, "m": 60, "h": 3600}
 EXTERNAL_HELP = """\
 Checks a group on separate machines, into which you inject the faults. Send SIGUSR1 once the source site is lost, and
-restart that site within two minutes; SIGUSR2 while no fault is in force; after that, SIGHUP for a rollback;
+restart that site within two minutes; SIGUSR2 while no fault is in force; SIGHUP for a rollback;
 SIGRTMIN for a planned failover and its failback; SIGRTMIN+1 like SIGUSR2, and put a host's old disk back when the log
-says old_disk_awaited; SIGRTMIN+2 to end --workflow-interval; and SIGTERM to end the run."""
+says old_disk_awaited; SIGRTMIN+2 like SIGUSR2, but without a pause of the load; and SIGTERM to end the run."""
 # A forwarder passes a close on only after the data before it.
 FORWARDED_CLOSE_DELAY_SECONDS = 0.5
+EXTERNAL_STABLE_SECONDS = 10
+EXTERNAL_CHECK_INTERVAL_SECONDS = 6
+# The other checks run whenever one of these does.
+REQUIRED_COUNTS = [
+    *(f"checked_images.{kind}" for kind in ["latest", "bookmark", "excluded_host", "write_listing", "gap_boundary"]),
+    *(f"checked_images.{kind}" for kind in ["kept_point", "test_image", "failover", "planned_failover"]),
+    *["refused_gap_points", "reconnections.test_image", "rollbacks", "failbacks", "healing_checks", "old_disks"],
+]
 
 
 class ExternalCluster(Cluster):
@@ -65,6 +72,14 @@ def parse_duration(text: str) -> float:
     if text[-1:] not in UNIT_SECONDS or not 0 < float(text[:-1]) < math.inf:
         raise argparse.ArgumentTypeError(f"duration={text!r} is not a positive number followed by s, m or h")
     return float(text[:-1]) * UNIT_SECONDS[text[-1]]
+
+
+def create_client(
+    cluster: Cluster, group: str, volumes: list[Json], report: Report, working_set_bytes: int
+) -> GroupClient:
+    """Requires `volumes` of equal size."""
+    with connect_nbd(volumes[0]["nbd_uri"]) as handle:
+        return GroupClient(cluster, group, report, create_working_set(handle.get_size(), working_set_bytes))
 
 
 def run_cycle(
@@ -91,9 +106,11 @@ def run_cycle(
 
 def run_local(arguments: argparse.Namespace, directory: Path, report: Report) -> None:
     with Cluster(directory) as cluster:
-        cluster.start_cluster(mode=arguments.mode, **LOCAL_CLUSTER_OPTIONS)
+        cluster.start_cluster(mode=arguments.mode, volume_size=arguments.volume_size, **LOCAL_CLUSTER_OPTIONS)
         settings = AuditSettings(arguments.mode, arguments.rate, arguments.seed, arguments.change_mode)
-        audit = GroupAudit(GroupClient(cluster, "group0", report), cluster.get_volumes(), settings)
+        volumes = cluster.get_volumes()
+        client = create_client(cluster, "group0", volumes, report, arguments.working_set_bytes)
+        audit = GroupAudit(client, volumes, settings)
         cycle_count = math.ceil(arguments.duration / CYCLE_SECONDS)
         with FaultInjector(cluster, report, arguments.seed) as injector:
             for index in reversed(range(cycle_count)):
@@ -107,23 +124,22 @@ def run_local(arguments: argparse.Namespace, directory: Path, report: Report) ->
         audit.stop_production()
 
 
-def wait_for_signal(signal_numbers: queue.SimpleQueue[int], timeout_seconds: float) -> int:
-    """Returns the signal of a random workflow after the timeout.
-
-    Polls, because a signal that the kernel delivers to another thread does not wake the main one.
-    """
-    deadline = time.monotonic() + timeout_seconds
-    while time.monotonic() < deadline:
+def wait_for_signal(signals: queue.SimpleQueue[tuple[int, float]]) -> int:
+    """Polls, because a signal that the kernel delivers to another thread does not wake the main one."""
+    while True:
         with contextlib.suppress(queue.Empty):
-            return signal_numbers.get(timeout=SIGNAL_POLL_SECONDS)
-    return random.choice(WORKFLOW_SIGNALS)
+            number, arrival_time = signals.get(timeout=SIGNAL_POLL_SECONDS)
+            log_event(f"signal_handled number={number} delay_seconds={time.monotonic() - arrival_time:.1f}")
+            return number
 
 
 def run_external(arguments: argparse.Namespace, directory: Path, report: Report) -> None:
-    signal_numbers: queue.SimpleQueue[int] = queue.SimpleQueue()
-    old_disk_signal, interval_end_signal = signal.SIGRTMIN + 1, signal.SIGRTMIN + 2
-    for signal_number in [*WORKFLOW_SIGNALS, signal.SIGUSR2, old_disk_signal, interval_end_signal, signal.SIGTERM]:
-        signal.signal(signal_number, lambda number, frame: signal_numbers.put(number))
+    signals: queue.SimpleQueue[tuple[int, float]] = queue.SimpleQueue()
+    failover_signals = [signal.SIGUSR1, signal.SIGRTMIN]
+    old_disk_signal, loaded_healing_signal = signal.SIGRTMIN + 1, signal.SIGRTMIN + 2
+    healing_signals = [signal.SIGUSR2, old_disk_signal, loaded_healing_signal]
+    for signal_number in [*failover_signals, *healing_signals, signal.SIGHUP, signal.SIGTERM]:
+        signal.signal(signal_number, lambda number, frame: signals.put((number, time.monotonic())))
     with ExternalCluster(directory, arguments.config) as cluster:
         settings = AuditSettings(
             arguments.mode,
@@ -132,26 +148,29 @@ def run_external(arguments: argparse.Namespace, directory: Path, report: Report)
             arguments.change_mode,
             arguments.volatile_cache,
             FORWARDED_CLOSE_DELAY_SECONDS,
+            EXTERNAL_STABLE_SECONDS,
+            EXTERNAL_CHECK_INTERVAL_SECONDS,
         )
-        client = GroupClient(cluster, arguments.group, report, arguments.working_set_bytes)
         hosts = {host["name"] for host in cluster.get_group_status(arguments.group)["hosts"]}
         volumes = [volume for volume in json.load(arguments.volumes)["volumes"] if volume["host"] in hosts]
+        client = create_client(cluster, arguments.group, volumes, report, arguments.working_set_bytes)
         audit = GroupAudit(client, volumes, settings)
-        if arguments.workflow_interval < math.inf:
-            audit.check_healing()  # A rollback needs its bookmark.
-        while (received_number := wait_for_signal(signal_numbers, arguments.workflow_interval)) != signal.SIGTERM:
-            if received_number in [signal.SIGUSR1, signal.SIGRTMIN]:
+        while (received_number := wait_for_signal(signals)) != signal.SIGTERM:
+            if received_number in failover_signals:
                 audit.fail_over(is_planned=received_number == signal.SIGRTMIN)
                 audit.fail_back()
             elif received_number == signal.SIGHUP:
                 audit.roll_back()
-            elif received_number == interval_end_signal:
-                arguments.workflow_interval = math.inf
+            elif received_number == loaded_healing_signal:
+                audit.check_healing_under_load()
+                audit.resume_mode_changes()
             elif received_number == old_disk_signal:
                 audit.check_healing(lambda: log_event("old_disk_awaited"))
             else:
                 audit.check_healing()
         audit.stop_production()
+    if arguments.require_all_checks:
+        report.require_counts(REQUIRED_COUNTS)
 
 
 def run_upgrades(arguments: argparse.Namespace, directory: Path, report: Report) -> None:
@@ -168,6 +187,8 @@ def create_parser() -> argparse.ArgumentParser:
     parser.add_argument("--change-mode", action="store_true", help="switch between the modes every few seconds")
     parser.add_argument("--seed", type=int, default=1, help="of the faults and the load")
     parser.add_argument("--rate", type=int, default=2000, help="operations per second")
+    parser.add_argument("--volume-size", default="8MiB", help="of each volume on this machine")
+    parser.add_argument("--working-set-bytes", type=int, default=128 << 20, help="per volume, spread over all of it")
     parser.add_argument("--directory", default="/var/tmp", help="receives a subdirectory, which is kept on failure")
     commands = parser.add_subparsers()
     upgrade = commands.add_parser("upgrade", help="check that this build serves the data of an earlier one")
@@ -178,16 +199,8 @@ def create_parser() -> argparse.ArgumentParser:
     external.add_argument("group")
     external.add_argument("--config", type=Path, required=True, help="the admin client's configuration")
     external.add_argument("--volumes", type=argparse.FileType(), required=True, help="JSON as from `cluster status`")
-    external.add_argument(
-        "--working-set-bytes", type=int, default=sys.maxsize, help="use only the start of each volume"
-    )
     external.add_argument("--volatile-cache", action="store_true", help="hosts can lose unflushed writes")
-    external.add_argument(
-        "--workflow-interval",
-        type=parse_duration,
-        default=math.inf,
-        help="after this long without a signal, roll back or fail over; inject no fault until the log says healed",
-    )
+    external.add_argument("--require-all-checks", action="store_true", help="fail if a kind of check has never run")
     return parser
 
 

@@ -11,6 +11,7 @@ from harness import CommandError, Json, Load, parse_point, wait_until
 
 from .bursts import Bursts
 from .group_client import AVAILABILITY_TIMEOUT_SECONDS, GroupClient
+from .healing import wait_for_healing
 from .history import History
 from .journal_bound import is_within_bound
 from .mode_changer import ModeChanger
@@ -19,10 +20,10 @@ from .online_checks import OnlineChecks
 from .preservation import check_salvages
 from .reconnections import ReconnectionCheck
 from .report import LOGGED_INTERRUPTION_SECONDS, Violation, log_event
-from .status_monitor import SITES
 
 FAILED_OVER_WRITE_COUNT = 2000
 FAILED_OVER_WRITES_PER_SECOND = 500
+RECONNECT_INTERVAL_SECONDS = 2
 
 
 @dataclass
@@ -33,6 +34,8 @@ class AuditSettings:
     has_mode_changes: bool
     has_volatile_cache: bool = False
     close_delay_seconds: float = 0
+    stable_seconds: float = 1  # A healed group must stay healthy for this long.
+    check_interval_seconds: float = 1
 
 
 class GroupAudit:
@@ -48,20 +51,26 @@ class GroupAudit:
         self._reconnections = ReconnectionCheck(client, settings.close_delay_seconds)
         # While failed over: the history of production, and what the first failover served.
         self._abandoned_production: tuple[History, Json] | None = None
+        self._mode_changer: ModeChanger | None = None
         self._image_directories: list[Path] = []
         self._held_bookmark: tuple[str, dict[str, str]] | None = None
         self._start_production()
 
     def _start_production(self) -> None:
         volumes, settings = self._production["volumes"], self._settings
-        self._load = self._history.start_load(
-            volumes, settings.rate, next(self._load_seeds), settings.has_volatile_cache
-        )
+        self._load = self._start_load(volumes, settings.rate, volatile_cache=settings.has_volatile_cache)
         self._load.wait_for_writes(1, AVAILABILITY_TIMEOUT_SECONDS)  # It fails if it is stopped while connecting.
         hosts = sorted({volume["host"] for volume in volumes})
-        self._checks = OnlineChecks(self._client, self._history, hosts, self._reconnections)
+        self._checks = OnlineChecks(
+            self._client, self._history, hosts, self._reconnections, settings.check_interval_seconds
+        )
         self._bursts = Bursts(self._report, self._history, volumes, settings.has_volatile_cache)
-        self._mode_changer = ModeChanger(self._client, settings.mode) if settings.has_mode_changes else None
+        self.resume_mode_changes()
+
+    def _start_load(self, volumes: list[Json], rate: int, **options: object) -> Load:
+        if self._settings.close_delay_seconds == 0:
+            options["reconnect_interval"] = RECONNECT_INTERVAL_SECONDS
+        return self._history.start_load(volumes, rate, next(self._load_seeds), **options)
 
     def _stop_load(self, load: Load) -> None:
         summary = load.stop_load()  # Fails if a read returned corrupt or replaced data.
@@ -89,28 +98,42 @@ class GroupAudit:
         self._checks.stop_checks()
         self._client.close_all_images()
 
-    def check_healing(self, restore_old_disk: Callable[[], None] | None = None) -> None:
-        """With no fault in force, the group must become healthy under load, and equal production.
+    def check_healing_under_load(self) -> None:
+        """With no fault in force, the group must become healthy at its full rate, and replicate every write.
 
-        `restore_old_disk` is then called while no client is connected, and that disk must be refused.
+        The load does not pause. Faults may resume once the log says healed_under_load.
         """
-        start_time = time.monotonic()
-        self._checks.monitor.journal_bound.start_enforcing()
+        settings, journal_bound = self._settings, self._checks.monitor.journal_bound
+        journal_bound.start_enforcing()
         if self._mode_changer:
             self._mode_changer.stop_changes()
-            self._client.run_command("group", "set-mode", self._client.group, self._settings.mode)
-        healthy_fields = {"state": "replicating", "mode": self._settings.mode, "lagging": False, "degraded": False}
-        for site in SITES:
-            self._client.cluster.wait_for_group_status(
-                self._client.group, site, AVAILABILITY_TIMEOUT_SECONDS, **healthy_fields
-            )
-        self._report.record_maximum("longest_healing_seconds", time.monotonic() - start_time)
+            self._client.run_command("group", "set-mode", self._client.group, settings.mode)
+        wait_for_healing(self._client, self._load, settings.mode, settings.rate, settings.stable_seconds)
         wait_until(
             lambda: is_within_bound(self._client.cluster.get_group_status(self._client.group, "recovery")),
             "journal_bytes to return within its bound",
             AVAILABILITY_TIMEOUT_SECONDS,
         )
-        self._load.wait_for_writes(self._settings.rate, AVAILABILITY_TIMEOUT_SECONDS)
+        journal_bound.stop_enforcing()
+        start_ns = time.monotonic_ns()
+        name = self._create_bookmark(hold="1h")["name"]
+        log_event("healed_under_load")
+        self._client.use_held_point(
+            name, lambda image: self._history.check_image("healed_under_load", image, acknowledged_before_ns=start_ns)
+        )
+        self._client.delete_object("bookmark", "delete", self._client.group, name)
+
+    def resume_mode_changes(self) -> None:
+        """Must follow check_healing_under_load, unless production is stopped."""
+        settings = self._settings
+        self._mode_changer = ModeChanger(self._client, settings.mode) if settings.has_mode_changes else None
+
+    def check_healing(self, restore_old_disk: Callable[[], None] | None = None) -> None:
+        """After check_healing_under_load, idle production must equal a new point.
+
+        `restore_old_disk` is then called while no client is connected, and that disk must be refused.
+        """
+        self.check_healing_under_load()
         self.stop_production()
         self._check_held_bookmark()
         hashes = self._compare_with_production()
@@ -141,8 +164,7 @@ class GroupAudit:
         name = self._create_bookmark(hold="24h")["name"]
         with self._client.open_image(name) as image:
             self._history.check_image("healed", image, all_acknowledged=True)
-            hashes = self._client.hash_image(image)
-            self._begin_history(image, image["point"])
+            hashes = self._begin_history(image, image["point"])
         if hashes != self._client.hash_image(self._production):
             raise Violation(f"bookmark={name} at point={image['point']} differs from idle production")
         self._held_bookmark = (name, hashes)
@@ -153,8 +175,10 @@ class GroupAudit:
         return hashes
 
     def roll_back(self) -> None:
-        """Returns production to the held bookmark of the last check_healing."""
-        assert self._held_bookmark, "check_healing must precede roll_back"
+        """Returns production to the held bookmark of the last check_healing, or else to a new one."""
+        if not self._held_bookmark:
+            name = self._create_bookmark(hold="24h")["name"]
+            self._held_bookmark = (name, self._client.use_held_point(name, self._client.hash_image))
         name, expected_hashes = self._held_bookmark
         self.stop_production()
         rollback = self._client.run_command("rollback", self._client.group, at=name, yes=True)
@@ -165,7 +189,8 @@ class GroupAudit:
         self._client.delete_object("bookmark", "delete", self._client.group, rollback["undo_bookmark"])
         self._report.add_count("rollbacks")
         self._reconnections.run_trials("production", self._production)
-        self._begin_history(self._production, self._create_bookmark()["point"])
+        if self._begin_history(self._production, self._create_bookmark()["point"]) != expected_hashes:
+            raise Violation(f"a write took effect after the rollback to bookmark={name}")
         self._start_production()
 
     def _check_undo_bookmark(self, kind: str, name: str) -> None:
@@ -179,29 +204,34 @@ class GroupAudit:
         self._stop_load(self._load)
         if parse_point(failover["point"]) < parse_point(self._checks.latest_point):
             raise Violation(f"failover chose point={failover['point']} before latest={self._checks.latest_point}")
+        # Checking the copy keeps a late write from becoming a part of the next history's initial content.
+        served_image = self._save_image(failover)
         if is_planned:
-            self._history.check_image("planned_failover", failover, all_acknowledged=True)
+            self._history.check_image("planned_failover", served_image, all_acknowledged=True)
         else:
-            self._history.check_image("failover", failover, acknowledged_before_ns=self._get_required_before_ns())
+            self._history.check_image("failover", served_image, acknowledged_before_ns=self._get_required_before_ns())
         self._report.add_count("failovers")
-        self._abandoned_production = (self._history, self._save_image(failover))
-        self._begin_history(failover, failover["point"])
-        failover = self._repeat_failover(failover)
+        self._abandoned_production = (self._history, served_image)
+        self._history = History(self._client, served_image, failover["point"])
+        failover, expected_hashes = self._repeat_failover(failover)
         self._reconnections.run_trials("failed_over", failover)
-        self._begin_history(failover, self._create_bookmark()["point"])
+        if self._begin_history(failover, self._create_bookmark()["point"]) != expected_hashes:
+            raise Violation(f"the volumes differ from point={failover['point']} after the repeated failover")
         self._stop_load(self._start_failed_over_load(failover))
         self._history.check_image("failed_over", failover, all_acknowledged=True)
 
-    def _repeat_failover(self, failover: Json) -> Json:
-        """Goes back to an earlier point under load. The undo bookmark must hold the writes that this abandons."""
+    def _repeat_failover(self, failover: Json) -> tuple[Json, dict[str, str]]:
+        """Goes back to an earlier point under load, and returns the result and the hashes of that point.
+
+        The undo bookmark must hold the writes that this abandons.
+        """
         load = self._start_failed_over_load(failover)
         bookmark = self._create_bookmark(hold="1h")
         name = bookmark["name"]
         load.wait_for_writes(FAILED_OVER_WRITES_PER_SECOND, AVAILABILITY_TIMEOUT_SECONDS)
         load.kill_load()  # Its writes stay in flight, and it cannot reconnect to the next generation.
         failover = self._client.run_command("failover", self._client.group, at=name, yes=True)
-        if self._client.use_held_point(name, self._client.hash_image) != self._client.hash_image(failover):
-            raise Violation(f"the volumes differ from bookmark={name} after the repeated failover")
+        expected_hashes = self._client.use_held_point(name, self._client.hash_image)
         # An attempt whose result was lost has an undo bookmark too, and the first one has the writes.
         bookmarks = self._client.run_command("bookmark", "list", self._client.group)["bookmarks"]
         undo_names = [
@@ -215,7 +245,7 @@ class GroupAudit:
         self._check_undo_bookmark("failover_undo_bookmark", undo_names[0])
         for deleted_name in [name, *undo_names]:
             self._client.delete_object("bookmark", "delete", self._client.group, deleted_name)
-        return failover
+        return failover, expected_hashes
 
     def _get_required_before_ns(self) -> int:
         """An unplanned failover must hold the writes that were acknowledged before this time."""
@@ -224,11 +254,13 @@ class GroupAudit:
             return max(unflagged_ns, self._mode_changer.get_required_before_ns())
         return time.monotonic_ns() if self._settings.mode == "sync" else unflagged_ns
 
-    def _begin_history(self, image: Json, point: str) -> None:
-        """Later images are compared with `image`, since rollback and failover drop writes. It also speeds up checks."""
+    def _begin_history(self, image: Json, point: str) -> dict[str, str]:
+        """Later images are compared with `image`, since rollback and failover drop writes. Returns its hashes."""
         while self._image_directories and not self._abandoned_production:
             shutil.rmtree(self._image_directories.pop())
-        self._history = History(self._client, self._save_image(image), point)
+        saved_image = self._save_image(image)
+        self._history = History(self._client, saved_image, point)
+        return dict(saved_image["hashes"])
 
     def _save_image(self, image: Json) -> Json:
         name = f"{self._client.group}-initial-image-{len(self._image_directories)}"
@@ -236,7 +268,7 @@ class GroupAudit:
         return self._client.save_image(image, self._image_directories[-1])
 
     def _start_failed_over_load(self, failover: Json) -> Load:
-        load = self._history.start_load(failover["volumes"], FAILED_OVER_WRITES_PER_SECOND, next(self._load_seeds))
+        load = self._start_load(failover["volumes"], FAILED_OVER_WRITES_PER_SECOND)
         load.wait_for_writes(FAILED_OVER_WRITE_COUNT, AVAILABILITY_TIMEOUT_SECONDS)
         return load
 

@@ -1,19 +1,23 @@
 """Operations on one group that outlast faults."""
 
+import collections
 import concurrent.futures
 import contextlib
+import functools
+import hashlib
+import os
 import subprocess
-import sys
 import time
 from pathlib import Path
 from typing import Callable, ContextManager, Iterator, TypeVar
 
 import nbd  # type: ignore[import]
 
-from harness import Cluster, CommandError, Json, connect_nbd, hash_volumes
-from harness.volumes import CHUNK_BYTES, READER_COUNT
+from harness import Cluster, CommandError, Json, connect_nbd
+from harness.volumes import READER_COUNT
 
 from .report import Report, Violation, log_event
+from .working_set import EXTENT_BYTES, WorkingSet
 
 Result = TypeVar("Result")
 
@@ -31,14 +35,35 @@ class ImageRevokedError(Exception):
     """The recovery site revoked a test image because a disk is full."""
 
 
-class GroupClient:
-    """Loads and checks use the first `working_set_bytes` of each volume. Thread-safe."""
+def hash_part(part: WorkingSet, copy_directory: Path | None, image: Json) -> dict[str, bytes]:
+    def hash_volume(volume: Json) -> tuple[str, bytes]:
+        digest = hashlib.sha256()
+        with connect_nbd(volume["nbd_uri"]) as handle, contextlib.ExitStack() as stack:
+            if copy_directory:
+                descriptor = os.open(copy_directory / volume["name"], os.O_WRONLY | os.O_CREAT, 0o600)
+                stack.callback(os.close, descriptor)
+            for offset in part.offsets:
+                digest.update(content := handle.pread(EXTENT_BYTES, offset))
+                if copy_directory:
+                    os.pwrite(descriptor, content, offset)
+        return volume["name"], digest.digest()
 
-    def __init__(self, cluster: Cluster, group: str, report: Report, working_set_bytes: int = sys.maxsize) -> None:
-        self.working_set_bytes = working_set_bytes
+    with concurrent.futures.ThreadPoolExecutor(READER_COUNT) as executor:
+        return dict(executor.map(hash_volume, image["volumes"]))
+
+
+class GroupClient:
+    """Loads and checks use `working_set` of each volume. Thread-safe."""
+
+    def __init__(self, cluster: Cluster, group: str, report: Report, working_set: WorkingSet) -> None:
+        self.working_set = working_set
         self.cluster = cluster
         self.group = group
         self.report = report
+
+    def draw_sample(self) -> "GroupClient":
+        """Returns a client for a random part of the working set."""
+        return GroupClient(self.cluster, self.group, self.report, self.working_set.draw_sample())
 
     def retry_operation(self, description: str, operation: Callable[[], Result]) -> Result:
         """Repeats `operation` while it fails in a way that a fault can explain."""
@@ -137,8 +162,13 @@ class GroupClient:
 
         return self.retry_operation(f"read points={[image.get('point') for image in images]}", attempt_read)
 
-    def hash_image(self, image: Json) -> dict[str, str]:
-        return self.read_images(lambda current_image: hash_volumes(current_image, self.working_set_bytes), image)
+    def hash_image(self, image: Json, copy_directory: Path | None = None) -> dict[str, str]:
+        """Also copies the working set to sparse files in `copy_directory`, if there is one."""
+        digests: dict[str, bytes] = collections.defaultdict(bytes)
+        for part in self.working_set.list_parts():
+            for name, digest in self.read_images(functools.partial(hash_part, part, copy_directory), image).items():
+                digests[name] += digest
+        return {name: hashlib.sha256(digest).hexdigest() for name, digest in digests.items()}
 
     def flush_volumes(self, image: Json) -> None:
         def attempt_flush(current_image: Json) -> None:
@@ -149,19 +179,7 @@ class GroupClient:
         self.read_images(attempt_flush, image)
 
     def save_image(self, image: Json, directory: Path) -> Json:
-        """Copies `image` to files in `directory`, and returns it in a form that tidemark-check accepts."""
-
-        def copy_volume(volume: Json) -> Json:
-            path = directory / volume["name"]
-            with connect_nbd(volume["nbd_uri"]) as handle, open(path, "wb") as file:
-                size_bytes = min(handle.get_size(), self.working_set_bytes)
-                for offset in range(0, size_bytes, CHUNK_BYTES):
-                    file.write(handle.pread(min(CHUNK_BYTES, size_bytes - offset), offset))
-            return {"name": volume["name"], "path": str(path)}
-
-        def copy_volumes(source_image: Json) -> Json:
-            with concurrent.futures.ThreadPoolExecutor(READER_COUNT) as executor:
-                return {"volumes": list(executor.map(copy_volume, source_image["volumes"]))}
-
+        """Copies `image` to `directory`, and returns it with its `hashes`, in a form that tidemark-check accepts."""
         directory.mkdir(parents=True)
-        return self.read_images(copy_volumes, image)
+        hashes = self.hash_image(image, directory)
+        return {"volumes": [{"name": name, "path": str(directory / name)} for name in hashes], "hashes": hashes}

@@ -19,7 +19,7 @@ def is_within_bound(status: Json) -> bool:
 class JournalBound:
     """A fault that stops trimming may lift the bound. A rebuild or catch-up that outlasts the faults may not.
 
-    One thread calls check_status, and another may call start_enforcing.
+    One thread calls check_status, and another may start and stop the enforcement.
     """
 
     def __init__(self, report: Report) -> None:
@@ -28,8 +28,12 @@ class JournalBound:
         self._lowest_ratio = math.inf
 
     def start_enforcing(self) -> None:
-        """Requires that no fault is in force from now on."""
+        """Requires that no fault is in force until stop_enforcing."""
+        self._lowest_ratio = math.inf
         self._enforcement_start_time = time.monotonic() + TAKEOVER_SECONDS
+
+    def stop_enforcing(self) -> None:
+        self._enforcement_start_time = math.inf
 
     def check_status(self, status: Json) -> None:
         """An oversized journal may exceed its lowest size since the faults by the same margin as `journal_size`."""

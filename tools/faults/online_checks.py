@@ -16,7 +16,6 @@ from .report import Violation
 from .status_monitor import SITES, StatusMonitor
 
 STATUS_INTERVAL_SECONDS = 0.25
-CHECK_INTERVAL_SECONDS = 1
 TEST_IMAGE_WRITES_PER_SECOND = 200
 TEST_IMAGE_SECONDS = 20
 
@@ -30,7 +29,12 @@ class OnlineChecks:
     """Runs each check in its own thread, from construction until stop_checks."""
 
     def __init__(
-        self, client: GroupClient, history: History, hosts: list[str], reconnections: ReconnectionCheck
+        self,
+        client: GroupClient,
+        history: History,
+        hosts: list[str],
+        reconnections: ReconnectionCheck,
+        interval_seconds: float,
     ) -> None:
         self._reconnections = reconnections
         self._client = client
@@ -44,7 +48,7 @@ class OnlineChecks:
         checks += [self.check_reconnections, self.check_kept_point]
         if len(hosts) > 1:
             checks.append(self.check_excluded_host)
-        self._threads = [self._start_thread(check.__name__, check, CHECK_INTERVAL_SECONDS) for check in checks]
+        self._threads = [self._start_thread(check.__name__, check, interval_seconds) for check in checks]
         for site in SITES:
             sample_status = functools.partial(self.monitor.sample_status, site)
             self._threads.append(self._start_thread("sample_status", sample_status, STATUS_INTERVAL_SECONDS))
@@ -89,7 +93,7 @@ class OnlineChecks:
             if parse_point(image["point"]) < parse_point(self.latest_point):
                 raise Violation(f"latest went back from point={self.latest_point} to point={image['point']}")
             self.latest_point = image["point"]
-            self._history.check_image("latest", image, acknowledged_before_ns=required_before_ns)
+            self._history.check_image("latest", image, is_sampled=True, acknowledged_before_ns=required_before_ns)
 
     def check_excluded_host(self) -> None:
         """P2: without one host, `latest` is a consistent cut of the other hosts' volumes, and no older."""
@@ -97,7 +101,7 @@ class OnlineChecks:
         with self._client.open_image("latest", exclude_host=host) as image:
             if parse_point(image["point"]) < parse_point(latest_point):
                 raise Violation(f"latest without host={host} is point={image['point']}, before point={latest_point}")
-            self._history.check_image("excluded_host", image, partial=True)
+            self._history.check_image("excluded_host", image, is_sampled=True, partial=True)
 
     def check_bookmark(self) -> None:
         """P3: a bookmark holds every write that was acknowledged before the command began."""
@@ -116,7 +120,7 @@ class OnlineChecks:
     def _check_point(self, kind: str, point: str, acknowledged_before_ns: int | None = None) -> None:
         try:
             with self._client.open_image(point) as image:
-                self._history.check_image(kind, image, acknowledged_before_ns=acknowledged_before_ns)
+                self._history.check_image(kind, image, is_sampled=True, acknowledged_before_ns=acknowledged_before_ns)
         except PointNotOfferedError as error:
             self._require_trimmed(point, error)
 
@@ -143,7 +147,9 @@ class OnlineChecks:
                     group = self._client.group
                     writes = self._client.run_command("point", "writes", group, after=first_point, limit=distance)
                     if self._is_untrimmed(first_point, last_image["point"]):
-                        self._history.check_image("write_listing", last_image, first_image, writes=writes)
+                        self._history.check_image(
+                            "write_listing", last_image, first_image, is_sampled=True, writes=writes
+                        )
         except PointNotOfferedError as error:
             if self._is_untrimmed(first_point, offset_point(first_point, distance)):
                 raise Violation(f"point={first_point} and the next {distance} are listed, but: {error}")
@@ -186,25 +192,29 @@ class OnlineChecks:
 
     def check_test_image(self) -> None:
         """P5: a test image keeps its writes, and its point keeps its content, also after trimming has passed it."""
-        with self._client.open_image("latest") as image:
-            expected_hashes = self._client.hash_image(image)
-            writer = History(self._client)
+        client = self._client.draw_sample()
+        with client.open_image("latest") as image:
+            expected_hashes = client.hash_image(image)
+            writer = History(client)
             load = writer.start_load(image["volumes"], TEST_IMAGE_WRITES_PER_SECOND, random.getrandbits(31))
             self._stop_event.wait(TEST_IMAGE_SECONDS)
             if load.get_acknowledged_count() == 0:  # It may not have connected.
                 load.kill_load()
             else:
-                self._client.report.add_count("test_image_writes", load.stop_load()["acknowledged_writes"])
+                client.report.add_count("test_image_writes", load.stop_load()["acknowledged_writes"])
             try:
-                self._compare_with_unwritten_image(image, writer.loads, expected_hashes)
+                compare_with_unwritten_image(client, image, writer.loads, expected_hashes)
             except PointNotOfferedError:
-                self._client.read_images(lambda _: None, image)  # Raises if it was revoked, which ends its pin.
+                client.read_images(lambda _: None, image)  # Raises if it was revoked, which ends its pin.
                 raise
 
-    def _compare_with_unwritten_image(self, image: Json, loads: list[Load], expected_hashes: dict[str, str]) -> None:
-        with self._client.open_image(image["point"]) as unwritten_image:
-            if self._client.hash_image(unwritten_image) != expected_hashes:
-                raise Violation(f"the content of point={image['point']} changed while a test image was written")
-            history = History(self._client, initial_image=unwritten_image)
-            history.loads = loads
-            history.check_image("test_image", image, all_acknowledged=True)
+
+def compare_with_unwritten_image(
+    client: GroupClient, image: Json, loads: list[Load], expected_hashes: dict[str, str]
+) -> None:
+    with client.open_image(image["point"]) as unwritten_image:
+        if client.hash_image(unwritten_image) != expected_hashes:
+            raise Violation(f"the content of point={image['point']} changed while a test image was written")
+        history = History(client, initial_image=unwritten_image)
+        history.loads = loads
+        history.check_image("test_image", image, all_acknowledged=True)

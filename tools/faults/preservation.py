@@ -1,8 +1,10 @@
 """Checks that a failback has kept what it overwrote."""
 
+import concurrent.futures
 import contextlib
 
 from harness import CheckError, Json
+from harness.volumes import READER_COUNT
 
 from .group_client import GroupClient
 from .history import History
@@ -19,8 +21,9 @@ def check_salvages(client: GroupClient, history: History, failover_image: Json) 
     def check_volumes() -> None:
         with contextlib.ExitStack() as stack:
             images = [stack.enter_context(client.open_salvage(entry["salvage"])) for entry in salvages]
-            for volume in failover_image["volumes"]:
-                check_volume(history, volume["name"], [*images, failover_image])
+            images.append(failover_image)
+            with concurrent.futures.ThreadPoolExecutor(READER_COUNT) as executor:
+                list(executor.map(lambda name: check_volume(history, name, images), failover_image["hashes"]))
 
     client.repeat_after_revocation(check_volumes)
     for entry in salvages:
@@ -34,6 +37,6 @@ def check_volume(history: History, name: str, images: list[Json]) -> None:
         try:
             history.check_image("overwritten_volume", image, volume_name=name, all_acknowledged=True)
             return
-        except CheckError as error:
+        except (CheckError, Violation) as error:
             errors.append(error)
     raise Violation(f"the failback destroyed writes to volume={name}; image_count={len(errors)}: {errors[0]}")

@@ -44,6 +44,11 @@ class Report:
         log_event(f"VIOLATION {message}")
         self.violations.append(message)
 
+    def require_counts(self, names: list[str]) -> None:
+        for name in names:
+            if not self._counts[name]:
+                self.add_violation(f"check={name} has never run")
+
     @contextlib.contextmanager
     def record_failure(self, activity: str) -> Iterator[None]:
         """Records any exception as a violation, so that a check that could not run never counts as passed."""

@@ -2,11 +2,11 @@
 
 namespace tools {
 
-void FreshnessTracker::add_acknowledged_write(const WriteRecord& record) {
-  const uint64_t end_sector = record.first_sector + uint64_t{record.sector_count};
+void FreshnessTracker::add_acknowledged_write(const WriteRecord& record, uint64_t first_sector) {
+  const uint64_t end_sector = first_sector + uint64_t{record.sector_count};
   if (end_sector > latest_writes_.size()) latest_writes_.resize(end_sector);
   const Interval write{record.issue_ns, record.acknowledge_ns};
-  for (uint64_t sector = record.first_sector; sector < end_sector; ++sector) {
+  for (uint64_t sector = first_sector; sector < end_sector; ++sector) {
     if (write.issue_ns > latest_writes_[sector].issue_ns) latest_writes_[sector] = write;
   }
 }

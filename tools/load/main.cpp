@@ -72,14 +72,19 @@ void add_schedule_options(CLI::App& app, LoadOptions& options, RawOptions& raw) 
   app.add_option("--warmup", options.warmup_seconds, "Seconds omitted from rates and percentiles");
   app.add_option("--connect-timeout", options.connect_timeout_seconds, "Seconds to wait for the first connections");
   app.add_option("--drain-timeout", options.drain_timeout_seconds, "Seconds to wait for the last replies");
+  app.add_option("--reconnect-interval", options.reconnect_interval_seconds,
+                 "Seconds after which each thread reopens a connection without waiting for its replies; 0 is never")
+      ->check(CLI::Range(0.0, kUnlimitedSeconds));
   app.add_option("--threads", options.thread_count, "Worker threads; 0 chooses by rate");
 }
 
 void add_workload_options(CLI::App& app, LoadOptions& options, RawOptions& raw) {
   app.add_option("--write-size", raw.write_sizes, "SIZE[:WEIGHT], repeated for a mix; reads use the same sizes");
-  app.add_option("--working-set", options.working_set_bytes, "Use only this many bytes at the start of each volume")
+  app.add_option("--working-set", options.working_set.size_bytes, "Use only this many bytes of each volume")
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true))
       ->default_str("");
+  app.add_option("--stride", options.working_set.stride_bytes, "Bytes between the starts of the working set's MiBs");
+  app.add_option("--first-offset", options.working_set.first_offset, "Where the working set begins");
   app.add_option("--compressible-percent", options.compressible_percent, "Share of each sector that is zeros")
       ->check(CLI::Range(0, 100));
   app.add_option("--volume-skew", options.volume_skew, "Zipf exponent over volumes; 0 is uniform")
@@ -99,6 +104,7 @@ void add_workload_options(CLI::App& app, LoadOptions& options, RawOptions& raw) 
 }
 
 void finish_options(LoadOptions& options, const RawOptions& raw) {
+  options.working_set.validate_layout();
   std::ranges::transform(raw.write_sizes, std::back_inserter(options.write_sizes), parse_write_size);
   std::ranges::transform(raw.phases, std::back_inserter(options.phases), parse_phase);
   if (options.phases.empty()) options.phases = {{raw.duration_seconds, raw.operations_per_second}};
@@ -175,7 +181,7 @@ int main(int argc, char** argv) try {
   auto* history =
       app.add_option("--history", options.history_path, "File that receives the history (32 bytes per write)");
   app.add_flag("--fresh-reads", options.requires_fresh_reads,
-               "Fail if a read returns replaced data of this run; uses memory of 1/32 of the volumes' size")
+               "Fail if a read returns replaced data of this run; uses memory of 1/32 of the working set")
       ->needs(history);
   app.add_flag("--volatile-cache", options.has_volatile_cache,
                "Record that the servers may lose unflushed writes at a disconnection, as after a power loss");

@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "common/working_set.h"
+
 namespace tools {
 
 struct WriteSize {
@@ -27,7 +29,7 @@ struct LoadOptions {
   bool is_fill = false;
   uint64_t operation_limit = 0;  // 0: none.
   std::vector<WriteSize> write_sizes;
-  uint64_t working_set_bytes = UINT64_MAX;
+  WorkingSet working_set;
   uint32_t compressible_percent = 50;
   double volume_skew = 0.99;
   double block_skew = 0.99;
@@ -43,6 +45,7 @@ struct LoadOptions {
   double warmup_seconds = 0;
   double connect_timeout_seconds = 30;
   double drain_timeout_seconds = 30;
+  double reconnect_interval_seconds = 0;  // 0: never.
   uint64_t seed = 1;
 
   bool is_closed_loop() const { return queue_depth > 0; }

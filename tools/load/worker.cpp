@@ -41,6 +41,8 @@ Worker::Worker(LoadRun& run, std::vector<AssignedVolume> volumes)
 }
 
 void Worker::connect_volumes() {
+  // These records bound the start of the first connections.
+  for (uint32_t volume = 0; volume < states_.size(); ++volume) close_connection(volume);
   const int64_t deadline_ns = read_clock_ns() + convert_to_nanoseconds(options_.connect_timeout_seconds);
   std::vector<uint64_t> size_bytes;
   while (size_bytes.size() < states_.size()) {
@@ -65,6 +67,8 @@ void Worker::run_load() {
   end_ns_ = run_.start_ns;
   for (const Phase& phase : options_.phases) end_ns_ += convert_to_nanoseconds(phase.seconds);
   int64_t maintenance_ns = 0;
+  const int64_t reconnect_interval_ns = convert_to_nanoseconds(options_.reconnect_interval_seconds);
+  int64_t reconnect_ns = run_.start_ns + reconnect_interval_ns;
   while (is_generating()) {
     if (const int64_t now_ns = read_clock_ns(); now_ns >= maintenance_ns) {
       maintenance_ns = now_ns + kMaintenanceIntervalNs;
@@ -72,13 +76,20 @@ void Worker::run_load() {
       for (uint32_t volume = 0; volume < states_.size(); ++volume) replenish_queue(volume);
     }
     start_due_operations();
+    if (reconnect_interval_ns > 0 && read_clock_ns() >= reconnect_ns) {
+      reconnect_ns = read_clock_ns() + reconnect_interval_ns;
+      send_requests();
+      if (const uint32_t volume = workload_->draw_volume(); states_[volume].connection.is_ready()) {
+        handle_disconnection(volume);
+      }
+    }
     process_events(std::min({maintenance_ns, end_ns_, run_.start_ns + schedule_.get_next_arrival_ns()}));
   }
   const int64_t deadline_ns = read_clock_ns() + convert_to_nanoseconds(options_.drain_timeout_seconds);
   while (outstanding_count_ > 0 && read_clock_ns() < deadline_ns) {
     process_events(std::min(deadline_ns, read_clock_ns() + kMaintenanceIntervalNs));
   }
-  for (VolumeState& state : states_) state.connection.disconnect();
+  for (uint32_t volume = 0; volume < states_.size(); ++volume) close_connection(volume);
 }
 
 bool Worker::is_generating() const {
@@ -193,9 +204,14 @@ void Worker::watch_socket(uint32_t volume, int epoll_operation) {
 
 void Worker::handle_disconnection(uint32_t volume) {
   ++statistics_.disconnections;
-  states_[volume].connection.disconnect();
-  record_issue({.volume = volume, .write_id = allocate_write_id()}, RecordKind::kDisconnection);
+  close_connection(volume);
   if (options_.has_volatile_cache) states_[volume].freshness = {};
+}
+
+void Worker::close_connection(uint32_t volume) {
+  states_[volume].connection.disconnect();
+  states_[volume].disconnection_ns = read_clock_ns();
+  record_issue({.volume = volume, .write_id = allocate_write_id()}, RecordKind::kDisconnection);
 }
 
 uint32_t Worker::allocate_write_id() {
@@ -264,7 +280,10 @@ void Worker::record_success(const Operation& operation, int64_t now_ns) {
   if (run_.history != nullptr) {
     WriteRecord& record = run_.history->get_record(operation.write_id);
     record.acknowledge_ns.store(now_ns, std::memory_order_relaxed);
-    if (options_.requires_fresh_reads) states_[operation.volume].freshness.add_acknowledged_write(record);
+    if (options_.requires_fresh_reads) {
+      const uint64_t first_sector = options_.working_set.pack_offset(operation.offset) / kSectorBytes;
+      states_[operation.volume].freshness.add_acknowledged_write(record, first_sector);
+    }
   }
   if (operation.kind == OperationKind::kFlush) {
     if (is_measured) statistics_.flushes.record_latency(latency_ns);
@@ -282,8 +301,13 @@ void Worker::record_success(const Operation& operation, int64_t now_ns) {
 }
 
 bool Worker::is_stale(const Operation& read, uint64_t sector, uint32_t write_id) const {
-  const int64_t acknowledge_ns = run_.history->get_record(write_id).acknowledge_ns;
-  return acknowledge_ns != 0 && states_[read.volume].freshness.is_replaced(sector, acknowledge_ns, read.scheduled_ns);
+  const WriteRecord& record = run_.history->get_record(write_id);
+  const VolumeState& state = states_[read.volume];
+  int64_t end_ns = record.acknowledge_ns;
+  // An unanswered write precedes every write of the next connection.
+  if (end_ns == 0 && record.issue_ns < state.disconnection_ns) end_ns = state.disconnection_ns;
+  const uint64_t packed_sector = options_.working_set.pack_offset(sector * kSectorBytes) / kSectorBytes;
+  return end_ns != 0 && state.freshness.is_replaced(packed_sector, end_ns, read.scheduled_ns);
 }
 
 // Only the sectors that this run wrote can be verified.

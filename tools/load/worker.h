@@ -42,6 +42,7 @@ class Worker : private OperationHandler {
     Connection connection;
     uint64_t name_hash = 0;
     uint32_t chain_count = 0;  // Outstanding dependency chains that started on this volume.
+    int64_t disconnection_ns = 0;
     bool is_send_requested = false;
     bool is_polling_output = false;
     bool is_filled = false;
@@ -63,6 +64,7 @@ class Worker : private OperationHandler {
   void process_events(int64_t deadline_ns);
   void watch_socket(uint32_t volume, int epoll_operation);
   void handle_disconnection(uint32_t volume);
+  void close_connection(uint32_t volume);
   uint32_t allocate_write_id();
   void record_issue(const Operation& operation, RecordKind kind);
   void record_success(const Operation& operation, int64_t now_ns);

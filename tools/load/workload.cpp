@@ -70,8 +70,12 @@ Workload::Workload(const LoadOptions& options, const std::vector<AssignedVolume>
       volume_distribution_(create_distribution(volumes, &AssignedVolume::share)),
       size_distribution_(create_distribution(options.write_sizes, &WriteSize::weight)) {
   const uint32_t largest_write_bytes = std::ranges::max(options.write_sizes, {}, &WriteSize::bytes).bytes;
+  if (!options.working_set.is_contiguous() && largest_write_bytes > WorkingSet::kExtentBytes) {
+    throw_error("write size={} exceeds the {} bytes of an extent of --stride", largest_write_bytes,
+                WorkingSet::kExtentBytes);
+  }
   for (size_t volume = 0; volume < volumes.size(); ++volume) {
-    const uint64_t usable_bytes = std::min(size_bytes[volume], options.working_set_bytes) / kSectorBytes * kSectorBytes;
+    const uint64_t usable_bytes = options.working_set.get_packed_size(size_bytes[volume]) / kSectorBytes * kSectorBytes;
     if (usable_bytes < largest_write_bytes) {
       throw_error("write size={} exceeds the {} usable bytes of volume={}", largest_write_bytes, usable_bytes,
                   volumes[volume].description.name);
@@ -99,7 +103,7 @@ std::optional<Operation> Workload::create_operation(uint32_t volume, int64_t sch
     operation.is_fua = options_.has_fua_logs;
     if (state.sequential_offset + operation.length > state.size_bytes / kLogRegionDivisor) state.sequential_offset = 0;
   }
-  operation.offset = state.sequential_offset;
+  operation.offset = get_volume_offset(state.sequential_offset, operation.length);
   state.sequential_offset += operation.length;
   return operation;
 }
@@ -137,7 +141,15 @@ uint64_t Workload::draw_offset(uint32_t volume, uint32_t length) {
   const VolumeState& state = states_[volume];
   const uint64_t offset = std::min(state.blocks.draw_block(random_) * block_bytes_, state.size_bytes - length);
   const uint32_t alignment = std::min(std::bit_floor(length), kPageBytes);
-  return offset / alignment * alignment;
+  return get_volume_offset(offset / alignment * alignment, length);
+}
+
+uint64_t Workload::get_volume_offset(uint64_t packed_offset, uint32_t length) const {
+  if (!options_.working_set.is_contiguous()) {
+    const uint64_t extent_end = (packed_offset / WorkingSet::kExtentBytes + 1) * WorkingSet::kExtentBytes;
+    packed_offset = std::min(packed_offset, extent_end - length);
+  }
+  return options_.working_set.unpack_offset(packed_offset);
 }
 
 uint32_t Workload::draw_dependent_volume(uint32_t log_volume) {

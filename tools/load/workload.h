@@ -65,6 +65,8 @@ class Workload {
   OperationKind draw_kind();
   uint32_t draw_length() { return options_.write_sizes[size_distribution_(random_)].bytes; }
   uint64_t draw_offset(uint32_t volume, uint32_t length);
+  // Moves an operation back if it would leave the working set.
+  uint64_t get_volume_offset(uint64_t packed_offset, uint32_t length) const;
   uint32_t draw_dependent_volume(uint32_t log_volume);
 
   const LoadOptions& options_;

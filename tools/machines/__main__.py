@@ -20,6 +20,7 @@ from .faults import FAULTS
 from .fio_load import FioLoad, fill_volumes, run_fio_load
 from .history_access import IMAGE_POSITIONS, measure_image, measure_restart
 from .machine import ROLES, Machine
+from .monitor import print_violations
 from .volume_hashes import hash_production_hosts, hash_restored_hosts
 
 STATUS_INTERVAL_SECONDS = 0.2
@@ -48,6 +49,11 @@ def import_nbd_sockets(layout: Layout, arguments: argparse.Namespace) -> None:
 def inject_fault(layout: Layout, arguments: argparse.Namespace) -> None:
     """Injects one fault into this machine and removes it again. Only for machines that are dedicated to the test."""
     FAULTS[arguments.kind](get_machine(layout, arguments))
+
+
+def monitor_machine(layout: Layout, arguments: argparse.Namespace) -> None:
+    """Prints a VIOLATION line whenever a daemon ends, or a recovery disk fills, without `inject-fault`."""
+    print_violations(get_machine(layout, arguments))
 
 
 def create_groups(layout: Layout, arguments: argparse.Namespace) -> None:
@@ -164,7 +170,8 @@ def create_parser() -> argparse.ArgumentParser:
     image = add_command("measure-image", print_image_times)
     restart = add_command("measure-restart", print_restart_times)
     hashes = add_command("hash-volumes", print_volume_hashes)
-    for command in [start, fault, image, restart, hashes, add_command("import-nbd", import_nbd_sockets)]:
+    monitor = add_command("monitor", monitor_machine)
+    for command in [start, fault, monitor, image, restart, hashes, add_command("import-nbd", import_nbd_sockets)]:
         command.add_argument("log_directory", type=Path, help="receives NODE.log and NODE.pid")
     start.add_argument("--roles", nargs="+", choices=ROLES, default=ROLES)
     start.add_argument("--export-nbd", action="store_true", help="forward NBD over TCP, without TLS or authentication")

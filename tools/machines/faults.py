@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Callable
 
 from .machine import Machine
+from .monitor import lock_disk_usage
 from .volume_snapshot import VolumeSnapshot
 
 FAULT_SECONDS = [0.3, 1, 2, 4, 8, 12, 16]
@@ -55,7 +56,7 @@ def jump_clock(machine: Machine) -> None:
 
 def fill_disk(machine: Machine) -> None:
     """The file has no name, so its space is released even if this process is killed."""
-    with tempfile.TemporaryFile(dir=machine.layout.data_directory) as file:
+    with lock_disk_usage(machine), tempfile.TemporaryFile(dir=machine.layout.data_directory) as file:
         length = shutil.disk_usage(machine.layout.data_directory).total
         while length >= 4096:
             with contextlib.suppress(OSError):
@@ -63,6 +64,8 @@ def fill_disk(machine: Machine) -> None:
                     os.posix_fallocate(file.fileno(), file.seek(0, os.SEEK_END), length)
             length //= 2
         hold_fault("full disk")
+        file.truncate(0)
+        os.fsync(file.fileno())  # ext4 counts the blocks as free only after this commit.
     machine.start_nodes()  # etcd exits when its disk is full.
 
 

@@ -26,6 +26,7 @@ class Machine:
     def __init__(self, layout: Layout, name: str, log_directory: Path) -> None:
         self.layout = layout
         self.log_directory = log_directory
+        self._ended_pids_path = log_directory / "ended-pids"
         self.nodes = sorted(layout.list_nodes(machine=name), key=lambda node: ROLES.index(node.role))
         Path(layout.data_directory).mkdir(parents=True, exist_ok=True)
 
@@ -35,7 +36,7 @@ class Machine:
             fcntl.flock(file, fcntl.LOCK_EX)
             yield
 
-    def _find_process(self, name: str) -> int | None:
+    def find_process(self, name: str) -> int | None:
         """Returns the pid only if that process still writes to the log of `name`, because pids are reused."""
         with contextlib.suppress(OSError, ValueError):
             pid = int((self.log_directory / f"{name}.pid").read_text())
@@ -44,14 +45,14 @@ class Machine:
         return None
 
     def _start_process(self, name: str, command: list[str]) -> None:
-        if self._find_process(name):
+        if self.find_process(name):
             return
         with open(self.log_directory / f"{name}.log", "ab") as log:
             process = subprocess.Popen(command, stdout=log, stderr=log)
         (self.log_directory / f"{name}.pid").write_text(str(process.pid))
 
     def signal_node(self, node: Node, signal_number: int) -> None:
-        if pid := self._find_process(node.name):
+        if pid := self.find_process(node.name):
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal_number)
 
@@ -60,10 +61,16 @@ class Machine:
 
         The process is found before the signal, since its descriptors leave /proc with its first thread.
         """
-        if pid := self._find_process(node.name):
+        if pid := self.find_process(node.name):
+            with open(self._ended_pids_path, "a") as file:
+                print(pid, file=file)
             with contextlib.suppress(ProcessLookupError), open(os.pidfd_open(pid), "rb") as process:
                 signal.pidfd_send_signal(process.fileno(), signal_number)
                 select.select([process], [], [])
+
+    def has_ended_process(self, pid: int) -> bool:
+        """Whether end_node has signalled `pid`, in any process."""
+        return self._ended_pids_path.exists() and str(pid) in self._ended_pids_path.read_text().split()
 
     def start_nodes(self, roles: list[str] = ROLES) -> None:
         with self._lock_processes():

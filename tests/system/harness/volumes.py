@@ -3,7 +3,6 @@
 import concurrent.futures
 import contextlib
 import hashlib
-import sys
 from typing import Any, Iterator
 
 import nbd  # type: ignore[import]
@@ -26,13 +25,13 @@ def connect_nbd(nbd_uri: str) -> Iterator[Any]:
             handle.shutdown()
 
 
-def hash_volumes(image: Json, maximum_bytes: int = sys.maxsize) -> dict[str, str]:
-    """Returns the SHA-256 of each of image["volumes"], up to `maximum_bytes`, by name."""
+def hash_volumes(image: Json) -> dict[str, str]:
+    """Returns the SHA-256 of each of image["volumes"], by name."""
 
     def hash_volume(volume: Json) -> tuple[str, str]:
         digest = hashlib.sha256()
         with connect_nbd(volume["nbd_uri"]) as handle:
-            size_bytes = min(handle.get_size(), maximum_bytes)
+            size_bytes = handle.get_size()
             for offset in range(0, size_bytes, CHUNK_BYTES):
                 digest.update(handle.pread(min(CHUNK_BYTES, size_bytes - offset), offset))
         return volume["name"], digest.hexdigest()
