@@ -8,5 +8,19 @@ A revert record applies to a whole stream, and a stream holds volumes of several
 | Resync each host as soon as it has finished | Wrong: a point could hold one host's restored volumes and another's unrestored ones. |
 | Keep the ranges closed until every host has finished, and then resync (kept) | The restored blocks cross the link twice, and the gap lasts until they are back. |
 
-Synchronous groups are refused. A suspended stream has no sync session, so its other volumes would stall. And once one host had
-begun a new session, the final point would mix its restored volumes with another host's earlier session.
+## Synchronous groups
+
+They were refused at first. A suspended stream had no sync session, so its other volumes would stall. And once one host had begun a
+new session, the final point would mix its restored volumes with another host's earlier session.
+
+| Option | Outcome |
+|---|---|
+| End the sessions, and acknowledge nothing until every stream has a new one | Not built. The other databases stall for the whole resync. |
+| Acknowledge asynchronously meanwhile | Not built. It breaks the mode's promise without the operator's choice. |
+| Resync inside the sessions, and let a failover undo it (kept) | No new format or request. The coordinator copies the earlier blocks into the stream, in a generation that offers no point. Such a failover takes longer, by the bytes that were resynced. |
+
+The resync belongs to the host's round, and not to the time after it. Otherwise a client could get an acknowledgement on top of an
+incomplete image, and the repair after a crash would copy the journal's older blocks over the restored ones.
+
+One case remains. If a failover excludes a host whose copies are all down, that stream is not undone. Its `before-exclusion` bookmark is
+consistent, but the restored volumes in its salvage image, and after `volume accept --keep recovery`, can be partly restored.

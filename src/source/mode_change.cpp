@@ -6,6 +6,7 @@
 #include "control/group_status.h"
 #include "protocol/group_spec.h"
 #include "protocol/sync_mode.h"
+#include "source/write_stop.h"
 
 namespace tidemark {
 namespace {
@@ -77,6 +78,9 @@ Task<Status> commit_mode(SourceGroupState& state, std::optional<uint64_t> operat
   if (operation_id && stored->mode_operation_id() != *operation_id) {
     co_return make_replacement_error();
   }
+  if (operation_id && !get_effective_spec(state).restore().volume_ids().empty()) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "a rollback of some volumes is in progress; wait for it");
+  }
   if (stored->mode_revision() != expected_revision) {
     co_return make_error(ErrorCode::kConflict, "the mode was changed concurrently; repeat the command");
   }
@@ -87,7 +91,8 @@ Task<Status> commit_mode(SourceGroupState& state, std::optional<uint64_t> operat
   ordering.set_mode(mode);
   ordering.set_mode_revision(expected_revision + 1);
   ordering.mutable_stopped_hosts()->Assign(stopped_hosts.begin(), stopped_hosts.end());
-  co_return co_await state.commit({{stored.get_condition()}, {make_put(stored.key, ordering)}});
+  co_return co_await state.commit(
+      {{stored.get_condition(), state.get_spec().get_condition()}, {make_put(stored.key, ordering)}});
 }
 
 // A request that is repeated after a coordinator change must not undo a later one.
@@ -160,9 +165,6 @@ Task<Status> change_mode(SourceGroupState& state, AdminRequest request) {
   if (!state.get_ordering().exists()) co_return make_error(ErrorCode::kWrongNode, "the group is still being created");
   if (!state.is_source_serving()) {
     co_return make_error(ErrorCode::kFailedPrecondition, "the group is failed over; change its mode after failback");
-  }
-  if (mode == "sync" && !state.get_spec()->restore().volume_ids().empty()) {
-    co_return make_error(ErrorCode::kFailedPrecondition, "a rollback of some volumes is in progress; wait for it");
   }
   const Hosts stopped_hosts = request.get_list_argument("stopped_hosts");
   for (const std::string& host : stopped_hosts) {

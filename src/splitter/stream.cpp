@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kOpenEpochTimeout = 3s;
 constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kCleanPollInterval = 20ms;
 
 // A stream that dropped a record this recently is reported as tracking, not as resyncing.
 constexpr Duration kRecentDropPeriod = 1s;
@@ -112,10 +113,13 @@ void Stream::release_volumes() {
 }
 
 void Stream::apply_settings(const pb::GroupRecord& record, bool is_paused, bool is_suspended) {
+  // In a rollback of some volumes, the others keep their clients.
+  const bool restores_every_volume = is_suspended && record.restored_volume_ids().empty();
   // Clients can no longer be kept waiting for a repair, and a restore replaces it.
-  if (record.mode() == pb::MODE_ASYNC || record.is_fenced() || is_suspended) cancel_repairs();
+  if (record.mode() == pb::MODE_ASYNC || record.is_fenced() || restores_every_volume) cancel_repairs();
   if (!is_suspended) refuse_partly_overwritten_volumes();
   writer_.set_suspended(is_suspended);
+  if (restores_every_volume) writer_.get_acknowledgements()->end_session();
   writer_.set_mode(record.mode(), record.mode_revision(), get_session_revision(record));
   if (!std::exchange(has_spec_, true)) writer_.get_acknowledgements()->hold_until_session();
   writer_.set_paused(is_paused);
@@ -146,11 +150,22 @@ void Stream::note_asynchronous_recording() {
 }
 
 void Stream::update_resynchronizer() {
-  if (!writer_.is_recording() || writer_.is_paused() || writer_.is_suspended()) {
+  if (!writer_.is_recording() || writer_.is_paused() || (writer_.is_suspended() && !is_resyncing_restore_)) {
     resynchronizer_.reset();
   } else if (!resynchronizer_) {
     resynchronizer_.emplace(host_, writer_);
   }
+}
+
+Task<Status> Stream::resync_restored_blocks() {
+  const auto set_resyncing = [this](bool is_resyncing) {
+    is_resyncing_restore_ = is_resyncing;
+    update_resynchronizer();
+  };
+  const ScopeExit stop_resyncing([set_resyncing] { set_resyncing(false); });
+  set_resyncing(true);
+  while (writer_.is_recording() && !writer_.is_clean()) co_await sleep_for(host_.runtime, kCleanPollInterval);
+  co_return co_await writer_.wait_for_commit();
 }
 
 void Stream::open_epoch(uint64_t epoch) {

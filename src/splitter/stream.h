@@ -23,6 +23,8 @@ class Stream {
   void release_volumes();
   // `record` must be durable.
   void apply_settings(const pb::GroupRecord& record, bool is_paused, bool is_suspended);
+  // Resyncs a suspended stream until every block is committed. kUnavailable if the epoch ends first.
+  Task<Status> resync_restored_blocks();
 
   // Opens `epoch` in the background, unless it is the current one, and then records writes.
   void open_epoch(uint64_t epoch);
@@ -73,6 +75,7 @@ class Stream {
 
   bool is_initializing_ = false;
   bool is_blocked_ = false;
+  bool is_resyncing_restore_ = false;
   std::map<std::string, std::string> missing_volumes_;  // From the name to the cause.
   std::string problem_;
   uint64_t epoch_ = 0;

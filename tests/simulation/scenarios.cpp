@@ -15,6 +15,7 @@
 #include "simulation/lost_stream_scenario.h"
 #include "simulation/operator_sequence_scenario.h"
 #include "simulation/ordering_scenarios.h"
+#include "simulation/partial_rollback_scenario.h"
 #include "simulation/random_schedule.h"
 #include "simulation/readiness_scenario.h"
 #include "simulation/rebuild_scenario.h"
@@ -288,6 +289,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"stale_stopped_host", configure_stale_disks, lose_stopped_host_watermarks},
     {"stale_sync_tail", configure_stale_synchronous_tail, lose_synchronous_tail},
     {"undo_point", configure_undo_point, roll_back_with_backlog},
+    {"partial_rollback", configure_partial_rollback, roll_back_some_volumes},
     {"excluded_tail", configure_excluded_tail, exclude_host_without_copy},
     {"lost_write_stop_vote", configure_lost_write_stop_vote, lose_write_stop_vote},
     {"late_retry", keep_settings, repeat_deleted_creations},

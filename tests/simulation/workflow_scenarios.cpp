@@ -10,16 +10,6 @@ Node& get_primary_node(Deployment& deployment, const std::string& host) {
   return deployment.get_node(std::ranges::find(spec.streams(), host, &pb::StreamSpec::host)->appliances(0));
 }
 
-// Returns the volumes to the source site, and begins a new history from their content.
-Task<> fail_back_to_new_history(Simulation& simulation) {
-  simulation.overwritten_volumes = simulation.protected_volumes;
-  co_await simulation.deployment.execute_until_success("failback");
-  co_await simulation.create_bookmark();
-  simulation.checker.set_history(simulation.deployment.get_spec().generation(),
-                                 &simulation.add_history(simulation.read_production()));
-  simulation.create_production_workload();
-}
-
 Task<> run_cancelled_workflow(Simulation& simulation, std::string operation, Json arguments) {
   const Result<Json> result = co_await simulation.deployment.execute(operation, arguments);
   // A command that was sent to a source appliance loses its result with the link.
@@ -36,6 +26,15 @@ Task<> check_status_reason(Simulation& simulation, Site site, std::string expect
 }
 
 }  // namespace
+
+Task<> fail_back_to_new_history(Simulation& simulation) {
+  simulation.overwritten_volumes = simulation.protected_volumes;
+  co_await simulation.deployment.execute_until_success("failback");
+  co_await simulation.create_bookmark();
+  simulation.checker.set_history(simulation.deployment.get_spec().generation(),
+                                 &simulation.add_history(simulation.read_production()));
+  simulation.create_production_workload();
+}
 
 void configure_excluded_tail(Settings& settings, SeededRandom& random) {
   // host1 has two streams. One of them acknowledges writes after the other has stopped the host's points.

@@ -5,6 +5,9 @@
 
 namespace tidemark::simulation {
 
+// Returns the volumes to the source site, and begins a new history from their content.
+Task<> fail_back_to_new_history(Simulation& simulation);
+
 // A synchronous group fails over without a host whose only copy is down. Once the copy returns, a held image must have
 // every write that the host acknowledged.
 void configure_excluded_tail(Settings& settings, SeededRandom& random);

@@ -33,6 +33,11 @@ def start_slow_rollback(cluster, executor):
     return rollback, target_hashes
 
 
+@pytest.fixture(params=["async", "sync"])
+def cluster(request, start_cluster):
+    return start_cluster(mode=request.param)
+
+
 def test_other_volumes_keep_their_clients_and_writes(cluster):
     running_volumes = [volume for volume in cluster.get_volumes() if volume["name"] not in RESTORED_NAMES]
     restored_volumes = [volume for volume in cluster.get_volumes() if volume["name"] in RESTORED_NAMES]
@@ -61,6 +66,8 @@ def test_interruption_exposes_no_partly_restored_volume(cluster, fault):
     with concurrent.futures.ThreadPoolExecutor() as executor:
         rollback, target_hashes = start_slow_rollback(cluster, executor)
         damaged_hashes = cluster.hash_point("damaged")
+        other_mode = "async" if cluster.get_group_status()["mode"] == "sync" else "sync"
+        assert "in progress" in expect_failure(1, cluster.run_admin_command, "group", "set-mode", "group0", other_mode)
         if fault == "failover":
             cluster.kill_site("source")
             assert hash_volumes(cluster.fail_over()) == damaged_hashes
@@ -73,8 +80,11 @@ def test_interruption_exposes_no_partly_restored_volume(cluster, fault):
 
 
 def test_refusals(start_cluster):
-    cluster = start_cluster(mode="sync")
-    assert "set-mode group0 async" in expect_failure(1, roll_back_volumes, cluster, "latest")
+    cluster = start_cluster()
     assert "is not in group" in expect_failure(1, roll_back_volumes, cluster, "latest", ["missing"])
     question = expect_failure(1, cluster.run_admin_command, "rollback", "group0", at="latest", volume=RESTORED_NAMES)
     assert "The other volumes keep their later writes" in question
+    cluster.kill_nodes("host1")
+    expect_failure(1, cluster.run_admin_command, "group", "set-mode", "group0", "sync", timeout="1s")
+    cluster.wait_for_group_status(site="recovery", mode="sync_pending")
+    assert "sync_pending" in expect_failure(1, roll_back_volumes, cluster, "latest")

@@ -7,15 +7,16 @@
 #include "coordinator/commands/exports.h"
 #include "coordinator/points/history_withdrawal.h"
 #include "coordinator/points/point_resolver.h"
-#include "coordinator/points/provisional_points.h"
 #include "coordinator/stream_calls.h"
 #include "coordinator/workflows/exclusion_holds.h"
+#include "coordinator/workflows/failover_result.h"
 #include "coordinator/workflows/fencing.h"
 #include "coordinator/workflows/final_cut.h"
 #include "coordinator/workflows/holds.h"
 #include "coordinator/workflows/host_progress.h"
 #include "coordinator/workflows/journal_tails.h"
 #include "coordinator/workflows/newer_points.h"
+#include "coordinator/workflows/partial_rollback.h"
 #include "coordinator/workflows/restore_steps.h"
 #include "coordinator/workflows/write_stop.h"
 #include "protocol/group_spec.h"
@@ -181,7 +182,7 @@ void plan_generation(GroupContext& group, GroupDraft& draft, Selection selection
       to_proto(Point{{get_generation_base(generation), 1}, std::max(group.runtime.get_wall_time(), newest_time + 1us)});
 }
 
-// The final cut omits the tails of all served streams if one of them has lost committed batches.
+// The final cut omits the tails of all served streams if one of them has lost committed data.
 void hold_omitted_tails(GroupContext& group, GroupDraft& draft, const Selection& served) {
   TailHold hold{.cause = "failover", .image_stream_ids = served.stream_ids};
   for (const StreamId stream_id : served.stream_ids)
@@ -195,7 +196,8 @@ void hold_writes_after_final_cut(GroupContext& group, GroupDraft& draft) {
   const Result<Selection> newest = select_cut(group, draft, kUndoPin, std::nullopt, get_excluded_hosts(*draft.state));
   if (!newest) return;
   hold_newer_points(group, draft, newest->pin.cut(), newest->stream_ids);
-  if (!list_truncated_streams(*draft.retention, from_proto(newest->pin.cut().point()), newest->stream_ids).empty())
+  if (!draft.state->failover().undo_error().empty() ||
+      !list_truncated_streams(*draft.retention, from_proto(newest->pin.cut().point()), newest->stream_ids).empty())
     hold_omitted_tails(group, draft, *newest);
 }
 
@@ -246,11 +248,27 @@ Task<Status> fence_hosts(GroupContext& group, HostSet unfenced_hosts) {
   co_return co_await group.copies.wait_for_summaries(unfenced_hosts, kStepTimeout);
 }
 
-Task<Status> fence_and_resolve(GroupContext& group) {
+// Returns the excluded hosts that it has not fenced.
+Task<Result<HostSet>> fence_available_hosts(GroupContext& group) {
   const HostSet excluded_hosts = get_excluded_hosts(*group.store.get_state());
   CO_RETURN_IF_ERROR(co_await fence_hosts(group, excluded_hosts));
   HostSet unfenced_hosts = list_unavailable_excluded_hosts(group);
   if (unfenced_hosts != excluded_hosts && !co_await fence_hosts(group, unfenced_hosts)) unfenced_hosts = excluded_hosts;
+  co_return unfenced_hosts;
+}
+
+// An interrupted attempt may have left records in the current generation.
+Task<Status> fence_and_undo_partial_rollback(GroupContext& group) {
+  CO_RETURN_IF_ERROR(co_await group.store.commit_change([](GroupDraft& draft) -> Status {
+    commit_new_generation(draft);
+    return {};
+  }));
+  CO_ASSIGN_OR_RETURN(const HostSet unfenced_hosts, co_await fence_available_hosts(group));
+  co_return co_await undo_partial_rollback(group, list_included_streams(*group.store.get_spec(), unfenced_hosts));
+}
+
+Task<Status> fence_and_resolve(GroupContext& group) {
+  CO_ASSIGN_OR_RETURN(const HostSet unfenced_hosts, co_await fence_available_hosts(group));
   Status resolved;
   CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
     resolved = resolve_cut(group, draft, unfenced_hosts);
@@ -316,6 +334,8 @@ Task<Status> offer_undo_point(GroupContext& group) {
 // Continues until the served cut is resolved, and its streams are fenced.
 Task<Status> prepare_served_cut(GroupContext& group) {
   const auto get_intent = [&] { return group.store.get_state()->failover(); };
+  if (has_partly_restored_volumes(*group.store.get_state()) && !get_intent().has_undone_partial_rollback())
+    CO_RETURN_IF_ERROR(co_await fence_and_undo_partial_rollback(group));
   if (get_intent().has_first_point() && !get_intent().is_offering_undo_point())
     co_return co_await confirm_resolved_cut(group);
   while (!get_intent().has_first_point() || get_intent().is_offering_undo_point()) {
@@ -335,6 +355,7 @@ Task<Status> serve_at_recovery_site(GroupContext& group, Json result) {
     }
     remove_failover(draft);
     remove_pin(draft.retention.edit_value(), kFloorPin);
+    end_partial_rollback(draft);
     draft.spec.edit_value().set_serving_site(pb::SERVING_SITE_RECOVERY);
     draft.state.edit_value().set_tail_rule(pb::CoordinatorState::TAIL_RULE_HEADS);
     draft.state.edit_value().set_served_generation(draft.spec->generation());
@@ -424,38 +445,12 @@ Task<Status> begin_failover(GroupContext& group, AdminRequest request, FailoverP
 Task<Result<Json>> resume_failover(GroupContext& group) {
   if (group.store.get_state()->failover().is_draining()) CO_RETURN_IF_ERROR(co_await drain_source(group));
   CO_RETURN_IF_ERROR(co_await prepare_served_cut(group));
-  const pb::FailoverIntent intent = group.store.get_state()->failover();
-  const pb::Cut cut = find_pin(*group.store.get_retention(), kFailoverPin)->cut();
-  const Point point = from_proto(cut.overrides().empty() ? intent.target() : intent.first_point());
-  Json result = describe_point(point);
-  if (!intent.undo_bookmark().empty()) result["undo_bookmark"] = intent.undo_bookmark();
-  for (const std::string& name : intent.exclusion_bookmarks()) result["exclusion_bookmarks"].push_back(name);
-  for (const std::string& name : intent.newer_bookmarks()) result["newer_bookmarks"].push_back(name);
-  for (const std::string& salvage_id : intent.salvage_ids()) result["salvages"].push_back(salvage_id);
-  if (std::ranges::any_of(group.store.get_state()->exclusions(), has_deferred_holds)) {
-    result["warnings"].push_back(
-        "some excluded volumes have no available copy; their newest content is held when one returns: see `bookmark "
-        "list` and `salvage list`");
-  }
-  if (!intent.unserved_bookmark().empty()) {
-    result["warnings"].push_back(fmt::format(
-        "the volumes keep what was written since the first failover, so they lack the newer writes of production; to "
-        "serve those instead, run `failover {} --at {} {}`",
-        group.get_name(), intent.unserved_bookmark(), format_exclusion_options(to_host_set(intent.excluded_hosts()))));
-  }
-  const std::string provisional_warning =
-      describe_provisional_point(*group.store.get_spec(), group.copies.get_points(), from_proto(intent.target().gsn()),
-                                 to_host_set(intent.excluded_hosts()));
-  if (!provisional_warning.empty()) result["warnings"].push_back(provisional_warning);
-  if (!intent.truncated_hosts().empty()) {
-    result["warnings"].push_back(fmt::format(
-        "volumes of hosts={} have restarted from an old disk, so the acknowledged writes after point={} are missing",
-        format_names(to_host_set(intent.truncated_hosts())), point.gsn));
-  }
+  Json result = describe_failover(group);
   CO_RETURN_IF_ERROR(co_await begin_generation(group, kFailoverPin));
   CO_RETURN_IF_ERROR(co_await serve_at_recovery_site(group, result));
-  group.record_event("failed_over", fmt::format("the recovery site serves point={} in generation={}", point.gsn,
-                                                group.store.get_spec()->generation()));
+  group.record_event("failed_over",
+                     fmt::format("the recovery site serves point={} in generation={}",
+                                 result.at("point").get<std::string>(), group.store.get_spec()->generation()));
   co_return co_await add_served_volumes(group, std::move(result));
 }
 

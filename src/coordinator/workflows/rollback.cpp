@@ -5,10 +5,12 @@
 #include "coordinator/workflows/final_cut.h"
 #include "coordinator/workflows/holds.h"
 #include "coordinator/workflows/host_progress.h"
+#include "coordinator/workflows/partial_rollback.h"
 #include "coordinator/workflows/restore_callers.h"
 #include "coordinator/workflows/restore_steps.h"
 #include "coordinator/workflows/write_stop.h"
 #include "protocol/group_spec.h"
+#include "protocol/sync_mode.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -25,13 +27,27 @@ Status check_rollback_is_possible(const pb::GroupSpec& spec) {
                     spec.name(), spec.name());
 }
 
-// A synchronous final point could hold one host's restored volumes and another's unrestored ones.
-Status check_partial_rollback_is_possible(const GroupContext& group) {
-  if (!group.source_report || group.source_report->mode() == pb::MODE_ASYNC) return {};
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "a rollback of some volumes resyncs them, which interrupts synchronous protection; run `group "
-                    "set-mode {} async` first",
-                    group.get_name());
+bool is_synchronous(const GroupContext& group) {
+  return group.source_report && group.source_report->mode() != pb::MODE_ASYNC;
+}
+
+// Either every stream or none must acknowledge synchronously; see partial_rollback.h.
+Status check_partial_rollback_is_possible(GroupContext& group) {
+  if (!is_synchronous(group)) return {};
+  const OfferedPoints& points = group.copies.get_points();
+  const auto has_begun_session = [&](StreamId stream_id) {
+    const pb::StreamSummary* summary = points.find_summary(stream_id);
+    return summary != nullptr &&
+           std::ranges::count(summary->sync_sessions(), get_session_revision(*group.source_report),
+                              &pb::SyncSession::revision) > 0;
+  };
+  if (group.source_report->mode() == pb::MODE_SYNC &&
+      std::ranges::all_of(points.list_streams_at(kMaximumGsn), has_begun_session))
+    return {};
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "the mode of group={} is sync_pending; wait until it is sync or async before a rollback of some volumes",
+      group.get_name());
 }
 
 // Returns ascending ids.
@@ -138,11 +154,16 @@ Task<Status> start_overwriting(GroupContext& group, bool is_undo_complete) {
     }
     pb::RestoreIntent& intent = *draft.state.edit_value().mutable_restore();
     if (const std::optional<Point> latest = points.find_latest_point()) {
-      advance_minimum_gsn_to_final_cut(draft.retention.edit_value(), points, *draft.state, *latest);
+      if (is_synchronous(group) && !draft.spec->restore().volume_ids().empty()) {
+        begin_partial_rollback(points, draft, *latest);
+      } else {
+        advance_minimum_gsn_to_final_cut(draft.retention.edit_value(), points, *draft.state, *latest);
+      }
       intent.set_undo_bookmark(hold_point(group, draft, {pb::HOLD_CAUSE_ROLLBACK, *latest}));
       intent.set_is_undo_complete(is_undo_complete);
     }
-    draft.state.edit_value().set_tail_rule(pb::CoordinatorState::TAIL_RULE_NONE);
+    if (!has_partly_restored_volumes(*draft.state))
+      draft.state.edit_value().set_tail_rule(pb::CoordinatorState::TAIL_RULE_NONE);
     start_restore_round(draft, pb::Restore::PHASE_OVERWRITE, *find_pin(*draft.retention, kRestorePin));
     return {};
   });
@@ -196,7 +217,8 @@ Task<Result<Json>> resume_rollback(GroupContext& group) {
   fields["undo_bookmark"] = intent.undo_bookmark();
   fields["undo_is_complete"] = intent.is_undo_complete();
   const auto record_reverts = [&](GroupDraft& draft) {
-    if (!draft.spec->restore().volume_ids().empty()) return;
+    if (!draft.spec->restore().volume_ids().empty() && !has_partly_restored_volumes(*draft.state)) return;
+    end_partial_rollback(draft);
     const OfferedPoints& points = group.copies.get_points();
     advance_minimum_gsn(draft.retention.edit_value(), points, points.find_latest_point().value_or(point), stream_ids);
   };

@@ -9,6 +9,11 @@ namespace {
 
 constexpr Duration kRetryDelay = 500ms;
 
+Status check_epoch_is_open(const StreamWriter& writer, uint64_t epoch) {
+  if (writer.is_recording() && writer.get_committed_position().epoch == epoch) return {};
+  return make_error(ErrorCode::kUnavailable, "epoch={} ended during the rollback", epoch);
+}
+
 }  // namespace
 
 RestoreRound::RestoreRound(HostContext& host, const pb::GroupSpec& spec, const std::vector<Stream*>& streams,
@@ -44,7 +49,7 @@ Task<> RestoreRound::restore_stream(Stream& stream) {
   while (true) {
     Status status;
     if (restore_.kind() == pb::Restore::KIND_ROLLBACK) {
-      status = co_await roll_back_stream(writer);
+      status = co_await roll_back_stream(stream);
     } else {
       status = co_await fail_back_stream(writer);
     }
@@ -64,7 +69,8 @@ Task<> RestoreRound::restore_stream(Stream& stream) {
 
 // The revert record is committed only after the volumes are durable. So after a crash, the blocks that may still differ
 // are those changed since the target, which the recovery site lists, and the marked regions.
-Task<Status> RestoreRound::roll_back_stream(StreamWriter& writer) {
+Task<Status> RestoreRound::roll_back_stream(Stream& stream) {
+  StreamWriter& writer = stream.get_writer();
   while (!writer.is_recording()) co_await writer.get_progress_signal().wait();
   const uint64_t epoch = writer.get_committed_position().epoch;
   CO_RETURN_IF_ERROR(co_await writer.wait_for_commit());
@@ -76,8 +82,14 @@ Task<Status> RestoreRound::roll_back_stream(StreamWriter& writer) {
   CO_RETURN_IF_ERROR(co_await run_all(std::move(copies)));
   // If the rollback is abandoned, the host must not serve a restored volume beside one that is not restored.
   co_await wait_for_other_streams(copied_stream_ids_, writer.get_stream_id());
-  // A revert record applies to every volume of the stream. The overwritten blocks stay dirty instead.
-  if (restore_.volume_ids().empty()) CO_RETURN_IF_ERROR(co_await commit_revert(writer, epoch));
+  // A revert record applies to every volume of the stream. The blocks of only some are resynced instead, which in
+  // synchronous mode must precede their next write.
+  if (restore_.volume_ids().empty()) {
+    CO_RETURN_IF_ERROR(co_await commit_revert(writer, epoch));
+  } else if (!writer.get_acknowledgements()->is_asynchronous()) {
+    CO_RETURN_IF_ERROR(co_await stream.resync_restored_blocks());
+    CO_RETURN_IF_ERROR(check_epoch_is_open(writer, epoch));
+  }
   co_await wait_for_other_streams(reverted_stream_ids_, writer.get_stream_id());
   std::vector<Task<Status>> stores;
   for (StreamVolume* member : writer.list_volumes()) {
@@ -93,9 +105,7 @@ Task<> RestoreRound::wait_for_other_streams(std::set<StreamId>& arrived_ids, Str
 }
 
 Task<Status> RestoreRound::commit_revert(StreamWriter& writer, uint64_t epoch) {
-  if (!writer.is_recording() || writer.get_committed_position().epoch != epoch) {
-    co_return make_error(ErrorCode::kUnavailable, "epoch={} ended during the rollback", epoch);
-  }
+  CO_RETURN_IF_ERROR(check_epoch_is_open(writer, epoch));
   // If the rollback is abandoned from here on, the revert may or may not be committed.
   for (StreamVolume* member : writer.list_volumes()) {
     writer.mark_unverified(*member, member->volume.get_store().get_intents().get_marked_extents(),

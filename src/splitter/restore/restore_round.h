@@ -24,7 +24,7 @@ class RestoreRound {
 
  private:
   Task<> restore_stream(Stream& stream);
-  Task<Status> roll_back_stream(StreamWriter& writer);
+  Task<Status> roll_back_stream(Stream& stream);
   Task<Status> roll_back_volume(StreamVolume& member, ScanSlots& slots);
   Task<> wait_for_other_streams(std::set<StreamId>& arrived_ids, StreamId stream_id);
   Task<Status> commit_revert(StreamWriter& writer, uint64_t epoch);

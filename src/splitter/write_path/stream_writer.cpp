@@ -88,10 +88,7 @@ void StreamWriter::set_paused(bool is_paused) {
 
 void StreamWriter::set_suspended(bool is_suspended) {
   is_suspended_ = is_suspended;
-  if (is_suspended) {
-    close_range(pb::GAP_REASON_ROLLBACK);
-    acknowledgements_->end_session();
-  }
+  if (is_suspended) close_range(pb::GAP_REASON_ROLLBACK);
   request_opening();
 }
 

@@ -44,7 +44,7 @@ class StreamWriter final : public GrantConsumer {
   // Pausing applies only while the stream acknowledges asynchronously.
   void set_paused(bool is_paused);
   bool is_paused() const { return is_pause_requested_ && acknowledgements_->is_asynchronous(); }
-  // While a restore suspends the stream, it has no open range and no sync session.
+  // While a restore suspends the stream, it has no open range, so no sync session begins.
   void set_suspended(bool is_suspended);
   bool is_suspended() const { return is_suspended_; }
   // No point includes a joining stream, so its initial copy is no lag.

@@ -1,0 +1,49 @@
+#include "coordinator/workflows/failover_result.h"
+
+#include <algorithm>
+
+#include "coordinator/points/pins.h"
+#include "coordinator/points/point_resolver.h"
+#include "coordinator/points/provisional_points.h"
+#include "coordinator/workflows/exclusion_holds.h"
+
+namespace tidemark::coordinator {
+
+Json describe_failover(GroupContext& group) {
+  const pb::FailoverIntent intent = group.store.get_state()->failover();
+  const pb::Cut cut = find_pin(*group.store.get_retention(), kFailoverPin)->cut();
+  const Point point = from_proto(cut.overrides().empty() ? intent.target() : intent.first_point());
+  Json result = describe_point(point);
+  if (!intent.undo_bookmark().empty()) result["undo_bookmark"] = intent.undo_bookmark();
+  for (const std::string& name : intent.exclusion_bookmarks()) result["exclusion_bookmarks"].push_back(name);
+  for (const std::string& name : intent.newer_bookmarks()) result["newer_bookmarks"].push_back(name);
+  for (const std::string& salvage_id : intent.salvage_ids()) result["salvages"].push_back(salvage_id);
+  if (std::ranges::any_of(group.store.get_state()->exclusions(), has_deferred_holds)) {
+    result["warnings"].push_back(
+        "some excluded volumes have no available copy; their newest content is held when one returns: see `bookmark "
+        "list` and `salvage list`");
+  }
+  if (!intent.unserved_bookmark().empty()) {
+    result["warnings"].push_back(fmt::format(
+        "the volumes keep what was written since the first failover, so they lack the newer writes of production; to "
+        "serve those instead, run `failover {} --at {} {}`",
+        group.get_name(), intent.unserved_bookmark(), format_exclusion_options(to_host_set(intent.excluded_hosts()))));
+  }
+  const std::string provisional_warning =
+      describe_provisional_point(*group.store.get_spec(), group.copies.get_points(), from_proto(intent.target().gsn()),
+                                 to_host_set(intent.excluded_hosts()));
+  if (!provisional_warning.empty()) result["warnings"].push_back(provisional_warning);
+  if (!intent.truncated_hosts().empty()) {
+    result["warnings"].push_back(fmt::format(
+        "volumes of hosts={} have restarted from an old disk, so the acknowledged writes after point={} are missing",
+        format_names(to_host_set(intent.truncated_hosts())), point.gsn));
+  }
+  if (!intent.undo_error().empty()) {
+    result["warnings"].push_back(fmt::format(
+        "the interrupted rollback cannot be undone ({}), so the acknowledged writes after point={} are missing",
+        intent.undo_error(), point.gsn));
+  }
+  return result;
+}
+
+}  // namespace tidemark::coordinator

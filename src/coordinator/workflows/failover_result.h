@@ -1,0 +1,11 @@
+// What a failover reports to the operator.
+#pragma once
+
+#include "coordinator/group_context.h"
+
+namespace tidemark::coordinator {
+
+// Returns the served point, the holds and the warnings of the failover in progress, whose cut must be resolved.
+Json describe_failover(GroupContext& group);
+
+}  // namespace tidemark::coordinator
