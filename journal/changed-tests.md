@@ -11,8 +11,8 @@ compared with what it replaced, in a review that had no part in writing it. The 
 |---|---|---|
 | `e3b29cc`: an excluded host's unacknowledged writes pass into the history after a failback | Such a write could appear until a write to the *same cell* was acknowledged. The fence covers the whole volume. | A read now fails if it first finds one after another read that followed the volume's first acknowledgement. 300 seeds of `reconnecting_clients` pass. Images are still checked one by one. |
 | `ae0cd55`: `slow_disk` limits the disk to a third of its load instead of half | A slower disk is easier to detect, so the marginal case no longer tested the bound on the backlog. | Each seed draws one of the two. Only a third requires a removal. Seeds 100 to 140 pass. |
-| `History::record_crash` lets a crash hide no earlier value, because of the synchronous repair | That is right in synchronous mode, but it applied to every group that had ever changed its mode. | It should depend on the mode in the volume's state file. Not changed by this review. |
-| Fairness between groups: 500 ± 75 instead of ± 50 | It was loosened because the product measured 449. | The credits need the fix. Not changed by this review. |
+| `History::record_crash` lets a crash hide no earlier value, because of the synchronous repair | That is right in synchronous mode, but it applied to every group that had ever changed its mode. | It now depends on the mode in the host's state files. |
+| Fairness between groups: 500 ± 75 instead of ± 50 | It was loosened because the product measured 449. | The limit is ± 50 again. |
 
 ## Looser, for a valid reason
 

@@ -240,3 +240,20 @@ returned. The 30-minute run was not repeated on this commit.
 
 **Open:** in the 30-minute run and in the repeat, one recovery disk filled once without an injected fill. In the former, the recovery
 site's etcd was unavailable at the time, and test images were revoked. No write was lost. `a3fc2b5` has not removed this failure.
+
+## Closing the gaps of that check
+
+| Gap | Change | Evidence that it can fail |
+|---|---|---|
+| Only the first 32 MiB of a volume were used | 128 extents of 1 MiB are spread over it. A full check reads them in four parts, each repeated alone after a fault, and requires one instant for all. | A test mixes parts from two instants. |
+| One healthy status counted as healed | Both sites must stay healthy for 10 s at 80% of the load's rate, and a new bookmark is read in full. The check can run between rounds of faults without pausing the load. | Tests falsify the status and the rate. |
+| An unanswered write could take effect at any time | It must precede the writes of later connections, in images and in reads. After a restore, the next history's initial copy is itself checked. | With a suspended primary and a reconnection every 0.2 s, 0.3.0 returned stale reads in 1 of 3 trials, and `a410f7f` in none. |
+| Full disks and ended daemons were found by reading logs | A monitor on each machine reports those that no injected fault explains. | Tests fill a disk and kill a process, with and without the injector. |
+| One group never rolled back | Signals replace the random choice of workflows, and a check that never ran fails the run. | The trial below reported its omitted workflows. |
+
+The first attempt had 256 MiB per volume, 22,000 operations/s in three groups, and checks that read 32 MiB of each volume every second.
+On five recovery machines it removed copies from the in-sync set without any fault, and one full read took over 80 s. Images are read from
+disk at random addresses, and those disks were up to 85% busy. The repeated checks now read 4 MiB of each volume, every 6 s.
+
+A trial of `a410f7f` at 18,000 operations/s then ran for 8.5 minutes, with faults for 200 s. It checked 6.9 million writes and 863 images
+without finding a wrong one. The groups were healthy within 12 s of the start of the healing check, and the recovery disks peaked at 64 to 79%.

@@ -72,6 +72,17 @@ The same checks then ran on the fixes. A seed replays only on the commit of its 
 | `volume accept --keep recovery` found no image of an excluded volume after trimming | 20100542 |
 | `salvage open` listed a removed volume | 20040315 |
 
+A later review of `a410f7f` found more by reading. All but the last two were then reproduced on real processes.
+
+| Fault | Why no check saw it |
+|---|---|
+| A stopped host lost its state files and started while cut off. It acknowledged writes as if unprotected, and a failover served a page without its log record, in both modes. The first fix still trusted an empty source etcd, and a state file from before the group. | No check combined a lost state file with a cut-off host. |
+| A lost state file also readmitted the clients from before a failback. | No client outlived both. |
+| `volume remove` ended the refusal of an old disk. `group delete` deleted salvage images without `--force`. | No check followed those commands. |
+| An abandoned rollback left a restored log volume beside an unrestored data volume. | Each volume was checked alone. |
+| A failover that replaced a planned one still counted as drained, so the failback saved too little. | The planned one must stall after its drain. |
+| One TCP client's new generation readmitted another at the same address. | It needs two clients at one address. |
+
 ## Wrong guesses
 
 - Random faults with reconnecting clients never applied a write twice in 2,000 seeds. The appliance must fail within the
