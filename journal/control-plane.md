@@ -36,5 +36,22 @@ shared with builds, at a load average of 54. Three calls of each kind.
 No coordinator stopped, no copy was dropped and no status was unknown. The target of 1 s is missed. Creating the groups took 84 s.
 After the source site was killed, `failover --all` had finished 741 groups when it was interrupted after 70 s.
 
-The idle groups cost 0.84 of a core on each recovery appliance, and 0.43 on each source appliance. About 30% of that is lookups in
-string-keyed maps, probably the mirror's, so a hash index there is the next step.
+## The cost of idle groups
+
+The listing itself was not the limit. Idle groups already took 0.8 of a core on each recovery appliance and 0.4 on each source
+appliance, so it got what was left of the event loops. The shares are from `perf` before the changes, which were timed only together.
+
+| Cost | Share of recovery, source CPU | Change |
+|---|---|---|
+| Key lookups in the mirror's ordered map | 27%, 40% | A hash index. Lookups are now 10% and 16%, mostly cache misses. |
+| Every etcd change woke six tasks of every source coordinator | 0, 35% | A change signal per group |
+| The directory's version was computed from all groups after every etcd change | 3%, 24% | It is cached. |
+| Each report of a group's copies scanned all copies | 6%, 0 | An index by group |
+
+| `bench/run many-groups`, five calls | Before, on 32 vCPUs | After, on 7 of them |
+|---|---|---|
+| `group list` | 0.99 to 1.55 s | 0.61 to 0.82 s |
+| `/metrics`, recovery and source site | 0.82 to 1.21 s, 0.60 to 0.79 s | 0.41 to 0.61 s, 0.45 to 0.53 s |
+
+The load average from other work was 37 to 57. At 67, `group list` took 0.75 to 1.02 s after the changes. A source appliance now uses
+0.14 of a core. A recovery appliance still uses 0.7 to 0.8, spread over watermarks, reports and the maintenance of 1,000 copies.

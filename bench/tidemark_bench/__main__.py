@@ -9,7 +9,7 @@ from typing import Callable
 
 from harness import Json
 
-from . import bulk, disk, full_site, image_reads, latency, peers, recovery, stock_client, throughput
+from . import bulk, disk, full_site, image_reads, latency, many_groups, peers, recovery, stock_client, throughput
 from .environment import Environment
 
 SCENARIOS: dict[str, Callable[[Environment], Json]] = {
@@ -37,6 +37,7 @@ SCENARIOS: dict[str, Callable[[Environment], Json]] = {
     "recovery-times": recovery.run_recovery_times,
     "image-reads": image_reads.run_image_reads,
     "image-readers": recovery.run_image_readers,
+    "many-groups": many_groups.run_many_groups,
     "sequencer": recovery.run_sequencer,
 }
 

@@ -26,8 +26,17 @@ bool ControlMirror::is_current() const {
 }
 
 int64_t ControlMirror::get_key_revision(const std::string& key) const {
-  const auto entry = entries_.find(key);
-  return entry == entries_.end() ? 0 : entry->second.revision;
+  const Entry* entry = find_entry(key);
+  return entry == nullptr ? 0 : entry->revision;
+}
+
+const ControlMirror::Entry* ControlMirror::find_entry(const std::string& key) const {
+  const auto entry = entry_index_.find(key);
+  return entry == entry_index_.end() ? nullptr : entry->second;
+}
+
+Signal& ControlMirror::get_change_signal(std::string_view name) {
+  return name_signals_.at(std::hash<std::string_view>()(name) % name_signals_.size());
 }
 
 int64_t ControlMirror::get_prefix_revision(const std::string& prefix) const {
@@ -113,11 +122,16 @@ Task<> ControlMirror::follow_changes() {
 
 void ControlMirror::apply_changes(StoreSnapshot changes) {
   for (StoreEntry& change : changes.entries) {
-    prefix_revisions_[change.key.substr(0, change.key.find('/') + 1)] = change.revision;
+    const size_t prefix_length = change.key.find('/') + 1;
+    prefix_revisions_[change.key.substr(0, prefix_length)] = change.revision;
+    const std::string_view suffix = std::string_view(change.key).substr(prefix_length);
+    get_change_signal(suffix.substr(0, suffix.find('/'))).notify_all();
     if (change.is_deleted) {
+      entry_index_.erase(change.key);
       entries_.erase(change.key);
     } else {
-      entries_[change.key] = {std::move(change.value), change.revision};
+      const auto entry = entries_.insert_or_assign(change.key, Entry{std::move(change.value), change.revision}).first;
+      entry_index_.emplace(entry->first, &entry->second);
     }
   }
   revision_ = changes.revision;
@@ -136,7 +150,9 @@ Task<Status> ControlMirror::reload() {
   }
   watch_tasks_.cancel_all();
   confirmation_time_ = runtime_.get_monotonic_time();
+  entry_index_.clear();
   entries_.clear();
+  for (Signal& signal : name_signals_) signal.notify_all();
   reload_revision_ = snapshot.revision;
   apply_changes(std::move(snapshot));
   prefix_revisions_.clear();

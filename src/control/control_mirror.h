@@ -3,9 +3,11 @@
 
 #include <google/protobuf/message.h>
 
+#include <array>
 #include <map>
 #include <memory>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "base/check.h"
@@ -54,12 +56,15 @@ class ControlMirror {
     return {replacement_count_, get_prefix_revision(prefix)};
   }
   Signal& get_change_signal() { return changed_; }
+  // Notified after changes of the keys whose second path component is `name`, and of few others. So a task per group
+  // does not run after every change of any group.
+  Signal& get_change_signal(std::string_view name);
 
   template <typename Message>
   Versioned<Message> get_value(const std::string& key) const {
     static const auto default_value = std::make_shared<const Message>();
-    const auto entry = entries_.find(key);
-    return entry == entries_.end() ? Versioned<Message>{key, default_value} : decode_entry<Message>(key, entry->second);
+    const Entry* entry = find_entry(key);
+    return entry == nullptr ? Versioned<Message>{key, default_value} : decode_entry<Message>(key, *entry);
   }
 
   template <typename Message>
@@ -104,6 +109,7 @@ class ControlMirror {
     return {key, std::move(value), entry.revision};
   }
 
+  const Entry* find_entry(const std::string& key) const;
   Task<> follow_changes();
   Task<> check_watch();
   void apply_changes(StoreSnapshot changes);
@@ -115,12 +121,14 @@ class ControlMirror {
   Runtime& runtime_;
   ControlStore& store_;
   std::map<std::string, Entry> entries_;
+  std::unordered_map<std::string_view, const Entry*> entry_index_;  // Refers to every element of `entries_`.
   int64_t revision_ = 0;
   int64_t reload_revision_ = 0;
   uint64_t replacement_count_ = 0;
   MonotonicTime confirmation_time_;
   std::map<std::string, int64_t> prefix_revisions_;
   Signal changed_;
+  std::array<Signal, 1024> name_signals_;  // By the hash of the name.
   TaskScope watch_tasks_;
   TaskScope tasks_;
 };

@@ -70,8 +70,8 @@ RpcCaller& Router::get_primary_route(StreamId stream_id, ChannelClass channel_cl
 
 std::string Router::find_coordinator(Site site, const std::string& group) const {
   if (site == config_.site) return mirror_.get_value<pb::LeaderRecord>(kLeaderPrefix + group)->appliance();
-  const auto entry = std::ranges::find(remote_directory_.groups(), group, &pb::GetSiteDirectory::Reply::Group::name);
-  return entry == remote_directory_.groups().end() ? "" : entry->coordinator();
+  const auto entry = remote_coordinators_.find(group);
+  return entry == remote_coordinators_.end() ? "" : entry->second;
 }
 
 std::string Router::find_primary(StreamId stream_id) const {
@@ -82,11 +82,12 @@ std::string Router::find_primary(StreamId stream_id) const {
   return entry == remote_primaries_.end() ? "" : entry->second;
 }
 
-uint64_t Router::get_directory_version() const {
-  int64_t revision = 0;
+uint64_t Router::get_directory_version() {
+  ControlMirror::PrefixVersion key_version;
   for (const auto* prefix : {&kAppliancePrefix, &kGroupPrefix, &kLeaderPrefix, &kCopySetPrefix}) {
-    revision = std::max(revision, mirror_.get_prefix_revision(*prefix));
+    key_version = std::max(key_version, mirror_.get_prefix_version(*prefix));
   }
+  if (std::exchange(directory_key_version_, key_version) == key_version) return directory_version_;
   // A replaced etcd can reach the same revision with other content, so the low bits derive from its random ids.
   // The checksum depends on their order, so that it changes when two groups swap leaders.
   std::string ids;
@@ -94,7 +95,9 @@ uint64_t Router::get_directory_version() const {
     const auto leader = mirror_.get_value<pb::LeaderRecord>(kLeaderPrefix + spec->name());
     ids += format_id(spec->id()) + format_id(leader->incarnation());
   }
-  return static_cast<uint64_t>(revision) * kVersionsPerRevision + compute_crc32c(to_bytes(ids)) % kVersionsPerRevision;
+  const auto revision = static_cast<uint64_t>(key_version.second);
+  directory_version_ = revision * kVersionsPerRevision + compute_crc32c(to_bytes(ids)) % kVersionsPerRevision;
+  return directory_version_;
 }
 
 pb::GetSiteDirectory::Reply Router::build_directory() const {
@@ -170,6 +173,8 @@ void Router::accept_remote_directory(pb::GetSiteDirectory::Reply directory) {
   remote_directory_ = std::move(directory);
   remote_primaries_.clear();
   for (const auto& stream : remote_directory_.streams()) remote_primaries_[stream.id()] = stream.primary();
+  remote_coordinators_.clear();
+  for (const auto& group : remote_directory_.groups()) remote_coordinators_[group.name()] = group.coordinator();
   remote_changed_.notify_all();
 }
 

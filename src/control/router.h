@@ -36,7 +36,7 @@ class Router {
   Signal& get_remote_change_signal() { return remote_changed_; }
 
  private:
-  uint64_t get_directory_version() const;
+  uint64_t get_directory_version();
   pb::GetSiteDirectory::Reply build_directory() const;
   Task<ReplyResult<pb::GetSiteDirectory>> serve_directory(pb::GetSiteDirectory request);
   Task<> follow_remote_directory();
@@ -53,6 +53,10 @@ class Router {
   pb::GetSiteDirectory::Reply remote_directory_;
   MonotonicTime remote_confirmation_time_;
   std::map<StreamId, std::string> remote_primaries_;
+  std::unordered_map<std::string, std::string> remote_coordinators_;
+  // The version of this site's directory, and that of the keys from which it was computed.
+  uint64_t directory_version_ = 0;
+  std::optional<ControlMirror::PrefixVersion> directory_key_version_;
   Signal remote_changed_;
   TaskScope tasks_;
 };

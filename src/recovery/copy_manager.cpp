@@ -127,6 +127,12 @@ void CopyManager::create_copy(const pb::GroupSpec& spec, StreamId stream_id) {
   group_ids_[stream_id] = spec.id();
   copies_[stream_id] = std::make_unique<StreamCopy>(resources_, CopyIdentity{spec.name(), spec.id(), stream_id},
                                                     get_copy_directory(stream_id));
+  copies_by_group_[spec.name()].push_back(copies_[stream_id].get());
+}
+
+std::vector<StreamCopy*> CopyManager::list_group_copies(const std::string& group) const {
+  const auto entry = copies_by_group_.find(group);
+  return entry == copies_by_group_.end() ? std::vector<StreamCopy*>() : entry->second;
 }
 
 bool CopyManager::is_obsolete(StreamId stream_id, uint64_t group_id, const pb::GroupSpec* spec) const {
@@ -142,7 +148,12 @@ bool CopyManager::is_obsolete(StreamId stream_id, uint64_t group_id, const pb::G
 
 Task<> CopyManager::delete_copy(StreamId stream_id) {
   TIDEMARK_PROBE("copy_deleted");
-  if (const auto entry = copies_.extract(stream_id)) std::ignore = co_await entry.mapped()->erase();
+  if (const auto entry = copies_.extract(stream_id)) {
+    const auto group_copies = copies_by_group_.find(entry.mapped()->get_identity().group);
+    std::erase(group_copies->second, entry.mapped().get());
+    if (group_copies->second.empty()) copies_by_group_.erase(group_copies);
+    std::ignore = co_await entry.mapped()->erase();
+  }
   // This repeats a failed erase, and covers a copy that was not running.
   const Status status = co_await run_job(
       context_.runtime, [&file_system = context_.runtime.get_file_system(), directory = get_copy_directory(stream_id),

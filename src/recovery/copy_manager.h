@@ -5,6 +5,7 @@
 #include <memory>
 #include <set>
 #include <string>
+#include <unordered_map>
 
 #include "recovery/storage/disk_monitor.h"
 #include "recovery/stream_copy.h"
@@ -19,7 +20,7 @@ class CopyManager {
   explicit CopyManager(ApplianceContext& context);
 
   CopyResources& get_resources() { return resources_; }
-  const Copies& get_copies() const { return copies_; }
+  std::vector<StreamCopy*> list_group_copies(const std::string& group) const;
   // These return kWrongNode if there is none. The pointers are valid until the caller suspends.
   Result<StreamCopy*> find_copy(StreamId stream_id) const;
   Result<Primary*> find_primary(StreamId stream_id) const;
@@ -45,6 +46,7 @@ class CopyManager {
   std::map<StreamId, uint64_t> group_ids_;  // Of every copy that runs or has a directory.
   std::set<StreamId> deleting_streams_;
   Copies copies_;
+  std::unordered_map<std::string, std::vector<StreamCopy*>> copies_by_group_;
   DiskMonitor disk_monitor_{resources_, copies_directory_, [this] { notify_copies(); }};
   TaskScope tasks_;
 };

@@ -7,9 +7,8 @@ constexpr Duration kMaximumReportHold = 10s;
 
 pb::WatchCopies::Reply build_report(CopyManager& copies, const pb::WatchCopies& request) {
   pb::WatchCopies::Reply reply;
-  for (const auto& [stream_id, copy] : copies.get_copies()) {
-    if (copy->get_identity().group != request.group()) continue;
-    const auto known_range = request.known_ranges().find(stream_id);
+  for (StreamCopy* copy : copies.list_group_copies(request.group())) {
+    const auto known_range = request.known_ranges().find(copy->get_identity().stream_id);
     *reply.add_copies() =
         copy->build_report(known_range == request.known_ranges().end() ? Gsn() : from_proto(known_range->second));
   }

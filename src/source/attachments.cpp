@@ -134,8 +134,7 @@ Task<ReplyResult<pb::SyncHost>> sync_host(SourceGroupState& state, std::shared_p
   state.sessions[host] = {now, build_time, std::move(*request.mutable_report()), std::move(connection)};
   state.reports_changed.notify_all();
   const auto has_new_assignment = [&] { return get_assignment_version(state) != request.known_version(); };
-  co_await wait_until(runtime, state.context.mirror.get_change_signal(), get_time_until_tick(runtime, hold),
-                      has_new_assignment);
+  co_await wait_until(runtime, state.get_key_change_signal(), get_time_until_tick(runtime, hold), has_new_assignment);
   CO_RETURN_IF_ERROR(check_epoch(state, host, request.epoch()));
   pb::SyncHost::Reply reply;
   reply.set_reply_time_us(runtime.get_monotonic_time().time_since_epoch().count());

@@ -45,7 +45,7 @@ Task<Status> SourceGroupState::commit_command(const AdminRequest& request, Trans
 
 Task<bool> SourceGroupState::wait_until(Duration timeout, std::function<bool()> predicate) {
   return wait_for_first(tidemark::wait_until(context.runtime, reports_changed, timeout, predicate),
-                        tidemark::wait_until(context.runtime, context.mirror.get_change_signal(), timeout, predicate));
+                        tidemark::wait_until(context.runtime, get_key_change_signal(), timeout, predicate));
 }
 
 Sequencer* SourceGroupState::find_sequencer() const {

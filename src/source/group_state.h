@@ -32,13 +32,16 @@ class SourceGroupState {
   Versioned<pb::OrderingRecord> get_ordering() const;
   Versioned<pb::AttachmentRecord> get_attachment(const std::string& host) const;
   bool is_source_serving() const { return get_spec()->serving_site() == pb::SERVING_SITE_SOURCE; }
+  // Notified after each change of those values.
+  Signal& get_key_change_signal() const { return context.mirror.get_change_signal(leadership.group); }
 
   // Commits only while this coordinator leads the group.
   Task<Status> commit(Transaction transaction);
   // As commit, for the effect of `request`; see control/command_log.h.
   Task<Status> commit_command(const AdminRequest& request, Transaction transaction);
 
-  // Evaluates `predicate` after each change of the reports or of the mirror. Returns false if `timeout` elapses first.
+  // Evaluates `predicate` after each change of the reports or of the group's keys. Returns false if `timeout` elapses
+  // first.
   Task<bool> wait_until(Duration timeout, std::function<bool()> predicate);
 
   // The next exchange with the recovery site starts without waiting for its interval.

@@ -182,8 +182,7 @@ Task<Status> change_mode(SourceGroupState& state, AdminRequest request) {
 
 Task<> complete_mode_changes(SourceGroupState& state) {
   while (true) {
-    while (state.get_ordering()->mode() != pb::MODE_LEAVING_SYNC)
-      co_await state.context.mirror.get_change_signal().wait();
+    while (state.get_ordering()->mode() != pb::MODE_LEAVING_SYNC) co_await state.get_key_change_signal().wait();
     const auto ordering = state.get_ordering();
     const bool is_confirmed = co_await state.wait_until(kConfirmationTimeout, [&] {
       return state.get_ordering()->mode_revision() != ordering->mode_revision() ||

@@ -42,7 +42,7 @@ void SourceCoordinator::replace_sequencer(std::unique_ptr<Sequencer> sequencer) 
 
 Task<> SourceCoordinator::maintain_grant_table() {
   while (true) {
-    co_await state_.context.mirror.get_change_signal().wait();
+    co_await state_.get_key_change_signal().wait();
     if (state_.find_sequencer() == nullptr) grant_table_.remove_group(state_.leadership.group);
     grant_table_.remove_hosts(state_.leadership.group, [this](const std::string& host) { return !has_host(host); });
   }
@@ -105,7 +105,7 @@ Task<> SourceCoordinator::maintain_term() {
   while (true) {
     if (!state_.is_source_serving()) replace_sequencer(nullptr);
     if (!needs_new_term()) {
-      co_await wait_for_signal(runtime, state_.context.mirror.get_change_signal(), kTermCheckInterval);
+      co_await wait_for_signal(runtime, state_.get_key_change_signal(), kTermCheckInterval);
     } else if (!co_await commit_new_term()) {
       co_await sleep_for(runtime, kRetryDelay);
     }
@@ -121,7 +121,7 @@ Task<> SourceCoordinator::maintain_proxies() {
     for (const std::string& host : hosts) {
       if (CoverageProxy::is_needed(state_, host)) proxies_.try_emplace(host, state_, host);
     }
-    co_await state_.context.mirror.get_change_signal().wait();
+    co_await state_.get_key_change_signal().wait();
   }
 }
 

@@ -86,10 +86,10 @@ Task<> maintain_write_stop(SourceGroupState& state) {
   while (true) {
     while (!requests_write_stop(*state.get_spec()) &&
            state.get_ordering()->write_stop() == pb::OrderingRecord::WRITE_STOP_UNDECIDED) {
-      co_await state.context.mirror.get_change_signal().wait();
+      co_await state.get_key_change_signal().wait();
     }
     co_await advance_state(state);
-    co_await wait_for_signal(state.context.runtime, state.context.mirror.get_change_signal(), kCheckInterval);
+    co_await wait_for_signal(state.context.runtime, state.get_key_change_signal(), kCheckInterval);
   }
 }
 
