@@ -51,7 +51,9 @@ struct SteadyOptions {
   uint64_t written_bytes = 0;
   uint64_t volume_bytes = 0;
   uint64_t journal_bytes = 0;
-  uint64_t pin_count = 0;
+  uint64_t thinned_bytes = 0;
+  uint64_t disk_bytes = uint64_t{1} << 50;
+  uint64_t write_rate = 9000;  // Per second of the kept points' schedule.
   bool is_prefilled = false;
   bool has_cold_cache = false;
   bool is_in_place = false;  // Runs a prototype of the replica's writes instead of the journal.

@@ -20,9 +20,9 @@ void add_directory_option(CLI::App& command, std::string& directory) {
       ->check(CLI::ExistingDirectory);
 }
 
-void add_size_option(CLI::App& command, uint64_t& bytes, const std::string& name = "--size",
-                     const std::string& description = "The bytes to write, before compression") {
-  command
+CLI::Option* add_size_option(CLI::App& command, uint64_t& bytes, const std::string& name = "--size",
+                             const std::string& description = "The bytes to write, before compression") {
+  return command
       .add_option_function<std::string>(
           name, [&bytes](const std::string& text) { bytes = unwrap_result(parse_size(text)); }, description)
       ->required();
@@ -80,7 +80,12 @@ int run_command_line(int argument_count, char** arguments) {
   add_size_option(steady_command, steady.volume_bytes, "--volume-size", "The range of the writes");
   add_size_option(steady_command, steady.journal_bytes, "--journal-size", "The size of the log");
   steady_command.add_option("--distribution", steady.distribution)->check(CLI::IsMember({"zipf", "uniform"}));
-  steady_command.add_option("--pins", steady.pin_count, "The number of kept points; each trim replaces one");
+  add_size_option(steady_command, steady.thinned_bytes, "--thinned-size", "The storage of kept points")
+      ->required(false);
+  add_size_option(steady_command, steady.disk_bytes, "--disk-size", "The space that the journal is told it has")
+      ->required(false);
+  steady_command.add_option("--rate", steady.write_rate, "The writes per second of the kept points' schedule")
+      ->check(CLI::PositiveNumber);
   steady_command.add_flag("--prefill", steady.is_prefilled, "Write the whole volume first");
   steady_command.add_flag("--cold", steady.has_cold_cache, "Evict the page cache before each trim");
   steady_command.add_flag("--in-place", steady.is_in_place, "Measure only the writes of a replica in place");

@@ -11,6 +11,7 @@
 #include <unordered_map>
 
 #include "benchmarks.h"
+#include "coordinator/retention/kept_points.h"
 #include "io/file_descriptor.h"
 #include "io/posix_file_system.h"
 #include "journal/stream_journal.h"
@@ -28,14 +29,19 @@ constexpr uint64_t kSequentialReadBytes = 512 * kMebibyte;
 constexpr size_t kRandomReadCount = 2000;
 constexpr size_t kInPlaceQueueDepth = 64;
 constexpr int kPhaseCount = 4;
+constexpr Duration kRetention = 24h;
 
-// Of the whole block device, so the figures need a device that nothing else uses.
+// Of the whole block device, so the figures need a device that nothing else uses. On tmpfs, those of the
+// system calls of this process.
 struct DeviceCounters {
   static DeviceCounters read(const std::string& path) {
     struct stat status{};
     stat(path.c_str(), &status);
     std::ifstream file(fmt::format("/sys/dev/block/{}:{}/stat", major(status.st_dev), minor(status.st_dev)));
     std::array<uint64_t, 7> fields{};
+    if (!file) {
+      return {read_io_counter("syscr") + read_io_counter("syscw"), read_io_counter("rchar"), read_io_counter("wchar")};
+    }
     for (uint64_t& field : fields) file >> field;
     return {fields[0] + fields[4], fields[2] * 512, fields[6] * 512};
   }
@@ -147,17 +153,38 @@ class SteadyBenchmark {
   void trim_journal() {
     const uint64_t last_index = source_.get_last_gsn().index;
     const Gsn trim_point{1, last_index - std::min(last_index, kTrimsPerTurnover * writes_per_trim_)};
-    pins_.insert(trim_point);
-    // One of the newer pins ends, so that the older ones become ever sparser.
-    if (pins_.size() > options_.pin_count) {
-      pins_.erase(std::prev(pins_.end(), static_cast<ptrdiff_t>(1 + mix_bits(last_index) % pins_.size())));
+    if (options_.thinned_bytes != 0) keep_point(trim_point);
+    std::set<Gsn> pins;
+    for (const coordinator::KeptPoint& kept : kept_points_) pins.insert(kept.point.gsn);
+    do {
+      report_space();
+    } while (unwrap_result(journal_->run_maintenance(trim_point, pins)));
+  }
+
+  // Thins the points as a recovery coordinator does.
+  void keep_point(Gsn gsn) {
+    kept_points_.push_back({{gsn, to_wall_time(static_cast<int64_t>(gsn.index * 1'000'000 / options_.write_rate))}});
+    coordinator::apply_schedule(kept_points_, kRetention);
+    const uint64_t pin_bytes = journal_->get_usage().pin_bytes;
+    if (pin_bytes <= options_.thinned_bytes) return;
+    std::map<Gsn, uint64_t> exclusive_bytes;
+    for (const PinUsage& usage : journal_->list_pin_usage()) exclusive_bytes[usage.pin] = usage.exclusive_bytes;
+    coordinator::drop_nearest_points(kept_points_, exclusive_bytes, pin_bytes - options_.thinned_bytes, kRetention);
+  }
+
+  void report_space() {
+    uint64_t used_bytes = 0;
+    for (const auto& entry : std::filesystem::directory_iterator(options_.directory + "/copy")) {
+      used_bytes += entry.file_size();
     }
-    while (unwrap_result(journal_->run_maintenance(trim_point, pins_))) continue;
+    peak_used_bytes_ = std::max(peak_used_bytes_, used_bytes);
+    journal_->set_available_bytes(options_.disk_bytes - std::min(options_.disk_bytes, used_bytes));
   }
 
   void measure_phase(int phase) {
     const uint64_t write_count = round_up(options_.written_bytes / kWriteBytes / kPhaseCount, writes_per_trim_);
     append_time_ = trim_time_ = {};
+    peak_used_bytes_ = 0;
     const DeviceCounters before = DeviceCounters::read(options_.directory);
     for (uint64_t count = 0; count < write_count; ++count) write_block(choose_block(source_.get_last_gsn().index));
     const DeviceCounters after = DeviceCounters::read(options_.directory);
@@ -165,13 +192,14 @@ class SteadyBenchmark {
     const auto writes = static_cast<double>(write_count);
     fmt::print(
         "phase {}: per write: append {:.1f} us (CPU {:.1f}), maintenance {:.1f} us (CPU {:.1f}), {:.3f} requests; per "
-        "host byte: written {:.2f}, read {:.2f}; replica {:.2f} per distinct byte, pins {} MB\n",
+        "host byte: written {:.2f}, read {:.2f}; replica {:.2f} per distinct byte, pins {} MB, peak {} MB\n",
         phase, 1e6 * append_time_.wall_seconds / writes, 1e6 * append_time_.cpu_seconds / writes,
         1e6 * trim_time_.wall_seconds / writes, 1e6 * trim_time_.cpu_seconds / writes,
         (after.request_count - before.request_count) / writes,
         (after.written_bytes - before.written_bytes) / writes / kWriteBytes,
         (after.read_bytes - before.read_bytes) / writes / kWriteBytes,
-        static_cast<double>(usage.replica_bytes) / (versions_.size() * kWriteBytes), usage.pin_bytes / 1'000'000);
+        static_cast<double>(usage.replica_bytes) / (versions_.size() * kWriteBytes), usage.pin_bytes / 1'000'000,
+        peak_used_bytes_ / 1'000'000);
   }
 
   // Returns the seconds that the read of the newest image took.
@@ -236,7 +264,8 @@ class SteadyBenchmark {
   BatchSource source_{Codec::kLz4};
   std::unordered_map<uint64_t, uint64_t> versions_;  // By block.
   std::vector<uint64_t> untrimmed_blocks_;
-  std::set<Gsn> pins_;
+  std::vector<coordinator::KeptPoint> kept_points_;
+  uint64_t peak_used_bytes_ = 0;
   TimeTotals append_time_;
   TimeTotals trim_time_;
 };

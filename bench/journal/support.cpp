@@ -19,20 +19,20 @@ namespace {
 constexpr uint64_t kSectorBytes = 512;
 constexpr uint64_t kPoolBytes = 16 * kMebibyte;
 
-uint64_t read_process_counter(const char* path, std::string_view name) {
-  std::ifstream file(path);
-  for (std::string word; file >> word;) {
-    uint64_t value = 0;
-    if (word == name && file >> value) return value;
-  }
-  return unwrap_result<uint64_t>(make_error(ErrorCode::kNotFound, "path={} has no field {}", path, name));
-}
-
 double read_cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
-uint64_t read_disk_read_bytes() { return read_process_counter("/proc/self/io", "read_bytes:"); }
-uint64_t read_disk_written_bytes() { return read_process_counter("/proc/self/io", "write_bytes:"); }
+uint64_t read_disk_read_bytes() { return read_io_counter("read_bytes"); }
+uint64_t read_disk_written_bytes() { return read_io_counter("write_bytes"); }
 
 }  // namespace
+
+uint64_t read_io_counter(const std::string& name) {
+  std::ifstream file("/proc/self/io");
+  for (std::string word; file >> word;) {
+    uint64_t value = 0;
+    if (word == name + ":" && file >> value) return value;
+  }
+  return unwrap_result<uint64_t>(make_error(ErrorCode::kNotFound, "/proc/self/io has no field name={}", name));
+}
 
 Stopwatch::Stopwatch()
     : start_cpu_seconds_(read_cpu_seconds()),

@@ -22,6 +22,9 @@ T unwrap_result(Result<T> result) {
   if constexpr (!std::is_void_v<T>) return *std::move(result);
 }
 
+// Returns a field of /proc/self/io.
+uint64_t read_io_counter(const std::string& name);
+
 // Counters of this process since construction.
 class Stopwatch {
  public:

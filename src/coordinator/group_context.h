@@ -27,6 +27,7 @@ struct GroupContext {
   std::optional<pb::SourceReport> source_report;
   // When `source_report` arrived or, without one, when this coordinator started.
   MonotonicTime source_report_time = runtime.get_monotonic_time();
+  std::optional<MonotonicTime> disk_exhaustion_time;  // Since when maintenance has found an appliance out of space.
   JournalSizeEstimator journal_size_estimator;
   CopyMonitor copies{appliance, store, changed};
 };

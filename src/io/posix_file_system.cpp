@@ -55,7 +55,7 @@ class PosixFile final : public File {
   Status read_uncached(uint64_t offset, MutableByteSpan destination) override {
     if (is_in_memory_) return read(offset, destination);
     const WorkerPool::BlockingRegion region;
-    ASSIGN_OR_RETURN(const FileDescriptor direct, reopen_file(descriptor_, path_, O_RDONLY | O_DIRECT));
+    ASSIGN_OR_RETURN(const FileDescriptor* const direct, open_direct_descriptor());
     const uint64_t begin = round_down(offset, kDeviceAlignmentBytes);
     const uint64_t length = round_up(offset + destination.size(), kDeviceAlignmentBytes) - begin;
     const bool is_aligned =
@@ -66,7 +66,7 @@ class PosixFile final : public File {
     // An unaligned count is the end of the file.
     while (filled_bytes < length && filled_bytes % kStatBlockBytes == 0) {
       const ssize_t count =
-          pread(direct.get(), aligned + filled_bytes, length - filled_bytes, static_cast<off_t>(begin + filled_bytes));
+          pread(direct->get(), aligned + filled_bytes, length - filled_bytes, static_cast<off_t>(begin + filled_bytes));
       if (count < 0 && errno == EINTR) continue;
       if (count < 0) return make_file_error("read", path_);
       if (count == 0) break;
@@ -103,14 +103,11 @@ class PosixFile final : public File {
   }
 
   Status write_uncached(uint64_t offset, ByteSpan aligned_source) override {
-    // Some file systems reject O_DIRECT.
-    std::call_once(direct_open_flag_, [this] {
-      if (!is_in_memory_)
-        direct_descriptor_ = reopen_file(descriptor_, path_, O_WRONLY | O_DIRECT).value_or(FileDescriptor());
-    });
-    if (!direct_descriptor_.is_valid()) return write(offset, aligned_source);
+    if (is_in_memory_) return write(offset, aligned_source);
+    const Result<const FileDescriptor*> direct = open_direct_descriptor();
+    if (!direct) return write(offset, aligned_source);  // Some file systems reject O_DIRECT.
     const WorkerPool::BlockingRegion region;
-    return write_all(direct_descriptor_, offset, std::array{aligned_source});
+    return write_all(**direct, offset, std::array{aligned_source});
   }
 
   Status write_vector(uint64_t offset, std::span<const ByteSpan> sources) override {
@@ -207,6 +204,14 @@ class PosixFile final : public File {
   }
 
  private:
+  Result<const FileDescriptor*> open_direct_descriptor() {
+    const std::scoped_lock lock(direct_mutex_);
+    if (!direct_descriptor_.is_valid()) {
+      ASSIGN_OR_RETURN(direct_descriptor_, reopen_file(descriptor_, path_, O_RDWR | O_DIRECT));
+    }
+    return &direct_descriptor_;
+  }
+
   Status write_all(const FileDescriptor& descriptor, uint64_t offset, std::span<const ByteSpan> sources) {
     IoVector remainder(sources);
     while (!remainder.is_empty()) {
@@ -290,7 +295,7 @@ class PosixFile final : public File {
   const bool is_in_memory_;
   const bool can_sync_extents_;
   FileDescriptor device_claim_;
-  std::once_flag direct_open_flag_;
+  std::mutex direct_mutex_;
   FileDescriptor direct_descriptor_;
 };
 

@@ -1,4 +1,5 @@
-// Decides which layers to merge and which files to empty. It does no I/O. See journal/layers.md.
+// Decides which layers to merge, which files to empty, and how far trimming may run ahead. It does no I/O. See
+// journal/compaction-debt.md.
 #pragma once
 
 #include <optional>
@@ -11,8 +12,13 @@ namespace tidemark::journal {
 // Merges the layers from `first_layer_index` to the newest.
 struct CompactionPlan {
   size_t first_layer_index = 0;
-  std::set<FileKey> evacuated_files;  // Their live records are copied to new files.
-  std::set<FileKey> punched_files;    // There is no room to evacuate them, so their unused pages are freed.
+  std::vector<DataFile> evacuated_files;  // Their live records are copied to new files. The oldest data is first.
+  std::set<FileKey> punched_files;        // There is no room to evacuate them, so their unused pages are freed.
+  uint64_t index_bytes = 0;               // Of the merged layers.
+  uint64_t copied_bytes = 0;              // An estimate, as is `freed_bytes`.
+  uint64_t freed_bytes = 0;
+  // Trimming may add this much to the layers over the merge's duration. Not set while an older merge is in progress.
+  std::optional<uint64_t> permitted_growth_bytes;
 };
 
 struct CompactionInputs {
@@ -20,11 +26,16 @@ struct CompactionInputs {
   const LayerUsage& usage;
   size_t first_idle_layer_index = 0;  // The older layers are being merged already.
   bool needs_full_merge = false;
+  uint32_t first_log_segment_id = 0;
+  uint64_t log_bytes = 0;
   uint64_t available_bytes = 0;  // On the disk.
-  uint64_t disk_bytes = UINT64_MAX;
+  uint64_t spare_bytes = 0;      // This journal's share of them.
 };
 
 std::optional<CompactionPlan> plan_compaction(const CompactionInputs& inputs);
+
+// Whether so little of `file` is live that waiting for more garbage would not make its evacuation much cheaper.
+constexpr bool is_almost_empty(const DataFileDescriptor& file) { return file.live_bytes < file.size_bytes / 32; }
 
 // The most that one optional piece of maintenance may write, since several journals share the disk.
 inline constexpr uint64_t kWriteBudgetDivisor = 4;

@@ -12,8 +12,10 @@ constexpr WindowLimits kWindowLimits{.entry_count = 64 * 1024, .stored_bytes = 2
 // A window's records may all have to be split.
 constexpr WindowLimits kEvacuationWindowLimits{.entry_count = 64 * 1024, .stored_bytes = 64 * kMebibyte};
 constexpr size_t kMaximumLayerCount = 48;
+// Merging a byte of the index takes about as long as copying this many bytes.
+constexpr uint64_t kIndexWorkFactor = 2;
 // A new data file takes this fraction of the stored bytes, so that little free space suffices to evacuate it.
-constexpr uint64_t kDataFileDivisor = 128;
+constexpr uint64_t kDataFileDivisor = 64;
 constexpr uint64_t kMinimumDataFileBytes = 128 * kKibibyte;
 constexpr uint64_t kMinimumDroppedZerosCount = 4096;
 constexpr uint64_t kMaximumZerosDivisor = 4;
@@ -32,19 +34,28 @@ bool has_excess_zeros(const LayerList& layers) {
 
 }  // namespace
 
-bool Compactor::has_excess_layers() const {
+bool Compactor::must_trimming_wait() const {
+  if (growth_credit_bytes_ < 0) return true;
   if (merges_.empty()) return false;
   return state_.get_view()->layout->layers.size() > merges_.front().inputs.size() + kMaximumLayerCount;
 }
 
-Result<bool> Compactor::continue_compaction() {
+Status Compactor::plan_merges() {
   // Other writers have taken the space that a merge was planned for. A new plan is smaller, and frees space sooner.
   const auto exceeds_space = [this](const Merge& merge) {
     return state_.get_available_bytes() < get_write_budget_bytes(merge.initial_available_bytes);
   };
   if (std::ranges::any_of(merges_, exceeds_space)) RETURN_IF_ERROR(cancel_merges());
-  start_due_merge();
-  const bool has_work = !merges_.empty();
+  // A plan would take the files that await deletion for a lack of space.
+  if (!segment_pool_.has_obsolete_files() || state_.get_view()->layout->layers.size() > kMaximumLayerCount) {
+    start_due_merge();
+    if (!has_pacing_merge()) growth_credit_bytes_ = 0;
+  }
+  has_merges_ = !merges_.empty();
+  return {};
+}
+
+Status Compactor::continue_merges() {
   for (auto merge = merges_.begin(); merge != merges_.end();) {
     const Result<bool> has_ended = merge_next_window(*merge);
     // Part of the window has been written.
@@ -52,10 +63,13 @@ Result<bool> Compactor::continue_compaction() {
     RETURN_IF_ERROR(has_ended);
     merge = *has_ended ? merges_.erase(merge) : std::next(merge);
   }
-  return has_work;
+  has_merges_ = !merges_.empty();
+  return {};
 }
 
 Status Compactor::cancel_merges() {
+  has_merges_ = false;
+  growth_credit_bytes_ = 0;
   for (Merge& merge : std::exchange(merges_, {})) RETURN_IF_ERROR(merge.writer.discard());
   return {};
 }
@@ -71,7 +85,9 @@ void Compactor::start_due_merge() {
   const auto is_of_layer = [&](const auto& repair) { return repair.first.gsn <= layout.applied_gsn; };
   inputs.needs_full_merge = layout.needs_full_merge || std::ranges::any_of(layout.repairs, is_of_layer);
   inputs.available_bytes = state_.get_available_bytes();
-  inputs.disk_bytes = state_.get_disk_bytes();
+  inputs.spare_bytes = state_.get_spare_bytes();
+  inputs.first_log_segment_id = view->get_first_segment_id();
+  inputs.log_bytes = view->get_log_bytes();
   std::optional<CompactionPlan> plan = plan_compaction(inputs);
   if (!plan) return;
 
@@ -81,13 +97,19 @@ void Compactor::start_due_merge() {
   merges_.emplace_back(std::move(layers), !plan->evacuated_files.empty(), view->layout, VersionSelector(layout.pins),
                        LayerWriter(state_.get_directory(), state_.get_file_ids(), after_gsn, layout.applied_gsn),
                        inputs.available_bytes);
+  if (plan->permitted_growth_bytes) {
+    growth_credit_bytes_ = std::min(growth_credit_bytes_, 0.0);
+    merges_.back().credit_per_work_byte =
+        static_cast<double>(*plan->permitted_growth_bytes) /
+        static_cast<double>(kIndexWorkFactor * plan->index_bytes + plan->copied_bytes);
+  }
   LayerWriter& writer = merges_.back().writer;
   writer.set_data_file_bytes(std::max(view->layer_usage->total_bytes / kDataFileDivisor, kMinimumDataFileBytes));
+  for (const DataFile& file : plan->evacuated_files) writer.add_evacuated_file(file);
   for (const auto& layer : merges_.back().inputs) {
     for (const DataFile& file : layer->files) {
-      if (plan->evacuated_files.contains(file.descriptor.key)) {
-        writer.add_evacuated_file(file);
-      } else if (plan->punched_files.contains(file.descriptor.key)) {
+      if (writer.is_evacuated(file.descriptor.key)) continue;
+      if (plan->punched_files.contains(file.descriptor.key)) {
         writer.add_punched_file(file);
       } else {
         writer.add_existing_file(file);
@@ -103,11 +125,15 @@ Result<bool> Compactor::merge_next_window(Merge& merge) {
   const bool drops_leading_zeros = merge.inputs == initial.layers && !initial.legacy && !state_.has_open_snapshot() &&
                                    has_excess_zeros(merge.inputs);
   const WindowLimits limits = merge.evacuates_files ? kEvacuationWindowLimits : kWindowLimits;
+  const auto record_work = [&](uint64_t work_bytes) {
+    growth_credit_bytes_ += merge.credit_per_work_byte.value_or(0) * static_cast<double>(work_bytes);
+  };
   for (WindowBudget budget(limits); !budget.is_exhausted();) {
     if (!merge.position.seek_volume(initial.volume_ids)) {
-      ASSIGN_OR_RETURN(const bool has_evacuated, merge.writer.evacuate_next_files());
-      if (!has_evacuated) RETURN_IF_ERROR(install_output(merge));
-      return !has_evacuated;
+      ASSIGN_OR_RETURN(const uint64_t copied_bytes, merge.writer.evacuate_next_files());
+      record_work(copied_bytes);
+      if (copied_bytes == 0) RETURN_IF_ERROR(install_output(merge));
+      return copied_bytes == 0;
     }
     ASSIGN_OR_RETURN(const VersionWindow window,
                      read_version_window(merge.inputs, initial.revert_effects.abandoned_intervals, merge.position, {},
@@ -118,6 +144,7 @@ Result<bool> Compactor::merge_next_window(Merge& merge) {
     RETURN_IF_ERROR(merge.writer.end_window());
     merge.position.offset = window.range.get_end();
     budget.add_window(window);
+    record_work(kIndexWorkFactor * window.entries.size() * sizeof(IndexEntry));
     for (const IndexEntry& entry : window.entries) {
       if (drops_leading_zeros && entry.is_zeros()) state_.record_dropped_zeros(entry.key.gsn);
     }
@@ -145,10 +172,10 @@ Status Compactor::install_output(Merge& merge) {
   state_.wait_for_readers();
   RETURN_IF_ERROR(merge.writer.punch_holes());
   for (const auto& input : merge.inputs) {
-    segment_pool_.add_obsolete_file(input->run.file->get_path());
+    segment_pool_.add_obsolete_file(input->run.file->get_path(), input->get_index_bytes());
     for (const DataFile& file : input->files) {
       if (!output || output->find_file(file.descriptor.key) == nullptr) {
-        segment_pool_.add_obsolete_file(file.file->get_path());
+        segment_pool_.add_obsolete_file(file.file->get_path(), file.descriptor.size_bytes);
       }
     }
   }

@@ -17,12 +17,18 @@ class Compactor {
  public:
   Compactor(JournalState& state, SegmentPool& segment_pool) : state_(state), segment_pool_(segment_pool) {}
 
-  // Does one bounded step of each merge, and returns whether it found work.
-  Result<bool> continue_compaction();
+  // Begins a merge if one is due.
+  Status plan_merges();
+  // Does one bounded step of each merge.
+  Status continue_merges();
+  // Thread-safe.
+  bool has_merges() const { return has_merges_; }
   // Abandons the merges in progress, which began with outdated information.
   Status cancel_merges();
-  // Whether trimming should wait for compaction, since each layer slows down reads.
-  bool has_excess_layers() const;
+  // Whether trimming is too far ahead: it has added many layers, or more bytes than the progress of merges permits. The
+  // log then grows to its limit, which delays appends.
+  bool must_trimming_wait() const;
+  void record_growth(uint64_t layer_bytes) { growth_credit_bytes_ -= static_cast<double>(layer_bytes); }
 
  private:
   struct Merge {
@@ -32,9 +38,11 @@ class Compactor {
     VersionSelector selector;
     LayerWriter writer;
     uint64_t initial_available_bytes = 0;
+    std::optional<double> credit_per_work_byte;  // Set if the merge paces trimming.
     VolumePosition position;
   };
 
+  bool has_pacing_merge() const { return !merges_.empty() && merges_.front().credit_per_work_byte; }
   void start_due_merge();
   // Returns whether the merge has ended.
   Result<bool> merge_next_window(Merge& merge);
@@ -43,6 +51,8 @@ class Compactor {
   JournalState& state_;
   SegmentPool& segment_pool_;
   std::list<Merge> merges_;  // Of ever newer layers.
+  std::atomic<bool> has_merges_ = false;
+  double growth_credit_bytes_ = 0;
 };
 
 }  // namespace tidemark::journal

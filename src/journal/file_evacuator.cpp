@@ -1,12 +1,14 @@
 #include "journal/file_evacuator.h"
 
 #include "base/units.h"
+#include "journal/extents.h"
 
 namespace tidemark::journal {
 namespace {
 
-constexpr uint64_t kMaximumReadBytes = 4 * kMebibyte;
-constexpr uint64_t kMaximumGapBytes = 128 * kKibibyte;
+// One request is in flight at a time, so this bounds what an append finds ahead of it in the queue of the device.
+constexpr uint64_t kMaximumRequestBytes = kMebibyte;
+constexpr uint64_t kMaximumGapBytes = 32 * kKibibyte;
 
 }  // namespace
 
@@ -33,11 +35,11 @@ Status FileEvacuator::read_source(Source& source, MutableByteSpan destination) {
   std::ranges::sort(source.moves, {}, &Move::source_offset);
   const auto get_end = [](const Move& move) { return uint64_t{move.source_offset} + move.length; };
   const Buffer buffer = allocate_aligned_buffer(
-      std::min(kMaximumReadBytes, round_up(get_end(source.moves.back()), kDirectIoAlignmentBytes)));
+      std::min(kMaximumRequestBytes, round_up(get_end(source.moves.back()), kDirectIoAlignmentBytes)));
   for (std::span<const Move> moves = source.moves; !moves.empty();) {
     const uint64_t begin = round_down(moves.front().source_offset, kDirectIoAlignmentBytes);
     size_t count = 1;
-    while (count < moves.size() && get_end(moves[count]) - begin <= kMaximumReadBytes &&
+    while (count < moves.size() && get_end(moves[count]) - begin <= kMaximumRequestBytes &&
            moves[count].source_offset <= get_end(moves[count - 1]) + kMaximumGapBytes) {
       ++count;
     }
@@ -66,7 +68,9 @@ Result<std::optional<DataFileDescriptor>> FileEvacuator::write_next_file(const D
   }
   const std::string path = directory.get_path(format_file_name(descriptor.key));
   ASSIGN_OR_RETURN(const auto file, directory.file_system.open_file(path, OpenMode::kTruncate));
-  RETURN_IF_ERROR(file->write_uncached(0, content.get_span()));
+  for (const Extent part : split_extent({0, content.size()}, kMaximumRequestBytes)) {
+    RETURN_IF_ERROR(file->write_uncached(part.offset, content.get_span().subspan(part.offset, part.length)));
+  }
   RETURN_IF_ERROR(file->sync());
   return descriptor;
 }

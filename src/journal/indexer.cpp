@@ -126,14 +126,15 @@ Result<std::optional<IndexRun>> Indexer::write_run(const SegmentList& segments, 
   return writer.finish();
 }
 
-Result<bool> Indexer::index_sealed_segments(Gsn trim_point) {
+Result<bool> Indexer::index_sealed_segments(Gsn reencoding_start) {
   const SegmentList tail = state_.get_view()->tail;
   size_t count = 0;
   uint64_t output_bytes = 0;
-  for (bool has_reencoded = false; !has_reencoded && count < std::min(tail.size() - 1, kMaximumIndexedSegments);) {
+  bool has_reencoded = false;
+  while (!has_reencoded && count < std::min(tail.size() - 1, kMaximumIndexedSegments)) {
     output_bytes += 2 * tail[count]->descriptor.total.record_count * sizeof(IndexEntry);
     if (output_bytes > get_write_budget_bytes(state_.get_available_bytes())) break;
-    ASSIGN_OR_RETURN(has_reencoded, reencoder_.try_reencode(tail[count++]->descriptor.id, trim_point));
+    ASSIGN_OR_RETURN(has_reencoded, reencoder_.try_reencode(tail[count++]->descriptor.id, reencoding_start));
   }
   if (count == 0) return false;
   const std::shared_ptr<const View> view = state_.get_view();
@@ -141,6 +142,10 @@ Result<bool> Indexer::index_sealed_segments(Gsn trim_point) {
   Layout layout = *view->layout;
   ASSIGN_OR_RETURN(const std::optional<IndexRun> run, write_run(sealed, layout.volume_ids));
   if (run) layout.runs.push_back(*run);
+  if (has_reencoded) {
+    layout.largest_reencoded_bytes =
+        std::max(layout.largest_reencoded_bytes, tail[count - 1]->descriptor.total.end_offset);
+  }
   for (const auto& segment : sealed) {
     RETURN_IF_ERROR(write_segment_footer(*segment));
     if (has_entry_footer(segment->descriptor))

@@ -14,7 +14,8 @@ class Indexer {
   ~Indexer();
 
   // Each of these does one bounded step, and returns whether it found work.
-  Result<bool> index_sealed_segments(Gsn trim_point);
+  // Segments that begin below `reencoding_start` are not re-encoded.
+  Result<bool> index_sealed_segments(Gsn reencoding_start);
   Result<bool> rebuild_damaged_run();
   Result<bool> continue_merge();
 

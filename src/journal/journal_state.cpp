@@ -60,7 +60,8 @@ Result<Layout> JournalState::decode_layout(const pb::JournalManifest& manifest) 
                 .inherited_reverts = decode_array<Revert>(manifest.inherited_reverts()),
                 .trimmed_reverts = decode_array<Revert>(manifest.trimmed_reverts()),
                 .volume_ids = {manifest.volume_ids().begin(), manifest.volume_ids().end()},
-                .needs_full_merge = manifest.needs_full_merge()};
+                .needs_full_merge = manifest.needs_full_merge(),
+                .largest_reencoded_bytes = manifest.largest_reencoded_bytes()};
   ASSIGN_OR_RETURN(const std::vector<SegmentDescriptor> segments, segment_pages_.load_descriptors(manifest));
   for (const SegmentDescriptor& descriptor : segments) layout.add_segment(Segment::open(directory_, descriptor));
   for (const RunDescriptor& descriptor : decode_array<RunDescriptor>(manifest.runs())) {

@@ -41,8 +41,8 @@ class JournalState {
   FileIdAllocator& get_file_ids() { return file_ids_; }
   uint64_t get_available_bytes() const { return available_bytes_; }
   void set_available_bytes(uint64_t bytes) { available_bytes_ = bytes; }
-  uint64_t get_disk_bytes() const { return disk_bytes_; }
-  void set_disk_bytes(uint64_t bytes) { disk_bytes_ = bytes; }
+  uint64_t get_spare_bytes() const { return std::min(spare_bytes_.load(), get_available_bytes()); }
+  void set_spare_bytes(uint64_t bytes) { spare_bytes_ = bytes; }
 
   // A snapshot is open while the result has an owner.
   std::shared_ptr<const void> register_snapshot() const { return snapshot_registration_; }
@@ -80,7 +80,7 @@ class JournalState {
   SegmentPages segment_pages_{directory_};
   FileIdAllocator file_ids_;
   std::atomic<uint64_t> available_bytes_ = UINT64_MAX;
-  std::atomic<uint64_t> disk_bytes_ = UINT64_MAX;
+  std::atomic<uint64_t> spare_bytes_ = uint64_t{1} << 60;
   Gsn dropped_zeros_gsn_;
 
   mutable std::mutex mutex_;

@@ -25,6 +25,9 @@ Result<std::shared_ptr<const Layer>> Layer::open(const Directory& directory, con
   for (size_t index = 0; const uint64_t end_offset : metadata.live_end_offsets()) {
     layer.files.at(index++).live_end_offset = end_offset;
   }
+  for (size_t index = 0; const uint32_t segment_id : metadata.origin_segment_ids()) {
+    layer.files.at(index++).origin_segment_id = segment_id;
+  }
   layer.history = decode_array<HistorySize>(metadata.history());
   layer.zeros_count = metadata.zeros_count();
   layer.extent_bytes = metadata.extent_bytes();
@@ -38,7 +41,9 @@ Buffer Layer::encode_metadata() const {
   pb::LayerMetadata metadata;
   metadata.set_files(encode_array(descriptors));
   for (const DataFile& file : files) {
-    if (file.live_end_offset != 0) metadata.add_live_end_offsets(file.live_end_offset);
+    if (file.live_end_offset == 0) break;
+    metadata.add_live_end_offsets(file.live_end_offset);
+    metadata.add_origin_segment_ids(file.origin_segment_id);
   }
   metadata.set_history(encode_array(history));
   metadata.set_zeros_count(zeros_count);

@@ -35,6 +35,8 @@ struct DataFile {
   DataFileDescriptor descriptor;
   std::shared_ptr<const CachedFile> file;
   uint64_t live_end_offset = 0;  // Of the last record that the layer refers to, or 0 if that was not stored.
+  // The age of its data: the mean number of the segments that its records were appended to, or 0 if that is unknown.
+  uint32_t origin_segment_id = 0;
 };
 
 // Stored bytes that only the images from `first_pin` to `last_pin` have.

@@ -1,5 +1,7 @@
 #include "journal/layer_writer.h"
 
+#include <cmath>
+
 #include "base/checksum.h"
 #include "journal/delta_codec.h"
 
@@ -41,6 +43,10 @@ void LayerWriter::add_evacuated_file(const DataFile& file) {
     evacuation_target_ = {.key = add_data_file()};
   }
   evacuation_target_.live_bytes += file.descriptor.live_bytes;
+  uint32_t& origin = files_.at(evacuation_target_.key).origin_segment_id;
+  const double weight =
+      static_cast<double>(file.descriptor.live_bytes) / static_cast<double>(evacuation_target_.live_bytes);
+  origin = static_cast<uint32_t>(std::round(std::lerp(origin, file.origin_segment_id, weight)));
   evacuator_.add_source(file, evacuation_target_.key);
 }
 
@@ -60,6 +66,10 @@ Status LayerWriter::add_record(LayerRecord record) {
   IndexEntry& entry = record.entry;
   TIDEMARK_CHECK(entry.key.gsn > after_gsn_ && entry.key.gsn <= last_gsn_, "gsn={} is outside ({}, {}]", entry.key.gsn,
                  after_gsn_, last_gsn_);
+  written_bytes_ += sizeof(entry) + record.stored_bytes.size();
+  if (written_bytes_ > maximum_written_bytes_) {
+    return make_error(ErrorCode::kNoSpace, "the layer exceeds maximum_written_bytes={}", maximum_written_bytes_);
+  }
   if (!record.stored_bytes.empty()) RETURN_IF_ERROR(store_data(entry, record.stored_bytes.get_span()));
   if (entry.has_data()) {
     TIDEMARK_CHECK(entry.delta_depth == 0 && record.live_bytes != 0, "gsn={}", entry.key.gsn);
@@ -73,7 +83,6 @@ Status LayerWriter::add_record(LayerRecord record) {
   }
   if (entry.is_zeros()) ++zeros_count_;
   extent_bytes_ += entry.key.length;
-  written_bytes_ += sizeof(entry) + record.stored_bytes.size();
   window_entries_.push_back(entry);
   return {};
 }
@@ -109,10 +118,10 @@ Status LayerWriter::end_window() {
   return {};
 }
 
-Result<bool> LayerWriter::evacuate_next_files() {
+Result<uint64_t> LayerWriter::evacuate_next_files() {
   ASSIGN_OR_RETURN(const std::optional<DataFileDescriptor> written, evacuator_.write_next_file(directory_));
   if (written) files_.at(written->key).descriptor.size_bytes = written->size_bytes;
-  return written.has_value();
+  return written ? written->size_bytes : 0;
 }
 
 Status LayerWriter::punch_holes() {
@@ -133,8 +142,8 @@ Result<std::shared_ptr<const Layer>> LayerWriter::finish(std::vector<HistorySize
   RETURN_IF_ERROR(end_window());
   if (!run_writer_) return nullptr;
   if (data_writer_) RETURN_IF_ERROR(close_data_file());
-  for (bool has_written = true; has_written;) {
-    ASSIGN_OR_RETURN(has_written, evacuate_next_files());
+  for (uint64_t copied_bytes = 1; copied_bytes != 0;) {
+    ASSIGN_OR_RETURN(copied_bytes, evacuate_next_files());
   }
   for (const auto& [key, used_pages] : used_pages_) {
     DataFileDescriptor& descriptor = files_.at(key).descriptor;

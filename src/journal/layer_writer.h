@@ -42,6 +42,8 @@ class LayerWriter {
 
   // A file is the unit in which compaction frees space.
   void set_data_file_bytes(uint64_t bytes) { data_file_bytes_ = std::min(bytes, kMaximumDataFileBytes); }
+  // Makes add_record fail with kNoSpace once get_written_bytes exceeds `bytes`.
+  void set_maximum_written_bytes(uint64_t bytes) { maximum_written_bytes_ = bytes; }
   // These three let records refer to `file`. It becomes part of the layer if one does, except that the records of an
   // evacuated file are copied to new files.
   void add_existing_file(DataFile file);
@@ -53,8 +55,8 @@ class LayerWriter {
   Status end_window();
   uint64_t get_written_bytes() const { return written_bytes_; }
 
-  // After the last record: does one bounded part of the work of `finish`, and returns whether there was any.
-  Result<bool> evacuate_next_files();
+  // After the last record: does one bounded part of the work of `finish`, and returns the bytes that it wrote, or 0.
+  Result<uint64_t> evacuate_next_files();
   // The layer is durable on return. The result is nullptr if it has no entry.
   Result<std::shared_ptr<const Layer>> finish(std::vector<HistorySize> history = {});
   // Frees the unused pages of the punched files, once nothing but the finished layer refers to them.
@@ -84,6 +86,7 @@ class LayerWriter {
   uint64_t extent_bytes_ = 0;
   uint64_t zeros_count_ = 0;
   uint64_t written_bytes_ = 0;
+  uint64_t maximum_written_bytes_ = UINT64_MAX;
 };
 
 }  // namespace tidemark::journal

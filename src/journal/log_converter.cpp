@@ -1,5 +1,6 @@
 #include "journal/log_converter.h"
 
+#include "journal/compaction_policy.h"
 #include "journal/lost_data.h"
 #include "journal/record_copier.h"
 
@@ -49,11 +50,12 @@ Result<uint64_t> LogConverter::plan_layer(size_t segment_count, uint64_t budget_
       sampled_bytes_ += sampled_images_.contains(entry.key.gsn) ? entry.stored_length : 0;
     for (const Version& version : versions_[volume_id]) {
       if (sampled_images_.contains(version.entry.key.gsn)) surviving_bytes_ += version.get_live_bytes();
-      output_bytes += sizeof(IndexEntry) + (version.entry.delta_depth == 0 ? 0 : version.get_visible_bytes());
+      output_bytes += sizeof(IndexEntry);
+      if (version.entry.delta_depth != 0) expanded_bytes_ += version.get_visible_bytes();
       if (version.entry.delta_depth == 0) live_bytes[version.entry.get_file_key()] += version.get_live_bytes();
     }
     ASSIGN_OR_RETURN(const uint64_t changed_bytes, measure_image_changes(volume_id));
-    output_bytes += changed_bytes;
+    expanded_bytes_ += changed_bytes;
   }
 
   for (const auto [key, bytes] : live_bytes) {
@@ -66,22 +68,25 @@ Result<uint64_t> LogConverter::plan_layer(size_t segment_count, uint64_t budget_
     // A segment that was sealed early can have a much larger, recycled file.
     ASSIGN_OR_RETURN(const FileAttributes attributes, (*file)->get_attributes());
     const bool leaves_log = key < view_.get_first_segment_id() + segment_count;
-    const bool is_kept = leaves_log && (bytes >= attributes.size_bytes / 2 || output_bytes + bytes > budget_bytes);
-    (is_kept ? kept_files_ : evacuated_files_).push_back({{key, attributes.size_bytes, bytes}, segment.file});
+    const DataFileDescriptor descriptor{key, attributes.size_bytes, bytes};
+    const bool is_kept = leaves_log && (!is_almost_empty(descriptor) || output_bytes + bytes > budget_bytes);
+    (is_kept ? kept_files_ : evacuated_files_)
+        .push_back({.descriptor = descriptor, .file = segment.file, .origin_segment_id = segment.descriptor.id});
     if (!is_kept) output_bytes += bytes;
   }
   return output_bytes;
 }
 
-Result<std::shared_ptr<const Layer>> LogConverter::write_layer(const Directory& directory, FileIdAllocator& ids) {
+Result<std::shared_ptr<const Layer>> LogConverter::write_layer(const Directory& directory, FileIdAllocator& ids,
+                                                               uint64_t maximum_bytes) {
   LayerWriter writer(directory, ids, view_.layout->applied_gsn, last_gsn_);
+  writer.set_maximum_written_bytes(maximum_bytes);
   for (const DataFile& file : kept_files_) writer.add_existing_file(file);
   for (const DataFile& file : evacuated_files_) writer.add_evacuated_file(file);
-  if (const Status status = write_records(writer); !status) {
-    RETURN_IF_ERROR(writer.discard());
-    return std::unexpected(status.error());
-  }
-  return writer.finish(selector_.list_history_sizes());
+  const Status status = write_records(writer);
+  auto layer = status ? writer.finish(selector_.list_history_sizes()) : std::unexpected(status.error());
+  if (!layer) RETURN_IF_ERROR(writer.discard());
+  return layer;
 }
 
 Status LogConverter::write_records(LayerWriter& writer) const {

@@ -18,14 +18,19 @@ class LogConverter {
   LogConverter(const View& view, const std::set<Gsn>& pins, Gsn last_gsn);
 
   // Selects the versions, and which of the first `segment_count` segments become files of the layer. It copies the
-  // records of a sparsely used segment only within `budget_bytes`. Returns about how many bytes `write_layer` writes.
+  // records of an almost empty segment only within `budget_bytes`. Returns about how many bytes `write_layer` writes,
+  // apart from the expanded records.
   Result<uint64_t> plan_layer(size_t segment_count, uint64_t budget_bytes);
+  // After `plan_layer`: the size, before compression, of the deltas and image differences that become plain records.
+  uint64_t get_expanded_bytes() const { return expanded_bytes_; }
   // After `plan_layer`: the share of the bytes written between the last two pins, or else of all bytes, that is needed.
   double get_surviving_fraction() const { return (surviving_bytes_ + 1.0) / (sampled_bytes_ + 1.0); }
   // The new value of Layout::trimmed_reverts.
   const std::vector<Revert>& get_trimmed_reverts() const { return trimmed_reverts_; }
-  // The result is nullptr if no record is needed.
-  Result<std::shared_ptr<const Layer>> write_layer(const Directory& directory, FileIdAllocator& ids);
+  // The result is nullptr if no record is needed. kNoSpace if the entries and the expanded records exceed
+  // `maximum_bytes`.
+  Result<std::shared_ptr<const Layer>> write_layer(const Directory& directory, FileIdAllocator& ids,
+                                                   uint64_t maximum_bytes);
 
  private:
   Result<uint64_t> measure_image_changes(VolumeId volume_id) const;
@@ -38,6 +43,7 @@ class LogConverter {
   std::vector<GsnInterval> skipped_intervals_;
   std::vector<GsnInterval> compared_images_;
   GsnInterval sampled_images_;
+  uint64_t expanded_bytes_ = 0;
   uint64_t sampled_bytes_ = 0;
   uint64_t surviving_bytes_ = 0;
   std::map<VolumeId, std::vector<Version>> versions_;

@@ -5,33 +5,37 @@
 namespace tidemark::journal {
 namespace {
 
-// Spares take at most this much, and half the size of the log. That holds what a trim releases under a heavy load.
-constexpr uint64_t kMaximumSpareBytes = 512 * kMebibyte;
-// They also take at most this fraction of the disk's available space.
-constexpr uint64_t kAvailableSpaceDivisor = 32;
+// Spares take at most this much, half of the journal's spare bytes, and half the log plus an eighth of the layers. That
+// holds what a trim or a merge releases under a heavy load.
+constexpr uint64_t kMaximumSpareBytes = kGibibyte;
 // A file system that discards each extent as it frees it takes long to delete much more.
 constexpr uint64_t kReleaseStepBytes = 8 * kMebibyte;
 // A step deletes this multiple of what it has trimmed in addition, so that deletion keeps up at any write rate.
 constexpr uint64_t kReleasedPerTrimmedByte = 4;
 
-uint64_t get_spare_limit_bytes(const View& view) {
-  const SegmentList& indexed = view.layout->segments;
-  uint64_t log_bytes = indexed.empty() ? 0
-                                       : indexed.back()->preceding_bytes + indexed.back()->get_log_bytes() -
-                                             indexed.front()->preceding_bytes;
-  for (const auto& segment : view.tail) log_bytes += segment->get_log_bytes();
-  return std::min(log_bytes / 2, kMaximumSpareBytes);
-}
-
 }  // namespace
 
-Result<bool> SegmentPool::release_obsolete_files(const View& view, uint64_t available_bytes) {
+void SegmentPool::add_obsolete_file(std::string path, uint64_t size_bytes) {
+  obsolete_files_.push_back({std::move(path), size_bytes});
+  obsolete_bytes_ += size_bytes;
+}
+
+void SegmentPool::pop_obsolete_file() {
+  obsolete_bytes_ -= obsolete_files_.front().size_bytes;
+  obsolete_files_.pop_front();
+}
+
+Result<bool> SegmentPool::release_obsolete_files(const View& view, uint64_t spare_bytes) {
   FileSystem& file_system = directory_.file_system;
-  const uint64_t limit_bytes = std::min(get_spare_limit_bytes(view), available_bytes / kAvailableSpaceDivisor);
-  while (std::optional<std::string> path = take_spare_above(limit_bytes)) add_obsolete_file(*std::move(path));
+  const uint64_t log_bytes = view.get_log_bytes();
+  const uint64_t limit_bytes = std::min(
+      {kMaximumSpareBytes, spare_bytes / 2, log_bytes / 2 + std::min(log_bytes, view.layer_usage->total_bytes / 8)});
+  while (std::optional<UnusedFile> spare = take_spare_above(limit_bytes)) {
+    add_obsolete_file(std::move(spare->path), spare->size_bytes);
+  }
   uint64_t budget_bytes = kReleaseStepBytes + kReleasedPerTrimmedByte * std::exchange(trimmed_bytes_, 0);
-  for (; !obsolete_paths_.empty(); obsolete_paths_.pop_front()) {
-    const std::string& path = obsolete_paths_.front();
+  for (; has_obsolete_files(); pop_obsolete_file()) {
+    const std::string& path = obsolete_files_.front().path;
     const auto file = file_system.open_file(path, OpenMode::kExisting);
     if (has_error_code(file, ErrorCode::kNotFound)) continue;
     RETURN_IF_ERROR(file);
@@ -49,7 +53,7 @@ Result<bool> SegmentPool::release_obsolete_files(const View& view, uint64_t avai
     }
     RETURN_IF_ERROR(file_system.remove_path(path));
   }
-  return !obsolete_paths_.empty();
+  return has_obsolete_files();
 }
 
 Result<bool> SegmentPool::try_keep_as_spare(const std::string& path, uint64_t size_bytes, uint64_t limit_bytes) {
@@ -64,18 +68,19 @@ Result<bool> SegmentPool::try_keep_as_spare(const std::string& path, uint64_t si
 }
 
 std::optional<std::string> SegmentPool::take_spare_path() {
-  std::optional<std::string> path = take_spare_above(0);
-  if (path) TIDEMARK_PROBE("journal_segment_recycled");
-  return path;
+  std::optional<UnusedFile> spare = take_spare_above(0);
+  if (!spare) return std::nullopt;
+  TIDEMARK_PROBE("journal_segment_recycled");
+  return std::move(spare->path);
 }
 
-std::optional<std::string> SegmentPool::take_spare_above(uint64_t kept_bytes) {
+std::optional<SegmentPool::UnusedFile> SegmentPool::take_spare_above(uint64_t kept_bytes) {
   const std::scoped_lock lock(mutex_);
   if (spare_bytes_ <= kept_bytes) return std::nullopt;
-  Spare spare = std::move(spares_.back());
+  UnusedFile spare = std::move(spares_.back());
   spares_.pop_back();
   spare_bytes_ -= spare.size_bytes;
-  return std::move(spare.path);
+  return spare;
 }
 
 }  // namespace tidemark::journal

@@ -1,5 +1,6 @@
 #include "journal/stream_journal.h"
 
+#include "base/check.h"
 #include "journal/compaction_policy.h"
 #include "journal/compactor.h"
 #include "journal/file_checker.h"
@@ -36,11 +37,12 @@ Status initialize_if_new(const Directory& directory) {
 
 JournalUsage measure_usage(const View& view) {
   const LayerUsage& layers = *view.layer_usage;
-  JournalUsage usage{.replica_bytes = layers.total_bytes - std::min(layers.total_bytes, layers.pinned_bytes),
-                     .pin_bytes = layers.pinned_bytes,
-                     .garbage_bytes = layers.garbage_bytes + layers.unpinned_bytes,
-                     .reclaimable_bytes = estimate_reclaimable_bytes(layers),
-                     .working_bytes = kWriteBudgetDivisor * layers.index_bytes};
+  JournalUsage usage{
+      .replica_bytes = layers.total_bytes - std::min(layers.total_bytes, layers.pinned_bytes),
+      .pin_bytes = layers.pinned_bytes,
+      .garbage_bytes = layers.garbage_bytes + layers.unpinned_bytes,
+      .reclaimable_bytes = estimate_reclaimable_bytes(layers),
+      .working_bytes = std::max(kWriteBudgetDivisor * layers.index_bytes, 2 * view.layout->largest_reencoded_bytes)};
   if (const std::optional<LegacyStores>& legacy = view.layout->legacy) {
     usage.replica_bytes += legacy->replica->get_allocated_bytes();
     for (const auto& [pin, store] : legacy->pin_stores) usage.pin_bytes += store->get_allocated_bytes();
@@ -93,12 +95,15 @@ class DiskJournal final : public StreamJournal {
   pb::StreamSummary get_summary() override { return state_.get_summary(); }
   JournalUsage get_usage() override {
     JournalUsage usage = measure_usage(*state_.get_view());
+    const uint64_t unused_bytes = segment_pool_.get_total_bytes();
+    usage.garbage_bytes += unused_bytes;
+    usage.reclaimable_bytes += unused_bytes;
     usage.awaited_trim_bytes = trimmer_.get_awaited_bytes();
     usage.surviving_fraction = trimmer_.get_surviving_fraction();
     return usage;
   }
   std::vector<PinUsage> list_pin_usage() override { return state_.get_view()->layer_usage->pins; }
-  void set_disk_bytes(uint64_t total_bytes) override { state_.set_disk_bytes(total_bytes); }
+  void set_spare_bytes(uint64_t spare_bytes) override { state_.set_spare_bytes(spare_bytes); }
   void set_available_bytes(uint64_t available_bytes) override { state_.set_available_bytes(available_bytes); }
   void set_segment_bytes(uint64_t segment_bytes) override { log_writer_.set_segment_bytes(segment_bytes); }
   void set_segment_duration(Duration duration) override { log_writer_.set_segment_duration(duration); }
@@ -141,7 +146,7 @@ class DiskJournal final : public StreamJournal {
     return journal::find_label(*state_.acquire_view().view, request);
   }
 
-  Result<bool> run_maintenance(Gsn trim_point, const std::set<Gsn>& pins) override {
+  Result<bool> run_maintenance(Gsn trim_point, const std::set<Gsn>& pins, MaintenancePacing pacing) override {
     return run_exclusively([&]() -> Result<bool> {
       {
         const std::scoped_lock lock(settings_mutex_);
@@ -149,22 +154,35 @@ class DiskJournal final : public StreamJournal {
       }
       RETURN_IF_ERROR(mark_damaged_records(state_));
       RETURN_IF_ERROR(log_writer_.seal_if_passed(trim_point));
-      ASSIGN_OR_RETURN(const bool has_indexed, indexer_.index_sealed_segments(trim_point));
+      const bool is_trim_paused = compactor_.must_trimming_wait();
+      if (is_trim_paused) TIDEMARK_PROBE("journal_trim_waited_for_merge");
+      ASSIGN_OR_RETURN(
+          const bool has_indexed,
+          indexer_.index_sealed_segments(pacing.skips_reencoding || is_trim_paused ? kMaximumGsn : trim_point));
       ASSIGN_OR_RETURN(const bool has_merged, indexer_.continue_merge());
       ASSIGN_OR_RETURN(const bool has_rebuilt, indexer_.rebuild_damaged_run());
       RETURN_IF_ERROR(trimmer_.release_pins(pins));
-      ASSIGN_OR_RETURN(const bool has_trimmed,
-                       compactor_.has_excess_layers() ? Result<bool>(false) : trimmer_.trim(trim_point, pins));
+      const uint64_t layer_bytes = state_.get_view()->layer_usage->total_bytes;
+      ASSIGN_OR_RETURN(const bool has_trimmed, is_trim_paused ? Result<bool>(false) : trimmer_.trim(trim_point, pins));
+      compactor_.record_growth(state_.get_view()->layer_usage->total_bytes - layer_bytes);
       // Deletion precedes the steps that damage can make fail.
       ASSIGN_OR_RETURN(const bool has_obsolete_files,
-                       segment_pool_.release_obsolete_files(*state_.get_view(), state_.get_available_bytes()));
+                       segment_pool_.release_obsolete_files(*state_.get_view(), state_.get_spare_bytes()));
       RETURN_IF_ERROR(volume_releaser_.release_volumes());
-      ASSIGN_OR_RETURN(const bool has_compacted, compactor_.continue_compaction());
+      RETURN_IF_ERROR(compactor_.plan_merges());
+      const bool has_compacted = compactor_.has_merges() && (!pacing.defers_merges || compactor_.must_trimming_wait());
+      if (has_compacted) RETURN_IF_ERROR(compactor_.continue_merges());
       ASSIGN_OR_RETURN(const bool has_migrated, migrator_.continue_migration());
-      return has_indexed || has_merged || has_rebuilt || has_trimmed || has_obsolete_files || has_compacted ||
-             has_migrated;
+      return has_indexed || has_merged || has_rebuilt || has_trimmed || is_trim_paused || has_obsolete_files ||
+             has_compacted || has_migrated;
     });
   }
+
+  Status continue_merges() override {
+    return run_exclusively([&] { return compactor_.continue_merges(); });
+  }
+
+  bool has_unfinished_merges() override { return compactor_.has_merges(); }
 
   Status check_next_files() override {
     return run_exclusively([&] { return file_checker_.check_next_files(); });

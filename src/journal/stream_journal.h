@@ -31,13 +31,19 @@ struct PinUsage {
   uint64_t exclusive_bytes = 0;  // Ending this pin alone frees them.
 };
 
+// What run_maintenance leaves out.
+struct MaintenancePacing {
+  bool defers_merges = false;  // To continue_merges, unless trimming waits for them.
+  bool skips_reencoding = false;
+};
+
 struct JournalUsage {
   uint64_t log_bytes = 0;           // Log and index.
   uint64_t replica_bytes = 0;       // The layers, without pin_bytes.
   uint64_t pin_bytes = 0;           // The versions that only pins need, as far as compaction has found them.
-  uint64_t garbage_bytes = 0;       // The part of replica_bytes that no image needs.
+  uint64_t garbage_bytes = 0;       // The part of replica_bytes that no image needs, and the unused files.
   uint64_t reclaimable_bytes = 0;   // The part of garbage_bytes that compaction frees when the disk is short of space.
-  uint64_t working_bytes = 0;       // The available space that compaction needs.
+  uint64_t working_bytes = 0;       // The available space that trimming and compaction need.
   uint64_t awaited_trim_bytes = 0;  // The available space that a due trim is waiting for, or 0.
   double surviving_fraction = 1;    // Of the bytes that the last trim passed, with its pins as close as they were.
   std::vector<TrimCandidate> candidates;  // Oldest first; the bytes are not cumulative.
@@ -84,9 +90,9 @@ class SnapshotWriter {
 };
 
 // Every method blocks and is thread-safe, except that the caller runs at most one of {append, truncate} and at most one
-// of {run_maintenance, check_next_files, scrub_next, apply_repair} at a time. No method returns bytes that fail their
-// checksum: it returns kCorruption and records the damage. After a failed write or sync, append fails until the journal
-// is opened again.
+// of {run_maintenance, continue_merges, check_next_files, scrub_next, apply_repair} at a time. No method returns bytes
+// that fail their checksum: it returns kCorruption and records the damage. After a failed write or sync, append fails
+// until the journal is opened again.
 //
 // Volumes are sparse and unbounded: bytes that were never written read as zeros. The image at GSN `at` is readable if
 // `at` is at or above the trim point, or pinned; otherwise the error is kTrimmed.
@@ -109,9 +115,10 @@ class StreamJournal {
   virtual JournalUsage get_usage() = 0;
   // Returns the pins below the trim point, ascending.
   virtual std::vector<PinUsage> list_pin_usage() = 0;
-  // The free space of the disk. Maintenance starts only work that fits, and tolerates less garbage as it shrinks.
+  // The free space of the disk. Maintenance starts only work that fits.
   virtual void set_available_bytes(uint64_t available_bytes) = 0;
-  virtual void set_disk_bytes(uint64_t total_bytes) = 0;
+  // This journal's share of it. With less, compaction tolerates less garbage and trimming waits for compaction sooner.
+  virtual void set_spare_bytes(uint64_t spare_bytes) = 0;
   // A log segment is the unit of trimming. It is sealed at this size, or when its time labels span this duration.
   virtual void set_segment_bytes(uint64_t segment_bytes) = 0;
   virtual void set_segment_duration(Duration duration) = 0;
@@ -128,7 +135,13 @@ class StreamJournal {
 
   // Does one bounded step of indexing, of moving log records at or below `trim_point` into the layers while preserving
   // the images at `pins`, and of compaction, which frees the storage of other pins. Returns whether more is pending.
-  virtual Result<bool> run_maintenance(Gsn trim_point, const std::set<Gsn>& pins) = 0;
+  virtual Result<bool> run_maintenance(Gsn trim_point, const std::set<Gsn>& pins, MaintenancePacing pacing) = 0;
+  Result<bool> run_maintenance(Gsn trim_point, const std::set<Gsn>& pins) {
+    return run_maintenance(trim_point, pins, {});
+  }
+  // Does one bounded step of the merges that run_maintenance has begun. has_unfinished_merges does no I/O.
+  virtual Status continue_merges() = 0;
+  virtual bool has_unfinished_merges() = 0;
 
   // Looks for deleted and truncated files among the next few thousand. kCorruption if the copy needs a rebuild.
   virtual Status check_next_files() = 0;

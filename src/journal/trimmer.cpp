@@ -11,11 +11,12 @@ constexpr uint64_t kMaximumTrimBytes = 256 * kMebibyte;
 constexpr uint64_t kMaximumMarginBytes = kGibibyte;
 constexpr uint64_t kMaximumTrimRecords = 512 * 1024;
 
-size_t count_due_segments(const Layout& layout, Gsn trim_point, std::optional<StreamPosition> held_position) {
+size_t count_due_segments(const Layout& layout, Gsn trim_point, std::optional<StreamPosition> held_position,
+                          uint64_t spare_bytes) {
   size_t count = 0;
   uint64_t bytes = 0;
   uint64_t record_count = 0;
-  while (!trim_point.is_zero() && count < layout.segments.size() && bytes < kMaximumTrimBytes &&
+  while (!trim_point.is_zero() && count < layout.segments.size() && bytes <= std::min(kMaximumTrimBytes, spare_bytes) &&
          record_count < kMaximumTrimRecords) {
     const LogSpan& total = layout.segments[count]->descriptor.total;
     if (total.last_gsn > trim_point || (held_position && total.last_position > *held_position)) break;
@@ -114,7 +115,7 @@ Result<View> Trimmer::make_trim_view(size_t segment_count, Gsn last_gsn) const {
 Result<bool> Trimmer::trim(Gsn trim_point, const std::set<Gsn>& pins) {
   const std::shared_ptr<const View> view = state_.get_view();
   const Layout& layout = *view->layout;
-  const size_t segment_count = count_due_segments(layout, trim_point, get_held_position());
+  const size_t segment_count = count_due_segments(layout, trim_point, get_held_position(), state_.get_spare_bytes());
   // A repair raises the floor into the log, and a rebuilt copy can have a floor that its log has not reached.
   const bool is_floor_due = layout.applied_gsn < layout.floor_gsn && layout.floor_gsn <= view->get_highest_gsn();
   if (!is_floor_due && (segment_count == 0 || layout.applied_gsn < layout.floor_gsn)) {
@@ -138,10 +139,22 @@ Result<bool> Trimmer::trim_segments(size_t segment_count, const std::set<Gsn>& p
   ASSIGN_OR_RETURN(const uint64_t layer_bytes,
                    converter.plan_layer(segment_count, get_write_budget_bytes(available_bytes)));
   // Unlike other maintenance, a trim has no smaller alternative, so it leaves only a margin.
-  const uint64_t required_bytes = layer_bytes + std::min(layer_bytes, kMaximumMarginBytes);
+  const auto add_margin = [](uint64_t bytes) { return bytes + std::min(bytes, kMaximumMarginBytes); };
+  const uint64_t sufficient_bytes = add_margin(layer_bytes + converter.get_expanded_bytes());
+  // Only an attempt shows how well the expanded records compress.
+  const uint64_t required_bytes =
+      segment_count > 1 ? sufficient_bytes : std::clamp(retry_bytes_, add_margin(layer_bytes), sufficient_bytes);
   awaited_bytes_ = required_bytes > available_bytes ? required_bytes : 0;
   if (awaited_bytes_ != 0) return false;
-  ASSIGN_OR_RETURN(const auto layer, converter.write_layer(state_.get_directory(), state_.get_file_ids()));
+  const bool may_not_fit = sufficient_bytes > available_bytes;
+  const auto written = converter.write_layer(state_.get_directory(), state_.get_file_ids(),
+                                             may_not_fit ? (available_bytes - layer_bytes) / 4 * 3 : UINT64_MAX);
+  if (may_not_fit && has_error_code(written, ErrorCode::kNoSpace)) {
+    awaited_bytes_ = retry_bytes_ = available_bytes + available_bytes / 4 + 1;
+    return false;
+  }
+  ASSIGN_OR_RETURN(const auto layer, written);
+  retry_bytes_ = 0;
 
   surviving_fraction_ = converter.get_surviving_fraction();
   if (layer) layout.layers.push_back(layer);
@@ -155,6 +168,7 @@ Result<bool> Trimmer::trim_segments(size_t segment_count, const std::set<Gsn>& p
   std::erase_if(layout.reverts, is_applied);
   std::erase_if(layout.inherited_reverts, is_applied);
   std::erase_if(layout.runs, [&](const IndexRun& run) { return run.descriptor.last_gsn <= last_gsn; });
+  if (layout.segments.empty()) layout.largest_reencoded_bytes = 0;
   if (layout.legacy) layout.legacy->patches.clear();
   RETURN_IF_ERROR(state_.commit_layout(std::move(layout)));
   RETURN_IF_ERROR(release_segments(*view->layout, segment_count, layer.get()));
@@ -170,7 +184,7 @@ Status Trimmer::release_segments(const Layout& previous, size_t segment_count, c
     if (layer != nullptr && layer->find_file(segment.descriptor.id) != nullptr) {
       TIDEMARK_PROBE("journal_segment_kept_in_layer");
     } else {
-      segment_pool_.add_obsolete_file(segment.file->get_path());
+      segment_pool_.add_obsolete_file(segment.file->get_path(), segment.descriptor.total.end_offset);
     }
   }
   return {};

@@ -1,7 +1,8 @@
 // Turns the oldest segments into a layer, and maintains the set of pins below the trim point.
 //
-// A trim writes the index entries of the versions that the pins and the image at its end have. A segment that consists
-// mostly of those becomes a file of the layer as it is. One change of the manifest then makes the trim take effect.
+// A trim writes the index entries of the versions that the pins and the image at its end have. A segment becomes
+// a file of the layer as it is, unless almost none of it is needed. One change of the manifest then makes the trim take
+// effect.
 #pragma once
 
 #include <mutex>
@@ -42,6 +43,7 @@ class Trimmer {
   SegmentPool& segment_pool_;
   Indexer& indexer_;
   std::atomic<uint64_t> awaited_bytes_ = 0;
+  uint64_t retry_bytes_ = 0;  // The available bytes at which a trim that did not fit is attempted again.
   std::atomic<double> surviving_fraction_ = 1;
   std::mutex hold_mutex_;
   std::optional<StreamPosition> held_position_;

@@ -30,6 +30,7 @@ pb::JournalManifest Layout::encode() const {
     repair.set_data(std::string(to_text(data.get_span())));
   }
   manifest.set_needs_full_merge(needs_full_merge);
+  manifest.set_largest_reencoded_bytes(largest_reencoded_bytes);
   if (legacy) *manifest.mutable_legacy() = legacy->encode();
   manifest.mutable_volume_ids()->Assign(volume_ids.begin(), volume_ids.end());
   return manifest;
@@ -43,6 +44,16 @@ void Layout::add_segment(Segment segment) {
 const Segment& View::get_segment(size_t index) const {
   TIDEMARK_CHECK(index < get_segment_count(), "index={} segment_count={}", index, get_segment_count());
   return index < layout->segments.size() ? *layout->segments[index] : *tail[index - layout->segments.size()];
+}
+
+uint64_t View::get_log_bytes() const {
+  const SegmentList& indexed = layout->segments;
+  uint64_t log_bytes = 0;
+  if (!indexed.empty()) {
+    log_bytes = indexed.back()->preceding_bytes + indexed.back()->get_log_bytes() - indexed.front()->preceding_bytes;
+  }
+  for (const auto& segment : tail) log_bytes += segment->get_log_bytes();
+  return log_bytes;
 }
 
 std::vector<Revert> View::list_reverts() const {

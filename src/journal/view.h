@@ -39,6 +39,8 @@ struct Layout {
   std::map<IndexKey, Buffer> repairs;
   std::set<VolumeId> volume_ids;  // Every retained volume that an indexed record has written.
   bool needs_full_merge = false;  // To measure the layers' history, or to drop a volume.
+  uint64_t largest_reencoded_bytes =
+      0;  // Of a segment before it was re-encoded. A trim expands its deltas to about that.
   std::optional<LegacyStores> legacy;
 };
 
@@ -56,6 +58,7 @@ struct View {
   size_t find_segment(Predicate predicate) const;
 
   Gsn get_highest_gsn() const { return tail.back()->descriptor.total.last_gsn; }
+  uint64_t get_log_bytes() const;
   // Returns those of the log.
   std::vector<Revert> list_reverts() const;
   // Includes those of the tail.

@@ -1,6 +1,7 @@
 #include "simulation/scenarios.h"
 
 #include "simulation/admin_scenarios.h"
+#include "simulation/compaction_scenario.h"
 #include "simulation/concurrent_commands_scenario.h"
 #include "simulation/delay_scenarios.h"
 #include "simulation/fault_scenarios.h"
@@ -224,6 +225,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"zero_race", configure_zero_race, run_random_schedule},
     {"full_appliances", configure_full_appliances, run_random_schedule},
     {"large_volumes", configure_large_volumes, run_random_schedule},
+    {"compaction_debt", configure_compaction_debt, overload_compaction},
     {"thinning_race", configure_thinning, race_with_thinning},
     {"thinning_limits", configure_thinning, limit_thinned_history},
     {"thinning_lag", configure_thinning_with_lagging_host, thin_with_lagging_host},

@@ -181,6 +181,15 @@ void release_closed_images(const GroupContext& group, GroupDraft& draft) {
 
 Task<Status> revoke_image_if_space_is_low(GroupContext& group) {
   const std::set<std::string> appliances = list_exhausted_appliances(group);
+  if (appliances.empty()) {
+    group.disk_exhaustion_time.reset();
+    co_return Status{};
+  }
+  // After an outage of etcd, trimming frees the space within this time.
+  constexpr Duration kRevocationDelay = 5s;
+  const MonotonicTime now = group.runtime.get_monotonic_time();
+  if (!group.disk_exhaustion_time) group.disk_exhaustion_time = now;
+  if (now - *group.disk_exhaustion_time < kRevocationDelay) co_return Status{};
   // The image is selected before the confirmation, so it has existed while the disk was exhausted.
   for (const Image& image : list_test_images(group.store)) {
     for (const std::string& appliance : appliances) {

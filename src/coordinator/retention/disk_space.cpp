@@ -2,20 +2,19 @@
 
 #include <algorithm>
 
+#include "control/disk_reserve.h"
+
 namespace tidemark::coordinator {
 namespace {
 
-// The reserve is 5% of the disk, and at most 2 GiB.
-constexpr uint64_t kReserveDivisor = 20;
-constexpr uint64_t kMaximumReserveBytes = 2 * kGibibyte;
 constexpr double kExhaustedReserveFraction = 0.5;
 
-uint64_t get_reserve_bytes(const pb::WatchCopies::Reply& report) {
-  return std::min(report.disk_total_bytes() / kReserveDivisor, kMaximumReserveBytes);
+uint64_t get_usable_bytes(const pb::WatchCopies::Reply& report) {
+  return report.disk_available_bytes() + report.disk_reclaimable_bytes();
 }
 
 bool is_space_below(const pb::WatchCopies::Reply& report, double reserve_fraction) {
-  return report.disk_available_bytes() < reserve_fraction * get_reserve_bytes(report);
+  return get_usable_bytes(report) < reserve_fraction * get_pin_reserve_bytes(report.disk_total_bytes());
 }
 
 std::set<std::string> list_appliances_below(const GroupContext& group, double reserve_fraction) {
@@ -48,8 +47,8 @@ Task<bool> confirm_exhaustion(GroupContext& group, std::string appliance) {
 }
 
 uint64_t compute_missing_bytes(const pb::WatchCopies::Reply& report) {
-  const uint64_t required_bytes = report.disk_working_bytes() + get_reserve_bytes(report);
-  return required_bytes - std::min(required_bytes, report.disk_available_bytes() + report.disk_reclaimable_bytes());
+  const uint64_t required_bytes = report.disk_working_bytes() + get_pin_reserve_bytes(report.disk_total_bytes());
+  return required_bytes - std::min(required_bytes, get_usable_bytes(report));
 }
 
 }  // namespace tidemark::coordinator

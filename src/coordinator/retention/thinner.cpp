@@ -15,6 +15,9 @@ constexpr size_t kMaximumCandidateCount = 4096;
 constexpr Duration kSilentHostLag = 5s;
 // The copies report the effect of dropped points within this time.
 constexpr Duration kDropInterval = 500ms;
+// While a disk lacks this fraction of its kept points' storage, new points would replace them as fast as they are
+// dropped.
+constexpr uint64_t kShortDiskDivisor = 4;
 constexpr Duration kEventInterval = 10min;
 
 // The storage that some copies need only for kept points.
@@ -112,7 +115,7 @@ void Thinner::sample_point() {
 }
 
 void Thinner::keep_points_below(GroupDraft& draft, Gsn target) const {
-  if (get_thinned_size_bytes(*draft.spec) == 0) return;
+  if (get_thinned_size_bytes(*draft.spec) == 0 || is_disk_short_) return;
   const OfferedPoints& offered = group_.copies.get_points();
   const Point trim_point{from_proto(draft.retention->trim_point()), to_wall_time(draft.retention->trim_time_us())};
   std::vector<KeptPoint> points = list_kept_points(*draft.retention);
@@ -156,11 +159,12 @@ void Thinner::drop_points(GroupDraft& draft) {
                                                           Duration(draft.spec->settings().retention_us()));
   if (expired) std::erase_if(points, [&](const KeptPoint& kept) { return kept.point.gsn < expired->gsn; });
   if (get_thinned_size_bytes(*draft.spec) == 0) points.clear();
+  is_disk_short_ = false;
   if (!points.empty()) reduce_to_available_space(draft, points);
   if (points.size() != previous_count) store_kept_points(draft.retention.edit_value(), points);
 }
 
-void Thinner::reduce_to_available_space(GroupDraft& draft, std::vector<KeptPoint>& points) const {
+void Thinner::reduce_to_available_space(GroupDraft& draft, std::vector<KeptPoint>& points) {
   HistorySize size = measure_group_history(group_, points);
   uint64_t excess_bytes = size.total_bytes - std::min(size.total_bytes, get_thinned_size_bytes(*draft.spec));
   pb::CoordinatorState::ThinningReduction reduction;
@@ -172,6 +176,7 @@ void Thinner::reduce_to_available_space(GroupDraft& draft, std::vector<KeptPoint
     const uint64_t missing_bytes = compute_missing_bytes(report->reply);
     if (missing_bytes == 0 || local_size.total_bytes == 0) continue;
     reduction.add_low_appliances(appliance);
+    is_disk_short_ |= missing_bytes > local_size.total_bytes / kShortDiskDivisor;
     if (missing_bytes > excess_bytes) std::tie(size, excess_bytes) = std::pair(std::move(local_size), missing_bytes);
   }
   if (excess_bytes == 0) return;

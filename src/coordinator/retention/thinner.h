@@ -29,7 +29,7 @@ class Thinner {
 
  private:
   std::optional<KeptPoint> find_newest_candidate() const;
-  void reduce_to_available_space(GroupDraft& draft, std::vector<KeptPoint>& points) const;
+  void reduce_to_available_space(GroupDraft& draft, std::vector<KeptPoint>& points);
 
   GroupContext& group_;
   // At or above the trim point. They are lost with the coordinator, whose successor has coarser ones until they are
@@ -37,6 +37,7 @@ class Thinner {
   std::vector<KeptPoint> candidates_;
   Duration sample_spacing_ = 1s;
   MonotonicTime next_drop_time_;
+  bool is_disk_short_ = false;       // No new point is kept.
   bool has_checked_points_ = false;  // In the current transaction.
   int64_t reported_reduction_us_ = group_.store.get_state()->last_thinning_reduction().elapsed_us();
   std::map<bool, MonotonicTime> next_event_times_;  // By whether a disk is the cause.

@@ -2,6 +2,7 @@
 
 #include "io/ticks.h"
 #include "protocol/group_spec.h"
+#include "recovery/storage/disk_monitor.h"
 #include "recovery/storage/overlay_collector.h"
 
 namespace tidemark {
@@ -9,6 +10,7 @@ namespace {
 
 constexpr Duration kMinimumIdleDelay = 10ms;
 constexpr Duration kIdleInterval = 500ms;
+constexpr Duration kMaximumMergePause = 500ms;
 constexpr Duration kRetryDelay = 500ms;
 // Some work, such as that after the removal of a volume, changes none of the other inputs.
 constexpr Duration kRecheckInterval = 10s;
@@ -22,6 +24,7 @@ constexpr Duration kMeasurementInterval = 1ms;
 
 CopyMaintenance::CopyMaintenance(CopyContext& context, CopyStore& store) : context_(context), store_(store) {
   tasks_.spawn(run());
+  tasks_.spawn(request_merge_turns());
   tasks_.spawn(remove_closed_overlays(context, store));
 }
 
@@ -35,13 +38,48 @@ Task<> CopyMaintenance::run() {
       co_await sleep_for(context_.runtime, repairer_.has_new_damage() ? kMinimumIdleDelay : kRetryDelay);
     } else if (!*has_more_work) {
       const Duration timeout = get_time_until_tick(context_.runtime, kIdleInterval);
-      if (read_inputs() == inputs_) co_await wait_for_signal(context_.runtime, context_.log_changed, timeout);
-      co_await sleep_for(context_.runtime, kMinimumIdleDelay);
+      if (read_inputs() == inputs_ && merge_turn_ != MergeTurn::kGranted) {
+        co_await wait_for_signal(context_.runtime, context_.log_changed, timeout);
+      }
+      co_await wait_until(context_.runtime, merge_turn_changed_, kMinimumIdleDelay,
+                          [this] { return merge_turn_ == MergeTurn::kGranted; });
     }
   }
 }
 
+Task<> CopyMaintenance::request_merge_turns() {
+  while (true) {
+    while (merge_turn_ != MergeTurn::kRequested) co_await merge_turn_changed_.wait();
+    const auto turn = co_await context_.resources.disk_scheduler.acquire_merge_turn();
+    merge_turn_ = MergeTurn::kGranted;
+    merge_turn_changed_.notify_all();
+    context_.log_changed.notify_all();
+    while (merge_turn_ == MergeTurn::kGranted) co_await merge_turn_changed_.wait();
+    // The appends have the disk to themselves for as long as the step took.
+    co_await sleep_for(context_.runtime, std::min(merge_step_duration_, kMaximumMergePause));
+  }
+}
+
+Task<Status> CopyMaintenance::continue_merges() {
+  const MonotonicTime start_time = context_.get_time();
+  Status status;
+  if (store_.is_ready() && !context_.resources.is_reserve_exhausted) {
+    status = co_await store_.run_with_files([](CopyFiles& files) { return files.get_journal().continue_merges(); });
+  }
+  if (!status) close_store_on_disk_error(status.error());
+  has_pending_work_ = true;
+  merge_step_duration_ = context_.get_time() - start_time;
+  merge_turn_ = MergeTurn::kNone;
+  merge_turn_changed_.notify_all();
+  co_return status;
+}
+
+void CopyMaintenance::close_store_on_disk_error(const Error& error) {
+  if (error.code == ErrorCode::kIoError || error.code == ErrorCode::kNoSpace) store_.close(error);
+}
+
 Task<Result<bool>> CopyMaintenance::run_step() {
+  if (merge_turn_ == MergeTurn::kGranted) CO_RETURN_IF_ERROR(co_await continue_merges());
   if (store_.is_ready()) co_await scrubber_.check_files_if_due();
   // Running out of space would close the store, and the copy could then serve no reads.
   if (!store_.is_ready() || !context_.get_group_spec().exists() || context_.resources.is_reserve_exhausted) {
@@ -64,16 +102,30 @@ const std::string& CopyMaintenance::get_problem() const {
   return problem_.empty() ? repairer_.get_loss_problem() : problem_;
 }
 
+const SpaceNeeds& CopyMaintenance::publish_space_needs() {
+  const JournalUsage usage = store_.get_files().get_journal().get_usage();
+  return context_.resources.copy_space_needs[context_.identity.stream_id] = {
+             usage.working_bytes, usage.reclaimable_bytes,  usage.garbage_bytes,
+             usage.pin_bytes,     usage.awaited_trim_bytes, usage.log_bytes + usage.replica_bytes + usage.pin_bytes};
+}
+
+uint64_t CopyMaintenance::get_spare_bytes() const {
+  return compute_spare_bytes(context_.resources, context_.identity.stream_id);
+}
+
 CopyMaintenance::Inputs CopyMaintenance::read_inputs() const {
-  return {store_.get_durable_position(), store_.get_trim_point(), context_.list_pins(), store_.get_held_position(),
-          context_.get_time().time_since_epoch() / kRecheckInterval};
+  return {store_.get_durable_position(),
+          store_.get_trim_point(),
+          context_.list_pins(),
+          store_.get_held_position(),
+          context_.get_time().time_since_epoch() / kRecheckInterval,
+          static_cast<int>(std::bit_width(get_spare_bytes()))};
 }
 
 void CopyMaintenance::configure_journal(const pb::GroupSpec& spec) {
   const uint64_t share_bytes = context_.get_journal_share_bytes();
   StreamJournal& journal = store_.get_files().get_journal();
   journal.set_segment_bytes(std::clamp(share_bytes / kSegmentsPerStream, kMinimumSegmentBytes, kMaximumSegmentBytes));
-  journal.set_disk_bytes(context_.resources.disk_space.total_bytes);
   journal.set_segment_duration(Duration(spec.settings().retention_us()) / kSegmentsPerStream);
   const pb::StreamSpec* stream = find_stream(spec, context_.identity.stream_id);
   if (stream == nullptr) return;
@@ -120,27 +172,32 @@ Task<Result<bool>> CopyMaintenance::maintain_journal() {
   // The inputs are read after every wait, so that they cannot outlive a truncation or a rebuild.
   const auto access = co_await store_.acquire_shared_access();
   CO_RETURN_IF_ERROR(store_.check_ready());
+  if (!context_.resources.copy_space_needs.contains(context_.identity.stream_id)) publish_space_needs();
   inputs_ = read_inputs();
   store_.trim_tail(inputs_.trim_point);
   store_.get_files().get_journal().set_available_bytes(context_.resources.disk_space.available_bytes);
+  store_.get_files().get_journal().set_spare_bytes(get_spare_bytes());
   has_pending_work_ = true;
-  const Result<bool> has_more_work = co_await store_.run_with_access([inputs = inputs_](CopyFiles& files) {
-    return files.get_journal().run_maintenance(inputs.trim_point, inputs.pins);
+  const MaintenancePacing pacing{.defers_merges = true,
+                                 .skips_reencoding = context_.resources.disk_scheduler.is_congested()};
+  const Result<bool> has_more_work = co_await store_.run_with_access([inputs = inputs_, pacing](CopyFiles& files) {
+    return files.get_journal().run_maintenance(inputs.trim_point, inputs.pins, pacing);
   });
   context_.report_state.mark_changed();
   if (!has_more_work) {
-    const ErrorCode code = has_more_work.error().code;
-    if (code == ErrorCode::kIoError || code == ErrorCode::kNoSpace) store_.close(has_more_work.error());
+    close_store_on_disk_error(has_more_work.error());
     co_return has_more_work;
   }
   has_pending_work_ = *has_more_work;
   if (store_.is_ready()) {
-    const JournalUsage usage = store_.get_files().get_journal().get_usage();
-    context_.resources.copy_space_needs[context_.identity.stream_id] = {
-        usage.working_bytes, usage.reclaimable_bytes, usage.garbage_bytes, usage.pin_bytes, usage.awaited_trim_bytes};
-    if (usage.awaited_trim_bytes != 0 && !std::exchange(has_pending_work_, true)) {
+    if (merge_turn_ == MergeTurn::kNone && store_.get_files().get_journal().has_unfinished_merges()) {
+      merge_turn_ = MergeTurn::kRequested;
+      merge_turn_changed_.notify_all();
+    }
+    const SpaceNeeds& needs = publish_space_needs();
+    if (needs.awaited_trim_bytes != 0 && !std::exchange(has_pending_work_, true)) {
       co_return make_error(ErrorCode::kUnavailable, "trimming waits until {} of disk space are available",
-                           format_size(usage.awaited_trim_bytes));
+                           format_size(needs.awaited_trim_bytes));
     }
   }
   co_return has_more_work;

@@ -42,12 +42,21 @@ class CopyMaintenance {
     std::set<Gsn> pins;
     std::optional<StreamPosition> held_position;
     int64_t recheck_interval_index = 0;
+    int spare_bytes_width = 0;  // In bits.
   };
+
+  enum class MergeTurn : uint8_t { kNone, kRequested, kGranted };
 
   Task<> run();
   // These two return whether more work is pending.
   Task<Result<bool>> run_step();
   Task<Result<bool>> maintain_journal();
+  Task<> request_merge_turns();
+  Task<Status> continue_merges();
+  void close_store_on_disk_error(const Error& error);
+  // The store must be ready.
+  const SpaceNeeds& publish_space_needs();
+  uint64_t get_spare_bytes() const;
   Inputs read_inputs() const;
   void configure_journal(const pb::GroupSpec& spec);
 
@@ -55,6 +64,9 @@ class CopyMaintenance {
   CopyStore& store_;
   Inputs inputs_;
   bool has_pending_work_ = true;
+  MergeTurn merge_turn_ = MergeTurn::kNone;
+  Signal merge_turn_changed_;
+  Duration merge_step_duration_{};
   LogSize recent_log_size_;
   MonotonicTime next_measurement_time_;
   std::string problem_;

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/log.h"
+#include "control/disk_reserve.h"
 #include "protocol/stream_summary.h"
 #include "recovery/copy_query.h"
 #include "recovery/storage/copy_directory.h"
@@ -63,6 +64,7 @@ Task<Status> CopyStore::run_replacement(std::function<Result<Contents>(FileSyste
   while (append_start_time_) co_await context_.log_changed.wait();
   const auto reservation = co_await access_.acquire(kExclusiveAccess);
   state_.Clear();
+  context_.resources.copy_space_needs.erase(context_.identity.stream_id);
   unfinished_snapshot_.Clear();
   Result<Contents> contents = co_await run_job(
       context_.runtime, [&file_system = context_.runtime.get_file_system(), load = std::move(load),
@@ -136,7 +138,20 @@ Task<Status> CopyStore::erase() {
   });
 }
 
+bool CopyStore::must_restart_snapshot() const {
+  const auto [total_bytes, available_bytes] = context_.resources.disk_space;
+  return may_snapshot_have_base_ &&
+         (context_.resources.is_disk_full ||
+          available_bytes + context_.resources.space_needs.reclaimable_bytes < get_pin_reserve_bytes(total_bytes));
+}
+
 Task<Result<std::string>> CopyStore::begin_snapshot(pb::Replicate::BeginRebuild request) {
+  if (request.base() == pb::Replicate::BeginRebuild::BASE_UNFINISHED_SNAPSHOT && must_restart_snapshot()) {
+    request.set_base(pb::Replicate::BeginRebuild::BASE_NONE);
+  }
+  if (request.base() != pb::Replicate::BeginRebuild::BASE_UNFINISHED_SNAPSHOT) {
+    may_snapshot_have_base_ = request.base() == pb::Replicate::BeginRebuild::BASE_OWN_LAYERS;
+  }
   bool keeps_previous = is_ready() && !has_previous_copy_;
   // An incremental rebuild shares its files with the previous copy.
   if (keeps_previous && request.base() != pb::Replicate::BeginRebuild::BASE_OWN_LAYERS) {
@@ -191,6 +206,10 @@ Task<Status> CopyStore::run_snapshot_job(std::function<Status(SnapshotReceiver&)
 }
 
 Task<Status> CopyStore::write_snapshot_chunk(pb::Replicate::SnapshotChunk header, Buffer chunk) {
+  if (must_restart_snapshot()) {
+    co_return make_error(ErrorCode::kUnavailable, "the outdated layers on appliance={} leave no room for the snapshot",
+                         context_.get_appliance_name());
+  }
   if (snapshot_receiver_ && header.has_source()) unfinished_snapshot_ = header.source();
   auto write_chunk = [header = std::move(header), chunk = std::move(chunk)](SnapshotReceiver& receiver) {
     return receiver.write_chunk(header, chunk);

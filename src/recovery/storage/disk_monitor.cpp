@@ -1,6 +1,7 @@
 #include "recovery/storage/disk_monitor.h"
 
 #include "base/log.h"
+#include "control/disk_reserve.h"
 
 namespace tidemark {
 namespace {
@@ -62,6 +63,17 @@ uint64_t compute_history_headroom_bytes(const DiskSpace& space, const SpaceNeeds
 
 }  // namespace
 
+uint64_t compute_spare_bytes(const CopyResources& resources, StreamId stream_id) {
+  const auto [total_bytes, available_bytes] = resources.disk_space;
+  const uint64_t reserved_bytes = get_pin_reserve_bytes(total_bytes) + resources.space_needs.working_bytes;
+  const uint64_t spare_bytes = available_bytes - std::min(available_bytes, reserved_bytes);
+  const auto needs = resources.copy_space_needs.find(stream_id);
+  const uint64_t stored_bytes = needs == resources.copy_space_needs.end() ? 0 : needs->second.stored_bytes;
+  const double share = (static_cast<double>(stored_bytes) + 1) /
+                       (static_cast<double>(std::max(stored_bytes, resources.space_needs.stored_bytes)) + 1);
+  return static_cast<uint64_t>(share * static_cast<double>(spare_bytes));
+}
+
 DiskMonitor::DiskMonitor(CopyResources& resources, std::string directory, std::function<void()> on_change)
     : resources_(resources),
       runtime_(resources.appliance.runtime),
@@ -90,9 +102,9 @@ Task<> DiskMonitor::measure_space() {
   resources_.disk_space = *space;
   SpaceNeeds& total = resources_.space_needs = {};
   for (const auto& [stream_id, needs] : resources_.copy_space_needs) {
-    total = {std::max(total.working_bytes, needs.working_bytes), total.reclaimable_bytes + needs.reclaimable_bytes,
-             total.garbage_bytes + needs.garbage_bytes, total.pin_bytes + needs.pin_bytes,
-             total.awaited_trim_bytes + needs.awaited_trim_bytes};
+    total = {std::max(total.working_bytes, needs.working_bytes),  total.reclaimable_bytes + needs.reclaimable_bytes,
+             total.garbage_bytes + needs.garbage_bytes,           total.pin_bytes + needs.pin_bytes,
+             total.awaited_trim_bytes + needs.awaited_trim_bytes, total.stored_bytes + needs.stored_bytes};
   }
   resources_.history_headroom_bytes = std::max(compute_history_headroom_bytes(*space, total), total.awaited_trim_bytes);
   const uint64_t reserve_bytes = get_reserve_bytes(*space);

@@ -32,4 +32,8 @@ class DiskMonitor {
   TaskScope tasks_;
 };
 
+// Returns the share of the disk's available space that the copy of `stream_id` may fill with garbage and unfinished
+// merges. The shares of all copies leave the reserve for pins.
+uint64_t compute_spare_bytes(const CopyResources& resources, StreamId stream_id);
+
 }  // namespace tidemark

@@ -39,6 +39,7 @@ void IoScheduler::record_latency(MonotonicTime now, Duration latency) {
   highest_latency_ = std::max({highest_latency_, latency, Duration(1)});
   if (now - adjustment_time_ < std::max(latency, kMinimumAdjustmentInterval)) return;
   adjustment_time_ = now;
+  is_congested_ = highest_latency_ > kTargetLatency;
   const double factor = std::clamp(to_seconds(kTargetLatency) / to_seconds(std::exchange(highest_latency_, {})),
                                    kMinimumFactor, kMaximumFactor);
   window_bytes_ = std::clamp(static_cast<uint64_t>(static_cast<double>(window_bytes_) * factor), kMinimumWindowBytes,

@@ -38,6 +38,7 @@ class IoScheduler {
 
   // `latency` is that of any write to the disk or message on the link, foreground or background.
   void record_latency(MonotonicTime now, Duration latency);
+  bool is_congested() const { return is_congested_; }
   // If no flow exists, lowers the window to its minimum, because only background work tests the capacity.
   void restart_if_idle();
 
@@ -45,6 +46,8 @@ class IoScheduler {
   std::unique_ptr<Flow> try_begin_step(IoClass io_class);
   // Waits for that share, or until no other step of the class runs. Callers are served in order.
   Task<std::unique_ptr<Flow>> begin_step(IoClass io_class);
+  // Merges that nothing waits for take turns, so that they reach the disk as an even load instead of in bursts.
+  Task<Semaphore::Reservation> acquire_merge_turn() { return merge_turn_.acquire(); }
 
  private:
   uint64_t sum_weights() const;
@@ -53,7 +56,9 @@ class IoScheduler {
   std::array<uint64_t, 4> flow_counts_{};  // By IoClass.
   MonotonicTime adjustment_time_;
   Duration highest_latency_{};  // Since adjustment_time_.
+  bool is_congested_ = false;   // The last adjustment found a latency above the target.
   Semaphore step_queue_;
+  Semaphore merge_turn_;
   Signal changed_;
 };
 

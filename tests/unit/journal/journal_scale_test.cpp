@@ -254,11 +254,9 @@ TEST_F(JournalScaleTest, GarbageIsBoundedAndShrinksWhenSpaceIsShort) {
     ASSERT_LT(file_system.get_used_bytes(), 2 * kVolumeBytes);
   }
   journal->set_available_bytes(kVolumeBytes / 4);
-  const uint64_t replica_bytes = journal->get_usage().replica_bytes;
-  journal->set_disk_bytes(kVolumeBytes);
   ASSERT_OK(finish_maintenance({1, last_index}));
-  EXPECT_EQ(journal->get_usage().replica_bytes, replica_bytes);
-  journal->set_disk_bytes(10 * kVolumeBytes);
+  EXPECT_GT(journal->get_usage().reclaimable_bytes, 0);
+  journal->set_spare_bytes(0);
   file_system.set_capacity(file_system.get_used_bytes() + kVolumeBytes / 4);
   ASSERT_OK(finish_maintenance({1, last_index}));
   EXPECT_LT(file_system.get_used_bytes(), kVolumeBytes * 8 / 7);
@@ -277,6 +275,7 @@ TEST_F(JournalScaleTest, TrimsALogThatIsFarLargerThanTheAvailableSpace) {
   file_system.set_capacity(capacity_bytes);
   for (Result<bool> has_more_work = true; *has_more_work;) {
     journal->set_available_bytes(capacity_bytes - file_system.get_used_bytes());
+    journal->set_spare_bytes(0);
     has_more_work = journal->run_maintenance({1, last_index}, {});
     ASSERT_OK(has_more_work);
   }
@@ -306,6 +305,7 @@ TEST_F(JournalScaleTest, TrimsPastARollbackThatIsFarLargerThanTheAvailableSpace)
   for (const std::set<Gsn>& pins : {std::set{undo_pin}, std::set<Gsn>()}) {
     for (Result<bool> has_more_work = true; *has_more_work;) {
       journal->set_available_bytes(capacity_bytes - file_system.get_used_bytes());
+      journal->set_spare_bytes(0);
       has_more_work = journal->run_maintenance(revert, pins);
       ASSERT_OK(has_more_work);
     }
@@ -315,6 +315,50 @@ TEST_F(JournalScaleTest, TrimsPastARollbackThatIsFarLargerThanTheAvailableSpace)
     for (uint64_t page_index = 0; page_index < kPageCount; ++page_index) {
       ASSERT_EQ(read_word(revert, page_index * kPageBytes), page_index + 1);
       for (const Gsn pin : pins) ASSERT_EQ(read_word(pin, page_index * kPageBytes), kPageCount + page_index + 1);
+    }
+  }
+}
+
+// The deltas' pages are mostly zeros, so only their uncompressed size exceeds the available space.
+TEST_F(JournalScaleTest, TrimsDeltasIfTheirCompressedPagesFit) {
+  constexpr uint64_t kPageCount = 1024;
+  std::vector<std::vector<uint8_t>> pages(kPageCount);
+  while (last_index < 2 * kPageCount) {
+    std::vector<uint8_t>& page = pages[last_index % kPageCount];
+    if (page.empty()) page = draw_bytes(kPageBytes / 8);
+    page.resize(kPageBytes);
+    std::ranges::copy(encode_word(last_index + 1), page.begin());
+    add_write(last_index % kPageCount * kPageBytes, page);
+    if (last_index % 16 == 0) ASSERT_TRUE(append_batch() && finish_maintenance());
+  }
+  journal->set_available_bytes(64 * kKibibyte);
+  ASSERT_OK(finish_maintenance({1, last_index}));
+  const JournalUsage usage = journal->get_usage();
+  EXPECT_GT(usage.awaited_trim_bytes, 0);
+  journal->set_available_bytes(usage.working_bytes);
+  EXPECT_LT(usage.working_bytes, kMebibyte);
+  ASSERT_OK(finish_maintenance({1, last_index}));
+  EXPECT_EQ(journal->get_usage().log_bytes, 0);
+  for (uint64_t index = 0; index < kPageCount; ++index) {
+    ASSERT_EQ(read_word(kMaximumGsn, index * kPageBytes), kPageCount + index + 1);
+  }
+}
+
+// The merges get no turn of their own, and the writer waits for the trims, as a primary at its log limit does.
+TEST_F(JournalScaleTest, TrimmingDoesNotOutrunDeferredMerges) {
+  constexpr uint64_t kPageCount = 2048;
+  constexpr uint64_t kCapacityBytes = kPageCount * kPageBytes * 3 / 2;
+  file_system.set_capacity(kCapacityBytes);
+  while (last_index < 8 * kPageCount) {
+    add_write(random.draw_below(kPageCount) * kPageBytes, draw_bytes(kPageBytes));
+    if (last_index % 32 != 0) continue;
+    ASSERT_OK(append_batch());
+    while (journal->get_usage().log_bytes != 0) {
+      const uint64_t available_bytes = kCapacityBytes - file_system.get_used_bytes();
+      ASSERT_GT(available_bytes, kCapacityBytes / 64);
+      journal->set_available_bytes(available_bytes);
+      journal->set_spare_bytes(available_bytes - std::min(available_bytes, kCapacityBytes / 20));
+      ASSERT_OK(journal->run_maintenance({1, last_index}, {}, {.defers_merges = true}));
     }
   }
 }

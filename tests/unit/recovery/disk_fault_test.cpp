@@ -49,6 +49,21 @@ TEST_F(DiskFaultTest, FullDiskKeepsThePreviousCopyOfARebuildThatHasLostItsSource
   expect_copies(1, {kTerm, 5});
 }
 
+// Every block changes while the backup is down, and its disk has no room for both versions.
+TEST_F(DiskFaultTest, RebuildDiscardsOutdatedLayersThatLeaveNoRoom) {
+  write_blocks(300);
+  trim_log();
+  world_.scheduler.run_for(5s);
+  crash_node("b");
+  write_blocks(300);
+  trim_log();
+  MemoryFileSystem& disk = get_node("b").disk;
+  disk.set_capacity(disk.get_used_bytes() + kBlockCount * kBlockBytes * 2 / 5);
+  start_node("b");
+  wait_for_members("a", {"a", "b"});
+  expect_copies(2, get_last_gsn());
+}
+
 TEST_F(DiskFaultTest, FullDisksWithholdCreditAndStillServeReads) {
   write_blocks(10);
   for (const char* name : {"a", "b"}) fill_disk(name);

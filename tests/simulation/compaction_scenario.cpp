@@ -1,0 +1,71 @@
+#include "simulation/compaction_scenario.h"
+
+namespace tidemark::simulation {
+namespace {
+
+constexpr uint64_t kDataBytes = 4 * kMebibyte;
+constexpr uint64_t kRegionBytes = 64 * kKibibyte;
+constexpr Duration kFillDuration = 6s;
+constexpr Duration kOverloadDuration = 15s;
+
+}  // namespace
+
+void configure_compaction_debt(Settings& settings, SeededRandom& random) {
+  set_host_count(settings, random, random.draw_between(1, 3));
+  for (VolumeLayout& volume : settings.volumes) {
+    volume.region_bytes = kRegionBytes;
+    volume.initial_size_bytes = round_down(kDataBytes / settings.volumes.size(), kRegionBytes);
+    volume.grown_size_bytes = volume.initial_size_bytes + kRegionBytes;
+    volume.region_offsets.clear();
+    for (uint64_t offset = 0; offset < volume.grown_size_bytes; offset += kRegionBytes) {
+      volume.region_offsets.push_back(offset);
+    }
+  }
+  settings.wan_latency = 1ms;
+  settings.recovery_appliance_count = 2;
+  settings.journal_copies = 2;
+  settings.journal_size_bytes = kMebibyte;
+  settings.retention = 24h;
+  settings.buffer_bytes = 256 * kKibibyte;
+  settings.maximum_job_delay = 200us;
+  settings.zeros_probability = 0;
+  settings.overlap_probability = 0;
+  settings.worker_count = 4;
+  settings.maximum_burst_length = 8;
+  settings.mean_burst_interval = 30ms;
+  settings.active_duration = 3min;
+}
+
+Task<> overload_compaction(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  co_await simulation.wait_until_healthy();
+
+  // The replica, the test image's pin, and the newest offered point if a host can overflow. The rest is for the index,
+  // the least garbage and the reserve.
+  const uint64_t image_count = simulation.settings.is_synchronous ? 2 : 3;
+  const uint64_t capacity_bytes = (image_count * kDataBytes + simulation.settings.journal_size_bytes) * 3 / 2;
+  const std::vector<Node*> appliances = deployment.list_appliances(Site::kRecovery);
+  const uint64_t bytes_per_second = simulation.random.draw_between(2 * kMebibyte, 8 * kMebibyte);
+  for (Node* node : appliances) {
+    node->get_disk().set_capacity(capacity_bytes);
+    node->set_job_delays({.disk_bytes_per_second = bytes_per_second});
+  }
+  co_await simulation.sleep(1s);  // The appliances measure their disks.
+  simulation.workload->set_heavy(true);
+  co_await simulation.sleep(kFillDuration);
+  co_await deployment.execute_until_success("image.open", {{"at", "latest"}});
+  co_await simulation.sleep(kOverloadDuration);
+  const Json result = co_await deployment.execute_until_success("event.list", {{"site", "recovery"}});
+  const NameSet unexpected_kinds{"disk_full", "copy_disk_error", "image_revoked"};
+  for (const Json& event : result.at("events")) {
+    TIDEMARK_CHECK(!unexpected_kinds.contains(event.at("kind")), "event={} with capacity_bytes={}", event.dump(),
+                   capacity_bytes);
+  }
+  simulation.workload->set_heavy(false);
+  for (Node* node : appliances) {
+    node->get_disk().set_capacity(std::nullopt);
+    node->set_job_delays({});
+  }
+}
+
+}  // namespace tidemark::simulation
