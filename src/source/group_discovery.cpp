@@ -56,6 +56,17 @@ std::optional<Transaction> find_next_change(const ControlMirror& mirror, const p
 
 }  // namespace
 
+bool has_every_group(const ApplianceContext& context) {
+  const auto specs = context.mirror.list_values<pb::GroupSpec>(kGroupPrefix);
+  const auto is_placeholder = [](const auto& spec) { return spec->revision() == 0; };
+  if (!context.mirror.is_current() || std::ranges::any_of(specs, is_placeholder)) return false;
+  const pb::GetSiteDirectory::Reply& directory = context.router.get_remote_directory();
+  if (directory.version() == 0) return !specs.empty();
+  return std::ranges::all_of(directory.groups(), [&](const auto& group) {
+    return context.mirror.get_value<pb::GroupSpec>(kGroupPrefix + group.name())->id() == group.id();
+  });
+}
+
 Task<> follow_recovery_groups(ApplianceContext& context) {
   while (!context.mirror.is_loaded()) co_await context.mirror.get_change_signal().wait();
   while (true) {

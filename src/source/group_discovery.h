@@ -9,4 +9,7 @@ namespace tidemark {
 // removes the groups that the recovery site has marked as deleted. Mere absence there removes nothing. Never returns.
 Task<> follow_recovery_groups(ApplianceContext& context);
 
+// Whether the mirror has the specification of every group. It has not while a replaced etcd awaits the recovery site.
+bool has_every_group(const ApplianceContext& context);
+
 }  // namespace tidemark

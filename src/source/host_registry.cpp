@@ -4,6 +4,7 @@
 
 #include "io/ticks.h"
 #include "protocol/group_spec.h"
+#include "source/group_discovery.h"
 #include "source/source.pb.h"
 #include "source/source_keys.h"
 
@@ -74,6 +75,7 @@ pb::RegisterHost::Reply build_directory(const ApplianceContext& context, const s
   for (const auto& spec : context.mirror.list_values<pb::GroupSpec>(kDeletedGroupPrefix)) {
     reply.add_released_group_ids(spec->id());
   }
+  reply.set_may_lack_groups(!has_every_group(context));
   uint64_t version = 0;
   std::memcpy(&version, compute_content_hash(to_bytes(reply.SerializeAsString())).data(), sizeof version);
   reply.set_version(version);

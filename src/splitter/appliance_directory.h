@@ -22,6 +22,7 @@ class ApplianceDirectory {
   // For the next requests; see pb::RegisterHost.
   void set_unlisted_groups(std::vector<uint64_t> group_ids) { unlisted_group_ids_ = std::move(group_ids); }
   bool has_listing() const { return listing_.has_value(); }
+  bool has_complete_listing() const { return listing_ && !listing_->may_lack_groups(); }
 
   // The coordinator at `address` does not answer, so the listing may be outdated, or its source may be the appliance
   // that failed. Asks another appliance.
