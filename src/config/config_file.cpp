@@ -56,7 +56,7 @@ void read_splitter(TableReader& reader, SplitterConfig& config) {
   reader.read_size("buffer_size", config.buffer_bytes, kMemoryBytesRange);
   reader.read_size("spill_size", config.spill_bytes, {0, kMaximumMemoryBytes});
   reader.read_path("runtime_directory", config.runtime_directory, kOptional);
-  reader.read_flag("mark_ahead", config.marks_ahead);
+  reader.read_flag("defer_writes", config.defers_writes);
   reader.read_duration("grant_timeout", config.grant_timeout, kGrantTimeoutRange);
   read_choice(reader, "compression_stage", config.compression_stage, kOptional,
               {{"relay", CompressionStage::kRelay}, {"splitter", CompressionStage::kSplitter}});

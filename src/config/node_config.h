@@ -45,10 +45,10 @@ struct SplitterConfig {
   std::string runtime_directory = "/run/tidemark-splitter";  // For what must outlast the process, but not the boot.
   // Of the chunks that all volumes together keep marked for their next writes. It has no key in the configuration file.
   uint64_t marked_chunk_bytes = 2048 * kMebibyte;
-  // Saves scattered writes one sync of the state file each. It is off because a power loss of the host then stops the
-  // group's points until whole volumes are compared. Turn it on for small or expendable groups whose latency matters
-  // more; see journal/crash-state.md.
-  bool marks_ahead = false;
+  // Whether a scattered write is acknowledged from `runtime_directory` while its mark is synced.
+  bool defers_writes = true;
+  // A volume begins that after this many scattered writes. It has no key in the configuration file.
+  uint64_t deferral_threshold = 16;
 };
 
 struct ApplianceConfig {

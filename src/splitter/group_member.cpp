@@ -28,10 +28,8 @@ std::vector<VolumeId> list_restored_volume_ids(std::initializer_list<const pb::G
   return volume_ids;
 }
 
-bool has_active_write(const StreamVolume* member) { return member->volume.active_write_count != 0; }
-
-bool has_recorded_every_write(const StreamVolume* member) {
-  return member->writer.is_recording() && member->writer.is_clean() && !has_active_write(member);
+bool has_active_write(const StreamVolume* member) {
+  return member->volume.active_write_count != 0 || !member->volume.get_file().get_deferred_writes().is_empty();
 }
 
 bool is_skipped(const pb::Restore& restore, StreamId stream_id) {
@@ -364,15 +362,10 @@ Task<std::optional<Gsn>> GroupMember::stop(bool is_drained) {
                                   [](Stream* stream) { return stream->get_writer().has_uncommitted_batches(); });
     });
   }
-  std::vector<StreamVolume*> recorded_members;
-  if (record_.restore_id() == 0)
-    std::ranges::copy_if(list_volumes(), std::back_inserter(recorded_members), has_recorded_every_write);
   stop_replication();  // It marks the blocks of uncommitted records dirty.
-
-  // A marked region is exempt from the next start's check for an old disk, so marks are removed without a detach too.
-  for (StreamVolume* member : may_detach ? list_volumes() : recorded_members) {
-    if (!co_await member->volume.get_file().sync()) co_return std::nullopt;
-    if (member->is_clean()) member->volume.get_store().get_intents().unmark_all();
+  if (record_.restore_id() != 0) co_return std::nullopt;
+  for (Stream* stream : streams) {
+    if (!co_await stream->get_checkpointer().run_final_checkpoints()) may_detach = false;
   }
   if (!may_detach) co_return std::nullopt;
   record_.set_is_detached(true);

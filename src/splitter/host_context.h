@@ -33,6 +33,8 @@ struct HostContext {
   RelayPool& relays;
   RecordBuffer buffer;
   SpillFile spill_file;
+  std::shared_ptr<IntentPolicy> intent_policy = std::make_shared<IntentPolicy>(
+      config.marked_chunk_bytes, config.defers_writes ? config.deferral_threshold : UINT64_MAX);
   std::map<std::string, std::unique_ptr<LocalVolume>> volumes;
   std::map<std::string, Error> open_errors;  // Of the configured volumes that `volumes` lacks.
   RequestWindow read_window;                 // For ReadExtents requests.

@@ -64,8 +64,8 @@ Task<Status> LocalVolume::open_late_file() {
 
 Task<Status> LocalVolume::load_state() {
   CO_RETURN_IF_ERROR(co_await store_.load());
-  co_await evidence_.open_write_log(config_.state_path + ".writes",
-                                    fmt::format("{}/{}", runtime_directory_, get_name()));
+  has_page_cache_survived_ = co_await evidence_.open_write_log(config_.state_path + ".writes",
+                                                               fmt::format("{}/{}", runtime_directory_, get_name()));
   if (is_protected() && get_state().volume_name() != get_name()) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "state_path={} belongs to volume={}, not to volume={}; correct the configuration",
@@ -83,12 +83,72 @@ Task<Status> LocalVolume::examine_file() {
     if (!cause.empty()) trust_.refuse(std::move(cause));
   }
   log_refusal();
-  if (!is_protected() || is_refused())
+  // is_refused would also be true during open_late_file.
+  const bool has_passed = file_.is_open() && trust_.get_state() != TrustState::kRefused;
+  if (!is_protected() && has_passed) CO_RETURN_IF_ERROR(co_await replay_deferred_writes());
+  if (!is_protected() || !has_passed)
     co_return get_state().has_missing_write() ? co_await store_.persist_state() : Status();
   trust_.advance_committed_position(file_.get_write_log().get_committed_position().value_or(StreamPosition()));
   recover_backlog();
   trust_.start(evidence_.note_start(), store_.get_intents().has_marks());
+  CO_RETURN_IF_ERROR(co_await replay_deferred_writes());
   co_return co_await store_.persist_state();
+}
+
+Task<std::unique_ptr<VolatileFile>> LocalVolume::open_deferred_log() {
+  return open_log_file(runtime_, fmt::format("{}/{}.deferred", runtime_directory_, get_name()),
+                       DeferredWriteLog::kFileBytes);
+}
+
+void LocalVolume::request_deferred_writes() {
+  if (!store_.get_intents().should_defer_writes() || std::exchange(are_deferred_writes_requested_, true)) return;
+  if (file_.get_write_log().is_open()) tasks_.spawn(enable_deferred_writes());
+}
+
+Task<> LocalVolume::enable_deferred_writes() {
+  std::unique_ptr<VolatileFile> log_file = co_await open_deferred_log();
+  if (!log_file) co_return;
+  DeferredWriteLog log(std::move(log_file));
+  get_state().set_deferred_log_id(runtime_.generate_random() | 1);
+  log.reset(get_state().deferred_log_id());
+  if (!co_await store_.persist_state()) co_return;
+  file_.get_deferred_writes().enable(std::move(log), std::bind_front(&LocalVolume::write_deferred_batch, this));
+}
+
+Task<Status> LocalVolume::write_deferred_batch(std::vector<LocalWrite> writes) {
+  CO_RETURN_IF_ERROR(co_await store_.persist_marks());
+  co_return co_await file_.write_deferred_batch(std::move(writes));
+}
+
+// No later write overlaps one in the log, so applying them again is harmless.
+Task<Status> LocalVolume::replay_deferred_writes() {
+  if (get_state().deferred_log_id() == 0) co_return Status();
+  std::optional<std::vector<LocalWrite>> writes;
+  if (std::unique_ptr<VolatileFile> log_file = co_await open_deferred_log()) {
+    writes = DeferredWriteLog(std::move(log_file)).list_writes(get_state().deferred_log_id());
+  }
+  if (!writes && has_page_cache_survived_) {
+    spdlog::error(
+        "deferred_writes_lost volume={}: runtime_directory={} did not outlast the process, so the last unflushed "
+        "writes "
+        "may be lost, and the volume's clients must restart",
+        get_name(), runtime_directory_);
+    clients_.begin_restore_generation(runtime_.generate_random());
+  }
+  for (const LocalWrite& write : writes.value_or(std::vector<LocalWrite>())) {
+    TIDEMARK_PROBE("splitter_deferred_write_replayed");
+    CO_RETURN_IF_ERROR(co_await (is_protected() ? mark_and_write(write) : file_.write(write)));
+    if (recovered_backlog_) recovered_backlog_->add(expand_to_blocks(write.extent));
+    evidence_.note_write(write);
+  }
+  if (recovered_backlog_) recovered_backlog_->clip({0, get_size()});
+  get_state().clear_deferred_log_id();
+  co_return co_await store_.persist_state();
+}
+
+// A start that refuses the volume keeps them for the right disk.
+void LocalVolume::discard_previous_deferred_writes() {
+  if (!are_deferred_writes_requested_) get_state().clear_deferred_log_id();
 }
 
 void LocalVolume::recover_backlog() {
@@ -114,7 +174,7 @@ ExtentSet LocalVolume::take_initial_backlog() {
 
 void LocalVolume::mark_backlog(Extent extent) {
   file_.get_write_log().get_uncommitted_extents().append_extent(extent);
-  store_.get_intents().mark(extent);
+  store_.get_intents().mark_backlog(extent);
 }
 
 void LocalVolume::protect(const pb::GroupRecord& group, StreamId stream_id, VolumeId volume_id, uint64_t size_bytes) {
@@ -122,6 +182,7 @@ void LocalVolume::protect(const pb::GroupRecord& group, StreamId stream_id, Volu
   if (!has_state() || trust_.get_state() == TrustState::kRefused) {
     clients_.begin_restore_generation(runtime_.generate_random());
   }
+  discard_previous_deferred_writes();
   pb::VolumeState state = trust_.protect();
   state.set_volume_name(get_name());
   *state.mutable_group() = group;
@@ -173,12 +234,14 @@ void LocalVolume::log_refusal() const {
 
 Task<Status> LocalVolume::prepare_replacement() {
   const Semaphore::Reservation lock = co_await replacement_mutex_.acquire();
+  CO_RETURN_IF_ERROR(co_await file_.get_deferred_writes().apply_writes());
   if (!is_protected()) co_return make_error(ErrorCode::kFailedPrecondition, "volume={} has left its group", get_name());
   if (trust_.get_state() != TrustState::kRefused && !file_.is_open()) trust_.refuse("the file was missing");
   trust_.finish_repair();
   // The refusal must outlast the evidence that caused it.
   if (is_refused() && trust_.begin_overwrite()) is_overwrite_durable_ = false;
   store_.discard_content_evidence();
+  discard_previous_deferred_writes();
   evidence_.reset_write_log();
   recover_backlog();
   CO_RETURN_IF_ERROR(co_await store_.persist_state());
@@ -228,8 +291,10 @@ Task<Status> LocalVolume::mark_and_write(LocalWrite write) {
     // A cancelled restore may have left a write running.
     if (file_.must_delay_write(write)) {
       co_await file_.get_write_finished_signal().wait();
-    } else if (!store_.try_prepare_write(write.extent, write.is_zeros())) {
-      CO_RETURN_IF_ERROR(co_await store_.persist_state());
+    } else if (file_.get_deferred_writes().overlaps(write.extent)) {
+      CO_RETURN_IF_ERROR(co_await file_.get_deferred_writes().apply_writes());
+    } else if (store_.prepare_write(write.extent, write.is_zeros()) != WriteReadiness::kReady) {
+      CO_RETURN_IF_ERROR(co_await store_.wait_for_readiness());
     } else {
       co_return co_await file_.write(std::move(write));
     }
@@ -243,8 +308,12 @@ Task<Status> LocalVolume::record_clean_stop() {
   co_await tasks_.wait_until_empty();
   co_await file_.wait_for_current_writes();
   CO_RETURN_IF_ERROR(co_await file_.sync());
-  if (!is_protected() || is_refused()) co_return Status();
-  CO_RETURN_IF_ERROR(co_await evidence_.note_clean_stop());
+  if (are_deferred_writes_requested_) get_state().clear_deferred_log_id();
+  if (is_protected() && !is_refused()) {
+    CO_RETURN_IF_ERROR(co_await evidence_.note_clean_stop());
+  } else if (!are_deferred_writes_requested_) {
+    co_return Status();
+  }
   co_return co_await store_.persist_state();
 }
 

@@ -4,6 +4,7 @@
 #include "config/node_config.h"
 #include "protocol/gsn.h"
 #include "splitter/volume_state/stale_volume_detector.h"
+#include "splitter/write_path/flush_predictor.h"
 #include "splitter/write_path/request_failure.h"
 #include "splitter/write_path/volume_clients.h"
 
@@ -72,6 +73,9 @@ class LocalVolume {
   // Marks the write's regions durably, then writes.
   Task<Status> mark_and_write(LocalWrite write);
 
+  // Enables the file's deferred writes in the background, once the volume needs them.
+  void request_deferred_writes();
+
   // Syncs the file and stores its size and modification time. No write may be in progress or follow.
   Task<Status> record_clean_stop();
 
@@ -82,12 +86,18 @@ class LocalVolume {
   // Maintained by the volume's exports. A write is active from its admission to its acknowledgement.
   uint32_t active_write_count = 0;
   RequestFailure request_failure;
+  FlushPredictor flush_predictor;
   bool is_being_accepted = false;
 
  private:
   Task<Status> load_state();
   Task<Status> examine_file();
   void recover_backlog();
+  Task<std::unique_ptr<VolatileFile>> open_deferred_log();
+  Task<> enable_deferred_writes();
+  Task<Status> write_deferred_batch(std::vector<LocalWrite> writes);
+  Task<Status> replay_deferred_writes();
+  void discard_previous_deferred_writes();
 
   Runtime& runtime_;
   VolumeConfig config_;
@@ -101,6 +111,8 @@ class LocalVolume {
   bool is_overwrite_durable_ = false;
   bool is_admission_pending_ = false;
   bool was_stopped_cleanly_ = false;
+  bool has_page_cache_survived_ = false;
+  bool are_deferred_writes_requested_ = false;
   Semaphore replacement_mutex_;
   TaskScope tasks_;
 };

@@ -106,7 +106,7 @@ class HostSplitter final : public Splitter {
         continue;
       }
       auto volume = std::make_unique<LocalVolume>(host_.runtime, std::move(config),
-                                                  config_.runtime_directory + "/" + config_.name, intent_policy_);
+                                                  config_.runtime_directory + "/" + config_.name, host_.intent_policy);
       const Status opened = co_await volume->open();
       if (!opened && !is_storage_error(opened.error())) co_return opened;
       if (opened) {
@@ -170,7 +170,7 @@ class HostSplitter final : public Splitter {
   // Whether every group of the host has assigned its volumes, and none has the one with `name`.
   bool is_confirmed_unprotected(const std::string& name) const {
     const auto lacks_volume = [&name](const Stream* stream) { return stream->lacks_volume(name); };
-    return directory_.has_listing() && std::ranges::all_of(sessions_, [&](const auto& entry) {
+    return directory_.has_complete_listing() && std::ranges::all_of(sessions_, [&](const auto& entry) {
              const GroupMember& member = entry.second->get_member();
              return member.is_attached() && std::ranges::none_of(member.list_streams(), lacks_volume);
            });
@@ -204,6 +204,9 @@ class HostSplitter final : public Splitter {
     spdlog::info("volume_appeared volume={}", volume.get_name());
     if (volume.is_protected() && volume.membership == nullptr) adopt_volumes({&volume});
     if (volume.is_protected() && !volume.is_refused()) {
+      // Deferred writes of the previous process may have just been applied.
+      StreamVolume& member = *volume.membership;
+      member.writer.mark_unverified(member, volume.take_initial_backlog(), pb::GAP_REASON_HOST_CRASH);
       for (Stream* stream : find_or_create_session(volume.get_state().group()).get_member().list_streams()) {
         if (stream->get_id() == volume.get_state().stream_id()) stream->replace_epoch();
       }
@@ -302,8 +305,6 @@ class HostSplitter final : public Splitter {
   }
 
   SplitterConfig config_;
-  std::shared_ptr<IntentPolicy> intent_policy_ =
-      std::make_shared<IntentPolicy>(config_.marked_chunk_bytes, config_.marks_ahead);
   RpcDispatcher dispatcher_;
   RpcClientPool clients_;
   RelayPool relays_;

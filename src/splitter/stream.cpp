@@ -351,6 +351,11 @@ pb::HostReport::Stream Stream::build_report() {
                                       member->unverified.get_total_bytes());
     const std::optional<Error>& sync_failure = member->volume.get_file().get_sync_failure();
     if (problem.empty() && sync_failure) problem = sync_failure->message;
+    if (const Status& deferred = member->volume.get_file().get_deferred_writes().get_status();
+        problem.empty() && !deferred) {
+      problem = fmt::format("volume={} cannot store its cached writes: {}", member->volume.get_name(),
+                            deferred.error().message);
+    }
     if (problem.empty()) {
       problem = member->volume.request_failure.describe_failure(member->volume.get_name(),
                                                                 host_.runtime.get_monotonic_time());

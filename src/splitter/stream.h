@@ -12,6 +12,7 @@ class Stream {
 
   StreamId get_id() const { return writer_.get_stream_id(); }
   StreamWriter& get_writer() { return writer_; }
+  Checkpointer& get_checkpointer() { return checkpointer_; }
   // For operations that use the stream and must end with it.
   TaskScope& get_tasks() { return tasks_; }
 

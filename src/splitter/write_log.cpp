@@ -1,9 +1,11 @@
 #include "splitter/write_log.h"
 
 #include <algorithm>
+#include <filesystem>
 
 #include "base/checksum.h"
 #include "base/extent_set.h"
+#include "base/log.h"
 #include "base/object_bytes.h"
 #include "base/units.h"
 
@@ -129,6 +131,17 @@ std::optional<ExtentSet> WriteLog::list_uncommitted_extents() const {
   if (!is_open()) return std::nullopt;
   const auto first = read_slot<UncommittedExtents::Position>(*file_, kFirstUncommittedOffset, id_);
   return first ? uncommitted_extents_.list_extents(*first) : std::nullopt;
+}
+
+Task<std::unique_ptr<VolatileFile>> open_log_file(Runtime& runtime, std::string path, uint64_t size_bytes) {
+  auto file = co_await run_job(
+      runtime, [file_system = &runtime.get_file_system(), path, size_bytes]() -> Result<std::unique_ptr<VolatileFile>> {
+        RETURN_IF_ERROR(file_system->create_directories(std::filesystem::path(path).parent_path()));
+        return file_system->open_volatile_file(path, size_bytes);
+      });
+  if (file) co_return std::move(*file);
+  spdlog::warn("write_log_unavailable error={}", file.error().message);
+  co_return nullptr;
 }
 
 Result<bool> has_finished_write(File& file, const WriteLog::FinishedWrite& write) {

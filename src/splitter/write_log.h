@@ -3,7 +3,7 @@
 // format.
 #pragma once
 
-#include "io/file_system.h"
+#include "io/runtime.h"
 #include "protocol/gsn.h"
 #include "splitter/volume_state.pb.h"
 #include "splitter/volume_state/uncommitted_extents.h"
@@ -51,6 +51,9 @@ class WriteLog {
   uint32_t id_ = 0;
   uint64_t last_sequence_ = 0;
 };
+
+// Creates the file and its directory if they are missing. Logs a failure, and returns nullptr then.
+Task<std::unique_ptr<VolatileFile>> open_log_file(Runtime& runtime, std::string path, uint64_t size_bytes);
 
 // Blocks. Returns whether `file` holds the result of `write`.
 Result<bool> has_finished_write(File& file, const WriteLog::FinishedWrite& write);

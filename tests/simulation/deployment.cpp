@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "coordinator/keys.h"
 #include "protocol/group_spec.h"
+#include "simulation/host_files.h"
 
 namespace tidemark::simulation {
 namespace {
@@ -72,7 +73,7 @@ const VolumeLayout& Deployment::get_layout(const std::string& volume) const {
 std::string Deployment::get_volume_path(const VolumeLayout& layout) { return kVolumeDirectory + "/" + layout.name; }
 
 VolumeImage Deployment::read_production(const VolumeLayout& layout) {
-  const FileContent file = get_node(layout.host).get_disk().get_content(get_volume_path(layout));
+  const FileContent file = read_volume_content(get_node(layout.host).get_disk(), layout);
   const Buffer content = Buffer::allocate(layout.region_bytes);
   VolumeImage image;
   for (size_t index = 0; index < layout.region_offsets.size(); ++index) {
@@ -225,7 +226,8 @@ void Deployment::add_host(const std::string& name) {
                         .dirty_bitmap_bytes = settings_.dirty_bitmap_bytes,
                         .spill_bytes = settings_.spill_bytes,
                         .compression_stage = settings_.compression_stage,
-                        .marks_ahead = settings_.marks_ahead};
+                        .defers_writes = settings_.defers_writes,
+                        .deferral_threshold = 0};
   // The volumes are smaller than a chunk, so only a host without chunks logs single writes.
   if (name == "host0") config.marked_chunk_bytes = 0;
   for (const VolumeLayout& layout : list_host_volumes(name)) {

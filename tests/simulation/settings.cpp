@@ -65,7 +65,7 @@ Settings draw_settings(SeededRandom& random) {
   settings.mean_burst_interval = random.draw_choice<Duration>({80ms, 200ms, 800ms});
   settings.maximum_burst_length = random.draw_choice<size_t>({3, 8, 16});
   settings.mean_fault_interval = random.draw_choice<Duration>({400ms, 1s, 2s, 4s});
-  settings.marks_ahead = random.draw_boolean(0.1);
+  settings.defers_writes = random.draw_boolean(0.6);
   return settings;
 }
 

@@ -39,7 +39,7 @@ struct Settings {
   uint64_t buffer_bytes = 4 * kMebibyte;
   uint64_t spill_bytes = 0;
   uint64_t dirty_bitmap_bytes = SplitterConfig().dirty_bitmap_bytes;
-  bool marks_ahead = false;
+  bool defers_writes = false;
   uint64_t appliance_buffer_bytes = ApplianceConfig().buffer_bytes;
   uint64_t cache_bytes = 64 * kMebibyte;
   CompressionStage compression_stage = CompressionStage::kRelay;

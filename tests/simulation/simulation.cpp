@@ -1,23 +1,9 @@
 #include "simulation/simulation.h"
 
 #include "base/log.h"
-#include "splitter/volume_state/state_file.h"
+#include "simulation/host_files.h"
 
 namespace tidemark::simulation {
-namespace {
-
-// Whether the volume's state file has a group in a mode other than asynchronous.
-bool has_stored_synchronous_mode(const MemoryFileSystem& disk, const VolumeLayout& layout) {
-  const std::string path = Deployment::get_volume_path(layout) + ".tidemark";
-  if (std::ranges::count(disk.list_files(Deployment::kVolumeDirectory), path) == 0) return false;
-  // Loading syncs the file, so it must not run on the host's disk.
-  MemoryFileSystem copy;
-  copy.restore_snapshot("/state", disk.take_snapshot(path));
-  const std::optional<pb::VolumeState> state = splitter::StateFile(copy, "/state").load().value().state;
-  return state && state->has_group() && state->group().mode() != pb::MODE_ASYNC;
-}
-
-}  // namespace
 
 Simulation::Simulation(SimulatedWorld& scheduled_world, Settings drawn_settings)
     : world(scheduled_world),
@@ -173,7 +159,8 @@ void Simulation::write_initial_data() {
 void Simulation::record_host_crash(const std::string& host, CrashKind kind) {
   // The host takes the group's mode from the newest of its state files.
   const bool may_be_repaired = std::ranges::any_of(settings.volumes, [&](const VolumeLayout& layout) {
-    return layout.host == host && has_stored_synchronous_mode(deployment.get_node(host).get_disk(), layout);
+    return layout.host == host &&
+           read_volume_state(deployment.get_node(host).get_disk(), layout).group().mode() != pb::MODE_ASYNC;
   });
   for (const VolumeLayout& layout : settings.volumes) {
     if (layout.host != host || overwritten_volumes.contains(layout.name)) continue;

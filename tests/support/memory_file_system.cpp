@@ -251,16 +251,21 @@ class MemoryFileSystem::OpenVolatileFile final : public VolatileFile {
 
   void read(uint64_t offset, MutableByteSpan destination) override {
     const std::lock_guard lock(owner_.mutex_);
-    std::ranges::copy(ByteSpan(inode_->volatile_bytes).subspan(offset, destination.size()), destination.begin());
+    std::ranges::copy(get_bytes(offset, destination.size()), destination.begin());
   }
 
   void write(uint64_t offset, ByteSpan source) override {
     const std::lock_guard lock(owner_.mutex_);
     if (owner_.is_halted_ || boot_count_ != owner_.boot_count_) return;
-    std::ranges::copy(source, MutableByteSpan(inode_->volatile_bytes).subspan(offset, source.size()).begin());
+    std::ranges::copy(source, get_bytes(offset, source.size()).begin());
   }
 
  private:
+  MutableByteSpan get_bytes(uint64_t offset, uint64_t length) {
+    if (inode_->volatile_bytes.size() < offset + length) inode_->volatile_bytes.resize(offset + length);
+    return MutableByteSpan(inode_->volatile_bytes).subspan(offset, length);
+  }
+
   MemoryFileSystem& owner_;
   std::shared_ptr<Inode> inode_;
   uint64_t boot_count_;
@@ -287,12 +292,11 @@ Result<std::shared_ptr<File>> MemoryFileSystem::open_file(const std::string& pat
 }
 
 Result<std::unique_ptr<VolatileFile>> MemoryFileSystem::open_volatile_file(const std::string& path,
-                                                                           uint64_t size_bytes) {
+                                                                           uint64_t /*size_bytes*/) {
   const std::lock_guard lock(mutex_);
   RETURN_IF_ERROR(open_file(path, OpenMode::kCreateIfMissing));
   std::shared_ptr<Inode> inode = find_inode(path);
   if (std::exchange(inode->power_loss_count, power_loss_count_) != power_loss_count_) inode->volatile_bytes.clear();
-  inode->volatile_bytes.resize(size_bytes);
   return std::make_unique<OpenVolatileFile>(*this, std::move(inode));
 }
 
@@ -431,6 +435,13 @@ std::vector<std::string> MemoryFileSystem::list_files(const std::string& directo
 FileContent MemoryFileSystem::get_content(const std::string& path) const {
   const std::lock_guard lock(mutex_);
   return get_inode(path).content;
+}
+
+std::unique_ptr<VolatileFile> MemoryFileSystem::inspect_volatile_file(const std::string& path) {
+  const std::lock_guard lock(mutex_);
+  std::shared_ptr<Inode> inode = find_inode(path);
+  if (!inode || inode->power_loss_count != power_loss_count_) return nullptr;
+  return std::make_unique<OpenVolatileFile>(*this, std::move(inode));
 }
 
 uint64_t MemoryFileSystem::get_used_bytes(const std::string& path) const {

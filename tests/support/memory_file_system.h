@@ -59,6 +59,8 @@ class MemoryFileSystem final : public FileSystem {
   // Returns the paths of all regular files below `directory`.
   std::vector<std::string> list_files(const std::string& directory) const;
   FileContent get_content(const std::string& path) const;
+  // Returns nullptr if the file is missing or has lost its content.
+  std::unique_ptr<VolatileFile> inspect_volatile_file(const std::string& path);
   uint64_t get_used_bytes(const std::string& path = "/") const;
   uint64_t get_mutation_count() const;
   uint64_t get_written_bytes_total() const;

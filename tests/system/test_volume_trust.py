@@ -310,3 +310,19 @@ def test_file_that_cannot_be_opened_affects_only_its_volume(cluster, scratch_dir
     shutil.move(scratch_directory / "original", path.with_name("original"))
     path.with_name("original").replace(path)
     assert cluster.hash_new_point() == cluster.hash_production()
+
+
+def test_volume_without_state_file_waits_until_an_empty_source_etcd_has_the_groups(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, mode="sync")
+    (volume,) = cluster.get_volumes()
+    cluster.set_link(down=True)
+    cluster.kill_site("source")
+    os.unlink(volume["path"] + ".tidemark")
+    members = cluster.get_node_names(role="etcd", site="source")
+    for member in members:
+        cluster.replace_data_directory(member)
+    cluster.start_nodes(*members, *cluster.get_node_names(role="appliance", site="source"), "host0")
+    wait_until(lambda: cluster.run_admin_command("host", "list")["hosts"], "the registration of the host")
+    check_not_served(volume)
+    cluster.set_link(up=True)
+    assert cluster.hash_new_point() == cluster.hash_production()

@@ -78,6 +78,16 @@ Extent DirtyBlocks::find_next_run(uint64_t maximum_bytes) const {
   return {first_block * block_bytes_, (end_block - first_block) * block_bytes_};
 }
 
+std::vector<Extent> DirtyBlocks::list_extents(uint64_t offset, size_t maximum_count) const {
+  std::vector<Extent> extents;
+  for (auto run = seek_block(*bitmap_, offset / block_bytes_); run.has_value && extents.size() < maximum_count;) {
+    const uint64_t end_block = find_run_end(*bitmap_, run.current_value, kMaximumBlockCount);
+    extents.push_back({run.current_value * block_bytes_, (end_block - run.current_value) * block_bytes_});
+    run = seek_block(*bitmap_, end_block);
+  }
+  return extents;
+}
+
 bool DirtyBlocks::contains(uint64_t offset) const {
   return offset / block_bytes_ < kMaximumBlockCount && roaring_bitmap_contains(bitmap_.get(), offset / block_bytes_);
 }

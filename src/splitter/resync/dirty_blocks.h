@@ -32,6 +32,8 @@ class DirtyBlocks {
   ExtentSet take_next(uint64_t maximum_bytes);
   // Returns the consecutive dirty blocks at the sweep's position, about `maximum_bytes` at most. There may be none.
   Extent find_next_run(uint64_t maximum_bytes) const;
+  // Returns the first runs of dirty blocks from the one that contains `offset`.
+  std::vector<Extent> list_extents(uint64_t offset, size_t maximum_count) const;
   void clear();
 
   bool contains(uint64_t offset) const;

@@ -191,10 +191,14 @@ Task<Status> Resynchronizer::send_blocks(StreamVolume& member, ExtentSet unsent,
   unsent.clip({0, member.volume.get_size()});
   member.volume.get_trust().note_unconfirmed_points();
   writer_.begin_resync_read();
+  member.resync_reads.push_back(&unsent);
   const ScopeExit finish([this, &member, &unsent] {
+    std::erase(member.resync_reads, &unsent);
     for (const Extent extent : unsent.list_extents()) writer_.mark_dirty(member, extent, pb::GAP_REASON_OVERFLOW);
     writer_.end_resync_read();
   });
+  // The watch would leave a deferred write to its own record, but it may be one that was dropped.
+  CO_RETURN_IF_ERROR(co_await file.get_deferred_writes().apply_writes());
   bool has_only_zeros = !is_remote_zero;
   {
     const std::vector<Extent> extents = unsent.list_extents();

@@ -139,6 +139,13 @@ Task<> BatchSender::load_batch(uint64_t sequence) {
   send_ready_batches();
 }
 
+Task<> BatchSender::hold_batches(uint64_t first_sequence, Task<> condition) {
+  const auto hold = held_sequences_.insert(first_sequence);
+  co_await std::move(condition);
+  held_sequences_.erase(hold);
+  send_ready_batches();
+}
+
 void BatchSender::send_ready_batches() {
   if (is_rejected_ || backoff_timer_) return;
   if (is_sending_oldest_only_) {
@@ -148,6 +155,7 @@ void BatchSender::send_ready_batches() {
   while (!resend_sequences_.empty())
     start_call(*find_entry(resend_sequences_.extract(resend_sequences_.begin()).value()));
   while (sent_count_ < entries_.size() && !entries_[sent_count_].bytes.empty() && !is_backlogged()) {
+    if (held_sequences_.contains(entries_[sent_count_].sequence)) break;
     Entry& entry = entries_[sent_count_++];
     unsent_bytes_ -= entry.size_bytes;
     entry.first_send = window_.record_send(entry.size_bytes, host_.runtime.get_monotonic_time());

@@ -29,6 +29,8 @@ class BatchSender {
 
   // Sets the header's stream and position, encodes the batch and queues it. Returns its sequence.
   uint64_t send(BatchHeader header, BatchBuilder builder, Codec codec, RecordBuffer::Charge charge);
+  // The batches of later `send` calls wait until `condition` has finished.
+  void hold_next_batches(Task<> condition) { tasks_.spawn(hold_batches(last_sequence_ + 1, std::move(condition))); }
 
   // Whether a new batch would have to wait for credit.
   bool is_backlogged() const;
@@ -63,6 +65,7 @@ class BatchSender {
   void load_upcoming_batches();
   Task<> load_batch(uint64_t sequence);
 
+  Task<> hold_batches(uint64_t first_sequence, Task<> condition);
   void send_ready_batches();
   void start_call(Entry& entry);
   Task<> append_batch(RelayClient& relay, uint64_t sequence, BufferChain bytes, Duration timeout);
@@ -87,6 +90,7 @@ class BatchSender {
   uint64_t unsent_bytes_ = 0;
   uint64_t last_sequence_ = 0;
   std::set<uint64_t> resend_sequences_;
+  std::multiset<uint64_t> held_sequences_;
   bool is_rejected_ = false;
   // After repeated failures, only the oldest batch is sent until it commits.
   bool is_sending_oldest_only_ = false;

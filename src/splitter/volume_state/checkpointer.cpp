@@ -15,8 +15,10 @@ constexpr int kRenewalBurstCount = 8;
 constexpr Duration kRenewalCost = 1s;
 // Regardless of the limits above, a write that a client has flushed is part of the evidence after this time.
 constexpr Duration kFlushRenewalInterval = 250ms;
-// A region is unmarked after one to two intervals without a write.
-constexpr Duration kUnmarkInterval = 10s;
+constexpr Duration kCheckpointInterval = 10s;
+constexpr Duration kMinimumCheckpointInterval = 100ms;
+// Marking this many takes about a millisecond of the event loop.
+constexpr size_t kExtentsPerTurn = 1024;
 constexpr Duration kRetirementInterval = 50ms;
 
 void log_checkpoint_error(const Status& status, const StreamWriter& writer) {
@@ -26,6 +28,36 @@ void log_checkpoint_error(const Status& status, const StreamWriter& writer) {
 
 bool can_refresh_fingerprints(const StreamVolume& member) {
   return !member.volume.is_refused() && !member.volume.get_file().get_sync_failure();
+}
+
+WriteIntents& get_intents(const StreamVolume& member) { return member.volume.get_store().get_intents(); }
+
+// A block that leaves the backlog meanwhile has a record afterwards, and one that enters it is marked anyway.
+Task<> mark_backlog_again(Runtime& runtime, StreamVolume& member) {
+  const auto mark_extents = [&member](std::span<const Extent> extents) {
+    const uint64_t size_bytes = member.volume.get_size();
+    for (const Extent extent : extents) {
+      if (!member.is_member() || extent.offset >= size_bytes) return;
+      get_intents(member).mark_backlog({extent.offset, std::min(extent.length, size_bytes - extent.offset)});
+    }
+  };
+  const std::vector<Extent> unverified = member.unverified.list_extents();
+  for (size_t index = 0; index < unverified.size(); index += kExtentsPerTurn) {
+    mark_extents(std::span(unverified).subspan(index, std::min(kExtentsPerTurn, unverified.size() - index)));
+    co_await sleep_for(runtime, 0us);
+  }
+  for (std::vector<Extent> dirty = member.dirty.list_extents(0, kExtentsPerTurn); !dirty.empty();
+       dirty = member.dirty.list_extents(dirty.back().get_end(), kExtentsPerTurn)) {
+    mark_extents(dirty);
+    co_await sleep_for(runtime, 0us);
+  }
+  for (const ExtentSet* extents : member.resync_reads) mark_extents(extents->list_extents());
+}
+
+Task<Status> sync_volume(StreamVolume& member) {
+  const Status status = co_await member.volume.get_file().sync();
+  get_intents(member).finish_checkpoint_sync();
+  co_return status;
 }
 
 }  // namespace
@@ -40,7 +72,7 @@ Task<Status> store_states(const std::vector<StreamVolume*>& members) {
 Checkpointer::Checkpointer(HostContext& host, StreamWriter& writer) : host_(host), writer_(writer) {
   tasks_.spawn(renew_evidence_after_writes());
   tasks_.spawn(renew_evidence_after_flushes());
-  tasks_.spawn(unmark_regions_periodically());
+  tasks_.spawn(run_checkpoints());
   tasks_.spawn(retire_committed_extents());
 }
 
@@ -110,42 +142,63 @@ Task<Status> Checkpointer::renew_evidence(std::vector<StreamVolume*> members, bo
   co_return co_await advance_state_counter(0);
 }
 
-Task<> Checkpointer::unmark_regions_periodically() {
+Task<> Checkpointer::run_checkpoints() {
+  Runtime& runtime = host_.runtime;
+  MonotonicTime due_time = runtime.get_monotonic_time() + kCheckpointInterval;
   while (true) {
-    co_await sleep_for(host_.runtime, kUnmarkInterval);
-    if (has_every_record()) {
-      log_checkpoint_error(co_await unmark_idle_regions(), writer_);
+    co_await wait_for_signal(runtime, host_.intent_policy->checkpoint_needed,
+                             std::max(due_time - runtime.get_monotonic_time(), 0us));
+    const bool is_periodic = runtime.get_monotonic_time() >= due_time;
+    if (is_periodic) due_time = runtime.get_monotonic_time() + kCheckpointInterval;
+    for (StreamVolume* member : writer_.list_volumes()) {
+      if (!writer_.is_recording() || writer_.is_suspended()) break;
+      if (!checkpoints_[member->id].is_empty() || member->volume.get_file().get_sync_failure()) continue;
+      WriteIntents& intents = get_intents(*member);
+      const uint64_t backlog_bytes = member->dirty.get_total_bytes() + member->unverified.get_total_bytes();
+      const bool is_due = is_periodic && intents.expire_chunks(backlog_bytes);
+      // Each volume has its own task, so that hung storage keeps only its own marks.
+      if (is_due || intents.needs_early_checkpoint()) checkpoints_[member->id].spawn(run_logged_checkpoint(*member));
     }
+    co_await sleep_for(runtime, kMinimumCheckpointInterval);
   }
 }
 
-// The stream is clean, so each write to an idle region has a record. The region is unmarked when those writes are
-// durable at both sites.
-Task<Status> Checkpointer::unmark_idle_regions() {
-  std::vector<StreamVolume*> members;
-  std::vector<WriteIntents::Checkpoint> checkpoints;
+Task<> Checkpointer::run_logged_checkpoint(StreamVolume& member) {
+  log_checkpoint_error(co_await run_checkpoint(member), writer_);
+}
+
+Task<Status> Checkpointer::run_final_checkpoints() {
+  tasks_.cancel_all();
+  checkpoints_.clear();
+  std::vector<Task<Status>> checkpoints;
   for (StreamVolume* member : writer_.list_volumes()) {
-    const auto checkpoint =
-        member->volume.get_store().get_intents().begin_checkpoint(host_.runtime.get_monotonic_time());
-    if (!checkpoint || member->volume.get_file().get_sync_failure()) continue;
-    members.push_back(member);
-    checkpoints.push_back(*checkpoint);
+    if (!member->volume.is_refused()) checkpoints.push_back(run_checkpoint(*member));
   }
-  if (members.empty()) co_return Status();
-  const uint64_t epoch = writer_.get_committed_position().epoch;
-  // Each of them becomes a record, or marks its blocks again.
-  for (StreamVolume* member : members) co_await member->volume.get_file().wait_for_current_writes();
-  CO_RETURN_IF_ERROR(co_await store_states(members));
-  CO_RETURN_IF_ERROR(co_await writer_.wait_for_commit());
-  for (StreamVolume* member : members) CO_RETURN_IF_ERROR(co_await member->volume.get_file().sync());
-  if (!writer_.is_recording() || writer_.get_committed_position().epoch != epoch) co_return Status();
+  return run_all(std::move(checkpoints));
+}
+
+// Retires the marks of the blocks that are durable at both sites.
+Task<Status> Checkpointer::run_checkpoint(StreamVolume& member) {
+  const auto get_open_epoch = [this] { return writer_.is_recording() ? writer_.get_committed_position().epoch : 0; };
+  const uint64_t epoch = get_open_epoch();
+  WriteIntents& intents = get_intents(member);
+  {
+    intents.begin_checkpoint();
+    const ScopeExit release_budget([&intents] { intents.finish_checkpoint_sync(); });
+    // Each of them becomes a record, or marks its blocks again.
+    co_await member.volume.get_file().wait_for_current_writes();
+    co_await mark_backlog_again(host_.runtime, member);
+    std::vector<Task<Status>> steps;
+    steps.push_back(sync_volume(member));
+    if (epoch != 0) steps.push_back(writer_.wait_for_commit());
+    CO_RETURN_IF_ERROR(co_await run_all(std::move(steps)));
+  }
+  CO_RETURN_IF_ERROR(co_await member.volume.get_store().persist_state());
+  if (!member.is_member() || get_open_epoch() != epoch || writer_.is_suspended()) co_return Status();
   TIDEMARK_PROBE("splitter_regions_unmarked");
   update_committed_position();
-  for (size_t index = 0; index < members.size(); ++index) {
-    if (members[index]->is_member())
-      members[index]->volume.get_store().get_intents().finish_checkpoint(checkpoints[index]);
-  }
-  co_return co_await store_states(members);
+  intents.finish_checkpoint();
+  co_return co_await member.volume.get_store().persist_state();
 }
 
 Task<> Checkpointer::retire_committed_extents() {

@@ -1,5 +1,7 @@
-// Keeps the state files of a stream's volumes current: it unmarks idle regions and renews the old-disk evidence.
+// Keeps the state files of a stream's volumes current: it retires marks and renews the old-disk evidence.
 #pragma once
+
+#include <map>
 
 #include "splitter/write_path/stream_writer.h"
 
@@ -14,18 +16,22 @@ class Checkpointer {
   Task<Status> advance_state_counter(uint64_t minimum);
   // Copies the writer's committed position to the states in memory.
   void update_committed_position();
+  // For a stop: ends the background work, and leaves only the backlog marked. The writer must not be recording.
+  Task<Status> run_final_checkpoints();
 
  private:
   Task<> renew_evidence_after_writes();
   Task<> renew_evidence_after_flushes();
   Task<Status> renew_evidence(std::vector<StreamVolume*> members, bool is_idle);
-  Task<> unmark_regions_periodically();
-  Task<Status> unmark_idle_regions();
+  Task<> run_checkpoints();
+  Task<> run_logged_checkpoint(StreamVolume& member);
+  Task<Status> run_checkpoint(StreamVolume& member);
   Task<> retire_committed_extents();
   bool has_every_record() const { return writer_.is_recording() && writer_.is_clean() && !writer_.is_suspended(); }
 
   HostContext& host_;
   StreamWriter& writer_;
+  std::map<VolumeId, TaskScope> checkpoints_;
   TaskScope tasks_;
 };
 

@@ -13,35 +13,47 @@ constexpr int kCountBits = 24;
 constexpr uint64_t kMaximumBlockCount = (uint64_t{1} << kCountBits) - 1;
 constexpr uint64_t kMaximumBlockIndex = UINT64_MAX >> kCountBits;
 
+uint64_t get_sequence(const IndexedSector& sector) { return sector.content.sequence; }
+
 }  // namespace
 
-void ExtentLog::load(std::vector<ExtentSector> sectors, uint64_t first_sequence) {
+void ExtentLog::load(std::vector<IndexedSector> sectors, uint64_t first_sequence) {
   *this = ExtentLog();
-  std::ranges::sort(sectors, {}, &ExtentSector::sequence);
+  std::erase_if(sectors, [&](const IndexedSector& sector) { return get_sequence(sector) < first_sequence; });
+  std::ranges::sort(sectors, {}, get_sequence);
   sectors_.assign(sectors.begin(), sectors.end());
-  next_sequence_ = std::max(first_sequence, sectors.empty() ? 0 : sectors.back().sequence + 1);
-  stored_first_sequence_ = first_sequence;
-  retire_sectors(first_sequence);
+  next_sequence_ = sectors.empty() ? first_sequence : get_sequence(sectors.back()) + 1;
+  for (const IndexedSector& sector : sectors) {
+    while (index_count_ <= sector.index) free_indexes_.insert(index_count_++);
+    free_indexes_.erase(sector.index);
+  }
 }
 
-std::vector<ExtentSector> ExtentLog::save() {
-  saved_first_sequence_ = get_first_sequence();
+std::vector<IndexedSector> ExtentLog::save() {
+  saved_retired_indexes_.merge(retired_indexes_);
   const uint64_t first_sequence = std::exchange(first_unsaved_sequence_, UINT64_MAX);
-  return {std::ranges::lower_bound(sectors_, first_sequence, {}, &ExtentSector::sequence), sectors_.end()};
+  return {std::ranges::lower_bound(sectors_, first_sequence, {}, get_sequence), sectors_.end()};
 }
 
 bool ExtentLog::append_extent(Extent extent) {
-  const uint64_t block_index = extent.offset / kBlockBytes;
-  const uint64_t block_count = extent.length / kBlockBytes;
-  if (block_index > kMaximumBlockIndex || block_count > kMaximumBlockCount) return false;
-  if (is_sealed_ || sectors_.back().entry_count == ExtentSector::kEntryCount) {
-    if (next_sequence_ - stored_first_sequence_ >= kSectorCount) return false;
-    sectors_.push_back({.sequence = next_sequence_++});
-    is_sealed_ = false;
+  const uint64_t end_index = extent.get_end() / kBlockBytes;
+  if (end_index > kMaximumBlockIndex) return false;
+  for (uint64_t block_index = extent.offset / kBlockBytes; block_index < end_index; block_index += kMaximumBlockCount) {
+    const bool is_full = is_sealed_ || sectors_.back().content.entry_count == ExtentSector::kEntryCount;
+    if (is_full && !append_sector()) return false;
+    ExtentSector& sector = sectors_.back().content;
+    sector.entries[sector.entry_count++] =
+        block_index << kCountBits | std::min(end_index - block_index, kMaximumBlockCount);
+    first_unsaved_sequence_ = std::min(first_unsaved_sequence_, sector.sequence);
   }
-  ExtentSector& sector = sectors_.back();
-  sector.entries[sector.entry_count++] = block_index << kCountBits | block_count;
-  first_unsaved_sequence_ = std::min(first_unsaved_sequence_, sector.sequence);
+  return true;
+}
+
+bool ExtentLog::append_sector() {
+  if (free_indexes_.empty() && index_count_ == kMaximumSectorCount) return false;
+  const uint64_t index = free_indexes_.empty() ? index_count_++ : free_indexes_.extract(free_indexes_.begin()).value();
+  sectors_.push_back({index, {.sequence = next_sequence_++}});
+  is_sealed_ = false;
   return true;
 }
 
@@ -51,13 +63,15 @@ uint64_t ExtentLog::seal_sector() {
 }
 
 void ExtentLog::retire_sectors(uint64_t end_sequence) {
-  while (!sectors_.empty() && sectors_.front().sequence < end_sequence) sectors_.pop_front();
+  for (; !sectors_.empty() && get_sequence(sectors_.front()) < end_sequence; sectors_.pop_front()) {
+    retired_indexes_.insert(sectors_.front().index);
+  }
 }
 
 ExtentSet ExtentLog::get_extents() const {
   ExtentSet extents;
-  for (const ExtentSector& sector : sectors_) {
-    for (const uint64_t entry : sector.entries) {
+  for (const IndexedSector& sector : sectors_) {
+    for (const uint64_t entry : sector.content.entries) {
       if (entry != 0)
         extents.add(Extent{(entry >> kCountBits) * kBlockBytes, (entry & kMaximumBlockCount) * kBlockBytes});
     }

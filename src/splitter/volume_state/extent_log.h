@@ -1,9 +1,10 @@
-// The extents that may differ from the recovery site after a power loss, as a ring of sectors in the state file. It
+// The extents that may differ from the recovery site after a power loss, as a sequence of sectors in the state file. It
 // does no I/O. docs/internals/splitter.md specifies the format.
 #pragma once
 
 #include <array>
 #include <deque>
+#include <set>
 
 #include "base/extent_set.h"
 
@@ -20,18 +21,24 @@ struct ExtentSector {
 };
 static_assert(sizeof(ExtentSector) == 512);
 
+struct IndexedSector {
+  uint64_t index = 0;  // In the state file.
+  ExtentSector content;
+};
+
+// A new sector takes the lowest free index, so the file grows only with the live sectors.
 class ExtentLog {
  public:
-  static constexpr uint64_t kSectorCount = 1024;
+  static constexpr uint64_t kMaximumSectorCount = 32768;
 
   // `sectors` are all that the state file has. Those below `first_sequence` are retired.
-  void load(std::vector<ExtentSector> sectors, uint64_t first_sequence);
+  void load(std::vector<IndexedSector> sectors, uint64_t first_sequence);
   // Returns the sectors that must be written. get_first_sequence must be stored with them.
-  std::vector<ExtentSector> save();
-  void confirm_save() { stored_first_sequence_ = saved_first_sequence_; }
-  uint64_t get_first_sequence() const { return sectors_.empty() ? next_sequence_ : sectors_.front().sequence; }
+  std::vector<IndexedSector> save();
+  void confirm_save() { free_indexes_.merge(saved_retired_indexes_); }
+  uint64_t get_first_sequence() const { return sectors_.empty() ? next_sequence_ : sectors_.front().content.sequence; }
 
-  // `extent` consists of whole blocks. Returns false if the log cannot hold it.
+  // `extent` consists of whole blocks. Returns false if the log cannot hold all of it.
   bool append_extent(Extent extent);
   // Returns a sequence that is above the sectors of all earlier extents, and at or below those of all later ones.
   uint64_t seal_sector();
@@ -41,12 +48,17 @@ class ExtentLog {
   ExtentSet get_extents() const;
 
  private:
-  std::deque<ExtentSector> sectors_;
+  bool append_sector();
+
+  std::deque<IndexedSector> sectors_;
   bool is_sealed_ = true;
   uint64_t next_sequence_ = 0;
   uint64_t first_unsaved_sequence_ = UINT64_MAX;
-  uint64_t saved_first_sequence_ = 0;
-  uint64_t stored_first_sequence_ = 0;
+  uint64_t index_count_ = 0;
+  // An index becomes free when a stored state has retired its sector.
+  std::set<uint64_t> retired_indexes_;
+  std::set<uint64_t> saved_retired_indexes_;
+  std::set<uint64_t> free_indexes_;
 };
 
 }  // namespace tidemark::splitter

@@ -8,8 +8,6 @@ namespace tidemark::splitter {
 namespace {
 
 constexpr size_t kByteBits = 8;
-// Uniform writes mark a whole volume in 128 steps.
-constexpr uint64_t kMarkAheadRegionCount = 64;
 
 uint64_t choose_region_bytes(uint64_t size_bytes) {
   uint64_t region_bytes = IntentBitmap::kMinimumRegionBytes;
@@ -32,7 +30,7 @@ void IntentBitmap::load(const pb::VolumeState& state) {
   for (size_t region = 0; region < kMaximumRegionCount; ++region) {
     marked_[region] = (static_cast<uint8_t>(bytes[region / kByteBits]) >> (region % kByteBits) & 1) != 0;
   }
-  durable_ = marked_;
+  durable_ = current_ = marked_;
 }
 
 void IntentBitmap::save(pb::VolumeState& state) {
@@ -53,50 +51,29 @@ void IntentBitmap::resize(uint64_t size_bytes) {
   is_encoded_ = false;
   if (choose_region_bytes(size_bytes) == region_bytes_) return;
   region_bytes_ = choose_region_bytes(size_bytes);
-  marked_ = saved_ = durable_ = Regions();
-  written_.set();  // The result of an earlier take_idle_regions refers to the previous regions.
+  marked_ = saved_ = durable_ = current_ = Regions();
   for (const Extent extent : marked_extents.list_extents()) mark(extent);
 }
 
-bool IntentBitmap::mark(Extent extent) {
+void IntentBitmap::mark(Extent extent) {
   TIDEMARK_CHECK(extent.get_end() <= size_bytes_, "end={} size_bytes={}", extent.get_end(), size_bytes_);
-  bool is_durable = true;
   for (size_t region = extent.offset / region_bytes_; region * region_bytes_ < extent.get_end(); ++region) {
     marked_[region] = true;
-    written_[region] = true;
-    is_durable = is_durable && durable_[region];
-  }
-  return is_durable;
-}
-
-void IntentBitmap::mark_ahead(Extent extent) {
-  mark(extent);
-  const uint64_t step_bytes = kMarkAheadRegionCount * region_bytes_;
-  const uint64_t end_offset = std::min(round_up(extent.get_end(), step_bytes), size_bytes_);
-  for (uint64_t offset = round_down(extent.offset, step_bytes); offset < end_offset; offset += region_bytes_) {
-    marked_[offset / region_bytes_] = true;
+    current_[region] = true;
   }
 }
 
-bool IntentBitmap::is_marked(Extent extent) const {
+bool IntentBitmap::contains_extent(const Regions& regions, Extent extent) const {
   for (size_t region = extent.offset / region_bytes_; region * region_bytes_ < extent.get_end(); ++region) {
-    if (!marked_[region]) return false;
+    if (!regions[region]) return false;
   }
   return true;
 }
 
-IntentBitmap::Regions IntentBitmap::take_idle_regions() {
-  const Regions idle = marked_ & ~written_;
-  written_.reset();
-  return idle;
-}
-
-void IntentBitmap::unmark(const Regions& regions) {
-  marked_ &= ~regions | written_;
+void IntentBitmap::retire_previous_intervals() {
+  marked_ = current_;
   durable_ &= marked_;
 }
-
-void IntentBitmap::unmark_all() { marked_ = durable_ = Regions(); }
 
 ExtentSet IntentBitmap::get_marked_extents() const {
   ExtentSet extents;

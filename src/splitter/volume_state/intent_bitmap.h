@@ -26,30 +26,27 @@ class IntentBitmap {
   // Doubles the region size until the bitmap spans `size_bytes`.
   void resize(uint64_t size_bytes);
 
-  // Marks the regions of `extent` as recently written. Returns whether they are durable.
-  bool mark(Extent extent);
-  // Also marks their neighbours, as not written.
-  void mark_ahead(Extent extent);
-  bool is_marked(Extent extent) const;
+  void mark(Extent extent);
+  // Whether the regions of `extent` were marked in the current interval.
+  bool is_marked(Extent extent) const { return contains_extent(current_, extent); }
+  bool is_durable(Extent extent) const { return contains_extent(durable_, extent); }
 
-  // Returns the marked regions that have not been written since the previous call.
-  Regions take_idle_regions();
-  // Unmarks `regions`, except those written since take_idle_regions.
-  void unmark(const Regions& regions);
-  void unmark_all();
+  void begin_interval() { current_.reset(); }
+  void retire_previous_intervals();
 
-  size_t count_marked_regions() const { return marked_.count(); }
   bool has_marks() const { return marked_.any(); }
   ExtentSet get_marked_extents() const;
 
  private:
+  bool contains_extent(const Regions& regions, Extent extent) const;
+
   uint64_t size_bytes_ = 0;
   uint64_t region_bytes_ = kMinimumRegionBytes;
   Regions marked_;
   Regions saved_;
   bool is_encoded_ = false;  // The state holds `saved_`.
   Regions durable_;          // A subset of `marked_`.
-  Regions written_;
+  Regions current_;          // Likewise.
 };
 
 }  // namespace tidemark::splitter

@@ -17,18 +17,7 @@ using Fingerprint = pb::VolumeState::Fingerprint;
 // These two bound the delay of a clean stop.
 constexpr uint64_t kMaximumDigestBytes = kGibibyte;
 constexpr Duration kDigestTimeout = 5s;
-
-// Returns nullptr after a failure.
-Task<std::unique_ptr<VolatileFile>> open_log_file(Runtime& runtime, std::string path, uint64_t size_bytes) {
-  auto file = co_await run_job(
-      runtime, [file_system = &runtime.get_file_system(), path, size_bytes]() -> Result<std::unique_ptr<VolatileFile>> {
-        RETURN_IF_ERROR(file_system->create_directories(std::filesystem::path(path).parent_path()));
-        return file_system->open_volatile_file(path, size_bytes);
-      });
-  if (file) co_return std::move(*file);
-  spdlog::warn("write_log_unavailable error={}", file.error().message);
-  co_return nullptr;
-}
+constexpr Duration kSpareSampleInterval = 1min;
 
 // Blocks. Returns at most one non-zero block from the first data of each of `part_count` equal parts.
 Result<std::set<Extent>> sample_data_blocks(File& file, uint64_t size_bytes, uint64_t part_count) {
@@ -55,9 +44,11 @@ Result<std::set<Extent>> sample_data_blocks(File& file, uint64_t size_bytes, uin
 
 }  // namespace
 
-Task<> StaleVolumeDetector::open_write_log(std::string path, std::string runtime_prefix) {
+Task<bool> StaleVolumeDetector::open_write_log(std::string path, std::string runtime_prefix) {
   std::unique_ptr<VolatileFile> log_file = co_await open_log_file(runtime_, std::move(path), VolatileFile::kSizeBytes);
-  if (!log_file) co_return;
+  if (!log_file) co_return false;
+  const Buffer content = Buffer::allocate(VolatileFile::kSizeBytes);
+  log_file->read(0, content.get_span());
   if (auto primary =
           co_await open_log_file(runtime_, runtime_prefix + ".writes", MirroredVolatileFile::kPrimaryBytes)) {
     log_file = std::make_unique<MirroredVolatileFile>(runtime_, std::move(primary), std::move(log_file));
@@ -67,6 +58,7 @@ Task<> StaleVolumeDetector::open_write_log(std::string path, std::string runtime
       co_await open_log_file(runtime_, runtime_prefix + ".uncommitted", UncommittedExtents::kFileBytes));
   log.open(std::move(log_file), get_state().write_log_id());
   if (!get_state().has_group() || get_state().write_log_id() == 0) reset_write_log();
+  co_return !is_all_zeros(content.get_span());
 }
 
 void StaleVolumeDetector::reset_write_log() {
@@ -145,6 +137,7 @@ Task<Result<bool>> StaleVolumeDetector::check_fingerprints() {
   });
   const bool must_match_all = state.must_match_every_fingerprint();
   if (std::ssize(intact) < (must_match_all ? state.fingerprints_size() : 1)) co_return false;
+  get_state().clear_fingerprints();  // The others must not become spares.
   store_.set_fingerprints(intact, must_match_all);
   co_return true;
 }
@@ -195,10 +188,13 @@ Task<Status> StaleVolumeDetector::refresh_fingerprints(bool is_idle) {
   provisional_blocks_ = blocks;
   CO_RETURN_IF_ERROR(co_await record_fingerprints(blocks, is_idle, /*are_recent=*/true));
   if (is_idle) provisional_blocks_.clear();
+  CO_RETURN_IF_ERROR(co_await sample_spare_fingerprints());
   co_return co_await sample_fingerprints();
 }
 
-Task<Status> StaleVolumeDetector::record_fingerprints(std::set<Extent> blocks, bool must_match_all, bool are_recent) {
+Task<Result<std::vector<Fingerprint>>> StaleVolumeDetector::compute_durable_fingerprints(std::set<Extent> blocks) {
+  // The most recent writes would count as in progress.
+  CO_RETURN_IF_ERROR(co_await file_.get_deferred_writes().apply_writes());
   ExtentSet watched;
   for (const Extent block : blocks) watched.add(block);
   const VolumeFile::WriteWatch watch(file_, std::move(watched));
@@ -206,10 +202,32 @@ Task<Status> StaleVolumeDetector::record_fingerprints(std::set<Extent> blocks, b
   for (const Extent block : blocks) sync_round = file_.request_extent_sync(block);
   CO_RETURN_IF_ERROR(co_await file_.wait_for_extent_sync(sync_round));
   CO_ASSIGN_OR_RETURN(auto fingerprints, co_await compute_fingerprints({blocks.begin(), blocks.end()}, &File::read));
-  std::erase_if(fingerprints, [&watch, must_match_all](const Fingerprint& fingerprint) {
-    return watch.get_written().overlaps(from_proto(fingerprint.extent())) ||
-           (!must_match_all && fingerprint.hash().empty());
+  std::erase_if(fingerprints, [&watch](const Fingerprint& fingerprint) {
+    return watch.get_written().overlaps(from_proto(fingerprint.extent()));
   });
+  co_return fingerprints;
+}
+
+Task<Result<std::set<Extent>>> StaleVolumeDetector::sample_blocks() {
+  return run_job(file_.get_jobs(), [file = file_.get_handle(), size_bytes = get_state().size_bytes()] {
+    return sample_data_blocks(*file, size_bytes, kFingerprintCount);
+  });
+}
+
+// Otherwise a load that rewrites a few blocks would often leave no fingerprint.
+Task<Status> StaleVolumeDetector::sample_spare_fingerprints() {
+  if (store_.has_spare_fingerprints() || runtime_.get_monotonic_time() < next_sample_time_) co_return Status();
+  next_sample_time_ = runtime_.get_monotonic_time() + kSpareSampleInterval;
+  CO_ASSIGN_OR_RETURN(std::set<Extent> blocks, co_await sample_blocks());
+  CO_ASSIGN_OR_RETURN(auto fingerprints, co_await compute_durable_fingerprints(std::move(blocks)));
+  if (!get_state().has_group()) co_return Status();
+  for (Fingerprint& fingerprint : fingerprints) store_.add_spare_fingerprint(std::move(fingerprint));
+  co_return Status();
+}
+
+Task<Status> StaleVolumeDetector::record_fingerprints(std::set<Extent> blocks, bool must_match_all, bool are_recent) {
+  CO_ASSIGN_OR_RETURN(auto fingerprints, co_await compute_durable_fingerprints(std::move(blocks)));
+  if (!must_match_all) std::erase_if(fingerprints, [](const Fingerprint& entry) { return entry.hash().empty(); });
   if (!get_state().has_group()) co_return Status();
   if (are_recent) get_state().set_has_outdated_fingerprints(fingerprints.empty());
   if (!fingerprints.empty()) store_.set_fingerprints(fingerprints, must_match_all);
@@ -223,11 +241,7 @@ Task<Status> StaleVolumeDetector::sample_fingerprints() {
     if (!fingerprint.hash().empty()) co_return Status();
     if (blocks.size() < kFingerprintCount) blocks.insert(from_proto(fingerprint.extent()));
   }
-  const uint64_t size_bytes = get_state().size_bytes();
-  CO_ASSIGN_OR_RETURN(std::set<Extent> samples,
-                      co_await run_job(file_.get_jobs(), [file = file_.get_handle(), size_bytes] {
-                        return sample_data_blocks(*file, size_bytes, kFingerprintCount);
-                      }));
+  CO_ASSIGN_OR_RETURN(std::set<Extent> samples, co_await sample_blocks());
   if (samples.empty()) co_return Status();
   const bool must_match_all = !blocks.empty();
   blocks.merge(samples);
@@ -261,7 +275,8 @@ Evidence StaleVolumeDetector::classify_evidence() {
   }
   // A clean stop has left a fingerprint unless it found no data.
   if (state.has_clean_stop()) return Evidence::kMatching;
-  const bool is_missing = state.has_outdated_fingerprints() && file_.get_write_log().list_current_writes().empty();
+  const bool is_missing = state.has_outdated_fingerprints() && state.fingerprints().empty() &&
+                          file_.get_write_log().list_current_writes().empty();
   return is_missing ? Evidence::kMissing : Evidence::kMatching;
 }
 

@@ -18,7 +18,8 @@ class StaleVolumeDetector {
 
   // Requires the loaded state. If `path` cannot be created, as in a full directory, the volume has no write log.
   // The paths of its files in memory begin with `runtime_prefix`.
-  Task<> open_write_log(std::string path, std::string runtime_prefix);
+  // Returns whether the page cache has outlasted the previous process.
+  Task<bool> open_write_log(std::string path, std::string runtime_prefix);
   // Discards the logged writes. The state must be stored before the next write.
   void reset_write_log();
   // Returns the cause for a refusal, or an empty string. The volume must be protected.
@@ -59,6 +60,10 @@ class StaleVolumeDetector {
   Task<Result<bool>> check_fingerprints();
   Task<Result<bool>> check_logged_writes();
   std::set<Extent> take_recent_blocks();
+  // Syncs `blocks`, and omits those that are written meanwhile.
+  Task<Result<std::vector<pb::VolumeState::Fingerprint>>> compute_durable_fingerprints(std::set<Extent> blocks);
+  Task<Result<std::set<Extent>>> sample_blocks();
+  Task<Status> sample_spare_fingerprints();
   Task<Status> record_fingerprints(std::set<Extent> blocks, bool must_match_all, bool are_recent);
   Task<Status> sample_fingerprints();
   Task<Result<std::vector<pb::VolumeState::Fingerprint>>> compute_fingerprints(std::vector<Extent> blocks,
@@ -71,6 +76,7 @@ class StaleVolumeDetector {
   uint64_t recent_write_count_ = 0;
   bool has_flush_request_ = false;
   std::set<Extent> provisional_blocks_;  // Of the last refresh_fingerprints, if the volume was not idle then.
+  MonotonicTime next_sample_time_ = MonotonicTime::min();
   Semaphore refresh_mutex_;
 };
 

@@ -12,6 +12,8 @@ namespace {
 constexpr uint32_t kSlotMagic = 0x53564d54;  // "TMVS"
 constexpr size_t kSlotCount = 2;
 constexpr uint64_t kExtentLogOffset = kSlotCount * StateFile::kSlotBytes;
+// A sync that allocates blocks also waits for the file system's journal, so the file grows in steps.
+constexpr uint64_t kGrowthBytes = 65536;
 
 struct SlotHeader {
   uint32_t magic = kSlotMagic;
@@ -81,14 +83,16 @@ Result<LoadedState> StateFile::load() {
 }
 
 Status StateFile::load_sectors(LoadedState& loaded) {
-  const Buffer bytes = Buffer::allocate(ExtentLog::kSectorCount * sizeof(ExtentSector));
+  ASSIGN_OR_RETURN(const FileAttributes attributes, file_->get_attributes());
+  log_bytes_ = round_up(std::max(attributes.size_bytes, kExtentLogOffset) - kExtentLogOffset, sizeof(ExtentSector));
+  const Buffer bytes = Buffer::allocate(std::min(log_bytes_, ExtentLog::kMaximumSectorCount * sizeof(ExtentSector)));
   RETURN_IF_ERROR(file_->read(kExtentLogOffset, bytes.get_span()));
   for (uint64_t offset = 0; offset < bytes.size(); offset += sizeof(ExtentSector)) {
     ExtentSector sector;
     std::memcpy(&sector, bytes.data() + offset, sizeof(sector));
     if (is_all_zeros(get_object_bytes(sector))) continue;
     if (sector.checksum == compute_sector_checksum(sector)) {
-      loaded.sectors.push_back(sector);
+      loaded.sectors.push_back({offset / sizeof(sector), sector});
     } else {
       loaded.has_invalid_sector = true;
       invalid_sector_offsets_.push_back(kExtentLogOffset + offset);
@@ -97,23 +101,26 @@ Status StateFile::load_sectors(LoadedState& loaded) {
   return {};
 }
 
-Status StateFile::write_sectors(std::vector<ExtentSector> sectors) {
+Status StateFile::write_sectors(std::vector<IndexedSector> sectors) {
   // A stored state has marked the whole volume because of them.
   while (!invalid_sector_offsets_.empty() && !stored_payload_.empty()) {
     const ExtentSector empty_sector;
     RETURN_IF_ERROR(file_->write(invalid_sector_offsets_.back(), get_object_bytes(empty_sector)));
     invalid_sector_offsets_.pop_back();
   }
-  for (ExtentSector& sector : sectors) {
+  for (auto& [index, sector] : sectors) {
+    for (; index * sizeof(sector) >= log_bytes_; log_bytes_ += kGrowthBytes) {
+      RETURN_IF_ERROR(file_->write(kExtentLogOffset + log_bytes_, Buffer::allocate_zeros(kGrowthBytes).get_span()));
+    }
     sector.checksum = compute_sector_checksum(sector);
-    const uint64_t offset = kExtentLogOffset + sector.sequence % ExtentLog::kSectorCount * sizeof(sector);
+    const uint64_t offset = kExtentLogOffset + index * sizeof(sector);
     std::erase(invalid_sector_offsets_, offset);
     RETURN_IF_ERROR(file_->write(offset, get_object_bytes(sector)));
   }
   return {};
 }
 
-Status StateFile::store(const pb::VolumeState& state, std::vector<ExtentSector> sectors) {
+Status StateFile::store(const pb::VolumeState& state, std::vector<IndexedSector> sectors) {
   std::string payload = state.SerializeAsString();
   const bool needs_slot = sectors.empty() || payload != stored_payload_;
   if (!file_ && !sectors.empty()) return make_error(ErrorCode::kNotFound, "path={} does not exist yet", path_);

@@ -14,7 +14,7 @@ struct LoadedState {
   std::optional<pb::VolumeState> state;  // Absent if the file is missing or has no valid slot.
   // The other slot is invalid. It was torn by a crash or damaged later, and in that case `state` may be outdated.
   bool has_invalid_slot = false;
-  std::vector<ExtentSector> sectors;
+  std::vector<IndexedSector> sectors;
   bool has_invalid_sector = false;
 };
 
@@ -29,11 +29,11 @@ class StateFile {
   // kIncompatibleVersion if a slot has a newer format version.
   Result<LoadedState> load();
   // Durable on return. After a failure, the previous state is intact and the call may be repeated.
-  Status store(const pb::VolumeState& state, std::vector<ExtentSector> sectors);
+  Status store(const pb::VolumeState& state, std::vector<IndexedSector> sectors);
 
  private:
   Status load_sectors(LoadedState& loaded);
-  Status write_sectors(std::vector<ExtentSector> sectors);
+  Status write_sectors(std::vector<IndexedSector> sectors);
   Status create_file(ByteSpan slot);
 
   FileSystem& file_system_;
@@ -41,6 +41,7 @@ class StateFile {
   std::shared_ptr<File> file_;
   uint64_t sequence_ = 0;  // Of the newest valid slot.
   size_t next_slot_index_ = 0;
+  uint64_t log_bytes_ = 0;  // The file's size after the slots.
   std::vector<uint64_t> invalid_sector_offsets_;
   std::string stored_payload_;  // Empty unless the last call has stored it.
 };

@@ -6,6 +6,14 @@
 #include "protocol/repeated_field.h"
 
 namespace tidemark::splitter {
+namespace {
+
+constexpr Duration kRetryDelay = 200ms;
+constexpr size_t kMaximumSpareCount = 12;
+// They have stayed intact longest, so they are the least likely to be overwritten.
+constexpr size_t kOldestSpareCount = 4;
+
+}  // namespace
 
 VolumeStateStore::VolumeStateStore(Runtime& runtime, const std::string& path, std::shared_ptr<IntentPolicy> policy)
     : runtime_(runtime),
@@ -29,7 +37,9 @@ Task<Status> VolumeStateStore::load() {
 
 void VolumeStateStore::reset(pb::VolumeState state) {
   if (state_.has_clients()) *state.mutable_clients() = state_.clients();
+  state.set_deferred_log_id(state_.deferred_log_id());
   state_ = std::move(state);
+  spare_fingerprints_.clear();
   intents_.reset(state_);
   add_content_evidence();
 }
@@ -41,18 +51,44 @@ bool VolumeStateStore::ContentEvidence::is_invalidated_by(Extent extent, bool is
   return overwritten_count != 0 && (must_match_all || overwritten_count == std::ssize(intact_fingerprints));
 }
 
-bool VolumeStateStore::try_prepare_write(Extent extent, bool is_zeros) {
-  if (!state_.has_group()) return true;
-  bool may_start = intents_.mark_write(extent);
+WriteReadiness VolumeStateStore::prepare_write(Extent extent, bool is_zeros) {
+  if (!state_.has_group()) return WriteReadiness::kReady;
+  WriteReadiness readiness = WriteReadiness::kReady;
+  if (!intents_.mark_write(extent)) {
+    const Duration delay = intents_.take_delay();
+    readiness = delay == 0us ? WriteReadiness::kDeferrable : WriteReadiness::kBlocked;
+    if (delay != 0us) throttle_end_time_ = std::max(throttle_end_time_, runtime_.get_monotonic_time()) + delay;
+  } else if (intents_.has_unsaved_chunks()) {
+    commit_.request_round();
+  }
+  std::erase_if(spare_fingerprints_, [extent](const auto& spare) { return spare.first.overlaps(extent); });
   if (evidence_.back().is_invalidated_by(extent, is_zeros)) invalidate_fingerprints(extent, is_zeros);
   for (ContentEvidence& evidence : evidence_) {
     if (evidence.is_invalidated_by(extent, is_zeros)) {
-      may_start = false;
+      readiness = WriteReadiness::kBlocked;
     } else {
       std::erase_if(evidence.intact_fingerprints, [extent](Extent block) { return block.overlaps(extent); });
     }
   }
-  return may_start;
+  return readiness;
+}
+
+Task<Status> VolumeStateStore::wait_for_readiness() {
+  const MonotonicTime end_time = throttle_end_time_;
+  const bool is_evidence_stored = evidence_.size() == 1;
+  CO_RETURN_IF_ERROR(co_await (is_evidence_stored ? persist_marks() : persist_state()));
+  if (end_time > runtime_.get_monotonic_time()) co_await sleep_for(runtime_, end_time - runtime_.get_monotonic_time());
+  co_return Status();
+}
+
+Task<Status> VolumeStateStore::persist_marks() {
+  if (intents_.has_unsaved_marks()) co_return co_await commit_.run_round();
+  if (intents_.is_saving_marks()) co_return co_await commit_.wait_for_started_round();
+  co_return Status();
+}
+
+Task<> VolumeStateStore::persist_marks_with_retries() {
+  while (!co_await persist_marks()) co_await sleep_for(runtime_, kRetryDelay);
 }
 
 void VolumeStateStore::invalidate_fingerprints(Extent extent, bool is_zeros) {
@@ -64,6 +100,10 @@ void VolumeStateStore::invalidate_fingerprints(Extent extent, bool is_zeros) {
            std::ranges::count(evidence_.back().intact_fingerprints, block) == 0;
   });
   state_.clear_must_match_every_fingerprint();
+  if (fingerprints.empty() && has_spare_fingerprints()) {
+    fingerprints.Add(std::move(spare_fingerprints_.back().second));
+    spare_fingerprints_.pop_back();
+  }
   if (fingerprints.empty()) state_.set_has_outdated_fingerprints(true);
   if (is_zeros) state_.clear_has_durable_data();
   add_content_evidence();
@@ -75,8 +115,9 @@ void VolumeStateStore::set_fingerprints(const std::vector<pb::VolumeState::Finge
       std::ranges::any_of(fingerprints, [](const auto& fingerprint) { return !fingerprint.hash().empty(); });
   // A blank disk matches blocks of zeros, so they do not replace the intact fingerprints of data.
   erase_elements(*state_.mutable_fingerprints(), [&](const pb::VolumeState::Fingerprint& previous) {
-    return has_data || previous.hash().empty() ||
-           std::ranges::count(evidence_.back().intact_fingerprints, from_proto(previous.extent())) == 0;
+    const bool is_intact = std::ranges::count(evidence_.back().intact_fingerprints, from_proto(previous.extent())) != 0;
+    if (is_intact && has_data) add_spare_fingerprint(previous);
+    return has_data || previous.hash().empty() || !is_intact;
   });
   state_.mutable_fingerprints()->Add(fingerprints.begin(), fingerprints.end());
   state_.set_must_match_every_fingerprint(must_match_all);
@@ -84,7 +125,17 @@ void VolumeStateStore::set_fingerprints(const std::vector<pb::VolumeState::Finge
   add_content_evidence();
 }
 
+void VolumeStateStore::add_spare_fingerprint(pb::VolumeState::Fingerprint fingerprint) {
+  if (fingerprint.hash().empty()) return;
+  if (spare_fingerprints_.size() == kMaximumSpareCount) {
+    spare_fingerprints_.erase(spare_fingerprints_.begin() + kOldestSpareCount);
+  }
+  const Extent block = from_proto(fingerprint.extent());
+  spare_fingerprints_.emplace_back(block, std::move(fingerprint));
+}
+
 void VolumeStateStore::discard_content_evidence() {
+  spare_fingerprints_.clear();
   state_.clear_missing_write();
   state_.clear_clean_stop();
   state_.clear_fingerprints();
@@ -104,19 +155,19 @@ void VolumeStateStore::add_content_evidence() {
 }
 
 Task<Status> VolumeStateStore::write_state() {
-  const std::vector<ExtentSector> sectors = intents_.save(state_);
-  const MonotonicTime start_time = runtime_.get_monotonic_time();
+  const std::vector<IndexedSector> sectors = intents_.save(state_);
   const uint64_t version = evidence_.back().version;
   const Status status = co_await run_job(runtime_, [file = file_, state = state_, sectors] {
     const WorkerPool::BlockingRegion region;
     return file->store(state, sectors);
   });
+  if (!status) intents_.cancel_save();
   if (!status && !sectors.empty()) {
     intents_.fold_extent_log();
     co_return co_await write_state();
   }
   CO_RETURN_IF_ERROR(status);
-  intents_.confirm_save(start_time, runtime_.get_monotonic_time());
+  intents_.confirm_save();
   std::erase_if(evidence_, [version](const ContentEvidence& evidence) { return evidence.version < version; });
   co_return Status();
 }

@@ -10,6 +10,12 @@
 
 namespace tidemark::splitter {
 
+enum class WriteReadiness : uint8_t {
+  kReady,
+  kDeferrable,  // It only lacks its durable mark.
+  kBlocked,
+};
+
 // Changes take effect in memory at once, and are durable after the next `store`.
 class VolumeStateStore {
  public:
@@ -28,13 +34,20 @@ class VolumeStateStore {
   // Replaces the state, except its clients. The whole volume is marked.
   void reset(pb::VolumeState state);
 
-  // Returns whether a write to `extent` may start: its regions are durably marked, and it leaves true whatever the
-  // stored state says about the volume's content. Otherwise, `store` and try again.
-  bool try_prepare_write(Extent extent, bool is_zeros);
+  // A write to `extent` is ready when it is durably marked, and leaves true whatever the stored state says about the
+  // volume's content. Otherwise, call wait_for_readiness in the same turn, and try again.
+  WriteReadiness prepare_write(Extent extent, bool is_zeros);
+  Task<Status> wait_for_readiness();
+  // Makes the marks of the earlier prepare_write calls durable.
+  Task<Status> persist_marks();
+  Task<> persist_marks_with_retries();
 
   // The blocks must be durable, not written since they were hashed, and non-zero unless `must_match_all`.
   // With `must_match_all`, the first write to any of them waits for a `store`; otherwise only a write to the last one.
   void set_fingerprints(const std::vector<pb::VolumeState::Fingerprint>& fingerprints, bool must_match_all);
+  // The newest intact one replaces the fingerprints when all of those are overwritten. The blocks must be as above.
+  void add_spare_fingerprint(pb::VolumeState::Fingerprint fingerprint);
+  bool has_spare_fingerprints() const { return !spare_fingerprints_.empty(); }
   void discard_content_evidence();
 
  private:
@@ -57,6 +70,8 @@ class VolumeStateStore {
   pb::VolumeState state_;
   WriteIntents intents_;
   std::vector<ContentEvidence> evidence_;  // Oldest first; the last describes `state_`.
+  std::vector<std::pair<Extent, pb::VolumeState::Fingerprint>> spare_fingerprints_;  // Oldest first.
+  MonotonicTime throttle_end_time_ = MonotonicTime::min();
   GroupCommit commit_;
 };
 

@@ -3,30 +3,40 @@
 #include <utility>
 
 #include "base/check.h"
-#include "splitter/resync/dirty_blocks.h"
 
 namespace tidemark::splitter {
 namespace {
 
-// This much of the budget is left to the chunks that are written sequentially, or kHotWriteCount times per checkpoint.
-constexpr uint64_t kReservedChunkBytes = 1024 * kMebibyte;
-constexpr uint64_t kHotWriteCount = 3;
-// The extent log limits the write rate if it is stored this often, or for this long, within one window.
-constexpr Duration kWaitWindow = 1s;
-constexpr int64_t kMaximumSaveCount = 500;
-constexpr Duration kMaximumWaitTime = 600ms;
-// One stall of the disk says nothing about the load.
-constexpr Duration kMaximumCountedSaveTime = 20ms;
-// Marking ahead ends when it marks more than this many regions per written one.
-constexpr size_t kMaximumMarkingRatio = 8;
+// A volume up to this size logs a chunk at its first write, from half of the host's chunk budget.
+constexpr uint64_t kSmallVolumeBytes = kGibibyte;
+// Per periodic checkpoint, a chunk needs the first count to be logged, and the second to stay so.
+constexpr uint64_t kPromotionWriteCount = 8;
+constexpr uint64_t kRetentionWriteCount = 4;
+constexpr uint64_t kMaximumAheadChunkCount = 16;
+
+constexpr uint64_t kEarlyCheckpointBytes = IntentPolicy::kMaximumMarkedBytes / 8;
+// A volume with fewer marks is neither synced early nor delayed for the sake of the others.
+constexpr uint64_t kExemptBytes = 16 * kMebibyte;
+// From the first total on, a write that would use up the bytes that remain below the second takes kThrottleTime.
+constexpr uint64_t kThrottleBeginBytes = IntentPolicy::kMaximumMarkedBytes / 4 * 3;
+constexpr uint64_t kThrottleEndBytes = IntentPolicy::kMaximumMarkedBytes / 16 * 15;
+constexpr Duration kThrottleTime = 2s;
+// A larger write is a trim, which leaves no dirty pages to wait for.
+constexpr uint64_t kMaximumChargedBytes = 32 * kMebibyte;
 
 }  // namespace
 
-void WriteIntents::load(const pb::VolumeState& state, std::vector<ExtentSector> sectors) {
+WriteIntents::~WriteIntents() {
+  for (const auto field : {&MarkUsage::chunk_bytes, &MarkUsage::transient_bytes, &MarkUsage::unsynced_bytes}) {
+    subtract_usage(field, UINT64_MAX);
+  }
+}
+
+void WriteIntents::load(const pb::VolumeState& state, std::vector<IndexedSector> sectors) {
   reset(state);
   log_.load(std::move(sectors), state.first_extent_sequence());
-  for (const Extent extent : log_.get_extents().list_extents()) logged_.add(extent);
-  durable_ = logged_;
+  first_sequence_ = log_.get_first_sequence();
+  for (const Extent extent : log_.get_extents().list_extents()) index_blocks(extent);
 }
 
 void WriteIntents::reset(const pb::VolumeState& state) {
@@ -35,36 +45,26 @@ void WriteIntents::reset(const pb::VolumeState& state) {
   bitmap_.load(state);
 }
 
-std::vector<ExtentSector> WriteIntents::save(pb::VolumeState& state) {
+std::vector<IndexedSector> WriteIntents::save(pb::VolumeState& state) {
   bitmap_.save(state);
   state.set_first_extent_sequence(log_.get_first_sequence());
-  saved_extents_ = std::exchange(unsaved_extents_, {});
+  saving_extents_ = std::exchange(unsaved_extents_, {});
+  has_unsaved_chunks_ = false;
   return log_.save();
 }
 
-void WriteIntents::confirm_save(MonotonicTime start_time, MonotonicTime end_time) {
+void WriteIntents::confirm_save() {
   bitmap_.confirm_save();
   log_.confirm_save();
-  if (saved_extents_.empty()) return;
-  for (const Extent extent : std::exchange(saved_extents_, {})) durable_.add(extent);
-  if (start_time >= window_start_time_ + kWaitWindow) {
-    window_start_time_ = start_time;
-    window_wait_time_ = {};
-    window_save_count_ = 0;
-  }
-  window_wait_time_ += std::min(end_time - start_time, kMaximumCountedSaveTime);
-  mean_save_time_ = window_wait_time_ / ++window_save_count_;
-  if (is_log_saturated(window_save_count_)) is_marking_ahead_ = true;
+  saving_extents_ = {};
 }
 
-bool WriteIntents::is_log_saturated(int64_t saves_per_window) const {
-  return saves_per_window > kMaximumSaveCount || saves_per_window * mean_save_time_ > kMaximumWaitTime;
-}
+void WriteIntents::cancel_save() { unsaved_extents_.add(std::exchange(saving_extents_, {})); }
 
 void WriteIntents::fold_extent_log() {
   for (const Extent extent : get_marked_extents().list_extents()) bitmap_.mark(extent);
-  log_.retire_sectors(begin_log_interval());
-  is_marking_ahead_ = true;
+  begin_interval();
+  log_.retire_sectors(first_sequence_);
 }
 
 void WriteIntents::resize(uint64_t size_bytes) {
@@ -73,97 +73,182 @@ void WriteIntents::resize(uint64_t size_bytes) {
 }
 
 bool WriteIntents::mark_write(Extent extent) {
-  bool is_durable = bitmap_.is_marked(extent) && bitmap_.mark(extent);
-  if (!is_durable) {
-    Chunk& chunk = chunks_[extent.offset / kChunkBytes];
-    is_durable = durable_.contains(extent);
-    if (is_durable) {
-      ++chunk.write_count;
-    } else if (!bitmap_.is_marked(extent) && !logged_.contains(extent) && !log_write(extent, chunk)) {
-      TIDEMARK_PROBE("splitter_regions_marked_ahead");
-      is_marking_ahead_ = true;
-      bitmap_.mark_ahead(extent);
+  if (!bitmap_.is_marked(extent)) {
+    const bool was_logged = is_logged(extent);
+    // A write that waits for its mark calls again.
+    if (was_logged && !is_durable(extent)) return false;
+    record_chunk_write(extent);
+    if (was_logged) return true;
+    if (is_logged(extent)) return false;
+    ++scattered_write_count_;
+    log_blocks(expand_to_blocks(extent));
+    add_usage(&MarkUsage::transient_bytes, std::min(expand_to_blocks(extent).length, kMaximumChargedBytes));
+    return false;
+  }
+  if (bitmap_.is_durable(extent)) return true;
+  unsaved_extents_.add(extent);
+  return false;
+}
+
+void WriteIntents::mark_backlog(Extent extent) {
+  if (bitmap_.is_marked(extent)) return;
+  if (is_logged(extent)) return subtract_usage(&MarkUsage::transient_bytes, extent.length);
+  log_blocks(expand_to_blocks(extent));
+}
+
+bool WriteIntents::is_logged(Extent extent) const {
+  if (!large_entry_gaps_.overlaps(extent)) return true;
+  for (uint64_t offset = round_down(extent.offset, kBlockBytes); offset < extent.get_end();) {
+    const auto chunk = chunks_.find(offset / kChunkBytes);
+    if (chunk == chunks_.end()) return false;
+    const uint64_t end_offset = std::min(extent.get_end(), (chunk->first + 1) * kChunkBytes);
+    if (chunk->second.is_logged) offset = end_offset;
+    for (; offset < end_offset; offset += kBlockBytes) {
+      if (!chunk->second.logged_blocks[offset % kChunkBytes / kBlockBytes]) return false;
     }
   }
-  if (is_durable) ++write_count_;
-  return is_durable;
-}
-
-bool WriteIntents::log_write(Extent extent, Chunk& chunk) {
-  if (is_marking_ahead_ || policy_->always_marks_ahead) return false;
-  const bool is_sequential = extent.offset != 0 && logged_.contains({extent.offset - 1, 1});
-  const uint64_t reserved_bytes = is_sequential || chunk.write_count + 1 >= kHotWriteCount ? 0 : kReservedChunkBytes;
-  if (!chunk.is_logged && policy_->available_chunk_bytes >= reserved_bytes + kChunkBytes) {
-    log_chunk(extent.offset / kChunkBytes);
-  }
-  return logged_.contains(extent) || log_extent(expand_to_blocks(extent));
-}
-
-bool WriteIntents::log_chunk(uint64_t chunk_index) {
-  if (!log_extent({chunk_index * kChunkBytes, kChunkBytes})) return false;
-  chunks_[chunk_index].is_logged = true;
-  policy_->available_chunk_bytes -= kChunkBytes;
   return true;
 }
 
-bool WriteIntents::log_extent(Extent extent) {
-  if (!log_.append_extent(extent)) return false;
-  logged_.add(extent);
-  unsaved_extents_.push_back(extent);
-  return true;
+bool WriteIntents::is_durable(Extent extent) const {
+  return !unsaved_extents_.overlaps(extent) && !saving_extents_.overlaps(extent);
 }
 
-void WriteIntents::mark(Extent extent) {
-  if (!logged_.contains(extent)) bitmap_.mark(extent);
+bool WriteIntents::is_over_budget() const { return policy_->usage.get_total_bytes() > kThrottleBeginBytes; }
+
+void WriteIntents::record_chunk_write(Extent extent) {
+  const uint64_t chunk_index = (extent.get_end() - 1) / kChunkBytes;
+  Chunk& chunk = chunks_[chunk_index];
+  ++chunk.write_count;
+  if (chunk.written_bytes == 0 && policy_->maximum_chunk_bytes != 0) {
+    const auto previous = chunks_.find((std::min(extent.offset, chunk_index * kChunkBytes) - 1) / kChunkBytes);
+    if (previous != chunks_.end() && previous->second.written_bytes >= kChunkBytes / 2) {
+      chunk.run_length = previous->second.run_length + 1;
+      const uint64_t last_index = chunk_index + std::min(2 * chunk.run_length, kMaximumAheadChunkCount);
+      for (uint64_t index = chunk_index; index <= last_index; ++index) log_chunk(index, /*is_transient=*/true);
+    }
+  }
+  chunk.written_bytes += extent.length;
+  if (chunk.is_logged) return;
+  uint64_t budget_bytes = policy_->maximum_chunk_bytes;
+  if (chunk.write_count < kPromotionWriteCount) {
+    budget_bytes = size_bytes_ <= kSmallVolumeBytes && !should_defer_writes() ? budget_bytes / 2 : 0;
+  }
+  if (policy_->usage.chunk_bytes + kChunkBytes <= budget_bytes) log_chunk(chunk_index, /*is_transient=*/false);
 }
 
-void WriteIntents::release_chunks() {
-  for (const auto& [chunk_index, chunk] : std::exchange(chunks_, {})) {
-    if (chunk.is_logged) policy_->available_chunk_bytes += kChunkBytes;
+void WriteIntents::log_chunk(uint64_t chunk_index, bool is_transient) {
+  const Extent extent{chunk_index * kChunkBytes, kChunkBytes};
+  if (extent.offset >= size_bytes_ || is_over_budget()) return;
+  Chunk& chunk = chunks_[chunk_index];
+  if (chunk.is_logged || !log_.append_extent(extent)) return;
+  if (large_entry_gaps_.overlaps(extent)) unsaved_extents_.add(extent);
+  chunk.is_logged = has_unsaved_chunks_ = true;
+  chunk.is_transient = is_transient;
+  logged_bytes_ += kChunkBytes;
+  add_usage(is_transient ? &MarkUsage::transient_bytes : &MarkUsage::chunk_bytes, kChunkBytes);
+}
+
+void WriteIntents::log_blocks(Extent blocks) {
+  unsaved_extents_.add(blocks);
+  if (log_.append_extent(blocks)) return index_blocks(blocks);
+  bitmap_.mark({blocks.offset, std::min(blocks.length, size_bytes_ - blocks.offset)});
+}
+
+void WriteIntents::index_blocks(Extent blocks) {
+  logged_bytes_ += blocks.length;
+  if (blocks.length > kChunkBytes) return large_entry_gaps_.remove(blocks);
+  for (uint64_t offset = blocks.offset; offset < blocks.get_end(); offset += kBlockBytes) {
+    chunks_[offset / kChunkBytes].logged_blocks.set(offset % kChunkBytes / kBlockBytes);
   }
 }
 
-uint64_t WriteIntents::begin_log_interval() {
-  release_chunks();
-  logged_ = durable_ = CoveredExtents();
-  unsaved_extents_.clear();
-  saved_extents_.clear();
-  return log_.seal_sector();
+bool WriteIntents::needs_early_checkpoint() const {
+  return policy_->usage.transient_bytes >= kEarlyCheckpointBytes && usage_.transient_bytes >= kExemptBytes;
 }
 
-std::optional<WriteIntents::Checkpoint> WriteIntents::begin_checkpoint(MonotonicTime now) {
-  const int64_t write_count = std::exchange(write_count_, 0);
-  const Duration elapsed = now - std::exchange(checkpoint_time_, now);
-  const size_t marked_count = bitmap_.count_marked_regions();
-  Checkpoint checkpoint{.idle_regions = bitmap_.take_idle_regions()};
-  const bool is_scattered = (marked_count - checkpoint.idle_regions.count()) * kMaximumMarkingRatio >= marked_count;
-  is_marking_ahead_ =
-      is_marking_ahead_ && is_scattered && is_log_saturated(write_count * kWaitWindow / std::max(elapsed, kWaitWindow));
-  if (is_scattered && (is_marking_ahead_ || policy_->always_marks_ahead)) checkpoint.idle_regions.reset();
-  if (checkpoint.idle_regions.none() && log_.is_empty()) return std::nullopt;
+bool WriteIntents::expire_chunks(uint64_t backlog_bytes) {
+  for (auto& [chunk_index, chunk] : chunks_) {
+    const uint64_t write_count = std::exchange(chunk.write_count, 0);
+    if (write_count == 0) chunk.run_length = 0;
+    if (write_count < kRetentionWriteCount) chunk.is_transient = true;
+  }
+  const uint64_t retained_bytes = (list_retained_chunks().size() * kChunkBytes) + round_up(backlog_bytes, kBlockBytes);
+  const uint64_t minimum_gain_bytes = std::min(backlog_bytes / 8, kEarlyCheckpointBytes / 4);
+  return log_.get_first_sequence() < first_sequence_ ||
+         logged_bytes_ + bitmap_.get_marked_extents().get_total_bytes() > retained_bytes + minimum_gain_bytes;
+}
 
-  std::vector<uint64_t> hot_chunk_indexes;
+// Returns the hot chunks, and for each sequential run its last written chunk and those ahead of it.
+std::vector<uint64_t> WriteIntents::list_retained_chunks() const {
+  const auto find_logged_chunk = [this](uint64_t chunk_index) {
+    const auto entry = chunks_.find(chunk_index);
+    return entry != chunks_.end() && entry->second.is_logged ? &entry->second : nullptr;
+  };
+  std::vector<uint64_t> chunk_indexes;
   for (const auto& [chunk_index, chunk] : chunks_) {
-    if (chunk.is_logged && chunk.write_count >= kHotWriteCount &&
-        durable_.contains({chunk_index * kChunkBytes, kChunkBytes}))
-      hot_chunk_indexes.push_back(chunk_index);
+    if (!chunk.is_logged || (chunk.is_transient && chunk.run_length == 0)) continue;
+    const Chunk* next = chunk.is_transient ? find_logged_chunk(chunk_index + 1) : nullptr;
+    if (next != nullptr && next->written_bytes != 0) continue;
+    chunk_indexes.push_back(chunk_index);
+    for (; next != nullptr && next->written_bytes == 0; next = find_logged_chunk(chunk_indexes.back() + 1)) {
+      chunk_indexes.push_back(chunk_indexes.back() + 1);
+    }
   }
-  checkpoint.end_sequence = begin_log_interval();
-  for (const uint64_t chunk_index : hot_chunk_indexes) {
-    // Its previous entry is retired only after this one is stored.
-    if (log_chunk(chunk_index)) durable_.add({chunk_index * kChunkBytes, kChunkBytes});
-  }
-  return checkpoint;
+  return chunk_indexes;
 }
 
-void WriteIntents::finish_checkpoint(const Checkpoint& checkpoint) {
-  bitmap_.unmark(checkpoint.idle_regions);
-  log_.retire_sectors(checkpoint.end_sequence);
+void WriteIntents::begin_interval() {
+  subtract_usage(&MarkUsage::chunk_bytes, UINT64_MAX);
+  subtract_usage(&MarkUsage::transient_bytes, UINT64_MAX);
+  first_sequence_ = log_.seal_sector();
+  logged_bytes_ = 0;
+  chunks_.clear();
+  large_entry_gaps_ = ExtentSet({0, UINT64_MAX});
+}
+
+void WriteIntents::begin_checkpoint() {
+  std::vector<std::pair<uint64_t, Chunk>> retained_chunks;
+  for (const uint64_t index : list_retained_chunks()) retained_chunks.emplace_back(index, chunks_.at(index));
+  const uint64_t previous_bytes = usage_.chunk_bytes + usage_.transient_bytes;
+  begin_interval();
+  bitmap_.begin_interval();
+  for (const auto& [chunk_index, chunk] : retained_chunks) {
+    // Writes need not wait for this entry, because the previous one is retired only after it is stored.
+    if (!log_.append_extent({chunk_index * kChunkBytes, kChunkBytes})) break;
+    chunks_[chunk_index] = chunk;
+    logged_bytes_ += kChunkBytes;
+  }
+  add_usage(&MarkUsage::chunk_bytes, logged_bytes_);
+  add_usage(&MarkUsage::unsynced_bytes, previous_bytes - std::min(previous_bytes, logged_bytes_));
+}
+
+void WriteIntents::finish_checkpoint() {
+  bitmap_.retire_previous_intervals();
+  log_.retire_sectors(first_sequence_);
 }
 
 void WriteIntents::unmark_all() {
-  bitmap_.unmark_all();
-  log_.retire_sectors(begin_log_interval());
+  begin_interval();
+  bitmap_.begin_interval();
+  finish_checkpoint();
+}
+
+void WriteIntents::add_usage(uint64_t MarkUsage::* field, uint64_t bytes) {
+  usage_.*field += bytes;
+  policy_->usage.*field += bytes;
+  if (field != &MarkUsage::transient_bytes) return;
+  if (needs_early_checkpoint()) policy_->checkpoint_needed.notify_all();
+  // Only the local disk may slow writes down. While a checkpoint waits for the link, the new marks are backlog.
+  if (usage_.unsynced_bytes == 0 || usage_.get_total_bytes() < kExemptBytes || !is_over_budget()) return;
+  const uint64_t remaining_bytes = kThrottleEndBytes - std::min(kThrottleEndBytes, policy_->usage.get_total_bytes());
+  delay_ += kThrottleTime * bytes / std::max({remaining_bytes, bytes, kMebibyte});
+}
+
+void WriteIntents::subtract_usage(uint64_t MarkUsage::* field, uint64_t bytes) {
+  bytes = std::min(bytes, usage_.*field);
+  usage_.*field -= bytes;
+  policy_->usage.*field -= bytes;
 }
 
 ExtentSet WriteIntents::get_marked_extents() const {

@@ -1,47 +1,61 @@
 // A volume's marks: a durable superset of the blocks that may differ from the recovery site. It does no I/O.
 //
-// A write is marked in one of three ways, which trade its wait against the comparison after a power loss:
-//  - Its blocks enter the extent log.
-//  - Its whole chunk enters the extent log, while the host's budget lasts, so that later writes to it do not wait.
-//  - Its regions and their neighbours are marked in the bitmap, while the extent log would limit the write rate.
+// A write's blocks enter the extent log. If its chunk is hot or written sequentially, or the volume is small, the whole
+// chunk does, so that later writes find their mark stored. The bitmap takes what the log cannot.
+//
+// A checkpoint ends an interval. Only the marks of the current interval admit writes, and the earlier ones are retired.
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <unordered_map>
 
+#include "base/synchronization.h"
 #include "base/time.h"
+#include "splitter/resync/dirty_blocks.h"
 #include "splitter/volume_state/extent_log.h"
 #include "splitter/volume_state/intent_bitmap.h"
 
 namespace tidemark::splitter {
 
+// The marked bytes that are no backlog.
+struct MarkUsage {
+  uint64_t get_total_bytes() const { return chunk_bytes + transient_bytes + unsynced_bytes; }
+
+  uint64_t chunk_bytes = 0;      // Chunks that can outlast a checkpoint.
+  uint64_t transient_bytes = 0;  // The rest of the current interval.
+  uint64_t unsynced_bytes = 0;   // Of the previous interval, until its volume is synced.
+};
+
 // Shared by the volumes of a host.
 struct IntentPolicy {
-  uint64_t available_chunk_bytes = 0;
-  bool always_marks_ahead = false;
+  static constexpr uint64_t kMaximumMarkedBytes = 4 * kGibibyte;
+
+  uint64_t maximum_chunk_bytes = 0;
+  // A volume defers writes once this many have been marked without their chunk.
+  uint64_t deferral_threshold = UINT64_MAX;
+  MarkUsage usage;
+  Signal checkpoint_needed;  // Notified when WriteIntents::needs_early_checkpoint may have become true.
 };
 
 class WriteIntents {
  public:
   static constexpr uint64_t kChunkBytes = 4 * kMebibyte;
 
-  // The marks that only the writes before begin_checkpoint need.
-  struct Checkpoint {
-    IntentBitmap::Regions idle_regions;
-    uint64_t end_sequence = 0;
-  };
-
   explicit WriteIntents(std::shared_ptr<IntentPolicy> policy) : policy_(std::move(policy)) {}
   WriteIntents(const WriteIntents&) = delete;
-  ~WriteIntents() { release_chunks(); }
+  ~WriteIntents();
 
-  void load(const pb::VolumeState& state, std::vector<ExtentSector> sectors);
+  void load(const pb::VolumeState& state, std::vector<IndexedSector> sectors);
   // Adopts the bitmap of `state`, and empties the extent log.
   void reset(const pb::VolumeState& state);
-  // Returns the sectors that must be stored with `state`.
-  std::vector<ExtentSector> save(pb::VolumeState& state);
-  void confirm_save(MonotonicTime start_time, MonotonicTime end_time);
+  // Returns the sectors that must be stored with `state`. Either confirm_save or cancel_save follows.
+  std::vector<IndexedSector> save(pb::VolumeState& state);
+  void confirm_save();
+  void cancel_save();
+  bool has_unsaved_marks() const { return !unsaved_extents_.is_empty(); }
+  // No write may be waiting for them yet.
+  bool has_unsaved_chunks() const { return has_unsaved_chunks_; }
+  bool is_saving_marks() const { return !saving_extents_.is_empty(); }
   // Moves the logged extents to the bitmap, which needs no more disk space.
   void fold_extent_log();
   void resize(uint64_t size_bytes);
@@ -49,60 +63,68 @@ class WriteIntents {
   // Marks `extent`, and returns whether that is durable, so that the write may start.
   bool mark_write(Extent extent);
   // Marks blocks that need a resync or a comparison.
-  void mark(Extent extent);
+  void mark_backlog(Extent extent);
+  bool should_defer_writes() const { return scattered_write_count_ >= policy_->deferral_threshold; }
+  // Returns by how much the writes since the last call must be delayed, so that a slow sync of the volume does not take
+  // the host beyond kMaximumMarkedBytes.
+  Duration take_delay() { return std::exchange(delay_, {}); }
 
-  // Returns nullopt if there is nothing to unmark. No block may need a resync.
-  std::optional<Checkpoint> begin_checkpoint(MonotonicTime now);
-  // The writes that had started at begin_checkpoint are synced locally and committed remotely, and a state that was
+  bool needs_early_checkpoint() const;
+  // For a periodic checkpoint: expires the chunks that were rarely written since the last call. Returns whether a
+  // checkpoint would retire enough to justify marking `backlog_bytes` again.
+  bool expire_chunks(uint64_t backlog_bytes);
+  // The caller then marks the backlog again, and syncs the volume.
+  void begin_checkpoint();
+  void finish_checkpoint_sync() { subtract_usage(&MarkUsage::unsynced_bytes, UINT64_MAX); }
+  // The writes that had started at begin_checkpoint are synced locally, and committed or marked again. A state that was
   // saved afterwards is stored.
-  void finish_checkpoint(const Checkpoint& checkpoint);
+  void finish_checkpoint();
   void unmark_all();
 
   bool has_marks() const { return bitmap_.has_marks() || !log_.is_empty(); }
   ExtentSet get_marked_extents() const;
 
  private:
-  // Stores its complement, in which containment is one lookup.
-  class CoveredExtents {
-   public:
-    void add(Extent extent) { gaps_.remove(extent); }
-    bool contains(Extent extent) const { return !gaps_.overlaps(extent); }
-
-   private:
-    ExtentSet gaps_{Extent{0, UINT64_MAX}};
-  };
-
   struct Chunk {
-    uint64_t write_count = 0;  // Since begin_checkpoint.
+    std::bitset<kChunkBytes / kBlockBytes> logged_blocks;
+    uint64_t write_count = 0;  // Since expire_chunks.
+    uint64_t written_bytes = 0;
+    uint64_t run_length = 0;  // The number of chunks before it in a sequential run.
     bool is_logged = false;
+    bool is_transient = false;  // It is logged for a sequential run, or has expired.
   };
 
-  bool is_log_saturated(int64_t saves_per_window) const;
-  bool log_write(Extent extent, Chunk& chunk);
-  bool log_chunk(uint64_t chunk_index);
-  bool log_extent(Extent extent);
-  void release_chunks();
-  uint64_t begin_log_interval();
+  bool is_logged(Extent extent) const;
+  bool is_durable(Extent extent) const;
+  bool is_over_budget() const;
+  void record_chunk_write(Extent extent);
+  void log_chunk(uint64_t chunk_index, bool is_transient);
+  void log_blocks(Extent blocks);
+  void index_blocks(Extent blocks);
+  std::vector<uint64_t> list_retained_chunks() const;
+  void begin_interval();
+
+  void add_usage(uint64_t MarkUsage::* field, uint64_t bytes);
+  // Subtracts at most what the volume has added.
+  void subtract_usage(uint64_t MarkUsage::* field, uint64_t bytes);
 
   std::shared_ptr<IntentPolicy> policy_;
+  MarkUsage usage_;
   uint64_t size_bytes_ = 0;
   IntentBitmap bitmap_;
   ExtentLog log_;
+  ExtentSet unsaved_extents_;
+  ExtentSet saving_extents_;
+  bool has_unsaved_chunks_ = false;
+  uint64_t scattered_write_count_ = 0;
+  Duration delay_{};
 
-  // These five refer to the extents that were logged since begin_checkpoint.
+  // The log's entries of the current interval.
+  uint64_t first_sequence_ = 0;
+  uint64_t logged_bytes_ = 0;
   std::unordered_map<uint64_t, Chunk> chunks_;
-  CoveredExtents logged_;
-  CoveredExtents durable_;
-  std::vector<Extent> unsaved_extents_;
-  std::vector<Extent> saved_extents_;
-
-  bool is_marking_ahead_ = false;
-  int64_t write_count_ = 0;  // Since checkpoint_time_.
-  MonotonicTime checkpoint_time_;
-  MonotonicTime window_start_time_;
-  Duration window_wait_time_{};
-  int64_t window_save_count_ = 0;
-  Duration mean_save_time_{};
+  // The complement of the entries that exceed kChunkBytes, in which containment is one lookup.
+  ExtentSet large_entry_gaps_{Extent{0, UINT64_MAX}};
 };
 
 }  // namespace tidemark::splitter

@@ -17,6 +17,7 @@ class GroupCommit {
   // Succeeds if that round or a later one has succeeded.
   Task<Status> wait_for_round(uint64_t round);
   Task<Status> run_round() { return wait_for_round(request_round()); }
+  Task<Status> wait_for_started_round() { return wait_for_round(started_round_); }
 
  private:
   Task<> run_requested_rounds();

@@ -22,6 +22,7 @@ struct StreamVolume {
   VolumeId id = 0;
   DirtyBlocks dirty;
   ExtentSet unverified;  // To be compared by hash.
+  std::vector<const ExtentSet*> resync_reads;
   ExtentSet mismatched;  // Found by the last `verify`, and not repaired yet.
   uint64_t buffered_bytes = 0;
   bool is_overflowing = false;                    // Its last write was dropped for lack of buffer space.

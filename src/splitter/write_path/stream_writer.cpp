@@ -294,6 +294,10 @@ void StreamWriter::send_batch() {
   BatchHeader header{.sync_revision = acknowledgements_->get_session_revision(), .state_counter = state_counter_};
   for (const StreamVolume* member : members_) {
     if (member->volume.get_trust().get_baseline() == TrustState::kProvisional) header.flags |= kProvisionalFlag;
+    // After a power loss, only its mark shows that the volume may lack a write that the recovery site has.
+    if (!member->volume.get_file().get_deferred_writes().is_empty()) {
+      sender_->hold_next_batches(member->volume.get_store().persist_marks_with_retries());
+    }
   }
   BatchProgress progress{.last_ticket = get_numbered_ticket(),
                          .session_number = acknowledgements_->get_session_number(),

@@ -27,6 +27,8 @@ Task<> store_clients(LocalVolume& volume) {
   if (!stored) spdlog::warn("volume_clients_not_stored volume={} error={}", volume.get_name(), stored.error().message);
 }
 
+enum class Admission : uint8_t { kWait, kStart, kDefer };
+
 class VolumeExport final : public BlockDevice {
  public:
   VolumeExport(HostContext& host, LocalVolume& volume)
@@ -98,6 +100,7 @@ class VolumeExport final : public BlockDevice {
     CO_RETURN_IF_ERROR(check_usable());
     has_flushed_ = true;
     volume_.get_evidence().note_flush();
+    volume_.flush_predictor.record_flush();
     co_return co_await file_.sync();
   }
 
@@ -111,6 +114,7 @@ class VolumeExport final : public BlockDevice {
   Task<Result<std::vector<Extent>>> list_extents(Extent extent, size_t maximum_count) {
     while (must_wait_for_check()) co_await host_.changed.wait();
     CO_RETURN_IF_ERROR(check_usable());
+    CO_RETURN_IF_ERROR(co_await file_.get_deferred_writes().apply_writes());
     CO_ASSIGN_OR_RETURN(std::vector<Extent> extents, co_await file_.list_data(extent, maximum_count));
     if (extents.size() == maximum_count) extents.back().length = extent.get_end() - extents.back().offset;
     co_return extents;
@@ -162,10 +166,26 @@ class VolumeExport final : public BlockDevice {
     return member != nullptr && (member->writer.get_group().is_holding_writes || member->writer.must_wait_for_buffer());
   }
 
-  // Returns whether the write may start in this turn.
-  bool try_admit(const LocalWrite& write) const {
-    return check_writable(write.extent) && !must_wait_for_admission() && !file_.must_delay_write(write) &&
-           volume_.get_store().try_prepare_write(write.extent, write.is_zeros());
+  bool can_defer_write(const LocalWrite& write, bool force_unit_access) const {
+    const StreamVolume* member = volume_.membership;
+    if (force_unit_access || volume_.get_config().is_write_through || member == nullptr ||
+        !member->writer.get_acknowledgements()->is_asynchronous()) {
+      return false;
+    }
+    volume_.request_deferred_writes();
+    return file_.can_defer_write(write);
+  }
+
+  // The result applies in this turn only.
+  Admission try_admit(const LocalWrite& write, bool force_unit_access) const {
+    if (!check_writable(write.extent) || must_wait_for_admission() || file_.must_delay_write(write)) {
+      return Admission::kWait;
+    }
+    const WriteReadiness readiness = volume_.get_store().prepare_write(write.extent, write.is_zeros());
+    if (readiness == WriteReadiness::kBlocked) return Admission::kWait;
+    const bool follows_deferred_write = file_.get_deferred_writes().overlaps(write.extent);
+    if (readiness == WriteReadiness::kReady && !follows_deferred_write) return Admission::kStart;
+    return can_defer_write(write, force_unit_access) ? Admission::kDefer : Admission::kWait;
   }
 
   // Waits for the first condition that keeps try_admit from succeeding.
@@ -180,7 +200,9 @@ class VolumeExport final : public BlockDevice {
     } else if (file_.must_delay_write(write)) {
       TIDEMARK_PROBE("splitter_write_waits_for_overlap");
       co_await file_.get_write_finished_signal().wait();
-    } else if (const Status stored = co_await volume_.get_store().persist_state(); !stored) {
+    } else if (file_.get_deferred_writes().overlaps(write.extent)) {
+      co_return co_await file_.get_deferred_writes().apply_writes();
+    } else if (const Status stored = co_await volume_.get_store().wait_for_readiness(); !stored) {
       record_failure(write.extent, stored.error());
       co_return stored;
     }
@@ -190,10 +212,14 @@ class VolumeExport final : public BlockDevice {
   Task<Status> apply_write(LocalWrite write, bool force_unit_access) {
     if (must_fence_) CO_RETURN_IF_ERROR(co_await clients_.get_connections().fence_earlier_connections(handle_));
     must_fence_ = false;
-    while (!try_admit(write)) CO_RETURN_IF_ERROR(co_await wait_for_admission(write));
+    Admission admission{};
+    while ((admission = try_admit(write, force_unit_access)) == Admission::kWait) {
+      CO_RETURN_IF_ERROR(co_await wait_for_admission(write));
+    }
     has_transferred_data_ = true;
     if (!std::exchange(is_write_admitted_, true)) clients_.set_write_refused(identity_, false);
-    co_return co_await execute_client_write(host_.runtime, volume_, std::move(write), force_unit_access);
+    co_return co_await execute_client_write(host_.runtime, volume_, std::move(write), force_unit_access,
+                                            admission == Admission::kDefer);
   }
 
   HostContext& host_;

@@ -1,6 +1,7 @@
 #include "splitter/write_path/volume_file.h"
 
 #include <filesystem>
+#include <ranges>
 
 #include "base/checksum.h"
 #include "base/log.h"
@@ -124,6 +125,8 @@ bool VolumeFile::is_inline_write(const LocalWrite& write) const {
 
 void VolumeFile::start_write(LocalWrite write, WriteCompletion on_finish) {
   if (sync_failure_) return on_finish(std::move(write), std::unexpected(*sync_failure_));
+  TIDEMARK_CHECK(!deferred_writes_.overlaps(write.extent), "the write at offset={} would overtake a deferred one",
+                 write.extent.offset);
   for (WriteWatch& watch : watches_) watch.note_write(write.extent);
   const ActiveWrite active{++last_write_serial_, write.extent};
   if (!is_inline_write(write))
@@ -137,6 +140,32 @@ Task<Status> VolumeFile::write(LocalWrite write) {
   const Promise<Status> outcome;
   start_write(std::move(write), [outcome](const LocalWrite&, Status status) { outcome.set_value(std::move(status)); });
   return outcome.wait_for_value();
+}
+
+bool VolumeFile::can_defer_write(const LocalWrite& write) const {
+  return deferred_writes_.can_add_write(write) && !sync_failure_ && !has_write_in_progress(write.extent) &&
+         !has_exclusive_read(write.extent);
+}
+
+void VolumeFile::defer_write(LocalWrite write) {
+  for (WriteWatch& watch : watches_) watch.note_write(write.extent);
+  deferred_writes_.add_write(std::move(write));
+}
+
+Task<Status> VolumeFile::write_deferred_batch(std::vector<LocalWrite> writes) {
+  if (sync_failure_) co_return std::unexpected(*sync_failure_);
+  for (const LocalWrite& write : writes) write_log_.append_start(write.extent);
+  const Status status = co_await run_job(jobs_, [file = file_, writes]() -> Status {
+    for (const LocalWrite& write : writes) RETURN_IF_ERROR(file->write(write.extent.offset, write.data.get_span()));
+    return {};
+  });
+  has_unsynced_writes_ = true;
+  ExtentSet overwritten;
+  for (const LocalWrite& write : writes | std::views::reverse | std::views::take(kLoggedWriteCount)) {
+    if (!overwritten.overlaps(write.extent)) log_finished_write({.write = write, .status = status});
+    overwritten.add(write.extent);
+  }
+  co_return status;
 }
 
 Task<> VolumeFile::run_inline_writes() {
@@ -217,13 +246,18 @@ bool VolumeFile::has_write_in_progress(Extent extent) const {
 bool VolumeFile::must_delay_write(const LocalWrite& write) const {
   const Extent extent = write.extent;
   return (is_inline_write(write) ? job_extents_.overlaps(extent) : has_write_in_progress(extent)) ||
-         std::ranges::any_of(exclusive_reads_, [extent](Extent read) { return read.overlaps(extent); });
+         has_exclusive_read(extent);
+}
+
+bool VolumeFile::has_exclusive_read(Extent extent) const {
+  return std::ranges::any_of(exclusive_reads_, [extent](Extent read) { return read.overlaps(extent); });
 }
 
 std::vector<Extent> VolumeFile::list_writes_in_progress() const {
   std::vector<Extent> extents;
   for (const ActiveWrite& write : job_writes_) extents.push_back(write.extent);
   for (const ActiveWrite& write : inline_writes_) extents.push_back(write.extent);
+  for (const LocalWrite& write : deferred_writes_.list_writes()) extents.push_back(write.extent);
   return extents;
 }
 
@@ -232,6 +266,11 @@ Task<> VolumeFile::wait_for_current_writes() {
     return !writes.empty() && writes.front().serial <= last_serial;
   };
   while (has_current_write(job_writes_) || has_current_write(inline_writes_)) co_await write_finished_.wait();
+}
+
+Task<Status> VolumeFile::sync() {
+  if (!deferred_writes_.is_empty()) CO_RETURN_IF_ERROR(co_await deferred_writes_.apply_writes());
+  co_return co_await sync_.run_round();
 }
 
 Task<Status> VolumeFile::sync_file() {
@@ -274,7 +313,7 @@ Status VolumeFile::note_sync_result(const Status& status) {
 // The kernel does not keep a write from changing a page that a read is copying, which would tear a sector. So a read
 // that has met a write is repeated, and only then holds writes back; otherwise reads could starve them.
 Task<Result<Buffer>> VolumeFile::read(Extent extent) {
-  if (!has_write_in_progress(extent)) {
+  if (!has_write_in_progress(extent) && !deferred_writes_.overlaps(extent)) {
     if (std::optional<Buffer> cached = try_read_cached(extent)) co_return std::move(*cached);
     const WriteWatch watch(*this, ExtentSet(extent));
     Result<Buffer> data = co_await read_extents({extent});
@@ -285,6 +324,7 @@ Task<Result<Buffer>> VolumeFile::read(Extent extent) {
     exclusive_reads_.erase(entry);
     write_finished_.notify_all();
   });
+  if (deferred_writes_.overlaps(extent)) CO_RETURN_IF_ERROR(co_await deferred_writes_.apply_writes());
   while (has_write_in_progress(extent)) co_await write_finished_.wait();
   if (std::optional<Buffer> cached = try_read_cached(extent)) co_return std::move(*cached);
   co_return co_await read_extents({extent});

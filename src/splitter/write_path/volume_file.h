@@ -7,18 +7,9 @@
 #include "base/extent_set.h"
 #include "io/device_job_queue.h"
 #include "splitter/write_log.h"
-#include "splitter/write_path/group_commit.h"
+#include "splitter/write_path/deferred_writes.h"
 
 namespace tidemark::splitter {
-
-struct LocalWrite {
-  bool is_zeros() const { return data.empty(); }
-
-  Extent extent;
-  Buffer data;
-  bool may_deallocate = false;
-  uint32_t data_checksum = 0;  // CRC32C of `data`, or 0 if it has not been computed.
-};
 
 using WriteCompletion = std::move_only_function<void(LocalWrite, Status)>;
 using FileReader = decltype(&File::read);  // Or File::read_uncached.
@@ -31,7 +22,7 @@ Result<std::vector<Extent>> list_file_data(File& file, Extent range, size_t maxi
 // The caller starts a write only while must_delay_write is false. After a failed sync, every write and sync fails.
 class VolumeFile {
  public:
-  // Collects the writes to `watched` that are in progress at any time during its life.
+  // Collects the writes to `watched` that are deferred or in progress at any time during its life.
   class WriteWatch
       : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
    public:
@@ -68,16 +59,25 @@ class VolumeFile {
   void start_write(LocalWrite write, WriteCompletion on_finish);
   Task<Status> write(LocalWrite write);
 
+  // Call start_write only after the overlapping deferred writes are applied.
+  DeferredWrites& get_deferred_writes() { return deferred_writes_; }
+  bool can_defer_write(const LocalWrite& write) const;
+  void defer_write(LocalWrite write);
+  // For DeferredWrites.
+  Task<Status> write_deferred_batch(std::vector<LocalWrite> writes);
+
   // Whether `write` would overlap a write that it could overtake, or a read that excludes writes.
   bool must_delay_write(const LocalWrite& write) const;
   std::vector<Extent> list_writes_in_progress() const;
   // Notified when must_delay_write may have become false.
   Signal& get_write_finished_signal() { return write_finished_; }
-  // Waits for the writes that are in progress now.
+  // Waits for the writes that are in progress now, except deferred ones.
   Task<> wait_for_current_writes();
 
-  // Makes the finished writes durable. Concurrent requests share one fdatasync.
-  Task<Status> sync() { return sync_.run_round(); }
+  // Makes the finished and the deferred writes durable. Concurrent requests share one fdatasync.
+  Task<Status> sync();
+  // Begins the fdatasync that a later `sync` needs.
+  void start_sync() { sync_.request_round(); }
   // The same for the finished writes to `extent`. It waits neither for the other dirty pages nor for `sync`.
   uint64_t request_extent_sync(Extent extent);
   Task<Status> wait_for_extent_sync(uint64_t round) { return extent_sync_.wait_for_round(round); }
@@ -110,6 +110,7 @@ class VolumeFile {
   Task<> run_job_write(ActiveWrite active, WriteRequest request);
   void log_finished_write(const WriteRequest& request);
   void account_blocked_time(Duration blocked_time);
+  bool has_exclusive_read(Extent extent) const;
   bool has_write_in_progress(Extent extent) const;
   std::optional<Buffer> try_read_cached(Extent extent);
   Task<Status> sync_file();
@@ -139,6 +140,7 @@ class VolumeFile {
   DeviceJobQueue jobs_;
   GroupCommit sync_;
   GroupCommit extent_sync_;
+  DeferredWrites deferred_writes_{runtime_};
   TaskScope inline_writer_;
   TaskScope job_writers_;
 };

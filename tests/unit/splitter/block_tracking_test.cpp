@@ -120,23 +120,25 @@ class IntentBitmapTest : public testing::Test {
 };
 
 TEST_F(IntentBitmapTest, IntentBeforeSend) {
-  EXPECT_FALSE(bitmap.mark({0, 1}));
+  bitmap.mark({0, 1});
   bitmap.save(state);
-  EXPECT_FALSE(bitmap.mark({kRegionBytes, 1}));
+  bitmap.mark({kRegionBytes, 1});
+  EXPECT_FALSE(bitmap.is_durable({0, 1}));
   bitmap.confirm_save();
-  EXPECT_TRUE(bitmap.mark({0, 1}));
-  EXPECT_FALSE(bitmap.mark({kRegionBytes - 1, 2}));
+  EXPECT_TRUE(bitmap.is_durable({0, 1}));
+  EXPECT_FALSE(bitmap.is_durable({kRegionBytes - 1, 2}));
 }
 
 TEST_F(IntentBitmapTest, WriteDuringCheckpointKeepsRegionMarked) {
   bitmap.mark({0, 2 * kRegionBytes});
   store_bitmap();
-  EXPECT_TRUE(bitmap.take_idle_regions().none());
-  const IntentBitmap::Regions idle = bitmap.take_idle_regions();
-  EXPECT_TRUE(bitmap.mark({0, 1}));
-  bitmap.unmark(idle);
+  bitmap.begin_interval();
+  EXPECT_FALSE(bitmap.is_marked({0, 1}));
+  bitmap.mark({0, 1});
+  bitmap.retire_previous_intervals();
   EXPECT_THAT(bitmap.get_marked_extents().list_extents(), ElementsAre(Extent{0, kRegionBytes}));
-  EXPECT_FALSE(bitmap.mark({kRegionBytes, 1}));
+  EXPECT_TRUE(bitmap.is_durable({0, 1}));
+  EXPECT_FALSE(bitmap.is_durable({kRegionBytes, 1}));
 }
 
 TEST_F(IntentBitmapTest, MarksSurviveGrowthAndReload) {
@@ -154,7 +156,7 @@ TEST_F(IntentBitmapTest, MarksSurviveGrowthAndReload) {
 TEST_F(IntentBitmapTest, StateWithoutBitmapMarksWholeVolume) {
   bitmap.load(state);
   EXPECT_EQ(bitmap.get_marked_extents().get_total_bytes(), state.size_bytes());
-  EXPECT_FALSE(bitmap.mark({0, 1}));
+  EXPECT_FALSE(bitmap.is_durable({0, 1}));
 }
 
 }  // namespace

@@ -1,0 +1,30 @@
+#include "simulation/host_files.h"
+
+#include "simulation/deployment.h"
+#include "splitter/volume_state/state_file.h"
+#include "splitter/write_path/deferred_write_log.h"
+
+namespace tidemark::simulation {
+
+pb::VolumeState read_volume_state(const MemoryFileSystem& disk, const VolumeLayout& layout) {
+  const std::string path = Deployment::get_volume_path(layout) + ".tidemark";
+  if (std::ranges::count(disk.list_files(Deployment::kVolumeDirectory), path) == 0) return {};
+  // Loading syncs the file, so it must not run on the host's disk.
+  MemoryFileSystem copy;
+  copy.restore_snapshot("/state", disk.take_snapshot(path));
+  return splitter::StateFile(copy, "/state").load().value().state.value_or(pb::VolumeState());
+}
+
+FileContent read_volume_content(MemoryFileSystem& disk, const VolumeLayout& layout) {
+  FileContent content = disk.get_content(Deployment::get_volume_path(layout));
+  std::unique_ptr<VolatileFile> log_file = disk.inspect_volatile_file(
+      fmt::format("{}/{}/{}.deferred", SplitterConfig().runtime_directory, layout.host, layout.name));
+  if (!log_file) return content;
+  const splitter::DeferredWriteLog log(std::move(log_file));
+  if (const auto writes = log.list_writes(read_volume_state(disk, layout).deferred_log_id())) {
+    for (const splitter::LocalWrite& write : *writes) content.write(write.extent.offset, write.data.get_span());
+  }
+  return content;
+}
+
+}  // namespace tidemark::simulation

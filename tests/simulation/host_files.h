@@ -1,0 +1,15 @@
+// Reads what a splitter keeps for a volume, without changing the host's disk.
+#pragma once
+
+#include "simulation/volume_layout.h"
+#include "splitter/volume_state.pb.h"
+#include "support/memory_file_system.h"
+
+namespace tidemark::simulation {
+
+// Empty if the volume has no valid state file.
+pb::VolumeState read_volume_state(const MemoryFileSystem& disk, const VolumeLayout& layout);
+// The volume's file with its deferred writes applied.
+FileContent read_volume_content(MemoryFileSystem& disk, const VolumeLayout& layout);
+
+}  // namespace tidemark::simulation
