@@ -1,11 +1,11 @@
 #include "io/system_network.h"
 
-#include <list>
+#include <map>
 #include <thread>
 
 #include "base/log.h"
 #include "io/channel_framing.h"
-#include "io/event_loop.h"
+#include "io/io_thread_pool.h"
 #include "io/stream_server.h"
 #include "io/thread_priority.h"
 #include "io/tls_channel.h"
@@ -20,11 +20,9 @@ constexpr Duration kMinimumRetransmissionTimeout = 50ms;
 constexpr size_t kMaximumHandshakeCount = 1024;
 constexpr long kMaximumChannelCount = 8192;
 constexpr unsigned kMaximumIoThreadCount = 4;
-
-// A copy of the pointer is held by each user, so that use_count counts them.
-using UsageToken = std::shared_ptr<void>;
-
-UsageToken create_usage_token() { return std::make_shared<bool>(); }
+// Bulk channels have unequal loads. A grant thread polls, so a further one costs a whole core.
+constexpr double kBulkThreadUtilization = 0.3;
+constexpr double kGrantThreadUtilization = 0.7;
 
 void configure_bulk_thread() { configure_background_thread("io"); }
 
@@ -35,29 +33,7 @@ void configure_grant_thread() {
 
 enum class ChannelEnd : uint8_t { kConnecting, kAccepting };
 
-// An event loop on its own thread. Destruction runs the callbacks that were posted before.
-class IoThread {
- public:
-  explicit IoThread(void (*configure_thread)())
-      : thread_([this, configure_thread] {
-          configure_thread();
-          loop_.run_until(is_stopped_);
-        }) {}
-  ~IoThread() {
-    loop_.post([this] { is_stopped_ = true; });
-    thread_.join();
-  }
-
-  EventLoop& get_loop() { return loop_; }
-  const UsageToken& get_usage_token() const { return usage_token_; }
-  long get_channel_count() const { return usage_token_.use_count() - 1; }
-
- private:
-  EventLoop loop_;
-  UsageToken usage_token_ = create_usage_token();
-  bool is_stopped_ = false;
-  std::thread thread_;
-};
+size_t get_io_thread_limit() { return std::clamp(std::thread::hardware_concurrency() / 2, 1U, kMaximumIoThreadCount); }
 
 class SystemNetwork final : public Network {
  public:
@@ -98,7 +74,7 @@ class SystemNetwork final : public Network {
   }
 
   Task<Result<std::unique_ptr<Channel>>> accept_channel(StreamServer& server, std::unique_ptr<Socket> socket) {
-    if (count_channels() >= kMaximumChannelCount) {
+    if (usage_token_.use_count() > kMaximumChannelCount) {
       co_return make_error(ErrorCode::kLimitExceeded, "channel_limit={} is reached", kMaximumChannelCount);
     }
     auto stream = std::make_unique<TlsStream>(std::move(socket));
@@ -119,17 +95,14 @@ class SystemNetwork final : public Network {
     stream->get_socket().set_user_timeout(kUserTimeout);
     stream->get_socket().set_minimum_retransmission_timeout(kMinimumRetransmissionTimeout);
     if (channel_class == to_wan_class(channel_class)) select_wan_congestion_control(stream->get_socket());
-    EventLoop& loop = runtime_.get_event_loop();
+    StreamPlacement placement;
     if (channel_class == ChannelClass::kGrant && end == ChannelEnd::kAccepting) {
-      if (!grant_thread_) grant_thread_.emplace(configure_grant_thread);
-      return create_tls_channel(loop, grant_thread_->get_loop(), std::move(stream), std::move(peer),
-                                control_usage_token_);
+      // A host uses one of its connections at a time.
+      placement = {&grant_threads_, host_indexes_.try_emplace(peer.name, host_indexes_.size()).first->second};
+    } else if (is_bulk_class(channel_class)) {
+      placement = {&bulk_threads_, bulk_channel_count_++};
     }
-    if (!is_bulk_class(channel_class)) {
-      return create_tls_channel(loop, loop, std::move(stream), std::move(peer), control_usage_token_);
-    }
-    IoThread& thread = select_io_thread();
-    return create_tls_channel(loop, thread.get_loop(), std::move(stream), std::move(peer), thread.get_usage_token());
+    return create_tls_channel(runtime_.get_event_loop(), placement, std::move(stream), std::move(peer), usage_token_);
   }
 
   // Cubic reduces its window after every loss: at 1% loss and 40 ms, a connection carries less than 1 MB/s.
@@ -141,24 +114,12 @@ class SystemNetwork final : public Network {
         status.error().message);
   }
 
-  IoThread& select_io_thread() {
-    const auto least_used = std::ranges::min_element(io_threads_, {}, &IoThread::get_channel_count);
-    const bool is_unused = least_used != io_threads_.end() && least_used->get_channel_count() == 0;
-    const unsigned thread_limit = std::clamp(std::thread::hardware_concurrency() / 2, 1U, kMaximumIoThreadCount);
-    return is_unused || io_threads_.size() >= thread_limit ? *least_used
-                                                           : io_threads_.emplace_back(configure_bulk_thread);
-  }
-
-  long count_channels() const {
-    long channel_count = control_usage_token_.use_count() - 1;
-    for (const IoThread& thread : io_threads_) channel_count += thread.get_channel_count();
-    return channel_count;
-  }
-
   SystemRuntime& runtime_;
-  UsageToken control_usage_token_ = create_usage_token();
-  std::list<IoThread> io_threads_;
-  std::optional<IoThread> grant_thread_;
+  std::shared_ptr<void> usage_token_ = std::make_shared<bool>();  // Each channel holds a copy.
+  IoThreadPool bulk_threads_{get_io_thread_limit(), kBulkThreadUtilization, configure_bulk_thread};
+  size_t bulk_channel_count_ = 0;
+  IoThreadPool grant_threads_{get_io_thread_limit(), kGrantThreadUtilization, configure_grant_thread};
+  std::map<std::string, size_t> host_indexes_;
   bool has_reported_missing_bbr_ = false;
 };
 

@@ -4,7 +4,7 @@
 
 #include "base/units.h"
 #include "io/channel_framing.h"
-#include "io/event_loop.h"
+#include "io/io_thread_pool.h"
 
 namespace tidemark {
 namespace {
@@ -47,18 +47,17 @@ class Mailbox {
 // The state that both threads refer to. Posted callbacks keep it alive.
 class ChannelDriver : public std::enable_shared_from_this<ChannelDriver> {
  public:
-  ChannelDriver(EventLoop& runtime_loop, EventLoop& stream_loop, std::unique_ptr<TlsStream> stream)
-      : runtime_loop_(runtime_loop), stream_loop_(stream_loop), stream_(std::move(stream)) {}
+  ChannelDriver(EventLoop& runtime_loop, StreamPlacement placement, std::unique_ptr<TlsStream> stream)
+      : runtime_loop_(runtime_loop), placement_(placement), stream_loop_(&select_loop()), stream_(std::move(stream)) {
+    if (!has_single_loop()) stream_->get_socket().move_to_loop(*stream_loop_);
+  }
 
   void set_responder(Channel::Responder responder) { responder_ = std::move(responder); }
 
   void start(std::function<void(Buffer)> on_message, std::function<void(Error)> on_close) {
     on_message_ = std::move(on_message);
     on_close_ = std::move(on_close);
-    stream_loop_.post([self = shared_from_this()] {
-      self->tasks_.spawn(self->send_messages());
-      self->tasks_.spawn(self->receive_messages());
-    });
+    post_to_stream(&ChannelDriver::start_tasks);
   }
 
   void send(BufferChain message) {
@@ -83,18 +82,49 @@ class ChannelDriver : public std::enable_shared_from_this<ChannelDriver> {
     if (std::exchange(is_closed_, true)) return;
     on_message_ = nullptr;
     on_close_ = nullptr;
-    stream_loop_.post([self = shared_from_this()] {
-      self->tasks_.cancel_all();
-      self->stream_.reset();
-      self->outbox_.take_messages();
+    post_to_stream([](ChannelDriver& self) {
+      self.tasks_.cancel_all();
+      self.stream_.reset();
+      self.outbox_.take_messages();
     });
   }
 
  private:
-  bool has_single_loop() const { return &stream_loop_ == &runtime_loop_; }
+  bool has_single_loop() const { return placement_.threads == nullptr; }
+  EventLoop& select_loop() const {
+    return has_single_loop() ? runtime_loop_ : placement_.threads->select_loop(placement_.user_index);
+  }
+
+  // Callable on both threads. If the stream moves meanwhile, `function` follows it.
+  template <typename Function>
+  void post_to_stream(Function function) {
+    EventLoop* const loop = stream_loop_;
+    loop->post([self = shared_from_this(), loop, function] {
+      if (self->stream_loop_ != loop) return self->post_to_stream(function);
+      std::invoke(function, *self);
+    });
+  }
+
+  void start_tasks() {
+    if (!stream_) return;
+    tasks_.spawn(send_messages());
+    tasks_.spawn(receive_messages());
+  }
+
+  // Requires that receive_messages has ended between two messages. A write cannot be interrupted, so it defers the move
+  // to a later message.
+  void move_stream() {
+    if (!stream_) return;
+    if (is_writing_) return tasks_.spawn(receive_messages());
+    tasks_.cancel_all();
+    EventLoop& loop = select_loop();
+    stream_->get_socket().move_to_loop(loop);
+    stream_loop_ = &loop;
+    post_to_stream(&ChannelDriver::start_tasks);
+  }
 
   void post_outbox_notification() {
-    stream_loop_.post([self = shared_from_this()] { self->outbox_filled_.notify_all(); });
+    post_to_stream([](ChannelDriver& self) { self.outbox_filled_.notify_all(); });
   }
 
   void close_as_overloaded(std::string message) {
@@ -125,8 +155,10 @@ class ChannelDriver : public std::enable_shared_from_this<ChannelDriver> {
     while (true) {
       std::vector<BufferChain> messages = outbox_.take_messages();
       if (!messages.empty()) {
+        is_writing_ = true;
         const Status status = co_await write_messages(*stream_, std::move(messages));
         if (!status) co_return post_failure(status.error());
+        is_writing_ = false;
         // The loop's other channels run before the next messages.
         if (!outbox_.is_empty()) post_outbox_notification();
       }
@@ -135,7 +167,7 @@ class ChannelDriver : public std::enable_shared_from_this<ChannelDriver> {
   }
 
   Task<> receive_messages() {
-    while (true) {
+    do {
       Result<Buffer> message = co_await read_message(*stream_);
       if (!message) {
         post_failure(message.error());
@@ -153,7 +185,8 @@ class ChannelDriver : public std::enable_shared_from_this<ChannelDriver> {
       }
       if (queued_bytes == 0) runtime_loop_.post([self = shared_from_this()] { self->deliver_messages(); });
       if (queued_bytes + message_bytes > kMaximumUndeliveredBytes) co_await wait_for_delivery();
-    }
+    } while (&select_loop() == stream_loop_);
+    post_to_stream(&ChannelDriver::move_stream);
   }
 
   Status queue_reply(BufferChain reply) {
@@ -163,20 +196,21 @@ class ChannelDriver : public std::enable_shared_from_this<ChannelDriver> {
       return make_error(ErrorCode::kLimitExceeded, "the peer is not reading; unsent_bytes={}", queued_bytes);
     }
     outbox_filled_.notify_all();
-    if (!has_single_loop()) stream_loop_.expect_event(ExpectedEvent::kGrantRequest);
+    if (!has_single_loop()) stream_loop_.load()->expect_event(ExpectedEvent::kGrantRequest);
     return {};
   }
 
   // Callbacks run in the order of posting, so this one follows the pending delivery.
   Signal::Awaiter wait_for_delivery() {
     runtime_loop_.post([self = shared_from_this()] {
-      if (!self->is_closed_) self->stream_loop_.post([self] { self->inbox_emptied_.notify_all(); });
+      if (!self->is_closed_) self->post_to_stream([](ChannelDriver& driver) { driver.inbox_emptied_.notify_all(); });
     });
     return inbox_emptied_.wait();
   }
 
   EventLoop& runtime_loop_;
-  EventLoop& stream_loop_;
+  const StreamPlacement placement_;
+  std::atomic<EventLoop*> stream_loop_;  // Changed only on that loop.
   Mailbox<BufferChain> outbox_;
   Mailbox<Buffer> inbox_;
 
@@ -189,6 +223,7 @@ class ChannelDriver : public std::enable_shared_from_this<ChannelDriver> {
   // Used on stream_loop_ only.
   std::unique_ptr<TlsStream> stream_;
   Channel::Responder responder_;
+  bool is_writing_ = false;  // It stays set after a failure.
   Signal outbox_filled_;
   Signal inbox_emptied_;
   TaskScope tasks_;
@@ -215,11 +250,10 @@ class TlsChannel final : public Channel {
 
 }  // namespace
 
-std::unique_ptr<Channel> create_tls_channel(EventLoop& runtime_loop, EventLoop& stream_loop,
+std::unique_ptr<Channel> create_tls_channel(EventLoop& runtime_loop, StreamPlacement placement,
                                             std::unique_ptr<TlsStream> stream, PeerIdentity peer,
                                             std::shared_ptr<void> usage_token) {
-  if (&stream_loop != &runtime_loop) stream->get_socket().move_to_loop(stream_loop);
-  return std::make_unique<TlsChannel>(std::make_shared<ChannelDriver>(runtime_loop, stream_loop, std::move(stream)),
+  return std::make_unique<TlsChannel>(std::make_shared<ChannelDriver>(runtime_loop, placement, std::move(stream)),
                                       std::move(peer), std::move(usage_token));
 }
 

@@ -9,10 +9,17 @@
 namespace tidemark {
 
 class EventLoop;
+class IoThreadPool;
 
-// The channel is used on `runtime_loop`; its socket I/O and TLS run on `stream_loop`, which may be the same. Both loops
-// must outlive it. `usage_token` is released when the channel is destroyed.
-std::unique_ptr<Channel> create_tls_channel(EventLoop& runtime_loop, EventLoop& stream_loop,
+// Where a channel's socket I/O and TLS run: on the loop that `threads` selects, or else on the runtime's.
+struct StreamPlacement {
+  IoThreadPool* threads = nullptr;
+  size_t user_index = 0;
+};
+
+// The channel is used on `runtime_loop`. That and `placement.threads` must outlive it. `usage_token` is released when
+// the channel is destroyed.
+std::unique_ptr<Channel> create_tls_channel(EventLoop& runtime_loop, StreamPlacement placement,
                                             std::unique_ptr<TlsStream> stream, PeerIdentity peer,
                                             std::shared_ptr<void> usage_token);
 

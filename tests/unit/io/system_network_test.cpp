@@ -1,10 +1,15 @@
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <openssl/ssl.h>
+
+#include <thread>
 
 #include "base/units.h"
 #include "io/channel_framing.h"
-#include "io/tls_stream.h"
+#include "io/io_thread_pool.h"
+#include "io/tls_channel.h"
 #include "support/system_runtime_fixture.h"
 
 namespace tidemark {
@@ -161,6 +166,62 @@ TEST_F(SystemNetworkTest, AnswersACorruptRecordWithAnAlert) {
   const std::string record = std::string("\x17\x03\x03\x00\x20", 5) + std::string(0x20, 'x');
   ASSERT_TRUE(run_task(write_bytes(stream->get_socket(), to_bytes(record))));
   EXPECT_THAT(run_task(read_message(*stream)).error().message, HasSubstr("alert bad record mac"));
+}
+
+// Returns whether OpenSSL's own record layer gets its messages back while it requests key updates.
+bool echo_across_key_updates(SSL_CTX* context, int descriptor) {
+  fcntl(descriptor, F_SETFL, 0);
+  const std::unique_ptr<SSL, decltype(&SSL_free)> session(SSL_new(context), SSL_free);
+  const auto exchange_bytes = [&session](const std::string& request) {
+    std::string reply(request.size(), 0);
+    const auto length = static_cast<int>(request.size());
+    return SSL_key_update(session.get(), SSL_KEY_UPDATE_REQUESTED) == 1 &&
+           SSL_write(session.get(), request.data(), length) == length &&
+           SSL_read(session.get(), reply.data(), length) == length && reply == request;
+  };
+  return SSL_set_fd(session.get(), descriptor) == 1 && SSL_connect(session.get()) == 1 &&
+         exchange_bytes("TIDEMARK" + std::string{kProtocolVersion, 0, 0, 0}) && exchange_bytes({1, 0, 0, 0, 'a'});
+}
+
+TEST_F(SystemNetworkTest, UpdatesKeysWithOpenSslAsThePeer) {
+  const FileDescriptor descriptor = connect_socket(address)->release_descriptor();
+  EXPECT_TRUE(
+      run_task(run_job(*runtime, std::bind_front(echo_across_key_updates,
+                                                 runtime->get_credentials().get_context().value(), descriptor.get()))));
+}
+
+TEST_F(SystemNetworkTest, ChannelDeliversInOrderWhileItMovesToAnotherThread) {
+  IoThreadPool threads(/*thread_limit=*/2, /*maximum_utilization=*/1e-9, [] {});
+  const auto channel = create_tls_channel(runtime->get_event_loop(), {&threads, /*user_index=*/1},
+                                          connect_after_preamble(runtime->get_credentials()), {}, nullptr);
+  const auto get_message_size = [](size_t index) { return index * 7919 % 100'000; };
+  const auto moved_count = std::make_shared<std::atomic<size_t>>();
+  channel->set_responder([moved_count, first_thread = std::thread::id()](const Buffer&) mutable {
+    if (first_thread == std::thread::id()) first_thread = std::this_thread::get_id();
+    if (first_thread != std::this_thread::get_id()) ++*moved_count;
+    return std::nullopt;
+  });
+  size_t sent_count = 0;
+  size_t received_count = 0;
+  const Promise<bool> is_complete;
+  channel->start(
+      [&](const Buffer& message) {
+        EXPECT_TRUE(
+            std::ranges::equal(message.get_span(), create_message(get_message_size(received_count++)).get_span()));
+        if (*moved_count < 100) channel->send({create_message(get_message_size(sent_count++))});
+        if (received_count == sent_count) is_complete.set_value(true);
+      },
+      [&](const Error&) { is_complete.set_value(false); });
+  while (sent_count < 16) channel->send({create_message(get_message_size(sent_count++))});
+  EXPECT_TRUE(run_task(is_complete.wait_for_value()));
+}
+
+TEST(IoThreadPoolTest, ThreadCountFollowsTheLoadWithHysteresis) {
+  EXPECT_EQ(compute_active_thread_count(0, 0, 0.5), 1);
+  EXPECT_EQ(compute_active_thread_count(1, 0.45, 0.5), 1);
+  EXPECT_EQ(compute_active_thread_count(1, 0.55, 0.5), 2);
+  EXPECT_EQ(compute_active_thread_count(2, 0.45, 0.5), 2);
+  EXPECT_EQ(compute_active_thread_count(4, 0.3, 0.5), 1);
 }
 
 TEST_F(SystemNetworkTest, ClosesWhenThePeerStopsReading) {

@@ -1,0 +1,95 @@
+#include "io/io_thread_pool.h"
+
+#include <cmath>
+#include <future>
+#include <thread>
+
+namespace tidemark {
+namespace {
+
+constexpr Duration kUpdateInterval = 100ms;
+// A thread is released only if the others then stay this far below the maximum utilization.
+constexpr double kShrinkMargin = 0.7;
+
+}  // namespace
+
+class IoThreadPool::IoThread {
+ public:
+  explicit IoThread(void (*configure_thread)())
+      : thread_([this, configure_thread] {
+          configure_thread();
+          loop_.run_until(is_stopped_);
+        }) {}
+  ~IoThread() {
+    loop_.post([this] { is_stopped_ = true; });
+    thread_.join();
+  }
+
+  EventLoop& get_loop() { return loop_; }
+  void wait_for_posted_callbacks() {
+    std::promise<void> promise;
+    const std::future<void> future = promise.get_future();
+    loop_.post([promise = std::move(promise)]() mutable { promise.set_value(); });
+    future.wait();
+  }
+
+ private:
+  EventLoop loop_;
+  bool is_stopped_ = false;
+  std::thread thread_;
+};
+
+size_t compute_active_thread_count(size_t current_count, double busy_thread_count, double maximum_utilization) {
+  const auto compute_count = [busy_thread_count](double utilization) {
+    return static_cast<size_t>(std::max(std::ceil(busy_thread_count / utilization), 1.0));
+  };
+  return std::clamp(current_count, compute_count(maximum_utilization),
+                    compute_count(maximum_utilization * kShrinkMargin));
+}
+
+IoThreadPool::IoThreadPool(size_t thread_limit, double maximum_utilization, void (*configure_thread)())
+    : maximum_utilization_(maximum_utilization), configure_thread_(configure_thread), threads_(thread_limit) {}
+
+// A callback can follow its user to another loop, once for a move that has begun and once for a due one.
+IoThreadPool::~IoThreadPool() {
+  {
+    const std::lock_guard lock(mutex_);
+    update_time_ = Clock::time_point::max();
+  }
+  for (int round = 0; round < 3; ++round) {
+    for (const auto& thread : threads_) {
+      if (thread) thread->wait_for_posted_callbacks();
+    }
+  }
+}
+
+EventLoop& IoThreadPool::select_loop(size_t user_index) {
+  if (const Clock::time_point now = Clock::now(); now - kUpdateInterval >= update_time_.load())
+    update_active_count(now);
+  return threads_[user_index % active_count_]->get_loop();
+}
+
+void IoThreadPool::update_active_count(Clock::time_point now) {
+  const std::lock_guard lock(mutex_);
+  const std::chrono::duration<double> elapsed_time = now - update_time_.load();
+  if (elapsed_time < kUpdateInterval) return;
+  Clock::duration total_busy_time{};
+  for (const auto& thread : threads_) {
+    if (thread) total_busy_time += thread->get_loop().get_busy_time();
+  }
+  const double busy_thread_count = (total_busy_time - std::exchange(total_busy_time_, total_busy_time)) / elapsed_time;
+  const size_t target_count =
+      std::min(compute_active_thread_count(active_count_, busy_thread_count, maximum_utilization_), threads_.size());
+  size_t thread_count = 0;
+  try {
+    for (; thread_count < target_count; ++thread_count) {
+      if (!threads_[thread_count]) threads_[thread_count] = std::make_unique<IoThread>(configure_thread_);
+    }
+  } catch (const std::system_error& error) {
+    TIDEMARK_CHECK(thread_count > 0, "cannot start the first I/O thread: {}", error.what());
+  }
+  active_count_ = thread_count;
+  update_time_ = now;
+}
+
+}  // namespace tidemark
