@@ -183,7 +183,7 @@ Task<Status> Checkpointer::run_checkpoint(StreamVolume& member) {
   const uint64_t epoch = get_open_epoch();
   WriteIntents& intents = get_intents(member);
   {
-    intents.begin_checkpoint();
+    intents.begin_checkpoint(/*retains_chunks=*/epoch != 0);
     const ScopeExit release_budget([&intents] { intents.finish_checkpoint_sync(); });
     // Each of them becomes a record, or marks its blocks again.
     co_await member.volume.get_file().wait_for_current_writes();

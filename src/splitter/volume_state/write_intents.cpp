@@ -207,7 +207,8 @@ void WriteIntents::begin_interval() {
   large_entry_gaps_ = ExtentSet({0, UINT64_MAX});
 }
 
-void WriteIntents::begin_checkpoint() {
+void WriteIntents::begin_checkpoint(bool retains_chunks) {
+  if (!retains_chunks) chunks_.clear();
   std::vector<std::pair<uint64_t, Chunk>> retained_chunks;
   for (const uint64_t index : list_retained_chunks()) retained_chunks.emplace_back(index, chunks_.at(index));
   const uint64_t previous_bytes = usage_.chunk_bytes + usage_.transient_bytes;

@@ -74,7 +74,7 @@ class WriteIntents {
   // checkpoint would retire enough to justify marking `backlog_bytes` again.
   bool expire_chunks(uint64_t backlog_bytes);
   // The caller then marks the backlog again, and syncs the volume.
-  void begin_checkpoint();
+  void begin_checkpoint(bool retains_chunks = true);
   void finish_checkpoint_sync() { subtract_usage(&MarkUsage::unsynced_bytes, UINT64_MAX); }
   // The writes that had started at begin_checkpoint are synced locally, and committed or marked again. A state that was
   // saved afterwards is stored.
