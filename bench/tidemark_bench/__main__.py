@@ -9,7 +9,19 @@ from typing import Callable
 
 from harness import Json
 
-from . import bulk, disk, full_site, image_reads, latency, many_groups, peers, recovery, stock_client, throughput
+from . import (
+    bulk,
+    disk,
+    full_site,
+    host_disks,
+    image_reads,
+    latency,
+    many_groups,
+    peers,
+    recovery,
+    stock_client,
+    throughput,
+)
 from .environment import Environment
 
 SCENARIOS: dict[str, Callable[[Environment], Json]] = {
@@ -17,6 +29,11 @@ SCENARIOS: dict[str, Callable[[Environment], Json]] = {
     "peer-queue-depths": stock_client.run_peer_queue_depths,
     "sparse-volumes": stock_client.run_sparse_volumes,
     "prefilled-volumes": stock_client.run_prefilled_volumes,
+    "flushes": host_disks.run_flushes,
+    "volume-sizes": host_disks.run_volume_sizes,
+    "scattered-writes": host_disks.run_scattered_writes,
+    "device-crashes": host_disks.run_device_crashes,
+    "file-crashes": host_disks.run_file_crashes,
     "database": full_site.run_database_mix,
     "headline": throughput.run_headline,
     "fixed-length": throughput.run_fixed_length,

@@ -1,0 +1,166 @@
+"""The cost of a host's disk work: flushes, scattered writes to large volumes, and starts after a crash."""
+
+import contextlib
+import os
+import re
+import signal
+import time
+from pathlib import Path
+from typing import Callable, Iterator
+
+from harness import Cluster, Json, connect_nbd, run_command, wait_until
+from harness.block_devices import detach_loop_device
+from harness.nbdkit import NbdkitServer
+
+from .environment import WRITE_BYTES, Environment, report_progress, wait_for_replication
+from .fio import run_fio
+from .peers import create_peer_directory, start_process
+from .sparse_comparison import compare_newest_image
+
+SMALL_VOLUME_BYTES = 256 << 20
+LARGE_VOLUME_BYTES = 500 << 30
+DEVICE_BYTES = 32 << 30
+SPARSE_FILE_BYTES = 1 << 40
+PREFILLED_BYTES = 2 << 30
+TRIAL_SECONDS = 15
+CRASH_LOAD_RATE = 5000
+# The initial copy marks the whole volume, which spares the first writes their own marks.
+UNMARK_SECONDS = 22
+
+Load = Callable[[list[Json]], Json]
+
+
+@contextlib.contextmanager
+def start_empty_cluster(environment: Environment, host_count: int, size_bytes: int) -> Iterator[Cluster]:
+    layout = {"hosts": host_count, "volumes_per_host": 1, "volume_size": size_bytes}
+    with environment.create_directory() as directory, Cluster(directory) as cluster:
+        cluster.start_cluster(**environment.get_cluster_options(layout))
+        yield cluster
+
+
+def compare_with_nbdkit(environment: Environment, host_count: int, size_bytes: int, run_load: Load) -> Json:
+    with start_empty_cluster(environment, host_count, size_bytes) as cluster:
+        ready_seconds = time.monotonic() + UNMARK_SECONDS
+        with create_peer_directory(environment) as (directory, exit_stack):
+            servers = [
+                exit_stack.enter_context(NbdkitServer(directory, f"host{index}", 1, size_bytes))
+                for index in range(host_count)
+            ]
+            result = {"nbdkit": run_load([server.volumes[0] for server in servers])}
+        os.sync()
+        time.sleep(max(0, ready_seconds - time.monotonic()))
+        result["tidemark"] = run_load(cluster.get_volumes())
+        report_progress(f"size_bytes={size_bytes}", result)
+        return result | {"restore": compare_newest_image(cluster)}
+
+
+def get_trial_seconds(environment: Environment) -> int:
+    return round(environment.duration_seconds or TRIAL_SECONDS)
+
+
+def fill_prefix(volumes: list[Json], size_bytes: int) -> None:
+    run_fio(volumes, size_bytes, rw="write", time_based=0, iodepth=32, end_fsync=1)
+
+
+def run_flushes(environment: Environment) -> Json:
+    """A flush after each sequential write, from 1 and from 8 hosts, and the same on nbdkit."""
+
+    def run_load(volumes: list[Json]) -> Json:
+        fill_prefix(volumes, SMALL_VOLUME_BYTES)
+        options = {"rw": "write", "fsync": 1, "ramp_time": 3, "runtime": get_trial_seconds(environment)}
+        return {f"hosts_{count}": run_fio(volumes[:count], SMALL_VOLUME_BYTES, **options) for count in [1, 8]}
+
+    return compare_with_nbdkit(environment, 8, SMALL_VOLUME_BYTES, run_load)
+
+
+@contextlib.contextmanager
+def keep_disk_busy(environment: Environment) -> Iterator[None]:
+    options = ["--name=busy", "--thread", "--ioengine=libaio", "--direct=1", "--rw=randwrite", "--bs=64k"]
+    options += ["--iodepth=16", "--size=1G", "--time_based", "--runtime=1h", "--output=/dev/null"]
+    with environment.create_directory() as directory, start_process("fio", f"--directory={directory}", *options):
+        yield
+
+
+def run_volume_sizes(environment: Environment) -> Json:
+    """250 uniform writes/s on 256 MiB and on 500 GiB, with an idle and a busy disk, and the same on nbdkit."""
+
+    def measure_size(size_bytes: int) -> Json:
+        options = {"random_distribution": "random", "rate_iops": environment.rate or 250}
+        options |= {"ramp_time": 1, "runtime": get_trial_seconds(environment)}
+
+        def run_load(volumes: list[Json]) -> Json:
+            idle_result = run_fio(volumes[:1], size_bytes, **options)
+            with keep_disk_busy(environment):
+                return {"idle_disk": idle_result, "busy_disk": run_fio(volumes[:1], size_bytes, **options)}
+
+        return compare_with_nbdkit(environment, 2, size_bytes, run_load)
+
+    return {"256_mib": measure_size(SMALL_VOLUME_BYTES), "500_gib": measure_size(LARGE_VOLUME_BYTES)}
+
+
+def run_scattered_writes(environment: Environment) -> Json:
+    """One host writes 2 GiB uniformly over 500 GiB at queue depth 32, and the same on nbdkit."""
+    options = {"random_distribution": "random", "iodepth": 32, "time_based": 0, "io_size": 2 << 30, "end_fsync": 1}
+    return compare_with_nbdkit(
+        environment, 2, LARGE_VOLUME_BYTES, lambda volumes: run_fio(volumes[:1], LARGE_VOLUME_BYTES, **options)
+    )
+
+
+def measure_restart(cluster: Cluster, fault: str, **load_options: object) -> Json:
+    """Ends host0 when a load on it has ended, while its last writes are still uncommitted."""
+    (volume,) = cluster.get_volumes(host="host0")
+    pid = cluster.get_node("host0")["pid"]
+    load = run_fio([volume], volume["size_bytes"], random_distribution="random", iodepth=32, **load_options)
+    os.kill(pid, signal.SIGTERM if fault == "restart" else signal.SIGKILL)
+    wait_until(lambda: not cluster.get_node("host0")["running"], "the end of host0")
+    if fault == "power_loss":
+        os.unlink(volume["path"] + ".tidemark.writes")  # The splitter then distrusts its page cache.
+    begin_seconds = time.monotonic()
+    cluster.start_nodes("host0")
+    # An appliance covers for a stopped host, so only a point with a new write counts.
+    with connect_nbd(volume["nbd_uri"]) as handle:
+        handle.pwrite(os.urandom(WRITE_BYTES), 0)
+    wait_for_replication(cluster)
+    seconds = round(time.monotonic() - begin_seconds, 2)
+    counters = Path(f"/proc/{cluster.get_node('host0')['pid']}/io").read_text()
+    result = {
+        "writes_per_second": load["writes_per_second"],
+        "seconds_to_new_point": seconds,
+        "read_bytes": int(re.findall(r"rchar: (\d+)", counters)[0]),
+    }
+    report_progress(fault, result)
+    return result
+
+
+def measure_restarts(environment: Environment, cluster: Cluster) -> Json:
+    fill_prefix(cluster.get_volumes(host="host0"), PREFILLED_BYTES)
+    wait_for_replication(cluster)
+    time.sleep(UNMARK_SECONDS)
+    options = {"rate_iops": environment.rate or CRASH_LOAD_RATE, "runtime": get_trial_seconds(environment)}
+    results = {fault: measure_restart(cluster, fault, **options) for fault in ["restart", "kill", "power_loss"]}
+    return results | {"restore": compare_newest_image(cluster)}
+
+
+def run_device_crashes(environment: Environment) -> Json:
+    """A restart, a kill and a power loss after uniform writes to a loop device of 32 GiB. Needs root."""
+    with start_empty_cluster(environment, 2, DEVICE_BYTES) as cluster:
+        path = cluster.get_volumes(host="host0")[0]["path"]
+        config_path = Path(cluster.get_node("host0")["config"])
+        cluster.stop_nodes("host0")
+        device = run_command("losetup", "--find", "--show", "--direct-io=on", path).strip()
+        try:
+            text = re.sub(r"(?m)^state_path = .*$", "", config_path.read_text())
+            config_path.write_text(
+                re.sub(r"(?m)^path = .*$", f'path = "{device}"\nstate_path = "{path}.tidemark"', text)
+            )
+            cluster.start_nodes("host0")
+            return measure_restarts(environment, cluster)
+        finally:
+            cluster.stop_cluster()
+            detach_loop_device(device, Path(path))
+
+
+def run_file_crashes(environment: Environment) -> Json:
+    """The same on a sparse file of 1 TiB."""
+    with start_empty_cluster(environment, 2, SPARSE_FILE_BYTES) as cluster:
+        return measure_restarts(environment, cluster)
