@@ -1,4 +1,4 @@
-// Measures the ceiling of one sequencer thread over loopback with mutual TLS. Each of 40 connections keeps one request
+// Measures the ceiling of one grant thread over loopback with mutual TLS. Each of 40 connections keeps one request
 // in flight, as a busy splitter does. Usage: tidemark-sequencer-bench SCRATCH_DIRECTORY ADDRESS
 #include <atomic>
 #include <list>
@@ -18,12 +18,6 @@ constexpr int kConnectionsPerThread = 5;
 constexpr Duration kWarmup = 1s;
 constexpr Duration kMeasurement = 5s;
 
-Task<ReplyResult<pb::RequestGrant>> serve_grant(Sequencer& sequencer, uint64_t& request_count, pb::RequestGrant request,
-                                                CallContext& /*call*/) {
-  ++request_count;
-  co_return sequencer.grant(request.count(), request.is_activity());
-}
-
 Task<> request_grants(RpcClient& client, const std::atomic<bool>& is_stopping) {
   pb::RequestGrant request;
   request.set_count(1);
@@ -37,7 +31,7 @@ void run_clients(const TlsFiles& tls, const std::string& address, const std::ato
   RpcClientPool clients(*runtime, dispatcher);
   TaskScope tasks;
   for (uint32_t index = 0; index < kConnectionsPerThread; ++index) {
-    tasks.spawn(request_grants(clients.get_client(address, ChannelClass::kControl, index), is_stopping));
+    tasks.spawn(request_grants(clients.get_client(address, ChannelClass::kGrant, index), is_stopping));
   }
   runtime->run_until_complete(tasks.wait_until_empty());
 }
@@ -47,11 +41,12 @@ Result<double> measure_request_rate(const std::string& directory, const std::str
   ASSIGN_OR_RETURN(const TlsFiles tls,
                    issue_certificate(directory, {.role = "appliance", .name = "sequencer"}, directory));
   ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create(tls));
-  Sequencer sequencer(*runtime, 1, 1);
-  uint64_t request_count = 0;
+  const auto sequencer = std::make_shared<Sequencer>(*runtime, 1, 1);
   RpcDispatcher dispatcher;
-  dispatcher.add_handler<pb::RequestGrant>(Access::kNodes,
-                                           std::bind_front(serve_grant, std::ref(sequencer), std::ref(request_count)));
+  dispatcher.add_immediate_handler<pb::RequestGrant>([sequencer](const pb::RequestGrant& request, const PeerIdentity&) {
+    return sequencer->grant(request.count(), request.is_activity()).value();
+  });
+  const auto read_index = [&sequencer] { return sequencer->grant(1, false)->first().gsn().index(); };
   RpcServer server(*runtime, dispatcher);
   RETURN_IF_ERROR(server.listen(address));
 
@@ -61,10 +56,10 @@ Result<double> measure_request_rate(const std::string& directory, const std::str
     threads.emplace_back(run_clients, tls, address, std::cref(is_stopping));
   }
   runtime->run_until_complete(sleep_for(*runtime, kWarmup));
-  request_count = 0;
+  const uint64_t first_index = read_index();
   runtime->run_until_complete(sleep_for(*runtime, kMeasurement));
   is_stopping = true;
-  return static_cast<double>(request_count) / to_seconds(kMeasurement);
+  return static_cast<double>(read_index() - first_index) / to_seconds(kMeasurement);
 }
 
 }  // namespace

@@ -87,7 +87,7 @@ def run_peak_with_forty_groups(environment: Environment) -> Json:
 
 
 def run_database_mix(environment: Environment) -> Json:
-    """The peak for 2 minutes as FUA log commits, reads, flushes and checkpoints, beside unreplicated nbdkit."""
+    """The peak for 2 minutes as FUA log commits, partial page changes, reads and checkpoints, beside nbdkit."""
     rate = (environment.rate or FULL_SITE_PEAK_RATE) / (1 - DATABASE_READ_FRACTION)
     # A checkpoint doubles the rate for a quarter of each period, and `rate` is the mean.
     period = [f"{CHECKPOINT_PERIOD_SECONDS * 0.75}:{rate * 0.8}", f"{CHECKPOINT_PERIOD_SECONDS * 0.25}:{rate * 1.6}"]
@@ -97,11 +97,12 @@ def run_database_mix(environment: Environment) -> Json:
         "fua_logs": True,
         "read_fraction": DATABASE_READ_FRACTION,
         "flush_fraction": 0.001,
+        "unchanged_percent": 90,
     }
     options |= environment.load_overrides
     nbdkit = measure_nbdkit(environment, FULL_SITE_LAYOUT, **(options | {"phase": period}))
     with start_full_site(environment) as cluster:
-        trial = run_trial(cluster, None, **options)
+        trial = run_trial(cluster, lambda _: profile_load(cluster, period_count * CHECKPOINT_PERIOD_SECONDS), **options)
         restore = verify_restore(cluster)
     return {"nbdkit": nbdkit, "tidemark": trial, "restore": restore, "summary": summarize_peak(trial, nbdkit)}
 

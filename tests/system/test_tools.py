@@ -81,6 +81,7 @@ def get_violation_kinds(image, loads, **options):
         {"queue_depth": 16, "write_size": ["512:5", "8KiB:5", "1MiB:0.1"], "compressible_percent": 100},
         {"queue_depth": 16, "write_size": ["512", "8KiB"], "flush_fraction": 0.1, "zero_fraction": 0.3},
         {"queue_depth": 16, "read_fraction": 0.3, "fresh_reads": True},
+        {"queue_depth": 16, "read_fraction": 0.3, "unchanged_percent": 90},
     ],
 )
 def test_complete_image_passes(scratch_directory, volumes, options):

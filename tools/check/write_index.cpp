@@ -135,7 +135,7 @@ std::optional<WriteNumber> WriteIndex::identify_sector(SectorAddress address, co
   for (const IndexedHistory& history : histories_) {
     const HistoryHeader& header = history.reader.get_header();
     if (header.run_id == tag.run_id && tag.write_id < history.reader.get_records().size() &&
-        is_sector_intact(address, tag, header.compressible_percent, sector)) {
+        is_sector_intact(address, tag, header.content_shape, sector)) {
       return history.base_number + tag.write_id;
     }
   }

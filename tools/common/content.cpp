@@ -16,6 +16,14 @@ SectorTag toggle_mask(SectorAddress address, SectorTag tag) {
   return {.run_id = tag.run_id ^ masks(), .write_id = tag.write_id ^ masks()};
 }
 
+void fill_random_words(std::span<std::byte> bytes, uint64_t seed) {
+  Random random(seed);
+  for (size_t position = 0; position < bytes.size(); position += kWordBytes) {
+    const uint64_t word = random();
+    std::memcpy(&bytes[position], &word, kWordBytes);
+  }
+}
+
 }  // namespace
 
 uint64_t hash_volume_name(std::string_view name) {
@@ -24,18 +32,19 @@ uint64_t hash_volume_name(std::string_view name) {
   return hash;
 }
 
-void generate_content(SectorAddress address, SectorTag tag, uint32_t compressible_percent, std::span<std::byte> data) {
+void generate_content(SectorAddress address, SectorTag tag, ContentShape shape, std::span<std::byte> data) {
   const size_t random_bytes =
-      std::max(sizeof(SectorTag), kSectorBytes * (100 - compressible_percent) / 100 / kWordBytes * kWordBytes);
+      std::max(sizeof(SectorTag), kSectorBytes * (100 - shape.compressible_percent) / 100 / kWordBytes * kWordBytes);
+  const size_t changed_bytes =
+      std::max(sizeof(SectorTag), random_bytes * (100 - shape.unchanged_percent) / 100 / kWordBytes * kWordBytes);
   for (size_t offset = 0; offset < data.size(); offset += kSectorBytes, ++address.sector) {
     std::byte* sector = &data[offset];
     const SectorTag header = toggle_mask(address, tag);
     std::memcpy(sector, &header, sizeof(header));
-    Random random(combine_hashes(header.run_id, header.write_id));
-    for (size_t position = sizeof(header); position < random_bytes; position += kWordBytes) {
-      const uint64_t word = random();
-      std::memcpy(sector + position, &word, kWordBytes);
-    }
+    fill_random_words({sector + sizeof(header), sector + changed_bytes},
+                      combine_hashes(header.run_id, header.write_id));
+    fill_random_words({sector + changed_bytes, sector + random_bytes},
+                      combine_hashes(~address.volume_hash, address.sector));
     std::memset(sector + random_bytes, 0, kSectorBytes - random_bytes);
   }
 }
@@ -46,9 +55,9 @@ SectorTag decode_sector_tag(SectorAddress address, const std::byte* sector) {
   return toggle_mask(address, header);
 }
 
-bool is_sector_intact(SectorAddress address, SectorTag tag, uint32_t compressible_percent, const std::byte* sector) {
+bool is_sector_intact(SectorAddress address, SectorTag tag, ContentShape shape, const std::byte* sector) {
   std::array<std::byte, kSectorBytes> expected;
-  generate_content(address, tag, compressible_percent, expected);
+  generate_content(address, tag, shape, expected);
   return std::memcmp(expected.data(), sector, kSectorBytes) == 0;
 }
 

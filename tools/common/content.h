@@ -27,15 +27,21 @@ struct SectorTag {
   uint64_t write_id = 0;
 };
 
+struct ContentShape {
+  uint16_t compressible_percent = 50;
+  // The share of the pseudo-random words that depends only on the address, as in a partly changed database page.
+  uint16_t unchanged_percent = 0;
+};
+
 uint64_t hash_volume_name(std::string_view name);
 
 // Fills `data`, a whole number of sectors starting at `address`.
-void generate_content(SectorAddress address, SectorTag tag, uint32_t compressible_percent, std::span<std::byte> data);
+void generate_content(SectorAddress address, SectorTag tag, ContentShape shape, std::span<std::byte> data);
 
 // Returns an arbitrary tag if generate_content did not produce `sector` for `address`.
 SectorTag decode_sector_tag(SectorAddress address, const std::byte* sector);
 
 // Whether `sector` is byte for byte what generate_content produces.
-bool is_sector_intact(SectorAddress address, SectorTag tag, uint32_t compressible_percent, const std::byte* sector);
+bool is_sector_intact(SectorAddress address, SectorTag tag, ContentShape shape, const std::byte* sector);
 
 }  // namespace tools

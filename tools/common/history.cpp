@@ -34,8 +34,8 @@ FileMapping::FileMapping(const FileDescriptor& file, size_t length, int protecti
 
 FileMapping::~FileMapping() { munmap(bytes_.data(), bytes_.size()); }
 
-HistoryWriter::HistoryWriter(const std::string& path, uint64_t run_id, uint32_t compressible_percent,
-                             bool has_volatile_cache, const std::vector<std::string>& volume_names)
+HistoryWriter::HistoryWriter(const std::string& path, uint64_t run_id, ContentShape shape, bool has_volatile_cache,
+                             const std::vector<std::string>& volume_names)
     : file_(check_system_call(open(path.c_str(), O_RDWR | O_CREAT | O_TRUNC, 0644), "cannot create " + path)),
       mapping_(file_, kMaximumFileBytes, PROT_READ | PROT_WRITE) {
   std::string names;
@@ -48,7 +48,7 @@ HistoryWriter::HistoryWriter(const std::string& path, uint64_t run_id, uint32_t 
                                      .run_id = run_id,
                                      .realtime_offset_ns = read_clock_ns(CLOCK_REALTIME) - read_clock_ns(),
                                      .records_offset = records_offset,
-                                     .compressible_percent = compressible_percent,
+                                     .content_shape = shape,
                                      .volume_count = static_cast<uint32_t>(volume_names.size()),
                                      .has_volatile_cache = has_volatile_cache ? 1U : 0U};
   records_ = reinterpret_cast<WriteRecord*>(base + records_offset);

@@ -12,6 +12,7 @@
 #include <string>
 #include <vector>
 
+#include "common/content.h"
 #include "common/system.h"
 
 namespace tools {
@@ -26,7 +27,7 @@ struct HistoryHeader {
   uint64_t run_id;
   int64_t realtime_offset_ns;  // CLOCK_REALTIME minus CLOCK_MONOTONIC at the start of the run.
   uint64_t records_offset;
-  uint32_t compressible_percent;
+  ContentShape content_shape;
   uint32_t volume_count;
   uint32_t has_volatile_cache;  // 1: at a disconnection, the server may lose the writes that were not flushed.
 };
@@ -70,7 +71,7 @@ class HistoryWriter {
  public:
   static constexpr uint32_t kChunkRecordCount = 4096;
 
-  HistoryWriter(const std::string& path, uint64_t run_id, uint32_t compressible_percent, bool has_volatile_cache,
+  HistoryWriter(const std::string& path, uint64_t run_id, ContentShape shape, bool has_volatile_cache,
                 const std::vector<std::string>& volume_names);
 
   // Allocates the records of the kChunkRecordCount write identifiers that start at `first_id`.

@@ -85,7 +85,11 @@ void add_workload_options(CLI::App& app, LoadOptions& options, RawOptions& raw) 
       ->default_str("");
   app.add_option("--stride", options.working_set.stride_bytes, "Bytes between the starts of the working set's MiBs");
   app.add_option("--first-offset", options.working_set.first_offset, "Where the working set begins");
-  app.add_option("--compressible-percent", options.compressible_percent, "Share of each sector that is zeros")
+  app.add_option("--compressible-percent", options.content_shape.compressible_percent,
+                 "Share of each sector that is zeros")
+      ->check(CLI::Range(0, 100));
+  app.add_option("--unchanged-percent", options.content_shape.unchanged_percent,
+                 "Share of each sector's other bytes that no rewrite changes")
       ->check(CLI::Range(0, 100));
   app.add_option("--volume-skew", options.volume_skew, "Zipf exponent over volumes; 0 is uniform")
       ->check(CLI::Range(0.0, 10.0));
@@ -144,8 +148,8 @@ int run_load(const LoadOptions& options) {
   if (!options.history_path.empty()) {
     std::vector<std::string> names;
     std::ranges::transform(volumes, std::back_inserter(names), &VolumeDescription::name);
-    run.history = &history.emplace(options.history_path, run.run_id, options.compressible_percent,
-                                   options.has_volatile_cache, names);
+    run.history =
+        &history.emplace(options.history_path, run.run_id, options.content_shape, options.has_volatile_cache, names);
   }
   std::deque<Worker> workers;
   for (auto& partition : partition_volumes(volumes, options)) workers.emplace_back(run, std::move(partition));

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "common/content.h"
 #include "common/working_set.h"
 
 namespace tools {
@@ -30,7 +31,7 @@ struct LoadOptions {
   uint64_t operation_limit = 0;  // 0: none.
   std::vector<WriteSize> write_sizes;
   WorkingSet working_set;
-  uint32_t compressible_percent = 50;
+  ContentShape content_shape;
   double volume_skew = 0.99;
   double block_skew = 0.99;
   double log_fraction = 0.1;

@@ -227,7 +227,7 @@ uint32_t Worker::allocate_write_id() {
 void Worker::prepare_request(Operation& operation, std::span<std::byte> payload) {
   operation.write_id = allocate_write_id();
   generate_content({states_[operation.volume].name_hash, operation.offset / kSectorBytes},
-                   {run_.run_id, operation.write_id}, options_.compressible_percent, payload);
+                   {run_.run_id, operation.write_id}, options_.content_shape, payload);
   record_issue(operation, get_record_kind(operation));
 }
 
@@ -316,7 +316,7 @@ void Worker::verify_read(const Operation& operation, std::span<const std::byte> 
     const SectorAddress address{states_[operation.volume].name_hash, (operation.offset + position) / kSectorBytes};
     const SectorTag tag = decode_sector_tag(address, &data[position]);
     if (tag.run_id != run_.run_id) continue;
-    if (!is_sector_intact(address, tag, options_.compressible_percent, &data[position])) {
+    if (!is_sector_intact(address, tag, options_.content_shape, &data[position])) {
       ++statistics_.corrupt_reads;
       return;
     }
