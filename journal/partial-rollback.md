@@ -22,5 +22,8 @@ new session, the final point would mix its restored volumes with another host's 
 The resync belongs to the host's round, and not to the time after it. Otherwise a client could get an acknowledgement on top of an
 incomplete image, and the repair after a crash would copy the journal's older blocks over the restored ones.
 
+The mode could not change during the rollback at first. A link cut then blocked the other volumes with no remedy. After a change to
+asynchronous mode, the heads are no consistent cut, so a failover keeps undoing the rollback until the next point is offered.
+
 One case remains. If a failover excludes a host whose copies are all down, that stream is not undone. Its `before-exclusion` bookmark is
 consistent, but the restored volumes in its salvage image, and after `volume accept --keep recovery`, can be partly restored.

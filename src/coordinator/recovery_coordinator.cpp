@@ -12,6 +12,7 @@
 #include "coordinator/status/recovery_report.h"
 #include "coordinator/workflows/exclusion_holds.h"
 #include "coordinator/workflows/holds.h"
+#include "coordinator/workflows/partial_rollback.h"
 #include "coordinator/workflows/salvage_images.h"
 #include "coordinator/workflows/write_stop.h"
 
@@ -128,6 +129,7 @@ Task<Status> RecoveryCoordinator::run_maintenance_pass() {
     release_expired_holds(group_, draft);
     maintain_holds(group_, draft);
     record_resumption(group_, draft);
+    release_partial_rollback(group_.copies.get_points(), draft);
     drop_trimmed_definitions(draft);
     if (group_.store.get_elapsed_time() >= Duration(draft.state->elapsed_us()) + kElapsedTimeSaveInterval)
       draft.state.edit_value();

@@ -78,7 +78,7 @@ Task<Status> commit_mode(SourceGroupState& state, std::optional<uint64_t> operat
   if (operation_id && stored->mode_operation_id() != *operation_id) {
     co_return make_replacement_error();
   }
-  if (operation_id && !get_effective_spec(state).restore().volume_ids().empty()) {
+  if (operation_id && mode == pb::MODE_SYNC && !get_effective_spec(state).restore().volume_ids().empty()) {
     co_return make_error(ErrorCode::kFailedPrecondition, "a rollback of some volumes is in progress; wait for it");
   }
   if (stored->mode_revision() != expected_revision) {

@@ -36,9 +36,11 @@ class PartialRollbackRun {
       // The ranges are closed by now, so no point has a later write together with the previous content.
       simulation_.get_history().record_restore(target_);
     }
-    TaskScope crashes;
-    if (random_.draw_boolean()) crashes.spawn(restart_random_node(deployment_.list_hosts()));
-    if (random_.draw_boolean(0.3)) crashes.spawn(restart_random_node(deployment_.list_appliances(Site::kRecovery)));
+    TaskScope disturbances;
+    if (random_.draw_boolean(0.3)) disturbances.spawn(leave_sync_mode(*clients));
+    if (random_.draw_boolean()) disturbances.spawn(restart_random_node(deployment_.list_hosts()));
+    if (random_.draw_boolean(0.3))
+      disturbances.spawn(restart_random_node(deployment_.list_appliances(Site::kRecovery)));
 
     const uint64_t ending = random_.draw_below(4);
     std::optional<CallDelay> reports;
@@ -50,13 +52,13 @@ class PartialRollbackRun {
       while (deployment_.get_spec().has_restore()) co_await simulation_.sleep(1ms);
     }
     if (ending < 3) {
-      co_await fail_over(*clients, crashes);
+      co_await fail_over(*clients, disturbances);
       reports.reset();
       co_await rollback.wait_until_empty();
       co_await fail_back_to_new_history(simulation_);
       co_return;
     }
-    co_await crashes.wait_until_empty();
+    co_await disturbances.wait_until_empty();
     co_await clients->pause();
     simulation_.checker.end_restore();
     TIDEMARK_CHECK(select_volumes(simulation_.read_production(), restored_volumes_) == target_,
@@ -103,25 +105,31 @@ class PartialRollbackRun {
     std::ignore = co_await deployment_.execute("rollback", arguments);
   }
 
+  Task<> leave_sync_mode(Workload& clients) {
+    co_await simulation_.sleep_up_to(get_round_duration() / 2);
+    simulation_.is_synchronous = false;
+    clients.set_synchronous(false);
+    std::ignore = co_await deployment_.execute("group.set_mode", {{"mode", "async"}});
+  }
+
   Task<> restart_random_node(std::vector<Node*> nodes) {
     co_await simulation_.sleep_up_to(get_round_duration());
     const UndoGuard outage = random_.draw_element(nodes)->crash(CrashKind::kKill);
     co_await simulation_.sleep_up_to(300ms);
   }
 
-  Task<> fail_over(Workload& clients, TaskScope& crashes) {
+  Task<> fail_over(Workload& clients, TaskScope& disturbances) {
     const UndoGuard partition = partition_network(simulation_, "source", "recovery");
     const bool has_finished = !deployment_.get_spec().has_restore();
     simulation_.checker.set_history(1, nullptr);
     co_await deployment_.execute_until_success("failover");
-    co_await crashes.wait_until_empty();
+    co_await disturbances.wait_until_empty();
     clients.disconnect_permanently();
     simulation_.checker.end_restore();
     const Image served = co_await deployment_.read_served_volumes();
     const Image restored = select_volumes(served, restored_volumes_);
-    TIDEMARK_CHECK(
-        restored == target_ || (restored == previous_ && !(has_finished && simulation_.settings.is_synchronous)),
-        "the failover serves partly restored or outdated volumes; has_finished={}", has_finished);
+    TIDEMARK_CHECK(restored == target_ || (restored == previous_ && !(has_finished && simulation_.is_synchronous)),
+                   "the failover serves partly restored or outdated volumes; has_finished={}", has_finished);
     simulation_.get_history().check_image(select_volumes(served, running_volumes_),
                                           {clients.get_last_synchronous_tick(), kNever}, "the failover image");
   }

@@ -66,8 +66,6 @@ def test_interruption_exposes_no_partly_restored_volume(cluster, fault):
     with concurrent.futures.ThreadPoolExecutor() as executor:
         rollback, target_hashes = start_slow_rollback(cluster, executor)
         damaged_hashes = cluster.hash_point("damaged")
-        other_mode = "async" if cluster.get_group_status()["mode"] == "sync" else "sync"
-        assert "in progress" in expect_failure(1, cluster.run_admin_command, "group", "set-mode", "group0", other_mode)
         if fault == "failover":
             cluster.kill_site("source")
             assert hash_volumes(cluster.fail_over()) == damaged_hashes
@@ -77,6 +75,20 @@ def test_interruption_exposes_no_partly_restored_volume(cluster, fault):
         cluster.set_link(bandwidth="2GB/s")
         rollback.result()
     assert cluster.hash_production() == cluster.hash_new_point() == damaged_hashes | select_restored(target_hashes)
+
+
+def test_leaving_synchronous_mode_releases_the_other_volumes_during_a_link_cut(start_cluster):
+    cluster = start_cluster(mode="sync")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        rollback, target_hashes = start_slow_rollback(cluster, executor)
+        cluster.set_link(down=True)
+        cluster.run_admin_command("group", "set-mode", "group0", "async")
+        cluster.run_load(cluster.get_volumes(name="host0-vol1"), count=10)
+        assert "in progress" in expect_failure(1, cluster.run_admin_command, "group", "set-mode", "group0", "sync")
+        cluster.set_link(up=True, bandwidth="2GB/s")
+        rollback.result()
+    assert cluster.hash_production() == cluster.hash_new_point()
+    assert select_restored(cluster.hash_production()) == select_restored(target_hashes)
 
 
 def test_refusals(start_cluster):

@@ -264,7 +264,7 @@ Task<Status> fence_and_undo_partial_rollback(GroupContext& group) {
     return {};
   }));
   CO_ASSIGN_OR_RETURN(const HostSet unfenced_hosts, co_await fence_available_hosts(group));
-  co_return co_await undo_partial_rollback(group, list_included_streams(*group.store.get_spec(), unfenced_hosts));
+  co_return co_await undo_partial_rollback(group, unfenced_hosts);
 }
 
 Task<Status> fence_and_resolve(GroupContext& group) {

@@ -4,9 +4,9 @@
 #include "control/primary_call.h"
 #include "coordinator/workflows/fencing.h"
 #include "coordinator/workflows/final_cut.h"
+#include "coordinator/workflows/restore_steps.h"
 #include "protocol/extent_batch.h"
 #include "protocol/group_spec.h"
-#include "protocol/stream_summary.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -14,6 +14,8 @@ namespace {
 constexpr uint64_t kCopyBytes = kMebibyte;
 // Its cut has the restored volumes as they were before the rollback.
 const std::string kPartialRollbackPin = "partial_rollback";
+// Keeps the next floor readable while the source site confirms the mode.
+const std::string kUnconfirmedFloorPin = "unconfirmed_floor";
 
 // Appends batches without watermarks to a fenced stream, in the first term of the specification's generation.
 class UndoWriter {
@@ -25,10 +27,9 @@ class UndoWriter {
         last_point_{{get_generation_base(group.store.get_spec()->generation()), 0},
                     group.copies.get_points().find_newest_label().value_or(Point{}).time} {}
 
-  Task<Status> write_records() {
-    const pb::StreamSummary summary = *group_.copies.get_points().find_summary(stream_id_);
-    // A host that has restarted sends records outside its session.
-    if (const Gsn session_end = get_read_gsn(summary, get_consistent_gsn(summary)); session_end != kMaximumGsn) {
+  Task<Status> write_records(Gsn session_end) {
+    // A host that has restarted or left synchronous mode sends records outside its session.
+    if (from_proto(group_.copies.get_points().find_summary(stream_id_)->last_write().gsn()) > session_end) {
       BatchBuilder builder;
       builder.add_revert(take_point(), session_end);
       CO_RETURN_IF_ERROR(co_await append_batch(std::move(builder)));
@@ -100,43 +101,67 @@ class UndoWriter {
   uint64_t last_sequence_ = 0;
 };
 
-// Returns those of `stream_ids` whose sync sessions may have records of a restored volume.
-std::vector<StreamId> list_affected_streams(GroupContext& group, std::vector<StreamId> stream_ids) {
+// Returns nullptr if the stream has no session of the rollback's revision.
+const pb::SyncSession* find_rollback_session(const OfferedPoints& points, const pb::CoordinatorState& state,
+                                             StreamId stream_id) {
+  const pb::StreamSummary* summary = points.find_summary(stream_id);
+  if (summary == nullptr) return nullptr;
+  const auto session = std::ranges::find(summary->sync_sessions(), state.partial_rollback_session_revision(),
+                                         &pb::SyncSession::revision);
+  return session == summary->sync_sessions().end() ? nullptr : &*session;
+}
+
+// Returns the streams of restored volumes whose part of the final cut without `excluded_hosts` is the end of the
+// rollback's session, with that end.
+std::map<StreamId, Gsn> list_affected_streams(GroupContext& group, const HostSet& excluded_hosts) {
+  const OfferedPoints& points = group.copies.get_points();
   const auto spec = group.store.get_spec();
   const auto state = group.store.get_state();
-  const pb::Cut undo_cut = find_pin(*group.store.get_retention(), kPartialRollbackPin)->cut();
+  const Gsn latest = points.find_latest_point(excluded_hosts).value_or(Point{}).gsn;
+  std::vector<StreamId> stream_ids = points.list_streams_at(latest, excluded_hosts);
+  std::erase_if(stream_ids, [&](StreamId stream_id) {
+    return !is_active(*find_stream(*spec, stream_id)) || points.find_summary(stream_id) == nullptr;
+  });
+  const pb::Cut cut = compute_final_cut(points, *state, *group.store.get_retention(), latest, stream_ids);
   const auto is_restored = [&](const pb::VolumeSpec& volume) {
     return std::ranges::count(state->partly_restored_volume_ids(), volume.id()) > 0;
   };
-  std::erase_if(stream_ids, [&](StreamId stream_id) {
-    const pb::StreamSummary* summary = group.copies.get_points().find_summary(stream_id);
-    // A superseded failover has undone the rollback before it began its generation.
-    const bool has_later_generation = get_generation(group.copies.get_points().get_last_covered_gsn(stream_id).term) >
-                                      get_generation(undo_cut.point().term());
-    return summary == nullptr || has_later_generation ||
-           get_consistent_gsn(*summary) <= get_stream_gsn(undo_cut, stream_id) ||
-           std::ranges::none_of(find_stream(*spec, stream_id)->volumes(), is_restored);
-  });
-  return stream_ids;
+  std::map<StreamId, Gsn> session_ends;
+  for (const StreamId stream_id : stream_ids) {
+    const pb::SyncSession* session = find_rollback_session(points, *state, stream_id);
+    const Gsn gsn = get_stream_gsn(cut, stream_id);
+    if (session != nullptr && gsn > latest && gsn == from_proto(session->end()) &&
+        std::ranges::any_of(find_stream(*spec, stream_id)->volumes(), is_restored)) {
+      session_ends[stream_id] = gsn;
+    }
+  }
+  return session_ends;
 }
 
-Task<Status> undo_stream(GroupContext& group, StreamId stream_id) {
+Task<Status> undo_stream(GroupContext& group, StreamId stream_id, Gsn session_end) {
   UndoWriter writer(group, stream_id);
-  co_return co_await writer.write_records();
+  co_return co_await writer.write_records(session_end);
 }
 
-Task<Status> undo_streams(GroupContext& group, std::vector<StreamId> stream_ids) {
-  std::vector<Task<Status>> tasks;
-  tasks.reserve(stream_ids.size());
-  for (const StreamId stream_id : stream_ids) tasks.push_back(undo_stream(group, stream_id));
-  CO_RETURN_IF_ERROR(co_await run_all(std::move(tasks)));
-  CO_RETURN_IF_ERROR(co_await group.copies.refresh_summaries(std::move(stream_ids)));
-  co_return Status{};
+// The group cannot return to synchronous mode during the rollback.
+Task<Result<bool>> has_left_sync_mode(GroupContext& group) {
+  const AdminRequest request{"group.status", {{"group", group.get_name()}, {"site", "source"}}};
+  CO_ASSIGN_OR_RETURN(const Json status, co_await group.appliance.admin.execute(request));
+  if (status.contains(kUnconfirmedCoordinatorField))
+    co_return make_error(ErrorCode::kUnavailable, "the source site cannot confirm the mode of group={}",
+                         group.get_name());
+  co_return status.value("mode", "") == "async";
+}
+
+Point get_undo_point(const pb::Retention& retention) {
+  const Pin& pin = *find_pin(retention, kPartialRollbackPin);
+  return {from_proto(pin.cut().point()), to_wall_time(pin.time_us())};
 }
 
 }  // namespace
 
-void begin_partial_rollback(const OfferedPoints& points, GroupDraft& draft, Point latest) {
+void begin_partial_rollback(const OfferedPoints& points, GroupDraft& draft, Point latest, uint32_t session_revision) {
+  draft.state.edit_value().set_partial_rollback_session_revision(session_revision);
   Pin pin = make_pin(kPartialRollbackPin, latest);
   *pin.mutable_cut() =
       compute_final_cut(points, *draft.state, *draft.retention, latest.gsn, points.list_streams_at(latest.gsn));
@@ -146,20 +171,71 @@ void begin_partial_rollback(const OfferedPoints& points, GroupDraft& draft, Poin
 
 void end_partial_rollback(GroupDraft& draft) {
   remove_pin(draft.retention.edit_value(), kPartialRollbackPin);
+  remove_pin(draft.retention.edit_value(), kUnconfirmedFloorPin);
   draft.state.edit_value().clear_partly_restored_volume_ids();
 }
 
-Task<Status> undo_partial_rollback(GroupContext& group, std::vector<StreamId> stream_ids) {
-  stream_ids = list_affected_streams(group, std::move(stream_ids));
-  Status undone = co_await undo_streams(group, stream_ids);
+Task<Result<std::function<void(GroupDraft&)>>> plan_partial_rollback_end(GroupContext& group) {
+  const OfferedPoints& points = group.copies.get_points();
+  std::vector<StreamId> ended_ids = list_restored_streams(*group.store.get_spec());
+  std::erase_if(ended_ids, [&](StreamId stream_id) {
+    const pb::SyncSession* session = find_rollback_session(points, *group.store.get_state(), stream_id);
+    return session != nullptr && !session->has_ended();
+  });
+  if (ended_ids.empty()) co_return end_partial_rollback;
+  // These streams have restored blocks after their sessions. Their heads belong to the final cut, unless they can have
+  // asynchronous writes.
+  Pin floor;
+  CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
+    pb::Retention retention = *draft.retention;
+    advance_minimum_gsn(retention, group.copies.get_points(), get_undo_point(retention), ended_ids);
+    Pin heads = floor = *find_pin(retention, kFloorPin);
+    heads.set_name(kUnconfirmedFloorPin);
+    set_pin(draft.retention.edit_value(), std::move(heads));
+    return {};
+  }));
+  CO_ASSIGN_OR_RETURN(const bool is_asynchronous, co_await has_left_sync_mode(group));
+  co_return [is_asynchronous, floor](GroupDraft& draft) {
+    if (is_asynchronous) return;
+    set_pin(draft.retention.edit_value(), floor);
+    end_partial_rollback(draft);
+  };
+}
+
+void release_partial_rollback(const OfferedPoints& points, GroupDraft& draft) {
+  if (!has_partly_restored_volumes(*draft.state) || draft.spec->has_restore() ||
+      draft.spec->serving_site() != pb::SERVING_SITE_SOURCE || !points.list_unknown_streams().empty())
+    return;
+  const Gsn latest = points.find_latest_point().value_or(Point{}).gsn;
+  const auto ends_after_latest = [&](StreamId stream_id) {
+    const pb::SyncSession* session = find_rollback_session(points, *draft.state, stream_id);
+    return session != nullptr && from_proto(session->end()) > latest;
+  };
+  if (std::ranges::none_of(points.list_streams_at(kMaximumGsn), ends_after_latest)) end_partial_rollback(draft);
+}
+
+Task<Status> undo_partial_rollback(GroupContext& group, HostSet unfenced_hosts) {
+  const HostSet excluded_hosts = to_host_set(group.store.get_state()->failover().excluded_hosts());
+  std::map<StreamId, Gsn> session_ends = list_affected_streams(group, unfenced_hosts);
+  std::erase_if(session_ends, [&](const auto& entry) {
+    return !excluded_hosts.contains(find_stream(*group.store.get_spec(), entry.first)->host());
+  });
+  session_ends.merge(list_affected_streams(group, excluded_hosts));
+  std::vector<StreamId> stream_ids;
+  std::vector<Task<Status>> tasks;
+  for (const auto& [stream_id, session_end] : session_ends) {
+    stream_ids.push_back(stream_id);
+    tasks.push_back(undo_stream(group, stream_id, session_end));
+  }
+  Status undone = co_await run_all(std::move(tasks));
+  if (undone) CO_RETURN_IF_ERROR(co_await group.copies.refresh_summaries(stream_ids));
   if (!undone && !has_error_code(undone, ErrorCode::kTrimmed) && !has_error_code(undone, ErrorCode::kLostData))
     co_return undone;
   co_return co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
     pb::CoordinatorState& state = draft.state.edit_value();
     if (undone) {
-      const Pin& pin = *find_pin(*draft.retention, kPartialRollbackPin);
-      const Point undo_point{from_proto(pin.cut().point()), to_wall_time(pin.time_us())};
-      advance_minimum_gsn(draft.retention.edit_value(), group.copies.get_points(), undo_point, stream_ids);
+      advance_minimum_gsn(draft.retention.edit_value(), group.copies.get_points(), get_undo_point(*draft.retention),
+                          stream_ids);
     } else {
       remove_pin(draft.retention.edit_value(), kFloorPin);
       state.set_tail_rule(pb::CoordinatorState::TAIL_RULE_NONE);

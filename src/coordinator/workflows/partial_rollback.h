@@ -10,16 +10,22 @@
 
 namespace tidemark::coordinator {
 
-// These two delimit the interval. The summaries must have every write of the restored volumes when it begins.
-void begin_partial_rollback(const OfferedPoints& points, GroupDraft& draft, Point latest);
+// Begins the interval. The summaries must have every write of the restored volumes.
+void begin_partial_rollback(const OfferedPoints& points, GroupDraft& draft, Point latest, uint32_t session_revision);
 void end_partial_rollback(GroupDraft& draft);
 inline bool has_partly_restored_volumes(const pb::CoordinatorState& state) {
   return !state.partly_restored_volume_ids().empty();
 }
 
-// Appends those records to `stream_ids`, which must be fenced in a generation without records. On success, it has set
-// `has_undone_partial_rollback` and advanced the generation. If a copy has lost the earlier content, it sets
-// `undo_error` too, and the final cut is the newest offered point.
-Task<Status> undo_partial_rollback(GroupContext& group, std::vector<StreamId> stream_ids);
+// Call it with summaries from after the hosts' round. Returns the change that ends the interval with the rollback. If
+// the group has left synchronous mode, it changes nothing, and release_partial_rollback ends the interval at the next
+// point.
+Task<Result<std::function<void(GroupDraft&)>>> plan_partial_rollback_end(GroupContext& group);
+void release_partial_rollback(const OfferedPoints& points, GroupDraft& draft);
+
+// Appends the undoing records. Every stream outside `unfenced_hosts` must be fenced in a generation without records. On
+// success, it has set `has_undone_partial_rollback` and advanced the generation. If a copy has lost the earlier
+// content, it sets `undo_error` too, and the final cut is the newest offered point.
+Task<Status> undo_partial_rollback(GroupContext& group, HostSet unfenced_hosts);
 
 }  // namespace tidemark::coordinator

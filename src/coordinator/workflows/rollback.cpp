@@ -155,7 +155,7 @@ Task<Status> start_overwriting(GroupContext& group, bool is_undo_complete) {
     pb::RestoreIntent& intent = *draft.state.edit_value().mutable_restore();
     if (const std::optional<Point> latest = points.find_latest_point()) {
       if (is_synchronous(group) && !draft.spec->restore().volume_ids().empty()) {
-        begin_partial_rollback(points, draft, *latest);
+        begin_partial_rollback(points, draft, *latest, get_session_revision(*group.source_report));
       } else {
         advance_minimum_gsn_to_final_cut(draft.retention.edit_value(), points, *draft.state, *latest);
       }
@@ -193,6 +193,11 @@ Task<Status> begin_rollback(GroupContext& group, AdminRequest request, Point poi
       draft.state.edit_value().mutable_restore()->set_discards_unreplicated(true);
     if (draft.spec->has_restore() && from_proto(draft.spec->restore().cut().point()) == point.gsn) return {};
     RETURN_IF_ERROR(check_source_is_replicating(*draft.spec, "a rollback"));
+    release_partial_rollback(group.copies.get_points(), draft);
+    if (has_partly_restored_volumes(*draft.state)) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "group={} is still resyncing its last rollback; wait for its next point", group.get_name());
+    }
     if (!volume_ids.empty()) RETURN_IF_ERROR(check_partial_rollback_is_possible(group));
     RETURN_IF_ERROR(add_rollback(group, draft, restore_id, point, volume_ids));
     set_restore_callers(draft, request);
@@ -216,13 +221,15 @@ Task<Result<Json>> resume_rollback(GroupContext& group) {
   Json fields = describe_point(point);
   fields["undo_bookmark"] = intent.undo_bookmark();
   fields["undo_is_complete"] = intent.is_undo_complete();
-  const auto record_reverts = [&](GroupDraft& draft) {
-    if (!draft.spec->restore().volume_ids().empty() && !has_partly_restored_volumes(*draft.state)) return;
-    end_partial_rollback(draft);
+  std::function<void(GroupDraft&)> update_final_cut = [&](GroupDraft& draft) {
+    if (!draft.spec->restore().volume_ids().empty()) return;
     const OfferedPoints& points = group.copies.get_points();
     advance_minimum_gsn(draft.retention.edit_value(), points, points.find_latest_point().value_or(point), stream_ids);
   };
-  CO_ASSIGN_OR_RETURN(Json result, co_await finish_restore(group, std::move(fields), record_reverts));
+  if (has_partly_restored_volumes(*group.store.get_state())) {
+    CO_ASSIGN_OR_RETURN(update_final_cut, co_await plan_partial_rollback_end(group));
+  }
+  CO_ASSIGN_OR_RETURN(Json result, co_await finish_restore(group, std::move(fields), update_final_cut));
   group.record_event("rolled_back", fmt::format("production equals point={}; bookmark={} undoes it", point.gsn,
                                                 intent.undo_bookmark()));
   co_return result;
