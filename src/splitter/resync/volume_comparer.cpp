@@ -152,11 +152,19 @@ Task<Status> VolumeComparer::add_local_data(RemoteVolume::ChangeListing& listing
   co_return Status();
 }
 
+template <typename Job>
+Task<std::invoke_result_t<Job>> VolumeComparer::run_read_job(Job job) {
+  const MonotonicTime start_time = host_.runtime.get_monotonic_time();
+  auto result = co_await run_job(member_.volume.get_file().get_jobs(), std::move(job));
+  read_time_ += host_.runtime.get_monotonic_time() - start_time;
+  co_return result;
+}
+
 Task<Result<ExtentSet>> VolumeComparer::find_differences(Gsn at, const ComparisonSlice& slice) {
   if (slice.candidates.is_empty()) co_return ExtentSet();
   if (!slice.has_remote_data) {
-    co_return co_await run_job(
-        host_.runtime, [file = member_.volume.get_file().get_handle(), extents = slice.candidates.list_extents()] {
+    co_return co_await run_read_job(
+        [file = member_.volume.get_file().get_handle(), extents = slice.candidates.list_extents()] {
           return find_nonzero_blocks(*file, extents);
         });
   }
@@ -172,9 +180,10 @@ Task<Result<std::vector<CopyDifferences>>> VolumeComparer::find_differences_of_e
 Task<Result<std::vector<CopyDifferences>>> VolumeComparer::compare_hashes(Gsn at, std::vector<Extent> extents,
                                                                           bool from_every_copy) {
   CO_ASSIGN_OR_RETURN(auto reply, co_await remote_.hash_blocks(at, extents, from_every_copy, slots_.hash_window));
-  co_return co_await run_job(host_.runtime,
-                             [file = member_.volume.get_file().get_handle(), extents = std::move(extents),
-                              reply = std::move(reply)] { return find_mismatching_blocks(*file, extents, reply); });
+  co_return co_await run_read_job(
+      [file = member_.volume.get_file().get_handle(), extents = std::move(extents), reply = std::move(reply)] {
+        return find_mismatching_blocks(*file, extents, reply);
+      });
 }
 
 }  // namespace tidemark::splitter

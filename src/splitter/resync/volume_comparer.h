@@ -37,6 +37,8 @@ class VolumeComparer {
 
   StreamVolume& get_member() const { return member_; }
   const RemoteVolume& get_remote() const { return remote_; }
+  // The total time for which comparisons have read the volume.
+  Duration get_read_time() const { return read_time_; }
 
   // Visits the blocks of `range` that hold data locally or in the image at `at`, so holes cost nothing.
   Task<Status> scan_data(Gsn at, Extent range, SliceVisitor visitor);
@@ -51,6 +53,8 @@ class VolumeComparer {
 
  private:
   Task<Status> scan(Gsn since, Gsn until, ExtentSet ranges, SliceVisitor visitor);
+  template <typename Job>
+  Task<std::invoke_result_t<Job>> run_read_job(Job job);
   Task<Status> add_local_data(RemoteVolume::ChangeListing& listing, uint64_t offset);
   Task<Result<std::vector<CopyDifferences>>> compare_hashes(Gsn at, std::vector<Extent> extents, bool from_every_copy);
 
@@ -58,6 +62,7 @@ class VolumeComparer {
   StreamVolume& member_;
   RemoteVolume remote_;
   ScanSlots& slots_;
+  Duration read_time_{};
 };
 
 }  // namespace tidemark::splitter

@@ -8,6 +8,10 @@ namespace {
 
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kRetryDelay = 1s;
+// Clients that keep the disk busy slow the reads down, which lengthens the pauses.
+constexpr int kPausePerReadTime = 4;
+// Without client writes, nothing else stores the progress.
+constexpr uint64_t kProgressStoreBytes = kGibibyte;
 
 bool is_provisional(const StreamVolume* member) {
   return member->volume.get_trust().get_baseline() == TrustState::kProvisional;
@@ -40,13 +44,16 @@ Task<Status> advance_comparison(Runtime& runtime, VolumeComparer& comparer, Comp
   // The scan starts one more slice after a failed one.
   if (slice.span.offset > get_next_offset(member.volume)) co_return Status();
   while (member.is_member() && !is_comparable(member)) co_await sleep_for(runtime, kPollInterval);
-  const MonotonicTime start_time = runtime.get_monotonic_time();
+  const Duration previous_read_time = comparer.get_read_time();
   if (member.is_member()) CO_RETURN_IF_ERROR(co_await check_replicated_slice(comparer, slice));
   if (!member.is_member()) {
     co_return make_error(ErrorCode::kUnavailable, "volume={} has left its group", member.volume.get_name());
   }
   member.volume.get_trust().advance_comparison(slice.span.get_end());
-  co_await sleep_for(runtime, runtime.get_monotonic_time() - start_time);
+  if (slice.span.offset / kProgressStoreBytes != slice.span.get_end() / kProgressStoreBytes) {
+    CO_RETURN_IF_ERROR(co_await member.volume.get_store().persist_state());
+  }
+  co_await sleep_for(runtime, kPausePerReadTime * (comparer.get_read_time() - previous_read_time));
   co_return Status();
 }
 

@@ -6,7 +6,7 @@
 namespace tidemark::splitter {
 
 // Returns true when no volume has a pending comparison, or false after it has refused one. The writer must be
-// recording throughout. It is active half of the time, and keeps its progress in the volumes' states in memory.
+// recording throughout. It reads for at most a fifth of the time, and keeps its progress in the volumes' states.
 Task<bool> run_pending_comparisons(HostContext& host, StreamWriter& writer);
 
 // Returns the bytes that the pending comparisons have not reached, including holes.
