@@ -7,7 +7,8 @@
 namespace tidemark::bench {
 namespace {
 
-constexpr uint64_t kMeasuredAppendCount = 2000;
+constexpr uint64_t kMeasuredAppendCount = 100'000;
+constexpr uint64_t kMeasuredSegmentCount = 1024;  // The size of the manifest has this period.
 constexpr uint64_t kAppendsPerSegment = 4;
 constexpr uint64_t kRecordBytes = 64;
 
@@ -40,12 +41,13 @@ void run_metadata_benchmark(const MetadataOptions& options) {
   for (uint64_t count = 0; count < options.gap_count; ++count) append_write(true, false);
 
   for (const bool begins_segments : {false, true}) {
+    const uint64_t append_count = begins_segments ? kMeasuredSegmentCount * kAppendsPerSegment : kMeasuredAppendCount;
     const Stopwatch stopwatch;
-    for (uint64_t count = 0; count < kMeasuredAppendCount; ++count) {
+    for (uint64_t count = 0; count < append_count; ++count) {
       append_write(false, begins_segments && count % kAppendsPerSegment == 0);
     }
-    fmt::print("CPU per append, {}: {:.1f} us\n", begins_segments ? "every fourth in a new segment" : "in one segment",
-               1e6 * stopwatch.get_cpu_seconds() / kMeasuredAppendCount);
+    fmt::print("CPU per append, {}: {:.2f} us\n", begins_segments ? "every fourth in a new segment" : "in one segment",
+               1e6 * stopwatch.get_cpu_seconds() / append_count);
   }
 
   journal.reset();

@@ -13,7 +13,7 @@ struct ExpectedFile {
 // Returns nullopt if `file_index` is past the last file.
 std::optional<ExpectedFile> find_expected_file(const Layout& layout, size_t file_index) {
   if (file_index < layout.segments.size()) {
-    const Segment& segment = *layout.segments[file_index];
+    const Segment& segment = layout.segments[file_index];
     return ExpectedFile{*segment.file, segment.descriptor.total.end_offset};
   }
   file_index -= layout.segments.size();

@@ -174,12 +174,12 @@ Result<bool> Indexer::rebuild_damaged_run() {
   const size_t first = view->find_segment([&](const LogSpan& total) { return total.last_gsn > descriptor.after_gsn; });
   size_t end = first;
   for (uint64_t bytes = 0; bytes < kRebuildStepBytes && descriptor.after_gsn < descriptor.last_gsn; ++end) {
-    const LogSpan& total = layout.segments.at(end)->descriptor.total;
+    const LogSpan& total = layout.segments[end].descriptor.total;
     bytes += total.end_offset;
     descriptor.after_gsn = total.last_gsn;
   }
   ASSIGN_OR_RETURN(const SegmentList segments,
-                   rescan_segments(std::span(layout.segments).subspan(first, end - first), state_.get_damage_log()));
+                   rescan_segments(layout.segments.list_segments(first, end), state_.get_damage_log()));
   ASSIGN_OR_RETURN(const std::optional<IndexRun> run, write_run(segments, layout.volume_ids));
   if (descriptor.after_gsn >= descriptor.last_gsn) damaged = layout.runs.erase(damaged);
   if (run) layout.runs.insert(damaged, *run);

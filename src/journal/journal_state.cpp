@@ -84,7 +84,7 @@ Result<Layout> JournalState::decode_layout(const pb::JournalManifest& manifest) 
 Status JournalState::reconcile_directory(const Layout& layout) const {
   ASSIGN_OR_RETURN(const std::vector<std::string> names, directory_.file_system.list_directory(directory_.path));
   std::set<std::string> unreferenced(names.begin(), names.end());
-  for (const auto& segment : layout.segments) {
+  for (const auto& segment : layout.segments.list_segments(0, layout.segments.size())) {
     if (unreferenced.erase(format_numbered_name(kSegmentPrefix, segment->descriptor.id)) == 0) {
       return make_error(ErrorCode::kCorruption, "path={} is missing", segment->file->get_path());
     }

@@ -20,7 +20,7 @@ Result<std::shared_ptr<const Layer>> Layer::open(const Directory& directory, con
   pb::LayerMetadata metadata;
   RETURN_IF_ERROR(decode_message(bytes.get_span(), "the metadata of path=" + layer.run.file->get_path(), metadata));
   for (const DataFileDescriptor& file : decode_array<DataFileDescriptor>(metadata.files())) {
-    layer.files.push_back(DataFile::open(directory, file));
+    layer.add_file(DataFile::open(directory, file));
   }
   for (size_t index = 0; const uint64_t end_offset : metadata.live_end_offsets()) {
     layer.files.at(index++).live_end_offset = end_offset;
@@ -61,6 +61,12 @@ Status Layer::scrub_metadata() const {
   return file->sync();
 }
 
+void Layer::add_file(DataFile file) {
+  file_bytes += file.descriptor.size_bytes;
+  garbage_bytes += file.descriptor.get_garbage_bytes();
+  files.push_back(std::move(file));
+}
+
 const DataFile* Layer::find_file(FileKey key) const {
   const auto file = std::ranges::lower_bound(files, key, {}, [](const DataFile& each) { return each.descriptor.key; });
   return file != files.end() && file->descriptor.key == key ? &*file : nullptr;
@@ -71,10 +77,8 @@ LayerUsage measure_layers(const LayerList& layers, const std::set<Gsn>& pins) {
   for (const Gsn pin : pins) usage.pins.push_back({.pin = pin});
   for (const auto& layer : layers) {
     usage.index_bytes += layer->get_index_bytes();
-    for (const DataFile& file : layer->files) {
-      usage.total_bytes += file.descriptor.size_bytes;
-      usage.garbage_bytes += file.descriptor.get_garbage_bytes();
-    }
+    usage.total_bytes += layer->file_bytes;
+    usage.garbage_bytes += layer->garbage_bytes;
     for (const HistorySize& size : layer->history) {
       const auto first = std::ranges::lower_bound(usage.pins, size.first_pin, {}, &PinUsage::pin);
       const auto end = std::ranges::upper_bound(usage.pins, size.last_pin, {}, &PinUsage::pin);

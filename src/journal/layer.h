@@ -54,6 +54,8 @@ struct Layer {
   Buffer encode_metadata() const;
   // Rewrites the metadata in the layer's file if it is damaged.
   Status scrub_metadata() const;
+  // Files must be added in ascending order of their keys.
+  void add_file(DataFile file);
   // Returns nullptr if the file belongs to another layer.
   const DataFile* find_file(FileKey key) const;
 
@@ -63,6 +65,8 @@ struct Layer {
   std::vector<HistorySize> history;  // Counts only the versions that this layer itself supersedes.
   uint64_t extent_bytes = 0;         // The sum of the entries' lengths.
   uint64_t zeros_count = 0;          // Of entries.
+  uint64_t file_bytes = 0;           // This and `garbage_bytes` are sums over `files`.
+  uint64_t garbage_bytes = 0;
 };
 
 using LayerList = std::vector<std::shared_ptr<const Layer>>;

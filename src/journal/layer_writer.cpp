@@ -152,7 +152,7 @@ Result<std::shared_ptr<const Layer>> LayerWriter::finish(std::vector<HistorySize
   }
   Layer layer{.history = std::move(history), .extent_bytes = extent_bytes_, .zeros_count = zeros_count_};
   for (const auto& [key, file] : files_) {
-    if (file.descriptor.live_bytes != 0) layer.files.push_back(file);
+    if (file.descriptor.live_bytes != 0) layer.add_file(file);
   }
   const Buffer metadata = layer.encode_metadata();
   layer.metadata_bytes = metadata.size();

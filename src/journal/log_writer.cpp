@@ -38,7 +38,7 @@ Status clear_successor_flag(const Segment& segment) {
 Layout unindex_suffix(Layout layout, const SegmentDescriptor& segment) {
   const Gsn last_gsn = segment.start.last_gsn;
   layout.first_tail_segment_id = std::min(layout.first_tail_segment_id, segment.id);
-  std::erase_if(layout.segments, [&](const auto& indexed) { return indexed->descriptor.id >= segment.id; });
+  if (!layout.segments.empty()) layout.segments.keep_prefix(segment.id - layout.segments[0].descriptor.id);
   std::erase_if(layout.reverts, [&](const Revert& revert) { return revert.gsn > last_gsn; });
   std::erase_if(layout.runs, [&](const IndexRun& run) { return run.descriptor.after_gsn >= last_gsn; });
   for (IndexRun& run : layout.runs) run.descriptor.last_gsn = std::min(run.descriptor.last_gsn, last_gsn);
@@ -53,17 +53,17 @@ Status LogWriter::recover() {
   ASSIGN_OR_RETURN(const std::vector<std::string> names, directory.file_system.list_directory(directory.path));
   const std::shared_ptr<const Layout> layout = state_.get_view()->layout;
   SegmentList tail;
+  const Segment* predecessor = layout->segments.empty() ? nullptr : &layout->segments.get_last();
   for (uint32_t segment_id = layout->first_tail_segment_id;; ++segment_id) {
     ASSIGN_OR_RETURN(ReplayedSegment replayed,
                      replay_segment(directory, segment_id, kLastPosition, state_.get_damage_log()));
-    const SegmentList& predecessors = tail.empty() ? layout->segments : tail;
     const Segment& segment = replayed.writable.segment;
-    if (!predecessors.empty() &&
-        predecessors.back()->descriptor.total.last_position != segment.descriptor.start.last_position) {
+    if (predecessor != nullptr &&
+        predecessor->descriptor.total.last_position != segment.descriptor.start.last_position) {
       return make_error(ErrorCode::kCorruption, "the batches up to position={} are missing before path={}",
                         segment.descriptor.start.last_position, segment.file->get_path());
     }
-    tail.push_back(std::make_shared<Segment>(segment));
+    predecessor = tail.emplace_back(std::make_shared<Segment>(segment)).get();
     active_ = std::move(replayed.writable);
     summary_ = std::move(replayed.summary);
     const bool has_next_file = std::ranges::binary_search(names, format_numbered_name(kSegmentPrefix, segment_id + 1));

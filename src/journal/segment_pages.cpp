@@ -46,7 +46,9 @@ Status SegmentPages::store_descriptors(const Layout& layout, pb::JournalManifest
   // A truncation can reach into a page.
   const uint64_t valid_end_id = std::exchange(needs_rewrite_, false) ? 0 : round_down(end_id, kSegmentsPerPage);
   end_segment_id_ = std::max(first_segment_id_, std::min(end_segment_id_, valid_end_id));
-  std::span unpaged = std::span(layout.segments).subspan(end_segment_id_ - first_segment_id_);
+  const SegmentList segments =
+      layout.segments.list_segments(end_segment_id_ - first_segment_id_, layout.segments.size());
+  std::span unpaged(segments);
   while (unpaged.size() >= kSegmentsPerPage) {
     const uint64_t page_number = end_segment_id_ / kSegmentsPerPage;
     const size_t count = kSegmentsPerPage - end_segment_id_ % kSegmentsPerPage;

@@ -18,7 +18,7 @@ size_t count_due_segments(const Layout& layout, Gsn trim_point, std::optional<St
   uint64_t record_count = 0;
   while (!trim_point.is_zero() && count < layout.segments.size() && bytes <= std::min(kMaximumTrimBytes, spare_bytes) &&
          record_count < kMaximumTrimRecords) {
-    const LogSpan& total = layout.segments[count]->descriptor.total;
+    const LogSpan& total = layout.segments[count].descriptor.total;
     if (total.last_gsn > trim_point || (held_position && total.last_position > *held_position)) break;
     bytes += total.end_offset;
     record_count += total.record_count;
@@ -36,7 +36,7 @@ std::set<Gsn> add_revert_targets(const View& view, std::set<Gsn> pins) {
 // Returns the first `segment_count` segments with their entries and reverts in memory.
 Result<SegmentList> load_segments(const View& view, size_t segment_count) {
   SegmentList segments;
-  for (const auto& indexed : std::span(view.layout->segments).first(segment_count)) {
+  for (const auto& indexed : view.layout->segments.list_segments(0, segment_count)) {
     Segment segment = *indexed;
     const SegmentDescriptor& descriptor = segment.descriptor;
     std::ranges::copy_if(view.layout->reverts, std::back_inserter(segment.reverts), [&](const Revert& revert) {
@@ -104,7 +104,7 @@ Result<View> Trimmer::make_trim_view(size_t segment_count, Gsn last_gsn) const {
   RETURN_IF_ERROR(segments);
 
   auto layout = std::make_shared<Layout>(*view.layout);
-  layout->segments.clear();
+  layout->segments = {};
   layout->runs.clear();
   layout->reverts.clear();
   view.layout = std::move(layout);
@@ -163,7 +163,7 @@ Result<bool> Trimmer::trim_segments(size_t segment_count, const std::set<Gsn>& p
   std::erase_if(layout.repairs, [&](const auto& repair) { return repair.first.gsn > layout.applied_gsn; });
   layout.applied_gsn = layout.floor_gsn = last_gsn;
   layout.volume_ids = trim_view.list_volume_ids();
-  layout.segments.erase(layout.segments.begin(), layout.segments.begin() + static_cast<ptrdiff_t>(segment_count));
+  layout.segments.remove_prefix(segment_count);
   const auto is_applied = [&](const Revert& revert) { return revert.gsn <= last_gsn; };
   std::erase_if(layout.reverts, is_applied);
   std::erase_if(layout.inherited_reverts, is_applied);
@@ -179,7 +179,7 @@ Status Trimmer::release_segments(const Layout& previous, size_t segment_count, c
   RETURN_IF_ERROR(indexer_.remove_replaced_runs(previous));
   state_.get_damage_log().remove_segment_damage(0, state_.get_view()->get_first_segment_id());
   for (size_t index = 0; index < segment_count; ++index) {
-    const Segment& segment = *previous.segments[index];
+    const Segment& segment = previous.segments[index];
     segment_pool_.add_trimmed_bytes(segment.get_log_bytes());
     if (layer != nullptr && layer->find_file(segment.descriptor.id) != nullptr) {
       TIDEMARK_PROBE("journal_segment_kept_in_layer");

@@ -37,20 +37,21 @@ pb::JournalManifest Layout::encode() const {
 }
 
 void Layout::add_segment(Segment segment) {
-  if (!segments.empty()) segment.preceding_bytes = segments.back()->preceding_bytes + segments.back()->get_log_bytes();
-  segments.push_back(std::make_shared<Segment>(std::move(segment)));
+  if (!segments.empty())
+    segment.preceding_bytes = segments.get_last().preceding_bytes + segments.get_last().get_log_bytes();
+  segments.append_segment(std::move(segment));
 }
 
 const Segment& View::get_segment(size_t index) const {
   TIDEMARK_CHECK(index < get_segment_count(), "index={} segment_count={}", index, get_segment_count());
-  return index < layout->segments.size() ? *layout->segments[index] : *tail[index - layout->segments.size()];
+  return index < layout->segments.size() ? layout->segments[index] : *tail[index - layout->segments.size()];
 }
 
 uint64_t View::get_log_bytes() const {
-  const SegmentList& indexed = layout->segments;
+  const SegmentSequence& indexed = layout->segments;
   uint64_t log_bytes = 0;
   if (!indexed.empty()) {
-    log_bytes = indexed.back()->preceding_bytes + indexed.back()->get_log_bytes() - indexed.front()->preceding_bytes;
+    log_bytes = indexed.get_last().preceding_bytes + indexed.get_last().get_log_bytes() - indexed[0].preceding_bytes;
   }
   for (const auto& segment : tail) log_bytes += segment->get_log_bytes();
   return log_bytes;

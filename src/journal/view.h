@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <ranges>
 #include <set>
 #include <vector>
 
@@ -12,11 +13,9 @@
 #include "journal/layer.h"
 #include "journal/legacy_stores.h"
 #include "journal/revert_history.h"
-#include "journal/segment.h"
+#include "journal/segment_sequence.h"
 
 namespace tidemark::journal {
-
-using SegmentList = std::vector<std::shared_ptr<const Segment>>;
 
 // The content of the manifest.
 struct Layout {
@@ -27,7 +26,7 @@ struct Layout {
   Gsn applied_gsn;  // The layers hold the records up to this GSN, and the log counts from there on.
   Gsn floor_gsn;    // Below it, only pins are readable. A repair can raise it above applied_gsn until the next trim.
   uint32_t first_tail_segment_id = 1;
-  SegmentList segments;                   // The indexed segments. Their ids are consecutive.
+  SegmentSequence segments;               // The indexed segments. Their ids are consecutive.
   std::vector<IndexRun> runs;             // Oldest first.
   LayerList layers;                       // Where the entries of two overlap, the later layer has the newer ones.
   std::set<Gsn> pins;                     // Those below floor_gsn.
@@ -74,10 +73,9 @@ struct View {
 
 template <typename Predicate>
 size_t View::find_segment(Predicate predicate) const {
-  const auto precedes = [&](const auto& segment) { return !predicate(segment->descriptor.total); };
-  const size_t index = std::ranges::partition_point(layout->segments, precedes) - layout->segments.begin();
-  if (index < layout->segments.size()) return index;
-  return index + (std::ranges::partition_point(tail, precedes) - tail.begin());
+  const auto indexes = std::views::iota(size_t{0}, get_segment_count());
+  const auto precedes = [&](size_t index) { return !predicate(get_segment(index).descriptor.total); };
+  return std::ranges::partition_point(indexes, precedes) - indexes.begin();
 }
 
 }  // namespace tidemark::journal
