@@ -1,6 +1,8 @@
 #include "io/mapped_volatile_file.h"
 
+#include <linux/magic.h>
 #include <sys/mman.h>
+#include <sys/statfs.h>
 
 #include <algorithm>
 #include <atomic>
@@ -15,6 +17,9 @@ namespace tidemark {
 namespace {
 
 constexpr size_t kHeaderBytes = 64;  // The boot identifier, padded with zeros.
+
+// The kernel evicts the idle pages of a larger file, so its user needs a small one as proof that it is current.
+constexpr size_t kMaximumCheckedBytes = 8192;
 
 // The mapping that this thread is accessing, for the signal handler.
 thread_local std::atomic<void*> accessed_mapping = nullptr;
@@ -52,10 +57,9 @@ class MappedVolatileFile final : public VolatileFile {
     copy_bytes(get_address(offset, source.size()), source.data(), source.size());
   }
 
-  bool is_cached() const {
-    std::vector<unsigned char> residency((file_bytes_ - 1) / sysconf(_SC_PAGESIZE) + 1);
-    return mincore(mapping_, file_bytes_, residency.data()) == 0 &&
-           std::ranges::all_of(residency, [](unsigned char flags) { return (flags & 1) != 0; });
+  bool is_header_cached() const {
+    unsigned char residency = 0;
+    return mincore(mapping_, kHeaderBytes, &residency) == 0 && (residency & 1) != 0;
   }
 
  private:
@@ -86,6 +90,11 @@ Result<std::string> build_empty_content(size_t file_bytes) {
   return content;
 }
 
+bool is_on_tmpfs(const FileDescriptor& descriptor) {
+  struct statfs status{};
+  return fstatfs(descriptor.get(), &status) == 0 && status.f_type == TMPFS_MAGIC;
+}
+
 bool has_same_header(const FileDescriptor& descriptor, const std::string& expected_content) {
   std::string content(expected_content.size(), '\0');
   return pread(descriptor.get(), content.data(), content.size(), 0) == std::ssize(content) &&
@@ -107,8 +116,9 @@ Result<std::unique_ptr<VolatileFile>> map_volatile_file(const std::string& path,
   void* mapping = mmap(nullptr, file_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor.get(), 0);
   if (mapping == MAP_FAILED) return make_mapping_error("mmap", errno);
   auto file = std::make_unique<MappedVolatileFile>(mapping, file_bytes);
-  // A page that is not cached may be outdated: its file system can have been mounted again after losing its cache.
-  if (file->is_cached() && has_same_header(descriptor, empty_content)) return file;
+  // A file on a disk is outdated if its file system was mounted again after losing its cache. No page is cached then.
+  const bool is_current = size_bytes > kMaximumCheckedBytes || is_on_tmpfs(descriptor) || file->is_header_cached();
+  if (is_current && has_same_header(descriptor, empty_content)) return file;
   const ssize_t written_bytes = pwrite(descriptor.get(), empty_content.data(), file_bytes, 0);
   if (written_bytes != std::ssize(empty_content))
     return make_mapping_error("write", written_bytes < 0 ? errno : ENOSPC);

@@ -64,8 +64,12 @@ Task<Status> LocalVolume::open_late_file() {
 
 Task<Status> LocalVolume::load_state() {
   CO_RETURN_IF_ERROR(co_await store_.load());
-  has_page_cache_survived_ = co_await evidence_.open_write_log(config_.state_path + ".writes",
-                                                               fmt::format("{}/{}", runtime_directory_, get_name()));
+  surviving_memory_ = co_await evidence_.open_write_log(config_.state_path + ".writes",
+                                                        fmt::format("{}/{}", runtime_directory_, get_name()));
+  if (get_state().deferred_log_id() != 0 && !surviving_memory_.has_runtime_directory) {
+    // On a disk that has lost its cache, the log can be any earlier version.
+    if (auto log_file = co_await open_deferred_log()) DeferredWriteLog(std::move(log_file)).reset(0);
+  }
   if (is_protected() && get_state().volume_name() != get_name()) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "state_path={} belongs to volume={}, not to volume={}; correct the configuration",
@@ -112,12 +116,8 @@ Task<> LocalVolume::enable_deferred_writes() {
   get_state().set_deferred_log_id(runtime_.generate_random() | 1);
   log.reset(get_state().deferred_log_id());
   if (!co_await store_.persist_state()) co_return;
-  file_.get_deferred_writes().enable(std::move(log), std::bind_front(&LocalVolume::write_deferred_batch, this));
-}
-
-Task<Status> LocalVolume::write_deferred_batch(std::vector<LocalWrite> writes) {
-  CO_RETURN_IF_ERROR(co_await store_.persist_marks());
-  co_return co_await file_.write_deferred_batch(std::move(writes));
+  file_.get_deferred_writes().enable(std::move(log), std::bind_front(&VolumeStateStore::persist_marks, &store_),
+                                     std::bind_front(&VolumeFile::write_deferred_batch, &file_));
 }
 
 // No later write overlaps one in the log, so applying them again is harmless.
@@ -127,7 +127,7 @@ Task<Status> LocalVolume::replay_deferred_writes() {
   if (std::unique_ptr<VolatileFile> log_file = co_await open_deferred_log()) {
     writes = DeferredWriteLog(std::move(log_file)).list_writes(get_state().deferred_log_id());
   }
-  if (!writes && has_page_cache_survived_) {
+  if (!writes && surviving_memory_.has_page_cache) {
     spdlog::error(
         "deferred_writes_lost volume={}: runtime_directory={} did not outlast the process, so the last unflushed "
         "writes "

@@ -95,7 +95,6 @@ class LocalVolume {
   void recover_backlog();
   Task<std::unique_ptr<VolatileFile>> open_deferred_log();
   Task<> enable_deferred_writes();
-  Task<Status> write_deferred_batch(std::vector<LocalWrite> writes);
   Task<Status> replay_deferred_writes();
   void discard_previous_deferred_writes();
 
@@ -111,7 +110,7 @@ class LocalVolume {
   bool is_overwrite_durable_ = false;
   bool is_admission_pending_ = false;
   bool was_stopped_cleanly_ = false;
-  bool has_page_cache_survived_ = false;
+  SurvivingMemory surviving_memory_;
   bool are_deferred_writes_requested_ = false;
   Semaphore replacement_mutex_;
   TaskScope tasks_;

@@ -26,7 +26,7 @@ void log_checkpoint_error(const Status& status, const StreamWriter& writer) {
   spdlog::warn("checkpoint_failed stream={:x} error={}", writer.get_stream_id(), status.error().message);
 }
 
-bool can_refresh_fingerprints(const StreamVolume& member) {
+bool is_usable(const StreamVolume& member) {
   return !member.volume.is_refused() && !member.volume.get_file().get_sync_failure();
 }
 
@@ -123,7 +123,7 @@ Task<> Checkpointer::renew_evidence_after_flushes() {
     co_await sleep_for(host_.runtime, kFlushRenewalInterval);
     std::vector<StreamVolume*> members = writer_.list_volumes();
     std::erase_if(members, [](const StreamVolume* member) {
-      return !member->volume.get_evidence().has_flushed_writes() || !can_refresh_fingerprints(*member);
+      return !member->volume.get_evidence().has_flushed_writes() || !is_usable(*member);
     });
     if (!members.empty()) log_checkpoint_error(co_await renew_evidence(std::move(members), /*is_idle=*/false), writer_);
   }
@@ -132,8 +132,7 @@ Task<> Checkpointer::renew_evidence_after_flushes() {
 Task<Status> Checkpointer::renew_evidence(std::vector<StreamVolume*> members, bool is_idle) {
   std::vector<Task<Status>> refreshes;
   for (StreamVolume* member : members) {
-    if (can_refresh_fingerprints(*member))
-      refreshes.push_back(member->volume.get_evidence().refresh_fingerprints(is_idle));
+    if (is_usable(*member)) refreshes.push_back(member->volume.get_evidence().refresh_fingerprints(is_idle));
   }
   CO_RETURN_IF_ERROR(co_await run_all(std::move(refreshes)));
   // The counter advances only in an open epoch; otherwise an old disk could catch up with the recovery site's.
@@ -151,8 +150,7 @@ Task<> Checkpointer::run_checkpoints() {
     const bool is_periodic = runtime.get_monotonic_time() >= due_time;
     if (is_periodic) due_time = runtime.get_monotonic_time() + kCheckpointInterval;
     for (StreamVolume* member : writer_.list_volumes()) {
-      if (!writer_.is_recording() || writer_.is_suspended()) break;
-      if (!checkpoints_[member->id].is_empty() || member->volume.get_file().get_sync_failure()) continue;
+      if (!checkpoints_[member->id].is_empty() || !is_usable(*member) || writer_.is_suspended()) continue;
       WriteIntents& intents = get_intents(*member);
       const uint64_t backlog_bytes = member->dirty.get_total_bytes() + member->unverified.get_total_bytes();
       const bool is_due = is_periodic && intents.expire_chunks(backlog_bytes);

@@ -19,6 +19,12 @@ constexpr uint64_t kMaximumDigestBytes = kGibibyte;
 constexpr Duration kDigestTimeout = 5s;
 constexpr Duration kSpareSampleInterval = 1min;
 
+bool has_content(VolatileFile& file, uint64_t size_bytes) {
+  const Buffer content = Buffer::allocate(size_bytes);
+  file.read(0, content.get_span());
+  return !is_all_zeros(content.get_span());
+}
+
 // Blocks. Returns at most one non-zero block from the first data of each of `part_count` equal parts.
 Result<std::set<Extent>> sample_data_blocks(File& file, uint64_t size_bytes, uint64_t part_count) {
   constexpr uint64_t kSearchedBytes = 256 * kKibibyte;
@@ -44,13 +50,13 @@ Result<std::set<Extent>> sample_data_blocks(File& file, uint64_t size_bytes, uin
 
 }  // namespace
 
-Task<bool> StaleVolumeDetector::open_write_log(std::string path, std::string runtime_prefix) {
+Task<SurvivingMemory> StaleVolumeDetector::open_write_log(std::string path, std::string runtime_prefix) {
   std::unique_ptr<VolatileFile> log_file = co_await open_log_file(runtime_, std::move(path), VolatileFile::kSizeBytes);
-  if (!log_file) co_return false;
-  const Buffer content = Buffer::allocate(VolatileFile::kSizeBytes);
-  log_file->read(0, content.get_span());
+  if (!log_file) co_return {};
+  SurvivingMemory memory{.has_page_cache = has_content(*log_file, VolatileFile::kSizeBytes)};
   if (auto primary =
           co_await open_log_file(runtime_, runtime_prefix + ".writes", MirroredVolatileFile::kPrimaryBytes)) {
+    memory.has_runtime_directory = has_content(*primary, MirroredVolatileFile::kPrimaryBytes);
     log_file = std::make_unique<MirroredVolatileFile>(runtime_, std::move(primary), std::move(log_file));
   }
   WriteLog& log = file_.get_write_log();
@@ -58,7 +64,7 @@ Task<bool> StaleVolumeDetector::open_write_log(std::string path, std::string run
       co_await open_log_file(runtime_, runtime_prefix + ".uncommitted", UncommittedExtents::kFileBytes));
   log.open(std::move(log_file), get_state().write_log_id());
   if (!get_state().has_group() || get_state().write_log_id() == 0) reset_write_log();
-  co_return !is_all_zeros(content.get_span());
+  co_return memory;
 }
 
 void StaleVolumeDetector::reset_write_log() {

@@ -10,6 +10,12 @@
 
 namespace tidemark::splitter {
 
+// What has outlasted the previous process.
+struct SurvivingMemory {
+  bool has_page_cache = false;  // Of the state file's file system.
+  bool has_runtime_directory = false;
+};
+
 // It changes the state in memory only. Use it on the runtime's thread only; `file` and `store` must outlive it.
 class StaleVolumeDetector {
  public:
@@ -18,8 +24,7 @@ class StaleVolumeDetector {
 
   // Requires the loaded state. If `path` cannot be created, as in a full directory, the volume has no write log.
   // The paths of its files in memory begin with `runtime_prefix`.
-  // Returns whether the page cache has outlasted the previous process.
-  Task<bool> open_write_log(std::string path, std::string runtime_prefix);
+  Task<SurvivingMemory> open_write_log(std::string path, std::string runtime_prefix);
   // Discards the logged writes. The state must be stored before the next write.
   void reset_write_log();
   // Returns the cause for a refusal, or an empty string. The volume must be protected.

@@ -1,5 +1,6 @@
 #include "splitter/write_path/deferred_write_log.h"
 
+#include "base/checksum.h"
 #include "base/object_bytes.h"
 
 namespace tidemark::splitter {
@@ -12,14 +13,14 @@ std::optional<std::vector<LocalWrite>> DeferredWriteLog::list_writes(uint64_t id
   if (header_.id != id || header_.end_position - header_.begin_position > kRingBytes) return std::nullopt;
   std::vector<LocalWrite> writes;
   for (uint64_t position = header_.begin_position; position < header_.end_position;) {
-    LocalWrite& write = writes.emplace_back();
-    read_ring(position, get_mutable_object_bytes(write.extent));
-    position += sizeof(Extent);
-    const uint64_t length = write.extent.length;
-    if (length == 0 || length > kRingBytes || position + length > header_.end_position) return std::nullopt;
-    write.data = Buffer::allocate(length);
-    read_ring(position, write.data.get_span());
-    position += length;
+    Entry entry;
+    read_ring(position, get_mutable_object_bytes(entry));
+    if (entry.extent.length == 0 || entry.extent.length > kRingBytes) return std::nullopt;
+    LocalWrite& write = writes.emplace_back(entry.extent, Buffer::allocate(entry.extent.length));
+    read_ring(position + sizeof(Entry), write.data.get_span());
+    write.data_checksum = compute_crc32c(write.data.get_span());
+    if (entry.checksum != compute_entry_checksum(position, write)) return std::nullopt;
+    position += sizeof(Entry) + entry.extent.length;
   }
   return writes;
 }
@@ -30,19 +31,25 @@ void DeferredWriteLog::reset(uint64_t id) {
 }
 
 bool DeferredWriteLog::has_room(uint64_t length) const {
-  return header_.end_position - header_.begin_position + sizeof(Extent) + length <= kRingBytes;
+  return header_.end_position - header_.begin_position + sizeof(Entry) + length <= kRingBytes;
 }
 
 void DeferredWriteLog::append_write(const LocalWrite& write) {
-  write_ring(header_.end_position, get_object_bytes(write.extent));
-  write_ring(header_.end_position + sizeof(Extent), write.data.get_span());
-  header_.end_position += sizeof(Extent) + write.extent.length;
+  const Entry entry{write.extent, compute_entry_checksum(header_.end_position, write)};
+  write_ring(header_.end_position, get_object_bytes(entry));
+  write_ring(header_.end_position + sizeof(Entry), write.data.get_span());
+  header_.end_position += sizeof(Entry) + write.extent.length;
   file_->write(offsetof(Header, end_position), get_object_bytes(header_.end_position));
 }
 
-void DeferredWriteLog::discard_writes(uint64_t position) {
-  header_.begin_position = position;
-  file_->write(offsetof(Header, begin_position), get_object_bytes(position));
+void DeferredWriteLog::discard_writes(std::span<const LocalWrite> oldest_writes) {
+  for (const LocalWrite& write : oldest_writes) header_.begin_position += sizeof(Entry) + write.extent.length;
+  file_->write(offsetof(Header, begin_position), get_object_bytes(header_.begin_position));
+}
+
+uint32_t DeferredWriteLog::compute_entry_checksum(uint64_t position, const LocalWrite& write) const {
+  const std::array fields{header_.id, position, write.extent.offset, write.extent.length};
+  return compute_crc32c(get_object_bytes(fields), write.data_checksum);
 }
 
 void DeferredWriteLog::read_ring(uint64_t position, MutableByteSpan destination) const {

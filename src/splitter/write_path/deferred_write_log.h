@@ -21,10 +21,9 @@ class DeferredWriteLog {
   // Discards every write.
   void reset(uint64_t id);
   bool has_room(uint64_t length) const;
+  // Requires `write.data_checksum`.
   void append_write(const LocalWrite& write);
-  uint64_t get_end_position() const { return header_.end_position; }
-  // Discards the writes that were appended before get_end_position returned `position`.
-  void discard_writes(uint64_t position);
+  void discard_writes(std::span<const LocalWrite> oldest_writes);
 
  private:
   // Positions count the bytes that were ever appended.
@@ -33,8 +32,14 @@ class DeferredWriteLog {
     uint64_t begin_position = 0;
     uint64_t end_position = 0;
   };
+  // Its data follows.
+  struct Entry {
+    Extent extent;
+    uint64_t checksum = 0;
+  };
   static constexpr uint64_t kRingBytes = kFileBytes - sizeof(Header);
 
+  uint32_t compute_entry_checksum(uint64_t position, const LocalWrite& write) const;
   void read_ring(uint64_t position, MutableByteSpan destination) const;
   void write_ring(uint64_t position, ByteSpan source);
 

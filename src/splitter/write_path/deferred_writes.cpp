@@ -9,18 +9,25 @@ namespace {
 constexpr uint64_t kMaximumWriteBytes = 256 * kKibibyte;
 // Bounds the rate of the state file's syncs, unless a request waits.
 constexpr Duration kBatchInterval = 5ms;
+// A write that finds the log full waits for one job.
+constexpr ptrdiff_t kMaximumJobWriteCount = 64;
 constexpr Duration kRetryDelay = 200ms;
 
 }  // namespace
 
-void DeferredWrites::enable(DeferredWriteLog log, BatchWriter write_batch) {
+void DeferredWrites::enable(DeferredWriteLog log, std::function<Task<Status>()> persist_marks,
+                            BatchWriter write_batch) {
+  persist_marks_ = std::move(persist_marks);
   log_ = std::move(log);
   write_batch_ = std::move(write_batch);
 }
 
-bool DeferredWrites::can_add_write(const LocalWrite& write) const {
-  return log_ && status_ && !write.is_zeros() && write.extent.length <= kMaximumWriteBytes &&
-         log_->has_room(write.extent.length);
+bool DeferredWrites::is_eligible(const LocalWrite& write) const {
+  return log_ && status_ && !write.is_zeros() && write.extent.length <= kMaximumWriteBytes;
+}
+
+bool DeferredWrites::lacks_room(const LocalWrite& write) const {
+  return is_eligible(write) && !log_.value().has_room(write.extent.length);
 }
 
 void DeferredWrites::add_write(LocalWrite write) {
@@ -39,24 +46,33 @@ Task<Status> DeferredWrites::apply_writes() {
 
 Task<Status> DeferredWrites::apply_batch() {
   if (is_empty()) co_return Status();
-  const auto write_count = std::ssize(writes_);
-  const uint64_t end_position = log_.value().get_end_position();
+  ptrdiff_t remaining_count = std::ssize(writes_);
   batch_extents_ = std::exchange(queued_extents_, {});
-  status_ = co_await write_batch_(writes_);
-  if (status_) {
-    log_.value().discard_writes(end_position);
-    writes_.erase(writes_.begin(), writes_.begin() + write_count);
-  } else {
-    queued_extents_.add(batch_extents_);
+  Status status = co_await persist_marks_();
+  while (status && remaining_count > 0) {
+    const ptrdiff_t count = std::min(remaining_count, kMaximumJobWriteCount);
+    status = co_await write_batch_({writes_.begin(), writes_.begin() + count});
+    if (!status) break;
+    log_.value().discard_writes(std::span(writes_).first(count));
+    writes_.erase(writes_.begin(), writes_.begin() + count);
+    remaining_count -= count;
+    room_freed_.notify_all();
   }
+  if (!status) {
+    queued_extents_.add(batch_extents_);
+    room_freed_.notify_all();
+  }
+  status_ = std::move(status);
   batch_extents_ = {};
   co_return status_;
 }
 
 Task<> DeferredWrites::apply_in_background() {
-  while (!is_empty()) {
-    co_await sleep_for(runtime_, status_ ? kBatchInterval : kRetryDelay);
-    std::ignore = co_await apply_writes();
+  for (Duration delay = kBatchInterval; !is_empty();) {
+    co_await sleep_for(runtime_, delay);
+    const MonotonicTime next_time = runtime_.get_monotonic_time() + kBatchInterval;
+    const Status status = co_await apply_writes();
+    delay = status ? std::max(next_time - runtime_.get_monotonic_time(), 0us) : kRetryDelay;
   }
 }
 

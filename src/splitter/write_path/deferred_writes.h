@@ -17,9 +17,12 @@ class DeferredWrites {
 
   explicit DeferredWrites(Runtime& runtime) : runtime_(runtime), rounds_([this] { return apply_batch(); }) {}
 
-  // `log` is empty, and the stored state has its identifier. `write_batch` stores the marks, and then writes.
-  void enable(DeferredWriteLog log, BatchWriter write_batch);
-  bool can_add_write(const LocalWrite& write) const;
+  // `log` is empty, and the stored state has its identifier.
+  void enable(DeferredWriteLog log, std::function<Task<Status>()> persist_marks, BatchWriter write_batch);
+  bool can_add_write(const LocalWrite& write) const { return is_eligible(write) && !lacks_room(write); }
+  // Whether only that keeps `write` from being added.
+  bool lacks_room(const LocalWrite& write) const;
+  Signal& get_room_signal() { return room_freed_; }
   void add_write(LocalWrite write);
 
   bool is_empty() const { return writes_.empty(); }
@@ -31,16 +34,19 @@ class DeferredWrites {
   Task<Status> apply_writes();
 
  private:
+  bool is_eligible(const LocalWrite& write) const;
   Task<Status> apply_batch();
   Task<> apply_in_background();
 
   Runtime& runtime_;
   std::optional<DeferredWriteLog> log_;
+  std::function<Task<Status>()> persist_marks_;
   BatchWriter write_batch_;
   std::vector<LocalWrite> writes_;  // Those of the current batch, and then the queued ones.
   ExtentSet batch_extents_;
   ExtentSet queued_extents_;
   Status status_;
+  Signal room_freed_;
   GroupCommit rounds_;
   TaskScope tasks_;
 };

@@ -177,15 +177,17 @@ class VolumeExport final : public BlockDevice {
   }
 
   // The result applies in this turn only.
-  Admission try_admit(const LocalWrite& write, bool force_unit_access) const {
+  Admission try_admit(const LocalWrite& write, bool force_unit_access, bool has_waited) const {
     if (!check_writable(write.extent) || must_wait_for_admission() || file_.must_delay_write(write)) {
       return Admission::kWait;
     }
     const WriteReadiness readiness = volume_.get_store().prepare_write(write.extent, write.is_zeros());
     if (readiness == WriteReadiness::kBlocked) return Admission::kWait;
     const bool follows_deferred_write = file_.get_deferred_writes().overlaps(write.extent);
-    if (readiness == WriteReadiness::kReady && !follows_deferred_write) return Admission::kStart;
-    return can_defer_write(write, force_unit_access) ? Admission::kDefer : Admission::kWait;
+    const bool may_start = readiness == WriteReadiness::kReady && !follows_deferred_write;
+    const bool prefers_deferral = !may_start || (has_waited && !file_.get_deferred_writes().is_empty());
+    if (prefers_deferral && can_defer_write(write, force_unit_access)) return Admission::kDefer;
+    return may_start ? Admission::kStart : Admission::kWait;
   }
 
   // Waits for the first condition that keeps try_admit from succeeding.
@@ -202,6 +204,9 @@ class VolumeExport final : public BlockDevice {
       co_await file_.get_write_finished_signal().wait();
     } else if (file_.get_deferred_writes().overlaps(write.extent)) {
       co_return co_await file_.get_deferred_writes().apply_writes();
+    } else if (file_.get_deferred_writes().lacks_room(write)) {
+      // Writing beside the deferred writes would only contend with them for the inode's lock.
+      co_await file_.get_deferred_writes().get_room_signal().wait();
     } else if (const Status stored = co_await volume_.get_store().wait_for_readiness(); !stored) {
       record_failure(write.extent, stored.error());
       co_return stored;
@@ -212,8 +217,8 @@ class VolumeExport final : public BlockDevice {
   Task<Status> apply_write(LocalWrite write, bool force_unit_access) {
     if (must_fence_) CO_RETURN_IF_ERROR(co_await clients_.get_connections().fence_earlier_connections(handle_));
     must_fence_ = false;
-    Admission admission{};
-    while ((admission = try_admit(write, force_unit_access)) == Admission::kWait) {
+    Admission admission = try_admit(write, force_unit_access, /*has_waited=*/false);
+    for (; admission == Admission::kWait; admission = try_admit(write, force_unit_access, /*has_waited=*/true)) {
       CO_RETURN_IF_ERROR(co_await wait_for_admission(write));
     }
     has_transferred_data_ = true;

@@ -50,6 +50,16 @@ TEST_F(VolatileFileTest, ContentThatLeftThePageCacheReadsAsZeros) {
   EXPECT_EQ(read_last_bytes(), std::string(4, '\0'));
 }
 
+TEST_F(VolatileFileTest, LargeFileOutlastsTheEvictionOfItsPages) {
+  constexpr uint64_t kLargeBytes = 1 << 20;
+  get_value(file_system.open_volatile_file(get_path(), kLargeBytes))->write(kLargeBytes - 1, to_bytes("x"));
+  const auto file = get_value(file_system.open_file(get_path(), OpenMode::kExisting));
+  ASSERT_TRUE(file->sync() && file->evict_cached_pages());
+  std::array<uint8_t, 1> bytes{};
+  get_value(file_system.open_volatile_file(get_path(), kLargeBytes))->read(kLargeBytes - 1, bytes);
+  EXPECT_EQ(bytes[0], 'x');
+}
+
 TEST_F(VolatileFileTest, BusErrorDoesNotEndTheProcess) {
   const auto file = open_file();
   std::filesystem::resize_file(get_path(), 0);

@@ -1,3 +1,4 @@
+#include "base/checksum.h"
 #include "splitter/write_path/deferred_write_log.h"
 #include "splitter/write_path/flush_predictor.h"
 #include "splitter_fixture.h"
@@ -116,13 +117,13 @@ TEST(DeferredWriteLogTest, WritesWrapAroundTheRing) {
   };
   DeferredWriteLog log = open_log();
   log.reset(1);
-  const LocalWrite write{.extent = {512, 3 * kMebibyte}, .data = Buffer::allocate(3 * kMebibyte)};
+  LocalWrite write{.extent = {512, 3 * kMebibyte}, .data = Buffer::allocate(3 * kMebibyte)};
   for (size_t index = 0; index < write.data.size(); ++index) write.data.data()[index] = index % 251;
+  write.data_checksum = compute_crc32c(write.data.get_span());
   log.append_write(write);
-  const uint64_t position = log.get_end_position();
   log.append_write(write);
   EXPECT_FALSE(log.has_room(write.extent.length));
-  log.discard_writes(position);
+  log.discard_writes({&write, 1});
   log.append_write(write);
 
   EXPECT_FALSE(open_log().list_writes(2));
@@ -130,6 +131,19 @@ TEST(DeferredWriteLogTest, WritesWrapAroundTheRing) {
   ASSERT_EQ(writes.size(), 2);
   EXPECT_EQ(writes.back().extent, write.extent);
   EXPECT_TRUE(std::ranges::equal(writes.back().data.get_span(), write.data.get_span()));
+}
+
+TEST(DeferredWriteLogTest, EntryOfAnotherProcessIsRejected) {
+  MemoryFileSystem disk;
+  const auto open_log = [&] {
+    return DeferredWriteLog(*disk.open_volatile_file("/log", DeferredWriteLog::kFileBytes));
+  };
+  DeferredWriteLog other_log = open_log();
+  other_log.reset(1);
+  open_log().reset(2);
+  const Buffer data = Buffer::allocate_zeros(512);
+  other_log.append_write({.extent = {0, 512}, .data = data, .data_checksum = compute_crc32c(data.get_span())});
+  EXPECT_FALSE(open_log().list_writes(2));
 }
 
 TEST(FlushPredictorTest, PredictsOnlyWhileTheIntervalIsConstant) {
