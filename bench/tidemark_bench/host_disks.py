@@ -5,10 +5,11 @@ import os
 import re
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Callable, Iterator
 
-from harness import Cluster, Json, connect_nbd, run_command, wait_until
+from harness import Cluster, Json, connect_nbd, run_command
 from harness.block_devices import detach_loop_device
 from harness.nbdkit import NbdkitServer
 
@@ -106,13 +107,15 @@ def run_scattered_writes(environment: Environment) -> Json:
     )
 
 
-def measure_restart(cluster: Cluster, fault: str, **load_options: object) -> Json:
-    """Ends host0 when a load on it has ended, while its last writes are still uncommitted."""
+def measure_restart(environment: Environment, cluster: Cluster, fault: str) -> Json:
+    """Ends host0 under a uniform load."""
     (volume,) = cluster.get_volumes(host="host0")
-    pid = cluster.get_node("host0")["pid"]
-    load = run_fio([volume], volume["size_bytes"], random_distribution="random", iodepth=32, **load_options)
-    os.kill(pid, signal.SIGTERM if fault == "restart" else signal.SIGKILL)
-    wait_until(lambda: not cluster.get_node("host0")["running"], "the end of host0")
+    options = {"random_distribution": "random", "iodepth": 32, "rate_iops": environment.rate or CRASH_LOAD_RATE}
+    with ThreadPoolExecutor() as executor:
+        load = executor.submit(run_fio, [volume], volume["size_bytes"], runtime="1h", **options)
+        time.sleep(get_trial_seconds(environment))
+        assert not load.done(), load.result()
+        cluster.kill_nodes("host0", signal_number=signal.SIGTERM if fault == "restart" else signal.SIGKILL)
     if fault == "power_loss":
         os.unlink(volume["path"] + ".tidemark.writes")  # The splitter then distrusts its page cache.
     begin_seconds = time.monotonic()
@@ -124,7 +127,6 @@ def measure_restart(cluster: Cluster, fault: str, **load_options: object) -> Jso
     seconds = round(time.monotonic() - begin_seconds, 2)
     counters = Path(f"/proc/{cluster.get_node('host0')['pid']}/io").read_text()
     result = {
-        "writes_per_second": load["writes_per_second"],
         "seconds_to_new_point": seconds,
         "read_bytes": int(re.findall(r"rchar: (\d+)", counters)[0]),
     }
@@ -136,8 +138,7 @@ def measure_restarts(environment: Environment, cluster: Cluster) -> Json:
     fill_prefix(cluster.get_volumes(host="host0"), PREFILLED_BYTES)
     wait_for_replication(cluster)
     time.sleep(UNMARK_SECONDS)
-    options = {"rate_iops": environment.rate or CRASH_LOAD_RATE, "runtime": get_trial_seconds(environment)}
-    results = {fault: measure_restart(cluster, fault, **options) for fault in ["restart", "kill", "power_loss"]}
+    results = {fault: measure_restart(environment, cluster, fault) for fault in ["restart", "kill", "power_loss"]}
     return results | {"restore": compare_newest_image(cluster)}
 
 

@@ -19,6 +19,12 @@ constexpr uint64_t kMaximumDigestBytes = kGibibyte;
 constexpr Duration kDigestTimeout = 5s;
 constexpr Duration kSpareSampleInterval = 1min;
 
+Task<Status> sync_blocks(VolumeFile& file, const std::vector<Extent>& blocks) {
+  uint64_t round = 0;
+  for (const Extent block : blocks) round = file.request_extent_sync(block);
+  return file.wait_for_extent_sync(round);
+}
+
 bool has_content(VolatileFile& file, uint64_t size_bytes) {
   const Buffer content = Buffer::allocate(size_bytes);
   file.read(0, content.get_span());
@@ -84,8 +90,6 @@ Task<Result<std::string>> StaleVolumeDetector::detect_stale_volume() {
     CO_ASSIGN_OR_RETURN(const bool has_data, co_await file_.has_data({0, get_state().size_bytes()}));
     if (!has_data) co_return "it is empty, but it held data";
   }
-  // A crashed process may have overwritten fingerprinted blocks in the page cache only.
-  CO_RETURN_IF_ERROR(co_await file_.sync());
   CO_ASSIGN_OR_RETURN(const bool has_fingerprinted_blocks, co_await check_fingerprints());
   if (!has_fingerprinted_blocks) co_return "it lacks blocks that were recently written and flushed";
   CO_ASSIGN_OR_RETURN(const bool has_logged_writes, co_await check_logged_writes());
@@ -134,6 +138,8 @@ Task<Result<bool>> StaleVolumeDetector::check_fingerprints() {
   if (state.fingerprints().empty()) co_return true;
   std::vector<Extent> blocks;
   for (const Fingerprint& stored : state.fingerprints()) blocks.push_back(from_proto(stored.extent()));
+  // A crashed process may have overwritten them in the page cache only.
+  CO_RETURN_IF_ERROR(co_await sync_blocks(file_, blocks));
   CO_ASSIGN_OR_RETURN(std::vector<Fingerprint> intact,
                       co_await compute_fingerprints(std::move(blocks), &File::read_uncached));
   std::erase_if(intact, [&state](const Fingerprint& current) {
@@ -204,9 +210,7 @@ Task<Result<std::vector<Fingerprint>>> StaleVolumeDetector::compute_durable_fing
   ExtentSet watched;
   for (const Extent block : blocks) watched.add(block);
   const VolumeFile::WriteWatch watch(file_, std::move(watched));
-  uint64_t sync_round = 0;
-  for (const Extent block : blocks) sync_round = file_.request_extent_sync(block);
-  CO_RETURN_IF_ERROR(co_await file_.wait_for_extent_sync(sync_round));
+  CO_RETURN_IF_ERROR(co_await sync_blocks(file_, {blocks.begin(), blocks.end()}));
   CO_ASSIGN_OR_RETURN(auto fingerprints, co_await compute_fingerprints({blocks.begin(), blocks.end()}, &File::read));
   std::erase_if(fingerprints, [&watch](const Fingerprint& fingerprint) {
     return watch.get_written().overlaps(from_proto(fingerprint.extent()));

@@ -10,7 +10,7 @@ namespace {
 // A volume up to this size logs a chunk at its first write, from half of the host's chunk budget.
 constexpr uint64_t kSmallVolumeBytes = kGibibyte;
 // Per periodic checkpoint, a chunk needs the first count to be logged, and the second to stay so.
-constexpr uint64_t kPromotionWriteCount = 8;
+constexpr uint64_t kPromotionWriteCount = 32;
 constexpr uint64_t kRetentionWriteCount = 4;
 constexpr uint64_t kMaximumAheadChunkCount = 16;
 
@@ -37,6 +37,7 @@ void WriteIntents::load(const pb::VolumeState& state, std::vector<IndexedSector>
   log_.load(std::move(sectors), state.first_extent_sequence());
   first_sequence_ = log_.get_first_sequence();
   for (const Extent extent : log_.get_extents().list_extents()) index_blocks(extent);
+  add_usage(&MarkUsage::transient_bytes, logged_bytes_);
 }
 
 void WriteIntents::reset(const pb::VolumeState& state) {

@@ -105,7 +105,7 @@ TEST_F(WriteIntentsTest, SequentialWritesFindTheirMarksStoredAcrossCheckpoints) 
 
 TEST_F(WriteIntentsTest, HotChunkNeedsNoCheckpointUntilItIsIdle) {
   for (int round = 0; round < 3; ++round) {
-    for (int count = 0; count < 20; ++count) write_page(random() % 100);
+    for (int count = 0; count < 40; ++count) write_page(random() % 100);
     if (round == 0) run_checkpoint();  // It retires the blocks that were logged before the chunk.
     EXPECT_FALSE(intents.expire_chunks(0));
   }
