@@ -38,3 +38,19 @@ thread: with `SCHED_BATCH` on a saturated machine, it waits for a time slice aft
 
 The p99 of 26 ms on separate machines was attributed to two round trips through their tunnels. To check that, `bench/run image-reads` now
 also reads at random on one machine, with the same path through the primary and its backup: the cold p99 is 0.7 ms at every depth.
+
+## `qemu-img convert` of scattered blocks
+
+`qemu-img` asks for one extent per request, in two passes: five requests per scattered block. Each costs an appliance a view
+confirmation, and a splitter a worker thread. A cached listing would be wrong once another connection writes. The protocol lets
+a server report a hole as data, so with `REQ_ONE` holes of up to 256 KiB are; `qemu-img` finds the zeros itself, and its output stays sparse.
+
+Seconds for 4 KiB blocks at random offsets, on a local cluster with a load average of 45 to 85. Each row's runs alternated.
+
+| Volume, blocks | Version | Test image | Production volume | nbdkit |
+|---|---|---|---|---|
+| 1 GiB, 20,000 | Exact extents | 43, 35, 38 | 13, 7.9, 15 | 4.4, 5.8, 7.9 |
+| The same | Short holes merged | 3.4, 3.2, 4.0 | 5.5, 2.8, 5.0 | 5.7, 6.9, 6.4 |
+| 64 GiB, 5,000 | Merged for the image | 11, 11, 14 | 5.3, 5.7, 5.0 | 1.7, 2.0, 1.7 |
+
+Blocks that are megabytes apart gain nothing, and still take three to eight times as long as with nbdkit.

@@ -4,6 +4,7 @@
 #include "base/units.h"
 #include "journal/extents.h"
 #include "nbd/block_device.h"
+#include "nbd/data_extents.h"
 #include "protocol/extent_batch.h"
 #include "recovery/extent_list.h"
 #include "rpc/message.h"
@@ -17,8 +18,6 @@ constexpr uint64_t kHashReadBytes = kMebibyte;
 constexpr size_t kMaximumListedExtents = 65536;
 // The journal lists thousands of extents per call, so a search for the first ones doubles its range from this length.
 constexpr uint64_t kFirstListingBytes = 256 * kKibibyte;
-// A client that asks for one extent at a time reads a shorter hole sooner than it makes the requests that skip it.
-constexpr uint64_t kMinimumFirstHoleBytes = 256 * kKibibyte;
 
 using ExtentField = google::protobuf::RepeatedPtrField<pb::Extent>;
 
@@ -157,11 +156,7 @@ Result<Buffer> list_data_extents(CopyFiles& files, const pb::VolumeRange& range)
     *request.mutable_extent() = to_proto(Extent{offset, std::min(maximum_length, bounds.get_end() - offset)});
     ASSIGN_OR_RETURN(const auto page, files.get_journal().list_changed_extents(request));
     for (const pb::Extent& extent : page.extents()) {
-      if (range.lists_first_page() && !extents.empty() &&
-          extent.offset() < extents.back().get_end() + kMinimumFirstHoleBytes) {
-        extents.back().length = extent.offset() - extents.back().offset;
-      }
-      journal::append_extent(extents, from_proto(extent));
+      append_data_extent(extents, from_proto(extent), range.lists_first_page() ? kShortHoleBytes : 0);
     }
     return page.next_offset();
   }));

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "nbd/client_identity.h"
+#include "nbd/data_extents.h"
 #include "splitter/write_path/client_write.h"
 #include "splitter/write_path/stream_writer.h"
 
@@ -107,15 +108,18 @@ class VolumeExport final : public BlockDevice {
   Task<Result<std::vector<Extent>>> list_data_extents(Extent extent) override {
     return list_extents(extent, kMaximumListedExtentCount);
   }
-  Task<Result<std::vector<Extent>>> list_first_data_extents(Extent extent) override { return list_extents(extent, 2); }
+  Task<Result<std::vector<Extent>>> list_first_data_extents(Extent extent) override {
+    return list_extents(extent, 2, kShortHoleBytes);
+  }
 
  private:
   // The last of `maximum_count` extents covers the rest.
-  Task<Result<std::vector<Extent>>> list_extents(Extent extent, size_t maximum_count) {
+  Task<Result<std::vector<Extent>>> list_extents(Extent extent, size_t maximum_count, uint64_t maximum_hole_bytes = 0) {
     while (must_wait_for_check()) co_await host_.changed.wait();
     CO_RETURN_IF_ERROR(check_usable());
     CO_RETURN_IF_ERROR(co_await file_.get_deferred_writes().apply_writes());
-    CO_ASSIGN_OR_RETURN(std::vector<Extent> extents, co_await file_.list_data(extent, maximum_count));
+    CO_ASSIGN_OR_RETURN(std::vector<Extent> extents,
+                        co_await file_.list_data(extent, maximum_count, maximum_hole_bytes));
     if (extents.size() == maximum_count) extents.back().length = extent.get_end() - extents.back().offset;
     co_return extents;
   }

@@ -6,6 +6,7 @@
 #include "base/checksum.h"
 #include "base/log.h"
 #include "base/units.h"
+#include "nbd/data_extents.h"
 
 namespace tidemark::splitter {
 namespace {
@@ -63,7 +64,8 @@ Result<Buffer> read_file_extents(File& file, const std::vector<Extent>& extents,
   return data;
 }
 
-Result<std::vector<Extent>> list_file_data(File& file, Extent range, size_t maximum_count) {
+Result<std::vector<Extent>> list_file_data(File& file, Extent range, size_t maximum_count,
+                                           uint64_t maximum_hole_bytes) {
   std::vector<Extent> extents;
   uint64_t offset = range.offset;
   while (offset < range.get_end() && extents.size() < maximum_count) {
@@ -71,7 +73,7 @@ Result<std::vector<Extent>> list_file_data(File& file, Extent range, size_t maxi
     if (!data || data->offset >= range.get_end()) break;
     const uint64_t start = std::max(data->offset, offset);
     offset = std::min(data->get_end(), range.get_end());
-    extents.push_back({start, offset - start});
+    append_data_extent(extents, {start, offset - start}, maximum_hole_bytes);
   }
   return extents;
 }
@@ -343,8 +345,11 @@ Task<Result<Buffer>> VolumeFile::read_extents(std::vector<Extent> extents, FileR
   });
 }
 
-Task<Result<std::vector<Extent>>> VolumeFile::list_data(Extent range, size_t maximum_count) {
-  return run_job(jobs_, [file = file_, range, maximum_count] { return list_file_data(*file, range, maximum_count); });
+Task<Result<std::vector<Extent>>> VolumeFile::list_data(Extent range, size_t maximum_count,
+                                                        uint64_t maximum_hole_bytes) {
+  return run_job(jobs_, [file = file_, range, maximum_count, maximum_hole_bytes] {
+    return list_file_data(*file, range, maximum_count, maximum_hole_bytes);
+  });
 }
 
 Task<Result<bool>> VolumeFile::has_data(Extent range) {

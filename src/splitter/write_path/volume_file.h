@@ -17,7 +17,8 @@ using FileReader = decltype(&File::read);  // Or File::read_uncached.
 // Blocking helpers for jobs. The first returns the concatenated bytes of `extents`. The second returns the ascending
 // parts of `range` that may hold data, at most `maximum_count` of them.
 Result<Buffer> read_file_extents(File& file, const std::vector<Extent>& extents, FileReader reader = &File::read);
-Result<std::vector<Extent>> list_file_data(File& file, Extent range, size_t maximum_count);
+Result<std::vector<Extent>> list_file_data(File& file, Extent range, size_t maximum_count,
+                                           uint64_t maximum_hole_bytes = 0);
 
 // The caller starts a write only while must_delay_write is false. After a failed sync, every write and sync fails.
 class VolumeFile {
@@ -85,7 +86,7 @@ class VolumeFile {
   // No write overlaps it in time. read_extents lacks that guarantee, so its callers use a WriteWatch.
   Task<Result<Buffer>> read(Extent extent);
   Task<Result<Buffer>> read_extents(std::vector<Extent> extents, FileReader reader = &File::read);
-  Task<Result<std::vector<Extent>>> list_data(Extent range, size_t maximum_count);
+  Task<Result<std::vector<Extent>>> list_data(Extent range, size_t maximum_count, uint64_t maximum_hole_bytes = 0);
   Task<Result<bool>> has_data(Extent range);
 
   // The executor for every job that touches the volume's storage.
