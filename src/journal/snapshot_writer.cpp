@@ -69,6 +69,8 @@ class LayerSnapshotWriter final : public SnapshotWriter {
 
   std::string get_resume_token() const override { return std::string(to_text(encode_message(cursor_).get_span())); }
 
+  bool may_have_garbage() const override { return cursor_.round_count() > 1; }
+
   Status write_chunk(const Buffer& bytes) override {
     pb::SnapshotChunk chunk;
     RETURN_IF_ERROR(decode_message(bytes.get_span(), "a snapshot chunk", chunk));

@@ -85,6 +85,8 @@ class SnapshotWriter {
 
   // For StreamJournal::open_snapshot, to receive the chunks that follow those written so far. Does no I/O.
   virtual std::string get_resume_token() const = 0;
+  // Whether later chunks may have superseded the records of earlier ones, or of the base. Does no I/O.
+  virtual bool may_have_garbage() const = 0;
   virtual Status write_chunk(const Buffer& chunk) = 0;
   virtual Status finish() = 0;
 };

@@ -24,6 +24,8 @@ class SnapshotReceiver {
   // As of `begin`. Empty if the snapshot started empty. Does no I/O.
   const std::string& get_resume_token() const { return resume_token_; }
   Status write_chunk(const pb::Replicate::SnapshotChunk& header, const Buffer& chunk);
+  // See SnapshotWriter. As of the last chunk; thread-safe.
+  bool may_have_garbage() const { return may_have_garbage_; }
   Status finish();
 
  private:
@@ -35,6 +37,7 @@ class SnapshotReceiver {
   const std::string directory_;
   std::unique_ptr<SnapshotWriter> writer_;
   std::string resume_token_;
+  std::atomic<bool> may_have_garbage_ = false;
 };
 
 }  // namespace tidemark

@@ -140,7 +140,7 @@ Task<Status> CopyStore::erase() {
 
 bool CopyStore::must_restart_snapshot() const {
   const auto [total_bytes, available_bytes] = context_.resources.disk_space;
-  return may_snapshot_have_base_ &&
+  return may_snapshot_have_garbage_ &&
          (context_.resources.is_disk_full ||
           available_bytes + context_.resources.space_needs.reclaimable_bytes < get_pin_reserve_bytes(total_bytes));
 }
@@ -150,7 +150,7 @@ Task<Result<std::string>> CopyStore::begin_snapshot(pb::Replicate::BeginRebuild 
     request.set_base(pb::Replicate::BeginRebuild::BASE_NONE);
   }
   if (request.base() != pb::Replicate::BeginRebuild::BASE_UNFINISHED_SNAPSHOT) {
-    may_snapshot_have_base_ = request.base() == pb::Replicate::BeginRebuild::BASE_OWN_LAYERS;
+may_snapshot_have_garbage_ = request.base() == pb::Replicate::BeginRebuild::BASE_OWN_LAYERS;
   }
   bool keeps_previous = is_ready() && !has_previous_copy_;
   // An incremental rebuild shares its files with the previous copy.
@@ -206,8 +206,9 @@ Task<Status> CopyStore::run_snapshot_job(std::function<Status(SnapshotReceiver&)
 }
 
 Task<Status> CopyStore::write_snapshot_chunk(pb::Replicate::SnapshotChunk header, Buffer chunk) {
+  if (snapshot_receiver_) may_snapshot_have_garbage_ |= snapshot_receiver_->may_have_garbage();
   if (must_restart_snapshot()) {
-    co_return make_error(ErrorCode::kUnavailable, "the outdated layers on appliance={} leave no room for the snapshot",
+    co_return make_error(ErrorCode::kUnavailable, "superseded records on appliance={} leave no room for the snapshot",
                          context_.get_appliance_name());
   }
   if (snapshot_receiver_ && header.has_source()) unfinished_snapshot_ = header.source();

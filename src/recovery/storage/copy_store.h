@@ -144,7 +144,7 @@ class CopyStore {
   Task<Status> change_overlays(std::function<Status(CopyFiles&)> change);
   Task<Status> run_overlay_change(std::function<Status(CopyFiles&)> change);
   Task<> write_batches();
-  // A snapshot is not compacted before its end, so one that began with outdated layers may fit only without them.
+  // A snapshot is not compacted before its end, so one with a base or several rounds may fit only if it restarts.
   bool must_restart_snapshot() const;
   void load_tail();
   Status close_on_error(Status status);
@@ -160,7 +160,7 @@ class CopyStore {
   bool has_previous_copy_ = false;
   std::shared_ptr<CopyFiles> files_;
   pb::SnapshotSource unfinished_snapshot_;
-  bool may_snapshot_have_base_ = true;
+  bool may_snapshot_have_garbage_ = true;
   std::shared_ptr<SnapshotReceiver> snapshot_receiver_;
 
   pb::StreamSummary tail_;
