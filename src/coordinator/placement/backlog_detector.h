@@ -13,7 +13,7 @@ class BacklogDetector {
  public:
   struct Sample {
     uint64_t committed_bytes = 0;  // A counter.
-    uint64_t buffered_bytes = 0;   // At the host.
+    uint64_t buffered_bytes = 0;   // At the host, including its dirty blocks.
     MonotonicTime time;
   };
 

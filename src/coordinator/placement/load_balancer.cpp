@@ -17,6 +17,9 @@ constexpr Duration kFastInterval = 1s;
 constexpr Duration kFastPeriod = 15s;
 constexpr Duration kSiteChangeLifetime = 500ms;
 constexpr Duration kLimitLifetime = 30min;
+// The consecutive measurements with a backlog after which a primary role moves, and after which a copy may.
+constexpr int kHandoverBacklogCount = 2;
+constexpr int kMoveBacklogCount = 4;
 constexpr double kMoveBytesPerSecond = 100e6;
 // The rates are stored again when one has changed by this fraction of its weight.
 constexpr double kPublicationThreshold = 0.05;
@@ -42,19 +45,23 @@ std::vector<const pb::StreamSpec*> list_movable_streams(const ApplianceContext& 
   return streams;
 }
 
+bool is_site_in_sync(const ApplianceContext& appliance) {
+  return std::ranges::all_of(appliance.mirror.list_values<pb::GroupSpec>(kGroupPrefix), [&](const auto& spec) {
+    return std::ranges::all_of(spec->streams(), std::bind_front(is_in_sync, std::cref(appliance)));
+  });
+}
+
 // Nothing changes until a failed appliance has returned or been replaced, and no copy moves while another is missing.
 std::optional<PlacementChange> find_site_change(const ApplianceContext& appliance) {
   const auto specs = appliance.mirror.list_values<pb::GroupSpec>(kGroupPrefix);
   std::vector<const pb::StreamSpec*> streams;
-  bool may_move_copies = true;
   for (const auto& spec : specs) {
     for (const pb::StreamSpec& stream : spec->streams()) {
       if (has_unreachable_copy(appliance, stream)) return std::nullopt;
-      may_move_copies = may_move_copies && is_in_sync(appliance, stream);
     }
     std::ranges::copy(list_movable_streams(appliance, *spec), std::back_inserter(streams));
   }
-  return create_load_model(appliance).find_best_change(streams, may_move_copies);
+  return create_load_model(appliance).find_best_change(streams, is_site_in_sync(appliance));
 }
 
 void apply_change(GroupDraft& draft, const PlacementChange& change) {
@@ -73,13 +80,13 @@ std::optional<uint64_t> find_stored_bytes(const GroupContext& group, StreamId st
   return get_stored_bytes(*copy);
 }
 
-uint64_t get_buffered_bytes(const GroupContext& group, StreamId stream_id) {
-  if (!group.source_report) return 0;
+pb::HostReport::Stream get_host_report(const GroupContext& group, StreamId stream_id) {
+  if (!group.source_report) return {};
   for (const pb::SourceReport::Host& host : group.source_report->hosts()) {
     const auto stream = std::ranges::find(host.report().streams(), stream_id, &pb::HostReport::Stream::id);
-    if (stream != host.report().streams().end()) return stream->buffered_bytes();
+    if (stream != host.report().streams().end()) return *stream;
   }
-  return 0;
+  return {};
 }
 
 bool has_changed(const pb::GroupLoad::Stream& stream, const pb::GroupLoad& published_load) {
@@ -96,7 +103,7 @@ bool has_changed(const pb::GroupLoad::Stream& stream, const pb::GroupLoad& publi
 // A target without a copy of the group has no report.
 bool has_room_for_copy(const GroupContext& group, const PlacementChange& change) {
   const CopyMonitor::ApplianceReport* report = group.copies.find_report(change.to_appliance);
-  return report == nullptr ||
+  return !change.is_move || report == nullptr ||
          report->reply.disk_available_bytes() >= 2 * find_stored_bytes(group, change.stream_id).value_or(0);
 }
 
@@ -145,22 +152,29 @@ pb::GroupLoad LoadBalancer::measure_load(const pb::GroupLoad& published_load) {
     entry.set_stored_bytes(find_stored_bytes(group_, stream.id()).value_or(entry.stored_bytes()));
     total_stored_bytes += static_cast<double>(entry.stored_bytes());
   }
+  // The same for all streams, so that their estimates keep their proportions while they rise.
+  const std::chrono::duration<double> move_duration(total_stored_bytes / std::max(load.streams_size(), 1) /
+                                                    kMoveBytesPerSecond);
   for (pb::GroupLoad::Stream& entry : *load.mutable_streams()) {
-    // The same for all streams, so that their estimates keep their proportions while they rise.
-    const std::chrono::duration<double> move_duration(total_stored_bytes / load.streams_size() / kMoveBytesPerSecond);
     StreamMeters& meters =
         meters_.try_emplace(entry.id(), StreamMeters{RateEstimator(entry.bytes_per_second())}).first->second;
     entry.clear_is_backlogged();
     const pb::StreamSummary* summary = group_.copies.get_points().find_summary(entry.id());
     if (summary == nullptr) continue;
-    const BacklogDetector::Sample sample{summary->written_bytes_total(), get_buffered_bytes(group_, entry.id()),
-                                         group_.runtime.get_monotonic_time()};
-    // Without the buffered bytes, the streams of an overloaded appliance would seem lighter than they are.
-    meters.rate.add_sample(sample.committed_bytes + sample.buffered_bytes, sample.time,
+    const pb::HostReport::Stream report = get_host_report(group_, entry.id());
+    const MonotonicTime now = group_.runtime.get_monotonic_time();
+    // Without the buffered writes, the streams of an overloaded appliance would seem lighter than they are. A resync
+    // also fills the buffer, but is no lasting load.
+    const bool has_resync =
+        std::exchange(meters.resync_bytes_total, summary->resync_bytes_total()) != summary->resync_bytes_total() ||
+        report.state() != pb::STREAM_STATE_REPLICATING;
+    meters.rate.add_sample(summary->written_bytes_total() + (has_resync ? 0 : report.buffered_bytes()), now,
                            std::chrono::round<Duration>(move_duration));
     entry.set_bytes_per_second(meters.rate.get_bytes_per_second());
     entry.set_burst_bytes_per_second(meters.rate.get_burst_bytes_per_second());
-    entry.set_is_backlogged(meters.backlog.add_sample(sample));
+    entry.set_is_backlogged(
+        meters.backlog.add_sample({summary->written_bytes_total() + summary->resync_bytes_total(),
+                                   report.buffered_bytes() + report.resync_remaining_bytes(), now}));
   }
   return load;
 }
@@ -184,11 +198,18 @@ Task<Status> LoadBalancer::publish_load() {
 
 // At most once per measurement, because only the next one shows whether it was enough.
 Task<Status> LoadBalancer::relieve_backlog() {
-  if (std::ranges::none_of(get_published_load()->streams(), &pb::GroupLoad::Stream::is_backlogged)) co_return Status{};
+  if (std::ranges::none_of(get_published_load()->streams(), &pb::GroupLoad::Stream::is_backlogged)) {
+    backlog_count_ = 0;
+    co_return Status{};
+  }
+  if (++backlog_count_ < kHandoverBacklogCount) co_return Status{};
+  const bool is_lasting = backlog_count_ >= kMoveBacklogCount;
   std::optional<PlacementChange> change;
   CO_RETURN_IF_ERROR(co_await group_.store.commit_change([&](GroupDraft& draft) -> Status {
     const LoadModel model = create_load_model(group_.appliance);
-    change = model.find_relief(list_movable_streams(group_.appliance, *draft.spec));
+    change = model.find_relief(list_movable_streams(group_.appliance, *draft.spec),
+                               is_lasting && is_site_in_sync(group_.appliance));
+    if (change && !has_room_for_copy(group_, *change)) change.reset();
     if (!change) return {};
     apply_change(draft, *change);
     const auto published = get_published_load();
@@ -202,7 +223,7 @@ Task<Status> LoadBalancer::relieve_backlog() {
     draft.other_keys.writes.push_back(make_put(published.key, load));
     return {};
   }));
-  if (change) record_change(*change, false, "because the stream is falling behind");
+  if (change) record_change(*change, "because the stream is falling behind");
   co_return Status{};
 }
 
@@ -210,27 +231,25 @@ Task<Status> LoadBalancer::change_placement() {
   const std::optional<StreamId> stream_id = site_changes_.find_changed_stream(group_.appliance);
   if (!stream_id || find_stream(*group_.store.get_spec(), *stream_id) == nullptr) co_return Status{};
   std::optional<PlacementChange> change;
-  bool is_move = false;
   CO_RETURN_IF_ERROR(co_await group_.store.commit_change([&](GroupDraft& draft) -> Status {
     change = find_site_change(group_.appliance);
     const pb::StreamSpec* stream = change ? find_stream(*draft.spec, change->stream_id) : nullptr;
-    is_move = stream != nullptr && !contains_name(stream->appliances(), change->to_appliance);
-    if (stream == nullptr || (is_move && !has_room_for_copy(group_, *change))) change.reset();
+    if (stream == nullptr || !has_room_for_copy(group_, *change)) change.reset();
     if (change) apply_change(draft, *change);
     return {};
   }));
   if (!change) co_return Status{};
   fast_interval_end_time_ = group_.runtime.get_monotonic_time() + kFastPeriod;
-  record_change(*change, is_move, "to balance the load");
+  record_change(*change, "to balance the load");
   co_return Status{};
 }
 
-void LoadBalancer::record_change(const PlacementChange& change, bool is_move, std::string_view reason) const {
+void LoadBalancer::record_change(const PlacementChange& change, std::string_view reason) const {
   TIDEMARK_PROBE("coordinator_copy_rebalanced");
-  group_.record_event(is_move ? "copy_moved" : "primary_moved",
+  group_.record_event(change.is_move ? "copy_moved" : "primary_moved",
                       fmt::format("{} of stream={:x} moves from appliance={} to appliance={} {}",
-                                  is_move ? "a copy" : "the primary role", change.stream_id, change.from_appliance,
-                                  change.to_appliance, reason));
+                                  change.is_move ? "a copy" : "the primary role", change.stream_id,
+                                  change.from_appliance, change.to_appliance, reason));
 }
 
 }  // namespace tidemark::coordinator

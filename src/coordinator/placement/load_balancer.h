@@ -31,6 +31,7 @@ class LoadBalancer {
   struct StreamMeters {
     RateEstimator rate;
     BacklogDetector backlog;
+    uint64_t resync_bytes_total = 0;
   };
 
   Task<> balance_periodically();
@@ -39,12 +40,13 @@ class LoadBalancer {
   Task<Status> relieve_backlog();
   Task<Status> change_placement();
   Versioned<pb::GroupLoad> get_published_load() const;
-  void record_change(const PlacementChange& change, bool is_move, std::string_view reason) const;
+  void record_change(const PlacementChange& change, std::string_view reason) const;
 
   GroupContext& group_;
   SiteChangeCache& site_changes_;
   std::map<StreamId, StreamMeters> meters_;
   MonotonicTime fast_interval_end_time_;
+  int backlog_count_ = 0;  // Of consecutive measurements with a backlogged stream.
   TaskScope tasks_;
 };
 

@@ -168,27 +168,44 @@ std::optional<PlacementChange> LoadModel::find_best_change(const std::vector<con
         const std::pair rank(is_move, is_move ? score_move(*stream, from, to) : score_handover(*stream, from, to));
         if (rank.second <= 0 || rank <= best_rank) continue;
         best_rank = rank;
-        best_change = PlacementChange{stream->id(), from, to};
+        best_change = PlacementChange{stream->id(), from, to, is_move};
       }
     }
   }
   return best_change;
 }
 
-std::optional<PlacementChange> LoadModel::find_relief(const std::vector<const pb::StreamSpec*>& streams) const {
+bool LoadModel::may_relieve(const PlacementChange& change, const pb::StreamSpec& stream) const {
+  const Traffic& source = traffic_.at(change.from_appliance);
+  const Traffic& target = traffic_.at(change.to_appliance);
+  const bool is_primary = change.from_appliance == stream.appliances(0);
+  const double weight = get_weight(stream.id());
+  if (source.backlogged < target.backlogged || target.backlogged > target.received * kSlowApplianceShare) return false;
+  // The backlog of a few streams may be due to their hosts or their other appliances.
+  const bool may_unbalance = source.backlogged > std::max(weight, source.received * (1 - kSlowApplianceShare)) &&
+                             has_room_for_primary(change.to_appliance, is_primary ? weight : 0);
+  if (change.is_move) return may_unbalance && !target.is_limited();
+  return is_primary && !overloads_pair(change.to_appliance, change.from_appliance, weight) &&
+         (may_unbalance || narrows_imbalance(weight, source.primary, target.primary));
+}
+
+std::optional<PlacementChange> LoadModel::find_relief(const std::vector<const pb::StreamSpec*>& streams,
+                                                      bool may_move_copies) const {
   std::optional<PlacementChange> relief;
-  std::pair best_rank(0.0, 0.0);
+  std::tuple best_rank(0.0, false, 0.0);
   for (const pb::StreamSpec* stream : streams) {
-    if (!get_load(stream->id()).is_backlogged() || !traffic_.contains(stream->appliances(0))) continue;
-    const double weight = get_weight(stream->id());
-    const std::string& from = stream->appliances(0);
-    for (const std::string& to : stream->appliances()) {
-      if (to == from || !traffic_.contains(to) || !has_room_for_primary(to, weight)) continue;
-      if (overloads_pair(to, from, weight)) continue;
-      const std::pair rank(traffic_.at(from).backlogged, -get_primary_traffic(to) - weight);
-      if (rank.first < traffic_.at(to).backlogged || rank <= best_rank) continue;
-      best_rank = rank;
-      relief = PlacementChange{stream->id(), from, to};
+    if (!get_load(stream->id()).is_backlogged()) continue;
+    for (const std::string& from : stream->appliances()) {
+      if (!traffic_.contains(from)) continue;
+      for (const auto& [to, target] : traffic_) {
+        const PlacementChange change{stream->id(), from, to, !contains_name(stream->appliances(), to)};
+        if (to == from || (change.is_move && !may_move_copies) || !may_relieve(change, *stream)) continue;
+        const std::tuple rank(traffic_.at(from).backlogged, !change.is_move,
+                              -(change.is_move ? target.received : target.primary) - get_weight(stream->id()));
+        if (rank <= best_rank) continue;
+        best_rank = rank;
+        relief = change;
+      }
     }
   }
   return relief;

@@ -21,12 +21,12 @@ inline constexpr uint64_t kBaseBytesPerSecond = kMebibyte;
 using StreamLoads = std::map<StreamId, pb::GroupLoad::Stream>;
 
 struct PlacementChange {
-  // A copy moves, unless the stream has one on both appliances: then `to_appliance` becomes the preferred primary.
   void apply(pb::StreamSpec& stream) const;
 
   StreamId stream_id = 0;
   std::string from_appliance;
   std::string to_appliance;
+  bool is_move = false;  // Otherwise the stream has a copy on both, and `to_appliance` becomes the preferred primary.
 };
 
 // Every copy receives its stream's rate, and a primary also sends it.
@@ -50,9 +50,11 @@ class LoadModel {
   // of the sustained rates, because the streams' peaks may be from different times.
   std::optional<PlacementChange> find_best_change(const std::vector<const pb::StreamSpec*>& streams,
                                                   bool may_move_copies = true) const;
-  // Returns a change of the primary of a backlogged one of `streams`, away from the appliance with the most
-  // backlogged traffic: a slow appliance delays its backups' streams too.
-  std::optional<PlacementChange> find_relief(const std::vector<const pb::StreamSpec*>& streams) const;
+  // Takes a backlogged one of `streams` from the appliance with the most backlogged traffic: its primary role if
+  // possible, or else its copy. The change must improve the balance, unless most of that appliance's streams are
+  // backlogged: a slow appliance delays its backups' streams too.
+  std::optional<PlacementChange> find_relief(const std::vector<const pb::StreamSpec*>& streams,
+                                             bool may_move_copies = false) const;
 
  private:
   // In bytes per second.
@@ -73,6 +75,7 @@ class LoadModel {
   double get_pair_traffic(const std::string& primary, const std::string& backup) const;
   bool has_room_for_primary(const std::string& appliance, double weight) const;
   bool overloads_pair(const std::string& primary, const std::string& backup, double weight) const;
+  bool may_relieve(const PlacementChange& change, const pb::StreamSpec& stream) const;
   void count_copy(const pb::StreamSpec& stream, int copy_index);
   // These return 0 if the change is not worth making.
   double score_move(const pb::StreamSpec& stream, const std::string& from, const std::string& to) const;

@@ -82,6 +82,12 @@ double compute_imbalance(const pb::GroupSpec& spec, const StreamLoads& loads, in
   return maximum_rate / total_rate * static_cast<double>(rates.size());
 }
 
+void set_backlogged(const pb::GroupSpec& spec, StreamLoads& loads, const std::string& appliance, bool is_backlogged) {
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    loads[stream.id()].set_is_backlogged(is_backlogged && std::ranges::count(stream.appliances(), appliance) != 0);
+  }
+}
+
 class LoadModelTest : public testing::Test {
  protected:
   Placement placement{make_appliances(8)};
@@ -196,18 +202,25 @@ TEST_F(LoadModelTest, TakesAPrimaryFromABackloggedApplianceAndDoesNotReturnIt) {
   pb::StreamSpec& stream = *spec.mutable_streams(0);
   EXPECT_FALSE(create_model(spec, 8, loads).find_relief({&stream}));
   loads[stream.id()].set_is_backlogged(true);
+  EXPECT_FALSE(create_model(spec, 8, loads).find_relief({&stream}));
+  set_backlogged(spec, loads, stream.appliances(0), true);
   pb::GroupLoad::Limit limit;
   limit.set_appliance(stream.appliances(0));
   limit.set_bytes_per_second(create_model(spec, 8, loads).get_primary_traffic(limit.appliance()));
   create_model(spec, 8, loads).find_relief({&stream}).value().apply(stream);
   EXPECT_EQ(stream.appliances(1), limit.appliance());
   for (const bool is_backlogged : {true, false}) {
-    loads[stream.id()].set_is_backlogged(is_backlogged);
+    set_backlogged(spec, loads, limit.appliance(), is_backlogged);
     LoadModel model = create_model(spec, 8, loads);
-    EXPECT_TRUE(model.find_best_change({&stream}));
+    EXPECT_NE(model.find_best_change({&stream}).has_value(), is_backlogged);
     model.add_limit(limit);
     EXPECT_FALSE(model.find_best_change({&stream}) || model.find_relief({&stream}));
   }
+  // The role returns only if it overloads its new appliance.
+  loads[stream.id()].set_is_backlogged(true);
+  LoadModel model = create_model(spec, 8, loads);
+  model.add_limit(limit);
+  EXPECT_EQ(model.find_relief({&stream}).value().to_appliance, limit.appliance());
 }
 
 TEST_F(LoadModelTest, RelievesTheApplianceThatAllBackloggedStreamsShare) {
@@ -219,6 +232,29 @@ TEST_F(LoadModelTest, RelievesTheApplianceThatAllBackloggedStreamsShare) {
   EXPECT_EQ(create_model(spec, 8, loads).find_relief(streams).value().from_appliance, "recovery3");
 }
 
+TEST_F(LoadModelTest, RelievesAnApplianceWithHalfTheSpeedOfTheOthersUntilItKeepsUp) {
+  // The others receive 10 streams and send 5.
+  constexpr size_t kSlowCapacity = 7;
+  const std::string slow_appliance = "recovery3";
+  const auto count_traffic = [&] {
+    return 2 * count_copies(spec, 0)[slow_appliance] + count_copies(spec, 1)[slow_appliance];
+  };
+  size_t move_count = 0;
+  while (std::cmp_greater(count_traffic(), kSlowCapacity)) {
+    std::vector<const pb::StreamSpec*> streams;
+    for (const pb::StreamSpec& stream : spec.streams()) {
+      streams.push_back(&stream);
+      loads[stream.id()].set_bytes_per_second(20'000'000);
+    }
+    set_backlogged(spec, loads, slow_appliance, true);
+    const PlacementChange change = create_model(spec, 8, loads).find_relief(streams, true).value();
+    ASSERT_EQ(change.from_appliance, slow_appliance);
+    change.apply(*std::ranges::find(*spec.mutable_streams(), change.stream_id, &pb::StreamSpec::id));
+    if (change.is_move) ++move_count;
+  }
+  EXPECT_EQ(move_count, 3);
+}
+
 TEST(PlacementTest, ReliefPutsNoTwoBusyStreamsOnOnePairOfASmallSite) {
   Placement placement(make_appliances(4));
   const pb::GroupSpec spec = place_streams(placement, 8, 2);
@@ -226,7 +262,7 @@ TEST(PlacementTest, ReliefPutsNoTwoBusyStreamsOnOnePairOfASmallSite) {
   for (const pb::StreamSpec& stream : spec.streams()) {
     StreamLoads loads;
     for (const pb::StreamSpec& other : spec.streams()) loads[other.id()].set_bytes_per_second(50'000'000);
-    loads[stream.id()].set_is_backlogged(true);
+    set_backlogged(spec, loads, stream.appliances(0), true);
     const bool is_reverse_pair_used = std::ranges::any_of(spec.streams(), [&](const pb::StreamSpec& other) {
       return other.appliances(0) == stream.appliances(1) && other.appliances(1) == stream.appliances(0);
     });
