@@ -8,8 +8,6 @@
 namespace tidemark {
 namespace {
 
-constexpr uint32_t kTransferConnectionCount = 3;
-
 Versioned<pb::Retention> get_retention(const CopyContext& context) {
   return context.appliance.mirror.get_value<pb::Retention>(kRetentionPrefix + context.identity.group);
 }
@@ -114,8 +112,8 @@ RpcCaller& CopyContext::get_route(const std::string& appliance_name, ChannelClas
   return appliance.router.get_appliance_route(Site::kRecovery, appliance_name);
 }
 
-RpcCaller& CopyContext::get_transfer_route(const std::string& appliance_name, uint64_t message_index) const {
-  const auto connection_index = static_cast<uint32_t>(kBulkConnectionCount + message_index % kTransferConnectionCount);
+RpcCaller& CopyContext::get_transfer_route(const std::string& appliance_name, uint32_t connection_offset) const {
+  const uint32_t connection_index = kBulkConnectionCount + connection_offset;
   return appliance.router.get_appliance_route(Site::kRecovery, appliance_name, ChannelClass::kBulk, connection_index);
 }
 

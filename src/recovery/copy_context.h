@@ -13,10 +13,13 @@
 #include "protocol/credit_pool.h"
 #include "protocol/group.pb.h"
 #include "recovery/copy.pb.h"
+#include "recovery/replication/admission_delay.h"
 #include "recovery/replication/commit_marker.h"
 #include "recovery/replication/slow_copy_detector.h"
+#include "recovery/replication/transfer_queue.h"
 #include "recovery/storage/disk_probe.h"
 #include "recovery/storage/io_scheduler.h"
+#include "recovery/storage/latency_meter.h"
 
 namespace tidemark {
 
@@ -52,6 +55,7 @@ struct SpaceNeeds {
 struct PeerState {
   IoScheduler link_scheduler;
   AdmissionDelay admission_delay;
+  TaskScope notifications;  // Calls that outlast their copy.
 };
 
 struct CopyResources {
@@ -60,6 +64,8 @@ struct CopyResources {
 
   // Batches without records are small, and may use the reserve.
   bool has_space_for_batch(bool has_records) const { return !(has_records ? is_disk_full : is_reserve_exhausted); }
+  // Whether the primary of some stream counts this appliance as slow.
+  bool was_slow() const { return appliance.runtime.get_monotonic_time() < slow_expiry_time; }
 
   ApplianceContext& appliance;
   std::shared_ptr<JournalCache> journal_cache;
@@ -73,11 +79,14 @@ struct CopyResources {
   CreditPool credit_pool{appliance.config.buffer_bytes};
   DiskProbe disk_probe{appliance.runtime};
   IoScheduler disk_scheduler;
-  DiskLatencyPeak disk_latency_peak;
-  Semaphore rebuild_slots{4};  // Rebuilds from this appliance.
+  // These two are of the appends of all copies.
+  LatencyMeter disk_latency;
+  ThroughputMeter throughput;
+  TransferQueue transfer_queue{disk_scheduler};
   MonotonicTime next_scrub_time;
-  MonotonicTime slow_expiry_time;          // Until then, the primary of some stream counts this appliance as slow.
-  std::map<std::string, PeerState> peers;  // By appliance name. Entries are never removed.
+  MonotonicTime slow_expiry_time;
+  std::optional<MonotonicTime> removal_time;  // When a current backup was last removed although it is in the placement.
+  std::map<std::string, PeerState> peers;     // By appliance name. Entries are never removed.
   std::map<std::string, GroupReportState> reports;  // By group name. Entries are never removed.
 };
 
@@ -118,7 +127,7 @@ class CopyContext {
   RpcCaller& get_route(const std::string& appliance_name, ChannelClass channel_class,
                        uint64_t connection_offset = 0) const;
   // Transfers have their own connections, so that no commit queues behind their messages.
-  RpcCaller& get_transfer_route(const std::string& appliance_name, uint64_t message_index) const;
+  RpcCaller& get_transfer_route(const std::string& appliance_name, uint32_t connection_offset) const;
   void record_event(std::string kind, const std::string& message) const;
   // Assigns `text` to `problem`, which the copy's report shows, and logs a change.
   void set_problem(std::string& problem, const std::string& text) const;

@@ -113,6 +113,12 @@ Task<ReplyResult<pb::GetCopyProgress>> get_copy_progress(CopyManager& copies, pb
   co_return copy->get_progress(request);
 }
 
+Task<ReplyResult<pb::AdmitTransfer>> admit_transfer(CopyManager& copies, pb::AdmitTransfer request,
+                                                    CallContext& /*call*/) {
+  CopyResources& resources = copies.get_resources();
+  co_return resources.transfer_queue.request_admission(resources.appliance.runtime.get_monotonic_time(), request);
+}
+
 template <typename Request>
 void add_handler(RpcDispatcher& dispatcher, CopyManager& copies,
                  Task<ReplyResult<Request>> (*handler)(CopyManager&, Request, CallContext&)) {
@@ -137,6 +143,7 @@ void register_copy_handlers(RpcDispatcher& dispatcher, CopyManager& copies) {
   add_handler(dispatcher, copies, query_copy);
   add_handler(dispatcher, copies, start_session);
   add_handler(dispatcher, copies, replicate);
+  add_handler(dispatcher, copies, admit_transfer);
   add_handler(dispatcher, copies, get_copy_progress);
   add_handler(dispatcher, copies, watch_copies);
 }

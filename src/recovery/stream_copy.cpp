@@ -106,6 +106,10 @@ Task<Status> StreamCopy::update_role() {
   if (copy_set->view() < role_.get_highest_view()) co_return Status();
 
   const bool is_member = contains_name(copy_set->in_sync(), context_.get_appliance_name());
+  if (std::exchange(was_member_, is_member) && !is_member && session_ && session_->is_current() &&
+      contains_name(context_.list_placement(), context_.get_appliance_name())) {
+    context_.resources.removal_time = context_.get_time();
+  }
   if (copy_set.exists() && !is_member && !role_.has_lost_primary(context_.get_time())) co_return Status();
   if (store_.has_previous_copy()) co_return co_await resolve_previous_copy();
   CO_ASSIGN_OR_RETURN(std::optional<ViewProposal> proposal, co_await propose_view(copy_set, is_member));
@@ -166,7 +170,7 @@ PrimaryObservation StreamCopy::observe_primary(const pb::CopySet& copy_set) cons
   if (session_ && session_->get_view() == copy_set.view()) {
     observation.current_duration = session_->get_current_duration();
     observation.condition = session_->get_primary_condition();
-    observation.was_slow = session_->was_slow();
+    observation.was_slow = context_.resources.was_slow();
     observation.exceeds_log_limit = observation.is_less_preferred && session_->exceeds_log_limit();
   }
   return observation;

@@ -54,6 +54,7 @@ class StreamCopy {
   CopyStore store_;
   CopyMaintenance maintenance_{context_, store_};
   CopyRole role_;
+  bool was_member_ = false;  // At the last update_role of a backup.
   MonotonicTime next_open_time_;
   int64_t reported_revision_ = 0;  // Of the copy set.
   std::string problem_;

@@ -47,6 +47,13 @@ Task<LoadedSite> load_site(Simulation& simulation, Duration duration) {
   co_return LoadedSite{appliance, bytes_per_second, std::move(limits)};
 }
 
+// Returns about the bytes per second that `appliance` receives.
+Task<uint64_t> measure_stored_rate(Simulation& simulation, Node& appliance) {
+  const uint64_t previous_bytes = appliance.get_disk().get_used_bytes();
+  co_await simulation.sleep(5s);
+  co_return (appliance.get_disk().get_used_bytes() - previous_bytes) / 5;
+}
+
 // Measures at the hosts, because the reported lag also includes the takeover of a recovery coordinator.
 Task<> check_backlog_continuously(Simulation& simulation) {
   for (;; co_await simulation.sleep(100ms)) {
@@ -135,11 +142,37 @@ Task<> slow_down_loaded_disk(Simulation& simulation) {
   co_await simulation.wait_until_healthy();
 }
 
+Task<> slow_down_loaded_link(Simulation& simulation) {
+  const LoadedSite site = co_await load_site(simulation, 10s);
+  const uint64_t bytes_per_second = co_await measure_stored_rate(simulation, *site.busiest_appliance);
+  SimulatedNetwork& network = simulation.deployment.get_network();
+  TaskScope checks;
+  checks.spawn(check_backlog_continuously(simulation));
+  network.limit_reception(site.busiest_appliance->get_name(), bytes_per_second / 3);
+  co_await simulation.sleep(20s);
+  network.remove_reception_limit(site.busiest_appliance->get_name());
+  co_await simulation.wait_until_healthy();
+}
+
+Task<> lose_loaded_appliance(Simulation& simulation) {
+  constexpr Duration kLoadDuration = 20s;
+  constexpr Duration kReassignmentDelay = 33s;
+  const LoadedSite site = co_await load_site(simulation, kLoadDuration);
+  TaskScope checks;
+  checks.spawn(check_backlog_continuously(simulation));
+  const UndoGuard outage = site.busiest_appliance->crash(CrashKind::kPowerLoss);
+  co_await simulation.sleep(kReassignmentDelay);
+  const Duration start_time = simulation.world.scheduler.get_time();
+  co_await simulation.wait_until_healthy();
+  // At worst, one appliance receives every lost copy and their streams' writes, beside as many writes of its own.
+  const Duration duration = simulation.world.scheduler.get_time() - start_time;
+  TIDEMARK_CHECK(duration < (kLoadDuration + kReassignmentDelay) * 5 / 4 / (kCapacityFactor - 2),
+                 "the rebuild took duration_ms={}", duration / 1ms);
+}
+
 Task<> outrun_catch_up(Simulation& simulation) {
   const LoadedSite site = co_await load_site(simulation, 5s);
-  const uint64_t previous_bytes = site.busiest_appliance->get_disk().get_used_bytes();
-  co_await simulation.sleep(5s);
-  const uint64_t stored_bytes_per_second = (site.busiest_appliance->get_disk().get_used_bytes() - previous_bytes) / 5;
+  const uint64_t stored_bytes_per_second = co_await measure_stored_rate(simulation, *site.busiest_appliance);
   UndoGuard outage = site.busiest_appliance->suspend();
   co_await simulation.sleep(10s);
   set_disk_speed(simulation, *site.busiest_appliance, stored_bytes_per_second * 3 / 4);

@@ -11,6 +11,10 @@ void configure_healing(Settings& settings, SeededRandom& random);
 Task<> cut_off_loaded_appliance(Simulation& simulation);
 // A disk is far slower than the load, and the points keep flowing.
 Task<> slow_down_loaded_disk(Simulation& simulation);
+// The same with an appliance's network interface.
+Task<> slow_down_loaded_link(Simulation& simulation);
+// An appliance is lost, and the rebuild uses the spare capacity while the points keep flowing.
+Task<> lose_loaded_appliance(Simulation& simulation);
 // A returning appliance writes more slowly than the load. Appends wait for it at most once.
 Task<> outrun_catch_up(Simulation& simulation);
 // Appliances pause for less than a second, and no in-sync set changes.

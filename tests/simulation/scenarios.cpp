@@ -276,6 +276,8 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"oversized_journal", configure_rebuild_under_load, exceed_journal_size},
     {"returning_appliance", configure_healing, cut_off_loaded_appliance},
     {"slow_disk", configure_healing, slow_down_loaded_disk},
+    {"slow_appliance_link", configure_healing, slow_down_loaded_link},
+    {"lost_loaded_appliance", configure_healing, lose_loaded_appliance},
     {"slow_catch_up", configure_healing, outrun_catch_up},
     {"noisy_site", configure_healing, pause_loaded_appliances},
     {"failover_readiness", configure_failover_readiness, check_failover_readiness},

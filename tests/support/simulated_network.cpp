@@ -221,6 +221,14 @@ void SimulatedNetwork::send_packet(const EndpointPointer& sender, std::optional<
     // TCP shares a link among connections, so a single packet does not wait for the queues of the others.
     if (byte_count > kPacketBytes) sender->transmission_end_time = std::max(sender->transmission_end_time, end_time);
   }
+  if (const auto limit = reception_limits_.find(receiver->identity.name);
+      limit != reception_limits_.end() && sender->identity.name != limit->first) {
+    std::map<uint64_t, Duration>& end_times = limit->second.end_times;
+    std::erase_if(end_times, [now](const auto& entry) { return entry.second <= now; });
+    Duration& end_time = end_times.try_emplace(sender->connection_id, now).first->second;
+    end_time += Duration(byte_count * end_times.size() * 1'000'000 / limit->second.bytes_per_second);
+    sender->transmission_end_time = std::max(sender->transmission_end_time, end_time);
+  }
   Duration arrival_time =
       sender->transmission_end_time + conditions.latency + random.draw_duration(0us, conditions.jitter);
   for (const auto& [pattern, faults] : sender_faults_) {

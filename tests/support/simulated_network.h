@@ -60,6 +60,11 @@ class SimulatedNetwork {
   void set_wan_conditions(const LinkConditions& conditions) { wan_conditions_ = conditions; }
   // `sender` is a node name, a site name or "*".
   void set_sender_faults(const std::string& sender, const SenderFaults& faults) { sender_faults_[sender] = faults; }
+  // The busy connections to the node `receiver` get equal shares of `bytes_per_second`.
+  void limit_reception(const std::string& receiver, uint64_t bytes_per_second) {
+    reception_limits_[receiver].bytes_per_second = bytes_per_second;
+  }
+  void remove_reception_limit(const std::string& receiver) { reception_limits_.erase(receiver); }
 
   // While one is set, it decides when each message is sent.
   void set_interceptor(std::function<void(InterceptedMessage)> interceptor) { interceptor_ = std::move(interceptor); }
@@ -82,6 +87,10 @@ class SimulatedNetwork {
     ProcessPointer process;
     std::function<void(std::unique_ptr<Channel>)> on_accept;
   };
+  struct ReceptionLimit {
+    uint64_t bytes_per_second = 0;
+    std::map<uint64_t, Duration> end_times;  // By connection.
+  };
   class SimulatedChannel;
   class SimulatedListener;
   class ProcessNetwork;
@@ -103,6 +112,7 @@ class SimulatedNetwork {
   LinkConditions local_conditions_;
   LinkConditions wan_conditions_{.latency = 20ms, .jitter = 1ms};
   std::map<std::string, SenderFaults> sender_faults_;
+  std::map<std::string, ReceptionLimit> reception_limits_;
   std::multiset<std::pair<std::string, std::string>> blocked_routes_;
   std::map<std::string, ListenerEntry> listeners_;
   std::map<std::string, NodeIdentity> address_owners_;                           // Kept after the listener has closed.

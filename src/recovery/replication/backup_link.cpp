@@ -13,16 +13,20 @@ using RebuildNeed = BackupProgress::RebuildNeed;
 
 // Longer than the interval of an idle stream's watermarks, which then replace the heartbeats.
 constexpr Duration kHeartbeatInterval = 600ms;
+// While a commit is pending, so that the backup soon learns of a slow primary.
+constexpr Duration kBusyHeartbeatInterval = 150ms;
 // Small enough that a full pipeline has several messages on every connection.
 constexpr uint64_t kUncommittedMessageBytes = kMebibyte;
+// A shorter catch-up does not wait for other transfers.
+constexpr uint64_t kUnqueuedCatchUpBytes = 8 * kMebibyte;
 constexpr Duration kFullWindowPollInterval = 250ms;
 constexpr Duration kMinimumRetryDelay = 20ms;
 constexpr Duration kMaximumRetryDelay = 2s;
 constexpr Duration kStableSessionDuration = 10s;
 // A paused catch-up sends empty messages at this interval, whose replies tell when to continue.
 constexpr Duration kPausedPollInterval = 20ms;
-// After this long, the backup's write latency no longer includes the large writes of its catch-up.
-constexpr Duration kLatencyComparisonDelay = 1s;
+// A backup that was slow does not count as keeping up while its replies take longer.
+constexpr Duration kMaximumAdmissionLatency = 2 * IoScheduler::kTargetLatency;
 
 bool contains_snapshot_source(const CopyStore& store, const pb::SnapshotSource& source) {
   return source.history_id() == store.get_progress().history_id() &&
@@ -49,6 +53,7 @@ BackupLink::BackupLink(CopyContext& context, CopyStore& store, ReplicationWindow
 }
 
 void BackupLink::set_member(bool is_member) {
+  peer_.admission_delay.record_downtime(context_.get_time(), context_.appliance.membership.get_downtime(backup_));
   if (progress_.is_member() == is_member) return;
   progress_.set_member(is_member);
   if (is_member) return;
@@ -59,33 +64,44 @@ void BackupLink::set_member(bool is_member) {
 
 std::optional<std::string> BackupLink::find_removal_reason() const {
   if (is_backup_slow()) {
-    return fmt::format("its disk is too slow for the load, with write_latency_ms={} against {} on the primary",
-                       *find_backup_write_latency() / 1ms, store_.get_write_latency() / 1ms);
+    return fmt::format(
+        "its disk or link is too slow for the load, with reply_latency_ms={} and write_latency_ms={} "
+        "against {} on the primary, and trim_backlog_bytes={}",
+        detector_.get_reply_latency(context_.get_time()) / 1ms, observe_speeds().backup.write_latency / 1ms,
+        store_.get_write_latency() / 1ms, get_trim_backlog_bytes());
   }
   return progress_.find_removal_reason(context_.get_time(), context_.appliance.membership.is_alive(backup_));
 }
 
-std::optional<Duration> BackupLink::find_backup_write_latency() const {
-  if (progress_.get_current_duration(context_.get_time()) < kLatencyComparisonDelay) return std::nullopt;
-  return Duration(sender_->get_last_reply().write_latency_us());
+SpeedObservation BackupLink::observe_speeds() const {
+  if (!is_current()) return {};
+  const pb::Replicate::Reply& reply = sender_->get_last_reply();
+  // The primary's backlog includes what a transfer retains.
+  return {.primary = {store_.get_write_latency(), store_.get_held_position() ? 0 : window_.trim_backlog_bytes},
+          .backup = {Duration(reply.write_latency_us()), reply.trim_backlog_bytes()},
+          .commit_lag = window_.lag.get_lag(context_.get_time()),
+          .log_limit_bytes = window_.log_limit_bytes,
+          .resync_bytes_total = window_.committed.resync_bytes_total(),
+          .current_duration = progress_.get_current_duration(context_.get_time()),
+          .backup_silence = progress_.get_silence(context_.get_time()),
+          .has_backup_throughput_dropped = reply.has_throughput_dropped(),
+          .was_backup_slow = reply.was_slow(),
+          .removal_time = context_.resources.removal_time};
 }
 
 bool BackupLink::is_backup_slow() const {
-  const std::optional<Duration> latency = find_backup_write_latency();
-  return latency && is_copy_slow(window_.lag.get_lag(context_.get_time()), *latency, store_.get_write_latency()) &&
-         !has_storage_fault(context_, store_);
+  return detector_.is_backup_slow(context_.get_time(), observe_speeds()) && !has_storage_fault(context_, store_);
 }
 
 pb::PrimaryCondition BackupLink::get_primary_condition() const {
   if (has_storage_fault(context_, store_)) return pb::PRIMARY_CONDITION_STORAGE_FAULT;
-  const std::optional<Duration> latency = find_backup_write_latency();
-  return latency && is_copy_slow(window_.lag.get_lag(context_.get_time()), store_.get_write_latency(), *latency)
-             ? pb::PRIMARY_CONDITION_SLOW
-             : pb::PRIMARY_CONDITION_HEALTHY;
+  return detector_.is_primary_slow(context_.get_time(), observe_speeds()) ? pb::PRIMARY_CONDITION_SLOW
+                                                                          : pb::PRIMARY_CONDITION_HEALTHY;
 }
 
 void BackupLink::record_append(uint64_t appended_bytes) {
-  if (transfer_) share_.record_append(appended_bytes);
+  if (transfer_ && !transfer_->is_waiting()) share_.record_append(appended_bytes);
+  if (is_commit_late()) context_.resources.transfer_queue.record_late_commit(context_.get_time());
 }
 
 void BackupLink::record_transfer(uint64_t transferred_bytes) {
@@ -100,11 +116,11 @@ void BackupLink::record_full_log() {
 
 bool BackupLink::must_appends_wait() {
   update_transfer();
-  return transfer_ && share_.must_appends_wait();
+  return transfer_ && !transfer_->is_waiting() && share_.must_appends_wait();
 }
 
 void BackupLink::update_transfer() {
-  if (!transfer_) return;
+  if (!transfer_ || transfer_->is_waiting()) return;
   // The first round of a snapshot ends under any load, and a slow disk would leave the set again.
   const bool may_enforce = snapshot_progress_ != SnapshotReader::Progress::kScanning && get_admission_delay() == 0us &&
                            !sender_->get_last_reply().was_slow();
@@ -152,9 +168,10 @@ void BackupLink::end_session(const Error& error) {
   }
   progress_.end_session(context_.get_time(), error.message);
   snapshot_progress_ = SnapshotReader::Progress::kFinished;
-  rebuild_slot_.reset();
+  catch_up_bytes_ = 0;
   transfer_.reset();
   sender_.reset();
+  detector_ = {};
   context_.log_changed.notify_all();
   context_.control_changed.notify_all();
 }
@@ -172,8 +189,9 @@ Task<Status> BackupLink::run_session() {
     forward_connection_change(change);
   }
   share_.restart_interval(context_.get_time());
+  transfer_.emplace(context_, store_, *sender_, share_, window_.changed);
   CO_ASSIGN_OR_RETURN(const StreamPosition position, co_await align_log(backup_state));
-  if (rebuild_slot_) backup_state.Clear();
+  if (progress_.get_state() == BackupProgress::State::kRebuilding) backup_state.Clear();
   progress_.begin_catch_up();
   // Trimming does not wait for the overlays, so a copy outside the set receives the log meanwhile.
   TaskScope overlay_transfer;
@@ -192,7 +210,7 @@ Task<Result<StreamPosition>> BackupLink::align_log(const pb::StartSession::Reply
     // A successful truncation also proves that the backup's layers are a valid base for an incremental rebuild.
     CO_ASSIGN_OR_RETURN(const StreamPosition position, co_await truncate_backup(backup_state));
     if (progress_.get_rebuild_need() == RebuildNeed::kNone) co_return position;
-    transfer_.reset();
+    transfer_->retain_log(std::nullopt);
   }
   // A member could still take over, so its data is replaced only after it has left the set.
   if (progress_.is_member()) {
@@ -203,7 +221,7 @@ Task<Result<StreamPosition>> BackupLink::align_log(const pb::StartSession::Reply
 
 Task<Result<StreamPosition>> BackupLink::truncate_backup(const pb::StartSession::Reply& backup_state) {
   const StreamPosition common_position = find_common_position(store_.get_tail(), backup_state.summary()).value();
-  transfer_.emplace(context_, store_, *sender_, share_, IoClass::kCatchUp).retain_log(common_position);
+  transfer_->retain_log(common_position);
   if (common_position == from_proto(backup_state.summary().position())) co_return common_position;
   pb::Replicate truncation;
   *truncation.mutable_truncate_after() = to_proto(common_position);
@@ -225,7 +243,6 @@ Task<Result<StreamPosition>> BackupLink::rebuild_backup(const pb::StartSession::
   TIDEMARK_PROBE("copy_rebuilt_from_snapshot");
   const bool has_valid_layers = progress_.get_rebuild_need() == RebuildNeed::kIncremental && !backup_state.is_damaged();
   progress_.begin_rebuild();
-  rebuild_slot_ = co_await context_.resources.rebuild_slots.acquire();
   // The backup keeps its data if this copy cannot be a source.
   CO_RETURN_IF_ERROR(co_await open_snapshot({}));
   BeginRebuild::Base base = BeginRebuild::BASE_NONE;
@@ -234,17 +251,24 @@ Task<Result<StreamPosition>> BackupLink::rebuild_backup(const pb::StartSession::
   } else if (has_valid_layers) {
     base = BeginRebuild::BASE_OWN_LAYERS;
   }
+  transfer_->set_priority(has_valid_layers ? pb::AdmitTransfer::PRIORITY_CHANGED_BLOCKS
+                                           : pb::AdmitTransfer::PRIORITY_SNAPSHOT);
+  CO_RETURN_IF_ERROR(co_await wait_for_admission());
   Status begun = co_await begin_rebuild(base);
   if (has_error_code(begun, ErrorCode::kTrimmed)) begun = co_await begin_rebuild(BeginRebuild::BASE_NONE);
   CO_RETURN_IF_ERROR(begun);
 
   share_.restart_interval(context_.get_time());
-  transfer_.emplace(context_, store_, *sender_, share_, IoClass::kRebuild);
   CO_RETURN_IF_ERROR(co_await send_snapshot_chunks());
   pb::Replicate message;
   message.mutable_finish_rebuild()->set_history_id(window_.history_id);
   CO_ASSIGN_OR_RETURN(const pb::Replicate::Reply reply, co_await sender_->send_alone(std::move(message)));
   co_return from_proto(reply.position());
+}
+
+Task<Status> BackupLink::wait_for_admission() {
+  while (sender_->get_status() && transfer_->is_waiting()) co_await window_.changed.wait();
+  co_return sender_->get_status();
 }
 
 Task<Status> BackupLink::open_snapshot(std::string resume_token) {
@@ -275,12 +299,14 @@ Task<Status> BackupLink::send_snapshot_chunks() {
   std::optional<Gsn> described_gsn;
   bool may_finish = false;
   for (snapshot_progress_ = Progress::kScanning; snapshot_progress_ != Progress::kFinished;) {
+    CO_RETURN_IF_ERROR(co_await wait_for_admission());
     CO_RETURN_IF_ERROR(co_await sender_->wait_for_room());
     if (snapshot_progress_ == Progress::kCurrent && !may_finish) {
       // The whole log is retained for the last round, which does not have to cover the backup's work on earlier ones.
       CO_RETURN_IF_ERROR(co_await sender_->wait_until_acknowledged());
       share_.restart_interval(context_.get_time());
       transfer_->retain_log(StreamPosition());
+      transfer_->set_priority(pb::AdmitTransfer::PRIORITY_LOG);
       may_finish = true;
     }
     const auto read = [snapshot = snapshot_, may_finish](CopyFiles&) { return snapshot->read_chunk(may_finish); };
@@ -319,7 +345,7 @@ Task<Status> BackupLink::copy_overlays(const pb::StartSession::Reply& backup_sta
 }
 
 Task<Status> BackupLink::send_log(StreamPosition sent_position) {
-  MonotonicTime heartbeat_time = context_.get_time();
+  MonotonicTime send_time = context_.get_time() - kHeartbeatInterval;
   while (true) {
     CO_RETURN_IF_ERROR(sender_->get_status());
     if (const auto reason = progress_.is_member() ? std::nullopt : find_removal_reason()) {
@@ -327,7 +353,9 @@ Task<Status> BackupLink::send_log(StreamPosition sent_position) {
       co_return make_error(ErrorCode::kUnavailable, "the backup cannot join: {}", *reason);
     }
     if (transfer_) transfer_->retain_log(sent_position);
-    const Duration heartbeat_delay = heartbeat_time - context_.get_time();
+    const Duration heartbeat_delay = send_time +
+                                     (window_.uncommitted_bytes == 0 ? kHeartbeatInterval : kBusyHeartbeatInterval) -
+                                     context_.get_time();
     if (!sender_->has_room() || (!has_unsent_updates(sent_position) && heartbeat_delay > 0us)) {
       co_await wait_for_signal(context_.runtime, window_.changed,
                                heartbeat_delay > 0us ? heartbeat_delay : kFullWindowPollInterval);
@@ -336,7 +364,7 @@ Task<Status> BackupLink::send_log(StreamPosition sent_position) {
     CO_ASSIGN_OR_RETURN(const std::vector<Batch> batches, co_await read_next_batches(sent_position));
     if (!batches.empty()) sent_position = batches.back().get_header().get_position();
     send_batches(batches, sent_position);
-    heartbeat_time = context_.get_time() + kHeartbeatInterval;
+    send_time = context_.get_time();
   }
 }
 
@@ -344,6 +372,7 @@ bool BackupLink::has_unsent_updates(StreamPosition sent_position) const {
   if (progress_.has_joined()) {
     return sent_position < store_.get_tail_position() || progress_.get_sent_barrier() < window_.requested_barrier;
   }
+  if (transfer_->is_waiting()) return false;
   const bool may_join =
       progress_.get_overlay_state() == OverlayState::kEqual && (progress_.is_member() || get_admission_delay() == 0us);
   return may_join || sent_position < window_.get_committed_position();
@@ -354,7 +383,8 @@ Task<Result<std::vector<Batch>>> BackupLink::read_next_batches(StreamPosition af
     record_head_reached();
     co_return progress_.has_joined() ? list_uncommitted_batches(after) : std::vector<Batch>();
   }
-  if (is_required() || !transfer_->is_backup_log_full()) co_return co_await read_committed_batches(after);
+  if (is_required() || !(transfer_->is_waiting() || transfer_->is_backup_log_full()))
+    co_return co_await read_committed_batches(after);
   co_await sleep_for(context_.runtime, kPausedPollInterval);
   co_return std::vector<Batch>();
 }
@@ -371,14 +401,24 @@ Task<Result<std::vector<Batch>>> BackupLink::read_committed_batches(StreamPositi
   }
   if (!batches) co_return batches;
   if (batches->empty()) co_return make_error(ErrorCode::kInternal, "the log ends at position={}", after);
-  // Commits now wait for the backup, because it would otherwise stay one read behind for as long as the load lasts.
-  if (batches->back().get_header().get_position() >= committed_position) record_head_reached();
+  for (const Batch& batch : *batches) catch_up_bytes_ += batch.get_bytes().size();
+  if (batches->back().get_header().get_position() >= committed_position) {
+    // Commits now wait for the backup, because it would otherwise stay one read behind for as long as the load lasts.
+    record_head_reached();
+  } else if (!is_required() && catch_up_bytes_ > kUnqueuedCatchUpBytes) {
+    transfer_->set_priority(pb::AdmitTransfer::PRIORITY_LOG);
+  }
   co_return batches;
 }
 
 void BackupLink::record_head_reached() {
   if (progress_.has_joined()) return;
+  catch_up_bytes_ = 0;
+  transfer_->set_priority(std::nullopt);
   share_.record_head_reached();
+  if (!progress_.is_member() && get_admission_delay() > 0us &&
+      detector_.get_reply_latency(context_.get_time()) > kMaximumAdmissionLatency)
+    return;
   progress_.record_head_reached(context_.get_time(), get_admission_delay());
 }
 
@@ -409,11 +449,16 @@ void BackupLink::send_batches(const std::vector<Batch>& batches, StreamPosition 
   *append.mutable_committed_gsn() = to_proto(store_.get_committed_gsn());
   append.set_is_current(acknowledgement.barrier > 0);
   append.set_primary_condition(get_primary_condition());
+  append.set_is_commit_late(is_current() && is_commit_late());
   append.set_log_limit_bytes(window_.log_limit_bytes);
   append.set_was_backup_slow(get_admission_delay() > 0us);
 
   const uint64_t payload_bytes = get_total_size(payload);
-  sender_->send(std::move(message), std::move(payload), [this, acknowledgement, payload_bytes] {
+  const MonotonicTime send_time = context_.get_time();
+  detector_.record_message(send_time);
+  sender_->send(std::move(message), std::move(payload), [this, acknowledgement, payload_bytes, send_time] {
+    detector_.record_reply(send_time, context_.get_time(), acknowledgement.barrier > 0 ? payload_bytes : 0,
+                           observe_speeds());
     record_transfer(payload_bytes);
     record_reply(acknowledgement);
   });
@@ -425,7 +470,6 @@ void BackupLink::record_reply(BackupProgress::Acknowledgement acknowledgement) {
   context_.log_changed.notify_all();
   if (is_current() && !was_current) {
     store_.set_blocks_backup(false);
-    rebuild_slot_.reset();
     snapshot_.reset();
     context_.control_changed.notify_all();
   } else if (is_backup_slow()) {

@@ -49,6 +49,7 @@ class BackupLink {
   Task<Result<StreamPosition>> align_log(const pb::StartSession::Reply& backup_state);
   Task<Result<StreamPosition>> truncate_backup(const pb::StartSession::Reply& backup_state);
   Task<Result<StreamPosition>> rebuild_backup(const pb::StartSession::Reply& backup_state);
+  Task<Status> wait_for_admission();
   Task<Status> open_snapshot(std::string resume_token);
   Task<Status> begin_rebuild(pb::Replicate::BeginRebuild::Base base);
   Task<Status> send_snapshot_chunks();
@@ -71,8 +72,8 @@ class BackupLink {
   void record_transfer(uint64_t transferred_bytes);
   void update_transfer();
   Duration get_admission_delay() const { return peer_.admission_delay.get_delay(context_.get_time()); }
-  // nullopt until both copies have written the same batches for a while.
-  std::optional<Duration> find_backup_write_latency() const;
+  bool is_commit_late() const { return is_lag_excessive(window_.lag.get_lag(context_.get_time())); }
+  SpeedObservation observe_speeds() const;
   bool is_backup_slow() const;
   pb::PrimaryCondition get_primary_condition() const;
 
@@ -92,8 +93,9 @@ class BackupLink {
   // The current session.
   SnapshotReader::Progress snapshot_progress_ = SnapshotReader::Progress::kFinished;
   std::optional<SessionSender> sender_;
-  std::optional<Semaphore::Reservation> rebuild_slot_;  // Until the backup is current.
-  std::optional<BackupTransfer> transfer_;              // Until it joins.
+  SlowCopyDetector detector_;
+  uint64_t catch_up_bytes_ = 0;             // Read from the log since the backup was last at the head.
+  std::optional<BackupTransfer> transfer_;  // Until it joins.
   TaskScope tasks_;
 };
 

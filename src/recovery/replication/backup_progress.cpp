@@ -104,7 +104,7 @@ Duration BackupProgress::get_current_duration(MonotonicTime now) const {
 
 std::optional<std::string> BackupProgress::find_removal_reason(MonotonicTime now, bool is_alive) const {
   if (!is_required()) return std::nullopt;
-  const Duration silence = now - last_progress_time_;
+  const Duration silence = get_silence(now);
   if (rebuild_need_ != RebuildNeed::kNone) return "it needs a rebuild";
   if (silence > kDeadBackupTimeout && !is_alive) return "it is unreachable";
   if (failure_time_ && now - *failure_time_ > kReconnectTimeout) return last_error_;

@@ -63,6 +63,7 @@ class BackupProgress {
   bool is_required() const { return is_member_ || has_joined(); }
   // Zero unless the state is kCurrent.
   Duration get_current_duration(MonotonicTime now) const;
+  Duration get_silence(MonotonicTime now) const { return now - last_progress_time_; }
   uint64_t get_sent_barrier() const { return session_.sent_barrier; }
   const Acknowledgement& get_acknowledgement() const { return session_.acknowledgement; }
   const std::string& get_last_error() const { return last_error_; }

@@ -27,7 +27,6 @@ BackupSession::BackupSession(CopyContext& context, CopyStore& store, CopyMainten
       view_(request.view()),
       session_number_(request.session_number()) {
   start_reply_.set_session_id(context.runtime.generate_random());
-  change_state(State::kCatchingUp);
   *start_reply_.mutable_unfinished_snapshot() = store.get_unfinished_snapshot();
   if (!store.is_ready()) return;
   start_reply_.set_history_id(store.get_progress().history_id());
@@ -43,10 +42,6 @@ void BackupSession::change_state(State state) {
   TIDEMARK_CHECK(state_ < State::kCurrent || state == State::kFailed, "state={} cannot change to next_state={}",
                  std::to_underlying(state_), std::to_underlying(state));
   state_ = state;
-  disk_flow_.reset();
-  if (state >= State::kCurrent) return;
-  disk_flow_.emplace(context_.resources.disk_scheduler,
-                     state == State::kRebuilding ? IoClass::kRebuild : IoClass::kCatchUp);
 }
 
 Status BackupSession::check_operation_allowed(pb::Replicate::OperationCase operation) const {
@@ -70,7 +65,8 @@ std::string BackupSession::describe_problem() const {
   if (state_ == State::kCurrent) return "";
   return fmt::format("{}: {} received{}",
                      state_ == State::kRebuilding || !store_.is_ready() ? "rebuilding" : "catching up",
-                     format_size(received_bytes_), was_slow() ? "; its disk was too slow for the load" : "");
+                     format_size(received_bytes_),
+                     context_.resources.was_slow() ? "; its disk or link was too slow for the load" : "");
 }
 
 Task<ReplyResult<pb::Replicate>> BackupSession::replicate(pb::Replicate request, Buffer payload) {
@@ -119,8 +115,8 @@ pb::Replicate::Reply BackupSession::build_reply() {
   reply.set_trim_backlog_bytes(log_size.backlog_bytes);
   reply.set_log_bytes(log_size.total_bytes);
   reply.set_write_latency_us(store_.get_write_latency().count());
-  reply.set_was_slow(was_slow());
-  if (disk_flow_) reply.set_window_bytes(disk_flow_->get_window_bytes());
+  reply.set_has_throughput_dropped(context_.resources.throughput.has_dropped(context_.get_time()));
+  reply.set_was_slow(context_.resources.was_slow());
   if (state_ == State::kRebuilding) reply.set_resume_token(resume_token_);
   return reply;
 }
@@ -158,6 +154,7 @@ Task<Status> BackupSession::append_batches(const pb::Replicate::Append& append, 
   if (primary_condition_ != append.primary_condition()) context_.control_changed.notify_all();
   primary_condition_ = append.primary_condition();
   log_limit_bytes_ = append.log_limit_bytes();
+  if (append.is_commit_late()) context_.resources.transfer_queue.record_late_commit(context_.get_time());
   if (append.was_backup_slow()) context_.resources.slow_expiry_time = context_.get_time() + kSlowReportLifetime;
   // A damaged backup ends its session once the primary can serve as the source of a rebuild.
   if (store_.get_damage() && primary_condition_ != pb::PRIMARY_CONDITION_STORAGE_FAULT) {

@@ -1,7 +1,6 @@
 // A backup's end of one replication session.
 #pragma once
 
-#include <optional>
 #include <utility>
 
 #include "recovery/replication/copy_role.h"
@@ -26,7 +25,6 @@ class BackupSession {
   pb::PrimaryCondition get_primary_condition() const { return primary_condition_; }
   // Whether this log is larger than the primary's limit.
   bool exceeds_log_limit() const;
-  bool was_slow() const { return context_.get_time() < context_.resources.slow_expiry_time; }
   uint64_t get_received_bytes() const { return received_bytes_; }
   // Empty while the backup is current.
   std::string describe_problem() const;
@@ -56,11 +54,10 @@ class BackupSession {
   const uint64_t session_number_;
   pb::StartSession::Reply start_reply_;
   State state_ = State::kCatchingUp;
-  Error failure_;                               // In kFailed.
-  MonotonicTime current_since_;                 // In kCurrent.
-  std::string resume_token_;                    // In kRebuilding.
-  std::optional<IoScheduler::Flow> disk_flow_;  // In kCatchingUp and kRebuilding.
-  uint64_t started_count_ = 0;                  // Of messages.
+  Error failure_;                // In kFailed.
+  MonotonicTime current_since_;  // In kCurrent.
+  std::string resume_token_;     // In kRebuilding.
+  uint64_t started_count_ = 0;   // Of messages.
   uint64_t applied_count_ = 0;
   // From the last Append.
   pb::PrimaryCondition primary_condition_ = pb::PRIMARY_CONDITION_HEALTHY;

@@ -10,15 +10,19 @@
 
 namespace tidemark {
 
-// Sets the sender's window to the lowest of the transfer's shares of this disk, the link and the backup's disk. The
-// arguments must outlive it.
+// Asks the TransferQueue of both appliances for admission, and sets the sender's window to the lowest of the transfer's
+// shares of this disk, the link and the backup's disk. The arguments must outlive it.
 class BackupTransfer {
  public:
-  BackupTransfer(CopyContext& context, CopyStore& store, SessionSender& sender, TransferShare& share, IoClass io_class);
+  // `changed` is notified when is_waiting changes.
+  BackupTransfer(CopyContext& context, CopyStore& store, SessionSender& sender, TransferShare& share, Signal& changed);
   BackupTransfer(const BackupTransfer&) = delete;
   ~BackupTransfer();
 
-  // Keeps trimming from passing `position`, as long as the TransferShare allows. nullopt retains nothing.
+  // Enters the queues, or changes the priority in them. nullopt leaves them: a short transfer needs no admission.
+  void set_priority(std::optional<pb::AdmitTransfer::Priority> priority);
+  bool is_waiting() const { return priority_ && !link_flow_; }
+  // Keeps trimming from passing `position`, as long as the TransferShare allows and no queue refuses it.
   void retain_log(std::optional<StreamPosition> position);
   // Applies the current shares. Call it after every change of the TransferShare.
   void update_limits();
@@ -28,13 +32,26 @@ class BackupTransfer {
   bool is_backup_log_full() const;
 
  private:
+  // Combines the replies of both queues.
+  Task<pb::AdmitTransfer::Reply> request_admission();
+  Task<> renew_admission();
+  bool is_backup_slow() const;
+  pb::AdmitTransfer build_request() const;
+  void leave_queues();
+
+  CopyContext& context_;
   CopyStore& store_;
   SessionSender& sender_;
   TransferShare& share_;
-  IoScheduler::Flow disk_flow_;
-  IoScheduler::Flow link_flow_;
+  Signal& changed_;
+  PeerState& peer_;
+  const WallTime start_time_ = context_.runtime.get_wall_time();
+  std::optional<pb::AdmitTransfer::Priority> priority_;
+  std::optional<IoScheduler::Flow> link_flow_;         // While both queues admit the transfer.
+  std::optional<pb::AdmitTransfer::Reply> admission_;  // The last result of request_admission.
   std::optional<StreamPosition> needed_position_;
   uint64_t window_bytes_ = 0;
+  TaskScope tasks_;
 };
 
 }  // namespace tidemark

@@ -66,7 +66,7 @@ std::optional<Takeover> CopyRole::find_takeover(MonotonicTime now, const Primary
   if (observation.has_only_source_contact) return std::nullopt;
   if (observation.condition == pb::PRIMARY_CONDITION_SLOW) {
     TIDEMARK_PROBE("copy_slow_primary_replaced");
-    return Takeover{fmt::format("the disk of {} is too slow for the load", primary), Takeover::Cause::kSlow};
+    return Takeover{fmt::format("the disk or link of {} is too slow for the load", primary), Takeover::Cause::kSlow};
   }
   if (!observation.is_less_preferred || observation.exceeds_log_limit || observation.was_slow) return std::nullopt;
   // The log limit is only as recent as the last message.

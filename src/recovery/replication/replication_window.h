@@ -17,7 +17,9 @@ struct ReplicationWindow {
   std::deque<Batch> uncommitted_batches;  // Those after `committed`.
   uint64_t uncommitted_bytes = 0;
   CommitLagMeter lag;
-  uint64_t log_limit_bytes = 0;  // The coordinator's, set by the LogLimiter. 0 is no limit.
+  // The LogLimiter sets these two.
+  uint64_t log_limit_bytes = 0;     // The coordinator's. 0 is no limit.
+  uint64_t trim_backlog_bytes = 0;  // Of the primary's own log.
   // A backup confirms a barrier by acknowledging, in this view, everything that was sent to it before the request.
   uint64_t requested_barrier = 1;
   Semaphore overlay_mutex;  // Orders the writes to test images with the copying of overlays.

@@ -73,14 +73,13 @@ Task<ReplyResult<pb::Replicate>> SessionSender::call_on_selected_route(pb::Repli
   if (select_channel_class(payload) == ChannelClass::kControl) {
     co_return co_await call_route(context_.get_route(backup_, ChannelClass::kControl));
   }
-  if (!message.append().is_current() && !message.has_overlay_update()) {
-    co_return co_await call_route(context_.get_transfer_route(backup_, message.index()));
-  }
+  const bool is_transfer = !message.append().is_current() && !message.has_overlay_update();
   const uint64_t payload_bytes = get_total_size(payload);
   const uint32_t index = bulk_connections_.begin_request(payload_bytes);
   const ScopeExit end_request([&] { bulk_connections_.end_request(index, payload_bytes); });
   const MonotonicTime send_time = context_.get_time();
-  auto reply = co_await call_route(context_.get_route(backup_, ChannelClass::kBulk, index));
+  auto reply = co_await call_route(is_transfer ? context_.get_transfer_route(backup_, index)
+                                               : context_.get_route(backup_, ChannelClass::kBulk, index));
   if (reply) {
     bulk_connections_.record_transit_time(index,
                                           context_.get_time() - send_time - Duration(reply->backup_duration_us()));

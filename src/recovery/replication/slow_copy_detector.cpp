@@ -1,6 +1,7 @@
 #include "recovery/replication/slow_copy_detector.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "base/check.h"
@@ -8,29 +9,32 @@
 namespace tidemark {
 namespace {
 
-constexpr Duration kMinimumCommitLag = 750ms;
-constexpr Duration kMinimumWriteLatency = 100ms;
-constexpr int kMinimumLatencyRatio = 5;
-constexpr Duration kLatencyPeakLifetime = 2s;
+constexpr Duration kExcessiveLag = 1s;
+constexpr Duration kMinimumLatency = 100ms;
+constexpr int kMinimumRatio = 5;
+// A log limit leaves room for a backlog of this fraction.
+constexpr uint64_t kTrimBacklogDivisor = 6;
+constexpr Duration kMinimumTrimDelay = 1s;
+constexpr double kRecentRateSeconds = 0.5;
+constexpr double kUsualRateSeconds = 8;
+constexpr double kDroppedRateRatio = 0.7;
 // The lowest offset rises by this fraction of the elapsed time, which exceeds the drift between two clocks.
 constexpr int kDriftDivisor = 1000;
-constexpr Duration kMinimumAdmissionDelay = 10s;
-constexpr Duration kMaximumAdmissionDelay = 160s;
-constexpr Duration kAdmissionDelayLifetime = 5min;
+// After this long, the backup's write latency no longer includes the large writes of its catch-up.
+constexpr Duration kComparisonDelay = 1s;
+// The throughput in an earlier reply is outdated.
+constexpr Duration kReplyLifetime = 1500ms;
+constexpr Duration kRemovalEvidenceLifetime = 10s;
+
+bool is_far_slower(Duration latency, Duration peer_latency) {
+  return latency > kMinimumLatency && latency > kMinimumRatio * peer_latency;
+}
+
+bool should_compare_copies(const SpeedObservation& observation) {
+  return observation.current_duration >= kComparisonDelay && is_lag_excessive(observation.commit_lag);
+}
 
 }  // namespace
-
-Duration WriteLatencyFilter::get_latency() const {
-  auto durations = durations_;
-  std::ranges::sort(durations, std::greater());
-  return durations[2];
-}
-
-void DiskLatencyPeak::record_latency(MonotonicTime now, Duration latency) {
-  if (latency < get_latency(now)) return;
-  latency_ = latency;
-  expiry_time_ = now + kLatencyPeakLifetime;
-}
 
 void CommitLagMeter::record_append(MonotonicTime now, const BatchHeader& header) {
   Duration delay{};
@@ -39,8 +43,12 @@ void CommitLagMeter::record_append(MonotonicTime now, const BatchHeader& header)
     const Duration label(std::clamp<int64_t>(header.covered_last_time_us, 0, INT64_MAX / 4));
     const Duration offset = now.time_since_epoch() - label;
     const Duration drift = (now - std::exchange(offset_time_, now)) / kDriftDivisor;
-    lowest_offset_ = lowest_offset_ ? std::min(offset, *lowest_offset_ + drift) : offset;
-    delay = offset - *lowest_offset_;
+    // The clock has jumped back, or another sequencer's has replaced it.
+    if (!lowest_offset_ || label <= last_label_ || header.term != last_term_) lowest_offset_ = offset - last_delay_;
+    lowest_offset_ = std::min(offset, *lowest_offset_ + drift);
+    delay = last_delay_ = offset - *lowest_offset_;
+    last_label_ = label;
+    last_term_ = header.term;
   }
   due_times_.push_back(now - delay);
 }
@@ -55,24 +63,62 @@ Duration CommitLagMeter::get_lag(MonotonicTime now) const {
   return due_times_.empty() ? committed_lag_ : std::max(committed_lag_, now - due_times_.front());
 }
 
-bool is_copy_slow(Duration commit_lag, Duration write_latency, Duration peer_write_latency) {
-  return commit_lag > kMinimumCommitLag && write_latency > kMinimumWriteLatency &&
-         write_latency > kMinimumLatencyRatio * peer_write_latency;
+void ThroughputMeter::record_bytes(MonotonicTime now, uint64_t byte_count) {
+  const double seconds = to_seconds(now - std::exchange(update_time_, now));
+  const auto update_rate = [&](double& rate, double time_constant) {
+    rate = rate * std::exp(-seconds / time_constant) + static_cast<double>(byte_count) / time_constant;
+  };
+  update_rate(recent_rate_, kRecentRateSeconds);
+  update_rate(usual_rate_, kUsualRateSeconds);
 }
 
-void AdmissionDelay::record_slow_copy(MonotonicTime now) {
-  // The streams of one appliance fail together, and none can have returned within the delay.
-  if (now - failure_time_ >= delay_) {
-    delay_ = std::clamp(2 * get_delay(now), kMinimumAdmissionDelay, kMaximumAdmissionDelay);
-  }
-  failure_time_ = now;
-  expiry_time_ = now + kAdmissionDelayLifetime;
+bool ThroughputMeter::has_dropped(MonotonicTime now) const {
+  ThroughputMeter current = *this;
+  current.record_bytes(now, 0);
+  return current.recent_rate_ < kDroppedRateRatio * current.usual_rate_;
 }
 
-void AdmissionDelay::extend_lifetime(MonotonicTime now) {
-  if (now < expiry_time_) expiry_time_ = now + kAdmissionDelayLifetime;
+bool is_lag_excessive(Duration commit_lag) { return commit_lag > kExcessiveLag; }
+
+void TrimDelayDetector::record_backlogs(MonotonicTime now, uint64_t backlog_bytes, uint64_t peer_backlog_bytes,
+                                        uint64_t log_limit_bytes) {
+  const bool is_late = log_limit_bytes != 0 && backlog_bytes > std::max(log_limit_bytes / kTrimBacklogDivisor,
+                                                                        kMinimumRatio * peer_backlog_bytes);
+  start_time_ = is_late ? std::optional(start_time_.value_or(now)) : std::nullopt;
+  is_slow_ = is_late && now - *start_time_ > kMinimumTrimDelay;
 }
 
-Duration AdmissionDelay::get_delay(MonotonicTime now) const { return now < expiry_time_ ? delay_ : Duration(); }
+void SlowCopyDetector::record_reply(MonotonicTime send_time, MonotonicTime now, uint64_t committed_bytes,
+                                    const SpeedObservation& observation) {
+  reply_latency_.end_request(send_time, now);
+  // A resync takes whatever the other streams leave, so a drop of its rate says nothing about the link.
+  if (std::exchange(resync_bytes_total_, observation.resync_bytes_total) != observation.resync_bytes_total)
+    throughput_ = {};
+  throughput_.record_bytes(now, committed_bytes);
+  const uint64_t primary_bytes = observation.primary.trim_backlog_bytes;
+  const uint64_t backup_bytes = observation.backup.trim_backlog_bytes;
+  primary_trimming_.record_backlogs(now, primary_bytes, backup_bytes, observation.log_limit_bytes);
+  backup_trimming_.record_backlogs(now, backup_bytes, primary_bytes, observation.log_limit_bytes);
+}
+
+bool SlowCopyDetector::is_backup_slow(MonotonicTime now, const SpeedObservation& observation) const {
+  if (!should_compare_copies(observation)) return false;
+  // A burst delays the replies of every backup, because it saturates the links.
+  const bool carries_less = throughput_.has_dropped(now) &&
+                            (observation.has_backup_throughput_dropped || observation.backup_silence > kReplyLifetime);
+  const Duration latency = std::max(observation.backup.write_latency, carries_less ? get_reply_latency(now) : 0us);
+  return is_far_slower(latency, observation.primary.write_latency) || backup_trimming_.is_slow();
+}
+
+bool SlowCopyDetector::is_primary_slow(MonotonicTime now, const SpeedObservation& observation) const {
+  // A primary cannot tell its own slow link from a slow WAN, but only the former removes its appliance's backups.
+  const bool suspects_link =
+      observation.removal_time && !observation.was_backup_slow &&
+      now - *observation.removal_time < std::min(kRemovalEvidenceLifetime, observation.current_duration);
+  // The lag is unknown while no batch arrives.
+  if (!should_compare_copies(observation)) return suspects_link && throughput_.has_dropped(now);
+  return suspects_link || primary_trimming_.is_slow() ||
+         is_far_slower(observation.primary.write_latency, observation.backup.write_latency);
+}
 
 }  // namespace tidemark

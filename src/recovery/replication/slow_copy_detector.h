@@ -1,37 +1,14 @@
-// Recognizes a copy whose disk makes its stream fall behind. None of these classes does I/O.
+// Recognizes a copy whose disk or link makes its stream fall behind. None of these classes does I/O.
 #pragma once
 
-#include <array>
 #include <deque>
 #include <optional>
 
 #include "base/time.h"
 #include "protocol/batch.h"
+#include "recovery/storage/latency_meter.h"
 
 namespace tidemark {
-
-// The third longest duration of a copy's last eight writes of batches with records. One or two stalls do not raise it.
-class WriteLatencyFilter {
- public:
-  void record_write(Duration duration) { durations_.at(write_count_++ % durations_.size()) = duration; }
-  Duration get_latency() const;
-
- private:
-  std::array<Duration, 8> durations_{};
-  uint64_t write_count_ = 0;
-};
-
-// The highest latency that a WriteLatencyFilter of a disk has had recently. A copy with few, long writes would
-// otherwise need seconds to measure what another copy on its disk has already found.
-class DiskLatencyPeak {
- public:
-  void record_latency(MonotonicTime now, Duration latency);
-  Duration get_latency(MonotonicTime now) const { return now < expiry_time_ ? latency_ : Duration(); }
-
- private:
-  Duration latency_{};
-  MonotonicTime expiry_time_;
-};
 
 // How much later than usual a primary commits batches after their time labels. That includes the backlog on the host,
 // and does not depend on the offset between the clocks.
@@ -44,26 +21,81 @@ class CommitLagMeter {
 
  private:
   std::optional<Duration> lowest_offset_;  // Between a batch's label and its arrival.
+  // Of the last batch with a label.
   MonotonicTime offset_time_;
+  Duration last_label_{};
+  Duration last_delay_{};
+  uint64_t last_term_ = 0;
+
   std::deque<MonotonicTime> due_times_;  // When each uncommitted batch would have arrived without a backlog.
   Duration committed_lag_{};
 };
 
-// Whether a copy should leave the in-sync set. Both latencies are from a WriteLatencyFilter, for the same batches.
-bool is_copy_slow(Duration commit_lag, Duration write_latency, Duration peer_write_latency);
-
-// How long an appliance that was slow must keep up with a stream before it enters the in-sync set again.
-class AdmissionDelay {
+// Tells a resource that has become slow from one that a burst saturates: only the first carries less than before.
+class ThroughputMeter {
  public:
-  void record_slow_copy(MonotonicTime now);
-  // Keeps a delay from expiring, because the appliance is still falling behind.
-  void extend_lifetime(MonotonicTime now);
-  Duration get_delay(MonotonicTime now) const;
+  void record_bytes(MonotonicTime now, uint64_t byte_count);
+  bool has_dropped(MonotonicTime now) const;
 
  private:
-  Duration delay_{};
-  MonotonicTime failure_time_;
-  MonotonicTime expiry_time_;
+  MonotonicTime update_time_;
+  // Moving averages, in bytes per second.
+  double recent_rate_ = 0;
+  double usual_rate_ = 0;
+};
+
+// Whether commits are so late that a slow copy must leave the in-sync set.
+bool is_lag_excessive(Duration commit_lag);
+
+// Recognizes a copy that alone trims so late that appends wait at the log limit, although its own appends are fast.
+class TrimDelayDetector {
+ public:
+  void record_backlogs(MonotonicTime now, uint64_t backlog_bytes, uint64_t peer_backlog_bytes,
+                       uint64_t log_limit_bytes);
+  bool is_slow() const { return is_slow_; }
+
+ private:
+  std::optional<MonotonicTime> start_time_;
+  bool is_slow_ = false;
+};
+
+// What a primary knows about the speed of its own copy and of one backup.
+struct SpeedObservation {
+  struct Copy {
+    Duration write_latency{};  // From the LatencyMeter of its disk.
+    uint64_t trim_backlog_bytes = 0;
+  };
+
+  Copy primary;
+  Copy backup;
+  Duration commit_lag{};
+  uint64_t log_limit_bytes = 0;
+  uint64_t resync_bytes_total = 0;
+  Duration current_duration{};  // How long the backup has been current.
+  Duration backup_silence{};
+  bool has_backup_throughput_dropped = false;  // That of its whole appliance.
+  bool was_backup_slow = false;
+  std::optional<MonotonicTime> removal_time;  // When another primary last removed a backup of the primary's appliance.
+};
+
+// Compares a primary with one backup, for one session.
+class SlowCopyDetector {
+ public:
+  void record_message(MonotonicTime now) { reply_latency_.begin_request(now); }
+  // `committed_bytes` is the message's payload if commits have waited for it, and otherwise 0.
+  void record_reply(MonotonicTime send_time, MonotonicTime now, uint64_t committed_bytes,
+                    const SpeedObservation& observation);
+
+  bool is_backup_slow(MonotonicTime now, const SpeedObservation& observation) const;
+  bool is_primary_slow(MonotonicTime now, const SpeedObservation& observation) const;
+  Duration get_reply_latency(MonotonicTime now) const { return reply_latency_.get_sustained_latency(now); }
+
+ private:
+  LatencyMeter reply_latency_;
+  ThroughputMeter throughput_;
+  uint64_t resync_bytes_total_ = 0;
+  TrimDelayDetector primary_trimming_;
+  TrimDelayDetector backup_trimming_;
 };
 
 }  // namespace tidemark

@@ -10,7 +10,9 @@ namespace tidemark {
 namespace {
 
 constexpr Duration kInterval = 2s;
-// These three are multiples of the load. A backup below the last would stall the group once it is in sync.
+// These are multiples of the load. A backup below the last would stall the group once it is in sync.
+constexpr double kLinkExclusionShare = 4;
+constexpr double kApplianceExclusionShare = 1.5;
 constexpr double kMinimumShare = 1.25;
 constexpr int64_t kEnforcedShare = 2;
 constexpr double kFailedShare = 0.25;
@@ -41,6 +43,7 @@ void TransferShare::record_transfer(uint64_t transferred_bytes) {
 void TransferShare::record_head_reached() {
   state_ = State::kGaining;
   deficit_bytes_ = 0;
+  share_ = std::numeric_limits<double>::infinity();
 }
 
 void TransferShare::record_full_log() { interval_.had_full_log = true; }
@@ -54,7 +57,8 @@ void TransferShare::update_state(MonotonicTime now, bool may_enforce) {
       std::max(interval.appended_bytes / seconds, has_delayed_appends ? load_bytes_per_second_ : 0);
   const double load_bytes = load_bytes_per_second_ * seconds;
 
-  if (!may_enforce || interval.transferred_bytes <= kFailedShare * load_bytes) {
+  share_ = interval.transferred_bytes / std::max(load_bytes, 1.0);
+  if (!may_enforce || is_too_slow()) {
     deficit_bytes_ = 0;
   } else if (state_ == State::kEnforced) {
     return;
@@ -68,6 +72,13 @@ void TransferShare::update_state(MonotonicTime now, bool may_enforce) {
   } else {
     state_ = interval.transferred_bytes > load_bytes ? State::kGaining : State::kLosing;
   }
+}
+
+bool TransferShare::is_too_slow() const { return share_ <= kFailedShare; }
+
+pb::AdmitTransfer::Exclusion TransferShare::get_exclusion() const {
+  if (share_ < kApplianceExclusionShare) return pb::AdmitTransfer::EXCLUSION_APPLIANCES;
+  return share_ < kLinkExclusionShare ? pb::AdmitTransfer::EXCLUSION_LINK : pb::AdmitTransfer::EXCLUSION_NONE;
 }
 
 uint64_t TransferShare::get_minimum_window_bytes(Duration latency) const {

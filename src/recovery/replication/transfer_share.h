@@ -2,8 +2,10 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 
 #include "base/time.h"
+#include "recovery/copy.pb.h"
 
 namespace tidemark {
 
@@ -33,6 +35,10 @@ class TransferShare {
   bool must_appends_wait() const { return state_ == State::kEnforced && append_credit_bytes_ < 0; }
   // Whether trimming must keep the batches that the backup lacks. For a losing transfer, that would fill the log.
   bool retains_log() const { return state_ != State::kLosing; }
+  // The less it has gained in the last interval, the more other transfers wait for it.
+  pb::AdmitTransfer::Exclusion get_exclusion() const;
+  // Whether it has received only a small fraction of the load then.
+  bool is_too_slow() const;
   // The bytes in flight with which the transfer gains at `latency`.
   uint64_t get_minimum_window_bytes(Duration latency) const;
 
@@ -44,6 +50,7 @@ class TransferShare {
   };
 
   State state_ = State::kGaining;
+  double share_ = std::numeric_limits<double>::infinity();  // The last interval's transfer, as a multiple of the load.
   MonotonicTime interval_start_time_;
   Interval interval_;
   double load_bytes_per_second_ = 0;  // The rate of appends when they last did not wait.

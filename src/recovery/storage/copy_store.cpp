@@ -239,6 +239,7 @@ Status CopyStore::append(Batch batch) {
   RETURN_IF_ERROR(check_ready());
   RETURN_IF_ERROR(validate_next_batch(tail_, batch));
   apply_batch(tail_, batch);
+  context_.resources.throughput.record_bytes(context_.get_time(), batch.get_bytes().size());
   queued_batches_.push_back(std::move(batch));
   if (!append_start_time_) tasks_.spawn(write_batches());
   return {};
@@ -249,13 +250,13 @@ Task<> CopyStore::write_batches() {
     append_start_time_ = context_.get_time();
     const StreamPosition position = get_tail_position();
     const Gsn gsn = from_proto(tail_.highest_gsn());
-    const bool has_records =
-        std::ranges::any_of(queued_batches_, [](const Batch& batch) { return batch.get_header().record_count > 0; });
+    context_.resources.disk_latency.begin_request(*append_start_time_);
     const Status status = co_await run_shared_job([batches = std::exchange(queued_batches_, {})](CopyFiles& files) {
       return files.get_journal().append(batches);
     });
     append_status_ = status;
     append_end_time_ = context_.get_time();
+    context_.resources.disk_latency.end_request(*append_start_time_, append_end_time_);
     if (!status) {
       if (status.error().code == ErrorCode::kTrimmed) lacks_revert_target_ = true;
       close(status.error());
@@ -263,10 +264,6 @@ Task<> CopyStore::write_batches() {
     }
     const Duration latency = context_.get_time() - *append_start_time_;
     context_.resources.disk_scheduler.record_latency(context_.get_time(), latency);
-    if (has_records) {
-      write_latency_.record_write(latency);
-      context_.resources.disk_latency_peak.record_latency(context_.get_time(), write_latency_.get_latency());
-    }
     durable_position_ = position;
     durable_gsn_ = gsn;
     context_.log_changed.notify_all();

@@ -62,8 +62,7 @@ class CopyStore {
   // The result of the last append, for kDiskWriteTimeout. It outlasts the reopening that follows a failure.
   Status get_recent_append_status() const;
   Duration get_write_latency() const {
-    return std::max(write_latency_.get_latency(),
-                    context_.resources.disk_latency_peak.get_latency(context_.get_time()));
+    return context_.resources.disk_latency.get_sustained_latency(context_.get_time());
   }
 
   // The highest GSN that is known to be committed and is durable here. It bounds trimming.
@@ -172,7 +171,6 @@ class CopyStore {
   Gsn durable_gsn_;
   Gsn committed_gsn_;
   std::map<std::string, StreamPosition> held_positions_;  // By backup.
-  WriteLatencyFilter write_latency_;
   uint64_t overlay_version_ = 0;
   uint64_t exact_overlay_version_ = 0;
   std::map<std::string, uint64_t> committed_image_versions_;

@@ -2,32 +2,71 @@
 
 #include <gtest/gtest.h>
 
+#include "recovery/replication/admission_delay.h"
+
 namespace tidemark {
 namespace {
 
 constexpr MonotonicTime kStartTime{1h};
 
 TEST(SlowCopyDetectorTest, RequiresALagAndAFasterPeer) {
-  EXPECT_TRUE(is_copy_slow(1s, 400ms, 10ms));
+  const auto is_copy_slow = [](Duration lag, Duration latency, Duration peer_latency) {
+    SpeedObservation observation{
+        .primary = {peer_latency}, .backup = {latency}, .commit_lag = lag, .current_duration = 1min};
+    const bool is_backup_slow = SlowCopyDetector().is_backup_slow(kStartTime, observation);
+    std::swap(observation.primary, observation.backup);
+    EXPECT_EQ(SlowCopyDetector().is_primary_slow(kStartTime, observation), is_backup_slow);
+    return is_backup_slow;
+  };
+  EXPECT_TRUE(is_copy_slow(1100ms, 400ms, 10ms));
   EXPECT_FALSE(is_copy_slow(500ms, 400ms, 10ms));
   EXPECT_FALSE(is_copy_slow(10s, 400ms, 300ms));
   EXPECT_FALSE(is_copy_slow(10s, 20ms, 1ms));
 }
 
-TEST(SlowCopyDetectorTest, SingleStallDoesNotRaiseTheWriteLatency) {
-  WriteLatencyFilter filter;
-  for (const Duration duration : {5ms, 5ms, 2000ms}) filter.record_write(duration);
-  EXPECT_EQ(filter.get_latency(), 5ms);
-  for (const Duration duration : {300ms, 400ms}) filter.record_write(duration);
-  EXPECT_EQ(filter.get_latency(), 300ms);
+TEST(SlowCopyDetectorTest, SingleStallOfManyRequestsDoesNotRaiseTheLatency) {
+  LatencyMeter meter;
+  MonotonicTime now = kStartTime;
+  const auto run_requests = [&](Duration latency, int round_count) {
+    for (; round_count > 0; --round_count, now += latency) {
+      for (int index = 0; index < 8; ++index) meter.begin_request(now);
+      for (int index = 0; index < 8; ++index) meter.end_request(now, now + latency);
+    }
+    return meter.get_sustained_latency(now);
+  };
+  EXPECT_EQ(run_requests(5ms, 400), 5ms);
+  EXPECT_EQ(run_requests(990ms, 1), 5ms);
+  for (int index = 0; index < 300; ++index) ASSERT_EQ(run_requests(5ms, 1), 5ms);
+  EXPECT_EQ(run_requests(300ms, 5), 300ms);
+  EXPECT_EQ(meter.get_sustained_latency(now + 250ms), 0ms);
 }
 
-TEST(SlowCopyDetectorTest, DiskKeepsItsHighestLatencyForTwoSeconds) {
-  DiskLatencyPeak peak;
-  peak.record_latency(kStartTime, 300ms);
-  peak.record_latency(kStartTime + 1s, 5ms);
-  EXPECT_EQ(peak.get_latency(kStartTime + 1s), 300ms);
-  EXPECT_EQ(peak.get_latency(kStartTime + 2s), 0ms);
+TEST(SlowCopyDetectorTest, LatencyIncludesARequestInProgress) {
+  LatencyMeter meter;
+  meter.begin_request(kStartTime);
+  EXPECT_EQ(meter.get_sustained_latency(kStartTime + 1s), 0s);
+  EXPECT_EQ(meter.get_sustained_latency(kStartTime + 2s), 2s);
+}
+
+TEST(SlowCopyDetectorTest, ThroughputDropsBehindASlowLinkButNotInABurst) {
+  for (const uint64_t later_bytes : {500, 950, 1500}) {
+    ThroughputMeter meter;
+    MonotonicTime now = kStartTime;
+    for (; now < kStartTime + 30s; now += 10ms) meter.record_bytes(now, 1000);
+    EXPECT_FALSE(meter.has_dropped(now));
+    for (; now < kStartTime + 31s; now += 10ms) meter.record_bytes(now, later_bytes);
+    EXPECT_EQ(meter.has_dropped(now), later_bytes == 500);
+  }
+}
+
+TEST(SlowCopyDetectorTest, StartOfAnOutageLeavesNoAdmissionDelay) {
+  AdmissionDelay delay;
+  delay.record_slow_copy(kStartTime);
+  delay.record_downtime(kStartTime + 2s, 1s);
+  delay.record_downtime(kStartTime + 30s, 10s);
+  EXPECT_EQ(delay.get_delay(kStartTime + 30s), 10s);
+  delay.record_downtime(kStartTime + 30s, 29s);
+  EXPECT_EQ(delay.get_delay(kStartTime + 30s), 0s);
 }
 
 TEST(SlowCopyDetectorTest, LagIncludesTheHostsBacklogButNotTheClockOffset) {
@@ -41,6 +80,29 @@ TEST(SlowCopyDetectorTest, LagIncludesTheHostsBacklogButNotTheClockOffset) {
 
   meter.record_append(kStartTime + 3s, make_header(500h + 1s));
   EXPECT_NEAR(to_seconds(meter.get_lag(kStartTime + 3500ms)), 2.5, 0.01);
+}
+
+TEST(SlowCopyDetectorTest, ClockThatJumpsBackCausesNoLag) {
+  CommitLagMeter meter;
+  MonotonicTime now = kStartTime;
+  for (const Duration label : {100s, 101s, 42s, 43s}) {
+    meter.record_append(now += 1s, {.covered_last_index = 1, .covered_last_time_us = label.count()});
+    meter.record_commit(now);
+    EXPECT_EQ(meter.get_lag(now), 0s);
+  }
+}
+
+TEST(SlowCopyDetectorTest, OnlyALastingBacklogOfOneCopyIsSlowTrimming) {
+  const auto is_slow_after = [](Duration duration, uint64_t backlog_bytes, uint64_t peer_backlog_bytes) {
+    TrimDelayDetector detector;
+    for (const Duration time : {0us, duration})
+      detector.record_backlogs(kStartTime + time, backlog_bytes, peer_backlog_bytes, 1000);
+    return detector.is_slow();
+  };
+  EXPECT_TRUE(is_slow_after(2s, 300, 10));
+  EXPECT_FALSE(is_slow_after(500ms, 300, 10));
+  EXPECT_FALSE(is_slow_after(2s, 100, 0));
+  EXPECT_FALSE(is_slow_after(2s, 300, 200));
 }
 
 TEST(SlowCopyDetectorTest, AdmissionDelayDoublesPerIncidentAndExpires) {
