@@ -324,7 +324,12 @@ class FailedOverPeriod {
       if (bases_.back().contains(volume) || resolved.contains(volume)) continue;
       production_history_.check_read(volume, 0, content, sequence_.get_current_window(), "an untouched volume");
     }
-    simulation_.checker.set_history(generation, &simulation_.add_history(production));
+    History& history = simulation_.add_history(production);
+    // No bookmark waits for a volume outside the group, so its suspended host may still apply an abandoned write.
+    for (const std::string& volume : list_keys(production)) {
+      if (!simulation_.protected_volumes.contains(volume)) history.inherit_possible_values(production_history_, volume);
+    }
+    simulation_.checker.set_history(generation, &history);
     TIDEMARK_PROBE("simulation_failback_checked");
   }
 
