@@ -72,8 +72,8 @@ Status SnapshotReceiver::begin(const BeginRebuild& request, bool keeps_previous)
 Status SnapshotReceiver::write_chunk(const pb::Replicate::SnapshotChunk& header, const Buffer& chunk) {
   if (header.has_source()) RETURN_IF_ERROR(write_source(header.source()));
   RETURN_IF_ERROR(writer_->write_chunk(chunk));
-may_have_garbage_ = writer_->may_have_garbage();
-return {};
+  may_have_garbage_ = writer_->may_have_garbage();
+  return {};
 }
 
 Status SnapshotReceiver::finish() {

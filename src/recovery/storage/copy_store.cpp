@@ -150,7 +150,7 @@ Task<Result<std::string>> CopyStore::begin_snapshot(pb::Replicate::BeginRebuild 
     request.set_base(pb::Replicate::BeginRebuild::BASE_NONE);
   }
   if (request.base() != pb::Replicate::BeginRebuild::BASE_UNFINISHED_SNAPSHOT) {
-may_snapshot_have_garbage_ = request.base() == pb::Replicate::BeginRebuild::BASE_OWN_LAYERS;
+    may_snapshot_have_garbage_ = request.base() == pb::Replicate::BeginRebuild::BASE_OWN_LAYERS;
   }
   bool keeps_previous = is_ready() && !has_previous_copy_;
   // An incremental rebuild shares its files with the previous copy.
