@@ -53,6 +53,7 @@ pb::AdmitTransfer BackupTransfer::build_request() const {
   const std::vector<std::string> placement = context_.list_placement();
   request.set_is_backup_preferred(!placement.empty() && placement.front() == sender_.get_backup());
   request.set_start_time_us(to_microseconds(start_time_));
+  request.set_is_enforced(share_.get_state() == TransferShare::State::kEnforced);
   request.set_exclusion(share_.get_exclusion());
   return request;
 }

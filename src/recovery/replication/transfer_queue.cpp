@@ -11,8 +11,9 @@ constexpr size_t kMaximumTransferCount = 4;
 constexpr Duration kYieldDuration = 1s;
 
 auto get_rank(const pb::AdmitTransfer* request) {
-  return std::tuple(request->is_backup_slow(), request->priority(), !request->is_backup_preferred(),
-                    request->start_time_us(), request->stream_id(), std::string_view(request->backup()));
+  return std::tuple(!request->is_enforced(), request->is_backup_slow(), request->priority(),
+                    !request->is_backup_preferred(), request->start_time_us(), request->stream_id(),
+                    std::string_view(request->backup()));
 }
 
 bool is_excluded(const pb::AdmitTransfer& request, const pb::AdmitTransfer& earlier) {

@@ -77,7 +77,8 @@ void TransferShare::update_state(MonotonicTime now, bool may_enforce) {
 bool TransferShare::is_too_slow() const { return share_ <= kFailedShare; }
 
 pb::AdmitTransfer::Exclusion TransferShare::get_exclusion() const {
-  if (share_ < kApplianceExclusionShare) return pb::AdmitTransfer::EXCLUSION_APPLIANCES;
+  // Waiting for an enforced transfer would make the other streams delay their appends one after another.
+  if (state_ != State::kEnforced && share_ < kApplianceExclusionShare) return pb::AdmitTransfer::EXCLUSION_APPLIANCES;
   return share_ < kLinkExclusionShare ? pb::AdmitTransfer::EXCLUSION_LINK : pb::AdmitTransfer::EXCLUSION_NONE;
 }
 
