@@ -49,6 +49,8 @@ class File {
   // Makes `extent`, which may be unaligned, read as zeros. The file size does not change.
   virtual Status write_zeros(Extent extent, bool may_deallocate) = 0;
   virtual Status resize(uint64_t size_bytes) = 0;
+  // Starts writing `extent` to the storage, without waiting. It is only a hint; the next sync reports errors.
+  virtual void start_writeback(Extent /*extent*/) {}
   // fdatasync. After a failure, writes since the last successful sync may be lost even if a later sync succeeds.
   virtual Status sync() = 0;
   // Drops the pages that no sync would write, so that reads no longer return the writes that a failed sync has lost.

@@ -131,6 +131,12 @@ class PosixFile final : public File {
     return {};
   }
 
+  void start_writeback(Extent extent) override {
+    if (is_in_memory_) return;
+    sync_file_range(descriptor_.get(), static_cast<off_t>(extent.offset), static_cast<off_t>(extent.length),
+                    SYNC_FILE_RANGE_WRITE);
+  }
+
   Status sync() override {
     if (is_in_memory_) return {};
     const WorkerPool::BlockingRegion region;

@@ -51,6 +51,9 @@ Task<Status> execute_client_write(Runtime& runtime, LocalVolume& volume, LocalWr
   const auto state = std::make_shared<ClientWrite>(volume);
   AcknowledgementQueue::Entry& entry = state->entry;
   entry.extent = write.extent;
+  const bool needs_sync = force_unit_access || volume.get_config().is_write_through;
+  const bool precedes_flush = !needs_sync && volume.flush_predictor.record_write() && !is_deferred;
+  write.precedes_flush = precedes_flush;
   if (volume.membership != nullptr) state->announcement = volume.membership->writer.announce_write(*volume.membership);
   volume.active_write_count += 2;  // One for each owner of `state`.
   const ScopeExit finish([&volume] { --volume.active_write_count; });
@@ -70,9 +73,8 @@ Task<Status> execute_client_write(Runtime& runtime, LocalVolume& volume, LocalWr
 
   // The mode can change during either wait, so both conditions are evaluated again in the turn of the reply.
   AcknowledgementQueue* queue = state->queue.get();
-  const bool needs_sync = force_unit_access || volume.get_config().is_write_through;
   // The sync then overlaps the grant, the reply and the client's next request.
-  if (!needs_sync && volume.flush_predictor.record_write() && !is_deferred) file.start_sync();
+  if (precedes_flush) file.start_sync();
   uint64_t sync_round = 0;
   bool is_durable = false;
   while (true) {

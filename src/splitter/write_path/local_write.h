@@ -12,7 +12,8 @@ struct LocalWrite {
   Extent extent;
   Buffer data;
   bool may_deallocate = false;
-  uint32_t data_checksum = 0;  // CRC32C of `data`, or 0 if it has not been computed.
+  uint32_t data_checksum = 0;   // CRC32C of `data`, or 0 if it has not been computed.
+  bool precedes_flush = false;  // A prediction.
 };
 
 }  // namespace tidemark::splitter

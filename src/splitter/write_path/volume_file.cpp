@@ -46,6 +46,7 @@ Result<OpenedFile> open_volume_file(FileSystem& file_system, const std::string& 
 Status apply_write(File& file, LocalWrite& write) {
   if (write.is_zeros()) return file.write_zeros(write.extent, write.may_deallocate);
   RETURN_IF_ERROR(file.write(write.extent.offset, write.data.get_span()));
+  if (write.precedes_flush) file.start_writeback(write.extent);
   write.data_checksum = compute_crc32c(write.data.get_span());
   return {};
 }
