@@ -22,12 +22,16 @@ DEFAULT_OPTIONS: Json = {
 }
 
 
-def run_fio(volumes: list[Json], size_bytes: int, **options: object) -> Json:
-    """Runs one job per volume, and returns the writes' count, rate and latency."""
+def build_fio_command(volumes: list[Json], size_bytes: int, **options: object) -> list[str]:
     arguments = [f"--{name}={value}" for name, value in (DEFAULT_OPTIONS | {"size": size_bytes} | options).items()]
     for volume in volumes:
         arguments += [f"--name={volume['name']}", f"--uri={volume['nbd_uri']}"]
-    output = run_command("fio", "--output-format=json", *arguments, timeout_seconds=LOAD_TIMEOUT_SECONDS)
+    return ["fio", "--output-format=json", *arguments]
+
+
+def run_fio(volumes: list[Json], size_bytes: int, **options: object) -> Json:
+    """Runs one job per volume, and returns the writes' count, rate and latency."""
+    output = run_command(*build_fio_command(volumes, size_bytes, **options), timeout_seconds=LOAD_TIMEOUT_SECONDS)
     (job,) = json.loads(output[output.index("{") :])["jobs"]
     percentiles = job["write"]["lat_ns"]["percentile"]
     return {

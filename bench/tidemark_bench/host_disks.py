@@ -5,16 +5,15 @@ import os
 import re
 import signal
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Callable, Iterator
 
-from harness import Cluster, Json, connect_nbd, run_command
+from harness import Cluster, Json, connect_nbd, run_command, wait_until
 from harness.block_devices import detach_loop_device
 from harness.nbdkit import NbdkitServer
 
 from .environment import WRITE_BYTES, Environment, report_progress, wait_for_replication
-from .fio import run_fio
+from .fio import build_fio_command, run_fio
 from .peers import create_peer_directory, start_process
 from .sparse_comparison import compare_newest_image
 
@@ -111,11 +110,14 @@ def measure_restart(environment: Environment, cluster: Cluster, fault: str) -> J
     """Ends host0 under a uniform load."""
     (volume,) = cluster.get_volumes(host="host0")
     options = {"random_distribution": "random", "iodepth": 32, "rate_iops": environment.rate or CRASH_LOAD_RATE}
-    with ThreadPoolExecutor() as executor:
-        load = executor.submit(run_fio, [volume], volume["size_bytes"], runtime="1h", **options)
+    options |= {"runtime": "1h", "thread": 1, "output": os.devnull}
+    pid = cluster.get_node("host0")["pid"]
+    with start_process(*build_fio_command([volume], volume["size_bytes"], **options)) as load:
         time.sleep(get_trial_seconds(environment))
-        assert not load.done(), load.result()
-        cluster.kill_nodes("host0", signal_number=signal.SIGTERM if fault == "restart" else signal.SIGKILL)
+        assert load.poll() is None, "fio has ended early"
+        load.kill()  # It would not end when it loses its connection.
+        os.kill(pid, signal.SIGTERM if fault == "restart" else signal.SIGKILL)
+    wait_until(lambda: not cluster.get_node("host0")["running"], "the end of host0")
     if fault == "power_loss":
         os.unlink(volume["path"] + ".tidemark.writes")  # The splitter then distrusts its page cache.
     begin_seconds = time.monotonic()
