@@ -52,7 +52,10 @@ bool VolumeStateStore::ContentEvidence::is_invalidated_by(Extent extent, bool is
 }
 
 WriteReadiness VolumeStateStore::prepare_write(Extent extent, bool is_zeros) {
-  if (!state_.has_group()) return WriteReadiness::kReady;
+  if (!state_.has_group()) {
+    // The file has the evidence of the previous membership until the unprotected state is stored.
+    return check_stored_evidence(extent, is_zeros) ? WriteReadiness::kReady : WriteReadiness::kBlocked;
+  }
   WriteReadiness readiness = WriteReadiness::kReady;
   if (!intents_.mark_write(extent)) {
     const Duration delay = intents_.take_delay();
@@ -63,14 +66,19 @@ WriteReadiness VolumeStateStore::prepare_write(Extent extent, bool is_zeros) {
   }
   std::erase_if(spare_fingerprints_, [extent](const auto& spare) { return spare.first.overlaps(extent); });
   if (evidence_.back().is_invalidated_by(extent, is_zeros)) invalidate_fingerprints(extent, is_zeros);
+  return check_stored_evidence(extent, is_zeros) ? readiness : WriteReadiness::kBlocked;
+}
+
+bool VolumeStateStore::check_stored_evidence(Extent extent, bool is_zeros) {
+  bool stays_valid = true;
   for (ContentEvidence& evidence : evidence_) {
     if (evidence.is_invalidated_by(extent, is_zeros)) {
-      readiness = WriteReadiness::kBlocked;
+      stays_valid = false;
     } else {
       std::erase_if(evidence.intact_fingerprints, [extent](Extent block) { return block.overlaps(extent); });
     }
   }
-  return readiness;
+  return stays_valid;
 }
 
 Task<Status> VolumeStateStore::wait_for_readiness() {

@@ -61,6 +61,8 @@ class VolumeStateStore {
     bool has_durable_data = false;
   };
 
+  // Applies a write to the evidence of each state that the file may hold. Returns false if it would contradict one.
+  bool check_stored_evidence(Extent extent, bool is_zeros);
   void invalidate_fingerprints(Extent extent, bool is_zeros);
   void add_content_evidence();
   Task<Status> write_state();

@@ -102,6 +102,21 @@ TEST_F(LocalVolumeTest, PendingRepairWriteDoesNotOverwriteClientWriteAfterRemova
   EXPECT_EQ(byte, 2);
 }
 
+TEST_F(LocalVolumeTest, UnprotectedWriteWaitsUntilStoredFingerprintIsRemoved) {
+  write_block(0, 1);
+  renew_evidence(/*is_idle=*/true);
+  disk.set_faults({.write_error_probability = 1, .path_prefix = kStatePath});
+  volume->unprotect();
+  world.scheduler.run_for(1s);
+  VolumeStateStore& store = volume->get_store();
+  EXPECT_EQ(store.prepare_write({4096, 4096}, /*is_zeros=*/false), WriteReadiness::kReady);
+  EXPECT_EQ(store.prepare_write({0, 4096}, /*is_zeros=*/false), WriteReadiness::kBlocked);
+
+  disk.set_faults({});
+  ASSERT_TRUE(run_task(store.wait_for_readiness()));
+  EXPECT_EQ(store.prepare_write({0, 4096}, /*is_zeros=*/false), WriteReadiness::kReady);
+}
+
 TEST_F(LocalVolumeTest, ResyncRecordsDoNotReplaceFingerprintOfClientWrite) {
   write_block(0, 1);
   const auto old_file = disk.take_snapshot(kPath);
