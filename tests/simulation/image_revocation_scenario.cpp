@@ -7,8 +7,6 @@ namespace {
 constexpr Duration kMeasurementDelay = 600ms;
 // Longer than the coordinator's maintenance interval, and shorter than its timeout for a report.
 constexpr Duration kMaintenanceDelay = 1500ms;
-// Less than the reserve file, so that trimming cannot make space available.
-constexpr uint64_t kFullDiskBytes = 256 * kKibibyte;
 
 Task<std::unique_ptr<CallDelay>> hold_next_report(Simulation& simulation, CallPhase phase,
                                                   std::unique_ptr<CallDelay> previous_delay) {
@@ -17,6 +15,12 @@ Task<std::unique_ptr<CallDelay>> hold_next_report(Simulation& simulation, CallPh
   previous_delay.reset();
   while (delay->get_held_count() == 0) co_await simulation.sleep(1ms);
   co_return delay;
+}
+
+// Takes all free space of `disk` until it is cancelled, including what trimming frees.
+Task<> keep_disk_full(Simulation& simulation, MemoryFileSystem& disk) {
+  const UndoGuard limit = make_undo_guard([&disk] { disk.set_capacity(std::nullopt); });
+  for (;; co_await simulation.sleep(100ms)) disk.set_capacity(disk.get_used_bytes());
 }
 
 Task<bool> is_image_revoked(Simulation& simulation) {
@@ -39,11 +43,12 @@ Task<> delay_space_report(Simulation& simulation) {
   (co_await connection->write_cells({0, VolumeLayout::kCellsPerBlock}, simulation.counter.take_write_id(), true))
       .value();
 
+  TaskScope full_disk;
   std::unique_ptr<CallDelay> delay = co_await hold_next_report(simulation, CallPhase::kRequest, nullptr);
-  disk.set_capacity(kFullDiskBytes);
+  full_disk.spawn(keep_disk_full(simulation, disk));
   co_await simulation.sleep(kMeasurementDelay);
   delay = co_await hold_next_report(simulation, CallPhase::kReply, std::move(delay));
-  disk.set_capacity(std::nullopt);
+  full_disk.cancel_all();
   co_await simulation.sleep(kMeasurementDelay);
   delay = co_await hold_next_report(simulation, CallPhase::kRequest, std::move(delay));
   co_await simulation.sleep(kMaintenanceDelay);
@@ -52,9 +57,9 @@ Task<> delay_space_report(Simulation& simulation) {
   const bool is_revoked = co_await is_image_revoked(simulation);
   TIDEMARK_CHECK(!is_revoked, "image={} was revoked after the disk space had been freed", image.id);
 
-  disk.set_capacity(kFullDiskBytes);
+  full_disk.spawn(keep_disk_full(simulation, disk));
   while (!co_await is_image_revoked(simulation)) co_await simulation.sleep(kRetryInterval);
-  disk.set_capacity(std::nullopt);
+  full_disk.cancel_all();
   co_await simulation.checker.close_image(image.id);
 }
 
