@@ -25,6 +25,7 @@ struct GroupContext {
   // Notified after each report from a copy or from the source site.
   Signal changed;
   std::optional<pb::SourceReport> source_report;
+  uint64_t source_spec_revision = 0;  // The one that the source site had stored when it built `source_report`.
   // When `source_report` arrived or, without one, when this coordinator started.
   MonotonicTime source_report_time = runtime.get_monotonic_time();
   std::optional<MonotonicTime> disk_exhaustion_time;  // Since when maintenance has found an appliance out of space.

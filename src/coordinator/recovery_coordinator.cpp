@@ -86,6 +86,7 @@ Task<ReplyResult<pb::ExchangeGroupState>> RecoveryCoordinator::exchange_state(pb
   const MonotonicTime now = group_.runtime.get_monotonic_time();
   if (request.has_report() && !is_deposed_source_coordinator(request.sender())) {
     group_.source_report = std::move(*request.mutable_report());
+    group_.source_spec_revision = request.known_spec_revision();
     group_.source_report_time = now;
     // A report that follows no reply of this coordinator can be older than the coordinator itself.
     const MonotonicTime echo{Duration(request.previous_reply_time_us())};

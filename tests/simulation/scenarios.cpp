@@ -296,6 +296,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"undo_point", configure_undo_point, roll_back_with_backlog},
     {"partial_rollback", configure_partial_rollback, roll_back_some_volumes},
     {"excluded_tail", configure_excluded_tail, exclude_host_without_copy},
+    {"late_write_stop", configure_late_write_stop, start_host_before_write_stop},
     {"lost_write_stop_vote", configure_lost_write_stop_vote, lose_write_stop_vote},
     {"late_retry", keep_settings, repeat_deleted_creations},
     {"late_command", configure_late_commands, delay_commands},

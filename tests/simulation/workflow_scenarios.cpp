@@ -25,6 +25,11 @@ Task<> check_status_reason(Simulation& simulation, Site site, std::string expect
                  "reasons={} lack expected_text={:?} or the remedy", reasons, expected_text);
 }
 
+Task<> run_planned_failover(Simulation& simulation) {
+  const Json arguments = {{"planned", "true"}};
+  co_await simulation.deployment.execute_until_success("failover", arguments);
+}
+
 }  // namespace
 
 Task<> fail_back_to_new_history(Simulation& simulation) {
@@ -123,6 +128,41 @@ Task<> lose_write_stop_vote(Simulation& simulation) {
   const Image served = co_await deployment.read_served_volumes();
   TIDEMARK_CHECK(served == production, "the failover after a confirmed write stop lacks writes of production");
   partition.reset();
+  co_await fail_back_to_new_history(simulation);
+}
+
+void configure_late_write_stop(Settings& settings, SeededRandom& random) {
+  set_host_count(settings, random, 1);
+  settings.is_synchronous = false;
+}
+
+Task<> start_host_before_write_stop(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  simulation.may_requests_fail = simulation.may_requests_stall = true;
+  co_await simulation.wait_until_healthy();
+  co_await simulation.workload->pause();
+  UndoGuard outage = co_await deployment.get_node("host0").stop_cleanly();
+  co_await deployment.wait_for_status(
+      Site::kRecovery, [](const Json& status) { return status.at("hosts").at(0).at("presence") == "stopped"; });
+  simulation.checker.set_history(1, nullptr);
+
+  TaskScope failover;
+  std::optional<CallDelay> batches;
+  {
+    const CallDelay specs(deployment.get_calls(),
+                          {.method_id = get_method_id<pb::ExchangeGroupState>(), .phase = CallPhase::kReply});
+    failover.spawn(run_planned_failover(simulation));
+    co_await simulation.sleep(2s);
+    batches.emplace(deployment.get_calls(), CallPattern{get_method_id<pb::AppendBatch>(), "host0"});
+    outage.reset();
+    co_await simulation.workload->write_every_volume();
+    co_await simulation.workload->pause();
+  }
+  co_await simulation.sleep(3s);
+  batches.reset();
+  co_await failover.wait_until_empty();
+  const Image served = co_await deployment.read_served_volumes();
+  TIDEMARK_CHECK(served == simulation.read_production(), "the planned failover lacks writes of the restarted host");
   co_await fail_back_to_new_history(simulation);
 }
 

@@ -18,4 +18,9 @@ Task<> exclude_host_without_copy(Simulation& simulation);
 void configure_lost_write_stop_vote(Settings& settings, SeededRandom& random);
 Task<> lose_write_stop_vote(Simulation& simulation);
 
+// A planned failover begins while the only host is stopped, and reaches the source site after that host has started and
+// written. It must serve those writes.
+void configure_late_write_stop(Settings& settings, SeededRandom& random);
+Task<> start_host_before_write_stop(Simulation& simulation);
+
 }  // namespace tidemark::simulation

@@ -12,7 +12,9 @@ HostSet list_pending_hosts(const GroupContext& group, HostSet hosts, const HostP
 
 HostSet list_hosts_without_spec(const GroupContext& group, HostSet hosts, uint64_t spec_revision) {
   return list_pending_hosts(group, std::move(hosts), [&](const pb::SourceReport::Host& host) {
-    return host.report().spec_revision() >= spec_revision || host.presence() == pb::SourceReport::PRESENCE_DETACHED;
+    // A stopped host starts with the source site's specification.
+    return host.report().spec_revision() >= spec_revision ||
+           (host.presence() == pb::SourceReport::PRESENCE_DETACHED && group.source_spec_revision >= spec_revision);
   });
 }
 

@@ -12,7 +12,7 @@ using HostPredicate = std::function<bool(const pb::SourceReport::Host&)>;
 // Returns those of `hosts` that the last source report lacks or that do not satisfy `is_done`.
 HostSet list_pending_hosts(const GroupContext& group, HostSet hosts, const HostPredicate& is_done);
 
-// Returns those of `hosts` that are not known to have applied `spec_revision` or to be stopped.
+// Returns those of `hosts` that are not known to have applied `spec_revision`, or to apply it when they start.
 HostSet list_hosts_without_spec(const GroupContext& group, HostSet hosts, uint64_t spec_revision);
 
 // Waits until each of `hosts` has applied the current specification or is stopped. Returns those that have not after
