@@ -16,7 +16,7 @@ The page cache survives, so only the writes that the recovery site had not commi
 
 The ring counts only if the write log beside the volume names it, which ties it to one boot, one page cache and one disk.
 
-## A power loss
+## A power loss: the first design
 
 | Option | Verdict |
 |---|---|
@@ -68,3 +68,62 @@ Three alternating runs of 2 to 4 s on an idle machine. They compare whole versio
 Two targets were missed. At 250 writes/s, 500 GiB against 256 MiB is 2.0 to 2.5 times at p50, where 1.15 was the aim. `mark_ahead` reaches 0.8 to 1.1, but
 0.4 ms on a scattered page write was judged cheaper than hours without points for a whole group. Write plus flush stayed near 0.4 of nbdkit, against 0.9. Marks
 are unlikely to be the cause, with one wait per 512 writes; it was not profiled.
+
+## The second design: deferred writes
+
+The first design missed its latency target, and its bound lapsed in five ways.
+
+| Lapse | Change |
+|---|---|
+| Fast scattered writes switched to marking ahead | Such writes are deferred, so the sync of the log no longer limits them. Marking ahead and `mark_ahead` are deleted; `a410f7f` has them. |
+| Writes kept the regions of the initial copy marked for good | A checkpoint retires every earlier mark, and marks the backlog again. |
+| Nothing was retired during a resync, or while fenced | The same. A planned failback soon after an initial copy had read the whole device. |
+| 10 s of writes can exceed any bound | A checkpoint starts after 512 MiB. During its sync, writes beyond 3 GiB are delayed in inverse proportion to the remaining budget. A hard stop would have lasted as long as the sync. |
+| Overwriting all fingerprints made the volume unknown after a power loss | Earlier intact fingerprints, or sampled blocks, replace them. |
+
+| Way to avoid the wait | Verdict |
+|---|---|
+| Write the page at once, and sync its mark concurrently | Unsound. By estimate, writeback under load wins that race in one of 200 power losses. |
+| Send the extents with the grant request, and keep them on the sequencer | Rejected on paper: it fails for a site's power loss, and for a group with one host. |
+| Skip marks for writes into holes, and compare the two extent maps | It helps only sparse files, which is the benchmark and not a database. |
+| **Acknowledge from shared memory, and write after the mark** | Chosen, for asynchronous writes without FUA, which a write cache may lose anyway. |
+
+The two objections to it had smaller answers than expected. Reads need no overlay, because they can wait for the batch. A failed write is kept and
+retried, and fails the flushes meanwhile. The price is that a killed splitter's file lacks about 5 ms of unflushed writes until the next start, and
+loses them with `runtime_directory`. The start detects that loss and refuses the old clients. `defer_writes = false` avoids both.
+
+Wrong on the way:
+
+- The ring was trusted only if all of its pages were cached, like the one-page write log. One evicted idle page discarded acknowledged writes. A review found it.
+- With a full ring, writes went to the volume directly. 32 workers then spun on the inode's lock, for a third of the workers' samples. They now wait for room.
+- Eight writes in 10 s made a chunk hot, and a previous run's marks were not counted. A kill and a power loss at 5,000 writes/s on 32 GiB then read 4.4 GiB.
+- A start synced the whole volume before it checked the fingerprints. A new point came 1.97 s after a kill; it now syncs those blocks only.
+
+## Write plus flush
+
+A trace showed no needless sync: a cycle was nbdkit's, plus a grant and two thread wakeups, all in sequence. The figures are the median share of nbdkit's rate in nine alternating
+runs of 0.8 s, on an 8-core guest that also runs both sites.
+
+| Design | 1 host | 8 hosts |
+|---|---|---|
+| A worker syncs when the flush arrives | 0.73 | 0.68 |
+| It starts after the write that is predicted to precede a flush | 0.95 | 0.79 |
+| **That write also starts its writeback with `sync_file_range`** | 1.12 | 0.93 |
+
+Syncing on the event loop would save both wakeups. It was not built, because a log's syncs would stop the host's other volumes.
+
+## Reads of a block device
+
+A prefilled loop device of 1,100 MiB, by the device's counters. No step added more than 1 MiB to its page cache.
+
+| Step | MiB read |
+|---|---|
+| Initial copy | 1,100 |
+| Failback after a planned failover with 100 writes | 1 |
+| Failback after an unplanned failover | 1,102 |
+| From a kill to a new point, 0.3 s | 16 |
+| From a restart after a trim to a new point, 0.3 s | 3 |
+| The background comparison after that restart | 1,097 |
+| Failback after a planned failover and a restart of the splitter | 1,101 |
+
+The last two stay: nothing shows that a device is unchanged after a stop. The comparison continues at its offset, but must cover the whole device after the last start.

@@ -70,3 +70,5 @@ returns with the old or the intact file. After a crash there is no digest; the w
 | `volume remove` ended a refusal | The cause is stored in the unprotected state. |
 | An abandoned rollback refused the data volume, and served the small log volume rolled back | Two barriers per host: every copy precedes every revert record, and those precede the end of "overwriting". |
 | A host that one failover included and the next excluded skipped its comparison if the image was trimmed | That image is pinned until a splitter writes the stream again. Refusing instead would have hit every block device. It remains the fallback. |
+| An empty source etcd listed no group, which counted as proof that a volume without a state file is unprotected | The listing says whether it may lack groups. |
+| A file that appeared after the start skipped its comparison, because its pending admission counted as a refusal | A test of deferred writes found it. |
