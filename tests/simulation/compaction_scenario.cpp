@@ -8,6 +8,34 @@ constexpr uint64_t kRegionBytes = 64 * kKibibyte;
 constexpr Duration kFillDuration = 6s;
 constexpr Duration kOverloadDuration = 15s;
 
+Task<> write_to_small_disks(Simulation& simulation, uint64_t capacity_bytes) {
+  Deployment& deployment = simulation.deployment;
+  co_await simulation.wait_until_healthy();
+
+  const std::vector<Node*> appliances = deployment.list_appliances(Site::kRecovery);
+  const uint64_t bytes_per_second = simulation.random.draw_between(2 * kMebibyte, 8 * kMebibyte);
+  for (Node* node : appliances) {
+    node->get_disk().set_capacity(capacity_bytes);
+    node->set_job_delays({.disk_bytes_per_second = bytes_per_second});
+  }
+  co_await simulation.sleep(1s);  // The appliances measure their disks.
+  simulation.workload->set_heavy(true);
+  co_await simulation.sleep(kFillDuration);
+  co_await deployment.execute_until_success("image.open", {{"at", "latest"}});
+  co_await simulation.sleep(kOverloadDuration);
+  const Json result = co_await deployment.execute_until_success("event.list", {{"site", "recovery"}});
+  const NameSet unexpected_kinds{"disk_full", "copy_disk_error", "image_revoked"};
+  for (const Json& event : result.at("events")) {
+    TIDEMARK_CHECK(!unexpected_kinds.contains(event.at("kind")), "event={} with capacity_bytes={}", event.dump(),
+                   capacity_bytes);
+  }
+  simulation.workload->set_heavy(false);
+  for (Node* node : appliances) {
+    node->get_disk().set_capacity(std::nullopt);
+    node->set_job_delays({});
+  }
+}
+
 }  // namespace
 
 void configure_compaction_debt(Settings& settings, SeededRandom& random) {
@@ -37,35 +65,22 @@ void configure_compaction_debt(Settings& settings, SeededRandom& random) {
 }
 
 Task<> overload_compaction(Simulation& simulation) {
-  Deployment& deployment = simulation.deployment;
-  co_await simulation.wait_until_healthy();
-
   // The replica, the test image's pin, and the newest offered point if a host can overflow. The rest is for the index,
   // the least garbage and the reserve.
   const uint64_t image_count = simulation.settings.is_synchronous ? 2 : 3;
   const uint64_t capacity_bytes = (image_count * kDataBytes + simulation.settings.journal_size_bytes) * 3 / 2;
-  const std::vector<Node*> appliances = deployment.list_appliances(Site::kRecovery);
-  const uint64_t bytes_per_second = simulation.random.draw_between(2 * kMebibyte, 8 * kMebibyte);
-  for (Node* node : appliances) {
-    node->get_disk().set_capacity(capacity_bytes);
-    node->set_job_delays({.disk_bytes_per_second = bytes_per_second});
-  }
-  co_await simulation.sleep(1s);  // The appliances measure their disks.
-  simulation.workload->set_heavy(true);
-  co_await simulation.sleep(kFillDuration);
-  co_await deployment.execute_until_success("image.open", {{"at", "latest"}});
-  co_await simulation.sleep(kOverloadDuration);
-  const Json result = co_await deployment.execute_until_success("event.list", {{"site", "recovery"}});
-  const NameSet unexpected_kinds{"disk_full", "copy_disk_error", "image_revoked"};
-  for (const Json& event : result.at("events")) {
-    TIDEMARK_CHECK(!unexpected_kinds.contains(event.at("kind")), "event={} with capacity_bytes={}", event.dump(),
-                   capacity_bytes);
-  }
-  simulation.workload->set_heavy(false);
-  for (Node* node : appliances) {
-    node->get_disk().set_capacity(std::nullopt);
-    node->set_job_delays({});
-  }
+  return write_to_small_disks(simulation, capacity_bytes);
+}
+
+void configure_compaction_pacing(Settings& settings, SeededRandom& random) {
+  configure_compaction_debt(settings, random);
+  settings.is_synchronous = true;
+  settings.worker_count = 12;
+}
+
+Task<> overload_compaction_without_thinning(Simulation& simulation) {
+  co_await simulation.deployment.execute_until_success("group.update", {{"thinned_size", "0"}});
+  co_await write_to_small_disks(simulation, (2 * kDataBytes + simulation.settings.journal_size_bytes) * 7 / 5);
 }
 
 }  // namespace tidemark::simulation

@@ -9,4 +9,8 @@ void configure_compaction_debt(Settings& settings, SeededRandom& random);
 // The disks have room for the live data, so none may fill, and the test image must stay open.
 Task<> overload_compaction(Simulation& simulation);
 
+void configure_compaction_pacing(Settings& settings, SeededRandom& random);
+// The same with less room and a load that fills it in a second, which is faster than kept points can be dropped.
+Task<> overload_compaction_without_thinning(Simulation& simulation);
+
 }  // namespace tidemark::simulation

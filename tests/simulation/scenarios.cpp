@@ -226,6 +226,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"full_appliances", configure_full_appliances, run_random_schedule},
     {"large_volumes", configure_large_volumes, run_random_schedule},
     {"compaction_debt", configure_compaction_debt, overload_compaction},
+    {"compaction_pacing", configure_compaction_pacing, overload_compaction_without_thinning},
     {"thinning_race", configure_thinning, race_with_thinning},
     {"thinning_limits", configure_thinning, limit_thinned_history},
     {"thinning_lag", configure_thinning_with_lagging_host, thin_with_lagging_host},
