@@ -21,6 +21,7 @@ RATE_GROWTH_FACTOR = 1.5
 RATE_RESOLUTION = 0.05
 TRIAL_SECONDS = 10
 JOURNAL_TURNOVER_COUNT = 1.1
+HISTORY_TURNOVER_COUNT = 4
 STORED_WRITE_BYTES = WRITE_BYTES // 2
 FIXED_LENGTH_WRITE_COUNT = 2_000_000
 UNTRIMMED_JOURNAL_SIZE = "100GB"
@@ -31,6 +32,13 @@ def fill_journal(environment: Environment, cluster: Cluster) -> None:
     """Replaces the journal's content once, so that it is full and trimming, and the replica files are allocated."""
     write_count = round(JOURNAL_TURNOVER_COUNT * environment.journal_size_bytes / STORED_WRITE_BYTES)
     cluster.run_load(count=write_count, rate=FIRST_RATE, volume_skew=0)
+    wait_for_replication(cluster)
+
+
+def fill_thinned_history(environment: Environment, cluster: Cluster) -> None:
+    """Writes until the kept points have reached thinned_size, after which the copies reuse their files."""
+    thinned_bytes = environment.journal_size_bytes + sum(volume["size_bytes"] for volume in cluster.get_volumes())
+    cluster.run_load(count=HISTORY_TURNOVER_COUNT * thinned_bytes // STORED_WRITE_BYTES, rate=2 * FIRST_RATE)
     wait_for_replication(cluster)
 
 
@@ -70,6 +78,7 @@ def run_headline(environment: Environment) -> Json:
     """The highest sustained rate of 8 KiB writes for one multi-host group, with a full journal that is trimming."""
     with environment.start_cluster(SMALL_SITE_LAYOUT) as cluster:
         fill_journal(environment, cluster)
+        fill_thinned_history(environment, cluster)
         result = search_highest_rate(environment, lambda rate: measure_rate(environment, cluster, rate))
         return result | {"restore": verify_restore(cluster)}
 
@@ -108,6 +117,7 @@ def run_sweep(environment: Environment) -> Json:
     trials: list[Json] = []
     with environment.start_cluster(SMALL_SITE_LAYOUT) as cluster:
         fill_journal(environment, cluster)
+        fill_thinned_history(environment, cluster)
         while not trials or trials[-1]["is_sustained"]:
             trials.append(measure_rate(environment, cluster, (len(trials) + 1) * (environment.rate or 40_000)))
         restore = verify_restore(cluster)

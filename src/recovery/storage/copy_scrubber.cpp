@@ -9,6 +9,9 @@ namespace {
 // Together, at most 16 MiB/s for all copies of an appliance.
 constexpr uint64_t kStepBytes = 4 * kMebibyte;
 constexpr Duration kStepInterval = 250ms;
+// A step is up to a thousand random reads at once, so a copy with this many writes per second takes smaller ones.
+constexpr double kBusyWritesPerSecond = 1000;
+constexpr uint64_t kBusyStepBytes = kMebibyte;
 constexpr Duration kMinimumPause = 10s;
 constexpr Duration kMaximumPause = 24h;
 constexpr int kUptimeDivisor = 4;
@@ -51,14 +54,23 @@ Task<> CopyScrubber::check_files_if_due() {
   }
 }
 
+uint64_t CopyScrubber::choose_step_bytes() {
+  const auto write_count = static_cast<double>(store_.get_tail().write_count_total());
+  const Duration elapsed = context_.get_time() - std::exchange(step_time_, context_.get_time());
+  const bool is_busy =
+      write_count - std::exchange(step_write_count_, write_count) > kBusyWritesPerSecond * to_seconds(elapsed);
+  return is_busy ? kBusyStepBytes : kStepBytes;
+}
+
 Task<Status> CopyScrubber::scrub_if_due() {
-  if (context_.get_time() < pass_time_ || store_.get_damage() || !take_turn()) co_return Status();
+  if (context_.get_time() < pass_time_ || !store_.is_ready() || store_.get_damage() || !take_turn()) co_return Status();
   const auto step = context_.resources.disk_scheduler.try_begin_step(IoClass::kScrub);
   if (!step) co_return Status();
   if (!has_scrubbed_journal_) {
-    CO_ASSIGN_OR_RETURN(has_scrubbed_journal_, co_await store_.run_with_files([](CopyFiles& files) {
-      return files.get_journal().scrub_next(kStepBytes);
-    }));
+    CO_ASSIGN_OR_RETURN(has_scrubbed_journal_,
+                        co_await store_.run_with_files([step_bytes = choose_step_bytes()](CopyFiles& files) {
+                          return files.get_journal().scrub_next(step_bytes);
+                        }));
     if (!has_scrubbed_journal_) co_return Status();
   }
   const Result<bool> has_pass_ended =

@@ -19,12 +19,15 @@ class CopyScrubber {
 
  private:
   bool take_turn();
+  uint64_t choose_step_bytes();
 
   CopyContext& context_;
   CopyStore& store_;
   const MonotonicTime start_time_;
   MonotonicTime pass_time_;
   MonotonicTime file_check_time_;
+  MonotonicTime step_time_;
+  double step_write_count_ = 0;  // Of the stream, at step_time_.
   std::optional<MonotonicTime> turn_time_;
   bool has_scrubbed_journal_ = false;
 };
