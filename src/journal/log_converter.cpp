@@ -96,7 +96,8 @@ Status LogConverter::write_records(LayerWriter& writer) const {
   for (const auto& [volume_id, versions] : versions_) {
     RETURN_IF_ERROR(write_versions(view_, versions, kWholeVolume, writer));
     for (const auto [since, at] : compared_images_) {
-      RETURN_IF_ERROR(copy_image_changes(ImageReader(view_, volume_id), since, at, kWholeVolume, writer, accept_loss));
+      RETURN_IF_ERROR(copy_image_changes(ImageReader(view_, volume_id), since, at, kWholeVolume,
+                                         std::bind_front(&LayerWriter::add_record, &writer), accept_loss));
     }
     RETURN_IF_ERROR(writer.end_window());
   }

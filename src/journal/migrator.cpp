@@ -52,6 +52,29 @@ Status check_block_is_unused_or_lost(const View& view, VolumeId volume_id, Exten
 
 }  // namespace
 
+std::optional<Extent> find_legacy_range(const LegacyStores& legacy, VolumePosition position) {
+  const VolumePosition chunk_position{position.volume_id, round_down(position.offset, kChunkBytes)};
+  const std::optional<VolumePosition> start = find_next_chunk(legacy, std::max(chunk_position, legacy.position));
+  if (!start || start->volume_id != position.volume_id) return std::nullopt;
+  const uint64_t offset = std::max(start->offset, position.offset);
+  return make_extent(offset, round_down(offset, kSectorCoverageBytes) + kSectorCoverageBytes);
+}
+
+Status read_legacy_records(const View& view, VolumeId volume_id, Extent range, const RecordConsumer& consume) {
+  const LegacyStores& legacy = *view.layout->legacy;
+  const View stores = isolate_stores(view);
+  std::set<Gsn> points(view.layout->pins.begin(), view.layout->pins.lower_bound(legacy.applied_gsn));
+  points.insert(legacy.applied_gsn);
+  points.erase(Gsn());
+  Gsn since;
+  for (const Gsn point : points) {
+    RETURN_IF_ERROR(copy_image_changes(
+        ImageReader(stores, volume_id), std::exchange(since, point), point, range, consume,
+        [&](Extent block, const Status&) { return check_block_is_unused_or_lost(view, volume_id, block); }));
+  }
+  return {};
+}
+
 Result<bool> Migrator::continue_migration() {
   const std::shared_ptr<const View> view = state_.get_view();
   // Up to the floor, the stores complete images that the log does not have by itself, so trimming comes first.
@@ -96,16 +119,7 @@ Status Migrator::convert_chunk(const View& view, VolumeId volume_id, Extent rang
       RETURN_IF_ERROR(mark_damaged_table_sectors(*store, volume_id, range));
     }
   }
-  const View stores = isolate_stores(view);
-  std::set<Gsn> points(view.layout->pins.begin(), view.layout->pins.lower_bound(legacy.applied_gsn));
-  points.insert(legacy.applied_gsn);
-  points.erase(Gsn());
-  Gsn since;
-  for (const Gsn point : points) {
-    RETURN_IF_ERROR(copy_image_changes(
-        ImageReader(stores, volume_id), std::exchange(since, point), point, range, *writer_,
-        [&](Extent block, const Status&) { return check_block_is_unused_or_lost(view, volume_id, block); }));
-  }
+  RETURN_IF_ERROR(read_legacy_records(view, volume_id, range, std::bind_front(&LayerWriter::add_record, &*writer_)));
   return writer_->end_window();
 }
 

@@ -8,8 +8,14 @@
 
 #include "journal/compactor.h"
 #include "journal/journal_state.h"
+#include "journal/record_copier.h"
 
 namespace tidemark::journal {
+
+// Returns the next small range of `position`'s volume in which the stores may have unconverted data.
+std::optional<Extent> find_legacy_range(const LegacyStores& legacy, VolumePosition position);
+// Produces the records into which an unconverted `range` is converted. The trim point must have reached the floor.
+Status read_legacy_records(const View& view, VolumeId volume_id, Extent range, const RecordConsumer& consume);
 
 // Not thread-safe: the caller excludes all other maintenance.
 class Migrator {

@@ -101,20 +101,20 @@ Status copy_versions(const View& view, std::span<const Version> versions, Extent
   return {};
 }
 
-Status copy_image_extent(const ImageReader& reader, const IndexKey& key, LayerWriter& writer,
+Status copy_image_extent(const ImageReader& reader, const IndexKey& key, const RecordConsumer& consume,
                          const UnreadableBlockHandler& handle_unreadable_block) {
   const Buffer data = Buffer::allocate(key.length);
   const Status status = reader.read(key.gsn, key.offset, data.get_span());
-  if (status) return writer.add_record(LayerRecord::encode_data(key, data.get_span(), Codec::kLz4));
+  if (status) return consume(LayerRecord::encode_data(key, data.get_span(), Codec::kLz4));
   if (!has_error_code(status, ErrorCode::kCorruption) && !has_error_code(status, ErrorCode::kLostData)) return status;
   const std::vector<Extent> blocks = split_extent(key.get_extent(), kBlockBytes);
   if (blocks.size() == 1) {
     RETURN_IF_ERROR(handle_unreadable_block(blocks.front(), status));
-    return writer.add_record(LayerRecord::make_lost_marker(key));
+    return consume(LayerRecord::make_lost_marker(key));
   }
   for (const Extent block : blocks) {
     const IndexKey block_key{key.volume_id, static_cast<uint32_t>(block.length), block.offset, key.gsn};
-    RETURN_IF_ERROR(copy_image_extent(reader, block_key, writer, handle_unreadable_block));
+    RETURN_IF_ERROR(copy_image_extent(reader, block_key, consume, handle_unreadable_block));
   }
   return {};
 }
@@ -129,7 +129,7 @@ Status read_versions(const View& view, std::span<const Version> versions, Extent
   return copy_versions(view, versions, range, nullptr, consume);
 }
 
-Status copy_image_changes(const ImageReader& reader, Gsn since, Gsn at, Extent range, LayerWriter& writer,
+Status copy_image_changes(const ImageReader& reader, Gsn since, Gsn at, Extent range, const RecordConsumer& consume,
                           const UnreadableBlockHandler& handle_unreadable_block) {
   const auto make_key = [&](Extent extent) {
     return IndexKey{reader.get_volume_id(), static_cast<uint32_t>(extent.length), extent.offset, at};
@@ -147,12 +147,12 @@ Status copy_image_changes(const ImageReader& reader, Gsn since, Gsn at, Extent r
     for (const Extent extent : data.extents) zeros.remove(extent, [&](Extent part) { changed_data.push_back(part); });
     for (const Extent extent : changed_data) {
       for (const Extent part : split_extent(extent, kMaximumRecordDataBytes)) {
-        RETURN_IF_ERROR(copy_image_extent(reader, make_key(part), writer, handle_unreadable_block));
+        RETURN_IF_ERROR(copy_image_extent(reader, make_key(part), consume, handle_unreadable_block));
       }
     }
     for (const Extent extent : zeros.list_extents()) {
       for (const Extent part : split_extent(extent, kMaximumZerosBytes)) {
-        RETURN_IF_ERROR(writer.add_record({{.key = make_key(part)}}));
+        RETURN_IF_ERROR(consume({{.key = make_key(part)}}));
       }
     }
     range = make_extent(data.next_offset, range.get_end());

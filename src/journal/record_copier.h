@@ -23,7 +23,7 @@ using UnreadableBlockHandler = std::function<Status(Extent block, const Status& 
 
 // Adds the records with GSN `at` that turn the image at `since` into the image at `at`, within `range`. A zero `since`
 // is the empty image.
-Status copy_image_changes(const ImageReader& reader, Gsn since, Gsn at, Extent range, LayerWriter& writer,
+Status copy_image_changes(const ImageReader& reader, Gsn since, Gsn at, Extent range, const RecordConsumer& consume,
                           const UnreadableBlockHandler& handle_unreadable_block);
 
 }  // namespace tidemark::journal

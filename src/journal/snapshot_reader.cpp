@@ -1,6 +1,7 @@
 #include "journal/snapshot_reader.h"
 
 #include "base/units.h"
+#include "journal/migrator.h"
 #include "journal/record_copier.h"
 #include "journal/version_window.h"
 
@@ -23,6 +24,17 @@ pb::JournalManifest encode_snapshot_manifest(const View& view) {
   pb::JournalManifest manifest = layout.encode();
   *manifest.mutable_dropped_zeros_gsn() = manifest.applied_gsn();
   return manifest;
+}
+
+// Shortens `window` to end with the next part of the block stores of 0.3.0, and produces that part's records.
+Status add_legacy_records(const View& view, VolumePosition position, VersionWindow& window,
+                          const RecordConsumer& consume) {
+  const std::optional<Extent> range = find_legacy_range(*view.layout->legacy, position);
+  if (!range || range->offset >= window.range.get_end()) return {};
+  const uint64_t end_offset = std::min(window.range.get_end(), range->get_end());
+  window.range = make_extent(window.range.offset, end_offset);
+  std::erase_if(window.entries, [end_offset](const IndexEntry& entry) { return entry.key.offset >= end_offset; });
+  return read_legacy_records(view, position.volume_id, make_extent(range->offset, end_offset), consume);
 }
 
 class LayerSnapshotReader final : public SnapshotReader {
@@ -82,11 +94,15 @@ class LayerSnapshotReader final : public SnapshotReader {
     for (WindowBudget budget(kChunkLimits); cursor_.is_in_round();) {
       VolumePosition position{cursor_.volume_id(), cursor_.offset()};
       cursor_.set_is_in_round(position.seek_volume(view.layout->volume_ids));
-      if (!cursor_.is_in_round() || budget.is_exhausted()) break;
-      ASSIGN_OR_RETURN(const VersionWindow window,
+      if (!cursor_.is_in_round() || budget.is_exhausted() || chunk.stored_bytes().size() >= kChunkLimits.stored_bytes)
+        break;
+      ASSIGN_OR_RETURN(VersionWindow window,
                        read_version_window(view.layout->layers, view.layout->revert_effects.abandoned_intervals,
                                            position, from_proto(cursor_.after_gsn()), from_proto(cursor_.last_gsn()),
                                            kChunkLimits, *view.damage_log));
+      if (view.layout->legacy && from_proto(cursor_.after_gsn()).is_zero()) {
+        RETURN_IF_ERROR(add_legacy_records(view, position, window, add_record));
+      }
       const auto versions = selector.select_versions(window.entries, window.range, /*drops_leading_zeros=*/false);
       RETURN_IF_ERROR(read_versions(view, versions, window.range, add_record));
       cursor_.set_volume_id(position.volume_id);
@@ -130,8 +146,8 @@ Status check_resumable(const JournalState& state, const pb::SnapshotCursor& curs
 
 Result<std::unique_ptr<SnapshotReader>> make_snapshot_reader(JournalState& state, const std::string& resume_token,
                                                              CheckpointRunner run_at_checkpoint) {
-  if (state.get_view()->layout->legacy) {
-    return make_error(ErrorCode::kUnavailable, "the journal in directory={} is still being converted from 0.3.0",
+  if (const auto layout = state.get_view()->layout; layout->legacy && layout->applied_gsn < layout->floor_gsn) {
+    return make_error(ErrorCode::kUnavailable, "the journal in directory={} is still repeating a trim of 0.3.0",
                       state.get_directory().path);
   }
   pb::SnapshotCursor cursor;

@@ -194,6 +194,37 @@ TEST_P(FormatTest, MigratesAnInterruptedTrimWithATornBlock) {
   EXPECT_TRUE(has_error_code(file_system.list_directory("/copy/replica"), ErrorCode::kNotFound));
 }
 
+TEST_P(FormatTest, SnapshotIsCompleteAtEveryStepOfTheMigration) {
+  ASSERT_OK(check_sample());
+  const std::set<Gsn> pins{kPin, {kPin.term, 2}};
+  const MemoryFileSystem::Snapshot original = file_system.take_snapshot("/copy");
+  for (const uint64_t trim_index : {get_trimmed_index(GetParam()), kLastIndex}) {
+    journal.reset();
+    file_system.restore_snapshot("/copy", original);
+    ASSERT_OK(check_sample());
+    do {
+      ASSERT_OK(file_system.remove_path("/rebuilt"));
+      const auto writer = SnapshotWriter::create(file_system, "/rebuilt").value();
+      const auto reader = journal->open_snapshot({}).value();
+      for (SnapshotReader::Chunk chunk{.progress = SnapshotReader::Progress::kScanning};
+           chunk.progress != SnapshotReader::Progress::kFinished;) {
+        chunk = reader->read_chunk(true).value();
+        ASSERT_OK(writer->write_chunk(chunk.bytes));
+      }
+      ASSERT_OK(writer->finish());
+      const auto rebuilt = StreamJournal::open(file_system, "/rebuilt", make_journal_cache(kMebibyte)).value();
+      const std::vector<Batch> batches =
+          journal->read_batches(from_proto(rebuilt->get_summary().position()), kMebibyte).value();
+      if (!batches.empty()) ASSERT_OK(rebuilt->append(batches));
+      for (const uint64_t index : {uint64_t{1}, uint64_t{2}, trim_index, kLastIndex}) {
+        std::vector<uint8_t> image(kVolumeBytes);
+        ASSERT_OK(rebuilt->read(kVolumeId, {kPin.term, index}, 0, image));
+        ASSERT_EQ(image, compute_sample_image(index)) << "index=" << index;
+      }
+    } while (journal->run_maintenance({kPin.term, trim_index}, pins).value());
+  }
+}
+
 TEST_P(FormatTest, ConvertedJournalDoesNotExtendABaseThatPrecedesItsReplica) {
   ASSERT_OK(check_sample());
   while (journal->run_maintenance({}, {}).value()) continue;
