@@ -3,6 +3,7 @@
 #include "base/units.h"
 #include "journal/migrator.h"
 #include "journal/record_copier.h"
+#include "journal/snapshot_prefetcher.h"
 #include "journal/version_window.h"
 
 namespace tidemark::journal {
@@ -76,6 +77,7 @@ class LayerSnapshotReader final : public SnapshotReader {
     cursor_.set_volume_id(0);
     cursor_.set_offset(0);
     cursor_.set_is_in_round(true);
+    prefetcher_ = {};
     cursor_.set_round_count(cursor_.round_count() + 1);
   }
 
@@ -104,6 +106,7 @@ class LayerSnapshotReader final : public SnapshotReader {
         RETURN_IF_ERROR(add_legacy_records(view, position, window, add_record));
       }
       const auto versions = selector.select_versions(window.entries, window.range, /*drops_leading_zeros=*/false);
+      prefetcher_.prefetch_files(view.layout->layers, versions);
       RETURN_IF_ERROR(read_versions(view, versions, window.range, add_record));
       cursor_.set_volume_id(position.volume_id);
       cursor_.set_offset(window.range.get_end());
@@ -116,6 +119,7 @@ class LayerSnapshotReader final : public SnapshotReader {
   const std::shared_ptr<const void> registration_;
   const CheckpointRunner run_at_checkpoint_;
   pb::SnapshotCursor cursor_;
+  SnapshotPrefetcher prefetcher_;
 };
 
 // The receiver must still get every zeros record that hides a version which it has.

@@ -24,7 +24,8 @@ constexpr int kDriftDivisor = 1000;
 constexpr Duration kComparisonDelay = 1s;
 // The throughput in an earlier reply is outdated.
 constexpr Duration kReplyLifetime = 1500ms;
-constexpr Duration kRemovalEvidenceLifetime = 10s;
+constexpr Duration kRemovalEvidenceLifetime = 4s;
+constexpr Duration kResyncLifetime = 3s;
 
 bool is_far_slower(Duration latency, Duration peer_latency) {
   return latency > kMinimumLatency && latency > kMinimumRatio * peer_latency;
@@ -91,9 +92,9 @@ void TrimDelayDetector::record_backlogs(MonotonicTime now, uint64_t backlog_byte
 void SlowCopyDetector::record_reply(MonotonicTime send_time, MonotonicTime now, uint64_t committed_bytes,
                                     const SpeedObservation& observation) {
   reply_latency_.end_request(send_time, now);
-  // A resync takes whatever the other streams leave, so a drop of its rate says nothing about the link.
-  if (std::exchange(resync_bytes_total_, observation.resync_bytes_total) != observation.resync_bytes_total)
-    throughput_ = {};
+  if (std::exchange(resync_bytes_total_, observation.resync_bytes_total) != observation.resync_bytes_total) {
+    resync_end_time_ = now + kResyncLifetime;
+  }
   throughput_.record_bytes(now, committed_bytes);
   const uint64_t primary_bytes = observation.primary.trim_backlog_bytes;
   const uint64_t backup_bytes = observation.backup.trim_backlog_bytes;
@@ -104,7 +105,7 @@ void SlowCopyDetector::record_reply(MonotonicTime send_time, MonotonicTime now, 
 bool SlowCopyDetector::is_backup_slow(MonotonicTime now, const SpeedObservation& observation) const {
   if (!should_compare_copies(observation)) return false;
   // A burst delays the replies of every backup, because it saturates the links.
-  const bool carries_less = throughput_.has_dropped(now) &&
+  const bool carries_less = now >= resync_end_time_ && throughput_.has_dropped(now) &&
                             (observation.has_backup_throughput_dropped || observation.backup_silence > kReplyLifetime);
   const Duration latency = std::max(observation.backup.write_latency, carries_less ? get_reply_latency(now) : 0us);
   return is_far_slower(latency, observation.primary.write_latency) || backup_trimming_.is_slow();
@@ -113,7 +114,7 @@ bool SlowCopyDetector::is_backup_slow(MonotonicTime now, const SpeedObservation&
 bool SlowCopyDetector::is_primary_slow(MonotonicTime now, const SpeedObservation& observation) const {
   // A primary cannot tell its own slow link from a slow WAN, but only the former removes its appliance's backups.
   const bool suspects_link =
-      observation.removal_time && !observation.was_backup_slow &&
+      now >= resync_end_time_ && observation.removal_time && !observation.was_backup_slow &&
       now - *observation.removal_time < std::min(kRemovalEvidenceLifetime, observation.current_duration);
   // The lag is unknown while no batch arrives.
   if (!should_compare_copies(observation)) return suspects_link && throughput_.has_dropped(now);

@@ -94,6 +94,8 @@ class SlowCopyDetector {
   LatencyMeter reply_latency_;
   ThroughputMeter throughput_;
   uint64_t resync_bytes_total_ = 0;
+  // A resync takes whatever the other streams leave, so until then a drop of the rate says nothing about a link.
+  MonotonicTime resync_end_time_;
   TrimDelayDetector primary_trimming_;
   TrimDelayDetector backup_trimming_;
 };

@@ -18,8 +18,9 @@ auto get_rank(const pb::AdmitTransfer* request) {
 
 bool is_excluded(const pb::AdmitTransfer& request, const pb::AdmitTransfer& earlier) {
   const bool shares_link = request.primary() == earlier.primary() && request.backup() == earlier.backup();
-  return earlier.exclusion() >=
-         (shares_link ? pb::AdmitTransfer::EXCLUSION_LINK : pb::AdmitTransfer::EXCLUSION_APPLIANCES);
+  if (shares_link) return earlier.exclusion() != pb::AdmitTransfer::EXCLUSION_NONE;
+  // A transfer to a slow backup may never end.
+  return earlier.exclusion() == pb::AdmitTransfer::EXCLUSION_APPLIANCES && !earlier.is_backup_slow();
 }
 
 }  // namespace

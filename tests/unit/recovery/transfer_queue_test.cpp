@@ -50,6 +50,14 @@ TEST_F(TransferQueueTest, TransferThatGainsLittleExcludesOthersFromItsLinkAndThe
   EXPECT_THAT(list_admitted_streams(), ElementsAre(2));
 }
 
+TEST_F(TransferQueueTest, TransferToASlowBackupExcludesOnlyFromItsLink) {
+  add_request(1, "a").set_exclusion(pb::AdmitTransfer::EXCLUSION_APPLIANCES);
+  add_request(2, "a");
+  add_request(3, "a").set_backup("y");
+  for (auto& [stream_id, request] : requests_) request.set_is_backup_slow(true);
+  EXPECT_THAT(list_admitted_streams(), ElementsAre(1, 3));
+}
+
 TEST_F(TransferQueueTest, TransferOfAFailedPrimaryExpires) {
   add_request(1, "a").set_exclusion(pb::AdmitTransfer::EXCLUSION_APPLIANCES);
   add_request(2, "b");
