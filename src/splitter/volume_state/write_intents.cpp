@@ -13,6 +13,8 @@ constexpr uint64_t kSmallVolumeBytes = kGibibyte;
 constexpr uint64_t kPromotionWriteCount = 32;
 constexpr uint64_t kRetentionWriteCount = 4;
 constexpr uint64_t kMaximumAheadChunkCount = 16;
+// The first write of a sequential run to a chunk begins this close to its start.
+constexpr uint64_t kReorderingBytes = 256 * kKibibyte;
 
 constexpr uint64_t kEarlyCheckpointBytes = IntentPolicy::kMaximumMarkedBytes / 8;
 // A volume with fewer marks is neither synced early nor delayed for the sake of the others.
@@ -121,7 +123,8 @@ void WriteIntents::record_chunk_write(Extent extent) {
   const uint64_t chunk_index = (extent.get_end() - 1) / kChunkBytes;
   Chunk& chunk = chunks_[chunk_index];
   ++chunk.write_count;
-  if (chunk.written_bytes == 0 && policy_->maximum_chunk_bytes != 0) {
+  const bool enters_chunk = chunk.written_bytes == 0 && extent.offset < (chunk_index * kChunkBytes) + kReorderingBytes;
+  if (enters_chunk && policy_->maximum_chunk_bytes != 0) {
     const auto previous = chunks_.find((std::min(extent.offset, chunk_index * kChunkBytes) - 1) / kChunkBytes);
     if (previous != chunks_.end() && previous->second.written_bytes >= kChunkBytes / 2) {
       chunk.run_length = previous->second.run_length + 1;

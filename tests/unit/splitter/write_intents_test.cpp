@@ -113,6 +113,17 @@ TEST_F(WriteIntentsTest, HotChunkNeedsNoCheckpointUntilItIsIdle) {
   EXPECT_TRUE(intents.expire_chunks(0));
 }
 
+TEST_F(WriteIntentsTest, RandomWritesAfterASequentialFillStopNeedingCheckpoints) {
+  constexpr uint64_t kPageCount = 256 * kMebibyte / kWriteBytes;
+  for (uint64_t index = 0; index < kPageCount / 2; ++index) write_page(index);
+  for (int round = 0; round < 6; ++round) {
+    for (uint64_t count = 0; count < kPageCount; ++count) write_page(random() % kPageCount);
+    const bool needs_checkpoint = intents.expire_chunks(0);
+    EXPECT_TRUE(round < 4 || !needs_checkpoint) << "round=" << round;
+    if (needs_checkpoint) run_checkpoint();
+  }
+}
+
 TEST_F(WriteIntentsTest, CheckpointReplacesTheMarksOfAFinishedResyncByTheBacklog) {
   constexpr Extent kBacklog{kGibibyte, 100 * kGibibyte};
   intents.mark_backlog({0, kSizeBytes});
