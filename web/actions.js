@@ -123,7 +123,7 @@ export function createOpenSalvageAction(group, salvage) {
   return {
     title: "Open salvage image",
     description:
-      "Opens a writable copy of the production volumes as they were before the failback. " +
+      "Opens a writable copy of the volumes as they were before they were overwritten or abandoned. " +
       "It is not an offered point: the volumes of different hosts may not be consistent with each other.",
     run: () => postResource(`${getSalvagePath(group, salvage)}/images`, {}),
     renderResult: (image) => renderOutcome(image, `Image ${image.image} is open.`),
@@ -133,7 +133,7 @@ export function createOpenSalvageAction(group, salvage) {
 export function createDeleteSalvageAction(group, salvage) {
   return {
     title: "Delete salvage image",
-    description: `Deletes salvage ${salvage}, which may hold the only copy of the writes that a failback overwrote.`,
+    description: `Deletes salvage ${salvage}, which may hold the only copy of some writes.`,
     confirmationText: group,
     run: () => deleteResource(getSalvagePath(group, salvage)),
   };

@@ -155,7 +155,8 @@ export class GroupView extends View {
   renderSalvages(salvages) {
     const columns = {
       Salvage: (salvage) => salvage.salvage,
-      "Differs from point": (salvage) => salvage.base_point,
+      Created: (salvage) => formatTime(salvage.time),
+      Cause: (salvage) => salvage.cause,
       Saved: (salvage) => formatSize(salvage.saved_bytes),
       "": ({ salvage }) => [
         renderActionButton("Open", createOpenSalvageAction(this.group, salvage), this.isAdmin),

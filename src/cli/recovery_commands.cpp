@@ -27,6 +27,8 @@ Task<Result<std::string>> describe_failover_loss(AdminClient& client, Json& argu
     CO_ASSIGN_OR_RETURN(const std::string point, co_await fix_target_point(client, arguments));
     loss = fmt::format("Every write after {} will be missing.", point);
   }
+  if (const auto hosts = arguments.value("exclude_hosts", std::vector<std::string>()); !hosts.empty())
+    loss += fmt::format(" The volumes of {} will not be served.", fmt::join(hosts, ", "));
   co_return fmt::format(
       "Group {} will be served at the recovery site. A host refuses writes once it learns of that, but one that is cut "
       "off goes on writing, so stop its applications. {}",

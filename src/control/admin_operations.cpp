@@ -65,7 +65,7 @@ constexpr auto kOperations = std::to_array<AdminOperation>({
      "discard_unreplicated? caller_processes[]? operation_id?", "Return a failed-over group to the source site",
      kDestructive},
     {"salvage.list", "GET", "/v1/groups/{group}/salvages", kRecovery, kCoordinator, "",
-     "List the salvage images: what failbacks have overwritten"},
+     "List the salvage images: overwritten or abandoned writes that no point has"},
     {"salvage.open", "POST", "/v1/groups/{group}/salvages/{salvage}/images", kRecovery, kCoordinator, "operation_id?",
      "Open a writable test image of a salvage image", !kDestructive, kCommutative},
     {"salvage.delete", "DELETE", "/v1/groups/{group}/salvages/{salvage}", kRecovery, kCoordinator, "",

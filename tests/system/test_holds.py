@@ -186,6 +186,8 @@ def test_failover_holds_what_other_hosts_wrote_while_one_was_silent(cluster):
     assert cluster.hash_point(name, exclude_host="host1") == newer_hashes
     with pytest.raises(CommandError, match="with --exclude-host host1"):
         cluster.fail_over(at=name)
+    with pytest.raises(CommandError, match="volumes of host1 will not be served.*--yes"):
+        cluster.run_admin_command("failover", "group0", exclude_host="host1")
     assert hash_volumes(cluster.fail_over(exclude_host="host1")) == newer_hashes
 
 
