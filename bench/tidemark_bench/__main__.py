@@ -11,6 +11,7 @@ from harness import Json
 
 from . import (
     bulk,
+    devices,
     disk,
     full_site,
     history,
@@ -58,6 +59,9 @@ SCENARIOS: dict[str, Callable[[Environment], Json]] = {
     "image-reads": image_reads.run_image_reads,
     "image-readers": recovery.run_image_readers,
     "many-groups": many_groups.run_many_groups,
+    "many-devices": devices.run_many_devices,
+    "many-proxies": devices.run_many_proxies,
+    "attached-database": devices.run_attached_database,
     "sequencer": recovery.run_sequencer,
 }
 

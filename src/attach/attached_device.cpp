@@ -29,11 +29,11 @@ Task<Result<ExportInfo>> select_export_generation(ByteStream& stream, ExportRequ
 
 }  // namespace
 
-AttachedDevice::AttachedDevice(SystemRuntime& runtime, NbdDriver& driver, CredentialCache& credential_cache,
-                               DeviceSpec spec, std::optional<KernelDevice> adopted_device)
+AttachedDevice::AttachedDevice(SystemRuntime& runtime, NbdDriver& driver, TlsConnector& tls_connector, DeviceSpec spec,
+                               std::optional<KernelDevice> adopted_device)
     : runtime_(runtime),
       driver_(driver),
-      credential_cache_(credential_cache),
+      tls_connector_(tls_connector),
       spec_(std::move(spec)),
       device_(std::move(adopted_device)),
       attachment_id_(device_ ? device_->identity.attachment_id : runtime.generate_random() | 1) {
@@ -161,8 +161,8 @@ Task<Result<AttachedDevice::Connection>> AttachedDevice::open_connection(std::st
   if (is_local_address(address)) {
     connection.stream = std::move(socket);
   } else {
-    CO_ASSIGN_OR_RETURN(const TlsCredentials credentials, credential_cache_.get_credentials(spec_.tls));
-    CO_ASSIGN_OR_RETURN(connection.stream, co_await start_tls(std::move(socket), credentials));
+    CO_ASSIGN_OR_RETURN(connection.stream,
+                        co_await tls_connector_.start_session(std::move(socket), address, spec_.tls));
   }
   CO_ASSIGN_OR_RETURN(connection.info, co_await select_export_generation(*connection.stream, request));
   co_return connection;

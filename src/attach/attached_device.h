@@ -1,9 +1,9 @@
 // Keeps one kernel device connected to its export.
 #pragma once
 
-#include "attach/credential_cache.h"
 #include "attach/device_spec.h"
 #include "attach/nbd_driver.h"
+#include "attach/tls_connector.h"
 
 namespace tidemark::attach {
 
@@ -20,7 +20,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(DeviceState, {{DeviceState::kConnecting, "connectin
 // Runtime thread only. Destruction leaves the kernel device for a later instance to adopt.
 class AttachedDevice {
  public:
-  AttachedDevice(SystemRuntime& runtime, NbdDriver& driver, CredentialCache& credential_cache, DeviceSpec spec,
+  AttachedDevice(SystemRuntime& runtime, NbdDriver& driver, TlsConnector& tls_connector, DeviceSpec spec,
                  std::optional<KernelDevice> adopted_device);
 
   const DeviceSpec& get_spec() const { return spec_; }
@@ -59,7 +59,7 @@ class AttachedDevice {
 
   SystemRuntime& runtime_;
   NbdDriver& driver_;
-  CredentialCache& credential_cache_;
+  TlsConnector& tls_connector_;
   DeviceSpec spec_;
   std::optional<KernelDevice> device_;
   const uint64_t attachment_id_;

@@ -27,20 +27,22 @@ constexpr std::chrono::milliseconds kResendInterval = 2s;
 constexpr Duration kCloseTimeout = 5s;
 constexpr Duration kClosePollInterval = 10ms;
 
-// packaging/udev reads the second and the last word.
+// packaging/udev creates both words as links in /dev.
 std::string format_identity(const DeviceIdentity& identity) {
-  return fmt::format("tidemark {} {} {} {}", identity.name, identity.attachment_id, identity.restore_generation,
-                     identity.is_test_image ? "image" : "volume");
+  return fmt::format("tidemark/{} tidemark-attachments/{}-{}-{}", identity.name,
+                     identity.is_test_image ? "image" : "volume", identity.attachment_id, identity.restore_generation);
 }
 
 std::optional<DeviceIdentity> read_identity(uint32_t index) {
-  std::istringstream words(read_text_file(fmt::format("/sys/block/nbd{}/backend", index)).value_or(""));
-  std::string owner;
-  std::string kind;
+  const std::string text = read_text_file(fmt::format("/sys/block/nbd{}/backend", index)).value_or("");
+  std::istringstream fields(text);
   DeviceIdentity identity;
-  words >> owner >> identity.name >> identity.attachment_id >> identity.restore_generation >> kind;
+  std::string kind;
+  fields.ignore(std::ssize(text), '/') >> identity.name;
+  std::getline(fields.ignore(std::ssize(text), '/'), kind, '-') >> identity.attachment_id;
+  fields.ignore() >> identity.restore_generation;
   identity.is_test_image = kind == "image";
-  return words && owner == "tidemark" ? std::optional(identity) : std::nullopt;
+  return text == format_identity(identity) + '\n' ? std::optional(identity) : std::nullopt;
 }
 
 // The kernel reuses indexes.

@@ -48,7 +48,7 @@ Status Supervisor::resume_devices() {
     if (entry.path().extension() != ".json") continue;
     // The other devices' I/O must not wait for one damaged file.
     if (const Result<DeviceSpec> spec = read_spec(entry.path())) {
-      devices_.try_emplace(spec->name, runtime_, driver_, credential_cache_, *spec, kernel_devices[spec->name]);
+      devices_.try_emplace(spec->name, runtime_, driver_, tls_connector_, *spec, kernel_devices[spec->name]);
     } else {
       spdlog::error("device_spec_unreadable error={:?}", spec.error().message);
     }
@@ -84,8 +84,7 @@ Task<Result<nlohmann::json>> Supervisor::attach_device(DeviceSpec spec) {
   CO_RETURN_IF_ERROR(check_attachable(spec));
   CO_RETURN_IF_ERROR(
       co_await run_job(runtime_, [path = get_spec_path(spec.name), spec] { return write_json_file(path, spec); }));
-  const auto [entry, is_new] =
-      devices_.try_emplace(spec.name, runtime_, driver_, credential_cache_, spec, std::nullopt);
+  const auto [entry, is_new] = devices_.try_emplace(spec.name, runtime_, driver_, tls_connector_, spec, std::nullopt);
   AttachedDevice& device = entry->second;
   device.update_spec(spec);
   const Status status = co_await device.wait_until_connected(

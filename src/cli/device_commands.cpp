@@ -18,7 +18,7 @@ constexpr const char* kControlAddress = "unix:/run/tidemark-attach/control.sock"
 constexpr const char* kStateDirectory = "/var/lib/tidemark-attach";
 constexpr const char* kLinkDirectory = "/dev/tidemark";
 constexpr Duration kLinkTimeout = 60s;
-constexpr Duration kLinkPollInterval = 10ms;
+constexpr Duration kLinkPollInterval = 50ms;
 
 Parameter create_splitter_config_parameter() {
   return {"--splitter-config", ValueType::kPath, "The local splitter's configuration", "/etc/tidemark/splitter.toml",

@@ -1,5 +1,7 @@
 #include "cli/device_selection.h"
 
+#include <random>
+
 #include "cli/admin_connection.h"
 #include "config/config_file.h"
 #include "control/keys.h"
@@ -31,6 +33,8 @@ Result<DeviceSpecs> list_local_volumes(const Arguments& arguments) {
   return specs;
 }
 
+bool is_alive(const Json& appliance) { return appliance.at("alive") == true; }
+
 class GroupVolumeLister {
  public:
   GroupVolumeLister(const Arguments& arguments, AdminClient& client, TlsFiles tls)
@@ -39,7 +43,7 @@ class GroupVolumeLister {
   Result<DeviceSpecs> list_volumes() {
     ASSIGN_OR_RETURN(const Json result, client_.execute_blocking("appliance.list", {{"site", "recovery"}}));
     appliances_ = result.at("appliances").get<std::vector<Json>>();
-    std::ranges::partition(appliances_, [](const Json& appliance) { return appliance.at("alive") == true; });
+    std::ranges::partition(appliances_, is_alive);
     ASSIGN_OR_RETURN(const std::set<std::string> groups, list_groups());
     for (const std::string& group : groups)
       RETURN_IF_ERROR(arguments_.is_given("--image") ? add_image_volumes(group) : add_group_volumes(group));
@@ -115,6 +119,9 @@ class GroupVolumeLister {
                             appliance.at("nbd_address").get<std::string>());
     }
     specs_.push_back(std::move(spec));
+    // The devices of a failed appliance must not all move to the same one.
+    const auto dead_appliances = std::ranges::partition(appliances_, is_alive);
+    std::ranges::shuffle(appliances_.begin(), dead_appliances.begin(), random_);
   }
 
   bool is_selected_host(const std::string& host) const {
@@ -126,6 +133,7 @@ class GroupVolumeLister {
   const TlsFiles tls_;
   std::vector<Json> appliances_;  // The live ones first.
   DeviceSpecs specs_;
+  std::mt19937_64 random_{client_.get_runtime().generate_random()};
 };
 
 Result<DeviceSpecs> list_candidate_volumes(const Arguments& arguments) {

@@ -120,6 +120,10 @@ Result<TlsCredentials> TlsCredentials::load(const TlsFiles& files) {
   // An encrypted key fails to load instead of prompting on the terminal.
   SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return -1; });
   RETURN_IF_ERROR(load_files(context, files));
+  // Each handshake would otherwise build and verify the chain again, and send the root for the peer to parse.
+  SSL_CTX_build_cert_chain(context, SSL_BUILD_CHAIN_FLAG_UNTRUSTED | SSL_BUILD_CHAIN_FLAG_NO_ROOT |
+                                        SSL_BUILD_CHAIN_FLAG_IGNORE_ERROR | SSL_BUILD_CHAIN_FLAG_CLEAR_ERROR);
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
   credentials.expiry_time_ =
       std::min(read_expiry_time(SSL_CTX_get0_certificate(context)), read_authority_expiry_time(context));
   return credentials;

@@ -9,7 +9,7 @@ import time
 import pytest
 
 from harness import CommandError, wait_until
-from harness.guest_deployment import GuestDeployment, find_missing_guest_support
+from harness.guest_deployment import GuestDeployment, find_missing_guest_support, format_host
 
 pytestmark = [
     pytest.mark.skipif(bool(reason := find_missing_guest_support()), reason=reason or ""),
@@ -29,14 +29,6 @@ while true; do
   echo $EPOCHREALTIME >>/run/$1.rounds
 done
 """
-
-
-def format_host(paths):
-    volumes = [
-        f'{{name = "{name}", path = "{path}", state_path = "/var/lib/tidemark/splitter/{name}.state"}}'
-        for name, path in paths.items()
-    ]
-    return f'[[host]]\nname = "db1"\nbuffer_size = "32MiB"\nvolume = [{", ".join(volumes)}]\n'
 
 
 def get_device(guest, name):
@@ -174,7 +166,9 @@ def test_many_volumes_grow_and_move_between_recovery_appliances(scratch_director
         assert_script_fails(guest, f"tidemark attach --group other --image {image}", "may only attach groups=absent,db")
         guest.run_script(f"tidemark attach --image {image} --prefix test- --config /admin/client.toml")
         assert guest.run_script("dd if=/dev/tidemark/test-secret bs=1 skip=1M count=5") == "grown"
-        assert guest.run_script("udevadm info --query=symlink /dev/tidemark/test-secret") == "tidemark/test-secret\n"
+        guest.run_script("udevadm trigger --action add --subsystem-match block --settle")
+        links = guest.run_script("udevadm info --query=symlink /dev/tidemark/test-secret").split()
+        assert [link for link in links if not link.startswith("tidemark-attachments/")] == ["tidemark/test-secret"]
         with run_writer(guest, "test-secret"):
             guest.run_script("systemctl kill --signal KILL tidemark-attach")
 

@@ -4,6 +4,7 @@ import base64
 import json
 import socket
 import subprocess
+import sys
 import time
 from pathlib import Path
 from typing import Any, Sequence
@@ -92,12 +93,15 @@ class Guest:
 
     def run_script(self, script: str, standard_input: bytes = b"\n") -> str:
         """Runs a bash script as root. Returns its standard output, or raises CommandError at its first failure."""
-        print(f"{time.strftime('%T')} {self._directory.name}# {script[:200]}")
+        print(f"{time.strftime('%T')} {self._directory.name}# {script[:200]}", file=sys.stderr)
         arguments = ["-e", "-o", "pipefail", "-c", script]
         options = {"input-data": base64.b64encode(standard_input).decode(), "capture-output": True}
         process_id = self._call_agent("guest-exec", path="bash", arg=arguments, **options)["pid"]
 
+        start_time = time.monotonic()
+
         def get_final_status() -> Any:
+            time.sleep(min((time.monotonic() - start_time) / 10, 1))  # Each query costs the guest 15 ms of CPU time.
             status = self._call_agent("guest-exec-status", pid=process_id)
             return status if status["exited"] else None
 

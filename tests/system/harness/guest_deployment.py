@@ -27,6 +27,15 @@ def find_missing_guest_support() -> str | None:
     return None
 
 
+def format_host(paths: dict[str, str], state_directory: str = "/var/lib/tidemark/splitter") -> str:
+    """Returns the inventory entry of the host db1, with the path of each volume name."""
+    volumes = [
+        f'{{name = "{name}", path = "{path}", state_path = "{state_directory}/{name}.state"}}'
+        for name, path in paths.items()
+    ]
+    return f'[[host]]\nname = "db1"\nbuffer_size = "32MiB"\nvolume = [{", ".join(volumes)}]\n'
+
+
 class GuestDeployment(contextlib.ExitStack):
     """`host_inventory` has the inventory's hosts and attachers. As a context manager, it stops everything on exit."""
 
