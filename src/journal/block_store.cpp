@@ -1,6 +1,7 @@
 #include "journal/block_store.h"
 
 #include "base/checksum.h"
+#include "journal/file_checker.h"
 #include "journal/stream_journal.h"
 
 namespace tidemark::journal {
@@ -334,6 +335,7 @@ Status BlockStore::deallocate_blocks(BlockState slot, const std::vector<Extent>&
 }
 
 Status BlockStore::measure_allocated_bytes() {
+  std::map<std::string, uint64_t> sizes = table_.list_file_sizes();
   const uint64_t chunk_count = table_.get_allocated_chunk_count();
   uint64_t total_bytes = chunk_count * kSectorsPerChunk * sizeof(TableSector);
   for (uint64_t address = 0; address < chunk_count * kChunkBytes; address += kDataFileBytes) {
@@ -343,9 +345,21 @@ Status BlockStore::measure_allocated_bytes() {
       RETURN_IF_ERROR(file);
       ASSIGN_OR_RETURN(const FileAttributes attributes, (*file)->get_attributes());
       total_bytes += attributes.allocated_bytes;
+      sizes[get_data_file(slot, address).get_path()] = attributes.size_bytes;
     }
   }
   allocated_bytes_ = total_bytes;
+  const std::scoped_lock lock(data_files_mutex_);
+  for (const auto& [path, size_bytes] : sizes) file_sizes_[path] = std::max(file_sizes_[path], size_bytes);
+  return {};
+}
+
+Status BlockStore::check_files() {
+  std::unique_lock lock(data_files_mutex_);
+  const std::map<std::string, uint64_t> sizes = file_sizes_;
+  lock.unlock();
+  for (const auto& [path, size_bytes] : sizes)
+    RETURN_IF_ERROR(check_file_size(directory_.file_system, path, size_bytes));
   return {};
 }
 

@@ -48,6 +48,8 @@ class BlockStore {
   std::optional<ChunkDescriptor> find_next_chunk(VolumeId volume_id, uint64_t offset) const {
     return table_.find_next_chunk(volume_id, offset);
   }
+  // Returns kCorruption if a file has been deleted or truncated since the store was opened.
+  Status check_files();
   // Does no I/O.
   uint64_t get_allocated_bytes() const { return allocated_bytes_; }
 
@@ -100,6 +102,7 @@ class BlockStore {
 
   std::mutex data_files_mutex_;
   std::map<std::pair<uint64_t, BlockState>, CachedFile> data_files_;
+  std::map<std::string, uint64_t> file_sizes_;  // The largest that each path has had after a commit.
 
   std::mutex write_mutex_;
   std::map<std::string, std::shared_ptr<File>> unsynced_files_;

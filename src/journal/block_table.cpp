@@ -35,6 +35,14 @@ Status BlockTable::load() {
   return directory_.sync();
 }
 
+std::map<std::string, uint64_t> BlockTable::list_file_sizes() const {
+  std::map<std::string, uint64_t> sizes{
+      {directory_.get_path(kDirectoryName), chunk_numbers_.size() * sizeof(ChunkDescriptor)}};
+  if (allocated_chunk_count_ != 0)
+    sizes[file_.get_path()] = allocated_chunk_count_ * kSectorsPerChunk * sizeof(TableSector);
+  return sizes;
+}
+
 std::optional<ChunkDescriptor> BlockTable::find_next_chunk(VolumeId volume_id, uint64_t offset) const {
   const std::scoped_lock lock(mutex_);
   const auto iterator = chunk_numbers_.lower_bound({volume_id, round_down(offset, kChunkBytes)});

@@ -66,6 +66,8 @@ class BlockTable {
 
   Status create();
   Status load();
+  // Returns the path and the minimum size of each file, given that every change is committed.
+  std::map<std::string, uint64_t> list_file_sizes() const;
 
   // Returns the first chunk that ends after `offset` in `volume_id`, or else the first chunk of a higher volume.
   std::optional<ChunkDescriptor> find_next_chunk(VolumeId volume_id, uint64_t offset) const;

@@ -32,6 +32,7 @@ class BlockStoreOverlay final : public ImageOverlay {
   Status write(uint64_t offset, ByteSpan source) override { return write_extent({offset, source.size()}, source); }
   Status write_zeros(Extent extent) override { return write_extent(extent, {}); }
   Status flush() override { return store_->flush(); }
+  Status check_files() override { return store_->check_files(); }
 
   Result<std::vector<Extent>> list_written_extents(uint64_t offset, size_t maximum_count) override {
     const Extent range = make_extent(round_down(offset, kBlockBytes), kWholeVolume.get_end());

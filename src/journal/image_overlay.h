@@ -29,6 +29,8 @@ class ImageOverlay {
   virtual Status write(uint64_t offset, ByteSpan source) = 0;
   virtual Status write_zeros(Extent extent) = 0;
   virtual Status flush() = 0;
+  // Returns kCorruption if a file has been deleted or truncated since the overlay was opened.
+  virtual Status check_files() = 0;
 
   // Returns the first `maximum_count` extents at or after `offset` that were written or zeroed, ascending and rounded
   // outwards to 4 KiB. An empty result means that there are no more.

@@ -140,6 +140,14 @@ Status CopyFiles::delete_removed_overlay() {
   return file_system_.remove_path(overlay_directory_ + kRemovedOverlaySuffix);
 }
 
+Status CopyFiles::check_overlay_files() {
+  for (const pb::OverlayId& overlay_id : list_overlays()) {
+    const std::scoped_lock directory_lock(directory_mutex_);
+    if (const auto overlay = find_overlay(overlay_id)) RETURN_IF_ERROR(overlay->check_files());
+  }
+  return {};
+}
+
 Result<bool> CopyFiles::scrub_overlays(uint64_t maximum_bytes) {
   for (const pb::OverlayId& overlay_id : list_overlays()) {
     const std::string name = format_overlay_id(overlay_id);

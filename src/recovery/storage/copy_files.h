@@ -41,6 +41,8 @@ class CopyFiles {
   Status flush_overlays();
   Status remove_overlay(const pb::OverlayId& overlay_id);
 
+  // Returns kCorruption if a file of an overlay has been deleted or truncated.
+  Status check_overlay_files();
   // Verifies about `maximum_bytes` more of the overlays. Returns true when a pass has ended. One call at a time.
   Result<bool> scrub_overlays(uint64_t maximum_bytes);
 

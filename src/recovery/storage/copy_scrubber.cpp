@@ -46,6 +46,7 @@ Task<> CopyScrubber::check_files_if_due() {
       co_await store_.run_with_access([&file_system = context_.runtime.get_file_system(),
                                        directory = store_.get_directory()](CopyFiles& files) -> Status {
         RETURN_IF_ERROR(journal::check_file_size(file_system, get_state_path(directory), kStateSlotBytes));
+        RETURN_IF_ERROR(files.check_overlay_files());
         return files.get_journal().check_next_files();
       });
   if (has_error_code(status, ErrorCode::kCorruption)) store_.mark_damaged(status.error());

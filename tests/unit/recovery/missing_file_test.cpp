@@ -4,6 +4,8 @@
 namespace tidemark {
 namespace {
 
+constexpr uint64_t kTruncatedBytes = 10;
+
 // The parameters are a part of the file's path, its index among the matches, and whether it is deleted.
 class MissingFileTest : public RecoverySiteTest,
                         public testing::WithParamInterface<std::tuple<std::pair<std::string, int>, bool>> {
@@ -25,13 +27,14 @@ class MissingFileTest : public RecoverySiteTest,
     std::erase_if(paths, [&](const std::string& path) { return !path.contains(pattern.first); });
     std::ranges::sort(paths);
     const std::string path = paths.at(pattern.second < 0 ? paths.size() + pattern.second : pattern.second);
-    EXPECT_TRUE(is_deleted ? disk.remove_path(path) : disk.open_file(path, OpenMode::kExisting).value()->resize(20));
+    EXPECT_TRUE(is_deleted ? disk.remove_path(path)
+                           : disk.open_file(path, OpenMode::kExisting).value()->resize(kTruncatedBytes));
     return path;
   }
 
   bool is_file_damaged(const std::string& name, const std::string& path) {
     const auto file = get_node(name).disk.open_file(path, OpenMode::kExisting);
-    return file ? (*file)->get_attributes()->size_bytes == 20 : !path.contains("/index-");
+    return file ? (*file)->get_attributes()->size_bytes == kTruncatedBytes : !path.contains("/index-");
   }
 };
 
@@ -56,6 +59,27 @@ TEST_P(MissingFileTest, IsReportedOrRepairedWithinSeconds) {
     world_.scheduler.run_for(1min);
     expect_copies(2, get_last_gsn());
   }
+}
+
+using MissingOverlayFileTest = MissingFileTest;
+
+INSTANTIATE_TEST_SUITE_P(Files, MissingOverlayFileTest,
+                         testing::Combine(testing::Values(std::pair("/chunks", 0), std::pair("/table", 0),
+                                                          std::pair("/slot0-", 0)),
+                                          testing::Bool()));
+
+TEST_P(MissingOverlayFileTest, IsReportedWithinSecondsAndRebuilt) {
+  create_image("image0", get_last_gsn());
+  const auto device = open_device("c", "image/image0/volume0");
+  ASSERT_TRUE(run_task(device->write(0, make_block(1000), true)));
+  const std::string expected_content = read_volume(*device);
+  damage_file("b");
+  world_.scheduler.run_for(3s);
+  EXPECT_TRUE(has_event("copy_damaged"));
+  world_.scheduler.run_for(1min);
+  crash_node("a");
+  wait_for_members("b", {"b"});
+  EXPECT_TRUE(read_volume(*device) == expected_content);
 }
 
 }  // namespace
