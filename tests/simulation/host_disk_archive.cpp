@@ -27,6 +27,8 @@ std::vector<std::string> list_state_paths(const std::string& volume_path) {
   return {volume_path + ".tidemark", volume_path + ".tidemark.writes"};
 }
 
+}  // namespace
+
 void erase_file_content(MemoryFileSystem& disk, const std::string& path) {
   const auto file = disk.open_file(path, OpenMode::kExisting).value();
   const uint64_t size_bytes = disk.get_content(path).get_size();
@@ -34,8 +36,6 @@ void erase_file_content(MemoryFileSystem& disk, const std::string& path) {
   file->resize(size_bytes).value();
   file->sync().value();
 }
-
-}  // namespace
 
 HostDiskArchive::HostDiskArchive(Simulation& simulation)
     : simulation_(simulation), power_loss_times_(std::make_shared<std::map<std::string, Duration>>()) {

@@ -26,4 +26,7 @@ class HostDiskArchive {
   std::map<std::string, std::vector<FileSet>> snapshots_;  // By volume.
 };
 
+// Durably replaces the content of the file at `path` by a hole of the same size.
+void erase_file_content(MemoryFileSystem& disk, const std::string& path);
+
 }  // namespace tidemark::simulation

@@ -45,12 +45,6 @@ Task<> prepare_rollback(Simulation& simulation, Image target, bool may_discard_w
   simulation.overwritten_volumes = list_keys(target);
 }
 
-// It also overwrites while a host's writes do not arrive.
-Task<> attempt_rollback(Simulation& simulation, Gsn point) {
-  std::ignore =
-      co_await simulation.deployment.execute("rollback", {{"at", format_gsn(point)}, {"discard_unreplicated", "true"}});
-}
-
 Task<> attempt_mode_change(Simulation& simulation) {
   simulation.workload->set_synchronous(false);
   simulation.is_synchronous = !simulation.is_synchronous;
@@ -297,6 +291,11 @@ class FailoverRun {
 };
 
 }  // namespace
+
+Task<> attempt_rollback(Simulation& simulation, Gsn point) {
+  std::ignore =
+      co_await simulation.deployment.execute("rollback", {{"at", format_gsn(point)}, {"discard_unreplicated", "true"}});
+}
 
 Task<> roll_back(Simulation& simulation) {
   const std::optional<OpenImage> target = co_await open_restore_target(simulation);

@@ -13,4 +13,7 @@ Task<> fail_over_and_back(Simulation& simulation);
 // Starts a rollback to `target`, fails over to the latest point once the hosts may overwrite, and fails back.
 Task<> fail_over_during_rollback(Simulation& simulation, OpenImage target, std::function<void()> on_failover);
 
+// Requests a rollback to `point` once, and ignores the result. It also overwrites while a host's writes do not arrive.
+Task<> attempt_rollback(Simulation& simulation, Gsn point);
+
 }  // namespace tidemark::simulation

@@ -272,6 +272,8 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"stale_volume", keep_settings, restore_stale_volume},
     {"rewritten_volume", configure_rewritten_volume, restore_rewritten_volume},
     {"marked_volume", configure_marked_volume, restore_marked_volume},
+    {"rolled_back_volume", configure_rolled_back_volume, restore_rolled_back_volume},
+    {"erased_volume", keep_settings, erase_compared_volume},
     {"lost_appliance", configure_spare_appliance, lose_appliance},
     {"rebuild_under_load", configure_rebuild_under_load, rebuild_under_load},
     {"oversized_journal", configure_rebuild_under_load, exceed_journal_size},

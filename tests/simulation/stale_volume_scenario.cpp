@@ -1,6 +1,8 @@
 #include "simulation/stale_volume_scenario.h"
 
 #include "simulation/faults.h"
+#include "simulation/host_disk_archive.h"
+#include "simulation/restore_workflows.h"
 
 namespace tidemark::simulation {
 namespace {
@@ -214,6 +216,65 @@ Task<> restore_marked_volume(Simulation& simulation) {
   TIDEMARK_CHECK(is_refused == is_replaced, "the intact volume={} is refused", layout.name);
   if (is_refused) co_await accept_refused_volume(simulation, layout);
   co_await check_bookmark_retained(simulation, good_point);
+}
+
+void configure_rolled_back_volume(Settings& settings, SeededRandom& random) { set_host_count(settings, random, 2); }
+
+Task<> restore_rolled_back_volume(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  const VolumeLayout& layout = simulation.settings.volumes.back();
+  const std::string path = Deployment::get_volume_path(layout);
+  Node& host = deployment.get_node(layout.host);
+  simulation.may_requests_stall = true;
+  co_await simulation.wait_until_healthy();
+  co_await simulation.workload->pause();
+  const WriteId first_id = co_await write_cell(simulation, layout, 0, true);
+  const MemoryFileSystem::Snapshot old_volume = host.get_disk().take_snapshot(path);
+  co_await write_cell(simulation, layout, VolumeLayout::kCellsPerBlock, true);
+  co_await rewrite_first_cell(simulation, layout, first_id);
+  const Gsn target = co_await simulation.create_bookmark({{"hold", "1h"}});
+
+  TaskScope rollback;
+  rollback.spawn(attempt_rollback(simulation, target));
+  while (deployment.get_spec().restore().phase() != pb::Restore::PHASE_OVERWRITE) co_await simulation.sleep(100us);
+  UndoGuard partition = partition_network(simulation, simulation.settings.volumes.front().host, "*");
+  co_await simulation.sleep(3s);
+  simulation.checker.require_volumes({get_generation_base(1), 0}, {});
+  const Json arguments = {{"exclude_hosts", Json::array({layout.host})}};
+  co_await deployment.execute_until_success("failover", arguments);
+  co_await simulation.sleep(1s);
+
+  UndoGuard outage = host.crash(CrashKind::kKill);
+  co_await simulation.sleep(1ms);
+  host.get_disk().restore_snapshot(path, old_volume);
+  outage.reset();
+  partition.reset();
+  co_await deployment.execute_until_success("failback");
+  co_await wait_for_reason(simulation, "volume accept");
+  co_await accept_refused_volume(simulation, layout);
+}
+
+Task<> erase_compared_volume(Simulation& simulation) {
+  const VolumeLayout& layout = simulation.settings.volumes.front();
+  const std::string path = Deployment::get_volume_path(layout);
+  Node& host = simulation.deployment.get_node(layout.host);
+  simulation.may_requests_stall = true;
+  co_await simulation.wait_until_healthy();
+  co_await simulation.workload->pause();
+  co_await write_cell(simulation, layout, 0, true);
+  co_await simulation.create_bookmark();
+  UndoGuard outage = host.crash(CrashKind::kKill);
+  co_await simulation.sleep(1ms);
+  host.get_disk().remove_path(path + ".tidemark").value();
+  outage.reset();
+  co_await simulation.create_bookmark();
+
+  outage = host.crash(CrashKind::kPowerLoss);
+  co_await simulation.sleep(1ms);
+  erase_file_content(host.get_disk(), path);
+  outage.reset();
+  co_await wait_for_verdict(simulation, /*is_refusal_required=*/true);
+  co_await accept_refused_volume(simulation, layout);
 }
 
 }  // namespace tidemark::simulation

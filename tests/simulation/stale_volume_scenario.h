@@ -19,4 +19,13 @@ Task<> restore_rewritten_volume(Simulation& simulation);
 void configure_marked_volume(Settings& settings, SeededRandom& random);
 Task<> restore_marked_volume(Simulation& simulation);
 
+// A host has finished its part of a rollback, which a failover without that host replaces. The host is killed, and
+// returns with an old volume that differs only in a block that the rollback did not overwrite.
+void configure_rolled_back_volume(Settings& settings, SeededRandom& random);
+Task<> restore_rolled_back_volume(Simulation& simulation);
+
+// A volume whose state file was lost passes its comparison. Before any write, the host crashes and returns with an
+// empty file.
+Task<> erase_compared_volume(Simulation& simulation);
+
 }  // namespace tidemark::simulation

@@ -106,11 +106,7 @@ Task<> RestoreRound::wait_for_other_streams(std::set<StreamId>& arrived_ids, Str
 
 Task<Status> RestoreRound::commit_revert(StreamWriter& writer, uint64_t epoch) {
   CO_RETURN_IF_ERROR(check_epoch_is_open(writer, epoch));
-  // If the rollback is abandoned from here on, the revert may or may not be committed.
-  for (StreamVolume* member : writer.list_volumes()) {
-    writer.mark_unverified(*member, member->volume.get_store().get_intents().get_marked_extents(),
-                           pb::GAP_REASON_ROLLBACK);
-  }
+  // The overwritten blocks stay dirty until the commit, so an abandoned rollback needs no other marks.
   writer.add_revert_record(get_target(writer));
   CO_RETURN_IF_ERROR(co_await writer.wait_for_commit());
   writer.note_restored(pb::GAP_REASON_ROLLBACK);

@@ -174,6 +174,10 @@ Task<Status> check_against_recovery_site(HostContext& host, StreamVolume& member
   if (volume.is_refused()) co_return co_await volume.get_store().persist_state();
   VolumeComparer comparer(host, member, slots);
   CO_RETURN_IF_ERROR(co_await check_content(host.runtime, comparer, reply));
+  // The next comparison skips the marked regions, which are all of a new state's. A blank disk must not pass then.
+  if (member.is_member() && trust.get_state() == TrustState::kNew && !volume.is_refused()) {
+    CO_RETURN_IF_ERROR(co_await volume.get_evidence().finish_fingerprints());
+  }
   if (trust.is_repairable(reply)) CO_RETURN_IF_ERROR(co_await repair_marked_regions(comparer, reply.summary()));
   trust.finish_repair();
   host.changed.notify_all();

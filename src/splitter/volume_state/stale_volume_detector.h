@@ -50,7 +50,7 @@ class StaleVolumeDetector {
   // Syncs the new candidates, if there are any, and makes them the fingerprints. While `is_idle`, an overwrite that
   // waits for the state file is rare, so every fingerprint is required to match.
   Task<Status> refresh_fingerprints(bool is_idle);
-  // For a volume that is synced and idle after a restore.
+  // Like an idle refresh, and also samples a volume without new writes, as after a restore or with a new state.
   Task<Status> finish_fingerprints();
 
  private:
