@@ -25,5 +25,6 @@ incomplete image, and the repair after a crash would copy the journal's older bl
 The mode could not change during the rollback at first. A link cut then blocked the other volumes with no remedy. After a change to
 asynchronous mode, the heads are no consistent cut, so a failover keeps undoing the rollback until the next point is offered.
 
-One case remains. If a failover excludes a host whose copies are all down, that stream is not undone. Its `before-exclusion` bookmark is
-consistent, but the restored volumes in its salvage image, and after `volume accept --keep recovery`, can be partly restored.
+A failover cannot undo the stream of an excluded host whose copies are all down. Undoing it later would race with that host's
+splitter after a failback. So `volume accept --keep recovery` refuses its restored volumes, and names the rollback that repairs them.
+Its salvage image serves for the other volumes' last writes, and can hold those volumes partly restored.

@@ -8,6 +8,7 @@
 #include "coordinator/points/point_operations.h"
 #include "coordinator/recovery_coordinator.h"
 #include "coordinator/workflows/holds.h"
+#include "coordinator/workflows/partial_rollback.h"
 #include "coordinator/workflows/salvage_images.h"
 
 namespace tidemark {
@@ -101,6 +102,9 @@ void add_rpc_handlers(ApplianceContext& context, const GroupElection& election) 
   });
   add_rpc_handler<pb::HoldNewestPoint>(context, election, [](RecoveryCoordinator& coordinator, auto request) {
     return hold_newest_point(coordinator.get_group(), std::move(request));
+  });
+  add_rpc_handler<pb::CheckRecoveryCopy>(context, election, [](RecoveryCoordinator& coordinator, auto request) {
+    return check_recovery_copy(coordinator.get_group(), std::move(request));
   });
   add_rpc_handler<pb::RequestGrant>(context, election, [](RecoveryCoordinator& coordinator, auto request) {
     return coordinator.get_sequencer().request_grant(std::move(request));

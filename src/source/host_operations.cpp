@@ -130,6 +130,13 @@ Task<Result<Json>> accept_volume(SourceGroupState& state, AdminRequest request) 
     }
     const std::set hosts{stream.host()};
     CO_ASSIGN_OR_RETURN(hold_fields, co_await hold_newest_point(state, pb::HOLD_CAUSE_ACCEPT, hosts, stream.id()));
+  } else {
+    pb::CheckRecoveryCopy check;
+    check.set_group(state.leadership.group);
+    check.set_stream_id(stream.id());
+    check.set_volume(name);
+    RpcCaller& route = state.context.router.get_coordinator_route(Site::kRecovery, check.group());
+    CO_RETURN_IF_ERROR(co_await route.call(check, kHoldTimeout));
   }
   CO_RETURN_IF_ERROR(co_await state.commit_command(request, {}));
   CO_ASSIGN_OR_RETURN(Json result, co_await run_host_operation(state, stream.host(), request));

@@ -1,6 +1,8 @@
 """Rollback of some volumes while the others keep running."""
 
 import concurrent.futures
+import functools
+from pathlib import Path
 
 import nbd
 import pytest
@@ -89,6 +91,27 @@ def test_leaving_synchronous_mode_releases_the_other_volumes_during_a_link_cut(s
         rollback.result()
     assert cluster.hash_production() == cluster.hash_new_point()
     assert select_restored(cluster.hash_production()) == select_restored(target_hashes)
+
+
+def test_recovery_copy_that_missed_the_undo_is_not_accepted(start_cluster):
+    cluster = start_cluster(mode="sync", volumes_per_host=1, journal_copies=1)
+    with cluster.open_image() as image:
+        (appliance,) = [volume["appliance"] for volume in image["volumes"] if volume["host"] == "host1"]
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        start_slow_rollback(cluster, executor)
+        (volume,) = cluster.get_volumes(host="host1")
+        content = Path(volume["path"]).read_bytes()
+        wait_until(lambda: Path(volume["path"]).read_bytes() != content, "an overwritten block")
+        cluster.kill_nodes(appliance)
+        cluster.fail_over(exclude_host="host1")
+    cluster.start_nodes(appliance)
+    cluster.set_link(bandwidth="2GB/s")
+    cluster.run_admin_command("failback", "group0", yes=True)
+    accept = functools.partial(cluster.run_admin_command, "volume", "accept", "group0", volume["name"], yes=True)
+    assert "interrupted rollback" in expect_failure(1, accept, keep="recovery")
+    wait_until(lambda: accept(keep="production"), "the acceptance")
+    roll_back_volumes(cluster, "damaged", [volume["name"]])
+    assert cluster.hash_production() == cluster.hash_point("damaged")
 
 
 def test_refusals(start_cluster):

@@ -268,7 +268,9 @@ Task<Status> fence_and_undo_partial_rollback(GroupContext& group) {
 }
 
 Task<Status> fence_and_resolve(GroupContext& group) {
-  CO_ASSIGN_OR_RETURN(const HostSet unfenced_hosts, co_await fence_available_hosts(group));
+  CO_ASSIGN_OR_RETURN(HostSet unfenced_hosts, co_await fence_available_hosts(group));
+  // Their part of the final cut can be partly restored, so no undo point may include them.
+  unfenced_hosts.merge(to_host_set(group.store.get_state()->failover().hosts_without_undo()));
   Status resolved;
   CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
     resolved = resolve_cut(group, draft, unfenced_hosts);

@@ -153,6 +153,19 @@ Task<Result<bool>> has_left_sync_mode(GroupContext& group) {
   co_return status.value("mode", "") == "async";
 }
 
+void record_missed_undo(GroupDraft& draft, const HostSet& hosts) {
+  pb::CoordinatorState& state = draft.state.edit_value();
+  state.mutable_failover()->mutable_hosts_without_undo()->Assign(hosts.begin(), hosts.end());
+  for (const pb::StreamSpec& stream : draft.spec->streams()) {
+    for (const pb::VolumeSpec& volume : stream.volumes()) {
+      if (std::ranges::count(state.partly_restored_volume_ids(), volume.id()) == 0) continue;
+      state.mutable_missed_undo_generations()->erase(volume.id());
+      if (hosts.contains(stream.host()))
+        (*state.mutable_missed_undo_generations())[volume.id()] = draft.spec->generation();
+    }
+  }
+}
+
 Point get_undo_point(const pb::Retention& retention) {
   const Pin& pin = *find_pin(retention, kPartialRollbackPin);
   return {from_proto(pin.cut().point()), to_wall_time(pin.time_us())};
@@ -241,10 +254,31 @@ Task<Status> undo_partial_rollback(GroupContext& group, HostSet unfenced_hosts) 
       state.set_tail_rule(pb::CoordinatorState::TAIL_RULE_NONE);
       state.mutable_failover()->set_undo_error(undone.error().message);
     }
+    record_missed_undo(draft, unfenced_hosts);
     state.mutable_failover()->set_has_undone_partial_rollback(true);
     draft.spec.edit_value().set_generation(draft.spec->generation() + 1);
     return {};
   });
+}
+
+Task<ReplyResult<pb::CheckRecoveryCopy>> check_recovery_copy(GroupContext& group, pb::CheckRecoveryCopy request) {
+  const auto spec = group.store.get_spec();
+  const auto state = group.store.get_state();
+  const pb::StreamSpec* stream = find_stream(*spec, request.stream_id());
+  if (stream == nullptr)
+    co_return make_error(ErrorCode::kNotFound, "group={} has no volume={:?}", spec->name(), request.volume());
+  const uint32_t covered_generation = get_generation(group.copies.get_points().get_last_covered_gsn(stream->id()).term);
+  for (const pb::VolumeSpec& volume : stream->volumes()) {
+    const auto entry = state->missed_undo_generations().find(volume.id());
+    if (volume.name() != request.volume() || entry == state->missed_undo_generations().end() ||
+        covered_generation > entry->second)
+      continue;
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the recovery copy of volume={0} has a part of an interrupted rollback; use --keep "
+                         "production, and then `rollback {1} --volume {0} --at WHEN`",
+                         volume.name(), spec->name());
+  }
+  co_return pb::CheckRecoveryCopy::Reply();
 }
 
 }  // namespace tidemark::coordinator
