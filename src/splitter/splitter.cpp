@@ -105,6 +105,7 @@ class HostSplitter final : public Splitter {
         }
         continue;
       }
+      if (volumes_with_failed_sync_.contains(config.name)) continue;
       auto volume = std::make_unique<LocalVolume>(host_.runtime, std::move(config),
                                                   config_.runtime_directory + "/" + config_.name, host_.intent_policy);
       const Status opened = co_await volume->open();
@@ -113,6 +114,7 @@ class HostSplitter final : public Splitter {
         added.emplace(volume->get_name(), std::move(volume));
       } else {
         record_open_error(volume->get_config(), opened.error());
+        if (volume->get_file().get_sync_failure()) volumes_with_failed_sync_.insert(volume->get_name());
       }
     }
     if (host_.is_stopping) co_return make_error(ErrorCode::kUnavailable, "the splitter is stopping");
@@ -312,6 +314,8 @@ class HostSplitter final : public Splitter {
   HostContext host_;
   bool is_starting_ = true;
   std::map<std::string, VolumeConfig> unopened_volumes_;  // See HostContext::open_errors.
+  // They are not opened again, because a later fdatasync would succeed without writing the pages of the failed one.
+  std::set<std::string> volumes_with_failed_sync_;
   Semaphore volume_list_mutex_;
   std::map<uint64_t, std::unique_ptr<GroupSession>> sessions_;  // By group identifier.
   TaskScope tasks_;

@@ -174,6 +174,21 @@ TEST_F(SplitterTest, FailedSyncIsNotAcknowledgedAndIsReported) {
   EXPECT_THAT(site.last_report.streams(0).problem(), testing::HasSubstr("fdatasync"));
 }
 
+TEST_F(SplitterTest, VolumeIsNotReopenedAfterFailedSyncAtStart) {
+  write_block(0, 1);
+  world.scheduler.run_for(1s);  // A start syncs the fingerprinted blocks.
+  kill_splitter();
+  config.volumes[0].state_path = "/state";
+  ASSERT_TRUE(disk.rename_path(kStatePath, "/state"));
+  disk.set_faults({.sync_error_probability = 1, .path_prefix = kPath});
+  start_splitter();
+  disk.set_faults({});
+  world.scheduler.run_for(5s);
+  const auto opened = world.scheduler.run_until_complete(splitter->open_export("data"));
+  ASSERT_FALSE(opened);
+  EXPECT_THAT(opened.error().message, testing::HasSubstr("fdatasync"));
+}
+
 TEST_F(SplitterTest, CrashResendsOnlyDifferencesAndReportsUnknownLag) {
   write_block(0, 1);
   wait_for_replication();
