@@ -39,6 +39,8 @@ Task<Json> write_until_points_are_kept(Simulation& simulation) {
 Task<> check_random_kept_point(Simulation& simulation) {
   const std::vector<Point> points = co_await list_kept_points(simulation);
   if (points.size() < 2) co_return;
+  const auto unsorted = std::ranges::is_sorted_until(points, {}, &Point::time);
+  TIDEMARK_CHECK(unsorted == points.end(), "the kept point={} has an earlier time than its predecessor", unsorted->gsn);
   const size_t index = simulation.random.draw_below(points.size() - 1);
   const Point point = points[index];
   const Point next = points[index + 1];
@@ -84,12 +86,15 @@ Task<Status> disturb_thinning(Simulation& simulation, std::shared_ptr<bool> has_
   for (int count = 0; count < kDisturbanceCount; ++count) {
     co_await simulation.sleep_up_to(5s);
     Node* node = simulation.random.draw_element(appliances);
-    const uint64_t choice = simulation.random.draw_below(3);
+    const uint64_t choice = simulation.random.draw_below(4);
     if (choice == 0) {
       co_await run_workflow(simulation, "rollback");
       simulation.workload->set_heavy(true);
     } else if (choice == 1) {
       co_await rebuild_copy(simulation, node);
+    } else if (choice == 2) {
+      const CallDelay labels(simulation.deployment.get_calls(), {get_method_id<pb::FindLabel>()});
+      co_await simulation.sleep_up_to(5s);
     } else {
       const UndoGuard outage = node->crash(CrashKind::kPowerLoss);
       co_await simulation.sleep_up_to(5s);

@@ -114,6 +114,12 @@ void Thinner::sample_point() {
   }
 }
 
+std::optional<Point> Thinner::find_candidate_at_or_after(Gsn gsn) const {
+  const auto candidate =
+      std::ranges::lower_bound(candidates_, gsn, {}, [](const KeptPoint& kept) { return kept.point.gsn; });
+  return candidate == candidates_.end() ? std::nullopt : std::optional(candidate->point);
+}
+
 void Thinner::keep_points_below(GroupDraft& draft, Gsn target) const {
   if (get_thinned_size_bytes(*draft.spec) == 0 || is_disk_short_) return;
   const OfferedPoints& offered = group_.copies.get_points();

@@ -108,7 +108,9 @@ Task<std::optional<Point>> Trimmer::choose_size_target(JournalFootprint footprin
   if (segment->last_gsn >= newest->gsn) co_return newest;
   const Result<WallTime> time =
       co_await find_time_at_or_after(group_, segment->stream_id, segment->last_gsn, kLabelTimeout);
-  co_return Point{segment->last_gsn, time.value_or(newest->time)};
+  if (time) co_return Point{segment->last_gsn, *time};
+  // A trim point is offered and may be kept, so the next point with a known time replaces it.
+  co_return thinner_.find_candidate_at_or_after(segment->last_gsn).value_or(Point{segment->last_gsn, newest->time});
 }
 
 Task<std::optional<Trimmer::TrimTarget>> Trimmer::choose_target(JournalFootprint footprint) {
