@@ -3,13 +3,23 @@
 ## Problem
 
 Runs of a few hundred seeds passed, but cannot find a fault that occurs once in 10,000 seeds. So `tidemark-simulation --scenario all` ran
-with fresh seeds on three successive commits. A seed reproduces its failure only on that commit, because a change of the source can change its schedule.
+with fresh seeds on successive commits. A seed reproduces its failure only on that commit, because a change of the source can change its schedule.
 
 | Commit | First seed | Seeds | Failed | Product faults | Model faults |
 |---|---|---|---|---|---|
 | `9587edd` | 21000000 | About 35,000; it was stopped without a total | 10 | 6 | 4 |
 | `eda71fe` | 22000000 | 30,000 | 4 | 1 | 3 |
 | `95ad185` | 23000000 | 15,000 | 4 | 1 | 3 |
+| `a410f7f` | 24000001 | 35,600 | 6 | 3 | 3 |
+| `6c279e8` | 25000001 | 98,200 | 8 | 3 | 5 |
+| `0caa22d` with the change of `88d632a` | 26000001 | 6,000 | 1 | 0 | 1 |
+| `88d632a` | 26100001 | 5,600 | 1 | 0 | 1 |
+| `88d632a` with `b25480a` and its two predecessors | 26200001 | 1,600 | 0 | 0 | 0 |
+| `b25480a` | 26300001 | 7,400 | 1 | 1 | 0 |
+| `b25480a`, up to 100 seeds of each infrequent scenario | 27000001 | About 8,500 | 2 | 1 | 1 |
+| `da9df2e` | 26400001 | 10,400 | 2 | 2 | 0 |
+
+From `a410f7f` on, a count below 100,000 is that of a run that was stopped for a newer commit, rounded down.
 
 ## Product faults
 
@@ -22,8 +32,16 @@ with fresh seeds on three successive commits. A seed reproduces its failure only
 | `operator_sequence` 23012662 | An excluded host stopped while fenced, with its whole volume marked after a rollback. An old disk matched the evidence, and was replicated unasked after the failback. | A clean stop stores [a digest of the marked blocks](volume-trust.md#marked-blocks-after-a-clean-stop) (`7448a12`). |
 | None; found by reading the code for 21020576 | `volume remove` admitted clients while a repair write waited for the state file. That write then overwrote a client's. | The repair write is dropped (`88a1964`). |
 | None; found by reading the code for 22014055 | A stop that could not detach kept its marks although every write was committed. The check for an old disk skips marked regions. | Such a stop removes the marks (`f19744c`). |
+| `operator_sequence` 24018512, `random` 24016879 | As 23012662: an old disk after a stop that kept its marks. | A clean stop stores a digest of the marked blocks (`7448a12`). |
+| `operator_sequence` 24006745 | A stalled etcd commit kept the coordinator's report of a full disk for 3 s. It then revoked an image that was opened after the space had been freed. | A new report confirms the full disk first (`45c5390`, scenario `delayed_space_report`). |
+| `operator_sequence` 25076070 | **A planned failover lost acknowledged writes.** It counted a stopped host as drained from a report that preceded the write stop. The link was cut for 8 s, and the host started and wrote. | A stopped host counts only in a report from a source site that has the specification (`b25480a`, scenario `late_write_stop`). |
+| `random` 25056763 | After `volume remove`, the unprotected state could not be stored. Clients overwrote the stored fingerprints, and the next start refused the intact volume. | Such a write waits for the state file, as that of a protected volume does. |
+| `operator_sequence` 25017949 | A rollback made every marked chunk part of the backlog. The host was killed, so it left no digest, and an old disk differed only there. | The backlog is the overwritten blocks (`7f8f560`, scenario `rolled_back_volume`). A digest at the fence was considered, but misses a host that is not fenced. |
+| `operator_sequence` 26301900 | A volume whose state file was lost passed its comparison, and got no fingerprint because nothing was written. After a power loss, an empty file was replicated. | A new state samples fingerprints before its first epoch (`7f8f560`, scenario `erased_volume`). |
+| `random` 26403834 | An fdatasync failed while a volume was opened. The retry forgot that, so a flush succeeded for abandoned pages. | Such a volume is not opened again until the splitter restarts. |
+| `thinning_race` 27000055 | The lookup of a trim point's time failed, so it got the newest time. It was kept with a time that was 3.4 s too late. | The trim goes to the next point with a known time (`832b577`). The scenario now delays that lookup. |
 
-The last two were wrong guesses about their seeds. A unit test then reproduced each as a fault of its own.
+The two rows without a seed were wrong guesses about their seeds. A unit test then reproduced each as a fault of its own.
 
 ## Model faults
 
@@ -34,9 +52,25 @@ The last two were wrong guesses about their seeds. A unit test then reproduced e
 | `old_volume` 21033308 | Writes of zeros had made the volume equal to its snapshot again, so the scenario waited for a refusal without cause. | It writes until they differ. |
 | `operator_sequence` 22002116 | Repeated failovers had returned an excluded volume's stream to zeros, and its replaced disk was blank. | A disk that equals the end of its stream is accepted. |
 | `reconnecting_clients` 22012592, 22014684 | After a failback, an excluded host applied unacknowledged writes of closed connections later than the model assumed, but before any later connection's write. | The new history inherits those writes. |
-| `random` 23006054 | A failed fdatasync and a power loss removed an unflushed write before the failback saved the volume. The model still required it, because `MemoryFileSystem::write_back` skips the pages of a failed sync. | None yet. The seed passes if `write_back` calls `make_durable`. |
-| `operator_sequence` 23012597 | An old appliance disk restored a bit flip that had been repaired, and the other copy's disk was then erased. No intact copy remained, which is outside the fault model. Reads failed, and status reported the lost blocks. | None yet. The fault injector must undo flips in disk snapshots too. |
+| `random` 23006054 | A failed fdatasync and a power loss removed an unflushed write before the failback saved the volume. The model still required it, because `MemoryFileSystem::write_back` skips the pages of a failed sync. | `write_back` calls `make_durable`. Seeds 24017811 and 24028792 had the same sequence of faults. |
+| `operator_sequence` 23012597 | An old appliance disk restored a bit flip that had been repaired, and the other copy's disk was then erased. No intact copy remained, which is outside the fault model. Reads failed, and status reported the lost blocks. | The fault injector undoes flips in disk snapshots too. |
 | `stale_volume` 23012766 | In synchronous mode, the repair restored an acknowledged write that the old disk lacked. The model expected the old content to stay. | It now requires that write (`7448a12`). |
+| `concurrent_commands` 24024676 | A failover to a point from before a volume's addition replaced a failback that had begun to overwrite it. The host rightly refused it. | The scenario accepts a volume that is refused for this cause. |
+| `operator_sequence` 25030464 | A suspended host outside the group applied abandoned writes after the next history had begun. | That history inherits them. |
+| `rewritten_volume` 25008013, 25044234, 25051866, 25061966 | With the option `marks_ahead`, which that commit simulated for the first time, the scenario's unmarked region stayed marked. | None; the option has been removed. |
+| `delayed_space_report` 26000152, 26101246, 27000081 | The new scenario set a capacity below the used space, and later took every byte that trimming could have used. | It fills the disk like another writer, and does not trim. |
 
 Seed 8 of `two_groups` and seed 9 of `storage_race` had failed before the sweeps. In both, the repair after a crash in synchronous mode had added or removed
 an unacknowledged write. With only the model's change of `5ee330b`, both run the same events up to the former failure, and pass.
+
+## The cost of a seed
+
+A seed takes about 0.35 CPU seconds for 50,000 events. The profile is flat: the largest symbol has 4.5%, the allocator 10% and the kernel 6%.
+Each option ran once beside the unchanged binary, on the same 100 seeds and a busy machine. None was worth its complexity.
+
+| Option | CPU time saved |
+|---|---|
+| jemalloc without decay, with larger caches and huge pages | 1% |
+| Static protobuf, jemalloc and libstdc++ | 2% |
+| Static protobuf and libstdc++, and a free-list `operator new` | 6% |
+| Profile-guided optimization with static libstdc++; the profile was some commits old | 9%, and it needs its own build of everything |
