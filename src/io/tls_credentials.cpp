@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "io/gcm_provider.h"
 #include "io/tls_stream.h"
 
 namespace tidemark {
@@ -110,13 +111,12 @@ Result<TlsCredentials> TlsCredentials::load(const TlsFiles& files) {
   ERR_clear_error();
   TlsCredentials credentials;
   credentials.files_ = files;
-  credentials.context_.reset(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  credentials.context_.reset(SSL_CTX_new_ex(nullptr, load_gcm_provider(), TLS_method()), SSL_CTX_free);
   SSL_CTX* context = credentials.context_.get();
   if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
       SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1 || SSL_CTX_set_num_tickets(context, 0) != 1) {
     return make_error(ErrorCode::kInternal, "cannot configure TLS 1.3: {}", take_tls_error_reason());
   }
-  SSL_CTX_set_keylog_callback(context, TlsStream::receive_secret);
   // An encrypted key fails to load instead of prompting on the terminal.
   SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return -1; });
   RETURN_IF_ERROR(load_files(context, files));

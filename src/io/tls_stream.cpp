@@ -3,21 +3,22 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
-#include <boost/container/small_vector.hpp>
-
 #include "base/units.h"
 
 namespace tidemark {
 namespace {
 
+constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr size_t kTransferBytes = 256 * kKibibyte;
-// Unlike AES-GCM, ChaCha20 needs no key update, which TLS 1.2 lacks.
+// RFC 8446, section 5.5, allows 2^24.5 records per AES-GCM key.
+constexpr uint64_t kRecordsPerKey = uint64_t{1} << 23;
+// The AES-GCM provider handles only the records of TLS 1.3. ChaCha20 needs no key update, which TLS 1.2 lacks.
 constexpr const char* kTls12Ciphers = "ECDHE-ECDSA-CHACHA20-POLY1305:ECDHE-RSA-CHACHA20-POLY1305";
 
 // A stream holds a buffer only while it has ciphertext, and the streams of a thread pass one spare buffer per direction
 // among them. It stays in the CPU's cache, and an idle connection has none.
 thread_local Buffer spare_input_buffer;
-thread_local tls::OutputBuffer spare_output_buffer;
+thread_local std::vector<uint8_t> spare_output_buffer;
 
 }  // namespace
 
@@ -34,39 +35,9 @@ TlsStream::TlsStream(std::unique_ptr<Socket> socket) : socket_(std::move(socket)
 // RFC 8446, section 6: a connection ends with close_notify, or with the alert that a failed read has produced.
 TlsStream::~TlsStream() {
   if (!session_ || is_record_incomplete_) return;
-  append_closing_alert();
-  if (!unsent_output_.empty()) socket_->try_write({unsent_output_.data(), unsent_output_.size()});
-}
-
-void TlsStream::append_closing_alert() {
-  if (records_) return records_->append_closing_alert(unsent_output_);
   if (SSL_is_init_finished(session_.get()) == 1) SSL_shutdown(session_.get());
   ERR_clear_error();
-}
-
-// `line` is "LABEL CLIENT_RANDOM SECRET", with hexadecimal values.
-void TlsStream::receive_secret(const SSL* session, const char* line) {
-  const std::string_view text(line);
-  const bool is_client_secret = text.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
-  auto* const stream = static_cast<TlsStream*>(SSL_get_app_data(session));
-  if (stream == nullptr || (!is_client_secret && !text.starts_with("SERVER_TRAFFIC_SECRET_0 "))) return;
-  const bool is_read_secret = is_client_secret == (SSL_is_server(session) == 1);
-  tls::TrafficSecret& secret = (is_read_secret ? stream->read_secret_ : stream->write_secret_).emplace();
-  size_t byte_count = 0;
-  OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &byte_count, line + text.rfind(' ') + 1, '\0');
-  TIDEMARK_CHECK(byte_count == secret.size(), "the traffic secret has size_bytes={}", byte_count);
-}
-
-// OpenSSL has used neither secret yet: it sends no tickets, and does not read ahead.
-void TlsStream::start_record_layer() {
-  if (SSL_version(session_.get()) != TLS1_3_VERSION) return;
-  TIDEMARK_CHECK(read_secret_ && write_secret_ && SSL_has_pending(session_.get()) == 0 &&
-                     SSL_CIPHER_get_id(SSL_get_current_cipher(session_.get())) == TLS1_3_CK_AES_128_GCM_SHA256,
-                 "unexpected state after the handshake with peer={}", socket_->get_peer_address());
-  records_.emplace(*read_secret_, *write_secret_);
-  OPENSSL_cleanse(read_secret_->data(), read_secret_->size());
-  OPENSSL_cleanse(write_secret_->data(), write_secret_->size());
-  read_secret_ = write_secret_ = std::nullopt;
+  if (!unsent_output_.empty()) socket_->try_write(unsent_output_);
 }
 
 const BIO_METHOD* TlsStream::get_buffer_method() {
@@ -81,7 +52,7 @@ const BIO_METHOD* TlsStream::get_buffer_method() {
 }
 
 int TlsStream::read_ciphertext(BIO* bio, char* destination, size_t capacity, size_t* byte_count) {
-  MutableByteSpan& input = static_cast<TlsStream*>(BIO_get_data(bio))->unread_input_;
+  ByteSpan& input = static_cast<TlsStream*>(BIO_get_data(bio))->unread_input_;
   BIO_clear_retry_flags(bio);
   if (input.empty()) {
     BIO_set_retry_read(bio);
@@ -94,16 +65,12 @@ int TlsStream::read_ciphertext(BIO* bio, char* destination, size_t capacity, siz
 }
 
 int TlsStream::write_ciphertext(BIO* bio, const char* source, size_t size, size_t* byte_count) {
-  tls::OutputBuffer& output = static_cast<TlsStream*>(BIO_get_data(bio))->acquire_output_buffer();
+  std::vector<uint8_t>& output = static_cast<TlsStream*>(BIO_get_data(bio))->unsent_output_;
+  if (output.empty()) output.swap(spare_output_buffer);
   const ByteSpan bytes = to_bytes({source, size});
   output.insert(output.end(), bytes.begin(), bytes.end());
   *byte_count = size;
   return 1;
-}
-
-tls::OutputBuffer& TlsStream::acquire_output_buffer() {
-  if (unsent_output_.empty()) unsent_output_.swap(spare_output_buffer);
-  return unsent_output_;
 }
 
 Status TlsStream::create_session(const TlsCredentials& credentials, int verify_mode) {
@@ -111,7 +78,6 @@ Status TlsStream::create_session(const TlsCredentials& credentials, int verify_m
   session_.reset(SSL_new(context));
   BIO* bio = session_ ? BIO_new(get_buffer_method()) : nullptr;
   if (bio == nullptr) return make_session_error(SSL_ERROR_SSL);
-  SSL_set_app_data(session_.get(), this);
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
   SSL_set_bio(session_.get(), bio, bio);
@@ -151,7 +117,6 @@ Task<Status> TlsStream::run_handshake() {
       std::ignore = co_await send_ciphertext();
       co_return error;
     }
-    if (ssl_error == SSL_ERROR_NONE) start_record_layer();
     CO_RETURN_IF_ERROR(co_await send_ciphertext());
     if (ssl_error == SSL_ERROR_NONE) co_return {};
     CO_RETURN_IF_ERROR(co_await receive_ciphertext());
@@ -160,105 +125,70 @@ Task<Status> TlsStream::run_handshake() {
 
 Task<Result<size_t>> TlsStream::read_some(MutableByteSpan destination) {
   while (true) {
-    Result<size_t> byte_count = records_ ? decrypt_records(destination) : decrypt_with_openssl(destination);
-    if (!byte_count || *byte_count > 0) co_return byte_count;
+    size_t byte_count = 0;
+    if (!unread_input_.empty() || SSL_pending(session_.get()) > 0) {
+      const int result = SSL_read_ex(session_.get(), destination.data(), destination.size(), &byte_count);
+      if (result == 1) co_return byte_count;
+      // Unlike SSL_get_error, this does not depend on the thread's error queue being empty.
+      if (!SSL_want_read(session_.get())) co_return make_session_error(SSL_get_error(session_.get(), result));
+    }
     CO_RETURN_IF_ERROR(co_await receive_ciphertext());
   }
 }
 
-Result<size_t> TlsStream::decrypt_records(MutableByteSpan destination) {
-  size_t filled_bytes = 0;
-  while (filled_bytes < destination.size()) {
-    const MutableByteSpan unfilled = destination.subspan(filled_bytes);
-    if (unread_plaintext_.empty()) {
-      if (!tls::RecordLayer::has_record(unread_input_)) break;
-      const Result<ByteSpan> content = records_->read_record(unread_input_, unfilled);
-      if (!content) break;
-      unread_plaintext_ = *content;
-    }
-    const size_t byte_count = std::min(unread_plaintext_.size(), unfilled.size());
-    if (unread_plaintext_.data() != unfilled.data()) std::copy_n(unread_plaintext_.data(), byte_count, unfilled.data());
-    unread_plaintext_ = unread_plaintext_.subspan(byte_count);
-    filled_bytes += byte_count;
-  }
-  if (filled_bytes == 0 && records_->get_read_error()) return add_peer_address(*records_->get_read_error());
-  return filled_bytes;
-}
-
-Result<size_t> TlsStream::decrypt_with_openssl(MutableByteSpan destination) {
-  size_t byte_count = 0;
-  if (unread_input_.empty() && SSL_pending(session_.get()) == 0) return 0;
-  const int result = SSL_read_ex(session_.get(), destination.data(), destination.size(), &byte_count);
-  if (result == 1) return byte_count;
-  // Unlike SSL_get_error, this does not depend on the thread's error queue being empty.
-  if (!SSL_want_read(session_.get())) return make_session_error(SSL_get_error(session_.get(), result));
-  return 0;
-}
-
 Task<Status> TlsStream::write_all(std::span<const ByteSpan> parts) {
-  boost::container::small_vector<ByteSpan, 4> record_parts;
-  size_t record_bytes = 0;
   for (ByteSpan part : parts) {
     while (!part.empty()) {
-      record_parts.push_back(part.first(std::min(part.size(), tls::kMaximumContentBytes - record_bytes)));
-      part = part.subspan(record_parts.back().size());
-      record_bytes += record_parts.back().size();
-      if (record_bytes < tls::kMaximumContentBytes) continue;
-      CO_RETURN_IF_ERROR(encrypt_record({record_parts.data(), record_parts.size()}));
-      record_parts.clear();
-      record_bytes = 0;
+      const ByteSpan piece = part.first(std::min(part.size(), kRecordBytes - partial_record_.size()));
+      part = part.subspan(piece.size());
+      if (piece.size() == kRecordBytes) {
+        CO_RETURN_IF_ERROR(encrypt_record(piece));
+      } else {
+        partial_record_.insert(partial_record_.end(), piece.begin(), piece.end());
+        if (partial_record_.size() < kRecordBytes) continue;
+        CO_RETURN_IF_ERROR(encrypt_record(partial_record_));
+      }
       if (unsent_output_.size() >= kTransferBytes) CO_RETURN_IF_ERROR(co_await send_ciphertext());
     }
   }
-  if (record_bytes > 0) CO_RETURN_IF_ERROR(encrypt_record({record_parts.data(), record_parts.size()}));
+  if (!partial_record_.empty()) CO_RETURN_IF_ERROR(encrypt_record(partial_record_));
   co_return co_await send_ciphertext();
 }
 
-Status TlsStream::encrypt_record(std::span<const ByteSpan> parts) {
-  if (records_) {
-    records_->append_application_data(parts, acquire_output_buffer());
-    return {};
+Status TlsStream::encrypt_record(ByteSpan plaintext) {
+  if (++record_count_ % kRecordsPerKey == 0 && SSL_version(session_.get()) == TLS1_3_VERSION) {
+    SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
   }
-  for (const ByteSpan part : parts) {
-    size_t byte_count = 0;
-    const int result = SSL_write_ex(session_.get(), part.data(), part.size(), &byte_count);
-    if (result != 1) return make_session_error(SSL_get_error(session_.get(), result));
-  }
+  size_t byte_count = 0;
+  const int result = SSL_write_ex(session_.get(), plaintext.data(), plaintext.size(), &byte_count);
+  partial_record_.clear();
+  if (result != 1) return make_session_error(SSL_get_error(session_.get(), result));
   return {};
 }
 
 Task<Status> TlsStream::send_close_notification() {
-  append_closing_alert();
+  SSL_shutdown(session_.get());
+  ERR_clear_error();
   return send_ciphertext();
 }
 
-// Appends to unread_input_, which holds less than one record.
 Task<Status> TlsStream::receive_ciphertext() {
-  for (size_t byte_count = 0; byte_count == 0;) {
-    if (input_buffer_.size() == kTransferBytes) {
-      spare_input_buffer =
-          std::exchange(input_buffer_, unread_input_.empty() ? Buffer() : Buffer::copy_from(unread_input_));
-      unread_input_ = input_buffer_.get_span();
-    }
+  while (unread_input_.empty()) {
+    if (!input_buffer_.empty()) spare_input_buffer = std::exchange(input_buffer_, {});
     co_await socket_->wait_until_readable();
-    Buffer buffer =
+    input_buffer_ =
         spare_input_buffer.empty() ? Buffer::allocate(kTransferBytes) : std::exchange(spare_input_buffer, {});
-    std::ranges::copy(unread_input_, buffer.data());
-    input_buffer_ = std::move(buffer);
-    unread_input_ = input_buffer_.get_span().first(unread_input_.size());
-    CO_ASSIGN_OR_RETURN(byte_count, socket_->try_read(input_buffer_.get_span().subspan(unread_input_.size())));
-    unread_input_ = input_buffer_.get_span().first(unread_input_.size() + byte_count);
+    CO_ASSIGN_OR_RETURN(const size_t byte_count, socket_->try_read(input_buffer_.get_span()));
+    unread_input_ = input_buffer_.get_span().first(byte_count);
   }
   co_return {};
 }
 
 Task<Status> TlsStream::send_ciphertext() {
   // A concurrent read may append an alert to unsent_output_.
-  tls::OutputBuffer output;
-  output.swap(unsent_output_);
+  std::vector<uint8_t> output = std::exchange(unsent_output_, {});
   is_record_incomplete_ = true;
-  const ByteSpan bytes(output.data(), output.size());
-  const Status status = co_await socket_->write_all({&bytes, 1});
+  const Status status = co_await write_bytes(*socket_, output);
   is_record_incomplete_ = !status;
   output.clear();
   if (output.capacity() > spare_output_buffer.capacity()) output.swap(spare_output_buffer);
@@ -281,16 +211,12 @@ Status TlsStream::verify_peer_is_appliance() const {
 
 std::unexpected<Error> TlsStream::make_session_error(int ssl_error) const {
   std::string reason = take_tls_error_reason();
-  if (ssl_error == SSL_ERROR_ZERO_RETURN) return add_peer_address({ErrorCode::kUnavailable, reason});
+  if (ssl_error == SSL_ERROR_ZERO_RETURN) {
+    return make_error(ErrorCode::kUnavailable, "TLS session with peer={} was closed", socket_->get_peer_address());
+  }
   const long verify_result = session_ ? SSL_get_verify_result(session_.get()) : X509_V_OK;
   if (verify_result != X509_V_OK) reason += fmt::format(" ({})", X509_verify_cert_error_string(verify_result));
-  return add_peer_address({ErrorCode::kPermissionDenied, reason});
-}
-
-std::unexpected<Error> TlsStream::add_peer_address(const Error& error) const {
-  if (error.code == ErrorCode::kUnavailable)
-    return make_error(error.code, "TLS session with peer={} was closed", socket_->get_peer_address());
-  return make_error(error.code, "TLS with peer={} failed: {}", socket_->get_peer_address(), error.message);
+  return make_error(ErrorCode::kPermissionDenied, "TLS with peer={} failed: {}", socket_->get_peer_address(), reason);
 }
 
 }  // namespace tidemark

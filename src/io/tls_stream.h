@@ -6,10 +6,10 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "io/socket.h"
 #include "io/tls_credentials.h"
-#include "io/tls_records.h"
 
 namespace tidemark {
 
@@ -19,8 +19,8 @@ std::string take_tls_error_reason();
 enum class ClientCertificate : uint8_t { kRequired, kOptional };
 enum class TlsVersions : uint8_t { kOnly13, kFrom12 };
 
-// OpenSSL runs the handshake, and the records of TLS 1.2. One system call carries many records. Every certificate that
-// the peer presents is verified against the authority; TLS failures are kPermissionDenied.
+// OpenSSL reads and writes memory buffers, so that one system call carries many records. Every certificate that the
+// peer presents is verified against the authority; TLS failures are kPermissionDenied.
 class TlsStream final : public ByteStream {
  public:
   explicit TlsStream(std::unique_ptr<Socket> socket);
@@ -45,9 +45,6 @@ class TlsStream final : public ByteStream {
   Status verify_peer_is_appliance() const;
   Socket& get_socket() { return *socket_; }
 
-  // The key log callback, which each SSL_CTX must have.
-  static void receive_secret(const SSL* session, const char* line);
-
  private:
   static const BIO_METHOD* get_buffer_method();
   static int read_ciphertext(BIO* bio, char* destination, size_t capacity, size_t* byte_count);
@@ -55,27 +52,18 @@ class TlsStream final : public ByteStream {
 
   Status create_session(const TlsCredentials& credentials, int verify_mode);
   Task<Status> run_handshake();
-  void start_record_layer();
-  // These two return 0 if they need more ciphertext.
-  Result<size_t> decrypt_records(MutableByteSpan destination);
-  Result<size_t> decrypt_with_openssl(MutableByteSpan destination);
-  Status encrypt_record(std::span<const ByteSpan> parts);
-  void append_closing_alert();
-  tls::OutputBuffer& acquire_output_buffer();
+  Status encrypt_record(ByteSpan plaintext);
   Task<Status> receive_ciphertext();
   Task<Status> send_ciphertext();
   std::unexpected<Error> make_session_error(int ssl_error) const;
-  std::unexpected<Error> add_peer_address(const Error& error) const;
 
   std::unique_ptr<Socket> socket_;
   std::unique_ptr<SSL, void (*)(SSL*)> session_;
-  std::optional<tls::TrafficSecret> read_secret_;  // These two exist during the handshake only.
-  std::optional<tls::TrafficSecret> write_secret_;
-  std::optional<tls::RecordLayer> records_;  // After a handshake of TLS 1.3.
   Buffer input_buffer_;
-  MutableByteSpan unread_input_;  // Within input_buffer_.
-  ByteSpan unread_plaintext_;     // Likewise.
-  tls::OutputBuffer unsent_output_;
+  ByteSpan unread_input_;                // Within input_buffer_.
+  std::vector<uint8_t> partial_record_;  // Plaintext, gathered from small parts.
+  std::vector<uint8_t> unsent_output_;
+  uint64_t record_count_ = 0;
   bool is_record_incomplete_ = false;  // A write to the socket is in progress, has failed or was cancelled.
 };
 
