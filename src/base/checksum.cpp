@@ -6,10 +6,14 @@
 
 #include <bit>
 
+#include "base/cpu_yield.h"
+
 namespace tidemark {
 
 uint32_t compute_crc32c(ByteSpan bytes, uint32_t previous) {
   TIDEMARK_CHECK(bytes.size() <= INT32_MAX, "size={}", bytes.size());
+  // Every long job computes the checksums of the blocks that it handles.
+  if (constexpr size_t kMinimumBlockBytes = 1024; bytes.size() >= kMinimumBlockBytes) yield_cpu_if_due();
   return ~crc32_iscsi(const_cast<uint8_t*>(bytes.data()), static_cast<int>(bytes.size()), ~previous);
 }
 

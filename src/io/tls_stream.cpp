@@ -3,6 +3,7 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include "base/cpu_yield.h"
 #include "base/units.h"
 
 namespace tidemark {
@@ -127,6 +128,7 @@ Task<Result<size_t>> TlsStream::read_some(MutableByteSpan destination) {
   while (true) {
     size_t byte_count = 0;
     if (!unread_input_.empty() || SSL_pending(session_.get()) > 0) {
+      yield_cpu_if_due();
       const int result = SSL_read_ex(session_.get(), destination.data(), destination.size(), &byte_count);
       if (result == 1) co_return byte_count;
       // Unlike SSL_get_error, this does not depend on the thread's error queue being empty.
@@ -160,6 +162,7 @@ Status TlsStream::encrypt_record(ByteSpan plaintext) {
     SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
   }
   size_t byte_count = 0;
+  yield_cpu_if_due();
   const int result = SSL_write_ex(session_.get(), plaintext.data(), plaintext.size(), &byte_count);
   partial_record_.clear();
   if (result != 1) return make_session_error(SSL_get_error(session_.get(), result));
