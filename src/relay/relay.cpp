@@ -55,6 +55,7 @@ Result<Relay::Destination> Relay::find_destination(const Buffer& body, const Pee
 }
 
 Task<Result<Buffer>> Relay::forward_request(MethodId method_id, Buffer body, CallContext& call) {
+  body = Buffer::copy_from(body.get_span());  // It shares its allocation with the payload.
   CO_ASSIGN_OR_RETURN(const Destination destination, find_destination(body, call.peer));
   auto request = method_id == get_method_id<pb::AppendBatch>()
                      ? send_batch(destination, std::move(body), std::move(call.payload))
@@ -109,7 +110,8 @@ Task<Result<IncomingMessage>> Relay::send_batch(Destination destination, Buffer 
       links_
           .try_emplace(destination.primary, context_.router, destination.primary, context_.config.wan_connection_count)
           .first->second;
-  OutgoingMessage request{std::move(body), {batch.get_bytes()}};
+  // The request takes the only reference, so the memory is reused once the batch is sent, and not a round trip later.
+  OutgoingMessage request{std::move(body), {Batch(std::move(batch)).get_bytes()}};
   co_return co_await link.send_batch(header.sync_revision != 0, std::move(request));
 }
 
