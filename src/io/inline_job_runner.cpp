@@ -17,7 +17,7 @@ constexpr int kIdleCheckCount = 20;
 constexpr Duration kBlockingTime = 1ms;
 // A preempted job is slow too. Telling it from a blocked one costs a system call per job, so that is done only for this
 // long after a slow job.
-constexpr Duration kBlockCountingPeriod = 50ms;
+constexpr Duration kBlockCountingPeriod = 1s;
 
 int64_t count_thread_blocks() {
   rusage usage{};
@@ -92,6 +92,8 @@ Duration InlineJobRunner::run_and_measure(Callback function) {
   const Clock::time_point end_time = Clock::now();
   if (end_time - start_time < kBlockingTime) return 0us;
   block_counting_end_time_ = end_time + kBlockCountingPeriod;
+  // It may only have been preempted, so its duration says nothing about the device.
+  if (!initial_block_count) return kBlockingTime;
   if (initial_block_count == count_thread_blocks()) return 0us;
   return std::chrono::duration_cast<Duration>(end_time - start_time);
 }

@@ -205,7 +205,7 @@ class VolumeExport final : public BlockDevice {
       co_await host_.changed.wait();
     } else if (file_.must_delay_write(write)) {
       TIDEMARK_PROBE("splitter_write_waits_for_overlap");
-      co_await file_.get_write_finished_signal().wait();
+      co_await file_.get_delay_signal(write.extent).wait();
     } else if (file_.get_deferred_writes().overlaps(write.extent)) {
       co_return co_await file_.get_deferred_writes().apply_writes();
     } else if (file_.get_deferred_writes().lacks_room(write)) {

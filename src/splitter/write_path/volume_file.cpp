@@ -221,6 +221,7 @@ Task<> VolumeFile::run_job_write(ActiveWrite active, WriteRequest request) {
   write_log_.append_start(active.extent);
   const auto entry = job_writes_.insert(job_writes_.end(), active);
   job_extents_.add(active.extent);
+  const auto finished = job_finished_signals_.try_emplace(active.extent.get_end()).first;
   std::tie(request.status, request.write.data_checksum) =
       co_await run_job(jobs_, [file = file_, write = request.write]() mutable {
         Status status = apply_write(*file, write);
@@ -228,10 +229,16 @@ Task<> VolumeFile::run_job_write(ActiveWrite active, WriteRequest request) {
       });
   job_extents_.remove(active.extent);
   job_writes_.erase(entry);
+  const auto signal_node = job_finished_signals_.extract(finished);
   has_unsynced_writes_ = true;
   log_finished_write(request);
   request.on_finish(std::move(request.write), std::move(request.status));
+  signal_node.mapped().notify_all();
   write_finished_.notify_all();
+}
+
+Signal& VolumeFile::get_delay_signal(Extent extent) {
+  return job_extents_.overlaps(extent) ? job_finished_signals_.upper_bound(extent.offset)->second : write_finished_;
 }
 
 void VolumeFile::log_finished_write(const WriteRequest& request) {

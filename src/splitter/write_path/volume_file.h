@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <list>
+#include <map>
 
 #include "base/extent_set.h"
 #include "io/device_job_queue.h"
@@ -72,6 +73,8 @@ class VolumeFile {
   std::vector<Extent> list_writes_in_progress() const;
   // Notified when must_delay_write may have become false.
   Signal& get_write_finished_signal() { return write_finished_; }
+  // The same for a write to `extent`. A job wakes only the writes that it has delayed.
+  Signal& get_delay_signal(Extent extent);
   // Waits for the writes that are in progress now, except deferred ones.
   Task<> wait_for_current_writes();
 
@@ -133,6 +136,7 @@ class VolumeFile {
   std::vector<WriteRequest> queued_writes_;
   std::list<Extent> exclusive_reads_;
   Signal write_finished_;
+  std::map<uint64_t, Signal> job_finished_signals_;  // By the end of the job's extent.
   boost::intrusive::list<WriteWatch, boost::intrusive::constant_time_size<false>> watches_;
   Duration blocked_time_{};
   MonotonicTime last_blocking_time_;
