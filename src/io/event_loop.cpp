@@ -1,9 +1,6 @@
 #include "io/event_loop.h"
 
-#include <sys/eventfd.h>
-#include <sys/timerfd.h>
-
-#include <boost/asio/thread_pool.hpp>
+#include <boost/asio/post.hpp>
 #include <thread>
 
 namespace tidemark {
@@ -18,152 +15,58 @@ constexpr Duration kHostPollingCredit = 100us;
 constexpr Duration kSequencerPollingPeriod = 500us;
 constexpr Duration kSequencerPollingCredit = 200us;
 
-void control_epoll(const FileDescriptor& epoll, int operation, int descriptor, epoll_event event) {
-  TIDEMARK_CHECK(epoll_ctl(epoll.get(), operation, descriptor, &event) == 0,
-                 "epoll_ctl operation={} failed for descriptor={} with errno={}", operation, descriptor, errno);
-}
-
 }  // namespace
 
-Signal::Awaiter EventLoop::Watch::start_wait(uint32_t event, Signal& signal) {
-  awaited_events_ |= event;
-  set_events(registered_events_ | event);
-  return signal.wait();
-}
-
-void EventLoop::Watch::handle_events(uint32_t events) {
-  if ((events & (EPOLLERR | EPOLLHUP)) != 0) events = EPOLLIN | EPOLLOUT;
-  set_events(registered_events_ & (awaited_events_ | ~events));
-  awaited_events_ &= ~events;
-  if ((events & EPOLLIN) != 0) readable_.notify_all();
-  if ((events & EPOLLOUT) != 0) writable_.notify_all();
-}
-
-void EventLoop::Watch::set_events(uint32_t events) {
-  if (events == registered_events_) return;
-  int operation = std::exchange(registered_events_, events) == 0 ? EPOLL_CTL_ADD : EPOLL_CTL_MOD;
-  if (events == 0) {
-    operation = EPOLL_CTL_DEL;
-    for (epoll_event& event : loop_.unhandled_events_) {
-      if (event.data.ptr == this) event.data.ptr = nullptr;
-    }
-  }
-  control_epoll(loop_.epoll_, operation, descriptor_, {.events = events, .data = {.ptr = this}});
-}
-
 EventLoop::EventLoop()
-    : epoll_(epoll_create1(EPOLL_CLOEXEC)),
-      wake_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
-      system_timer_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)),
+    : work_guard_(context_.get_executor()),
+      system_timer_(context_),
       polling_budgets_{{{kHostPollingPeriod, kHostPollingCredit},
                         {kHostPollingPeriod, kHostPollingCredit},
-                        {kSequencerPollingPeriod, kSequencerPollingCredit}}} {
-  // Both only end a sleep. They are edge-triggered, and so need no read.
-  for (const int descriptor : {wake_event_.get(), system_timer_.get()})
-    control_epoll(epoll_, EPOLL_CTL_ADD, descriptor, {.events = EPOLLIN | EPOLLET});
-}
+                        {kSequencerPollingPeriod, kSequencerPollingCredit}}} {}
 
 EventLoop::~EventLoop() = default;
 
-boost::asio::thread_pool& EventLoop::get_asio_thread() {
-  if (!asio_thread_) asio_thread_ = std::make_unique<boost::asio::thread_pool>(1);
-  return *asio_thread_;
-}
-
 void EventLoop::run_until(const bool& is_done) {
-  ReadyQueue::get_current().run_ready_tasks();
-  // The previous call may have returned between the system timer's event and its handling.
-  if (Clock::now() >= armed_deadline_) post([] {});
+  ReadyQueue& ready_queue = ReadyQueue::get_current();
+  ready_queue.run_ready_tasks();
   while (!is_done) {
-    wait_for_work();
-    const Clock::time_point start_time = Clock::now();
-    while (!is_done && !unhandled_events_.empty()) handle_next_event();
-    run_posted_callbacks(is_done);
-    if (is_done) break;
-    if (start_time >= armed_deadline_) run_expired_timers();
-    run_immediate_timers();
-    if (pending_callback_) std::exchange(pending_callback_, nullptr)();
+    if (polling_budget_ == nullptr || !poll_for_handler()) context_.run_one();
+    const auto start_time = Clock::now();
+    ready_queue.run_ready_tasks();
     busy_time_.store(get_busy_time() + (Clock::now() - start_time), std::memory_order_relaxed);
+    if (due_callback_) std::exchange(due_callback_, nullptr)();
   }
 }
 
-void EventLoop::wait_for_work() {
-  if (has_callbacks()) {
-    fetch_events(0);
-    return;
-  }
-  if (polling_budget_ != nullptr && poll_for_work()) return;
-  // Either this thread sees the callback of a concurrent post, or that call sees the flag.
-  is_sleeping_ = true;
-  fetch_events(has_posted_callbacks_ ? 0 : -1);
-  is_sleeping_ = false;
+void EventLoop::run_between_handlers(Callback callback) {
+  pending_callback_ = std::move(callback);
+  schedule_immediate_timers();
 }
 
-bool EventLoop::has_callbacks() const {
-  return has_posted_callbacks_ || !taken_callbacks_.empty() || !immediate_timers_.empty() || pending_callback_;
-}
-
-// Watches are level-triggered, so the events that are still unhandled are reported again.
-bool EventLoop::fetch_events(int timeout_ms) {
-  const int event_count =
-      epoll_wait(epoll_.get(), event_storage_.data(), static_cast<int>(event_storage_.size()), timeout_ms);
-  TIDEMARK_CHECK(event_count >= 0 || errno == EINTR, "epoll_wait failed with errno={}", errno);
-  unhandled_events_ = std::span(event_storage_).first(std::max(event_count, 0));
-  // After SIGCONT, the input that has arrived meanwhile must precede the timeouts.
-  return event_count < 0 ? fetch_events(0) : event_count > 0;
-}
-
-bool EventLoop::poll_for_work() {
+bool EventLoop::poll_for_handler() {
   PollingBudget& budget = *polling_budget_;
   const Clock::time_point start_time = Clock::now();
   const Clock::time_point end_time = start_time + budget.get_allowed_period(start_time);
   Clock::time_point now = start_time;
-  while (now < end_time && !fetch_events(0) && !has_posted_callbacks_) {
+  while (now < end_time && context_.poll_one() == 0) {
     // The thread that will send the event may be waiting for this CPU. Its time is charged too, so that a loop on a
     // contended CPU sleeps, and preempts the other thread when it wakes.
     std::this_thread::yield();
     now = Clock::now();
   }
-  const bool has_work = now < end_time;
-  if (now != start_time) budget.record_polling(start_time, now, has_work);
-  if (!has_work) polling_budget_ = nullptr;
-  return has_work;
+  const bool has_run_handler = now < end_time;
+  if (now != start_time) budget.record_polling(start_time, now, has_run_handler);
+  if (!has_run_handler) polling_budget_ = nullptr;
+  return has_run_handler;
 }
 
-void EventLoop::handle_next_event() {
-  const epoll_event event = unhandled_events_.front();
-  unhandled_events_ = unhandled_events_.subspan(1);
-  if (event.data.ptr != nullptr) static_cast<Watch*>(event.data.ptr)->handle_events(event.events);
-  ReadyQueue::get_current().run_ready_tasks();
-}
-
-void EventLoop::post(Callback callback) {
-  {
-    const std::lock_guard lock(mutex_);
-    posted_callbacks_.push_back(std::move(callback));
-    has_posted_callbacks_ = true;
-  }
-  if (is_sleeping_.exchange(false)) eventfd_write(wake_event_.get(), 1);
-}
-
-// The callbacks that these post wait for the next turn.
-void EventLoop::run_posted_callbacks(const bool& is_done) {
-  if (taken_callbacks_.empty() && has_posted_callbacks_) {
-    const std::lock_guard lock(mutex_);
-    taken_callbacks_.swap(posted_callbacks_);
-    has_posted_callbacks_ = false;
-  }
-  while (!is_done && !taken_callbacks_.empty()) {
-    std::exchange(taken_callbacks_.front(), nullptr)();
-    taken_callbacks_.pop_front();
-    ReadyQueue::get_current().run_ready_tasks();
-  }
-}
+void EventLoop::post(Callback callback) { boost::asio::post(context_, std::move(callback)); }
 
 std::unique_ptr<Timer> EventLoop::start_timer(Duration delay, Callback callback) {
   if (delay <= 0us) {
     auto timer = std::make_unique<ImmediateTimer>();
     timer->callback = std::move(callback);
+    schedule_immediate_timers();
     immediate_timers_.push_back(*timer);
     return timer;
   }
@@ -178,9 +81,10 @@ std::unique_ptr<Timer> EventLoop::start_timer(Duration delay, Callback callback)
 void EventLoop::arm_system_timer(Clock::time_point deadline) {
   if (deadline >= armed_deadline_) return;
   armed_deadline_ = deadline;
-  const int64_t deadline_ns = deadline.time_since_epoch() / std::chrono::nanoseconds(1);
-  const itimerspec setting{.it_value = {deadline_ns / std::nano::den, deadline_ns % std::nano::den}};
-  timerfd_settime(system_timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
+  system_timer_.expires_at(deadline);
+  system_timer_.async_wait([this](const boost::system::error_code& error) {
+    if (!error) run_expired_timers();
+  });
 }
 
 void EventLoop::run_expired_timers() {
@@ -192,7 +96,10 @@ void EventLoop::run_expired_timers() {
   }
   armed_deadline_ = Clock::time_point::max();
   if (!delayed_timers_.empty()) arm_system_timer(delayed_timers_.begin()->deadline);
-  ReadyQueue::get_current().run_ready_tasks();
+}
+
+void EventLoop::schedule_immediate_timers() {
+  if (!std::exchange(are_immediate_timers_scheduled_, true)) post([this] { run_immediate_timers(); });
 }
 
 void EventLoop::run_immediate_timers() {
@@ -204,6 +111,9 @@ void EventLoop::run_immediate_timers() {
     callback();
   }
   ReadyQueue::get_current().run_ready_tasks();
+  due_callback_ = std::exchange(pending_callback_, nullptr);
+  are_immediate_timers_scheduled_ = false;
+  if (!immediate_timers_.empty()) schedule_immediate_timers();
 }
 
 }  // namespace tidemark

@@ -1,57 +1,23 @@
-// One thread's I/O events, timers and coroutines. Private to src/io.
+// One thread's I/O events, timers and coroutines. Private to src/io, because it includes Asio.
 #pragma once
-
-#include <sys/epoll.h>
 
 #include <array>
 #include <atomic>
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <boost/intrusive/list.hpp>
 #include <boost/intrusive/set.hpp>
-#include <deque>
-#include <mutex>
 
-#include "io/file_descriptor.h"
 #include "io/polling_budget.h"
 #include "io/runtime.h"
 
-namespace boost::asio {
-class thread_pool;  // NOLINT(readability-identifier-naming)
-}
-
 namespace tidemark {
 
-// Only `post` and get_busy_time are thread-safe. It uses epoll directly, because Asio makes a further system call for
-// each wait; see journal/host-path-cpu.md.
+// Only `post` and get_busy_time are thread-safe.
 class EventLoop {
  public:
   using Clock = std::chrono::steady_clock;
-
-  // Waits for the readiness of one descriptor, which must outlive it. Until its first wait, it does not use the loop.
-  class Watch {
-   public:
-    Watch(EventLoop& loop, int descriptor) : loop_(loop), descriptor_(descriptor) {}
-    Watch(const Watch&) = delete;
-    ~Watch() { set_events(0); }
-
-    EventLoop& get_loop() const { return loop_; }
-    Signal::Awaiter wait_until_readable() { return start_wait(EPOLLIN, readable_); }
-    Signal::Awaiter wait_until_writable() { return start_wait(EPOLLOUT, writable_); }
-
-   private:
-    friend EventLoop;
-
-    Signal::Awaiter start_wait(uint32_t event, Signal& signal);
-    void handle_events(uint32_t events);
-    void set_events(uint32_t events);
-
-    EventLoop& loop_;
-    int descriptor_;
-    uint32_t awaited_events_ = 0;
-    // An event stays registered until it occurs without a wait, so a busy connection needs no epoll_ctl.
-    uint32_t registered_events_ = 0;
-    Signal readable_;
-    Signal writable_;
-  };
 
   EventLoop();
   ~EventLoop();
@@ -63,14 +29,13 @@ class EventLoop {
   std::unique_ptr<Timer> start_timer(Duration delay, Callback callback);
   // Runs `callback` after the timers with zero delay, outside every handler and while no coroutine is ready. Another
   // thread may therefore call run_until during it. At most one callback may be pending.
-  void run_between_handlers(Callback callback) { pending_callback_ = std::move(callback); }
+  void run_between_handlers(Callback callback);
   // See Runtime.
   void expect_event(ExpectedEvent event) { polling_budget_ = &polling_budgets_.at(std::to_underlying(event)); }
 
-  // The total duration of its finished turns, without sleeping and polling.
+  // The total time for which its coroutines have run.
   Clock::duration get_busy_time() const { return busy_time_.load(std::memory_order_relaxed); }
-  // A thread for Asio's resolver and signals, whose handlers post to this loop. It starts at the first call.
-  boost::asio::thread_pool& get_asio_thread();
+  boost::asio::io_context& get_context() { return context_; }
 
  private:
   using AutoUnlink = boost::intrusive::link_mode<boost::intrusive::auto_unlink>;
@@ -87,38 +52,27 @@ class EventLoop {
   };
   using ImmediateTimerList = boost::intrusive::list<ImmediateTimer, UncountedSize>;
 
-  void wait_for_work();
-  bool has_callbacks() const;
-  // These two return whether they have found any.
-  bool fetch_events(int timeout_ms);
-  bool poll_for_work();
-  void handle_next_event();
-  void run_posted_callbacks(const bool& is_done);
+  // Returns whether it ran a handler before the polling ended.
+  bool poll_for_handler();
   void arm_system_timer(Clock::time_point deadline);
   void run_expired_timers();
+  void schedule_immediate_timers();
   void run_immediate_timers();
 
-  FileDescriptor epoll_;
-  FileDescriptor wake_event_;
+  boost::asio::io_context context_{1};
+  boost::asio::executor_work_guard<boost::asio::io_context::executor_type> work_guard_;
   // All delayed timers share one system timer, which stays armed when they are cancelled. Most timers are timeouts that
   // never expire, and so they cost no system call.
-  FileDescriptor system_timer_;
-  std::array<epoll_event, 128> event_storage_{};
-  std::span<epoll_event> unhandled_events_;
+  boost::asio::steady_timer system_timer_;
   Clock::time_point armed_deadline_ = Clock::time_point::max();
   boost::intrusive::multiset<DelayedTimer, UncountedSize> delayed_timers_;
   ImmediateTimerList immediate_timers_;
-  Callback pending_callback_;                     // Of run_between_handlers.
+  bool are_immediate_timers_scheduled_ = false;
+  Callback pending_callback_;  // Of run_between_handlers. It becomes due when the immediate timers have run.
+  Callback due_callback_;
   std::array<PollingBudget, 3> polling_budgets_;  // By ExpectedEvent.
   PollingBudget* polling_budget_ = nullptr;       // Null while no event is expected.
   std::atomic<Clock::duration> busy_time_{};
-  std::deque<Callback> taken_callbacks_;
-
-  std::mutex mutex_;  // Guards posted_callbacks_.
-  std::deque<Callback> posted_callbacks_;
-  std::atomic<bool> has_posted_callbacks_ = false;
-  std::atomic<bool> is_sleeping_ = false;
-  std::unique_ptr<boost::asio::thread_pool> asio_thread_;
 };
 
 }  // namespace tidemark

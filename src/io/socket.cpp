@@ -7,7 +7,7 @@
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/local/stream_protocol.hpp>
-#include <boost/asio/thread_pool.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
 
 #include "io/address.h"
 #include "io/event_loop.h"
@@ -17,23 +17,40 @@ namespace tidemark {
 
 namespace asio = boost::asio;
 using asio::ip::tcp;
+using asio::posix::stream_descriptor;
 
-// The system calls are made by the waiting coroutine, so that its cancellation leaves no operation in progress.
+// Waits for readiness only. The system calls are made by the waiting coroutine, so that its cancellation never leaves
+// Asio with a pointer into a destroyed frame.
 class PolledDescriptor {
  public:
   PolledDescriptor(EventLoop& loop, FileDescriptor descriptor)
-      : descriptor_(std::move(descriptor)), watch_(std::in_place, loop, descriptor_.get()) {}
+      : loop_(loop), descriptor_(loop.get_context()), unregistered_(std::move(descriptor)) {}
 
-  int get() const { return descriptor_.get(); }
-  EventLoop::Watch& get_watch() { return *watch_; }
+  EventLoop& get_loop() const { return loop_; }
+  int get() { return descriptor_.is_open() ? descriptor_.native_handle() : unregistered_.get(); }
   FileDescriptor release() {
-    watch_.reset();
-    return std::move(descriptor_);
+    unregister();
+    return std::move(unregistered_);
   }
+  // Until the next wait, the descriptor's events do not wake the event loop. Pending waits return early.
+  void unregister() {
+    if (descriptor_.is_open()) unregistered_ = FileDescriptor(descriptor_.release());
+  }
+  Signal::Awaiter wait_until_readable() { return start_wait(stream_descriptor::wait_read, readable_); }
+  Signal::Awaiter wait_until_writable() { return start_wait(stream_descriptor::wait_write, writable_); }
 
  private:
-  FileDescriptor descriptor_;
-  std::optional<EventLoop::Watch> watch_;
+  Signal::Awaiter start_wait(stream_descriptor::wait_type type, const std::shared_ptr<Signal>& signal) {
+    if (!descriptor_.is_open()) descriptor_.assign(unregistered_.release());
+    descriptor_.async_wait(type, [signal](const boost::system::error_code& /*error*/) { signal->notify_all(); });
+    return signal->wait();
+  }
+
+  EventLoop& loop_;
+  stream_descriptor descriptor_;
+  FileDescriptor unregistered_;  // Valid exactly when descriptor_ is not open.
+  std::shared_ptr<Signal> readable_ = std::make_shared<Signal>();
+  std::shared_ptr<Signal> writable_ = std::make_shared<Signal>();
 };
 
 namespace {
@@ -89,13 +106,11 @@ Task<Result<std::vector<tcp::endpoint>>> resolve_address(EventLoop& loop, std::s
   if (!parse_error) co_return std::vector{tcp::endpoint(ip_address, target.port)};
 
   const Promise<Result<std::vector<tcp::endpoint>>> promise;
-  tcp::resolver resolver(loop.get_asio_thread());
-  resolver.async_resolve(
-      target.host, std::to_string(target.port), tcp::resolver::numeric_service,
-      [&loop, promise, host = target.host](const boost::system::error_code& error, const auto& results) {
-        loop.post(
-            [promise, endpoints = convert_resolver_results(host, error, results)] { promise.set_value(endpoints); });
-      });
+  tcp::resolver resolver(loop.get_context());
+  resolver.async_resolve(target.host, std::to_string(target.port), tcp::resolver::numeric_service,
+                         [promise, host = target.host](const boost::system::error_code& error, const auto& results) {
+                           promise.set_value(convert_resolver_results(host, error, results));
+                         });
   co_return co_await promise.wait_for_value();
 }
 
@@ -105,13 +120,13 @@ Task<Result<FileDescriptor>> connect_endpoint(EventLoop& loop, tcp::endpoint end
       (connect(descriptor.get(), endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS)) {
     co_return make_socket_error("connect to", address, errno);
   }
-  EventLoop::Watch watch(loop, descriptor.get());
-  co_await watch.wait_until_writable();
+  PolledDescriptor polled(loop, std::move(descriptor));
+  co_await polled.wait_until_writable();
   int error_number = 0;
   socklen_t length = sizeof(error_number);
-  getsockopt(descriptor.get(), SOL_SOCKET, SO_ERROR, &error_number, &length);
+  getsockopt(polled.get(), SOL_SOCKET, SO_ERROR, &error_number, &length);
   if (error_number != 0) co_return make_socket_error("connect to", address, error_number);
-  co_return descriptor;
+  co_return polled.release();
 }
 
 Result<tcp::endpoint> resolve_address_blocking(const std::string& address) {
@@ -210,7 +225,7 @@ Task<Result<size_t>> Socket::read_some(MutableByteSpan destination) {
   }
 }
 
-Signal::Awaiter Socket::wait_until_readable() { return descriptor_->get_watch().wait_until_readable(); }
+Signal::Awaiter Socket::wait_until_readable() { return descriptor_->wait_until_readable(); }
 
 Result<size_t> Socket::try_read(MutableByteSpan destination) {
   const ssize_t count = recv(descriptor_->get(), destination.data(), destination.size(), 0);
@@ -221,7 +236,8 @@ Result<size_t> Socket::try_read(MutableByteSpan destination) {
 }
 
 std::unique_ptr<SocketReader> Socket::start_reader(SocketReader::Threshold threshold) {
-  return SocketReader::start(descriptor_->get_watch().get_loop(), descriptor_->get(), threshold);
+  descriptor_->unregister();
+  return SocketReader::start(descriptor_->get_loop(), descriptor_->get(), threshold);
 }
 
 Task<Status> Socket::write_all(std::span<const ByteSpan> parts) {
@@ -233,7 +249,7 @@ Task<Status> Socket::write_all(std::span<const ByteSpan> parts) {
     if (count >= 0) {
       remainder.consume_bytes(count);
     } else if (is_transient(errno)) {
-      co_await descriptor_->get_watch().wait_until_writable();
+      co_await descriptor_->wait_until_writable();
     } else {
       co_return make_connection_error(errno);
     }
@@ -319,7 +335,7 @@ ListeningSocket::~ListeningSocket() {
 
 Task<Result<std::unique_ptr<Socket>>> ListeningSocket::accept() {
   while (true) {
-    co_await descriptor_->get_watch().wait_until_readable();
+    co_await descriptor_->wait_until_readable();
     tcp::endpoint peer;
     auto length = static_cast<socklen_t>(peer.capacity());
     FileDescriptor descriptor(accept4(descriptor_->get(), peer.data(), &length, kSocketFlags));

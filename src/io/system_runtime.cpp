@@ -3,7 +3,6 @@
 #include <sys/resource.h>
 
 #include <boost/asio/signal_set.hpp>
-#include <boost/asio/thread_pool.hpp>
 #include <csignal>
 
 #include "base/log.h"
@@ -52,7 +51,7 @@ void raise_open_file_limit() {
 class SignalListener {
  public:
   SignalListener(EventLoop& loop, std::function<void()> on_hangup)
-      : loop_(loop), signals_(loop.get_asio_thread(), SIGTERM, SIGINT, SIGHUP), on_hangup_(std::move(on_hangup)) {
+      : signals_(loop.get_context(), SIGTERM, SIGINT, SIGHUP), on_hangup_(std::move(on_hangup)) {
     wait_for_next_signal();
   }
 
@@ -62,12 +61,10 @@ class SignalListener {
 
  private:
   void wait_for_next_signal() {
-    signals_.async_wait([this, &loop = loop_](const boost::system::error_code& error, int signal_number) {
+    signals_.async_wait([this](const boost::system::error_code& error, int signal_number) {
       if (error) return;
-      loop.post([this, signal_number] {
-        handle_signal(signal_number);
-        wait_for_next_signal();
-      });
+      handle_signal(signal_number);
+      wait_for_next_signal();
     });
   }
 
@@ -84,7 +81,6 @@ class SignalListener {
     termination_.notify_all();
   }
 
-  EventLoop& loop_;
   boost::asio::signal_set signals_;
   std::function<void()> on_hangup_;
   bool is_terminating_ = false;
