@@ -9,6 +9,7 @@ constexpr uint32_t kMaximumRequestsPerConnection = 64;
 constexpr uint32_t kMaximumRequestsAfterTimeout = 4;
 constexpr uint64_t kMaximumGrantCount = 65536;
 constexpr Duration kRequestTimeout = 500ms;
+constexpr Duration kMaximumConnectDelay = 1s;
 constexpr Duration kRetryDelay = 20ms;
 constexpr Duration kBusyWatermarkInterval = 50ms;
 constexpr Duration kIdleWatermarkInterval = 500ms;
@@ -19,10 +20,6 @@ constexpr Duration kSlowGrantTime = 5ms;
 constexpr Duration kSlowGrantReportInterval = 250ms;
 
 uint32_t get_gsn_count(uint64_t record_count) { return static_cast<uint32_t>(std::max<uint64_t>(record_count, 1)); }
-
-Task<> establish_connection(RpcClient& client) {
-  std::ignore = co_await client.call(pb::ProbeLatency(), kRequestTimeout);
-}
 
 }  // namespace
 
@@ -81,14 +78,24 @@ void GrantPipeline::change_term(uint64_t term, uint64_t term_id) {
 void GrantPipeline::restart_requests() {
   requests_.cancel_all();
   connections_ = {};
+  connection_index_ = 0;
   pending_grant_.reset();
   announced_count_ = 0;
   if (!is_started_) return;
   for (uint32_t index = 0; coordinator_ != nullptr && index < kConnectionCount; ++index) {
     connections_[index].client = &host_.clients.get_client(coordinator_address_, ChannelClass::kGrant, index);
-    if (!sequencer_) requests_.spawn(establish_connection(*connections_[index].client));
   }
+  if (coordinator_ != nullptr && !sequencer_) requests_.spawn(establish_connections());
   requests_.spawn(request_watermarks());
+}
+
+// A new sequencer hears from all hosts at once, and their TLS handshakes would delay its first grants.
+Task<> GrantPipeline::establish_connections() {
+  co_await sleep_for(host_.runtime, Duration(host_.runtime.generate_random() % kMaximumConnectDelay.count()));
+  for (Connection& connection : connections_) {
+    std::ignore = co_await connection.client->call(pb::ProbeLatency(), kRequestTimeout);
+    connection.is_established = true;
+  }
 }
 
 uint64_t GrantPipeline::announce_record() {
@@ -147,9 +154,10 @@ Task<> GrantPipeline::run_request(Connection& connection, Request request) {
   message.set_is_activity(request.record_count > 0 || request.is_opening);
   connection.record_count += request.record_count;
   ++connection.request_count;
-  host_.runtime.expect_event(ExpectedEvent::kGrant);
+  if (request.record_count > 0) host_.runtime.expect_event(ExpectedEvent::kGrant);
   const MonotonicTime start_time = host_.runtime.get_monotonic_time();
-  const auto reply = co_await connection.client->call(message, kRequestTimeout);
+  const bool is_connecting = &connection == connections_.data() && !connection.is_established;
+  const auto reply = co_await (is_connecting ? coordinator_ : connection.client)->call(message, kRequestTimeout);
   if (reply) {
     const bool is_slow = host_.runtime.get_monotonic_time() - start_time > kSlowGrantTime;
     if (is_slow && slow_grant_report_.is_empty()) slow_grant_report_.spawn(report_slow_grants());

@@ -76,6 +76,7 @@ class GrantPipeline {
 
   struct Connection {
     RpcClient* client = nullptr;
+    bool is_established = false;  // Until then, the first connection's requests use the control connection.
     uint32_t request_count = 0;
     uint64_t record_count = 0;  // For which its requests are in flight.
   };
@@ -88,6 +89,7 @@ class GrantPipeline {
 
   void change_term(uint64_t term, uint64_t term_id);
   void restart_requests();
+  Task<> establish_connections();
 
   void send_request(bool is_for_watermark);
   Task<> run_request(Connection& connection, Request request);
