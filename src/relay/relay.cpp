@@ -106,10 +106,10 @@ Task<Result<IncomingMessage>> Relay::send_batch(Destination destination, Buffer 
         co_await run_job(context_.runtime, [input = std::move(batch), codec] { return compress_batch(input, codec); });
   }
   co_await destination.group.limiter->wait_for_admission(batch.get_bytes().size());
-  WanLink& link =
-      links_
-          .try_emplace(destination.primary, context_.router, destination.primary, context_.config.wan_connection_count)
-          .first->second;
+  WanLink& link = links_
+                      .try_emplace(destination.primary, context_.runtime, context_.router, destination.primary,
+                                   context_.config.wan_connection_count)
+                      .first->second;
   // The request takes the only reference, so the memory is reused once the batch is sent, and not a round trip later.
   OutgoingMessage request{std::move(body), {Batch(std::move(batch)).get_bytes()}};
   co_return co_await link.send_batch(header.sync_revision != 0, std::move(request));

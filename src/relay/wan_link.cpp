@@ -11,8 +11,9 @@ constexpr Duration kBatchTimeout = 120s;
 }  // namespace
 
 // Index 0 is left to the appliances' other calls.
-WanLink::WanLink(Router& router, std::string appliance, uint32_t connection_count)
-    : router_(router),
+WanLink::WanLink(Runtime& runtime, Router& router, std::string appliance, uint32_t connection_count)
+    : runtime_(runtime),
+      router_(router),
       appliance_(std::move(appliance)),
       connection_count_(connection_count),
       asynchronous_connections_{1, ConnectionBalancer(connection_count)},
@@ -38,7 +39,13 @@ Task<Result<IncomingMessage>> WanLink::send_batch(bool is_synchronous, OutgoingM
     }
   }
   RpcCaller& route = get_route(ChannelClass::kBulk, connections.first_index + offset);
-  co_return co_await route.call_raw(method_id, std::move(request), kBatchTimeout);
+  const MonotonicTime send_time = runtime_.get_monotonic_time();
+  CO_ASSIGN_OR_RETURN(IncomingMessage message, co_await route.call_raw(method_id, std::move(request), kBatchTimeout));
+  CO_ASSIGN_OR_RETURN(const auto reply, parse_message<pb::AppendBatch::Reply>(message.body.get_span()));
+  // Replies wait for earlier batches, so the bytes in flight alone would give a slow connection an equal share.
+  const Duration latency = runtime_.get_monotonic_time() - send_time;
+  connections.balancer.record_transit_time(offset, latency - Duration(reply.primary_duration_us()));
+  co_return message;
 }
 
 // A connection that opened on demand would delay its first batch, and every later commit, by several round trips.

@@ -12,7 +12,7 @@ namespace tidemark {
 // docs/internals/flow-control.md.
 class WanLink {
  public:
-  WanLink(Router& router, std::string appliance, uint32_t connection_count);
+  WanLink(Runtime& runtime, Router& router, std::string appliance, uint32_t connection_count);
 
   // Sends an AppendBatch request. Small batches and synchronous ones have connections of their own.
   Task<Result<IncomingMessage>> send_batch(bool is_synchronous, OutgoingMessage request);
@@ -27,6 +27,7 @@ class WanLink {
   RpcCaller& get_route(ChannelClass channel_class, uint32_t connection_index);
   Task<> open_connection(uint32_t connection_index);
 
+  Runtime& runtime_;
   Router& router_;
   std::string appliance_;
   uint32_t connection_count_;

@@ -37,7 +37,7 @@ class WanLinkTest : public testing::Test {
   SimulatedWorld world;
   SiteAppliance source{world, Site::kSource, "source0", "recovery0"};
   SiteAppliance recovery{world, Site::kRecovery, "recovery0", "source0"};
-  WanLink link{source.context.router, "recovery0", 1};
+  WanLink link{source.runtime, source.context.router, "recovery0", 1};
   std::map<uint64_t, int> batch_counts;
   TaskScope senders;
 };
@@ -58,7 +58,7 @@ TEST_F(WanLinkTest, SendsSynchronousBatchesAheadOfTheQueue) {
 }
 
 TEST_F(WanLinkTest, KeepsSequentialSynchronousBatchesOnOneConnection) {
-  WanLink wide_link(source.context.router, "recovery0", 4);
+  WanLink wide_link(source.runtime, source.context.router, "recovery0", 4);
   const auto measure_latency = [&] {
     const MonotonicTime start_time = source.runtime.get_monotonic_time();
     EXPECT_TRUE(world.scheduler.run_until_complete(wide_link.send_batch(true, {{}, {Buffer::allocate_zeros(8192)}})));
@@ -70,7 +70,7 @@ TEST_F(WanLinkTest, KeepsSequentialSynchronousBatchesOnOneConnection) {
 
 TEST_F(WanLinkTest, OpensEveryConnectionAtTheFirstLargeBatch) {
   world.network.set_wan_conditions({.latency = 20ms});
-  WanLink wide_link(source.context.router, "recovery0", 4);
+  WanLink wide_link(source.runtime, source.context.router, "recovery0", 4);
   const auto measure_latency = [&](size_t batch_count) {
     std::vector<Task<Result<IncomingMessage>>> batches;
     while (batches.size() < batch_count) {
@@ -87,7 +87,7 @@ TEST_F(WanLinkTest, OpensEveryConnectionAtTheFirstLargeBatch) {
 }
 
 TEST_F(WanLinkTest, UsesTheBandwidthOfEveryConnection) {
-  WanLink wide_link(source.context.router, "recovery0", 4);
+  WanLink wide_link(source.runtime, source.context.router, "recovery0", 4);
   std::vector<Task<Result<IncomingMessage>>> batches;
   while (batches.size() < 40) batches.push_back(wide_link.send_batch(false, {{}, {Buffer::allocate_zeros(1'000'000)}}));
   const MonotonicTime start_time = source.runtime.get_monotonic_time();
