@@ -40,6 +40,7 @@ Primary::Primary(CopyContext& context, CopyStore& store, CopyMaintenance& mainte
 }
 
 Task<ReplyResult<pb::OpenEpoch>> Primary::open_epoch(pb::OpenEpoch request) {
+  const MonotonicTime arrival_time = context_.get_time();
   if (request.epoch() > store_.get_tail_position().epoch) {
     CO_RETURN_IF_ERROR(replicator_.append(make_epoch_batch(context_.identity.stream_id, request.epoch())));
   }
@@ -49,6 +50,7 @@ Task<ReplyResult<pb::OpenEpoch>> Primary::open_epoch(pb::OpenEpoch request) {
   pb::OpenEpoch::Reply reply;
   *reply.mutable_summary() = replicator_.copy_committed_summary(kMaximumGsn);
   reply.set_history_id(replicator_.get_history_id());
+  reply.set_primary_duration_us((context_.get_time() - arrival_time) / 1us);
   co_return reply;
 }
 

@@ -179,7 +179,7 @@ void BatchSender::start_call(Entry& entry) {
 Task<> BatchSender::append_batch(RelayClient& relay, uint64_t sequence, BufferChain bytes, Duration timeout) {
   pb::AppendBatch request;
   request.set_stream_id(stream_id_);
-  *request.mutable_demand() = window_.get_demand(round_trip_);
+  *request.mutable_demand() = window_.get_demand(network_round_trip_);
   const MonotonicTime start_time = host_.runtime.get_monotonic_time();
   const auto reply = co_await relay.call(request, timeout, std::move(bytes));
   if (!reply) {
@@ -189,7 +189,9 @@ Task<> BatchSender::append_batch(RelayClient& relay, uint64_t sequence, BufferCh
     co_return;
   }
   const Duration latency = host_.runtime.get_monotonic_time() - start_time;
-  balancer_.record_transit_time(relay, latency - Duration(reply->primary_duration_us()));
+  const Duration transit_time = latency - Duration(reply->primary_duration_us());
+  network_round_trip_ = std::min(network_round_trip_, transit_time);
+  balancer_.record_transit_time(relay, transit_time);
   const StreamPosition committed = from_proto(reply->committed_position());
   handle_commit(committed.epoch == epoch_ ? std::max(sequence, committed.sequence) : sequence, reply->credit_bytes());
 }
@@ -209,7 +211,9 @@ Task<> BatchSender::probe_relay(RelayClient& relay) {
   const MonotonicTime start_time = host_.runtime.get_monotonic_time();
   const auto reply = co_await relay.call(request, kProbeTimeout);
   if (!reply) co_return;
-  round_trip_ = std::min(host_.runtime.get_monotonic_time() - start_time, kMaximumRoundTrip);
+  const Duration latency = host_.runtime.get_monotonic_time() - start_time;
+  round_trip_ = std::min(latency, kMaximumRoundTrip);
+  network_round_trip_ = std::min(latency - Duration(reply->primary_duration_us()), kMaximumRoundTrip);
   if (const StreamPosition position = from_proto(reply->summary().position()); position < committed) {
     TIDEMARK_PROBE("splitter_committed_batches_lost");
     reject({ErrorCode::kFailedPrecondition,

@@ -96,6 +96,8 @@ class BatchSender {
   bool is_sending_oldest_only_ = false;
   std::unique_ptr<Timer> backoff_timer_;
   Duration round_trip_;  // Of the last probe, or of a faster batch since.
+  // The same without the wait for commits. Any queueing in it raises the credit, and so the queueing.
+  Duration network_round_trip_ = round_trip_;
   MonotonicTime last_commit_time_;
   uint32_t stall_count_ = 0;
   std::vector<const RelayClient*> stalled_relays_;

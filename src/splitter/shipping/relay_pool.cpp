@@ -30,12 +30,13 @@ Task<Result<IncomingMessage>> RelayClient::call_raw(MethodId method_id, Outgoing
 }
 
 Task<Result<IncomingMessage>> RelayClient::run_call(MethodId method_id, OutgoingMessage request, Duration timeout) {
-  const bool is_small_batch =
-      method_id == get_method_id<pb::AppendBatch>() && select_channel_class(request.payload) == ChannelClass::kControl;
-  const uint64_t bulk_bytes = is_small_batch ? 0 : get_total_size(request.payload);
+  const bool has_small_reply =
+      method_id == get_method_id<pb::AppendBatch>() || method_id == get_method_id<pb::OpenEpoch>();
+  const bool is_small = has_small_reply && select_channel_class(request.payload) == ChannelClass::kControl;
+  const uint64_t bulk_bytes = is_small ? 0 : get_total_size(request.payload);
   const uint32_t bulk_index = bulk_connections_.begin_request(bulk_bytes);
   const ScopeExit end_request([&] { bulk_connections_.end_request(bulk_index, bulk_bytes); });
-  RpcClient& client = is_small_batch ? control_client_ : clients_.get_client(address_, ChannelClass::kBulk, bulk_index);
+  RpcClient& client = is_small ? control_client_ : clients_.get_client(address_, ChannelClass::kBulk, bulk_index);
   auto reply = co_await client.call_raw(method_id, std::move(request), timeout);
   is_suspected_ = !reply && is_retryable(reply.error());
   if (!is_suspected_) last_answer_time_ = last_reply_time_ = runtime_.get_monotonic_time();
