@@ -16,7 +16,7 @@ constexpr Duration kHeartbeatInterval = 600ms;
 // While a commit is pending, so that the backup soon learns of a slow primary.
 constexpr Duration kBusyHeartbeatInterval = 150ms;
 // Small enough that a full pipeline has several messages on every connection.
-constexpr uint64_t kUncommittedMessageBytes = kMebibyte;
+constexpr uint64_t kUncommittedMessageBytes = 512 * kKibibyte;
 // A shorter catch-up does not wait for other transfers.
 constexpr uint64_t kUnqueuedCatchUpBytes = 8 * kMebibyte;
 constexpr Duration kFullWindowPollInterval = 250ms;

@@ -5,8 +5,10 @@ namespace {
 
 // A batch wakes about thirty threads on its way to both copies, whatever its size.
 constexpr uint64_t kTargetBatchBytes = 2 * kMebibyte;
-// While the link is the limit, a batch's transfer time matters more, because it delays every point in the batch.
-constexpr uint64_t kBackloggedBatchBytes = kMebibyte;
+// While the link is the limit, or batches are at least kSmallBatchInterval apart, a batch's transfer time matters more,
+// because it delays every point in the batch.
+constexpr uint64_t kSmallBatchBytes = kMebibyte;
+constexpr Duration kSmallBatchInterval = 8ms;
 // A lingering batch occupies the buffer without using the link, so a small buffer gets small batches.
 constexpr uint64_t kMinimumBatchesPerBuffer = 32;
 // Between these bounds, a batch lingers as long as batches queue on their way to the copies. Fewer batches then leave
@@ -43,7 +45,9 @@ void BatchAssembler::append_record(const StreamRecord& record, Point point, Reco
 
 bool BatchAssembler::is_full() const {
   const uint64_t batch_bytes = builder_.get_encoded_bytes();
-  return batch_bytes >= target_batch_bytes_ || (batch_bytes >= kBackloggedBatchBytes && sender_.is_backlogged());
+  if (batch_bytes >= target_batch_bytes_) return true;
+  return batch_bytes >= kSmallBatchBytes &&
+         (sender_.is_backlogged() || host_.runtime.get_monotonic_time() >= last_seal_time_ + kSmallBatchInterval);
 }
 
 void BatchAssembler::schedule_seal(bool is_synchronous) {
