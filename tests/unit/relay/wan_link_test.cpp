@@ -14,8 +14,22 @@ class WanLinkTest : public testing::Test {
     world.network.set_wan_conditions({.latency = 20ms, .bytes_per_second = 10'000'000});
     recovery.context.dispatcher.add_raw_handler(
         get_method_id<pb::AppendBatch>(), Access::kAppliances,
-        [](Buffer, CallContext&) -> Task<Result<Buffer>> { co_return Buffer(); });
+        [this](const Buffer&, CallContext& call) { return acknowledge_batch(call.connection.get()); });
     world.scheduler.run_for(2s);
+  }
+
+  // With `commit_delay`, every reply takes that long: in transit on the first connection, and in the primary otherwise.
+  Task<Result<Buffer>> acknowledge_batch(const RpcConnection* connection) {
+    if (commit_delay == 0us) co_return Buffer();
+    if (slow_connection == nullptr) slow_connection = connection;
+    pb::AppendBatch::Reply reply;
+    if (connection == slow_connection) {
+      ++slow_batch_count;
+    } else {
+      reply.set_primary_duration_us(commit_delay / 1us);
+    }
+    co_await sleep_for(recovery.runtime, commit_delay);
+    co_return serialize_message(reply);
   }
 
   Task<> send_batches(uint64_t group_id, bool is_synchronous, size_t batch_bytes = 100'000) {
@@ -39,6 +53,9 @@ class WanLinkTest : public testing::Test {
   SiteAppliance recovery{world, Site::kRecovery, "recovery0", "source0"};
   WanLink link{source.runtime, source.context.router, "recovery0", 1};
   std::map<uint64_t, int> batch_counts;
+  Duration commit_delay{};
+  const RpcConnection* slow_connection = nullptr;
+  int slow_batch_count = 0;
   TaskScope senders;
 };
 
@@ -84,6 +101,20 @@ TEST_F(WanLinkTest, OpensEveryConnectionAtTheFirstLargeBatch) {
   };
   EXPECT_GT(measure_latency(1), 60ms);
   EXPECT_LT(measure_latency(4), 60ms);
+}
+
+TEST_F(WanLinkTest, AvoidsASlowConnectionAlthoughAllRepliesWaitForIt) {
+  WanLink wide_link(source.runtime, source.context.router, "recovery0", 4);
+  commit_delay = 800ms;
+  const auto count_slow_batches = [&] {
+    slow_batch_count = 0;
+    std::vector<Task<Result<IncomingMessage>>> batches;
+    while (batches.size() < 20) batches.push_back(wide_link.send_batch(false, {{}, {Buffer::allocate_zeros(300'000)}}));
+    for (const auto& reply : world.scheduler.run_until_complete(wait_for_all(std::move(batches)))) EXPECT_TRUE(reply);
+    return slow_batch_count;
+  };
+  EXPECT_EQ(count_slow_batches(), 5);
+  EXPECT_EQ(count_slow_batches(), 1);
 }
 
 TEST_F(WanLinkTest, UsesTheBandwidthOfEveryConnection) {
