@@ -11,6 +11,8 @@ constexpr int kNormalRoundCount = 2;
 constexpr int kSlowFactor = 2;
 constexpr Duration kSlowMargin = 3ms;
 constexpr Duration kProbeInterval = 1ms;
+// A new sequencer first completes several TLS handshakes with every host, which says nothing about its later speed.
+constexpr Duration kConnectTimeout = 1500ms;
 // No grant uses it, so a lost probe delays no write.
 constexpr uint32_t kProbeConnectionIndex = UINT32_MAX;
 
@@ -36,9 +38,13 @@ Task<Duration> measure_mean_round_trip(Runtime& runtime, RpcClient& client) {
 Task<ReplyResult<pb::CompareLatency>> compare_latency(Runtime& runtime, RpcClientPool& clients,
                                                       pb::CompareLatency request) {
   if (request.peer_addresses().empty()) co_return make_error(ErrorCode::kInvalidArgument, "peer_addresses is empty");
-  const auto measure = [&](const std::string& address) {
-    return measure_mean_round_trip(runtime, clients.get_client(address, ChannelClass::kGrant, kProbeConnectionIndex));
+  const auto get_probe_client = [&](const std::string& address) -> RpcClient& {
+    return clients.get_client(address, ChannelClass::kGrant, kProbeConnectionIndex);
   };
+  const auto measure = [&](const std::string& address) {
+    return measure_mean_round_trip(runtime, get_probe_client(address));
+  };
+  std::ignore = co_await get_probe_client(request.sequencer_address()).call(pb::ProbeLatency(), kConnectTimeout);
   pb::CompareLatency::Reply reply;
   int slow_count = 0;
   int normal_count = 0;
