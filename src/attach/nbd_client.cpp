@@ -101,10 +101,11 @@ Task<Result<std::unique_ptr<Socket>>> connect_to_server(SystemRuntime& runtime, 
   co_return socket;
 }
 
-Task<Result<std::unique_ptr<ByteStream>>> start_tls(std::unique_ptr<Socket> socket, TlsCredentials credentials) {
+Task<Result<std::unique_ptr<ByteStream>>> start_tls(Runtime& runtime, std::unique_ptr<Socket> socket,
+                                                    TlsCredentials credentials) {
   CO_RETURN_IF_ERROR(co_await send_option(*socket, nbd::kOptionStartTls, ""));
   CO_RETURN_IF_ERROR(co_await read_option_reply(*socket));
-  auto stream = std::make_unique<TlsStream>(std::move(socket));
+  auto stream = std::make_unique<TlsStream>(std::move(socket), &runtime);
   CO_RETURN_IF_ERROR(convert_tls_error(co_await stream->run_client_handshake(credentials, std::nullopt)));
   CO_RETURN_IF_ERROR(convert_tls_error(stream->verify_peer_is_appliance()));
   co_return stream;

@@ -17,7 +17,8 @@ struct ExportInfo {
 Task<Result<std::unique_ptr<Socket>>> connect_to_server(SystemRuntime& runtime, std::string address);
 
 // The server's certificate must have the appliance role.
-Task<Result<std::unique_ptr<ByteStream>>> start_tls(std::unique_ptr<Socket> socket, TlsCredentials credentials);
+Task<Result<std::unique_ptr<ByteStream>>> start_tls(Runtime& runtime, std::unique_ptr<Socket> socket,
+                                                    TlsCredentials credentials);
 
 // A refusal is kPermissionDenied for the server's policy, kNotFound for an export that it does not serve, and otherwise
 // kUnavailable. After select_export the connection is in the transmission phase, with simple replies.

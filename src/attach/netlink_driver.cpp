@@ -11,6 +11,7 @@
 
 #include "attach/nbd_driver.h"
 #include "io/local_files.h"
+#include "io/worker_pool.h"
 
 namespace tidemark::attach {
 namespace {
@@ -127,6 +128,15 @@ Status remove_at_last_close(int family, const KernelDevice& device) {
                     device.get_path());
 }
 
+// The kernel can wait for a proxy, whose reconnection needs a worker thread too.
+template <typename Function>
+auto run_blocking_job(Runtime& runtime, Function function) {
+  return run_job(runtime, [function = std::move(function)] {
+    const WorkerPool::BlockingRegion region;
+    return function();
+  });
+}
+
 class NetlinkDriver final : public NbdDriver {
  public:
   explicit NetlinkDriver(SystemRuntime& runtime) : runtime_(runtime) {}
@@ -171,24 +181,25 @@ class NetlinkDriver final : public NbdDriver {
   }
 
   Task<Result<KernelDevice>> create_device(DeviceIdentity identity, FileDescriptor socket, ExportInfo info) override {
-    return run_job(runtime_, [family = family_, identity, socket = std::move(socket), info]() -> Result<KernelDevice> {
-      const auto write_attributes = [&](nl_msg* message) {
-        nla_put_u64(message, NBD_ATTR_SIZE_BYTES, info.size_bytes);
-        nla_put_u64(message, NBD_ATTR_BLOCK_SIZE_BYTES, kLogicalBlockBytes);
-        nla_put_u64(message, NBD_ATTR_SERVER_FLAGS, info.transmission_flags);
-        nla_put_u64(message, NBD_ATTR_DEAD_CONN_TIMEOUT, kReconnectTimeout.count());
-        nla_put_string(message, NBD_ATTR_BACKEND_IDENTIFIER, format_identity(identity).c_str());
-        put_socket(message, socket);
-      };
-      ASSIGN_OR_RETURN(const uint32_t index,
-                       send_command(family, NBD_CMD_CONNECT, "create an NBD device", write_attributes));
-      std::ofstream(fmt::format("/sys/block/nbd{}/queue/io_timeout", index)) << kResendInterval.count();
-      return KernelDevice{index, identity};
-    });
+    return run_blocking_job(
+        runtime_, [family = family_, identity, socket = std::move(socket), info]() -> Result<KernelDevice> {
+          const auto write_attributes = [&](nl_msg* message) {
+            nla_put_u64(message, NBD_ATTR_SIZE_BYTES, info.size_bytes);
+            nla_put_u64(message, NBD_ATTR_BLOCK_SIZE_BYTES, kLogicalBlockBytes);
+            nla_put_u64(message, NBD_ATTR_SERVER_FLAGS, info.transmission_flags);
+            nla_put_u64(message, NBD_ATTR_DEAD_CONN_TIMEOUT, kReconnectTimeout.count());
+            nla_put_string(message, NBD_ATTR_BACKEND_IDENTIFIER, format_identity(identity).c_str());
+            put_socket(message, socket);
+          };
+          ASSIGN_OR_RETURN(const uint32_t index,
+                           send_command(family, NBD_CMD_CONNECT, "create an NBD device", write_attributes));
+          std::ofstream(fmt::format("/sys/block/nbd{}/queue/io_timeout", index)) << kResendInterval.count();
+          return KernelDevice{index, identity};
+        });
   }
 
   Task<Status> replace_failed_socket(KernelDevice device, FileDescriptor socket) override {
-    return run_job(runtime_, [family = family_, device, socket = std::move(socket)]() -> Status {
+    return run_blocking_job(runtime_, [family = family_, device, socket = std::move(socket)]() -> Status {
       Status status = reconfigure_device(family, device, [&](nl_msg* message) { put_socket(message, socket); });
       if (status || is_present(device)) return status;
       return make_error(ErrorCode::kStaleEpoch, "device={} was disconnected", device.get_path());
@@ -196,13 +207,13 @@ class NetlinkDriver final : public NbdDriver {
   }
 
   Task<Status> resize_device(KernelDevice device, uint64_t size_bytes) override {
-    return run_job(runtime_, [family = family_, device, size_bytes] {
+    return run_blocking_job(runtime_, [family = family_, device, size_bytes] {
       return set_device_attribute(family, device, NBD_ATTR_SIZE_BYTES, size_bytes);
     });
   }
 
   Task<Status> flush_device(KernelDevice device) override {
-    return run_job(runtime_, [device]() -> Status {
+    return run_blocking_job(runtime_, [device]() -> Status {
       if (!is_present(device)) return {};
       const FileDescriptor descriptor(open(device.get_path().c_str(), O_RDONLY | O_CLOEXEC));
       if (descriptor.is_valid() && fsync(descriptor.get()) == 0) return {};
@@ -211,11 +222,11 @@ class NetlinkDriver final : public NbdDriver {
   }
 
   Task<Status> remove_unused_device(KernelDevice device) override {
-    return run_job(runtime_, [family = family_, device] { return remove_at_last_close(family, device); });
+    return run_blocking_job(runtime_, [family = family_, device] { return remove_at_last_close(family, device); });
   }
 
   Task<Status> disconnect_device(KernelDevice device) override {
-    return run_job(runtime_, [family = family_, device]() -> Status {
+    return run_blocking_job(runtime_, [family = family_, device]() -> Status {
       if (!is_present(device)) return {};
       RETURN_IF_ERROR(send_command(family, NBD_CMD_DISCONNECT, "disconnect " + device.get_path(),
                                    [&](nl_msg* message) { nla_put_u32(message, NBD_ATTR_INDEX, device.index); }));

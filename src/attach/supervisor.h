@@ -39,7 +39,7 @@ class Supervisor {
   SystemRuntime& runtime_;
   NbdDriver& driver_;
   const Path state_directory_;
-  TlsConnector tls_connector_;
+  TlsConnector tls_connector_{runtime_};
   std::map<std::string, AttachedDevice> devices_;
   std::set<std::string> detached_names_;      // A kernel device with such a name may still be open.
   std::map<std::string, Semaphore> mutexes_;  // By name. Each is held during a command for that device.

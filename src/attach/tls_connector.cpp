@@ -6,9 +6,8 @@
 namespace tidemark::attach {
 namespace {
 
-// Handshakes run on the event loops of both peers. Hundreds at once would delay the appliance's view changes and the
-// other devices' I/O by seconds; see journal/kernel-devices.md.
-constexpr uint64_t kConcurrentHandshakeCount = 4;
+// Hundreds at once would fill the appliance's job queue ahead of its appends; see journal/kernel-devices.md.
+constexpr uint64_t kConcurrentHandshakeCount = 8;
 
 }  // namespace
 
@@ -17,7 +16,7 @@ Task<Result<std::unique_ptr<ByteStream>>> TlsConnector::start_session(std::uniqu
   const Semaphore::Reservation slot =
       co_await handshake_slots_.try_emplace(address, kConcurrentHandshakeCount).first->second.acquire();
   CO_ASSIGN_OR_RETURN(const TlsCredentials credentials, get_credentials(files));
-  co_return co_await start_tls(std::move(socket), credentials);
+  co_return co_await start_tls(runtime_, std::move(socket), credentials);
 }
 
 Result<TlsCredentials> TlsConnector::get_credentials(const TlsFiles& files) {

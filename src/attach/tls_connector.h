@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/synchronization.h"
+#include "io/runtime.h"
 #include "io/socket.h"
 #include "io/tls_credentials.h"
 
@@ -11,6 +12,8 @@ namespace tidemark::attach {
 
 class TlsConnector {
  public:
+  explicit TlsConnector(Runtime& runtime) : runtime_(runtime) {}
+
   // `socket` has received the greeting of the NBD server at `address`.
   Task<Result<std::unique_ptr<ByteStream>>> start_session(std::unique_ptr<Socket> socket, std::string address,
                                                           TlsFiles files);
@@ -24,6 +27,7 @@ class TlsConnector {
   // Loads the files again if their content has changed. Loading costs several times as much as a handshake.
   Result<TlsCredentials> get_credentials(const TlsFiles& files);
 
+  Runtime& runtime_;
   std::map<std::string, CachedCredentials> credentials_;  // By certificate path.
   std::map<std::string, Semaphore> handshake_slots_;      // By address, so that a suspended server delays no other.
 };

@@ -3,7 +3,10 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include <mutex>
+
 #include "base/cpu_yield.h"
+#include "base/scope_exit.h"
 #include "base/units.h"
 
 namespace tidemark {
@@ -31,7 +34,8 @@ std::string take_tls_error_reason() {
   return reason != nullptr ? reason : "unknown error";
 }
 
-TlsStream::TlsStream(std::unique_ptr<Socket> socket) : socket_(std::move(socket)), session_(nullptr, SSL_free) {}
+TlsStream::TlsStream(std::unique_ptr<Socket> socket, Runtime* handshake_runtime)
+    : socket_(std::move(socket)), handshake_runtime_(handshake_runtime), session_(nullptr, SSL_free) {}
 
 // RFC 8446, section 6: a connection ends with close_notify, or with the alert that a failed read has produced.
 TlsStream::~TlsStream() {
@@ -108,18 +112,47 @@ Task<Status> TlsStream::run_server_handshake(const TlsCredentials& credentials, 
   co_return co_await run_handshake();
 }
 
+Result<bool> TlsStream::advance_handshake() {
+  ERR_clear_error();
+  const int ssl_error = SSL_get_error(session_.get(), SSL_do_handshake(session_.get()));
+  if (ssl_error != SSL_ERROR_NONE && ssl_error != SSL_ERROR_WANT_READ) return make_session_error(ssl_error);
+  return ssl_error == SSL_ERROR_NONE;
+}
+
+// A cancellation waits for a running job, and detaches a queued one from this stream.
+Task<Result<bool>> TlsStream::advance_handshake_in_job() {
+  struct JobTarget {
+    std::mutex mutex;
+    TlsStream* stream = nullptr;
+  };
+  const auto target = std::make_shared<JobTarget>();
+  target->stream = this;
+  const ScopeExit detach_job([target] {
+    const std::lock_guard lock(target->mutex);
+    target->stream = nullptr;
+  });
+  co_return co_await run_job(*handshake_runtime_, [target]() -> Result<bool> {
+    const std::lock_guard lock(target->mutex);
+    if (target->stream == nullptr) return false;
+    return target->stream->advance_handshake();
+  });
+}
+
 Task<Status> TlsStream::run_handshake() {
   while (true) {
-    ERR_clear_error();
-    const int ssl_error = SSL_get_error(session_.get(), SSL_do_handshake(session_.get()));
-    if (ssl_error != SSL_ERROR_NONE && ssl_error != SSL_ERROR_WANT_READ) {
-      const std::unexpected<Error> error = make_session_error(ssl_error);
+    Result<bool> is_finished;
+    if (handshake_runtime_ == nullptr) {
+      is_finished = advance_handshake();
+    } else {
+      is_finished = co_await advance_handshake_in_job();
+    }
+    if (!is_finished) {
       // The alert tells the peer the cause.
       std::ignore = co_await send_ciphertext();
-      co_return error;
+      co_return std::unexpected(is_finished.error());
     }
     CO_RETURN_IF_ERROR(co_await send_ciphertext());
-    if (ssl_error == SSL_ERROR_NONE) co_return {};
+    if (*is_finished) co_return {};
     CO_RETURN_IF_ERROR(co_await receive_ciphertext());
   }
 }

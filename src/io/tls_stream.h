@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "io/runtime.h"
 #include "io/socket.h"
 #include "io/tls_credentials.h"
 
@@ -23,7 +24,8 @@ enum class TlsVersions : uint8_t { kOnly13, kFrom12 };
 // peer presents is verified against the authority; TLS failures are kPermissionDenied.
 class TlsStream final : public ByteStream {
  public:
-  explicit TlsStream(std::unique_ptr<Socket> socket);
+  // With `handshake_runtime`, the handshake's milliseconds of computation run on its worker threads.
+  explicit TlsStream(std::unique_ptr<Socket> socket, Runtime* handshake_runtime = nullptr);
   // Sends the closing alert if the socket accepts it at once.
   ~TlsStream() override;
 
@@ -52,12 +54,16 @@ class TlsStream final : public ByteStream {
 
   Status create_session(const TlsCredentials& credentials, int verify_mode);
   Task<Status> run_handshake();
+  // These two return false if they need more ciphertext.
+  Result<bool> advance_handshake();
+  Task<Result<bool>> advance_handshake_in_job();
   Status encrypt_record(ByteSpan plaintext);
   Task<Status> receive_ciphertext();
   Task<Status> send_ciphertext();
   std::unexpected<Error> make_session_error(int ssl_error) const;
 
   std::unique_ptr<Socket> socket_;
+  Runtime* handshake_runtime_;
   std::unique_ptr<SSL, void (*)(SSL*)> session_;
   Buffer input_buffer_;
   ByteSpan unread_input_;                // Within input_buffer_.

@@ -24,11 +24,11 @@ class UpgradableStream final : public ByteStream {
   Task<Status> write_all(std::span<const ByteSpan> parts) override { return get_stream().write_all(parts); }
   void shut_down() override { get_stream().shut_down(); }
 
-  Task<Result<PeerIdentity>> start_tls(const TlsCredentials& credentials) {
-    tls_stream_.emplace(std::move(socket_));
+  Task<Result<PeerIdentity>> start_tls(SystemRuntime& runtime) {
+    tls_stream_.emplace(std::move(socket_), &runtime);
     // The NBD specification requires TLS 1.2 of every server that has TLS.
-    CO_RETURN_IF_ERROR(
-        co_await tls_stream_->run_server_handshake(credentials, ClientCertificate::kRequired, TlsVersions::kFrom12));
+    CO_RETURN_IF_ERROR(co_await tls_stream_->run_server_handshake(runtime.get_credentials(),
+                                                                  ClientCertificate::kRequired, TlsVersions::kFrom12));
     CO_ASSIGN_OR_RETURN(const PeerIdentity peer, tls_stream_->get_peer_identity());
     if (peer.role == Role::kAdmin || peer.role == Role::kAppliance || peer.role == Role::kAttacher) co_return peer;
     co_return make_error(ErrorCode::kPermissionDenied,
@@ -110,7 +110,7 @@ class SocketNbdServer final : public NbdServer {
           auto session, co_await nbd::negotiate_options(
                             stream, connection, attacher_catalog ? *attacher_catalog : catalog_, client_flags, policy));
       if (session) co_return std::move(*session);
-      CO_ASSIGN_OR_RETURN(const PeerIdentity peer, co_await stream.start_tls(runtime_.get_credentials()));
+      CO_ASSIGN_OR_RETURN(const PeerIdentity peer, co_await stream.start_tls(runtime_));
       if (peer.role == Role::kAttacher) attacher_catalog.emplace(catalog_, peer);
     }
   }

@@ -50,6 +50,20 @@ TEST_F(HttpTest, PassesRequestsAndTheClientIdentityAcrossAServerRestart) {
   }
 }
 
+TEST_F(HttpTest, HandshakeOnWorkerThreadsCanBeCancelledAtAnyTime) {
+  start_server();
+  for (Duration timeout = 1us;; timeout += timeout / 4 + 20us) {
+    TlsStream stream(connect_socket(address), runtime.get());
+    const Status status = run_task(
+        run_with_timeout(*runtime, timeout, stream.run_client_handshake(runtime->get_credentials(), "127.0.0.1")));
+    if (has_error_code(status, ErrorCode::kTimeout)) continue;
+    ASSERT_TRUE(status) << status.error().message;
+    get_value(run_task(write_bytes(stream, to_bytes("GET / HTTP/1.1\r\nConnection: close\r\n\r\n"))));
+    EXPECT_THAT(read_until_closed(stream), StartsWith("HTTP/1.1 201"));
+    break;
+  }
+}
+
 TEST_F(HttpTest, ServesPipelinedChunkedAndHeadRequests) {
   start_server();
   const std::string text = exchange_text(
