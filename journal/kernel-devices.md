@@ -51,6 +51,33 @@ The figures below are single runs of `TIDEMARK_FULL_SCALE=1` `test_attach.py`, o
 The guess that loading credentials also limited `attach` was wrong. With 150 local volumes, udev had used 49 CPU-seconds since boot,
 systemd 28 and the supervisor 8. The time on a real kernel is not measured.
 
+## Where that time went
+
+`perf` in the guest, with 100 devices, put 18% of all samples in `/bin/echo`. Our udev rule ran it twice per device, to take the name
+out of the backend string. The backend is now the list of links itself. udev also read each device twice, on "add" and on "change".
+The test harness took another 11% by polling the guest agent ten times a second.
+
+| `bench/run many-devices`, side by side at a load average of 31 | Seconds | CPU seconds: udev | systemd and D-Bus | Supervisor |
+|---|---|---|---|---|
+| With the program and both probes | 155 | 142 | 45 | 62 |
+| Without them (kept) | 79 | 41 | 24 | 51 |
+
+The supervisor's share is TLS, udev's reads through the proxy, and the kernel's work for each device. Without emulation or a
+driver, it attaches 600 volumes in about 2 s.
+
+The slow move between appliances was blamed on emulation, because the native run above had no TLS. That was wrong.
+
+| `bench/run many-proxies`: slowest write when all 600 devices lose their appliance | Seconds | Load average |
+|---|---|---|
+| All handshakes at once, on the event loops | 3.0 to 3.9 | 59 to 74 |
+| The certificate chain is built once and has no root: 18% fewer samples in the client's libcrypto | 5.4 to 15.5 | 64 to 74 |
+| Four handshakes at once per appliance | 3.0 to 3.3, and 14 to 44 | 31, and 80 to 85 |
+| Eight at once, on worker threads at both ends (kept) | 0.7 to 1.5, and 4.7 | 29 to 33, and 78 |
+
+The limit does not shorten the move. It shortened the appliance's view changes meanwhile from 1.8 s to 0.3 s. About half of each
+handshake was P-384, which that machine's OpenSSL configuration prefers; Tidemark leaves the choice of group to it. Session
+resumption was not built, because a resumed session skips the revocation check.
+
 ## What the guests found
 
 - `mkfs` failed its discard with EIO. The splitter claims a block device through a second descriptor, and the kernel then refuses
