@@ -32,9 +32,6 @@ Task<bool> is_image_revoked(Simulation& simulation) {
 
 void configure_delayed_space_report(Settings& settings, SeededRandom& /*random*/) {
   settings.recovery_appliance_count = settings.journal_copies = 1;
-  // Space that trimming can reclaim counts as available.
-  settings.journal_size_bytes = 100 * kGibibyte;
-  settings.retention = 24h;
 }
 
 Task<> delay_space_report(Simulation& simulation) {
