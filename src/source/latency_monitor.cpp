@@ -16,6 +16,16 @@ std::string format_warning(const std::string& appliance, const std::string& reas
   return fmt::format("appliance {} was replaced as a sequencer because it is slow: {}", appliance, reason);
 }
 
+Task<std::vector<ReplyResult<pb::CompareLatency>>> collect_slow_replies(
+    std::vector<std::shared_ptr<RpcConnection>> hosts, pb::CompareLatency request) {
+  std::vector<Task<ReplyResult<pb::CompareLatency>>> calls;
+  calls.reserve(hosts.size());
+  for (const auto& host : hosts) calls.push_back(host->call(request, kComparisonTimeout));
+  auto slow_replies = co_await wait_for_all(std::move(calls));
+  std::erase_if(slow_replies, [](const auto& reply) { return !reply || !reply->is_slow(); });
+  co_return slow_replies;
+}
+
 }  // namespace
 
 LatencyMonitor::LatencyMonitor(ApplianceContext& context) : context_(context) { tasks_.spawn(expire_slow_reason()); }
@@ -40,12 +50,11 @@ void LatencyMonitor::handle_slow_grants(const SourceGroupState& state, const std
 
 Task<> LatencyMonitor::compare_with_peers(std::string group, std::vector<std::shared_ptr<RpcConnection>> hosts,
                                           pb::CompareLatency request) {
-  std::vector<Task<ReplyResult<pb::CompareLatency>>> calls;
-  calls.reserve(hosts.size());
-  for (const auto& host : hosts) calls.push_back(host->call(request, kComparisonTimeout));
-  auto slow_replies = co_await wait_for_all(std::move(calls));
-  std::erase_if(slow_replies, [](const auto& reply) { return !reply || !reply->is_slow(); });
-  if (2 * slow_replies.size() > hosts.size()) {
+  auto slow_replies = co_await collect_slow_replies(hosts, request);
+  const auto has_majority = [&] { return 2 * slow_replies.size() > hosts.size(); };
+  // A host can miss packet loss by chance, and under a light load the next slow grant is seconds away.
+  if (!slow_replies.empty() && !has_majority()) slow_replies = co_await collect_slow_replies(hosts, request);
+  if (has_majority()) {
     TIDEMARK_PROBE("source_slow_sequencer_replaced");
     const pb::CompareLatency::Reply& reply = *slow_replies.front();
     const std::string reason =
