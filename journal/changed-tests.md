@@ -38,3 +38,21 @@ compared with what it replaced, in a review that had no part in writing it. The 
 - `79d16ee` and `a3a48e9` [had been reviewed](missed-faults.md#two-earlier-changes-of-tests), and both corrections are in the code.
 
 Not compared line by line: fixtures that only gained a field or moved, and unit tests of the replaced storage format and of deleted classes.
+
+## Changes after `a410f7f`
+
+A further review, which had no part in these changes either, read each hunk that removed or replaced a line of a test.
+
+| Change | Verdict |
+|---|---|
+| `fd8e839` deleted the comparison of AES-GCM with OpenSSL at every record size | Weaker. The test returned when `51f1e9b` reverted that record layer. |
+| `4edaa9d` ran `delayed_space_report` without trimming after a seed failed | Weaker: it hid a product fault. `64ed1f9` fixed the product and restored the workload. |
+| The simulation reads production as the volume plus its log of deferred writes | Valid, because that log is part of the write cache. The oracle shares the product's parser of the log, so a system test also kills a real splitter. |
+| `88d632a`: a volume outside the group inherits unacknowledged writes across a failback | Looser, and valid: no restore fences such a volume. Those writes must still precede its next acknowledged one. |
+| `4b6ac1d`: `concurrent_commands` accepts a refused volume | Looser, and valid: only the added volume, and only if it is partly overwritten. The group must then become healthy. |
+| A slow copy needs a lag of 1 s instead of 0.75 s; relief that unbalances needs most streams backlogged; a hot chunk needs 32 writes instead of 8 | The thresholds changed on purpose, and the unit tests follow them. The scenarios kept their bounds on the backlog. |
+| A partial rollback is no longer refused in synchronous mode, nor a change to asynchronous mode during one | New behaviour. The tests now run in both modes. |
+| The undo of a bit flip reaches snapshots; `write_back` includes the pages of a failed sync | Both keep a seed within the fault model. No check changed. |
+| The limits of `DirtyBlocks` in bytes; the tests of marks and of `LatencyMeter`; the count of an appliance's files; the udev links | As strict, for replaced mechanisms. The marks now have an upper bound where the old test required the whole volume. |
+| An excluded host's synchronous writes, `stale_volume`, `thinning_race`, the TCP client from before a restore, the repair after a crash | Stricter |
+| On separate machines the repeating checks read 4 MiB of each volume every 6 s, instead of 32 MiB every second | Weaker per check, for four times the working set. The checks of workflows and healing read all of it. |
