@@ -4,9 +4,11 @@ import contextlib
 import os
 import re
 import signal
+import statistics
 import time
+from functools import partial
 from pathlib import Path
-from typing import Callable, Iterator
+from typing import Callable, Iterator, Mapping
 
 from harness import Cluster, Json, connect_nbd, run_command, wait_until
 from harness.block_devices import detach_loop_device
@@ -24,10 +26,10 @@ SPARSE_FILE_BYTES = 1 << 40
 PREFILLED_BYTES = 2 << 30
 TRIAL_SECONDS = 15
 CRASH_LOAD_RATE = 5000
-# The initial copy marks the whole volume, which spares the first writes their own marks.
-UNMARK_SECONDS = 22
+ROUND_COUNT = 9
+SETTLING_SECONDS = 22  # Until a fill is replicated and its marks are retired.
 
-Load = Callable[[list[Json]], Json]
+Targets = dict[str, list[Json]]
 
 
 @contextlib.contextmanager
@@ -38,20 +40,36 @@ def start_empty_cluster(environment: Environment, host_count: int, size_bytes: i
         yield cluster
 
 
-def compare_with_nbdkit(environment: Environment, host_count: int, size_bytes: int, run_load: Load) -> Json:
+@contextlib.contextmanager
+def start_servers(environment: Environment, host_count: int, size_bytes: int) -> Iterator[Targets]:
+    """Yields empty volumes on nbdkit and on Tidemark, and afterwards compares the latter with a new image."""
     with start_empty_cluster(environment, host_count, size_bytes) as cluster:
-        ready_seconds = time.monotonic() + UNMARK_SECONDS
+        retire_marks(cluster)
         with create_peer_directory(environment) as (directory, exit_stack):
             servers = [
                 exit_stack.enter_context(NbdkitServer(directory, f"host{index}", 1, size_bytes))
                 for index in range(host_count)
             ]
-            result = {"nbdkit": run_load([server.volumes[0] for server in servers])}
-        os.sync()
-        time.sleep(max(0, ready_seconds - time.monotonic()))
-        result["tidemark"] = run_load(cluster.get_volumes())
-        report_progress(f"size_bytes={size_bytes}", result)
-        return result | {"restore": compare_newest_image(cluster)}
+            yield {"nbdkit": [server.volumes[0] for server in servers], "tidemark": cluster.get_volumes()}
+        report_progress("restore", compare_newest_image(cluster))
+
+
+def retire_marks(cluster: Cluster) -> None:
+    """The initial copy marks the whole volume, which would spare the first writes their own marks."""
+    hosts = cluster.get_node_names(role="splitter")
+    cluster.stop_nodes(*hosts)
+    cluster.start_nodes(*hosts)
+    wait_for_replication(cluster)
+
+
+def run_alternately(environment: Environment, loads: Mapping[str, Callable[..., Json]]) -> Json:
+    """Returns each load's medians over short trials, because a shared disk's speed varies by the second."""
+    runtime = f"{round(1000 * get_trial_seconds(environment) / ROUND_COUNT)}ms"
+    rounds = [{name: load(runtime=runtime) for name, load in loads.items()} for _ in range(ROUND_COUNT)]
+    fields = ["writes_per_second", "write_p50_us", "write_p99_us"]
+    return {
+        name: {field: statistics.median(entry[name][field] for entry in rounds) for field in fields} for name in loads
+    }
 
 
 def get_trial_seconds(environment: Environment) -> int:
@@ -64,13 +82,16 @@ def fill_prefix(volumes: list[Json], size_bytes: int) -> None:
 
 def run_flushes(environment: Environment) -> Json:
     """A flush after each sequential write, from 1 and from 8 hosts, and the same on nbdkit."""
-
-    def run_load(volumes: list[Json]) -> Json:
-        fill_prefix(volumes, SMALL_VOLUME_BYTES)
-        options = {"rw": "write", "fsync": 1, "ramp_time": 3, "runtime": get_trial_seconds(environment)}
-        return {f"hosts_{count}": run_fio(volumes[:count], SMALL_VOLUME_BYTES, **options) for count in [1, 8]}
-
-    return compare_with_nbdkit(environment, 8, SMALL_VOLUME_BYTES, run_load)
+    with start_servers(environment, 8, SMALL_VOLUME_BYTES) as targets:
+        for volumes in targets.values():
+            fill_prefix(volumes, SMALL_VOLUME_BYTES)
+        time.sleep(SETTLING_SECONDS)
+        loads = {
+            f"{name}_hosts_{count}": partial(run_fio, volumes[:count], SMALL_VOLUME_BYTES, rw="write", fsync=1)
+            for count in [1, 8]
+            for name, volumes in targets.items()
+        }
+        return run_alternately(environment, loads)
 
 
 @contextlib.contextmanager
@@ -83,27 +104,26 @@ def keep_disk_busy(environment: Environment) -> Iterator[None]:
 
 def run_volume_sizes(environment: Environment) -> Json:
     """250 uniform writes/s on 256 MiB and on 500 GiB, with an idle and a busy disk, and the same on nbdkit."""
-
-    def measure_size(size_bytes: int) -> Json:
-        options = {"random_distribution": "random", "rate_iops": environment.rate or 250}
-        options |= {"ramp_time": 1, "runtime": get_trial_seconds(environment)}
-
-        def run_load(volumes: list[Json]) -> Json:
-            idle_result = run_fio(volumes[:1], size_bytes, **options)
-            with keep_disk_busy(environment):
-                return {"idle_disk": idle_result, "busy_disk": run_fio(volumes[:1], size_bytes, **options)}
-
-        return compare_with_nbdkit(environment, 2, size_bytes, run_load)
-
-    return {"256_mib": measure_size(SMALL_VOLUME_BYTES), "500_gib": measure_size(LARGE_VOLUME_BYTES)}
+    with start_servers(environment, 2, SMALL_VOLUME_BYTES) as small_targets, start_servers(
+        environment, 2, LARGE_VOLUME_BYTES
+    ) as large_targets:
+        loads = {
+            f"{name}_{size_bytes >> 20}_mib": partial(
+                run_fio, volumes[:1], size_bytes, random_distribution="random", rate_iops=environment.rate or 250
+            )
+            for size_bytes, targets in [(SMALL_VOLUME_BYTES, small_targets), (LARGE_VOLUME_BYTES, large_targets)]
+            for name, volumes in targets.items()
+        }
+        idle_result = run_alternately(environment, loads)
+        with keep_disk_busy(environment):
+            return {"idle_disk": idle_result, "busy_disk": run_alternately(environment, loads)}
 
 
 def run_scattered_writes(environment: Environment) -> Json:
     """One host writes 2 GiB uniformly over 500 GiB at queue depth 32, and the same on nbdkit."""
     options = {"random_distribution": "random", "iodepth": 32, "time_based": 0, "io_size": 2 << 30, "end_fsync": 1}
-    return compare_with_nbdkit(
-        environment, 2, LARGE_VOLUME_BYTES, lambda volumes: run_fio(volumes[:1], LARGE_VOLUME_BYTES, **options)
-    )
+    with start_servers(environment, 2, LARGE_VOLUME_BYTES) as targets:
+        return {name: run_fio(volumes[:1], LARGE_VOLUME_BYTES, **options) for name, volumes in targets.items()}
 
 
 def measure_restart(environment: Environment, cluster: Cluster, fault: str) -> Json:
@@ -139,7 +159,7 @@ def measure_restart(environment: Environment, cluster: Cluster, fault: str) -> J
 def measure_restarts(environment: Environment, cluster: Cluster) -> Json:
     fill_prefix(cluster.get_volumes(host="host0"), PREFILLED_BYTES)
     wait_for_replication(cluster)
-    time.sleep(UNMARK_SECONDS)
+    time.sleep(SETTLING_SECONDS)
     results = {fault: measure_restart(environment, cluster, fault) for fault in ["restart", "kill", "power_loss"]}
     return results | {"restore": compare_newest_image(cluster)}
 
