@@ -18,7 +18,7 @@ constexpr Duration kBusyHeartbeatInterval = 150ms;
 // Small enough that a full pipeline has several messages on every connection.
 constexpr uint64_t kUncommittedMessageBytes = 512 * kKibibyte;
 // A shorter catch-up does not wait for other transfers.
-constexpr uint64_t kUnqueuedCatchUpBytes = 8 * kMebibyte;
+constexpr Duration kUnqueuedCatchUpDuration = 250ms;
 constexpr Duration kFullWindowPollInterval = 250ms;
 constexpr Duration kMinimumRetryDelay = 20ms;
 constexpr Duration kMaximumRetryDelay = 2s;
@@ -77,14 +77,14 @@ SpeedObservation BackupLink::observe_speeds() const {
   if (!is_current()) return {};
   const pb::Replicate::Reply& reply = sender_->get_last_reply();
   // The primary's backlog includes what a transfer retains.
-  return {.primary = {store_.get_write_latency(), store_.get_held_position() ? 0 : window_.trim_backlog_bytes},
-          .backup = {Duration(reply.write_latency_us()), reply.trim_backlog_bytes()},
+  return {.primary = {store_.get_write_latency(), store_.get_held_position() ? 0 : window_.trim_backlog_bytes,
+                      context_.resources.throughput.get_ratio(context_.get_time())},
+          .backup = {Duration(reply.write_latency_us()), reply.trim_backlog_bytes(), reply.throughput_ratio()},
           .commit_lag = window_.lag.get_lag(context_.get_time()),
           .log_limit_bytes = window_.log_limit_bytes,
           .resync_bytes_total = window_.committed.resync_bytes_total(),
           .current_duration = progress_.get_current_duration(context_.get_time()),
           .backup_silence = progress_.get_silence(context_.get_time()),
-          .has_backup_throughput_dropped = reply.has_throughput_dropped(),
           .was_backup_slow = reply.was_slow(),
           .removal_time = context_.resources.removal_time};
 }
@@ -168,7 +168,7 @@ void BackupLink::end_session(const Error& error) {
   }
   progress_.end_session(context_.get_time(), error.message);
   snapshot_progress_ = SnapshotReader::Progress::kFinished;
-  catch_up_bytes_ = 0;
+  catch_up_start_time_.reset();
   transfer_.reset();
   sender_.reset();
   detector_ = {};
@@ -401,11 +401,11 @@ Task<Result<std::vector<Batch>>> BackupLink::read_committed_batches(StreamPositi
   }
   if (!batches) co_return batches;
   if (batches->empty()) co_return make_error(ErrorCode::kInternal, "the log ends at position={}", after);
-  for (const Batch& batch : *batches) catch_up_bytes_ += batch.get_bytes().size();
+  if (!catch_up_start_time_) catch_up_start_time_ = context_.get_time();
   if (batches->back().get_header().get_position() >= committed_position) {
     // Commits now wait for the backup, because it would otherwise stay one read behind for as long as the load lasts.
     record_head_reached();
-  } else if (!is_required() && catch_up_bytes_ > kUnqueuedCatchUpBytes) {
+  } else if (!is_required() && context_.get_time() - *catch_up_start_time_ > kUnqueuedCatchUpDuration) {
     transfer_->set_priority(pb::AdmitTransfer::PRIORITY_LOG);
   }
   co_return batches;
@@ -413,7 +413,7 @@ Task<Result<std::vector<Batch>>> BackupLink::read_committed_batches(StreamPositi
 
 void BackupLink::record_head_reached() {
   if (progress_.has_joined()) return;
-  catch_up_bytes_ = 0;
+  catch_up_start_time_.reset();
   transfer_->set_priority(std::nullopt);
   share_.record_head_reached();
   if (!progress_.is_member() && get_admission_delay() > 0us &&

@@ -94,8 +94,8 @@ class BackupLink {
   SnapshotReader::Progress snapshot_progress_ = SnapshotReader::Progress::kFinished;
   std::optional<SessionSender> sender_;
   SlowCopyDetector detector_;
-  uint64_t catch_up_bytes_ = 0;             // Read from the log since the backup was last at the head.
-  std::optional<BackupTransfer> transfer_;  // Until it joins.
+  std::optional<MonotonicTime> catch_up_start_time_;  // Of the first read since the backup was last at the head.
+  std::optional<BackupTransfer> transfer_;            // Until it joins.
   TaskScope tasks_;
 };
 

@@ -115,7 +115,7 @@ pb::Replicate::Reply BackupSession::build_reply() {
   reply.set_trim_backlog_bytes(log_size.backlog_bytes);
   reply.set_log_bytes(log_size.total_bytes);
   reply.set_write_latency_us(store_.get_write_latency().count());
-  reply.set_has_throughput_dropped(context_.resources.throughput.has_dropped(context_.get_time()));
+  reply.set_throughput_ratio(context_.resources.throughput.get_ratio(context_.get_time()));
   reply.set_was_slow(context_.resources.was_slow());
   if (state_ == State::kRebuilding) reply.set_resume_token(resume_token_);
   return reply;

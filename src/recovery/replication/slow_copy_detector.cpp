@@ -73,11 +73,13 @@ void ThroughputMeter::record_bytes(MonotonicTime now, uint64_t byte_count) {
   update_rate(usual_rate_, kUsualRateSeconds);
 }
 
-bool ThroughputMeter::has_dropped(MonotonicTime now) const {
+double ThroughputMeter::get_ratio(MonotonicTime now) const {
   ThroughputMeter current = *this;
   current.record_bytes(now, 0);
-  return current.recent_rate_ < kDroppedRateRatio * current.usual_rate_;
+  return current.recent_rate_ < current.usual_rate_ ? current.recent_rate_ / current.usual_rate_ : 1;
 }
+
+bool ThroughputMeter::has_dropped(MonotonicTime now) const { return get_ratio(now) < kDroppedRateRatio; }
 
 bool is_lag_excessive(Duration commit_lag) { return commit_lag > kExcessiveLag; }
 
@@ -104,9 +106,11 @@ void SlowCopyDetector::record_reply(MonotonicTime send_time, MonotonicTime now, 
 
 bool SlowCopyDetector::is_backup_slow(MonotonicTime now, const SpeedObservation& observation) const {
   if (!should_compare_copies(observation)) return false;
-  // A burst delays the replies of every backup, because it saturates the links.
+  // A burst or a slow site delays the replies of every backup.
+  const bool has_dropped_alone =
+      observation.backup.throughput_ratio < kDroppedRateRatio * observation.primary.throughput_ratio;
   const bool carries_less = now >= resync_end_time_ && throughput_.has_dropped(now) &&
-                            (observation.has_backup_throughput_dropped || observation.backup_silence > kReplyLifetime);
+                            (has_dropped_alone || observation.backup_silence > kReplyLifetime);
   const Duration latency = std::max(observation.backup.write_latency, carries_less ? get_reply_latency(now) : 0us);
   return is_far_slower(latency, observation.primary.write_latency) || backup_trimming_.is_slow();
 }

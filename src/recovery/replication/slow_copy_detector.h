@@ -35,6 +35,8 @@ class CommitLagMeter {
 class ThroughputMeter {
  public:
   void record_bytes(MonotonicTime now, uint64_t byte_count);
+  // The recent rate as a fraction of the usual one, at most 1.
+  double get_ratio(MonotonicTime now) const;
   bool has_dropped(MonotonicTime now) const;
 
  private:
@@ -64,6 +66,7 @@ struct SpeedObservation {
   struct Copy {
     Duration write_latency{};  // From the LatencyMeter of its disk.
     uint64_t trim_backlog_bytes = 0;
+    double throughput_ratio = 1;  // From the ThroughputMeter of its appliance.
   };
 
   Copy primary;
@@ -73,7 +76,6 @@ struct SpeedObservation {
   uint64_t resync_bytes_total = 0;
   Duration current_duration{};  // How long the backup has been current.
   Duration backup_silence{};
-  bool has_backup_throughput_dropped = false;  // That of its whole appliance.
   bool was_backup_slow = false;
   std::optional<MonotonicTime> removal_time;  // When another primary last removed a backup of the primary's appliance.
 };
