@@ -79,12 +79,14 @@ Task<ReplyResult<pb::Replicate>> BackupSession::replicate(pb::Replicate request,
 
 Task<ReplyResult<pb::Replicate>> BackupSession::apply_in_order(pb::Replicate request, Buffer payload) {
   const uint64_t index = request.index();
+  const MonotonicTime arrival_time = context_.get_time();
   if (!co_await wait_until(context_.runtime, applied_, kCopyCallTimeout, [&] {
         return state_ == State::kFailed || index < applied_count_ ||
                (index == applied_count_ && index == started_count_);
       })) {
     co_return make_error(ErrorCode::kUnavailable, "message index={} is waiting for index={}", index, applied_count_);
   }
+  const MonotonicTime complete_time = last_arrival_time_ = std::max(last_arrival_time_, arrival_time);
   if (state_ != State::kFailed && index == started_count_) {
     ++started_count_;
     received_bytes_ += payload.size();
@@ -105,7 +107,9 @@ Task<ReplyResult<pb::Replicate>> BackupSession::apply_in_order(pb::Replicate req
   if (was_current && context_.replaced_set_revision == context_.get_copy_set().revision) {
     context_.commit_marker.record_commit(store_.get_progress().history_id(), view_, store_.get_durable_position());
   }
-  co_return build_reply();
+  pb::Replicate::Reply reply = build_reply();
+  reply.set_write_duration_us((context_.get_time() - complete_time) / 1us);
+  co_return reply;
 }
 
 pb::Replicate::Reply BackupSession::build_reply() {

@@ -59,6 +59,7 @@ class BackupSession {
   std::string resume_token_;     // In kRebuilding.
   uint64_t started_count_ = 0;   // Of messages.
   uint64_t applied_count_ = 0;
+  MonotonicTime last_arrival_time_;  // Of any started message.
   // From the last Append.
   pb::PrimaryCondition primary_condition_ = pb::PRIMARY_CONDITION_HEALTHY;
   uint64_t log_limit_bytes_ = 0;

@@ -100,7 +100,11 @@ Task<> SessionSender::call_backup(pb::Replicate message, BufferChain payload, Re
     fail(reply.error());
     co_return;
   }
-  link_scheduler_.record_latency(context_.get_time(), context_.get_time() - send_time);
+  // A queue delays every message, and a retransmission only those of one connection.
+  transit_times_.at(reply_count_++ % transit_times_.size()) =
+      context_.get_time() - send_time - Duration(reply->backup_duration_us());
+  link_scheduler_.record_latency(context_.get_time(),
+                                 std::ranges::min(transit_times_) + Duration(reply->write_duration_us()));
   last_reply_ = *std::move(reply);
   if (status_ && on_reply) on_reply();
   if (!had_room) changed_.notify_all();

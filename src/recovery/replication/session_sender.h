@@ -1,6 +1,7 @@
 // A primary's end of one replication session: a bounded pipeline of ordered messages to one backup.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <optional>
 #include <string>
@@ -53,6 +54,8 @@ class SessionSender {
   ConnectionBalancer bulk_connections_{kBulkConnectionCount};
   uint64_t window_bytes_ = kPipelineBytes;
   pb::Replicate::Reply last_reply_;
+  std::array<Duration, 3> transit_times_{};  // Of the last replies.
+  uint64_t reply_count_ = 0;
   uint64_t next_index_ = 0;
   uint64_t in_flight_bytes_ = 0;
   uint32_t in_flight_count_ = 0;
