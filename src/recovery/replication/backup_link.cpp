@@ -416,7 +416,7 @@ void BackupLink::record_head_reached() {
   catch_up_start_time_.reset();
   transfer_->set_priority(std::nullopt);
   share_.record_head_reached();
-  if (!progress_.is_member() && get_admission_delay() > 0us &&
+  if (!progress_.is_member() && (get_admission_delay() > 0us || sender_->get_last_reply().was_slow()) &&
       detector_.get_reply_latency(context_.get_time()) > kMaximumAdmissionLatency)
     return;
   progress_.record_head_reached(context_.get_time(), get_admission_delay());
