@@ -127,3 +127,20 @@ A prefilled loop device of 1,100 MiB, by the device's counters. No step added mo
 | Failback after a planned failover and a restart of the splitter | 1,101 |
 
 The last two stay: nothing shows that a device is unchanged after a stop. The comparison continues at its offset, but must cover the whole device after the last start.
+
+## Final runs
+
+docs/performance.md has them. A first series used one trial of 10 s per cell, about a minute apart, on three guests whose speed varied more than the effect:
+
+| | 0.3.0 | Current |
+|---|---|---|
+| p50 on 500 GiB over 256 MiB | 1.65, 1.57, 2.11 | 1.37, 1.22, 0.80 |
+| On a busy disk | 4.32, 3.72, 3.33 | 2.51, 1.88, 0.50 |
+| Write plus flush, 1 host | 0.46, 1.01, 0.65 | 1.22, 0.98, 0.99 |
+| 8 hosts | 0.68, 0.70, 0.65 | 0.84, 0.71, 0.95 |
+
+The 2.51 was first blamed on page faults of the ring, which `cluster up` keeps on the disk. Moving the ring to tmpfs changed nothing. The benchmarks now alternate trials of 1 s.
+On the guest of those runs, a write with its grant took 0.5 to 1 ms against nbdkit's 0.13 to 0.24, which an early sync cannot hide; hence 0.53 to 0.68 with one host.
+
+Whole-range writes are limited by the guest and not by the marks: nbdkit is no faster, and a profile shows ext4's allocator and the first touch of new pages. Their p99 at saturation
+rose from 4 to 50 ms. The likely cause, not confirmed, is that a full ring waits for a sync of the state file behind the checkpoint's writeback. Storing the next batch's marks during the current batch is untried.
