@@ -22,7 +22,10 @@ std::string read_process_identity(int process_id) {
 }  // namespace
 
 std::string get_client_identity(const Socket& socket) {
-  if (std::string identity = read_process_identity(socket.get_peer_process_id()); !identity.empty()) return identity;
+  const int process_id = socket.get_peer_process_id();
+  if (std::string identity = read_process_identity(process_id); !identity.empty()) return identity;
+  // A process that has exited during the handshake must not become an address, which only the operator can clear.
+  if (process_id != 0 && socket.is_closed()) return fmt::format("process exited{}{}", kProcessIdKey, process_id);
   const std::string& address = socket.get_peer_address();
   return std::string(kAddressPrefix) + address.substr(0, address.rfind(':'));
 }

@@ -5,6 +5,8 @@ import os
 import signal
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import parse_qs, urlsplit
 
 import nbd
 import pytest
@@ -14,6 +16,14 @@ from harness import CommandError, connect_nbd, run_command, wait_until
 MEBIBYTE = 1 << 20
 OLD_BLOCK = b"1" * 4096
 NEW_BLOCK = b"2" * 4096
+# Sends NBD_OPT_EXPORT_NAME, and exits without the reply.
+EXITING_CLIENT_PROGRAM = """
+import socket, struct, sys
+client = socket.socket(socket.AF_UNIX)
+client.connect(sys.argv[1])
+client.recv(18)
+client.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, len(sys.argv[2])) + sys.argv[2].encode())
+"""
 CLIENT_PROGRAM = """
 import nbd, sys
 for statement in sys.stdin:
@@ -266,3 +276,19 @@ def test_qemu_copies_an_unaligned_write_from_an_image(cluster, scratch_directory
         run_command("qemu-img", "convert", "-f", "raw", "-O", "raw", image["volumes"][0]["nbd_uri"], copy_path)
     with open(copy_path, "rb") as copy:
         assert os.pread(copy.fileno(), len(data), offset) == data
+
+
+def test_client_that_exits_during_its_handshake_does_not_block_a_rollback(cluster):
+    cluster.create_bookmark("target")
+    (socket_path,) = parse_qs(urlsplit(cluster.get_volumes()[0]["nbd_uri"]).query)["socket"]
+    appliances = cluster.get_node_names(role="appliance", site="source")
+    cluster.suspend_nodes(*appliances)
+    cluster.kill_nodes("host0")
+    with ThreadPoolExecutor() as executor:
+        start = executor.submit(cluster.start_nodes, "host0")
+        command = [sys.executable, "-c", EXITING_CLIENT_PROGRAM, socket_path, cluster.get_volumes()[0]["name"]]
+        wait_until(lambda: subprocess.run(command).returncode == 0, "the splitter accepts a connection")
+        start.result()
+    cluster.resume_nodes(*appliances)
+    cluster.create_bookmark()
+    assert cluster.run_admin_command("rollback", "group0", at="target", yes=True)["bytes_transferred"] == 0
