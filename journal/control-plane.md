@@ -55,3 +55,6 @@ appliance, so it got what was left of the event loops. The shares are from `perf
 
 The load average from other work was 37 to 57. At 67, `group list` took 0.75 to 1.02 s after the changes. A source appliance now uses
 0.14 of a core. A recovery appliance still uses 0.7 to 0.8, spread over watermarks, reports and the maintenance of 1,000 copies.
+
+That leaves no margin. Two later runs, with the same shape of profile, took 1.7 to 2.2 s (7 cores, load average 48) and 1.0 to 1.4 s (all
+cores, 30). The next steps are fewer watermarks for idle groups, and waking a copy only for changes of its own keys.
