@@ -18,6 +18,7 @@ constexpr int64_t kEnforcedShare = 2;
 constexpr double kFailedShare = 0.25;
 // The share is enforced at a deficit of this much load.
 constexpr Duration kMaximumDeficit = 13s;
+constexpr Duration kMaximumExclusiveDeficit = 2500ms;
 constexpr int64_t kMaximumCreditBytes = 64 * kMebibyte;
 
 }  // namespace
@@ -77,8 +78,9 @@ void TransferShare::update_state(MonotonicTime now, bool may_enforce) {
 bool TransferShare::is_too_slow() const { return share_ <= kFailedShare; }
 
 pb::AdmitTransfer::Exclusion TransferShare::get_exclusion() const {
-  // Waiting for an enforced transfer would make the other streams delay their appends one after another.
-  if (state_ != State::kEnforced && share_ < kApplianceExclusionShare) return pb::AdmitTransfer::EXCLUSION_APPLIANCES;
+  // If it stays below its minimum share anyway, the others' waiting would only make their backlogs grow.
+  const bool is_exclusion_futile = deficit_bytes_ > load_bytes_per_second_ * to_seconds(kMaximumExclusiveDeficit);
+  if (!is_exclusion_futile && share_ < kApplianceExclusionShare) return pb::AdmitTransfer::EXCLUSION_APPLIANCES;
   return share_ < kLinkExclusionShare ? pb::AdmitTransfer::EXCLUSION_LINK : pb::AdmitTransfer::EXCLUSION_NONE;
 }
 
