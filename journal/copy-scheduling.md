@@ -74,7 +74,34 @@ credits of 42b8bda. The others used a82eb65, the last loss and the runs after th
 It now needs a message from the last second, and 2,000 further seeds passed.
 
 On a saturated site, equal weights let several transfers each run just below their stream's load, so none ends. Each is passed by the trim
-point and starts another incremental round, which also resets its deficit. Finishing one transfer at a time should heal sooner, and was not tried.
+point and starts another incremental round, which also resets its deficit. That led to the queue below.
+
+## The order of transfers
+
+A transfer at rate r gains r minus its stream's load. The trials are single runs at 77,000 writes/s, or 41 MB/s per stream, with one appliance cut
+off for 40 s. Plain TCP over three appliances fell from 553 to 437 MB/s meanwhile, so small differences mean nothing.
+
+| Build | Healthy after the return | What a trace showed |
+|---|---|---|
+| Two transfers per appliance | Over 80 s | The last two shared one pair of machines, at 57 MB/s each. A false verdict of slowness also kept them from being enforced. |
+| Four, but one per link below 4 times the load and one per appliance below 1.5; 8 weighted connections instead of 3 in turn | 43 s | Three ended in 11 to 25 s. The fourth waited for its link. |
+| The same after a change of compaction, without that false verdict | 46 s | The sources' disks were 70% busy with the snapshots' random reads. |
+| Whole files are prefetched | 52 s | Those disks were 40 to 50% busy, and the first copy took 11 s instead of 23. Two transfers stayed at 57 MB/s on idle links. |
+
+57 MB/s is the minimum window divided by 200 ms, TCP's retransmission timeout, while plain TCP carried about 190 MB/s there. Replies come in order, so
+one lost packet delayed all of them, and the link's scheduler took that for a queue. It now uses the lowest of three transit times plus the backup's write time.
+Without the write time, transfers flooded a slow disk, and `returning_appliance` failed every seed.
+
+All queues use one order, so that admission at two ends cannot deadlock. Three rules came from `slow_catch_up`, whose disk has 3/4 of the load:
+
+- A transfer that appends wait for is never paused. Otherwise the streams delayed their appends one after another.
+- A transfer that stays below its minimum share excludes no others from its appliances. It had alternated around 1.1 times its load for two minutes.
+- A slow appliance joins only while its replies take under 400 ms. One stream could otherwise keep up just because the others waited.
+
+A transfer can also saturate its source's network interface, which no link's scheduler sees: a move of an 82 MB/s stream overflowed a host. So transfers
+yield while a stream of either appliance commits 1 s late.
+
+Sending a layer's files as they are would make every read sequential, but also send their garbage. It was not built.
 
 ## Wrong guesses
 
