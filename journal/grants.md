@@ -56,7 +56,7 @@ of our own. A relay that forwards without decrypting could save about 5 µs. Nei
 
 At depth 1, unlimited polling leaves the median at 140 µs, so the sleeping client's wakeup is what remains. The p99 of about 850 µs
 is the same in every variant. It equals the time to compress one batch, which suggests a client or loop that shares a CPU with a worker. That
-was not confirmed.
+was not confirmed. [A later trace](host-path-cpu.md) confirmed it, and showed that the median was a saturated grant thread instead.
 
 ## The result, and a regression
 
