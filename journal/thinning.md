@@ -33,3 +33,13 @@ because the journal compresses whole records, many of them with zstd, so it does
 
 Storage that a newer layer supersedes in an older one is measured only by a full merge. With large volumes, the kept points can
 therefore exceed `thinned_size` by up to about a seventh of the data, with 8 KiB writes, before any is dropped.
+
+## An overwrite of ten times the journal
+
+`bench/run overwrite` leaves a point 0.07 to 0.38 s before the overwrite. That holds while the history fits into `thinned_size`.
+With a volume that had already been overwritten once with incompressible data, it did not: the oldest point and the one before
+the second overwrite needed 1.5 volumes, and the nearest remaining earlier point was 38 s before it.
+
+A default of twice the volumes would cover that, and doubles the default space for everybody. Protecting the point before a jump in
+the rate of superseded bytes was considered and not built: the jump is visible only until its neighbours are dropped, so it would
+have to be stored with the pin. The manual tells users with incompressible volumes to raise the limit.
