@@ -26,7 +26,8 @@ Every backup replies late while the links are saturated, so late replies alone p
 | The stream commits 25% less than before | An initial copy removed backups on all four appliances: its first streams lose throughput to the later ones. |
 | The backup's whole appliance also appends 30% less | One removal near the end of an initial copy, and one after a silence of 1.9 s at its start |
 | The stream is not resyncing | An overload of the whole site removed three backups in 4 s. |
-| **The backup's throughput has fallen 30% further than the primary's** | Chosen |
+| The backup's throughput has fallen 30% further than the primary's | Under the fault check's bursts, six primaries gave up their roles in 3 s without a fault, and three of five groups did not heal. |
+| **The baseline is the lowest recent rate, instead of the mean** | Chosen |
 
 A primary behind a slow link sees only late batches, as behind a slow WAN or host. It gives up its role if another primary has just
 removed a backup of its appliance. It reads that from etcd: as a message, the verdict queued behind the batches on the slow link, and

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <utility>
 
 #include "base/check.h"
@@ -16,7 +17,7 @@ constexpr int kMinimumRatio = 5;
 constexpr uint64_t kTrimBacklogDivisor = 6;
 constexpr Duration kMinimumTrimDelay = 1s;
 constexpr double kRecentRateSeconds = 0.5;
-constexpr double kUsualRateSeconds = 8;
+constexpr int64_t kMinimumBaselineAgeSeconds = 4;
 constexpr double kDroppedRateRatio = 0.7;
 // The lowest offset rises by this fraction of the elapsed time, which exceeds the drift between two clocks.
 constexpr int kDriftDivisor = 1000;
@@ -65,18 +66,28 @@ Duration CommitLagMeter::get_lag(MonotonicTime now) const {
 }
 
 void ThroughputMeter::record_bytes(MonotonicTime now, uint64_t byte_count) {
-  const double seconds = to_seconds(now - std::exchange(update_time_, now));
-  const auto update_rate = [&](double& rate, double time_constant) {
-    rate = rate * std::exp(-seconds / time_constant) + static_cast<double>(byte_count) / time_constant;
+  const auto get_rate_at = [this](MonotonicTime time) {
+    return recent_rate_ * std::exp(-to_seconds(time - update_time_) / kRecentRateSeconds);
   };
-  update_rate(recent_rate_, kRecentRateSeconds);
-  update_rate(usual_rate_, kUsualRateSeconds);
+  const int64_t last_second = now.time_since_epoch() / 1s;
+  const int64_t recorded_second =
+      std::max<int64_t>(update_time_.time_since_epoch() / 1s, last_second - std::ssize(past_rates_));
+  for (int64_t second = recorded_second + 1; second <= last_second; ++second) {
+    past_rates_.at(second % past_rates_.size()) = get_rate_at(MonotonicTime(second * 1s));
+  }
+  recent_rate_ = get_rate_at(now) + static_cast<double>(byte_count) / kRecentRateSeconds;
+  update_time_ = now;
 }
 
 double ThroughputMeter::get_ratio(MonotonicTime now) const {
   ThroughputMeter current = *this;
   current.record_bytes(now, 0);
-  return current.recent_rate_ < current.usual_rate_ ? current.recent_rate_ / current.usual_rate_ : 1;
+  double baseline = std::numeric_limits<double>::infinity();
+  for (int64_t age = kMinimumBaselineAgeSeconds; age < std::ssize(past_rates_); ++age) {
+    const int64_t second = now.time_since_epoch() / 1s + std::ssize(past_rates_) - age;
+    baseline = std::min(baseline, current.past_rates_.at(second % past_rates_.size()));
+  }
+  return current.recent_rate_ < baseline ? current.recent_rate_ / baseline : 1;
 }
 
 bool ThroughputMeter::has_dropped(MonotonicTime now) const { return get_ratio(now) < kDroppedRateRatio; }
@@ -119,6 +130,7 @@ bool SlowCopyDetector::is_primary_slow(MonotonicTime now, const SpeedObservation
   // A primary cannot tell its own slow link from a slow WAN, but only the former removes its appliance's backups.
   const bool suspects_link =
       now >= resync_end_time_ && observation.removal_time && !observation.was_backup_slow &&
+      observation.primary.throughput_ratio < kDroppedRateRatio * observation.backup.throughput_ratio &&
       now - *observation.removal_time < std::min(kRemovalEvidenceLifetime, observation.current_duration);
   // The lag is unknown while no batch arrives.
   if (!should_compare_copies(observation)) return suspects_link && throughput_.has_dropped(now);

@@ -1,6 +1,7 @@
 // Recognizes a copy whose disk or link makes its stream fall behind. None of these classes does I/O.
 #pragma once
 
+#include <array>
 #include <deque>
 #include <optional>
 
@@ -35,15 +36,14 @@ class CommitLagMeter {
 class ThroughputMeter {
  public:
   void record_bytes(MonotonicTime now, uint64_t byte_count);
-  // The recent rate as a fraction of the usual one, at most 1.
+  // The recent rate as a fraction of the lowest one 4 to 12 s ago, at most 1. So the end of a burst is no drop.
   double get_ratio(MonotonicTime now) const;
   bool has_dropped(MonotonicTime now) const;
 
  private:
   MonotonicTime update_time_;
-  // Moving averages, in bytes per second.
-  double recent_rate_ = 0;
-  double usual_rate_ = 0;
+  double recent_rate_ = 0;               // A moving average, in bytes per second.
+  std::array<double, 12> past_rates_{};  // A ring with its value at the start of each second.
 };
 
 // Whether commits are so late that a slow copy must leave the in-sync set.

@@ -59,6 +59,14 @@ TEST(SlowCopyDetectorTest, ThroughputDropsBehindASlowLinkButNotInABurst) {
   }
 }
 
+TEST(SlowCopyDetectorTest, EndOfABurstIsNoDropOfThroughput) {
+  ThroughputMeter meter;
+  for (Duration time{}; time < 1min; time += 10ms) {
+    meter.record_bytes(kStartTime + time, time % 20s < 3s ? 10'000 : 1000);
+    ASSERT_FALSE(meter.has_dropped(kStartTime + time)) << "time_ms=" << time / 1ms;
+  }
+}
+
 TEST(SlowCopyDetectorTest, StartOfAnOutageLeavesNoAdmissionDelay) {
   AdmissionDelay delay;
   delay.record_slow_copy(kStartTime);
