@@ -2,7 +2,6 @@
 
 #include "simulation/deployment.h"
 #include "splitter/volume_state/state_file.h"
-#include "splitter/write_path/deferred_write_log.h"
 
 namespace tidemark::simulation {
 
@@ -15,14 +14,19 @@ pb::VolumeState read_volume_state(const MemoryFileSystem& disk, const VolumeLayo
   return splitter::StateFile(copy, "/state").load().value().state.value_or(pb::VolumeState());
 }
 
-FileContent read_volume_content(MemoryFileSystem& disk, const VolumeLayout& layout) {
-  FileContent content = disk.get_content(Deployment::get_volume_path(layout));
+std::vector<splitter::LocalWrite> list_deferred_writes(MemoryFileSystem& disk, const VolumeLayout& layout) {
   std::unique_ptr<VolatileFile> log_file = disk.inspect_volatile_file(
       fmt::format("{}/{}/{}.deferred", SplitterConfig().runtime_directory, layout.host, layout.name));
-  if (!log_file) return content;
+  if (!log_file) return {};
   const splitter::DeferredWriteLog log(std::move(log_file));
-  if (const auto writes = log.list_writes(read_volume_state(disk, layout).deferred_log_id())) {
-    for (const splitter::LocalWrite& write : *writes) content.write(write.extent.offset, write.data.get_span());
+  return log.list_writes(read_volume_state(disk, layout).deferred_log_id())
+      .value_or(std::vector<splitter::LocalWrite>());
+}
+
+FileContent read_volume_content(MemoryFileSystem& disk, const VolumeLayout& layout) {
+  FileContent content = disk.get_content(Deployment::get_volume_path(layout));
+  for (const splitter::LocalWrite& write : list_deferred_writes(disk, layout)) {
+    content.write(write.extent.offset, write.data.get_span());
   }
   return content;
 }

@@ -3,6 +3,7 @@
 
 #include "simulation/volume_layout.h"
 #include "splitter/volume_state.pb.h"
+#include "splitter/write_path/deferred_write_log.h"
 #include "support/memory_file_system.h"
 
 namespace tidemark::simulation {
@@ -11,5 +12,8 @@ namespace tidemark::simulation {
 pb::VolumeState read_volume_state(const MemoryFileSystem& disk, const VolumeLayout& layout);
 // The volume's file with its deferred writes applied.
 FileContent read_volume_content(MemoryFileSystem& disk, const VolumeLayout& layout);
+
+// Returns the acknowledged writes that the splitter has not yet applied to the volume's file.
+std::vector<splitter::LocalWrite> list_deferred_writes(MemoryFileSystem& disk, const VolumeLayout& layout);
 
 }  // namespace tidemark::simulation

@@ -1,9 +1,31 @@
 #include "simulation/operator_sequence.h"
 
+#include "base/log.h"
+#include "simulation/host_files.h"
+
 namespace tidemark::simulation {
+namespace {
+
+// Writeback covers only the writes that are in the volume's file. A host that is down or suspended keeps the others.
+Task<> wait_for_deferred_writes(Simulation& simulation) {
+  constexpr Duration kTimeout = 10s;
+  constexpr Duration kPollInterval = 5ms;
+  const auto has_deferred_writes = [&simulation](const VolumeLayout& layout) {
+    return !list_deferred_writes(simulation.deployment.get_node(layout.host).get_disk(), layout).empty();
+  };
+  for (Duration elapsed{}; elapsed < kTimeout; elapsed += kPollInterval) {
+    const auto layout = std::ranges::find_if(simulation.settings.volumes, has_deferred_writes);
+    if (layout == simulation.settings.volumes.end()) break;
+    spdlog::debug("simulation_deferred_writes_awaited volume={}", layout->name);
+    co_await simulation.sleep(kPollInterval);
+  }
+}
+
+}  // namespace
 
 Task<> OperatorSequence::stop_clients() const {
   simulation.workload->disconnect_permanently();
+  co_await wait_for_deferred_writes(simulation);
   for (const VolumeLayout& layout : simulation.settings.volumes) {
     simulation.deployment.write_back_production(layout);
   }
