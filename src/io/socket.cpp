@@ -285,10 +285,6 @@ void Socket::set_minimum_retransmission_timeout(Duration timeout) {
   set_option(descriptor_->get(), IPPROTO_TCP, kTcpRtoMinUsOption, static_cast<int>(timeout / 1us));
 }
 
-void Socket::set_receive_buffer_size(int size_bytes) {
-  set_option(descriptor_->get(), SOL_SOCKET, SO_RCVBUF, size_bytes);
-}
-
 Status Socket::set_congestion_control(std::string_view algorithm) {
   if (select_congestion_control(descriptor_->get(), algorithm)) return {};
   const int error_number = errno;

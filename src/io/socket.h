@@ -47,8 +47,6 @@ class Socket final : public ByteStream {
   void set_user_timeout(Duration timeout);
   // Has no effect before Linux 6.15, where the minimum is 200 ms.
   void set_minimum_retransmission_timeout(Duration timeout);
-  // Ends the autotuning. Linux caps the size at net.core.rmem_max, and then doubles it.
-  void set_receive_buffer_size(int size_bytes);
   Status set_congestion_control(std::string_view algorithm);
   // No call may be pending.
   void move_to_loop(EventLoop& loop);

@@ -17,9 +17,6 @@ constexpr Duration kHandshakeTimeout = 10s;
 constexpr Duration kUserTimeout = 30s;
 // The loss of a batch's last packet delays every later commit by this. Linux keeps ACK delays below it.
 constexpr Duration kMinimumRetransmissionTimeout = 10ms;
-// For bulk channels inside a site. An autotuned window admits bursts of megabytes, which overflow the network's queues
-// and delay grants; see journal/transport.md. This allows about 300 MB/s per connection at a round trip of 1 ms.
-constexpr int kLocalReceiveBufferBytes = 160 * 1024;
 constexpr size_t kMaximumHandshakeCount = 1024;
 constexpr long kMaximumChannelCount = 8192;
 constexpr unsigned kMaximumIoThreadCount = 4;
@@ -98,7 +95,6 @@ class SystemNetwork final : public Network {
     stream->get_socket().set_user_timeout(kUserTimeout);
     stream->get_socket().set_minimum_retransmission_timeout(kMinimumRetransmissionTimeout);
     if (channel_class == to_wan_class(channel_class)) select_wan_congestion_control(stream->get_socket());
-    if (channel_class == ChannelClass::kBulk) stream->get_socket().set_receive_buffer_size(kLocalReceiveBufferBytes);
     StreamPlacement placement;
     if (channel_class == ChannelClass::kGrant && end == ChannelEnd::kAccepting) {
       // A host uses one of its connections at a time.
