@@ -58,3 +58,6 @@ The load average from other work was 37 to 57. At 67, `group list` took 0.75 to 
 
 That leaves no margin. Two later runs, with the same shape of profile, took 1.7 to 2.2 s (7 cores, load average 48) and 1.0 to 1.4 s (all
 cores, 30). The next steps are fewer watermarks for idle groups, and waking a copy only for changes of its own keys.
+
+On an idle machine at 246314c, with 7 cores, five listings took 0.61 to 0.84 s. Creating the groups took 51 s. Two further runs
+gave no figures, because a 100 s limit around the benchmark ended them.
