@@ -21,6 +21,17 @@ std::vector<Message> read_messages(const SimulatedEtcd& etcd, const std::string&
   return messages;
 }
 
+VolumeImage decode_file(const VolumeLayout& layout, const FileContent& file) {
+  const Buffer content = Buffer::allocate(layout.region_bytes);
+  VolumeImage image;
+  for (size_t index = 0; index < layout.region_offsets.size(); ++index) {
+    file.read(layout.region_offsets[index], content.get_span());
+    std::ranges::copy(layout.decode_content(layout.get_region_cells(index), content.get_span(), "the production file"),
+                      std::back_inserter(image));
+  }
+  return image;
+}
+
 }  // namespace
 
 Deployment::Sites::Sites(SimulatedWorld& world)
@@ -73,15 +84,11 @@ const VolumeLayout& Deployment::get_layout(const std::string& volume) const {
 std::string Deployment::get_volume_path(const VolumeLayout& layout) { return kVolumeDirectory + "/" + layout.name; }
 
 VolumeImage Deployment::read_production(const VolumeLayout& layout) {
-  const FileContent file = read_volume_content(get_node(layout.host).get_disk(), layout);
-  const Buffer content = Buffer::allocate(layout.region_bytes);
-  VolumeImage image;
-  for (size_t index = 0; index < layout.region_offsets.size(); ++index) {
-    file.read(layout.region_offsets[index], content.get_span());
-    std::ranges::copy(layout.decode_content(layout.get_region_cells(index), content.get_span(), "the production file"),
-                      std::back_inserter(image));
-  }
-  return image;
+  return decode_file(layout, read_volume_content(get_node(layout.host).get_disk(), layout));
+}
+
+VolumeImage Deployment::read_production_file(const VolumeLayout& layout) {
+  return decode_file(layout, get_node(layout.host).get_disk().get_content(get_volume_path(layout)));
 }
 
 void Deployment::write_production(const VolumeLayout& layout, CellRange cells, WriteId id) {

@@ -43,6 +43,8 @@ class Deployment {
   static std::string get_volume_path(const VolumeLayout& layout);
   // Reads the volume's file directly.
   VolumeImage read_production(const VolumeLayout& layout);
+  // Like read_production, but without the splitter's deferred writes.
+  VolumeImage read_production_file(const VolumeLayout& layout);
   // Writes the volume's file directly and durably.
   void write_production(const VolumeLayout& layout, CellRange cells, WriteId id);
   // Makes the volume's file durable, as the kernel's writeback does.
