@@ -59,7 +59,9 @@ Task<> check_random_kept_point(Simulation& simulation) {
   }
   const WallTime time = point.time + (next.time - point.time) / 2;
   const Result<Json> rounded = co_await resolve(format_time(time));
-  TIDEMARK_CHECK(rounded && get_point(rounded->at("point")) <= point.gsn &&
+  // The points of one grant share their time, which resolves to the last of them.
+  const Gsn last_gsn = std::prev(std::ranges::upper_bound(points, time, {}, &Point::time))->gsn;
+  TIDEMARK_CHECK(rounded && get_point(rounded->at("point")) <= last_gsn &&
                      (time == point.time || rounded->at("earlier_by_seconds") >= to_seconds(time - point.time)),
                  "time={} after the kept point={} resolves to {}", format_time(time), point.gsn,
                  rounded ? rounded->dump() : rounded.error().message);
