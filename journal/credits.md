@@ -83,9 +83,9 @@ were retransmitted.
 Twice the streams send twice the batches, and each batch can lose its last packet. Before Linux 6.15 the timeout cannot be set, and
 this small regression remains. At 32,000 writes/s the first two rows were 0.92 and 1.24 s, and 1.19 and 0.90 s.
 
-## What limits it now
+## What limited it then
 
-The slowest recovery guest, since every stream has a fixed pair of machines and plain TCP does not. Merging adds 180 to 530 MB/s of reads
+[transport.md](transport.md) continues from here. The slowest recovery guest, since every stream has a fixed pair of machines and plain TCP does not. Merging adds 180 to 530 MB/s of reads
 to each disk once thinned history has filled its share of the 24 GB. Not built: moving a copy off a slow machine, and smaller batches.
 
 ## Seen in the final runs

@@ -38,3 +38,9 @@ That timeout hit both hosts within 80 ms, so the sequencer's machine or its netw
 Repeating a request cannot help then. The target of 30 minutes without a gap is therefore missed on these machines.
 
 The simulation's `slow_sequencer` and `noisy_network` passed 150 seeds each.
+
+## A takeover looked like slowness
+
+With 40 hosts on separate machines, killing the sequencer made three successors in a row give up as slow, and the lag reached 4.4 s. No probe was
+answered within its round, presumably because its new connection waited behind the hosts' TLS handshakes. A comparison now connects first. At the same time,
+hosts began to spread their handshakes over a second, so the two changes were not measured separately. Later runs had one takeover each.
