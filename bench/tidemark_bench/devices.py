@@ -165,4 +165,5 @@ def run_attached_database(environment: Environment) -> Json:
             for name, port in ports.items():
                 rate = measure_transaction_rate(guest, port, client_count, round(environment.duration_seconds or 10))
                 result.setdefault(f"{name}_tps_with_{client_count}_clients", []).append(rate)
-        return result | {"verified": deployment.run_admin_command("tidemark verify db")["ok"]}
+        result["verified"] = deployment.run_admin_command("tidemark verify db")["ok"]
+    return result

@@ -1,10 +1,11 @@
 """The scenario that times the control plane of a site at its limit of groups."""
 
 import concurrent.futures
+import functools
 import time
 from typing import Callable
 
-import nbd
+import nbd  # type: ignore[import]
 
 from harness import Cluster, Json, connect_nbd, wait_until
 from harness.https import issue_certificate, send_request
@@ -46,11 +47,11 @@ def measure_request(handle: nbd.NBD, run_request: Callable[[], object]) -> Json:
     result: Json = {"seconds": [], "slowest_synchronous_write_seconds": []}
     with concurrent.futures.ThreadPoolExecutor() as executor:
         for _ in range(REPETITION_COUNT):
-            request = executor.submit(measure_seconds, run_request)
+            request = executor.submit(lambda: measure_seconds(run_request)[0])
             write_seconds = [0.0]
             while not request.done():
-                write_seconds.append(measure_seconds(lambda: handle.pwrite(bytes(4096), 0))[0])
-            result["seconds"].append(request.result()[0])
+                write_seconds.append(measure_seconds(functools.partial(handle.pwrite, bytes(4096), 0))[0])
+            result["seconds"].append(request.result())
             result["slowest_synchronous_write_seconds"].append(max(write_seconds))
             time.sleep(1)
     return result

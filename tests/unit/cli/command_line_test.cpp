@@ -143,7 +143,7 @@ TEST_F(CommandLineTest, EveryOperationHasACommandWithAllOfItsArguments) {
     const auto command = std::ranges::find(commands, operation.summary, &Command::summary);
     ASSERT_NE(command, commands.end()) << operation.name;
     std::map<std::string, ArgumentSpec> specs = list_argument_specs(operation);
-    specs.erase(kOperationIdArgument);  // The client chooses it.
+    specs.erase(kOperationIdArgument);      // The client chooses it.
     specs.erase(kCallerProcessesArgument);  // The client chooses it.
     const bool takes_several_groups = std::ranges::count(command->parameters, "--all", &Parameter::name) == 1;
     for (Parameter parameter : command->parameters) {
