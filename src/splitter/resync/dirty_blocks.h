@@ -5,7 +5,7 @@
 
 #include "base/extent_set.h"
 
-struct roaring_bitmap_s;
+struct roaring_bitmap_s;  // NOLINT(readability-identifier-naming): CRoaring names it.
 
 namespace tidemark::splitter {
 
