@@ -33,8 +33,24 @@ A primary behind a slow link sees only late batches, as behind a slow WAN or hos
 removed a backup of its appliance. It reads that from etcd: as a message, the verdict queued behind the batches on the slow link, and
 10 of 17 seeds of `slow_appliance_link` failed.
 
+## The healing check
+
+[Performance](../docs/performance.md#faults-on-separate-machines) has the schedule. In the first two runs, the disk replacement was refused because a copy was missing.
+
+| Build | Result |
+|---|---|
+| Development | Four of five groups passed. The run is invalid: a second round of faults overlapped the fifth group's check. |
+| Before `9185011` | Three of five groups were still degraded after 180 s, because the end of a burst was taken for a slow link. No data was wrong. |
+| `0427128` | All five passed. A client machine was lost, so three groups' clients ran on the source appliances' machines and started 20 s late. |
+
 ## What is not detected
 
 In one run, a guest lost half of its CPU time to the hypervisor just after it had taken two primary roles back. Its streams committed
 about 20% less, its disk was fast, and it kept its roles until a host overflowed 20 s later. It also found a healthy peer unreachable, which
 then gave up a primary role of its own for 10 s.
+
+In two runs without an injected fault, a guest lost about 40% of its CPU time from the start of the load, and was not removed.
+The link verdict needs a fall in throughput, and a machine that is slow from the start has none.
+
+`Membership::get_downtime` includes the time for which the observer was cut off. In the fault check, a coordinator returned from 36 s of isolation
+and replaced three copies of a peer that had been silent for 4 s. Placement ignores free space, so a disk reached 97%. This is not fixed.
