@@ -98,3 +98,57 @@ to each disk once thinned history has filled its share of the 24 GB. Not built: 
   fio did not reproduce that in 45 s, and ext4 on a loop device worked. The cause is unknown.
 - `nbdcopy` of an image with 2.7 million scattered blocks ran at a few MB/s; `verify` compared the same data in 57 s.
 - 128 concurrent `nbdcopy` processes with default settings made some image reads time out after 10 s, which failed one copy.
+
+## Figures of that build
+
+### Sustained rate of one group
+
+4 hosts, 3 source and 4 recovery appliances. The group has 8 volumes of 200 GiB and a 4 GB journal. Writes are Zipf-distributed (0.99)
+over a prefilled 2 GiB of each volume, with up to 512 in flight per volume.
+
+**One group sustained 72,000 writes/s for 10 minutes with a lag p99 of 0.93 s.** That is 52% of the cap, so the target of 85% is
+**missed**. These are all runs of that length, on two sets of guests:
+
+| Guests | Cap, writes/s | Offered | Lag p50 / p99 / maximum, s | Host p50 / p99, ms | Restore |
+|---|---|---|---|---|---|
+| B | 137,000 | 72,000 | 0.32 / **0.93** / 2.7 | 3.0 to 4.8 / 10 to 18 | Exact |
+| A | 117,000 | 66,000 | 0.38 / 1.25 / 2.9 | 3.2 to 4.7 / 10 to 20 | Exact |
+| A | 110,000 | 80,000 | **A host overflowed** after 14 s. Stopped after 2 minutes without a point. | | |
+
+In the first row, each recovery disk wrote 254 MB/s and read 242 MB/s, and the recovery CPUs were about 60% idle. The slowest recovery
+guest limits the group, because a point needs every stream.
+
+That run was the last of three that alternated with 0.3.0 on guests B. The others took three steps of 30 s. Each cell is the lag p99 in seconds:
+
+| Run | Version | 40,000 | 48,000 | 56,000 | 72,000 | 84,000 | 96,000 |
+|---|---|---|---|---|---|---|---|
+| 1 | 0.3.0 | 0.85 | 0.93 | 1.41 | | | |
+| 2 | 0.4.0 | | | | 0.64 | 0.63 | 0.84 |
+| 3 | 0.3.0 | 2.31 | 0.84 | 1.49 | | | |
+| 4 | 0.4.0 | | | | 1.01 | 1.00 | **Overflow** |
+| 5 | 0.3.0 | 0.87 | 1.17 | 3.35 | | | |
+| 6 | 0.4.0 | | | | 0.93 | | |
+
+The restores of 0.4.0 were exact; those of 0.3.0 were not checked. At 48,000 writes/s, 0.3.0's host p50 was 3.5 to 13 ms and its p99 9 to 41 ms.
+
+| Other load, on guests A; one run each | Writes/s | Lag p99, s | Note |
+|---|---|---|---|
+| Uniform over the whole of the sparse volumes (`--distribution random`), 25 s per rate | 24,000, 36,000, 47,000 | 0.38, 0.44, 1.29 | The hosts could not write the offered 48,000, and their p99 reached 317 ms at 36,000. Their volumes were on a loop device. `verify` passed. 0.3.0 had 0.79 s at 24,000, and fell behind at 36,000. |
+| 1% loss each way and 1,448-byte segments, three steps of 30 s | 16,000 | 0.73, 0.78, 0.80 | Up to 1.24 s with the retransmission timeout of Linux before 6.15 |
+
+In synchronous mode with one write in flight per volume, host p50 was 54 ms and p99 62 to 65 ms, against 52 to 57 and 56 to 68 ms in 0.3.0 (8 s each).
+
+### The full site
+
+40 hosts on 10 machines, and 8 appliances per site. One group has 600 volumes of 500 GiB and an 8 GB journal. fio writes 150,000 times a
+second, Zipf-distributed over 64 MiB of each volume, because the disks are small. The cap was 340,000 writes/s. In the first two runs, the
+sequencer's appliance and a recovery appliance are killed, after 64 and 34 s, and stay down.
+
+| Run | Result | Host p99 / longest write, ms |
+|---|---|---|
+| Two appliances fail, 10 minutes | No overflow. Lag p50 0.40 s, p99 2.9 s, maximum 4.2 s. The 35 hosts whose restore was hashed were exact. | 12 to 16 / 182 |
+| The same, 150 s | No overflow. Lag p50 0.64 s, p99 5.1 s, and 6.0 s near the end. The 25 hosts whose restore was hashed were exact. | 12 to 17 / 90 |
+| A burst of 375,000 writes/s for 20 s | 274,000/s were committed, and hosts overflowed. Points resumed about 25 s after the burst, with the load continuing; the target is 60 s. | 15 to 48 / 115 |
+
+After 6 minutes of the first run, **compaction fell behind and recovery disks filled**. The disks were 97 to 99% busy. One appliance's
+copies all left the in-sync sets, so the group was degraded, and `image open` was refused right after the load. A minute later, half of each disk was free.

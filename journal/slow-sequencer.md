@@ -43,4 +43,4 @@ The simulation's `slow_sequencer` and `noisy_network` passed 150 seeds each.
 
 With 40 hosts on separate machines, killing the sequencer made three successors in a row give up as slow, and the lag reached 4.4 s. No probe was
 answered within its round, presumably because its new connection waited behind the hosts' TLS handshakes. A comparison now connects first. At the same time,
-hosts began to spread their handshakes over a second, so the two changes were not measured separately. Later runs had one takeover each.
+hosts began to spread their handshakes over a second, so the two changes were not measured separately. In three later runs, the kill caused one takeover.

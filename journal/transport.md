@@ -69,3 +69,7 @@ two thirds of a slow machine's traffic.
 
 The slowest recovery machine. Plain TCP gives a fast machine more of the load, but each of four machines holds half of the streams, and a point
 needs them all. At 100,000 writes/s a host's buffer lasts 2 s, so a guest that is 10% too slow for 20 s causes an overflow.
+
+The best short run held 112,000 writes/s, 85% of its cap, for 108 s with a lag p99 of 0.94 s, without thinning. That did not last: the final
+run at 100,000 overflowed. A second one was stopped within its first minute, to remove the locked buffer. Under overload, the removal of a slow
+backup lowered the throughput further, because its rebuilds restarted repeatedly. Placement does not measure each machine's capacity.
