@@ -257,3 +257,43 @@ disk at random addresses, and those disks were up to 85% busy. The repeated chec
 
 A trial of `a410f7f` at 18,000 operations/s then ran for 8.5 minutes, with faults for 200 s. It checked 6.9 million writes and 863 images
 without finding a wrong one. The groups were healthy within 12 s of the start of the healing check, and the recovery disks peaked at 64 to 79%.
+
+## The check of the final source
+
+### Findings before the runs
+
+The product's commits after `a410f7f` were read as they landed, apart from most of `src/io`, the command line and headers. So were the
+journal's log, trimming and compaction, and the replication and exports of `src/recovery`.
+
+| Finding | Found by | Result |
+|---|---|---|
+| One evicted page of the log of deferred writes discarded all of it at the next start, and made the clients read-only | Reading, then reproduced | `fbd2348` |
+| Two splitters with one name and runtime directory could replay each other's deferred writes | Reading | `fbd2348` |
+| A group could not leave synchronous mode during a partial rollback, so a link cut blocked its other volumes | Reading | `8b20c76` |
+| A transfer to a slow appliance could exclude another rebuild indefinitely | Reading | `af2350d` |
+| A client that exited during its handshake prevented every later rollback | The harness on one machine, seed 4102 | `bcf6e5c` |
+
+A random script with an exact model used the command line and NBD: kills, suspensions, empty and old disks, small limits, and faults during
+workflows. 190 runs of about 25 steps passed, 19 of them across an upgrade from 0.3.0. Six more ended at a mistake of the script, which repeated
+a finished failback.
+
+### Runs on separate machines
+
+Fifteen virtual machines had 40 ms between the sites: 4 with 12 splitters, 3 source appliances, 5 recovery appliances with disks of
+8 GiB, and 3 clients. Each of three groups had 8 sparse volumes of 256 GiB, a journal of 512 MiB and the default thinning.
+
+| Commit | Run | Result |
+|---|---|---|
+| `fbd2348` | 3.5 minutes of faults, the loss of the source site and old host disks: 7.6 million writes, 1,078 images | No violation, apart from the workflows that it omitted |
+| `fbd2348` | 1% loss at MTU 1500: 1.8 million writes, 350 images | Passed |
+| `246314c` | 15 minutes of faults, ended for a fix | **Two faults**, below. No wrong image or lost write. |
+| `0427128` | 1% loss at MTU 1500 for 6 minutes, at 12,000 operations/s: 55 faults, 3,014,943 writes, 711 images, a rollback, 2 failovers with failback | Passed |
+
+**Commits stalled without a fault.** On `246314c`, 13 backups left the in-sync set in about 2 minutes, each after a stall of 3 s. The stalls matched
+the kernel's `PruneCalled` counter on the two machines that had 12 of them. A fixed `SO_RCVBUF` had been added shortly before, and `0427128` removed it.
+The loss run had no such removal. The harness did not flag this, because it permits any stall before a healing check.
+
+**Open: a recovery disk reached 97%**, past its reserve of 5%. An appliance returned from an isolation of 36 s as a coordinator. Another had
+been suspended for 4 s, but counted as down for 36 s, because the downtime includes the observer's own isolation. Three of its copies were
+reassigned to the returning appliance, which was 89% full, since a replacement is chosen without regard to free space. The disk did not fill,
+and no image was revoked. Both causes are still in `0427128`.
