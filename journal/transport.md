@@ -43,7 +43,7 @@ CPU time. At 80,000 writes/s, single messages took 100 to 300 ms between neighbo
 
 ## Sending batches to either copy
 
-The tag `experiment/forwarding` has this design. A relay sends a batch to the primary or to its backup, weighted by transit time. The backup
+[forwarding.patch](forwarding.patch) has this design, and applies to a74ed79. A relay sends a batch to the primary or to its backup, weighted by transit time. The backup
 passes it on and keeps the bytes, and the primary's append names them. Ordering and commits do not change. It moves sending off a
 slow machine without a handover, and uses both directions of a pair of machines.
 
