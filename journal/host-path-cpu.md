@@ -104,4 +104,10 @@ second (`efe41b0`). With 12 hosts on a loaded machine, the gap went from 0.47 an
 ## A lost series
 
 Six two-minute runs of `sparse-volumes --rate 10000` gave no result. Four exceeded their time limit while deleting the fragmented volume files. In one run of each version,
-fio got EIO from the volumes, on a virtual disk that reported 73 GB free. The cause is unknown.
+fio got EIO from the volumes, on a virtual disk that reported 73 GB free. All six runs on a second guest failed that way. There, fio alone got ENOSPC from `fdatasync` after
+10,000 scattered writes to a sparse 500 GiB file, so that guest's ext4 is at fault; a splitter refuses writes after a failed sync.
+
+## Many readers
+
+128 concurrent `nbdcopy` processes, which [once timed out](credits.md), read a test image of 16 volumes of 128 MiB three times without a failure, in 13 to 16 s on one
+loaded machine.
