@@ -34,6 +34,7 @@ TEST_F(BlockingJobTest, TheLoopContinuesWhileAnInlineJobBlocksAndThenReturnsToIt
     Task<Duration> blocked_time = start_inline_job([&] {
       job_thread = std::this_thread::get_id();
       release.wait();
+      std::this_thread::sleep_for(2ms);  // A preempted job can find the latch open, and would not block.
     });
     run_task(release_after_other_work(release));
     EXPECT_GT(run_task(std::move(blocked_time)), 0us);
