@@ -16,8 +16,17 @@ with fresh seeds on successive commits. A seed reproduces its failure only on th
 | `88d632a` | 26100001 | 5,600 | 1 | 0 | 1 |
 | `88d632a` with `b25480a` and its two predecessors | 26200001 | 1,600 | 0 | 0 | 0 |
 | `b25480a` | 26300001 | 7,400 | 1 | 1 | 0 |
-| `b25480a`, up to 100 seeds of each infrequent scenario | 27000001 | About 8,500 | 2 | 1 | 1 |
+| `b25480a`, up to 100 seeds of each infrequent scenario | 27000001 | 8,660 | 2 | 2 | 0 |
 | `da9df2e` | 26400001 | 10,400 | 2 | 2 | 0 |
+| `832b577` | 26500001 | 4,400 | 1 | 1 | 0 |
+| `832b577`, 400 seeds of each of seven scenarios | 27100001 | 2,800 | 1 | 1 | 0 |
+| `b1a20f5` | 26600001 | 1,000 | 0 | 0 | 0 |
+| `efe41b0` | 26700001 | 3,000 | 0 | 0 | 0 |
+| `d6e4051` | 26800001 | 11,600 | 1 | 1 | 0 |
+| `d6e4051`, up to 60 seeds of each infrequent scenario | 27200001 | 5,376 | 0 | 0 | 0 |
+| `4028eba` | 26900001 | 12,200 | 4 | 2 | 2 |
+| `246314c` | 28000001 | 41,700 | 3 | 1 | 2 |
+| `ce8ad38`; see [The last sweep](#the-last-sweep) | 29000001 | 100,000 | 6 | 3 | 3 |
 
 From `a410f7f` on, a count below 100,000 is that of a run that was stopped for a newer commit, rounded down.
 
@@ -40,6 +49,11 @@ From `a410f7f` on, a count below 100,000 is that of a run that was stopped for a
 | `operator_sequence` 26301900 | A volume whose state file was lost passed its comparison, and got no fingerprint because nothing was written. After a power loss, an empty file was replicated. | A new state samples fingerprints before its first epoch (`7f8f560`, scenario `erased_volume`). |
 | `random` 26403834 | An fdatasync failed while a volume was opened. The retry forgot that, so a flush succeeded for abandoned pages. | Such a volume is not opened again until the splitter restarts. |
 | `thinning_race` 27000055 | The lookup of a trim point's time failed, so it got the newest time. It was kept with a time that was 3.4 s too late. | The trim goes to the next point with a known time (`832b577`). The scenario now delays that lookup. |
+| `delayed_space_report` 27000081, 27100080 | An appliance without its reserve runs no maintenance, but reported reclaimable space. So no image was revoked. The first guess blamed the scenario's trimming. | It then reports none (`64ed1f9`). |
+| `slow_sequencer` 33 on `efe41b0` | One of two hosts missed 5% packet loss by chance, and the light load started no other comparison in time. | A comparison on which the hosts disagree is repeated once (`d6e4051`). |
+| `slow_catch_up` 26405294, 26501227, 26800209, 26901454, 26910711, 28003210, 29081822 | Since transfers are queued (`6de3cfc`), a disk below the load delays appends minutes after its return: by a late enforcement, by joining with a full pipeline, or by taking a primary role. 6 of 100 seeds failed. | `4028eba` and `246314c` reduced that to 1 of 256. **The fault is open.** |
+| `operator_sequence` 29067842 | An excluded host of a synchronous group returned with an old volume and old state files, which differed only in marked regions. The fence cancelled the repair, and no failback restores that host. The old content was replicated over an acknowledged write. | **The fault is open.** The repair must stay pending across a fence, without blocking reads. |
+| `slow_appliance_link` 29094929 | A backup behind a slow link left the in-sync set 1 s later than on `246314c`, probably because of `9185011`. The lag reached 3.07 s, against a limit of 3 s. | **The fault is open.** |
 
 The two rows without a seed were wrong guesses about their seeds. A unit test then reproduced each as a fault of its own.
 
@@ -58,10 +72,25 @@ The two rows without a seed were wrong guesses about their seeds. A unit test th
 | `concurrent_commands` 24024676 | A failover to a point from before a volume's addition replaced a failback that had begun to overwrite it. The host rightly refused it. | The scenario accepts a volume that is refused for this cause. |
 | `operator_sequence` 25030464 | A suspended host outside the group applied abandoned writes after the next history had begun. | That history inherits them. |
 | `rewritten_volume` 25008013, 25044234, 25051866, 25061966 | With the option `marks_ahead`, which that commit simulated for the first time, the scenario's unmarked region stayed marked. | None; the option has been removed. |
-| `delayed_space_report` 26000152, 26101246, 27000081 | The new scenario set a capacity below the used space, and later took every byte that trimming could have used. | It fills the disk like another writer, and does not trim. |
+| `delayed_space_report` 26000152, 26101246 | The new scenario set a capacity below the used space, so a copy could not reopen. | It fills the disk like another writer. |
+| `operator_sequence` 26905125, 26910432, 28005232, 28034226 | The model took a deferred write as written back, and a power loss removed it. | It waits up to 10 s until such writes are in the file (`ce8ad38`). |
+| `operator_sequence` 29003345, 29016713 | `volume accept --keep production` discards the deferred writes of the replaced file. The model expected them. | It expects the file alone. |
+| `thinning_race` 29007932 | Two kept points of one grant had the same time, which resolved to the later one. | That one is expected (`17af15e`). |
 
 Seed 8 of `two_groups` and seed 9 of `storage_race` had failed before the sweeps. In both, the repair after a crash in synchronous mode had added or removed
 an unacknowledged write. With only the model's change of `5ee330b`, both run the same events up to the former failure, and pass.
+
+## The last sweep
+
+No commit has yet passed 100,000 seeds without a failure. The last sweep reached all 168 probes, and its three product faults are open.
+Its model faults were corrected while it ran. Those changes
+alter expectations and no schedule, and their seeds pass on `17af15e`.
+
+That sweep also had a variant of `slow_catch_up` that began its check 120 s after the first wait of appends. The variant was rejected as less strict.
+The range's 256 seeds of that scenario therefore ran again unchanged on `17af15e`, and the table counts their one failure, 29081822.
+
+Two changes for that fault are untried. One ends a transfer's exclusion by its deficit against 1.5 times the load instead of 1.25,
+so that a transfer near 1.25 cannot keep the others waiting for a minute. The other hands no primary role to an appliance that still receives a transfer.
 
 ## The cost of a seed
 
