@@ -59,3 +59,5 @@ A further review, which had no part in these changes either, read each hunk that
 | `ce8ad38` waits for deferred writes before the simulated writeback; `b7629b1` expects an accepted file without the replaced file's deferred writes | As strict: the model lacked that part of the cache. |
 | `17af15e`: a time that several kept points share may resolve to the last of them | Looser, and valid: a time resolves to the last point at or before it. |
 | `compaction_pacing` runs without thinning, and the sizes of `compaction_debt` were changed after seeds failed | Both are new, but fitted to the product: with thinning, 2 of 40 seeds fill the disk. That failure is [open](compaction-debt.md). |
+| `slow_appliance_link` shares the limited rate among connections instead of using one queue | A new scenario whose model changed after seeds failed. Sharing is closer to TCP and the bound is unchanged, but a link with one queue is not tested. |
+| `2da6f0e`: the job of `BlockingJobTest` also sleeps for 2 ms | As strict. It ensures the test's precondition, and no assertion changed. |
