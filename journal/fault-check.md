@@ -297,3 +297,24 @@ The loss run had no such removal. The harness did not flag this, because it perm
 been suspended for 4 s, but counted as down for 36 s, because the downtime includes the observer's own isolation. Three of its copies were
 reassigned to the returning appliance, which was 89% full, since a replacement is chosen without regard to free space. The disk did not fill,
 and no image was revoked. Both causes are still in `0427128`.
+
+### The run of 30 minutes
+
+`0427128` ran under 30 minutes of overlapping faults without a pause. A healing check under load followed, then a power loss of the source
+site with failover and failback, a second healing check, and an old host disk in each group. **It found no violation.**
+
+| Group | Operations/s | Writes | Image checks | Rollbacks | Failovers with failback | Longest stall, s | Longest gap, s | Longest healing, s |
+|---|---|---|---|---|---|---|---|---|
+| Asynchronous, `--volatile-cache` | 8,000 | 10,089,532 | 793 | 2 | 5 | 16.0 | 57.0 | 0.0 |
+| Synchronous | 5,000 | 6,346,089 | 943 | 2 | 5 | 42.0 | 28.6 | 0.0 |
+| 226 mode changes, `--volatile-cache` | 5,000 | 6,855,558 | 994 | 2 | 5 | 34.5 | 47.4 | 3.9 |
+
+The 474 faults were 15 power losses of one machine and 4 of the recovery site, 44 partitions (16 of them one-way), 11 slow disks, 303 signals,
+52 clock jumps, 39 full disks and 6 replaced disks. Journals reached 2.5 times `journal_size`, and the recovery disks 92%.
+
+| Limit of the run | Detail |
+|---|---|
+| Load | It was 12% of the reference rate, on 128 MiB of each volume, and a group's load stops during its workflows. |
+| `--volatile-cache` | It excuses an unflushed write after any disconnection and at the end of a history. So it cannot show that a killed splitter keeps such writes, and `images_with_lost_unflushed_writes` rises without any loss. The last loss run and two runs on one machine did not use it. |
+| Power loss | It drops the disk's cache, but keeps the boot identifier and `runtime_directory`. |
+| Clients | No fault cut them off, and they reached NBD through forwarders. Kernel devices, partial rollbacks and failovers without a host were not part of it. |
