@@ -2,7 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 if(NOT CMAKE_CXX_COMPILER AND NOT DEFINED ENV{CXX})
   set(CMAKE_CXX_COMPILER clang++-19)
 endif()
-project(tidemark VERSION 0.4.0 LANGUAGES CXX)
+project(tidemark VERSION 0.5.0 LANGUAGES CXX)
 
 option(TIDEMARK_BUILD_TESTS "Build the unit tests, the simulation and the benchmarks" ON)
 set(TIDEMARK_SANITIZERS "" CACHE STRING "Value for -fsanitize, such as address,undefined or thread")

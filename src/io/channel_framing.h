@@ -12,7 +12,7 @@
 namespace tidemark {
 
 // Increment it when nodes of the previous version could not work with this one.
-inline constexpr uint16_t kProtocolVersion = 2;
+inline constexpr uint16_t kProtocolVersion = 3;
 
 Task<Status> write_preamble(ByteStream& stream, ChannelClass channel_class);
 // kIncompatibleVersion if the peer speaks another protocol or version.
