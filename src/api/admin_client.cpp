@@ -55,8 +55,9 @@ bool is_conclusive(const SiteAnswers& answers) {
          (is_success(answers.recovery) && is_recovery_status_authoritative(**answers.recovery));
 }
 
-bool is_from_unconfirmed_coordinator(const Result<Json>& result) {
-  return result ? result->contains(kUnconfirmedCoordinatorField) : result.error().code == ErrorCode::kWrongNode;
+bool is_unconfirmed(const Result<Json>& result) {
+  if (!result) return result.error().code == ErrorCode::kWrongNode;
+  return result->contains(kUnconfirmedCoordinatorField) || result->contains(kUnconfirmedListField);
 }
 
 // Returns an empty function if one site's answer is the result.
@@ -156,7 +157,7 @@ Task<Result<Json>> AdminClient::send_request(HttpRequest request, Site site, Sit
                                              bool is_repeatable) {
   const bool is_read_only = request.method == "GET";
   Result<Json> result = co_await send_to_any_appliance(request, site, selection, is_repeatable, !is_read_only);
-  if (!is_from_unconfirmed_coordinator(result)) co_return result;
+  if (!is_unconfirmed(result)) co_return result;
   co_return co_await send_to_any_appliance(std::move(request), site, selection, is_repeatable, true);
 }
 

@@ -115,6 +115,8 @@ void add_disk_samples(MetricSet& metrics, const Json& statuses) {
   }
 }
 
+bool is_complete_list(const Result<Json>& result) { return result && !result->contains(kUnconfirmedListField); }
+
 Json get_rows(const Result<Json>& result, const char* field) {
   return result ? result->value(field, Json::array()) : Json::array();
 }
@@ -132,7 +134,7 @@ std::string format_metrics(const MetricsInput& input) {
                        {{"node", node}}, to_seconds(time.time_since_epoch()));
   }
   metrics.add_sample("status_available", "1 if this appliance could list the groups and the appliances.",
-                     {{"appliance", input.appliance_name}}, input.group_list && input.appliance_list);
+                     {{"appliance", input.appliance_name}}, is_complete_list(input.group_list) && input.appliance_list);
   const Json statuses = get_rows(input.group_list, "groups");
   for (const Json& status : statuses) add_group_samples(metrics, status);
   if (input.site == Site::kRecovery) add_disk_samples(metrics, statuses);

@@ -13,6 +13,7 @@ Json make_reference(std::string_view path) { return {{"$ref", fmt::format("#/com
 Json describe_json_content(Json schema) { return {{"application/json", {{"schema", std::move(schema)}}}}; }
 
 Json describe_argument(const ArgumentSpec& argument) {
+  if (argument.is_flag) return {{"type", "boolean"}};
   const Json text = {{"type", "string"}};
   return argument.is_list ? Json{{"type", "array"}, {"items", text}} : text;
 }

@@ -13,6 +13,7 @@ constexpr std::array kSourceFields = {
     "site", "state", "mode", "lagging", "lag_seconds", "sequencer", "hosts", "resync_remaining_bytes", "reasons"};
 
 void copy_warnings(const Json& from, Json& to) {
+  if (from.contains(kUnconfirmedListField)) to[kUnconfirmedListField] = true;
   for (const Json& warning : from.value("warnings", Json::array())) add_warning(to, warning);
 }
 
@@ -65,6 +66,7 @@ Json merge_event_lists(const Json& source_list, Json recovery_list, size_t limit
   std::ranges::sort(events, std::greater(), [](const Json& event) { return event.value("time", ""); });
   events.resize(std::min(events.size(), limit));
   recovery_list["events"] = events;
+  copy_warnings(source_list, recovery_list);
   return recovery_list;
 }
 

@@ -94,6 +94,12 @@ Task<Result<Output>> execute_for_groups(AdminClient& client, const OperationComm
   }
   if (groups.empty()) {
     CO_ASSIGN_OR_RETURN(const Json listing, co_await client.execute("group.list", {{"site", "recovery"}}));
+    if (listing.contains(kUnconfirmedListField)) {
+      co_return make_error(
+          ErrorCode::kUnavailable,
+          "nothing was changed, because no recovery appliance that reaches etcd has answered, so --all "
+          "could omit groups; restore etcd, or name the groups");
+    }
     for (const Json& status : listing.at("groups")) {
       if (definition.is_selected_by_all(status)) groups.push_back(status.at("group"));
     }

@@ -33,8 +33,8 @@ struct AdminOperation {
   // nullopt: the site in the optional `site` argument, by default the one that receives the request.
   std::optional<Site> site;
   OperationTarget target;
-  // The other arguments, separated by spaces. "?" marks an optional one and "[]" an array. Values are strings as a user
-  // types them ("64MiB", "5m ago"); flags are "true" or "false".
+  // The other arguments, separated by spaces. "?" marks an optional one, "[]" an array and "!" an optional flag.
+  // Values are strings as a user types them ("64MiB", "5m ago"); a flag is "true" or "false".
   std::string_view arguments;
   std::string_view summary;
   // It can discard data, so its start is recorded as an event too.

@@ -25,7 +25,9 @@ std::map<std::string, ArgumentSpec> list_argument_specs(const AdminOperation& op
   }
   std::istringstream words{std::string(operation.arguments)};
   for (std::string word; words >> word;) {
-    specs[word.substr(0, word.find_first_of("[?"))] = {word.ends_with('?'), word.contains("[]")};
+    specs[word.substr(0, word.find_first_of("[?!"))] = {.is_optional = word.ends_with('?') || word.ends_with('!'),
+                                                        .is_list = word.contains("[]"),
+                                                        .is_flag = word.ends_with('!')};
   }
   return specs;
 }
@@ -58,6 +60,10 @@ Result<const AdminOperation*> validate_admin_request(const AdminRequest& request
     if (!has_expected_type(value, spec->second)) {
       return make_error(ErrorCode::kInvalidArgument, "argument={} must be {}", name,
                         spec->second.is_list ? "an array of strings" : "a string");
+    }
+    if (spec->second.is_flag && value != "true" && value != "false") {
+      return make_error(ErrorCode::kInvalidArgument, "argument={} must be true or false, got {:?}", name,
+                        value.get<std::string>());
     }
   }
   for (const auto& [name, spec] : specs) {

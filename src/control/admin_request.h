@@ -32,6 +32,7 @@ struct AdminRequest {
 struct ArgumentSpec {
   bool is_optional = false;
   bool is_list = false;
+  bool is_flag = false;
 };
 
 // Returns the arguments of `operation` by name, path placeholders included.
@@ -45,6 +46,9 @@ Result<const AdminOperation*> validate_admin_request(const AdminRequest& request
 
 // A status has this field if its coordinator may have been replaced.
 inline constexpr const char* kUnconfirmedCoordinatorField = "coordinator_unconfirmed";
+
+// A list has this field if its appliance could not confirm that it is complete.
+inline constexpr const char* kUnconfirmedListField = "list_unconfirmed";
 
 // Replaces invalid UTF-8 instead of throwing.
 std::string serialize_json(const Json& value, int indent = -1);

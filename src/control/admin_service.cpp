@@ -225,6 +225,9 @@ Task<Result<Json>> AdminService::run_handler(const AdminOperation& operation, Ad
   if (operation.is_read_only() && operation.target != OperationTarget::kAnyAppliance) {
     co_return co_await run_coordinator_read(handler->second, std::move(request));
   }
+  if (operation.is_read_only() && operation.name != kRevisionOperation) {
+    co_return co_await run_site_read(handler->second, std::move(request));
+  }
   const std::string group = request.get_argument("group");
   Result<Json> result = co_await handler->second(std::move(request));
   if (result || operation.target == OperationTarget::kAnyAppliance || !is_lookup_error(result.error()))
@@ -234,6 +237,19 @@ Task<Result<Json>> AdminService::run_handler(const AdminOperation& operation, Ad
   CO_RETURN_IF_ERROR(check_coordinator(config_, router_, group));
   if (is_confirmed) co_return result;
   co_return std::unexpected(Error{ErrorCode::kUnavailable, describe_unconfirmed_coordinator(config_, group)});
+}
+
+// Without etcd, the other appliances can confirm the list of groups, but no other list.
+Task<Result<Json>> AdminService::run_site_read(const Handler& handler, AdminRequest request) {
+  const bool is_confirmed = co_await confirm_mirror(runtime_, config_, mirror_, router_) &&
+                            (mirror_.is_current() || request.operation == "group.list");
+  CO_ASSIGN_OR_RETURN(Json list, co_await handler(std::move(request)));
+  if (is_confirmed) co_return list;
+  TIDEMARK_PROBE("admin_list_unconfirmed");
+  list[kUnconfirmedListField] = true;
+  list["warnings"].push_back(
+      fmt::format("appliance={} does not reach etcd, so this list may be incomplete or out of date", config_.name));
+  co_return list;
 }
 
 // A change fails its leadership guard in etcd, but nothing else would stop a replaced coordinator from answering a

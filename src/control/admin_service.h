@@ -40,6 +40,7 @@ class AdminService {
   Task<Result<Json>> forward_request(RpcCaller& route, const AdminRequest& request, bool is_routed);
   Task<Result<Json>> fail_on_coordinator_change(std::string group, std::string coordinator);
   Task<Result<Json>> run_handler(const AdminOperation& operation, AdminRequest request);
+  Task<Result<Json>> run_site_read(const Handler& handler, AdminRequest request);
   Task<Result<Json>> run_coordinator_read(const Handler& handler, AdminRequest request);
   Task<Result<Json>> run_forwarded_request(const pb::RunAdminOperation& message);
   Task<ReplyResult<pb::RunAdminOperation>> serve_forwarded_request(pb::RunAdminOperation message);

@@ -27,7 +27,8 @@ Task<bool> confirm_mirror(Runtime& runtime, const ApplianceConfig& config, Contr
 
 int64_t get_coordination_revision(const ControlMirror& mirror) {
   if (!mirror.is_loaded()) return INT64_MAX;
-  return std::max(mirror.get_prefix_revision(kLeaderPrefix), mirror.get_prefix_revision(kImagePrefix));
+  return std::max({mirror.get_prefix_revision(kGroupPrefix), mirror.get_prefix_revision(kLeaderPrefix),
+                   mirror.get_prefix_revision(kImagePrefix)});
 }
 
 }  // namespace tidemark

@@ -6,8 +6,8 @@
 
 namespace tidemark {
 
-// Returns true if the mirror holds every change of a coordinator or an image that completed before the call. Without
-// etcd, every other appliance of the site must answer that it has seen no later one.
+// Returns true if the mirror holds every change of a group, a coordinator or an image that completed before the call.
+// Without etcd, every other appliance of the site must answer that it has seen no later one.
 Task<bool> confirm_mirror(Runtime& runtime, const ApplianceConfig& config, ControlMirror& mirror, Router& router);
 
 // Returns a revision at or after the last such change in `mirror`, or INT64_MAX if it is not loaded.

@@ -262,7 +262,8 @@ void CopyMonitor::store_report(const std::string& appliance, pb::WatchCopies::Re
     copy.mutable_summary()->Clear();
     StreamUsage& usage = usages_[copy.stream_id()] = {.log_bytes = copy.log_bytes()};
     for (const pb::WatchCopies::Reply::TrimCandidate& candidate : copy.candidates()) {
-      usage.segments.push_back({copy.stream_id(), from_proto(candidate.last_gsn()), candidate.bytes()});
+      usage.segments.push_back({copy.stream_id(), from_proto(candidate.last_gsn()), candidate.bytes(),
+                                to_wall_time(candidate.last_time_us())});
     }
   }
   reports_[appliance] = std::move(report);

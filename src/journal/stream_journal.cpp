@@ -35,6 +35,15 @@ Status initialize_if_new(const Directory& directory) {
   return finish_initialization(directory, Layout().encode(), {});
 }
 
+// Returns the newest label in the first `segment_count` segments, or 0.
+int64_t find_last_time_us(const View& view, size_t segment_count) {
+  for (size_t index = segment_count; index-- > 0;) {
+    const LogSpan& total = view.get_segment(index).descriptor.total;
+    if (total.has_labels()) return total.last_time_us;
+  }
+  return 0;
+}
+
 JournalUsage measure_usage(const View& view) {
   const LayerUsage& layers = *view.layer_usage;
   JournalUsage usage{
@@ -62,7 +71,9 @@ JournalUsage measure_usage(const View& view) {
     }
     for (; index < end; ++index) bytes += view.get_segment(index).get_log_bytes();
     const LogSpan& total = view.get_segment(end - 1).descriptor.total;
-    if (bytes != 0) usage.candidates.push_back({total.last_gsn, total.last_position, bytes});
+    if (bytes != 0) {
+      usage.candidates.push_back({total.last_gsn, total.last_position, bytes, find_last_time_us(view, end)});
+    }
     usage.log_bytes += bytes;
   }
   return usage;
@@ -103,6 +114,9 @@ class DiskJournal final : public StreamJournal {
     return usage;
   }
   std::vector<PinUsage> list_pin_usage() override { return state_.get_view()->layer_usage->pins; }
+  uint64_t measure_pinned_bytes(const std::set<Gsn>& pins) override {
+    return pins.empty() ? 0 : measure_layers(state_.get_view()->layout->layers, pins).pinned_bytes;
+  }
   void set_spare_bytes(uint64_t spare_bytes) override { state_.set_spare_bytes(spare_bytes); }
   void set_available_bytes(uint64_t available_bytes) override { state_.set_available_bytes(available_bytes); }
   void set_segment_bytes(uint64_t segment_bytes) override { log_writer_.set_segment_bytes(segment_bytes); }

@@ -24,6 +24,7 @@ struct TrimCandidate {
   Gsn last_gsn;
   StreamPosition last_position;
   uint64_t bytes = 0;
+  int64_t last_time_us = 0;  // The label of last_gsn; 0 if that has left the log.
 };
 
 struct PinUsage {
@@ -112,11 +113,13 @@ class StreamJournal {
   // Returns the batches that follow `after`, at least one if there is any. kTrimmed if they have left the log.
   virtual Result<std::vector<Batch>> read_batches(StreamPosition after, size_t maximum_bytes) = 0;
 
-  // These nine do no I/O and may be called on the runtime's thread.
+  // These ten do no I/O and may be called on the runtime's thread.
   virtual pb::StreamSummary get_summary() = 0;
   virtual JournalUsage get_usage() = 0;
   // Returns the pins below the trim point, ascending.
   virtual std::vector<PinUsage> list_pin_usage() = 0;
+  // Returns the part of JournalUsage::pin_bytes that some of `pins` need.
+  virtual uint64_t measure_pinned_bytes(const std::set<Gsn>& pins) = 0;
   // The free space of the disk. Maintenance starts only work that fits.
   virtual void set_available_bytes(uint64_t available_bytes) = 0;
   // This journal's share of it. With less, compaction tolerates less garbage and trimming waits for compaction sooner.

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "control/copy_restarts.h"
 #include "control/image_record.h"
+#include "control/kept_pin.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark {
@@ -49,6 +50,15 @@ std::set<Gsn> CopyContext::list_pins() const {
   const auto retention = get_retention(*this);
   std::set<Gsn> pins;
   for (const pb::Retention::Pin& pin : retention->pins()) pins.insert(get_stream_gsn(pin.cut(), identity.stream_id));
+  return pins;
+}
+
+std::set<Gsn> CopyContext::list_pins_except_kept_points() const {
+  const auto retention = get_retention(*this);
+  std::set<Gsn> pins;
+  for (const pb::Retention::Pin& pin : retention->pins()) {
+    if (!is_kept_pin(pin)) pins.insert(get_stream_gsn(pin.cut(), identity.stream_id));
+  }
   return pins;
 }
 

@@ -110,6 +110,7 @@ class CopyContext {
   // This stream's part of the group's pb::Retention. Two calls without a suspension between them see one value.
   Gsn get_trim_cut() const;
   std::set<Gsn> list_pins() const;
+  std::set<Gsn> list_pins_except_kept_points() const;
   pb::Retention::Adoption get_adoption() const;
   // The group's journal_size, divided equally among its active streams.
   uint64_t get_journal_share_bytes() const;

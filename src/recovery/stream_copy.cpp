@@ -335,6 +335,7 @@ pb::WatchCopies::Reply::Copy StreamCopy::build_report(Gsn first_range_end) {
     pb::WatchCopies::Reply::TrimCandidate& entry = *report.add_candidates();
     *entry.mutable_last_gsn() = to_proto(candidate.last_gsn);
     entry.set_bytes(candidate.bytes);
+    entry.set_last_time_us(candidate.last_time_us);
   }
   return report;
 }

@@ -161,6 +161,7 @@ Task<> PointChecker::check_listed_write() {
   const Json& write = result->at("writes").back();
   const Gsn point = get_point(write.at("point"));
   TIDEMARK_CHECK(point > *after, "point.writes after={} lists {}", *after, write.dump());
+  co_await check_time_resolution(write);
   const std::optional<OpenImage> image = co_await check_point(format_gsn(point));
   if (!image) co_return;
   const VolumeLayout& layout = deployment_.get_layout(write.at("volume"));
@@ -170,6 +171,18 @@ Task<> PointChecker::check_listed_write() {
     if (layout.get_extent({cell, 1}).overlaps(extent)) ids.insert(image->content.at(layout.name)[cell]);
   }
   TIDEMARK_CHECK(ids.size() == 1, "the extent of {} holds write_count={} at its point", write.dump(), ids.size());
+}
+
+// A write's time resolves to a point that has the write, and whose own time is not later.
+Task<> PointChecker::check_time_resolution(Json write) {
+  const Result<Json> resolved = co_await deployment_.execute("point.resolve", {{"at", write.at("time")}});
+  const Gsn point = get_point(write.at("point"));
+  if (!resolved || settings_.faults.contains("clock") || point < deployment_.get_trim_point()) co_return;
+  // The labels of a deposed sequencer can be later than those of its successor.
+  if (resolved->contains("warnings") && !resolved->contains("earlier_by_seconds")) co_return;
+  TIDEMARK_PROBE("simulation_time_resolution_checked");
+  TIDEMARK_CHECK(get_point(resolved->at("point")) >= point && resolved->at("time") == write.at("time"),
+                 "the time of write={} resolves to {}", write.dump(), resolved->dump());
 }
 
 Task<> PointChecker::check_lag_flag() {

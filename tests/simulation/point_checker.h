@@ -64,6 +64,7 @@ class PointChecker {
 
   Task<> check_neighboring_points();
   Task<> check_listed_write();
+  Task<> check_time_resolution(Json write);
   Task<RangeMap> list_ranges();
   Task<Result<Image>> read_image(Json volumes);
   Task<Result<Json>> find_image_volumes(std::string image_id);

@@ -44,10 +44,8 @@ Task<Status> commit_volume_command(GroupContext& group, AdminRequest request, Gr
       commit_with_frozen_points(group, GroupStore::order_command(std::move(request), std::move(change))));
 }
 
-// Returns a GSN at or above every point that is offered, with or without some hosts.
-pb::Gsn get_offered_bound(GroupContext& group) {
-  return to_proto(group.copies.get_points().find_newest_label().value_or(Point{}).gsn);
-}
+// Returns a label at or above every point that is offered, with or without some hosts.
+Point get_offered_bound(GroupContext& group) { return group.copies.get_points().find_newest_label().value_or(Point{}); }
 
 bool is_ready_to_join(GroupContext& group, const pb::StreamSpec& stream) {
   if (!stream.is_joining() || !group.source_report) return false;
@@ -98,7 +96,7 @@ Status append_size(GroupContext& group, pb::VolumeSpec& volume, uint64_t size_by
                       volume.name(), kMaximumSizeChangeCount);
   }
   pb::VolumeSpec::Size& size = *volume.add_sizes();
-  *size.mutable_after() = get_offered_bound(group);
+  *size.mutable_after() = to_proto(get_offered_bound(group).gsn);
   size.set_bytes(size_bytes);
   return {};
 }
@@ -120,14 +118,16 @@ Task<Status> reserve_capacity(GroupContext& group, AdminRequest request) {
 Status retire_volume(GroupContext& group, pb::GroupSpec& spec, VolumeLocation location) {
   // The newest point that has the volume, with any other hosts excluded. The host may be gone for good, so the stream
   // cannot be required to cover anything later.
-  const auto find_latest_gsn = [&](const HostSet& excluded_hosts) {
-    return group.copies.get_points().find_latest_point(excluded_hosts).value_or(Point{}).gsn;
+  const auto find_latest_point = [&](const HostSet& excluded_hosts) {
+    return group.copies.get_points().find_latest_point(excluded_hosts).value_or(Point{});
   };
-  const pb::Gsn last_gsn =
-      to_proto(std::max(find_latest_gsn({}), find_latest_gsn(list_other_hosts(spec, location.stream->host()))));
+  const Point last_point = std::ranges::max(
+      find_latest_point({}), find_latest_point(list_other_hosts(spec, location.stream->host())), {}, &Point::gsn);
+  const pb::Gsn last_gsn = to_proto(last_point.gsn);
   *location.volume->mutable_removed_after() = last_gsn;
   if (std::ranges::any_of(location.stream->volumes(), [](const auto& volume) { return is_active(volume); })) return {};
   *location.stream->mutable_retired_after() = last_gsn;
+  location.stream->set_retired_after_time_us(to_microseconds(last_point.time));
   if (std::ranges::any_of(spec.streams(), [](const auto& stream) { return is_required_at(stream, kMaximumGsn); }))
     return {};
   return make_error(ErrorCode::kFailedPrecondition,
@@ -239,7 +239,9 @@ Task<Status> admit_joining_streams(GroupContext& group) {
     for (pb::StreamSpec& stream : *draft.spec.edit_value().mutable_streams()) {
       if (!is_ready(stream)) continue;
       stream.set_is_joining(false);
-      *stream.mutable_required_after() = get_offered_bound(group);
+      const Point bound = get_offered_bound(group);
+      *stream.mutable_required_after() = to_proto(bound.gsn);
+      stream.set_required_after_time_us(to_microseconds(bound.time));
     }
     return {};
   });

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <ranges>
 
 #include "base/check.h"
 #include "control/copy_restarts.h"
@@ -64,9 +65,22 @@ void OfferedPoints::set_streams(const pb::GroupSpec& spec, const pb::Coordinator
 
 void OfferedPoints::build_intervals(const pb::GroupSpec& spec, const pb::CoordinatorState& state) {
   std::set<Gsn> last_gsns{kMaximumGsn};
+  std::map<Gsn, WallTime> labels;
+  unlabelled_boundaries_.clear();
+  const auto add_boundary = [&](Gsn gsn, bool has_label, int64_t time_us) {
+    last_gsns.insert(gsn);
+    if (has_label) {
+      labels.emplace(gsn, to_wall_time(time_us));
+    } else if (!gsn.is_zero()) {
+      unlabelled_boundaries_.insert(gsn);
+    }
+  };
   for (const pb::StreamSpec& stream : spec.streams()) {
-    last_gsns.insert(from_proto(stream.required_after()));
-    if (!is_active(stream)) last_gsns.insert(from_proto(stream.retired_after()));
+    add_boundary(from_proto(stream.required_after()), stream.has_required_after_time_us(),
+                 stream.required_after_time_us());
+    if (is_active(stream)) continue;
+    add_boundary(from_proto(stream.retired_after()), stream.has_retired_after_time_us(),
+                 stream.retired_after_time_us());
   }
   std::set<std::pair<uint32_t, StreamId>> exclusions;
   for (const pb::CoordinatorState::Exclusion& exclusion : state.exclusions()) {
@@ -77,6 +91,8 @@ void OfferedPoints::build_intervals(const pb::GroupSpec& spec, const pb::Coordin
   intervals_.clear();
   for (const Gsn last : last_gsns) {
     Interval interval{.first = intervals_.empty() ? Gsn{} : get_next_gsn(intervals_.back().last), .last = last};
+    if (!intervals_.empty()) interval.preceding_time = intervals_.back().last_time;
+    if (const auto label = labels.find(last); label != labels.end()) interval.last_time = label->second;
     for (const pb::StreamSpec& stream : spec.streams()) {
       if (is_required_at(stream, interval.first) &&
           !exclusions.contains({get_generation(interval.first.term), stream.id()})) {
@@ -93,10 +109,16 @@ void OfferedPoints::set_retention(const pb::Retention& retention) {
   oldest_kept_gsn_ = kMaximumGsn;
   for (const pb::Retention::Pin& pin : retention.pins()) {
     const Point point{from_proto(pin.cut().point()), to_wall_time(pin.time_us())};
-    if (pin.name().starts_with(kKeptPinPrefix)) oldest_kept_gsn_ = std::min(oldest_kept_gsn_, point.gsn);
+    if (is_kept_pin(pin)) oldest_kept_gsn_ = std::min(oldest_kept_gsn_, point.gsn);
     if (pin.cut().overrides().empty() && point.gsn < trim_point_.gsn) {
       pins_.emplace(point.gsn, PinnedPoint{point, to_host_set(pin.excluded_hosts())});
     }
+  }
+  // A later point's label is a closer bound than a time that may be far too late.
+  WallTime following_time = trim_point_.time;
+  for (auto& [gsn, pin] : pins_ | std::views::reverse) {
+    if (is_at_unlabelled_boundary(gsn)) pin.point.time = std::min(pin.point.time, following_time);
+    following_time = pin.point.time;
   }
   for (auto& [stream_id, stream] : streams_) {
     const pb::Retention::Adoption& adoption = get_adoption(retention, stream_id);
@@ -185,10 +207,18 @@ std::vector<StreamId> OfferedPoints::list_streams_at(Gsn point, const HostSet& e
 }
 
 OfferedRange OfferedPoints::clip_range(OfferedRange range, const Interval& interval) const {
-  // The bounds of an interval have no label. The label of the range's end is not earlier than their grant.
-  if (range.first.gsn < interval.first) range.first = {interval.first, range.last.time};
-  if (range.first.gsn < trim_point_.gsn) range.first = trim_point_;
-  range.last.gsn = std::min(range.last.gsn, interval.last);
+  if (range.first.gsn < interval.first) {
+    range.first = {interval.first, interval.preceding_time.value_or(range.first.time)};
+    range.has_first_label = false;
+  }
+  if (range.first.gsn <= trim_point_.gsn && (range.first.gsn != trim_point_.gsn || !range.has_first_label)) {
+    range.first = trim_point_;
+    range.has_first_label = true;
+  }
+  if (range.last.gsn > interval.last) {
+    range.last = {interval.last, interval.last_time.value_or(range.last.time)};
+    range.has_last_label = interval.last_time.has_value();
+  }
   return range;
 }
 
@@ -292,6 +322,11 @@ bool OfferedPoints::has_restarted_stream() const {
   return std::ranges::any_of(streams_, [](const auto& entry) { return entry.second.has_restarted; });
 }
 
+bool OfferedPoints::is_at_unlabelled_boundary(Gsn gsn) const {
+  return unlabelled_boundaries_.contains(gsn) ||
+         (!gsn.is_zero() && unlabelled_boundaries_.contains(get_previous_gsn(gsn)));
+}
+
 std::vector<OfferedRange> OfferedPoints::list_ranges(const HostSet& excluded_hosts) const {
   std::vector<OfferedRange> ranges;
   Gsn start;
@@ -300,6 +335,7 @@ std::vector<OfferedRange> OfferedPoints::list_ranges(const HostSet& excluded_hos
         !ranges.empty() && range->first.gsn == start && start > trim_point_.gsn && get_interval(start).first == start;
     if (continues_previous) {
       ranges.back().last = range->last;
+      ranges.back().has_last_label = range->has_last_label;
     } else {
       ranges.push_back(*range);
     }

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,9 @@ struct OfferedRange {
   Point first;
   Point last;
   uint64_t term_id = 0;  // 0 for a pinned point below the trim point.
+  // False where a change of the required streams cuts the range, and the time there is only a bound of the label.
+  bool has_first_label = true;
+  bool has_last_label = true;
 };
 
 // A point is offered when every stream that it requires covers it, and it is at or above the trim point or pinned.
@@ -61,6 +65,9 @@ class OfferedPoints {
   std::optional<Point> find_last_common_point() const;
   // Whether some stream has not reported since its restart.
   bool has_restarted_stream() const;
+  // Whether `gsn` is next to a change of the required streams that a version before 0.5.0 has recorded. That version
+  // stored later times than their labels with the pins, bookmarks and images of such points.
+  bool is_at_unlabelled_boundary(Gsn gsn) const;
   // Oldest first, joined across changes of the required streams.
   std::vector<OfferedRange> list_ranges(const HostSet& excluded_hosts = {}) const;
   // Explains the gap between the neighbouring offered points `after` and `before`.
@@ -88,6 +95,8 @@ class OfferedPoints {
     Gsn first;
     Gsn last;
     StreamList streams;
+    std::optional<WallTime> preceding_time;  // The label of the GSN before `first`.
+    std::optional<WallTime> last_time;
   };
   struct PinnedPoint {
     Point point;
@@ -104,6 +113,7 @@ class OfferedPoints {
 
   std::map<StreamId, Stream> streams_;
   std::vector<Interval> intervals_{{Gsn{}, kMaximumGsn, {}}};  // Ascending; they tile all GSNs.
+  std::set<Gsn> unlabelled_boundaries_;
   Point trim_point_;
   Gsn oldest_kept_gsn_ = kMaximumGsn;
   std::multimap<Gsn, PinnedPoint> pins_;  // Those below the trim point.

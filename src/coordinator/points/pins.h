@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "control/kept_pin.h"
 #include "control/site.pb.h"
 #include "coordinator/hosts.h"
 
@@ -15,7 +16,6 @@ using Pin = pb::Retention::Pin;
 inline const std::string kImagePinPrefix = "image/";        // + image id
 inline const std::string kBookmarkPinPrefix = "bookmark/";  // + bookmark name
 inline const std::string kFinalPinPrefix = "final/";        // + index: ended sync sessions that trimming has passed
-inline const std::string kKeptPinPrefix = "kept/";          // + GSN: a point of the thinned history
 inline const std::string kLatestPin = "latest";             // The newest offered point, while trimming has passed it.
 inline const std::string kFloorPin = "floor";               // See final_cut.h.
 inline const std::string kFailoverPin = "failover";

@@ -55,19 +55,6 @@ Task<Status> wait_for_latest_point(GroupContext& group, HostSet excluded_hosts, 
   co_return Status{};
 }
 
-// Returns the labels that `stream_ids` have around the key of `request`.
-Task<Result<std::vector<Point>>> find_labels(GroupContext& group, pb::FindLabel request,
-                                             std::vector<StreamId> stream_ids, Duration timeout) {
-  CO_ASSIGN_OR_RETURN(const auto replies,
-                      co_await call_primaries(group.appliance, address_to_streams(request, stream_ids), timeout));
-  std::vector<Point> labels;
-  for (const pb::FindLabel::Reply& reply : replies) {
-    if (reply.has_preceding()) labels.push_back(from_proto(reply.preceding()));
-    if (reply.has_following()) labels.push_back(from_proto(reply.following()));
-  }
-  co_return labels;
-}
-
 pb::FindLabel make_label_request(Gsn gsn) {
   pb::FindLabel request;
   *request.mutable_gsn() = to_proto(gsn);
@@ -75,10 +62,13 @@ pb::FindLabel make_label_request(Gsn gsn) {
 }
 
 // Bookmarks and pins keep labels that no stream's log needs to have.
-std::vector<Point> list_recorded_labels(const GroupStore& store) {
+std::vector<Point> list_recorded_labels(GroupContext& group) {
+  const GroupStore& store = group.store;
+  const OfferedPoints& points = group.copies.get_points();
   std::vector<Point> labels;
   for (const auto& bookmark : store.list_bookmarks()) labels.push_back(from_proto(bookmark->point()));
   for (const auto& image : store.list_images()) labels.push_back(from_proto(image->point()));
+  std::erase_if(labels, [&](const Point& label) { return points.is_at_unlabelled_boundary(label.gsn); });
   return labels;
 }
 
@@ -91,27 +81,33 @@ Task<Result<ResolvedPoint>> resolve_gsn(GroupContext& group, Gsn gsn, HostSet ex
   CO_RETURN_IF_ERROR(check_point_is_offered(group, gsn, excluded_hosts));
   const OfferedPoints& points = group.copies.get_points();
   const OfferedRange range = *points.find_range_at_or_before(gsn, excluded_hosts);
-  std::vector<Point> labels = list_recorded_labels(group.store);
-  labels.insert(labels.end(), {range.first, range.last});
+  std::vector<Point> labels = list_recorded_labels(group);
+  append_labels(range, labels);
   if (std::ranges::find(labels, gsn, &Point::gsn) == labels.end()) {
-    CO_ASSIGN_OR_RETURN(const std::vector<Point> stream_labels,
-                        co_await find_labels(group, make_label_request(gsn),
-                                             points.list_streams_at(gsn, excluded_hosts), kCopyTimeout));
+    CO_ASSIGN_OR_RETURN(
+        const std::vector<Point> stream_labels,
+        co_await find_labels(group, make_label_request(gsn), points.list_streams_at(gsn, excluded_hosts)));
     labels.insert(labels.end(), stream_labels.begin(), stream_labels.end());
   }
   // A GSN without a label has no write, so the preceding label names the same image.
   std::erase_if(labels, [&](const Point& label) { return label.gsn > gsn; });
-  co_return ResolvedPoint{{gsn, std::ranges::max(labels, {}, &Point::gsn).time}};
+  const Point preceding = labels.empty() ? range.first : std::ranges::max(labels, {}, &Point::gsn);
+  const bool is_in_range = preceding.gsn >= range.first.gsn;
+  co_return ResolvedPoint{{gsn, is_in_range ? preceding.time : std::max(preceding.time, range.first.time)}};
 }
 
-// Returns the streams of the images in the range around `time`.
-std::vector<StreamId> list_streams_near(const OfferedPoints& points, WallTime time, const HostSet& excluded_hosts) {
+// Returns the streams of every image in those of the joined `ranges` that span `time`.
+std::vector<StreamId> list_streams_near(const OfferedPoints& points, const std::vector<OfferedRange>& ranges,
+                                        WallTime time, const HostSet& excluded_hosts) {
   std::set<StreamId> stream_ids;
-  for (auto range = points.find_range_at_or_after({}, excluded_hosts); range && range->first.time <= time;
-       range = points.find_range_at_or_after(get_next_gsn(range->last.gsn), excluded_hosts)) {
-    if (range->last.time < time) continue;
-    for (const Gsn gsn : {range->first.gsn, get_next_gsn(range->last.gsn)}) {
-      std::ranges::copy(points.list_streams_at(gsn, excluded_hosts), std::inserter(stream_ids, stream_ids.end()));
+  for (const OfferedRange& joined : ranges) {
+    if (joined.first.time > time) break;
+    if (joined.last.time < time) continue;
+    for (auto part = points.find_range_at_or_after(joined.first.gsn, excluded_hosts);
+         part && part->first.gsn <= joined.last.gsn;
+         part = points.find_range_at_or_after(get_next_gsn(part->last.gsn), excluded_hosts)) {
+      std::ranges::copy(points.list_streams_at(part->first.gsn, excluded_hosts),
+                        std::inserter(stream_ids, stream_ids.end()));
     }
   }
   return {stream_ids.begin(), stream_ids.end()};
@@ -126,9 +122,8 @@ Task<Result<ResolvedPoint>> resolve_wall_time(GroupContext& group, WallTime time
   request.set_time_us(to_microseconds(time));
   CO_ASSIGN_OR_RETURN(
       std::vector<Point> labels,
-      co_await find_labels(group, request, list_streams_near(group.copies.get_points(), time, excluded_hosts),
-                           kCopyTimeout));
-  std::ranges::copy(list_recorded_labels(group.store), std::back_inserter(labels));
+      co_await find_labels(group, request, list_streams_near(group.copies.get_points(), ranges, time, excluded_hosts)));
+  std::ranges::copy(list_recorded_labels(group), std::back_inserter(labels));
   const TimeResolution resolution = resolve_time(time, std::move(labels), ranges);
   const std::string warning =
       resolution.has_backward_labels
@@ -199,6 +194,18 @@ Task<Result<Point>> capture_point_without_timeout(GroupContext& group, HostSet e
 
 }  // namespace
 
+Task<Result<std::vector<Point>>> find_labels(GroupContext& group, pb::FindLabel request,
+                                             std::vector<StreamId> stream_ids) {
+  CO_ASSIGN_OR_RETURN(const auto replies,
+                      co_await call_primaries(group.appliance, address_to_streams(request, stream_ids), kCopyTimeout));
+  std::vector<Point> labels;
+  for (const pb::FindLabel::Reply& reply : replies) {
+    if (reply.has_preceding()) labels.push_back(from_proto(reply.preceding()));
+    if (reply.has_following()) labels.push_back(from_proto(reply.following()));
+  }
+  co_return labels;
+}
+
 Task<Result<ResolvedPoint>> resolve_point(GroupContext& group, std::string when, HostSet excluded_hosts) {
   const WallTime now = group.runtime.get_wall_time();
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries(excluded_hosts, kCopyTimeout));
@@ -245,15 +252,6 @@ Task<Result<Point>> capture_point(GroupContext& group, HostSet excluded_hosts, D
   if (point) co_return point;
   co_return make_error(ErrorCode::kTimeout, "group={} offered no new point within timeout={}: {}; see `group status`",
                        group.get_name(), format_duration(timeout), wait_cause);
-}
-
-Task<Result<WallTime>> find_time_at_or_after(GroupContext& group, StreamId stream_id, Gsn gsn, Duration timeout) {
-  CO_ASSIGN_OR_RETURN(const std::vector<Point> labels,
-                      co_await find_labels(group, make_label_request(gsn), {stream_id}, timeout));
-  for (const Point& label : labels) {
-    if (label.gsn >= gsn) co_return label.time;
-  }
-  co_return make_error(ErrorCode::kNotFound, "stream={:x} has no label at or after gsn={}", stream_id, gsn);
 }
 
 Json describe_point(Point point) { return {{"point", format_gsn(point.gsn)}, {"time", format_time(point.time)}}; }

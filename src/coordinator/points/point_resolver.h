@@ -31,8 +31,9 @@ Status check_point_is_offered(GroupContext& group, Gsn gsn, const HostSet& exclu
 // Returns an offered point that holds every write acknowledged before the call, or kTimeout.
 Task<Result<Point>> capture_point(GroupContext& group, HostSet excluded_hosts, Duration timeout);
 
-// Returns the label that `stream_id` has for `gsn`, or else the next one.
-Task<Result<WallTime>> find_time_at_or_after(GroupContext& group, StreamId stream_id, Gsn gsn, Duration timeout);
+// Returns the labels that each of `stream_ids` has around the key of `request`.
+Task<Result<std::vector<Point>>> find_labels(GroupContext& group, pb::FindLabel request,
+                                             std::vector<StreamId> stream_ids);
 
 // Returns the `point` and `time` fields of a result.
 Json describe_point(Point point);

@@ -4,8 +4,13 @@
 
 namespace tidemark::coordinator {
 
+void append_labels(const OfferedRange& range, std::vector<Point>& labels) {
+  if (range.has_first_label) labels.push_back(range.first);
+  if (range.has_last_label) labels.push_back(range.last);
+}
+
 TimeResolution resolve_time(WallTime time, std::vector<Point> labels, const std::vector<OfferedRange>& ranges) {
-  for (const OfferedRange& range : ranges) labels.insert(labels.end(), {range.first, range.last});
+  for (const OfferedRange& range : ranges) append_labels(range, labels);
   std::ranges::sort(labels, {}, [](const Point& label) { return std::pair(label.gsn, label.time); });
   const auto exceeds_time = [&](const Point& label) { return label.time > time; };
   const auto following = std::ranges::find_if(labels, exceeds_time);

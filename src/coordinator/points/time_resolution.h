@@ -15,6 +15,9 @@ struct TimeResolution {
   bool has_backward_labels = false;
 };
 
+// Appends those ends of `range` whose time is their own label.
+void append_labels(const OfferedRange& range, std::vector<Point>& labels);
+
 // Finds the last labelled point before the first label that exceeds `time`. `labels` holds, for each stream, the first
 // label that exceeds `time` and the one before it; further labels do no harm. `ranges` are all offered ranges.
 TimeResolution resolve_time(WallTime time, std::vector<Point> labels, const std::vector<OfferedRange>& ranges);

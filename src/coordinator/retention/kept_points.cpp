@@ -26,8 +26,6 @@ constexpr size_t kDroppedShareDivisor = 4;
 // Dropping a point that has less than this fraction of the average exclusive bytes would gain next to nothing.
 constexpr uint64_t kNegligibleBytesDivisor = 8;
 
-bool is_kept_pin(const Pin& pin) { return pin.name().starts_with(kKeptPinPrefix); }
-
 // Sums the distances between labels, so that ages never decrease where the clock ran backwards.
 std::vector<Duration> list_ages(const std::vector<KeptPoint>& points) {
   std::vector<Duration> ages(points.size());

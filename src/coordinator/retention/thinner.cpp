@@ -22,17 +22,17 @@ constexpr Duration kEventInterval = 10min;
 
 // The storage that some copies need only for kept points.
 struct HistorySize {
-  // Bytes that only an ended pin or a pin of another kind holds do not count.
+  // Bytes that only an ended pin holds do not count.
   void add_copy(const pb::HistoryUsage& usage, const std::vector<KeptPoint>& points) {
-    uint64_t other_bytes = 0;
+    uint64_t ended_bytes = 0;
     const int count = std::min({usage.pin_terms_size(), usage.pin_indexes_size(), usage.pin_exclusive_bytes_size()});
     for (int index = 0; index < count; ++index) {
       const Gsn pin{usage.pin_terms(index), usage.pin_indexes(index)};
       const bool is_kept =
           std::ranges::binary_search(points, pin, {}, [](const KeptPoint& kept) { return kept.point.gsn; });
-      (is_kept ? exclusive_bytes[pin] : other_bytes) += usage.pin_exclusive_bytes(index);
+      (is_kept ? exclusive_bytes[pin] : ended_bytes) += usage.pin_exclusive_bytes(index);
     }
-    if (!points.empty()) total_bytes += usage.bytes() - std::min(usage.bytes(), other_bytes);
+    if (!points.empty()) total_bytes += usage.bytes() - std::min(usage.bytes(), ended_bytes);
   }
 
   uint64_t total_bytes = 0;
@@ -114,12 +114,6 @@ void Thinner::sample_point() {
   }
 }
 
-std::optional<Point> Thinner::find_candidate_at_or_after(Gsn gsn) const {
-  const auto candidate =
-      std::ranges::lower_bound(candidates_, gsn, {}, [](const KeptPoint& kept) { return kept.point.gsn; });
-  return candidate == candidates_.end() ? std::nullopt : std::optional(candidate->point);
-}
-
 void Thinner::keep_points_below(GroupDraft& draft, Gsn target) const {
   if (get_thinned_size_bytes(*draft.spec) == 0 || is_disk_short_) return;
   const OfferedPoints& offered = group_.copies.get_points();
@@ -140,7 +134,7 @@ void Thinner::keep_points_below(GroupDraft& draft, Gsn target) const {
   };
   for (auto range = offered.find_range_at_or_after(trim_point.gsn); range && range->last.gsn < target;
        range = offered.find_range_at_or_after(get_next_gsn(range->last.gsn))) {
-    add_candidate({range->last});
+    if (range->has_last_label) add_candidate({range->last});
   }
   for (const KeptPoint& candidate : candidates_) add_candidate(candidate);
   // These stand in for the candidates of an earlier coordinator.

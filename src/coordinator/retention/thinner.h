@@ -20,7 +20,6 @@ class Thinner {
 
   // Remembers the newest offered point as a candidate. Call it after each report.
   void sample_point();
-  std::optional<Point> find_candidate_at_or_after(Gsn gsn) const;
   // Pins the candidates that a trim to `target` passes. Call it before the draft's trim point is advanced.
   void keep_points_below(GroupDraft& draft, Gsn target) const;
   // Drops the kept points that have expired, and some more if space is short.

@@ -13,6 +13,7 @@ struct LogSegment {
   StreamId stream_id = 0;
   Gsn last_gsn;
   uint64_t bytes = 0;
+  WallTime last_time;  // The label of `last_gsn`.
 };
 
 // The journal of a group, counting one copy of each stream.

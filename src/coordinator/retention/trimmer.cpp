@@ -6,7 +6,6 @@
 #include <cmath>
 
 #include "coordinator/points/pins.h"
-#include "coordinator/points/point_resolver.h"
 #include "coordinator/workflows/exclusion_holds.h"
 #include "protocol/repeated_field.h"
 
@@ -17,7 +16,6 @@ constexpr Duration kIdleInterval = 1s;
 constexpr Duration kMinimumInterval = 2ms;
 // A refresh copies and compares every pin, and there can be hundreds.
 constexpr Duration kRefreshIntervalPerPin = 250us;
-constexpr Duration kLabelTimeout = 200ms;
 // The time constant of the growth estimate.
 constexpr Duration kGrowthWindow = 250ms;
 // The expected time from a copy's report until the copies have released what was trimmed in response.
@@ -46,7 +44,7 @@ Task<> Trimmer::trim_continuously() {
     thinner_.sample_point();
     JournalFootprint footprint = group_.copies.get_footprint();
     observe_growth(footprint.retained_bytes);
-    const std::optional<TrimTarget> target = co_await choose_target(std::move(footprint));
+    const std::optional<TrimTarget> target = choose_target(std::move(footprint));
     // The commit pins the latest point if it passes it. A newer one that was offered meanwhile would be lost.
     std::optional<Semaphore::Reservation> freeze;
     if (target && target->point.gsn > group_.copies.get_points().find_latest_point().value_or(Point{}).gsn) {
@@ -92,7 +90,7 @@ uint64_t Trimmer::predict_growth_bytes(Duration duration) const {
   return static_cast<uint64_t>(recent_growth_bytes_ * to_seconds(duration) / to_seconds(kGrowthWindow));
 }
 
-Task<std::optional<Point>> Trimmer::choose_size_target(JournalFootprint footprint) {
+std::optional<Point> Trimmer::choose_size_target(JournalFootprint footprint) {
   const OfferedPoints& points = group_.copies.get_points();
   std::optional<Point> latest = points.find_latest_point();
   // One that trimming has passed is pinned already.
@@ -104,29 +102,24 @@ Task<std::optional<Point>> Trimmer::choose_size_target(JournalFootprint footprin
   const std::optional<LogSegment> segment =
       choose_segment_to_trim(std::move(footprint), group_.store.get_spec()->settings().journal_size_bytes(), pace,
                              latest ? std::optional(latest->gsn) : std::nullopt);
-  if (!segment || !newest) co_return std::nullopt;
-  if (segment->last_gsn >= newest->gsn) co_return newest;
-  const Result<WallTime> time =
-      co_await find_time_at_or_after(group_, segment->stream_id, segment->last_gsn, kLabelTimeout);
-  if (time) co_return Point{segment->last_gsn, *time};
-  // A trim point is offered and may be kept, so the next point with a known time replaces it.
-  co_return thinner_.find_candidate_at_or_after(segment->last_gsn).value_or(Point{segment->last_gsn, newest->time});
+  if (!segment || !newest) return std::nullopt;
+  return segment->last_gsn >= newest->gsn ? *newest : Point{segment->last_gsn, segment->last_time};
 }
 
-Task<std::optional<Trimmer::TrimTarget>> Trimmer::choose_target(JournalFootprint footprint) {
+std::optional<Trimmer::TrimTarget> Trimmer::choose_target(JournalFootprint footprint) {
   const auto state = group_.store.get_state();
   if (!state->has_offered_point()) {
     if (const auto range = group_.copies.get_points().find_range_at_or_after({})) {
-      co_return TrimTarget{range->first, TrimCause::kInitialCopy};
+      return TrimTarget{range->first, TrimCause::kInitialCopy};
     }
   }
   const Gsn trim_gsn = from_proto(group_.store.get_retention()->trim_point());
   const Duration retention(group_.store.get_spec()->settings().retention_us());
   const std::optional<Point> expired = find_expired_point(*state, group_.store.get_elapsed_time(), retention);
-  if (expired && expired->gsn > trim_gsn) co_return TrimTarget{*expired, TrimCause::kAge};
-  const std::optional<Point> size_target = co_await choose_size_target(std::move(footprint));
-  if (size_target && size_target->gsn > trim_gsn) co_return TrimTarget{*size_target, TrimCause::kSize};
-  co_return std::nullopt;
+  if (expired && expired->gsn > trim_gsn) return TrimTarget{*expired, TrimCause::kAge};
+  const std::optional<Point> size_target = choose_size_target(std::move(footprint));
+  if (size_target && size_target->gsn > trim_gsn) return TrimTarget{*size_target, TrimCause::kSize};
+  return std::nullopt;
 }
 
 void Trimmer::apply_target(GroupDraft& draft, const TrimTarget& target) {

@@ -22,8 +22,8 @@ class Trimmer {
   };
 
   Task<> trim_continuously();
-  Task<std::optional<TrimTarget>> choose_target(JournalFootprint footprint);
-  Task<std::optional<Point>> choose_size_target(JournalFootprint footprint);
+  std::optional<TrimTarget> choose_target(JournalFootprint footprint);
+  std::optional<Point> choose_size_target(JournalFootprint footprint);
   void observe_growth(uint64_t retained_bytes);
   uint64_t predict_growth_bytes(Duration duration) const;
   void apply_target(GroupDraft& draft, const TrimTarget& target);

@@ -147,10 +147,13 @@ CopyMaintenance::LogSize CopyMaintenance::measure_log() const {
 }
 
 pb::HistoryUsage CopyMaintenance::describe_history(const JournalUsage& usage) const {
+  StreamJournal& journal = store_.get_files().get_journal();
+  const std::set<Gsn> other_pins = context_.list_pins_except_kept_points();
   pb::HistoryUsage history;
-  history.set_bytes(usage.pin_bytes);
+  history.set_bytes(usage.pin_bytes - std::min(usage.pin_bytes, journal.measure_pinned_bytes(other_pins)));
   history.set_surviving_fraction(usage.surviving_fraction);
-  for (const auto& [pin, exclusive_bytes] : store_.get_files().get_journal().list_pin_usage()) {
+  for (const auto& [pin, exclusive_bytes] : journal.list_pin_usage()) {
+    if (other_pins.contains(pin)) continue;
     history.add_pin_terms(pin.term);
     history.add_pin_indexes(pin.index);
     history.add_pin_exclusive_bytes(exclusive_bytes);

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "coordinator/points/pins.h"
+#include "coordinator/points/time_resolution.h"
 #include "history_fixture.h"
 
 namespace tidemark::coordinator {
@@ -176,6 +177,34 @@ TEST_F(OfferedPointsTest, AgreesWithAPointByPointIntersectionOfRandomRanges) {
   for (uint64_t index = 1; index < kLastIndex; ++index) {
     ASSERT_EQ(points.is_offered({1, index}), expected_indexes.contains(index)) << "index=" << index;
   }
+}
+
+TEST_F(OfferedPointsTest, ARangeThatEndsAtAnAddedStreamHasTheStoredLabel) {
+  add_streams(2);
+  *spec.mutable_streams(1)->mutable_required_after() = to_proto(Gsn{1, 10});
+  spec.mutable_streams(1)->set_required_after_time_us(to_microseconds(make_point(1, 10).time));
+  apply_definitions();
+  cover_range(1, 1, 1, 90);
+  cover_range(2, 1, 5, 90);
+  EXPECT_EQ(points.find_range_at_or_after({})->last.time, make_point(1, 10).time);
+  EXPECT_EQ(points.find_range_at_or_after({1, 11})->first.time, make_point(1, 10).time);
+  EXPECT_FALSE(points.find_range_at_or_after({1, 11})->has_first_label);
+}
+
+TEST_F(OfferedPointsTest, AKeptPointThatAnOlderVersionHasMislabelledDoesNotHideLaterTimes) {
+  add_streams(2);
+  *spec.mutable_streams(1)->mutable_required_after() = to_proto(Gsn{1, 10});
+  set_pin(retention, make_pin(kKeptPinPrefix + "1.10", {{1, 10}, make_point(1, 80).time}));
+  set_pin(retention, make_pin(kKeptPinPrefix + "1.20", make_point(1, 20)));
+  *retention.mutable_trim_point() = to_proto(Gsn{1, 30});
+  retention.set_trim_time_us(to_microseconds(make_point(1, 30).time));
+  apply_definitions();
+  cover_range(1, 1, 1, 90);
+  cover_range(2, 1, 5, 90);
+  const TimeResolution resolution =
+      resolve_time(make_point(1, 50).time, {make_point(1, 50), make_point(1, 51)}, points.list_ranges());
+  EXPECT_EQ(resolution.position, (Gsn{1, 50}));
+  EXPECT_FALSE(resolution.has_backward_labels);
 }
 
 }  // namespace

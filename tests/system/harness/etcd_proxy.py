@@ -1,0 +1,50 @@
+"""Cuts one appliance off from its site's etcd."""
+
+import contextlib
+import json
+import re
+import socket
+import threading
+import tomllib
+from typing import Iterator
+
+from .cluster import Cluster
+
+
+def forward_bytes(source: socket.socket, destination: socket.socket) -> None:
+    with contextlib.suppress(OSError):
+        while data := source.recv(1 << 16):
+            destination.sendall(data)
+        destination.shutdown(socket.SHUT_WR)
+
+
+def accept_connections(listener: socket.socket, target: tuple[str, int], sockets: list[socket.socket]) -> None:
+    with contextlib.suppress(OSError):
+        while True:
+            pair = [listener.accept()[0], socket.create_connection(target)]
+            sockets += pair
+            for direction in [pair, pair[::-1]]:
+                threading.Thread(target=forward_bytes, args=direction, daemon=True).start()
+
+
+@contextlib.contextmanager
+def route_etcd_through_proxies(cluster: Cluster, name: str) -> Iterator[None]:
+    """Restarts the appliance with proxies as its etcd_endpoints. It has no etcd once the context has ended."""
+    path = cluster.directory / f"config/{name}.toml"
+    sockets: list[socket.socket] = []
+    endpoints = []
+    for endpoint in tomllib.loads(path.read_text())["etcd_endpoints"]:
+        address, port = endpoint.split(":")
+        listener = socket.create_server((address, 0))
+        sockets.append(listener)
+        endpoints.append(f"{address}:{listener.getsockname()[1]}")
+        threading.Thread(target=accept_connections, args=(listener, (address, int(port)), sockets), daemon=True).start()
+    try:
+        cluster.stop_nodes(name)
+        path.write_text(re.sub("etcd_endpoints = .*", f"etcd_endpoints = {json.dumps(endpoints)}", path.read_text()))
+        cluster.start_nodes(name)
+        yield
+    finally:
+        for each in sockets:
+            with contextlib.suppress(OSError), each:
+                each.shutdown(socket.SHUT_RDWR)
