@@ -206,6 +206,7 @@ void add_hosts(const pb::GroupSpec& spec, const GroupObservation& observation, J
   for (const auto& host : source.hosts()) {
     const HostView view(host, observation);
     const HostProgress progress(host.report());
+    if (!host.problem().empty()) reasons.push_back(fmt::format("host {}: {}", host.name(), host.problem()));
     if (host.presence() != pb::SourceReport::PRESENCE_SILENT) {
       if (!is_failed_over(spec)) add_host_reasons(host, progress, reasons);
     } else if (spec.has_restore()) {

@@ -22,6 +22,7 @@ struct PeerIdentity {
   Role role = Role::kViewer;
   std::string name;
   std::set<std::string> groups;  // Those whose exports an attacher may open.
+  std::string address;           // Of a channel's other end, for messages.
 };
 
 // Chosen by the connecting side and applied at both ends.

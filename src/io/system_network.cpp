@@ -92,6 +92,7 @@ class SystemNetwork final : public Network {
   Result<std::unique_ptr<Channel>> create_channel(std::unique_ptr<TlsStream> stream, ChannelClass channel_class,
                                                   ChannelEnd end) {
     ASSIGN_OR_RETURN(PeerIdentity peer, stream->get_peer_identity());
+    peer.address = stream->get_socket().get_peer_address();
     stream->get_socket().set_user_timeout(kUserTimeout);
     stream->get_socket().set_minimum_retransmission_timeout(kMinimumRetransmissionTimeout);
     if (channel_class == to_wan_class(channel_class)) select_wan_congestion_control(stream->get_socket());

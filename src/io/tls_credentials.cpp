@@ -130,8 +130,15 @@ Result<TlsCredentials> TlsCredentials::load(const TlsFiles& files) {
 }
 
 Status TlsCredentials::reload() {
-  RETURN_IF_ERROR(get_context());
-  ASSIGN_OR_RETURN(*this, load(files_));
+  ASSIGN_OR_RETURN(const PeerIdentity identity, get_identity());
+  ASSIGN_OR_RETURN(TlsCredentials loaded, load(files_));
+  ASSIGN_OR_RETURN(const PeerIdentity loaded_identity, loaded.get_identity());
+  if (loaded_identity.role != identity.role || loaded_identity.name != identity.name) {
+    return make_error(ErrorCode::kPermissionDenied, "{} is the certificate of {} {:?}, but this is {} {:?}",
+                      files_.certificate_path, get_role_name(loaded_identity.role), loaded_identity.name,
+                      get_role_name(identity.role), identity.name);
+  }
+  *this = std::move(loaded);
   return {};
 }
 

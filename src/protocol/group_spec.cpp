@@ -31,4 +31,12 @@ std::set<std::string> list_active_hosts(const pb::GroupSpec& spec) {
   return hosts;
 }
 
+google::protobuf::RepeatedField<StreamId> list_foreign_stream_ids(const pb::GroupSpec& spec, const std::string& host) {
+  google::protobuf::RepeatedField<StreamId> stream_ids;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    if (is_active(stream) && stream.host() != host) stream_ids.Add(stream.id());
+  }
+  return stream_ids;
+}
+
 }  // namespace tidemark

@@ -35,4 +35,7 @@ const pb::StreamSpec* find_stream(const pb::GroupSpec& spec, StreamId stream_id)
 // Returns the hosts of the active streams.
 std::set<std::string> list_active_hosts(const pb::GroupSpec& spec);
 
+// Returns the active streams of the other hosts.
+google::protobuf::RepeatedField<StreamId> list_foreign_stream_ids(const pb::GroupSpec& spec, const std::string& host);
+
 }  // namespace tidemark

@@ -4,6 +4,8 @@
 #include "io/ticks.h"
 #include "protocol/group_spec.h"
 #include "protocol/repeated_field.h"
+#include "source/ordering_repair.h"
+#include "source/process_admission.h"
 #include "source/write_stop.h"
 
 namespace tidemark {
@@ -22,6 +24,7 @@ pb::Assignment build_assignment(const SourceGroupState& state, const std::string
   pb::Assignment assignment;
   assignment.set_version(get_assignment_version(state));
   *assignment.mutable_spec() = get_effective_spec(state);
+  *assignment.mutable_foreign_stream_ids() = list_foreign_stream_ids(assignment.spec(), host);
   erase_elements(*assignment.mutable_spec()->mutable_streams(),
                  [&](const auto& stream) { return stream.host() != host; });
   assignment.set_mode(ordering->mode());
@@ -31,6 +34,8 @@ pb::Assignment build_assignment(const SourceGroupState& state, const std::string
   assignment.set_term(ordering->term());
   assignment.set_term_id(ordering->term_id());
   assignment.set_is_self_sequenced(ordering->sequencer_host() == host);
+  assignment.set_restart_count(ordering->restart_count());
+  assignment.set_is_write_stop_aborted(ordering->write_stop() == pb::OrderingRecord::WRITE_STOP_ABORTED);
   return assignment;
 }
 
@@ -61,15 +66,8 @@ uint64_t choose_epoch(const SourceGroupState& state, uint64_t previous_epoch, ui
 pb::OrderingRecord update_ordering(const SourceGroupState& state, const std::string& host,
                                    const pb::AttachHost& request) {
   pb::OrderingRecord ordering = *state.get_ordering();
-  // A host knows a mode that etcd does not if etcd's data was replaced. That must never end synchronous mode.
-  const bool has_lost_sync_mode = request.minimum_mode_revision() >= ordering.mode_revision() &&
-                                  request.mode() != pb::MODE_ASYNC && ordering.mode() == pb::MODE_ASYNC;
-  if (has_lost_sync_mode) ordering.set_mode(pb::MODE_SYNC);
-  if (has_lost_sync_mode || request.minimum_mode_revision() > ordering.mode_revision()) {
-    ordering.set_mode_revision(request.minimum_mode_revision() + 1);
-    ordering.clear_session_revision();
-    ordering.set_awaits_sessions(ordering.mode() != pb::MODE_ASYNC);
-  }
+  repair_ordering(ordering, *state.get_spec(), request.known_ordering());
+  if (state.get_attachment(host)->is_detached()) ordering.set_restart_count(ordering.restart_count() + 1);
   if (!state.is_source_serving()) {
     if (ordering.sequencer_host() == host) ordering.clear_sequencer_host();
     return ordering;
@@ -82,9 +80,35 @@ pb::OrderingRecord update_ordering(const SourceGroupState& state, const std::str
   return ordering;
 }
 
+bool is_host_ahead(const SourceGroupState& state, const pb::SyncHost& request) {
+  pb::OrderingRecord ordering = *state.get_ordering();
+  return request.known_version() > get_assignment_version(state) ||
+         repair_ordering(ordering, *state.get_spec(), request.known_ordering());
+}
+
+// A host that knows more than a current mirror has outlived a restore of etcd, which its next attachment repairs.
+Task<Status> check_host_knowledge(SourceGroupState& state, const pb::SyncHost& request) {
+  if (!is_host_ahead(state, request)) co_return Status();
+  CO_RETURN_IF_ERROR(co_await state.commit({}));
+  if (!is_host_ahead(state, request)) co_return Status();
+  co_return make_error(ErrorCode::kStaleEpoch, "the source etcd is older than known_version={}",
+                       request.known_version());
+}
+
+HostProcess& record_contact(SourceGroupState& state, const std::shared_ptr<RpcConnection>& connection) {
+  HostProcess& process = state.get_process(connection->get_peer().name);
+  process.contact_time = state.context.runtime.get_monotonic_time();
+  process.connection = connection;
+  return process;
+}
+
 }  // namespace
 
-Task<ReplyResult<pb::AttachHost>> attach_host(SourceGroupState& state, std::string host, pb::AttachHost request) {
+Task<ReplyResult<pb::AttachHost>> attach_host(SourceGroupState& state, std::shared_ptr<RpcConnection> connection,
+                                              pb::AttachHost request) {
+  const std::string host = connection->get_peer().name;
+  CO_RETURN_IF_ERROR(co_await admit_process(state, connection->get_peer(), request));
+  const uint64_t replaced_process_id = state.get_attachment(host)->process_id();
   const auto lock = co_await state.ordering_mutex.acquire();
   const auto spec = state.get_spec();
   const auto ordering = state.get_ordering();
@@ -92,11 +116,16 @@ Task<ReplyResult<pb::AttachHost>> attach_host(SourceGroupState& state, std::stri
     co_return make_error(ErrorCode::kUnavailable, "group={} has no volumes of host={}", request.group(), host);
   }
   const auto previous = state.get_attachment(host);
+  if (previous->process_id() != replaced_process_id) {
+    co_return make_error(ErrorCode::kConflict, "the attachment of host={} has changed concurrently", host);
+  }
+  record_contact(state, connection);
   Transaction transaction{.conditions = {spec.get_condition(), ordering.get_condition(), previous.get_condition()}};
   pb::AttachmentRecord attachment = *previous;
   if (!previous.exists() || previous->attach_id() != request.attach_id()) {
     attachment.Clear();
     attachment.set_attach_id(request.attach_id());
+    attachment.set_process_id(request.process_id());
     attachment.set_epoch(choose_epoch(state, previous->epoch(), request.minimum_epoch()));
     transaction.writes.push_back(make_put(previous.key, attachment));
     const pb::OrderingRecord new_ordering = update_ordering(state, host, request);
@@ -106,6 +135,7 @@ Task<ReplyResult<pb::AttachHost>> attach_host(SourceGroupState& state, std::stri
   }
   CO_RETURN_IF_ERROR(co_await state.commit(std::move(transaction)));
   CO_RETURN_IF_ERROR(check_epoch(state, host, attachment.epoch()));
+  record_contact(state, connection);
   spdlog::info("host_attached group={} host={} epoch={}", request.group(), host, attachment.epoch());
   pb::AttachHost::Reply reply;
   reply.set_epoch(attachment.epoch());
@@ -116,7 +146,9 @@ Task<ReplyResult<pb::AttachHost>> attach_host(SourceGroupState& state, std::stri
 Task<ReplyResult<pb::SyncHost>> sync_host(SourceGroupState& state, std::shared_ptr<RpcConnection> connection,
                                           pb::SyncHost request) {
   const std::string host = connection->get_peer().name;
+  CO_RETURN_IF_ERROR(co_await check_host_knowledge(state, request));
   CO_RETURN_IF_ERROR(check_epoch(state, host, request.epoch()));
+  HostProcess& process = record_contact(state, connection);
   Runtime& runtime = state.context.runtime;
   Duration hold = std::min(Duration(request.hold_us()), request.report().lag_us() > 0 ? kLaggingHold : kIdleHold);
   const MonotonicTime now = runtime.get_monotonic_time();
@@ -126,6 +158,8 @@ Task<ReplyResult<pb::SyncHost>> sync_host(SourceGroupState& state, std::shared_p
     request.mutable_report()->set_is_lag_unknown(true);
     build_time = now;
     hold = 0us;
+  } else {
+    process.running_time = build_time;
   }
   const auto session = state.sessions.find(host);
   if (session != state.sessions.end() && has_finished_step(session->second.report, request.report())) {
@@ -151,6 +185,7 @@ Task<ReplyResult<pb::DetachHost>> detach_host(SourceGroupState& state, std::stri
   CO_RETURN_IF_ERROR(check_epoch(state, host, request.epoch()));
   pb::AttachmentRecord attachment = *previous;
   attachment.set_is_detached(true);
+  attachment.set_detachment_generation(state.get_ordering()->detachment_generation());
   *attachment.mutable_highest_gsn() = request.highest_gsn();
   CO_RETURN_IF_ERROR(co_await state.commit({{previous.get_condition()}, {make_put(previous.key, attachment)}}));
   state.detached_write_times.erase(host);

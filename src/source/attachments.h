@@ -5,7 +5,8 @@
 
 namespace tidemark {
 
-Task<ReplyResult<pb::AttachHost>> attach_host(SourceGroupState& state, std::string host, pb::AttachHost request);
+Task<ReplyResult<pb::AttachHost>> attach_host(SourceGroupState& state, std::shared_ptr<RpcConnection> connection,
+                                              pb::AttachHost request);
 Task<ReplyResult<pb::SyncHost>> sync_host(SourceGroupState& state, std::shared_ptr<RpcConnection> connection,
                                           pb::SyncHost request);
 Task<ReplyResult<pb::DetachHost>> detach_host(SourceGroupState& state, std::string host, pb::DetachHost request);

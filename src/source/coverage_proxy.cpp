@@ -6,6 +6,7 @@
 #include "protocol/group_spec.h"
 #include "protocol/stream.pb.h"
 #include "protocol/sync_mode.h"
+#include "source/ordering_repair.h"
 
 namespace tidemark {
 namespace {
@@ -17,18 +18,23 @@ constexpr Duration kIdleInterval = 500ms;
 constexpr Duration kBusyInterval = 20ms;
 constexpr Duration kPositionCheckInterval = 3s;
 
+Task<Result<StreamPosition>> fetch_position(ApplianceContext& context, StreamId stream_id) {
+  pb::OpenEpoch request;  // Epoch 0 only reads the summary.
+  request.set_stream_id(stream_id);
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await call_primary(context, request, kCallTimeout));
+  co_return from_proto(reply.summary().position());
+}
+
 // A stream whose disks went back in time would wait for the lost batches forever.
 Task<Status> append_to_stream(ApplianceContext& context, BatchHeader header) {
   pb::AppendBatch request;
   request.set_stream_id(header.stream_id);
-  pb::OpenEpoch probe;  // Epoch 0 only reads the summary.
-  probe.set_stream_id(header.stream_id);
   while (true) {
     const auto reply = co_await call_primary(context, request, kPositionCheckInterval, BatchBuilder().encode(header));
     if (reply) co_return Status();
     if (!is_retryable(reply.error())) co_return std::unexpected(reply.error());
-    CO_ASSIGN_OR_RETURN(const auto state, co_await call_primary(context, probe, kCallTimeout));
-    if (from_proto(state.summary().position()) < StreamPosition{header.epoch, header.sequence - 1}) {
+    CO_ASSIGN_OR_RETURN(const StreamPosition position, co_await fetch_position(context, header.stream_id));
+    if (position < StreamPosition{header.epoch, header.sequence - 1}) {
       co_return make_error(ErrorCode::kFailedPrecondition, "stream={:x} has lost committed batches", header.stream_id);
     }
   }
@@ -43,7 +49,7 @@ CoverageProxy::CoverageProxy(SourceGroupState& state, std::string host) : state_
 bool CoverageProxy::is_needed(const SourceGroupState& state, const std::string& host) {
   const auto spec = state.get_spec();
   const auto attachment = state.get_attachment(host);
-  return attachment->is_detached() && state.is_source_serving() &&
+  return state.is_detached(host) && state.is_source_serving() &&
          get_generation(attachment->epoch()) == spec->generation() &&
          spec->restore().phase() == pb::Restore::PHASE_PREPARE;
 }
@@ -60,6 +66,7 @@ Task<> CoverageProxy::run_epochs() {
 Task<Status> CoverageProxy::run_epoch() {
   if (!is_needed(state_, host_)) co_return make_error(ErrorCode::kStaleEpoch, "the host is not detached");
   const auto previous = state_.get_attachment(host_);
+  CO_RETURN_IF_ERROR(co_await check_detachment(previous));
   pb::AttachmentRecord attachment = *previous;
   attachment.set_epoch(attachment.epoch() + 1);
   CO_RETURN_IF_ERROR(co_await state_.commit({{previous.get_condition()}, {make_put(previous.key, attachment)}}));
@@ -90,6 +97,27 @@ Task<Status> CoverageProxy::run_epoch() {
     }
     co_await sleep_for(state_.context.runtime, kBusyInterval);
   }
+}
+
+// Every epoch is committed in etcd before it is opened. If a stream has a later one, etcd was restored from a backup.
+Task<Status> CoverageProxy::check_detachment(Versioned<pb::AttachmentRecord> attachment) {
+  const auto spec = state_.get_spec();
+  for (const pb::StreamSpec& stream : spec->streams()) {
+    if (stream.host() != host_ || !is_active(stream)) continue;
+    CO_ASSIGN_OR_RETURN(const StreamPosition position, co_await fetch_position(state_.context, stream.id()));
+    if (position.epoch <= attachment->epoch()) continue;
+    if (get_generation(position.epoch) == get_generation(attachment->epoch())) {
+      const auto lock = co_await state_.ordering_mutex.acquire();
+      const auto stored = state_.get_ordering();
+      pb::OrderingRecord ordering = *stored;
+      revoke_detachments(ordering);
+      // The commit ends this proxy.
+      CO_RETURN_IF_ERROR(co_await state_.commit(
+          {{attachment.get_condition(), stored.get_condition()}, {make_put(stored.key, ordering)}}));
+    }
+    co_return make_error(ErrorCode::kStaleEpoch, "stream={:x} has epoch={}", stream.id(), position.epoch);
+  }
+  co_return Status();
 }
 
 // Selects the streams that hold what the host committed before it stopped. Others, such as a stream that lost its

@@ -20,6 +20,7 @@ class CoverageProxy {
  private:
   Task<> run_epochs();
   Task<Status> run_epoch();
+  Task<Status> check_detachment(Versioned<pb::AttachmentRecord> attachment);
   Task<Status> open_streams(const pb::AttachmentRecord& attachment);
   Task<Status> append_watermark(BatchHeader header);
 

@@ -7,7 +7,8 @@
 namespace tidemark {
 namespace {
 
-constexpr Duration kHostSilenceLimit = 1500ms;
+// A refused process repeats its request once a second.
+constexpr Duration kRefusalLifetime = 5s;
 
 }  // namespace
 
@@ -29,6 +30,15 @@ Versioned<pb::OrderingRecord> SourceGroupState::get_ordering() const {
 
 Versioned<pb::AttachmentRecord> SourceGroupState::get_attachment(const std::string& host) const {
   return context.mirror.get_value<pb::AttachmentRecord>(get_attachment_prefix(leadership.group) + host);
+}
+
+bool SourceGroupState::is_detached(const std::string& host) const {
+  const auto attachment = get_attachment(host);
+  return attachment->is_detached() && attachment->detachment_generation() == get_ordering()->detachment_generation();
+}
+
+HostProcess& SourceGroupState::get_process(const std::string& host) {
+  return processes_.try_emplace(host, HostProcess{.contact_time = start_time}).first->second;
 }
 
 Task<Status> SourceGroupState::commit(Transaction transaction) {
@@ -70,7 +80,7 @@ Duration SourceGroupState::get_silence(const std::string& host) const {
 }
 
 pb::SourceReport::Presence SourceGroupState::get_presence(const std::string& host) const {
-  if (get_attachment(host)->is_detached()) return pb::SourceReport::PRESENCE_DETACHED;
+  if (is_detached(host)) return pb::SourceReport::PRESENCE_DETACHED;
   return sessions.contains(host) && get_silence(host) <= kHostSilenceLimit ? pb::SourceReport::PRESENCE_ATTACHED
                                                                            : pb::SourceReport::PRESENCE_SILENT;
 }
@@ -105,6 +115,11 @@ pb::SourceReport SourceGroupState::build_report() const {
     pb::SourceReport::Host& host = *report.add_hosts();
     host.set_name(name);
     host.set_presence(get_presence(name));
+    if (const auto refused = refused_processes.find(name);
+        refused != refused_processes.end() &&
+        context.runtime.get_monotonic_time() < refused->second.request_time + kRefusalLifetime) {
+      host.set_problem(refused->second.problem);
+    }
     if (host.presence() == pb::SourceReport::PRESENCE_DETACHED) {
       const std::optional<Duration> lag = compute_detached_lag(name);
       if (!lag) host.mutable_report()->set_is_lag_unknown(true);

@@ -15,6 +15,20 @@
 
 namespace tidemark {
 
+inline constexpr Duration kHostSilenceLimit = 1500ms;
+
+// What this coordinator knows of the process that has a host's attachment.
+struct HostProcess {
+  MonotonicTime contact_time;                         // Of its last request, or of this coordinator's start.
+  MonotonicTime running_time = MonotonicTime::min();  // It is proven to have run after this.
+  std::shared_ptr<RpcConnection> connection;          // Of its last request.
+};
+
+struct RefusedProcess {
+  std::string problem;
+  MonotonicTime request_time;
+};
+
 // What a host last sent to this coordinator.
 struct HostSession {
   MonotonicTime report_time;  // Of its arrival.
@@ -31,6 +45,9 @@ class SourceGroupState {
   // Exists once the specification has arrived from the recovery site.
   Versioned<pb::OrderingRecord> get_ordering() const;
   Versioned<pb::AttachmentRecord> get_attachment(const std::string& host) const;
+  // Whether the host is known to acknowledge no write before it attaches again.
+  bool is_detached(const std::string& host) const;
+  HostProcess& get_process(const std::string& host);
   bool is_source_serving() const { return get_spec()->serving_site() == pb::SERVING_SITE_SOURCE; }
   // Notified after each change of those values.
   Signal& get_key_change_signal() const { return context.mirror.get_change_signal(leadership.group); }
@@ -64,6 +81,7 @@ class SourceGroupState {
   Semaphore ordering_mutex;
   std::unique_ptr<Sequencer> sequencer;
   std::map<std::string, HostSession> sessions;
+  std::map<std::string, RefusedProcess> refused_processes;  // The last one of each host.
   // Per host that detached from this coordinator: when its oldest write outside the latest point was acknowledged.
   std::map<std::string, MonotonicTime> detached_write_times;
   std::optional<pb::RecoveryReport> recovery_report;
@@ -77,6 +95,7 @@ class SourceGroupState {
   std::optional<Duration> compute_detached_lag(const std::string& host) const;
   Duration get_silence(const std::string& host) const;
 
+  std::map<std::string, HostProcess> processes_;
   std::string spec_key_;
   std::string ordering_key_;
 };

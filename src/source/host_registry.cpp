@@ -62,6 +62,26 @@ void add_group(const ApplianceContext& context, const pb::GroupSpec& spec, const
   pb::RegisterHost::Reply::Release& release = *reply.add_releases();
   release.set_group_id(spec.id());
   release.set_spec_revision(spec.revision());
+  *release.mutable_foreign_stream_ids() = list_foreign_stream_ids(spec, host);
+}
+
+// Both sites give the name of `group` to another one. If both have lost their etcd, neither has its tombstone.
+bool is_replaced(const ApplianceContext& context, const pb::RegisterHost::Reply::Group& group) {
+  const uint64_t id = context.mirror.get_value<pb::GroupSpec>(kGroupPrefix + group.name())->id();
+  return id != group.id() &&
+         std::ranges::any_of(context.router.get_remote_directory().groups(),
+                             [&](const auto& entry) { return entry.name() == group.name() && entry.id() == id; });
+}
+
+// A source etcd that was replaced lacks the tombstones of its predecessor.
+std::set<uint64_t> list_deleted_group_ids(const ApplianceContext& context, const pb::RegisterHost& request) {
+  const auto& remote_ids = context.router.get_remote_directory().deleted_group_ids();
+  std::set<uint64_t> group_ids(remote_ids.begin(), remote_ids.end());
+  for (const auto& spec : context.mirror.list_values<pb::GroupSpec>(kDeletedGroupPrefix)) group_ids.insert(spec->id());
+  for (const auto& group : request.unlisted_groups()) {
+    if (is_replaced(context, group)) group_ids.insert(group.id());
+  }
+  return group_ids;
 }
 
 pb::RegisterHost::Reply build_directory(const ApplianceContext& context, const std::string& host,
@@ -69,12 +89,14 @@ pb::RegisterHost::Reply build_directory(const ApplianceContext& context, const s
   pb::RegisterHost::Reply reply;
   for (const auto& record : context.membership.list_available_appliances()) reply.add_relay_addresses(record.address());
   if (reply.relay_addresses().empty()) reply.add_relay_addresses(context.config.address);
+  const std::set<uint64_t> deleted_group_ids = list_deleted_group_ids(context, request);
   for (const auto& spec : context.mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
-    add_group(context, *spec, host, std::ranges::count(request.unlisted_group_ids(), spec->id()) != 0, reply);
+    if (deleted_group_ids.contains(spec->id())) continue;
+    const bool is_unlisted =
+        std::ranges::count(request.unlisted_groups(), spec->id(), &pb::RegisterHost::Reply::Group::id) != 0;
+    add_group(context, *spec, host, is_unlisted, reply);
   }
-  for (const auto& spec : context.mirror.list_values<pb::GroupSpec>(kDeletedGroupPrefix)) {
-    reply.add_released_group_ids(spec->id());
-  }
+  reply.mutable_released_group_ids()->Add(deleted_group_ids.begin(), deleted_group_ids.end());
   reply.set_may_lack_groups(!has_every_group(context));
   uint64_t version = 0;
   std::memcpy(&version, compute_content_hash(to_bytes(reply.SerializeAsString())).data(), sizeof version);
@@ -110,8 +132,7 @@ Task<ReplyResult<pb::RegisterHost>> register_host(ApplianceContext& context, pb:
   }
   CO_RETURN_IF_ERROR(co_await store_inventory(context, request.inventory()));
   // A replaced etcd has no attachment of a removed host. A current specification without the host releases it too.
-  if (!request.unlisted_group_ids().empty() && !co_await context.mirror.synchronize())
-    request.clear_unlisted_group_ids();
+  if (!request.unlisted_groups().empty() && !co_await context.mirror.synchronize()) request.clear_unlisted_groups();
   const MonotonicTime deadline =
       context.runtime.get_monotonic_time() +
       get_time_until_tick(context.runtime, std::min(Duration(request.hold_us()), kMaximumHold));

@@ -23,8 +23,7 @@ template <typename Predicate>
 Hosts list_blocking_hosts(const SourceGroupState& state, const pb::OrderingRecord& ordering, Predicate is_ready) {
   Hosts hosts;
   for (const std::string& host : list_active_hosts(*state.get_spec())) {
-    const auto attachment = state.get_attachment(host);
-    if (attachment->is_detached() || std::ranges::count(ordering.stopped_hosts(), host) != 0) continue;
+    if (state.is_detached(host) || std::ranges::count(ordering.stopped_hosts(), host) != 0) continue;
     if (!is_ready(host)) hosts.push_back(host);
   }
   return hosts;

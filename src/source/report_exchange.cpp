@@ -2,6 +2,7 @@
 
 #include "control/group_status.h"
 #include "source/latency_monitor.h"
+#include "source/ordering_repair.h"
 #include "source/source_keys.h"
 #include "source/write_stop.h"
 
@@ -21,7 +22,7 @@ constexpr Duration kStatusCommitTimeout = 500ms;
 // For a new group, or one whose record was lost with the source etcd.
 pb::OrderingRecord make_initial_ordering(const pb::GroupSpec& spec, const pb::RecoveryReport& report) {
   pb::OrderingRecord ordering;
-  ordering.set_mode(report.has_unrecorded_session() ? pb::MODE_SYNC : spec.settings().initial_mode());
+  ordering.set_mode(get_known_ordering(spec, report).mode());
   ordering.set_mode_revision(report.highest_mode_revision() + 1);
   ordering.set_awaits_sessions(ordering.mode() == pb::MODE_SYNC && report.highest_mode_revision() != 0);
   return ordering;
@@ -144,9 +145,26 @@ Task<Status> ReportExchange::exchange_report() {
   }
   state_.recovery_report = std::move(report);
   state_.recovery_report_time = state_.context.runtime.get_monotonic_time();
-  if (!reply.has_spec()) co_return Status();
-  state_.request_exchange();
-  co_return co_await store_spec(std::move(*reply.mutable_spec()));
+  if (reply.has_spec()) {
+    state_.request_exchange();
+    CO_RETURN_IF_ERROR(co_await store_spec(std::move(*reply.mutable_spec())));
+  }
+  co_return co_await restore_lost_mode();
+}
+
+// The hosts that know the mode of a restored etcd's lost revisions may all be down.
+Task<Status> ReportExchange::restore_lost_mode() {
+  const pb::KnownOrdering known = get_known_ordering(*state_.get_spec(), *state_.recovery_report);
+  const auto is_lost = [&] {
+    return state_.get_ordering().exists() && known.mode_revision() > state_.get_ordering()->mode_revision();
+  };
+  if (!is_lost()) co_return Status();
+  const auto lock = co_await state_.ordering_mutex.acquire();
+  if (!is_lost()) co_return Status();
+  const auto stored = state_.get_ordering();
+  pb::OrderingRecord ordering = *stored;
+  repair_ordering(ordering, *state_.get_spec(), known);
+  co_return co_await state_.commit({{stored.get_condition()}, {make_put(stored.key, ordering)}});
 }
 
 Task<Status> ReportExchange::store_spec(pb::GroupSpec spec) {

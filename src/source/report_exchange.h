@@ -22,6 +22,7 @@ class ReportExchange {
   Task<Status> store_report();
   Task<> store_reports();
   Task<Status> store_spec(pb::GroupSpec spec);
+  Task<Status> restore_lost_mode();
 
   SourceGroupState& state_;
   uint64_t started_exchange_count_ = 0;

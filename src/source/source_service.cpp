@@ -29,7 +29,7 @@ void SourceService::add_rpc_handlers() {
   RpcDispatcher& dispatcher = context_.dispatcher;
   dispatcher.add_handler<pb::AttachHost>(Access::kNodes, [this](const pb::AttachHost& request, CallContext& call) {
     return run_on_coordinator(request.group(), [request, &call](SourceCoordinator& coordinator) {
-      return attach_host(coordinator.get_state(), call.peer.name, request);
+      return attach_host(coordinator.get_state(), call.connection, request);
     });
   });
   dispatcher.add_handler<pb::SyncHost>(Access::kNodes, [this](const pb::SyncHost& request, CallContext& call) {

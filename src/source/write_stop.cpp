@@ -15,8 +15,6 @@ bool is_preparing_rollback(const pb::GroupSpec& spec) {
          spec.restore().phase() == pb::Restore::PHASE_PREPARE;
 }
 
-bool requests_write_stop(const pb::GroupSpec& spec) { return spec.is_quiesced() || is_preparing_rollback(spec); }
-
 WriteStop choose_next_state(const SourceGroupState& state) {
   if (!requests_write_stop(*state.get_spec())) return pb::OrderingRecord::WRITE_STOP_UNDECIDED;
   const WriteStop current = state.get_ordering()->write_stop();
@@ -47,6 +45,8 @@ Task<> advance_state(SourceGroupState& state) {
 }
 
 }  // namespace
+
+bool requests_write_stop(const pb::GroupSpec& spec) { return spec.is_quiesced() || is_preparing_rollback(spec); }
 
 pb::GroupSpec get_effective_spec(const SourceGroupState& state) {
   pb::GroupSpec spec = *state.get_spec();

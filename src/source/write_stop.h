@@ -12,6 +12,8 @@
 
 namespace tidemark {
 
+bool requests_write_stop(const pb::GroupSpec& spec);
+
 // Returns the specification that the hosts apply: without a write stop that was aborted.
 pb::GroupSpec get_effective_spec(const SourceGroupState& state);
 

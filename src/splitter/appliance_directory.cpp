@@ -69,7 +69,7 @@ Task<> ApplianceDirectory::poll_listing() {
     *request.mutable_inventory() = inventory_;
     request.set_known_version(listing_ ? listing_->version() : 0);
     request.set_hold_us(hold.count());
-    request.mutable_unlisted_group_ids()->Assign(unlisted_group_ids_.begin(), unlisted_group_ids_.end());
+    request.mutable_unlisted_groups()->Assign(unlisted_groups_.begin(), unlisted_groups_.end());
     auto reply = co_await clients_.get_client(address_, ChannelClass::kControl).call(request, hold + kReplyTimeout);
     if (!reply) {
       if (logged_error.empty() || (!is_retryable(reply.error()) && reply.error().message != logged_error)) {

@@ -20,7 +20,7 @@ class ApplianceDirectory {
   void set_inventory(pb::HostInventory inventory);
   void set_volume_size(const std::string& name, uint64_t size_bytes);
   // For the next requests; see pb::RegisterHost.
-  void set_unlisted_groups(std::vector<uint64_t> group_ids) { unlisted_group_ids_ = std::move(group_ids); }
+  void set_unlisted_groups(std::vector<Listing::Group> groups) { unlisted_groups_ = std::move(groups); }
   bool has_listing() const { return listing_.has_value(); }
   bool has_complete_listing() const { return listing_ && !listing_->may_lack_groups(); }
 
@@ -39,7 +39,7 @@ class ApplianceDirectory {
   std::function<void(const Listing&)> on_listing_;
   pb::HostInventory inventory_;
   std::optional<Listing> listing_;
-  std::vector<uint64_t> unlisted_group_ids_;
+  std::vector<Listing::Group> unlisted_groups_;
   std::string address_;
   std::string failed_address_;  // Of the last request, if it failed.
   MonotonicTime last_switch_time_;

@@ -74,13 +74,29 @@ void GroupMember::adopt_volume(LocalVolume& volume) {
   find_or_create_stream(volume.get_state().stream_id()).add_volume(volume);
 }
 
+Status GroupMember::check_spec_revision(uint64_t spec_revision) const {
+  if (spec_revision >= record_.minimum_spec_revision()) return {};
+  return make_error(ErrorCode::kUnavailable, "spec_revision={} of group={} precedes minimum_spec_revision={}",
+                    spec_revision, record_.name(), record_.minimum_spec_revision());
+}
+
+Status GroupMember::check_stream_ownership(const google::protobuf::RepeatedField<uint64_t>& foreign_stream_ids) const {
+  for (const StreamVolume* member : list_volumes()) {
+    if (std::ranges::count(foreign_stream_ids, member->writer.get_stream_id()) == 0) continue;
+    return std::unexpected(member->volume.describe_foreign_state());
+  }
+  return {};
+}
+
 Task<Status> GroupMember::apply_assignment(pb::Assignment assignment, uint64_t epoch) {
   const pb::GroupSpec& spec = assignment.spec();
-  if (spec.revision() < record_.joining_spec_revision()) {
-    co_return make_error(ErrorCode::kUnavailable, "spec_revision={} precedes joining_spec_revision={}", spec.revision(),
-                         record_.joining_spec_revision());
+  CO_RETURN_IF_ERROR(check_stream_ownership(assignment.foreign_stream_ids()));
+  update_ordering(assignment);
+  if (const Status status = check_spec_revision(spec.revision()); !status) {
+    CO_RETURN_IF_ERROR(co_await apply_ordering_only());
+    co_return status;
   }
-  update_record(assignment);
+  update_record(spec);
   remove_unassigned_streams(spec);
   Status completeness;
   for (const pb::StreamSpec& stream_spec : spec.streams()) {
@@ -95,6 +111,7 @@ Task<Status> GroupMember::apply_assignment(pb::Assignment assignment, uint64_t e
   start_streams(assignment, epoch);
   update_restore_round(spec);
   is_attached_ = true;
+  has_applied_spec_ = true;
   applied_spec_revision_ = spec.revision();
   applied_mode_revision_ = record_.mode_revision();
   update_admission();
@@ -102,23 +119,43 @@ Task<Status> GroupMember::apply_assignment(pb::Assignment assignment, uint64_t e
   co_return completeness;
 }
 
-void GroupMember::update_record(const pb::Assignment& assignment) {
-  const pb::GroupSpec& spec = assignment.spec();
+// The source etcd is older than the host's record. Production continues until the current specification arrives.
+Task<Status> GroupMember::apply_ordering_only() {
+  CO_RETURN_IF_ERROR(co_await store_record());
+  for (Stream* stream : list_streams()) {
+    stream->apply_settings(record_, stream->get_writer().is_paused(), stream->get_writer().is_suspended());
+  }
+  is_attached_ = true;
+  applied_mode_revision_ = record_.mode_revision();
+  update_admission();
+  co_return Status();
+}
+
+void GroupMember::update_ordering(const pb::Assignment& assignment) {
   if (assignment.mode_revision() >= record_.mode_revision()) {
     record_.set_mode(assignment.mode());
     record_.set_mode_revision(assignment.mode_revision());
     record_.set_session_revision(assignment.session_revision());
   }
+  record_.set_restart_count(std::max(record_.restart_count(), assignment.restart_count()));
+  record_.set_is_write_stop_aborted(assignment.is_write_stop_aborted());
+  record_.set_is_detached(false);
+}
+
+void GroupMember::update_record(const pb::GroupSpec& spec) {
+  const bool is_served_here = spec.serving_site() == pb::SERVING_SITE_SOURCE;
   const auto is_new = [this](const pb::StreamSpec& stream) {
     return is_active(stream) && !streams_.contains(stream.id());
   };
-  if (record_.joining_spec_revision() == 0 || std::ranges::any_of(spec.streams(), is_new)) {
-    record_.set_joining_spec_revision(spec.revision());
+  // Other revisions are not recorded, because each record is stored in the state file of every volume.
+  if (record_.host().empty() || std::ranges::any_of(spec.streams(), is_new) || spec.has_restore() ||
+      record_.restore_id() != 0 || spec.is_quiesced() != record_.is_quiesced() ||
+      spec.generation() != record_.generation() || is_served_here == record_.is_fenced()) {
+    record_.set_minimum_spec_revision(spec.revision());
   }
-  record_.set_is_detached(false);
+  record_.set_host(host_.config.name);
   record_.set_is_quiesced(spec.is_quiesced());
   if (spec.generation() < record_.generation()) return;
-  const bool is_served_here = spec.serving_site() == pb::SERVING_SITE_SOURCE;
   // A host can miss a whole failover and failback; its epoch and term have ended all the same.
   if (!is_served_here || spec.generation() > record_.generation()) stop_replication();
   if (!is_served_here && !record_.is_fenced()) {
@@ -151,6 +188,15 @@ void GroupMember::fence(uint32_t generation) {
   stop_replication();
   update_admission();
   tasks_.spawn(store_record_until_durable());
+}
+
+void GroupMember::refuse_as_duplicate(const std::string& message) {
+  if (is_duplicate()) return;
+  spdlog::error("duplicate_splitter_refused group={} error={}", record_.name(), message);
+  duplicate_refusal_ = Error{ErrorCode::kPermissionDenied, message};
+  restore_round_.reset();
+  stop_replication();
+  update_admission();
 }
 
 void GroupMember::stop_replication() {
@@ -190,13 +236,15 @@ void GroupMember::update_admission() {
                           record_.name())};
   }
   context_.restored_volume_ids = list_restored_volume_ids({&record_, &stored_record_});
-  context_.fence_refusal.reset();
+  context_.fence_refusal = duplicate_refusal_;
   if (record_.is_fenced() || stored_record_.is_fenced()) {
     context_.fence_refusal =
         Error{ErrorCode::kPermissionDenied,
               fmt::format("group={} has failed over, so its production volumes are read-only until "
                           "`tidemark failback`",
                           record_.name())};
+  }
+  if (context_.fence_refusal) {
     for (Stream* stream : list_streams()) stream->get_writer().fail_pending_writes(*context_.fence_refusal);
   }
   const bool needs_attachment = stored_record_.is_detached() || stored_record_.mode() != pb::MODE_ASYNC;
@@ -258,7 +306,7 @@ void GroupMember::update_restore_intent(const pb::GroupSpec& spec) {
     restore_start_time_ = host_.runtime.get_monotonic_time();
     restore_progress_ = {};
   }
-  if (!record_.is_fenced()) failback_states_.clear();
+  if (!record_.is_fenced() && !restore_round_) failback_states_.clear();
   restore_ = restore;
   restore_refusal_ = restore.id() == 0 ? "" : find_restore_refusal(restore);
   if (restore.id() == record_.restore_id()) return;

@@ -27,12 +27,20 @@ class GroupMember {
   Task<Status> apply_assignment(pb::Assignment assignment, uint64_t epoch);
   // Refuses writes, durably, because the recovery site has `generation`.
   void fence(uint32_t generation);
+  // Another process has the host's name. This one accepts and replicates no write until it is restarted, so that it
+  // does not take over when the other stops.
+  void refuse_as_duplicate(const std::string& message);
+  bool is_duplicate() const { return duplicate_refusal_.has_value(); }
+  // Fails for a specification that is older than what the host has acted on.
+  Status check_spec_revision(uint64_t spec_revision) const;
+  // Fails if the host has a volume of one of `foreign_stream_ids`; see pb::Assignment.
+  Status check_stream_ownership(const google::protobuf::RepeatedField<uint64_t>& foreign_stream_ids) const;
   // The host has left the group: its volumes become unprotected.
   void release_volumes();
 
   // The attachment is committed and each stream has been checked against the recovery site.
   bool has_started() const;
-  bool is_attached() const { return is_attached_; }
+  bool has_applied_spec() const { return has_applied_spec_; }
   pb::HostReport build_report();
 
   // Waits a bounded time for the writes in flight and the commit of every record. Returns whether every range is open.
@@ -44,7 +52,9 @@ class GroupMember {
  private:
   Stream& find_or_create_stream(StreamId stream_id);
   void remove_unassigned_streams(const pb::GroupSpec& spec);
-  void update_record(const pb::Assignment& assignment);
+  void update_ordering(const pb::Assignment& assignment);
+  Task<Status> apply_ordering_only();
+  void update_record(const pb::GroupSpec& spec);
   void stop_replication();
   Task<Status> store_record();
   Task<> store_record_until_durable();
@@ -68,6 +78,8 @@ class GroupMember {
   pb::GroupRecord stored_record_;
   MonotonicTime start_time_;
   bool is_attached_ = false;
+  bool has_applied_spec_ = false;
+  std::optional<Error> duplicate_refusal_;
   uint64_t applied_spec_revision_ = 0;
   uint64_t reported_spec_revision_ = 0;
   uint32_t applied_mode_revision_ = 0;

@@ -9,6 +9,7 @@ constexpr Duration kReportHold = 250ms;
 constexpr Duration kReportTimeout = 1s;
 constexpr Duration kAttachTimeout = 3s;
 constexpr Duration kMinimumAttachInterval = 200ms;
+constexpr Duration kDuplicateReportInterval = 1s;
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kDetachTimeout = 1s;
 constexpr int kDetachAttempts = 2;
@@ -60,6 +61,16 @@ bool GroupSession::needs_attachment() {
          member_.get_context().pipeline.get_required_term() != 0;
 }
 
+pb::KnownOrdering GroupSession::get_known_ordering() const {
+  const pb::GroupRecord& record = member_.get_record();
+  pb::KnownOrdering known;
+  known.set_mode(record.mode());
+  known.set_mode_revision(record.mode_revision());
+  known.set_restart_count(record.restart_count());
+  known.set_is_write_stop_aborted(record.is_write_stop_aborted());
+  return known;
+}
+
 Task<> GroupSession::run() {
   std::string logged_error;
   while (true) {
@@ -103,12 +114,19 @@ Task<Status> GroupSession::attach() {
     request.set_attach_id(host_.runtime.generate_random());
     request.set_minimum_epoch(minimum_epoch_);
     request.set_minimum_term(std::max(pipeline.get_highest_gsn().term, pipeline.get_required_term()));
-    request.set_minimum_mode_revision(member_.get_record().mode_revision());
-    request.set_mode(member_.get_record().mode());
+    *request.mutable_known_ordering() = get_known_ordering();
+    request.set_process_id(host_.process_id);
+    request.set_is_duplicate(member_.is_duplicate());
   }
   auto reply = co_await call_coordinator(*attach_request_, kAttachTimeout);
   if (!reply) co_return Status();
   if (*reply || !is_retryable(reply->error())) attach_request_.reset();
+  if (has_error_code(*reply, ErrorCode::kAlreadyExists)) {
+    epoch_ = 0;
+    next_attach_time_ = host_.runtime.get_monotonic_time() + kDuplicateReportInterval;
+    member_.refuse_as_duplicate(reply->error().message);
+    co_return Status();
+  }
   CO_RETURN_IF_ERROR(*reply);
   next_attach_time_ = host_.runtime.get_monotonic_time() + kMinimumAttachInterval;
   if ((*reply)->assignment().spec().id() != member_.get_record().id()) {
@@ -133,6 +151,7 @@ Task<Status> GroupSession::exchange_report() {
   request.set_known_version(assignment_.version());
   request.set_hold_us(kReportHold.count());
   request.set_previous_reply_time_us(previous_reply_time_us_);
+  *request.mutable_known_ordering() = get_known_ordering();
   *request.mutable_report() = member_.build_report();
   auto reply = co_await call_coordinator(std::move(request), kReportTimeout);
   if (!reply) co_return Status();

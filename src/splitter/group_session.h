@@ -23,6 +23,8 @@ class GroupSession {
   bool needs_attachment();
   void handle_superseded_epoch(uint64_t newest_epoch);
 
+  pb::KnownOrdering get_known_ordering() const;
+
   Task<> run();
   Task<Status> attach();
   Task<Status> exchange_report();

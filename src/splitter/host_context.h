@@ -41,6 +41,7 @@ struct HostContext {
   // Notified when buffer space is released, and when the conditions for admitting a write change.
   Signal changed;
   bool is_stopping = false;
+  const uint64_t process_id = runtime.generate_random() | 1;
 };
 
 }  // namespace tidemark::splitter

@@ -27,10 +27,11 @@ Task<> store_unprotected_state(LocalVolume& volume) {
 
 }  // namespace
 
-LocalVolume::LocalVolume(Runtime& runtime, VolumeConfig config, std::string runtime_directory,
+LocalVolume::LocalVolume(Runtime& runtime, VolumeConfig config, std::string host, std::string runtime_directory,
                          std::shared_ptr<IntentPolicy> policy)
     : runtime_(runtime),
       config_(apply_default_state_path(std::move(config))),
+      host_(std::move(host)),
       runtime_directory_(std::move(runtime_directory)),
       file_(runtime, config_.path),
       store_(runtime, config_.state_path, std::move(policy)),
@@ -64,6 +65,9 @@ Task<Status> LocalVolume::open_late_file() {
 
 Task<Status> LocalVolume::load_state() {
   CO_RETURN_IF_ERROR(co_await store_.load());
+  if (const std::string& host = get_state().group().host(); !host.empty() && host != host_) {
+    co_return std::unexpected(describe_foreign_state());
+  }
   surviving_memory_ = co_await evidence_.open_write_log(config_.state_path + ".writes",
                                                         fmt::format("{}/{}", runtime_directory_, get_name()));
   if (get_state().deferred_log_id() != 0 && !surviving_memory_.has_runtime_directory) {
@@ -226,6 +230,16 @@ Error LocalVolume::get_refusal() const {
                   "recovery` to overwrite the file with the recovery copy, or `--keep production` to replicate "
                   "the file as it is",
                   get_name(), config_.path, cause, describe_recovery_copy(get_state()), get_state().group().name())};
+}
+
+Error LocalVolume::describe_foreign_state() const {
+  const pb::GroupRecord& group = get_state().group();
+  return {ErrorCode::kFailedPrecondition,
+          fmt::format("volume={0} is protected in group={1} under {2}, but this is host={3}. Start it under that name. "
+                      "Or, to move it, run `tidemark volume remove {1} {0}`, delete state_path={4}, restart this "
+                      "splitter and run `tidemark volume add`",
+                      get_name(), group.name(), group.host().empty() ? "another host's name" : "host=" + group.host(),
+                      host_, config_.state_path)};
 }
 
 void LocalVolume::log_refusal() const {

@@ -15,7 +15,7 @@ struct StreamVolume;
 // Lives as long as the splitter. Use it on the runtime's thread only.
 class LocalVolume {
  public:
-  LocalVolume(Runtime& runtime, VolumeConfig config, std::string runtime_directory,
+  LocalVolume(Runtime& runtime, VolumeConfig config, std::string host, std::string runtime_directory,
               std::shared_ptr<IntentPolicy> policy);
 
   // Opens the file and its state, and looks for the signs of an old disk. A missing file is no error.
@@ -61,6 +61,8 @@ class LocalVolume {
   // Requires is_refused. The message has the operator's choices.
   Error get_refusal() const;
   void log_refusal() const;
+  // For a volume whose stream is that of another host.
+  Error describe_foreign_state() const;
   // Opens or creates the file with the volume's size, and durably discards the evidence about its content.
   Task<Status> prepare_replacement();
   // See VolumeTrust::finish_replacement. A refusal ends only when that is durable.
@@ -100,6 +102,7 @@ class LocalVolume {
 
   Runtime& runtime_;
   VolumeConfig config_;
+  std::string host_;
   std::string runtime_directory_;
   std::optional<ExtentSet> recovered_backlog_;
   VolumeFile file_;

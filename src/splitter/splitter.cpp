@@ -20,11 +20,14 @@ Task<Status> stop_session(GroupSession& session) {
   co_return Status();
 }
 
-// An appliance without etcd can still know the group from a time when the host had left it.
-bool is_release_outdated(const ApplianceDirectory::Listing& listing, const pb::GroupRecord& record) {
+Status check_release(const ApplianceDirectory::Listing& listing, const GroupMember& member) {
+  const pb::GroupRecord& record = member.get_record();
   const auto release =
       std::ranges::find(listing.releases(), record.id(), &ApplianceDirectory::Listing::Release::group_id);
-  return release != listing.releases().end() && release->spec_revision() < record.joining_spec_revision();
+  if (release == listing.releases().end()) return {};
+  // An appliance without etcd can still know the group from a time when the host had left it.
+  RETURN_IF_ERROR(member.check_spec_revision(release->spec_revision()));
+  return member.check_stream_ownership(release->foreign_stream_ids());
 }
 
 // The other errors of LocalVolume::open mean a wrong configuration, or another program that uses the volume.
@@ -106,7 +109,7 @@ class HostSplitter final : public Splitter {
         continue;
       }
       if (volumes_with_failed_sync_.contains(config.name)) continue;
-      auto volume = std::make_unique<LocalVolume>(host_.runtime, std::move(config),
+      auto volume = std::make_unique<LocalVolume>(host_.runtime, std::move(config), config_.name,
                                                   config_.runtime_directory + "/" + config_.name, host_.intent_policy);
       const Status opened = co_await volume->open();
       if (!opened && !is_storage_error(opened.error())) co_return opened;
@@ -174,7 +177,7 @@ class HostSplitter final : public Splitter {
     const auto lacks_volume = [&name](const Stream* stream) { return stream->lacks_volume(name); };
     return directory_.has_complete_listing() && std::ranges::all_of(sessions_, [&](const auto& entry) {
              const GroupMember& member = entry.second->get_member();
-             return member.is_attached() && std::ranges::none_of(member.list_streams(), lacks_volume);
+             return member.has_applied_spec() && std::ranges::none_of(member.list_streams(), lacks_volume);
            });
   }
 
@@ -243,8 +246,11 @@ class HostSplitter final : public Splitter {
   void update_sessions(const ApplianceDirectory::Listing& listing) {
     for (const uint64_t group_id : listing.released_group_ids()) {
       const auto session = sessions_.find(group_id);
-      if (session == sessions_.end() || is_release_outdated(listing, session->second->get_member().get_record()))
+      if (session == sessions_.end()) continue;
+      if (const Status status = check_release(listing, session->second->get_member()); !status) {
+        spdlog::warn("group_not_released error={}", status.error().message);
         continue;
+      }
       spdlog::info("group_released group={}", session->second->get_member().get_record().name());
       session->second->release();
       sessions_.erase(session);
@@ -255,13 +261,14 @@ class HostSplitter final : public Splitter {
       record.set_id(group.id());
       find_or_create_session(record);
     }
-    std::vector<uint64_t> unlisted_group_ids;
+    std::vector<ApplianceDirectory::Listing::Group> unlisted_groups;
     for (const auto& [group_id, session] : sessions_) {
       if (std::ranges::count(listing.groups(), group_id, &ApplianceDirectory::Listing::Group::id) == 0) {
-        unlisted_group_ids.push_back(group_id);
+        unlisted_groups.emplace_back().set_id(group_id);
+        unlisted_groups.back().set_name(session->get_member().get_record().name());
       }
     }
-    directory_.set_unlisted_groups(std::move(unlisted_group_ids));
+    directory_.set_unlisted_groups(std::move(unlisted_groups));
   }
 
   Task<> finish_startup() {

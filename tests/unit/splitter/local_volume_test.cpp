@@ -31,7 +31,8 @@ class LocalVolumeTest : public testing::Test {
   Status run_task(Task<Status> task) { return world.scheduler.run_until_complete(std::move(task)); }
 
   Status open_volume(const std::string& name = "data") {
-    volume.emplace(runtime, VolumeConfig{.name = name, .path = kPath}, "/run", std::make_shared<IntentPolicy>());
+    volume.emplace(runtime, VolumeConfig{.name = name, .path = kPath}, "host0", "/run",
+                   std::make_shared<IntentPolicy>());
     return run_task(volume->open());
   }
 

@@ -1,0 +1,153 @@
+"""A stream has one writer: a renamed, cloned or wrongly certified host neither takes one over nor leaves protection."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+import nbd
+import pytest
+
+from harness import CommandError, connect_nbd, get_binary_path, run_command, wait_until
+from harness.https import get_credentials_directory, issue_certificate
+
+VOLUME = "host0-vol0"
+BLOCK_BYTES = 4096
+
+
+def write_block(nbd_uri, offset=0):
+    block = os.urandom(BLOCK_BYTES)
+    with connect_nbd(nbd_uri) as handle:
+        handle.pwrite(block, offset, nbd.CMD_FLAG_FUA)
+    return block
+
+
+@contextlib.contextmanager
+def run_splitter(config_path, nbd_uri):
+    with subprocess.Popen([get_binary_path("tidemark"), "splitter", "--config", config_path]) as process:
+        try:
+            wait_until(lambda: run_command("nbdinfo", "--list", nbd_uri), "the splitter's socket")
+            yield process
+        finally:
+            process.kill()
+
+
+def clone_host(cluster, directory):
+    """Copies the configuration, volumes and state files of host0. Returns the first, and the URI of VOLUME."""
+
+    def relocate(text):
+        for name in ["data", "run", "volumes"]:
+            (directory / name).mkdir(parents=True, exist_ok=True)
+            text = text.replace(f"{cluster.directory}/{name}/", f"{directory}/{name}/")
+        return text
+
+    config_path = directory / "splitter.toml"
+    config = relocate(Path(cluster.get_node("host0")["config"]).read_text())
+    config_path.write_text(config)
+    cluster.suspend_nodes("host0")
+    for path in (cluster.directory / "volumes").glob("host0-*"):
+        if path.suffix != ".writes":  # It is valid only within one boot.
+            shutil.copy2(path, directory / "volumes")
+    cluster.resume_nodes("host0")
+    return config_path, relocate(cluster.get_volumes(name=VOLUME)[0]["nbd_uri"])
+
+
+def wait_for_duplicate_reason(cluster):
+    def list_reasons():
+        return [reason for reason in cluster.get_group_status()["reasons"] if "two splitters" in reason]
+
+    return wait_until(list_reasons, "a reason that names the second splitter", 30)[0]
+
+
+def test_renamed_host_is_refused_until_its_volume_is_moved(start_cluster):
+    cluster = start_cluster(mode="sync", volumes_per_host=1)
+    (volume,) = cluster.get_volumes(name=VOLUME)
+    block = write_block(volume["nbd_uri"])
+    cluster.stop_nodes("host0")
+    issue_certificate(cluster, "splitter", "renamed")
+    config_path = Path(cluster.get_node("host0")["config"])
+    config = config_path.read_text().replace('name = "host0"', 'name = "renamed"')
+    config_path.write_text(config.replace("/host0.crt", "/renamed.crt").replace("/host0.key", "/renamed.key"))
+    with contextlib.suppress(CommandError):
+        cluster.start_nodes("host0")
+    wait_until(lambda: "under host=host0, but this is host=renamed" in cluster.read_log("host0"), "the refusal", 20)
+    with pytest.raises(nbd.Error):
+        write_block(volume["nbd_uri"])
+    cluster.kill_nodes(*cluster.get_node_names(name="host0", running=True))
+
+    cluster.run_admin_command("volume", "remove", "group0", VOLUME, yes=True)
+    os.remove(volume["path"] + ".tidemark")
+    with run_splitter(config_path, volume["nbd_uri"]):
+        wait_until(lambda: cluster.run_admin_command("volume", "add", "group0", "renamed"), "the new host")
+        assert cluster.hash_new_point() == cluster.hash_production()
+        with connect_nbd(volume["nbd_uri"]) as handle:
+            assert handle.pread(BLOCK_BYTES, 0) == block
+
+
+def test_reload_keeps_the_certificate_if_the_new_one_has_another_name(start_cluster):
+    cluster = start_cluster(mode="sync", appliances=1, journal_copies=1)
+    directory = get_credentials_directory(cluster)
+    for suffix in ["crt", "key"]:
+        shutil.copy(directory / f"host1.{suffix}", directory / f"host0.{suffix}")
+    cluster.signal_nodes(signal.SIGHUP, "host0")
+    wait_until(lambda: "certificate_reload" in cluster.read_log("host0"), "the reload")
+    assert 'is the certificate of splitter "host1", but this is splitter "host0"' in cluster.read_log("host0")
+
+    cluster.stop_nodes("source0")
+    cluster.start_nodes("source0")
+    cluster.run_load(count=100)
+    cluster.check_point(cluster.create_bookmark()["point"], all_acknowledged=True)
+
+
+@pytest.mark.parametrize("is_outdated", [False, True])
+def test_clone_of_a_running_host_is_refused(cluster, scratch_directory, is_outdated):
+    production_uri = cluster.get_volumes(name=VOLUME)[0]["nbd_uri"]
+    config_path, clone_uri = clone_host(cluster, scratch_directory / "clone")
+    if is_outdated:
+        cluster.stop_nodes("host0")
+        cluster.start_nodes("host0")
+        write_block(production_uri)
+    cluster.create_bookmark()
+    attachment_count = cluster.read_log("host0").count("group_attached")
+
+    with run_splitter(config_path, clone_uri):
+        assert wait_for_duplicate_reason(cluster).count("address=") == 2
+        assert cluster.get_group_status()["health"] != "ok"
+        with pytest.raises(nbd.Error):
+            write_block(clone_uri)
+        write_block(production_uri)
+        assert cluster.hash_new_point() == cluster.hash_production()
+        assert cluster.read_log("host0").count("group_attached") == attachment_count
+
+        # The clone does not take over while the host restarts.
+        cluster.stop_nodes("host0")
+        cluster.create_bookmark()
+        cluster.start_nodes("host0")
+        write_block(production_uri)
+        assert cluster.hash_new_point() == cluster.hash_production()
+    cluster.wait_for_group_status(health="ok")
+
+
+def test_failback_restores_only_the_first_of_two_machines(start_cluster, scratch_directory):
+    cluster = start_cluster(volumes_per_host=1)
+    (volume,) = cluster.get_volumes(name=VOLUME)
+    config_path, replacement_uri = clone_host(cluster, scratch_directory / "clone")
+    cluster.set_link(down=True)
+    unreplicated_block = write_block(volume["nbd_uri"])
+    cluster.kill_nodes("host0", "link")
+    cluster.start_nodes("link")
+    cluster.set_link(up=True)
+    served_volumes = cluster.fail_over()["volumes"]
+    served_block = write_block(next(entry["nbd_uri"] for entry in served_volumes if entry["name"] == VOLUME))
+
+    with run_splitter(config_path, replacement_uri):
+        wait_until(lambda: cluster.get_group_status()["hosts"][0]["presence"] == "attached", "the replacement")
+        with contextlib.suppress(CommandError):
+            cluster.start_nodes("host0")
+        wait_for_duplicate_reason(cluster)
+        cluster.run_admin_command("failback", "group0", yes=True)
+        with connect_nbd(replacement_uri) as handle:
+            assert handle.pread(BLOCK_BYTES, 0) == served_block
+    assert Path(volume["path"]).read_bytes()[:BLOCK_BYTES] == unreplicated_block

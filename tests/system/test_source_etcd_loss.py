@@ -1,0 +1,205 @@
+"""A source etcd that was emptied, or restored from a backup, makes no wrong point and undoes no command."""
+
+import concurrent.futures
+import contextlib
+import os
+
+import nbd
+import pytest
+
+from harness import CommandError, connect_nbd, wait_until
+from harness.https import issue_certificate, send_request
+
+BLOCK_BYTES = 4096
+MEBIBYTE = 1 << 20
+
+
+def back_up_etcd(cluster):
+    members = cluster.get_node_names(site="source", role="etcd")
+    cluster.kill_nodes(*members)
+    backup = {name: cluster.save_data_directory(name) for name in members}
+    cluster.start_nodes(*members)
+    return backup
+
+
+def replace_etcd(cluster, backup=None, site="source"):
+    """Without `backup`, the new cluster is empty."""
+    members = cluster.get_node_names(site=site, role="etcd")
+    cluster.kill_nodes(*cluster.get_node_names(site=site, role="etcd", running=True))
+    for name in members:
+        cluster.replace_data_directory(name, backup and backup[name])
+    cluster.start_nodes(*members)
+
+
+def cut_power(cluster):
+    """The link's proxy loses the bytes that it has not delivered, and stays down."""
+    cluster.kill_nodes("link", *cluster.get_node_names(site="source", running=True))
+    cluster.start_nodes("link")
+    cluster.set_link(down=True)
+
+
+def write_data(cluster, name, size_bytes=BLOCK_BYTES):
+    data = os.urandom(size_bytes)
+    with connect_nbd(cluster.get_volumes(name=name)[0]["nbd_uri"]) as handle:
+        cookie = handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(data)), 0, flags=nbd.CMD_FLAG_FUA)
+        wait_until(lambda: (handle.poll(100), handle.aio_command_completed(cookie))[1], "the acknowledgement", 60, 0)
+    return data
+
+
+def read_block(result, name):
+    with connect_nbd(next(volume["nbd_uri"] for volume in result["volumes"] if volume["name"] == name)) as handle:
+        return handle.pread(BLOCK_BYTES, 0)
+
+
+def get_presence(cluster, name):
+    return next(host["presence"] for host in cluster.get_group_status(site="source")["hosts"] if host["name"] == name)
+
+
+def set_mode(cluster, mode):
+    wait_until(lambda: cluster.run_admin_command("group", "set-mode", "group0", mode), f"mode={mode}")
+
+
+@pytest.mark.parametrize("witness", ["recovery_site", "other_host"])
+def test_restored_etcd_does_not_cover_for_a_host_that_has_run_since(start_cluster, witness):
+    cluster = start_cluster(volumes_per_host=1, lag_limit="3s")
+    cluster.stop_nodes("host0", "host1")
+    cluster.create_bookmark()
+    backup = back_up_etcd(cluster)
+    if witness == "other_host":
+        cluster.set_link(down=True)
+    cluster.start_nodes("host1")
+    if witness == "recovery_site":
+        wait_until(lambda: cluster.read_log("host1").count("epoch_opened") > 1, "the new epoch")
+        cluster.set_link(down=True)
+    log_record = write_data(cluster, "host1-vol0")
+    if witness == "other_host":
+        cluster.start_nodes("host0")
+        write_data(cluster, "host0-vol0")
+    cut_power(cluster)
+
+    replace_etcd(cluster, backup)
+    cluster.start_nodes("source0", "source1", "host0")
+    data_page = write_data(cluster, "host0-vol0")
+    cluster.set_link(up=True)
+
+    def has_data_page():
+        with cluster.open_image(exclude_host="host1") as image:
+            return read_block(image, "host0-vol0") == data_page
+
+    wait_until(has_data_page, "the replication of host0")
+    wait_until(lambda: get_presence(cluster, "host1") == "silent", "the end of the detachment", 20)
+    cluster.wait_for_group_status(lagging=True)
+    with cluster.open_image() as image:
+        assert read_block(image, "host0-vol0") != data_page
+    cluster.start_nodes("host1")
+    with cluster.open_image(cluster.create_bookmark()["point"]) as image:
+        assert (read_block(image, "host1-vol0"), read_block(image, "host0-vol0")) == (log_record, data_page)
+
+
+def test_restored_etcd_keeps_the_mode_and_can_change_it(start_cluster):
+    cluster = start_cluster(volumes_per_host=1)
+    backup = back_up_etcd(cluster)
+    set_mode(cluster, "sync")
+    cluster.set_link(down=True)
+    replace_etcd(cluster, backup)
+    cluster.wait_for_group_status(site="source", mode="sync_pending", timeout_seconds=40)
+    cluster.set_link(up=True)
+    cluster.wait_for_group_status(site="source", mode="sync")
+    cluster.set_link(down=True)
+    set_mode(cluster, "async")
+    write_data(cluster, "host0-vol0")
+
+
+def test_emptied_etcd_keeps_a_change_to_async_that_the_recovery_site_has_missed(start_cluster):
+    cluster = start_cluster(volumes_per_host=1, mode="sync")
+    cluster.set_link(down=True)
+    set_mode(cluster, "async")
+    replace_etcd(cluster)
+    cluster.kill_nodes("link")
+    cluster.start_nodes("link")
+    cluster.set_link(up=True)
+    write_data(cluster, "host0-vol0")
+    cluster.create_bookmark()
+    assert cluster.wait_for_group_status(site="source", health="ok")["mode"] == "async"
+
+
+def test_restored_etcd_does_not_repeat_a_finished_failback(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1)
+    write_data(cluster, "host0-vol0")
+    cluster.create_bookmark()
+    with connect_nbd(cluster.fail_over()["volumes"][0]["nbd_uri"]), pytest.raises(CommandError):
+        cluster.run_admin_command("failback", "group0", yes=True, discard_unreplicated=True)
+    backup = back_up_etcd(cluster)
+    wait_until(lambda: cluster.run_admin_command("failback", "group0", yes=True), "the failback")
+    cluster.wait_for_group_status(health="ok")
+    cut_power(cluster)
+
+    replace_etcd(cluster, backup)
+    attachment_count = cluster.read_log("host0").count("group_attached")
+    cluster.start_nodes("source0", "source1", "host0")
+    wait_until(lambda: cluster.read_log("host0").count("group_attached") > attachment_count, "the attachment")
+    block = write_data(cluster, "host0-vol0")
+    cluster.set_link(up=True)
+    with cluster.open_image(cluster.create_bookmark()["point"]) as image:
+        assert read_block(image, "host0-vol0") == read_block(cluster.get_status(), "host0-vol0") == block
+
+
+def test_emptied_etcd_does_not_revive_a_cancelled_planned_failover(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1)
+    cluster.set_link(bandwidth="256kB/s")
+    write_data(cluster, "host0-vol0", 8 * MEBIBYTE)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        workflow = executor.submit(cluster.fail_over, planned=True)
+        wait_until(lambda: "planned failover" in str(cluster.get_group_status(site="source")), "the write stop")
+        cluster.kill_nodes("recovery0", "recovery1")
+        with contextlib.suppress(CommandError):
+            workflow.result()
+    write_data(cluster, "host0-vol0")  # It waits for the source site's cancellation.
+
+    replace_etcd(cluster)
+    cluster.set_link(bandwidth="2GB/s")
+    cluster.start_nodes("recovery0", "recovery1")
+
+    def get_settled_status():
+        status = cluster.get_group_status(site="recovery")
+        return (status["state"] == "failed_over" or status["health"] == "ok") and status
+
+    assert wait_until(get_settled_status, "the end of the workflow")["state"] == "replicating"
+    write_data(cluster, "host0-vol0")
+    assert cluster.hash_new_point() == cluster.hash_production()
+
+
+@pytest.mark.parametrize("has_tombstone", [True, False])
+def test_returning_host_leaves_a_group_that_the_source_etcd_has_forgotten(start_cluster, has_tombstone):
+    cluster = start_cluster(hosts=1, volumes_per_host=1)
+    cluster.stop_nodes("host0")
+    if has_tombstone:
+        cluster.run_admin_command("group", "delete", "group0", yes=True)
+    else:
+        cluster.kill_nodes("recovery0", "recovery1")
+        for name in ["recovery0", "recovery1"]:
+            cluster.replace_data_directory(name)
+        replace_etcd(cluster, site="recovery")
+        cluster.start_nodes("recovery0", "recovery1")
+    replace_etcd(cluster)
+    cluster.start_nodes("host0")
+    if has_tombstone:
+        write_data(cluster, "host0-vol0")
+    wait_until(lambda: cluster.run_admin_command("group", "create", "group0", "host0"), "the new group")
+    write_data(cluster, "host0-vol0")
+    assert cluster.hash_new_point() == cluster.hash_production()
+
+
+@pytest.mark.xfail(strict=True, reason="a base revision does not name its etcd cluster")
+def test_base_revision_of_a_replaced_etcd_is_refused(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, rtt="2ms")
+    credentials = issue_certificate(cluster, "admin", "alice")
+    for mode in ["sync", "async"] * 10:  # The new cluster must have a lower revision.
+        set_mode(cluster, mode)
+    revision = send_request(cluster, credentials, "GET", "/v1/revision?site=source").parse_json()["revision"]
+    replace_etcd(cluster)
+    set_mode(cluster, "sync")
+    headers = {"Tidemark-Base-Revision": str(revision), "Content-Type": "application/json"}
+    response = send_request(cluster, credentials, "POST", "/v1/groups/group0/mode", {"mode": "async"}, headers=headers)
+    assert (response.status, response.parse_json()["error"]["code"]) == (409, "conflict")
+    assert cluster.get_group_status()["mode"] == "sync"
