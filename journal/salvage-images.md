@@ -42,14 +42,12 @@ Only the last was built; the others were rejected by reasoning.
   not depend on marks or on the state file. A group that 0.3.0 failed over has no pin and uses the served point, which only
   makes the difference larger.
   Measured with 0.3.0's binary, 1 MiB unreplicated and 2 MiB written after the failover: 3 MiB were saved instead of 1.
-- **Marks are trusted only after a planned failover**, and only for a known volume. The drain proves that the base has every
-  write. After any other failover, unmarked regions are exactly where the old mechanism lost data.
+- **Marks are never trusted.** They once were after a planned failover, but [a state file can be as old as its
+  disk](bugs/failback_after_planned_failover_trusts_old_disk.md).
 - **Progress is in memory only.** The first plan was to store "saved" and "copied up to" in the state file. But a disk can
   be replaced under an intact state file, and the fingerprints are discarded during a restore. A restarted splitter instead
-  proves by hash that each block is in the salvage image or in one of the two cuts. That costs one more read per restart.
-- **That proof is per block.** An old disk that is put back between rounds can consist only of blocks of the salvage image and
-  of the cuts, exactly like a partly overwritten disk. It gets no new image: each block is kept, but not their combination.
-  Saving every such disk would add an image for each splitter restart during a copy, up to the limit of 32.
+  proves by hash that the volume equals the salvage image or one of the two cuts. That costs more reads per restart.
+- **That proof is for the whole volume.** A proof per block [let a replaced disk pass](bugs/failback_overwrites_replaced_disk.md).
 - **An interrupted save sends its blocks again.** Comparing with the partly written image would resume faster, but the
   primary can show a block that no backup has yet. For the same reason the copy uses the host's own list of saved blocks.
 - **Each write reads etcd.** With its mirror alone, a primary could accept a write from a host that has restarted with an

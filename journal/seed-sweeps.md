@@ -52,7 +52,7 @@ From `a410f7f` on, a count below 100,000 is that of a run that was stopped for a
 | `delayed_space_report` 27000081, 27100080 | An appliance without its reserve runs no maintenance, but reported reclaimable space. So no image was revoked. The first guess blamed the scenario's trimming. | It then reports none (`64ed1f9`). |
 | `slow_sequencer` 33 on `efe41b0` | One of two hosts missed 5% packet loss by chance, and the light load started no other comparison in time. | A comparison on which the hosts disagree is repeated once (`d6e4051`). |
 | `slow_catch_up` 26405294, 26501227, 26800209, 26901454, 26910711, 28003210, 29081822 | Since transfers are queued (`6de3cfc`), a disk below the load delays appends minutes after its return: by a late enforcement, by joining with a full pipeline, or by taking a primary role. 6 of 100 seeds failed. | `4028eba` and `246314c` reduced that to 1 of 256. **The fault is open.** |
-| `operator_sequence` 29067842 | An excluded host of a synchronous group returned with an old volume and old state files, which differed only in marked regions. The fence cancelled the repair, and no failback restores that host. The old content was replicated over an acknowledged write. | **The fault is open.** The repair must stay pending across a fence, without blocking reads. |
+| `operator_sequence` 29067842 | An excluded host of a synchronous group returned with an old volume and old state files, which differed only in marked regions. The fence cancelled the repair, and no failback restores that host. The old content was replicated over an acknowledged write. | The repair [stays pending across a fence](bugs/failover_cancels_sync_repair.md). |
 | `slow_appliance_link` 29094929 | A backup behind a slow link left the in-sync set 1 s later than on `246314c`, probably because of `9185011`. The lag reached 3.07 s, against a limit of 3 s. | **The fault is open.** |
 
 The two rows without a seed were wrong guesses about their seeds. A unit test then reproduced each as a fault of its own.

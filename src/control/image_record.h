@@ -6,7 +6,7 @@
 #include <string>
 
 #include "control/site.pb.h"
-#include "protocol/gsn.h"
+#include "protocol/group_spec.h"
 
 namespace tidemark {
 
@@ -43,6 +43,15 @@ inline std::pair<std::string, std::string> describe_image_loss(const pb::ImageRe
 // Returns the point whose volumes and sizes the image has.
 inline Gsn get_image_size_point(const pb::ImageRecord& image) {
   return from_proto(image.has_size_point() ? image.size_point() : image.point().gsn());
+}
+
+// Returns nullopt if `image` lacks the volume. The point of a salvage image can follow the volume's last offered point.
+inline std::optional<uint64_t> get_volume_size(const pb::VolumeSpec& volume, const pb::ImageRecord& image) {
+  const Gsn point = get_image_size_point(image);
+  if (!image.has_cut() || point > from_proto(volume.salvaged_until())) return get_volume_size(volume, point);
+  pb::VolumeSpec before_removal = volume;
+  before_removal.clear_removed_after();
+  return get_volume_size(before_removal, point);
 }
 
 }  // namespace tidemark

@@ -10,11 +10,13 @@ namespace {
 constexpr Duration kSynchronizationTimeout = 10s;
 constexpr Duration kRetryDelay = 100ms;
 
-// Appends the stream's volumes as they are at `point`. `image_id` is empty for failed-over volumes.
+// Appends the stream's volumes as `image` has them. It is null for failed-over volumes.
 void append_targets(std::vector<ExportTarget>& targets, const pb::GroupSpec& spec, const pb::StreamSpec& stream,
-                    const std::string& image_id, Gsn point) {
+                    const pb::ImageRecord* image) {
+  const std::string image_id = image != nullptr ? image->id() : "";
   for (const pb::VolumeSpec& volume : stream.volumes()) {
-    const std::optional<uint64_t> size_bytes = get_volume_size(volume, point);
+    const std::optional<uint64_t> size_bytes =
+        image != nullptr ? get_volume_size(volume, *image) : get_volume_size(volume);
     if (!size_bytes) continue;
     targets.push_back({.name = image_id.empty() ? get_failover_export_name(spec.name(), volume.name())
                                                 : get_image_export_name(image_id, volume.name()),
@@ -56,7 +58,7 @@ std::vector<ExportTarget> RecoveryService::list_targets(const std::string& name)
   for (const auto& spec : context_.mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
     if (!name.empty() && !name.starts_with(get_failover_export_name(spec->name(), ""))) continue;
     for (const pb::StreamSpec& stream : spec->streams()) {
-      if (is_served_at_recovery_site(*spec, stream.id())) append_targets(targets, *spec, stream, "", kMaximumGsn);
+      if (is_served_at_recovery_site(*spec, stream.id())) append_targets(targets, *spec, stream, nullptr);
     }
   }
   for (const auto& image : context_.mirror.list_values<pb::ImageRecord>(kImagePrefix)) {
@@ -65,7 +67,7 @@ std::vector<ExportTarget> RecoveryService::list_targets(const std::string& name)
     const auto spec = context_.mirror.get_value<pb::GroupSpec>(kGroupPrefix + image->group());
     for (const StreamId stream_id : image->stream_ids()) {
       const pb::StreamSpec* stream = find_stream(*spec, stream_id);
-      if (stream != nullptr) append_targets(targets, *spec, *stream, image->id(), get_image_size_point(*image));
+      if (stream != nullptr) append_targets(targets, *spec, *stream, &*image);
     }
   }
   return targets;

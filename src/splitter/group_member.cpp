@@ -71,6 +71,16 @@ Stream& GroupMember::find_or_create_stream(StreamId stream_id) {
 }
 
 void GroupMember::adopt_volume(LocalVolume& volume) {
+  const pb::GroupRecord& volume_record = volume.get_state().group();
+  const VolumeId volume_id = volume.get_state().volume_id();
+  for (pb::GroupRecord* record : {&record_, &stored_record_}) {
+    if (record->restore_id() == volume_record.restore_id() &&
+        is_volume_restored(volume_record.restored_volume_ids(), volume_id) &&
+        !is_volume_restored(record->restored_volume_ids(), volume_id)) {
+      record->add_restored_volume_ids(volume_id);
+    }
+  }
+  context_.restored_volume_ids = list_restored_volume_ids({&record_, &stored_record_});
   find_or_create_stream(volume.get_state().stream_id()).add_volume(volume);
 }
 
@@ -211,7 +221,7 @@ Task<Status> GroupMember::store_record() {
   std::erase_if(members, [&record](StreamVolume* member) { return member->stored_record_version == record.version(); });
   std::vector<LocalVolume*> volumes;
   for (StreamVolume* member : members) {
-    *member->volume.get_state().mutable_group() = record;
+    *member->volume.get_state().mutable_group() = make_volume_record(record, member->id);
     volumes.push_back(&member->volume);
   }
   CO_RETURN_IF_ERROR(co_await store_states(members));
@@ -303,15 +313,15 @@ void GroupMember::update_restore_intent(const pb::GroupSpec& spec) {
   const pb::Restore restore = list_restored_streams(spec.restore()).empty() ? pb::Restore() : spec.restore();
   if (restore_round_ && !restore_round_->is_for(restore)) restore_round_.reset();
   if (restore.id() != restore_.id()) {
+    failback_states_.clear();
     restore_start_time_ = host_.runtime.get_monotonic_time();
     restore_progress_ = {};
   }
-  if (!record_.is_fenced() && !restore_round_) failback_states_.clear();
   restore_ = restore;
   restore_refusal_ = restore.id() == 0 ? "" : find_restore_refusal(restore);
+  *record_.mutable_restored_volume_ids() = restore.volume_ids();
   if (restore.id() == record_.restore_id()) return;
   record_.set_restore_id(restore_refusal_.empty() ? restore.id() : 0);
-  *record_.mutable_restored_volume_ids() = restore.volume_ids();
   if (record_.restore_id() == 0) return;
   for (StreamVolume* member : list_restored_volumes(restore))
     member->volume.get_clients().begin_restore_generation(restore.id());

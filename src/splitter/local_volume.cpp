@@ -290,9 +290,9 @@ Task<Status> LocalVolume::overwrite(LocalWrite write) {
   co_return Status();
 }
 
-Task<Status> LocalVolume::finish_rollback() {
+Task<Status> LocalVolume::finish_rollback(uint64_t restore_id, Gsn committed_gsn) {
   CO_RETURN_IF_ERROR(co_await evidence_.finish_fingerprints());
-  trust_.finish_rollback();
+  trust_.finish_rollback(restore_id, committed_gsn);
   co_return co_await store_.persist_state();
 }
 

@@ -70,8 +70,8 @@ class LocalVolume {
 
   // For restores: durably enters TrustState::kOverwriting, unless the volume awaits its repair, and then writes.
   Task<Status> overwrite(LocalWrite write);
-  // Durably leaves TrustState::kOverwriting. The file is synced, and equals a rollback's target.
-  Task<Status> finish_rollback();
+  // Stores VolumeTrust::finish_rollback. The file must be synced.
+  Task<Status> finish_rollback(uint64_t restore_id, Gsn committed_gsn);
   // Marks the write's regions durably, then writes.
   Task<Status> mark_and_write(LocalWrite write);
 

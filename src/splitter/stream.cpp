@@ -27,6 +27,14 @@ std::string describe_missing_volume(const HostContext& host, const std::string& 
 
 }  // namespace
 
+pb::GroupRecord make_volume_record(pb::GroupRecord record, VolumeId volume_id) {
+  if (record.restored_volume_ids().empty()) return record;
+  const bool is_restored = is_volume_restored(record.restored_volume_ids(), volume_id);
+  record.clear_restored_volume_ids();
+  record.add_restored_volume_ids(is_restored ? volume_id : 0);
+  return record;
+}
+
 Stream::Stream(HostContext& host, GroupContext& group, StreamId stream_id, const pb::GroupRecord& record)
     : host_(host), group_(group), writer_(host, group, stream_id), checkpointer_(host, writer_) {
   writer_.set_mode(record.mode(), record.mode_revision(), get_session_revision(record));
@@ -62,7 +70,7 @@ Task<Status> Stream::apply_spec(const pb::StreamSpec& spec, const pb::GroupRecor
     const uint64_t size_bytes = get_volume_size(volume_spec).value_or(0);
     LocalVolume* volume = host_.find_volume(volume_spec.name());
     if (volume != nullptr && !volume->is_protected()) {
-      volume->protect(record, get_id(), volume_spec.id(), size_bytes);
+      volume->protect(make_volume_record(record, volume_spec.id()), get_id(), volume_spec.id(), size_bytes);
       add_volume(*volume);
     }
     if (volume == nullptr || volume->membership == nullptr || &volume->membership->writer != &writer_) {
@@ -70,6 +78,7 @@ Task<Status> Stream::apply_spec(const pb::StreamSpec& spec, const pb::GroupRecor
       status = make_error(ErrorCode::kUnavailable, "{}", missing_volumes[volume_spec.name()]);
       continue;
     }
+    volume->get_trust().confirm_rollback(spec.completed_rollback_id());
     if (!volume->get_trust().check_restore_generation(spec.restore_generation())) volume->log_refusal();
     if (volume->get_size() < size_bytes) {
       if (Status grown = co_await grow_volume(*volume->membership, size_bytes); !grown) {
@@ -115,8 +124,9 @@ void Stream::release_volumes() {
 void Stream::apply_settings(const pb::GroupRecord& record, bool is_paused, bool is_suspended) {
   // In a rollback of some volumes, the others keep their clients.
   const bool restores_every_volume = is_suspended && record.restored_volume_ids().empty();
-  // Clients can no longer be kept waiting for a repair, and a restore replaces it.
-  if (record.mode() == pb::MODE_ASYNC || record.is_fenced() || restores_every_volume) cancel_repairs();
+  // Clients can no longer be kept waiting for a repair, and a restore replaces it. A fence only postpones it, because
+  // no failback restores an excluded host.
+  if (record.mode() == pb::MODE_ASYNC || restores_every_volume) cancel_repairs();
   if (!is_suspended) refuse_partly_overwritten_volumes();
   writer_.set_suspended(is_suspended);
   if (restores_every_volume) writer_.get_acknowledgements()->end_session();

@@ -6,6 +6,9 @@
 
 namespace tidemark::splitter {
 
+// Returns the copy of `record` that a volume stores, whose size does not depend on the number of restored volumes.
+pb::GroupRecord make_volume_record(pb::GroupRecord record, VolumeId volume_id);
+
 class Stream {
  public:
   Stream(HostContext& host, GroupContext& group, StreamId stream_id, const pb::GroupRecord& record);

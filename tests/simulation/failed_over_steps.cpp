@@ -9,16 +9,6 @@ namespace {
 constexpr uint64_t kMaximumStepCount = 4;
 const std::string kFailbackCause = "the failback";
 
-// Accepts an image that becomes `content` when a failback copies some cells of `served_history` over it.
-ContentPredicate match_uncopied_cells(const History& served_history, std::string volume, VolumeImage content) {
-  return [&served_history, volume = std::move(volume), content = std::move(content)](const VolumeImage& image) {
-    for (size_t cell = 0; cell < content.size(); ++cell) {
-      if (content[cell] != image.at(cell) && !served_history.has_version(volume, cell, content[cell])) return false;
-    }
-    return true;
-  };
-}
-
 class FailedOverPeriod {
  public:
   FailedOverPeriod(OperatorSequence& sequence, Impairment impairment, Tick replicated_tick)
@@ -193,11 +183,7 @@ class FailedOverPeriod {
     saved_volumes_.erase(layout.name);
     const VolumeImage content = deployment_.read_production(layout);
     required_volumes_.insert(layout.name);
-    ContentPredicate is_expected = std::bind_front(std::equal_to<>(), content);
-    // The splitter cannot distinguish such a disk from the saved one after an interrupted copy.
-    if (!deployment_.get_spec().restore().salvage_id().empty())
-      is_expected = match_uncopied_cells(simulation_.get_history(), layout.name, content);
-    simulation_.preservation.add_requirement(layout.name, std::move(is_expected), kFailbackCause);
+    simulation_.preservation.add_requirement(layout.name, std::bind_front(std::equal_to<>(), content), kFailbackCause);
   }
 
   // From here on, the served volumes' production files may be overwritten.

@@ -213,7 +213,7 @@ def test_planned_failover_leaves_no_salvage(cluster):
     check_image(cluster.get_status(), cluster.loads, all_acknowledged=True)
 
 
-def test_failback_after_a_planned_failover_reads_only_what_has_changed(start_cluster):
+def test_failback_after_a_planned_failover_reads_once_and_transfers_only_what_has_changed(start_cluster):
     cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="64MiB")
     write_random_data(cluster.get_volumes()[0], 64 * MIB)
     cluster.create_bookmark()
@@ -228,8 +228,9 @@ def test_failback_after_a_planned_failover_reads_only_what_has_changed(start_clu
         return int(dict(line.split(": ") for line in counters_path.read_text().splitlines())["rchar"])
 
     initial_read_bytes = get_read_bytes()
-    fail_back(cluster)
-    assert MIB <= get_read_bytes() - initial_read_bytes < 8 * MIB
+    result = fail_back(cluster)
+    assert 65 * MIB <= get_read_bytes() - initial_read_bytes < 72 * MIB
+    assert (result["bytes_transferred"], result["salvages"]) == (MIB, [])
     assert cluster.hash_production() == served_hashes
 
 
@@ -246,6 +247,7 @@ def test_failback_keeps_every_disk_when_a_host_changes_during_the_copy(small_clu
         if fault == "lost_state":
             for state_path in path.parent.glob(path.name + ".*"):
                 state_path.unlink()
+            other_content = path.read_bytes()
         else:
             path.write_bytes(other_content)
         cluster.set_link(up=True, bandwidth="1GB/s")
@@ -253,7 +255,7 @@ def test_failback_keeps_every_disk_when_a_host_changes_during_the_copy(small_clu
         first_salvage, *other_salvages = future.result()["salvages"]
     assert cluster.hash_production() == served_hashes
     assert hash_volumes(open_salvage(cluster, first_salvage)) == production_hashes
-    assert len(other_salvages) == (fault == "other_disk")
+    assert len(other_salvages) == (fault != "blank_disk")
     for salvage in other_salvages:
         with connect_nbd(open_salvage(cluster, salvage)["volumes"][0]["nbd_uri"]) as handle:
             assert handle.pread(VOLUME_BYTES, 0) == other_content
@@ -271,7 +273,10 @@ def test_failover_cancels_a_failback_that_is_copying(small_cluster, has_target):
             future.result()
     assert "restore" not in cluster.get_group_status(site="recovery")
     write_random_data(failover["volumes"][0], MIB, offset=8 * MIB)
-    check_failback(cluster, failover, production_hashes)
+    served_hashes = hash_volumes(failover)
+    first_salvage, _ = fail_back(cluster)["salvages"]  # The second has the partly overwritten volume.
+    assert cluster.hash_production() == served_hashes
+    assert hash_volumes(open_salvage(cluster, first_salvage)) == production_hashes
 
 
 def test_failback_without_space_for_the_salvage_changes_nothing(mount_small_disk, small_cluster):

@@ -14,7 +14,7 @@ constexpr Duration kPingTimeout = 1s;
 constexpr Duration kPingRetryDelay = 50ms;
 
 // Lists the volumes in the order of their identifiers, which is the order in which they were added.
-Json describe_volumes(const GroupContext& group, const std::set<StreamId>& stream_ids, Gsn point,
+Json describe_volumes(const GroupContext& group, const std::set<StreamId>& stream_ids, const pb::ImageRecord* image,
                       const std::function<std::string(const std::string&)>& get_export_name) {
   const auto spec = group.store.get_spec();
   std::map<VolumeId, Json> entries;
@@ -23,7 +23,8 @@ Json describe_volumes(const GroupContext& group, const std::set<StreamId>& strea
     const std::string primary = group.store.get_copy_set(stream.id())->primary();
     const auto appliance = group.appliance.mirror.get_value<pb::ApplianceRecord>(kAppliancePrefix + primary);
     for (const pb::VolumeSpec& volume : stream.volumes()) {
-      const std::optional<uint64_t> size_bytes = get_volume_size(volume, point);
+      const std::optional<uint64_t> size_bytes =
+          image != nullptr ? get_volume_size(volume, *image) : get_volume_size(volume);
       if (!size_bytes) continue;
       entries[volume.id()] = {{"name", volume.name()},
                               {"nbd_uri", format_nbd_uri(appliance->nbd_address(), get_export_name(volume.name()))},
@@ -54,13 +55,13 @@ Task<bool> ping_primaries(GroupContext& group, std::vector<StreamId> stream_ids)
 }  // namespace
 
 Json describe_image_volumes(const GroupContext& group, const pb::ImageRecord& image) {
-  return describe_volumes(group, {image.stream_ids().begin(), image.stream_ids().end()}, get_image_size_point(image),
+  return describe_volumes(group, {image.stream_ids().begin(), image.stream_ids().end()}, &image,
                           [&](const std::string& volume) { return get_image_export_name(image.id(), volume); });
 }
 
 Json describe_served_volumes(const GroupContext& group) {
   const std::vector<StreamId> stream_ids = list_served_streams(*group.store.get_spec());
-  return describe_volumes(group, {stream_ids.begin(), stream_ids.end()}, kMaximumGsn, [&](const std::string& volume) {
+  return describe_volumes(group, {stream_ids.begin(), stream_ids.end()}, nullptr, [&](const std::string& volume) {
     // A client that reconnects to this URI after a later failover is refused.
     return format_export_request(
         {get_failover_export_name(group.get_name(), volume), group.store.get_spec()->generation()});

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "control/image_record.h"
 #include "coordinator/commands/admin_limits.h"
 #include "coordinator/commands/arguments.h"
 #include "coordinator/commands/volume_selection.h"
 #include "coordinator/points/point_resolver.h"
+#include "coordinator/workflows/holds.h"
 #include "coordinator/workflows/host_progress.h"
 #include "coordinator/workflows/restore_steps.h"
 #include "protocol/group_spec.h"
@@ -16,6 +18,7 @@ namespace tidemark::coordinator {
 namespace {
 
 constexpr Duration kHostTimeout = 15s;
+constexpr Duration kLastPointTimeout = 3s;
 constexpr uint64_t kSectorBytes = 512;
 
 struct VolumeLocation {
@@ -135,16 +138,57 @@ Status retire_volume(GroupContext& group, pb::GroupSpec& spec, VolumeLocation lo
                     spec.name());
 }
 
-// Returns the lowest GSN whose image must stay readable.
+// Returns whether the host of `stream` has offered a new point, which has every write that it has acknowledged so far.
+Task<bool> capture_host_point(GroupContext& group, pb::StreamSpec stream) {
+  const auto is_reporting = [](const auto& host) { return host.presence() != pb::SourceReport::PRESENCE_SILENT; };
+  if (!list_pending_hosts(group, {stream.host()}, is_reporting).empty()) co_return false;
+  const HostSet other_hosts = list_other_hosts(*group.store.get_spec(), stream.host());
+  co_return (co_await capture_point(group, other_hosts, kLastPointTimeout)).has_value();
+}
+
+// The recovery site may have the only copy of a volume whose host offers no new point. Returns fields of the result.
+Json hold_removed_volume(GroupContext& group, GroupDraft& draft, const pb::StreamSpec& stream) {
+  TIDEMARK_PROBE("coordinator_removed_volume_held");
+  Json fields = Json::object();
+  for (const Hold& hold : plan_newest_holds(group, pb::HOLD_CAUSE_REMOVAL, {stream.host()}))
+    fields["removal_bookmark"] = hold_point(group, draft, hold);
+  if (const auto salvage_id = hold_abandoned_tail(group, draft, stream.id(), "removal"))
+    fields["salvages"].push_back(*salvage_id);
+  return fields;
+}
+
+// Returns a GSN at or above the point of each salvage image, including one that the transaction adds.
+Gsn get_salvage_bound(GroupContext& group) {
+  const OfferedPoints& points = group.copies.get_points();
+  Gsn bound;
+  for (const StreamId stream_id : points.list_streams_at(kMaximumGsn)) {
+    if (const pb::StreamSummary* summary = points.find_summary(stream_id))
+      bound = std::max(bound, from_proto(summary->highest_gsn()));
+  }
+  for (const auto& image : group.store.list_images()) bound = std::max(bound, get_image_size_point(*image));
+  return bound;
+}
+
+// Returns the lowest point whose image must stay readable. The pin of a journal tail has no point.
 Gsn get_oldest_needed_gsn(const pb::Retention& retention) {
   Gsn oldest = from_proto(retention.trim_point());
-  for (const Pin& pin : retention.pins()) oldest = std::min(oldest, from_proto(pin.cut().point()));
+  for (const Pin& pin : retention.pins()) {
+    if (const Gsn gsn = from_proto(pin.cut().point()); !gsn.is_zero()) oldest = std::min(oldest, gsn);
+  }
   return oldest;
 }
 
-void drop_trimmed_volumes(pb::StreamSpec& stream, Gsn oldest) {
-  erase_elements(*stream.mutable_volumes(),
-                 [&](const pb::VolumeSpec& volume) { return !get_volume_size(volume, oldest); });
+void drop_trimmed_volumes(pb::StreamSpec& stream, const std::vector<Versioned<pb::ImageRecord>>& images, Gsn oldest) {
+  std::vector<const pb::ImageRecord*> stream_images;
+  for (const auto& image : images) {
+    if (!image->is_revoked() && std::ranges::count(image->stream_ids(), stream.id()) > 0)
+      stream_images.push_back(&*image);
+  }
+  erase_elements(*stream.mutable_volumes(), [&](const pb::VolumeSpec& volume) {
+    const auto has_volume = [&](const pb::ImageRecord* image) { return get_volume_size(volume, *image).has_value(); };
+    return !get_volume_size(volume, oldest) && std::ranges::none_of(stream_images, has_volume);
+  });
+  for (const pb::ImageRecord* image : stream_images) oldest = std::min(oldest, get_image_size_point(*image));
   for (pb::VolumeSpec& volume : *stream.mutable_volumes()) {
     while (volume.sizes_size() > 1 && from_proto(volume.sizes(1).after()) < oldest) {
       volume.mutable_sizes()->erase(volume.sizes().begin());
@@ -217,12 +261,28 @@ Task<Result<Json>> grow_volume(GroupContext& group, AdminRequest request) {
 Task<Result<Json>> remove_volume(GroupContext& group, AdminRequest request) {
   const std::string name = request.get_argument("volume");
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
-  CO_RETURN_IF_ERROR(co_await commit_volume_command(group, request, [&](GroupDraft& draft) -> Status {
+  pb::StreamSpec stream;
+  bool needs_hold = false;
+  Json result = Json::object();
+  const GroupStore::Change change = [&](GroupDraft& draft) -> Status {
     RETURN_IF_ERROR(check_source_is_serving(*draft.spec, "removing a volume"));
     ASSIGN_OR_RETURN(const VolumeLocation location, locate_volume(draft.spec.edit_value(), name));
+    stream = *location.stream;
+    if (needs_hold) result = hold_removed_volume(group, draft, stream);
+    *location.volume->mutable_salvaged_until() = to_proto(get_salvage_bound(group));
     return retire_volume(group, draft.spec.edit_value(), location);
-  }));
-  co_return Json{{"group", group.get_name()}, {"volume", name}};
+  };
+  // The commit decides about an error, because this draft can be outdated.
+  GroupDraft discarded_draft = group.store.create_draft();
+  needs_hold = !change(discarded_draft);
+  if (!needs_hold && !stream.is_joining()) needs_hold = !co_await capture_host_point(group, stream);
+  if (needs_hold && stream.id() != 0 && !stream.is_joining()) {
+    const std::vector<StreamId> stream_ids{stream.id()};
+    CO_RETURN_IF_ERROR(co_await group.copies.refresh_summaries(stream_ids));
+  }
+  CO_RETURN_IF_ERROR(co_await commit_volume_command(group, request, change));
+  result.update({{"group", group.get_name()}, {"volume", name}});
+  co_return result;
 }
 
 Task<Status> admit_joining_streams(GroupContext& group) {
@@ -247,7 +307,7 @@ Task<Status> admit_joining_streams(GroupContext& group) {
   });
 }
 
-void drop_trimmed_definitions(GroupDraft& draft) {
+void drop_trimmed_definitions(const GroupStore& store, GroupDraft& draft) {
   const Gsn oldest = get_oldest_needed_gsn(*draft.retention);
   const auto is_trimmed = [&](const pb::CoordinatorState::Exclusion& exclusion) {
     return exclusion.generation() < get_generation(oldest.term) && exclusion.unfenced_stream_ids().empty();
@@ -256,11 +316,13 @@ void drop_trimmed_definitions(GroupDraft& draft) {
     erase_elements(*draft.state.edit_value().mutable_exclusions(), is_trimmed);
   }
   pb::GroupSpec spec = *draft.spec;
-  for (pb::StreamSpec& stream : *spec.mutable_streams()) drop_trimmed_volumes(stream, oldest);
+  const std::vector<Versioned<pb::ImageRecord>> images = store.list_images();
+  for (pb::StreamSpec& stream : *spec.mutable_streams()) drop_trimmed_volumes(stream, images, oldest);
   erase_elements(*spec.mutable_streams(), [&](const pb::StreamSpec& stream) {
     const bool is_unused = stream.volumes().empty() || (stream.is_joining() && !is_active(stream));
     if (!is_unused) return false;
     draft.state.edit_value().mutable_history_ids()->erase(stream.id());
+    draft.state.edit_value().mutable_abandoned_rollback_generations()->erase(stream.id());
     draft.retention.edit_value().mutable_adoptions()->erase(stream.id());
     return true;
   });

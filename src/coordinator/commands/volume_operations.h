@@ -14,6 +14,6 @@ Task<Result<Json>> remove_volume(GroupContext& group, AdminRequest request);
 Task<Status> admit_joining_streams(GroupContext& group);
 
 // Adds to `draft` the removal of the streams, volumes, sizes and exclusions that no offered point needs any more.
-void drop_trimmed_definitions(GroupDraft& draft);
+void drop_trimmed_definitions(const GroupStore& store, GroupDraft& draft);
 
 }  // namespace tidemark::coordinator

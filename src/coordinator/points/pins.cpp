@@ -13,6 +13,8 @@ Pin make_pin(std::string name, Point point, const HostSet& excluded_hosts) {
   return pin;
 }
 
+Point get_pin_point(const Pin& pin) { return {from_proto(pin.cut().point()), to_wall_time(pin.time_us())}; }
+
 const Pin* find_pin(const pb::Retention& retention, std::string_view name) {
   const auto pin = std::ranges::find(retention.pins(), name, &Pin::name);
   return pin == retention.pins().end() ? nullptr : &*pin;

@@ -15,7 +15,8 @@ using Pin = pb::Retention::Pin;
 
 inline const std::string kImagePinPrefix = "image/";        // + image id
 inline const std::string kBookmarkPinPrefix = "bookmark/";  // + bookmark name
-inline const std::string kFinalPinPrefix = "final/";        // + index: ended sync sessions that trimming has passed
+inline const std::string kFinalPinPrefix = "final/";        // + "revision-N": see final_cut.h
+inline const std::string kNewerPinPrefix = "newer/";        // See newer_points.h.
 inline const std::string kLatestPin = "latest";             // The newest offered point, while trimming has passed it.
 inline const std::string kFloorPin = "floor";               // See final_cut.h.
 inline const std::string kFailoverPin = "failover";
@@ -26,6 +27,7 @@ inline const std::string kRestorePin = "restore";
 inline const std::string kPreviousRestorePin = "previous_restore";
 
 Pin make_pin(std::string name, Point point, const HostSet& excluded_hosts = {});
+Point get_pin_point(const Pin& pin);
 // Returns nullptr if there is none.
 const Pin* find_pin(const pb::Retention& retention, std::string_view name);
 // Replaces the pin of the same name. The caller has checked that its cut is readable.

@@ -103,14 +103,13 @@ void advance_trim_point(pb::Retention& retention, const pb::GroupSpec& spec, con
 void update_failover_pins(pb::Retention& retention, const OfferedPoints& points) {
   const std::optional<Point> latest = points.find_latest_point();
   if (!latest) return;
-  erase_elements(*retention.mutable_pins(),
-                 [](const Pin& pin) { return pin.name() == kLatestPin || pin.name().starts_with(kFinalPinPrefix); });
+  remove_pin(retention, kLatestPin);
+  update_session_pins(retention, points, *latest);
   release_floor(retention, latest->gsn);
   update_provisional_pins(retention, points);
   if (latest->gsn >= from_proto(retention.trim_point())) return;
   TIDEMARK_PROBE("coordinator_latest_point_pinned");
   set_pin(retention, make_pin(kLatestPin, *latest));
-  for (Pin& pin : list_session_pins(points, *latest, retention.trim_cut())) set_pin(retention, std::move(pin));
 }
 
 }  // namespace tidemark::coordinator

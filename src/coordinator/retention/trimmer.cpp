@@ -14,6 +14,7 @@ namespace {
 
 constexpr Duration kIdleInterval = 1s;
 constexpr Duration kMinimumInterval = 2ms;
+constexpr Duration kMinimumRefreshInterval = 10ms;
 // A refresh copies and compares every pin, and there can be hundreds.
 constexpr Duration kRefreshIntervalPerPin = 250us;
 // The time constant of the growth estimate.
@@ -134,10 +135,9 @@ void Trimmer::apply_target(GroupDraft& draft, const TrimTarget& target) {
 
 void Trimmer::refresh_retention(GroupDraft& draft) {
   const OfferedPoints& points = group_.copies.get_points();
-  if (draft.retention->pins().empty() && draft.retention->trim_cut().overrides().empty()) return;
   const MonotonicTime now = group_.runtime.get_monotonic_time();
   if (now < next_refresh_time_) return;
-  next_refresh_time_ = now + draft.retention->pins_size() * kRefreshIntervalPerPin;
+  next_refresh_time_ = now + kMinimumRefreshInterval + draft.retention->pins_size() * kRefreshIntervalPerPin;
   pb::Retention retention = *draft.retention;
   // A stream that was behind the trim point has caught up far enough to release a segment.
   const Gsn trim_gsn = from_proto(retention.trim_point());

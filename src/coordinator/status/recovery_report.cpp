@@ -8,6 +8,7 @@
 #include "coordinator/retention/thinner.h"
 #include "coordinator/status/failover_readiness.h"
 #include "coordinator/workflows/host_progress.h"
+#include "coordinator/workflows/rollback.h"
 #include "coordinator/workflows/write_stop.h"
 #include "protocol/group_spec.h"
 
@@ -198,7 +199,7 @@ std::string describe_workflow(const pb::GroupSpec& spec, const pb::CoordinatorSt
     return state.failover().is_draining() ? "a planned failover is draining" : "a failover is in progress";
   const bool is_rollback = spec.restore().kind() == pb::Restore::KIND_ROLLBACK;
   if (state.restore().is_suspended()) {
-    return is_rollback ? "the rollback has lost its target: run `rollback` to an earlier point"
+    return is_rollback ? describe_suspended_rollback(state.restore())
                        : "failback is suspended: disconnect the clients and run `failback` again";
   }
   if (spec.has_restore()) return is_rollback ? "a rollback is in progress" : "a failback is in progress";

@@ -6,6 +6,7 @@
 #include "coordinator/points/point_resolver.h"
 #include "coordinator/retention/disk_space.h"
 #include "coordinator/workflows/fencing.h"
+#include "coordinator/workflows/newer_points.h"
 #include "coordinator/workflows/restore_callers.h"
 #include "coordinator/workflows/restore_steps.h"
 #include "coordinator/workflows/salvage_images.h"
@@ -62,15 +63,27 @@ void change_phase(GroupDraft& draft, pb::Restore::Phase phase) {
   restore.set_round(restore.round() + 1);
 }
 
-// Returns the phase that a PHASE_SAVE round precedes or has interrupted.
+// Returns the phase that a PHASE_SAVE round precedes or has interrupted. Only the last round's cut has the heads.
 pb::Restore::Phase get_copy_phase(const pb::GroupSpec& spec) {
-  return spec.serving_site() == pb::SERVING_SITE_NONE ? pb::Restore::PHASE_OVERWRITE : pb::Restore::PHASE_COPY;
+  return spec.restore().cut().overrides().empty() ? pb::Restore::PHASE_COPY : pb::Restore::PHASE_OVERWRITE;
+}
+
+// The operator's consent to discard lasts for this one round, so it does not apply to a disk that is put in later.
+Status add_save_round(GroupContext& group, GroupDraft& draft, bool discards_unsaved_content) {
+  change_phase(draft, pb::Restore::PHASE_SAVE);
+  pb::Restore& restore = *draft.spec.edit_value().mutable_restore();
+  restore.set_discards_unsaved_content(discards_unsaved_content);
+  restore.clear_salvage_id();
+  restore.clear_salvage_base();
+  return discards_unsaved_content ? Status() : add_salvage_image(group, draft);
 }
 
 Task<Status> start_save_round(GroupContext& group) {
   const Status status = co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
-    change_phase(draft, pb::Restore::PHASE_SAVE);
-    return add_salvage_image(group, draft);
+    const pb::Restore& restore = draft.spec->restore();
+    const bool is_before_copy =
+        restore.phase() == pb::Restore::PHASE_PREPARE || restore.phase() == pb::Restore::PHASE_SAVE;
+    return add_save_round(group, draft, is_before_copy && restore.discards_unsaved_content());
   });
   if (!has_error_code(status, ErrorCode::kLimitExceeded)) co_return status;
   co_return co_await stop_failback(group, status.error().message);
@@ -89,6 +102,12 @@ pb::HostReport::RestoreProgress sum_round_progress(const GroupContext& group) {
     if (total.refusal().empty() && !progress.refusal().empty()) {
       total.set_refusal(fmt::format("host={} refused: {}", host.name(), progress.refusal()));
     }
+    if (total.refusal().empty() && !progress.failure().empty()) {
+      total.set_refusal(fmt::format(
+          "host={} failed: {}; repair or replace that storage{}", host.name(), progress.failure(),
+          spec->restore().phase() == pb::Restore::PHASE_SAVE ? ", or overwrite it unsaved with --discard-unreplicated"
+                                                             : ""));
+    }
   }
   return total;
 }
@@ -97,7 +116,7 @@ pb::HostReport::RestoreProgress sum_round_progress(const GroupContext& group) {
 Status check_round(const GroupContext& group) {
   const pb::HostReport::RestoreProgress progress = sum_round_progress(group);
   const auto spec = group.store.get_spec();
-  const bool is_saving = spec->restore().phase() == pb::Restore::PHASE_SAVE;
+  const bool is_saving = spec->restore().phase() == pb::Restore::PHASE_SAVE && spec->restore().has_salvage_base();
   if (const Status space = check_space_for_pin(group); is_saving && progress.saved_bytes() > 0 && !space) {
     return make_error(ErrorCode::kFailedPrecondition, "there is no room for a salvage image: {}",
                       space.error().message);
@@ -125,10 +144,16 @@ Task<Status> finish_copy_round(GroupContext& group) {
       continue;
     }
     if (!status || !is_saving) co_return status;
-    const uint64_t saved_bytes = sum_round_progress(group).saved_bytes();
+    uint64_t saved_bytes = sum_round_progress(group).saved_bytes();
+    const uint32_t round = group.store.get_spec()->restore().round();
     CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
+      if (draft.spec->restore().round() != round) {  // Another `failback` command has started a round.
+        saved_bytes = 0;
+        return {};
+      }
       change_phase(draft, get_copy_phase(*draft.spec));
-      return complete_salvage_image(group, draft, saved_bytes);
+      draft.spec.edit_value().mutable_restore()->clear_discards_unsaved_content();
+      return draft.spec->restore().has_salvage_base() ? complete_salvage_image(group, draft, saved_bytes) : Status();
     }));
     if (saved_bytes == 0) continue;
     group.record_event("salvage_created", fmt::format("salvage={} holds saved_bytes={} of the production volumes",
@@ -190,7 +215,8 @@ Task<Status> start_last_round(GroupContext& group) {
     Pin pin = *find_pin(*draft.retention, kRestorePin);
     for (const StreamId stream_id : stream_ids) {
       const pb::StreamSummary* summary = group.copies.get_points().find_summary(stream_id);
-      if (summary != nullptr) (*pin.mutable_cut()->mutable_overrides())[stream_id] = summary->highest_gsn();
+      (*pin.mutable_cut()->mutable_overrides())[stream_id] =
+          summary == nullptr ? pin.cut().point() : summary->highest_gsn();
     }
     start_restore_round(draft, pb::Restore::PHASE_OVERWRITE, std::move(pin));
     return {};
@@ -207,19 +233,23 @@ void serve_at_source(GroupDraft& draft) {
     stream.set_is_excluded(false);
   }
   remove_pin(draft.retention.edit_value(), kFailbackBasePin);
+  release_newer_points(draft);
   draft.state.edit_value().clear_new_salvage_ids();
 }
 
 // Hosts do not continue a round that they have refused, nor notice a change within one.
-void reactivate_failback(GroupDraft& draft, bool discards_unsaved_content) {
-  const pb::Restore::Phase phase = draft.spec->restore().phase();
-  if (discards_unsaved_content) {
-    draft.spec.edit_value().mutable_restore()->set_discards_unsaved_content(true);
-    change_phase(draft, phase == pb::Restore::PHASE_SAVE ? get_copy_phase(*draft.spec) : phase);
-  } else if (draft.state->restore().is_suspended() && draft.spec->serving_site() == pb::SERVING_SITE_NONE) {
-    change_phase(draft, phase);
-  }
+Status reactivate_failback(GroupContext& group, GroupDraft& draft, bool discards_unsaved_content) {
+  const pb::Restore restore = draft.spec->restore();
+  const bool was_suspended = draft.state->restore().is_suspended();
   draft.state.edit_value().mutable_restore()->set_is_suspended(false);
+  if (restore.phase() == pb::Restore::PHASE_PREPARE) {
+    draft.spec.edit_value().mutable_restore()->set_discards_unsaved_content(discards_unsaved_content);
+    return {};
+  }
+  const bool is_discarding = restore.phase() == pb::Restore::PHASE_SAVE && restore.discards_unsaved_content();
+  if (discards_unsaved_content || is_discarding) return add_save_round(group, draft, discards_unsaved_content);
+  if (was_suspended) change_phase(draft, restore.phase());
+  return {};
 }
 
 }  // namespace
@@ -235,9 +265,8 @@ Task<Status> begin_failback(GroupContext& group, AdminRequest request) {
     }
     record_command(draft, request.operation_id);
     if (draft.spec->has_restore()) {
-      reactivate_failback(draft, discards_unsaved_content);
       set_restore_callers(draft, request);
-      return {};
+      return reactivate_failback(group, draft, discards_unsaved_content);
     }
     if (draft.spec->serving_site() == pb::SERVING_SITE_NONE) {
       return make_error(ErrorCode::kFailedPrecondition,
@@ -256,15 +285,16 @@ Task<Result<Json>> resume_failback(GroupContext& group) {
   const auto get_phase = [&] { return group.store.get_spec()->restore().phase(); };
   if (get_phase() == pb::Restore::PHASE_PREPARE) {
     CO_RETURN_IF_ERROR(co_await confirm_restore(group, kAbsenceTimeout));
-    if (!group.store.get_spec()->restore().discards_unsaved_content()) {
-      CO_RETURN_IF_ERROR(co_await start_save_round(group));
-    }
+    CO_RETURN_IF_ERROR(co_await start_save_round(group));
   }
   if (group.store.get_spec()->serving_site() == pb::SERVING_SITE_RECOVERY) {
     CO_RETURN_IF_ERROR(co_await run_copy_rounds(group));
     CO_RETURN_IF_ERROR(co_await stop_serving(group));
   }
-  if (get_phase() == pb::Restore::PHASE_COPY) CO_RETURN_IF_ERROR(co_await start_last_round(group));
+  if (get_copy_phase(*group.store.get_spec()) == pb::Restore::PHASE_COPY) {
+    if (get_phase() == pb::Restore::PHASE_SAVE) CO_RETURN_IF_ERROR(co_await finish_copy_round(group));
+    CO_RETURN_IF_ERROR(co_await start_last_round(group));
+  }
   CO_RETURN_IF_ERROR(co_await finish_copy_round(group));
   const auto salvage_ids = group.store.get_state()->new_salvage_ids();
   Json fields{{"salvages", std::vector(salvage_ids.begin(), salvage_ids.end())}};

@@ -40,25 +40,23 @@ std::vector<StreamId> list_included_streams(const pb::GroupSpec& spec, const Hos
   return stream_ids;
 }
 
-// Returns the streams of the image at `point` that can still be served.
-Result<std::vector<StreamId>> list_servable_streams(GroupContext& group, Gsn point, const HostSet& excluded_hosts) {
-  const auto spec = group.store.get_spec();
-  std::vector<StreamId> stream_ids = group.copies.get_points().list_streams_at(point, excluded_hosts);
-  std::erase_if(stream_ids, [&](StreamId stream_id) { return !is_active(*find_stream(*spec, stream_id)); });
-  if (stream_ids.empty()) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "every volume of point={} has been removed from group={}; use `image open` to read it", point,
-                      group.get_name());
-  }
-  return stream_ids;
+void record_abandoned_rollback(GroupDraft& draft) {
+  const pb::Restore& restore = draft.spec->restore();
+  if (restore.kind() != pb::Restore::KIND_ROLLBACK || restore.phase() != pb::Restore::PHASE_OVERWRITE ||
+      !restore.volume_ids().empty())
+    return;
+  for (const StreamId stream_id : list_restored_streams(*draft.spec))
+    (*draft.state.edit_value().mutable_abandoned_rollback_generations())[stream_id] = draft.spec->generation();
 }
 
 void commit_new_generation(GroupDraft& draft) {
+  record_abandoned_rollback(draft);
   remove_restore(draft);
   pb::GroupSpec& spec = draft.spec.edit_value();
   if (spec.serving_site() == pb::SERVING_SITE_SOURCE) {
     draft.state.edit_value().set_is_source_drained(draft.state->failover().is_draining());
-    draft.state.edit_value().clear_newer_points();
+    release_newer_points(draft);
+    draft.state.edit_value().mutable_newer_points()->set_source_generation(spec.generation());
     draft.state.edit_value().clear_resumption_spec_revision();
   }
   spec.set_generation(spec.generation() + 1);
@@ -114,12 +112,6 @@ Task<Status> drain_source(GroupContext& group) {
                        group.get_name(), drained.error().message, resumption);
 }
 
-// A cut, and the streams that it includes.
-struct Selection {
-  Pin pin;
-  std::vector<StreamId> stream_ids;
-};
-
 // Selects `target`, or else the final cut.
 Result<Selection> select_cut(GroupContext& group, const GroupDraft& draft, const std::string& pin_name,
                              std::optional<Point> target, const HostSet& excluded_hosts) {
@@ -127,8 +119,12 @@ Result<Selection> select_cut(GroupContext& group, const GroupDraft& draft, const
   const Point point = target.value_or(points.find_latest_point(excluded_hosts).value_or(Point{}));
   RETURN_IF_ERROR(check_point_is_offered(group, point.gsn, excluded_hosts));
   Selection selection{make_pin(pin_name, point, excluded_hosts)};
-  ASSIGN_OR_RETURN(selection.stream_ids, list_servable_streams(group, point.gsn, excluded_hosts));
+  ASSIGN_OR_RETURN(selection.stream_ids, list_remaining_streams(group, point.gsn, excluded_hosts));
   if (!target) {
+    for (const StreamId stream_id :
+         list_final_streams(points, *draft.state, *draft.retention, point.gsn, excluded_hosts)) {
+      if (std::ranges::count(selection.stream_ids, stream_id) == 0) selection.stream_ids.push_back(stream_id);
+    }
     *selection.pin.mutable_cut() =
         compute_final_cut(points, *draft.state, *draft.retention, point.gsn, selection.stream_ids);
   }
@@ -201,13 +197,29 @@ void hold_writes_after_final_cut(GroupContext& group, GroupDraft& draft) {
     hold_omitted_tails(group, draft, *newest);
 }
 
+// Returns the newer cut of production that the failover's exclusions allow, unless that would take back a write.
+std::optional<Selection> choose_newer_cut(GroupContext& group, GroupDraft& draft) {
+  std::optional<Selection> newer = select_newer_cut(group, draft, get_excluded_hosts(*draft.state));
+  if (!newer || !has_writes_since_failover(group, draft)) return newer;
+  const std::string name = hold_point(
+      group, draft, {pb::HOLD_CAUSE_FAILOVER, get_pin_point(newer->pin), to_host_set(newer->pin.excluded_hosts())});
+  draft.state.edit_value().mutable_failover()->set_unserved_bookmark(name);
+  return std::nullopt;
+}
+
 Status resolve_cut(GroupContext& group, GroupDraft& draft, const HostSet& unfenced_hosts) {
   pb::FailoverIntent& intent = *draft.state.edit_value().mutable_failover();
   const HostSet excluded_hosts = get_excluded_hosts(*draft.state);
-  const bool has_chosen_target = intent.has_target();
-  const auto target = has_chosen_target ? std::optional(from_proto(intent.target())) : select_newer_point(group, draft);
+  const auto target = intent.has_target() ? std::optional(from_proto(intent.target())) : std::nullopt;
+  if (std::optional<Selection> newer = target ? std::nullopt : choose_newer_cut(group, draft)) {
+    TIDEMARK_PROBE("coordinator_newer_cut_served");
+    *intent.mutable_target() = to_proto(get_pin_point(newer->pin));
+    record_newer_points(group, draft, *newer);
+    plan_generation(group, draft, std::move(*newer));
+    return {};
+  }
   ASSIGN_OR_RETURN(Selection served, select_cut(group, draft, kFailoverPin, target, excluded_hosts));
-  if (target) *intent.mutable_target() = to_proto(*target);
+  target ? release_newer_points(draft) : record_newer_points(group, draft, served);
   hold_writes_after_final_cut(group, draft);
   if (std::optional<Selection> undo = select_undo_cut(group, draft, served, unfenced_hosts)) {
     TIDEMARK_PROBE("coordinator_undo_generation_begun");
@@ -227,7 +239,6 @@ Status resolve_cut(GroupContext& group, GroupDraft& draft, const HostSet& unfenc
         hold_point(group, draft, {pb::HOLD_CAUSE_FAILOVER, latest, has_every_host ? HostSet() : excluded_hosts}));
   }
   if (!served.pin.cut().overrides().empty()) TIDEMARK_PROBE("coordinator_final_point_used");
-  has_chosen_target ? draft.state.edit_value().clear_newer_points() : record_newer_points(draft, target.has_value());
   plan_generation(group, draft, std::move(served));
   return {};
 }
@@ -350,6 +361,7 @@ Task<Status> prepare_served_cut(GroupContext& group) {
 Task<Status> serve_at_recovery_site(GroupContext& group, Json result) {
   co_return co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
     record_command_result(draft, result);
+    record_served_cut(draft, {*find_pin(*draft.retention, kFailoverPin), list_served_streams(*draft.spec)});
     if (find_pin(*draft.retention, kFailbackBasePin) == nullptr) {
       Pin base = *find_pin(*draft.retention, kFailoverPin);
       base.set_name(kFailbackBasePin);
@@ -399,8 +411,10 @@ bool is_failover_finished(GroupContext& group, const FailoverPlan& plan) {
   const auto spec = group.store.get_spec();
   const HostSet served_hosts = list_stream_hosts(*spec, list_served_streams(*spec));
   const auto is_served = [&](const std::string& host) { return served_hosts.contains(host); };
+  const GroupDraft draft = group.store.create_draft();
   return !plan.target && spec->serving_site() == pb::SERVING_SITE_RECOVERY &&
          std::ranges::none_of(plan.excluded_hosts, is_served) &&
+         (has_writes_since_failover(group, draft) || !select_newer_cut(group, draft, plan.excluded_hosts)) &&
          std::ranges::all_of(list_served_streams(*spec), std::bind_front(has_generation_begun, std::ref(group)));
 }
 
@@ -417,31 +431,38 @@ Status check_finished_failover(GroupContext& group, const FailoverPlan& plan) {
                     group.get_name());
 }
 
-Task<Status> begin_failover(GroupContext& group, AdminRequest request, FailoverPlan plan) {
-  co_return co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
-    const std::optional<Point> latest = group.copies.get_points().find_latest_point(plan.excluded_hosts);
-    const Point point = plan.target.value_or(latest.value_or(Point{}));
-    RETURN_IF_ERROR(check_point_is_offered(group, point.gsn, plan.excluded_hosts));
-    RETURN_IF_ERROR(list_servable_streams(group, point.gsn, plan.excluded_hosts));
-    if (plan.is_planned) RETURN_IF_ERROR(check_source_is_replicating(*draft.spec, "a planned failover"));
-    if (draft.state->has_failover()) TIDEMARK_PROBE("coordinator_failover_superseded");
-    set_pin(draft.retention.edit_value(), make_pin(kFailoverPin, point, plan.excluded_hosts));
-    record_command(draft, request.operation_id);
-    // Until the drained cut has been served, a failover with other exclusions can resolve to an earlier one.
-    if (plan.target || find_pin(*draft.retention, kFailbackBasePin) == nullptr)
-      draft.state.edit_value().set_is_source_drained(false);
-    pb::FailoverIntent& intent = *draft.state.edit_value().mutable_failover() = {};
-    intent.set_id(group.runtime.generate_random());
-    intent.mutable_excluded_hosts()->Add(plan.excluded_hosts.begin(), plan.excluded_hosts.end());
-    if (plan.target) *intent.mutable_target() = to_proto(*plan.target);
-    if (plan.is_planned) {
-      intent.set_is_draining(true);
-      draft.spec.edit_value().set_is_quiesced(true);
-    } else {
-      commit_new_generation(draft);
-    }
-    return {};
-  });
+Json describe_finished_failover(GroupContext& group, const FailoverPlan& plan) {
+  Json result = describe_point(group.copies.get_points().find_latest_point().value_or(Point{}));
+  if (const std::optional<Selection> newer = select_newer_cut(group, group.store.create_draft(), plan.excluded_hosts)) {
+    result["warnings"].push_back(describe_unserved_point(group.get_name(), format_gsn(get_pin_point(newer->pin).gsn),
+                                                         to_host_set(newer->pin.excluded_hosts())));
+  }
+  return result;
+}
+
+Status add_failover_intent(GroupContext& group, GroupDraft& draft, uint64_t operation_id, const FailoverPlan& plan) {
+  const std::optional<Point> latest = group.copies.get_points().find_latest_point(plan.excluded_hosts);
+  const Point point = plan.target.value_or(latest.value_or(Point{}));
+  RETURN_IF_ERROR(check_point_is_offered(group, point.gsn, plan.excluded_hosts));
+  RETURN_IF_ERROR(list_remaining_streams(group, point.gsn, plan.excluded_hosts));
+  if (plan.is_planned) RETURN_IF_ERROR(check_source_is_replicating(*draft.spec, "a planned failover"));
+  if (draft.state->has_failover()) TIDEMARK_PROBE("coordinator_failover_superseded");
+  set_pin(draft.retention.edit_value(), make_pin(kFailoverPin, point, plan.excluded_hosts));
+  record_command(draft, operation_id);
+  // Until the drained cut has been served, a failover with other exclusions can resolve to an earlier one.
+  if (plan.target || find_pin(*draft.retention, kFailbackBasePin) == nullptr)
+    draft.state.edit_value().set_is_source_drained(false);
+  pb::FailoverIntent& intent = *draft.state.edit_value().mutable_failover() = {};
+  intent.set_id(group.runtime.generate_random());
+  intent.mutable_excluded_hosts()->Add(plan.excluded_hosts.begin(), plan.excluded_hosts.end());
+  if (plan.target) *intent.mutable_target() = to_proto(*plan.target);
+  if (plan.is_planned) {
+    intent.set_is_draining(true);
+    draft.spec.edit_value().set_is_quiesced(true);
+  } else {
+    commit_new_generation(draft);
+  }
+  return {};
 }
 
 Task<Result<Json>> resume_failover(GroupContext& group) {

@@ -34,8 +34,11 @@ Status check_finished_failover(GroupContext& group, const FailoverPlan& plan);
 // Waits until the volumes serve I/O, and returns `result` with their URIs.
 Task<Json> add_served_volumes(GroupContext& group, Json result);
 
-// Commits the intent, in place of any failover or restore in progress.
-Task<Status> begin_failover(GroupContext& group, AdminRequest request, FailoverPlan plan);
+// Returns the result of a command that finds its failover finished, without the fields of add_served_volumes.
+Json describe_finished_failover(GroupContext& group, const FailoverPlan& plan);
+
+// Adds the intent, in place of any failover or restore in progress.
+Status add_failover_intent(GroupContext& group, GroupDraft& draft, uint64_t operation_id, const FailoverPlan& plan);
 
 // Continues the committed failover from whichever step it has reached. After a retryable error, call it again.
 Task<Result<Json>> resume_failover(GroupContext& group);

@@ -6,6 +6,7 @@
 #include "coordinator/points/point_resolver.h"
 #include "coordinator/points/provisional_points.h"
 #include "coordinator/workflows/exclusion_holds.h"
+#include "coordinator/workflows/newer_points.h"
 
 namespace tidemark::coordinator {
 
@@ -24,10 +25,9 @@ Json describe_failover(GroupContext& group) {
         "list` and `salvage list`");
   }
   if (!intent.unserved_bookmark().empty()) {
-    result["warnings"].push_back(fmt::format(
-        "the volumes keep what was written since the first failover, so they lack the newer writes of production; to "
-        "serve those instead, run `failover {} --at {} {}`",
-        group.get_name(), intent.unserved_bookmark(), format_exclusion_options(to_host_set(intent.excluded_hosts()))));
+    const auto bookmark = group.store.get_bookmark(intent.unserved_bookmark());
+    result["warnings"].push_back(
+        describe_unserved_point(group.get_name(), intent.unserved_bookmark(), to_host_set(bookmark->excluded_hosts())));
   }
   const std::string provisional_warning =
       describe_provisional_point(*group.store.get_spec(), group.copies.get_points(), from_proto(intent.target().gsn()),

@@ -46,18 +46,6 @@ bool are_volumes_protected_again(GroupContext& group, const GroupDraft& draft, c
   });
 }
 
-// The image also has the host's other streams.
-std::optional<std::string> hold_refused_tail(GroupContext& group, GroupDraft& draft,
-                                             const pb::HoldNewestPoint& request) {
-  const StreamId refused_id = request.refused_stream_id();
-  TailHold hold{.cause = "accept", .kept_gsns = {{refused_id, find_newest_host_gsn(group, refused_id)}}};
-  for (const pb::StreamSpec& stream : draft.spec->streams()) {
-    if (is_active(stream) && std::ranges::count(request.hosts(), stream.host()) > 0)
-      hold.image_stream_ids.push_back(stream.id());
-  }
-  return hold_journal_tails(group, draft, hold);
-}
-
 }  // namespace
 
 std::string hold_point(GroupContext& group, GroupDraft& draft, const Hold& hold) {
@@ -100,6 +88,19 @@ Gsn find_newest_host_gsn(GroupContext& group, StreamId stream_id, Gsn last_gsn) 
   const auto range =
       group.copies.get_points().find_range_at_or_before(last_gsn, list_other_hosts(*spec, stream->host()));
   return range ? range->last.gsn : Gsn();
+}
+
+std::optional<std::string> hold_abandoned_tail(GroupContext& group, GroupDraft& draft, StreamId stream_id,
+                                               std::string cause) {
+  const pb::StreamSpec* abandoned = find_stream(*draft.spec, stream_id);
+  if (abandoned == nullptr) return std::nullopt;
+  TailHold hold{.cause = std::move(cause),
+                .kept_gsns = {{stream_id, find_newest_host_gsn(group, stream_id)}},
+                .includes_asynchronous_writes = true};
+  for (const pb::StreamSpec& stream : draft.spec->streams()) {
+    if (is_active(stream) && stream.host() == abandoned->host()) hold.image_stream_ids.push_back(stream.id());
+  }
+  return hold_journal_tails(group, draft, hold);
 }
 
 std::vector<Bookmark> list_indefinite_holds(const GroupStore& store, pb::HoldCause cause) {
@@ -146,7 +147,8 @@ Task<ReplyResult<pb::HoldNewestPoint>> hold_newest_point(GroupContext& group, pb
   pb::HoldNewestPoint::Reply reply;
   CO_RETURN_IF_ERROR(co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
     reply.clear_bookmark();
-    if (request.has_refused_stream_id()) reply.set_salvage_id(hold_refused_tail(group, draft, request).value_or(""));
+    if (request.has_refused_stream_id())
+      reply.set_salvage_id(hold_abandoned_tail(group, draft, request.refused_stream_id(), "accept").value_or(""));
     const HostSet hosts = to_host_set(request.hosts());
     const auto offer_bookmark = [&](const std::string& name, Gsn gsn) {
       const HostSet held_hosts =
@@ -155,7 +157,8 @@ Task<ReplyResult<pb::HoldNewestPoint>> hold_newest_point(GroupContext& group, pb
           std::ranges::any_of(hosts, [&](const std::string& host) { return held_hosts.contains(host); });
       if (has_host && reply.bookmark().empty()) reply.set_bookmark(name);
     };
-    for (const Hold& hold : plan_newest_holds(group, request.cause(), hosts)) {
+    const std::vector<Hold> holds = plan_newest_holds(group, request.cause(), hosts);
+    for (const Hold& hold : holds | std::views::reverse) {
       offer_bookmark(hold_point(group, draft, hold), hold.point.gsn);
     }
     // The points since a failover lack the hosts that it has excluded.

@@ -26,6 +26,11 @@ std::vector<Hold> plan_newest_holds(GroupContext& group, pb::HoldCause cause, co
 // Returns the newest offered point of the stream's host up to `last_gsn`, or zero. plan_newest_holds keeps its content.
 Gsn find_newest_host_gsn(GroupContext& group, StreamId stream_id, Gsn last_gsn = kMaximumGsn);
 
+// Holds what the stream's last consistent image has beyond that point, as hold_journal_tails does. The salvage image
+// also has the host's other streams.
+std::optional<std::string> hold_abandoned_tail(GroupContext& group, GroupDraft& draft, StreamId stream_id,
+                                               std::string cause);
+
 // In ascending order of their points.
 std::vector<Bookmark> list_indefinite_holds(const GroupStore& store, pb::HoldCause cause);
 void start_hold_expiry(GroupContext& group, GroupDraft& draft, const Bookmark& bookmark);

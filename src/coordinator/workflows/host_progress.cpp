@@ -27,12 +27,12 @@ Task<HostSet> wait_for_hosts_to_apply_spec(GroupContext& group, HostSet hosts, D
   co_return hosts;
 }
 
-uint64_t sum_unreplicated_bytes(const GroupContext& group) {
+uint64_t sum_unreplicated_bytes(const GroupContext& group, const std::set<StreamId>& stream_ids) {
   uint64_t total_bytes = 0;
   if (!group.source_report) return total_bytes;
   for (const pb::SourceReport::Host& host : group.source_report->hosts()) {
     for (const pb::HostReport::Stream& stream : host.report().streams()) {
-      total_bytes += stream.buffered_bytes() + stream.resync_remaining_bytes();
+      if (stream_ids.contains(stream.id())) total_bytes += stream.buffered_bytes() + stream.resync_remaining_bytes();
     }
   }
   return total_bytes;

@@ -19,8 +19,8 @@ HostSet list_hosts_without_spec(const GroupContext& group, HostSet hosts, uint64
 // `timeout`.
 Task<HostSet> wait_for_hosts_to_apply_spec(GroupContext& group, HostSet hosts, Duration timeout);
 
-// Sums the bytes that the hosts have buffered or still have to resync.
-uint64_t sum_unreplicated_bytes(const GroupContext& group);
+// Sums the bytes of `stream_ids` that the hosts have buffered or still have to resync.
+uint64_t sum_unreplicated_bytes(const GroupContext& group, const std::set<StreamId>& stream_ids);
 
 // Sums the hosts' progress in the restore of `spec`. Only the byte counts and saved paths of the result are set.
 pb::HostReport::RestoreProgress sum_restore_progress(const GroupContext& group, const pb::GroupSpec& spec);

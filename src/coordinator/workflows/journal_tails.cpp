@@ -32,22 +32,21 @@ bool is_tail_held(const GroupStore& store, StreamId stream_id, Gsn first_gsn, Gs
   });
 }
 
-bool has_unheld_tail(GroupContext& group, StreamId stream_id, Gsn kept_gsn, Gsn last_gsn) {
+bool has_unheld_tail(GroupContext& group, StreamId stream_id, Gsn kept_gsn, const TailHold& hold) {
   const pb::StreamSummary* summary = group.copies.get_points().find_summary(stream_id);
   if (summary == nullptr) return false;
   // After a write of a later generation, the summary no longer shows who acknowledged the earlier ones.
-  const bool has_later_write = from_proto(summary->last_write().gsn()) > last_gsn;
-  const Gsn tail_gsn = get_tail_gsn(*summary, last_gsn);
-  const Gsn required_gsn = has_later_write ? tail_gsn : std::min(tail_gsn, get_last_acknowledged_gsn(*summary));
+  const Gsn last_write = from_proto(summary->last_write().gsn());
+  const bool counts_every_write = hold.includes_asynchronous_writes || last_write > hold.last_gsn;
+  const Gsn tail_gsn = get_tail_gsn(*summary, hold.last_gsn);
+  const Gsn required_gsn = std::min(tail_gsn, counts_every_write ? last_write : get_last_acknowledged_gsn(*summary));
   return required_gsn > kept_gsn && !is_tail_held(group.store, stream_id, required_gsn, tail_gsn);
 }
 
 }  // namespace
 
 std::optional<std::string> hold_journal_tails(GroupContext& group, GroupDraft& draft, const TailHold& hold) {
-  const auto needs_image = [&](const auto& entry) {
-    return has_unheld_tail(group, entry.first, entry.second, hold.last_gsn);
-  };
+  const auto needs_image = [&](const auto& entry) { return has_unheld_tail(group, entry.first, entry.second, hold); };
   if (std::ranges::none_of(hold.kept_gsns, needs_image)) return std::nullopt;
   pb::ImageRecord image;
   Pin pin = make_pin("", {});  // Its point is zero, so it pins nothing of the other streams.

@@ -12,6 +12,8 @@ struct TailHold {
   std::map<StreamId, Gsn> kept_gsns;  // The streams that are being abandoned, each with its newest held or served GSN.
   std::vector<StreamId> image_stream_ids;
   Gsn last_gsn = kMaximumGsn;  // Ends a generation. Later records are ignored.
+  // No production volume keeps the writes, so those that were acknowledged asynchronously count too.
+  bool includes_asynchronous_writes = false;
 };
 
 // Returns the id of the new salvage image, or nullopt if no stream of `hold.kept_gsns` has a tail that needs one.

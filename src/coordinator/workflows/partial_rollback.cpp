@@ -7,6 +7,7 @@
 #include "coordinator/workflows/restore_steps.h"
 #include "protocol/extent_batch.h"
 #include "protocol/group_spec.h"
+#include "protocol/stream_summary.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -118,10 +119,8 @@ std::map<StreamId, Gsn> list_affected_streams(GroupContext& group, const HostSet
   const auto spec = group.store.get_spec();
   const auto state = group.store.get_state();
   const Gsn latest = points.find_latest_point(excluded_hosts).value_or(Point{}).gsn;
-  std::vector<StreamId> stream_ids = points.list_streams_at(latest, excluded_hosts);
-  std::erase_if(stream_ids, [&](StreamId stream_id) {
-    return !is_active(*find_stream(*spec, stream_id)) || points.find_summary(stream_id) == nullptr;
-  });
+  const std::vector<StreamId> stream_ids =
+      list_final_streams(points, *state, *group.store.get_retention(), latest, excluded_hosts);
   const pb::Cut cut = compute_final_cut(points, *state, *group.store.get_retention(), latest, stream_ids);
   const auto is_restored = [&](const pb::VolumeSpec& volume) {
     return std::ranges::count(state->partly_restored_volume_ids(), volume.id()) > 0;
@@ -166,9 +165,19 @@ void record_missed_undo(GroupDraft& draft, const HostSet& hosts) {
   }
 }
 
+// Whether the stream's last consistent image is the revert record of a rollback that a failover has replaced.
+bool has_abandoned_revert(const OfferedPoints& points, const pb::CoordinatorState& state, StreamId stream_id) {
+  const pb::StreamSummary* summary = points.find_summary(stream_id);
+  const auto entry = state.abandoned_rollback_generations().find(stream_id);
+  if (summary == nullptr || entry == state.abandoned_rollback_generations().end()) return false;
+  const Gsn consistent_gsn = get_consistent_gsn(*summary);
+  return get_generation(consistent_gsn.term) == entry->second &&
+         consistent_gsn > points.get_last_covered_gsn(stream_id) &&
+         (summary->sync_sessions().empty() || consistent_gsn > from_proto(summary->sync_sessions().rbegin()->end()));
+}
+
 Point get_undo_point(const pb::Retention& retention) {
-  const Pin& pin = *find_pin(retention, kPartialRollbackPin);
-  return {from_proto(pin.cut().point()), to_wall_time(pin.time_us())};
+  return get_pin_point(*find_pin(retention, kPartialRollbackPin));
 }
 
 }  // namespace
@@ -176,8 +185,8 @@ Point get_undo_point(const pb::Retention& retention) {
 void begin_partial_rollback(const OfferedPoints& points, GroupDraft& draft, Point latest, uint32_t session_revision) {
   draft.state.edit_value().set_partial_rollback_session_revision(session_revision);
   Pin pin = make_pin(kPartialRollbackPin, latest);
-  *pin.mutable_cut() =
-      compute_final_cut(points, *draft.state, *draft.retention, latest.gsn, points.list_streams_at(latest.gsn));
+  *pin.mutable_cut() = compute_final_cut(points, *draft.state, *draft.retention, latest.gsn,
+                                         list_final_streams(points, *draft.state, *draft.retention, latest.gsn));
   set_pin(draft.retention.edit_value(), std::move(pin));
   *draft.state.edit_value().mutable_partly_restored_volume_ids() = draft.spec->restore().volume_ids();
 }
@@ -268,11 +277,11 @@ Task<ReplyResult<pb::CheckRecoveryCopy>> check_recovery_copy(GroupContext& group
   if (stream == nullptr)
     co_return make_error(ErrorCode::kNotFound, "group={} has no volume={:?}", spec->name(), request.volume());
   const uint32_t covered_generation = get_generation(group.copies.get_points().get_last_covered_gsn(stream->id()).term);
+  const bool is_reverted = has_abandoned_revert(group.copies.get_points(), *state, stream->id());
   for (const pb::VolumeSpec& volume : stream->volumes()) {
     const auto entry = state->missed_undo_generations().find(volume.id());
-    if (volume.name() != request.volume() || entry == state->missed_undo_generations().end() ||
-        covered_generation > entry->second)
-      continue;
+    const bool has_missed_undo = entry != state->missed_undo_generations().end() && covered_generation <= entry->second;
+    if (volume.name() != request.volume() || !(has_missed_undo || is_reverted)) continue;
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "the recovery copy of volume={0} has a part of an interrupted rollback; use --keep "
                          "production, and then `rollback {1} --volume {0} --at WHEN`",

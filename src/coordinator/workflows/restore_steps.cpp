@@ -126,6 +126,18 @@ Status check_source_is_replicating(const pb::GroupSpec& spec, std::string_view o
   return {};
 }
 
+Result<std::vector<StreamId>> list_remaining_streams(GroupContext& group, Gsn point, const HostSet& excluded_hosts) {
+  const auto spec = group.store.get_spec();
+  std::vector<StreamId> stream_ids = group.copies.get_points().list_streams_at(point, excluded_hosts);
+  std::erase_if(stream_ids, [&](StreamId stream_id) { return !is_active(*find_stream(*spec, stream_id)); });
+  if (stream_ids.empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "every volume of point={} has been removed from group={}; use `image open` to read it", point,
+                      group.get_name());
+  }
+  return stream_ids;
+}
+
 void add_restore(GroupDraft& draft, uint64_t id, pb::Restore::Kind kind, Point point,
                  const std::vector<StreamId>& stream_ids) {
   pb::Restore& restore = *draft.spec.edit_value().mutable_restore();

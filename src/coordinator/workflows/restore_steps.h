@@ -14,6 +14,9 @@ Status check_source_is_serving(const pb::GroupSpec& spec, std::string_view opera
 // As check_source_is_serving, and replication must not be paused.
 Status check_source_is_replicating(const pb::GroupSpec& spec, std::string_view operation);
 
+// Returns the streams of the image at `point` that are still in the group, or kFailedPrecondition if there are none.
+Result<std::vector<StreamId>> list_remaining_streams(GroupContext& group, Gsn point, const HostSet& excluded_hosts);
+
 // Adds a restore of `stream_ids` to `point`, in PHASE_PREPARE.
 void add_restore(GroupDraft& draft, uint64_t id, pb::Restore::Kind kind, Point point,
                  const std::vector<StreamId>& stream_ids);

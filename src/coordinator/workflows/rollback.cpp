@@ -67,13 +67,13 @@ Result<std::vector<VolumeId>> find_volume_ids(const pb::GroupSpec& spec, const s
   return std::vector(volume_ids.begin(), volume_ids.end());
 }
 
-// An empty `volume_ids` selects every volume of `point`.
-Status add_rollback(GroupContext& group, GroupDraft& draft, uint64_t restore_id, Point point,
-                    const std::vector<VolumeId>& volume_ids) {
+// Returns the streams of `volume_ids`, or those of every volume of `point` that is still in the group if it is empty.
+Result<std::vector<StreamId>> select_streams(GroupContext& group, const pb::GroupSpec& spec, Point point,
+                                             const std::vector<VolumeId>& volume_ids) {
   RETURN_IF_ERROR(check_point_is_offered(group, point.gsn, {}));
-  const std::vector<StreamId> available_ids = group.copies.get_points().list_streams_at(point.gsn);
+  ASSIGN_OR_RETURN(const std::vector<StreamId> available_ids, list_remaining_streams(group, point.gsn, {}));
   std::vector<StreamId> selected_ids;
-  for (const pb::StreamSpec& stream : draft.spec->streams()) {
+  for (const pb::StreamSpec& stream : spec.streams()) {
     for (const pb::VolumeSpec& volume : stream.volumes()) {
       if (std::ranges::count(volume_ids, volume.id()) == 0) continue;
       if (std::ranges::count(available_ids, stream.id()) == 0) {
@@ -83,39 +83,93 @@ Status add_rollback(GroupContext& group, GroupDraft& draft, uint64_t restore_id,
       selected_ids.push_back(stream.id());
     }
   }
-  add_restore(draft, restore_id, pb::Restore::KIND_ROLLBACK, point, volume_ids.empty() ? available_ids : selected_ids);
-  draft.spec.edit_value().mutable_restore()->mutable_volume_ids()->Assign(volume_ids.begin(), volume_ids.end());
-  return {};
+  return volume_ids.empty() ? available_ids : selected_ids;
 }
 
-// Continues a rollback that has lost its target, to `point`. The hosts overwrite the blocks that have changed since
-// `point`, which include those that they have already overwritten only if it is earlier.
-Status replace_lost_target(GroupContext& group, GroupDraft& draft, Point point,
-                           const std::vector<VolumeId>& volume_ids) {
-  const Gsn lost_gsn = from_proto(draft.spec->restore().cut().point());
-  if (point.gsn > lost_gsn) {
+// Continues a suspended rollback, to `point`. A block that a host has overwritten is dirty, or in its stream's head.
+Status replace_target(GroupContext& group, GroupDraft& draft, Point point, const std::vector<VolumeId>& volume_ids) {
+  ASSIGN_OR_RETURN(std::vector<StreamId> stream_ids, select_streams(group, *draft.spec, point, volume_ids));
+  // The hosts of the skipped streams have not stopped their clients.
+  std::erase_if(stream_ids, [&](StreamId stream_id) {
+    return std::ranges::count(draft.spec->restore().skipped_stream_ids(), stream_id) > 0;
+  });
+  if (stream_ids.empty()) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "group={} is partly rolled back to point={}; choose an earlier one", group.get_name(), lost_gsn);
+                      "point={} has none of the volumes that group={} is rolling back; choose another point", point.gsn,
+                      group.get_name());
   }
   for (const std::string& name : {kRestorePin, kPreviousRestorePin}) remove_pin(draft.retention.edit_value(), name);
-  RETURN_IF_ERROR(add_rollback(group, draft, draft.spec->restore().id(), point, volume_ids));
+  add_restore(draft, draft.spec->restore().id(), pb::Restore::KIND_ROLLBACK, point, stream_ids);
   draft.spec.edit_value().mutable_restore()->set_phase(pb::Restore::PHASE_OVERWRITE);
   draft.state.edit_value().mutable_restore()->set_is_suspended(false);
+  draft.state.edit_value().mutable_restore()->clear_failure();
   return {};
 }
 
-// Waits for a point that holds every write, as long as the hosts' backlog changes. Returns false if the operator has
-// chosen to go on without one, and otherwise cancels the rollback if there is none.
+// Returns kFailedPrecondition if a host has ended the current round with a permanent error.
+Status check_host_failures(const GroupContext& group) {
+  if (!group.source_report) return {};
+  const auto spec = group.store.get_spec();
+  for (const pb::SourceReport::Host& host : group.source_report->hosts()) {
+    const pb::HostReport::RestoreProgress& progress = host.report().restore();
+    if (progress.id() == spec->restore().id() && progress.round() == spec->restore().round() &&
+        !progress.failure().empty())
+      return make_error(ErrorCode::kFailedPrecondition, "host={} failed: {}", host.name(), progress.failure());
+  }
+  return {};
+}
+
+// Waits until every host has overwritten its volumes, or suspends the rollback.
+Task<Status> finish_overwriting(GroupContext& group) {
+  const Status status = co_await wait_for_restore_round(group, [&] { return check_host_failures(group); });
+  if (!has_error_code(status, ErrorCode::kFailedPrecondition)) co_return status;
+  CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
+    draft.state.edit_value().mutable_restore()->set_is_suspended(true);
+    draft.state.edit_value().mutable_restore()->set_failure(status.error().message);
+    return {};
+  }));
+  const std::string message = describe_suspended_rollback(group.store.get_state()->restore());
+  group.record_event("rollback_suspended", message);
+  co_return std::unexpected(Error{ErrorCode::kFailedPrecondition, message});
+}
+
+std::map<StreamId, Gsn> list_covered_gsns(GroupContext& group) {
+  const OfferedPoints& points = group.copies.get_points();
+  std::map<StreamId, Gsn> covered_gsns;
+  for (const StreamId stream_id : points.list_streams_at(kMaximumGsn))
+    covered_gsns[stream_id] = points.get_last_covered_gsn(stream_id);
+  return covered_gsns;
+}
+
+// Sums the buffered and resync bytes of the streams that have covered no point since `covered_gsns`.
+uint64_t sum_stalled_backlog(GroupContext& group, const std::map<StreamId, Gsn>& covered_gsns) {
+  std::set<StreamId> stalled_ids;
+  for (const auto& [stream_id, gsn] : covered_gsns) {
+    if (group.copies.get_points().get_last_covered_gsn(stream_id) == gsn) stalled_ids.insert(stream_id);
+  }
+  return sum_unreplicated_bytes(group, stalled_ids);
+}
+
+// Waits for a point that holds every write, as long as the newest point or the backlog of the streams that hold it back
+// changes. Returns false if the operator has chosen to go on without one, and otherwise cancels the rollback if there
+// is none.
 Task<Result<bool>> wait_for_undo_point(GroupContext& group) {
-  uint64_t backlog_bytes = sum_unreplicated_bytes(group);
+  const auto get_latest_gsn = [&] { return group.copies.get_points().find_latest_point().value_or(Point{}).gsn; };
+  const auto is_reporting = [](const pb::SourceReport::Host& host) {
+    return host.presence() != pb::SourceReport::PRESENCE_SILENT;
+  };
+  std::pair progress(get_latest_gsn(), sum_stalled_backlog(group, list_covered_gsns(group)));
   MonotonicTime progress_time = group.runtime.get_monotonic_time();
   while (true) {
+    const std::map<StreamId, Gsn> covered_gsns = list_covered_gsns(group);
     const Result<Point> point = co_await capture_point(group, {}, kUndoPointTimeout);
     if (point || group.store.get_state()->restore().discards_unreplicated()) co_return point.has_value();
     TIDEMARK_PROBE("coordinator_undo_point_awaited");
-    const uint64_t previous_bytes = std::exchange(backlog_bytes, sum_unreplicated_bytes(group));
+    const auto previous = std::exchange(progress, {get_latest_gsn(), sum_stalled_backlog(group, covered_gsns)});
+    const HostSet hosts =
+        list_stream_hosts(*group.store.get_spec(), group.copies.get_points().list_streams_at(kMaximumGsn));
     const MonotonicTime now = group.runtime.get_monotonic_time();
-    if (backlog_bytes != previous_bytes) progress_time = now;
+    if (progress != previous && list_pending_hosts(group, hosts, is_reporting).empty()) progress_time = now;
     if (now - progress_time < kDrainStallTimeout) continue;
     const Status cancelled =
         co_await cancel_restore(group, fmt::format("the newest writes do not reach the recovery site, so nothing could "
@@ -162,14 +216,21 @@ Task<Status> start_overwriting(GroupContext& group, bool is_undo_complete) {
       intent.set_undo_bookmark(hold_point(group, draft, {pb::HOLD_CAUSE_ROLLBACK, *latest}));
       intent.set_is_undo_complete(is_undo_complete);
     }
-    if (!has_partly_restored_volumes(*draft.state))
-      draft.state.edit_value().set_tail_rule(pb::CoordinatorState::TAIL_RULE_NONE);
     start_restore_round(draft, pb::Restore::PHASE_OVERWRITE, *find_pin(*draft.retention, kRestorePin));
     return {};
   });
 }
 
 }  // namespace
+
+std::string describe_suspended_rollback(const pb::RestoreIntent& intent) {
+  if (intent.failure().empty()) return "the rollback has lost its target: run `rollback` to an earlier point";
+  return fmt::format(
+      "the rollback is suspended and its volumes stay closed, because {}; remove the cause and repeat `rollback`, or "
+      "run "
+      "it to another point or to bookmark={}, which undoes it",
+      intent.failure(), intent.undo_bookmark());
+}
 
 Task<Result<ResolvedPoint>> plan_rollback(GroupContext& group, AdminRequest request) {
   if (request.arguments.contains("volumes") && request.get_list_argument("volumes").empty())
@@ -188,7 +249,7 @@ Task<Status> begin_rollback(GroupContext& group, AdminRequest request, Point poi
       return make_error(ErrorCode::kFailedPrecondition, "a rollback of other volumes of group={} has not finished",
                         group.get_name());
     }
-    if (draft.state->restore().is_suspended()) return replace_lost_target(group, draft, point, volume_ids);
+    if (draft.state->restore().is_suspended()) return replace_target(group, draft, point, volume_ids);
     if (request.has_flag("discard_unreplicated"))
       draft.state.edit_value().mutable_restore()->set_discards_unreplicated(true);
     if (draft.spec->has_restore() && from_proto(draft.spec->restore().cut().point()) == point.gsn) return {};
@@ -199,7 +260,9 @@ Task<Status> begin_rollback(GroupContext& group, AdminRequest request, Point poi
                         "group={} is still resyncing its last rollback; wait for its next point", group.get_name());
     }
     if (!volume_ids.empty()) RETURN_IF_ERROR(check_partial_rollback_is_possible(group));
-    RETURN_IF_ERROR(add_rollback(group, draft, restore_id, point, volume_ids));
+    ASSIGN_OR_RETURN(const auto stream_ids, select_streams(group, *draft.spec, point, volume_ids));
+    add_restore(draft, restore_id, pb::Restore::KIND_ROLLBACK, point, stream_ids);
+    draft.spec.edit_value().mutable_restore()->mutable_volume_ids()->Assign(volume_ids.begin(), volume_ids.end());
     set_restore_callers(draft, request);
     return {};
   });
@@ -213,7 +276,7 @@ Task<Result<Json>> resume_rollback(GroupContext& group) {
     CO_RETURN_IF_ERROR(is_undo_complete);
     CO_RETURN_IF_ERROR(co_await start_overwriting(group, *is_undo_complete));
   }
-  CO_RETURN_IF_ERROR(co_await wait_for_restore_round(group));
+  CO_RETURN_IF_ERROR(co_await finish_overwriting(group));
   const std::vector<StreamId> stream_ids = list_restored_streams(*group.store.get_spec());
   CO_RETURN_IF_ERROR(co_await group.copies.refresh_summaries(stream_ids));
   const pb::RestoreIntent intent = group.store.get_state()->restore();
@@ -229,9 +292,18 @@ Task<Result<Json>> resume_rollback(GroupContext& group) {
   if (has_partly_restored_volumes(*group.store.get_state())) {
     CO_ASSIGN_OR_RETURN(update_final_cut, co_await plan_partial_rollback_end(group));
   }
-  CO_ASSIGN_OR_RETURN(Json result, co_await finish_restore(group, std::move(fields), update_final_cut));
-  group.record_event("rolled_back", fmt::format("production equals point={}; bookmark={} undoes it", point.gsn,
-                                                intent.undo_bookmark()));
+  const auto complete_rollback = [&](GroupDraft& draft) {
+    update_final_cut(draft);
+    for (pb::StreamSpec& stream : *draft.spec.edit_value().mutable_streams()) {
+      if (std::ranges::count(stream_ids, stream.id()) > 0) stream.set_completed_rollback_id(draft.spec->restore().id());
+    }
+  };
+  CO_ASSIGN_OR_RETURN(Json result, co_await finish_restore(group, std::move(fields), complete_rollback));
+  const auto untouched_names = result.at("untouched_volumes").get<std::set<std::string>>();
+  group.record_event("rolled_back",
+                     fmt::format("production equals point={}{}; bookmark={} undoes it", point.gsn,
+                                 untouched_names.empty() ? "" : ", except volumes=" + format_names(untouched_names),
+                                 intent.undo_bookmark()));
   co_return result;
 }
 

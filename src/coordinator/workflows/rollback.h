@@ -9,10 +9,14 @@
 
 namespace tidemark::coordinator {
 
+// Returns the cause and the remedy.
+std::string describe_suspended_rollback(const pb::RestoreIntent& intent);
+
 // Validates `request` and resolves its point. It changes nothing.
 Task<Result<ResolvedPoint>> plan_rollback(GroupContext& group, AdminRequest request);
 
-// Commits the intent. If a rollback to the same point is in progress, it succeeds and changes nothing.
+// Commits the intent. If a rollback to the same point is in progress, it succeeds and changes nothing. A suspended
+// one continues to `point`.
 Task<Status> begin_rollback(GroupContext& group, AdminRequest request, Point point);
 
 // Continues the committed rollback from whichever step it has reached. After a retryable error, call it again.

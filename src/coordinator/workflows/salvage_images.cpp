@@ -34,7 +34,9 @@ Pin choose_base(GroupContext& group, const pb::Retention& retention, const std::
   if (const Pin* pin = find_pin(retention, kFailbackBasePin); pin != nullptr && !pin->is_lost()) {
     const std::vector<StreamId> pinned_ids =
         group.copies.get_points().list_streams_at(from_proto(pin->cut().point()), to_host_set(pin->excluded_hosts()));
-    const auto is_pinned = [&](StreamId stream_id) { return std::ranges::count(pinned_ids, stream_id) > 0; };
+    const auto is_pinned = [&](StreamId stream_id) {
+      return pin->cut().overrides().contains(stream_id) || std::ranges::count(pinned_ids, stream_id) > 0;
+    };
     if (std::ranges::all_of(stream_ids, is_pinned)) return *pin;
   }
   return *find_pin(retention, kRestorePin);
@@ -89,7 +91,6 @@ Status add_salvage_image(GroupContext& group, GroupDraft& draft) {
   pb::Restore& restore = *draft.spec.edit_value().mutable_restore();
   restore.set_salvage_id(format_id(group.runtime.generate_random()));
   *restore.mutable_salvage_base() = pin.cut();
-  restore.set_is_base_drained(pin.name() == kFailbackBasePin && draft.state->is_source_drained());
 
   pb::ImageRecord image;
   image.set_id(restore.salvage_id());

@@ -28,11 +28,7 @@ Task<Result<Json>> WorkflowRunner::fail_over(AdminRequest request) {
   if (has_begun(request)) co_return co_await await_earlier_attempt(request.operation_id);
   CO_ASSIGN_OR_RETURN(FailoverPlan plan, co_await plan_failover(group_, request));
   CO_ASSIGN_OR_RETURN(const bool is_finished, co_await keep_finished_failover(request, plan));
-  if (is_finished) {
-    Json result = co_await add_served_volumes(group_, Json::object());
-    result.update(describe_point(group_.copies.get_points().find_latest_point().value_or(Point{})));
-    co_return result;
-  }
+  if (is_finished) co_return co_await add_served_volumes(group_, describe_finished_failover(group_, plan));
   Result<Json> result = co_await begin_and_await(replace_workflow(std::move(request), plan));
   if (result) add_resolution_fields(*result, plan.resolution);
   co_return result;
@@ -43,32 +39,50 @@ Task<Result<bool>> WorkflowRunner::keep_finished_failover(AdminRequest request, 
   CO_RETURN_IF_ERROR(check_finished_failover(group_, plan));
   const Semaphore::Reservation lock = co_await start_mutex_.acquire();
   const bool cancels_failback = group_.store.get_spec()->has_restore();
-  if (cancels_failback) CO_RETURN_IF_ERROR(cancel_execution(request));
   // As a command, it also stops an earlier failback that is still on its way.
-  CO_RETURN_IF_ERROR(co_await group_.store.commit_command(request, [&](GroupDraft& draft) -> Status {
+  const GroupStore::Change change = [&](GroupDraft& draft) -> Status {
     if (!is_failover_finished(group_, plan))
       return make_error(ErrorCode::kConflict, "the cutover of group={} has begun", group_.get_name());
     if (draft.spec->has_restore()) remove_restore(draft);
     record_command(draft, request.operation_id);
-    record_command_result(draft, describe_point(group_.copies.get_points().find_latest_point().value_or(Point{})));
+    record_command_result(draft, describe_finished_failover(group_, plan));
     return {};
-  }));
+  };
+  CO_RETURN_IF_ERROR(
+      co_await (cancels_failback ? replace_execution(request, change) : group_.store.commit_command(request, change)));
   if (cancels_failback) group_.record_event("failback_cancelled", "a failover keeps the volumes at the recovery site");
   co_return true;
 }
 
-Status WorkflowRunner::cancel_execution(const AdminRequest& failover) {
-  RETURN_IF_ERROR(group_.store.get_commands().check_command(failover));
-  if (!execution_) return {};
+Task<Status> WorkflowRunner::replace_execution(AdminRequest failover, GroupStore::Change change) {
+  if (!execution_) co_return co_await group_.store.commit_command(std::move(failover), std::move(change));
+  GroupDraft discarded_draft = group_.store.create_draft();
+  CO_RETURN_IF_ERROR(GroupStore::order_command(failover, change)(discarded_draft));
   execution_tasks_.cancel_all();
-  finish_execution(make_error(ErrorCode::kFailedPrecondition, "a later failover of group={} replaced this operation",
-                              group_.get_name()));
-  return {};
+  // A restore that has succeeded only waits for production's first point.
+  std::string restore_result_json;
+  const Status status = co_await group_.store.commit_command(failover, [&](GroupDraft& draft) -> Status {
+    if (draft.spec->serving_site() == pb::SERVING_SITE_SOURCE)
+      restore_result_json = draft.state->last_command().result_json();
+    return change(draft);
+  });
+  if (!restore_result_json.empty()) {
+    finish_execution(parse_json_object(restore_result_json));
+  } else if (!status && execution_->workflow_id == get_pending_workflow_id()) {
+    execution_tasks_.spawn(run_execution(execution_));
+  } else {
+    finish_execution(make_error(ErrorCode::kFailedPrecondition, "a later failover of group={} replaced this operation",
+                                group_.get_name()));
+  }
+  co_return status;
 }
 
 Task<Status> WorkflowRunner::replace_workflow(AdminRequest request, FailoverPlan plan) {
-  if (!plan.is_planned) CO_RETURN_IF_ERROR(cancel_execution(request));
-  co_return co_await begin_failover(group_, std::move(request), std::move(plan));
+  const GroupStore::Change change = [&](GroupDraft& draft) {
+    return add_failover_intent(group_, draft, request.operation_id, plan);
+  };
+  co_return co_await (plan.is_planned ? group_.store.commit_command(request, change)
+                                      : replace_execution(request, change));
 }
 
 Task<Result<Json>> WorkflowRunner::roll_back(AdminRequest request) {

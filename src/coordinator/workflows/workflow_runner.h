@@ -33,8 +33,8 @@ class WorkflowRunner {
   // Returns false unless the recovery site already serves what `plan` would. It then cancels a failback in progress,
   // whose cutover would end the service at the URIs in the result.
   Task<Result<bool>> keep_finished_failover(AdminRequest request, FailoverPlan plan);
-  // These two require start_mutex_. A late or repeated attempt of a failover cancels nothing, and fails.
-  Status cancel_execution(const AdminRequest& failover);
+  // These two require start_mutex_. The running execution ends only if `change` is committed.
+  Task<Status> replace_execution(AdminRequest failover, GroupStore::Change change);
   Task<Status> replace_workflow(AdminRequest request, FailoverPlan plan);
   // Starts an execution if an intent has none. Returns false if it cannot, because a command holds start_mutex_.
   bool try_resume_workflow();

@@ -13,7 +13,7 @@ uint64_t get_image_volume_size(const CopyContext& context, const pb::ImageRecord
   const pb::StreamSpec* stream = find_stream(*spec, context.identity.stream_id);
   if (stream == nullptr || std::ranges::count(image.stream_ids(), stream->id()) == 0) return 0;
   const auto volume = std::ranges::find(stream->volumes(), volume_id, &pb::VolumeSpec::id);
-  return volume == stream->volumes().end() ? 0 : get_volume_size(*volume, get_image_size_point(image)).value_or(0);
+  return volume == stream->volumes().end() ? 0 : get_volume_size(*volume, image).value_or(0);
 }
 
 Result<ExtentSet> validate_request(const CopyContext& context, const pb::WriteSalvage& request) {

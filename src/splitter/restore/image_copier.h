@@ -19,6 +19,10 @@ class RemainingBytes {
   RemainingBytes(const RemainingBytes&) = delete;
   ~RemainingBytes() { subtract_bytes(bytes_); }
 
+  void add_bytes(uint64_t bytes) {
+    bytes_ += bytes;
+    progress_.remaining_bytes += bytes;
+  }
   void subtract_bytes(uint64_t bytes) {
     bytes = std::min(bytes, bytes_);
     bytes_ -= bytes;
@@ -30,8 +34,14 @@ class RemainingBytes {
   uint64_t bytes_;
 };
 
+// Returns `error` with the volume and the offset in its message.
+std::unexpected<Error> add_error_location(Error error, const LocalVolume& volume, uint64_t offset);
+
 // No client may use the volume, and its stream must not be resyncing. Overwritten blocks are marked dirty, so an
 // abandoned copy is replicated or compared later. Nothing is durable before the volume is synced.
+//
+// Each copy writes to the file's holes last, so it frees space before it allocates any. It overwrites the blocks that
+// it cannot read.
 class ImageCopier {
  public:
   static constexpr uint64_t kVisitorCount = 24;  // For the comparer's ScanSlots; each also transfers its slice.
@@ -40,21 +50,26 @@ class ImageCopier {
       : comparer_(comparer), member_(comparer.get_member()), at_(at), progress_(progress) {}
 
   Task<Status> copy_ranges(ExtentSet ranges);
-  Task<Status> copy_blocks(ExtentSet blocks);
   Task<Status> copy_volume() { return copy_ranges(ExtentSet({0, member_.volume.get_size()})); }
-  // Copies the blocks that may differ between the images at `since` and `until`, or the whole volume if that history
-  // has been trimmed.
-  Task<Status> copy_changes(Gsn since, Gsn until);
+  // Copies `ranges` and the blocks that may differ between the images at `since` and `until`, or the whole volume if
+  // that history has been trimmed.
+  Task<Status> copy_changes(ExtentSet ranges, Gsn since, Gsn until);
 
  private:
   VolumeComparer::SliceVisitor make_visitor(RemainingBytes& remaining);
+  // These two add the differing blocks in holes to `unallocated_blocks_`, and copy the others.
+  Task<Status> copy_allocated_ranges(ExtentSet ranges);
   Task<Status> copy_slice(ComparisonSlice slice, RemainingBytes& remaining);
+  Task<Status> copy_unallocated_blocks();
+  Task<Status> copy_blocks(ExtentSet blocks);
   Task<Status> copy_extents(ExtentSet extents);
 
   VolumeComparer& comparer_;
   StreamVolume& member_;
   Gsn at_;
   CopyProgress& progress_;
+  ExtentSet unallocated_blocks_;
+  RemainingBytes unallocated_bytes_{progress_, 0};
 };
 
 }  // namespace tidemark::splitter

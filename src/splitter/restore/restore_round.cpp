@@ -8,6 +8,13 @@ namespace tidemark::splitter {
 namespace {
 
 constexpr Duration kRetryDelay = 500ms;
+// A storage error that every attempt has returned for this long is permanent.
+constexpr Duration kStorageErrorTimeout = 10s;
+
+bool is_storage_error(const Error& error) {
+  using enum ErrorCode;
+  return error.code == kIoError || error.code == kNoSpace || error.code == kCorruption || error.code == kLostData;
+}
 
 Status check_epoch_is_open(const StreamWriter& writer, uint64_t epoch) {
   if (writer.is_recording() && writer.get_committed_position().epoch == epoch) return {};
@@ -37,6 +44,7 @@ RestoreRound::RestoreRound(HostContext& host, const pb::GroupSpec& spec, const s
 
 void RestoreRound::add_to_report(pb::HostReport::RestoreProgress& report) const {
   if (!refusal_.empty()) report.set_refusal(refusal_);
+  report.set_failure(failure_);
   if (!problems_.empty()) report.set_problem(problems_.begin()->second);
   report.set_has_unsaved_content(has_unsaved_content_);
   for (const auto& [volume_id, state] : failback_states_) {
@@ -46,6 +54,7 @@ void RestoreRound::add_to_report(pb::HostReport::RestoreProgress& report) const 
 
 Task<> RestoreRound::restore_stream(Stream& stream) {
   StreamWriter& writer = stream.get_writer();
+  std::optional<MonotonicTime> failure_deadline;
   while (true) {
     Status status;
     if (restore_.kind() == pb::Restore::KIND_ROLLBACK) {
@@ -59,12 +68,23 @@ Task<> RestoreRound::restore_stream(Stream& stream) {
       spdlog::warn("restore_step_failed stream={:x} error={}", stream.get_id(), message);
       on_report_change_();
     }
-    if (!refusal_.empty() || has_unsaved_content_) co_return;
+    const MonotonicTime now = host_.runtime.get_monotonic_time();
+    if (!is_storage_error(status.error())) {
+      failure_deadline.reset();
+    } else if (!failure_deadline) {
+      failure_deadline = now + kStorageErrorTimeout;
+    } else if (now >= *failure_deadline) {
+      failure_ = message;
+      on_report_change_();
+    }
+    if (!refusal_.empty() || !failure_.empty() || has_unsaved_content_) co_return;
     TIDEMARK_PROBE("splitter_restore_step_repeated");
     co_await sleep_for(host_.runtime, kRetryDelay);
   }
   problems_.erase(stream.get_id());
-  if (--remaining_stream_count_ == 0) on_report_change_();
+  if (--remaining_stream_count_ != 0) co_return;
+  spdlog::info("restore_round_finished round={} phase={}", restore_.round(), pb::Restore::Phase_Name(restore_.phase()));
+  on_report_change_();
 }
 
 // The revert record is committed only after the volumes are durable. So after a crash, the blocks that may still differ
@@ -80,8 +100,8 @@ Task<Status> RestoreRound::roll_back_stream(Stream& stream) {
     if (is_volume_restored(restore_.volume_ids(), member->id)) copies.push_back(roll_back_volume(*member, slots));
   }
   CO_RETURN_IF_ERROR(co_await run_all(std::move(copies)));
-  // If the rollback is abandoned, the host must not serve a restored volume beside one that is not restored.
-  co_await wait_for_other_streams(copied_stream_ids_, writer.get_stream_id());
+  // No stream's image changes before all of the host's volumes have been copied.
+  co_await wait_for_other_streams(writer.get_stream_id());
   // A revert record applies to every volume of the stream. The blocks of only some are resynced instead, which in
   // synchronous mode must precede their next write.
   if (restore_.volume_ids().empty()) {
@@ -90,18 +110,18 @@ Task<Status> RestoreRound::roll_back_stream(Stream& stream) {
     CO_RETURN_IF_ERROR(co_await stream.resync_restored_blocks());
     CO_RETURN_IF_ERROR(check_epoch_is_open(writer, epoch));
   }
-  co_await wait_for_other_streams(reverted_stream_ids_, writer.get_stream_id());
   std::vector<Task<Status>> stores;
   for (StreamVolume* member : writer.list_volumes()) {
-    if (is_volume_restored(restore_.volume_ids(), member->id)) stores.push_back(member->volume.finish_rollback());
+    if (is_volume_restored(restore_.volume_ids(), member->id))
+      stores.push_back(member->volume.finish_rollback(restore_.id(), writer.get_committed_gsn()));
   }
   co_return co_await run_all(std::move(stores));
 }
 
-Task<> RestoreRound::wait_for_other_streams(std::set<StreamId>& arrived_ids, StreamId stream_id) {
-  arrived_ids.insert(stream_id);
-  stream_arrived_.notify_all();
-  while (arrived_ids.size() < stream_count_) co_await stream_arrived_.wait();
+Task<> RestoreRound::wait_for_other_streams(StreamId stream_id) {
+  copied_stream_ids_.insert(stream_id);
+  stream_copied_.notify_all();
+  while (copied_stream_ids_.size() < stream_count_) co_await stream_copied_.wait();
 }
 
 Task<Status> RestoreRound::commit_revert(StreamWriter& writer, uint64_t epoch) {
@@ -117,10 +137,8 @@ Task<Status> RestoreRound::roll_back_volume(StreamVolume& member, ScanSlots& slo
   const Gsn target = get_target(member.writer);
   VolumeComparer comparer(host_, member, slots);
   ImageCopier copier(comparer, target, progress_);
-  if (!member.is_clean()) {
-    CO_RETURN_IF_ERROR(co_await copier.copy_ranges(member.volume.get_store().get_intents().get_marked_extents()));
-  }
-  CO_RETURN_IF_ERROR(co_await copier.copy_changes(target, kMaximumGsn));
+  ExtentSet marked = member.is_clean() ? ExtentSet() : member.volume.get_store().get_intents().get_marked_extents();
+  CO_RETURN_IF_ERROR(co_await copier.copy_changes(std::move(marked), target, kMaximumGsn));
   co_return co_await member.volume.get_file().sync();
 }
 

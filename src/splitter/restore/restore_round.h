@@ -8,8 +8,9 @@
 
 namespace tidemark::splitter {
 
-// It runs from construction until it is done, repeating failed steps. Every step may be repeated after a crash. The
-// restore's intent must be durable, and `streams`, `progress` and `failback_states` must outlive the round.
+// It runs from construction until it is done, repeating the failed steps whose errors are not permanent. Every step may
+// be repeated after a crash. The restore's intent must be durable, and `streams`, `progress` and `failback_states` must
+// outlive the round.
 class RestoreRound {
  public:
   RestoreRound(HostContext& host, const pb::GroupSpec& spec, const std::vector<Stream*>& streams,
@@ -26,7 +27,7 @@ class RestoreRound {
   Task<> restore_stream(Stream& stream);
   Task<Status> roll_back_stream(Stream& stream);
   Task<Status> roll_back_volume(StreamVolume& member, ScanSlots& slots);
-  Task<> wait_for_other_streams(std::set<StreamId>& arrived_ids, StreamId stream_id);
+  Task<> wait_for_other_streams(StreamId stream_id);
   Task<Status> commit_revert(StreamWriter& writer, uint64_t epoch);
   Task<Status> fail_back_stream(StreamWriter& writer);
   Task<Status> fail_back_volume(StreamVolume& member, ScanSlots& slots);
@@ -40,15 +41,15 @@ class RestoreRound {
   std::function<void()> on_report_change_;
   std::map<VolumeId, uint64_t> volume_sizes_;  // In the specification.
   std::map<StreamId, std::string> problems_;
-  // Either one ends the round unfinished; the coordinator then replaces it.
+  // Each of these ends the round unfinished; the coordinator then replaces it.
   std::string refusal_;
+  std::string failure_;
   bool has_unsaved_content_ = false;
   size_t stream_count_ = 0;
   size_t remaining_stream_count_ = 0;
-  // The two barriers of a rollback.
+  // The barrier of a rollback.
   std::set<StreamId> copied_stream_ids_;
-  std::set<StreamId> reverted_stream_ids_;
-  Signal stream_arrived_;
+  Signal stream_copied_;
   TaskScope tasks_;
 };
 

@@ -33,8 +33,6 @@ VolumeFailback::VolumeFailback(HostContext& host, const pb::Restore& restore, St
       salvage_comparer_(host, member, slots, restore.salvage_id()) {}
 
 Task<Status> VolumeFailback::run_round(uint32_t generation) {
-  // The points of an earlier failback may have been lost since.
-  if (std::exchange(state_.restore_id, restore_.id()) != restore_.id()) state_.base_gsn = {};
   if (restore_.phase() == pb::Restore::PHASE_SAVE) co_return co_await save_volume();
 
   const bool is_last_round = restore_.phase() == pb::Restore::PHASE_OVERWRITE;
@@ -44,7 +42,7 @@ Task<Status> VolumeFailback::run_round(uint32_t generation) {
   // An earlier process has finished, and the coordinator may already rely on its report.
   if (is_last_round && is_replaced) co_return Status();
   const bool is_saved = state_.stage == Stage::kSaved && state_.salvage_id == restore_.salvage_id();
-  if (state_.stage != Stage::kOverwritable && !is_saved && !restore_.discards_unsaved_content()) {
+  if (state_.stage != Stage::kOverwritable && !is_saved) {
     CO_RETURN_IF_ERROR(co_await check_volume_is_saved());
   }
   state_.stage = Stage::kOverwritable;
@@ -77,15 +75,10 @@ Task<Result<bool>> VolumeFailback::is_volume_blank() {
 Task<Status> VolumeFailback::save_volume() {
   const bool is_saved = state_.stage == Stage::kSaved && state_.salvage_id == restore_.salvage_id();
   if (is_saved || state_.stage == Stage::kOverwritable) co_return Status();
-  state_ = {.salvage_id = restore_.salvage_id(), .restore_id = restore_.id()};
-  const bool is_known = restore_.is_base_drained() && volume_.get_trust().get_state() == TrustState::kKnown &&
-                        volume_.get_state().generation() == get_generation(get_gsn(restore_.salvage_base()).term);
-  if (is_known) {
-    TIDEMARK_PROBE("splitter_failback_scan_skipped");
-    CO_RETURN_IF_ERROR(co_await save_ranges(volume_.get_store().get_intents().get_marked_extents()));
-  } else {
+  state_ = {.salvage_id = restore_.salvage_id()};
+  if (!restore_.discards_unsaved_content()) {
     CO_ASSIGN_OR_RETURN(const bool is_blank, co_await is_volume_blank());
-    if (!is_blank) CO_RETURN_IF_ERROR(co_await save_ranges(ExtentSet({0, volume_.get_size()})));
+    if (!is_blank) CO_RETURN_IF_ERROR(co_await save_content());
   }
   state_.stage = Stage::kSaved;
   spdlog::info("volume_saved volume={} salvage={} saved_bytes={}", volume_.get_name(), state_.salvage_id,
@@ -93,7 +86,8 @@ Task<Status> VolumeFailback::save_volume() {
   co_return Status();
 }
 
-Task<Status> VolumeFailback::save_ranges(ExtentSet ranges) {
+// It reads the whole volume, because a state file and its marks can be as old as the disk.
+Task<Status> VolumeFailback::save_content() {
   // A power loss must not change blocks that have been compared.
   CO_RETURN_IF_ERROR(co_await volume_.get_file().sync());
   const Gsn base_gsn = get_gsn(restore_.salvage_base());
@@ -102,17 +96,17 @@ Task<Status> VolumeFailback::save_ranges(ExtentSet ranges) {
                       co_await salvage_comparer_.get_remote().list_salvaged_extents(base_gsn, volume_.get_size()));
   CO_RETURN_IF_ERROR(co_await comparer_.scan_extents(
       std::move(sent_extents), [this](ComparisonSlice slice) { return save_extents(std::move(slice.candidates)); }));
-  RemainingBytes remaining(progress_, ranges.get_total_bytes());
+  RemainingBytes remaining(progress_, volume_.get_size());
   const auto save_slice = [&](ComparisonSlice slice) { return save_differences(std::move(slice), remaining); };
-  CO_RETURN_IF_ERROR(co_await comparer_.scan_ranges(base_gsn, std::move(ranges), save_slice));
+  CO_RETURN_IF_ERROR(co_await comparer_.scan_data(base_gsn, {0, volume_.get_size()}, save_slice));
   state_.base_gsn = state_.target_gsn = base_gsn;
   co_return Status();
 }
 
 Task<Status> VolumeFailback::save_differences(ComparisonSlice slice, RemainingBytes& remaining) {
-  CO_ASSIGN_OR_RETURN(ExtentSet differences,
-                      co_await comparer_.find_differences(get_gsn(restore_.salvage_base()), slice));
-  CO_RETURN_IF_ERROR(co_await save_extents(std::move(differences)));
+  Result<ExtentSet> differences = co_await comparer_.find_differences(get_gsn(restore_.salvage_base()), slice);
+  if (!differences) co_return add_error_location(differences.error(), volume_, slice.candidates.get_first().offset);
+  CO_RETURN_IF_ERROR(co_await save_extents(std::move(*differences)));
   remaining.subtract_bytes(slice.span.length);
   co_return Status();
 }
@@ -130,37 +124,47 @@ Task<Status> VolumeFailback::save_extents(ExtentSet extents) {
   co_return Status();
 }
 
-// This process has not saved the volume. An earlier one may have overwritten a part of it, or it may be another disk.
+// This process has not saved the volume. Another disk can have the same blocks as one that an earlier process has
+// partly overwritten, so only a volume that equals one whole image needs no new salvage image.
 Task<Status> VolumeFailback::check_volume_is_saved() {
   TIDEMARK_PROBE("splitter_failback_volume_rechecked");
-  state_ = {.restore_id = restore_.id()};
+  state_ = {};
   CO_ASSIGN_OR_RETURN(const bool is_blank, co_await is_volume_blank());
   if (is_blank) co_return Status();
-  const Gsn target_gsn = get_gsn(restore_.cut());
+  Status status = co_await check_equality(comparer_, get_gsn(restore_.cut()));
+  // A failback that version 0.3.0 has begun has neither of these.
+  if (has_error_code(status, ErrorCode::kUnsavedContent) && restore_.has_previous_cut())
+    status = co_await check_equality(comparer_, get_gsn(restore_.previous_cut()));
+  if (has_error_code(status, ErrorCode::kUnsavedContent) && restore_.has_salvage_base())
+    status = co_await check_equality(salvage_comparer_, get_gsn(restore_.salvage_base()));
+  co_return status;
+}
+
+Task<Status> VolumeFailback::check_equality(VolumeComparer& comparer, Gsn gsn) {
   RemainingBytes remaining(progress_, volume_.get_size());
-  CO_RETURN_IF_ERROR(co_await comparer_.scan_data(target_gsn, {0, volume_.get_size()}, [&](ComparisonSlice slice) {
-    return check_slice_is_saved(std::move(slice), remaining);
-  }));
-  state_.base_gsn = state_.target_gsn = target_gsn;
+  const auto check_slice = [&](ComparisonSlice slice) {
+    return check_slice_equality(comparer, gsn, std::move(slice), remaining);
+  };
+  ExtentSet salvaged_extents;
+  if (&comparer == &salvage_comparer_) {
+    CO_ASSIGN_OR_RETURN(salvaged_extents,
+                        co_await comparer.get_remote().list_salvaged_extents(gsn, volume_.get_size()));
+    CO_RETURN_IF_ERROR(co_await comparer_.scan_extents(salvaged_extents, check_slice));
+  }
+  CO_RETURN_IF_ERROR(co_await comparer_.scan_data(gsn, {0, volume_.get_size()}, check_slice));
+  state_.base_gsn = state_.target_gsn = gsn;
+  state_.differences = std::move(salvaged_extents);
   co_return Status();
 }
 
-Task<Status> VolumeFailback::check_slice_is_saved(ComparisonSlice slice, RemainingBytes& remaining) {
-  CO_ASSIGN_OR_RETURN(slice.candidates, co_await comparer_.find_differences(get_gsn(restore_.cut()), slice));
-  state_.differences.add(slice.candidates);
-  slice.has_remote_data = true;
-  // A failback that version 0.3.0 has begun has neither of these.
-  if (restore_.has_salvage_base()) {
-    CO_ASSIGN_OR_RETURN(slice.candidates,
-                        co_await salvage_comparer_.find_differences(get_gsn(restore_.salvage_base()), slice));
-  }
-  if (restore_.has_previous_cut()) {
-    CO_ASSIGN_OR_RETURN(slice.candidates, co_await comparer_.find_differences(get_gsn(restore_.previous_cut()), slice));
-  }
+Task<Status> VolumeFailback::check_slice_equality(VolumeComparer& comparer, Gsn gsn, ComparisonSlice slice,
+                                                  RemainingBytes& remaining) {
+  slice.has_remote_data = true;  // The listing lacks the blocks of a salvage image.
+  CO_ASSIGN_OR_RETURN(const ExtentSet differences, co_await comparer.find_differences(gsn, slice));
   remaining.subtract_bytes(slice.span.length);
-  if (slice.candidates.is_empty()) co_return Status();
-  co_return make_error(ErrorCode::kUnsavedContent, "volume={} has content at offset={} that is in no salvage image",
-                       volume_.get_name(), slice.candidates.get_first().offset);
+  if (differences.is_empty()) co_return Status();
+  co_return make_error(ErrorCode::kUnsavedContent, "volume={} differs from its saved content at offset={}",
+                       volume_.get_name(), differences.get_first().offset);
 }
 
 Task<Status> VolumeFailback::copy_cut() {
@@ -173,8 +177,7 @@ Task<Status> VolumeFailback::copy_cut() {
   if (state_.base_gsn.is_zero()) {
     CO_RETURN_IF_ERROR(co_await copier.copy_volume());
   } else {
-    CO_RETURN_IF_ERROR(co_await copier.copy_blocks(state_.differences));
-    if (state_.base_gsn != target_gsn) CO_RETURN_IF_ERROR(co_await copier.copy_changes(state_.base_gsn, target_gsn));
+    CO_RETURN_IF_ERROR(co_await copier.copy_changes(state_.differences, state_.base_gsn, target_gsn));
   }
   CO_RETURN_IF_ERROR(co_await volume_.get_file().sync());
   state_.base_gsn = target_gsn;

@@ -7,12 +7,13 @@
 
 namespace tidemark::splitter {
 
-// What this process has learned about a fenced volume. It is not stored: the disk may be replaced while the splitter is
-// stopped, so a new process reads the volume again.
+// What this process has learned about a fenced volume in one failback. It is not stored: the disk may be replaced while
+// the splitter is stopped, so a new process reads the volume again.
 struct FailbackVolumeState {
   enum class Stage : uint8_t {
     kUnsaved,
     kSaved,        // The image `salvage_id` has the volume's content, but may yet be deleted as incomplete.
+                   // Without an id, the operator has discarded the content, and may yet withdraw that.
     kOverwritable  // That image is complete, or the operator has discarded the content.
   };
 
@@ -20,20 +21,19 @@ struct FailbackVolumeState {
   std::string salvage_id;
   uint64_t saved_bytes = 0;
   // Unless `base_gsn` is zero, each block outside `differences` equals the image at `base_gsn` or at `target_gsn`.
-  uint64_t restore_id = 0;
   Gsn base_gsn;
   Gsn target_gsn;
   ExtentSet differences;
 };
 
-// It must be cleared before a client can write to the volumes.
+// It must be cleared when the failback ends.
 using FailbackStates = std::map<VolumeId, FailbackVolumeState>;
 
 // Returns kFailedPrecondition if the volume cannot hold `size_bytes`.
 Task<Status> check_volume_capacity(LocalVolume& volume, uint64_t size_bytes);
 
-// It overwrites the volume only if each block that it replaces is in a complete salvage image or in a cut of the
-// failback. The arguments must outlive it.
+// It overwrites the volume only if all of it equals a complete salvage image or a cut of the failback, or the operator
+// has discarded it. The arguments must outlive it.
 class VolumeFailback {
  public:
   VolumeFailback(HostContext& host, const pb::Restore& restore, StreamVolume& member, ScanSlots& slots,
@@ -50,13 +50,15 @@ class VolumeFailback {
   Task<Result<bool>> is_volume_blank();
 
   Task<Status> save_volume();
-  // The volume must equal the salvage image's base outside `ranges`.
-  Task<Status> save_ranges(ExtentSet ranges);
+  Task<Status> save_content();
   Task<Status> save_differences(ComparisonSlice slice, RemainingBytes& remaining);
   Task<Status> save_extents(ExtentSet extents);
 
   Task<Status> check_volume_is_saved();
-  Task<Status> check_slice_is_saved(ComparisonSlice slice, RemainingBytes& remaining);
+  // These return kUnsavedContent if the volume differs from the image of `comparer` at `gsn`.
+  Task<Status> check_equality(VolumeComparer& comparer, Gsn gsn);
+  Task<Status> check_slice_equality(VolumeComparer& comparer, Gsn gsn, ComparisonSlice slice,
+                                    RemainingBytes& remaining);
 
   Task<Status> copy_cut();
 

@@ -120,12 +120,20 @@ Task<Status> check_content(Runtime& runtime, VolumeComparer& comparer, const pb:
   co_return Status();
 }
 
+// Returns the GSN of the last consistent image that the host has produced. The summary must have a sync session.
+Gsn get_repair_gsn(const pb::StreamSummary& summary) {
+  const Gsn production_end_gsn = get_production_end_gsn(summary);
+  if (get_consistent_gsn(summary) < production_end_gsn) return get_read_gsn(summary, get_consistent_gsn(summary));
+  const Gsn session_end = from_proto(summary.sync_sessions().rbegin()->end());
+  return from_proto(summary.state_write_gsn()) <= session_end ? production_end_gsn : session_end;
+}
+
 // The stream holds every acknowledged write, so a difference is either a write that no client has seen, or the content
 // of an old disk.
 Task<Status> repair_marked_regions(VolumeComparer& comparer, const pb::StreamSummary& summary) {
   TIDEMARK_PROBE("splitter_marked_regions_repaired");
   StreamVolume& member = comparer.get_member();
-  const Gsn read_gsn = get_read_gsn(summary, get_consistent_gsn(summary));
+  const Gsn read_gsn = get_repair_gsn(summary);
   ExtentSet extents = member.unverified;
   extents.clip(member.volume.get_trust().get_repair_range());
   CopyProgress progress;

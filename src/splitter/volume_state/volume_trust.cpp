@@ -82,7 +82,7 @@ void VolumeTrust::start(Evidence evidence, bool has_marks) {
   require_baseline({kNew, kUnknown, kProvisional, kKnown}, "start");
   if (get_baseline() == kNew) return;
   const pb::GroupRecord& group = state_.group();
-  if (has_marks && group.mode() != pb::MODE_ASYNC && !group.is_fenced() && get_state() != kOverwriting) {
+  if (has_marks && group.mode() != pb::MODE_ASYNC && get_state() != kOverwriting) {
     repair_ = Repair{get_session_revision(group), {0, state_.size_bytes()}};
   }
   if (evidence == Evidence::kUnchanged || get_baseline() == kUnknown) return;
@@ -238,20 +238,33 @@ void VolumeTrust::finish_withdrawal() {
 
 bool VolumeTrust::is_repairable(const pb::OpenEpoch::Reply& reply) const {
   const auto& sessions = reply.summary().sync_sessions();
-  return repair_ && !state_.trust().has_replacement_gsn() && !find_history_change(reply) && !sessions.empty() &&
+  // The records of a failover follow the sessions, and do not change their images.
+  const bool has_same_history = find_history_change(reply).value_or(pb::GAP_REASON_FAILBACK) == pb::GAP_REASON_FAILBACK;
+  return repair_ && !state_.trust().has_replacement_gsn() && has_same_history && !sessions.empty() &&
          sessions.rbegin()->revision() == repair_->session_revision &&
          from_proto(sessions.rbegin()->end()) > from_proto(state_.trust().full_resync_gsn());
 }
 
 bool VolumeTrust::begin_overwrite() {
   TIDEMARK_CHECK(state_.has_group() && !is_awaiting_repair(), "volume={} cannot be restored", state_.volume_name());
-  const bool was_intact = !state_.trust().is_partly_overwritten();
+  const bool was_intact = !state_.trust().is_partly_overwritten() || state_.trust().finished_rollback_id() != 0;
   edit_trust().set_is_partly_overwritten(true);
+  edit_trust().clear_finished_rollback_id();
   return was_intact;
 }
 
-void VolumeTrust::finish_rollback() {
-  if (get_state() == TrustState::kOverwriting) edit_trust().clear_is_partly_overwritten();
+void VolumeTrust::finish_rollback(uint64_t restore_id, Gsn committed_gsn) {
+  if (get_state() != TrustState::kOverwriting) return;
+  edit_trust().set_finished_rollback_id(restore_id);
+  *edit_trust().mutable_full_resync_gsn() =
+      to_proto(std::max(committed_gsn, from_proto(state_.trust().full_resync_gsn())));
+}
+
+void VolumeTrust::confirm_rollback(uint64_t restore_id) {
+  if (get_state() != TrustState::kOverwriting || restore_id == 0 || state_.trust().finished_rollback_id() != restore_id)
+    return;
+  edit_trust().clear_is_partly_overwritten();
+  edit_trust().clear_finished_rollback_id();
 }
 
 void VolumeTrust::abandon_overwrite() {

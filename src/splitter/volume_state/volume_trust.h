@@ -15,7 +15,7 @@
 //   finish_comparison   kUnknown, kProvisional         kKnown
 //   adopt_epoch         kNew; any after a lost history kKnown
 //   begin_overwrite     any that is served             kOverwriting
-//   finish_rollback     kOverwriting                   the state before it
+//   confirm_rollback    kOverwriting                   the state before it
 //   abandon_overwrite   kOverwriting                   kRefused
 //   refuse, check_*     any                            kRefused
 //   finish_replacement  any but kUnprotected           kKnown
@@ -91,8 +91,11 @@ class VolumeTrust {
 
   // Returns whether the state has changed.
   bool begin_overwrite();
-  // These two do nothing unless the state is kOverwriting.
-  void finish_rollback();
+  // The volume equals the rollback's target, which the stream's images up to `committed_gsn` may lack. It stays
+  // kOverwriting, because the rollback can still fail on another host.
+  void finish_rollback(uint64_t restore_id, Gsn committed_gsn);
+  // These two do nothing unless the state is kOverwriting. `restore_id` has succeeded for the whole group.
+  void confirm_rollback(uint64_t restore_id);
   void abandon_overwrite();
   // An operator or a failback has made the content the source of the stream after `gsn`.
   void finish_replacement(Gsn gsn, uint32_t generation);

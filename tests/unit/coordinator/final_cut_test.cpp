@@ -59,7 +59,7 @@ TEST_F(FinalCutTest, IgnoresARevisionThatOneStreamHasNotBegun) {
   EXPECT_THAT(compute_indexes(), ElementsAre(12, 13));
 }
 
-TEST_F(FinalCutTest, IgnoresSessionsWhileARollbackReverts) {
+TEST_F(FinalCutTest, IgnoresSessionsWithARollbackThatCannotBeUndone) {
   add_session(1, 1, 14);
   add_session(2, 1, 17);
   state.set_tail_rule(pb::CoordinatorState::TAIL_RULE_NONE);
@@ -78,6 +78,29 @@ TEST_F(FinalCutTest, IncludesTheRevertOfAStreamWhoseSessionEndedBeforeARollback)
   EXPECT_NE(find_pin(retention, kFloorPin), nullptr);
   release_floor(retention, {1, 21});
   EXPECT_EQ(find_pin(retention, kFloorPin), nullptr);
+}
+
+TEST_F(FinalCutTest, KeepsASessionThatTheSummaryDrops) {
+  add_session(1, 1, 14);
+  add_session(2, 1, 12);
+  for (uint32_t revision = 2; revision < 40; ++revision) {
+    if (summaries[1].sync_sessions_size() == 16) summaries[1].mutable_sync_sessions()->DeleteSubrange(0, 1);
+    add_session(1, revision, 20 + revision);
+    update_failover_pins(retention, points);
+  }
+  EXPECT_THAT(compute_indexes(), ElementsAre(14, 12));
+  EXPECT_LE(retention.pins_size(), 16);
+}
+
+TEST_F(FinalCutTest, IncludesALaterStreamOnlyWithASessionOfTheCommonRevision) {
+  for (const StreamId stream_id : {3, 4, 5}) *add_stream(stream_id).mutable_required_after() = to_proto(Gsn{1, 11});
+  apply_definitions();
+  add_session(1, 2, 14);
+  add_session(2, 2, 17);
+  add_session(3, 2, 20);
+  add_session(4, 3, 21);
+  add_session(5, 2, 8);
+  EXPECT_THAT(list_final_streams(points, state, retention, {1, 10}), ElementsAre(1, 2, 3));
 }
 
 TEST_F(FinalCutTest, StaysReadableWhenTrimmingPassesIt) {

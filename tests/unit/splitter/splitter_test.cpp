@@ -405,6 +405,25 @@ TEST_F(SynchronousCrashTest, OldDiskIsRepairedInsteadOfOverwritingAnAcknowledged
   EXPECT_EQ(get_resync_bytes(), 0);
 }
 
+TEST_F(SynchronousCrashTest, RepairOutlastsAFailoverThatExcludesTheHost) {
+  kill_splitter();
+  disk.lose_power();
+  disk.restore_snapshot(kPath, old_file);
+  site.assignment.mutable_spec()->set_serving_site(pb::SERVING_SITE_RECOVERY);
+  site.publish_assignment();
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    kill_splitter();
+    start_splitter();
+    world.scheduler.run_for(2s);
+    ASSERT_NE(device, nullptr);
+    EXPECT_TRUE(world.scheduler.run_until_complete(device->read({0, kBlock})));
+  }
+  site.assignment.mutable_spec()->set_serving_site(pb::SERVING_SITE_SOURCE);
+  site.publish_assignment();
+  wait_for_replication();
+  EXPECT_EQ(read_production_byte(kBlock), 2);
+}
+
 TEST_F(SynchronousCrashTest, RecoverySiteThatLostTheLastWriteDoesNotOverwriteIt) {
   const FakeSite::Copy old_copy = site.copy;
   write_block(kBlock, 3);

@@ -108,6 +108,23 @@ TEST_F(VolumeTrustTest, PartlyOverwrittenVolumeStaysRefusedInAnotherGroup) {
   EXPECT_THAT(trust.get_refusal_cause(), HasSubstr("interrupted"));
 }
 
+TEST_F(VolumeTrustTest, FinishedRollbackIsServedOnlyIfItHasSucceededForTheGroup) {
+  restart(Evidence::kUnchanged);
+  state.mutable_group()->set_restore_id(5);
+  trust.begin_overwrite();
+  trust.confirm_rollback(5);
+  EXPECT_EQ(trust.get_state(), kOverwriting);
+  trust.finish_rollback(5, {1, 7});
+  trust.confirm_rollback(4);
+  EXPECT_EQ(restart(Evidence::kUnchanged), kOverwriting);
+  EXPECT_TRUE(trust.begin_overwrite());
+  trust.confirm_rollback(5);
+  EXPECT_EQ(trust.get_state(), kOverwriting);
+  trust.finish_rollback(5, {1, 9});
+  trust.confirm_rollback(5);
+  EXPECT_EQ(trust.get_state(), kKnown);
+}
+
 TEST_F(VolumeTrustTest, WithdrawalOutlastsARestartAndAFailback) {
   restart(Evidence::kMatching);
   trust.adopt_epoch(reply);

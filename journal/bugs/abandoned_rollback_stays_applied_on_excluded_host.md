@@ -1,0 +1,26 @@
+# An abandoned rollback stayed applied on an excluded host
+
+Found by an independent model tester (`abandoned_rollback_stays_applied_on_excluded_host.py`).
+
+## Symptom
+
+A host finished its part, died, and was excluded by a failover. After the failback it served the rolled-back volume beside
+the other host's current data.
+
+## Cause
+
+The host cleared `is_partly_overwritten` when its own round was done.
+
+## Fix
+
+It stores the finished rollback's id, and clears the flag only when its stream's `completed_rollback_id` is the same. That
+made the host's second barrier unnecessary. `volume accept --keep recovery` refuses a stream whose newest image is the
+abandoned revert record, and names the rollback that repairs it.
+
+## Test
+
+`test_rollback_outcome.py::test_host_that_finished_an_abandoned_rollback_is_refused`, and `volume_trust_test.cpp`.
+
+## Cost
+
+A volume whose stream loses every copy during a rollback is refused also if its host had finished.

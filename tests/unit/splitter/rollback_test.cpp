@@ -1,0 +1,55 @@
+#include "splitter_fixture.h"
+
+namespace tidemark::splitter {
+namespace {
+
+// Block 0 has the value 1 at `target`, and 2 in production.
+class RollbackTest : public SplitterTest {
+ protected:
+  void SetUp() override {
+    SplitterTest::SetUp();
+    write_block(0, 1);
+    wait_for_replication();
+    target = site.get_covered_gsn();
+    write_block(0, 2);
+    wait_for_replication();
+    device.reset();
+  }
+
+  pb::Restore& add_rollback() {
+    pb::Restore& restore = *site.assignment.mutable_spec()->mutable_restore();
+    restore.set_id(1);
+    restore.set_phase(pb::Restore::PHASE_OVERWRITE);
+    *restore.mutable_cut()->mutable_point() = to_proto(target);
+    site.publish_assignment();
+    return restore;
+  }
+
+  bool wait_for_round() {
+    return world.scheduler.run_until([&] { return site.last_report.restore().is_done(); }, 60s);
+  }
+
+  Gsn target;
+};
+
+TEST_F(RollbackTest, OverwritesBlocksThatItCannotRead) {
+  disk.set_faults({.read_error_probability = 1, .path_prefix = kPath});
+  add_rollback();
+  ASSERT_TRUE(world.scheduler.run_until([&] { return read_production_byte(0) == 1; }, 60s));
+  disk.set_faults({});  // As on a real disk, the write has replaced the sector.
+  EXPECT_TRUE(wait_for_round());
+}
+
+TEST_F(RollbackTest, StateOfAVolumeDoesNotGrowWithTheNumberOfRestoredVolumes) {
+  pb::Restore& restore = add_rollback();
+  for (VolumeId volume_id = 0; volume_id < 5000; ++volume_id) restore.add_volume_ids(volume_id);
+  ASSERT_TRUE(wait_for_round());
+  EXPECT_EQ(read_production_byte(0), 1);
+  kill_splitter();
+  site.is_reachable = false;
+  start_splitter();
+  EXPECT_EQ(device, nullptr);
+}
+
+}  // namespace
+}  // namespace tidemark::splitter
