@@ -18,11 +18,20 @@ constexpr Duration kIdleInterval = 500ms;
 constexpr Duration kBusyInterval = 20ms;
 constexpr Duration kPositionCheckInterval = 3s;
 
-Task<Result<StreamPosition>> fetch_position(ApplianceContext& context, StreamId stream_id) {
+Task<Result<pb::StreamSummary>> fetch_summary(ApplianceContext& context, StreamId stream_id) {
   pb::OpenEpoch request;  // Epoch 0 only reads the summary.
   request.set_stream_id(stream_id);
   CO_ASSIGN_OR_RETURN(const auto reply, co_await call_primary(context, request, kCallTimeout));
-  co_return from_proto(reply.summary().position());
+  co_return reply.summary();
+}
+
+// Whether every epoch after `epoch` is only the fence of a failover that has excluded the stream.
+bool has_only_fences_after(const pb::StreamSummary& summary, uint64_t epoch) {
+  const auto is_allowed = [epoch](const pb::StreamPosition& end) {
+    return end.epoch() <= epoch || (end.epoch() == get_generation_base(get_generation(end.epoch())) && end.sequence() == 0);
+  };
+  return is_allowed(summary.position()) && std::ranges::all_of(summary.previous_epochs(), is_allowed) &&
+         (summary.previous_epochs().empty() || summary.previous_epochs(0).epoch() <= epoch);
 }
 
 // A stream whose disks went back in time would wait for the lost batches forever.
@@ -33,8 +42,8 @@ Task<Status> append_to_stream(ApplianceContext& context, BatchHeader header) {
     const auto reply = co_await call_primary(context, request, kPositionCheckInterval, BatchBuilder().encode(header));
     if (reply) co_return Status();
     if (!is_retryable(reply.error())) co_return std::unexpected(reply.error());
-    CO_ASSIGN_OR_RETURN(const StreamPosition position, co_await fetch_position(context, header.stream_id));
-    if (position < StreamPosition{header.epoch, header.sequence - 1}) {
+    CO_ASSIGN_OR_RETURN(const pb::StreamSummary summary, co_await fetch_summary(context, header.stream_id));
+    if (from_proto(summary.position()) < StreamPosition{header.epoch, header.sequence - 1}) {
       co_return make_error(ErrorCode::kFailedPrecondition, "stream={:x} has lost committed batches", header.stream_id);
     }
   }
@@ -48,9 +57,12 @@ CoverageProxy::CoverageProxy(SourceGroupState& state, std::string host) : state_
 
 bool CoverageProxy::is_needed(const SourceGroupState& state, const std::string& host) {
   const auto spec = state.get_spec();
-  const auto attachment = state.get_attachment(host);
-  return state.is_detached(host) && state.is_source_serving() &&
-         get_generation(attachment->epoch()) == spec->generation() &&
+  const uint32_t generation = get_generation(state.get_attachment(host)->epoch());
+  const auto has_missed_failback = [&](const pb::StreamSpec& stream) {
+    return stream.host() == host && stream.restore_generation() > generation;
+  };
+  return state.is_detached(host) && state.is_source_serving() && generation <= spec->generation() &&
+         std::ranges::none_of(spec->streams(), has_missed_failback) &&
          spec->restore().phase() == pb::Restore::PHASE_PREPARE;
 }
 
@@ -68,7 +80,7 @@ Task<Status> CoverageProxy::run_epoch() {
   const auto previous = state_.get_attachment(host_);
   CO_RETURN_IF_ERROR(co_await check_detachment(previous));
   pb::AttachmentRecord attachment = *previous;
-  attachment.set_epoch(attachment.epoch() + 1);
+  attachment.set_epoch(std::max(attachment.epoch(), get_generation_base(state_.get_spec()->generation())) + 1);
   CO_RETURN_IF_ERROR(co_await state_.commit({{previous.get_condition()}, {make_put(previous.key, attachment)}}));
   const auto committed = state_.get_attachment(host_);
   if (committed->epoch() != attachment.epoch()) co_return make_error(ErrorCode::kStaleEpoch, "the host has attached");
@@ -104,8 +116,9 @@ Task<Status> CoverageProxy::check_detachment(Versioned<pb::AttachmentRecord> att
   const auto spec = state_.get_spec();
   for (const pb::StreamSpec& stream : spec->streams()) {
     if (stream.host() != host_ || !is_active(stream)) continue;
-    CO_ASSIGN_OR_RETURN(const StreamPosition position, co_await fetch_position(state_.context, stream.id()));
-    if (position.epoch <= attachment->epoch()) continue;
+    CO_ASSIGN_OR_RETURN(const pb::StreamSummary summary, co_await fetch_summary(state_.context, stream.id()));
+    const StreamPosition position = from_proto(summary.position());
+    if (position.epoch <= attachment->epoch() || has_only_fences_after(summary, attachment->epoch())) continue;
     if (get_generation(position.epoch) == get_generation(attachment->epoch())) {
       const auto lock = co_await state_.ordering_mutex.acquire();
       const auto stored = state_.get_ordering();

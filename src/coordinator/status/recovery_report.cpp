@@ -8,9 +8,11 @@
 #include "coordinator/retention/thinner.h"
 #include "coordinator/status/failover_readiness.h"
 #include "coordinator/workflows/host_progress.h"
+#include "coordinator/workflows/host_progress.h"
 #include "coordinator/workflows/rollback.h"
 #include "coordinator/workflows/write_stop.h"
 #include "protocol/group_spec.h"
+#include "protocol/stream_summary.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -206,12 +208,34 @@ std::string describe_workflow(const pb::GroupSpec& spec, const pb::CoordinatorSt
   return spec.serving_site() == pb::SERVING_SITE_NONE ? "no site serves the volumes: repeat the failover" : "";
 }
 
-void add_workflow_reasons(const GroupContext& group, const pb::GroupSpec& spec, const std::string& wait_cause,
+// Returns the stopped hosts whose disks lack records of a failover, so that the source site cannot cover for them.
+HostSet list_outdated_stopped_hosts(GroupContext& group, const pb::GroupSpec& spec) {
+  if (spec.serving_site() != pb::SERVING_SITE_SOURCE) return {};
+  HostSet hosts;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    const pb::StreamSummary* summary = group.copies.get_points().find_summary(stream.id());
+    if (is_active(stream) && summary != nullptr && from_proto(summary->last_write().gsn()) > get_production_end_gsn(*summary))
+      hosts.insert(stream.host());
+  }
+  const HostSet running_hosts = list_pending_hosts(group, hosts, [](const pb::SourceReport::Host& host) {
+    return host.presence() == pb::SourceReport::PRESENCE_DETACHED;
+  });
+  std::erase_if(hosts, [&](const std::string& host) { return running_hosts.contains(host); });
+  return hosts;
+}
+
+void add_workflow_reasons(GroupContext& group, const pb::GroupSpec& spec, const std::string& wait_cause,
                           pb::RecoveryReport& report) {
   if (const std::string workflow = describe_workflow(spec, *group.store.get_state()); !workflow.empty()) {
     report.add_reasons(wait_cause.empty() ? workflow : fmt::format("{}; its last delay: {}", workflow, wait_cause));
   }
   if (std::string reason = describe_pending_resumption(group); !reason.empty()) report.add_reasons(std::move(reason));
+  if (const HostSet hosts = list_outdated_stopped_hosts(group, spec); !hosts.empty()) {
+    report.add_reasons(fmt::format(
+        "hosts={} are stopped and were left out of the last failback; start their splitters. Until then, newer points "
+        "are offered only with {}",
+        format_names(hosts), format_exclusion_options(hosts)));
+  }
   std::set<std::string> joining_volumes;
   std::set<std::string> excluded_volumes;
   for (const pb::StreamSpec& stream : spec.streams()) {
