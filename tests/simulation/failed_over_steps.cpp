@@ -60,6 +60,15 @@ class FailedOverPeriod {
       const bool is_drained = (co_await deployment_.execute("failover", planned_arguments)).has_value();
       // The history may end with a restore that never happened.
       if (is_drained && simulation_.overwritten_volumes.empty()) required_tick = simulation_.counter.take_tick();
+    } else if (!target && !excluded_host.empty() && random_.draw_boolean()) {
+      // The exclusion follows a plain failover, and must serve no less than it would have at once.
+      co_await deployment_.execute_until_success("failover");
+      simulation_.checker.set_history(generation, nullptr);
+    }
+    if (const auto newest = newest_images.find(excluded_host);
+        !target && newest != newest_images.end() && newest->second.point >= deployment_.get_trim_point()) {
+      required_tick =
+          std::max(required_tick, production_history_.check_image(newest->second.content, {}, "a newest image").first);
     }
     co_await fail_over(std::move(arguments), target, generation);
     co_await simulation_.sleep_up_to(500ms);

@@ -83,10 +83,6 @@ class History {
   bool is_consistent(const std::string& volume, const VolumeImage& content, TickRange window) const {
     return find_cut_ticks({{volume, content}}, window).has_value();
   }
-  // Whether the base or any write has stored `id` in `cell`.
-  bool has_version(const std::string& volume, size_t cell, WriteId id) const {
-    return std::ranges::count(volumes_.at(volume).cells.at(cell), id, &Version::id) > 0;
-  }
   // `image` must be a consistent cut at a tick of `window`, without a partial write. Returns the bounds of such ticks.
   TickRange check_image(const Image& image, TickRange window, const std::string& source) const;
 

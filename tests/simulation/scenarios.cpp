@@ -24,6 +24,7 @@
 #include "simulation/retention_scenario.h"
 #include "simulation/stale_disk_scenarios.h"
 #include "simulation/stale_volume_scenario.h"
+#include "simulation/synchronous_floor_scenario.h"
 #include "simulation/thinning_scenarios.h"
 #include "simulation/undo_point_scenario.h"
 #include "simulation/workflow_scenarios.h"
@@ -299,6 +300,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"undo_point", configure_undo_point, roll_back_with_backlog},
     {"partial_rollback", configure_partial_rollback, roll_back_some_volumes},
     {"excluded_tail", configure_excluded_tail, exclude_host_without_copy},
+    {"synchronous_floor", configure_synchronous_floor, fail_over_with_returned_host},
     {"late_write_stop", configure_late_write_stop, start_host_before_write_stop},
     {"lost_write_stop_vote", configure_lost_write_stop_vote, lose_write_stop_vote},
     {"late_retry", keep_settings, repeat_deleted_creations},
