@@ -14,29 +14,35 @@ namespace {
 // QEMU locks the first byte while it writes an image, and the second while it forbids others to write it.
 constexpr std::array<off_t, 2> kImageLockOffsets = {101, 201};
 
-std::string get_descriptor_path(const FileDescriptor& descriptor) {
-  return fmt::format("/proc/self/fd/{}", descriptor.get());
-}
-
 std::unexpected<Error> make_lock_error(std::string_view operation, const std::string& path) {
   if (errno != EWOULDBLOCK) return make_file_error(operation, path);
   return make_error(ErrorCode::kFailedPrecondition, "path={} is locked by another process; stop that one first", path);
 }
 
-// Returns the name of a writable loop device whose backing file is `path`.
-std::optional<std::string> find_loop_device(const std::string& path) {
+}  // namespace
+
+std::string get_descriptor_path(const FileDescriptor& descriptor) {
+  return fmt::format("/proc/self/fd/{}", descriptor.get());
+}
+
+std::optional<std::string> find_loop_device(const FileDescriptor& descriptor) {
   std::error_code error;
+  const std::string path = std::filesystem::read_symlink(get_descriptor_path(descriptor), error);
+  // `stat` of an unrelated backing file would wait for its storage.
+  const bool has_other_names = std::filesystem::hard_link_count(path, error) != 1;
+  const auto may_be_same_file = [&](const std::filesystem::path& other) {
+    return has_other_names || other.filename() == std::filesystem::path(path).filename();
+  };
   for (const auto& device : std::filesystem::directory_iterator("/sys/block", error)) {
     std::string backing_path;
     if (std::getline(std::ifstream(device.path() / "loop/backing_file"), backing_path) &&
-        std::filesystem::equivalent(backing_path, path, error) && std::ifstream(device.path() / "ro").get() == '0') {
+        may_be_same_file(backing_path) && std::filesystem::equivalent(backing_path, path, error) &&
+        std::ifstream(device.path() / "ro").get() == '0') {
       return device.path().filename();
     }
   }
   return std::nullopt;
 }
-
-}  // namespace
 
 Result<FileDescriptor> reopen_file(const FileDescriptor& descriptor, const std::string& path, int flags) {
   FileDescriptor result(open(get_descriptor_path(descriptor).c_str(), flags | O_CLOEXEC));
@@ -54,7 +60,7 @@ Result<FileDescriptor> claim_block_device(const FileDescriptor& descriptor, cons
 
 Status lock_regular_file(const FileDescriptor& descriptor, const std::string& path) {
   if (flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0) return make_lock_error("flock", path);
-  const std::optional<std::string> loop_device = find_loop_device(path);
+  const std::optional<std::string> loop_device = find_loop_device(descriptor);
   if (!loop_device) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "path={} backs device=/dev/{}, whose writes would not be replicated; detach that first", path,

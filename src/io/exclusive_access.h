@@ -1,12 +1,18 @@
 // Keeps other programs from writing a file or block device, by the conventions that each kind of program follows.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/result.h"
 #include "io/file_descriptor.h"
 
 namespace tidemark {
+
+// Returns a path that names the open file, also after a rename.
+std::string get_descriptor_path(const FileDescriptor& descriptor);
+// Returns the name of a writable loop device that is backed by the file.
+std::optional<std::string> find_loop_device(const FileDescriptor& descriptor);
 
 // Opens the file of `descriptor` again, even if its path has changed. `path` is for error messages.
 Result<FileDescriptor> reopen_file(const FileDescriptor& descriptor, const std::string& path, int flags);

@@ -61,6 +61,17 @@ class File {
   // Returns the first extent at or after `offset` that may hold data; everything before it reads as zeros.
   virtual Result<std::optional<Extent>> find_next_data(uint64_t offset) = 0;
   virtual Result<FileAttributes> get_attributes() = 0;
+  // Like get_attributes, but from memory. A removed disk has size 0.
+  virtual Result<uint64_t> get_size() {
+    ASSIGN_OR_RETURN(const FileAttributes attributes, get_attributes());
+    return attributes.size_bytes;
+  }
+  // Reports a failed writeback as sync does, but writes nothing and does not wait.
+  virtual Status check_writeback() { return {}; }
+  // kNotFound if the file's path names no file now, and kConflict if it names another one.
+  virtual Status check_path() { return {}; }
+  // Whether a descriptor with write access was closed since the previous call, or a loop device is attached.
+  virtual bool detect_other_writer() { return false; }
   // Excludes other writers (io/exclusive_access.h) until the file is closed. kFailedPrecondition if there is one.
   virtual Status lock_exclusively() = 0;
 };
@@ -75,9 +86,15 @@ class VolatileFile {
 
   virtual void read(uint64_t offset, MutableByteSpan destination) = 0;
   virtual void write(uint64_t offset, ByteSpan source) = 0;
+  // If the storage fails, `write` continues in private memory. This returns false instead, and may be repeated.
+  virtual bool try_write(uint64_t offset, ByteSpan source) {
+    write(offset, source);
+    return true;
+  }
 };
 
-enum class OpenMode : uint8_t { kExisting, kCreateIfMissing, kTruncate };
+// kCreateNew fails if the file exists.
+enum class OpenMode : uint8_t { kExisting, kCreateIfMissing, kTruncate, kCreateNew };
 
 struct DiskSpace {
   uint64_t total_bytes = 0;
@@ -104,6 +121,8 @@ class FileSystem {
   virtual Status remove_path(const std::string& path) = 0;
   virtual Status sync_directory(const std::string& path) = 0;
   virtual Result<DiskSpace> get_disk_space(const std::string& path) = 0;
+  // Returns the topmost ancestor of `path` that is on the same file system as its nearest existing ancestor.
+  virtual Result<std::string> find_mount_point(const std::string& /*path*/) { return "/"; }
 };
 
 // Replaces the file at `path` atomically and durably with the concatenation of `parts`.

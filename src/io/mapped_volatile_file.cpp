@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <csetjmp>
 #include <csignal>
 #include <cstring>
 #include <mutex>
@@ -24,10 +25,13 @@ constexpr size_t kMaximumCheckedBytes = 8192;
 // The mapping that this thread is accessing, for the signal handler.
 thread_local std::atomic<void*> accessed_mapping = nullptr;
 thread_local std::atomic<size_t> accessed_mapping_bytes = 0;
+thread_local std::atomic<sigjmp_buf*> abort_target = nullptr;  // During try_write.
 struct sigaction previous_bus_action;
 
 // The faulting instruction runs again after the return, on anonymous memory or with the previous handler.
 void handle_bus_error(int signal_number) {
+  // NOLINTNEXTLINE(cert-err52-cpp,modernize-avoid-setjmp-longjmp): it only leaves memcpy.
+  if (sigjmp_buf* target = abort_target.exchange(nullptr)) siglongjmp(*target, 1);
   void* mapping = accessed_mapping.load(std::memory_order_relaxed);
   if (mapping == nullptr ||
       mmap(mapping, accessed_mapping_bytes.load(std::memory_order_relaxed), PROT_READ | PROT_WRITE,
@@ -55,6 +59,16 @@ class MappedVolatileFile final : public VolatileFile {
 
   void write(uint64_t offset, ByteSpan source) override {
     copy_bytes(get_address(offset, source.size()), source.data(), source.size());
+  }
+
+  bool try_write(uint64_t offset, ByteSpan source) override {
+    sigjmp_buf target;
+    // NOLINTNEXTLINE(cert-err52-cpp,modernize-avoid-setjmp-longjmp): see handle_bus_error.
+    if (sigsetjmp(target, /*savemask=*/1) != 0) return false;
+    abort_target = &target;
+    std::memcpy(get_address(offset, source.size()), source.data(), source.size());
+    abort_target = nullptr;
+    return true;
   }
 
   bool is_header_cached() const {

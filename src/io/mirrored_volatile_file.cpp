@@ -65,10 +65,16 @@ Task<> MirroredVolatileFile::update_mirror() {
     const uint64_t checksum = compute_checksum(content);
     write_checksum(*primary_, kNextChecksumOffset, checksum);
     const Promise<Duration> blocked_time;
-    runtime_.submit_inline_job([mirror = mirror_, content] { mirror->write(0, content.get_span()); },
-                               [blocked_time](Duration time) { blocked_time.set_value(time); });
+    const auto is_stored = std::make_shared<bool>();
+    runtime_.submit_inline_job(
+        [mirror = mirror_, content, is_stored] { *is_stored = mirror->try_write(0, content.get_span()); },
+        [blocked_time](Duration time) { blocked_time.set_value(time); });
     co_await blocked_time.wait_for_value();
-    write_checksum(*primary_, kPreviousChecksumOffset, checksum);
+    if (*is_stored) {
+      write_checksum(*primary_, kPreviousChecksumOffset, checksum);
+    } else {
+      is_mirror_outdated_ = true;
+    }
     co_await sleep_for(runtime_, get_time_until_tick(runtime_, kUpdateInterval));
   }
 }

@@ -18,6 +18,7 @@
 #include "io/io_vector.h"
 #include "io/mapped_volatile_file.h"
 #include "io/worker_pool.h"
+#include "io/writer_detector.h"
 
 namespace tidemark {
 namespace {
@@ -56,6 +57,7 @@ class PosixFile final : public File {
     if (is_in_memory_) return read(offset, destination);
     const WorkerPool::BlockingRegion region;
     ASSIGN_OR_RETURN(const FileDescriptor* const direct, open_direct_descriptor());
+    if (direct == nullptr) return read(offset, destination);
     const uint64_t begin = round_down(offset, kDeviceAlignmentBytes);
     const uint64_t length = round_up(offset + destination.size(), kDeviceAlignmentBytes) - begin;
     const bool is_aligned =
@@ -105,7 +107,7 @@ class PosixFile final : public File {
   Status write_uncached(uint64_t offset, ByteSpan aligned_source) override {
     if (is_in_memory_) return write(offset, aligned_source);
     const Result<const FileDescriptor*> direct = open_direct_descriptor();
-    if (!direct) return write(offset, aligned_source);  // Some file systems reject O_DIRECT.
+    if (!direct || *direct == nullptr) return write(offset, aligned_source);
     const WorkerPool::BlockingRegion region;
     return write_all(**direct, offset, std::array{aligned_source});
   }
@@ -143,22 +145,52 @@ class PosixFile final : public File {
     return fdatasync(descriptor_.get()) == 0 ? Status() : handle_sync_failure("fdatasync");
   }
 
-  // No system call syncs several ranges, but msync syncs one. Where `can_sync_extents_` holds, that also commits the
-  // whole file's metadata and flushes the device's cache, which completes the writeback of the others.
+  // msync is the only call that makes a part of a file durable. It writes every dirty page of its range.
   Status sync_extents(std::span<const Extent> extents) override {
     if (!can_sync_extents_ || extents.empty()) return sync();
     const WorkerPool::BlockingRegion region;
-    // Starting all of them first overlaps their writeback, but the kernel throttles it like background writeback.
-    constexpr unsigned kStartFlags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE;
-    if (extents.size() > 1) RETURN_IF_ERROR(write_back_extents(extents, kStartFlags));
-    RETURN_IF_ERROR(write_back_extents(extents, kStartFlags | SYNC_FILE_RANGE_WAIT_AFTER));
-    const uint64_t page_bytes = sysconf(_SC_PAGESIZE);
-    void* page = mmap(nullptr, page_bytes, PROT_READ, MAP_SHARED, descriptor_.get(),
-                      static_cast<off_t>(round_down(extents.front().offset, page_bytes)));
-    if (page == MAP_FAILED) return sync();
-    Status status = msync(page, page_bytes, MS_SYNC) == 0 ? Status() : handle_sync_failure("msync");
-    munmap(page, page_bytes);
+    const uint64_t begin = round_down(std::ranges::min(extents, {}, &Extent::offset).offset, sysconf(_SC_PAGESIZE));
+    const uint64_t length = std::ranges::max(extents, {}, &Extent::get_end).get_end() - begin;
+    void* pages = mmap(nullptr, length, PROT_READ, MAP_SHARED, descriptor_.get(), static_cast<off_t>(begin));
+    if (pages == MAP_FAILED) return sync();
+    Status status = msync(pages, length, MS_SYNC) == 0 ? Status() : handle_sync_failure("msync");
+    munmap(pages, length);
     return status;
+  }
+
+  // No page is being written at that offset, and the error is that of the whole file.
+  Status check_writeback() override {
+    if (is_in_memory_ || sync_file_range(descriptor_.get(), INT64_MAX - 1, 1, SYNC_FILE_RANGE_WAIT_BEFORE) == 0)
+      return {};
+    return make_file_error("writeback", path_);
+  }
+
+  Status check_path() override {
+    struct statx opened{};
+    struct statx named{};
+    if (statx(descriptor_.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &opened) != 0 ||
+        statx(AT_FDCWD, path_.c_str(), 0, STATX_INO, &named) != 0) {
+      return make_file_error("statx", path_);
+    }
+    if (std::tie(opened.stx_dev_major, opened.stx_dev_minor, opened.stx_ino) ==
+        std::tie(named.stx_dev_major, named.stx_dev_minor, named.stx_ino)) {
+      return {};
+    }
+    return make_error(ErrorCode::kConflict, "path={} names another file than when it was opened", path_);
+  }
+
+  bool detect_other_writer() override { return writer_detector_.detect_writer(descriptor_); }
+
+  Result<uint64_t> get_size() override {
+    if (uint64_t size_bytes = 0; is_block_device_) {
+      if (ioctl(descriptor_.get(), BLKGETSIZE64, &size_bytes) != 0) return make_file_error("BLKGETSIZE64", path_);
+      return size_bytes;
+    }
+    struct statx status{};
+    if (statx(descriptor_.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &status) != 0) {
+      return make_file_error("statx", path_);
+    }
+    return status.stx_size;
   }
 
   Result<std::optional<Extent>> find_next_data(uint64_t offset) override {
@@ -190,9 +222,7 @@ class PosixFile final : public File {
                               .is_block_device = is_block_device_,
                               .link_count = status.st_nlink};
     if (is_block_device_) {
-      if (ioctl(descriptor_.get(), BLKGETSIZE64, &attributes.size_bytes) != 0) {
-        return make_file_error("BLKGETSIZE64", path_);
-      }
+      ASSIGN_OR_RETURN(attributes.size_bytes, get_size());
       attributes.allocated_bytes = attributes.size_bytes;
     }
     return attributes;
@@ -210,12 +240,14 @@ class PosixFile final : public File {
   }
 
  private:
+  // Returns nullptr if the file system rejects O_DIRECT.
   Result<const FileDescriptor*> open_direct_descriptor() {
     const std::scoped_lock lock(direct_mutex_);
     if (!direct_descriptor_.is_valid()) {
-      ASSIGN_OR_RETURN(direct_descriptor_, reopen_file(descriptor_, path_, O_RDWR | O_DIRECT));
+      ASSIGN_OR_RETURN(direct_descriptor_, reopen_file(descriptor_, path_, O_RDWR));
+      rejects_direct_io_ = fcntl(direct_descriptor_.get(), F_SETFL, O_DIRECT) != 0;
     }
-    return &direct_descriptor_;
+    return rejects_direct_io_ ? nullptr : &direct_descriptor_;
   }
 
   Status write_all(const FileDescriptor& descriptor, uint64_t offset, std::span<const ByteSpan> sources) {
@@ -228,16 +260,6 @@ class PosixFile final : public File {
       if (count <= 0) return make_file_error("write", path_, count == 0 ? ENOSPC : errno);
       offset += count;
       remainder.consume_bytes(count);
-    }
-    return {};
-  }
-
-  Status write_back_extents(std::span<const Extent> extents, unsigned flags) {
-    for (const Extent extent : extents) {
-      if (sync_file_range(descriptor_.get(), static_cast<off_t>(extent.offset), static_cast<off_t>(extent.length),
-                          flags) != 0) {
-        return handle_sync_failure("sync_file_range");
-      }
     }
     return {};
   }
@@ -276,6 +298,12 @@ class PosixFile final : public File {
     const WorkerPool::BlockingRegion region;
     // On a claimed block device, fallocate fails with EBUSY for every descriptor but the claim's.
     const FileDescriptor& descriptor = device_claim_.is_valid() ? device_claim_ : descriptor_;
+    // On a block device, fallocate discards the dirty pages first, also if it then fails or the process is killed.
+    constexpr unsigned kWriteFlags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+    if (device_claim_.is_valid() && sync_file_range(descriptor.get(), static_cast<off_t>(extent.offset),
+                                                    static_cast<off_t>(extent.length), kWriteFlags) != 0) {
+      return make_file_error("sync_file_range", path_);
+    }
     for (const int mode : {FALLOC_FL_PUNCH_HOLE, FALLOC_FL_ZERO_RANGE}) {
       if (mode == FALLOC_FL_PUNCH_HOLE && !may_deallocate) continue;
       if (fallocate(descriptor.get(), mode | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(extent.offset),
@@ -303,11 +331,14 @@ class PosixFile final : public File {
   FileDescriptor device_claim_;
   std::mutex direct_mutex_;
   FileDescriptor direct_descriptor_;
+  bool rejects_direct_io_ = false;
+  WriterDetector writer_detector_;
 };
 
 int get_open_flags(OpenMode mode) {
   constexpr int kCommonFlags = O_RDWR | O_CLOEXEC;
   if (mode == OpenMode::kExisting) return kCommonFlags;
+  if (mode == OpenMode::kCreateNew) return kCommonFlags | O_CREAT | O_EXCL;
   return kCommonFlags | O_CREAT | (mode == OpenMode::kTruncate ? O_TRUNC : 0);
 }
 
@@ -401,6 +432,26 @@ Result<DiskSpace> PosixFileSystem::get_disk_space(const std::string& path) {
   const std::filesystem::space_info space = std::filesystem::space(path, error);
   if (error) return make_file_error("statvfs", path, error.value());
   return DiskSpace{.total_bytes = space.capacity, .available_bytes = space.available};
+}
+
+Result<std::string> PosixFileSystem::find_mount_point(const std::string& path) {
+  std::error_code error;
+  std::filesystem::path directory = std::filesystem::weakly_canonical(path, error);
+  if (error) return make_file_error("realpath", path, error.value());
+  std::optional<dev_t> device;
+  std::filesystem::path mount_point = "/";
+  while (directory.has_relative_path()) {
+    directory = directory.parent_path();
+    struct stat status{};
+    if (stat(directory.empty() ? "." : directory.c_str(), &status) != 0) {
+      if (errno == ENOENT) continue;
+      return make_file_error("stat", directory);
+    }
+    if (device.value_or(status.st_dev) != status.st_dev) break;
+    device = status.st_dev;
+    mount_point = directory;
+  }
+  return mount_point.string();
 }
 
 }  // namespace tidemark

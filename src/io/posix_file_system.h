@@ -22,6 +22,7 @@ class PosixFileSystem final : public FileSystem {
   Status remove_path(const std::string& path) override;
   Status sync_directory(const std::string& path) override;
   Result<DiskSpace> get_disk_space(const std::string& path) override;
+  Result<std::string> find_mount_point(const std::string& path) override;
 };
 
 }  // namespace tidemark

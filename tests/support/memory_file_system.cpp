@@ -193,6 +193,20 @@ class MemoryFileSystem::OpenFile final : public File {
                           inode_->modification_time_ns, /*is_block_device=*/false, inode_->link_count};
   }
 
+  Status check_writeback() override {
+    const std::lock_guard lock(owner_.mutex_);
+    if (std::exchange(sync_error_count_, inode_->sync_error_count) == inode_->sync_error_count) return {};
+    return make_injected_error("sync");
+  }
+
+  Status check_path() override {
+    const std::lock_guard lock(owner_.mutex_);
+    RETURN_IF_ERROR(check_open());
+    const std::shared_ptr<Inode> named = owner_.find_inode(path_);
+    if (named == inode_) return {};
+    return make_error(named ? ErrorCode::kConflict : ErrorCode::kNotFound, "path={} was replaced or removed", path_);
+  }
+
   Status lock_exclusively() override {
     const std::lock_guard lock(owner_.mutex_);
     RETURN_IF_ERROR(check_open());
@@ -220,9 +234,7 @@ class MemoryFileSystem::OpenFile final : public File {
       inode_->content.abandon_unsynced_pages();
       ++inode_->sync_error_count;
     }
-    if (std::exchange(sync_error_count_, inode_->sync_error_count) != inode_->sync_error_count)
-      return make_injected_error("sync");
-    return {};
+    return check_writeback();
   }
 
   Status begin_modification() {
@@ -278,6 +290,7 @@ Result<std::shared_ptr<File>> MemoryFileSystem::open_file(const std::string& pat
   const std::lock_guard lock(mutex_);
   RETURN_IF_ERROR(check_running(path));
   std::shared_ptr<Inode> inode = find_inode(path);
+  if (inode && mode == OpenMode::kCreateNew) return make_error(ErrorCode::kIoError, "path={} exists", path);
   if (!inode) {
     if (mode == OpenMode::kExisting) return make_error(ErrorCode::kNotFound, "path={} does not exist", path);
     inode = std::make_shared<Inode>();

@@ -61,6 +61,25 @@ TEST_F(LoopDeviceTest, FailureThatOneFileReportedAlsoFailsExtentSyncOfAnother) {
   EXPECT_FALSE(other_file->sync_extents({{Extent{0, 4096}}}));
 }
 
+TEST_F(LoopDeviceTest, WritebackCheckReportsTheFailureOfAnotherFileOnce) {
+  const std::shared_ptr<File> other_file = file_system.open_file(device->path, OpenMode::kExisting).value();
+  refuse_writes();
+  ASSERT_TRUE(file->write(0, block));
+  ASSERT_TRUE(other_file->check_writeback());
+  ASSERT_FALSE(file->sync());
+  EXPECT_FALSE(other_file->check_writeback());
+  EXPECT_TRUE(other_file->check_writeback());
+}
+
+// A kill during the call has the same effect as this failure: the dirty pages must not be gone without an error.
+TEST_F(LoopDeviceTest, FailedZeroingDoesNotDiscardUnsyncedWritesSilently) {
+  ASSERT_TRUE(file->lock_exclusively());
+  refuse_writes();
+  ASSERT_TRUE(file->write(0, block));
+  ASSERT_FALSE(file->write_zeros({0, 8192}, /*may_deallocate=*/true));
+  EXPECT_FALSE(file->sync());
+}
+
 TEST_F(LoopDeviceTest, LockAndExclusiveOpenExcludeEachOther) {
   {
     const FileDescriptor holder(open(device->path.c_str(), O_RDONLY | O_EXCL | O_CLOEXEC));

@@ -41,6 +41,24 @@ TEST_F(MirroredVolatileFileTest, WriteSurvivesACrashBeforeItsCopy) {
   EXPECT_EQ(reopen_and_read(), 2);
 }
 
+TEST_F(MirroredVolatileFileTest, WriteSurvivesACrashAfterFailedCopies) {
+  class FullFile final : public VolatileFile {
+   public:
+    explicit FullFile(std::unique_ptr<VolatileFile> inner) : inner_(std::move(inner)) {}
+    void read(uint64_t offset, MutableByteSpan destination) override { inner_->read(offset, destination); }
+    void write(uint64_t /*offset*/, ByteSpan /*source*/) override {}
+    bool try_write(uint64_t /*offset*/, ByteSpan /*source*/) override { return false; }
+
+   private:
+    std::unique_ptr<VolatileFile> inner_;
+  };
+  file.emplace(runtime, disk.open_volatile_file("/primary", MirroredVolatileFile::kPrimaryBytes).value(),
+               std::make_unique<FullFile>(open_mirror()));
+  write_value(2);
+  world.scheduler.run_for(1s);
+  EXPECT_EQ(reopen_and_read(), 2);
+}
+
 TEST_F(MirroredVolatileFileTest, OlderMirrorReplacesTheContent) {
   write_value(2);
   world.scheduler.run_for(1s);

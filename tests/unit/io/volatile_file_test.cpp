@@ -60,6 +60,16 @@ TEST_F(VolatileFileTest, LargeFileOutlastsTheEvictionOfItsPages) {
   EXPECT_EQ(bytes[0], 'x');
 }
 
+TEST_F(VolatileFileTest, FailedTryWriteReachesTheFileWhenItIsRepeated) {
+  const auto file = open_file();
+  const uint64_t size_bytes = std::filesystem::file_size(get_path());
+  std::filesystem::resize_file(get_path(), 0);
+  EXPECT_FALSE(file->try_write(VolatileFile::kSizeBytes - 1, to_bytes("x")));
+  std::filesystem::resize_file(get_path(), size_bytes);
+  EXPECT_TRUE(file->try_write(VolatileFile::kSizeBytes - 1, to_bytes("x")));
+  EXPECT_EQ(std::ifstream(get_path()).seekg(-1, std::ios::end).get(), 'x');
+}
+
 TEST_F(VolatileFileTest, BusErrorDoesNotEndTheProcess) {
   const auto file = open_file();
   std::filesystem::resize_file(get_path(), 0);
