@@ -8,6 +8,7 @@
 #include "api/status_warnings.h"
 #include "certificates/x509.h"
 #include "cli/table.h"
+#include "splitter/volume_state/state_file.h"
 
 namespace tidemark::cli {
 namespace {
@@ -71,6 +72,7 @@ Result<Output> check_splitter_configuration(SystemRuntime& runtime, const Splitt
     RETURN_IF_ERROR(
         check_path("path", volume.path, {file_type::regular, file_type::block}, "a regular file or a block device"));
     RETURN_IF_ERROR(check_path("state_path", volume.state_path, {file_type::regular}, "a regular file"));
+    RETURN_IF_ERROR(splitter::StateFile(runtime.get_file_system(), volume.state_path).load());
     if (get_file_type(volume.path) == file_type::not_found) {
       add_warning(result, fmt::format("volume={} will not be served, because path={} does not exist", volume.name,
                                       volume.path));

@@ -9,6 +9,7 @@
 #include "config/config_file.h"
 #include "control/etcd_store.h"
 #include "io/http_server.h"
+#include "io/worker_pool.h"
 #include "nbd/nbd_server.h"
 #include "splitter/splitter.h"
 
@@ -27,14 +28,18 @@ Task<> drain_nbd_server(Runtime& runtime, NbdServer& server) {
   server.close_connections();
 }
 
-Task<Status> add_configured_volumes(Splitter& splitter, std::string config_path) {
-  CO_ASSIGN_OR_RETURN(SplitterConfig config, load_splitter_config(config_path));
+Task<Status> add_configured_volumes(Runtime& runtime, Splitter& splitter, std::string config_path) {
+  // Loading calls stat on every volume's path.
+  CO_ASSIGN_OR_RETURN(SplitterConfig config, co_await run_job(runtime, [config_path] {
+                        const WorkerPool::BlockingRegion region;
+                        return load_splitter_config(config_path);
+                      }));
   co_return co_await splitter.add_volumes(std::move(config.volumes));
 }
 
-Task<> reload_volumes(Splitter& splitter, std::string config_path, std::shared_ptr<Semaphore> mutex) {
+Task<> reload_volumes(Runtime& runtime, Splitter& splitter, std::string config_path, std::shared_ptr<Semaphore> mutex) {
   const Semaphore::Reservation reservation = co_await mutex->acquire();
-  if (const Status status = co_await add_configured_volumes(splitter, config_path); status) {
+  if (const Status status = co_await add_configured_volumes(runtime, splitter, config_path); status) {
     spdlog::info("configuration_reloaded path={:?}", config_path);
   } else {
     spdlog::error("configuration_reload_failed error={:?}", status.error().message);
@@ -49,9 +54,10 @@ ApiBackend create_api_backend(ApplianceContext& context) {
 
 // A second process must fail before it registers in etcd, where it would displace the first one. A directory that is
 // unusable for another reason is not fatal: the appliance reports it, retries, and serves its other roles meanwhile.
-Result<std::shared_ptr<File>> lock_data_directory(FileSystem& file_system, const std::string& directory) {
+Result<std::shared_ptr<File>> lock_data_directory(FileSystem& file_system, const std::string& directory,
+                                                  std::string_view file_name = "appliance.lock") {
   if (!file_system.create_directories(directory)) return nullptr;
-  const auto file = file_system.open_file(directory + "/appliance.lock", OpenMode::kCreateIfMissing);
+  const auto file = file_system.open_file(fmt::format("{}/{}", directory, file_name), OpenMode::kCreateIfMissing);
   if (!file) return nullptr;
   RETURN_IF_ERROR((*file)->lock_exclusively());
   return *file;
@@ -76,19 +82,22 @@ Result<std::unique_ptr<SystemRuntime>> create_daemon_runtime(const TlsFiles& tls
 Task<Status> serve_splitter(SystemRuntime& runtime, SplitterConfig config, std::string config_path) {
   std::function<void()> on_reload = [] {};
   runtime.handle_signals([&on_reload] { on_reload(); });
+  CO_ASSIGN_OR_RETURN(
+      const auto lock,
+      lock_data_directory(runtime.get_file_system(), config.runtime_directory + "/" + config.name, "splitter.lock"));
   CO_ASSIGN_OR_RETURN(const auto splitter, co_await Splitter::start(runtime, config));
   const auto nbd_server = NbdServer::start(runtime, config.nbd_address, *splitter);
   if (nbd_server) {
     TaskScope reloads;
     on_reload = [&, mutex = std::make_shared<Semaphore>()] {
-      reloads.spawn(reload_volumes(*splitter, config_path, mutex));
+      reloads.spawn(reload_volumes(runtime, *splitter, config_path, mutex));
     };
     notify_readiness();
     spdlog::info("splitter_started name={} nbd_address={:?} version={}", config.name, config.nbd_address,
                  TIDEMARK_VERSION);
     co_await runtime.wait_for_termination_signal();
     on_reload = [] {};
-    co_await reloads.wait_until_empty();
+    reloads.cancel_all();
     co_await drain_nbd_server(runtime, **nbd_server);
   }
   CO_RETURN_IF_ERROR(co_await splitter->stop());

@@ -38,7 +38,7 @@ Output create_host_list_output(const Json& result) {
       rows.push_back(std::move(row));
     }
   }
-  return {result, format_table(rows, {"host", "volume", "size_bytes", "group"}) + format_warnings(result)};
+  return {result, format_table(rows, {"host", "volume", "size_bytes", "group", "problem"}) + format_warnings(result)};
 }
 
 Output create_event_list_output(const Json& result) {

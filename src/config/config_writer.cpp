@@ -50,7 +50,7 @@ std::string format_splitter_config(const SplitterConfig& config) {
   text += format_list_line("appliances", config.appliances);
   text += format_text_line("buffer_size", format_exact_size(config.buffer_bytes));
   text += format_text_line("runtime_directory", config.runtime_directory);
-  if (!config.defers_writes) text += "defer_writes = false\n";
+  if (config.defers_writes) text += "defer_writes = true\n";
   if (config.spill_bytes != 0) text += format_text_line("spill_size", format_exact_size(config.spill_bytes));
   text += format_text_line("grant_timeout", format_exact_duration(config.grant_timeout));
   text += format_text_line("compression_stage",

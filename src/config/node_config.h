@@ -46,7 +46,9 @@ struct SplitterConfig {
   // Of the chunks that all volumes together keep marked for their next writes. It has no key in the configuration file.
   uint64_t marked_chunk_bytes = 2048 * kMebibyte;
   // Whether a scattered write is acknowledged from `runtime_directory` while its mark is synced.
-  bool defers_writes = true;
+  // It saves scattered writes a sync of the state file, but the volume's file then lacks acknowledged writes after a
+  // kill. Turn it on where their latency matters more; see journal/bugs/deferred_writes.md.
+  bool defers_writes = false;
   // A volume begins that after this many scattered writes. It has no key in the configuration file.
   uint64_t deferral_threshold = 16;
 };

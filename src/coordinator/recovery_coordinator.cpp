@@ -13,6 +13,7 @@
 #include "coordinator/workflows/exclusion_holds.h"
 #include "coordinator/workflows/holds.h"
 #include "coordinator/workflows/partial_rollback.h"
+#include "coordinator/workflows/resync_holds.h"
 #include "coordinator/workflows/salvage_images.h"
 #include "coordinator/workflows/write_stop.h"
 
@@ -128,6 +129,7 @@ Task<Status> RecoveryCoordinator::run_maintenance_pass() {
     release_closed_images(group_, draft);
     delete_unneeded_salvage_images(group_, draft);
     release_expired_holds(group_, draft);
+    hold_points_before_resyncs(group_, draft);
     maintain_holds(group_, draft);
     record_resumption(group_, draft);
     release_partial_rollback(group_.copies.get_points(), draft);

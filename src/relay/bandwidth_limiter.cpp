@@ -16,7 +16,8 @@ Task<> BandwidthLimiter::wait_for_admission(uint64_t batch_bytes) {
   }
   // The scheduled time, not `now`, so that late timers do not lower the rate.
   last_admission_time_ = std::max({arrival_time, get_idle_time(), now - kLimitPollInterval});
-  last_batch_bytes_ = batch_bytes;
+  // A later limit does not apply to a batch that had none.
+  last_batch_bytes_ = get_bytes_per_second_() == 0 ? 0 : batch_bytes;
 }
 
 MonotonicTime BandwidthLimiter::get_idle_time() const {

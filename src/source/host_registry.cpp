@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "base/run_all.h"
 #include "io/ticks.h"
 #include "protocol/group_spec.h"
 #include "source/group_discovery.h"
@@ -15,6 +16,7 @@ constexpr int kMaximumVolumesPerHost = 4096;
 // With fewer relays, sparing the sequencer would cost too much of the site's throughput.
 constexpr int kMinimumRelayCount = 4;
 constexpr Duration kMaximumHold = 1s;
+constexpr Duration kInventoryTimeout = 6s;
 
 Task<Status> store_inventory(ApplianceContext& context, const pb::HostInventory& inventory) {
   const auto stored = context.mirror.get_value<pb::HostInventory>(kInventoryPrefix + inventory.host());
@@ -97,6 +99,7 @@ pb::RegisterHost::Reply build_directory(const ApplianceContext& context, const s
     add_group(context, *spec, host, is_unlisted, reply);
   }
   reply.mutable_released_group_ids()->Add(deleted_group_ids.begin(), deleted_group_ids.end());
+  reply.set_inventory_request_revision(context.mirror.get_key_revision(kInventoryRequestPrefix + host));
   reply.set_may_lack_groups(!has_every_group(context));
   uint64_t version = 0;
   std::memcpy(&version, compute_content_hash(to_bytes(reply.SerializeAsString())).data(), sizeof version);
@@ -104,10 +107,11 @@ pb::RegisterHost::Reply build_directory(const ApplianceContext& context, const s
   return reply;
 }
 
-// Returns whether a group or its leader changed within `timeout`.
+// Returns whether a group, its leader or an inventory request changed within `timeout`.
 Task<bool> wait_for_directory_change(ApplianceContext& context, Duration timeout) {
   const auto get_versions = [&] {
-    return std::pair(context.mirror.get_prefix_version(kGroupPrefix), context.mirror.get_prefix_version(kLeaderPrefix));
+    return std::tuple(context.mirror.get_prefix_version(kGroupPrefix), context.mirror.get_prefix_version(kLeaderPrefix),
+                      context.mirror.get_prefix_version(kInventoryRequestPrefix));
   };
   const auto versions = get_versions();
   co_return co_await wait_until(context.runtime, context.mirror.get_change_signal(), timeout,
@@ -146,10 +150,32 @@ Task<ReplyResult<pb::RegisterHost>> register_host(ApplianceContext& context, pb:
   }
 }
 
-Task<ReplyResult<pb::ListHostInventories>> list_inventories(ApplianceContext& context,
-                                                            pb::ListHostInventories /*request*/,
+// A stored inventory can be from before a disk was enlarged or replaced.
+Task<Status> refresh_inventory(ApplianceContext& context, std::string host) {
+  ControlMirror& mirror = context.mirror;
+  if (!mirror.get_value<pb::HostInventory>(kInventoryPrefix + host).exists()) co_return Status();
+  const std::string key = kInventoryRequestPrefix + host;
+  Transaction transaction;
+  transaction.writes.push_back({key, ""});
+  CO_RETURN_IF_ERROR(co_await mirror.commit(std::move(transaction)));
+  const int64_t revision = mirror.get_key_revision(key);
+  const auto is_answered = [&] {
+    const int64_t answered = mirror.get_value<pb::HostInventory>(kInventoryPrefix + host)->request_revision();
+    return answered >= revision && answered <= mirror.get_key_revision(key);
+  };
+  if (co_await wait_until(context.runtime, mirror.get_change_signal(), kInventoryTimeout, is_answered))
+    co_return Status();
+  co_return make_error(ErrorCode::kFailedPrecondition,
+                       "host={} has not reported its present volumes within timeout_ms={}; start its splitter", host,
+                       kInventoryTimeout / 1ms);
+}
+
+Task<ReplyResult<pb::ListHostInventories>> list_inventories(ApplianceContext& context, pb::ListHostInventories request,
                                                             CallContext& /*call*/) {
   CO_RETURN_IF_ERROR(co_await context.mirror.synchronize());
+  std::vector<Task<Status>> refreshes;
+  for (const std::string& host : request.hosts()) refreshes.push_back(refresh_inventory(context, host));
+  CO_RETURN_IF_ERROR(co_await run_all(std::move(refreshes)));
   pb::ListHostInventories::Reply reply;
   for (const auto& inventory : context.mirror.list_values<pb::HostInventory>(kInventoryPrefix)) {
     *reply.add_inventories() = *inventory;
@@ -174,6 +200,7 @@ Task<Result<Json>> list_hosts(ApplianceContext& context, AdminRequest /*request*
       volumes.push_back({{"name", volume.name()},
                          {"size_bytes", volume.size_bytes()},
                          {"group", group == groups.end() ? Json() : Json(group->second)}});
+      if (!volume.problem().empty()) volumes.back()["problem"] = volume.problem();
     }
     hosts.push_back({{"name", inventory->host()}, {"volumes", volumes}});
   }

@@ -5,9 +5,10 @@
 
 namespace tidemark {
 
-inline const std::string kInventoryPrefix = "hosts/";    // + host: pb::HostInventory
-inline const std::string kOrderingPrefix = "ordering/";  // + group: pb::OrderingRecord
-inline const std::string kReportPrefix = "reports/";     // + group: the durable part of the last pb::RecoveryReport
+inline const std::string kInventoryPrefix = "hosts/";                      // + host: pb::HostInventory
+inline const std::string kInventoryRequestPrefix = "inventory-requests/";  // + host: empty; its revision counts
+inline const std::string kOrderingPrefix = "ordering/";                    // + group: pb::OrderingRecord
+inline const std::string kReportPrefix = "reports/";  // + group: the durable part of the last pb::RecoveryReport
 inline const std::string kAttachmentPrefix = "attachments/";  // + group + "/" + host: pb::AttachmentRecord
 
 inline std::string get_attachment_prefix(const std::string& group) { return kAttachmentPrefix + group + "/"; }

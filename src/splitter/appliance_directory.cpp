@@ -30,13 +30,6 @@ void ApplianceDirectory::set_inventory(pb::HostInventory inventory) {
   restart_polling();
 }
 
-void ApplianceDirectory::set_volume_size(const std::string& name, uint64_t size_bytes) {
-  for (pb::HostInventory::Volume& volume : *inventory_.mutable_volumes()) {
-    if (volume.name() == name) volume.set_size_bytes(size_bytes);
-  }
-  restart_polling();
-}
-
 void ApplianceDirectory::report_failure(const std::string& address) {
   if (address != address_ && runtime_.get_monotonic_time() < last_switch_time_ + kMinimumSwitchInterval) return;
   const std::string previous_address = address_;

@@ -18,7 +18,7 @@ class ApplianceDirectory {
 
   // The first call starts the registration. The next listing counts as changed.
   void set_inventory(pb::HostInventory inventory);
-  void set_volume_size(const std::string& name, uint64_t size_bytes);
+  const pb::HostInventory& get_inventory() const { return inventory_; }
   // For the next requests; see pb::RegisterHost.
   void set_unlisted_groups(std::vector<Listing::Group> groups) { unlisted_groups_ = std::move(groups); }
   bool has_listing() const { return listing_.has_value(); }

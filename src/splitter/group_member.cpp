@@ -3,7 +3,9 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include "base/log.h"
+#include "base/run_all.h"
 #include "protocol/group_spec.h"
+#include "protocol/sync_mode.h"
 
 namespace tidemark::splitter {
 namespace {
@@ -11,6 +13,7 @@ namespace {
 using google::protobuf::util::MessageDifferencer;
 
 constexpr Duration kStoreRetryDelay = 200ms;
+constexpr Duration kStoreTimeout = 1s;
 // A client that has just closed its connection may still be counted.
 constexpr Duration kClientDisconnectGrace = 1s;
 constexpr Duration kDrainPollInterval = 5ms;
@@ -30,6 +33,20 @@ std::vector<VolumeId> list_restored_volume_ids(std::initializer_list<const pb::G
 
 bool has_active_write(const StreamVolume* member) {
   return member->volume.active_write_count != 0 || !member->volume.get_file().get_deferred_writes().is_empty();
+}
+
+Task<Status> store_volume_record(LocalVolume& volume, uint64_t version) {
+  CO_RETURN_IF_ERROR(co_await volume.get_store().persist_state());
+  if (StreamVolume* member = volume.membership; member != nullptr && member->stored_record_version < version) {
+    member->stored_record_version = version;
+  }
+  co_return Status();
+}
+
+Task<Status> wait_for_any_copy(Runtime& runtime, std::function<bool()> has_copy) {
+  co_await sleep_for(runtime, kStoreTimeout);
+  while (!has_copy()) co_await sleep_for(runtime, kStoreRetryDelay);
+  co_return make_error(ErrorCode::kTimeout, "a state file was not stored within timeout_ms={}", kStoreTimeout / 1ms);
 }
 
 bool is_skipped(const pb::Restore& restore, StreamId stream_id) {
@@ -71,6 +88,7 @@ Stream& GroupMember::find_or_create_stream(StreamId stream_id) {
 }
 
 void GroupMember::adopt_volume(LocalVolume& volume) {
+  adopt_record(volume.get_state().group());
   const pb::GroupRecord& volume_record = volume.get_state().group();
   const VolumeId volume_id = volume.get_state().volume_id();
   for (pb::GroupRecord* record : {&record_, &stored_record_}) {
@@ -82,6 +100,37 @@ void GroupMember::adopt_volume(LocalVolume& volume) {
   }
   context_.restored_volume_ids = list_restored_volume_ids({&record_, &stored_record_});
   find_or_create_stream(volume.get_state().stream_id()).add_volume(volume);
+  has_changed_volumes_ = true;
+  on_report_change_();
+}
+
+// A volume that is opened late can know more than the others.
+void GroupMember::adopt_record(const pb::GroupRecord& record) {
+  if (get_record_rank(record) <= get_record_rank(record_)) return;
+  if (epoch_ != 0) {
+    if (record.is_fenced()) fence(record.generation());
+    return;
+  }
+  const uint64_t version = std::max(record.version(), record_.version()) + 1;
+  const pb::GroupRecord previous = std::exchange(record_, record);
+  if (previous.restore_id() == record.restore_id())
+    *record_.mutable_restored_volume_ids() = previous.restored_volume_ids();
+  stored_record_ = record_;
+  record_.set_version(version);
+  for (Stream* stream : list_streams()) {
+    stream->get_writer().set_mode(record.mode(), record.mode_revision(), get_session_revision(record));
+    stream->get_writer().get_acknowledgements()->hold_until_session();
+    stream->get_writer().set_suspended(record.restore_id() != 0);
+  }
+  update_admission();
+}
+
+void GroupMember::detach_volume(LocalVolume& volume) {
+  // What a restore has found out about the previous file does not apply to the next one.
+  restore_round_.reset();
+  failback_states_.erase(volume.membership->id);
+  streams_.at(volume.membership->writer.get_stream_id())->detach_volume(*volume.membership);
+  has_changed_volumes_ = true;
 }
 
 Status GroupMember::check_spec_revision(uint64_t spec_revision) const {
@@ -100,6 +149,8 @@ Status GroupMember::check_stream_ownership(const google::protobuf::RepeatedField
 
 Task<Status> GroupMember::apply_assignment(pb::Assignment assignment, uint64_t epoch) {
   const pb::GroupSpec& spec = assignment.spec();
+  has_changed_volumes_ = false;
+  epoch_ = epoch;
   CO_RETURN_IF_ERROR(check_stream_ownership(assignment.foreign_stream_ids()));
   update_ordering(assignment);
   if (const Status status = check_spec_revision(spec.revision()); !status) {
@@ -117,6 +168,7 @@ Task<Status> GroupMember::apply_assignment(pb::Assignment assignment, uint64_t e
   update_restore_intent(spec);
   update_admission();
   CO_RETURN_IF_ERROR(co_await store_record());
+  if (has_changed_volumes_) co_return make_error(ErrorCode::kUnavailable, "a volume was opened meanwhile");
 
   start_streams(assignment, epoch);
   update_restore_round(spec);
@@ -214,22 +266,57 @@ void GroupMember::stop_replication() {
   for (Stream* stream : list_streams()) stream->close_epoch();
 }
 
+// The newest copy of the record applies at a start, so one volume's failed or hung state file need not block the
+// others.
 Task<Status> GroupMember::store_record() {
-  if (!MessageDifferencer::Equals(record_, stored_record_)) record_.set_version(record_.version() + 1);
-  const pb::GroupRecord record = record_;
-  std::vector<StreamVolume*> members = list_volumes();
-  std::erase_if(members, [&record](StreamVolume* member) { return member->stored_record_version == record.version(); });
-  std::vector<LocalVolume*> volumes;
-  for (StreamVolume* member : members) {
+  if (!MessageDifferencer::Equals(record_, stored_record_) && !MessageDifferencer::Equals(record_, storing_record_)) {
+    record_.set_version(record_.version() + 1);
+    record_.set_epoch(std::max(record_.epoch(), epoch_));
+  }
+  const pb::GroupRecord record = storing_record_ = record_;
+  std::vector<Task<Status>> stores;
+  for (StreamVolume* member : list_volumes()) {
+    if (member->stored_record_version == record.version()) continue;
     *member->volume.get_state().mutable_group() = make_volume_record(record, member->id);
-    volumes.push_back(&member->volume);
+    stores.push_back(run_in_scope(tasks_, store_volume_record(member->volume, record.version())));
   }
-  CO_RETURN_IF_ERROR(co_await store_states(members));
-  for (LocalVolume* volume : volumes) {
-    if (volume->membership != nullptr) volume->membership->stored_record_version = record.version();
-  }
+  const auto has_record = [&record](const StreamVolume* member) {
+    return member->stored_record_version >= record.version();
+  };
+  const auto has_copy = [&] {
+    return std::ranges::any_of(list_volumes(), [&](StreamVolume* member) {
+      return has_record(member) && !member->volume.get_store().is_memory_only();
+    });
+  };
+  const Status status = co_await wait_for_first(run_all(std::move(stores)), wait_for_any_copy(host_.runtime, has_copy));
+  // A restore could not overwrite such a volume, so it must not be confirmed.
+  const auto blocks_restore = [&](const StreamVolume* member) {
+    return record.restore_id() != 0 && is_volume_restored(record.restored_volume_ids(), member->id) &&
+           !has_record(member);
+  };
+  if (!status && (!has_copy() || std::ranges::any_of(list_volumes(), blocks_restore))) co_return status;
   if (record.version() >= stored_record_.version()) stored_record_ = record;
+  if (!status && store_retries_.is_empty()) store_retries_.spawn(retry_record_stores());
   co_return Status();
+}
+
+// Each state in memory has the record already.
+Task<> GroupMember::retry_record_stores() {
+  for (bool is_complete = false; !is_complete;) {
+    co_await sleep_for(host_.runtime, kStoreRetryDelay);
+    std::vector<Task<Status>> stores;
+    for (const StreamVolume* member : list_volumes()) {
+      // Otherwise it was adopted since, and the next assignment stores it.
+      const uint64_t version = stored_record_.version();
+      if (member->stored_record_version != version &&
+          MessageDifferencer::Equals(member->volume.get_state().group(),
+                                     make_volume_record(stored_record_, member->id))) {
+        stores.push_back(store_volume_record(member->volume, version));
+      }
+    }
+    is_complete = stores.empty();
+    std::ignore = co_await run_all(std::move(stores));
+  }
 }
 
 Task<> GroupMember::store_record_until_durable() {
@@ -303,6 +390,7 @@ std::string GroupMember::find_restore_refusal(const pb::Restore& restore) const 
   for (const StreamVolume* member : list_restored_volumes(restore)) {
     const LocalVolume& volume = member->volume;
     if (volume.is_refused()) return volume.get_refusal().message;
+    if (std::string problem = volume.describe_storage_problem(); !problem.empty()) return problem;
     if (std::string refusal = volume.get_clients().find_rollback_refusal(restore.caller_processes()); !refusal.empty())
       return refusal;
   }

@@ -5,6 +5,11 @@
 
 namespace tidemark::splitter {
 
+// Higher is newer. The version alone counts only the changes of the runs in which its volume was open.
+inline auto get_record_rank(const pb::GroupRecord& record) {
+  return std::tuple(record.generation(), record.mode_revision(), record.epoch(), record.version());
+}
+
 // Whatever restricts writes takes effect before it is stored; whatever permits them, or is confirmed to the
 // coordinator, only afterwards.
 class GroupMember {
@@ -23,6 +28,10 @@ class GroupMember {
 
   // Adds a volume whose stored state names this group.
   void adopt_volume(LocalVolume& volume);
+  // Removes a volume that will be opened again.
+  void detach_volume(LocalVolume& volume);
+  // One of these two has happened since apply_assignment last began.
+  bool has_changed_volumes() const { return has_changed_volumes_; }
   // Calls must not overlap. After an error, the call must be repeated, with this assignment or a newer one.
   Task<Status> apply_assignment(pb::Assignment assignment, uint64_t epoch);
   // Refuses writes, durably, because the recovery site has `generation`.
@@ -56,7 +65,9 @@ class GroupMember {
   Task<Status> apply_ordering_only();
   void update_record(const pb::GroupSpec& spec);
   void stop_replication();
+  void adopt_record(const pb::GroupRecord& record);
   Task<Status> store_record();
+  Task<> retry_record_stores();
   Task<> store_record_until_durable();
   void update_admission();
   void start_streams(const pb::Assignment& assignment, uint64_t epoch);
@@ -76,10 +87,13 @@ class GroupMember {
   GroupContext context_;
   pb::GroupRecord record_;
   pb::GroupRecord stored_record_;
+  pb::GroupRecord storing_record_;  // Of the last attempt, which a repetition continues.
   MonotonicTime start_time_;
   bool is_attached_ = false;
   bool has_applied_spec_ = false;
   std::optional<Error> duplicate_refusal_;
+  bool has_changed_volumes_ = false;
+  uint64_t epoch_ = 0;
   uint64_t applied_spec_revision_ = 0;
   uint64_t reported_spec_revision_ = 0;
   uint32_t applied_mode_revision_ = 0;
@@ -91,6 +105,7 @@ class GroupMember {
   CopyProgress restore_progress_;
   FailbackStates failback_states_;
   std::optional<RestoreRound> restore_round_;
+  TaskScope store_retries_;
   TaskScope tasks_;
 };
 

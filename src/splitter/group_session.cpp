@@ -174,7 +174,7 @@ Task<Status> GroupSession::exchange_report() {
 }
 
 Task<Status> GroupSession::apply_assignment() {
-  if (is_assignment_applied_ || epoch_ == 0) co_return Status();
+  if ((is_assignment_applied_ && !member_.has_changed_volumes()) || epoch_ == 0) co_return Status();
   const Status status = co_await member_.apply_assignment(assignment_, epoch_);
   is_assignment_applied_ = status.has_value();
   co_return status;

@@ -36,8 +36,9 @@ struct HostContext {
   std::shared_ptr<IntentPolicy> intent_policy = std::make_shared<IntentPolicy>(
       config.marked_chunk_bytes, config.defers_writes ? config.deferral_threshold : UINT64_MAX);
   std::map<std::string, std::unique_ptr<LocalVolume>> volumes;
-  std::map<std::string, Error> open_errors;  // Of the configured volumes that `volumes` lacks.
-  RequestWindow read_window;                 // For ReadExtents requests.
+  std::vector<std::unique_ptr<LocalVolume>> closed_volumes;  // Exports and streams can still refer to them.
+  std::map<std::string, Error> open_errors;                  // Of the configured volumes that `volumes` lacks.
+  RequestWindow read_window;                                 // For ReadExtents requests.
   // Notified when buffer space is released, and when the conditions for admitting a write change.
   Signal changed;
   bool is_stopping = false;

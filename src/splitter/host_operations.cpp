@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
+#include "base/run_all.h"
 #include "splitter/restore/volume_acceptance.h"
 #include "splitter/resync/verifier.h"
 
@@ -50,6 +51,9 @@ Result<Stream*> find_volume_stream(HostContext& host, const std::vector<Stream*>
            &volume->membership->writer == &candidate->get_writer();
   });
   if (stream != streams.end()) return *stream;
+  if (const auto error = host.open_errors.find(name); error != host.open_errors.end()) {
+    return make_error(ErrorCode::kFailedPrecondition, "{}", error->second.message);
+  }
   return make_error(ErrorCode::kNotFound, "host={} has no volume={} in this group", host.config.name, name);
 }
 
@@ -60,6 +64,7 @@ Task<Result<std::string>> reserve_capacity(HostContext& host, std::vector<Stream
   CO_RETURN_IF_ERROR(find_volume_stream(host, streams, name));
   LocalVolume& volume = *host.find_volume(name);
   if (volume.is_refused()) co_return std::unexpected(volume.get_refusal());
+  CO_RETURN_IF_ERROR(co_await volume.check_paths());
   CO_RETURN_IF_ERROR(co_await run_in_scope(volume.get_tasks(), volume.get_file().grow(size_bytes)));
   co_return Json::object().dump();
 }
@@ -89,7 +94,12 @@ Task<Result<std::string>> run_host_operation(HostContext& host, std::vector<Stre
                                              pb::RunHostOperation request) {
   if (request.operation() == "verify") co_return co_await verify_streams(host, std::move(streams));
   if (request.operation() == "verify.repair") {
-    for (Stream* stream : streams) repair_mismatches(stream->get_writer());
+    std::vector<Task<Status>> stores;
+    for (Stream* stream : streams) {
+      repair_mismatches(stream->get_writer());
+      stores.push_back(store_states(stream->get_writer().list_volumes()));
+    }
+    CO_RETURN_IF_ERROR(co_await run_all(std::move(stores)));
     co_return Json::object().dump();
   }
   const Json arguments = Json::parse(request.arguments_json(), nullptr, false);

@@ -20,7 +20,36 @@ std::string describe_recovery_copy(const pb::VolumeState& state) {
                      from_proto(trust.comparison().last_trusted_gsn()));
 }
 
-Task<> store_unprotected_state(LocalVolume& volume) {
+// Blocks. Returns why `path` no longer names `file`, which is null if it was missing, or an empty string.
+std::string find_path_change(FileSystem& file_system, const std::string& path, File* file) {
+  if (file == nullptr) {
+    const bool is_missing = has_error_code(file_system.open_file(path, OpenMode::kExisting), ErrorCode::kNotFound);
+    return is_missing ? "" : fmt::format("path={} has appeared", path);
+  }
+  const Status status = file->check_path();
+  if (has_error_code(status, ErrorCode::kNotFound)) return fmt::format("path={} was removed", path);
+  return has_error_code(status, ErrorCode::kConflict) ? fmt::format("path={} was replaced", path) : "";
+}
+
+struct Inspection {
+  std::string path_change;
+  bool is_replaced = false;
+  bool has_other_writer = false;
+  std::optional<uint64_t> size_bytes;
+};
+
+// Blocks.
+Inspection inspect_file(FileSystem& file_system, const std::string& path, GuardedFile* file) {
+  Inspection inspection{.path_change = find_path_change(file_system, path, file)};
+  if (file == nullptr) return inspection;
+  inspection.is_replaced = !inspection.path_change.empty() && has_error_code(file->check_path(), ErrorCode::kConflict);
+  std::ignore = file->check_writeback();
+  inspection.has_other_writer = file->detect_other_writer();
+  if (const Result<uint64_t> size_bytes = file->get_size()) inspection.size_bytes = *size_bytes;
+  return inspection;
+}
+
+Task<> store_state_in_background(LocalVolume& volume) {
   const Status status = co_await volume.get_store().persist_state();
   if (!status) spdlog::error("state_store_failed volume={} error={}", volume.get_name(), status.error().message);
 }
@@ -40,27 +69,97 @@ LocalVolume::LocalVolume(Runtime& runtime, VolumeConfig config, std::string host
 
 Task<Status> LocalVolume::open() {
   const Status opened = co_await file_.open(OpenMode::kExisting);
-  if (!opened && !has_error_code(opened, ErrorCode::kNotFound)) co_return opened;
+  // Another program that holds the file can end, like any fault of the storage.
+  if (!opened && !has_error_code(opened, ErrorCode::kNotFound)) {
+    co_return make_error(ErrorCode::kUnavailable, "{}", opened.error().message);
+  }
   CO_RETURN_IF_ERROR(co_await load_state());
+  // Both files may be on a file system that is not mounted yet. Only a restore creates them.
+  store_.set_memory_only(!file_.is_open() && !store_.get_handle());
+  CO_RETURN_IF_ERROR(co_await check_deferred_log());
+  CO_RETURN_IF_ERROR(co_await handle_lost_writes());
   co_return co_await examine_file();
 }
 
-bool LocalVolume::is_awaiting_file() const {
-  // The state file of a new volume may have been created below a mount point, and now be hidden by the real one.
-  return !file_.is_open() && !is_being_accepted && !get_state().group().is_fenced() &&
-         trust_.get_baseline() != TrustState::kNew;
+Task<> LocalVolume::close() {
+  is_closed_ = true;
+  co_await file_.close();
+  co_await store_.close();
 }
 
-Task<Status> LocalVolume::open_late_file() {
-  const Semaphore::Reservation lock = co_await replacement_mutex_.acquire();
-  if (!is_awaiting_file()) co_return Status();
-  is_admission_pending_ = true;
-  const ScopeExit finish([this] { is_admission_pending_ = false; });
-  CO_RETURN_IF_ERROR(co_await file_.open(OpenMode::kExisting));
-  Status status = is_protected() ? Status() : co_await load_state();
-  if (status) status = co_await examine_file();
-  if (!status) trust_.refuse(status.error().message);
-  co_return status;
+Task<Status> LocalVolume::check_paths() {
+  const std::string change = co_await run_job(
+      file_.get_jobs(), [file_system = &runtime_.get_file_system(), config = config_, file = file_.get_handle(),
+                         state_file = store_.get_handle(), is_state_changing = store_.is_storing()] {
+        std::string volume_change = find_path_change(*file_system, config.path, file.get());
+        if (!volume_change.empty() || (!state_file && is_state_changing)) return volume_change;
+        return find_path_change(*file_system, config.state_path, state_file.get());
+      });
+  if (change.empty()) co_return Status();
+  co_return make_error(ErrorCode::kUnavailable, "{} while volume={} was open", change, get_name());
+}
+
+Task<bool> LocalVolume::inspect_storage() {
+  const std::shared_ptr<GuardedFile> file = file_.get_handle();
+  const std::shared_ptr<File> state_file = store_.get_handle();
+  const uint64_t known_bytes = file_.get_attributes().size_bytes;
+  auto [inspection, state_change] = co_await run_job(
+      file_.get_jobs(), [file_system = &runtime_.get_file_system(), config = config_, file, state_file] {
+        return std::pair(inspect_file(*file_system, config.path, file.get()),
+                         find_path_change(*file_system, config.state_path, state_file.get()));
+      });
+  // The splitter itself may have created or extended a file meanwhile.
+  if (file != file_.get_handle() || state_file != store_.get_handle() || (!state_file && store_.is_storing()) ||
+      known_bytes != file_.get_attributes().size_bytes) {
+    state_change.clear();
+    inspection = {.has_other_writer = inspection.has_other_writer};
+  }
+  path_problem_ = inspection.path_change.empty() ? state_change : inspection.path_change;
+  if (inspection.has_other_writer && is_protected() && !is_refused()) {
+    ++foreign_write_count_;
+    if (!get_state().has_foreign_writer()) {
+      spdlog::warn("foreign_writer_detected volume={} path={}", get_name(), config_.path);
+      get_state().set_has_foreign_writer(true);
+      tasks_.spawn(store_state_in_background(*this));
+    }
+  }
+  // runtime_directory may be full, or be deleted before the next start.
+  if (file_.get_cache_record().get_state() == CacheState::kLost && has_state() && !get_state().has_lost_writes()) {
+    get_state().set_has_lost_writes(true);
+    tasks_.spawn(store_state_in_background(*this));
+  }
+  if (is_being_accepted || !replacement_mutex_.try_acquire()) co_return false;
+  if (file_.get_sync_failure()) {
+    // A refusal would stop the stream's other volumes, so a removed device stays open until it returns.
+    const bool has_returned = !file_.get_attributes().is_block_device || inspection.size_bytes.value_or(0) != 0;
+    co_return inspection.is_replaced || (file_.get_handle()->has_shrunk() && has_returned);
+  }
+  const bool is_resized = inspection.size_bytes.value_or(known_bytes) != known_bytes;
+  const bool needs_examination = (is_resized && is_refused()) || (file_.is_open() && store_.is_memory_only());
+  if (needs_examination && get_state().group().restore_id() == 0) co_return true;
+  if (is_resized && !is_protected() && co_await file_.open(OpenMode::kExisting)) update_required_size();
+  const bool is_written = is_protected() ? !get_state().group().is_fenced() : clients_.export_count != 0;
+  co_return !path_problem_.empty() && (is_refused() || !is_written);
+}
+
+std::string LocalVolume::describe_storage_problem() const {
+  if (const std::optional<Error> failure = file_.get_sync_failure()) return failure->message;
+  if (path_problem_.empty()) return "";
+  return fmt::format(
+      "{} while volume={} was open, so the splitter still uses the previous file; stop its clients and restart the "
+      "splitter, which checks the present one",
+      path_problem_, get_name());
+}
+
+void LocalVolume::accept_foreign_write(Extent extent) {
+  store_.prepare_write(extent, /*is_zeros=*/true);
+  file_.get_write_log().append_start(extent);
+  evidence_.note_write({.extent = extent});
+  evidence_.note_flush();
+}
+
+void LocalVolume::update_required_size() {
+  if (file_.is_open()) file_.get_handle()->require_size(std::min(get_size(), file_.get_attributes().size_bytes));
 }
 
 Task<Status> LocalVolume::load_state() {
@@ -70,9 +169,12 @@ Task<Status> LocalVolume::load_state() {
   }
   surviving_memory_ = co_await evidence_.open_write_log(config_.state_path + ".writes",
                                                         fmt::format("{}/{}", runtime_directory_, get_name()));
-  if (get_state().deferred_log_id() != 0 && !surviving_memory_.has_runtime_directory) {
-    // On a disk that has lost its cache, the log can be any earlier version.
-    if (auto log_file = co_await open_deferred_log()) DeferredWriteLog(std::move(log_file)).reset(0);
+  file_.get_cache_record().open(
+      co_await open_log_file(runtime_, fmt::format("{}/{}.cache", runtime_directory_, get_name()), sizeof(CacheState)));
+  // The file system was mounted again after a shutdown, and only runtime_directory has outlasted that.
+  const bool has_lost_cache = surviving_memory_.has_runtime_directory && !surviving_memory_.has_page_cache;
+  if (get_state().has_lost_writes() || (has_lost_cache && file_.get_cache_record().get_state() == CacheState::kDirty)) {
+    file_.get_cache_record().note_loss();
   }
   if (is_protected() && get_state().volume_name() != get_name()) {
     co_return make_error(ErrorCode::kFailedPrecondition,
@@ -82,7 +184,54 @@ Task<Status> LocalVolume::load_state() {
   co_return Status();
 }
 
+Task<Status> LocalVolume::check_deferred_log() {
+  if (get_state().deferred_log_id() == 0 || surviving_memory_.has_runtime_directory) co_return Status();
+  if (surviving_memory_.is_known) {
+    // On a disk that has lost its cache, the log can be any earlier version.
+    if (auto log_file = co_await open_deferred_log()) DeferredWriteLog(std::move(log_file)).reset(0);
+    co_return Status();
+  }
+  const std::string path = fmt::format("{}/{}.deferred", runtime_directory_, get_name());
+  const bool is_missing = co_await run_job(runtime_, [file_system = &runtime_.get_file_system(), path] {
+    return has_error_code(file_system->open_file(path, OpenMode::kExisting), ErrorCode::kNotFound);
+  });
+  if (is_missing) co_return Status();
+  co_return make_error(ErrorCode::kIoError,
+                       "{} may hold acknowledged writes, which are applied once {}.writes and runtime_directory={} are "
+                       "writable",
+                       path, config_.state_path, runtime_directory_);
+}
+
+Task<Status> LocalVolume::handle_lost_writes() {
+  // A writeback can have failed unnoticed before a crash.
+  if (file_.is_open())
+    CO_RETURN_IF_ERROR(
+        co_await run_job(file_.get_jobs(), [file = file_.get_handle()] { return file->check_writeback(); }));
+  if (file_.get_cache_record().get_state() != CacheState::kLost || (!file_.is_open() && !store_.get_handle())) {
+    co_return Status();
+  }
+  TIDEMARK_PROBE("splitter_lost_writes_found");
+  if (file_.is_open()) {
+    CO_RETURN_IF_ERROR(co_await file_.sync());
+    CO_RETURN_IF_ERROR(
+        co_await run_job(file_.get_jobs(), [file = file_.get_handle()] { return file->evict_cached_pages(); }));
+  }
+  spdlog::error(
+      "acknowledged_writes_lost volume={}: its storage has failed before it had stored the unflushed writes, so "
+      "its clients must restart",
+      get_name());
+  WriteLog& log = file_.get_write_log();
+  log.append_start({0, get_size()});
+  log.set_first_uncommitted({});
+  clients_.begin_restore_generation(runtime_.generate_random());
+  get_state().clear_has_lost_writes();
+  if (has_state()) CO_RETURN_IF_ERROR(co_await store_.persist_state());
+  file_.get_cache_record().clear_loss();
+  co_return Status();
+}
+
 Task<Status> LocalVolume::examine_file() {
+  update_required_size();
   was_stopped_cleanly_ = get_state().has_clean_stop();
   trust_.resume();
   if (is_protected() && trust_.get_state() != TrustState::kRefused) {
@@ -91,12 +240,15 @@ Task<Status> LocalVolume::examine_file() {
     if (!cause.empty()) trust_.refuse(std::move(cause));
   }
   log_refusal();
-  // is_refused would also be true during open_late_file.
-  const bool has_passed = file_.is_open() && trust_.get_state() != TrustState::kRefused;
+  const bool has_passed = !is_refused();
   if (!is_protected() && has_passed) CO_RETURN_IF_ERROR(co_await replay_deferred_writes());
   if (!is_protected() || !has_passed)
     co_return get_state().has_missing_write() ? co_await store_.persist_state() : Status();
   trust_.advance_committed_position(file_.get_write_log().get_committed_position().value_or(StreamPosition()));
+  const bool has_unconfirmed_marks = store_.get_intents().has_marks() && !evidence_.has_confirmed_marked_content() &&
+                                     (was_stopped_cleanly_ || !file_.get_write_log().list_uncommitted_extents());
+  if (has_unconfirmed_marks && get_state().group().mode() == pb::MODE_ASYNC)
+    get_state().set_may_lack_committed_writes(true);
   recover_backlog();
   trust_.start(evidence_.note_start(), store_.get_intents().has_marks());
   CO_RETURN_IF_ERROR(co_await replay_deferred_writes());
@@ -110,7 +262,8 @@ Task<std::unique_ptr<VolatileFile>> LocalVolume::open_deferred_log() {
 
 void LocalVolume::request_deferred_writes() {
   if (!store_.get_intents().should_defer_writes() || std::exchange(are_deferred_writes_requested_, true)) return;
-  if (file_.get_write_log().is_open()) tasks_.spawn(enable_deferred_writes());
+  // The next start trusts the log only together with the write log in runtime_directory.
+  if (surviving_memory_.is_known) tasks_.spawn(enable_deferred_writes());
 }
 
 Task<> LocalVolume::enable_deferred_writes() {
@@ -131,11 +284,17 @@ Task<Status> LocalVolume::replay_deferred_writes() {
   if (std::unique_ptr<VolatileFile> log_file = co_await open_deferred_log()) {
     writes = DeferredWriteLog(std::move(log_file)).list_writes(get_state().deferred_log_id());
   }
-  if (!writes && surviving_memory_.has_page_cache) {
+  // Otherwise the host has lost power.
+  const bool is_loss_unexpected =
+      surviving_memory_.has_page_cache || surviving_memory_.has_runtime_directory || !surviving_memory_.is_known;
+  if (writes && !writes->empty() && !is_protected()) {
+    CO_ASSIGN_OR_RETURN(const bool is_same_disk, co_await evidence_.matches_write_log());
+    if (!is_same_disk) writes.reset();
+  }
+  if (!writes && is_loss_unexpected) {
     spdlog::error(
-        "deferred_writes_lost volume={}: runtime_directory={} did not outlast the process, so the last unflushed "
-        "writes "
-        "may be lost, and the volume's clients must restart",
+        "deferred_writes_lost volume={}: runtime_directory={} did not outlast the process, or the disk may be another "
+        "one, so the last unflushed writes may be lost, and the volume's clients must restart",
         get_name(), runtime_directory_);
     clients_.begin_restore_generation(runtime_.generate_random());
   }
@@ -196,22 +355,25 @@ void LocalVolume::protect(const pb::GroupRecord& group, StreamId stream_id, Volu
   store_.reset(std::move(state));
   evidence_.reset_write_log();
   recover_backlog();
+  update_required_size();
 }
 
 void LocalVolume::unprotect() {
   store_.reset(trust_.unprotect(file_.is_open()));
   log_refusal();
-  tasks_.spawn(store_unprotected_state(*this));
+  tasks_.spawn(store_state_in_background(*this));
 }
 
 Task<Status> LocalVolume::grow(uint64_t size_bytes) {
   if (!is_refused()) CO_RETURN_IF_ERROR(co_await run_in_scope(tasks_, file_.grow(size_bytes)));
   get_state().set_size_bytes(size_bytes);
   store_.get_intents().resize(size_bytes);
+  update_required_size();
   co_return Status();
 }
 
 Error LocalVolume::get_refusal() const {
+  if (is_closed_) return {ErrorCode::kIoError, fmt::format("volume={} was opened again; reconnect", get_name())};
   std::string cause = trust_.get_refusal_cause();
   if (!is_protected() && cause.empty()) {
     return {ErrorCode::kNotFound, fmt::format("volume={} has no file at {}", get_name(), config_.path)};
@@ -248,6 +410,7 @@ void LocalVolume::log_refusal() const {
 
 Task<Status> LocalVolume::prepare_replacement() {
   const Semaphore::Reservation lock = co_await replacement_mutex_.acquire();
+  CO_RETURN_IF_ERROR(co_await check_paths());
   CO_RETURN_IF_ERROR(co_await file_.get_deferred_writes().apply_writes());
   if (!is_protected()) co_return make_error(ErrorCode::kFailedPrecondition, "volume={} has left its group", get_name());
   if (trust_.get_state() != TrustState::kRefused && !file_.is_open()) trust_.refuse("the file was missing");
@@ -258,13 +421,18 @@ Task<Status> LocalVolume::prepare_replacement() {
   discard_previous_deferred_writes();
   evidence_.reset_write_log();
   recover_backlog();
+  store_.set_memory_only(false);
   CO_RETURN_IF_ERROR(co_await store_.persist_state());
+  if (!file_.is_open()) file_.get_cache_record().clear_loss();
   CO_RETURN_IF_ERROR(co_await file_.open(OpenMode::kCreateIfMissing));
-  co_return co_await run_in_scope(tasks_, file_.grow(get_size()));
+  CO_RETURN_IF_ERROR(co_await run_in_scope(tasks_, file_.grow(get_size())));
+  update_required_size();
+  co_return Status();
 }
 
 Task<Status> LocalVolume::finish_replacement(Gsn gsn, uint32_t generation) {
   CO_RETURN_IF_ERROR(co_await evidence_.finish_fingerprints());
+  CO_RETURN_IF_ERROR(co_await check_paths());
   if (!is_protected()) co_return make_error(ErrorCode::kFailedPrecondition, "volume={} has left its group", get_name());
   // A write that was acknowledged earlier would be in a volume that the next start refuses again.
   is_admission_pending_ = is_refused();
@@ -274,6 +442,7 @@ Task<Status> LocalVolume::finish_replacement(Gsn gsn, uint32_t generation) {
     trust_.abandon_overwrite();
   });
   trust_.finish_replacement(gsn, generation);
+  get_state().clear_may_lack_committed_writes();
   const Status status = co_await store_.persist_state();
   is_admission_pending_ = !status;
   co_return status;
@@ -317,11 +486,14 @@ Task<Status> LocalVolume::mark_and_write(LocalWrite write) {
 }
 
 Task<Status> LocalVolume::record_clean_stop() {
-  if (!file_.is_open()) co_return Status();
+  if (!file_.is_open() || is_closed_) co_return Status();
   // A write or resize that outlived its caller would change the recorded attributes.
   co_await tasks_.wait_until_empty();
   co_await file_.wait_for_current_writes();
-  CO_RETURN_IF_ERROR(co_await file_.sync());
+  const Status synced = co_await file_.sync();
+  co_await inspect_storage();
+  co_await tasks_.wait_until_empty();
+  CO_RETURN_IF_ERROR(synced);
   if (are_deferred_writes_requested_) get_state().clear_deferred_log_id();
   if (is_protected() && !is_refused()) {
     CO_RETURN_IF_ERROR(co_await evidence_.note_clean_stop());

@@ -12,7 +12,7 @@ namespace tidemark::splitter {
 
 struct StreamVolume;
 
-// Lives as long as the splitter. Use it on the runtime's thread only.
+// Lives as long as the splitter once it has been served. Use it on the runtime's thread only.
 class LocalVolume {
  public:
   LocalVolume(Runtime& runtime, VolumeConfig config, std::string host, std::string runtime_directory,
@@ -20,10 +20,14 @@ class LocalVolume {
 
   // Opens the file and its state, and looks for the signs of an old disk. A missing file is no error.
   Task<Status> open();
-  // The file was missing, and open_late_file may be tried.
-  bool is_awaiting_file() const;
-  // Like `open`. The volume becomes protected if its state file has appeared too.
-  Task<Status> open_late_file();
+  // Looks for changes that bypass the splitter. Returns whether the volume must be closed and opened again.
+  Task<bool> inspect_storage();
+  // What inspect_storage or a request has found wrong with the files, or an empty string.
+  std::string describe_storage_problem() const;
+  // Fails, retryably, unless the paths still name the files of this volume.
+  Task<Status> check_paths();
+  // Leaves the files as a crash would. The volume is refused from this call on, and writes nothing after it.
+  Task<> close();
 
   const std::string& get_name() const { return config_.name; }
   const VolumeConfig& get_config() const { return config_; }
@@ -56,7 +60,7 @@ class LocalVolume {
   void mark_backlog(Extent extent);
 
   bool is_refused() const {
-    return trust_.get_state() == TrustState::kRefused || !file_.is_open() || is_admission_pending_;
+    return trust_.get_state() == TrustState::kRefused || !file_.is_open() || is_admission_pending_ || is_closed_;
   }
   // Requires is_refused. The message has the operator's choices.
   Error get_refusal() const;
@@ -81,6 +85,10 @@ class LocalVolume {
   // Syncs the file and stores its size and modification time. No write may be in progress or follow.
   Task<Status> record_clean_stop();
 
+  // `extent` has changed without the splitter, and the operator keeps that. The caller stores the state.
+  void accept_foreign_write(Extent extent);
+  // Increases whenever inspect_storage sets the state's has_foreign_writer.
+  uint64_t get_foreign_write_count() const { return foreign_write_count_; }
   bool was_stopped_cleanly() const { return was_stopped_cleanly_; }
 
   // Set by the stream that has the volume.
@@ -93,7 +101,10 @@ class LocalVolume {
 
  private:
   Task<Status> load_state();
+  Task<Status> check_deferred_log();
+  Task<Status> handle_lost_writes();
   Task<Status> examine_file();
+  void update_required_size();
   void recover_backlog();
   Task<std::unique_ptr<VolatileFile>> open_deferred_log();
   Task<> enable_deferred_writes();
@@ -112,6 +123,9 @@ class LocalVolume {
   VolumeTrust trust_;
   bool is_overwrite_durable_ = false;
   bool is_admission_pending_ = false;
+  bool is_closed_ = false;
+  std::string path_problem_;
+  uint64_t foreign_write_count_ = 0;
   bool was_stopped_cleanly_ = false;
   SurvivingMemory surviving_memory_;
   bool are_deferred_writes_requested_ = false;

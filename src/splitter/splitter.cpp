@@ -5,6 +5,7 @@
 #include "sequencer/latency_comparison.h"
 #include "splitter/group_session.h"
 #include "splitter/host_operations.h"
+#include "splitter/volume_list.h"
 #include "splitter/write_path/volume_export.h"
 
 namespace tidemark {
@@ -13,11 +14,19 @@ namespace {
 
 // Clients wait this long for the attachments, which usually saves a resync and reveals old disks before they are used.
 constexpr Duration kStartupTimeout = 3s;
-constexpr Duration kLateFileInterval = 1s;
+
+Task<Status> stop_volume(LocalVolume& volume) {
+  CO_RETURN_IF_ERROR(co_await volume.record_clean_stop());
+  spdlog::info("volume_stopped volume={}", volume.get_name());
+  co_return Status();
+}
 
 Task<Status> stop_session(GroupSession& session) {
+  // The session can release some of them while it drains.
+  std::vector<Task<Status>> stops;
+  for (const StreamVolume* member : session.get_member().list_volumes()) stops.push_back(stop_volume(member->volume));
   co_await session.stop();
-  co_return Status();
+  co_return co_await run_all(std::move(stops));
 }
 
 Status check_release(const ApplianceDirectory::Listing& listing, const GroupMember& member) {
@@ -28,11 +37,6 @@ Status check_release(const ApplianceDirectory::Listing& listing, const GroupMemb
   // An appliance without etcd can still know the group from a time when the host had left it.
   RETURN_IF_ERROR(member.check_spec_revision(release->spec_revision()));
   return member.check_stream_ownership(release->foreign_stream_ids());
-}
-
-// The other errors of LocalVolume::open mean a wrong configuration, or another program that uses the volume.
-bool is_storage_error(const Error& error) {
-  return error.code != ErrorCode::kFailedPrecondition && error.code != ErrorCode::kIncompatibleVersion;
 }
 
 class HostSplitter final : public Splitter {
@@ -69,7 +73,7 @@ class HostSplitter final : public Splitter {
   Task<Status> open() {
     CO_RETURN_IF_ERROR(co_await add_volumes(config_.volumes));
     tasks_.spawn(finish_startup());
-    tasks_.spawn(open_late_files());
+    tasks_.spawn(answer_inventory_requests());
     co_return Status();
   }
 
@@ -96,54 +100,19 @@ class HostSplitter final : public Splitter {
   }
 
   Task<Status> add_volumes(std::vector<VolumeConfig> configs) override {
-    const Semaphore::Reservation lock = co_await volume_list_mutex_.acquire();
-    std::map<std::string, std::unique_ptr<LocalVolume>> added;
-    for (VolumeConfig& config : configs) {
-      if (LocalVolume* known = host_.find_volume(config.name)) {
-        // The operator may have created or enlarged the file of an unprotected volume.
-        if (known->is_awaiting_file()) {
-          co_await open_late_file(*known);
-        } else if (!known->is_protected()) {
-          std::ignore = co_await known->get_file().open(OpenMode::kExisting);
-        }
-        continue;
-      }
-      if (volumes_with_failed_sync_.contains(config.name)) continue;
-      auto volume = std::make_unique<LocalVolume>(host_.runtime, std::move(config), config_.name,
-                                                  config_.runtime_directory + "/" + config_.name, host_.intent_policy);
-      const Status opened = co_await volume->open();
-      if (!opened && !is_storage_error(opened.error())) co_return opened;
-      if (opened) {
-        added.emplace(volume->get_name(), std::move(volume));
-      } else {
-        record_open_error(volume->get_config(), opened.error());
-        if (volume->get_file().get_sync_failure()) volumes_with_failed_sync_.insert(volume->get_name());
-      }
-    }
-    if (host_.is_stopping) co_return make_error(ErrorCode::kUnavailable, "the splitter is stopping");
-    std::vector<LocalVolume*> protected_volumes;
-    for (const auto& [name, volume] : added) {
-      host_.open_errors.erase(name);
-      unopened_volumes_.erase(name);
-      if (volume->is_protected()) protected_volumes.push_back(volume.get());
-    }
-    host_.volumes.merge(added);
-    adopt_volumes(std::move(protected_volumes));
-    directory_.set_inventory(build_inventory());
-    co_return Status();
+    return volume_list_.add_volumes(std::move(configs));
   }
 
   Task<Status> stop() override {
     if (std::exchange(host_.is_stopping, true)) co_return Status();
     host_.changed.notify_all();
-    std::vector<Task<Status>> session_stops;
-    session_stops.reserve(sessions_.size());
-    for (const auto& [group_id, session] : sessions_) session_stops.push_back(stop_session(*session));
-    CO_RETURN_IF_ERROR(co_await run_all(std::move(session_stops)));
-    std::vector<Task<Status>> volume_stops;
-    volume_stops.reserve(host_.volumes.size());
-    for (const auto& [name, volume] : host_.volumes) volume_stops.push_back(volume->record_clean_stop());
-    co_return co_await run_all(std::move(volume_stops));
+    // Nothing waits for a volume of another group, whose storage may hang.
+    std::vector<Task<Status>> stops;
+    for (const auto& [group_id, session] : sessions_) stops.push_back(stop_session(*session));
+    for (const auto& [name, volume] : host_.volumes) {
+      if (volume->membership == nullptr) stops.push_back(stop_volume(*volume));
+    }
+    co_return co_await run_all(std::move(stops));
   }
 
  private:
@@ -155,21 +124,18 @@ class HostSplitter final : public Splitter {
 
   // A group's session starts from the newest of its stored records.
   void adopt_volumes(std::vector<LocalVolume*> volumes) {
-    std::ranges::sort(volumes, std::greater(), [](const LocalVolume* volume) {
-      return std::pair(volume->get_state().group().version(), volume->get_name());
-    });
+    std::erase_if(volumes, [](const LocalVolume* volume) { return !volume->is_protected(); });
+    std::ranges::sort(volumes, std::greater(),
+                      [](const LocalVolume* volume) { return get_record_rank(volume->get_state().group()); });
     for (LocalVolume* volume : volumes) {
       find_or_create_session(volume->get_state().group()).get_member().adopt_volume(*volume);
     }
+    // The listing is applied again, because it may release the groups of these volumes.
+    directory_.set_inventory(build_inventory());
   }
 
-  void record_open_error(const VolumeConfig& config, const Error& cause) {
-    const Error error{ErrorCode::kUnavailable,
-                      fmt::format("volume={} cannot be opened: {}", config.name, cause.message)};
-    if (std::exchange(host_.open_errors[config.name], error).message != error.message) {
-      spdlog::error("volume_open_failed {}", error.message);
-    }
-    unopened_volumes_[config.name] = config;
+  void detach_volume(LocalVolume& volume) {
+    if (volume.membership != nullptr) sessions_.at(volume.get_state().group().id())->get_member().detach_volume(volume);
   }
 
   // Whether every group of the host has assigned its volumes, and none has the one with `name`.
@@ -187,53 +153,34 @@ class HostSplitter final : public Splitter {
     if (is_confirmed_unprotected(volume.get_name())) volume.unprotect();
   }
 
-  // A device, a mount or a permission can appear after the splitter has started.
-  Task<> open_late_files() {
-    while (true) {
-      co_await sleep_for(host_.runtime, kLateFileInterval);
-      for (const auto& entry : std::map(unopened_volumes_)) {
-        const Status status = co_await add_volumes(std::vector(1, entry.second));
-        if (!status) record_open_error(entry.second, status.error());
-      }
-      const Semaphore::Reservation lock = co_await volume_list_mutex_.acquire();
-      for (const auto& entry : host_.volumes) {
-        if (entry.second->is_awaiting_file() && !host_.is_stopping) co_await open_late_file(*entry.second);
-        create_unprotected_state(*entry.second);
-      }
-    }
-  }
-
-  Task<> open_late_file(LocalVolume& volume) {
-    std::ignore = co_await volume.open_late_file();
-    if (!volume.get_file().is_open() || host_.is_stopping) co_return;
-    spdlog::info("volume_appeared volume={}", volume.get_name());
-    if (volume.is_protected() && volume.membership == nullptr) adopt_volumes({&volume});
-    if (volume.is_protected() && !volume.is_refused()) {
-      // Deferred writes of the previous process may have just been applied.
-      StreamVolume& member = *volume.membership;
-      member.writer.mark_unverified(member, volume.take_initial_backlog(), pb::GAP_REASON_HOST_CRASH);
-      for (Stream* stream : find_or_create_session(volume.get_state().group()).get_member().list_streams()) {
-        if (stream->get_id() == volume.get_state().stream_id()) stream->replace_epoch();
-      }
-    }
-    directory_.set_inventory(build_inventory());
-  }
-
   pb::HostInventory build_inventory() const {
-    pb::HostInventory inventory;
-    inventory.set_host(config_.name);
-    for (const auto& [name, volume] : host_.volumes) {
-      const uint64_t size_bytes = std::max(volume->get_size(), volume->get_file().get_attributes().size_bytes);
-      if (size_bytes == 0) continue;
-      pb::HostInventory::Volume& entry = *inventory.add_volumes();
-      entry.set_name(name);
-      entry.set_size_bytes(size_bytes);
-    }
+    pb::HostInventory inventory = volume_list_.build_inventory();
+    inventory.set_request_revision(answered_request_revision_);
     return inventory;
+  }
+
+  void update_inventory() {
+    for (const auto& [name, volume] : host_.volumes) create_unprotected_state(*volume);
+    pb::HostInventory inventory = build_inventory();
+    if (inventory.SerializeAsString() != directory_.get_inventory().SerializeAsString()) {
+      directory_.set_inventory(std::move(inventory));
+    }
+  }
+
+  Task<> answer_inventory_requests() {
+    while (true) {
+      while (answered_request_revision_ == inventory_request_revision_) co_await inventory_requested_.wait();
+      const int64_t revision = inventory_request_revision_;
+      co_await volume_list_.refresh_volumes();
+      answered_request_revision_ = revision;
+      update_inventory();
+    }
   }
 
   void apply_listing(const ApplianceDirectory::Listing& listing) {
     relays_.set_addresses({listing.relay_addresses().begin(), listing.relay_addresses().end()});
+    inventory_request_revision_ = listing.inventory_request_revision();
+    inventory_requested_.notify_all();
     if (!host_.is_stopping) update_sessions(listing);
     for (const auto& [group_id, session] : sessions_) {
       const auto group = std::ranges::find(listing.groups(), group_id, &ApplianceDirectory::Listing::Group::id);
@@ -305,6 +252,7 @@ class HostSplitter final : public Splitter {
   }
 
   Task<ReplyResult<pb::RunHostOperation>> serve_operation(pb::RunHostOperation request) {
+    if (request.operation() == "volume.accept") co_await volume_list_.refresh_volumes();
     CO_ASSIGN_OR_RETURN(GroupMember * member, find_group(request.group()));
     CO_ASSIGN_OR_RETURN(std::string result_json,
                         co_await run_host_operation(host_, member->list_streams(), std::move(request)));
@@ -320,10 +268,13 @@ class HostSplitter final : public Splitter {
   ApplianceDirectory directory_;
   HostContext host_;
   bool is_starting_ = true;
-  std::map<std::string, VolumeConfig> unopened_volumes_;  // See HostContext::open_errors.
-  // They are not opened again, because a later fdatasync would succeed without writing the pages of the failed one.
-  std::set<std::string> volumes_with_failed_sync_;
-  Semaphore volume_list_mutex_;
+  int64_t inventory_request_revision_ = 0;
+  int64_t answered_request_revision_ = 0;
+  Signal inventory_requested_;
+  VolumeList volume_list_{host_,
+                          {.on_open = [this](auto volumes) { adopt_volumes(std::move(volumes)); },
+                           .on_close = [this](LocalVolume& volume) { detach_volume(volume); },
+                           .on_inspection = [this] { update_inventory(); }}};
   std::map<uint64_t, std::unique_ptr<GroupSession>> sessions_;  // By group identifier.
   TaskScope tasks_;
 };

@@ -4,6 +4,7 @@
 #include "base/run_all.h"
 #include "protocol/group_spec.h"
 #include "protocol/sync_mode.h"
+#include "splitter/resync/foreign_writes.h"
 #include "splitter/volume_state/background_comparison.h"
 #include "splitter/volume_state/old_disk_check.h"
 
@@ -45,6 +46,7 @@ Stream::Stream(HostContext& host, GroupContext& group, StreamId stream_id, const
 void Stream::add_volume(LocalVolume& volume) {
   // A volume that a reload has added is not recorded before it has been checked.
   if (!is_blocked_) replace_epoch();
+  missing_volumes_.erase(volume.get_name());
   StreamVolume& member = writer_.add_volume(volume);
   const bool is_new = volume.get_state().state_counter() == 0;
   const pb::GapReason reason =
@@ -57,6 +59,12 @@ void Stream::add_volume(LocalVolume& volume) {
   is_initializing_ = is_initializing_ || (is_new && !member.is_clean());
 }
 
+void Stream::detach_volume(StreamVolume& member) {
+  replace_epoch();
+  missing_volumes_[member.volume.get_name()] = describe_missing_volume(host_, member.volume.get_name());
+  writer_.remove_volume(member);
+}
+
 Task<Status> Stream::apply_spec(const pb::StreamSpec& spec, const pb::GroupRecord& record) {
   writer_.set_joining(spec.is_joining());
   for (StreamVolume* member : std::vector(writer_.list_volumes())) {
@@ -64,7 +72,8 @@ Task<Status> Stream::apply_spec(const pb::StreamSpec& spec, const pb::GroupRecor
     if (volume_spec == spec.volumes().end() || !is_active(*volume_spec)) release_volume(*member);
   }
   Status status;
-  std::map<std::string, std::string> missing_volumes;
+  std::vector<std::pair<StreamVolume*, uint64_t>> growths;
+  missing_volumes_.clear();
   for (const pb::VolumeSpec& volume_spec : spec.volumes()) {
     if (!is_active(volume_spec)) continue;
     const uint64_t size_bytes = get_volume_size(volume_spec).value_or(0);
@@ -74,20 +83,21 @@ Task<Status> Stream::apply_spec(const pb::StreamSpec& spec, const pb::GroupRecor
       add_volume(*volume);
     }
     if (volume == nullptr || volume->membership == nullptr || &volume->membership->writer != &writer_) {
-      missing_volumes[volume_spec.name()] = describe_missing_volume(host_, volume_spec.name());
-      status = make_error(ErrorCode::kUnavailable, "{}", missing_volumes[volume_spec.name()]);
+      missing_volumes_[volume_spec.name()] = describe_missing_volume(host_, volume_spec.name());
+      status = make_error(ErrorCode::kUnavailable, "{}", missing_volumes_[volume_spec.name()]);
       continue;
     }
     volume->get_trust().confirm_rollback(spec.completed_rollback_id());
     if (!volume->get_trust().check_restore_generation(spec.restore_generation())) volume->log_refusal();
-    if (volume->get_size() < size_bytes) {
-      if (Status grown = co_await grow_volume(*volume->membership, size_bytes); !grown) {
-        problem_ = grown.error().message;
-        status = make_error(ErrorCode::kUnavailable, "{}", problem_);
-      }
+    if (volume->get_size() < size_bytes) growths.emplace_back(volume->membership, size_bytes);
+  }
+  for (const auto& [member, size_bytes] : growths) {
+    if (!member->is_member()) continue;
+    if (Status grown = co_await grow_volume(*member, size_bytes); !grown) {
+      problem_ = grown.error().message;
+      status = make_error(ErrorCode::kUnavailable, "{}", problem_);
     }
   }
-  missing_volumes_ = std::move(missing_volumes);
   co_return status;
 }
 
@@ -99,8 +109,7 @@ Task<Status> Stream::grow_volume(StreamVolume& member, uint64_t size_bytes) {
     CO_ASSIGN_OR_RETURN(has_data, co_await volume.get_file().has_data(added));
   }
   CO_RETURN_IF_ERROR(co_await volume.grow(size_bytes));
-  // A group that adds the volume later takes its size from the inventory.
-  host_.directory.set_volume_size(volume.get_name(), size_bytes);
+  if (!member.is_member()) co_return Status();
   problem_.clear();
   if (has_data || !writer_.is_recording())
     writer_.mark_unverified(member, ExtentSet(added), pb::GAP_REASON_INITIAL_COPY);
@@ -236,6 +245,8 @@ Task<> Stream::run_epoch() {
     if (!status) co_await sleep_for(host_.runtime, kRetryDelay);
   }
   epoch_tasks_.spawn(compare_in_background());
+  epoch_tasks_.spawn(clear_cache_loss_after_commit());
+  epoch_tasks_.spawn(check_foreign_writes(host_, writer_));
   while (!writer_.is_rejected()) co_await writer_.get_progress_signal().wait();
   // If the history was lost, opening the epoch again would let its first batches in.
   group_.on_epoch_superseded((co_await fetch_summary()).position().epoch());
@@ -247,6 +258,11 @@ Task<> Stream::compare_in_background() {
   stop_recording();
   // The next epoch fences the batches in flight, and then waits for the operator's choice.
   group_.on_epoch_superseded(epoch_);
+}
+
+Task<> Stream::clear_cache_loss_after_commit() {
+  while (!writer_.has_committed_range() || writer_.is_resync_pending()) co_await writer_.get_progress_signal().wait();
+  for (StreamVolume* member : writer_.list_volumes()) member->volume.get_state().clear_may_lack_committed_writes();
 }
 
 Task<pb::StreamSummary> Stream::fetch_summary() { co_return (co_await call_open_epoch(0)).summary(); }
@@ -359,8 +375,8 @@ pb::HostReport::Stream Stream::build_report() {
   for (StreamVolume* member : writer_.list_volumes()) {
     report.set_resync_remaining_bytes(report.resync_remaining_bytes() + member->dirty.get_total_bytes() +
                                       member->unverified.get_total_bytes());
-    const std::optional<Error>& sync_failure = member->volume.get_file().get_sync_failure();
-    if (problem.empty() && sync_failure) problem = sync_failure->message;
+    if (problem.empty()) problem = member->volume.describe_storage_problem();
+    if (problem.empty()) problem = describe_foreign_writes(*member);
     if (const Status& deferred = member->volume.get_file().get_deferred_writes().get_status();
         problem.empty() && !deferred) {
       problem = fmt::format("volume={} cannot store its cached writes: {}", member->volume.get_name(),

@@ -21,6 +21,8 @@ class Stream {
 
   // The volume's state names this stream. Its marked regions will be compared.
   void add_volume(LocalVolume& volume);
+  // The stream records nothing until add_volume has replaced the volume.
+  void detach_volume(StreamVolume& member);
   // Protects, grows and releases volumes in memory, as `spec` says. kUnavailable if it must be repeated later.
   Task<Status> apply_spec(const pb::StreamSpec& spec, const pb::GroupRecord& record);
   // The volumes become unprotected, and their waiting writes are acknowledged.
@@ -65,6 +67,7 @@ class Stream {
 
   Task<> run_epoch();
   Task<> compare_in_background();
+  Task<> clear_cache_loss_after_commit();
   void stop_recording();
   Task<pb::OpenEpoch::Reply> call_open_epoch(uint64_t epoch);
   Task<Status> start_recording(pb::OpenEpoch::Reply reply, Duration round_trip);

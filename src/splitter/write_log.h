@@ -17,6 +17,10 @@ class WriteLog {
 
   // Continues the entries of `file` that were appended under `id`.
   void open(std::unique_ptr<VolatileFile> file, uint32_t id);
+  void close() {
+    file_.reset();
+    uncommitted_extents_.open(nullptr);
+  }
   bool is_open() const { return file_ != nullptr; }
   // Discards every entry. `id` must differ from the previous ones.
   void reset(uint32_t id) { id_ = id; }

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "simulation/fault_choices.h"
+#include "splitter/volume_state/state_file.h"
 
 namespace tidemark::simulation {
 namespace {
@@ -102,6 +103,25 @@ Task<> replace_disk(Simulation& simulation) {
   co_await wait_for_fault_duration(simulation);
   outage.reset();
   co_await wait_for_repair(simulation);
+}
+
+Task<> lose_state_sector(Simulation& simulation) {
+  constexpr uint64_t kLogOffset = 2 * splitter::StateFile::kSlotBytes;
+  constexpr uint64_t kSectorBytes = sizeof(splitter::ExtentSector);
+  SeededRandom& random = simulation.random;
+  const VolumeLayout& layout = random.draw_element(simulation.settings.volumes);
+  Node& host = simulation.deployment.get_node(layout.host);
+  const UndoGuard outage = host.crash(random.draw_choice({CrashKind::kKill, CrashKind::kPowerLoss}));
+  if (const auto file =
+          host.get_disk().open_file(Deployment::get_volume_path(layout) + ".tidemark", OpenMode::kExisting);
+      file && (*file)->get_size().value_or(0) > kLogOffset) {
+    const Extent sector{kLogOffset + random.draw_below(2) * kSectorBytes, kSectorBytes};
+    spdlog::info("simulation_state_sector_lost volume={} offset={}", layout.name, sector.offset);
+    TIDEMARK_PROBE("simulation_state_sector_lost");
+    // A concurrent disk fault may prevent the damage.
+    std::ignore = random.draw_boolean() ? (*file)->write_zeros(sector, false) : (*file)->resize(sector.offset);
+  }
+  co_await wait_for_fault_duration(simulation);
 }
 
 Task<> flip_bits(Simulation& simulation) {

@@ -10,5 +10,6 @@ Task<> fail_disk_operations(Simulation& simulation);
 Task<> slow_disk(Simulation& simulation);
 Task<> replace_disk(Simulation& simulation);
 Task<> flip_bits(Simulation& simulation);
+Task<> lose_state_sector(Simulation& simulation);
 
 }  // namespace tidemark::simulation

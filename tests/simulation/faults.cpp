@@ -212,6 +212,7 @@ const std::map<std::string, Task<> (*)(Simulation&)>& get_faults() {
       {"link_down", cut_link},
       {"lost_disk", replace_disk},
       {"lost_etcd", lose_source_etcd},
+      {"lost_marks", lose_state_sector},
       {"message", misdeliver_messages},
       {"partition", isolate_node},
       {"power_loss", cut_node_power},

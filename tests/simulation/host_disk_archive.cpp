@@ -11,9 +11,6 @@ struct Replacement {
   std::string_view state;
 };
 
-// Covers an outage and the time until idle regions are unmarked.
-constexpr Duration kMarkDuration = 1min;
-
 constexpr auto kReplacements = std::to_array<Replacement>({{"old", "old"},
                                                            {"old", "old"},
                                                            {"old", "current"},
@@ -37,15 +34,6 @@ void erase_file_content(MemoryFileSystem& disk, const std::string& path) {
   file->sync().value();
 }
 
-HostDiskArchive::HostDiskArchive(Simulation& simulation)
-    : simulation_(simulation), power_loss_times_(std::make_shared<std::map<std::string, Duration>>()) {
-  for (Node* host : simulation.deployment.list_hosts()) {
-    host->add_crash_callback([&simulation, host, times = power_loss_times_](CrashKind kind) {
-      if (kind == CrashKind::kPowerLoss) (*times)[host->get_name()] = simulation.world.scheduler.get_time();
-    });
-  }
-}
-
 void HostDiskArchive::take_snapshots() {
   for (const VolumeLayout& layout : simulation_.settings.volumes) {
     const MemoryFileSystem& disk = simulation_.deployment.get_node(layout.host).get_disk();
@@ -58,14 +46,7 @@ void HostDiskArchive::take_snapshots() {
 
 bool HostDiskArchive::replace_files(const VolumeLayout& layout) {
   MemoryFileSystem& disk = simulation_.deployment.get_node(layout.host).get_disk();
-  Replacement replacement = simulation_.random.draw_element(kReplacements);
-  // The fault model assumes that a disk whose evidence all matches is current. In asynchronous mode, that can be true
-  // of an old one that differs only in the regions that were marked at a power loss.
-  const auto power_loss = power_loss_times_->find(layout.host);
-  if (!simulation_.is_synchronous && replacement.volume != "current" && power_loss != power_loss_times_->end() &&
-      simulation_.world.scheduler.get_time() < power_loss->second + kMarkDuration) {
-    replacement.state = "missing";
-  }
+  const Replacement replacement = simulation_.random.draw_element(kReplacements);
   const size_t snapshot_index = simulation_.random.draw_below(snapshots_.at(layout.name).size());
   FileSet& files = snapshots_.at(layout.name)[snapshot_index];
   spdlog::info("simulation_files_replaced volume={} volume_file={} state_files={} snapshot_index={}", layout.name,

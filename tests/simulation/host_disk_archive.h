@@ -8,7 +8,7 @@ namespace tidemark::simulation {
 class HostDiskArchive {
  public:
   // `simulation` must outlive the archive.
-  explicit HostDiskArchive(Simulation& simulation);
+  explicit HostDiskArchive(Simulation& simulation) : simulation_(simulation) {}
 
   // Copies each volume with its state files. No write or restore may be in progress.
   void take_snapshots();
@@ -21,8 +21,6 @@ class HostDiskArchive {
   using FileSet = std::map<std::string, MemoryFileSystem::Snapshot>;
 
   Simulation& simulation_;
-  // The last one of each host. The nodes' crash callbacks outlive the archive.
-  std::shared_ptr<std::map<std::string, Duration>> power_loss_times_;
   std::map<std::string, std::vector<FileSet>> snapshots_;  // By volume.
 };
 

@@ -12,6 +12,8 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster
+from harness.block_devices import find_missing_kernel_support
+from harness.production_storage import Storage
 
 SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
 MINIMUM_SHARED_MEMORY_BYTES = 8 << 30
@@ -117,3 +119,18 @@ def mount_small_disk(scratch_directory):
     yield mount_tmpfs
     for directory in mount_points:
         subprocess.run(["umount", "--lazy", directory], check=True)
+
+
+@pytest.fixture
+def storage(scratch_directory):
+    """Creates loop devices and mounts for production volumes."""
+    if reason := find_missing_kernel_support():
+        pytest.skip(reason)
+    with Storage(scratch_directory) as new_storage:
+        yield new_storage
+
+
+@pytest.fixture
+def small_cluster(start_cluster):
+    """One asynchronous group of host0, with the volume host0-vol0 of 4 MiB, and 1 appliance per site."""
+    return start_cluster(hosts=1, volumes_per_host=1, appliances=1, volume_size="4MiB", rtt="2ms")

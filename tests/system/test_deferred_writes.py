@@ -9,6 +9,7 @@ from pathlib import Path
 import nbd
 
 from harness import connect_nbd, wait_until
+from harness.production_storage import get_config_path
 
 BLOCK_BYTES = 8192
 VOLUME_BYTES = 64 << 30
@@ -33,6 +34,7 @@ def test_unflushed_writes_outlast_kills_of_the_splitter(start_cluster):
     (volume,) = cluster.get_volumes()
     # A stop retires the marks of the initial copy, under which no write is deferred.
     cluster.stop_nodes("host0")
+    get_config_path(cluster).write_text("defer_writes = true\n" + get_config_path(cluster).read_text())
     cluster.start_nodes("host0")
     offsets = iter(random.sample(range(0, VOLUME_BYTES, BLOCK_BYTES), 100_000))
     blocks = {}

@@ -33,8 +33,10 @@ Result<Selector> parse_selector(const std::string& text) {
 }
 
 Task<Result<HostInventories>> fetch_registered_inventories(ApplianceContext& appliance, HostSet hosts) {
-  auto reply =
-      co_await appliance.router.get_site_route(Site::kSource).call(pb::ListHostInventories(), kInventoryTimeout);
+  pb::ListHostInventories request;
+  request.mutable_hosts()->Add(hosts.begin(), hosts.end());
+  auto reply = co_await appliance.router.get_site_route(Site::kSource).call(request, kInventoryTimeout);
+  if (has_error_code(reply, ErrorCode::kFailedPrecondition)) co_return std::unexpected(reply.error());
   if (!reply) {
     co_return make_error(ErrorCode::kUnavailable, "the source site cannot list its hosts: {}", reply.error().message);
   }
@@ -84,6 +86,12 @@ Result<std::vector<Volume>> match_selector(const Selector& selector, const pb::H
 
 Status check_volume_is_usable(const std::string& host, const Volume& volume) {
   RETURN_IF_ERROR(validate_name("volume", volume.name()));
+  if (!volume.problem().empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume={} of host={} cannot be protected: {}. Correct that, or name only the other volumes, as "
+                      "HOST:VOLUME",
+                      volume.name(), host, volume.problem());
+  }
   if (volume.size_bytes() == 0 || volume.size_bytes() > kMaximumVolumeBytes) {
     return make_error(ErrorCode::kFailedPrecondition, "volume={} of host={} has size_bytes={}; the range is 1 to {}",
                       volume.name(), host, volume.size_bytes(), kMaximumVolumeBytes);

@@ -20,6 +20,8 @@ std::string format_gap_reason(pb::GapReason reason, const HostSet& hosts) {
       return "sequencer change";
     case pb::GAP_REASON_HOST_CRASH:
       return name_hosts("splitter crash and resync");
+    case pb::GAP_REASON_CACHE_LOSS:
+      return name_hosts("loss of cached writes and resync");
     case pb::GAP_REASON_HOST_RESTART:
       return name_hosts("splitter restart");
     case pb::GAP_REASON_LOCAL_WRITE_ERROR:

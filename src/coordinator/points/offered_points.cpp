@@ -344,6 +344,18 @@ std::vector<OfferedRange> OfferedPoints::list_ranges(const HostSet& excluded_hos
   return ranges;
 }
 
+std::multimap<Gsn, std::string> OfferedPoints::list_range_starts(pb::GapReason reason, Gsn after) const {
+  std::multimap<Gsn, std::string> starts;
+  for (const auto& [stream_id, stream] : streams_) {
+    const auto get_first_gsn = [](const CoveredRange& range) { return range.first.gsn; };
+    for (auto range = std::ranges::upper_bound(stream.ranges, after, {}, get_first_gsn); range != stream.ranges.end();
+         ++range) {
+      if (range->preceding_gap_reason == reason) starts.emplace(range->first.gsn, stream.host);
+    }
+  }
+  return starts;
+}
+
 std::string OfferedPoints::describe_gap(Gsn after, Gsn before, const HostSet& excluded_hosts) const {
   if (is_in_thinned_history(after)) return "thinned: the points in between were trimmed to fit journal_size";
   if (after < trim_point_.gsn) return "trimmed: the earlier point is kept by a pin";

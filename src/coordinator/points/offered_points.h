@@ -70,6 +70,8 @@ class OfferedPoints {
   bool is_at_unlabelled_boundary(Gsn gsn) const;
   // Oldest first, joined across changes of the required streams.
   std::vector<OfferedRange> list_ranges(const HostSet& excluded_hosts = {}) const;
+  // Returns the host and the first GSN of each range above `after` whose preceding gap has `reason`, in GSN order.
+  std::multimap<Gsn, std::string> list_range_starts(pb::GapReason reason, Gsn after) const;
   // Explains the gap between the neighbouring offered points `after` and `before`.
   std::string describe_gap(Gsn after, Gsn before, const HostSet& excluded_hosts = {}) const;
 

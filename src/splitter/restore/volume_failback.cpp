@@ -11,6 +11,7 @@ constexpr uint64_t kRequestBytes = kMebibyte;
 }  // namespace
 
 Task<Status> check_volume_capacity(LocalVolume& volume, uint64_t size_bytes) {
+  CO_RETURN_IF_ERROR(co_await volume.check_paths());
   if (volume.get_file().is_open()) CO_RETURN_IF_ERROR(co_await volume.get_file().open(OpenMode::kExisting));
   const FileAttributes& attributes = volume.get_file().get_attributes();
   // The state has the smaller size if the file could not be extended.

@@ -128,8 +128,10 @@ Task<Result<VerifyResult>> verify_stream(HostContext& host, StreamWriter& writer
 
 void repair_mismatches(StreamWriter& writer) {
   for (StreamVolume* member : writer.list_volumes()) {
-    for (const Extent extent : member->mismatched.list_extents())
+    for (const Extent extent : member->mismatched.list_extents()) {
+      member->volume.accept_foreign_write(extent);
       writer.mark_dirty(*member, extent, pb::GAP_REASON_VERIFY_MISMATCH);
+    }
     member->mismatched = {};
   }
 }

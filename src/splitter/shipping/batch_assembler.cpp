@@ -88,6 +88,19 @@ std::optional<BatchAssembler::SealedBatch> BatchAssembler::take_committed_batch(
   return batch;
 }
 
+size_t BatchAssembler::compact_batch(uint64_t sequence) {
+  std::vector<RecordedExtent>& extents = batches_.at(sequence - batches_.front().sequence).extents;
+  std::vector<RecordedExtent> totals;
+  for (const RecordedExtent& recorded : extents) {
+    if (recorded.extent.length != 0) recorded.member->spilled.add(recorded.extent);
+    const auto total = std::ranges::find(totals, recorded.member, &RecordedExtent::member);
+    (total == totals.end() ? totals.emplace_back(recorded.member) : *total).charged_bytes += recorded.charged_bytes;
+  }
+  extents = std::move(totals);
+  last_compacted_sequence_ = std::max(last_compacted_sequence_, sequence);
+  return extents.size();
+}
+
 std::vector<RecordedExtent> BatchAssembler::list_uncommitted_extents() const {
   std::vector<RecordedExtent> extents;
   for (const SealedBatch& batch : batches_) extents.insert(extents.end(), batch.extents.begin(), batch.extents.end());

@@ -44,6 +44,11 @@ class BatchAssembler {
   // Returns the oldest batch, unless it follows `committed_sequence`.
   std::optional<SealedBatch> take_committed_batch(uint64_t committed_sequence);
   // Of the sealed batches and the open one.
+  // Moves a sealed batch's extents to StreamVolume::spilled, and leaves an empty one per volume. Returns their number.
+  size_t compact_batch(uint64_t sequence);
+  bool has_compacted_batches() const {
+    return !batches_.empty() && batches_.front().sequence <= last_compacted_sequence_;
+  }
   std::vector<RecordedExtent> list_uncommitted_extents() const;
 
  private:
@@ -57,6 +62,7 @@ class BatchAssembler {
   BatchBuilder builder_;
   std::vector<RecordedExtent> extents_;
   RecordBuffer::Charge charge_;
+  uint64_t last_compacted_sequence_ = 0;
   Gsn last_record_gsn_;
   MonotonicTime last_seal_time_;
   MonotonicTime seal_deadline_ = MonotonicTime::max();

@@ -32,7 +32,7 @@ constexpr uint64_t kMaximumReadAheadBytes = 4 * kMebibyte;
 constexpr uint64_t kReadAheadBufferDivisor = 64;
 // The memory that a spilled batch retains, here and in the stream's list of uncommitted extents.
 constexpr uint64_t kSpilledBatchBytes = 512;
-constexpr uint64_t kSpilledRecordBytes = 64;
+constexpr uint64_t kSpilledExtentBytes = 64;
 
 BufferChain encode_batch(const BatchHeader& header, const BatchBuilder& builder, Codec codec) {
   if (codec == Codec::kNone || builder.is_empty()) return builder.encode(header);
@@ -59,10 +59,8 @@ uint64_t BatchSender::send(BatchHeader header, BatchBuilder builder, Codec codec
     codec = Codec::kNone;
     header.flags |= kCompressionDoneFlag;
   }
-  Entry& entry = entries_.emplace_back(Entry{.sequence = header.sequence,
-                                             .charge = std::move(charge),
-                                             .record_count = builder.get_record_count(),
-                                             .size_bytes = builder.get_encoded_bytes()});
+  Entry& entry = entries_.emplace_back(
+      Entry{.sequence = header.sequence, .charge = std::move(charge), .size_bytes = builder.get_encoded_bytes()});
   unsent_bytes_ += entry.size_bytes;
   if (entry.size_bytes <= (codec == Codec::kNone ? kMaximumInlineEncodingBytes : kMaximumInlineCompressionBytes)) {
     set_encoded_bytes(entry, encode_batch(header, builder, codec));
@@ -115,7 +113,7 @@ Task<> BatchSender::spill_batch(uint64_t sequence) {
   TIDEMARK_PROBE("splitter_batch_spilled");
   entry->spilled = std::move(*allocation);
   entry->bytes.clear();
-  entry->charge.shrink_to(kSpilledBatchBytes + entry->record_count * kSpilledRecordBytes);
+  entry->charge.shrink_to(kSpilledBatchBytes + callbacks_.on_spill(sequence) * kSpilledExtentBytes);
   load_upcoming_batches();
   host_.changed.notify_all();
 }

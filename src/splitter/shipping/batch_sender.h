@@ -22,6 +22,7 @@ class BatchSender {
   struct Callbacks {
     std::function<void(uint64_t sequence)> on_commit;
     std::function<void(const Error&)> on_rejection;
+    std::function<size_t(uint64_t sequence)> on_spill;  // Returns the number of extents that stay in memory.
   };
 
   // `round_trip` seeds the stall timeout.
@@ -46,7 +47,6 @@ class BatchSender {
     RecordBuffer::Charge charge;
     BufferChain bytes;  // Empty until it is encoded, and while it is spilled.
     SpillFile::AllocationPointer spilled;
-    uint64_t record_count = 0;
     uint64_t size_bytes = 0;
     CreditWindow::SentBatch first_send;
     MonotonicTime send_time;       // Of the last call.

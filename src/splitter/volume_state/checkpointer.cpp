@@ -15,6 +15,11 @@ constexpr int kRenewalBurstCount = 8;
 constexpr Duration kRenewalCost = 1s;
 // Regardless of the limits above, a write that a client has flushed is part of the evidence after this time.
 constexpr Duration kFlushRenewalInterval = 250ms;
+// A flush usually follows its writes within this time.
+constexpr Duration kFlushDelay = 10ms;
+// The state counter advances at most once per batch, and takes at most a fifth of the time.
+constexpr Duration kMinimumCounterInterval = 40ms;
+constexpr int kPausePerCounterTime = 4;
 constexpr Duration kCheckpointInterval = 10s;
 constexpr Duration kMinimumCheckpointInterval = 100ms;
 // Marking this many takes about a millisecond of the event loop.
@@ -72,6 +77,7 @@ Task<Status> store_states(const std::vector<StreamVolume*>& members) {
 Checkpointer::Checkpointer(HostContext& host, StreamWriter& writer) : host_(host), writer_(writer) {
   tasks_.spawn(renew_evidence_after_writes());
   tasks_.spawn(renew_evidence_after_flushes());
+  tasks_.spawn(advance_counter_after_flushes());
   tasks_.spawn(run_checkpoints());
   tasks_.spawn(retire_committed_extents());
 }
@@ -126,6 +132,25 @@ Task<> Checkpointer::renew_evidence_after_flushes() {
       return !member->volume.get_evidence().has_flushed_writes() || !is_usable(*member);
     });
     if (!members.empty()) log_checkpoint_error(co_await renew_evidence(std::move(members), /*is_idle=*/false), writer_);
+  }
+}
+
+// Only the counter tells a snapshot of the volume and its state file from a disk that has lost its cache, so it follows
+// a flushed write to the recovery site at once. In synchronous mode, the journal repairs such a snapshot.
+Task<> Checkpointer::advance_counter_after_flushes() {
+  Runtime& runtime = host_.runtime;
+  for (uint64_t write_count = 0;;) {
+    while (writer_.get_write_count() == write_count) co_await writer_.get_written_signal().wait();
+    write_count = writer_.get_write_count();
+    co_await sleep_for(runtime, kFlushDelay);
+    bool has_flush = false;
+    for (StreamVolume* member : writer_.list_volumes()) has_flush |= member->volume.get_evidence().take_flush();
+    if (!has_flush || !writer_.is_recording() || !writer_.get_acknowledgements()->is_asynchronous()) continue;
+    const MonotonicTime start_time = runtime.get_monotonic_time();
+    // The renewal of the evidence reports an error.
+    std::ignore = co_await advance_state_counter(0);
+    const Duration store_time = runtime.get_monotonic_time() - start_time;
+    co_await sleep_for(runtime, std::max(kMinimumCounterInterval, kPausePerCounterTime * store_time));
   }
 }
 

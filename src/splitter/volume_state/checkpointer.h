@@ -22,6 +22,7 @@ class Checkpointer {
  private:
   Task<> renew_evidence_after_writes();
   Task<> renew_evidence_after_flushes();
+  Task<> advance_counter_after_flushes();
   Task<Status> renew_evidence(std::vector<StreamVolume*> members, bool is_idle);
   Task<> run_checkpoints();
   Task<> run_logged_checkpoint(StreamVolume& member);

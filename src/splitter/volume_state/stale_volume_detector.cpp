@@ -18,11 +18,13 @@ using Fingerprint = pb::VolumeState::Fingerprint;
 constexpr uint64_t kMaximumDigestBytes = kGibibyte;
 constexpr Duration kDigestTimeout = 5s;
 constexpr Duration kSpareSampleInterval = 1min;
+constexpr int kReadAttemptCount = 3;
 
-Task<Status> sync_blocks(VolumeFile& file, const std::vector<Extent>& blocks) {
-  uint64_t round = 0;
-  for (const Extent block : blocks) round = file.request_extent_sync(block);
-  return file.wait_for_extent_sync(round);
+// One sync of all of them would also write the dirty pages between them.
+Task<Status> sync_blocks(VolumeFile& file, std::vector<Extent> blocks) {
+  for (const Extent block : blocks)
+    CO_RETURN_IF_ERROR(co_await file.wait_for_extent_sync(file.request_extent_sync(block)));
+  co_return Status();
 }
 
 bool has_content(VolatileFile& file, uint64_t size_bytes) {
@@ -62,6 +64,7 @@ Task<SurvivingMemory> StaleVolumeDetector::open_write_log(std::string path, std:
   SurvivingMemory memory{.has_page_cache = has_content(*log_file, VolatileFile::kSizeBytes)};
   if (auto primary =
           co_await open_log_file(runtime_, runtime_prefix + ".writes", MirroredVolatileFile::kPrimaryBytes)) {
+    memory.is_known = true;
     memory.has_runtime_directory = has_content(*primary, MirroredVolatileFile::kPrimaryBytes);
     log_file = std::make_unique<MirroredVolatileFile>(runtime_, std::move(primary), std::move(log_file));
   }
@@ -69,7 +72,8 @@ Task<SurvivingMemory> StaleVolumeDetector::open_write_log(std::string path, std:
   log.get_uncommitted_extents().open(
       co_await open_log_file(runtime_, runtime_prefix + ".uncommitted", UncommittedExtents::kFileBytes));
   log.open(std::move(log_file), get_state().write_log_id());
-  if (!get_state().has_group() || get_state().write_log_id() == 0) reset_write_log();
+  const bool is_needed = get_state().has_group() || get_state().deferred_log_id() != 0;
+  if (!is_needed || get_state().write_log_id() == 0) reset_write_log();
   co_return memory;
 }
 
@@ -77,6 +81,24 @@ void StaleVolumeDetector::reset_write_log() {
   WriteLog& log = file_.get_write_log();
   get_state().set_write_log_id(log.is_open() ? static_cast<uint32_t>(runtime_.generate_random()) | 1 : 0);
   log.reset(get_state().write_log_id());
+}
+
+template <typename T>
+Task<Result<std::optional<T>>> StaleVolumeDetector::try_read_evidence(std::function<Task<Result<T>>()> read_evidence) {
+  Error error;
+  for (int attempt = 0; attempt < kReadAttemptCount; ++attempt) {
+    Result<T> result = co_await read_evidence();
+    if (result) co_return std::optional(std::move(*result));
+    error = std::move(result).error();
+  }
+  const uint64_t size_bytes = file_.get_attributes().size_bytes;
+  for (const uint64_t offset : std::array{uint64_t{0}, size_bytes / 2, size_bytes - 1}) {
+    if (!co_await file_.read_extents({Extent{offset, 1}}, &File::read_uncached)) continue;
+    TIDEMARK_PROBE("splitter_evidence_unreadable");
+    spdlog::warn("evidence_unreadable volume={} error={}", get_state().volume_name(), error.message);
+    co_return std::optional<T>();
+  }
+  co_return std::unexpected(std::move(error));
 }
 
 Task<Result<std::string>> StaleVolumeDetector::detect_stale_volume() {
@@ -100,20 +122,19 @@ Task<Result<std::string>> StaleVolumeDetector::detect_stale_volume() {
 // The comparison with the recovery site cannot check the marked blocks, in which the sites may differ.
 Task<Result<std::string>> StaleVolumeDetector::check_marked_content() {
   const pb::VolumeState& state = get_state();
-  if (!state.has_clean_stop() || has_attributes_of_clean_stop()) co_return "";
-  ExtentSet marks = store_.get_intents().get_marked_extents();
-  const uint64_t marked_bytes = marks.get_total_bytes();
-  if (marked_bytes == 0 || state.trust().baseline() == pb::VolumeState::Trust::BASELINE_NEW) co_return "";
-  if (state.clean_stop().digested_bytes() != marked_bytes) {
-    if (file_.get_attributes().is_block_device) co_return "";
-    co_return fmt::format(
-        "its size or modification time changed while the splitter was stopped, and its unreplicated_bytes={} have no "
-        "checksum",
-        marked_bytes);
+  if (!state.has_clean_stop()) co_return "";
+  has_confirmed_marked_content_ = has_attributes_of_clean_stop();
+  const ExtentSet marks = store_.get_intents().get_marked_extents();
+  if (has_confirmed_marked_content_ || marks.is_empty() ||
+      state.clean_stop().digested_bytes() != marks.get_total_bytes() ||
+      state.trust().baseline() == pb::VolumeState::Trust::BASELINE_NEW) {
+    co_return "";
   }
-  CO_ASSIGN_OR_RETURN(const uint64_t digest,
-                      co_await compute_content_digest(file_, std::move(marks), UINT64_MAX, &File::read_uncached));
-  if (digest == state.clean_stop().digest()) co_return "";
+  CO_ASSIGN_OR_RETURN(const std::optional<uint64_t> digest, co_await try_read_evidence<uint64_t>([&] {
+                        return compute_content_digest(file_, marks, UINT64_MAX, &File::read_uncached);
+                      }));
+  has_confirmed_marked_content_ = digest == state.clean_stop().digest();
+  if (has_confirmed_marked_content_ || !digest) co_return "";
   TIDEMARK_PROBE("splitter_marked_content_changed");
   co_return "its recently written blocks differ from those that the splitter left when it stopped";
 }
@@ -122,15 +143,26 @@ Task<Result<bool>> StaleVolumeDetector::check_logged_writes() {
   std::vector<WriteLog::FinishedWrite> writes = file_.get_write_log().list_current_writes();
   if (get_state().has_missing_write()) writes.push_back(get_state().missing_write());
   for (const WriteLog::FinishedWrite& write : writes) {
-    CO_ASSIGN_OR_RETURN(const bool is_present, co_await run_job(runtime_, [file = file_.get_handle(), write] {
-                          return has_finished_write(*file, write);
+    CO_ASSIGN_OR_RETURN(const std::optional<bool> is_present, co_await try_read_evidence<bool>([&] {
+                          return run_job(file_.get_jobs(), [file = file_.get_handle(), write] {
+                            return has_finished_write(*file, write);
+                          });
                         }));
-    if (is_present) continue;
+    // An unreadable block does not end a refusal.
+    if (is_present.value_or(!get_state().has_missing_write())) continue;
     *get_state().mutable_missing_write() = write;
     co_return false;
   }
   get_state().clear_missing_write();
   co_return true;
+}
+
+Task<Result<bool>> StaleVolumeDetector::matches_write_log() {
+  if (std::ranges::all_of(file_.get_write_log().list_current_writes(), &WriteLog::FinishedWrite::is_zeros))
+    co_return false;
+  const Result<bool> has_writes = co_await check_logged_writes();
+  get_state().clear_missing_write();
+  co_return has_writes;
 }
 
 Task<Result<bool>> StaleVolumeDetector::check_fingerprints() {
@@ -140,15 +172,18 @@ Task<Result<bool>> StaleVolumeDetector::check_fingerprints() {
   for (const Fingerprint& stored : state.fingerprints()) blocks.push_back(from_proto(stored.extent()));
   // A crashed process may have overwritten them in the page cache only.
   CO_RETURN_IF_ERROR(co_await sync_blocks(file_, blocks));
-  CO_ASSIGN_OR_RETURN(std::vector<Fingerprint> intact,
-                      co_await compute_fingerprints(std::move(blocks), &File::read_uncached));
-  std::erase_if(intact, [&state](const Fingerprint& current) {
-    return std::ranges::none_of(state.fingerprints(), [&current](const Fingerprint& stored) {
-      return stored.extent().offset() == current.extent().offset() && stored.hash() == current.hash();
-    });
-  });
+  std::vector<Fingerprint> intact;
+  size_t unreadable_count = 0;
+  for (const Fingerprint& stored : state.fingerprints()) {
+    CO_ASSIGN_OR_RETURN(const auto current, co_await try_read_evidence<std::vector<Fingerprint>>([&] {
+                          return compute_fingerprints({from_proto(stored.extent())}, &File::read_uncached);
+                        }));
+    if (!current) ++unreadable_count;
+    if (current && current->front().hash() == stored.hash()) intact.push_back(stored);
+  }
   const bool must_match_all = state.must_match_every_fingerprint();
-  if (std::ssize(intact) < (must_match_all ? state.fingerprints_size() : 1)) co_return false;
+  if (intact.size() + unreadable_count < (must_match_all ? blocks.size() : 1)) co_return false;
+  if (intact.empty()) get_state().set_has_outdated_fingerprints(true);
   get_state().clear_fingerprints();  // The others must not become spares.
   store_.set_fingerprints(intact, must_match_all);
   co_return true;

@@ -14,6 +14,7 @@ namespace tidemark::splitter {
 struct SurvivingMemory {
   bool has_page_cache = false;  // Of the state file's file system.
   bool has_runtime_directory = false;
+  bool is_known = false;  // Otherwise a log could not be opened, and the fields above may be false wrongly.
 };
 
 // It changes the state in memory only. Use it on the runtime's thread only; `file` and `store` must outlive it.
@@ -29,6 +30,10 @@ class StaleVolumeDetector {
   void reset_write_log();
   // Returns the cause for a refusal, or an empty string. The volume must be protected.
   Task<Result<std::string>> detect_stale_volume();
+  // Whether the write log has data that the volume holds, and none that it lacks.
+  Task<Result<bool>> matches_write_log();
+  // Whether detect_stale_volume had a clean stop's proof that the marked blocks are unchanged.
+  bool has_confirmed_marked_content() const { return has_confirmed_marked_content_; }
   // The volume is not refused, and will be written after the state is stored.
   Evidence note_start();
   // Makes detect_stale_volume refuse the volume until it has `write`.
@@ -43,7 +48,12 @@ class StaleVolumeDetector {
   // The initial copy supplies the fingerprints of a volume that no client has written.
   void note_resync_record(const LocalWrite& write);
   // A client has asked for its writes to be durable.
-  void note_flush() { has_flush_request_ = has_flush_request_ || has_new_writes(); }
+  void note_flush() {
+    has_flush_request_ = has_flush_request_ || has_new_writes();
+    has_uncounted_flush_ = true;
+  }
+  // Whether note_flush was called since the previous call.
+  bool take_flush() { return std::exchange(has_uncounted_flush_, false); }
   // These two refer to the time since the last refresh_fingerprints.
   bool has_new_writes() const { return recent_write_count_ != 0; }
   bool has_flushed_writes() const { return has_flush_request_; }
@@ -64,6 +74,9 @@ class StaleVolumeDetector {
   // These two return whether the volume passes.
   Task<Result<bool>> check_fingerprints();
   Task<Result<bool>> check_logged_writes();
+  // Returns nullopt if `read_evidence` fails repeatedly on a disk that is otherwise readable.
+  template <typename T>
+  Task<Result<std::optional<T>>> try_read_evidence(std::function<Task<Result<T>>()> read_evidence);
   std::set<Extent> take_recent_blocks();
   // Syncs `blocks`, and omits those that are written meanwhile.
   Task<Result<std::vector<pb::VolumeState::Fingerprint>>> compute_durable_fingerprints(std::set<Extent> blocks);
@@ -80,6 +93,8 @@ class StaleVolumeDetector {
   std::array<uint64_t, kFingerprintCount> recent_offsets_{};
   uint64_t recent_write_count_ = 0;
   bool has_flush_request_ = false;
+  bool has_uncounted_flush_ = false;
+  bool has_confirmed_marked_content_ = false;
   std::set<Extent> provisional_blocks_;  // Of the last refresh_fingerprints, if the volume was not idle then.
   MonotonicTime next_sample_time_ = MonotonicTime::min();
   Semaphore refresh_mutex_;

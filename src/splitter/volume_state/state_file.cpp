@@ -30,6 +30,13 @@ uint32_t compute_sector_checksum(const ExtentSector& sector) {
   return compute_crc32c(get_object_bytes(sector).subspan(sizeof(sector.checksum)));
 }
 
+// It has no entries, but unlike a lost sector it does not read as zeros.
+ExtentSector make_empty_sector() {
+  ExtentSector sector;
+  sector.checksum = compute_sector_checksum(sector);
+  return sector;
+}
+
 Buffer encode_slot(const pb::VolumeState& state, uint64_t sequence) {
   const Buffer slot = Buffer::allocate_zeros(StateFile::kSlotBytes);
   const SlotHeader header{.payload_bytes = static_cast<uint32_t>(state.ByteSizeLong()), .sequence = sequence};
@@ -49,12 +56,36 @@ std::optional<SlotHeader> decode_slot_header(ByteSpan slot) {
   return header;
 }
 
+// Whether the file can be a state file, even a damaged one, or one whose creation a power loss has torn.
+Result<bool> resembles_state_file(File& file) {
+  ASSIGN_OR_RETURN(const FileAttributes attributes, file.get_attributes());
+  if (attributes.is_block_device) return false;
+  bool may_be_torn = attributes.size_bytes <= kExtentLogOffset;
+  for (size_t slot_index = 0; slot_index < kSlotCount; ++slot_index) {
+    SlotHeader header;
+    RETURN_IF_ERROR(file.read(slot_index * StateFile::kSlotBytes, get_mutable_object_bytes(header)));
+    if (header.magic == kSlotMagic) return true;
+    may_be_torn = may_be_torn && is_all_zeros(get_object_bytes(header));
+  }
+  ExtentSector sector;
+  RETURN_IF_ERROR(file.read(kExtentLogOffset, get_mutable_object_bytes(sector)));
+  return may_be_torn || sector.checksum == compute_sector_checksum(sector);
+}
+
 }  // namespace
 
 Result<LoadedState> StateFile::load() {
   auto file = file_system_.open_file(path_, OpenMode::kExisting);
   if (has_error_code(file, ErrorCode::kNotFound)) return LoadedState();
   ASSIGN_OR_RETURN(file_, std::move(file));
+  ASSIGN_OR_RETURN(const bool is_state_file, resembles_state_file(*file_));
+  if (!is_state_file) {
+    file_.reset();
+    return make_error(ErrorCode::kCorruption,
+                      "state_path={} is not a state file; correct the configuration, or delete the file if it is a "
+                      "destroyed state file",
+                      path_);
+  }
   // After a process crash, the newest slot and the file's name may be in the page cache only.
   RETURN_IF_ERROR(file_->sync());
   RETURN_IF_ERROR(file_system_.sync_directory(std::filesystem::path(path_).parent_path()));
@@ -84,17 +115,18 @@ Result<LoadedState> StateFile::load() {
 
 Status StateFile::load_sectors(LoadedState& loaded) {
   ASSIGN_OR_RETURN(const FileAttributes attributes, file_->get_attributes());
-  log_bytes_ = round_up(std::max(attributes.size_bytes, kExtentLogOffset) - kExtentLogOffset, sizeof(ExtentSector));
+  formatted_log_bytes_ = loaded.state ? loaded.state->formatted_log_bytes() : 0;
+  log_bytes_ = round_up(std::max(attributes.size_bytes, kExtentLogOffset + formatted_log_bytes_) - kExtentLogOffset,
+                        sizeof(ExtentSector));
   const Buffer bytes = Buffer::allocate(std::min(log_bytes_, ExtentLog::kMaximumSectorCount * sizeof(ExtentSector)));
   RETURN_IF_ERROR(file_->read(kExtentLogOffset, bytes.get_span()));
   for (uint64_t offset = 0; offset < bytes.size(); offset += sizeof(ExtentSector)) {
     ExtentSector sector;
     std::memcpy(&sector, bytes.data() + offset, sizeof(sector));
-    if (is_all_zeros(get_object_bytes(sector))) continue;
     if (sector.checksum == compute_sector_checksum(sector)) {
-      loaded.sectors.push_back({offset / sizeof(sector), sector});
+      if (sector.entry_count != 0) loaded.sectors.push_back({offset / sizeof(sector), sector});
     } else {
-      loaded.has_invalid_sector = true;
+      loaded.has_invalid_sector |= offset < formatted_log_bytes_ || !is_all_zeros(get_object_bytes(sector));
       invalid_sector_offsets_.push_back(kExtentLogOffset + offset);
     }
   }
@@ -102,33 +134,40 @@ Status StateFile::load_sectors(LoadedState& loaded) {
 }
 
 Status StateFile::write_sectors(std::vector<IndexedSector> sectors) {
-  // A stored state has marked the whole volume because of them.
+  const ExtentSector empty_sector = make_empty_sector();
+  // A stored state has marked the whole volume because of them, unless they were never used.
   while (!invalid_sector_offsets_.empty() && !stored_payload_.empty()) {
-    const ExtentSector empty_sector;
     RETURN_IF_ERROR(file_->write(invalid_sector_offsets_.back(), get_object_bytes(empty_sector)));
     invalid_sector_offsets_.pop_back();
   }
   for (auto& [index, sector] : sectors) {
     for (; index * sizeof(sector) >= log_bytes_; log_bytes_ += kGrowthBytes) {
-      RETURN_IF_ERROR(file_->write(kExtentLogOffset + log_bytes_, Buffer::allocate_zeros(kGrowthBytes).get_span()));
+      const std::vector<ByteSpan> parts(kGrowthBytes / sizeof(sector), get_object_bytes(empty_sector));
+      RETURN_IF_ERROR(file_->write_vector(kExtentLogOffset + log_bytes_, parts));
     }
     sector.checksum = compute_sector_checksum(sector);
     const uint64_t offset = kExtentLogOffset + index * sizeof(sector);
     std::erase(invalid_sector_offsets_, offset);
     RETURN_IF_ERROR(file_->write(offset, get_object_bytes(sector)));
   }
+  if (formatted_log_bytes_ == log_bytes_ || !invalid_sector_offsets_.empty()) return {};
+  RETURN_IF_ERROR(file_->sync());
+  formatted_log_bytes_ = log_bytes_;
   return {};
 }
 
-Status StateFile::store(const pb::VolumeState& state, std::vector<IndexedSector> sectors) {
-  std::string payload = state.SerializeAsString();
-  const bool needs_slot = sectors.empty() || payload != stored_payload_;
-  if (!file_ && !sectors.empty()) return make_error(ErrorCode::kNotFound, "path={} does not exist yet", path_);
+Status StateFile::store(pb::VolumeState state, std::vector<IndexedSector> sectors) {
+  const bool exists = file_ && !is_incomplete_;
+  const bool has_sectors = !sectors.empty();
+  if (!exists && has_sectors) return make_error(ErrorCode::kNotFound, "path={} does not exist yet", path_);
   RETURN_IF_ERROR(write_sectors(std::move(sectors)));
+  state.set_formatted_log_bytes(formatted_log_bytes_);
+  std::string payload = state.SerializeAsString();
+  const bool needs_slot = !has_sectors || payload != stored_payload_;
   if (!needs_slot) return file_->sync();
   stored_payload_.clear();
   const Buffer slot = encode_slot(state, sequence_ + 1);
-  if (file_) {
+  if (exists) {
     RETURN_IF_ERROR(file_->write(next_slot_index_ * kSlotBytes, slot.get_span()));
     RETURN_IF_ERROR(file_->sync());
   } else {
@@ -143,11 +182,14 @@ Status StateFile::store(const pb::VolumeState& state, std::vector<IndexedSector>
 Status StateFile::create_file(ByteSpan slot) {
   const std::string directory = std::filesystem::path(path_).parent_path();
   RETURN_IF_ERROR(file_system_.create_directories(directory));
-  ASSIGN_OR_RETURN(auto file, file_system_.open_file(path_, OpenMode::kCreateIfMissing));
-  RETURN_IF_ERROR(file->write_vector(0, std::array<ByteSpan, kSlotCount>{slot, slot}));
-  RETURN_IF_ERROR(file->sync());
+  if (!file_) {
+    ASSIGN_OR_RETURN(file_, file_system_.open_file(path_, OpenMode::kCreateNew));
+  }
+  is_incomplete_ = true;
+  RETURN_IF_ERROR(file_->write_vector(0, std::array<ByteSpan, kSlotCount>{slot, slot}));
+  RETURN_IF_ERROR(file_->sync());
   RETURN_IF_ERROR(file_system_.sync_directory(directory));
-  file_ = std::move(file);
+  is_incomplete_ = false;
   return {};
 }
 

@@ -15,7 +15,7 @@ struct LoadedState {
   // The other slot is invalid. It was torn by a crash or damaged later, and in that case `state` may be outdated.
   bool has_invalid_slot = false;
   std::vector<IndexedSector> sectors;
-  bool has_invalid_sector = false;
+  bool has_invalid_sector = false;  // Or a missing one.
 };
 
 // Calls block, and must not run concurrently.
@@ -26,10 +26,13 @@ class StateFile {
 
   StateFile(FileSystem& file_system, std::string path) : file_system_(file_system), path_(std::move(path)) {}
 
-  // kIncompatibleVersion if a slot has a newer format version.
+  // kIncompatibleVersion if a slot has a newer format version, and kCorruption if the file is something else.
   Result<LoadedState> load();
   // Durable on return. After a failure, the previous state is intact and the call may be repeated.
-  Status store(const pb::VolumeState& state, std::vector<IndexedSector> sectors);
+  // It never replaces a file that `load` has not read.
+  Status store(pb::VolumeState state, std::vector<IndexedSector> sectors);
+  // Null until the file has been loaded or created.
+  const std::shared_ptr<File>& get_file() const { return file_; }
 
  private:
   Status load_sectors(LoadedState& loaded);
@@ -42,6 +45,8 @@ class StateFile {
   uint64_t sequence_ = 0;  // Of the newest valid slot.
   size_t next_slot_index_ = 0;
   uint64_t log_bytes_ = 0;  // The file's size after the slots.
+  uint64_t formatted_log_bytes_ = 0;
+  bool is_incomplete_ = false;  // `file_` was created, but not stored yet.
   std::vector<uint64_t> invalid_sector_offsets_;
   std::string stored_payload_;  // Empty unless the last call has stored it.
 };

@@ -25,19 +25,37 @@ VolumeStateStore::VolumeStateStore(Runtime& runtime, const std::string& path, st
 Task<Status> VolumeStateStore::load() {
   CO_ASSIGN_OR_RETURN(LoadedState loaded, co_await run_job(runtime_, [file = file_] { return file->load(); }));
   state_ = loaded.state.value_or(pb::VolumeState());
-  if (loaded.has_invalid_slot || loaded.has_invalid_sector) {
+  handle_ = file_->get_file();
+  intents_.load(state_, loaded.sectors);
+  // This also finds a sector with its previous content, and a lost one of a file without formatted_log_bytes.
+  const uint64_t expected_bytes = state_.clean_stop().digested_bytes();
+  const bool lacks_marks = intents_.get_marked_extents().get_total_bytes() < expected_bytes;
+  if (loaded.has_invalid_slot || loaded.has_invalid_sector || lacks_marks) {
     TIDEMARK_PROBE("splitter_state_slot_invalid");
     spdlog::warn("state_slot_invalid volume={}", state_.volume_name());
     state_.clear_marked_regions();
+    intents_.load(state_, std::move(loaded.sectors));
   }
-  intents_.load(state_, std::move(loaded.sectors));
   add_content_evidence();
   co_return Status();
+}
+
+Task<> VolumeStateStore::close() {
+  std::shared_ptr<StateFile> file = std::exchange(file_, nullptr);
+  std::ignore = co_await commit_.wait_for_started_round();
+  co_await run_job(runtime_, [file = std::move(file), handle = std::exchange(handle_, nullptr)]() mutable {
+    const WorkerPool::BlockingRegion region;
+    file.reset();
+    handle.reset();
+    return true;
+  });
 }
 
 void VolumeStateStore::reset(pb::VolumeState state) {
   if (state_.has_clients()) *state.mutable_clients() = state_.clients();
   state.set_deferred_log_id(state_.deferred_log_id());
+  // The write log then shows to which disk the deferred writes belong.
+  if (state.deferred_log_id() != 0) state.set_write_log_id(state_.write_log_id());
   state_ = std::move(state);
   spare_fingerprints_.clear();
   intents_.reset(state_);
@@ -163,12 +181,23 @@ void VolumeStateStore::add_content_evidence() {
 }
 
 Task<Status> VolumeStateStore::write_state() {
+  if (!file_) co_return make_error(ErrorCode::kUnavailable, "volume={} was opened again", state_.volume_name());
   const std::vector<IndexedSector> sectors = intents_.save(state_);
   const uint64_t version = evidence_.back().version;
-  const Status status = co_await run_job(runtime_, [file = file_, state = state_, sectors] {
+  if (is_memory_only_) {
+    // The sectors would never be written.
+    if (!sectors.empty()) intents_.fold_extent_log();
+    intents_.cancel_save();
+    co_return Status();
+  }
+  is_storing_ = true;
+  Status status;
+  std::tie(status, handle_) = co_await run_job(runtime_, [file = file_, state = state_, sectors] {
     const WorkerPool::BlockingRegion region;
-    return file->store(state, sectors);
+    Status stored = file->store(state, sectors);
+    return std::pair(std::move(stored), file->get_file());
   });
+  is_storing_ = false;
   if (!status) intents_.cancel_save();
   if (!status && !sectors.empty()) {
     intents_.fold_extent_log();

@@ -26,6 +26,14 @@ class VolumeStateStore {
   Task<Status> load();
   // Concurrent calls share one write.
   Task<Status> persist_state() { return commit_.run_round(); }
+  // While the state is in memory only, storing it succeeds without effect.
+  void set_memory_only(bool is_memory_only) { is_memory_only_ = is_memory_only; }
+  bool is_memory_only() const { return is_memory_only_; }
+  // Returns the open state file, or null if none was loaded or created.
+  const std::shared_ptr<File>& get_handle() const { return handle_; }
+  bool is_storing() const { return is_storing_; }
+  // Later stores fail.
+  Task<> close();
 
   // `region_bytes`, `marked_regions` and `fingerprints` are maintained by this class.
   pb::VolumeState& get_state() { return state_; }
@@ -69,6 +77,9 @@ class VolumeStateStore {
 
   Runtime& runtime_;
   std::shared_ptr<StateFile> file_;
+  std::shared_ptr<File> handle_;
+  bool is_memory_only_ = false;
+  bool is_storing_ = false;
   pb::VolumeState state_;
   WriteIntents intents_;
   std::vector<ContentEvidence> evidence_;  // Oldest first; the last describes `state_`.

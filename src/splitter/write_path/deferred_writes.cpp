@@ -44,6 +44,11 @@ Task<Status> DeferredWrites::apply_writes() {
   co_return co_await (queued_extents_.is_empty() ? rounds_.wait_for_started_round() : rounds_.run_round());
 }
 
+Task<> DeferredWrites::stop() {
+  tasks_.cancel_all();
+  std::ignore = co_await rounds_.wait_for_started_round();
+}
+
 Task<Status> DeferredWrites::apply_batch() {
   if (is_empty()) co_return Status();
   ptrdiff_t remaining_count = std::ssize(writes_);

@@ -32,6 +32,8 @@ class DeferredWrites {
   const Status& get_status() const { return status_; }
   // On success, the volume has the writes that were added before the call.
   Task<Status> apply_writes();
+  // Ends the retries. The log keeps the remaining writes.
+  Task<> stop();
 
  private:
   bool is_eligible(const LocalWrite& write) const;

@@ -21,6 +21,7 @@ struct StreamVolume {
   StreamWriter& writer;
   VolumeId id = 0;
   DirtyBlocks dirty;
+  DirtyBlocks spilled;   // A superset of the blocks in uncommitted batches that were spilled.
   ExtentSet unverified;  // To be compared by hash.
   std::vector<const ExtentSet*> resync_reads;
   ExtentSet mismatched;  // Found by the last `verify`, and not repaired yet.

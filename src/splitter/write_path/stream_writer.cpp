@@ -16,8 +16,9 @@ StreamWriter::~StreamWriter() {
 }
 
 StreamVolume& StreamWriter::add_volume(LocalVolume& volume) {
-  StreamVolume& member = volumes_.emplace_back(volume, *this, volume.get_state().volume_id(),
-                                               DirtyBlocks(host_.config.dirty_bitmap_bytes));
+  StreamVolume& member =
+      volumes_.emplace_back(volume, *this, volume.get_state().volume_id(), DirtyBlocks(host_.config.dirty_bitmap_bytes),
+                            DirtyBlocks(host_.config.dirty_bitmap_bytes));
   volume.membership = &member;
   members_.push_back(&member);
   return member;
@@ -35,15 +36,16 @@ void StreamWriter::start_recording(uint64_t epoch, Duration round_trip, Gsn high
   committed_gsn_ = highest_gsn;
   is_rejected_ = false;
   log_sent_gsn(highest_gsn);
-  sender_.emplace(host_, stream_id_, epoch, round_trip,
-                  BatchSender::Callbacks{.on_commit = [this](uint64_t sequence) { handle_commit(sequence); },
-                                         .on_rejection =
-                                             [this](const Error& error) {
-                                               spdlog::warn("batch_rejected stream={:x} error={}", stream_id_,
-                                                            error.message);
-                                               is_rejected_ = true;
-                                               progress_.notify_all();
-                                             }});
+  sender_.emplace(
+      host_, stream_id_, epoch, round_trip,
+      BatchSender::Callbacks{.on_commit = [this](uint64_t sequence) { handle_commit(sequence); },
+                             .on_rejection =
+                                 [this](const Error& error) {
+                                   spdlog::warn("batch_rejected stream={:x} error={}", stream_id_, error.message);
+                                   is_rejected_ = true;
+                                   progress_.notify_all();
+                                 },
+                             .on_spill = [this](uint64_t sequence) { return batches_->compact_batch(sequence); }});
   batches_.emplace(host_, *sender_, [this] { send_batch(); });
   progress_.notify_all();
   request_opening();
@@ -56,6 +58,10 @@ void StreamWriter::stop_recording() {
   std::vector<RecordedExtent> extents = batches_->list_uncommitted_extents();
   batches_.reset();
   sender_.reset();
+  for (StreamVolume* member : members_) {
+    for (const Extent extent : member->spilled.list_extents(0, SIZE_MAX)) extents.push_back({member, extent});
+    member->spilled.clear();
+  }
   for (const StreamRecord& record : unnumbered_) {
     if (record.member != nullptr) extents.push_back(record.get_recorded_extent());
     if (record.kind == RecordKind::kClientWrite) note_unprotected_write(record.time);
@@ -309,6 +315,10 @@ void StreamWriter::send_batch() {
   if (const std::optional<Watermark> watermark = coverage_.take_watermark()) {
     set_watermark(header, watermark->first, watermark->last);
     header.gap_reason = static_cast<uint8_t>(watermark->preceding_gap_reason);
+    const auto may_lack_writes = [](const StreamVolume* member) {
+      return member->volume.get_state().may_lack_committed_writes();
+    };
+    if (std::ranges::any_of(members_, may_lack_writes)) header.gap_reason = pb::GAP_REASON_CACHE_LOSS;
     progress.range_number = range_count_;
     progress.last_gsn = std::max(progress.last_gsn, watermark->last.gsn);
   }
@@ -332,6 +342,7 @@ void StreamWriter::handle_commit(uint64_t sequence) {
   committed_position_.sequence = sequence;
   for (StreamVolume* member : members_) {
     member->volume.get_file().get_write_log().set_committed_position(committed_position_);
+    if (!member->spilled.is_empty() && !batches_->has_compacted_batches()) member->spilled.clear();
   }
   batches_->seal_overdue_batch();
   progress_.notify_all();
@@ -341,7 +352,8 @@ void StreamWriter::handle_commit(uint64_t sequence) {
 void StreamWriter::release_extents(const std::vector<RecordedExtent>& extents, bool is_discarded) {
   for (const RecordedExtent& recorded : extents) {
     host_.buffer.remove_volume_bytes(recorded.member->buffered_bytes, recorded.charged_bytes);
-    if (is_discarded) mark_dirty(*recorded.member, recorded.extent, pb::GAP_REASON_COPY_CHANGE);
+    if (is_discarded && recorded.extent.length != 0)
+      mark_dirty(*recorded.member, recorded.extent, pb::GAP_REASON_COPY_CHANGE);
   }
 }
 

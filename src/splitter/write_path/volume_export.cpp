@@ -148,6 +148,8 @@ class VolumeExport final : public BlockDevice {
 
   Status check_writable(Extent extent) const {
     RETURN_IF_ERROR(check_usable());
+    // Admitting the write would discard the fingerprints by which the disk is recognized when it returns.
+    if (const std::optional<Error> failure = file_.get_sync_failure()) return std::unexpected(*failure);
     if (is_stale_) return make_error(ErrorCode::kPermissionDenied, "{}", describe_stale_client());
     if (extent.get_end() > volume_.get_size()) {
       return make_error(ErrorCode::kInvalidArgument, "volume={} now has size_bytes={}", volume_.get_name(),

@@ -1,10 +1,8 @@
 #include "splitter/write_path/volume_file.h"
 
-#include <filesystem>
 #include <ranges>
 
 #include "base/checksum.h"
-#include "base/log.h"
 #include "base/units.h"
 #include "nbd/data_extents.h"
 
@@ -22,26 +20,6 @@ constexpr Duration kJobPeriod = 500ms;
 constexpr size_t kMaximumSyncExtentCount = 64;
 // The write log retains about this many finished writes.
 constexpr size_t kLoggedWriteCount = 32;
-
-struct OpenedFile {
-  std::shared_ptr<File> file;
-  std::shared_ptr<File> extent_sync_file;
-  FileAttributes attributes;
-};
-
-Result<OpenedFile> open_volume_file(FileSystem& file_system, const std::string& path, OpenMode mode,
-                                    OpenedFile opened) {
-  if (!opened.file) {
-    const std::string directory = std::filesystem::path(path).parent_path();
-    if (mode != OpenMode::kExisting) RETURN_IF_ERROR(file_system.create_directories(directory));
-    ASSIGN_OR_RETURN(opened.file, file_system.open_file(path, mode));
-    RETURN_IF_ERROR(opened.file->lock_exclusively());
-    ASSIGN_OR_RETURN(opened.extent_sync_file, file_system.open_file(path, OpenMode::kExisting));
-    if (mode != OpenMode::kExisting) RETURN_IF_ERROR(file_system.sync_directory(directory));
-  }
-  ASSIGN_OR_RETURN(opened.attributes, opened.file->get_attributes());
-  return opened;
-}
 
 Status apply_write(File& file, LocalWrite& write) {
   if (write.is_zeros()) return file.write_zeros(write.extent, write.may_deallocate);
@@ -96,15 +74,28 @@ VolumeFile::VolumeFile(Runtime& runtime, std::string path)
       extent_sync_([this] { return sync_requested_extents(); }) {}
 
 Task<Status> VolumeFile::open(OpenMode mode) {
-  CO_ASSIGN_OR_RETURN(OpenedFile opened,
-                      co_await run_job(jobs_, [file_system = &runtime_.get_file_system(), path = path_, mode,
-                                               current = OpenedFile{file_, extent_sync_file_}] {
-                        return open_volume_file(*file_system, path, mode, current);
-                      }));
-  file_ = std::move(opened.file);
-  extent_sync_file_ = std::move(opened.extent_sync_file);
-  attributes_ = opened.attributes;
+  const Semaphore::Reservation lock = co_await open_mutex_.acquire();
+  if (!file_) {
+    CO_ASSIGN_OR_RETURN(file_, co_await run_job(jobs_, [file_system = &runtime_.get_file_system(), path = path_, mode,
+                                                        record = cache_record_] {
+                          return GuardedFile::open(*file_system, path, mode, record);
+                        }));
+  }
+  CO_ASSIGN_OR_RETURN(attributes_, co_await run_job(jobs_, [file = file_] { return file->get_attributes(); }));
   co_return Status();
+}
+
+Task<> VolumeFile::close() {
+  const Semaphore::Reservation lock = co_await open_mutex_.acquire();
+  std::shared_ptr<const void> descriptors = file_ ? file_->close() : nullptr;
+  co_await deferred_writes_.stop();
+  co_await wait_for_current_writes();
+  write_log_.close();
+  cache_record_->close();
+  co_await run_job(jobs_, [descriptors = std::move(descriptors)]() mutable {
+    descriptors.reset();
+    return true;
+  });
 }
 
 Task<Status> VolumeFile::grow(uint64_t size_bytes) {
@@ -127,7 +118,8 @@ bool VolumeFile::is_inline_write(const LocalWrite& write) const {
 }
 
 void VolumeFile::start_write(LocalWrite write, WriteCompletion on_finish) {
-  if (sync_failure_) return on_finish(std::move(write), std::unexpected(*sync_failure_));
+  if (const std::optional<Error> failure = get_sync_failure())
+    return on_finish(std::move(write), std::unexpected(*failure));
   TIDEMARK_CHECK(!deferred_writes_.overlaps(write.extent), "the write at offset={} would overtake a deferred one",
                  write.extent.offset);
   for (WriteWatch& watch : watches_) watch.note_write(write.extent);
@@ -146,7 +138,7 @@ Task<Status> VolumeFile::write(LocalWrite write) {
 }
 
 bool VolumeFile::can_defer_write(const LocalWrite& write) const {
-  return deferred_writes_.can_add_write(write) && !sync_failure_ && !has_write_in_progress(write.extent) &&
+  return deferred_writes_.can_add_write(write) && !get_sync_failure() && !has_write_in_progress(write.extent) &&
          !has_exclusive_read(write.extent);
 }
 
@@ -156,7 +148,7 @@ void VolumeFile::defer_write(LocalWrite write) {
 }
 
 Task<Status> VolumeFile::write_deferred_batch(std::vector<LocalWrite> writes) {
-  if (sync_failure_) co_return std::unexpected(*sync_failure_);
+  if (const std::optional<Error> failure = get_sync_failure()) co_return std::unexpected(*failure);
   for (const LocalWrite& write : writes) write_log_.append_start(write.extent);
   const Status status = co_await run_job(jobs_, [file = file_, writes]() -> Status {
     for (const LocalWrite& write : writes) RETURN_IF_ERROR(file->write(write.extent.offset, write.data.get_span()));
@@ -242,7 +234,7 @@ Signal& VolumeFile::get_delay_signal(Extent extent) {
 }
 
 void VolumeFile::log_finished_write(const WriteRequest& request) {
-  if (!request.status || sync_failure_) return;
+  if (!request.status) return;
   const LocalWrite& write = request.write;
   write_log_.append_finish(write.extent, write.is_zeros() ? std::nullopt : std::optional(write.data_checksum));
 }
@@ -284,9 +276,11 @@ Task<Status> VolumeFile::sync() {
 }
 
 Task<Status> VolumeFile::sync_file() {
-  if (sync_failure_) co_return std::unexpected(*sync_failure_);
+  if (const std::optional<Error> failure = get_sync_failure()) co_return std::unexpected(*failure);
   if (!std::exchange(has_unsynced_writes_, false)) co_return Status();
-  co_return note_sync_result(co_await run_job(runtime_, [file = file_] { return file->sync(); }));
+  const Status status = co_await run_job(runtime_, [file = file_] { return file->sync(); });
+  has_unsynced_writes_ = has_unsynced_writes_ || !status;
+  co_return status;
 }
 
 uint64_t VolumeFile::request_extent_sync(Extent extent) {
@@ -299,34 +293,18 @@ uint64_t VolumeFile::request_extent_sync(Extent extent) {
 }
 
 Task<Status> VolumeFile::sync_requested_extents() {
-  if (sync_failure_) co_return std::unexpected(*sync_failure_);
-  co_return note_sync_result(
-      co_await run_job(runtime_, [file = extent_sync_file_, extents = std::exchange(requested_extents_, {})] {
-        return extents.size() > kMaximumSyncExtentCount ? file->sync() : file->sync_extents(extents);
-      }));
-}
-
-Status VolumeFile::note_sync_result(const Status& status) {
-  if (sync_failure_) return std::unexpected(*sync_failure_);
-  if (status) return {};
-  TIDEMARK_PROBE("splitter_local_sync_failed");
-  write_log_.append_start({0, attributes_.size_bytes});  // The unsynced writes may be lost.
-  write_log_.set_first_uncommitted({});
-  spdlog::error("volume_sync_failed path={} error={}", path_, status.error().message);
-  sync_failure_ = Error{ErrorCode::kIoError,
-                        fmt::format("path={} accepts no writes after a failed fdatasync ({}); repair the disk and "
-                                    "restart the splitter",
-                                    path_, status.error().message)};
-  return std::unexpected(*sync_failure_);
+  if (requested_extents_.size() > kMaximumSyncExtentCount) requested_extents_.clear();
+  return run_job(runtime_, [file = file_, extents = std::exchange(requested_extents_, {})] {
+    return file->sync_extents(extents);
+  });
 }
 
 // The kernel does not keep a write from changing a page that a read is copying, which would tear a sector. So a read
 // that has met a write is repeated, and only then holds writes back; otherwise reads could starve them.
 Task<Result<Buffer>> VolumeFile::read(Extent extent) {
   if (!has_write_in_progress(extent) && !deferred_writes_.overlaps(extent)) {
-    if (std::optional<Buffer> cached = try_read_cached(extent)) co_return std::move(*cached);
     const WriteWatch watch(*this, ExtentSet(extent));
-    Result<Buffer> data = co_await read_extents({extent});
+    Result<Buffer> data = co_await read_once(extent);
     if (watch.get_written().is_empty()) co_return data;
   }
   const auto entry = exclusive_reads_.insert(exclusive_reads_.end(), extent);
@@ -336,15 +314,26 @@ Task<Result<Buffer>> VolumeFile::read(Extent extent) {
   });
   if (deferred_writes_.overlaps(extent)) CO_RETURN_IF_ERROR(co_await deferred_writes_.apply_writes());
   while (has_write_in_progress(extent)) co_await write_finished_.wait();
-  if (std::optional<Buffer> cached = try_read_cached(extent)) co_return std::move(*cached);
-  co_return co_await read_extents({extent});
+  co_return co_await read_once(extent);
 }
 
-std::optional<Buffer> VolumeFile::try_read_cached(Extent extent) {
-  if (extent.length > kMaximumInlineBytes) return std::nullopt;
-  Buffer data = Buffer::allocate(extent.length);
-  if (!file_->try_read_cached(extent.offset, data.get_span())) return std::nullopt;
-  return data;
+// Even a read that must not wait can block, when it updates the access time or submits read-ahead.
+Task<Result<Buffer>> VolumeFile::read_once(Extent extent) {
+  if (extent.length <= kMaximumInlineBytes && *inline_read_count_ < DeviceJobQueue::kMaximumRunningCount) {
+    const Buffer data = Buffer::allocate(extent.length);
+    const auto is_cached = std::make_shared<bool>();
+    const Promise<Duration> blocked_time;
+    ++*inline_read_count_;
+    runtime_.submit_inline_job(
+        [file = file_, extent, data, is_cached] { *is_cached = file->try_read_cached(extent.offset, data.get_span()); },
+        [blocked_time, count = inline_read_count_](Duration time) {
+          --*count;
+          blocked_time.set_value(time);
+        });
+    co_await blocked_time.wait_for_value();
+    if (*is_cached) co_return data;
+  }
+  co_return co_await read_extents({extent});
 }
 
 Task<Result<Buffer>> VolumeFile::read_extents(std::vector<Extent> extents, FileReader reader) {

@@ -9,6 +9,7 @@
 #include "io/device_job_queue.h"
 #include "splitter/write_log.h"
 #include "splitter/write_path/deferred_writes.h"
+#include "splitter/write_path/guarded_file.h"
 
 namespace tidemark::splitter {
 
@@ -21,7 +22,7 @@ Result<Buffer> read_file_extents(File& file, const std::vector<Extent>& extents,
 Result<std::vector<Extent>> list_file_data(File& file, Extent range, size_t maximum_count,
                                            uint64_t maximum_hole_bytes = 0);
 
-// The caller starts a write only while must_delay_write is false. After a failed sync, every write and sync fails.
+// The caller starts a write only while must_delay_write is false. See GuardedFile for storage failures.
 class VolumeFile {
  public:
   // Collects the writes to `watched` that are deferred or in progress at any time during its life.
@@ -47,12 +48,16 @@ class VolumeFile {
   const std::string& get_path() const { return path_; }
   // As of the last `open` or `grow`; zeros while the file is not open.
   const FileAttributes& get_attributes() const { return attributes_; }
-  const std::optional<Error>& get_sync_failure() const { return sync_failure_; }
+  // Also if the file has shrunk or is closed. Every read, write and sync fails then.
+  std::optional<Error> get_sync_failure() const { return file_ ? file_->get_failure() : std::nullopt; }
+  CacheRecord& get_cache_record() { return *cache_record_; }
+  // Returns when no write is in progress. The files in runtime_directory keep their content, as after a crash.
+  Task<> close();
   // Every write is appended to it.
   WriteLog& get_write_log() { return write_log_; }
 
   // The remaining methods require an open file.
-  const std::shared_ptr<File>& get_handle() const { return file_; }
+  const std::shared_ptr<GuardedFile>& get_handle() const { return file_; }
   // Durably extends a regular file to at least `size_bytes`.
   Task<Status> grow(uint64_t size_bytes);
 
@@ -116,17 +121,16 @@ class VolumeFile {
   void account_blocked_time(Duration blocked_time);
   bool has_exclusive_read(Extent extent) const;
   bool has_write_in_progress(Extent extent) const;
-  std::optional<Buffer> try_read_cached(Extent extent);
+  Task<Result<Buffer>> read_once(Extent extent);
   Task<Status> sync_file();
   Task<Status> sync_requested_extents();
-  Status note_sync_result(const Status& status);
 
   Runtime& runtime_;
   std::string path_;
-  std::shared_ptr<File> file_;
-  std::shared_ptr<File> extent_sync_file_;  // The same file; see File::sync_extents.
+  std::shared_ptr<GuardedFile> file_;
+  std::shared_ptr<CacheRecord> cache_record_ = std::make_shared<CacheRecord>();
+  Semaphore open_mutex_;
   FileAttributes attributes_;
-  std::optional<Error> sync_failure_;
   WriteLog write_log_;
   bool has_unsynced_writes_ = true;  // A previous process may have left some.
   uint64_t last_write_serial_ = 0;
@@ -138,6 +142,8 @@ class VolumeFile {
   Signal write_finished_;
   std::map<uint64_t, Signal> job_finished_signals_;  // By the end of the job's extent.
   boost::intrusive::list<WriteWatch, boost::intrusive::constant_time_size<false>> watches_;
+  // Shared with the jobs, which outlast a cancelled read.
+  std::shared_ptr<size_t> inline_read_count_ = std::make_shared<size_t>();
   Duration blocked_time_{};
   MonotonicTime last_blocking_time_;
   std::unique_ptr<Timer> job_period_timer_;  // While it exists, no write is inline.

@@ -48,6 +48,16 @@ TEST_F(BandwidthLimiterTest, RaisedOrRemovedLimitAppliesToWaitingBatches) {
   EXPECT_EQ(admitted_count, 100);
 }
 
+TEST_F(BandwidthLimiterTest, NewLimitDoesNotApplyToABatchThatHadNone) {
+  bytes_per_second = 0;
+  start_batches(1);
+  world.scheduler.run_for(1s);
+  bytes_per_second = 1000;
+  start_batches(1);
+  world.scheduler.run_for(1s);
+  EXPECT_EQ(admitted_count, 2);
+}
+
 TEST_F(BandwidthLimiterTest, CancelledBatchesConsumeNoBandwidth) {
   start_batches(100);
   world.scheduler.run_for(500ms);

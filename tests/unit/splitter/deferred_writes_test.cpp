@@ -1,4 +1,6 @@
 #include "base/checksum.h"
+#include "splitter/volume_state/volume_state_store.h"
+#include "splitter/volume_state/volume_trust.h"
 #include "splitter/write_path/deferred_write_log.h"
 #include "splitter/write_path/flush_predictor.h"
 #include "splitter_fixture.h"
@@ -12,6 +14,7 @@ class DeferredWritesTest : public SplitterTest {
   static constexpr uint64_t kOffset = 10 * kBlock;
 
   void SetUp() override {
+    config.defers_writes = true;
     config.marked_chunk_bytes = config.deferral_threshold = 0;
     SplitterTest::SetUp();
     world.scheduler.run_for(1min);  // The marks of the initial copy are retired.
@@ -73,6 +76,52 @@ TEST_F(DeferredWritesTest, LossOfTheRuntimeDirectoryBeginsARestoreGeneration) {
   start_splitter();
   wait_for_replication();
   EXPECT_NE(device->get_restore_generation(), restore_generation);
+}
+
+TEST_F(DeferredWritesTest, VolumeWaitsUntilItsWriteLogCanBeOpened) {
+  kill_splitter();
+  ASSERT_TRUE(disk.rename_path("/volume.tidemark.writes", "/hidden") &&
+              disk.create_directories("/volume.tidemark.writes"));
+  start_splitter();
+  EXPECT_EQ(device, nullptr);
+  ASSERT_TRUE(disk.remove_path("/volume.tidemark.writes") && disk.rename_path("/hidden", "/volume.tidemark.writes"));
+  wait_for_replication();
+  EXPECT_EQ(read_production_byte(kOffset), 2);
+}
+
+TEST_F(DeferredWritesTest, NoWriteIsDeferredWithoutTheWriteLogInTheRuntimeDirectory) {
+  stop_splitter();
+  const std::string path = config.runtime_directory + "/host0/data.writes";
+  ASSERT_TRUE(disk.remove_path(path) && disk.create_directories(path));
+  start_splitter();
+  for (const uint64_t offset : {2 * kOffset, 3 * kOffset}) {
+    world.scheduler.run_for(1s);
+    write_block(offset, 3);
+    EXPECT_EQ(read_production_byte(offset), 3);
+  }
+}
+
+class UnprotectedDeferredWritesTest : public DeferredWritesTest {
+ protected:
+  void SetUp() override {
+    DeferredWritesTest::SetUp();
+    kill_splitter();
+    VolumeStateStore store(runtime.emplace(world, disk), kStatePath, std::make_shared<IntentPolicy>());
+    ASSERT_TRUE(world.scheduler.run_until_complete(store.load()));
+    store.reset(VolumeTrust(store.get_state()).unprotect(/*has_file=*/true));
+    ASSERT_TRUE(world.scheduler.run_until_complete(store.persist_state()));
+  }
+};
+
+TEST_F(UnprotectedDeferredWritesTest, SameDiskReceivesTheWrite) {
+  start_splitter();
+  EXPECT_EQ(read_production_byte(kOffset), 2);
+}
+
+TEST_F(UnprotectedDeferredWritesTest, AnotherDiskKeepsItsContent) {
+  ASSERT_TRUE((*disk.open_file(kPath, OpenMode::kExisting))->write_zeros({0, FakeSite::kVolumeBytes}, true));
+  start_splitter();
+  EXPECT_EQ(read_production_byte(kOffset), 0);
 }
 
 TEST_F(DeferredWritesTest, CleanStopNeedsNoRuntimeDirectoryAfterwards) {

@@ -174,21 +174,67 @@ TEST_F(LocalVolumeTest, DamagedExtentSectorMarksWholeVolume) {
   EXPECT_EQ(volume->take_initial_backlog().get_total_bytes(), kSizeBytes);
 }
 
-TEST_F(LocalVolumeTest, FailedSyncDuringAStartInvalidatesTheUncommittedExtents) {
+TEST_F(LocalVolumeTest, FailedSyncInvalidatesTheUncommittedExtents) {
   write_block(0, 1);
   WriteLog& log = volume->get_file().get_write_log();
   log.set_first_uncommitted(log.get_uncommitted_extents().get_position());
   crash_process();
-  VolumeFile file(runtime, kPath);
-  ASSERT_TRUE(run_task(file.open(OpenMode::kExisting)));
-  const uint32_t log_id = StateFile(disk, kStatePath).load()->state->write_log_id();
-  file.get_write_log().open(*disk.open_volatile_file("/volume.tidemark.writes", VolatileFile::kSizeBytes), log_id);
-  file.get_write_log().get_uncommitted_extents().open(
-      *disk.open_volatile_file("/run/data.uncommitted", UncommittedExtents::kFileBytes));
-  ASSERT_TRUE(file.get_write_log().list_uncommitted_extents());
+  ASSERT_TRUE(open_volume());
+  ASSERT_TRUE(volume->take_initial_backlog().is_empty());
   disk.set_faults({.sync_error_probability = 1});
-  EXPECT_FALSE(run_task(file.sync()));
-  EXPECT_FALSE(file.get_write_log().list_uncommitted_extents());
+  EXPECT_FALSE(run_task(volume->get_file().sync()));
+  disk.set_faults({});
+  crash_process();
+  EXPECT_EQ(get_refusal_after_restart(), "");
+  EXPECT_EQ(volume->take_initial_backlog().get_total_bytes(), 4096);
+}
+
+TEST_F(LocalVolumeTest, ZeroedExtentSectorMarksWholeVolume) {
+  write_block(0, 1);
+  lose_power();
+  ASSERT_TRUE((*disk.open_file(kStatePath, OpenMode::kExisting))->write_zeros({2 * StateFile::kSlotBytes, 512}, false));
+  EXPECT_EQ(get_refusal_after_restart(), "");
+  EXPECT_EQ(volume->take_initial_backlog().get_total_bytes(), kSizeBytes);
+}
+
+TEST_F(LocalVolumeTest, TruncatedStateFileMarksWholeVolumeOnce) {
+  write_block(0, 1);
+  stop_cleanly();
+  ASSERT_TRUE((*disk.open_file(kStatePath, OpenMode::kExisting))->resize(2 * StateFile::kSlotBytes));
+  EXPECT_EQ(get_refusal_after_restart(), "");
+  EXPECT_EQ(volume->take_initial_backlog().get_total_bytes(), kSizeBytes);
+  volume->get_store().get_intents().unmark_all();
+  stop_cleanly();
+  EXPECT_EQ(get_refusal_after_restart(), "");
+  EXPECT_TRUE(volume->take_initial_backlog().is_empty());
+}
+
+TEST_F(LocalVolumeTest, ExtentSectorWithItsPreviousContentMarksWholeVolume) {
+  write_block(0, 1);
+  std::vector<uint8_t> sector(sizeof(ExtentSector));
+  disk.get_content(kStatePath).read(2 * StateFile::kSlotBytes, sector);
+  write_block(8192, 2);
+  stop_cleanly();
+  ASSERT_TRUE((*disk.open_file(kStatePath, OpenMode::kExisting))->write(2 * StateFile::kSlotBytes, sector));
+  EXPECT_EQ(get_refusal_after_restart(), "");
+  EXPECT_EQ(volume->take_initial_backlog().get_total_bytes(), kSizeBytes);
+}
+
+TEST_F(LocalVolumeTest, StateFileThatWasNotLoadedIsNotReplaced) {
+  EXPECT_FALSE(StateFile(disk, kStatePath).store({}, {}));
+  EXPECT_TRUE(StateFile(disk, kStatePath).load()->state->has_group());
+}
+
+TEST_F(LocalVolumeTest, TouchedFileIsServedAfterAStopWithoutDigest) {
+  write_block(0, 1);
+  stop_cleanly();
+  StateFile state_file(disk, kStatePath);
+  pb::VolumeState state = state_file.load()->state.value();
+  state.mutable_clean_stop()->clear_digested_bytes();
+  state.mutable_clean_stop()->clear_modification_time_ns();
+  ASSERT_TRUE(state_file.store(state, {}));
+  EXPECT_EQ(get_refusal_after_restart(), "");
+  EXPECT_TRUE(volume->get_state().may_lack_committed_writes());
 }
 
 TEST_F(LocalVolumeTest, MissingFileIsRefused) {

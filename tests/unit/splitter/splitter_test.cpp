@@ -174,9 +174,11 @@ TEST_F(SplitterTest, FailedSyncIsNotAcknowledgedAndIsReported) {
   EXPECT_THAT(site.last_report.streams(0).problem(), testing::HasSubstr("fdatasync"));
 }
 
-TEST_F(SplitterTest, VolumeIsNotReopenedAfterFailedSyncAtStart) {
+TEST_F(SplitterTest, FailedSyncAtStartDiscardsTheCachedPagesAndRefusesEarlierClients) {
+  const uint64_t restore_generation = device->get_restore_generation();
   write_block(0, 1);
   world.scheduler.run_for(1s);  // A start syncs the fingerprinted blocks.
+  write_block(kBlock, 2);
   kill_splitter();
   config.volumes[0].state_path = "/state";
   ASSERT_TRUE(disk.rename_path(kStatePath, "/state"));
@@ -185,8 +187,28 @@ TEST_F(SplitterTest, VolumeIsNotReopenedAfterFailedSyncAtStart) {
   disk.set_faults({});
   world.scheduler.run_for(5s);
   const auto opened = world.scheduler.run_until_complete(splitter->open_export("data"));
-  ASSERT_FALSE(opened);
-  EXPECT_THAT(opened.error().message, testing::HasSubstr("fdatasync"));
+  EXPECT_NE(opened.value()->get_restore_generation(), restore_generation);
+  EXPECT_EQ(read_production_byte(kBlock), 0);
+  wait_for_replication();
+  EXPECT_EQ(get_last_gap_reason(), pb::GAP_REASON_CACHE_LOSS);
+}
+
+TEST_F(SplitterTest, SnapshotWithoutAFlushedWriteIsRefusedAfterPowerLossUnderLoad) {
+  write_block(0, 1);
+  write_block(kBlock, 1);
+  world.scheduler.run_for(1s);
+  const auto old_volume = disk.take_snapshot(kPath);
+  const auto old_state = disk.take_snapshot(kStatePath);
+  ASSERT_TRUE(wait_for_write(start_write(2 * kBlock, 2, kBlock, /*force_unit_access=*/true)));
+  for (int count = 0; count < 15; ++count) {
+    write_block(3 * kBlock, 3);
+    world.scheduler.run_for(10ms);
+  }
+  kill_splitter();
+  disk.lose_power();
+  disk.restore_snapshot(kPath, old_volume);
+  disk.restore_snapshot(kStatePath, old_state);
+  EXPECT_THAT(restart_and_get_refusal(), testing::HasSubstr("its state file is older"));
 }
 
 TEST_F(SplitterTest, CrashResendsOnlyDifferencesAndReportsUnknownLag) {
@@ -831,6 +853,16 @@ TEST_F(SpillingTest, LinkCutsOfManyBuffersLeaveNoGapAndNoFile) {
   EXPECT_EQ(site.copy.summary.ranges_size(), 1);
   EXPECT_EQ(get_resync_bytes(), 0);
   EXPECT_THAT(disk.list_files("/data"), testing::IsEmpty());
+}
+
+TEST_F(SpillingTest, SpilledWritesTakeNoBufferSpaceEach) {
+  site.is_link_up = false;
+  for (uint64_t index = 0; index < 20'000; ++index) {
+    ASSERT_TRUE(wait_for_write(start_write(index * 512 % FakeSite::kVolumeBytes, ++value, 512)));
+  }
+  site.is_link_up = true;
+  wait_for_replication();
+  EXPECT_EQ(site.copy.summary.ranges_size(), 1);
 }
 
 TEST_F(SpillingTest, FullSpillFileFallsBackToDirtyTracking) {

@@ -1,0 +1,12 @@
+// Keeps the committed writes that a host's resync may have replaced with older content; see GAP_REASON_CACHE_LOSS.
+#pragma once
+
+#include "coordinator/workflows/holds.h"
+
+namespace tidemark::coordinator {
+
+// Holds the last point before each such resync, once. Until then, that point is pinned as the newest or as the last
+// confirmed one.
+void hold_points_before_resyncs(GroupContext& group, GroupDraft& draft);
+
+}  // namespace tidemark::coordinator

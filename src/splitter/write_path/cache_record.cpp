@@ -1,0 +1,61 @@
+#include "splitter/write_path/cache_record.h"
+
+#include "base/object_bytes.h"
+
+namespace tidemark::splitter {
+
+void CacheRecord::open(std::unique_ptr<VolatileFile> file) {
+  const std::scoped_lock lock(mutex_);
+  file_ = std::move(file);
+  CacheState stored = CacheState::kClean;
+  if (file_) file_->read(0, get_mutable_object_bytes(stored));
+  set_state(std::max(state_, std::min(stored, CacheState::kLost)));
+}
+
+void CacheRecord::close() {
+  const std::scoped_lock lock(mutex_);
+  file_.reset();
+}
+
+CacheState CacheRecord::get_state() const {
+  const std::scoped_lock lock(mutex_);
+  return state_;
+}
+
+void CacheRecord::begin_write() {
+  const std::scoped_lock lock(mutex_);
+  ++begun_write_count_;
+  if (state_ == CacheState::kClean) set_state(CacheState::kDirty);
+}
+
+void CacheRecord::end_write() {
+  const std::scoped_lock lock(mutex_);
+  ++ended_write_count_;
+}
+
+std::optional<uint64_t> CacheRecord::get_idle_write_count() const {
+  const std::scoped_lock lock(mutex_);
+  return begun_write_count_ == ended_write_count_ ? std::optional(begun_write_count_) : std::nullopt;
+}
+
+void CacheRecord::note_sync(std::optional<uint64_t> write_count) {
+  const std::scoped_lock lock(mutex_);
+  if (state_ == CacheState::kDirty && write_count == begun_write_count_) set_state(CacheState::kClean);
+}
+
+void CacheRecord::note_loss() {
+  const std::scoped_lock lock(mutex_);
+  set_state(CacheState::kLost);
+}
+
+void CacheRecord::clear_loss() {
+  const std::scoped_lock lock(mutex_);
+  if (state_ == CacheState::kLost) set_state(CacheState::kDirty);
+}
+
+void CacheRecord::set_state(CacheState state) {
+  state_ = state;
+  if (file_) file_->write(0, get_object_bytes(state));
+}
+
+}  // namespace tidemark::splitter

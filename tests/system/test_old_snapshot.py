@@ -1,0 +1,55 @@
+"""An asynchronous host returns from a power loss with an old disk that differs only in a marked region."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from harness import connect_nbd, wait_until
+from harness.production_storage import read_point
+
+OLD_BLOCK, NEW_BLOCK = b"o" * 4096, b"n" * 4096
+VOLUME = "host0-vol0"
+
+
+def restart_with_old_volume(cluster):
+    """The old volume keeps the current state file, and has its fingerprint. Returns whether it is refused."""
+    (volume,) = cluster.get_volumes()
+    with connect_nbd(volume["nbd_uri"]) as handle:
+        handle.pwrite(NEW_BLOCK, 0)
+        handle.flush()
+        for index in range(8):
+            handle.pwrite(OLD_BLOCK, (index + 1) * 4096)
+    # Only a stop certainly renews the fingerprints. The next write marks the first block again.
+    cluster.stop_nodes("host0")
+    cluster.start_nodes("host0")
+    with connect_nbd(volume["nbd_uri"]) as handle:
+        handle.pwrite(OLD_BLOCK, 9 * 4096)
+        cluster.create_bookmark()
+        cluster.kill_nodes("host0")
+    with open(volume["path"], "r+b") as file:
+        file.write(OLD_BLOCK)
+    shutil.rmtree(cluster.directory / "run" / "host0")
+    Path(volume["path"] + ".tidemark.writes").unlink()
+    cluster.start_nodes("host0")
+
+    def get_settled_state():
+        state = cluster.get_group_status()["state"]
+        return state if state == "refused" or (state == "replicating" and find_hold(cluster)) else None
+
+    return wait_until(get_settled_state, "the end of the resync", 30) == "refused"
+
+
+def find_hold(cluster):
+    bookmarks = cluster.run_admin_command("bookmark", "list", "group0")["bookmarks"]
+    return next((entry["name"] for entry in bookmarks if entry["name"].startswith("before-resync-")), None)
+
+
+def test_point_before_the_resync_is_held(small_cluster):
+    restart_with_old_volume(small_cluster)
+    assert read_point(small_cluster, VOLUME, len(NEW_BLOCK), at=find_hold(small_cluster)) == NEW_BLOCK
+
+
+@pytest.mark.xfail(strict=True, reason="a client's unreplicated write of the old content leaves the same evidence")
+def test_old_volume_is_refused(small_cluster):
+    assert restart_with_old_volume(small_cluster)

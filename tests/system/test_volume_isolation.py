@@ -1,0 +1,102 @@
+"""A volume that hangs, fails or is held by another program blocks none of its host's other volumes."""
+
+import signal
+
+import nbd
+import pytest
+
+from harness import connect_nbd, run_command, wait_until
+from harness.production_storage import (
+    MEBIBYTE,
+    freeze_file_system,
+    get_volume_uri,
+    protect_volume,
+    wait_for_export,
+    wait_for_reason,
+)
+
+
+def write_healthy_volume(cluster):
+    uri = get_volume_uri(cluster, "host0-vol0")
+    run_command("qemu-io", "--format=raw", "--cmd", "write 0 4k", uri, timeout_seconds=30)
+
+
+def test_reads_of_a_hung_device(storage, small_cluster):
+    mount_point = storage.mount_ext4("outer")
+    backing_path = mount_point / "disk"
+    backing_path.write_bytes(b"1" * 64 * MEBIBYTE)
+    device = storage.attach_loop_device(backing_path)
+    with connect_nbd(protect_volume(small_cluster, "hung", device, group="other")) as hung:
+        run_command("blockdev", "--flushbufs", device)
+        with freeze_file_system(mount_point):
+            # The loop device handles its requests in order, and the read-ahead of the reads uses up its tags.
+            hung.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(4096)), 0, flags=nbd.CMD_FLAG_FUA)
+            write_healthy_volume(small_cluster)
+            for index in range(1, 257):
+                hung.aio_pread(nbd.Buffer(4096), index * 200 * 1024)
+                hung.poll(0)
+            write_healthy_volume(small_cluster)
+
+
+def test_start_with_a_hung_volume(storage, small_cluster):
+    mount_point = storage.mount_ext4("data")
+    uri = protect_volume(small_cluster, "hung", storage.create_file("data/disk"), group="other")
+    small_cluster.stop_nodes("host0")
+    with freeze_file_system(mount_point):
+        small_cluster.start_nodes("host0")
+        write_healthy_volume(small_cluster)
+        wait_for_reason(small_cluster, "still being opened", "other")
+    wait_for_export(uri)
+    small_cluster.wait_for_group_status("other", health="ok")
+
+
+def test_stop_with_a_hung_volume_detaches_the_other_group(storage, small_cluster):
+    mount_point = storage.mount_ext4("data")
+    protect_volume(small_cluster, "hung", storage.create_file("data/disk"), group="other")
+    with freeze_file_system(mount_point):
+        small_cluster.signal_nodes(signal.SIGTERM, "host0")
+        wait_until(lambda: "volume_stopped volume=host0-vol0" in small_cluster.read_log("host0"), "the clean stop", 60)
+
+
+def test_change_of_mode_with_a_hung_state_file(storage, start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, appliances=1, volume_size="4MiB", rtt="2ms", mode="sync")
+    mount_point = storage.mount_ext4("data")
+    protect_volume(cluster, "hung", storage.create_file("data/disk"))
+    cluster.set_link(down=True)
+    with freeze_file_system(mount_point):
+        cluster.run_admin_command("group", "set-mode", "group0", "async")
+        write_healthy_volume(cluster)
+
+
+def test_change_of_mode_with_a_failed_state_file(storage, start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, appliances=1, volume_size="4MiB", rtt="2ms", mode="sync")
+    mount_point = storage.mount_ext4("data")
+    protect_volume(cluster, "failed", storage.create_file("data/disk"))
+    run_command("xfs_io", "-x", "-c", "shutdown", mount_point)
+    cluster.set_link(down=True)
+    cluster.run_admin_command("group", "set-mode", "group0", "async")
+    write_healthy_volume(cluster)
+
+
+def test_start_without_the_mount_of_a_volume(storage, small_cluster):
+    storage.mount_ext4("data")
+    protect_volume(small_cluster, "late", storage.create_file("data/disk"))
+    small_cluster.stop_nodes("host0")
+    storage.unmount("data")
+    storage.mount("data", "-t", "tmpfs", "-o", "ro", "tmpfs")
+    small_cluster.start_nodes("host0")
+    write_healthy_volume(small_cluster)
+
+
+def test_start_with_a_volume_below_a_loop_device(storage, small_cluster):
+    path = storage.create_file("disk")
+    uri = protect_volume(small_cluster, "held", path, group="other")
+    small_cluster.stop_nodes("host0")
+    device = storage.attach_loop_device(path)
+    small_cluster.start_nodes("host0")
+    write_healthy_volume(small_cluster)
+    wait_for_reason(small_cluster, f"backs device={device}", "other")
+    with pytest.raises(nbd.Error), connect_nbd(uri):
+        pass
+    storage.close()
+    wait_for_export(uri)
