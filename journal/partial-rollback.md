@@ -27,4 +27,4 @@ asynchronous mode, the heads are no consistent cut, so a failover keeps undoing 
 
 A failover cannot undo the stream of an excluded host whose copies are all down. Undoing it later would race with that host's
 splitter after a failback. So `volume accept --keep recovery` refuses its restored volumes, and names the rollback that repairs them.
-Its salvage image serves for the other volumes' last writes, and can hold those volumes partly restored.
+Its salvage image serves for the other volumes' last writes, and omits the restored volumes.

@@ -14,8 +14,8 @@ The host cleared `is_partly_overwritten` when its own round was done.
 ## Fix
 
 It stores the finished rollback's id, and clears the flag only when its stream's `completed_rollback_id` is the same. That
-made the host's second barrier unnecessary. `volume accept --keep recovery` refuses a stream whose newest image is the
-abandoned revert record, and names the rollback that repairs it.
+made the host's second barrier unnecessary. `volume accept --keep recovery` restores the image before an abandoned revert
+record. A salvage image omits the volumes whose partial rollback a failover could not undo.
 
 ## Test
 

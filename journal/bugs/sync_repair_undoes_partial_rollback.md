@@ -14,6 +14,7 @@ them.
 ## Fix
 
 A finished rollback stores the stream's committed GSN as `full_resync_gsn`, so no earlier session repairs the volume.
+`volume accept --keep recovery` had the same mistake; the coordinator now names the image at the end of that resync.
 
 ## Test
 

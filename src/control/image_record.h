@@ -47,6 +47,7 @@ inline Gsn get_image_size_point(const pb::ImageRecord& image) {
 
 // Returns nullopt if `image` lacks the volume. The point of a salvage image can follow the volume's last offered point.
 inline std::optional<uint64_t> get_volume_size(const pb::VolumeSpec& volume, const pb::ImageRecord& image) {
+  if (std::ranges::count(image.omitted_volume_ids(), volume.id()) > 0) return std::nullopt;
   const Gsn point = get_image_size_point(image);
   if (!image.has_cut() || point > from_proto(volume.salvaged_until())) return get_volume_size(volume, point);
   pb::VolumeSpec before_removal = volume;

@@ -8,7 +8,7 @@
 #include "coordinator/points/point_operations.h"
 #include "coordinator/recovery_coordinator.h"
 #include "coordinator/workflows/holds.h"
-#include "coordinator/workflows/partial_rollback.h"
+#include "coordinator/workflows/recovery_copy.h"
 #include "coordinator/workflows/salvage_images.h"
 
 namespace tidemark {

@@ -136,7 +136,8 @@ Task<Result<Json>> accept_volume(SourceGroupState& state, AdminRequest request) 
     check.set_stream_id(stream.id());
     check.set_volume(name);
     RpcCaller& route = state.context.router.get_coordinator_route(Site::kRecovery, check.group());
-    CO_RETURN_IF_ERROR(co_await route.call(check, kHoldTimeout));
+    CO_ASSIGN_OR_RETURN(const auto reply, co_await route.call(check, kHoldTimeout));
+    if (reply.has_image()) request.arguments["image_gsn"] = format_gsn(from_proto(reply.image()));
   }
   CO_RETURN_IF_ERROR(co_await state.commit_command(request, {}));
   CO_ASSIGN_OR_RETURN(Json result, co_await run_host_operation(state, stream.host(), request));

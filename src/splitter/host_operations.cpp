@@ -77,8 +77,13 @@ Task<Result<std::string>> run_accept(HostContext& host, std::vector<Stream*> str
   }
   CO_ASSIGN_OR_RETURN(Stream* const stream, find_volume_stream(host, streams, name));
   StreamVolume& member = *host.find_volume(name)->membership;
-  CO_ASSIGN_OR_RETURN(Json result, co_await run_in_scope(stream->get_tasks(),
-                                                         accept_volume(host, *stream, member, keep == "recovery")));
+  std::optional<Gsn> image_gsn;
+  if (arguments.contains("image_gsn")) {
+    CO_ASSIGN_OR_RETURN(image_gsn, parse_gsn(get_argument(arguments, "image_gsn")));
+  }
+  CO_ASSIGN_OR_RETURN(
+      Json result,
+      co_await run_in_scope(stream->get_tasks(), accept_volume(host, *stream, member, keep == "recovery", image_gsn)));
   VolumeClients::CallerKeys callers;
   for (const Json& key : arguments.value("caller_processes", Json::array())) {
     if (key.is_string()) callers.Add(key.get<std::string>());

@@ -110,6 +110,8 @@ def test_recovery_copy_that_missed_the_undo_is_not_accepted(start_cluster):
     accept = functools.partial(cluster.run_admin_command, "volume", "accept", "group0", volume["name"], yes=True)
     assert "interrupted rollback" in expect_failure(1, accept, keep="recovery")
     wait_until(lambda: accept(keep="production"), "the acceptance")
+    for salvage in cluster.run_admin_command("salvage", "list", "group0")["salvages"]:
+        assert volume["name"] not in salvage["volume_names"]
     roll_back_volumes(cluster, "damaged", [volume["name"]])
     assert cluster.hash_production() == cluster.hash_point("damaged")
 

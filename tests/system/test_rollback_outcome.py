@@ -34,6 +34,13 @@ def wait_for_finished_part(cluster, host, log_offset=0):
     wait_until(lambda: "restore_round_finished" in cluster.read_log(host)[log_offset:], f"the round of host={host}")
 
 
+def accept_recovery_copy(cluster, name):
+    wait_until(
+        lambda: cluster.run_admin_command("volume", "accept", "group0", name, keep="recovery", yes=True),
+        f"the acceptance of volume={name}",
+    )
+
+
 def replace_volume(cluster, name):
     cluster.run_admin_command("volume", "remove", "group0", name, yes=True)
     cluster.run_admin_command("volume", "add", "group0", f"{name[:5]}:{name}")
@@ -59,19 +66,12 @@ def test_host_that_finished_an_abandoned_rollback_is_refused(start_small_cluster
     wait_until(lambda: "was interrupted" in str(cluster.get_group_status()["reasons"]), "the refusal")
     with pytest.raises(nbd.Error):
         hash_volumes({"volumes": cluster.get_volumes(host="host0")})
-
-    def accept(keep):
-        return cluster.run_admin_command("volume", "accept", "group0", "host0-vol0", keep=keep, yes=True)
-
-    assert "interrupted rollback" in expect_failure(1, accept, "recovery")
-    wait_until(lambda: accept("production"), "the acceptance")
-    bookmarks = cluster.run_admin_command("bookmark", "list", "group0")["bookmarks"]
-    (undo_bookmark,) = [entry["name"] for entry in bookmarks if entry["name"].startswith("before-rollback")]
-    roll_back(cluster, undo_bookmark, volume="host0-vol0")
-    assert cluster.hash_production() == model.get_hashes()
+    accept_recovery_copy(cluster, "host0-vol0")
+    assert cluster.hash_new_point() == cluster.hash_production() == model.get_hashes()
 
 
-def test_restart_does_not_undo_a_rollback_of_some_volumes(start_small_cluster):
+@pytest.mark.parametrize("loses_disk", [False, True])
+def test_restart_does_not_undo_a_rollback_of_some_volumes(start_small_cluster, loses_disk):
     cluster = start_small_cluster(mode="sync")
     model, point, model.contents = write_two_versions(cluster)
     cluster.set_link(bandwidth="1MB/s")
@@ -88,7 +88,11 @@ def test_restart_does_not_undo_a_rollback_of_some_volumes(start_small_cluster):
         wait_until(
             lambda: cluster.get_group_status(site="recovery")["state"] != "rolling_back", "the end of the rollback"
         )
+        if loses_disk:
+            os.unlink(model.volumes[0]["path"])
         cluster.start_nodes("host0")
+        if loses_disk:
+            accept_recovery_copy(cluster, "host0-vol0")
         rollback.result()
     assert cluster.hash_new_point() == cluster.hash_production() == model.get_hashes()
 

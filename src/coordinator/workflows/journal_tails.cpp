@@ -4,6 +4,7 @@
 
 #include "control/image_record.h"
 #include "coordinator/commands/images.h"
+#include "coordinator/workflows/recovery_copy.h"
 #include "protocol/group_spec.h"
 #include "protocol/stream_summary.h"
 
@@ -55,6 +56,16 @@ std::optional<std::string> hold_journal_tails(GroupContext& group, GroupDraft& d
     const pb::StreamSummary* summary = group.copies.get_points().find_summary(stream_id);
     const Gsn gsn = summary == nullptr ? Gsn() : get_tail_gsn(*summary, hold.last_gsn);
     if (gsn.is_zero() || !check_cut_is_readable(*draft.retention, make_pin("", {gsn, {}}).cut(), {stream_id})) continue;
+    bool has_volume = false;
+    for (const pb::VolumeSpec& volume : find_stream(*draft.spec, stream_id)->volumes()) {
+      const bool is_partly_restored =
+          has_missed_undo(group.copies.get_points(), *draft.state, stream_id, volume.id()) ||
+          (std::ranges::count(draft.state->partly_restored_volume_ids(), volume.id()) > 0 &&
+           gsn < get_production_end_gsn(*summary));
+      if (is_partly_restored) image.add_omitted_volume_ids(volume.id());
+      has_volume = has_volume || !is_partly_restored;
+    }
+    if (!has_volume) continue;
     (*pin.mutable_cut()->mutable_overrides())[stream_id] = to_proto(gsn);
     image.add_stream_ids(stream_id);
     if (gsn > newest.gsn) newest = {gsn, get_highest_point(*summary).time};

@@ -7,7 +7,6 @@
 #include "coordinator/workflows/restore_steps.h"
 #include "protocol/extent_batch.h"
 #include "protocol/group_spec.h"
-#include "protocol/stream_summary.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -165,17 +164,6 @@ void record_missed_undo(GroupDraft& draft, const HostSet& hosts) {
   }
 }
 
-// Whether the stream's last consistent image is the revert record of a rollback that a failover has replaced.
-bool has_abandoned_revert(const OfferedPoints& points, const pb::CoordinatorState& state, StreamId stream_id) {
-  const pb::StreamSummary* summary = points.find_summary(stream_id);
-  const auto entry = state.abandoned_rollback_generations().find(stream_id);
-  if (summary == nullptr || entry == state.abandoned_rollback_generations().end()) return false;
-  const Gsn consistent_gsn = get_consistent_gsn(*summary);
-  return get_generation(consistent_gsn.term) == entry->second &&
-         consistent_gsn > points.get_last_covered_gsn(stream_id) &&
-         (summary->sync_sessions().empty() || consistent_gsn > from_proto(summary->sync_sessions().rbegin()->end()));
-}
-
 Point get_undo_point(const pb::Retention& retention) {
   return get_pin_point(*find_pin(retention, kPartialRollbackPin));
 }
@@ -268,26 +256,6 @@ Task<Status> undo_partial_rollback(GroupContext& group, HostSet unfenced_hosts) 
     draft.spec.edit_value().set_generation(draft.spec->generation() + 1);
     return {};
   });
-}
-
-Task<ReplyResult<pb::CheckRecoveryCopy>> check_recovery_copy(GroupContext& group, pb::CheckRecoveryCopy request) {
-  const auto spec = group.store.get_spec();
-  const auto state = group.store.get_state();
-  const pb::StreamSpec* stream = find_stream(*spec, request.stream_id());
-  if (stream == nullptr)
-    co_return make_error(ErrorCode::kNotFound, "group={} has no volume={:?}", spec->name(), request.volume());
-  const uint32_t covered_generation = get_generation(group.copies.get_points().get_last_covered_gsn(stream->id()).term);
-  const bool is_reverted = has_abandoned_revert(group.copies.get_points(), *state, stream->id());
-  for (const pb::VolumeSpec& volume : stream->volumes()) {
-    const auto entry = state->missed_undo_generations().find(volume.id());
-    const bool has_missed_undo = entry != state->missed_undo_generations().end() && covered_generation <= entry->second;
-    if (volume.name() != request.volume() || !(has_missed_undo || is_reverted)) continue;
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "the recovery copy of volume={0} has a part of an interrupted rollback; use --keep "
-                         "production, and then `rollback {1} --volume {0} --at WHEN`",
-                         volume.name(), spec->name());
-  }
-  co_return pb::CheckRecoveryCopy::Reply();
 }
 
 }  // namespace tidemark::coordinator

@@ -28,8 +28,4 @@ void release_partial_rollback(const OfferedPoints& points, GroupDraft& draft);
 // content, it sets `undo_error` too, and the final cut is the newest offered point.
 Task<Status> undo_partial_rollback(GroupContext& group, HostSet unfenced_hosts);
 
-// kFailedPrecondition if the volume missed those records, or has the revert record of an abandoned rollback of all
-// volumes, and its stream has covered no point since.
-Task<ReplyResult<pb::CheckRecoveryCopy>> check_recovery_copy(GroupContext& group, pb::CheckRecoveryCopy request);
-
 }  // namespace tidemark::coordinator

@@ -12,10 +12,12 @@ using Json = nlohmann::json;
 // A refusal is reported before the stream has opened the epoch that an acceptance needs.
 constexpr Duration kEpochTimeout = 10s;
 
-// Returns the stream's newest consistent GSN, or the group's latest point, which is pinned, if that one is trimmed.
-Task<Result<Gsn>> find_restorable_gsn(VolumeComparer& comparer, pb::StreamSummary summary) {
+// Returns `image_gsn` or the stream's newest consistent GSN, or else the group's latest point, which is pinned, if that
+// one is trimmed.
+Task<Result<Gsn>> find_restorable_gsn(VolumeComparer& comparer, pb::StreamSummary summary,
+                                      std::optional<Gsn> image_gsn) {
   const StreamVolume& member = comparer.get_member();
-  const Gsn consistent_gsn = get_consistent_gsn(summary);
+  const Gsn consistent_gsn = image_gsn.value_or(get_consistent_gsn(summary));
   for (const Gsn gsn : std::array{consistent_gsn, member.writer.get_group().lag.get_offered_point()}) {
     if (gsn.is_zero() || gsn > consistent_gsn || is_withdrawn(summary, gsn)) continue;
     const auto listing = co_await comparer.get_remote().list_changes(get_read_gsn(summary, gsn), {}, {0, kBlockBytes});
@@ -42,11 +44,12 @@ Task<Status> prepare_volume(StreamVolume& member) {
 }
 
 // The stream records nothing while one of its volumes is refused, so its images do not change during the copy.
-Task<Result<Json>> copy_recovery_image(HostContext& host, Stream& stream, StreamVolume& member) {
+Task<Result<Json>> copy_recovery_image(HostContext& host, Stream& stream, StreamVolume& member,
+                                       std::optional<Gsn> image_gsn) {
   const pb::StreamSummary summary = co_await stream.fetch_summary();
   ScanSlots slots(ImageCopier::kVisitorCount);
   VolumeComparer comparer(host, member, slots);
-  CO_ASSIGN_OR_RETURN(const Gsn gsn, co_await find_restorable_gsn(comparer, summary));
+  CO_ASSIGN_OR_RETURN(const Gsn gsn, co_await find_restorable_gsn(comparer, summary, image_gsn));
   CO_RETURN_IF_ERROR(co_await prepare_volume(member));
   CopyProgress progress;
   ImageCopier copier(comparer, get_read_gsn(summary, gsn), progress);
@@ -78,7 +81,8 @@ Status check_acceptable(const Stream& stream, const LocalVolume& volume) {
 
 }  // namespace
 
-Task<Result<Json>> accept_volume(HostContext& host, Stream& stream, StreamVolume& member, bool keeps_recovery) {
+Task<Result<Json>> accept_volume(HostContext& host, Stream& stream, StreamVolume& member, bool keeps_recovery,
+                                 std::optional<Gsn> image_gsn) {
   LocalVolume& volume = member.volume;
   co_await wait_until(host.runtime, host.changed, kEpochTimeout, [&] {
     return stream.is_blocked() || !volume.is_refused() || volume.get_state().group().is_fenced();
@@ -89,7 +93,7 @@ Task<Result<Json>> accept_volume(HostContext& host, Stream& stream, StreamVolume
   const pb::StreamSummary summary = stream.get_checked_summary();
   Json result{{"bytes_transferred", 0}};
   if (keeps_recovery) {
-    CO_ASSIGN_OR_RETURN(result, co_await copy_recovery_image(host, stream, member));
+    CO_ASSIGN_OR_RETURN(result, co_await copy_recovery_image(host, stream, member, image_gsn));
   } else {
     CO_RETURN_IF_ERROR(co_await volume.get_file().open(OpenMode::kExisting));
     CO_RETURN_IF_ERROR(co_await prepare_volume(member));
