@@ -1,12 +1,20 @@
 #include "appliance/appliance.h"
 
 #include "control/site_operations.h"
+#include "control/store_site.h"
 #include "coordinator/coordinator_service.h"
 #include "recovery/recovery_service.h"
 #include "rpc/server.h"
 #include "source/source_service.h"
 
 namespace tidemark {
+namespace {
+
+Task<Status> check_source_store(const ApplianceConfig& config, const StoreSnapshot& snapshot) {
+  co_return check_store_site(config, snapshot);
+}
+
+}  // namespace
 
 Result<std::unique_ptr<Appliance>> Appliance::start(Runtime& runtime, ApplianceConfig config, ControlStore& store) {
   std::unique_ptr<Appliance> appliance(new Appliance(runtime, std::move(config), store));
@@ -18,6 +26,7 @@ Appliance::Appliance(Runtime& runtime, ApplianceConfig config, ControlStore& sto
     : context_(runtime, std::move(config), store), server_(std::make_unique<RpcServer>(runtime, context_.dispatcher)) {
   add_site_operations(context_);
   if (context_.config.site == Site::kSource) {
+    context_.mirror.set_store_check(std::bind_front(check_source_store, std::cref(context_.config)));
     source_ = std::make_unique<SourceService>(context_);
   } else {
     recovery_ = std::make_unique<RecoveryService>(context_);

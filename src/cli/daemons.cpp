@@ -11,6 +11,7 @@
 #include "io/http_server.h"
 #include "io/worker_pool.h"
 #include "nbd/nbd_server.h"
+#include "recovery/storage/directory_owner.h"
 #include "splitter/splitter.h"
 
 namespace tidemark::cli {
@@ -50,6 +51,11 @@ ApiBackend create_api_backend(ApplianceContext& context) {
   return {.execute_operation = [&context](AdminRequest request) { return context.admin.execute(std::move(request)); },
           .check_readiness = [&context] { return context.mirror.synchronize(); },
           .list_appliance_expiry_times = [&context] { return context.membership.list_certificate_expiry_times(); }};
+}
+
+Task<Status> wait_for_termination(SystemRuntime& runtime) {
+  co_await runtime.wait_for_termination_signal();
+  co_return Status();
 }
 
 // A second process must fail before it registers in etcd, where it would displace the first one. A directory that is
@@ -112,6 +118,7 @@ Task<Status> serve_appliance(SystemRuntime& runtime, ApplianceConfig config) {
   std::shared_ptr<File> lock;
   if (config.site == Site::kRecovery) {
     CO_ASSIGN_OR_RETURN(lock, lock_data_directory(runtime.get_file_system(), config.data_directory));
+    CO_RETURN_IF_ERROR(check_directory_owner(runtime.get_file_system(), config));
   }
   const std::unique_ptr<ControlStore> store = create_etcd_store(runtime, config.etcd_endpoints);
   CO_ASSIGN_OR_RETURN(const auto appliance, Appliance::start(runtime, config, *store));
@@ -125,7 +132,8 @@ Task<Status> serve_appliance(SystemRuntime& runtime, ApplianceConfig config) {
   notify_readiness();
   spdlog::info("appliance_started name={} site={} api_address={} version={}", config.name, get_site_name(config.site),
                config.api_address, TIDEMARK_VERSION);
-  co_await runtime.wait_for_termination_signal();
+  CO_RETURN_IF_ERROR(co_await wait_for_first(wait_for_termination(runtime),
+                                             appliance->get_context().membership.wait_for_displacement()));
   if (nbd_server) co_await drain_nbd_server(runtime, *nbd_server);
   co_return Status();
 }

@@ -165,6 +165,8 @@ Task<Result<Json>> AdminService::try_route_request(const AdminOperation& operati
     co_return co_await forward_request(route, request, false);
   }
   if (!mirror_.is_loaded()) {
+    if (const Status& status = mirror_.get_store_status(); !status)
+      co_return std::unexpected(Error{ErrorCode::kWrongNode, status.error().message});
     co_return make_error(ErrorCode::kWrongNode, "appliance={} has not reached etcd yet", config_.name);
   }
   if (operation.target == OperationTarget::kAnyAppliance) co_return co_await run_handler(operation, request);

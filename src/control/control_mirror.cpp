@@ -47,11 +47,13 @@ int64_t ControlMirror::get_prefix_revision(const std::string& prefix) const {
 Task<Status> ControlMirror::synchronize() {
   const int64_t initial_revision = revision_;
   CO_ASSIGN_OR_RETURN(const StoreSnapshot snapshot, co_await store_.read_prefix(kStoreIdKey));
-  if (!is_loaded() || is_from_other_store(snapshot, initial_revision)) co_return co_await reload();
+  if (!is_loaded() || !store_status_ || is_from_other_store(snapshot, initial_revision)) co_return co_await reload();
   co_return co_await wait_for_revision(snapshot.revision);
 }
 
 Task<Status> ControlMirror::commit(Transaction transaction) {
+  if (store_check_ && !is_loaded()) CO_RETURN_IF_ERROR(co_await synchronize());
+  CO_RETURN_IF_ERROR(store_status_);
   // The revisions in the other conditions can also occur in a new cluster.
   if (const auto id = entries_.find(kStoreIdKey); id != entries_.end()) {
     transaction.conditions.push_back({get_guard_key(id->second.bytes), id->second.revision});
@@ -115,8 +117,8 @@ Task<> ControlMirror::follow_changes() {
     Result<StoreSnapshot> snapshot;
     do {
       co_await sleep_for(runtime_, kRetryDelay);
-      snapshot = co_await store_.read_prefix(kStoreIdKey);
-    } while (!snapshot || is_from_other_store(*snapshot, revision_));
+      snapshot = co_await store_.read_prefix(store_check_ ? "" : kStoreIdKey);
+    } while (!snapshot || is_from_other_store(*snapshot, revision_) || !co_await check_store(*snapshot));
   }
 }
 
@@ -138,15 +140,26 @@ void ControlMirror::apply_changes(StoreSnapshot changes) {
   changed_.notify_all();
 }
 
+Task<Status> ControlMirror::check_store(const StoreSnapshot& snapshot) {
+  if (!store_check_) co_return Status();
+  const Status status = co_await store_check_(snapshot);
+  if (!status && store_status_) spdlog::error("etcd_refused error={:?}", status.error().message);
+  store_status_ = status;
+  co_return status;
+}
+
 // Replaces the content with a snapshot and restarts the watch from there.
 Task<Status> ControlMirror::reload() {
   const int64_t initial_revision = revision_;
   CO_ASSIGN_OR_RETURN(StoreSnapshot snapshot, co_await read_identified_store());
+  const auto is_outdated = [&] {
+    return is_loaded() && snapshot.revision <= revision_ && !is_from_other_store(snapshot, initial_revision);
+  };
+  if (!store_status_ || !is_outdated()) CO_RETURN_IF_ERROR(co_await check_store(snapshot));
+  if (is_outdated()) co_return Status();
   if (is_from_other_store(snapshot, initial_revision)) {
     ++replacement_count_;
     spdlog::warn("etcd_replaced revision={} previous_revision={}", snapshot.revision, initial_revision);
-  } else if (is_loaded() && snapshot.revision <= revision_) {
-    co_return Status();
   }
   watch_tasks_.cancel_all();
   confirmation_time_ = runtime_.get_monotonic_time();

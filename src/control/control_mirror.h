@@ -4,6 +4,7 @@
 #include <google/protobuf/message.h>
 
 #include <array>
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -40,7 +41,16 @@ class ControlMirror {
  public:
   using PrefixVersion = std::pair<uint64_t, int64_t>;
 
+  // Receives the whole content of the store, and returns why it must not be used.
+  using StoreCheck = std::function<Task<Status>(const StoreSnapshot&)>;
+
   ControlMirror(Runtime& runtime, ControlStore& store);
+
+  // `check` runs before the first load and after each interruption of the watch. While it fails, the mirror keeps its
+  // content, and the store counts as unavailable.
+  void set_store_check(StoreCheck check) { store_check_ = std::move(check); }
+  // The error of the last check, if it failed.
+  const Status& get_store_status() const { return store_status_; }
 
   // Until then the mirror is empty, which says nothing about the store.
   bool is_loaded() const { return revision_ != 0; }
@@ -115,11 +125,14 @@ class ControlMirror {
   void apply_changes(StoreSnapshot changes);
   Task<Result<StoreSnapshot>> read_identified_store();
   bool is_from_other_store(const StoreSnapshot& snapshot, int64_t initial_revision) const;
+  Task<Status> check_store(const StoreSnapshot& snapshot);
   Task<Status> reload();
   Task<Status> wait_for_revision(int64_t revision);
 
   Runtime& runtime_;
   ControlStore& store_;
+  StoreCheck store_check_;
+  Status store_status_;
   std::map<std::string, Entry> entries_;
   std::unordered_map<std::string_view, const Entry*> entry_index_;  // Refers to every element of `entries_`.
   int64_t revision_ = 0;

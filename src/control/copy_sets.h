@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <string>
+#include <vector>
 
 #include "control/control_mirror.h"
 #include "control/keys.h"
@@ -18,6 +19,15 @@ inline Versioned<pb::CopySet> get_copy_set(const ControlMirror& mirror, StreamId
 inline std::string get_lost_copy_key(StreamId stream_id, const std::string& appliance) {
   return kLostCopyPrefix + format_id(stream_id) + "/" + appliance;
 }
+
+// Likewise.
+inline std::string get_holder_key(StreamId stream_id, const std::string& appliance) {
+  return kHolderPrefix + format_id(stream_id) + "/" + appliance;
+}
+
+// Returns the appliances whose disks may have committed data of the stream: the members of the in-sync set, and then
+// the former members that have not deleted their copy, been declared lost or been removed from the site.
+std::vector<std::string> list_holders(const ControlMirror& mirror, StreamId stream_id);
 
 bool is_declared_lost(const ControlMirror& mirror, StreamId stream_id, const std::string& appliance);
 

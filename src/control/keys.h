@@ -11,6 +11,7 @@ namespace tidemark {
 
 // Both sites.
 inline const std::string kAppliancePrefix = "appliances/";      // + name: pb::ApplianceRecord
+inline const std::string kIncarnationPrefix = "incarnations/";  // + appliance name: pb::IncarnationRecord
 inline const std::string kGroupPrefix = "groups/";              // + name: pb::GroupSpec
 inline const std::string kLeaderPrefix = "leaders/";            // + group name: pb::LeaderRecord
 inline const std::string kDeletedGroupPrefix = "deleted/";      // + format_id(group id): pb::GroupSpec with name and id
@@ -27,6 +28,8 @@ inline const std::string kImagePrefix = "images/";            // + image id: pb:
 // + format_id(stream id) + "/" + appliance name, with an empty value: the operator has declared this copy lost. The
 // copies delete the key when they have acted on it.
 inline const std::string kLostCopyPrefix = "lost/";
+// With the same suffix and an empty value: the appliance has been in the in-sync set, and has not deleted its copy.
+inline const std::string kHolderPrefix = "holders/";
 
 inline std::string format_id(uint64_t id) { return fmt::format("{:016x}", id); }
 

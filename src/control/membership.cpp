@@ -16,6 +16,7 @@ constexpr Duration kPingInterval = 125ms;
 constexpr Duration kDisconnectionTimeout = 5s;
 constexpr Duration kRemoteReplyLifetime = 5s;
 constexpr Duration kHostRequestLifetime = 5s;
+constexpr Duration kIncarnationQueryTimeout = 1s;
 constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kUnregisteredDowntime = 24h;
 
@@ -25,6 +26,8 @@ Membership::Membership(Runtime& runtime, const ApplianceConfig& config, ControlM
                        RpcDispatcher& dispatcher, RpcClientPool& clients)
     : runtime_(runtime), config_(config), mirror_(mirror), clients_(clients), incarnation_(runtime.generate_random()) {
   dispatcher.add_handler<pb::Ping>(Access::kNodes, [this](pb::Ping, CallContext&) { return answer_ping(); });
+  dispatcher.add_handler<pb::GetIncarnation>(
+      Access::kAppliances, [this](pb::GetIncarnation, CallContext&) { return answer_incarnation_query(); });
   tasks_.spawn(maintain_records());
 }
 
@@ -92,10 +95,30 @@ Task<ReplyResult<pb::Ping>> Membership::answer_ping() {
   co_return reply;
 }
 
+Task<ReplyResult<pb::GetIncarnation>> Membership::answer_incarnation_query() {
+  pb::GetIncarnation::Reply reply;
+  reply.set_incarnation(incarnation_);
+  co_return reply;
+}
+
+Result<Transaction::Condition> Membership::get_ownership_condition() const {
+  const auto owner = mirror_.get_value<pb::IncarnationRecord>(kIncarnationPrefix + config_.name);
+  if (owner->incarnation() == incarnation_) return owner.get_condition();
+  return make_error(ErrorCode::kUnavailable, "this process is not registered in etcd as appliance={}", config_.name);
+}
+
+Task<Status> Membership::wait_for_displacement() {
+  while (!displacement_) co_await changed_.wait();
+  co_return std::unexpected(*displacement_);
+}
+
 Task<> Membership::maintain_records() {
   while (!mirror_.is_loaded()) co_await mirror_.get_change_signal().wait();
-  while (true) {
-    const auto version = mirror_.get_prefix_version(kAppliancePrefix);
+  const auto get_versions = [this] {
+    return std::pair(mirror_.get_prefix_version(kAppliancePrefix), mirror_.get_prefix_version(kIncarnationPrefix));
+  };
+  while (!displacement_) {
+    const auto versions = get_versions();
     for (const pb::ApplianceRecord& record : list_appliances()) {
       if (record.name() != config_.name && peers_.try_emplace(record.name()).second) {
         tasks_.spawn(monitor_peer(record.name()));
@@ -105,21 +128,53 @@ Task<> Membership::maintain_records() {
       co_await sleep_for(runtime_, kRetryDelay);
       continue;
     }
-    while (mirror_.get_prefix_version(kAppliancePrefix) == version) co_await mirror_.get_change_signal().wait();
+    while (get_versions() == versions) co_await mirror_.get_change_signal().wait();
     changed_.notify_all();
   }
 }
 
+Task<bool> Membership::is_name_in_use(std::string address) {
+  RpcClient& client = clients_.get_client(address, ChannelClass::kControl, 0, config_.name);
+  const auto reply = co_await client.call(pb::GetIncarnation(), kIncarnationQueryTimeout);
+  co_return reply && reply->incarnation() != incarnation_;
+}
+
 Task<Status> Membership::register_appliance() {
   const auto stored = mirror_.get_value<pb::ApplianceRecord>(kAppliancePrefix + config_.name);
+  const auto owner = mirror_.get_value<pb::IncarnationRecord>(kIncarnationPrefix + config_.name);
+  const ControlMirror::PrefixVersion owner_version(mirror_.get_prefix_version(kIncarnationPrefix).first,
+                                                   owner.revision);
+  const bool is_owner = owner->incarnation() == incarnation_;
+  if (is_owner) registration_version_ = owner_version;
+  // A replaced etcd can hold the record of an earlier process.
+  const bool was_displaced = registration_version_ && registration_version_->first == owner_version.first &&
+                             registration_version_->second < owner_version.second;
+  if (was_displaced || (!is_owner && stored.exists() && stored->address() != config_.address &&
+                        co_await is_name_in_use(stored->address()))) {
+    // The code gives exit status 2, after which systemd does not restart the process.
+    displacement_ = Error{ErrorCode::kInvalidArgument,
+                          fmt::format("another process is registered as appliance={} at address={}; stop it before "
+                                      "you start this one, or give this one another name and an empty data_directory",
+                                      config_.name, stored->address())};
+    changed_.notify_all();
+    co_return std::unexpected(*displacement_);
+  }
+
   pb::ApplianceRecord record = *stored;
   record.set_name(config_.name);
   record.set_address(config_.address);
   record.set_wan_address(config_.wan_address);
   record.set_api_address(get_advertised_address(config_.api_address, config_.address));
   record.set_nbd_address(config_.nbd_address);
-  if (record.SerializeAsString() == stored->SerializeAsString()) co_return Status();
-  co_return co_await mirror_.commit({{stored.get_condition()}, {make_put(stored.key, record)}});
+  pb::IncarnationRecord own_record;
+  own_record.set_incarnation(incarnation_);
+  own_record.set_site(std::string(get_site_name(config_.site)));
+  Transaction transaction{.conditions = {stored.get_condition(), owner.get_condition()}};
+  if (record.SerializeAsString() != stored->SerializeAsString())
+    transaction.writes.push_back(make_put(stored.key, record));
+  if (!is_owner) transaction.writes.push_back(make_put(owner.key, own_record));
+  if (transaction.writes.empty()) co_return Status();
+  co_return co_await mirror_.commit(std::move(transaction));
 }
 
 void Membership::record_contacts(Peer& peer, const pb::Ping::Reply& reply) {
@@ -137,7 +192,7 @@ Task<> Membership::monitor_peer(std::string name) {
   while (true) {
     const auto record = mirror_.get_value<pb::ApplianceRecord>(kAppliancePrefix + name);
     if (!record.exists()) break;
-    RpcClient& client = clients_.get_client(record->address(), ChannelClass::kControl);
+    RpcClient& client = clients_.get_client(record->address(), ChannelClass::kControl, 0, name);
     const MonotonicTime start_time = runtime_.get_monotonic_time();
     // A peer fails after two consecutive timeouts, so that a pause of this process does not count against it.
     auto reply = co_await client.call(pb::Ping(), timeout.get_timeout(start_time));

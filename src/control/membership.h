@@ -7,6 +7,7 @@
 
 #include "config/node_config.h"
 #include "control/control_mirror.h"
+#include "control/incarnation.pb.h"
 #include "control/site.pb.h"
 #include "rpc/client.h"
 
@@ -20,6 +21,10 @@ class Membership {
 
   // Random for each process start.
   uint64_t get_incarnation() const { return incarnation_; }
+  // Returns a condition that holds while this process owns the appliance's name, or an error if it does not own it.
+  Result<Transaction::Condition> get_ownership_condition() const;
+  // Returns only an error, once another process owns the name. This one must then exit.
+  Task<Status> wait_for_displacement();
 
   // In name order, this one included.
   std::vector<pb::ApplianceRecord> list_appliances() const;
@@ -56,7 +61,10 @@ class Membership {
 
   Task<ReplyResult<pb::Ping>> answer_ping();
   Task<> maintain_records();
+  Task<ReplyResult<pb::GetIncarnation>> answer_incarnation_query();
   Task<Status> register_appliance();
+  // Whether another process answers for this appliance's name at `address`.
+  Task<bool> is_name_in_use(std::string address);
   Task<> monitor_peer(std::string name);
   void record_contacts(Peer& peer, const pb::Ping::Reply& reply);
   bool has_lasted(std::optional<MonotonicTime> failure_time) const;
@@ -66,6 +74,9 @@ class Membership {
   ControlMirror& mirror_;
   RpcClientPool& clients_;
   uint64_t incarnation_;
+  // The mirror's count of etcd replacements, and the revision, of this process's IncarnationRecord when last seen.
+  std::optional<ControlMirror::PrefixVersion> registration_version_;
+  std::optional<Error> displacement_;
   MonotonicTime remote_reply_time_ = runtime_.get_monotonic_time();
   std::optional<MonotonicTime> host_request_time_;
   std::map<std::string, Peer> peers_;

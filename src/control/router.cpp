@@ -47,11 +47,11 @@ RpcCaller& Router::get_appliance_route(Site site, const std::string& name, Chann
   if (site == config_.site) {
     const auto record = mirror_.get_value<pb::ApplianceRecord>(kAppliancePrefix + name);
     if (!record.exists()) return get_unknown_route();
-    return clients_.get_client(record->address(), channel_class, connection_index);
+    return clients_.get_client(record->address(), channel_class, connection_index, name);
   }
   const auto record = std::ranges::find(remote_directory_.appliances(), name, &pb::ApplianceRecord::name);
   if (record == remote_directory_.appliances().end()) return get_unknown_route();
-  return clients_.get_client(record->wan_address(), to_wan_class(channel_class), connection_index);
+  return clients_.get_client(record->wan_address(), to_wan_class(channel_class), connection_index, name);
 }
 
 RpcCaller& Router::get_site_route(Site site) {

@@ -133,10 +133,10 @@ Task<Result<Json>> remove_appliance(ApplianceContext& context, AdminRequest requ
     co_return make_error(ErrorCode::kFailedPrecondition, "appliance={} is running; drain it, then stop it",
                          stored->name());
   }
-  CO_RETURN_IF_ERROR(
-      co_await context.mirror.commit({{stored.get_condition()},
-                                      {make_delete(stored.key), make_delete(kProbePrefix + stored->name()),
-                                       make_delete(kProbeReplyPrefix + stored->name())}}));
+  CO_RETURN_IF_ERROR(co_await context.mirror.commit(
+      {{stored.get_condition()},
+       {make_delete(stored.key), make_delete(kProbePrefix + stored->name()),
+        make_delete(kIncarnationPrefix + stored->name()), make_delete(kProbeReplyPrefix + stored->name())}}));
   co_return Json{{"name", stored->name()}};
 }
 

@@ -33,7 +33,8 @@ Transaction KeySweeper::build_sweep() const {
   }
   const size_t id_length = format_id(0).size();
   Transaction sweep;
-  for (const std::string& prefix : {kCoordinatorPrefix, kCopySetPrefix, kCheckpointPrefix, kLostCopyPrefix}) {
+  for (const std::string& prefix :
+       {kCoordinatorPrefix, kCopySetPrefix, kCheckpointPrefix, kLostCopyPrefix, kHolderPrefix}) {
     for (const std::string& key : appliance_.mirror.list_keys(prefix)) {
       if (sweep.writes.size() == kMaximumTransactionOperations / 2) return sweep;
       if (!used_ids.contains(key.substr(prefix.size(), id_length))) sweep.writes.push_back(make_delete(key));

@@ -11,6 +11,7 @@ constexpr uint64_t kDataFileBytes = uint64_t{1} << 40;
 constexpr size_t kMaximumModifiedSectors = 16384;
 // Punching a hole can cost a device request, so shorter extents stay allocated for the next write to them.
 constexpr uint64_t kMinimumDeallocatedBytes = 16 * kBlockBytes;
+constexpr uint64_t kMaximumRunBytes = uint64_t{1} << 30;
 constexpr std::array kSlots{BlockState::kFirstSlot, BlockState::kSecondSlot};
 
 size_t get_entry_index(uint64_t offset) { return offset % kSectorCoverageBytes / kBlockBytes; }
@@ -101,7 +102,8 @@ Status BlockStore::load_sector(VolumeId volume_id, uint64_t offset, LocatedSecto
   if (sector.offset == sector_offset) return {};
   sector.offset = sector_offset;
   const std::optional<uint32_t> chunk_number = table_.find_chunk_number(volume_id, offset);
-  if (!chunk_number || *chunk_number == ChunkDescriptor::kZeroChunk) {
+  sector.is_zero_chunk = chunk_number == ChunkDescriptor::kZeroChunk;
+  if (!chunk_number || sector.is_zero_chunk) {
     sector.entries.states.fill(chunk_number ? BlockState::kZeros : BlockState::kAbsent);
     return {};
   }
@@ -165,7 +167,9 @@ Status BlockStore::filter_extents(VolumeId volume_id, std::span<const Extent> ex
       for (cursor = std::max(cursor, extent.offset); cursor < extent.get_end();) {
         RETURN_IF_ERROR(load_sector(volume_id, cursor, sector, damaged_extent));
         const uint64_t limit = std::min(extent.get_end(), sector.offset + kSectorCoverageBytes);
-        const Extent run = make_extent(cursor, find_run_end(sector.entries, cursor, limit));
+        const uint64_t chunk_limit = std::min(extent.get_end(), round_down(cursor, kChunkBytes) + kChunkBytes);
+        const Extent run =
+            make_extent(cursor, sector.is_zero_chunk ? chunk_limit : find_run_end(sector.entries, cursor, limit));
         if (predicate(sector.entries.states[get_entry_index(cursor)])) append_extent(matches, run);
         cursor = run.get_end();
       }
@@ -195,6 +199,56 @@ Result<ExtentListing> BlockStore::list_extents(VolumeId volume_id, Extent range,
     listing.next_offset = part.get_end();
   }
   return listing;
+}
+
+Result<BlockRun> BlockStore::find_next_run(VolumeId volume_id, uint64_t offset, uint64_t maximum_data_bytes) {
+  BlockRun run;
+  RETURN_IF_ERROR(run_optimistic_read(volume_id, [&](Extent& damaged_extent) -> Status {
+    run = {};
+    LocatedSector sector;
+    for (uint64_t cursor = offset, end = 0;; cursor = end) {
+      const std::optional<ChunkDescriptor> chunk = table_.find_next_chunk(volume_id, cursor);
+      if (!chunk || chunk->volume_id != volume_id) return {};
+      cursor = std::max(cursor, chunk->offset);
+      RETURN_IF_ERROR(load_sector(volume_id, cursor, sector, damaged_extent));
+      const BlockState state = sector.entries.states[get_entry_index(cursor)];
+      end = sector.is_zero_chunk ? chunk->offset + kChunkBytes
+                                 : find_run_end(sector.entries, cursor, sector.offset + kSectorCoverageBytes);
+      if (run.state == BlockState::kAbsent) run = {{cursor, 0}, state};
+      if (cursor != run.extent.get_end() || (state != run.state && !(has_data(state) && has_data(run.state))))
+        return {};
+      if (state == BlockState::kAbsent) continue;
+      run.extent.length = std::min(end - run.extent.offset, has_data(state) ? maximum_data_bytes : kMaximumRunBytes);
+      if (run.extent.get_end() < end) return {};
+    }
+  }));
+  return run;
+}
+
+uint64_t BlockStore::get_revision() {
+  const std::scoped_lock lock(write_mutex_);
+  return table_.get_revision();
+}
+
+Result<bool> BlockStore::repair_block(VolumeId volume_id, uint64_t offset, ByteSpan source) {
+  const std::scoped_lock lock(write_mutex_);
+  RETURN_IF_ERROR(write_status_);
+  LocatedSector sector;
+  Extent damaged_extent;
+  RETURN_IF_ERROR(load_sector(volume_id, offset, sector, damaged_extent));
+  std::array<uint8_t, kBlockBytes> block;
+  const Status status = read_in_sector(sector, offset, block, damaged_extent);
+  if (status || status.error().code == ErrorCode::kLostData) return true;
+  if (status.error().code != ErrorCode::kCorruption) return std::unexpected(status.error());
+  if (source.empty()) {
+    RETURN_IF_ERROR(write_in_sector(volume_id, {offset, kBlockBytes}, {}, WriteMode::kAtomic, BlockState::kLost));
+    return true;
+  }
+  const size_t index = get_entry_index(offset);
+  if (compute_crc32c(source) != sector.entries.block_checksums[index]) return false;
+  RETURN_IF_ERROR(
+      record_failure(write_data(sector.entries.states[index], sector.address + index * kBlockBytes, source)));
+  return true;
 }
 
 Result<std::vector<Extent>> BlockStore::list_absent_extents(VolumeId volume_id, std::span<const Extent> extents) {

@@ -23,6 +23,12 @@ enum class WriteMode : uint8_t {
 
 enum class BlockFilter : uint8_t { kData, kDataAndZeros };
 
+// Consecutive blocks that are all data, all zeros or all lost. `state` is that of the first.
+struct BlockRun {
+  Extent extent;
+  BlockState state = BlockState::kAbsent;
+};
+
 // Thread-safe; reads do not wait for writes or flushes. Writes are durable after `flush`. After a failed write or sync,
 // writes and flushes fail until the store is opened again.
 class BlockStore {
@@ -45,6 +51,12 @@ class BlockStore {
                                      size_t maximum_count = SIZE_MAX);
   // Returns the absent parts of `extents`, which are ascending and block-aligned.
   Result<std::vector<Extent>> list_absent_extents(VolumeId volume_id, std::span<const Extent> extents);
+  // Returns the first run of written blocks at or after the aligned `offset`, which is empty if there is none. A run of
+  // data has at most `maximum_data_bytes`, and any other at most 1 GiB.
+  Result<BlockRun> find_next_run(VolumeId volume_id, uint64_t offset, uint64_t maximum_data_bytes);
+  // For these two, see BlockTable.
+  Status load_revision() { return table_.load_revision(); }
+  uint64_t get_revision();
   std::optional<ChunkDescriptor> find_next_chunk(VolumeId volume_id, uint64_t offset) const {
     return table_.find_next_chunk(volume_id, offset);
   }
@@ -58,6 +70,8 @@ class BlockStore {
   Status write_zeros(VolumeId volume_id, Extent extent);
   // Reads of the blocks fail with kLostData until they are written again. They are listed as data.
   Status mark_lost(VolumeId volume_id, Extent extent);
+  // See ImageOverlay::repair_block.
+  Result<bool> repair_block(VolumeId volume_id, uint64_t offset, ByteSpan source);
   Status flush();
   // Frees the data of the chunk that contains `offset`, which must not be read again.
   Status deallocate_chunk(VolumeId volume_id, uint64_t offset);
@@ -67,6 +81,7 @@ class BlockStore {
   struct LocatedSector {
     uint64_t offset = UINT64_MAX;
     uint64_t address = 0;
+    bool is_zero_chunk = false;
     TableSector entries;
     BlockTable::SectorPage page;
   };

@@ -35,6 +35,15 @@ Status BlockTable::load() {
   return directory_.sync();
 }
 
+Status BlockTable::load_revision() {
+  SectorPage page;
+  for (uint64_t sector_number = 0; sector_number < allocated_chunk_count_ * kSectorsPerChunk; ++sector_number) {
+    ASSIGN_OR_RETURN(const TableSector sector, read_sector(sector_number, page));
+    commit_count_total_ += sector.commit_count;
+  }
+  return {};
+}
+
 std::map<std::string, uint64_t> BlockTable::list_file_sizes() const {
   std::map<std::string, uint64_t> sizes{
       {directory_.get_path(kDirectoryName), chunk_numbers_.size() * sizeof(ChunkDescriptor)}};
@@ -147,6 +156,8 @@ Status BlockTable::write_modified_sectors() {
   for (auto iterator = modified_sectors_.begin(); iterator != modified_sectors_.end();) {
     const uint64_t sector_number = iterator->first;
     TableSector& sector = adjacent_sectors.emplace_back((iterator++)->second.current);
+    ++sector.commit_count;
+    ++commit_count_total_;
     sector.checksum = compute_sector_checksum(sector_number, sector);
     if (iterator != modified_sectors_.end() && iterator->first == sector_number + 1) continue;
     const uint64_t offset = (sector_number + 1 - adjacent_sectors.size()) * sizeof(TableSector);

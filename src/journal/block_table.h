@@ -29,7 +29,8 @@ constexpr bool has_data(BlockState state) {
 struct TableSector {
   uint32_t checksum = 0;
   uint16_t version = kFormatVersion;
-  std::array<uint8_t, 186> reserved{};
+  std::array<uint8_t, 178> reserved{};
+  uint64_t commit_count = 0;  // How often it has been written. Versions before 0.5.0 did not count.
   std::array<BlockState, kBlocksPerSector> states{};
   std::array<uint32_t, kBlocksPerSector> block_checksums{};
 };
@@ -66,6 +67,10 @@ class BlockTable {
 
   Status create();
   Status load();
+  // Reads every sector to initialize the revision, which rises with each commit that changes the table: the number of
+  // chunks plus the commit counts of their sectors. Call it before any change.
+  Status load_revision();
+  uint64_t get_revision() const { return chunk_numbers_.size() + commit_count_total_; }
   // Returns the path and the minimum size of each file, given that every change is committed.
   std::map<std::string, uint64_t> list_file_sizes() const;
 
@@ -94,6 +99,7 @@ class BlockTable {
   const Directory directory_;
   const CachedFile file_;
   uint32_t allocated_chunk_count_ = 0;
+  uint64_t commit_count_total_ = 0;
   bool is_directory_modified_ = false;
   std::unique_ptr<SectorPage> update_page_;  // Of read_for_update, until the next commit.
 

@@ -59,7 +59,8 @@ Status Compactor::continue_merges() {
   for (auto merge = merges_.begin(); merge != merges_.end();) {
     const Result<bool> has_ended = merge_next_window(*merge);
     // Part of the window has been written.
-    if (has_error_code(has_ended, ErrorCode::kCorruption)) RETURN_IF_ERROR(cancel_merges());
+    if (has_error_code(has_ended, ErrorCode::kCorruption) || has_error_code(has_ended, ErrorCode::kLostData))
+      RETURN_IF_ERROR(cancel_merges());
     RETURN_IF_ERROR(has_ended);
     merge = *has_ended ? merges_.erase(merge) : std::next(merge);
   }

@@ -10,7 +10,9 @@ constexpr size_t kMaximumDamageCount = 256;
 
 }  // namespace
 
-void DamageLog::record_layer_damage(const IndexKey& record) { add_damage({.record = record}); }
+void DamageLog::record_layer_damage(const IndexEntry& entry) {
+  add_damage({.record = entry.key, .checksum = entry.checksum});
+}
 
 void DamageLog::record_log_damage(const Segment& segment, uint64_t file_offset, std::optional<IndexKey> record) {
   const Result<std::vector<LogSpan>> spans = load_spans_or_record_damage(segment, *this);
@@ -29,6 +31,10 @@ void DamageLog::record_unrepairable_damage(std::string reason) {
 
 void DamageLog::add_damage(Damage damage) {
   const std::scoped_lock lock(mutex_);
+  if (damage.record && lost_records_.contains(*damage.record)) {
+    if (!damage.span) unmarked_layer_records_.insert(*damage.record);
+    return;
+  }
   if (!damages_.empty() && !damages_.front().unrepairable_reason.empty()) return;
   if (damage.unrepairable_reason.empty()) {
     const auto is_same = [&](const Damage& other) {
@@ -46,7 +52,30 @@ void DamageLog::add_damage(Damage damage) {
 
 std::optional<Damage> DamageLog::get_oldest_damage() const {
   const std::scoped_lock lock(mutex_);
-  return damages_.empty() ? std::nullopt : std::optional(damages_.front());
+  if (damages_.empty()) return std::nullopt;
+  return *std::ranges::min_element(
+      damages_, {}, [](const Damage& damage) { return damage.record ? damage.record->gsn : kMaximumGsn; });
+}
+
+std::optional<Damage> DamageLog::find_damage(uint64_t damage_id) const {
+  const std::scoped_lock lock(mutex_);
+  const auto damage = std::ranges::find(damages_, damage_id, &Damage::id);
+  return damage == damages_.end() ? std::nullopt : std::optional(*damage);
+}
+
+void DamageLog::accept_record_loss(uint64_t damage_id) {
+  const std::scoped_lock lock(mutex_);
+  const auto damage = std::ranges::find(damages_, damage_id, &Damage::id);
+  if (damage == damages_.end() || !damage->record) return;
+  lost_records_.insert(*damage->record);
+  if (!damage->span) unmarked_layer_records_.insert(*damage->record);
+  damages_.erase(damage);
+  record_loss();
+}
+
+ErrorCode DamageLog::classify_mismatch(const IndexKey& record) const {
+  const std::scoped_lock lock(mutex_);
+  return lost_records_.contains(record) ? ErrorCode::kLostData : ErrorCode::kCorruption;
 }
 
 void DamageLog::remove_damage(uint64_t damage_id) {
@@ -61,9 +90,11 @@ void DamageLog::remove_segment_damage(uint32_t first_segment_id, uint32_t end_se
   });
 }
 
-std::vector<IndexKey> DamageLog::take_layer_damages() {
+std::vector<IndexKey> DamageLog::take_lost_layer_records() {
   const std::scoped_lock lock(mutex_);
-  std::vector<IndexKey> records;
+  std::vector<IndexKey> records(unmarked_layer_records_.begin(), unmarked_layer_records_.end());
+  unmarked_layer_records_.clear();
+  if (!accepts_losses_) return records;
   const auto is_in_layer = [](const Damage& damage) { return damage.record && !damage.span; };
   for (const Damage& damage : damages_) {
     if (is_in_layer(damage)) records.push_back(*damage.record);
@@ -109,14 +140,14 @@ Result<Frame> read_frame_or_record_damage(FrameScanner& scanner, const Segment& 
 Status verify_frame_data(const Frame& frame, const Segment& segment, DamageLog& damage_log) {
   Status status = frame.batch.verify_stored_bytes();
   if (status) return {};
+  std::optional<ErrorCode> code;
   for (const Record& record : frame.batch.list_records()) {
     if (compute_crc32c(record.stored_bytes) == record.header.stored_checksum) continue;
-    damage_log.record_log_damage(segment, frame.offset,
-                                 IndexKey{record.header.volume_id,
-                                          record.header.length,
-                                          record.header.offset,
-                                          {frame.batch.get_header().term, record.header.index}});
+    const IndexKey key = get_record_key(frame.batch.get_header().term, record.header);
+    damage_log.record_log_damage(segment, frame.offset, key);
+    if (code != ErrorCode::kCorruption) code = damage_log.classify_mismatch(key);
   }
+  status.error().code = code.value_or(status.error().code);
   status.error().message += " in path=" + segment.file->get_path();
   return status;
 }

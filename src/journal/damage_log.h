@@ -27,25 +27,31 @@ struct Damage {
   uint64_t id = 0;
   std::optional<DamagedSpan> span;
   std::optional<IndexKey> record;  // In a layer, or in `span` if that is set.
+  uint32_t checksum = 0;           // Of the data of a record in a layer.
   std::string unrepairable_reason;
 };
 
 // Thread-safe.
 class DamageLog {
  public:
-  void record_layer_damage(const IndexKey& record);
+  void record_layer_damage(const IndexEntry& entry);
   // May read the segment's footer. `record` is the key of the damaged record, if its header is intact.
   void record_log_damage(const Segment& segment, uint64_t file_offset, std::optional<IndexKey> record);
   void record_unrepairable_damage(std::string reason);
+  // Records come first, in GSN order, so that the base of a delta is repaired before it.
   std::optional<Damage> get_oldest_damage() const;
+  std::optional<Damage> find_damage(uint64_t damage_id) const;
   void remove_damage(uint64_t damage_id);
   // Removes the damage of segments in [first_segment_id, end_segment_id).
   void remove_segment_damage(uint32_t first_segment_id, uint32_t end_segment_id);
 
-  // Removes and returns the damaged records of layers.
-  std::vector<IndexKey> take_layer_damages();
+  // Removes and returns the records of layers that need a loss marker.
+  std::vector<IndexKey> take_lost_layer_records();
 
-  // See lost_data.h.
+  // See lost_data.h. accept_record_loss applies to the record of one damage, and set_accepts_losses to all data.
+  void accept_record_loss(uint64_t damage_id);
+  // Returns the error code for a checksum mismatch in `record`: kLostData if its loss is accepted, or kCorruption.
+  ErrorCode classify_mismatch(const IndexKey& record) const;
   void set_accepts_losses(bool accepts_losses) { accepts_losses_ = accepts_losses; }
   bool accepts_losses() const { return accepts_losses_; }
   void record_loss() { has_loss_in_pass_ = true; }
@@ -67,13 +73,19 @@ class DamageLog {
   std::atomic<bool> has_loss_in_previous_pass_ = false;
   mutable std::mutex mutex_;
   std::deque<Damage> damages_;
+  std::set<IndexKey> lost_records_;
+  std::set<IndexKey> unmarked_layer_records_;  // A subset of `lost_records_`.
   uint64_t next_damage_id_ = 1;
   std::set<uint64_t> damaged_run_ids_;
 };
 
+inline IndexKey get_record_key(uint64_t term, const RecordHeader& header) {
+  return {header.volume_id, header.length, header.offset, {term, header.index}};
+}
+
 Result<std::vector<LogSpan>> load_spans_or_record_damage(const Segment& segment, DamageLog& damage_log);
 Result<Frame> read_frame_or_record_damage(FrameScanner& scanner, const Segment& segment, DamageLog& damage_log);
-// Verifies the stored bytes of every record, and records damage.
+// Verifies the stored bytes of every record, and records damage. kLostData if only lost records are damaged.
 Status verify_frame_data(const Frame& frame, const Segment& segment, DamageLog& damage_log);
 
 }  // namespace tidemark::journal

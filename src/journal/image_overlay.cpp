@@ -13,8 +13,16 @@ constexpr VolumeId kOverlayVolumeId = 0;
 
 class BlockStoreOverlay final : public ImageOverlay {
  public:
-  BlockStoreOverlay(std::shared_ptr<BlockStore> store, BaseReader read_base)
-      : store_(std::move(store)), read_base_(std::move(read_base)) {}
+  explicit BlockStoreOverlay(BaseReader read_base) : read_base_(std::move(read_base)) {}
+
+  Status open_store(const Directory& directory, bool is_new) {
+    const auto record_damage = [this](VolumeId, Extent extent) {
+      const std::scoped_lock lock(damage_mutex_);
+      damaged_extents_.add(extent);
+    };
+    ASSIGN_OR_RETURN(store_, (is_new ? &BlockStore::create : &BlockStore::open)(directory, record_damage));
+    return {};
+  }
 
   Status read(uint64_t offset, MutableByteSpan destination) override {
     const Extent range{offset, destination.size()};
@@ -32,6 +40,33 @@ class BlockStoreOverlay final : public ImageOverlay {
   Status write(uint64_t offset, ByteSpan source) override { return write_extent({offset, source.size()}, source); }
   Status write_zeros(Extent extent) override { return write_extent(extent, {}); }
   Status flush() override { return store_->flush(); }
+  Status mark_lost(Extent extent) override { return store_->mark_lost(kOverlayVolumeId, extent); }
+
+  Result<bool> repair_block(uint64_t offset, ByteSpan source) override {
+    return store_->repair_block(kOverlayVolumeId, offset, source);
+  }
+
+  std::vector<Extent> take_damaged_extents() override {
+    const std::scoped_lock lock(damage_mutex_);
+    return std::exchange(damaged_extents_, {}).list_extents();
+  }
+
+  Status load_revision() override { return store_->load_revision(); }
+  uint64_t get_revision() override { return store_->get_revision(); }
+
+  Result<Run> read_next_run(uint64_t offset, uint64_t maximum_bytes) override {
+    ASSIGN_OR_RETURN(const BlockRun blocks, store_->find_next_run(kOverlayVolumeId, offset, maximum_bytes));
+    Run run{.extent = blocks.extent, .is_lost = blocks.state == BlockState::kLost};
+    if (!has_data(blocks.state)) return run;
+    run.data = Buffer::allocate(run.extent.length);
+    RETURN_IF_ERROR(store_->read(kOverlayVolumeId, run.extent.offset, run.data.get_span()));
+    return run;
+  }
+
+  Result<std::vector<Extent>> list_unwritten_extents(Extent extent) override {
+    return store_->list_absent_extents(kOverlayVolumeId, std::array{extent});
+  }
+
   Status check_files() override { return store_->check_files(); }
 
   Result<std::vector<Extent>> list_written_extents(uint64_t offset, size_t maximum_count) override {
@@ -75,7 +110,9 @@ class BlockStoreOverlay final : public ImageOverlay {
     return store_->write(kOverlayVolumeId, block_offset, block, WriteMode::kAtomic);
   }
 
-  const std::shared_ptr<BlockStore> store_;
+  std::mutex damage_mutex_;
+  ExtentSet damaged_extents_;
+  std::shared_ptr<BlockStore> store_;
   const BaseReader read_base_;
   std::mutex write_mutex_;  // Makes the read-modify-write of a partial block atomic.
 };
@@ -88,10 +125,10 @@ Result<std::shared_ptr<ImageOverlay>> ImageOverlay::open(FileSystem& file_system
   RETURN_IF_ERROR(file_system.create_directories(directory));
   ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system.list_directory(directory));
   const bool is_new = std::ranges::all_of(names, [](const std::string& name) { return name.ends_with(".tmp"); });
-  const auto open_store = is_new ? &journal::BlockStore::create : &journal::BlockStore::open;
-  // An overlay has no index pages to cache, and no peer to repair damage from.
-  ASSIGN_OR_RETURN(auto store, open_store({file_system, make_journal_cache(0), directory}, [](VolumeId, Extent) {}));
-  return std::make_shared<journal::BlockStoreOverlay>(std::move(store), std::move(read_base));
+  auto overlay = std::make_shared<journal::BlockStoreOverlay>(std::move(read_base));
+  // An overlay has no index pages to cache.
+  RETURN_IF_ERROR(overlay->open_store({file_system, make_journal_cache(0), directory}, is_new));
+  return overlay;
 }
 
 }  // namespace tidemark

@@ -10,7 +10,8 @@ namespace {
 
 Status verify_record(const View& view, uint64_t term, const EncodedRecord& record) {
   if (compute_crc32c(record.stored_bytes.get_span()) != record.header.stored_checksum) {
-    return make_error(ErrorCode::kCorruption, "checksum mismatch in the record gsn={}", Gsn{term, record.header.index});
+    return make_error(view.damage_log->classify_mismatch(get_record_key(term, record.header)),
+                      "checksum mismatch in the record gsn={}", Gsn{term, record.header.index});
   }
   if (get_delta_depth(record.header) == 0) return {};
   RETURN_IF_ERROR(view.check_readable({term, record.header.index}));
@@ -52,8 +53,7 @@ Result<Batch> mark_lost_records(const View& view, const Batch& batch) {
 
 Status mark_damaged_records(JournalState& state) {
   DamageLog& damage_log = state.get_damage_log();
-  if (!damage_log.accepts_losses()) return {};
-  const std::vector<IndexKey> records = damage_log.take_layer_damages();
+  const std::vector<IndexKey> records = damage_log.take_lost_layer_records();
   if (records.empty()) return {};
   TIDEMARK_PROBE("journal_blocks_lost");
   damage_log.record_loss();

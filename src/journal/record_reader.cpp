@@ -51,8 +51,9 @@ Status record_damage(const View& view, const IndexEntry& entry, Status status) {
   if (is_in_log(view, entry.get_file_key())) {
     view.damage_log->record_log_damage(view.get_segment_by_id(entry.file_id), entry.file_offset, entry.key);
   } else {
-    view.damage_log->record_layer_damage(entry.key);
+    view.damage_log->record_layer_damage(entry);
   }
+  status.error().code = view.damage_log->classify_mismatch(entry.key);
   status.error().message += " in path=" + get_file(view, entry.get_file_key()).get_path();
   return status;
 }

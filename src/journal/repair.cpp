@@ -1,8 +1,10 @@
 #include "journal/repair.h"
 
+#include "base/checksum.h"
 #include "journal/delta_codec.h"
 #include "journal/image_reader.h"
 #include "journal/log_queries.h"
+#include "journal/lost_data.h"
 #include "journal/trimmer.h"
 #include "protocol/compression.h"
 
@@ -23,7 +25,10 @@ Status add_batches(const View& view, const pb::RepairRequest& request, StreamPos
     }
     for (const Batch& batch : batches) {
       position = batch.get_header().get_position();
-      if (position <= from_proto(request.last())) reply.add_batches(std::string(to_text(batch.get_bytes().get_span())));
+      if (position > from_proto(request.last())) break;
+      if (has_lost_record(batch))
+        return make_error(ErrorCode::kLostData, "the batch at position={} has a lost record", position);
+      reply.add_batches(std::string(to_text(batch.get_bytes().get_span())));
     }
   }
   return {};
@@ -50,6 +55,43 @@ Status add_image(const View& view, const pb::RepairRequest& request, pb::RepairR
   data.resize(request.extent().length());
   return ImageReader(view, request.volume_id())
       .read(at, request.extent().offset(), {reinterpret_cast<uint8_t*>(data.data()), data.size()});
+}
+
+Result<pb::RepairReply> build_span_reply(const View& view, const pb::RepairRequest& request) {
+  pb::RepairReply reply;
+  const StreamPosition after = from_proto(request.after());
+  const StreamPosition trimmed_position = view.get_segment(0).descriptor.start.last_position;
+  if (after < trimmed_position && !request.has_extent()) {
+    return make_error(ErrorCode::kCorruption, "a damaged batch header after position={} has no intact copy", after);
+  }
+  RETURN_IF_ERROR(add_batches(view, request, std::max(after, trimmed_position), reply));
+  reply.set_has_whole_span(request.has_last() && after >= trimmed_position);
+  if (!reply.has_whole_span()) RETURN_IF_ERROR(add_image(view, request, reply));
+  return reply;
+}
+
+Result<pb::RepairReply> build_record_reply(const View& view, const pb::RepairRequest& request) {
+  const Gsn record_gsn = from_proto(request.record_gsn());
+  if (!request.has_extent() || request.extent().length() > kMaximumRecordDataBytes ||
+      record_gsn > view.get_highest_gsn()) {
+    return make_error(ErrorCode::kCorruption, "this copy does not have the damaged data");
+  }
+  Gsn at = std::max(record_gsn, view.layout->floor_gsn);
+  if (const auto pin = view.layout->pins.lower_bound(record_gsn); pin != view.layout->pins.end())
+    at = std::min(at, *pin);
+  const Buffer data = Buffer::allocate(request.extent().length());
+  RETURN_IF_ERROR(ImageReader(view, request.volume_id()).read(at, request.extent().offset(), data.get_span()));
+  pb::RepairReply reply;
+  reply.set_record_data(std::string(to_text(data.get_span())));
+  return reply;
+}
+
+// Whether this copy may have the requested data once its own earlier damage is repaired. The order of the damages keeps
+// two copies from waiting for each other.
+bool has_preceding_damage(const DamageLog& damage_log, const pb::RepairRequest& request) {
+  const std::optional<Damage> damage = damage_log.get_oldest_damage();
+  const Gsn record_gsn = request.has_extent() ? from_proto(request.record_gsn()) : kMaximumGsn;
+  return damage_log.has_run_damage() || (damage && damage->record && damage->record->gsn < record_gsn);
 }
 
 // Gives a data record of the peer the encoding that this copy's index describes, and returns its offset in the segment.
@@ -152,6 +194,44 @@ Status replace_record(JournalState& state, const TrimSettings& settings, const I
   return {};
 }
 
+// kCorruption if `data` is not the record's.
+Status restore_record(JournalState& state, const Damage& damage, ByteSpan data) {
+  const std::shared_ptr<const View> view = state.get_view();
+  const IndexKey& key = damage.record.value();
+  const auto mismatch = make_error(ErrorCode::kCorruption, "the peer has other data than the record gsn={}", key.gsn);
+  if (data.size() != key.length) return mismatch;
+  const uint32_t checksum = compute_crc32c(data);
+  TIDEMARK_PROBE("journal_record_received");
+  if (!damage.span) {
+    if (checksum != damage.checksum) return mismatch;
+    Layout layout = *view->layout;
+    layout.repairs.insert_or_assign(key, Buffer::copy_from(data));
+    RETURN_IF_ERROR(state.commit_layout(std::move(layout)));
+    state.wait_for_readers();  // They would record the damage again.
+    return {};
+  }
+  EncodedRecord record{{.index = key.gsn.index,
+                        .offset = key.offset,
+                        .volume_id = key.volume_id,
+                        .length = key.length,
+                        .data_checksum = checksum}};
+  record.set_stored_bytes(Buffer::copy_from(data), Codec::kNone);
+  ASSIGN_OR_RETURN(const uint64_t offset, restore_local_encoding(*view, key.gsn, record));
+  ASSIGN_OR_RETURN(const auto file, view->get_segment_by_id(damage.span->segment_id).file->open());
+  RETURN_IF_ERROR(file->write(offset, record.stored_bytes.get_span()));
+  return file->sync();
+}
+
+Status apply_reply(JournalState& state, const TrimSettings& settings, const Damage& damage,
+                   const pb::RepairReply& reply) {
+  if (reply.has_record_data()) return restore_record(state, damage, to_bytes(reply.record_data()));
+  if (reply.has_image()) return replace_record(state, settings, damage.record.value(), reply.image());
+  Status status = replace_batches(*state.get_view(), damage.span.value(), reply);
+  // The peer's batches are intact, so the data is not lost.
+  if (has_error_code(status, ErrorCode::kCorruption)) status.error().code = ErrorCode::kFailedPrecondition;
+  return status;
+}
+
 }  // namespace
 
 std::optional<std::string> make_repair_request(const View& view, const TrimSettings& settings) {
@@ -175,20 +255,32 @@ std::optional<std::string> make_repair_request(const View& view, const TrimSetti
   return std::string(to_text(encode_message(request).get_span()));
 }
 
-Result<Buffer> read_repair_data(const View& view, const std::string& encoded_request) {
+Result<Buffer> read_repair_data(const View& view, const std::string& encoded_request, bool is_current) {
   pb::RepairRequest request;
   RETURN_IF_ERROR(decode_message(to_bytes(encoded_request), "a repair request", request));
   RETURN_IF_ERROR(check_repairable(request));
-  pb::RepairReply reply;
-  const StreamPosition after = from_proto(request.after());
-  const StreamPosition trimmed_position = view.get_segment(0).descriptor.start.last_position;
-  if (after < trimmed_position && !request.has_extent()) {
-    return make_error(ErrorCode::kCorruption, "a damaged batch header after position={} has no intact copy", after);
+  Result<pb::RepairReply> reply = is_current ? build_span_reply(view, request) : build_record_reply(view, request);
+  if (is_current && (has_error_code(reply, ErrorCode::kCorruption) || has_error_code(reply, ErrorCode::kLostData))) {
+    reply = build_record_reply(view, request);
   }
-  RETURN_IF_ERROR(add_batches(view, request, std::max(after, trimmed_position), reply));
-  reply.set_has_whole_span(request.has_last() && after >= trimmed_position);
-  if (!reply.has_whole_span()) RETURN_IF_ERROR(add_image(view, request, reply));
-  return encode_message(reply);
+  if (has_error_code(reply, ErrorCode::kCorruption) && has_preceding_damage(*view.damage_log, request)) {
+    return make_error(ErrorCode::kUnavailable, "this copy must first repair its own damage");
+  }
+  RETURN_IF_ERROR(reply);
+  return encode_message(*reply);
+}
+
+bool is_record_request(const std::string& encoded_request) {
+  pb::RepairRequest request;
+  return decode_message(to_bytes(encoded_request), "a repair request", request) && request.has_extent();
+}
+
+Status accept_record_loss(DamageLog& damage_log, const std::string& encoded_request) {
+  pb::RepairRequest request;
+  RETURN_IF_ERROR(decode_message(to_bytes(encoded_request), "a repair request", request));
+  if (damage_log.has_run_damage()) return make_error(ErrorCode::kUnavailable, "the index is being rebuilt");
+  damage_log.accept_record_loss(request.damage_id());
+  return {};
 }
 
 Status apply_repair(JournalState& state, const TrimSettings& settings, const std::string& encoded_request,
@@ -198,11 +290,10 @@ Status apply_repair(JournalState& state, const TrimSettings& settings, const std
   RETURN_IF_ERROR(check_repairable(request));
   pb::RepairReply reply;
   RETURN_IF_ERROR(decode_message(encoded_reply.get_span(), "a repair reply", reply));
-  const std::optional<Damage> damage = state.get_damage_log().get_oldest_damage();
-  if (!damage || damage->id != request.damage_id()) return {};  // Trimming or truncation has removed the damage.
+  const std::optional<Damage> damage = state.get_damage_log().find_damage(request.damage_id());
+  if (!damage) return {};  // Trimming or truncation has removed the damage.
 
-  RETURN_IF_ERROR(reply.has_image() ? replace_record(state, settings, damage->record.value(), reply.image())
-                                    : replace_batches(*state.get_view(), damage->span.value(), reply));
+  RETURN_IF_ERROR(apply_reply(state, settings, *damage, reply));
   state.get_damage_log().remove_damage(damage->id);
   return {};
 }

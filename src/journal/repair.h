@@ -4,6 +4,9 @@
 // it is in a layer, this copy raises its floor to the peer's, which the group's trim point has already passed. The
 // record's data is then replaced by its extent in the oldest readable image from the record on: any byte that a later
 // image has from the record, that image has too.
+//
+// A peer that cannot send those, because it is outdated or has damage of its own, sends only the record's data, which
+// the record's checksum verifies.
 #pragma once
 
 #include <optional>
@@ -21,7 +24,11 @@ struct TrimSettings {
 };
 
 std::optional<std::string> make_repair_request(const View& view, const TrimSettings& settings);
-Result<Buffer> read_repair_data(const View& view, const std::string& encoded_request);
+Result<Buffer> read_repair_data(const View& view, const std::string& encoded_request, bool is_current);
+// Whether the damage is in the data of one record.
+bool is_record_request(const std::string& encoded_request);
+// See StreamJournal.
+Status accept_record_loss(DamageLog& damage_log, const std::string& encoded_request);
 // The caller excludes all other maintenance.
 Status apply_repair(JournalState& state, const TrimSettings& settings, const std::string& encoded_request,
                     const Buffer& encoded_reply);

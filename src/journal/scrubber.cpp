@@ -95,8 +95,10 @@ Result<uint64_t> Scrubber::scrub_segment_span(const View& view) {
   Status status;
   for (FrameScanner scanner(segment, extent.offset, extent.get_end()); !scanner.has_ended();) {
     ASSIGN_OR_RETURN(const Frame frame, read_frame_or_record_damage(scanner, segment, *view.damage_log));
-    if (Status frame_status = verify_frame_data(frame, segment, *view.damage_log); !frame_status) status = frame_status;
-    if (has_lost_record(frame.batch)) view.damage_log->record_loss();
+    const Status frame_status = verify_frame_data(frame, segment, *view.damage_log);
+    const bool is_lost = has_error_code(frame_status, ErrorCode::kLostData);
+    if (!frame_status && !is_lost) status = frame_status;
+    if (is_lost || has_lost_record(frame.batch)) view.damage_log->record_loss();
   }
   RETURN_IF_ERROR(status);
   return extent.length;
@@ -145,7 +147,7 @@ Result<uint64_t> Scrubber::scrub_layer_window(const View& view) {
     bytes += sizeof(entry) + entry.stored_length;
   }
   const Result<std::vector<Buffer>> result = read_stored_bytes(view, entries);
-  if (has_error_code(result, ErrorCode::kCorruption)) {
+  if (has_error_code(result, ErrorCode::kCorruption) || has_error_code(result, ErrorCode::kLostData)) {
     // A read stops at the first damaged record.
     for (const IndexEntry& entry : entries) std::ignore = read_stored_bytes(view, {&entry, 1});
   }

@@ -218,8 +218,12 @@ class DiskJournal final : public StreamJournal {
     return make_repair_request(*state_.get_view(), settings_);
   }
 
-  Result<Buffer> read_repair_data(const std::string& request) override {
-    return journal::read_repair_data(*state_.acquire_view().view, request);
+  Result<Buffer> read_repair_data(const std::string& request, bool is_current) override {
+    return journal::read_repair_data(*state_.acquire_view().view, request, is_current);
+  }
+
+  Status accept_record_loss(const std::string& request) override {
+    return journal::accept_record_loss(state_.get_damage_log(), request);
   }
 
   Status apply_repair(const std::string& request, const Buffer& data) override {

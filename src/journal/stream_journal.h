@@ -153,16 +153,20 @@ class StreamJournal {
   // Verifies about `maximum_bytes` more of the stored data. Returns true when a full pass has ended.
   virtual Result<bool> scrub_next(uint64_t maximum_bytes) = 0;
   // Repair: an opaque request for the oldest recorded damage is answered by read_repair_data on another copy. If that
-  // or apply_repair fails with an error that is not retryable, the copy needs a rebuild. get_repair_request does no
-  // I/O.
+  // or apply_repair fails with kCorruption or kLostData, that copy lacks the data; after another error that is not
+  // retryable, this one needs a rebuild. get_repair_request does no I/O.
   virtual std::optional<std::string> get_repair_request() = 0;
   // Whether run_maintenance has a damaged index to rebuild, which needs no other copy. Does no I/O.
   virtual bool has_index_damage() = 0;
-  virtual Result<Buffer> read_repair_data(const std::string& request) = 0;
+  // A copy that may have uncommitted batches of an earlier view passes false for `is_current`, and then sends only what
+  // the receiver can verify.
+  virtual Result<Buffer> read_repair_data(const std::string& request, bool is_current) = 0;
+  Result<Buffer> read_repair_data(const std::string& request) { return read_repair_data(request, true); }
   virtual Status apply_repair(const std::string& request, const Buffer& data) = 0;
 
   // While losses are accepted, corrupt data is marked as lost, so that it stops neither trimming nor read_batches nor
-  // a snapshot. These two do no I/O.
+  // a snapshot. accept_record_loss applies to the record of one request. These three do no I/O.
+  virtual Status accept_record_loss(const std::string& request) = 0;
   virtual void set_accepts_losses(bool accepts_losses) = 0;
   // Whether lost data was met since the previous scrub pass began.
   virtual bool has_lost_data() = 0;

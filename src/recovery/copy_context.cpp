@@ -100,6 +100,7 @@ bool CopyContext::is_declared_lost(const std::string& appliance_name) const {
 void CopyContext::add_lost_key_deletions(Transaction& transaction) const {
   for (const std::string& key : appliance.mirror.list_keys(get_lost_copy_key(identity.stream_id, ""))) {
     transaction.writes.push_back(make_delete(key));
+    transaction.writes.push_back(make_delete(kHolderPrefix + key.substr(kLostCopyPrefix.size())));
   }
 }
 

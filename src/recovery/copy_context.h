@@ -119,7 +119,7 @@ class CopyContext {
   // The appliances that should hold the stream, the preferred primary first.
   std::vector<std::string> list_placement() const;
   bool is_declared_lost(const std::string& appliance_name) const;
-  // Adds the deletion of the stream's lost-copy declarations to `transaction`.
+  // Adds the deletion of the stream's lost-copy declarations, and of those appliances' holder keys, to `transaction`.
   void add_lost_key_deletions(Transaction& transaction) const;
   // kUnavailable if the image is closed, revoked or not yet in the mirror.
   Result<pb::OverlayId> find_overlay_id(const std::string& image_id, VolumeId volume_id) const;

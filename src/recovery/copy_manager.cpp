@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "protocol/group_spec.h"
 #include "recovery/storage/copy_directory.h"
+#include "recovery/storage/directory_owner.h"
 
 namespace tidemark {
 namespace {
@@ -92,6 +93,7 @@ Task<> CopyManager::run() {
   while (true) {
     const int64_t revision = context_.mirror.get_revision();
     if (context_.mirror.is_loaded()) update_copies();
+    if (has_assigned_copy_ && !is_owner_recorded_) co_await record_owner();
     co_await sleep_for(context_.runtime, kMinimumUpdateInterval + kUpdateIntervalPerCopy * std::ssize(copies_));
     if (context_.mirror.get_revision() == revision) {
       co_await wait_for_signal(context_.runtime, context_.mirror.get_change_signal(), kRetryDelay);
@@ -106,24 +108,33 @@ void CopyManager::update_copies() {
   for (const auto& spec : specs) {
     specs_by_id[spec->id()] = spec.value.get();
     for (const pb::StreamSpec& stream : spec->streams()) {
-      if (copies_.contains(stream.id()) || deleting_streams_.contains(stream.id())) continue;
-      // A copy that was reassigned runs until its replacement is in sync, because the coordinator may return to it.
-      if (group_ids_.contains(stream.id()) || contains_name(stream.appliances(), own_name) ||
-          contains_name(get_copy_set(context_.mirror, stream.id())->in_sync(), own_name)) {
+      if (deleting_streams_.contains(stream.id()) || (has_assigned_copy_ && copies_.contains(stream.id()))) continue;
+      const bool is_assigned = contains_name(stream.appliances(), own_name) ||
+                               contains_name(get_copy_set(context_.mirror, stream.id())->in_sync(), own_name);
+      has_assigned_copy_ |= is_assigned;
+      if (copies_.contains(stream.id())) continue;
+      // A copy that was reassigned runs until it is deleted, because the others may need its data.
+      if (is_assigned || group_ids_.contains(stream.id()) ||
+          context_.mirror.get_key_revision(get_holder_key(stream.id(), own_name)) != 0) {
         create_copy(*spec, stream.id());
       }
     }
   }
-  for (const auto& [stream_id, group_id] : group_ids_) {
-    if (is_obsolete(stream_id, group_id, specs_by_id[group_id]) && deleting_streams_.insert(stream_id).second) {
-      tasks_.spawn(delete_copy(stream_id));
-    }
-  }
+  for (const auto& [stream_id, group_id] : group_ids_) review_copy(stream_id, group_id, specs_by_id[group_id]);
   notify_copies();
 }
 
+// A directory of an earlier version gets its name only when etcd agrees, so that one start under a wrong name does not
+// lock the right one out.
+Task<> CopyManager::record_owner() {
+  const Status status =
+      co_await run_job(context_.runtime, [&file_system = context_.runtime.get_file_system(), config = context_.config] {
+        return record_directory_owner(file_system, config);
+      });
+  is_owner_recorded_ = status.has_value();
+}
+
 void CopyManager::create_copy(const pb::GroupSpec& spec, StreamId stream_id) {
-  if (is_obsolete(stream_id, spec.id(), &spec)) return;
   group_ids_[stream_id] = spec.id();
   copies_[stream_id] = std::make_unique<StreamCopy>(resources_, CopyIdentity{spec.name(), spec.id(), stream_id},
                                                     get_copy_directory(stream_id));
@@ -135,19 +146,50 @@ std::vector<StreamCopy*> CopyManager::list_group_copies(const std::string& group
   return entry == copies_by_group_.end() ? std::vector<StreamCopy*>() : entry->second;
 }
 
-bool CopyManager::is_obsolete(StreamId stream_id, uint64_t group_id, const pb::GroupSpec* spec) const {
-  if (context_.mirror.get_value<pb::GroupSpec>(kDeletedGroupPrefix + format_id(group_id)).exists()) return true;
-  if (spec == nullptr) return false;
-  const pb::StreamSpec* stream = find_stream(*spec, stream_id);
-  if (stream == nullptr) return true;
-  if (stream->appliances().empty() || contains_name(stream->appliances(), context_.config.name)) return false;
-  const auto copy_set = get_copy_set(context_.mirror, stream_id);
+bool CopyManager::is_replaced(const pb::StreamSpec& stream) const {
+  if (stream.appliances().empty() || contains_name(stream.appliances(), context_.config.name)) return false;
+  const auto copy_set = get_copy_set(context_.mirror, stream.id());
   const auto is_member = [&](const std::string& name) { return contains_name(copy_set->in_sync(), name); };
-  return !is_member(context_.config.name) && std::ranges::all_of(stream->appliances(), is_member);
+  return !is_member(context_.config.name) && std::ranges::all_of(stream.appliances(), is_member);
 }
 
-Task<> CopyManager::delete_copy(StreamId stream_id) {
+void CopyManager::review_copy(StreamId stream_id, uint64_t group_id, const pb::GroupSpec* spec) {
+  if (deleting_streams_.contains(stream_id)) return;
+  if (context_.mirror.get_key_revision(kDeletedGroupPrefix + format_id(group_id)) != 0) {
+    tasks_.spawn(delete_copy(stream_id, DeletionProof::kGroupTombstone));
+  } else if (spec == nullptr) {
+    if (!unknown_group_ids_.insert(group_id).second) return;
+    context_.events.record_event(
+        "", "copies_unknown",
+        fmt::format("etcd does not know the group of {}/{}-*; those copies stay on the disk, and are "
+                    "used again if the etcd that knows them returns",
+                    copies_directory_, format_id(group_id)));
+  } else if (const pb::StreamSpec* stream = find_stream(*spec, stream_id); stream == nullptr) {
+    tasks_.spawn(delete_copy(stream_id, DeletionProof::kStreamRemoved));
+  } else if (copies_.contains(stream_id) && is_replaced(*stream)) {
+    tasks_.spawn(delete_if_confirmed(stream_id));
+  }
+}
+
+Task<> CopyManager::delete_if_confirmed(StreamId stream_id) {
+  deleting_streams_.insert(stream_id);
+  pb::ConfirmReplacement request;
+  request.set_stream_id(stream_id);
+  *request.mutable_progress() = copies_.at(stream_id)->get_stored_progress();
+  const std::string spec_key = kGroupPrefix + copies_.at(stream_id)->get_identity().group;
+  const bool is_confirmed =
+      (co_await context_.router.get_primary_route(stream_id).call(request, kCopyCallTimeout)).has_value();
+  const auto spec = context_.mirror.get_value<pb::GroupSpec>(spec_key);
+  const pb::StreamSpec* stream = find_stream(*spec, stream_id);
+  if (is_confirmed && stream != nullptr && is_replaced(*stream))
+    co_return co_await delete_copy(stream_id, DeletionProof::kReplacementConfirmed);
+  co_await sleep_for(context_.runtime, kRetryDelay);
+  deleting_streams_.erase(stream_id);
+}
+
+Task<> CopyManager::delete_copy(StreamId stream_id, DeletionProof proof) {
   TIDEMARK_PROBE("copy_deleted");
+  deleting_streams_.insert(stream_id);
   if (const auto entry = copies_.extract(stream_id)) {
     const auto group_copies = copies_by_group_.find(entry.mapped()->get_identity().group);
     std::erase(group_copies->second, entry.mapped().get());
@@ -163,7 +205,13 @@ Task<> CopyManager::delete_copy(StreamId stream_id) {
         return remove_copy(file_system, directory);
       });
   if (status) {
-    spdlog::info("copy_deleted stream={}", format_id(stream_id));
+    constexpr std::array kProofNames{"group_tombstone", "stream_removed", "replacement_confirmed"};
+    spdlog::info("copy_deleted stream={} proof={}", format_id(stream_id), kProofNames.at(std::to_underlying(proof)));
+    // After a failure, the key makes the next update repeat this. The keys of a removed stream are swept.
+    if (proof == DeletionProof::kReplacementConfirmed) {
+      std::ignore =
+          co_await context_.mirror.commit({.writes = {make_delete(get_holder_key(stream_id, context_.config.name))}});
+    }
     group_ids_.erase(stream_id);
   } else {
     spdlog::warn("copy_deletion_failed stream={} error={}", format_id(stream_id), status.error().message);

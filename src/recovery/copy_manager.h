@@ -7,12 +7,13 @@
 #include <string>
 #include <unordered_map>
 
+#include "recovery/etcd_guard.h"
 #include "recovery/storage/disk_monitor.h"
 #include "recovery/stream_copy.h"
 
 namespace tidemark {
 
-// A copy's data is deleted only on positive evidence in etcd, never because a key is absent.
+// A copy is deleted only with a DeletionProof, never because a key is absent.
 class CopyManager {
  public:
   using Copies = std::map<StreamId, std::unique_ptr<StreamCopy>>;
@@ -29,12 +30,22 @@ class CopyManager {
   Task<Result<Buffer>> access_volume(pb::AccessVolume request, Buffer data) const;
 
  private:
+  enum class DeletionProof : uint8_t {
+    kGroupTombstone,
+    kStreamRemoved,         // From a specification that the EtcdGuard has accepted.
+    kReplacementConfirmed,  // By the running primary.
+  };
+
   Task<> run();
   Task<Status> open_data_directory();
   void update_copies();
   void create_copy(const pb::GroupSpec& spec, StreamId stream_id);
-  bool is_obsolete(StreamId stream_id, uint64_t group_id, const pb::GroupSpec* spec) const;
-  Task<> delete_copy(StreamId stream_id);
+  // Whether etcd says that every appliance of the placement is in sync, and this one is not needed.
+  bool is_replaced(const pb::StreamSpec& stream) const;
+  void review_copy(StreamId stream_id, uint64_t group_id, const pb::GroupSpec* spec);
+  Task<> delete_if_confirmed(StreamId stream_id);
+  Task<> delete_copy(StreamId stream_id, DeletionProof proof);
+  Task<> record_owner();
   Task<> follow_liveness();
   void notify_copies();
   std::string get_copy_directory(StreamId stream_id) const;
@@ -44,7 +55,11 @@ class CopyManager {
   std::shared_ptr<File> lock_file_;
   CopyResources resources_;
   std::map<StreamId, uint64_t> group_ids_;  // Of every copy that runs or has a directory.
-  std::set<StreamId> deleting_streams_;
+  std::set<StreamId> deleting_streams_;     // Also while a confirmation is requested.
+  std::set<uint64_t> unknown_group_ids_;    // Those that have been reported.
+  bool has_assigned_copy_ = false;          // etcd has named this appliance for a stream.
+  bool is_owner_recorded_ = false;
+  EtcdGuard etcd_guard_{context_};
   Copies copies_;
   std::unordered_map<std::string, std::vector<StreamCopy*>> copies_by_group_;
   DiskMonitor disk_monitor_{resources_, copies_directory_, [this] { notify_copies(); }};

@@ -176,6 +176,15 @@ Result<Buffer> list_overlay_extents(CopyFiles& files, const pb::VolumeRange& ran
   return encode_extent_list(extents);
 }
 
+Result<pb::ReadOverlay::Reply> read_overlay(CopyFiles& files, const pb::ReadOverlay& request) {
+  ASSIGN_OR_RETURN(const auto writes, files.get_overlays().read_blocks(request));
+  pb::ReadOverlay::Reply reply;
+  for (const Buffer& data : encode_overlay_writes(writes, *reply.mutable_writes())) {
+    reply.mutable_payload()->append(to_text(data.get_span()));
+  }
+  return reply;
+}
+
 // Returns the GSN of the newest record that `query` may see, or nullptr if it has none to limit.
 pb::Gsn* find_query_gsn(pb::QueryCopy& query) {
   if (!get_queried_image_id(query).empty()) return nullptr;
@@ -210,7 +219,9 @@ Result<Buffer> execute_query(CopyFiles& files, const pb::QueryCopy& query) {
     case pb::QueryCopy::kListOverlayExtents:
       return list_overlay_extents(files, query.list_overlay_extents());
     case pb::QueryCopy::kRepairRequest:
-      return journal.read_repair_data(query.repair_request());
+      return journal.read_repair_data(query.repair_request(), !query.is_copy_outdated());
+    case pb::QueryCopy::kReadOverlay:
+      return serialize_result(read_overlay(files, query.read_overlay()));
     case pb::QueryCopy::QUERY_NOT_SET:
       break;
   }

@@ -146,6 +146,21 @@ Task<ReplyResult<pb::WriteSalvage>> Primary::write_salvage(pb::WriteSalvage requ
   co_return pb::WriteSalvage::Reply();
 }
 
+Task<ReplyResult<pb::ConfirmReplacement>> Primary::confirm_replacement(pb::ConfirmReplacement request) {
+  CO_RETURN_IF_ERROR(co_await replicator_.confirm_view());
+  std::vector<std::string> current_copies = replicator_.list_current_backups();
+  current_copies.push_back(context_.get_appliance_name());
+  const auto is_current = [&](const std::string& name) { return contains_name(current_copies, name); };
+  const bool is_damaged = store_.get_damage() || store_.has_repair_request() ||
+                          !std::ranges::all_of(store_.list_overlay_damages(), &OverlayDamage::has_no_source);
+  if (is_damaged || request.progress().view() > replicator_.get_view() ||
+      !std::ranges::all_of(context_.list_placement(), is_current)) {
+    co_return make_error(ErrorCode::kUnavailable, "the copies of the placement do not replace one of view={} yet",
+                         request.progress().view());
+  }
+  co_return pb::ConfirmReplacement::Reply();
+}
+
 Task<Result<uint64_t>> Primary::prepare_query(pb::QueryCopy& query) {
   const uint64_t barrier = replicator_.request_barrier();
   if (!replicator_.is_established()) CO_RETURN_IF_ERROR(co_await replicator_.wait_for_barrier(barrier));

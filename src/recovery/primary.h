@@ -29,6 +29,7 @@ class Primary {
   Task<ReplyResult<pb::BeginGeneration>> begin_generation(pb::BeginGeneration request);
   Task<ReplyResult<pb::HashExtents>> hash_extents(pb::HashExtents request);
   Task<ReplyResult<pb::WriteSalvage>> write_salvage(pb::WriteSalvage request, Buffer payload);
+  Task<ReplyResult<pb::ConfirmReplacement>> confirm_replacement(pb::ConfirmReplacement request);
   // Reads the committed state, from a backup if this copy cannot.
   Task<Result<Buffer>> read_committed(pb::QueryCopy query);
   Task<Result<Buffer>> access_volume(pb::AccessVolume request, Buffer data);

@@ -135,6 +135,7 @@ void add_handler(RpcDispatcher& dispatcher, CopyManager& copies,
 void register_copy_handlers(RpcDispatcher& dispatcher, CopyManager& copies) {
   add_handler(dispatcher, copies, run_on_primary<pb::OpenEpoch, &Primary::open_epoch>);
   add_handler(dispatcher, copies, append_batch);
+  add_handler(dispatcher, copies, run_on_primary<pb::ConfirmReplacement, &Primary::confirm_replacement>);
   add_handler(dispatcher, copies, run_on_primary<pb::BeginGeneration, &Primary::begin_generation>);
   add_handler(dispatcher, copies, run_on_primary<pb::HashExtents, &Primary::hash_extents>);
   add_handler(dispatcher, copies, read_reply<pb::ListChangedExtents, &pb::QueryCopy::mutable_list_changed_extents>);

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kReopenDelay = 500ms;
+// While the stream waits for the data of a blank copy, whose disk may have been mounted meanwhile.
+constexpr Duration kBlankReopenInterval = 5s;
 
 void record_view_start(const CopyContext& context, const pb::CopySet& previous_set, const ViewProposal& proposal,
                        bool was_served) {
@@ -47,6 +49,7 @@ std::string describe_failover_error(const CopyContext& context, const CopyStore&
 StreamCopy::StreamCopy(CopyResources& resources, CopyIdentity identity, std::string directory)
     : context_(resources, std::move(identity)), store_(context_, std::move(directory)) {
   tasks_.spawn(run());
+  tasks_.spawn(register_holder());
 }
 
 void StreamCopy::notify_environment_changed() {
@@ -93,6 +96,23 @@ Task<> StreamCopy::run() {
   }
 }
 
+// A copy outside the set registers once per process, so that a declaration of its loss lasts.
+Task<> StreamCopy::register_holder() {
+  ControlMirror& mirror = context_.appliance.mirror;
+  const std::string key = get_holder_key(context_.identity.stream_id, context_.get_appliance_name());
+  for (bool was_registered = false;; co_await context_.control_changed.wait()) {
+    if (mirror.get_key_revision(key) != 0) {
+      was_registered = true;
+      continue;
+    }
+    const auto copy_set = context_.get_copy_set();
+    const pb::CopyProgress progress = store_.get_progress();
+    if (progress.view() == 0 || progress.history_id() != copy_set->history_id()) continue;
+    if (was_registered && !contains_name(copy_set->in_sync(), context_.get_appliance_name())) continue;
+    std::ignore = co_await mirror.commit({{copy_set.get_condition()}, {{key, ""}}});
+  }
+}
+
 Task<Status> StreamCopy::update_role() {
   if (store_.is_closed()) CO_RETURN_IF_ERROR(co_await reopen_store());
   if (context_.resources.is_disk_full && store_.has_previous_copy()) co_return co_await resolve_previous_copy();
@@ -112,9 +132,13 @@ Task<Status> StreamCopy::update_role() {
   }
   if (copy_set.exists() && !is_member && !role_.has_lost_primary(context_.get_time())) co_return Status();
   if (store_.has_previous_copy()) co_return co_await resolve_previous_copy();
-  CO_ASSIGN_OR_RETURN(std::optional<ViewProposal> proposal, co_await propose_view(copy_set, is_member));
-  if (!proposal) co_return Status();
-  co_return co_await start_view(copy_set, std::move(*proposal));
+  Result<std::optional<ViewProposal>> proposal = co_await propose_view(copy_set, is_member);
+  if (!proposal && !store_.is_ready() && context_.get_time() > next_open_time_ + kBlankReopenInterval) {
+    CO_RETURN_IF_ERROR(co_await reopen_store());
+  }
+  CO_ASSIGN_OR_RETURN(std::optional<ViewProposal> view, std::move(proposal));
+  if (!view) co_return Status();
+  co_return co_await start_view(copy_set, std::move(*view));
 }
 
 Task<Status> StreamCopy::resolve_previous_copy() {
@@ -126,6 +150,7 @@ Task<Status> StreamCopy::resolve_previous_copy() {
 }
 
 Task<Result<std::optional<ViewProposal>>> StreamCopy::propose_view(Versioned<pb::CopySet> copy_set, bool is_member) {
+  if (!is_reconciled() || !copy_set.exists()) CO_RETURN_IF_ERROR(store_.check_mirror_is_recent());
   if (!copy_set.exists()) co_return propose_creation(context_);
   if (!is_member || !is_reconciled())
     co_return co_await propose_reconciliation(context_, *copy_set, store_.get_progress());
@@ -184,7 +209,9 @@ Task<Status> StreamCopy::start_view(Versioned<pb::CopySet> previous_set, ViewPro
   }
   if (proposal.is_salvage) copy_set.set_salvage_view(copy_set.view());
   const bool was_served = was_history_served(context_, *previous_set);
-  Transaction transaction{{previous_set.get_condition()}, {make_put(previous_set.key, copy_set)}};
+  // A process that was paused and replaced under its name is reconciled with a set that it has left.
+  CO_ASSIGN_OR_RETURN(const auto ownership, context_.appliance.membership.get_ownership_condition());
+  Transaction transaction{{previous_set.get_condition(), ownership}, {make_put(previous_set.key, copy_set)}};
   context_.add_lost_key_deletions(transaction);
   if (is_new_history) {
     const auto spec = context_.get_group_spec();
@@ -222,9 +249,7 @@ Task<Status> StreamCopy::become_primary(pb::CopySet copy_set, bool is_new_histor
     CO_RETURN_IF_ERROR(co_await store_.erase());
     CO_RETURN_IF_ERROR(co_await store_.finish_creation(copy_set.history_id()));
   }
-  if (store_.get_exact_overlay_version() == 0) {
-    CO_RETURN_IF_ERROR(co_await store_.write_overlays({}, get_first_overlay_version(copy_set.view())));
-  }
+  CO_RETURN_IF_ERROR(co_await store_.define_overlay_version(get_first_overlay_version(copy_set.view())));
   CO_RETURN_IF_ERROR(co_await store_.persist_state(copy_set.view()));
   role_.become_primary(copy_set.view());
   primary_ = std::make_unique<Primary>(context_, store_, maintenance_, copy_set);
@@ -239,7 +264,8 @@ Task<ReplyResult<pb::StartSession>> StreamCopy::become_backup(pb::StartSession r
   CO_ASSIGN_OR_RETURN(const auto lock, co_await run_with_timeout(context_.runtime, kHandlerTimeout, lock_roles()));
   const bool is_same_view = session_ && session_->get_view() == request.view();
   if (is_same_view && session_->get_session_number() == request.session_number()) co_return session_->get_start_reply();
-  if (request.view() < std::max(role_.get_highest_view(), context_.get_copy_set()->view()) ||
+  if (request.view() <
+          std::max({role_.get_highest_view(), context_.get_copy_set()->view(), store_.get_progress().view()}) ||
       (is_same_view && request.session_number() < session_->get_session_number())) {
     TIDEMARK_PROBE("copy_stale_session_refused");
     co_return make_error(ErrorCode::kStaleEpoch, "session_number={} of view={} is superseded", request.session_number(),
@@ -264,7 +290,26 @@ Task<ReplyResult<pb::Replicate>> StreamCopy::replicate(pb::Replicate request, Bu
   co_return co_await session_->replicate(std::move(request), std::move(payload));
 }
 
+Task<Result<Buffer>> StreamCopy::answer_repair_query(pb::QueryCopy request) {
+  if (store_.is_closed()) co_return std::unexpected(store_.check_ready().error());
+  const bool is_member = contains_name(context_.get_copy_set()->in_sync(), context_.get_appliance_name());
+  request.set_is_copy_outdated(!is_member || !is_reconciled());
+  if (store_.has_previous_copy()) co_return co_await store_.query_previous_copy(std::move(request));
+  if (store_.get_progress().history_id() != request.history_id()) {
+    CO_RETURN_IF_ERROR(co_await store_.drain());  // The store looks blank while it is being reopened.
+    const bool is_blank = !store_.has_previous_copy() && store_.get_progress().history_id() != request.history_id();
+    co_return make_error(is_blank ? ErrorCode::kNotFound : ErrorCode::kUnavailable, "the copy has no data");
+  }
+  if (request.has_repair_request() && is_member && !is_reconciled()) {
+    co_return make_error(ErrorCode::kUnavailable, "the copy is not current yet");
+  }
+  co_return co_await store_.run_query(std::move(request));
+}
+
 Task<Result<Buffer>> StreamCopy::query(pb::QueryCopy request) {
+  if (request.has_repair_request() || request.has_read_overlay()) {
+    co_return co_await run_in_scope(tasks_, answer_repair_query(std::move(request)));
+  }
   const bool is_current = session_ && session_->is_current() && session_->get_view() == request.view();
   const bool may_answer = request.has_list_overlay_extents() || (request.view() == 0 ? is_reconciled() : is_current);
   if (!may_answer || store_.get_progress().history_id() != request.history_id()) {
@@ -292,7 +337,9 @@ ReplyResult<pb::GetCopyProgress> StreamCopy::get_progress(const pb::GetCopyProgr
 }
 
 std::string StreamCopy::describe_problem(const pb::CopySet& copy_set) const {
-  if (!problem_.empty()) return problem_;
+  const std::string open_error =
+      store_.get_open_error().empty() ? "" : fmt::format("; this copy cannot be opened: {}", store_.get_open_error());
+  if (!problem_.empty()) return problem_ + open_error;
   if (store_.is_closed()) return store_.check_ready().error().message;
   if (store_.get_damage()) return store_.get_damage()->message;
   if (const Status status = store_.check_writable(); !status) return status.error().message;
@@ -300,6 +347,7 @@ std::string StreamCopy::describe_problem(const pb::CopySet& copy_set) const {
     return fmt::format("the disk is full, with {} available",
                        format_size(context_.resources.disk_space.available_bytes));
   }
+  if (std::string problem = overlay_repairer_.describe_problem(); !problem.empty()) return problem;
   if (!maintenance_.get_problem().empty()) return maintenance_.get_problem();
   if (primary_) return primary_->get_problem();
   if (session_ && session_->get_view() == copy_set.view()) return session_->describe_problem();
@@ -315,12 +363,13 @@ pb::WatchCopies::Reply::Copy StreamCopy::build_report(Gsn first_range_end) {
   report.set_history_id(store_.get_progress().history_id());
   report.set_restart_view(get_newest_restart(*copy_set).view());
   report.set_problem(describe_problem(*copy_set));
-  report.set_repair_count(maintenance_.get_repair_count());
+  report.set_repair_count(maintenance_.get_repair_count() + overlay_repairer_.get_repair_count());
   if (session_) report.set_replica_bytes(session_->get_received_bytes());  // Of an unfinished snapshot.
   if (!store_.is_ready()) return report;
 
   report.set_is_in_sync(is_reconciled() && contains_name(copy_set->in_sync(), context_.get_appliance_name()) &&
-                        !store_.get_damage() && !store_.has_repair_request() && store_.check_writable());
+                        !store_.get_damage() && !store_.has_repair_request() &&
+                        !overlay_repairer_.has_pending_repair() && store_.check_writable());
   const JournalUsage usage = store_.get_files().get_journal().get_usage();
   report.set_log_bytes(usage.log_bytes);
   report.set_replica_bytes(usage.replica_bytes);

@@ -8,6 +8,7 @@
 #include "recovery/primary.h"
 #include "recovery/replication/backup_session.h"
 #include "recovery/replication/view_election.h"
+#include "recovery/storage/overlay_repairer.h"
 
 namespace tidemark {
 
@@ -28,6 +29,7 @@ class StreamCopy {
   Task<Result<Buffer>> query(pb::QueryCopy request);
   ReplyResult<pb::GetCopyProgress> get_progress(const pb::GetCopyProgress& request);
 
+  pb::CopyProgress get_stored_progress() const { return store_.get_progress(); }
   // The summary omits the ranges that end below `first_range_end`.
   pb::WatchCopies::Reply::Copy build_report(Gsn first_range_end);
 
@@ -39,6 +41,8 @@ class StreamCopy {
   Task<Result<Semaphore::Reservation>> lock_roles();
   void end_roles();
   Task<> run();
+  Task<> register_holder();
+  Task<Result<Buffer>> answer_repair_query(pb::QueryCopy request);
   Task<Status> update_role();
   Task<Status> reopen_store();
   // Returns to the previous copy if the rebuild has lost its source, or else discards it if the disk is full.
@@ -53,6 +57,7 @@ class StreamCopy {
   CopyContext context_;
   CopyStore store_;
   CopyMaintenance maintenance_{context_, store_};
+  OverlayRepairer overlay_repairer_{context_, store_};
   CopyRole role_;
   bool was_member_ = false;  // At the last update_role of a backup.
   MonotonicTime next_open_time_;

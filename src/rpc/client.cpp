@@ -10,8 +10,13 @@ constexpr Duration kSilenceLimit = 5s;
 
 }  // namespace
 
-RpcClient::RpcClient(Runtime& runtime, RpcDispatcher& dispatcher, std::string address, ChannelClass channel_class)
-    : runtime_(runtime), dispatcher_(dispatcher), address_(std::move(address)), channel_class_(channel_class) {}
+RpcClient::RpcClient(Runtime& runtime, RpcDispatcher& dispatcher, std::string address, ChannelClass channel_class,
+                     std::string peer_name)
+    : runtime_(runtime),
+      dispatcher_(dispatcher),
+      address_(std::move(address)),
+      channel_class_(channel_class),
+      peer_name_(std::move(peer_name)) {}
 
 RpcClient::~RpcClient() {
   if (connection_) connection_->close("the client stopped");
@@ -50,7 +55,9 @@ Task<> RpcClient::connect() {
   auto channel =
       co_await run_with_timeout(runtime_, kConnectTimeout, runtime_.get_network().connect(address_, channel_class_));
   next_connect_time_ = runtime_.get_monotonic_time() + kReconnectDelay;
-  if (channel) {
+  if (channel && !peer_name_.empty() && (*channel)->get_peer().name != peer_name_) {
+    connect_error_.message = fmt::format("the peer there is {:?}, not {:?}", (*channel)->get_peer().name, peer_name_);
+  } else if (channel) {
     connection_ = std::make_shared<RpcConnection>(runtime_, dispatcher_, std::move(*channel));
     connection_->start();
     connect_error_.message = "the peer closed the connection";
@@ -61,11 +68,13 @@ Task<> RpcClient::connect() {
   connect_finished_.notify_all();
 }
 
-RpcClient& RpcClientPool::get_client(const std::string& address, ChannelClass channel_class,
-                                     uint32_t connection_index) {
-  const auto client = clients_.find(std::tie(address, channel_class, connection_index));
+RpcClient& RpcClientPool::get_client(const std::string& address, ChannelClass channel_class, uint32_t connection_index,
+                                     const std::string& peer_name) {
+  const auto client = clients_.find(std::tie(address, channel_class, connection_index, peer_name));
   if (client != clients_.end()) return client->second;
-  return clients_.try_emplace({address, channel_class, connection_index}, runtime_, dispatcher_, address, channel_class)
+  return clients_
+      .try_emplace({address, channel_class, connection_index, peer_name}, runtime_, dispatcher_, address, channel_class,
+                   peer_name)
       .first->second;
 }
 

@@ -11,10 +11,12 @@
 namespace tidemark {
 
 // Calls one address. It connects at the first call and after a failure, and replaces a connection that stays silent. It
-// never repeats a call. `dispatcher` serves the peer's calls in the reverse direction.
+// never repeats a call. `dispatcher` serves the peer's calls in the reverse direction. Unless `peer_name` is empty, a
+// peer whose certificate has another name counts as unreachable.
 class RpcClient : public RpcCaller {
  public:
-  RpcClient(Runtime& runtime, RpcDispatcher& dispatcher, std::string address, ChannelClass channel_class);
+  RpcClient(Runtime& runtime, RpcDispatcher& dispatcher, std::string address, ChannelClass channel_class,
+            std::string peer_name = {});
   ~RpcClient() override;
 
   Task<Result<IncomingMessage>> call_raw(MethodId method_id, OutgoingMessage request, Duration timeout) override;
@@ -28,6 +30,7 @@ class RpcClient : public RpcCaller {
   RpcDispatcher& dispatcher_;
   std::string address_;
   ChannelClass channel_class_;
+  std::string peer_name_;
   std::shared_ptr<RpcConnection> connection_;
   bool is_connecting_ = false;
   Error connect_error_;
@@ -43,12 +46,13 @@ class RpcClientPool {
   RpcClientPool(Runtime& runtime, RpcDispatcher& dispatcher) : runtime_(runtime), dispatcher_(dispatcher) {}
 
   // Each `connection_index` is a separate connection.
-  RpcClient& get_client(const std::string& address, ChannelClass channel_class, uint32_t connection_index = 0);
+  RpcClient& get_client(const std::string& address, ChannelClass channel_class, uint32_t connection_index = 0,
+                        const std::string& peer_name = {});
 
  private:
   Runtime& runtime_;
   RpcDispatcher& dispatcher_;
-  std::map<std::tuple<std::string, ChannelClass, uint32_t>, RpcClient, std::less<>> clients_;
+  std::map<std::tuple<std::string, ChannelClass, uint32_t, std::string>, RpcClient, std::less<>> clients_;
 };
 
 }  // namespace tidemark

@@ -262,6 +262,7 @@ Task<> lose_every_copy(Simulation& simulation) {
   for (Node* node : appliances) node->get_disk().restore_snapshot(Node::kDataDirectory, snapshot);
   simulation.checker.forget_offers();
   outages.clear();
+  if (!is_old_disk) co_await simulation.declare_copies_lost(appliances);
   co_await check_new_bookmark(simulation);
   const bool is_offered = (co_await simulation.checker.check_point(format_gsn(lost_image.point))).has_value();
   TIDEMARK_CHECK(!is_offered, "point={} is offered although every copy was lost", lost_image.point);

@@ -34,6 +34,7 @@ Task<> lose_new_stream(Simulation& simulation) {
   remove_stream_files(appliance.get_disk(), deployment.get_spec().streams().rbegin()->id());
   simulation.checker.forget_offers();
   outage.reset();
+  co_await simulation.declare_copies_lost({&appliance});
   co_await simulation.create_bookmark();
   const std::string events = (co_await deployment.execute_until_success("event.list")).dump();
   TIDEMARK_CHECK(events.contains("history_withdrawn"), "no stream was lost: {}", events);

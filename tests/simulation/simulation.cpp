@@ -87,6 +87,16 @@ Task<> Simulation::check_convergence() {
   co_await checker.check_range_ends();
 }
 
+Task<> Simulation::declare_copies_lost(std::vector<Node*> appliances) {
+  co_await deployment.wait_for_status(
+      Site::kRecovery, [](const Json& status) { return status.at("reasons").dump().contains("are empty"); });
+  for (const Node* node : appliances) {
+    // It is refused for an appliance that holds no copy.
+    std::ignore = co_await deployment.execute_with_retries("copy.declare_lost", {{"appliance", node->get_name()}},
+                                                           ErrorCode::kFailedPrecondition);
+  }
+}
+
 Task<> Simulation::wait_until_healthy() {
   co_await deployment.wait_for_status(Site::kRecovery, is_healthy);
   co_await deployment.wait_for_status(Site::kSource, is_healthy);

@@ -27,6 +27,8 @@ class Simulation {
   Task<> sleep_up_to(Duration maximum) { return sleep(random.draw_duration(0us, maximum)); }
   // Waits until both sites report the group as healthy.
   Task<> wait_until_healthy();
+  // Gives the operator's consent to losing what the emptied disks of `appliances` held.
+  Task<> declare_copies_lost(std::vector<Node*> appliances);
   // Creates a bookmark and requires it to hold every write that has been acknowledged.
   Task<Gsn> create_bookmark(Json arguments = Json::object());
   // Returns whether `verify` found the copies equal to production.

@@ -252,6 +252,7 @@ Task<> lose_history_during_rollback(Simulation& simulation) {
     node->get_disk().restore_snapshot(Node::kDataDirectory, MemoryFileSystem().take_snapshot("/"));
   outages.clear();
   simulation.checker.forget_offers();
+  co_await simulation.declare_copies_lost(appliances);
   co_await scope.wait_until_empty();
   co_await simulation.wait_until_healthy();
   resume_production(simulation);
@@ -368,6 +369,7 @@ Task<> salvage_expired_copy(Simulation& simulation) {
   simulation.checker.forget_offers();
   member_outage.reset();
   backup_outage.reset();
+  co_await simulation.declare_copies_lost({appliances[0]});
   co_await simulation.sleep(10s);
 
   simulation.checker.set_history(1, nullptr);

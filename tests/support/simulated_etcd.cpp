@@ -109,10 +109,13 @@ void SimulatedEtcd::compact_history() {
   compacted_revision_ = revision_;
 }
 
-void SimulatedEtcd::erase_data() {
+void SimulatedEtcd::erase_data() { restore_data({.revision = 1}); }
+
+void SimulatedEtcd::restore_data(const StoreSnapshot& snapshot) {
   ++erasure_count_;
   entries_.clear();
-  revision_ = 1;
+  for (const StoreEntry& entry : snapshot.entries) entries_[entry.key] = entry;
+  revision_ = snapshot.revision;
   compact_history();
   changed_.notify_all();
 }

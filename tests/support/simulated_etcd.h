@@ -37,6 +37,8 @@ class SimulatedEtcd {
   void compact_history();
   // Replaces the cluster by a new, empty one. Requests and watches that are in progress fail.
   void erase_data();
+  // Likewise, by one with the result of an earlier read_prefix("").
+  void restore_data(const StoreSnapshot& snapshot);
 
   // Returns when a key that starts with `prefix` has changed.
   Task<> wait_for_change(std::string prefix);

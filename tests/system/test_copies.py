@@ -164,6 +164,9 @@ def test_loss_of_every_disk_withdraws_the_history_and_copies_again(cluster):
     for name in APPLIANCES:
         cluster.replace_data_directory(name)
     cluster.start_nodes(*APPLIANCES)
+    wait_for_reason(cluster, "are empty")
+    for name in APPLIANCES:
+        cluster.run_admin_command("copy", "declare-lost", "group0", name, yes=True)
     wait_until(lambda: "history_lost" in list_event_kinds(cluster), "the history_lost event")
     cluster.check_replication()
     assert old_point not in [entry["last"] for entry in cluster.list_points()["ranges"]]
@@ -179,6 +182,8 @@ def test_copy_outside_the_set_is_salvaged_when_the_only_member_is_lost(cluster):
     cluster.start_nodes("recovery0")
     wait_for_reason(cluster, "declare-lost group0 recovery1")
     cluster.start_nodes("recovery1")
+    wait_for_reason(cluster, "appliances=recovery0 are empty")
+    cluster.run_admin_command("copy", "declare-lost", "group0", "recovery0", yes=True)
     cluster.check_replication()
     assert cluster.hash_point(old_point) == old_hashes
     with pytest.raises(CommandError, match="not offered"):
@@ -229,17 +234,15 @@ def test_flipped_bits_in_any_file_are_never_returned(start_cluster, is_running):
     wait_until(lambda: {"copy_repaired", "copy_damaged"} & set(list_event_kinds(cluster)), "an event about the damage")
 
 
-@pytest.mark.parametrize(
-    "pattern, event_kind", [("journal/segment-*", "copy_repaired"), ("overlays/*/slot*", "copy_damaged")]
-)
-def test_scrub_repairs_damage_that_no_client_reads(start_cluster, pattern, event_kind):
+@pytest.mark.parametrize("pattern", ["journal/segment-*", "overlays/*/slot*"])
+def test_scrub_repairs_damage_that_no_client_reads(start_cluster, pattern):
     cluster = start_cluster(volume_size="4MiB")
     cluster.run_load(count=200, **BULK_WRITES)
     point = cluster.create_bookmark()["point"]
     image_hashes = open_written_image(cluster)
     flips = flip_bits(cluster, "recovery0", pattern)
     wait_until(lambda: not any(is_flip_present(*flip) for flip in flips), "the repair of every flipped bit")
-    wait_until(lambda: event_kind in list_event_kinds(cluster), f"an event of kind={event_kind}")
+    wait_until(lambda: "copy_repaired" in list_event_kinds(cluster), "the copy_repaired event")
     check_alone(cluster, "recovery0", [point], image_hashes)
 
 

@@ -104,6 +104,8 @@ def test_loss_of_one_hosts_only_copy_keeps_the_other_hosts_history(start_cluster
     cluster.kill_nodes("recovery0")
     cluster.replace_data_directory("recovery0")
     cluster.start_nodes("recovery0")
+    wait_until(lambda: "are empty" in str(cluster.get_group_status(site="recovery")["reasons"]), "the empty copy")
+    cluster.run_admin_command("copy", "declare-lost", "group0", "recovery0", yes=True)
     cluster.check_replication(hold="1h")
 
     with pytest.raises(CommandError) as refusal:

@@ -160,7 +160,7 @@ Task<Result<Json>> declare_copies_lost(GroupContext& group, AdminRequest request
   for (const pb::StreamSpec& stream : spec->streams()) {
     const CopyReport* copy = group.copies.find_copy(stream.id(), name);
     const bool is_healthy = copy != nullptr && copy->is_in_sync();
-    const bool is_awaited = contains_name(group.store.get_copy_set(stream.id())->in_sync(), name) ||
+    const bool is_awaited = contains_name(list_holders(group.appliance.mirror, stream.id()), name) ||
                             (contains_name(stream.appliances(), name) && !group.copies.is_served(stream.id()));
     if (!is_healthy && is_awaited) stream_ids.push_back(stream.id());
   }

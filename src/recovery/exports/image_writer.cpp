@@ -33,7 +33,7 @@ Task<Result<uint64_t>> ImageWriter::apply_writes(std::vector<OverlayWrite> write
   }
   if (record) replicator_.change_connections(*record);
   CO_RETURN_IF_ERROR(co_await replicator_.update_overlays(std::move(aligned_writes), false));
-  co_return store_.get_exact_overlay_version();
+  co_return store_.get_overlay_version();
 }
 
 Task<Status> ImageWriter::flush_version(uint64_t version) {

@@ -216,6 +216,8 @@ Task<Result<StreamPosition>> BackupLink::align_log(const pb::StartSession::Reply
   if (progress_.is_member()) {
     co_return make_error(ErrorCode::kUnavailable, "the backup must leave the set before its rebuild");
   }
+  if (backup_state.history_id() == window_.history_id)
+    CO_RETURN_IF_ERROR(check_overlays_are_dispensable(store_, backup_state.overlays()));
   co_return co_await rebuild_backup(backup_state);
 }
 
@@ -230,13 +232,6 @@ Task<Result<StreamPosition>> BackupLink::truncate_backup(const pb::StartSession:
   if (!truncated && !is_retryable(truncated.error())) progress_.require_rebuild(RebuildNeed::kFull);
   CO_RETURN_IF_ERROR(truncated);
   co_return common_position;
-}
-
-template <typename Function, typename T>
-Task<T> BackupLink::read_history(Function read) {
-  T result = co_await store_.run_with_files(std::move(read));
-  if (has_error_code(result, ErrorCode::kCorruption)) store_.set_blocks_backup(true);
-  co_return result;
 }
 
 Task<Result<StreamPosition>> BackupLink::rebuild_backup(const pb::StartSession::Reply& backup_state) {
@@ -273,7 +268,7 @@ Task<Status> BackupLink::wait_for_admission() {
 
 Task<Status> BackupLink::open_snapshot(std::string resume_token) {
   const auto open = [resume_token](CopyFiles& files) { return files.get_journal().open_snapshot(resume_token); };
-  CO_ASSIGN_OR_RETURN(snapshot_, co_await read_history(open));
+  CO_ASSIGN_OR_RETURN(snapshot_, co_await store_.run_with_files(open));
   co_return Status();
 }
 
@@ -310,7 +305,7 @@ Task<Status> BackupLink::send_snapshot_chunks() {
       may_finish = true;
     }
     const auto read = [snapshot = snapshot_, may_finish](CopyFiles&) { return snapshot->read_chunk(may_finish); };
-    CO_ASSIGN_OR_RETURN(SnapshotReader::Chunk chunk, co_await read_history(read));
+    CO_ASSIGN_OR_RETURN(SnapshotReader::Chunk chunk, co_await store_.run_with_files(read));
     snapshot_progress_ = chunk.progress;
     pb::Replicate message;
     pb::Replicate::SnapshotChunk& header = *message.mutable_snapshot_chunk();
@@ -330,17 +325,18 @@ Task<> BackupLink::synchronize_overlays(pb::StartSession::Reply backup_state) {
 }
 
 Task<Status> BackupLink::copy_overlays(const pb::StartSession::Reply& backup_state) {
-  {
-    const auto lock = co_await window_.overlay_mutex.acquire();
-    const bool is_equal = backup_state.exact_overlay_version() == store_.get_exact_overlay_version();
-    progress_.set_overlay_state(is_equal ? OverlayState::kEqual : OverlayState::kCopying);
-    if (is_equal) co_return store_.check_ready();
-  }
   OverlayTransfer transfer(context_, store_, window_, *sender_, backup_);
-  CO_RETURN_IF_ERROR(co_await transfer.copy_overlays(backup_state.overlays()));
-  const auto lock = co_await window_.overlay_mutex.acquire();
+  auto lock = co_await window_.overlay_mutex.acquire();
+  CO_RETURN_IF_ERROR(store_.check_ready());
+  if (transfer.select_overlays(backup_state.overlays())) {
+    progress_.set_overlay_state(OverlayState::kCopying);
+    lock = {};
+    CO_RETURN_IF_ERROR(co_await transfer.copy_overlays());
+    lock = co_await window_.overlay_mutex.acquire();
+    CO_RETURN_IF_ERROR(store_.check_ready());
+  }
   progress_.set_overlay_state(OverlayState::kEqual);
-  forward_overlay_update({}, store_.get_exact_overlay_version(), false);
+  sender_->send_overlay_states(transfer.list_final_states(), store_.get_overlay_version());
   co_return Status();
 }
 
@@ -393,7 +389,7 @@ Task<Result<std::vector<Batch>>> BackupLink::read_committed_batches(StreamPositi
   TIDEMARK_PROBE("copy_caught_up_from_log");
   const StreamPosition committed_position = window_.get_committed_position();
   const uint64_t message_bytes = is_required() ? SessionSender::kMessageBytes : transfer_->get_message_bytes();
-  auto batches = co_await read_history(
+  auto batches = co_await store_.run_with_files(
       [after, message_bytes](CopyFiles& files) { return files.get_journal().read_batches(after, message_bytes); });
   if (has_error_code(batches, ErrorCode::kTrimmed)) {
     TIDEMARK_PROBE("copy_behind_trim_point");
@@ -469,7 +465,6 @@ void BackupLink::record_reply(BackupProgress::Acknowledgement acknowledgement) {
   progress_.record_reply(context_.get_time(), acknowledgement);
   context_.log_changed.notify_all();
   if (is_current() && !was_current) {
-    store_.set_blocks_backup(false);
     snapshot_.reset();
     context_.control_changed.notify_all();
   } else if (is_backup_slow()) {

@@ -41,10 +41,6 @@ class BackupLink {
   Task<> run();
   Task<Status> run_session();
   void end_session(const Error& error);
-  // Runs `read(CopyFiles&)` in a job.
-  template <typename Function, typename T = std::invoke_result_t<Function&, CopyFiles&>>
-  Task<T> read_history(Function read);
-
   // These three return the position at which the backup's log then ends.
   Task<Result<StreamPosition>> align_log(const pb::StartSession::Reply& backup_state);
   Task<Result<StreamPosition>> truncate_backup(const pb::StartSession::Reply& backup_state);

@@ -31,11 +31,9 @@ BackupSession::BackupSession(CopyContext& context, CopyStore& store, CopyMainten
   if (!store.is_ready()) return;
   start_reply_.set_history_id(store.get_progress().history_id());
   *start_reply_.mutable_summary() = store.copy_tail_suffix();
-  start_reply_.set_is_damaged(store.get_damage() || store.lacks_revert_target());
-  start_reply_.set_exact_overlay_version(store.get_exact_overlay_version());
-  for (pb::OverlayId& overlay_id : store.get_files().list_overlays()) {
-    *start_reply_.add_overlays() = std::move(overlay_id);
-  }
+  start_reply_.set_is_damaged(store.get_damage() || store.lacks_revert_target() || store.has_unreadable_sectors());
+  for (pb::OverlayState& state : store.get_files().get_overlays().list_states())
+    *start_reply_.add_overlays() = std::move(state);
 }
 
 void BackupSession::change_state(State state) {
@@ -188,13 +186,11 @@ Task<Status> BackupSession::append_batches(const pb::Replicate::Append& append, 
 
 Task<Status> BackupSession::update_overlays(const pb::OverlayUpdate& update, Buffer payload) {
   if (!payload.empty()) CO_RETURN_IF_ERROR(check_free_space(true));
-  std::vector<OverlayWrite> writes;
-  for (const pb::OverlayUpdate::Write& write : update.writes()) {
-    CO_RETURN_IF_ERROR(validate_name("image", write.overlay().image_id()));
-    CO_ASSIGN_OR_RETURN(Buffer data, take_prefix(payload, write.is_zeros() ? 0 : write.extent().length()));
-    writes.push_back({write.overlay(), from_proto(write.extent()), std::move(data)});
-  }
-  CO_RETURN_IF_ERROR(co_await store_.write_overlays(std::move(writes), update.version()));
+  CO_ASSIGN_OR_RETURN(std::vector<OverlayWrite> writes, decode_overlay_writes(update.writes(), std::move(payload)));
+  for (const pb::OverlayState& state : update.states())
+    CO_RETURN_IF_ERROR(validate_name("image", state.id().image_id()));
+  CO_RETURN_IF_ERROR(co_await store_.write_overlays(std::move(writes), update.version(),
+                                                    {update.states().begin(), update.states().end()}));
   if (update.must_flush() && is_current()) co_return co_await store_.persist_state(view_);
   co_return Status();
 }

@@ -36,6 +36,7 @@ BackupTransfer::~BackupTransfer() {
 
 void BackupTransfer::set_priority(std::optional<pb::AdmitTransfer::Priority> priority) {
   if (!priority) leave_queues();
+  if (priority && !start_time_) start_time_ = context_.runtime.get_wall_time();
   if (!std::exchange(priority_, priority) && priority) tasks_.spawn(renew_admission());
 }
 
@@ -52,7 +53,7 @@ pb::AdmitTransfer BackupTransfer::build_request() const {
   request.set_is_backup_slow(is_backup_slow());
   const std::vector<std::string> placement = context_.list_placement();
   request.set_is_backup_preferred(!placement.empty() && placement.front() == sender_.get_backup());
-  request.set_start_time_us(to_microseconds(start_time_));
+  request.set_start_time_us(to_microseconds(start_time_.value_or(WallTime())));
   request.set_is_enforced(share_.get_state() == TransferShare::State::kEnforced);
   request.set_exclusion(share_.get_exclusion());
   return request;

@@ -45,7 +45,8 @@ class BackupTransfer {
   TransferShare& share_;
   Signal& changed_;
   PeerState& peer_;
-  const WallTime start_time_ = context_.runtime.get_wall_time();
+  // When it first entered the queues, so that it displaces no transfer of its priority that is already running.
+  std::optional<WallTime> start_time_;
   std::optional<pb::AdmitTransfer::Priority> priority_;
   std::optional<IoScheduler::Flow> link_flow_;         // While both queues admit the transfer.
   std::optional<pb::AdmitTransfer::Reply> admission_;  // The last result of request_admission.

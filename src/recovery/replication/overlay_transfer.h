@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "recovery/replication/replication_window.h"
@@ -9,27 +10,42 @@
 
 namespace tidemark {
 
-// It overwrites every block that either copy has written with the primary's content. It never discards a block, so an
-// interrupted transfer leaves an in-sync backup with every acknowledged write.
+using OverlayStates = google::protobuf::RepeatedPtrField<pb::OverlayState>;
+
+// In each overlay that may differ, it overwrites every block that either copy has written with the primary's content.
+// It never discards a block, so an interrupted transfer leaves an in-sync backup with every acknowledged write. An
+// overlay that awaits a replacement on either copy is left to that copy's OverlayRepairer.
 class OverlayTransfer {
  public:
   OverlayTransfer(CopyContext& context, CopyStore& store, ReplicationWindow& window, SessionSender& sender,
                   std::string backup);
 
+  // These two need a ready store and the overlay mutex. select_overlays returns whether there is anything to copy.
+  bool select_overlays(const OverlayStates& backup_states);
+  std::vector<pb::OverlayState> list_final_states() const;
   // The caller must already forward new writes to the session.
-  Task<Status> copy_overlays(const google::protobuf::RepeatedPtrField<pb::OverlayId>& backup_overlays);
+  Task<Status> copy_overlays();
 
  private:
+  bool is_open(const pb::OverlayId& overlay_id) const;
   Task<Status> copy_overlay(pb::OverlayId overlay_id);
-  // Returns the next extents that either copy has written, complete up to the end of the last one.
-  Task<Result<std::vector<Extent>>> list_written_extents(pb::OverlayId overlay_id, uint64_t offset);
-  Task<Status> copy_extent(pb::OverlayId overlay_id, Extent extent);
+  // Sends the primary's content for the extents that the backup has written and the primary has not.
+  Task<Status> revert_backup_writes(pb::OverlayId overlay_id);
+  // These two return the offset at which to continue, which for the first is 0 at the end of the overlay.
+  Task<Result<uint64_t>> copy_written_blocks(pb::OverlayId overlay_id, uint64_t offset);
+  Task<Result<uint64_t>> copy_unwritten_blocks(pb::OverlayId overlay_id, Extent extent);
 
   CopyContext& context_;
   CopyStore& store_;
   ReplicationWindow& window_;
   SessionSender& sender_;
   const std::string backup_;
+  // These two are by directory name.
+  std::map<std::string, pb::OverlayId> differing_overlays_;
+  std::set<std::string> damaged_overlays_;
 };
+
+// Fails while a backup with `backup_states` has an overlay that `store` needs as a replacement.
+Status check_overlays_are_dispensable(const CopyStore& store, const OverlayStates& backup_states);
 
 }  // namespace tidemark

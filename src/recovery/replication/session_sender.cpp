@@ -57,15 +57,15 @@ void SessionSender::send_overlay_update(const std::vector<OverlayWrite>& writes,
   pb::OverlayUpdate& update = *message.mutable_overlay_update();
   update.set_version(version);
   update.set_must_flush(must_flush);
-  BufferChain payload;
-  for (const OverlayWrite& write : writes) {
-    pb::OverlayUpdate::Write& entry = *update.add_writes();
-    *entry.mutable_overlay() = write.overlay_id;
-    *entry.mutable_extent() = to_proto(write.extent);
-    entry.set_is_zeros(write.data.empty());
-    if (!write.data.empty()) payload.push_back(write.data);
-  }
+  BufferChain payload = encode_overlay_writes(writes, *update.mutable_writes());
   send(std::move(message), std::move(payload));
+}
+
+void SessionSender::send_overlay_states(const std::vector<pb::OverlayState>& states, uint64_t version) {
+  pb::Replicate message;
+  message.mutable_overlay_update()->set_version(version);
+  message.mutable_overlay_update()->mutable_states()->Add(states.begin(), states.end());
+  send(std::move(message));
 }
 
 Task<ReplyResult<pb::Replicate>> SessionSender::call_on_selected_route(pb::Replicate message, BufferChain payload) {

@@ -29,6 +29,7 @@ class SessionSender {
   // Sends `message` after every earlier one was acknowledged. The caller must be the only one that sends.
   Task<Result<pb::Replicate::Reply>> send_alone(pb::Replicate message);
   void send_overlay_update(const std::vector<OverlayWrite>& writes, uint64_t version, bool must_flush);
+  void send_overlay_states(const std::vector<pb::OverlayState>& states, uint64_t version);
   // `change` travels with the next message.
   void queue_connection_change(pb::ConnectionChange change) { connection_changes_.Add(std::move(change)); }
 

@@ -41,29 +41,38 @@ Task<Result<bool>> poll_copies(CopyContext& context, uint64_t view, std::vector<
                        poll.get_awaited_copy(), context.identity.group);
 }
 
-// After a failover no other site has the data, so only the operator may give up on the disks' return.
-Status check_loss_is_acceptable(const CopyContext& context, const pb::CopySet& copy_set) {
-  const auto is_declared_lost = [&](const std::string& member) { return context.is_declared_lost(member); };
-  if (context.get_group_spec()->serving_site() == pb::SERVING_SITE_SOURCE ||
-      std::ranges::all_of(copy_set.in_sync(), is_declared_lost)) {
-    return {};
-  }
-  return make_error(
-      ErrorCode::kUnavailable,
-      "the copies on appliances={} are empty, corrupt or old, and the group is failed over; restore their "
-      "disks, or give up what they lack with `tidemark copy declare-lost {} APPLIANCE` for each",
-      fmt::join(copy_set.in_sync(), ","), context.identity.group);
+// An empty disk may be one that is not mounted, and after a failover no other site has what an old disk lacks. Only the
+// operator may give up on their return.
+Status check_loss_is_acceptable(const CopyContext& context, const pb::CopySet& copy_set,
+                                const ReconciliationPoll& poll) {
+  const bool is_failed_over = context.get_group_spec()->serving_site() != pb::SERVING_SITE_SOURCE;
+  const bool was_served = was_history_served(context, copy_set);
+  std::vector<std::string> names = list_holders(context.appliance.mirror, context.identity.stream_id);
+  std::erase_if(names, [&](const std::string& name) {
+    const bool needs_consent = (is_failed_over && contains_name(copy_set.in_sync(), name)) ||
+                               (was_served && !(poll.has_answer(name) && poll.has_data(name)));
+    return !needs_consent || context.is_declared_lost(name);
+  });
+  if (names.empty()) return {};
+  TIDEMARK_PROBE("copy_waiting_for_consent");
+  return make_error(ErrorCode::kUnavailable,
+                    "the copies on appliances={} are empty, corrupt or old{}; mount or restore their disks, or give up "
+                    "what they held with `tidemark copy declare-lost {} APPLIANCE` for each",
+                    fmt::join(names, ","), is_failed_over ? ", and the group is failed over" : "",
+                    context.identity.group);
 }
 
 // No member is complete. `poll` has the members that have answered, and this copy.
 Task<Result<std::optional<ViewProposal>>> propose_salvage(CopyContext& context, pb::CopySet copy_set,
                                                           ReconciliationPoll poll) {
   if (was_history_served(context, copy_set)) {
+    std::vector<std::string> names = list_holders(context.appliance.mirror, context.identity.stream_id);
+    std::ranges::copy(context.list_placement(), std::back_inserter(names));
     CO_ASSIGN_OR_RETURN(const bool lacks_reconciled_member,
-                        co_await poll_copies(context, copy_set.view(), context.list_placement(), poll));
+                        co_await poll_copies(context, copy_set.view(), names, poll));
     if (!lacks_reconciled_member) co_return std::nullopt;
   }
-  CO_RETURN_IF_ERROR(check_loss_is_acceptable(context, copy_set));
+  CO_RETURN_IF_ERROR(check_loss_is_acceptable(context, copy_set, poll));
   const std::string& own_name = context.get_appliance_name();
   if (poll.find_most_recent_copy() != own_name) co_return std::nullopt;
   if (!poll.has_data(own_name)) {

@@ -43,7 +43,9 @@ Status rename_to_previous(FileSystem& file_system, const std::string& directory)
 Status restore_previous_copy(FileSystem& file_system, const std::string& directory) {
   const std::string previous_directory = directory + kPreviousCopySuffix;
   if (const auto state = read_copy_state(file_system, previous_directory); !state) {
-    if (state.error().code == ErrorCode::kIoError) return std::unexpected(state.error());
+    // It stays until the copy is deleted or rebuilt again.
+    if (state.error().code == ErrorCode::kCorruption) return {};
+    if (state.error().code != ErrorCode::kNotFound) return std::unexpected(state.error());
     return remove_copy_directory(file_system, previous_directory);
   }
   TIDEMARK_PROBE("copy_previous_restored");

@@ -81,8 +81,10 @@ void CopyMaintenance::close_store_on_disk_error(const Error& error) {
 Task<Result<bool>> CopyMaintenance::run_step() {
   if (merge_turn_ == MergeTurn::kGranted) CO_RETURN_IF_ERROR(co_await continue_merges());
   if (store_.is_ready()) co_await scrubber_.check_files_if_due();
-  // Running out of space would close the store, and the copy could then serve no reads.
-  if (!store_.is_ready() || !context_.get_group_spec().exists() || context_.resources.is_reserve_exhausted) {
+  // Running out of space would close the store, and the copy could then serve no reads. A mirror that is older than the
+  // copy may lack pins.
+  if (!store_.is_ready() || !context_.get_group_spec().exists() || context_.resources.is_reserve_exhausted ||
+      store_.get_progress().view() > context_.get_copy_set()->view()) {
     inputs_ = read_inputs();
     has_pending_work_ = true;
     co_return false;

@@ -1,6 +1,8 @@
 #include "recovery/storage/copy_repairer.h"
 
 #include "base/log.h"
+#include "journal/repair.h"
+#include "recovery/storage/repair_sources.h"
 
 namespace tidemark {
 namespace {
@@ -11,7 +13,8 @@ constexpr Duration kRetryDelay = 500ms;
 
 Task<bool> CopyRepairer::repair_if_due() {
   std::optional<std::string> request = store_.get_files().get_journal().get_repair_request();
-  if (!request || store_.get_damage()) {
+  if (!request) {
+    is_only_copy_ = false;
     context_.set_problem(problem_, "");
     co_return false;
   }
@@ -22,49 +25,61 @@ Task<bool> CopyRepairer::repair_if_due() {
   co_return repaired.has_value();
 }
 
-Task<Status> CopyRepairer::repair_damage(std::string request) {
+Task<Status> CopyRepairer::repair_from_source(std::string source, std::string request) {
   pb::QueryCopy query;
-  query.set_stream_id(context_.identity.stream_id);
-  query.set_history_id(store_.get_progress().history_id());
   query.set_repair_request(request);
-  Status status = make_error(ErrorCode::kUnavailable, "no other copy is in sync");
-  const auto copy_set = context_.get_copy_set();
-  for (const std::string& member : copy_set->in_sync()) {
-    if (member == context_.get_appliance_name()) continue;
-    auto reply = co_await context_.get_route(member, ChannelClass::kBulk).call_for_payload(query, kCopyCallTimeout);
-    if (!reply) {
-      status = std::unexpected(reply.error());
-      continue;
+  Result<Buffer> data = co_await query_repair_source(context_, store_, source, std::move(query));
+  if (has_error_code(data, ErrorCode::kIoError)) data.error().code = ErrorCode::kUnavailable;
+  CO_RETURN_IF_ERROR(data);
+  CO_RETURN_IF_ERROR(co_await store_.run_with_files([request, data = *std::move(data)](CopyFiles& files) {
+    return files.get_journal().apply_repair(request, data);
+  }));
+  TIDEMARK_PROBE("copy_damage_repaired");
+  ++repair_count_;
+  context_.record_event("copy_repaired", fmt::format("corrupt data was repaired from appliance={}", source));
+  context_.report_state.mark_changed();
+  co_return Status();
+}
+
+Task<Status> CopyRepairer::repair_damage(std::string request) {
+  const bool is_record = journal::is_record_request(request);
+  const std::vector<std::string> sources = list_repair_sources(context_);
+  std::optional<std::string> rebuild_cause;
+  std::optional<std::string> waiting_cause;
+  bool has_other_data = false;
+  for (const std::string& source : sources) {
+    const Status status = co_await repair_from_source(source, request);
+    if (status) co_return Status();
+    const Error& error = status.error();
+    if (error.code == ErrorCode::kNotFound) continue;
+    has_other_data = true;
+    if (is_record && is_data_absent(error)) continue;
+    if (!is_retryable(error) && contains_name(context_.get_copy_set()->in_sync(), source)) {
+      rebuild_cause = error.message;
+    } else {
+      waiting_cause = describe_awaited_source(context_, source, error);
     }
-    status = co_await store_.run_with_files([request, data = std::move(reply->payload)](CopyFiles& files) {
-      return files.get_journal().apply_repair(request, data);
-    });
-    if (!status) continue;
-    TIDEMARK_PROBE("copy_damage_repaired");
-    ++repair_count_;
-    context_.record_event("copy_repaired", fmt::format("corrupt data was repaired from appliance={}", member));
-    context_.report_state.mark_changed();
-    co_return Status();
   }
-  const Error error{ErrorCode::kCorruption, "corrupt data is not repaired: " + status.error().message};
-  const bool is_same_damage = store_.is_ready() && store_.get_files().get_journal().get_repair_request() == request;
-  if (is_same_damage && !is_retryable(status.error())) store_.mark_damaged(error);
+  const bool is_conclusive = store_.is_ready() && store_.get_files().get_journal().get_repair_request() == request &&
+                             list_repair_sources(context_) == sources;
+  if (is_conclusive && is_record && !rebuild_cause && !waiting_cause) {
+    has_new_loss_ = true;
+    co_return store_.get_files().get_journal().accept_record_loss(request);
+  }
+  is_only_copy_ = is_conclusive && !has_other_data;
+  const Error error{ErrorCode::kCorruption, "corrupt data is not repaired: " +
+                                                rebuild_cause.value_or(waiting_cause.value_or("no other copy has it"))};
+  if (is_conclusive && rebuild_cause) store_.mark_damaged(error);
   co_return std::unexpected(error);
 }
 
-// Giving up corrupt data is final, so it waits while a copy that is down might still have it.
-bool CopyRepairer::has_no_repair_source() const {
-  const std::string& own_name = context_.get_appliance_name();
-  if (!std::ranges::equal(context_.get_copy_set()->in_sync(), std::array{own_name})) return false;
-  const std::vector<std::string> placement = context_.list_placement();
-  const auto is_alive = [this](const std::string& name) { return context_.appliance.membership.is_alive(name); };
-  return placement == std::vector{own_name} || (store_.blocks_backup() && std::ranges::all_of(placement, is_alive));
-}
-
+// Damage that is not of one record cannot be requested block by block.
 bool CopyRepairer::update_loss_policy() {
-  const bool accepts_losses = store_.has_repair_request() && has_no_repair_source();
+  const bool accepts_losses =
+      is_only_copy_ && store_.has_repair_request() &&
+      std::ranges::equal(context_.get_copy_set()->in_sync(), std::array{context_.get_appliance_name()});
   store_.get_files().get_journal().set_accepts_losses(accepts_losses);
-  return accepts_losses;
+  return std::exchange(has_new_loss_, false) || accepts_losses;
 }
 
 void CopyRepairer::update_loss_problem() {

@@ -1,4 +1,5 @@
-// Repairs a copy's corrupt data from the other copies, or gives it up when none has it.
+// Repairs a copy's corrupt data from the other copies, or gives it up when every one has answered that it
+// lacks that data.
 #pragma once
 
 #include <string>
@@ -13,11 +14,11 @@ class CopyRepairer {
  public:
   CopyRepairer(CopyContext& context, CopyStore& store) : context_(context), store_(store) {}
 
-  // Tells the journal whether to mark corrupt data as lost, and returns that decision.
+  // Tells the journal whether to mark all corrupt data as lost. Returns whether there may be something to mark.
   bool update_loss_policy();
   // Reports the appearance and the end of lost blocks.
   void update_loss_problem();
-  // Returns whether it repaired something.
+  // Returns whether it repaired something or gave it up.
   Task<bool> repair_if_due();
 
   // Whether there is damage whose repair has not failed yet.
@@ -30,11 +31,13 @@ class CopyRepairer {
 
  private:
   Task<Status> repair_damage(std::string request);
-  bool has_no_repair_source() const;
+  Task<Status> repair_from_source(std::string source, std::string request);
 
   CopyContext& context_;
   CopyStore& store_;
   uint64_t repair_count_ = 0;
+  bool is_only_copy_ = false;  // At the last attempt, no other appliance had any data.
+  bool has_new_loss_ = false;
   std::string problem_;
   std::string loss_problem_;
   MonotonicTime next_repair_time_;

@@ -46,7 +46,7 @@ Task<> CopyScrubber::check_files_if_due() {
       co_await store_.run_with_access([&file_system = context_.runtime.get_file_system(),
                                        directory = store_.get_directory()](CopyFiles& files) -> Status {
         RETURN_IF_ERROR(journal::check_file_size(file_system, get_state_path(directory), kStateSlotBytes));
-        RETURN_IF_ERROR(files.check_overlay_files());
+        RETURN_IF_ERROR(files.get_overlays().check_files());
         return files.get_journal().check_next_files();
       });
   if (has_error_code(status, ErrorCode::kCorruption)) store_.mark_damaged(status.error());
@@ -75,8 +75,8 @@ Task<Status> CopyScrubber::scrub_if_due() {
     if (!has_scrubbed_journal_) co_return Status();
   }
   const Result<bool> has_pass_ended =
-      co_await store_.run_with_files([](CopyFiles& files) { return files.scrub_overlays(kStepBytes); });
-  if (has_error_code(has_pass_ended, ErrorCode::kCorruption)) store_.mark_damaged(has_pass_ended.error());
+      co_await store_.run_with_files([](CopyFiles& files) { return files.get_overlays().scrub(kStepBytes); });
+  if (has_error_code(has_pass_ended, ErrorCode::kIoError)) store_.close(has_pass_ended.error());
   CO_RETURN_IF_ERROR(has_pass_ended);
   if (*has_pass_ended) {
     has_scrubbed_journal_ = false;

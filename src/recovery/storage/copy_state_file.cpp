@@ -12,9 +12,14 @@ namespace {
 constexpr uint32_t kFormatVersion = 1;
 constexpr std::array<uint64_t, 2> kSlotOffsets = {0, 4096};
 
+constexpr uint64_t kOverlayListOffset = 8192;
+
 struct Slot {
   MutableByteSpan get_bytes() { return {reinterpret_cast<uint8_t*>(this), sizeof(Slot)}; }
   uint32_t compute_checksum() { return compute_crc32c(get_bytes().subspan(sizeof checksum)); }
+
+  bool is_intact() { return checksum == compute_checksum() && length <= message.size(); }
+  ByteSpan get_message_bytes() const { return ByteSpan(message).first(length); }
 
   uint32_t checksum = 0;
   uint32_t length = 0;
@@ -22,13 +27,39 @@ struct Slot {
 };
 static_assert(sizeof(Slot) == kStateSlotBytes);
 
+Slot encode_slot(const google::protobuf::MessageLite& message) {
+  Slot slot{.length = static_cast<uint32_t>(message.ByteSizeLong())};
+  TIDEMARK_CHECK(message.SerializeToArray(slot.message.data(), slot.message.size()), "length={}", slot.length);
+  slot.checksum = slot.compute_checksum();
+  return slot;
+}
+
 }  // namespace
+
+Status write_overlay_state(File& state_file, size_t index, const std::optional<pb::OverlayState>& state) {
+  Slot slot = state ? encode_slot(*state) : Slot();
+  return state_file.write(kOverlayListOffset + index * sizeof(Slot), slot.get_bytes());
+}
+
+Result<std::map<size_t, pb::OverlayState>> read_overlay_states(FileSystem& file_system,
+                                                               const std::string& copy_directory) {
+  std::map<size_t, pb::OverlayState> states;
+  const auto file = file_system.open_file(get_state_path(copy_directory), OpenMode::kExisting);
+  if (has_error_code(file, ErrorCode::kNotFound)) return states;
+  RETURN_IF_ERROR(file);
+  ASSIGN_OR_RETURN(const FileAttributes attributes, (*file)->get_attributes());
+  for (size_t index = 0; kOverlayListOffset + index * sizeof(Slot) < attributes.size_bytes; ++index) {
+    Slot slot;
+    RETURN_IF_ERROR((*file)->read(kOverlayListOffset + index * sizeof(Slot), slot.get_bytes()));
+    if (!slot.is_intact() || slot.length == 0) continue;
+    ASSIGN_OR_RETURN(states[index], parse_message<pb::OverlayState>(slot.get_message_bytes()));
+  }
+  return states;
+}
 
 Status write_copy_state(FileSystem& file_system, const std::string& copy_directory, pb::StoredCopyState state) {
   state.set_format_version(kFormatVersion);
-  Slot slot{.length = static_cast<uint32_t>(state.ByteSizeLong())};
-  TIDEMARK_CHECK(state.SerializeToArray(slot.message.data(), slot.message.size()), "length={}", slot.length);
-  slot.checksum = slot.compute_checksum();
+  Slot slot = encode_slot(state);
   ASSIGN_OR_RETURN(const auto file, file_system.open_file(get_state_path(copy_directory), OpenMode::kCreateIfMissing));
   for (const uint64_t offset : kSlotOffsets) RETURN_IF_ERROR(file->write(offset, slot.get_bytes()));
   return file->sync();
@@ -44,8 +75,8 @@ Result<pb::StoredCopyState> read_copy_state(FileSystem& file_system, const std::
   for (const uint64_t offset : kSlotOffsets) {
     Slot slot;
     RETURN_IF_ERROR(file->read(offset, slot.get_bytes()));
-    if (slot.checksum != slot.compute_checksum() || slot.length > slot.message.size()) continue;
-    ASSIGN_OR_RETURN(auto state, parse_message<pb::StoredCopyState>(ByteSpan(slot.message).first(slot.length)));
+    if (!slot.is_intact()) continue;
+    ASSIGN_OR_RETURN(auto state, parse_message<pb::StoredCopyState>(slot.get_message_bytes()));
     if (state.format_version() != kFormatVersion) {
       return make_error(ErrorCode::kIncompatibleVersion, "path={} has format_version={}, expected {}", path,
                         state.format_version(), kFormatVersion);

@@ -15,6 +15,10 @@ namespace {
 constexpr Duration kErrorEventInterval = 1min;
 // A rebuild keeps the old data if this multiple of its size is available.
 constexpr uint64_t kRebuildSpaceFactor = 2;
+// After this many I/O errors, each within the interval of the one before, a disk that accepts writes is taken to have
+// unreadable sectors.
+constexpr int kRecurringErrorCount = 3;
+constexpr Duration kRecurringErrorInterval = 5min;
 
 }  // namespace
 
@@ -34,6 +38,11 @@ void CopyStore::close(Error error) {
     context_.record_event("copy_disk_error", error.message);
   }
   if (error.code == ErrorCode::kNoSpace) context_.resources.has_write_lacked_space = true;
+  if (error.code == ErrorCode::kIoError) {
+    if (context_.get_time() - std::exchange(io_error_time_, context_.get_time()) > kRecurringErrorInterval)
+      io_error_count_ = 0;
+    ++io_error_count_;
+  }
   failure_ = std::move(error);
   queued_batches_.clear();
   context_.control_changed.notify_all();
@@ -79,14 +88,17 @@ Task<Status> CopyStore::run_replacement(std::function<Result<Contents>(FileSyste
   }
   failure_.reset();
   damage_.reset();
-  blocks_backup_ = false;
+  if (contents->open_error != open_error_ && !contents->open_error.empty()) {
+    TIDEMARK_PROBE("copy_corrupt_at_open");
+    context_.record_event("copy_damaged", contents->open_error);
+  }
+  open_error_ = std::move(contents->open_error);
   state_ = std::move(contents->state);
   files_ = std::move(contents->files);
   has_previous_copy_ = contents->has_previous_copy;
   unfinished_snapshot_ = std::move(contents->unfinished_snapshot);
   snapshot_receiver_ = std::move(contents->snapshot_receiver);
   overlay_version_ = state_.overlay_version();
-  exact_overlay_version_ = 0;
   load_tail();
   context_.report_state.mark_changed();
   co_return Status();
@@ -100,29 +112,44 @@ void CopyStore::load_tail() {
 }
 
 Task<Status> CopyStore::open() {
-  const auto load = [directory = directory_,
-                     cache = context_.resources.journal_cache](FileSystem& file_system) -> Result<Contents> {
-    ASSIGN_OR_RETURN(auto state, read_copy_state(file_system, directory));
-    // After a kill or a failed sync, the state may be only in the page cache, and its view is about to be checkpointed.
-    RETURN_IF_ERROR(write_copy_state(file_system, directory, state));
-    // So may its directory entry, after an interrupted creation.
-    RETURN_IF_ERROR(file_system.sync_directory(directory));
-    ASSIGN_OR_RETURN(auto files, CopyFiles::open(file_system, directory, cache));
-    return Contents{std::move(state), std::move(files)};
-  };
-  return replace_contents([load, directory = directory_](FileSystem& file_system) -> Result<Contents> {
+  const auto load = [directory = directory_, cache = context_.resources.journal_cache,
+                     has_recurring_errors = has_unreadable_sectors()](FileSystem& file_system) -> Result<Contents> {
     RETURN_IF_ERROR(restore_previous_copy(file_system, directory));
-    Result<Contents> contents = load(file_system);
-    if (has_error_code(contents, ErrorCode::kCorruption)) {
-      TIDEMARK_PROBE("copy_corrupt_at_open");
-      spdlog::error("copy_corrupt directory={} error={}", directory, contents.error().message);
-      return Contents();
-    }
-    if (has_error_code(contents, ErrorCode::kNotFound)) {
+    Result<pb::StoredCopyState> state = read_copy_state(file_system, directory);
+    if (has_error_code(state, ErrorCode::kNotFound)) {
       return Contents{.unfinished_snapshot = SnapshotReceiver::read_source(file_system, directory)};
     }
-    return contents;
-  });
+    if (has_error_code(state, ErrorCode::kCorruption)) return Contents{.open_error = state.error().message};
+    RETURN_IF_ERROR(state);
+    // After a kill or a failed sync, the state may be only in the page cache, and its view is about to be checkpointed.
+    RETURN_IF_ERROR(write_copy_state(file_system, directory, *state));
+    // So may its directory entry, after an interrupted creation.
+    RETURN_IF_ERROR(file_system.sync_directory(directory));
+    auto files = CopyFiles::open(file_system, directory, cache, state->overlay_version());
+    if (files) return Contents{*std::move(state), *std::move(files)};
+    const ErrorCode code = files.error().code;
+    if (code == ErrorCode::kCorruption || code == ErrorCode::kNotFound ||
+        (code == ErrorCode::kIoError && has_recurring_errors)) {
+      return Contents{.open_error = files.error().message};
+    }
+    return std::unexpected(files.error());
+  };
+  return replace_contents(load);
+}
+
+bool CopyStore::has_unreadable_sectors() const {
+  return io_error_count_ >= kRecurringErrorCount && context_.get_time() - io_error_time_ <= kRecurringErrorInterval;
+}
+
+Status CopyStore::check_mirror_is_recent() const {
+  const uint64_t view = context_.get_copy_set()->view();
+  const uint32_t generation = context_.get_group_spec()->generation();
+  const uint32_t stored_generation = get_generation(durable_position_.epoch);
+  if (state_.view() <= view && stored_generation <= generation) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "the copy has view={} and generation={}, but etcd has only view={} and generation={}; start the "
+                    "recovery site's etcd on its current data",
+                    state_.view(), stored_generation, view, generation);
 }
 
 Task<Status> CopyStore::drain() {
@@ -176,6 +203,7 @@ Task<Status> CopyStore::discard_previous_copy() { co_return co_await run_in_scop
 
 Task<Status> CopyStore::invalidate_previous_copy() {
   const auto access = co_await acquire_shared_access();
+  const auto lock = co_await previous_copy_mutex_.acquire();
   if (!has_previous_copy_) co_return Status();
   const Status status = co_await run_job(
       context_.runtime, [&file_system = context_.runtime.get_file_system(), path = directory_ + kPreviousCopySuffix] {
@@ -194,6 +222,27 @@ Task<> CopyStore::remove_previous_copy() {
   std::ignore = co_await run_job(
       context_.runtime, [&file_system = context_.runtime.get_file_system(), path = directory_ + kPreviousCopySuffix] {
         return remove_copy_directory(file_system, path);
+      });
+}
+
+Task<Result<Buffer>> CopyStore::query_previous_copy(pb::QueryCopy query) {
+  co_return co_await run_in_scope(tasks_, run_previous_copy_query(std::move(query)));
+}
+
+Task<Result<Buffer>> CopyStore::run_previous_copy_query(pb::QueryCopy query) {
+  const auto access = co_await acquire_shared_access();
+  const auto lock = co_await previous_copy_mutex_.acquire();
+  if (!has_previous_copy_) co_return make_error(ErrorCode::kUnavailable, "the rebuild has just ended");
+  TIDEMARK_PROBE("copy_previous_queried");
+  co_return co_await run_job(
+      context_.runtime,
+      [&file_system = context_.runtime.get_file_system(), directory = directory_ + kPreviousCopySuffix,
+       cache = context_.resources.journal_cache, query = std::move(query)]() -> Result<Buffer> {
+        ASSIGN_OR_RETURN(const pb::StoredCopyState state, read_copy_state(file_system, directory));
+        if (state.history_id() != query.history_id())
+          return make_error(ErrorCode::kNotFound, "the copy has another history");
+        ASSIGN_OR_RETURN(const auto files, CopyFiles::open(file_system, directory, cache, state.overlay_version()));
+        return execute_query(*files, query);
       });
 }
 
@@ -222,13 +271,14 @@ Task<Status> CopyStore::finish_creation(uint64_t history_id) {
   if (snapshot_receiver_)
     CO_RETURN_IF_ERROR(co_await run_in_scope(tasks_, run_snapshot_job(&SnapshotReceiver::finish)));
   lacks_revert_target_ = false;
+  io_error_count_ = 0;
   co_return co_await replace_contents(
       [history_id, has_previous_copy = has_previous_copy_, directory = directory_,
        cache = context_.resources.journal_cache](FileSystem& file_system) -> Result<Contents> {
         Contents contents{.has_previous_copy = has_previous_copy};
         contents.state.set_history_id(history_id);
         RETURN_IF_ERROR(file_system.create_directories(CopyFiles::get_journal_directory(directory)));
-        ASSIGN_OR_RETURN(contents.files, CopyFiles::open(file_system, directory, cache));
+        ASSIGN_OR_RETURN(contents.files, CopyFiles::open(file_system, directory, cache, 0));
         RETURN_IF_ERROR(write_copy_state(file_system, directory, contents.state));
         RETURN_IF_ERROR(file_system.sync_directory(directory));
         return contents;
@@ -316,15 +366,34 @@ Task<Status> CopyStore::run_truncation(StreamPosition last) {
   co_return close_on_error(status);
 }
 
-Task<Status> CopyStore::write_overlays(std::vector<OverlayWrite> writes, uint64_t version) {
-  exact_overlay_version_ = 0;
-  CO_RETURN_IF_ERROR(co_await change_overlays([writes = std::move(writes)](CopyFiles& files) -> Status {
-    for (const OverlayWrite& write : writes) RETURN_IF_ERROR(files.write_overlay(write));
-    return {};
-  }));
-  exact_overlay_version_ = version;
+Task<Status> CopyStore::write_overlays(std::vector<OverlayWrite> writes, uint64_t version,
+                                       std::vector<pb::OverlayState> states) {
+  CO_RETURN_IF_ERROR(co_await change_overlays(
+      [writes = std::move(writes), version, states = std::move(states)](CopyFiles& files) -> Status {
+        RETURN_IF_ERROR(files.get_overlays().apply_writes(writes, version));
+        for (const pb::OverlayState& state : states) files.get_overlays().apply_state(state);
+        return {};
+      }));
   if (version != 0) overlay_version_ = version;
   co_return Status();
+}
+
+Task<Status> CopyStore::define_overlay_version(uint64_t version) {
+  CO_RETURN_IF_ERROR(co_await change_overlays([version](CopyFiles& files) -> Status {
+    files.get_overlays().define_version(version);
+    return {};
+  }));
+  overlay_version_ = version;
+  co_return Status();
+}
+
+std::vector<OverlayDamage> CopyStore::list_overlay_damages() const {
+  std::vector<OverlayDamage> damages =
+      is_ready() ? files_->get_overlays().list_damages() : std::vector<OverlayDamage>();
+  std::erase_if(damages, [this](const OverlayDamage& damage) {
+    return !context_.find_overlay_id(damage.state.id().image_id(), 0);
+  });
+  return damages;
 }
 
 Task<Status> CopyStore::persist_state(uint64_t view) {
@@ -333,7 +402,7 @@ Task<Status> CopyStore::persist_state(uint64_t view) {
   state.set_overlay_version(overlay_version_);
   CO_RETURN_IF_ERROR(co_await change_overlays(
       [&file_system = context_.runtime.get_file_system(), directory = directory_, state](CopyFiles& files) -> Status {
-        RETURN_IF_ERROR(files.flush_overlays());
+        RETURN_IF_ERROR(files.get_overlays().flush());
         return write_copy_state(file_system, directory, state);
       }));
   state_ = std::move(state);
@@ -370,10 +439,13 @@ pb::CopyProgress CopyStore::get_progress() const {
 Task<Result<Buffer>> CopyStore::run_query(pb::QueryCopy query) {
   const auto execute = [query](CopyFiles& files) { return execute_query(files, query); };
   Result<Buffer> result = co_await run_with_files(execute);
-  if (has_error_code(result, ErrorCode::kCorruption) && !query.has_repair_request()) {
+  if (has_error_code(result, ErrorCode::kCorruption) && !query.has_repair_request() && !query.has_read_overlay()) {
     context_.log_changed.notify_all();
-    // Maintenance repairs the damage that the journal has recorded. Any other, as in an overlay, needs a rebuild.
-    const auto is_repairable = [this] { return has_repair_request() || has_index_damage(); };
+    // Maintenance repairs the damage that has been recorded. Any other needs a rebuild.
+    const auto is_repairable = [this] {
+      return has_repair_request() || has_index_damage() ||
+             (is_ready() && !files_->get_overlays().list_damages().empty());
+    };
     if (!is_repairable()) result = co_await run_with_files(execute);
     if (has_error_code(result, ErrorCode::kCorruption) && !is_repairable()) mark_damaged(result.error());
   }

@@ -30,8 +30,12 @@ class CopyStore {
   // The store must be ready. Only methods that do no I/O may be called.
   CopyFiles& get_files() const { return *files_; }
 
-  // Leaves the store blank if its directory is empty, incomplete or corrupt.
+  // Leaves the store blank, and its directory as it is, if that is empty, incomplete, corrupt or unreadable.
   Task<Status> open();
+  // Empty unless the store is blank because of an error.
+  const std::string& get_open_error() const { return open_error_; }
+  // Fails if the copy has a view or a generation that the mirror lacks.
+  Status check_mirror_is_recent() const;
   // Waits for the queued batches and all operations in progress.
   Task<Status> drain();
   // Deletes all data and leaves the store blank.
@@ -74,10 +78,14 @@ class CopyStore {
   // Returns the lowest position of a hold.
   std::optional<StreamPosition> get_held_position() const;
 
-  // Applies aligned writes. A nonzero `version` states that the overlays then hold exactly the writes up to it.
-  Task<Status> write_overlays(std::vector<OverlayWrite> writes, uint64_t version);
-  // Returns 0 after a restart, and while the overlays are being copied.
-  uint64_t get_exact_overlay_version() const { return exact_overlay_version_; }
+  // Applies aligned writes, and then `states`. A nonzero `version` says that the overlays then hold the writes up to
+  // it.
+  Task<Status> write_overlays(std::vector<OverlayWrite> writes, uint64_t version,
+                              std::vector<pb::OverlayState> states = {});
+  // For a new primary: its overlays, as they are, become those of `version`.
+  Task<Status> define_overlay_version(uint64_t version);
+  uint64_t get_overlay_version() const { return overlay_version_; }
+  std::vector<OverlayDamage> list_overlay_damages() const;
   // Flushes the overlays, then records durably that the copy held everything that was committed in `view`.
   Task<Status> persist_state(uint64_t view);
   pb::CopyProgress get_progress() const;
@@ -91,11 +99,10 @@ class CopyStore {
   // Damage that the other copies cannot repair; cleared by `erase`.
   const std::optional<Error>& get_damage() const { return damage_; }
   void mark_damaged(Error error);
+  // Whether I/O errors have kept closing the store although it could be reopened. A rebuild ends that.
+  bool has_unreadable_sectors() const;
   // Whether a batch has reverted to an image that this copy had trimmed. It cannot catch up past that batch.
   bool lacks_revert_target() const { return lacks_revert_target_; }
-  // Call this when corrupt data has kept a copy outside the set from catching up, and with false when one has.
-  void set_blocks_backup(bool blocks_backup) { blocks_backup_ = blocks_backup; }
-  bool blocks_backup() const { return blocks_backup_; }
   void close(Error error);
 
   // Runs `function(CopyFiles&)` in a job, concurrently with appends and other such functions. It returns a Result and
@@ -105,6 +112,8 @@ class CopyStore {
     co_return co_await run_in_scope(tasks_, run_shared_job(std::move(function)));
   }
   Task<Result<Buffer>> run_query(pb::QueryCopy query);
+  // Opens the previous copy for one query. kNotFound if it has another history.
+  Task<Result<Buffer>> query_previous_copy(pb::QueryCopy query);
 
   // The two steps of run_with_files, for a caller that is cancelled only at shutdown.
   Task<Semaphore::Reservation> acquire_shared_access() { return access_.acquire(); }
@@ -124,6 +133,7 @@ class CopyStore {
     bool has_previous_copy = false;
     pb::SnapshotSource unfinished_snapshot;
     std::shared_ptr<SnapshotReceiver> snapshot_receiver;
+    std::string open_error;
   };
 
   template <typename Function, typename T = std::invoke_result_t<Function&, CopyFiles&>>
@@ -139,6 +149,7 @@ class CopyStore {
   Task<Status> run_truncation(StreamPosition last);
   Task<Status> invalidate_previous_copy();
   Task<> remove_previous_copy();
+  Task<Result<Buffer>> run_previous_copy_query(pb::QueryCopy query);
   // A failure of `change` closes the store.
   Task<Status> change_overlays(std::function<Status(CopyFiles&)> change);
   Task<Status> run_overlay_change(std::function<Status(CopyFiles&)> change);
@@ -153,7 +164,9 @@ class CopyStore {
   std::optional<Error> failure_ = Error{ErrorCode::kUnavailable, "the copy is being opened"};
   MonotonicTime next_error_event_time_;
   std::optional<Error> damage_;
-  bool blocks_backup_ = false;
+  std::string open_error_;
+  int io_error_count_ = 0;  // Of the errors that closed the store in close succession.
+  MonotonicTime io_error_time_;
   bool lacks_revert_target_ = false;
   pb::StoredCopyState state_;
   bool has_previous_copy_ = false;
@@ -172,10 +185,10 @@ class CopyStore {
   Gsn committed_gsn_;
   std::map<std::string, StreamPosition> held_positions_;  // By backup.
   uint64_t overlay_version_ = 0;
-  uint64_t exact_overlay_version_ = 0;
   std::map<std::string, uint64_t> committed_image_versions_;
   ConnectionTable connections_;
 
+  Semaphore previous_copy_mutex_;
   Semaphore access_{kExclusiveAccess};  // One unit is shared access.
   TaskScope tasks_;
 };

@@ -162,7 +162,7 @@ TEST_F(DiskFaultTest, InterruptedRemovalOfAnOverlayLeavesNoPartialOverlay) {
   const std::string overlays = get_copy_directory() + "/overlays";
   const std::string overlay = overlays + "/" + disk.list_directory(overlays)->at(0);
   ASSERT_TRUE(disk.rename_path(overlay, overlays + "/removed"));
-  ASSERT_TRUE(CopyFiles::open(disk, get_copy_directory(), make_journal_cache(kMebibyte)));
+  ASSERT_TRUE(CopyFiles::open(disk, get_copy_directory(), make_journal_cache(kMebibyte), 0));
   disk.lose_power(PowerLossMode::kDropAll);
   EXPECT_THAT(disk.list_directory(overlays).value(), testing::Not(testing::Contains(testing::EndsWith("image0"))));
 }
@@ -198,7 +198,7 @@ TEST_F(DiskFaultTest, SoleMemberReturnsAnErrorForCorruptData) {
   wait_for_problem("a", "corrupt");
 }
 
-TEST_F(DiskFaultTest, CorruptOverlayIsReplacedByARebuild) {
+TEST_F(DiskFaultTest, CorruptOverlayIsRepaired) {
   write_blocks(10);
   create_image("image0", get_last_gsn());
   const auto device = open_device("c", "image/image0/volume0");
@@ -206,7 +206,7 @@ TEST_F(DiskFaultTest, CorruptOverlayIsReplacedByARebuild) {
   const std::string expected_image = read_volume(*device);
   ASSERT_GT(corrupt_block("a", 1000), 0);
   EXPECT_TRUE(read_volume(*device) == expected_image);
-  wait_for_members("b", {"b"});
+  wait_for_condition("the event", [&] { return has_event("copy_repaired"); });
   wait_for_members("a", {"a", "b"});
   crash_node("b");
   EXPECT_TRUE(read_volume(*device) == expected_image);
@@ -219,7 +219,7 @@ TEST_F(DiskFaultTest, ScrubFindsACorruptOverlayOnTheBackup) {
   ASSERT_TRUE(run_task(device->write(0, make_block(1000), false)));
   const std::string expected_image = read_volume(*device);
   ASSERT_GT(corrupt_block("b", 1000), 0);
-  wait_for_condition("the event", [&] { return has_event("copy_damaged"); });
+  wait_for_condition("the event", [&] { return has_event("copy_repaired"); });
   wait_for_members("a", {"a", "b"});
   crash_node("a");
   EXPECT_TRUE(read_volume(*device) == expected_image);

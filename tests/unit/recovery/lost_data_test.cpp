@@ -55,6 +55,7 @@ TEST_P(LostDataTest, SecondCopyIsBuiltAndBothEndUpHealthy) {
 
 TEST_P(LostDataTest, OnlyCopyKeepsTrimming) {
   set_placement({"a"});
+  declare_lost("b");
   overwrite_and_trim();
   expect_only_the_corrupt_block_to_fail();
   expect_copies(1, get_last_gsn());
@@ -66,6 +67,7 @@ TEST_P(LostDataTest, OnlyCopyKeepsTrimming) {
 
 TEST_P(LostDataTest, ComparisonSeesTheBlockAsDifferent) {
   set_placement({"a"});
+  declare_lost("b");
   wait_for_condition("the event", [&] {
     std::ignore = read_volume(*open_device("c", "image/image0/volume0"));
     return has_event("blocks_lost");

@@ -8,10 +8,9 @@ namespace {
 
 class ViewChangeTest : public RecoverySiteTest {
  protected:
-  static constexpr size_t kApplianceFileCount = 3;  // The lock, reserve and probe files.
-
   bool has_copy_files(const std::string& name) {
-    return get_node(name).disk.list_files(kDataDirectory).size() > kApplianceFileCount;
+    return std::ranges::any_of(get_node(name).disk.list_files(kDataDirectory),
+                               [](const std::string& path) { return path.starts_with(get_copy_directory()); });
   }
   // The images up to `last_gsn` are exact, and a later one is refused.
   void expect_salvaged_history(Gsn last_gsn) {
@@ -201,6 +200,8 @@ TEST_F(ViewChangeTest, CopyOutsideTheSetContinuesWhenTheSoleMemberIsEmpty) {
   world_.scheduler.run_for(20s);
   wait_for_problem("a", "appliance=b");
   start_node("b");
+  wait_for_problem("b", "appliances=a are empty");
+  declare_lost("a");
   wait_for_members("a", {"a", "b"});
   expect_salvaged_history({kTerm, 5});
 }
@@ -226,16 +227,23 @@ TEST_F(ViewChangeTest, DeclaringTheCopyOutsideTheSetLostStartsANewHistory) {
   restart_on_disks({{"a", nullptr}});
   wait_for_problem("a", "appliance=b");
   declare_lost("b");
+  wait_for_problem("a", "appliances=a are empty");
+  declare_lost("a");
   expect_new_history(history_id);
 }
 
-TEST_F(ViewChangeTest, LossOfEveryDiskStartsANewHistory) {
+TEST_F(ViewChangeTest, LossOfEveryDiskStartsANewHistoryOnceItIsDeclared) {
   const uint64_t history_id = get_copy_set().history_id();
   write_blocks(5);
   for (const char* name : {"a", "b"}) crash_node(name);
   for (const char* name : {"a", "b"}) {
     replace_disk(name);
     start_node(name);
+  }
+  for (const char* name : {"a", "b"}) {
+    world_.scheduler.run_for(20s);
+    EXPECT_EQ(get_copy_set().history_id(), history_id);
+    declare_lost(name);
   }
   expect_new_history(history_id);
   wait_for_members("a", {"a", "b"});

@@ -1,0 +1,14 @@
+// The file `owner` of a data directory, which names the appliance whose copies it holds. Both functions block.
+#pragma once
+
+#include "config/node_config.h"
+#include "io/file_system.h"
+
+namespace tidemark {
+
+// Fails if the data directory records another name than `config.name`. A missing or unreadable file records none.
+Status check_directory_owner(FileSystem& file_system, const ApplianceConfig& config);
+// Records `config.name`, unless the directory already records a name.
+Status record_directory_owner(FileSystem& file_system, const ApplianceConfig& config);
+
+}  // namespace tidemark

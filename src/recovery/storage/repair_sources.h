@@ -1,0 +1,21 @@
+// The other copies from which a copy can repair its data.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "recovery/storage/copy_store.h"
+
+namespace tidemark {
+
+// Returns the other appliances that may have the stream's data, the primary first.
+std::vector<std::string> list_repair_sources(const CopyContext& context);
+// Completes `query` for the history of `store`, and sends it. kNotFound if `source` has no data of that history.
+Task<Result<Buffer>> query_repair_source(CopyContext& context, const CopyStore& store, std::string source,
+                                         pb::QueryCopy query);
+// Whether `error` proves that the source lacks the data.
+bool is_data_absent(const Error& error);
+// Explains that giving data up waits for `source`.
+std::string describe_awaited_source(const CopyContext& context, const std::string& source, const Error& error);
+
+}  // namespace tidemark

@@ -1,0 +1,166 @@
+// Stored data outlasts disks that are mounted late, and an etcd that is empty, old or the other site's.
+#include "control/incarnation.pb.h"
+#include "recovery_site.h"
+
+namespace tidemark {
+namespace {
+
+class DataRetentionTest : public RecoverySiteTest {
+ protected:
+  bool has_copy_state(const std::string& name) {
+    return get_node(name).disk.open_file(get_copy_directory() + "/state", OpenMode::kExisting).has_value();
+  }
+  const Status& get_store_status(const std::string& name) {
+    return get_node(name).process->context.mirror.get_store_status();
+  }
+  void move_copies(const std::vector<std::string>& placement) {
+    spec_.set_revision(spec_.revision() + 1);
+    set_placement(placement);
+    wait_for_members(placement.front(), placement);
+  }
+};
+
+TEST_F(DataRetentionTest, DisksThatAreMountedLateKeepTheirHistory) {
+  write_blocks(20);
+  const SavedDisks disks = save_member_disks();
+  restart_on_disks({{"a", nullptr}, {"b", nullptr}});
+  world_.scheduler.run_for(1min);
+  wait_for_problem("a", "declare-lost");
+  restart_on_disks(disks);
+  wait_for_members("a", {"a", "b"});
+  expect_copies(2, get_last_gsn());
+  EXPECT_FALSE(has_event("history_lost"));
+}
+
+TEST_F(DataRetentionTest, DisksThatAreMountedUnderRunningAppliancesAreUsed) {
+  write_blocks(20);
+  const SavedDisks disks = save_member_disks();
+  restart_on_disks({{"a", nullptr}, {"b", nullptr}});
+  wait_for_problem("a", "declare-lost");
+  for (const auto& [name, disk] : disks) replace_disk(name, disk);
+  wait_for_members("a", {"a", "b"});
+  expect_copies(2, get_last_gsn());
+}
+
+TEST_F(DataRetentionTest, OutdatedCopyDoesNotReplaceASoleMemberThatIsMountedLate) {
+  crash_node("b");
+  write_blocks(20);
+  const MemoryFileSystem::Snapshot disk = save_disk("a");
+  restart_on_disks({{"a", nullptr}});
+  start_node("b");
+  world_.scheduler.run_for(1min);
+  restart_on_disks({{"a", disk}});
+  wait_for_members("a", {"a", "b"});
+  expect_copies(2, get_last_gsn());
+}
+
+TEST_F(DataRetentionTest, CopyThatFailsToOpenIsNotErased) {
+  move_copies({"a"});
+  write_blocks(20);
+  crash_node("a");
+  const auto undo_flip = get_node("a").disk.flip_bit(get_copy_directory() + "/journal/manifest", 3);
+  start_node("a");
+  world_.scheduler.run_for(1min);
+  wait_for_problem("a", "cannot be opened");
+  undo_flip();
+  wait_for_members("a", {"a"});
+  expect_copies(1, get_last_gsn());
+}
+
+TEST_F(DataRetentionTest, DiskUnderAnotherNameIsKeptWhileTheMembersAreDown) {
+  write_blocks(20);
+  const MemoryFileSystem::Snapshot disk = save_disk("b");
+  for (const char* name : {"a", "b"}) crash_node(name);
+  restart_on_disks({{"c", disk}});
+  world_.scheduler.run_for(1min);
+  EXPECT_TRUE(has_copy_state("c"));
+}
+
+TEST_F(DataRetentionTest, EmptyEtcdDeletesNoOverlay) {
+  write_blocks(20);
+  create_image("image0", get_last_gsn());
+  ASSERT_TRUE(run_task(open_device("c", "image/image0/volume0")->write(0, make_block(1000), true)));
+  const std::string expected_content = read_volume(*open_device("c", "image/image0/volume0"));
+  const StoreSnapshot data = etcd_.read_prefix("");
+  etcd_.erase_data();
+  world_.scheduler.run_for(20s);
+  EXPECT_TRUE(has_event("copies_unknown"));
+  etcd_.restore_data(data);
+  world_.scheduler.run_for(20s);
+  wait_for_members("a", {"a", "b"});
+  EXPECT_TRUE(read_volume(*open_device("c", "image/image0/volume0")) == expected_content);
+}
+
+TEST_F(DataRetentionTest, EtcdOfTheSourceSiteIsRefused) {
+  write_blocks(20);
+  const StoreSnapshot data = etcd_.read_prefix("");
+  for (const char* name : {"a", "b", "c"}) crash_node(name);
+  etcd_.erase_data();
+  pb::IncarnationRecord source_appliance;
+  source_appliance.set_site("source");
+  put_value(kIncarnationPrefix + "source0", source_appliance);
+  put_value(kGroupPrefix + kGroup, spec_);
+  for (const char* name : {"a", "b", "c"}) start_node(name);
+  world_.scheduler.run_for(20s);
+  for (const std::string& prefix : {kAppliancePrefix, kCopySetPrefix, kEventPrefix}) {
+    EXPECT_TRUE(etcd_.read_prefix(prefix).entries.empty()) << prefix;
+  }
+  etcd_.restore_data(data);
+  wait_for_members("a", {"a", "b"});
+  expect_copies(2, get_last_gsn());
+}
+
+// The parameters are whether the appliances restart, and whether the restore raises etcd's revision.
+class OldEtcdTest : public DataRetentionTest, public testing::WithParamInterface<std::tuple<bool, bool>> {
+ protected:
+  void SetUp() override {
+    DataRetentionTest::SetUp();
+    write_blocks(20);
+    old_data_ = etcd_.read_prefix("");
+    if (std::get<1>(GetParam())) old_data_.revision += 1000000;
+  }
+  // Restores the old data, expects `name` to refuse it, and brings the current data back.
+  void expect_refusal(const std::string& name) {
+    world_.scheduler.run_for(2s);
+    const StoreSnapshot current_data = etcd_.read_prefix("");
+    etcd_.restore_data(old_data_);
+    for (const char* node : {"a", "b", "c"}) {
+      if (std::get<0>(GetParam())) restart_on_disks({{node, save_disk(node)}});
+    }
+    world_.scheduler.run_for(1min);
+    EXPECT_FALSE(get_store_status(name));
+    EXPECT_TRUE(has_copy_state(name));
+    etcd_.restore_data(current_data);
+    wait_for_condition("the acceptance", [&] { return get_store_status(name).has_value(); });
+  }
+
+  StoreSnapshot old_data_;
+};
+
+INSTANTIATE_TEST_SUITE_P(Restores, OldEtcdTest, testing::Combine(testing::Bool(), testing::Bool()));
+
+TEST_P(OldEtcdTest, MovedCopyIsKept) {
+  move_copies({"c"});
+  write_blocks(20);
+  expect_refusal("c");
+  wait_for_members("c", {"c"});
+  expect_copies(1, get_last_gsn());
+}
+
+TEST_P(OldEtcdTest, EarlierGenerationIsRefused) {
+  spec_.set_revision(spec_.revision() + 1);
+  fail_over(1, get_last_gsn());
+  expect_refusal("a");
+  wait_for_members("a", {"a", "b"});
+}
+
+TEST_P(OldEtcdTest, EarlierTrimPointIsRefused) {
+  write_blocks(200);
+  trim_log();
+  expect_refusal("a");
+  wait_for_members("a", {"a", "b"});
+  expect_copies(2, get_last_gsn());
+}
+
+}  // namespace
+}  // namespace tidemark
