@@ -16,6 +16,11 @@ install(FILES ${completion_script} DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-com
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system FILES_MATCHING PATTERN *.service)
 install(PROGRAMS systemd/release-devices DESTINATION ${CMAKE_INSTALL_BINDIR} RENAME tidemark-release-devices)
 install(FILES udev/59-tidemark-probe.rules udev/63-tidemark.rules DESTINATION lib/udev/rules.d)
+install(PROGRAMS systemd/guard-devices DESTINATION ${CMAKE_INSTALL_BINDIR} RENAME tidemark-guard-devices)
+install(PROGRAMS udev/tidemark-filter-links DESTINATION lib/udev)
+install(PROGRAMS initramfs/tidemark DESTINATION ${CMAKE_INSTALL_DATADIR}/initramfs-tools/hooks)
+# libblkid reads only /etc, which is outside an installation's prefix.
+install(FILES udev/blkid.conf DESTINATION ${CMAKE_INSTALL_DATADIR}/tidemark)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME tidemark.conf)
 install(DIRECTORY examples prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/tidemark)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC)
@@ -34,6 +39,7 @@ set(CPACK_DEBIAN_PACKAGE_DEPENDS "kmod, procps, udev, systemd | systemd-standalo
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS etcd-server)
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "libnbd-bin, qemu-utils")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst
-                                       ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm)
+                                       ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm
+                                       ${CMAKE_CURRENT_SOURCE_DIR}/debian/postrm)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 include(CPack)

@@ -4,7 +4,9 @@
 
 #include "attach/proxy.h"
 #include "base/log.h"
+#include "base/object_bytes.h"
 #include "io/address.h"
+#include "nbd/nbd_protocol.h"
 
 namespace tidemark::attach {
 namespace {
@@ -17,14 +19,44 @@ constexpr Duration kSizePollInterval = 2s;
 constexpr Duration kFlushTimeout = 60s;
 constexpr Duration kForcedFlushTimeout = 10s;
 
+// Any reply will do, also an error.
+Task<Status> read_first_byte(ByteStream& stream) {
+  const nbd::Request request{nbd::kRequestMagic, 0, nbd::kCommandRead, 0, 0, 1};
+  CO_RETURN_IF_ERROR(co_await write_bytes(stream, get_object_bytes(request)));
+  nbd::SimpleReply reply{};
+  CO_RETURN_IF_ERROR(co_await read_exactly(stream, get_mutable_object_bytes(reply)));
+  if (reply.error != 0) co_return Status();
+  uint8_t data = 0;
+  co_return co_await read_exactly(stream, get_mutable_object_bytes(data));
+}
+
 // A new device has no cache, so it presents the current generation. The splitter would otherwise take this process for
 // the client of an earlier device.
 Task<Result<ExportInfo>> select_export_generation(ByteStream& stream, ExportRequest request) {
-  if (!request.restore_generation) {
-    CO_ASSIGN_OR_RETURN(const ExportInfo info, co_await query_export(stream, request));
-    request.restore_generation = info.restore_generation;
+  if (request.restore_generation) co_return co_await select_export(stream, request);
+  CO_ASSIGN_OR_RETURN(const ExportInfo current, co_await query_export(stream, request));
+  request.restore_generation = current.restore_generation;
+  CO_ASSIGN_OR_RETURN(const ExportInfo info, co_await select_export(stream, request));
+  // udev reads a new device, and creates no links if that takes longer than 3 minutes.
+  CO_RETURN_IF_ERROR(co_await read_first_byte(stream));
+  co_return info;
+}
+
+Task<Status> connect_and_detach(SystemRuntime& runtime, std::string address, ExportRequest request) {
+  CO_ASSIGN_OR_RETURN(const auto socket, co_await connect_to_server(runtime, address));
+  CO_RETURN_IF_ERROR(co_await select_export(*socket, request));
+  const nbd::Request disconnection{nbd::kRequestMagic, 0, nbd::kCommandDisconnect, 0, 0, 0};
+  co_return co_await write_bytes(*socket, get_object_bytes(disconnection));
+}
+
+Task<> detach_from_export(SystemRuntime& runtime, std::string address, std::optional<ExportRequest> request) {
+  while (request) {
+    const Status status =
+        co_await run_with_timeout(runtime, kHandshakeTimeout, connect_and_detach(runtime, address, *request));
+    // A restore has removed the device from the splitter's clients.
+    if (status || has_error_code(status, ErrorCode::kPermissionDenied)) co_return;
+    co_await sleep_for(runtime, kMaximumRetryDelay);
   }
-  co_return co_await select_export(stream, request);
 }
 
 }  // namespace
@@ -66,17 +98,34 @@ Task<Status> AttachedDevice::wait_until_connected(Duration timeout) {
 
 Task<Status> AttachedDevice::remove_device(bool is_forced) {
   const Semaphore::Reservation lock = co_await driver_mutex_.acquire();
+  std::optional<KernelDevice> device_in_use;
   if (const std::optional<KernelDevice> device = device_) {
     Status status = co_await flush_device(*device, is_forced ? kForcedFlushTimeout : kFlushTimeout);
     if (status) status = co_await driver_.remove_unused_device(*device);
-    if (!status && is_forced) status = co_await driver_.disconnect_device(*device);
-    CO_RETURN_IF_ERROR(status);
+    if (!is_forced) CO_RETURN_IF_ERROR(status);
+    if (!status) device_in_use = device;
   }
   tasks_.cancel_all();
+  socket_copy_.shut_down();
   state_ = DeviceState::kInvalidated;
   last_error_ = Error{ErrorCode::kNotFound, "the device was detached"};
   changed_.notify_all();
+  if (device_in_use) co_return co_await driver_.disconnect_device(*device_in_use);
   co_return Status();
+}
+
+Task<> AttachedDevice::report_removal() const {
+  std::optional<ExportRequest> request;
+  if (device_ && !spec_.is_proxied) request = create_request();
+  return detach_from_export(runtime_, spec_.addresses.front(), std::move(request));
+}
+
+ExportRequest AttachedDevice::create_request() const {
+  // The monotonic clock ascends across restarts of this process, and a device does not outlive a boot.
+  const auto sequence = static_cast<uint64_t>(runtime_.get_monotonic_time().time_since_epoch().count());
+  ExportRequest request{.name = spec_.export_name, .attachment = {attachment_id_, sequence}};
+  if (device_) request.restore_generation = device_->identity.restore_generation;
+  return request;
 }
 
 Task<Status> AttachedDevice::flush_device(KernelDevice device, Duration timeout) {
@@ -103,12 +152,17 @@ Task<> AttachedDevice::maintain_connection() {
       status = co_await serve_directly(std::move(*connection));
     }
   }
+  socket_copy_.shut_down();
   if (device_) std::ignore = co_await driver_.disconnect_device(*device_);
   set_state(DeviceState::kInvalidated, status.error());
 }
 
 Task<Status> AttachedDevice::serve_directly(Connection connection) {
-  CO_RETURN_IF_ERROR(co_await install_socket(std::move(connection.socket), connection.info));
+  socket_copy_.offer_socket(connection.socket);
+  if (const Status status = co_await install_socket(std::move(connection.socket), connection.info); !status) {
+    if (!device_) socket_copy_.shut_down();
+    co_return status;
+  }
   while (!co_await wait_until(runtime_, changed_, kSizePollInterval, [this] { return has_socket_failed_; })) {
     const Result<ExportInfo> info = co_await run_with_timeout(runtime_, kGreetingTimeout, query_export_info());
     if (info) co_await update_size(info->size_bytes);
@@ -148,10 +202,7 @@ Task<Result<AttachedDevice::Connection>> AttachedDevice::connect_to_export() {
 Task<Result<AttachedDevice::Connection>> AttachedDevice::open_connection(std::string address) {
   CO_ASSIGN_OR_RETURN(auto socket,
                       co_await run_with_timeout(runtime_, kGreetingTimeout, connect_to_server(runtime_, address)));
-  // The monotonic clock ascends across restarts of this process, and a device does not outlive a boot.
-  const auto sequence = static_cast<uint64_t>(runtime_.get_monotonic_time().time_since_epoch().count());
-  ExportRequest request{.name = spec_.export_name, .attachment = {attachment_id_, sequence}};
-  if (device_) request.restore_generation = device_->identity.restore_generation;
+  const ExportRequest request = create_request();
   Connection connection;
   if (!spec_.is_proxied) {
     CO_ASSIGN_OR_RETURN(connection.info, co_await select_export_generation(*socket, request));
@@ -179,7 +230,7 @@ Task<Status> AttachedDevice::install_socket(FileDescriptor socket, ExportInfo in
   has_socket_failed_ = false;
   if (device_) {
     CO_RETURN_IF_ERROR(co_await driver_.replace_failed_socket(*device_, std::move(socket)));
-    // A resize can wait for the pending requests, so it must follow the socket.
+    // A resize needs the pending requests to complete, so it must follow the socket.
     co_await update_size(info.size_bytes);
   } else {
     const Semaphore::Reservation lock = co_await driver_mutex_.acquire();

@@ -3,6 +3,7 @@
 
 #include "attach/device_spec.h"
 #include "attach/nbd_driver.h"
+#include "attach/socket_copy.h"
 #include "attach/tls_connector.h"
 
 namespace tidemark::attach {
@@ -34,6 +35,9 @@ class AttachedDevice {
   // Flushes and removes the kernel device. After a failure it stays attached. With `is_forced`, a device that is in use
   // or cannot be flushed is disconnected.
   Task<Status> remove_device(bool is_forced);
+  // After a forced removal, tells the splitter that the device will not reconnect, as soon as it answers. The task does
+  // not refer to this object.
+  Task<> report_removal() const;
 
  private:
   struct Connection {
@@ -50,6 +54,7 @@ class AttachedDevice {
   // Tries the addresses in turn, until one accepts or the error is permanent.
   Task<Result<Connection>> connect_to_export();
   Task<Result<Connection>> open_connection(std::string address);
+  ExportRequest create_request() const;
   Task<Result<ExportInfo>> query_export_info();
   Task<Status> install_socket(FileDescriptor socket, ExportInfo info);
   Task<> update_size(uint64_t size_bytes);
@@ -63,6 +68,7 @@ class AttachedDevice {
   DeviceSpec spec_;
   std::optional<KernelDevice> device_;
   const uint64_t attachment_id_;
+  SocketCopy socket_copy_{attachment_id_};  // Only without the proxy, which has the other end.
   DeviceState state_ = DeviceState::kConnecting;
   std::optional<Error> last_error_;
   size_t attempt_count_ = 0;

@@ -34,6 +34,7 @@ class NbdDriver {
   virtual Task<Result<KernelDevice>> create_device(DeviceIdentity identity, FileDescriptor socket, ExportInfo info) = 0;
   // Closes `socket` if the device's own has not failed. kStaleEpoch if the device no longer exists.
   virtual Task<Status> replace_failed_socket(KernelDevice device, FileDescriptor socket) = 0;
+  // kUnavailable while a request is stalled.
   virtual Task<Status> resize_device(KernelDevice device, uint64_t size_bytes) = 0;
   virtual Task<Status> flush_device(KernelDevice device) = 0;
   // kFailedPrecondition if the device is mounted or open.

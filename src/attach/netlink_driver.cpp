@@ -27,6 +27,7 @@ constexpr std::chrono::milliseconds kResendInterval = 2s;
 // udev opens a device briefly after each change.
 constexpr Duration kCloseTimeout = 5s;
 constexpr Duration kClosePollInterval = 10ms;
+constexpr Duration kProgressTimeout = 200ms;
 
 // packaging/udev creates both words as links in /dev.
 std::string format_identity(const DeviceIdentity& identity) {
@@ -100,6 +101,39 @@ Status reconfigure_device(int family, const KernelDevice& device, const Attribut
 
 Status set_device_attribute(int family, const KernelDevice& device, int attribute, uint64_t value) {
   return reconfigure_device(family, device, [&](nl_msg* message) { nla_put_u64(message, attribute, value); });
+}
+
+template <size_t Count>
+std::array<uint64_t, Count> read_counters(const KernelDevice& device, std::string_view name) {
+  std::ifstream file(fmt::format("/sys/block/nbd{}/{}", device.index, name));
+  std::array<uint64_t, Count> counters{};
+  for (uint64_t& counter : counters) file >> counter;
+  return counters;
+}
+
+// Waits briefly until reads and writes each are idle or have completed a request.
+bool wait_for_request_progress(const KernelDevice& device) {
+  constexpr std::array<size_t, 2> kCompletionFields = {0, 4};  // Of Documentation/block/stat.rst.
+  const auto initial_counters = read_counters<5>(device, "stat");
+  for (Duration elapsed{}; elapsed < kProgressTimeout; elapsed += kClosePollInterval) {
+    const auto counters = read_counters<5>(device, "stat");
+    const auto pending_counts = read_counters<2>(device, "inflight");
+    const auto has_progress = [&](size_t direction) {
+      const size_t field = kCompletionFields.at(direction);
+      return pending_counts.at(direction) == 0 || counters.at(field) != initial_counters.at(field);
+    };
+    if (has_progress(0) && has_progress(1)) return true;
+    std::this_thread::sleep_for(kClosePollInterval);
+  }
+  return false;
+}
+
+// Linux 6.12 waits for the pending requests with the netlink lock held, without which no device gets a new socket.
+Status resize_unless_stalled(int family, const KernelDevice& device, uint64_t size_bytes) {
+  if (read_counters<1>(device, "size").front() >= size_bytes / kLogicalBlockBytes) return {};
+  if (!wait_for_request_progress(device))
+    return make_error(ErrorCode::kUnavailable, "device={} has a stalled request", device.get_path());
+  return set_device_attribute(family, device, NBD_ATTR_SIZE_BYTES, size_bytes);
 }
 
 void put_socket(nl_msg* message, const FileDescriptor& socket) {
@@ -207,9 +241,8 @@ class NetlinkDriver final : public NbdDriver {
   }
 
   Task<Status> resize_device(KernelDevice device, uint64_t size_bytes) override {
-    return run_blocking_job(runtime_, [family = family_, device, size_bytes] {
-      return set_device_attribute(family, device, NBD_ATTR_SIZE_BYTES, size_bytes);
-    });
+    return run_blocking_job(
+        runtime_, [family = family_, device, size_bytes] { return resize_unless_stalled(family, device, size_bytes); });
   }
 
   Task<Status> flush_device(KernelDevice device) override {

@@ -124,6 +124,7 @@ class Proxy {
       }
       ++reply_count_;
       if (reply.cookie == kHeartbeatCookie) {
+        if (reply.error != 0) co_return make_error(ErrorCode::kIoError, "the server has failed a heartbeat");
         heartbeat_state_ = HeartbeatState::kIdle;
         continue;
       }
@@ -154,10 +155,15 @@ class Proxy {
            time_since_completion < timeout_factor_ * timeouts_.request_timeout) {
       const uint64_t earlier_reply_count = reply_count_;
       const uint64_t earlier_completion_count = completion_count_;
-      while (pending_requests_.empty()) co_await request_queued_.wait();
+      // An idle device must also notice that its export has ended, or its server has failed.
+      if (heartbeat_state_ == HeartbeatState::kIdle) {
+        co_await wait_until(runtime_, request_queued_, timeouts_.heartbeat_timeout,
+                            [this] { return !pending_requests_.empty(); });
+      }
       co_await sleep_for(runtime_, interval);
       time_since_reply = reply_count_ == earlier_reply_count ? time_since_reply + interval : 0s;
-      time_since_completion = completion_count_ == earlier_completion_count ? time_since_completion + interval : 0s;
+      const bool is_stalled = completion_count_ == earlier_completion_count && !pending_requests_.empty();
+      time_since_completion = is_stalled ? time_since_completion + interval : 0s;
       if (time_since_reply > 0s && heartbeat_state_ == HeartbeatState::kIdle) {
         heartbeat_state_ = HeartbeatState::kQueued;
         request_queued_.notify_all();

@@ -10,7 +10,7 @@ namespace tidemark::attach {
 
 // Each timeout doubles, up to three times, while successive connections complete no request.
 struct ProxyTimeouts {
-  // A server that has pending requests and answers nothing, not even a heartbeat, is dead or suspended.
+  // A server that answers nothing, not even a heartbeat, is dead or suspended. An idle one gets one at this interval.
   Duration heartbeat_timeout = 1s;
   // A server that answers only heartbeats is cut off from the copies.
   Duration request_timeout = 5s;

@@ -106,6 +106,7 @@ Task<Status> Supervisor::detach_device(std::string name, DetachOptions options) 
 
 Task<Status> Supervisor::remove_device(std::string name, DetachOptions options) {
   CO_RETURN_IF_ERROR(co_await devices_.at(name).remove_device(options.is_forced));
+  if (options.is_forced) tasks_.spawn(devices_.at(name).report_removal());
   devices_.erase(name);
   detached_names_.insert(name);
   spdlog::info("device_detached name={}", name);

@@ -100,11 +100,18 @@ Result<Output> run_supervisor(const Arguments& /*arguments*/) {
   return runtime->run_until_complete(Promise<Output>().wait_for_value());
 }
 
-Result<Output> run_list_backing_links(const Arguments& arguments) {
+Result<Output> run_is_backing_device(const Arguments& arguments) {
   ASSIGN_OR_RETURN(const SplitterConfig config, load_splitter_config(arguments.get_text("--splitter-config")));
-  const auto links = select_backing_links(config, arguments.get_text("DEVICE"), arguments.get_list("LINK"));
-  if (!links) return Output{.exit_status = 1};
-  return Output{{{"links", *links}}, fmt::format("{}\n", fmt::join(*links, " "))};
+  return Output{.exit_status =
+                    is_backing_device(config, arguments.get_text("DEVICE"), arguments.get_list("LINK")) ? 0 : 1};
+}
+
+Result<Output> run_list_volume_paths(const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const SplitterConfig config, load_splitter_config(arguments.get_text("--splitter-config")));
+  std::vector<std::string> paths;
+  paths.reserve(config.volumes.size());
+  for (const VolumeConfig& volume : config.volumes) paths.push_back(volume.path);
+  return Output{{{"paths", paths}}, fmt::format("{}\n", fmt::join(paths, "\n"))};
 }
 
 Command create_attach_command() {
@@ -159,14 +166,18 @@ void add_device_commands(CommandList& commands) {
                           "a running local splitter keep working, and the I/O of the others waits.",
                       .examples = {"tidemark supervisor"},
                       .run = run_supervisor});
-  commands.push_back(
-      {.name = "list-backing-links",
-       .summary = "Print the links that udev may create for a backing device, or fail for another device",
-       .parameters = {{.name = "DEVICE", .description = "The kernel's name", .is_required = true},
-                      {.name = "LINK", .description = "A link, relative to /dev", .is_repeated = true},
-                      create_splitter_config_parameter()},
-       .run = run_list_backing_links,
-       .is_hidden = true});
+  commands.push_back({.name = "is-backing-device",
+                      .summary = "Fail unless a device backs one of the local splitter's volumes",
+                      .parameters = {{.name = "DEVICE", .description = "The kernel's name", .is_required = true},
+                                     {.name = "LINK", .description = "A link, relative to /dev", .is_repeated = true},
+                                     create_splitter_config_parameter()},
+                      .run = run_is_backing_device,
+                      .is_hidden = true});
+  commands.push_back({.name = "list-volume-paths",
+                      .summary = "Print the path of each of the local splitter's volumes",
+                      .parameters = {create_splitter_config_parameter()},
+                      .run = run_list_volume_paths,
+                      .is_hidden = true});
 }
 
 }  // namespace tidemark::cli

@@ -25,6 +25,7 @@ class MemoryExportCatalog final : public ExportCatalog {
 
   Buffer content;
   Semaphore write_lock;  // A test holds it to keep writes in progress.
+  Semaphore read_lock;
   uint64_t restore_generation = 0;
   int open_count = 0;
   int started_write_count = 0;
@@ -39,7 +40,10 @@ class MemoryExportCatalog final : public ExportCatalog {
     Task<> attach_client(ClientConnection& /*connection*/, Attachment /*attachment*/) override { co_return; }
     uint64_t get_restore_generation() const override { return catalog_.restore_generation; }
     uint64_t get_size() const override { return catalog_.content.size(); }
-    Task<Result<Buffer>> read(Extent extent) override { co_return Buffer::copy_from(get_bytes(extent)); }
+    Task<Result<Buffer>> read(Extent extent) override {
+      co_await catalog_.read_lock.acquire();
+      co_return Buffer::copy_from(get_bytes(extent));
+    }
 
     Task<Status> write(uint64_t offset, Buffer data, bool force_unit_access) override {
       ++catalog_.started_write_count;

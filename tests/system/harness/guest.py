@@ -41,6 +41,7 @@ class Guest:
         self._disk_names = disk_names
         self._memory_mib = memory_mib
         self._image_directory = build_guest_image()
+        self._initramfs_path = self._image_directory / "initrd.img"
         self.console_path = directory / "logs" / "console.log"
         self.console_path.parent.mkdir(parents=True)
         base_path = self._image_directory / "root.raw"
@@ -63,7 +64,7 @@ class Guest:
         """Returns at once. The first command waits for the boot."""
         agent_socket, emulator_socket = socket.socketpair()
         command = [*self._command_prefix, "qemu-system-x86_64", "-append", KERNEL_ARGUMENTS]
-        command += ["-kernel", f"{self._image_directory}/vmlinuz", "-initrd", f"{self._image_directory}/initrd.img"]
+        command += ["-kernel", f"{self._image_directory}/vmlinuz", "-initrd", str(self._initramfs_path)]
         command += f"""-accel tcg -cpu Westmere -smp 2 -m {self._memory_mib} -nodefaults -display none -no-reboot
             -nic user,model=virtio,ipv6=off -device virtio-rng -device virtio-serial
             -chardev file,id=console,path=logs/console.log,append=on -serial chardev:console
@@ -90,6 +91,11 @@ class Guest:
         self._process.wait(GUEST_TIMEOUT_SECONDS)
         self._agent.close()
         self.power_on()
+
+    def use_installed_initramfs(self) -> None:
+        """From the next boot on, replaces the minimal initramfs with the present one of Debian's initramfs-tools."""
+        self._initramfs_path = self._directory / "initrd.img"
+        self._initramfs_path.write_bytes(base64.b64decode(self.run_script("base64 --wrap 0 /boot/initrd.img-*")))
 
     def run_script(self, script: str, standard_input: bytes = b"\n") -> str:
         """Runs a bash script as root. Returns its standard output, or raises CommandError at its first failure."""

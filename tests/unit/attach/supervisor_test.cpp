@@ -136,6 +136,19 @@ TEST_P(SupervisorTest, AttachesAfterARebootOnceTheServerAppears) {
   expect_working_connection(*get_device().socket);
 }
 
+TEST_P(SupervisorTest, CreatesADeviceOnlyOnceItsExportAnswersReads) {
+  supervisor.reset();
+  driver->devices.clear();
+  ASSERT_TRUE(run_until([&] { return catalog.open_count == 0; }));
+  auto read_lock = catalog.read_lock.try_acquire();
+  restart_supervisor();
+  ASSERT_TRUE(run_until([&] { return !catalog.read_lock.try_acquire(0); }));
+  EXPECT_TRUE(driver->devices.empty());
+  read_lock.reset();
+  wait_for_state("connected");
+  expect_working_connection(*get_device().socket);
+}
+
 TEST_P(SupervisorTest, RestoreInvalidatesAMountedDeviceAcrossRestarts) {
   get_device().is_mounted = true;
   stop_server();

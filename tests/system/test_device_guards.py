@@ -1,0 +1,106 @@
+"""No backing device, snapshot or test image passes for an attached device, and none leaves under its users."""
+
+import pytest
+
+from harness import wait_until
+from harness.guest_deployment import GuestDeployment, find_missing_guest_support, format_host
+from test_attach import assert_script_fails, get_device
+
+pytestmark = [
+    pytest.mark.skipif(bool(reason := find_missing_guest_support()), reason=reason or ""),
+    pytest.mark.timeout(3600),
+]
+
+LATE_RULE = b'SUBSYSTEM=="block", ENV{ID_SERIAL}=="late", SYMLINK+="disk/by-id/site-late"\n'
+# It writes once the shutdown has unmounted the file system in the host's namespace.
+CONTAINER_SCRIPT = b"""
+mount --make-rprivate /
+trap 'while grep --quiet " /mnt " /proc/1/mounts; do sleep 1; done; sleep 5; echo final >/mnt/file; exit' TERM
+touch /run/container.ready
+while true; do sleep 1; done
+"""
+
+
+def test_backing_devices_stay_hidden_at_boot_with_an_invalid_configuration(scratch_directory):
+    paths = {"lv": "/dev/vg0/data", "pv": "/dev/disk/by-id/virtio-pv-part1", "late": "/dev/disk/by-id/site-late"}
+    with GuestDeployment(scratch_directory, format_host(paths)) as deployment:
+        (host,) = deployment.start_machines(db1=["lv", "pv", "late"])
+        # udev loads the package's rules before its account exists.
+        host.run_script(
+            """cat >/etc/udev/rules.d/99-site.rules; dpkg --purge tidemark; userdel tidemark; dpkg --unpack /root/*.deb
+            udevadm control --reload; udevadm trigger --settle /dev/vdb; dpkg --configure tidemark""",
+            LATE_RULE,
+        )
+        host.run_script(
+            """vgcreate vg0 /dev/disk/by-id/virtio-lv; lvcreate --name data --size 32M vg0
+            echo type=lvm | sfdisk --quiet --label gpt /dev/disk/by-id/virtio-pv; udevadm trigger --settle /dev/vd?
+            vgcreate inner /dev/disk/by-id/virtio-pv-part1; lvcreate --name db --size 16M inner
+            udevadm settle; vgchange --activate n inner; mkfs.ext2 -q -L late /dev/disk/by-id/site-late
+            sh /root/install.sh; tidemark attach lv late
+            mkfs.ext2 -q -L lv /dev/tidemark/lv; lvcreate --snapshot --name backup --size 32M vg0/data
+            tidemark-guard-devices --initramfs
+            cp /etc/tidemark/splitter.toml /root/valid.toml; echo 'unknown_key = 1' >>/etc/tidemark/splitter.toml"""
+        )
+        host.use_installed_initramfs()
+        host.reboot_machine()
+        # Otherwise the fallback for other initramfs generators would hide a failure of this one.
+        host.run_script("systemctl start tidemark-free-devices; udevadm settle; test -b /dev/vg0/backup")
+        assert "inner" not in host.run_script("journalctl --boot --unit tidemark-free-devices; dmsetup ls")
+        for label in ["lv", "late"]:
+            assert_script_fails(host, f"findfs LABEL={label}", "unable to resolve")
+        host.run_script(
+            """cp /root/valid.toml /etc/tidemark/splitter.toml; vgchange --activate y inner
+            systemctl restart tidemark-free-devices; systemctl start tidemark-splitter; tidemark attach --all"""
+        )
+        for label in ["lv", "late"]:
+            assert host.run_script(f"udevadm settle; findfs LABEL={label}").strip() == get_device(host, label)["device"]
+
+
+def test_images_stay_hidden_and_devices_leave_only_when_ordered(scratch_directory):
+    paths = {name: f"/srv/{name}.raw" for name in ["data", "first", "second"]}
+    with GuestDeployment(scratch_directory, format_host(paths)) as deployment:
+        (host,) = deployment.start_machines(db1=[])
+        host.copy_directory(scratch_directory / "output/people/admin", "/admin")
+        host.run_script(
+            """truncate -s 16M /srv/data.raw; truncate -s 128M /srv/{first,second}.raw; chown tidemark /srv/*.raw
+            sh /root/install.sh; tidemark attach --all; modprobe btrfs
+            echo type=linux | sfdisk --quiet /dev/tidemark/data; udevadm settle
+            mkfs.ext4 -q -L data $(realpath /dev/tidemark/data)p1; mkfs.btrfs -q /dev/tidemark/{first,second}"""
+        )
+        deployment.create_group("tidemark group create db db1 --journal-size 256MiB")
+        deployment.run_admin_command("tidemark bookmark create db good --timeout 240s")
+        image = deployment.run_admin_command("tidemark image open db --at good")["image"]
+        host.run_script(f"tidemark attach --image {image} --prefix test- --config /admin/client.toml; udevadm settle")
+        assert host.run_script("findfs LABEL=data").strip() == get_device(host, "data")["device"] + "p1"
+        members = host.run_script("mount /dev/tidemark/first /mnt; ls /sys/fs/btrfs/*/devices; umount /mnt").split()
+        assert {f"/dev/{name}" for name in members} == {
+            get_device(host, name)["device"] for name in ["first", "second"]
+        }
+        host.run_script("tidemark detach data first second; udevadm settle")
+        assert_script_fails(host, "findfs LABEL=data", "unable to resolve")
+
+        deployment.run_admin_command(f"tidemark image close {image}")
+        wait_until(lambda: get_device(host, "test-data")["state"] == "invalidated", "the idle device's invalidation")
+
+        # The kernel is blocked in sending a write, through a socket that an earlier supervisor has opened.
+        host.run_script(
+            """tidemark detach --all; tidemark attach first; udevadm settle; systemctl restart tidemark-attach
+            tidemark attach first; udevadm settle; systemctl kill --signal STOP tidemark-splitter
+            dd if=/dev/zero of=/dev/tidemark/first bs=4M count=1 oflag=direct &
+            until grep -q "[1-9]$" /sys/block/$(basename $(realpath /dev/tidemark/first))/inflight; do sleep 1; done
+            timeout 240 tidemark detach first --force; if wait $!; then exit 1; fi
+            systemctl kill --signal KILL tidemark-splitter"""
+        )
+        deployment.run_admin_command("tidemark bookmark create db restarted --timeout 240s")
+        wait_until(lambda: deployment.run_admin_command("tidemark rollback db --at good --yes"), "the rollback")
+
+        host.run_script(
+            """cat >/run/container; tidemark attach data; udevadm wait --timeout 120 /dev/disk/by-label/data
+            mount LABEL=data /mnt; systemd-run --property TimeoutStopSec=4min unshare --mount bash /run/container
+            until [ -e /run/container.ready ]; do sleep 1; done""",
+            CONTAINER_SCRIPT,
+        )
+        host.reboot_machine()
+        host.run_script("udevadm wait --timeout 240 /dev/disk/by-label/data")
+        assert "needs_recovery" not in host.run_script("dumpe2fs -h /dev/disk/by-label/data")
+        assert host.run_script("mount LABEL=data /mnt; cat /mnt/file") == "final\n"
