@@ -44,13 +44,13 @@ constexpr auto kGroupOperations = std::to_array<std::pair<const char*, GroupOper
     {"salvage.list", list_salvage_images},
     {"salvage.open", open_salvage_image},
     {"salvage.delete", delete_salvage_image},
-    {"copy.declare_lost", declare_copies_lost},
 });
 
 constexpr auto kWorkflowOperations = std::to_array<std::pair<const char*, WorkflowOperation>>({
     {"failover", &WorkflowRunner::fail_over},
     {"rollback", &WorkflowRunner::roll_back},
     {"failback", &WorkflowRunner::fail_back},
+    {"copy.declare_lost", &WorkflowRunner::declare_appliance_lost},
 });
 
 // Runs the task that `start` returns in the scope of the group's coordinator.

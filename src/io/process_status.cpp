@@ -35,7 +35,8 @@ std::optional<ProcessStatus> read_process_status(int process_id) {
 }
 
 std::string read_boot_id() {
-  const std::string text = read_text_file("/proc/sys/kernel/random/boot_id").value_or("");
+  // A later read could fail at the descriptor limit.
+  static const std::string text = read_text_file("/proc/sys/kernel/random/boot_id").value_or("");
   return text.substr(0, text.find('\n'));
 }
 

@@ -26,12 +26,14 @@ class BlockDevice {
   // Call it at most once, before the first request. `connection` must outlive the device. The device's first write then
   // waits until no write of a closed or superseded connection can follow it.
   virtual Task<> attach_client(ClientConnection& connection, Attachment attachment) = 0;
+  // Records durably how the connection has ended. Call it after the last request, and before the socket is closed.
+  virtual Task<> detach_client() { co_return; }
 
   virtual uint64_t get_size() const = 0;
   // Changes whenever Tidemark replaces the export's content.
   virtual uint64_t get_restore_generation() const = 0;
-  // Whether a client can know `generation` before this server does.
-  virtual bool is_later_generation(uint64_t /*generation*/) const { return false; }
+  // Whether a client can know a later generation than this server does.
+  virtual bool may_have_later_generation() const { return false; }
   virtual Task<Result<Buffer>> read(Extent extent) = 0;
   // `data` may be a slice of a receive buffer, which stays allocated while the slice is retained.
   virtual Task<Status> write(uint64_t offset, Buffer data, bool force_unit_access) = 0;

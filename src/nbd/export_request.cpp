@@ -4,6 +4,11 @@
 #include <ranges>
 
 namespace tidemark {
+namespace {
+
+constexpr std::string_view kForgetClientsParameter = "forget_clients=1";
+
+}  // namespace
 
 std::string format_export_request(const ExportRequest& request) {
   std::string text = request.name;
@@ -29,19 +34,28 @@ Result<ExportRequest> parse_export_request(std::string_view text) {
       request.attachment.id = value;
     } else if (is_number && key == "sequence") {
       request.attachment.sequence = value;
+    } else if (parameter == kForgetClientsParameter) {
+      request.attachment.forgets_clients = true;
     } else {
       return make_error(ErrorCode::kInvalidArgument,
-                        "an export name takes only @generation=N, @attachment=N and @sequence=N, with a decimal N");
+                        "an export name takes only @generation=N, @attachment=N and @sequence=N, with a decimal N, "
+                        "and @{}",
+                        kForgetClientsParameter);
     }
   }
   return request;
+}
+
+std::string describe_client_removal(std::string_view export_name) {
+  return fmt::format("confirm that with `nbdsh -u URI -c pass`, where URI has export={}@{}", export_name,
+                     kForgetClientsParameter);
 }
 
 Task<Result<OpenExport>> open_requested_export(ExportCatalog& catalog, std::string text) {
   CO_ASSIGN_OR_RETURN(const ExportRequest request, parse_export_request(text));
   CO_ASSIGN_OR_RETURN(std::unique_ptr<BlockDevice> device, co_await catalog.open_export(request.name));
   const uint64_t generation = device->get_restore_generation();
-  if (request.restore_generation && device->is_later_generation(*request.restore_generation)) {
+  if (request.restore_generation.value_or(generation) != generation && device->may_have_later_generation()) {
     co_return make_error(ErrorCode::kUnavailable, "this server does not know generation={} of export={} yet",
                          *request.restore_generation, request.name);
   }

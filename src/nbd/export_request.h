@@ -1,4 +1,5 @@
-// The parameters that a client can append to an export name: NAME[@generation=G][@attachment=ID@sequence=N].
+// The parameters that a client can append to an export name:
+// NAME[@generation=G][@attachment=ID@sequence=N][@forget_clients=1].
 #pragma once
 
 #include <optional>
@@ -16,6 +17,8 @@ struct ExportRequest {
 
 std::string format_export_request(const ExportRequest& request);
 Result<ExportRequest> parse_export_request(std::string_view text);
+// Tells the operator how to confirm that an export's lost clients have stopped.
+std::string describe_client_removal(std::string_view export_name);
 
 struct OpenExport {
   std::unique_ptr<BlockDevice> device;

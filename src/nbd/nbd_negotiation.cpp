@@ -131,7 +131,7 @@ class Negotiation {
     if (tls_policy_ == TlsPolicy::kRequired)
       co_return make_error(ErrorCode::kPermissionDenied, "NBD requires TLS here");
     CO_ASSIGN_OR_RETURN(OpenExport opened, co_await open_requested_export(catalog_, name));
-    append_fields(output_, describe_export(*opened.device));
+    append_fields(output_, describe_export(opened));
     if ((client_flags_ & kFlagNoZeroes) == 0) output_.append(kExportNamePaddingBytes, '\0');
     co_await select_export(name, std::move(opened));
     co_return {};
@@ -169,7 +169,7 @@ class Negotiation {
       co_return add_reply(get_refusal_type(opened.error()),
                           truncate_string(opened.error().message, kMaximumStringBytes));
     }
-    add_reply(kReplyInfo, encode_fields(Uint16(kInfoExport), describe_export(*opened->device)));
+    add_reply(kReplyInfo, encode_fields(Uint16(kInfoExport), describe_export(*opened)));
     add_reply(kReplyInfo, encode_fields(Uint16(kInfoBlockSize), Uint32(kMinimumBlockBytes),
                                         Uint32(kPreferredBlockBytes), Uint32(kMaximumPayloadBytes)));
     if (requested_types.contains(kInfoName)) add_reply(kReplyInfo, encode_fields(Uint16(kInfoName)) + name);
@@ -203,11 +203,12 @@ class Negotiation {
     add_reply(kReplyAck);
   }
 
-  ExportDescription describe_export(const BlockDevice& device) const {
-    constexpr uint16_t kFlags =
-        kFlagHasFlags | kFlagSendFlush | kFlagSendFua | kFlagSendTrim | kFlagSendWriteZeroes | kFlagCanMultiConnection;
-    return {.size_bytes = device.get_size(),
-            .flags = kFlags | (result_.has_structured_replies ? kFlagSendDontFragment : 0)};
+  ExportDescription describe_export(const OpenExport& opened) const {
+    uint16_t flags = kFlagHasFlags | kFlagSendFlush | kFlagSendFua | kFlagSendTrim | kFlagSendWriteZeroes;
+    if (result_.has_structured_replies) flags |= kFlagSendDontFragment;
+    // See ConnectionRegistry::revoke_remote_writers.
+    if (opened.attachment.id != 0 || !connection_.is_remote()) flags |= kFlagCanMultiConnection;
+    return {.size_bytes = opened.device->get_size(), .flags = flags};
   }
 
   Task<> select_export(std::string name, OpenExport opened) {

@@ -86,7 +86,7 @@ class SocketNbdServer final : public NbdServer {
   Task<> serve_connection(StreamServer& server, std::unique_ptr<Socket> socket) {
     const Socket* const transport = socket.get();
     UpgradableStream stream(std::move(socket));
-    StreamConnection connection(runtime_, stream, transport);
+    StreamConnection connection(stream, transport);
     connections_.insert(&connection);
     const ScopeExit unregister([&] { connections_.erase(&connection); });
     if (const Status status = co_await serve_client(server, stream, connection); !status)

@@ -14,7 +14,8 @@ constexpr uint64_t kPrivateMemoryBytes = 256 * kKibibyte;
 uint64_t get_reserved_bytes(const Request& request) { return get_payload_bytes(request) + kRequestOverheadBytes; }
 
 // While it exists, the connection holds memory and waits for its client. It is closed if that takes longer than
-// transfer_timeout while other connections wait for memory. Otherwise a paused client keeps its connection.
+// transfer_timeout while other connections wait for memory or for its end. Otherwise a paused client keeps its
+// connection.
 class StallGuard {
  public:
   StallGuard(TransmissionContext& context, StreamConnection& connection) : context_(context), connection_(connection) {
@@ -26,7 +27,7 @@ class StallGuard {
   void restart_timer() {
     timer_ = context_.runtime.start_timer(context_.limits.transfer_timeout, [this] {
       const bool has_waiters = !context_.total_memory.try_acquire(0);
-      if (has_waiters) connection_.close();
+      if (has_waiters || connection_.is_awaited()) connection_.close();
       restart_timer();
     });
   }
@@ -49,8 +50,11 @@ class Transmission {
   Task<Status> run() {
     sender_.spawn(send_replies());
     const Status status = co_await wait_for_first(wait_for_drain(), receive_requests());
-    connection_.end_input(!context_.is_draining && (status || has_error_code(status, ErrorCode::kUnavailable)));
+    const bool is_closed_by_client =
+        !context_.is_draining && has_error_code(status, ErrorCode::kUnavailable) && !connection_.is_remote();
+    connection_.end_input(is_closed_by_client ? ConnectionEnd::kClosed : ConnectionEnd::kLost);
     co_await requests_.wait_until_empty();
+    co_await session_.device->detach_client();
     session_.device.reset();
     if (!co_await wait_until(context_.runtime, replies_sent_, context_.limits.transfer_timeout,
                              [this] { return queued_replies_.empty() && replies_in_flight_.empty(); })) {
@@ -84,7 +88,10 @@ class Transmission {
       if (request.magic != kRequestMagic) {
         co_return make_error(ErrorCode::kInvalidArgument, "invalid NBD request magic={:#x}", request.magic.value());
       }
-      if (request.command == kCommandDisconnect) co_return {};
+      if (request.command == kCommandDisconnect) {
+        connection_.end_input(ConnectionEnd::kDetached);
+        co_return {};
+      }
       if (const Status validity = validate_request(request, session_); !validity) {
         CO_RETURN_IF_ERROR(co_await refuse_request(request, validity.error()));
         continue;
@@ -171,9 +178,7 @@ class Transmission {
       replies_in_flight_.swap(queued_replies_);
       if (send_status_) {
         const StallGuard guard(context_, connection_);
-        connection_.begin_sending();
         send_status_ = co_await stream_.write_all(gather_replies());
-        connection_.finish_sending();
         if (!send_status_) stream_.shut_down();
       }
       replies_in_flight_.clear();

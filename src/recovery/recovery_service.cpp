@@ -1,7 +1,7 @@
 #include "recovery/recovery_service.h"
 
 #include "control/image_record.h"
-#include "protocol/group_spec.h"
+#include "protocol/export_generation.h"
 #include "recovery/request_handlers.h"
 
 namespace tidemark {
@@ -26,7 +26,7 @@ void append_targets(std::vector<ExportTarget>& targets, const pb::GroupSpec& spe
                        .volume_id = volume.id(),
                        .size_bytes = *size_bytes,
                        .image_id = image_id,
-                       .generation = spec.generation()});
+                       .restore_generation = image_id.empty() ? get_export_generation(spec, stream) : 0});
   }
 }
 
@@ -42,6 +42,13 @@ RecoveryService::RecoveryService(ApplianceContext& context) : context_(context),
 Task<ReplyResult<pb::DrainConnections>> RecoveryService::drain_connections(pb::DrainConnections request) {
   std::vector<uint64_t> handles(request.handles().begin(), request.handles().end());
   if (request.incarnation() != context_.membership.get_incarnation()) handles.clear();
+  if (request.has_writer() && request.writer().appliance() != context_.config.name) {
+    // The writer's appliance would not notice when one of these is closed.
+    connections_.revoke_writes(handles);
+  } else if (request.has_writer()) {
+    connections_.revoke_remote_writers(handles,
+                                       {request.writer().attachment_id(), request.writer().attachment_sequence()});
+  }
   const Duration hold = std::clamp<Duration>(Duration(request.hold_us()), 0us, kHandlerTimeout);
   const Status drained =
       co_await run_with_timeout(context_.runtime, hold, connections_.drain_closed_connections(handles));
@@ -58,7 +65,7 @@ std::vector<ExportTarget> RecoveryService::list_targets(const std::string& name)
   for (const auto& spec : context_.mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
     if (!name.empty() && !name.starts_with(get_failover_export_name(spec->name(), ""))) continue;
     for (const pb::StreamSpec& stream : spec->streams()) {
-      if (is_served_at_recovery_site(*spec, stream.id())) append_targets(targets, *spec, stream, nullptr);
+      if (get_export_generation(*spec, stream) != 0) append_targets(targets, *spec, stream, nullptr);
     }
   }
   for (const auto& image : context_.mirror.list_values<pb::ImageRecord>(kImagePrefix)) {
@@ -106,6 +113,7 @@ Task<Result<std::unique_ptr<BlockDevice>>> RecoveryService::open_export(std::str
     co_return make_error(ErrorCode::kNotFound,
                          "no such export; `tidemark image list` and `tidemark group status` print the current URIs");
   }
+  target->may_be_outdated = !synchronized;
   co_return std::make_unique<ExportDevice>(copies_, connections_, std::move(*target));
 }
 

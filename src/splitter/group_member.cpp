@@ -408,11 +408,16 @@ void GroupMember::update_restore_intent(const pb::GroupSpec& spec) {
   restore_ = restore;
   restore_refusal_ = restore.id() == 0 ? "" : find_restore_refusal(restore);
   *record_.mutable_restored_volume_ids() = restore.volume_ids();
-  if (restore.id() == record_.restore_id()) return;
-  record_.set_restore_id(restore_refusal_.empty() ? restore.id() : 0);
-  if (record_.restore_id() == 0) return;
-  for (StreamVolume* member : list_restored_volumes(restore))
-    member->volume.get_clients().begin_restore_generation(restore.id());
+  if (restore.id() != record_.restore_id()) record_.set_restore_id(restore_refusal_.empty() ? restore.id() : 0);
+  // A rollback that is still being prepared can be cancelled, and has then changed nothing.
+  const bool is_failback = restore.kind() == pb::Restore::KIND_FAILBACK;
+  if (record_.restore_id() == 0 || (!is_failback && restore.phase() == pb::Restore::PHASE_PREPARE)) return;
+  for (StreamVolume* member : list_restored_volumes(restore)) {
+    VolumeClients& clients = member->volume.get_clients();
+    if (clients.get_restore_generation() == restore.id()) continue;
+    if (member->volume.is_refused()) clients.assume_remote_client_if_unrecorded();
+    clients.begin_restore_generation(restore.id());
+  }
 }
 
 void GroupMember::update_restore_round(const pb::GroupSpec& spec) {

@@ -164,6 +164,9 @@ void LocalVolume::update_required_size() {
 
 Task<Status> LocalVolume::load_state() {
   CO_RETURN_IF_ERROR(co_await store_.load());
+  const std::string backup_path = fmt::format("{}/{}.clients", runtime_directory_, get_name());
+  clients_.load_backup(co_await open_log_file(runtime_, backup_path, VolatileFile::kSizeBytes),
+                       runtime_.generate_random());
   if (const std::string& host = get_state().group().host(); !host.empty() && host != host_) {
     co_return std::unexpected(describe_foreign_state());
   }
@@ -251,6 +254,10 @@ Task<Status> LocalVolume::examine_file() {
     get_state().set_may_lack_committed_writes(true);
   recover_backlog();
   trust_.start(evidence_.note_start(), store_.get_intents().has_marks());
+  clients_.resume(
+      {.may_have_lost_writes = !was_stopped_cleanly_ && !surviving_memory_.has_page_cache && !config_.is_write_through,
+       .is_awaiting_repair = trust_.is_awaiting_repair(),
+       .random_id = runtime_.generate_random()});
   CO_RETURN_IF_ERROR(co_await replay_deferred_writes());
   co_return co_await store_.persist_state();
 }

@@ -64,7 +64,7 @@ std::string generate_client_bytes(FuzzedDataProvider& provider) {
 
 Task<Status> serve_connection(Runtime& runtime, ByteStream& stream, ExportCatalog& catalog, TlsPolicy tls_policy) {
   CO_ASSIGN_OR_RETURN(const uint32_t client_flags, co_await exchange_greeting(stream));
-  StreamConnection connection(runtime, stream, nullptr);
+  StreamConnection connection(stream, nullptr);
   CO_ASSIGN_OR_RETURN(auto session, co_await negotiate_options(stream, connection, catalog, client_flags, tls_policy));
   if (!session) co_return {};
   TIDEMARK_CHECK(tls_policy != TlsPolicy::kRequired, "an export was opened without TLS");

@@ -7,12 +7,12 @@ namespace tidemark::simulation {
 
 class SimulatedConnection final : public ClientConnection {
  public:
-  Task<Status> confirm_open() override {
-    if (is_closed_by_client || is_closed_by_server) co_return make_closed_error();
-    co_return Status();
-  }
+  bool is_closed() const override { return is_closed_by_client || is_closed_by_server; }
   void close() override { is_closed_by_server = true; }
-  bool has_client_disconnected() const override { return is_closed_by_client; }
+  bool is_remote() const override { return false; }
+  ConnectionEnd get_end() const override {
+    return is_closed_by_client ? ConnectionEnd::kDetached : ConnectionEnd::kLost;
+  }
   // A simulated client keeps no cache from one connection to the next.
   std::string get_client_identity() const override { return ""; }
 

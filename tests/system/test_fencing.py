@@ -231,7 +231,7 @@ def test_process_that_detached_before_the_failover_writes_after_a_failback(clust
 
 
 @pytest.mark.parametrize("workflow", ["failback", "planned_failback", "rollback"])
-def test_process_that_orders_a_restore_writes_afterwards(cluster, workflow):
+def test_process_that_loses_a_connection_and_orders_a_restore_needs_the_generation(cluster, workflow):
     uri = get_production_uri(cluster)
     with connect_nbd(uri) as earlier:
         earlier.pwrite(NEW_BLOCK, 0)
@@ -246,9 +246,24 @@ def test_process_that_orders_a_restore_writes_afterwards(cluster, workflow):
             cluster.kill_nodes("host0")
             cluster.start_nodes("host0")
             cluster.run_admin_command("rollback", "group0", at=point, yes=True)
-        with connect_nbd(uri) as handle:
+        with connect_nbd(uri) as handle, pytest.raises(nbd.Error, match="not permitted"):
+            handle.pwrite(OLD_BLOCK, 0)
+        with connect_nbd(add_export_parameters(uri, f"@generation={read_restore_generation(uri)}")) as handle:
             handle.pwrite(OLD_BLOCK, 4096)
             assert handle.pread(8192, 0) == NEW_BLOCK + OLD_BLOCK
+
+
+def test_process_that_closes_its_connection_and_orders_a_restore_writes_afterwards(cluster):
+    uri = get_production_uri(cluster)
+    point = cluster.create_bookmark()["point"]
+    handle = nbd.NBD()
+    handle.connect_uri(uri)
+    handle.pwrite(OLD_BLOCK, 0)
+    del handle
+    cluster.run_admin_command("rollback", "group0", at=point, yes=True)
+    with connect_nbd(uri) as handle:
+        handle.pwrite(NEW_BLOCK, 4096)
+        assert handle.pread(8192, 0) == bytes(4096) + NEW_BLOCK
 
 
 def test_sigterm_lets_a_waiting_client_resend_its_write(cluster, scratch_directory):

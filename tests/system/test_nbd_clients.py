@@ -18,6 +18,7 @@ def check_nbdinfo(nbd_uri):
     (export,) = json.loads(run_command("nbdinfo", "--json", nbd_uri))["exports"]
     assert export["export-size"] == VOLUME_BYTES
     assert export["can_flush"] and export["can_fua"] and export["can_trim"] and export["can_zero"]
+    assert export["can_multi_conn"]
     assert not export["is_read_only"]
     extents = json.loads(run_command("nbdinfo", "--map", "--json", nbd_uri))
     assert sum(extent["length"] for extent in extents) == VOLUME_BYTES

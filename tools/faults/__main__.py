@@ -41,8 +41,6 @@ Checks a group on separate machines, into which you inject the faults. Send SIGU
 restart that site within two minutes; SIGUSR2 while no fault is in force; SIGHUP for a rollback;
 SIGRTMIN for a planned failover and its failback; SIGRTMIN+1 like SIGUSR2, and put a host's old disk back when the log
 says old_disk_awaited; SIGRTMIN+2 like SIGUSR2, but without a pause of the load; and SIGTERM to end the run."""
-# A forwarder passes a close on only after the data before it.
-FORWARDED_CLOSE_DELAY_SECONDS = 0.5
 EXTERNAL_STABLE_SECONDS = 10
 EXTERNAL_CHECK_INTERVAL_SECONDS = 6
 # The other checks run whenever one of these does.
@@ -147,7 +145,6 @@ def run_external(arguments: argparse.Namespace, directory: Path, report: Report)
             arguments.seed,
             arguments.change_mode,
             arguments.volatile_cache,
-            FORWARDED_CLOSE_DELAY_SECONDS,
             EXTERNAL_STABLE_SECONDS,
             EXTERNAL_CHECK_INTERVAL_SECONDS,
         )

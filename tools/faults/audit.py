@@ -33,7 +33,6 @@ class AuditSettings:
     seed: int
     has_mode_changes: bool
     has_volatile_cache: bool = False
-    close_delay_seconds: float = 0
     stable_seconds: float = 1  # A healed group must stay healthy for this long.
     check_interval_seconds: float = 1
 
@@ -48,7 +47,7 @@ class GroupAudit:
         self._settings = settings
         self._load_seeds = itertools.count(settings.seed)
         self._history = History(client)
-        self._reconnections = ReconnectionCheck(client, settings.close_delay_seconds)
+        self._reconnections = ReconnectionCheck(client)
         # While failed over: the history of production, and what the first failover served.
         self._abandoned_production: tuple[History, Json] | None = None
         self._mode_changer: ModeChanger | None = None
@@ -68,8 +67,7 @@ class GroupAudit:
         self.resume_mode_changes()
 
     def _start_load(self, volumes: list[Json], rate: int, **options: object) -> Load:
-        if self._settings.close_delay_seconds == 0:
-            options["reconnect_interval"] = RECONNECT_INTERVAL_SECONDS
+        options["reconnect_interval"] = RECONNECT_INTERVAL_SECONDS
         return self._history.start_load(volumes, rate, next(self._load_seeds), **options)
 
     def _stop_load(self, load: Load) -> None:
@@ -181,6 +179,7 @@ class GroupAudit:
             self._held_bookmark = (name, self._client.use_held_point(name, self._client.hash_image))
         name, expected_hashes = self._held_bookmark
         self.stop_production()
+        self._client.confirm_stopped_clients(self._production)
         rollback = self._client.run_command("rollback", self._client.group, at=name, yes=True)
         log_event(f"rolled_back point={rollback['point']}")
         if self._client.hash_image(self._production) != expected_hashes:
@@ -291,4 +290,5 @@ class GroupAudit:
         check_salvages(self._client, *self._abandoned_production)
         self._abandoned_production = None
         self._report.add_count("failbacks")
+        self._client.confirm_stopped_clients(self._production)
         self._start_production()

@@ -170,6 +170,16 @@ class GroupClient:
                 digests[name] += digest
         return {name: hashlib.sha256(digest).hexdigest() for name, digest in digests.items()}
 
+    def confirm_stopped_clients(self, production: Json) -> None:
+        """A splitter cannot see the exit of a client behind a forwarder, and this process loses connections too."""
+
+        def attempt_confirmation(image: Json) -> None:
+            for volume in image["volumes"]:
+                with connect_nbd(volume["nbd_uri"].replace("?", "@forget_clients=1?")):
+                    pass
+
+        self.read_images(attempt_confirmation, production)
+
     def flush_volumes(self, image: Json) -> None:
         def attempt_flush(current_image: Json) -> None:
             for volume in current_image["volumes"]:

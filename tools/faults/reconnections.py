@@ -74,11 +74,10 @@ def wait_for_close(connection: socket.socket) -> None:
 
 
 class ReconnectionCheck:
-    """A server learns of a close within `close_delay_seconds`, which is 0 unless NBD is forwarded. Thread-safe."""
+    """Thread-safe."""
 
-    def __init__(self, client: GroupClient, close_delay_seconds: float) -> None:
+    def __init__(self, client: GroupClient) -> None:
         self._client = client
-        self._close_delay_seconds = close_delay_seconds
 
     def run_trials(self, kind: str, image: Json) -> None:
         """`image` must have no other writer. It keeps its content, but its points meanwhile hold random blocks."""
@@ -87,11 +86,9 @@ class ReconnectionCheck:
 
     def _run_trial(self, kind: str, image: Json, trial_index: int) -> None:
         volume_index, offset = random.randrange(len(image["volumes"])), trial_index * BLOCK_BYTES
-        # A forwarder would hold the close back behind the backlog.
-        has_backlog = kind == "production" and self._close_delay_seconds == 0 and trial_index % 2 == 0
+        has_backlog = kind == "production" and trial_index % 2 == 0
         content = self._read_block(image, volume_index, offset)
         with abandon_writes(draw_uri(image, volume_index), offset, BACKLOG_WRITE_COUNT if has_backlog else 0):
-            time.sleep(self._close_delay_seconds)
             self._write_block(image, volume_index, offset, content)
         if self._read_block(image, volume_index, offset) != content:
             raise Violation(

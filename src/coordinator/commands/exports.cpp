@@ -5,7 +5,7 @@
 #include "control/image_record.h"
 #include "nbd/export_request.h"
 #include "nbd/nbd_uri.h"
-#include "protocol/group_spec.h"
+#include "protocol/export_generation.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -15,7 +15,7 @@ constexpr Duration kPingRetryDelay = 50ms;
 
 // Lists the volumes in the order of their identifiers, which is the order in which they were added.
 Json describe_volumes(const GroupContext& group, const std::set<StreamId>& stream_ids, const pb::ImageRecord* image,
-                      const std::function<std::string(const std::string&)>& get_export_name) {
+                      const std::function<std::string(const pb::StreamSpec&, const std::string&)>& get_export_name) {
   const auto spec = group.store.get_spec();
   std::map<VolumeId, Json> entries;
   for (const pb::StreamSpec& stream : spec->streams()) {
@@ -26,11 +26,12 @@ Json describe_volumes(const GroupContext& group, const std::set<StreamId>& strea
       const std::optional<uint64_t> size_bytes =
           image != nullptr ? get_volume_size(volume, *image) : get_volume_size(volume);
       if (!size_bytes) continue;
-      entries[volume.id()] = {{"name", volume.name()},
-                              {"nbd_uri", format_nbd_uri(appliance->nbd_address(), get_export_name(volume.name()))},
-                              {"host", stream.host()},
-                              {"size_bytes", *size_bytes},
-                              {"appliance", primary}};
+      entries[volume.id()] = {
+          {"name", volume.name()},
+          {"nbd_uri", format_nbd_uri(appliance->nbd_address(), get_export_name(stream, volume.name()))},
+          {"host", stream.host()},
+          {"size_bytes", *size_bytes},
+          {"appliance", primary}};
     }
   }
   Json volumes = Json::array();
@@ -56,16 +57,19 @@ Task<bool> ping_primaries(GroupContext& group, std::vector<StreamId> stream_ids)
 
 Json describe_image_volumes(const GroupContext& group, const pb::ImageRecord& image) {
   return describe_volumes(group, {image.stream_ids().begin(), image.stream_ids().end()}, &image,
-                          [&](const std::string& volume) { return get_image_export_name(image.id(), volume); });
+                          [&](const pb::StreamSpec& /*stream*/, const std::string& volume) {
+                            return get_image_export_name(image.id(), volume);
+                          });
 }
 
 Json describe_served_volumes(const GroupContext& group) {
   const std::vector<StreamId> stream_ids = list_served_streams(*group.store.get_spec());
-  return describe_volumes(group, {stream_ids.begin(), stream_ids.end()}, nullptr, [&](const std::string& volume) {
-    // A client that reconnects to this URI after a later failover is refused.
-    return format_export_request(
-        {get_failover_export_name(group.get_name(), volume), group.store.get_spec()->generation()});
-  });
+  return describe_volumes(group, {stream_ids.begin(), stream_ids.end()}, nullptr,
+                          [&](const pb::StreamSpec& stream, const std::string& volume) {
+                            // A client that reconnects to this URI after a later failover is refused.
+                            return format_export_request({get_failover_export_name(group.get_name(), volume),
+                                                          get_export_generation(*group.store.get_spec(), stream)});
+                          });
 }
 
 std::vector<StreamId> list_served_streams(const pb::GroupSpec& spec) {

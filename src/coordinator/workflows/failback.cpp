@@ -1,6 +1,7 @@
 #include "coordinator/workflows/failback.h"
 
 #include "coordinator/commands/command_record.h"
+#include "coordinator/commands/export_clients.h"
 #include "coordinator/commands/exports.h"
 #include "coordinator/commands/images.h"
 #include "coordinator/points/point_resolver.h"
@@ -181,8 +182,8 @@ Task<Status> run_copy_rounds(GroupContext& group) {
 
 Task<Result<uint32_t>> count_remaining_clients(GroupContext& group) {
   for (int check_count = 1;; ++check_count) {
-    CO_ASSIGN_OR_RETURN(const uint32_t client_count,
-                        co_await group.copies.refresh_summaries(list_served_streams(*group.store.get_spec())));
+    CO_RETURN_IF_ERROR(co_await group.copies.refresh_summaries(list_served_streams(*group.store.get_spec())));
+    CO_ASSIGN_OR_RETURN(const uint32_t client_count, co_await count_export_clients(group));
     if (client_count == 0 || check_count == kClientCheckCount) co_return client_count;
     co_await sleep_for(group.runtime, kClientCheckInterval);
   }

@@ -4,6 +4,7 @@
 
 #include "coordinator/commands/arguments.h"
 #include "coordinator/commands/command_record.h"
+#include "coordinator/commands/export_generations.h"
 #include "coordinator/commands/exports.h"
 #include "coordinator/points/history_withdrawal.h"
 #include "coordinator/points/point_resolver.h"
@@ -50,6 +51,7 @@ void record_abandoned_rollback(GroupDraft& draft) {
 }
 
 void commit_new_generation(GroupDraft& draft) {
+  carry_over_export_generations(draft.spec.edit_value());
   record_abandoned_rollback(draft);
   remove_restore(draft);
   pb::GroupSpec& spec = draft.spec.edit_value();
@@ -168,6 +170,7 @@ void exclude_streams(GroupContext& group, GroupDraft& draft, const std::vector<S
 
 // Fixes the streams and the first point of the specification's generation.
 void plan_generation(GroupContext& group, GroupDraft& draft, Selection selection) {
+  end_replaced_exports(group, draft, selection.pin.cut(), selection.stream_ids);
   set_pin(draft.retention.edit_value(), std::move(selection.pin));
   pb::CoordinatorState& state = draft.state.edit_value();
   const uint32_t generation = draft.spec->generation();
@@ -371,6 +374,7 @@ Task<Status> serve_at_recovery_site(GroupContext& group, Json result) {
     remove_pin(draft.retention.edit_value(), kFloorPin);
     end_partial_rollback(draft);
     draft.spec.edit_value().set_serving_site(pb::SERVING_SITE_RECOVERY);
+    assign_export_generations(group.runtime, draft.spec.edit_value());
     draft.state.edit_value().set_tail_rule(pb::CoordinatorState::TAIL_RULE_HEADS);
     draft.state.edit_value().set_served_generation(draft.spec->generation());
     return {};
@@ -463,6 +467,22 @@ Status add_failover_intent(GroupContext& group, GroupDraft& draft, uint64_t oper
     commit_new_generation(draft);
   }
   return {};
+}
+
+void add_failover_after_loss(GroupContext& group, GroupDraft& draft) {
+  if (!draft.state->has_failover()) {
+    const HostSet served_hosts = list_stream_hosts(*draft.spec, list_served_streams(*draft.spec));
+    pb::FailoverIntent& intent = *draft.state.edit_value().mutable_failover();
+    intent.set_id(group.runtime.generate_random());
+    for (const std::string& host : list_active_hosts(*draft.spec)) {
+      if (!served_hosts.contains(host)) intent.add_excluded_hosts(host);
+    }
+    record_command(draft, /*operation_id=*/0);
+    draft.state.edit_value().set_is_source_drained(false);
+    commit_new_generation(draft);
+  }
+  // Clients of the intact streams may have acted on the lost writes too.
+  for (pb::StreamSpec& stream : *draft.spec.edit_value().mutable_streams()) stream.clear_export_generation();
 }
 
 Task<Result<Json>> resume_failover(GroupContext& group) {

@@ -40,6 +40,10 @@ Json describe_finished_failover(GroupContext& group, const FailoverPlan& plan);
 // Adds the intent, in place of any failover or restore in progress.
 Status add_failover_intent(GroupContext& group, GroupDraft& draft, uint64_t operation_id, const FailoverPlan& plan);
 
+// Fences a failed-over group before one of its streams goes back to an older copy. The failover then serves the last
+// point that all streams have, in new restore generations.
+void add_failover_after_loss(GroupContext& group, GroupDraft& draft);
+
 // Continues the committed failover from whichever step it has reached. After a retryable error, call it again.
 Task<Result<Json>> resume_failover(GroupContext& group);
 

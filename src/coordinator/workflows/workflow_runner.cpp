@@ -2,6 +2,8 @@
 
 #include "base/log.h"
 #include "coordinator/commands/command_record.h"
+#include "coordinator/commands/export_generations.h"
+#include "coordinator/placement/copy_placement.h"
 #include "coordinator/points/point_resolver.h"
 #include "coordinator/workflows/failback.h"
 #include "coordinator/workflows/restore_steps.h"
@@ -96,6 +98,32 @@ Task<Result<Json>> WorkflowRunner::roll_back(AdminRequest request) {
 Task<Result<Json>> WorkflowRunner::fail_back(AdminRequest request) {
   if (has_begun(request)) co_return co_await await_earlier_attempt(request.operation_id);
   co_return co_await begin_and_await(begin_failback(group_, std::move(request)));
+}
+
+Task<Result<Json>> WorkflowRunner::declare_appliance_lost(AdminRequest request) {
+  const Semaphore::Reservation lock = co_await start_mutex_.acquire();
+  const bool repeats_failover =
+      !has_begun(request) && may_lose_served_writes(group_, request.get_argument("appliance"));
+  if (repeats_failover) {
+    CO_RETURN_IF_ERROR(group_.store.get_commands().check_command(request));
+    if (execution_ && !group_.store.get_state()->has_failover()) {
+      execution_tasks_.cancel_all();
+      finish_execution(make_error(ErrorCode::kFailedPrecondition,
+                                  "`copy declare-lost` has replaced this operation on group={}", group_.get_name()));
+    }
+    CO_RETURN_IF_ERROR(co_await group_.store.commit_change([this](GroupDraft& draft) -> Status {
+      if (draft.spec->serving_site() != pb::SERVING_SITE_SOURCE) add_failover_after_loss(group_, draft);
+      return {};
+    }));
+  }
+  CO_ASSIGN_OR_RETURN(Json result, co_await declare_copies_lost(group_, std::move(request)));
+  if (repeats_failover) {
+    result["warnings"].push_back(
+        "the group fails over again, to the last point that all its volumes have; attach them again when `group "
+        "status` "
+        "prints their new URIs");
+  }
+  co_return result;
 }
 
 bool WorkflowRunner::has_begun(const AdminRequest& request) const {

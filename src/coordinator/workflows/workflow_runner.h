@@ -18,6 +18,8 @@ class WorkflowRunner {
   Task<Result<Json>> fail_over(AdminRequest request);
   Task<Result<Json>> roll_back(AdminRequest request);
   Task<Result<Json>> fail_back(AdminRequest request);
+  // `copy declare-lost`, which repeats the failover if a served stream may lose writes.
+  Task<Result<Json>> declare_appliance_lost(AdminRequest request);
 
   // Returns the error after which the running workflow last had to repeat a step, or an empty string.
   std::string get_last_error() const { return execution_ ? execution_->last_error : ""; }

@@ -52,6 +52,7 @@ Task<Result<uint64_t>> ConnectionFencer::register_connection(pb::ExportConnectio
 
 Task<Status> ConnectionFencer::fence_earlier_connections(uint64_t connection_id) {
   CO_ASSIGN_OR_RETURN(const ConnectionTable::Entry* const writer, find_connection(table_, connection_id));
+  const pb::ExportConnection writer_connection = writer->connection;
   ConnectionGroups groups;
   std::vector<uint64_t> superseded_ids;
   for (const auto& [other_id, entry] : table_.get_entries()) {
@@ -68,18 +69,19 @@ Task<Status> ConnectionFencer::fence_earlier_connections(uint64_t connection_id)
   }
   for (const uint64_t superseded_id : superseded_ids) remove_connection(superseded_id);
   std::vector<Task<Status>> drains;
-  for (const auto& group : groups) drains.push_back(drain_or_revoke_connections(group));
+  for (const auto& group : groups) drains.push_back(drain_or_revoke_connections(group, writer_connection));
   CO_RETURN_IF_ERROR(co_await run_all(std::move(drains)));
   // Writes that the primary has already admitted need no wait, because it applies writes in the order of admission.
   co_return co_await replicator_.confirm_view();
 }
 
-Task<Status> ConnectionFencer::drain_or_revoke_connections(ConnectionGroups::value_type group) {
+Task<Status> ConnectionFencer::drain_or_revoke_connections(ConnectionGroups::value_type group,
+                                                           pb::ExportConnection writer) {
   const std::string& appliance = group.first.first;
   const MonotonicTime deadline = context_.get_time() + kRevocationTimeout;
   while (true) {
     const Result<bool> is_drained =
-        co_await wait_for_first(drain_connections(group), wait_for_appliance_failure(appliance));
+        co_await wait_for_first(drain_connections(group, writer), wait_for_appliance_failure(appliance));
     if (is_drained && *is_drained) co_return Status();
     if (is_drained) co_return make_error(ErrorCode::kUnavailable, "appliance={} is draining a connection", appliance);
     if (context_.get_time() >= deadline || !context_.appliance.membership.is_alive(appliance)) break;
@@ -100,8 +102,10 @@ Task<Result<bool>> ConnectionFencer::wait_for_appliance_failure(std::string appl
   co_return make_error(ErrorCode::kUnavailable, "appliance={} is unreachable", appliance);
 }
 
-Task<Result<bool>> ConnectionFencer::drain_connections(ConnectionGroups::value_type group) {
+Task<Result<bool>> ConnectionFencer::drain_connections(ConnectionGroups::value_type group,
+                                                       std::optional<pb::ExportConnection> writer) {
   pb::DrainConnections request;
+  if (writer) *request.mutable_writer() = std::move(*writer);
   request.set_incarnation(group.first.second);
   request.set_hold_us(kDrainHold.count());
   std::map<uint64_t, uint64_t> handles;
@@ -132,7 +136,7 @@ Task<> ConnectionFencer::remove_ended_connections_periodically() {
     ConnectionGroups groups;
     for (const auto& [connection_id, entry] : table_.get_entries())
       groups[{entry.connection.appliance(), entry.connection.incarnation()}].push_back(connection_id);
-    for (const auto& group : groups) std::ignore = co_await drain_connections(group);
+    for (const auto& group : groups) std::ignore = co_await drain_connections(group, std::nullopt);
   }
 }
 

@@ -21,9 +21,10 @@ class ConnectionFencer {
   // Connection identifiers by the name and incarnation of their appliance.
   using ConnectionGroups = std::map<std::pair<std::string, uint64_t>, std::vector<uint64_t>>;
 
-  // Removes the connections that have ended. Returns whether the others are confirmed open.
-  Task<Result<bool>> drain_connections(ConnectionGroups::value_type group);
-  Task<Status> drain_or_revoke_connections(ConnectionGroups::value_type group);
+  // Removes the connections that have ended. Returns whether the others are confirmed open. With `writer`, those that
+  // could close without its noticing cannot write again.
+  Task<Result<bool>> drain_connections(ConnectionGroups::value_type group, std::optional<pb::ExportConnection> writer);
+  Task<Status> drain_or_revoke_connections(ConnectionGroups::value_type group, pb::ExportConnection writer);
   Task<Result<bool>> wait_for_appliance_failure(std::string appliance);
   void remove_connection(uint64_t connection_id);
   Task<> remove_ended_connections_periodically();

@@ -2,6 +2,8 @@
 
 #include "base/log.h"
 #include "base/object_bytes.h"
+#include "protocol/export_generation.h"
+#include "recovery/exports/unversioned_clients.h"
 #include "recovery/extent_list.h"
 
 namespace tidemark {
@@ -10,6 +12,8 @@ namespace {
 constexpr Duration kRetryDelay = 20ms;
 // How long the handshake waits for a primary. After that, the first write registers the connection.
 constexpr Duration kRegistrationTimeout = 1s;
+// A remote connection cannot be registered later, because nothing would prove that it is still open.
+constexpr Duration kRemoteRegistrationTimeout = 10s;
 // How long a request waits for a primary before the client gets an I/O error. Production workloads wait longer.
 constexpr Duration kImageRequestTimeout = 60s;
 constexpr Duration kFailedOverRequestTimeout = 10min;
@@ -29,11 +33,30 @@ ExportDevice::~ExportDevice() {  // NOLINT(bugprone-exception-escape): allocates
 Task<> ExportDevice::attach_client(ClientConnection& connection, Attachment attachment) {
   connection_ = &connection;
   attachment_ = attachment;
-  std::ignore = co_await run_with_timeout(context_.runtime, kRegistrationTimeout, register_connection());
+  is_unversioned_ = is_failed_over() && !attachment.has_generation && !connection.get_client_identity().empty();
+  if (is_unversioned_ && !target_.may_be_outdated) {
+    if (const Status status = co_await record_unversioned_client(); !status)
+      spdlog::warn("unversioned_client_not_recorded error={:?}", status.error().message);
+  }
+  const Duration timeout = connection.is_remote() ? kRemoteRegistrationTimeout : kRegistrationTimeout;
+  std::ignore = co_await run_with_timeout(context_.runtime, timeout, register_connection());
+}
+
+Task<> ExportDevice::detach_client() {
+  if (is_recorded_ && (connection_->get_end() == ConnectionEnd::kDetached || !has_transferred_data_))
+    std::ignore = co_await remove_unversioned_client(context_.mirror, target_.name, target_.restore_generation);
+}
+
+Task<Status> ExportDevice::record_unversioned_client() {
+  const Status status = co_await add_unversioned_client(context_.mirror, target_.name, target_.restore_generation,
+                                                        attachment_.forgets_clients);
+  is_recorded_ = status.has_value();
+  if (has_error_code(status, ErrorCode::kPermissionDenied)) refusal_ = status;
+  co_return status;
 }
 
 Task<Status> ExportDevice::register_connection() {
-  if (handle_ == 0) handle_ = registry_.add_connection(connection_, attachment_);
+  if (handle_ == 0) handle_ = registry_.add_connection(connection_, attachment_, target_.name);
   CO_ASSIGN_OR_RETURN(const Buffer reply, co_await execute(pb::AccessVolume::OPERATION_REGISTER, {}));
   if (reply.size() != sizeof(connection_id_)) {
     co_return make_error(ErrorCode::kInternal, "the registration has reply_bytes={}", reply.size());
@@ -57,10 +80,12 @@ pb::ExportConnection ExportDevice::describe_connection() const {
 Task<Status> ExportDevice::prepare_first_write() {
   const Semaphore::Reservation lock = co_await fence_mutex_.acquire();
   if (has_fenced_) co_return Status();
+  CO_RETURN_IF_ERROR(refusal_);
+  if (is_unversioned_ && !is_recorded_) CO_RETURN_IF_ERROR(co_await record_unversioned_client());
   if (connection_id_ == 0) {
     CO_RETURN_IF_ERROR(co_await register_connection());
     // A later connection may have written before the primary knew this one.
-    if (connection_ != nullptr && !co_await connection_->confirm_open()) {
+    if (connection_ != nullptr && (connection_->is_remote() || connection_->is_closed())) {
       connection_id_ = 0;
       co_return make_error(ErrorCode::kConflict, "the connection was closed before its registration");
     }
@@ -71,8 +96,9 @@ Task<Status> ExportDevice::prepare_first_write() {
 }
 
 Task<Status> ExportDevice::execute_write(pb::AccessVolume::Operation operation, Extent extent, Buffer data) {
-  Status status;
-  if (!has_fenced_) status = co_await prepare_first_write();
+  Status status = registry_.begin_write(handle_);
+  if (status && !has_fenced_) status = co_await prepare_first_write();
+  if (status && registry_.has_closed_predecessor(handle_)) status = co_await registry_.drain_predecessors(handle_);
   if (status) {
     const Result<Buffer> reply = co_await execute(operation, extent, std::move(data));
     if (!reply) status = std::unexpected(reply.error());
@@ -114,12 +140,17 @@ Task<Result<std::vector<Extent>>> ExportDevice::execute_listing(pb::AccessVolume
   co_return decode_extent_list(list);
 }
 
+Versioned<pb::GroupSpec> ExportDevice::get_group_spec() const {
+  return context_.mirror.get_value<pb::GroupSpec>(kGroupPrefix + target_.group);
+}
+
 Status ExportDevice::check_open() const {
   if (is_failed_over()) {
-    const auto spec = context_.mirror.get_value<pb::GroupSpec>(kGroupPrefix + target_.group);
-    const bool is_same_generation = spec->id() == target_.group_id && spec->generation() == target_.generation;
-    if (is_same_generation && is_served_at_recovery_site(*spec, target_.stream_id)) return {};
-    return make_error(ErrorCode::kIoError, "generation={} of group={} has ended", target_.generation, target_.group);
+    const auto spec = get_group_spec();
+    const pb::StreamSpec* stream = spec->id() == target_.group_id ? find_stream(*spec, target_.stream_id) : nullptr;
+    if (stream != nullptr && get_export_generation(*spec, *stream) == target_.restore_generation) return {};
+    return make_error(ErrorCode::kIoError, "generation={} of export={} has ended", target_.restore_generation,
+                      target_.name);
   }
   if (is_image_open(context_.mirror.get_value<pb::ImageRecord>(kImagePrefix + target_.image_id))) return {};
   return make_error(ErrorCode::kIoError, "image={} is closed or revoked", target_.image_id);
@@ -134,10 +165,10 @@ Task<Result<Buffer>> ExportDevice::execute(pb::AccessVolume::Operation operation
   request.set_stream_id(target_.stream_id);
   request.set_operation(operation);
   request.set_image_id(target_.image_id);
-  request.set_generation(target_.generation);
   request.set_volume_id(target_.volume_id);
   *request.mutable_extent() = to_proto(extent);
   if (operation == pb::AccessVolume::OPERATION_REGISTER) *request.mutable_connection() = describe_connection();
+  has_transferred_data_ |= operation != pb::AccessVolume::OPERATION_REGISTER;
   request.set_connection_id(connection_id_);
   request.set_request_id(next_request_id_++);
   const auto entry = pending_request_ids_.insert(request.request_id()).first;
@@ -147,10 +178,13 @@ Task<Result<Buffer>> ExportDevice::execute(pb::AccessVolume::Operation operation
       context_.runtime.get_monotonic_time() + (is_failed_over() ? kFailedOverRequestTimeout : kImageRequestTimeout);
   while (true) {
     CO_RETURN_IF_ERROR(check_open());
+    request.set_generation(get_group_spec()->generation());
     Result<Buffer> result = co_await send_request(request, data);
     if (result || has_error_code(result, ErrorCode::kNoSpace) || has_error_code(result, ErrorCode::kConflict))
       co_return result;
-    if (!is_retryable(result.error()) || context_.runtime.get_monotonic_time() > deadline) {
+    // A failover has fenced the request, and check_open will tell whether it keeps the content.
+    const bool is_fenced = is_failed_over() && has_error_code(result, ErrorCode::kStaleEpoch);
+    if (!(is_fenced || is_retryable(result.error())) || context_.runtime.get_monotonic_time() > deadline) {
       spdlog::warn("export_request_failed export={} offset={} length={} error={}", target_.name, extent.offset,
                    extent.length, result.error().message);
       co_return make_error(ErrorCode::kIoError, "{}", result.error().message);

@@ -17,13 +17,14 @@ struct ExportTarget {
   StreamId stream_id = 0;
   VolumeId volume_id = 0;
   uint64_t size_bytes = 0;
-  std::string image_id;     // Empty for a failed-over volume.
-  uint32_t generation = 0;  // Of a failed-over volume.
+  std::string image_id;             // Empty for a failed-over volume.
+  uint64_t restore_generation = 0;  // Of a failed-over volume.
+  bool may_be_outdated = false;     // etcd has not confirmed it.
 };
 
 // Sends each request to the stream's primary, and repeats it across view changes. A write is durable when it completes.
-// Requests fail with kIoError once the image is closed or revoked, or the generation has ended. A write of a revoked
-// connection closes it.
+// Requests wait during a failover that may keep the content. They fail with kIoError once the image is closed or
+// revoked, or the restore generation has ended. A write of a revoked connection closes it.
 class ExportDevice : public BlockDevice {
  public:
   ExportDevice(CopyManager& copies, ConnectionRegistry& registry, ExportTarget target);
@@ -31,10 +32,9 @@ class ExportDevice : public BlockDevice {
   ~ExportDevice() override;
 
   Task<> attach_client(ClientConnection& connection, Attachment attachment) override;
-  uint64_t get_restore_generation() const override { return is_failed_over() ? target_.generation : 0; }
-  bool is_later_generation(uint64_t generation) const override {
-    return is_failed_over() && generation > target_.generation;
-  }
+  Task<> detach_client() override;
+  uint64_t get_restore_generation() const override { return target_.restore_generation; }
+  bool may_have_later_generation() const override { return is_failed_over() && target_.may_be_outdated; }
   uint64_t get_size() const override { return target_.size_bytes; }
   Task<Result<Buffer>> read(Extent extent) override;
   Task<Status> write(uint64_t offset, Buffer data, bool force_unit_access) override;
@@ -46,7 +46,9 @@ class ExportDevice : public BlockDevice {
  private:
   bool is_failed_over() const { return target_.image_id.empty(); }
   void add_to_client_count(int change);
+  Versioned<pb::GroupSpec> get_group_spec() const;
   Status check_open() const;
+  Task<Status> record_unversioned_client();
   Task<Result<Buffer>> execute(pb::AccessVolume::Operation operation, Extent extent, Buffer data = {});
   Task<Result<std::vector<Extent>>> execute_listing(pb::AccessVolume::Operation operation, Extent extent);
   Task<Status> execute_write(pb::AccessVolume::Operation operation, Extent extent, Buffer data);
@@ -66,6 +68,10 @@ class ExportDevice : public BlockDevice {
   uint64_t handle_ = 0;         // In `registry_`.
   uint64_t connection_id_ = 0;  // In the primary's ConnectionTable; 0 until the connection is registered.
   bool has_fenced_ = false;
+  bool is_unversioned_ = false;  // See unversioned_clients.h.
+  bool is_recorded_ = false;
+  Status refusal_;  // Of every write, if the client may be stale.
+  bool has_transferred_data_ = false;
   Semaphore fence_mutex_;
   uint64_t next_request_id_ = 1;
   std::set<uint64_t> pending_request_ids_;

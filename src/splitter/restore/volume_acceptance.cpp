@@ -99,6 +99,7 @@ Task<Result<Json>> accept_volume(HostContext& host, Stream& stream, StreamVolume
     CO_RETURN_IF_ERROR(co_await prepare_volume(member));
   }
   CO_RETURN_IF_ERROR(check_replaceable(member));
+  volume.get_clients().assume_remote_client_if_unrecorded();
   volume.get_clients().begin_restore_generation(host.runtime.generate_random());
   CO_RETURN_IF_ERROR(co_await volume.finish_replacement(from_proto(summary.highest_gsn()),
                                                         get_generation(summary.position().epoch())));

@@ -2,46 +2,58 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <string>
 
+#include "io/file_system.h"
 #include "nbd/connection_registry.h"
 #include "splitter/volume_state.pb.h"
 
 namespace tidemark::splitter {
 
-// A client is *interrupted* if the splitter, and not the client, ended its last connection. It stays in the volume's
-// state until it exits, or reconnects and disconnects. A restore makes every client in the state *stale*. The caller
+// A client stays in the volume's state until each of its connections has ended with NBD_CMD_DISC, its process has
+// exited, or the operator confirms that it has stopped. A restore makes every client in the state *stale*. The caller
 // stores the state.
 class VolumeClients {
  public:
-  // Of the processes that have ordered a restore, and so know of it; see format_process_key.
+  // Of the processes that have ordered a restore; see format_process_key.
   using CallerKeys = google::protobuf::RepeatedPtrField<std::string>;
+  // An attachment's identifier, or else 0 and an identity.
+  using ClientKey = std::pair<uint64_t, std::string>;
 
-  struct ConnectionSummary {
-    bool is_ended_by_client = false;
-    bool has_only_flushed = false;
-    bool has_generation = false;
+  struct StartConditions {
+    bool may_have_lost_writes = false;  // Acknowledged ones, in a power loss.
+    bool is_awaiting_repair = false;    // Clients wait until the volume has every acknowledged write.
+    uint64_t random_id = 0;
   };
 
   explicit VolumeClients(pb::VolumeState& state) : state_(state) {}
 
   ConnectionRegistry& get_connections() { return connections_; }
 
-  // Returns the identity under which the connection is recorded.
-  std::string add_connection(std::string identity);
-  // Clients without a process identity cannot be told apart, so only the operator removes the interrupted ones, with a
-  // connection that `has_only_flushed`. For stale ones it must also have presented the generation.
-  void remove_connection(const std::string& identity, ConnectionSummary summary);
+  // Call it when the state is loaded. `backup_file`, which may be null, keeps a copy of the clients that stays when the
+  // state file is lost or replaced. `random_id` identifies this process.
+  void load_backup(std::unique_ptr<VolatileFile> backup_file, uint64_t random_id);
+  // Call it before the volume is served. It begins a restore generation if clients may have cached other content.
+  void resume(StartConditions conditions);
+  // Call it after the state has been stored.
+  void write_backup();
+
+  ClientKey add_connection(std::string identity, Attachment attachment);
+  void remove_connection(const ClientKey& key, ConnectionEnd end, bool has_transferred_data);
   // Some clients react to an error by reconnecting, with their cache. So a client whose write a failover or restore has
   // refused stays in the state when it disconnects, until one of its writes is admitted. It does not prevent a
   // rollback.
-  void set_write_refused(const std::string& identity, bool is_refused);
+  void set_write_refused(const ClientKey& key, bool is_refused);
   // Returns why a rollback must not begin, or an empty string.
   std::string find_rollback_refusal(const CallerKeys& callers = {}) const;
 
   uint64_t get_restore_generation() const { return state_.clients().restore_generation(); }
   // Call it before the content is replaced. Open connections then fail every request.
   void begin_restore_generation(uint64_t generation);
+  // For a replaced disk, before its restore generation: remote clients outlive its state file and its machine.
+  void assume_remote_client_if_unrecorded();
+  // Only those that have themselves closed each of their connections.
   void forget_stale_callers(const CallerKeys& callers);
   // Whether the client may have cached content of an earlier generation.
   bool is_stale(const std::string& identity) const;
@@ -52,14 +64,21 @@ class VolumeClients {
  private:
   struct ConnectedClient {
     uint32_t connection_count = 0;
-    bool is_interrupted = false;
+    ConnectionEnd worst_end = ConnectionEnd::kDetached;  // Of its earlier connections.
   };
 
-  const pb::VolumeState::Client* find_client(const std::string& identity) const;
+  pb::VolumeState::Client* find_client(const ClientKey& key);
+  // Erases the matching clients that have no connection.
+  void erase_clients(const std::function<bool(const pb::VolumeState::Client&)>& predicate);
+  void merge_clients(const pb::VolumeState::Clients& clients);
 
   pb::VolumeState& state_;
   ConnectionRegistry connections_;
-  std::map<std::string, ConnectedClient> connected_clients_;
+  std::map<ClientKey, ConnectedClient> connected_clients_;
+  std::unique_ptr<VolatileFile> backup_file_;
+  bool is_other_disk_ = false;
+  uint64_t run_id_ = 0;
+  uint64_t backup_run_id_ = 0;  // At the start.
 };
 
 }  // namespace tidemark::splitter

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "nbd/client_identity.h"
 #include "nbd/data_extents.h"
+#include "nbd/export_request.h"
 #include "splitter/write_path/client_write.h"
 #include "splitter/write_path/stream_writer.h"
 
@@ -22,10 +23,12 @@ Status check_servable(const HostContext& host, const LocalVolume& volume) {
 }
 
 // A failure does not refuse the client. The next successful store records it.
-Task<> store_clients(LocalVolume& volume) {
-  if (!volume.is_protected()) co_return;
+Task<Status> store_clients(LocalVolume& volume) {
+  if (!volume.is_protected()) co_return Status();
   const Status stored = co_await volume.get_store().persist_state();
+  if (stored) volume.get_clients().write_backup();
   if (!stored) spdlog::warn("volume_clients_not_stored volume={} error={}", volume.get_name(), stored.error().message);
+  co_return stored;
 }
 
 enum class Admission : uint8_t { kWait, kStart, kDefer };
@@ -41,27 +44,27 @@ class VolumeExport final : public BlockDevice {
         restore_generation_(clients_.get_restore_generation()) {
     ++clients_.export_count;
   }
-  ~VolumeExport() override {  // NOLINT(bugprone-exception-escape): a failed allocation ends the process.
-    --clients_.export_count;
-    clients_.get_connections().remove_connection(handle_);
-    if (identity_.empty()) return;
-    clients_.remove_connection(identity_, {.is_ended_by_client = connection_->has_client_disconnected(),
-                                           .has_only_flushed = has_flushed_ && !has_transferred_data_,
-                                           .has_generation = has_generation_});
-    if (connection_->has_client_disconnected()) volume_.get_tasks().spawn(store_clients(volume_));
-  }
+  // NOLINTNEXTLINE(bugprone-exception-escape): a failed allocation ends the process.
+  ~VolumeExport() override { release_volume(); }
 
   Task<> attach_client(ClientConnection& connection, Attachment attachment) override {
     connection_ = &connection;
     handle_ = clients_.get_connections().add_connection(&connection, attachment);
     must_fence_ = true;
-    const std::string identity = connection.get_client_identity();
-    if (identity.empty()) co_return;
-    identity_ = clients_.add_connection(identity);
-    has_generation_ = attachment.has_generation;
-    is_stale_ = !has_generation_ && clients_.is_stale(identity_);
+    identity_ = connection.get_client_identity();
+    if (identity_.empty()) co_return;
+    client_key_ = clients_.add_connection(identity_, attachment);
+    is_stale_ = !attachment.has_generation && clients_.is_stale(identity_);
     if (is_stale_) spdlog::warn("stale_client_connected error={:?}", describe_stale_client());
-    co_await store_clients(volume_);
+    std::ignore = co_await store_clients(volume_);
+  }
+
+  Task<> detach_client() override {
+    // The stored state already has every connection as lost.
+    const bool has_changed =
+        !identity_.empty() && (connection_->get_end() != ConnectionEnd::kLost || !has_transferred_data_);
+    release_volume();
+    if (has_changed) std::ignore = co_await run_in_scope(volume_.get_tasks(), store_clients(volume_));
   }
 
   uint64_t get_restore_generation() const override { return restore_generation_; }
@@ -99,7 +102,8 @@ class VolumeExport final : public BlockDevice {
 
   Task<Status> flush() override {
     CO_RETURN_IF_ERROR(check_usable());
-    has_flushed_ = true;
+    // The writes that it would cover may be lost.
+    if (is_stale_) co_return make_error(ErrorCode::kPermissionDenied, "{}", describe_stale_client());
     volume_.get_evidence().note_flush();
     volume_.flush_predictor.record_flush();
     co_return co_await file_.sync();
@@ -113,6 +117,13 @@ class VolumeExport final : public BlockDevice {
   }
 
  private:
+  void release_volume() {
+    if (std::exchange(is_released_, true)) return;
+    --clients_.export_count;
+    clients_.get_connections().remove_connection(handle_);
+    if (!identity_.empty()) clients_.remove_connection(client_key_, connection_->get_end(), has_transferred_data_);
+  }
+
   // The last of `maximum_count` extents covers the rest.
   Task<Result<std::vector<Extent>>> list_extents(Extent extent, size_t maximum_count, uint64_t maximum_hole_bytes = 0) {
     while (must_wait_for_check()) co_await host_.changed.wait();
@@ -121,6 +132,12 @@ class VolumeExport final : public BlockDevice {
     CO_ASSIGN_OR_RETURN(std::vector<Extent> extents,
                         co_await file_.list_data(extent, maximum_count, maximum_hole_bytes));
     if (extents.size() == maximum_count) extents.back().length = extent.get_end() - extents.back().offset;
+    // A hole can come from a write of zeros that is not acknowledged yet. The client then reads it, and waits.
+    const StreamVolume* member = volume_.membership;
+    if (member != nullptr && member->writer.get_acknowledgements()->find_undecided_write(member->id, extent) != 0)
+      extents = {extent};
+    CO_RETURN_IF_ERROR(check_usable());
+    has_transferred_data_ = true;
     co_return extents;
   }
 
@@ -141,9 +158,9 @@ class VolumeExport final : public BlockDevice {
         "volume={0} is read-only for this client ({1}), which may have cached its content before a restore; to write, "
         "discard its cache and connect to export={0}@generation={2}, or {3}",
         volume_.get_name(), describe_client(identity_), restore_generation_,
-        is_process_identity(identity_)
-            ? "restart the client"
-            : "stop every such client and confirm that on that export with `nbdsh -u URI -c 'h.flush()'`");
+        list_process_keys(identity_).empty()
+            ? "stop every such client and " + describe_client_removal(volume_.get_name())
+            : "restart the client");
   }
 
   Status check_writable(Extent extent) const {
@@ -196,12 +213,15 @@ class VolumeExport final : public BlockDevice {
     return may_start ? Admission::kStart : Admission::kWait;
   }
 
+  void record_write_refusal() {
+    if (!has_transferred_data_ || find_write_refusal() == nullptr) return;
+    clients_.set_write_refused(client_key_, true);
+    is_write_admitted_ = false;
+  }
+
   // Waits for the first condition that keeps try_admit from succeeding.
   Task<Status> wait_for_admission(LocalWrite write) {
-    if (has_transferred_data_ && find_write_refusal() != nullptr) {
-      clients_.set_write_refused(identity_, true);
-      is_write_admitted_ = false;
-    }
+    record_write_refusal();
     CO_RETURN_IF_ERROR(check_writable(write.extent));
     if (must_wait_for_admission()) {
       co_await host_.changed.wait();
@@ -221,16 +241,22 @@ class VolumeExport final : public BlockDevice {
   }
 
   Task<Status> apply_write(LocalWrite write, bool force_unit_access) {
-    if (must_fence_) CO_RETURN_IF_ERROR(co_await clients_.get_connections().fence_earlier_connections(handle_));
+    ConnectionRegistry& connections = clients_.get_connections();
+    CO_RETURN_IF_ERROR(connections.begin_write(handle_));
+    if (must_fence_) CO_RETURN_IF_ERROR(co_await connections.fence_earlier_connections(handle_));
     must_fence_ = false;
+    if (connections.has_closed_predecessor(handle_))
+      CO_RETURN_IF_ERROR(co_await connections.drain_predecessors(handle_));
     Admission admission = try_admit(write, force_unit_access, /*has_waited=*/false);
     for (; admission == Admission::kWait; admission = try_admit(write, force_unit_access, /*has_waited=*/true)) {
       CO_RETURN_IF_ERROR(co_await wait_for_admission(write));
     }
     has_transferred_data_ = true;
-    if (!std::exchange(is_write_admitted_, true)) clients_.set_write_refused(identity_, false);
-    co_return co_await execute_client_write(host_.runtime, volume_, std::move(write), force_unit_access,
-                                            admission == Admission::kDefer);
+    if (!std::exchange(is_write_admitted_, true)) clients_.set_write_refused(client_key_, false);
+    const Status status = co_await execute_client_write(host_.runtime, volume_, std::move(write), force_unit_access,
+                                                        admission == Admission::kDefer);
+    if (!status) record_write_refusal();
+    co_return status;
   }
 
   HostContext& host_;
@@ -242,10 +268,10 @@ class VolumeExport final : public BlockDevice {
   ClientConnection* connection_ = nullptr;
   uint64_t handle_ = 0;
   std::string identity_;
+  VolumeClients::ClientKey client_key_;
   bool is_stale_ = false;
   bool must_fence_ = false;
-  bool has_generation_ = false;
-  bool has_flushed_ = false;
+  bool is_released_ = false;
   bool has_transferred_data_ = false;  // Otherwise the client can have cached nothing through this connection.
   bool is_write_admitted_ = false;     // Of the connection's latest write.
 };

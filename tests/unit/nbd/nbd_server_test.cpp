@@ -86,7 +86,7 @@ TEST_F(NbdServerTest, TransfersUnalignedAndMaximumPayloadsWithEveryHandshake) {
     nbd_set_handshake_flags(unconnected.get(), handshake_flags);
     const Client client = connect_client(std::move(unconnected));
     EXPECT_EQ(nbd_get_size(client.get()), kExportBytes);
-    EXPECT_EQ(nbd_can_multi_conn(client.get()), 1);
+    EXPECT_EQ(nbd_can_multi_conn(client.get()), 0) << "TCP needs an attachment for that";
     for (const Extent extent : {Extent{1, 1}, Extent{kExportBytes - 777, 777}, Extent{3, kMaximumPayloadBytes}}) {
       expect_round_trip(client, extent);
     }

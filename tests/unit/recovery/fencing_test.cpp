@@ -106,7 +106,7 @@ TEST_P(FencingTest, RevocationOutlastsThePrimary) {
 
 TEST_P(FencingTest, ReadersAndLiveSiblingsRevokeNothing) {
   const auto first = attach_device("c", first_connection_);
-  const auto sibling = attach_device("b", second_connection_);
+  const auto sibling = attach_device("c", second_connection_);
   drop_requests<pb::DrainConnections>();
   world_.scheduler.run_for(1min);
   ASSERT_TRUE(write_version(*sibling, 1001));
@@ -115,8 +115,35 @@ TEST_P(FencingTest, ReadersAndLiveSiblingsRevokeNothing) {
   EXPECT_TRUE(write_version(*first, 1002));
 }
 
+TEST_P(FencingTest, WriterOnAnotherApplianceRevokesAnOpenConnection) {
+  auto first = attach_device("c", first_connection_);
+  const auto second = open_device("b", GetParam());
+  TaskScope scope;
+  auto second_write = run_in_scope(scope, second->write(0, make_block(1002), false));
+  wait_for_condition("the revocation", [&] { return first_connection_.is_closed_by_server; });
+  EXPECT_FALSE(write_version(*first, 1001));
+  first.reset();
+  EXPECT_TRUE(run_task(std::move(second_write)));
+  EXPECT_TRUE(has_version(*second, 1002));
+}
+
+TEST_P(FencingTest, ClosedConnectionIsDrainedBeforeASiblingWritesAgain) {
+  auto first = attach_device("c", first_connection_);
+  const auto sibling = attach_device("c", second_connection_);
+  first_connection_.is_closed_by_client = true;
+  TaskScope scope;
+  auto sibling_write = run_in_scope(scope, sibling->write(0, make_block(1002), false));
+  world_.scheduler.run_for(1s);
+  EXPECT_TRUE(write_version(*first, 1001));
+  first.reset();
+  EXPECT_TRUE(run_task(std::move(sibling_write)));
+  EXPECT_TRUE(has_version(*sibling, 1002));
+}
+
 TEST_P(FencingTest, WriteThatIsRetriedInTheNextViewIsAppliedOnce) {
-  const auto first = attach_device("c", first_connection_);
+  // Without a connection, the sibling cannot revoke it.
+  const auto first = open_device("c", GetParam());
+  ASSERT_TRUE(write_version(*first, 1000));
   const auto sibling = attach_device("b", second_connection_);
   drop_replies_to_block_requests();
   TaskScope scope;

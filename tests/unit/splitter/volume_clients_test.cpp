@@ -6,51 +6,76 @@ namespace tidemark::splitter {
 namespace {
 
 constexpr const char* kClient = "address 127.0.0.1";
-constexpr VolumeClients::ConnectionSummary kDetached{.is_ended_by_client = true};
+constexpr Attachment kForget{.forgets_clients = true};
 
-// Returns whether a connection without the generation could have written.
-bool run_connection(VolumeClients& clients, const std::string& identity, VolumeClients::ConnectionSummary summary) {
-  const bool is_writable = !clients.is_stale(clients.add_connection(identity));
-  clients.remove_connection(identity, summary);
-  return is_writable;
+class VolumeClientsTest : public testing::Test {
+ protected:
+  // Returns whether a connection without the generation could have written.
+  bool run_connection(const std::string& identity, ConnectionEnd end, Attachment attachment = {}) {
+    const VolumeClients::ClientKey key = clients_.add_connection(identity, attachment);
+    const bool is_writable = !clients_.is_stale(identity);
+    clients_.remove_connection(key, end, /*has_transferred_data=*/!attachment.forgets_clients);
+    return is_writable;
+  }
+
+  bool is_rollback_refused() const { return !clients_.find_rollback_refusal().empty(); }
+
+  pb::VolumeState state_;
+  VolumeClients clients_{state_};
+};
+
+TEST_F(VolumeClientsTest, TcpClientFromBeforeARestoreIsStaleAtAnyAddressUntilTheOperatorConfirms) {
+  run_connection(kClient, ConnectionEnd::kLost);
+  clients_.begin_restore_generation(1);
+  EXPECT_FALSE(run_connection(kClient, ConnectionEnd::kDetached));
+  EXPECT_FALSE(run_connection("address 192.0.2.8", ConnectionEnd::kDetached));
+  run_connection(kClient, ConnectionEnd::kDetached, {.has_generation = true});
+  EXPECT_FALSE(run_connection(kClient, ConnectionEnd::kDetached));
+  run_connection(kClient, ConnectionEnd::kLost, kForget);
+  EXPECT_TRUE(run_connection(kClient, ConnectionEnd::kDetached));
 }
 
-TEST(VolumeClientsTest, TcpClientFromBeforeARestoreIsStaleUntilTheOperatorConfirms) {
-  pb::VolumeState state;
-  VolumeClients clients(state);
-  run_connection(clients, kClient, {});
-  clients.begin_restore_generation(1);
-  EXPECT_FALSE(run_connection(clients, kClient, kDetached));
-  EXPECT_TRUE(run_connection(clients, "address 192.0.2.8", kDetached));
-  run_connection(clients, kClient, {.is_ended_by_client = true, .has_generation = true});
-  run_connection(clients, kClient, {.is_ended_by_client = true, .has_only_flushed = true});
-  EXPECT_FALSE(run_connection(clients, kClient, kDetached));
-  run_connection(clients, kClient, {.is_ended_by_client = true, .has_only_flushed = true, .has_generation = true});
-  EXPECT_TRUE(run_connection(clients, kClient, kDetached));
+TEST_F(VolumeClientsTest, InterruptedTcpClientPreventsARollbackUntilTheOperatorConfirms) {
+  run_connection(kClient, ConnectionEnd::kDetached);
+  EXPECT_FALSE(is_rollback_refused());
+  run_connection(kClient, ConnectionEnd::kLost);
+  run_connection(kClient, ConnectionEnd::kDetached);
+  EXPECT_TRUE(is_rollback_refused());
+  run_connection(kClient, ConnectionEnd::kLost, kForget);
+  EXPECT_FALSE(is_rollback_refused());
 }
 
-TEST(VolumeClientsTest, InterruptedTcpClientPreventsARollbackUntilTheOperatorConfirms) {
-  pb::VolumeState state;
-  VolumeClients clients(state);
-  run_connection(clients, kClient, kDetached);
-  EXPECT_EQ(clients.find_rollback_refusal(), "");
-  run_connection(clients, kClient, {});
-  run_connection(clients, kClient, kDetached);
-  EXPECT_NE(clients.find_rollback_refusal(), "");
-  run_connection(clients, kClient, {.is_ended_by_client = true, .has_only_flushed = true});
-  EXPECT_EQ(clients.find_rollback_refusal(), "");
+TEST_F(VolumeClientsTest, DetachingConnectionEndsOnlyItsOwnAttachment) {
+  run_connection(kClient, ConnectionEnd::kLost, {.id = 7, .sequence = 1, .has_generation = true});
+  run_connection(kClient, ConnectionEnd::kDetached, {.id = 8, .sequence = 1, .has_generation = true});
+  EXPECT_TRUE(is_rollback_refused());
+  run_connection(kClient, ConnectionEnd::kDetached, {.id = 7, .sequence = 2, .has_generation = true});
+  EXPECT_FALSE(is_rollback_refused());
 }
 
-TEST(VolumeClientsTest, ClientBeyondTheEntryLimitIsStaleAfterEntriesAreFreed) {
+TEST_F(VolumeClientsTest, ClientBeyondTheEntryLimitIsStaleAfterEntriesAreFreed) {
   constexpr int kClientCount = 12;
   const auto format_identity = [](int index) { return fmt::format("address 192.0.2.{}", index); };
-  pb::VolumeState state;
-  VolumeClients clients(state);
-  for (int index = 1; index < kClientCount; ++index) clients.add_connection(format_identity(index));
-  clients.remove_connection(clients.add_connection(format_identity(kClientCount)), {});
-  for (int index = 1; index <= 4; ++index) clients.remove_connection(format_identity(index), kDetached);
-  clients.begin_restore_generation(1);
-  EXPECT_TRUE(clients.is_stale(clients.add_connection(format_identity(kClientCount))));
+  std::vector<VolumeClients::ClientKey> keys;
+  for (int index = 1; index < kClientCount; ++index)
+    keys.push_back(clients_.add_connection(format_identity(index), {}));
+  run_connection(format_identity(kClientCount), ConnectionEnd::kLost);
+  for (const auto& key : keys) clients_.remove_connection(key, ConnectionEnd::kDetached, true);
+  clients_.begin_restore_generation(1);
+  EXPECT_FALSE(run_connection(format_identity(kClientCount), ConnectionEnd::kDetached));
+}
+
+TEST_F(VolumeClientsTest, PowerLossInvalidatesOnlyRemoteClientsOfAVolumeWithoutARepair) {
+  run_connection("address unix", ConnectionEnd::kLost);
+  clients_.resume({.may_have_lost_writes = true, .random_id = 1});
+  EXPECT_EQ(clients_.get_restore_generation(), 0);
+  run_connection(kClient, ConnectionEnd::kLost);
+  clients_.resume({.random_id = 2});
+  clients_.resume({.may_have_lost_writes = true, .is_awaiting_repair = true, .random_id = 3});
+  EXPECT_EQ(clients_.get_restore_generation(), 0);
+  clients_.resume({.may_have_lost_writes = true, .random_id = 4});
+  EXPECT_EQ(clients_.get_restore_generation(), 4);
+  EXPECT_TRUE(clients_.is_stale(kClient));
 }
 
 }  // namespace

@@ -1,0 +1,19 @@
+// The steps of a failover that change restore generations; see protocol/export_generation.h.
+#pragma once
+
+#include "coordinator/group_context.h"
+
+namespace tidemark::coordinator {
+
+// Call it before a failover changes the serving site. It keeps the generations of the exports that have not ended.
+void carry_over_export_generations(pb::GroupSpec& spec);
+// Ends the exports whose content changes if only `stream_ids` are served, at `cut`. The streams must be fenced.
+void end_replaced_exports(GroupContext& group, GroupDraft& draft, const pb::Cut& cut,
+                          const std::vector<StreamId>& stream_ids);
+// Call it when the recovery site begins to serve.
+void assign_export_generations(Runtime& runtime, pb::GroupSpec& spec);
+
+// Whether a failed-over stream may go back to an older copy if `appliance` is declared lost.
+bool may_lose_served_writes(const GroupContext& group, const std::string& appliance);
+
+}  // namespace tidemark::coordinator

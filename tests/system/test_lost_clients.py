@@ -1,0 +1,324 @@
+"""The splitter forgets a client only on proof, and admits none that may have cached other content."""
+
+import contextlib
+import json
+import re
+import resource
+import shutil
+import socket
+import struct
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import nbd
+import pytest
+
+from harness import CommandError, connect_nbd, get_binary_path, run_command, wait_until
+from test_fencing import (
+    CLIENT_PROGRAM,
+    NEW_BLOCK,
+    OLD_BLOCK,
+    ChildClient,
+    add_export_parameters,
+    get_production_uri,
+    read_restore_generation,
+)
+
+# Relays each connection in a child process, which exits with it.
+FORKING_FORWARDER_PROGRAM = """
+import select, socket, socketserver, sys
+class Relay(socketserver.BaseRequestHandler):
+    def handle(self):
+        server = socket.socket(socket.AF_UNIX)
+        server.connect(sys.argv[2])
+        peers = {server: self.request, self.request: server}
+        while data := (source := select.select(list(peers), [], [])[0][0]).recv(65536):
+            peers[source].sendall(data)
+class Server(socketserver.ForkingMixIn, socketserver.UnixStreamServer):
+    pass
+Server(sys.argv[1], Relay).serve_forever()
+"""
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(hosts=1, volumes_per_host=1)
+
+
+@pytest.fixture
+def start_on_tcp(cluster):
+    """A function that restarts a node with an NBD port, and returns its process and the start of its URIs."""
+    # The deployment has its own loopback address, so the port is free.
+    address = cluster.get_node("source0")["address"].split(":")[0] + ":10809"
+    with contextlib.ExitStack() as exit_stack:
+
+        def start_node(name):
+            node = cluster.get_node(name)
+            if node["running"]:
+                cluster.stop_nodes(name)
+            config_path = Path(node["config"])
+            config_path.write_text(re.sub("nbd_address = .*", f'nbd_address = "{address}"', config_path.read_text()))
+            command = [get_binary_path("tidemark"), node["role"], "--config", config_path]
+            process = exit_stack.enter_context(subprocess.Popen(command))
+            exit_stack.callback(process.kill)
+            wait_until(lambda: run_command("nbdinfo", "--list", f"nbd://{address}"), "the NBD server")
+            return process, f"nbd://{address}/"
+
+        yield start_node
+
+
+def roll_back(cluster, point):
+    return cluster.run_admin_command("rollback", "group0", at=point, yes=True)
+
+
+def restart_splitter(cluster):
+    cluster.kill_nodes("host0")
+    cluster.start_nodes("host0")
+
+
+def confirm_stopped_clients(uri):
+    run_command(
+        sys.executable, "-m", "nbd", "-u", re.sub(r"\?|$", r"@forget_clients=1\g<0>", uri, count=1), "-c", "pass"
+    )
+
+
+def assert_write_is_refused(uri):
+    with connect_nbd(uri) as handle, pytest.raises(nbd.Error, match="not permitted"):
+        handle.pwrite(OLD_BLOCK, 0)
+
+
+@contextlib.contextmanager
+def start_child_client(uri):
+    command = [sys.executable, "-c", CLIENT_PROGRAM]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+        client = ChildClient(process)
+        client.replace_connection(uri)
+        assert client.write_block(OLD_BLOCK) == "ok"
+        yield client
+
+
+@pytest.mark.parametrize("is_reset", [False, True])
+def test_tcp_client_that_does_not_detach_prevents_a_rollback_until_the_operator_confirms(
+    cluster, start_on_tcp, is_reset
+):
+    uri = start_on_tcp("host0")[1] + "host0-vol0"
+    point = cluster.create_bookmark()["point"]
+    handle = nbd.NBD()
+    handle.connect_uri(uri)
+    handle.pwrite(OLD_BLOCK, 0)
+    with socket.fromfd(handle.aio_get_fd(), socket.AF_INET, socket.SOCK_STREAM) as connection:
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", is_reset, 0))
+    del handle
+    with connect_nbd(uri) as other_client:
+        other_client.flush()
+    with pytest.raises(CommandError, match="address 127.*lost its connection.*host0-vol0@forget_clients=1"):
+        roll_back(cluster, point)
+    confirm_stopped_clients(uri)
+    roll_back(cluster, point)
+    with connect_nbd(uri) as handle:
+        handle.pwrite(NEW_BLOCK, 0)
+
+
+def test_other_connection_of_a_process_does_not_end_its_lost_one(cluster):
+    uri, point = get_production_uri(cluster), cluster.create_bookmark()["point"]
+    with start_child_client(uri) as client:
+        restart_splitter(cluster)
+        client.replace_connection(uri)
+        assert client.execute_statement("handle.pread(4096, 0); handle.shutdown()") == "ok"
+        with pytest.raises(CommandError, match="lost its connection"):
+            roll_back(cluster, point)
+        confirm_stopped_clients(uri)
+        roll_back(cluster, point)
+
+
+def test_splitter_at_its_descriptor_limit_keeps_a_lost_client(cluster):
+    uri, point = get_production_uri(cluster), cluster.create_bookmark()["point"]
+    with start_child_client(uri):
+        restart_splitter(cluster)
+        cluster.create_bookmark()
+        process_id = cluster.get_node("host0")["pid"]
+        limits = resource.prlimit(process_id, resource.RLIMIT_NOFILE)
+        handle = nbd.NBD()
+        handle.set_opt_mode(True)
+        handle.connect_uri(uri)
+        resource.prlimit(process_id, resource.RLIMIT_NOFILE, (3, limits[1]))
+        handle.opt_go()
+        handle.shutdown()
+        resource.prlimit(process_id, resource.RLIMIT_NOFILE, limits)
+        with pytest.raises(CommandError, match="lost its connection"):
+            roll_back(cluster, point)
+
+
+@pytest.mark.parametrize("forwarder", ["socat", "python"])
+def test_exit_of_a_forwarding_process_does_not_end_its_client(cluster, scratch_directory, forwarder):
+    server_path, socket_path = get_production_uri(cluster).partition("socket=")[2], scratch_directory / "relay.sock"
+    commands = {
+        "socat": ["socat", f"UNIX-LISTEN:{socket_path},fork", f"UNIX-CONNECT:{server_path}"],
+        "python": [sys.executable, "-c", FORKING_FORWARDER_PROGRAM, socket_path, server_path],
+    }
+    uri, point = f"nbd+unix:///host0-vol0?socket={socket_path}", cluster.create_bookmark()["point"]
+    with subprocess.Popen(commands[forwarder]) as process, contextlib.ExitStack() as exit_stack:
+        exit_stack.callback(process.kill)
+        wait_until(socket_path.exists, "the forwarder's socket")
+        exit_stack.enter_context(connect_nbd(uri)).pwrite(OLD_BLOCK, 0)
+        restart_splitter(cluster)
+        with pytest.raises(CommandError, match="lost its connection"):
+            roll_back(cluster, point)
+        cluster.fail_over(at=point)
+        cluster.run_admin_command("failback", "group0", yes=True)
+        assert_write_is_refused(uri)
+        confirm_stopped_clients(uri)
+        with connect_nbd(uri) as handle:
+            handle.pwrite(NEW_BLOCK, 0)
+
+
+@pytest.mark.parametrize("site", ["source", "recovery"])
+def test_delayed_write_of_a_tcp_connection_does_not_follow_a_later_connection(
+    cluster, start_on_tcp, scratch_directory, site
+):
+    """The server cannot tell the late writes of this test from those that a network has delayed."""
+    if site == "source":
+        uri = start_on_tcp("host0")[1] + "host0-vol0"
+    else:
+        export_name = urlsplit(cluster.fail_over()["volumes"][0]["nbd_uri"]).path[1:]
+        uri = start_on_tcp("recovery1")[1] + export_name
+    with connect_nbd(uri) as writer, connect_nbd(uri) as reader:
+        writer.pwrite(OLD_BLOCK, 0)
+        with connect_nbd(uri) as current:
+            current.pwrite(NEW_BLOCK, 0)
+            assert reader.pread(4096, 0) == NEW_BLOCK
+            for earlier in [writer, reader]:
+                with pytest.raises(nbd.Error):
+                    earlier.pwrite(OLD_BLOCK, 0)
+            assert current.pread(4096, 0) == NEW_BLOCK
+    parallel_uri = uri + "@attachment=7@sequence=1"
+    with connect_nbd(parallel_uri) as first, connect_nbd(parallel_uri) as second:
+        for handle in [first, second, first]:
+            handle.pwrite(OLD_BLOCK, 0)
+    source_path = scratch_directory / "source.raw"
+    source_path.write_bytes(NEW_BLOCK * 4096)
+    run_command("nbdcopy", "--connections=4", source_path, uri)
+    run_command("qemu-img", "compare", "-f", "raw", "-F", "raw", source_path, uri)
+
+
+@pytest.mark.parametrize("has_lost_page_cache", [False, True])
+def test_remote_client_cannot_flush_writes_that_a_power_loss_may_have_taken(cluster, start_on_tcp, has_lost_page_cache):
+    splitter, server_uri = start_on_tcp("host0")
+    uri = server_uri + "host0-vol0"
+    generation = read_restore_generation(uri)
+    with connect_nbd(uri) as handle:
+        handle.pwrite(OLD_BLOCK, 0)
+        splitter.kill()
+        splitter.wait()
+    if has_lost_page_cache:
+        Path(cluster.get_volumes()[0]["path"] + ".tidemark.writes").unlink()
+        shutil.rmtree(cluster.directory / "run" / "host0")
+    start_on_tcp("host0")
+    assert (read_restore_generation(uri) != generation) == has_lost_page_cache
+    with connect_nbd(uri) as handle:
+        with pytest.raises(nbd.Error, match="not permitted") if has_lost_page_cache else contextlib.nullcontext():
+            handle.flush()
+
+
+def test_client_of_an_old_disk_cannot_write_to_the_returned_one(cluster, scratch_directory):
+    uri, volume_path = get_production_uri(cluster), Path(cluster.get_volumes()[0]["path"])
+
+    def copy_disk(source_directory, target_directory):
+        target_directory.mkdir(exist_ok=True)
+        names = [volume_path.name, volume_path.name + ".tidemark"]
+        run_command("cp", "--archive", *[source_directory / name for name in names], target_directory)
+
+    for name, block in [("old", OLD_BLOCK), ("current", NEW_BLOCK)]:
+        with connect_nbd(uri) as handle:
+            handle.pwrite(block, 0, nbd.CMD_FLAG_FUA)
+        cluster.create_bookmark()
+        cluster.kill_nodes("host0")
+        copy_disk(volume_path.parent, scratch_directory / name)
+        if name == "old":
+            cluster.start_nodes("host0")
+    cluster.set_link(down=True)
+    Path(f"{volume_path}.tidemark.writes").unlink()
+    shutil.rmtree(cluster.directory / "run" / "host0")
+    copy_disk(scratch_directory / "old", volume_path.parent)
+    cluster.start_nodes("host0")
+    versioned_uri = add_export_parameters(uri, f"@generation={read_restore_generation(uri)}")
+    with connect_nbd(versioned_uri) as handle:
+        assert handle.pread(4096, 0) == OLD_BLOCK
+        cluster.kill_nodes("host0")
+    copy_disk(scratch_directory / "current", volume_path.parent)
+    cluster.set_link(up=True)
+    cluster.start_nodes("host0")
+    with pytest.raises(nbd.Error, match="policy"), connect_nbd(versioned_uri):
+        pass
+    assert_write_is_refused(uri)
+    with connect_nbd(uri) as handle:
+        assert handle.pread(4096, 0) == NEW_BLOCK
+
+
+def test_client_is_stale_after_a_failback_onto_a_disk_without_its_state_file(cluster):
+    uri, volume_path = get_production_uri(cluster), Path(cluster.get_volumes()[0]["path"])
+    with start_child_client(uri) as client:
+        cluster.create_bookmark()
+        cluster.kill_nodes("host0")
+        for path in volume_path.parent.glob(volume_path.name + "*"):
+            path.unlink()
+        cluster.fail_over()
+        cluster.start_nodes("host0")
+        cluster.run_admin_command("failback", "group0", yes=True)
+        client.replace_connection(uri)
+        assert client.write_block(OLD_BLOCK) == "EPERM"
+
+
+def test_client_whose_waiting_write_a_failover_refuses_is_stale_after_the_failback(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, mode="sync")
+    uri, volume_path = get_production_uri(cluster), Path(cluster.get_volumes()[0]["path"])
+    with start_child_client(uri) as client, ThreadPoolExecutor() as executor:
+        cluster.set_link(down=True)
+        write = executor.submit(client.write_block, NEW_BLOCK)
+        wait_until(lambda: volume_path.read_bytes().startswith(NEW_BLOCK), "the local write")
+        cluster.fail_over()
+        cluster.set_link(up=True)
+        assert write.result() == "EPERM"
+        assert client.execute_statement("handle.shutdown()") == "ok"
+        cluster.run_admin_command("failback", "group0", yes=True)
+        client.replace_connection(uri)
+        assert client.write_block(NEW_BLOCK) == "EPERM"
+
+
+def test_exit_of_many_lost_processes_ends_the_refusal_of_a_rollback(cluster):
+    uri, point = get_production_uri(cluster), cluster.create_bookmark()["point"]
+    with contextlib.ExitStack() as last_client:
+        with contextlib.ExitStack() as other_clients:
+            for exit_stack in [other_clients] * 10 + [last_client]:
+                exit_stack.enter_context(start_child_client(uri))
+            restart_splitter(cluster)
+        with pytest.raises(CommandError, match="lost its connection"):
+            roll_back(cluster, point)
+    roll_back(cluster, point)
+
+
+def test_half_closed_reader_that_stalls_does_not_block_a_later_writer(cluster):
+    uri = get_production_uri(cluster)
+    reader = nbd.NBD()
+    reader.connect_uri(uri)
+    with socket.fromfd(reader.aio_get_fd(), socket.AF_UNIX, socket.SOCK_STREAM) as connection:
+        connection.sendall(struct.pack(">IHHQQI", 0x25609513, 0, 0, 0, 0, 16 << 20) * 8)
+        connection.shutdown(socket.SHUT_WR)
+        with connect_nbd(uri) as writer:
+            writer.pwrite(NEW_BLOCK, 0)
+
+
+def test_block_status_hides_a_trim_that_cannot_be_acknowledged(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, mode="sync")
+    uri, volume_path = get_production_uri(cluster), Path(cluster.get_volumes()[0]["path"])
+    with connect_nbd(uri) as handle:
+        handle.pwrite(OLD_BLOCK * 256, 0)
+        cluster.set_link(down=True)
+        handle.aio_trim(1 << 20, 0)
+        wait_until(lambda: volume_path.read_bytes().startswith(bytes(4096)), "the local trim")
+        first_extent = json.loads(run_command("nbdinfo", "--map", "--json", uri))[0]
+        cluster.set_link(up=True)
+    assert first_extent["description"] == "data"
