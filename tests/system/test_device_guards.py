@@ -38,19 +38,19 @@ def test_backing_devices_stay_hidden_at_boot_with_an_invalid_configuration(scrat
             udevadm settle; vgchange --activate n inner; mkfs.ext2 -q -L late /dev/disk/by-id/site-late
             sh /root/install.sh; tidemark attach lv late
             mkfs.ext2 -q -L lv /dev/tidemark/lv; lvcreate --snapshot --name backup --size 32M vg0/data
-            tidemark-guard-devices --initramfs
+            tidemark-guard-devices
+            systemctl mask tidemark-free-devices  # It would hide a failure of the initramfs.
             cp /etc/tidemark/splitter.toml /root/valid.toml; echo 'unknown_key = 1' >>/etc/tidemark/splitter.toml"""
         )
         host.use_installed_initramfs()
         host.reboot_machine()
-        # Otherwise the fallback for other initramfs generators would hide a failure of this one.
-        host.run_script("systemctl start tidemark-free-devices; udevadm settle; test -b /dev/vg0/backup")
-        assert "inner" not in host.run_script("journalctl --boot --unit tidemark-free-devices; dmsetup ls")
+        host.run_script("udevadm wait --timeout 240 /dev/vg0/backup; udevadm settle")
+        assert "inner" not in host.run_script("dmsetup ls")
         for label in ["lv", "late"]:
             assert_script_fails(host, f"findfs LABEL={label}", "unable to resolve")
         host.run_script(
             """cp /root/valid.toml /etc/tidemark/splitter.toml; vgchange --activate y inner
-            systemctl restart tidemark-free-devices; systemctl start tidemark-splitter; tidemark attach --all"""
+            systemctl unmask tidemark-free-devices; systemctl restart tidemark-splitter; tidemark attach --all"""
         )
         for label in ["lv", "late"]:
             assert host.run_script(f"udevadm settle; findfs LABEL={label}").strip() == get_device(host, label)["device"]
