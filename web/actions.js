@@ -1,9 +1,9 @@
 // The operations that the dashboard offers, in the form that confirmAction takes.
 
-import { deleteResource, getGroupPath, postResource } from "./api.js";
+import { getGroupPath } from "./api.js";
 import { renderAlerts, renderExports, renderFields } from "./components.js";
 import { describeElement } from "./dom.js";
-import { formatTime } from "./format.js";
+import { formatDuration, formatTime, parseTime } from "./format.js";
 
 function describePoint({ point, time }) {
   return `point ${point} (${formatTime(time, 6)})`;
@@ -22,7 +22,7 @@ export function createImageAction(group, selection) {
   return {
     title: "Open test image",
     description: `Opens a writable copy of ${group} at ${describePoint(selection)}. Production and the history are not affected.`,
-    run: () => postResource(getGroupPath(group, "/images"), { at: selection.point }),
+    run: (command) => command.postOnce(getGroupPath(group, "/images"), { at: selection.point }),
     renderResult: (image) => renderOutcome(image, `Image ${image.image} is open.`),
   };
 }
@@ -31,7 +31,7 @@ export function createCloseImageAction(image) {
   return {
     title: "Close image",
     description: `Disconnects the clients of image ${image.image} and discards what they wrote to it.`,
-    run: () => deleteResource(`/v1/images/${encodeURIComponent(image.image)}`),
+    run: (command) => command.sendAttempt("DELETE", `/v1/images/${encodeURIComponent(image.image)}`),
   };
 }
 
@@ -43,7 +43,7 @@ function createRestoreAction(group, title, at, target) {
       `Overwrites the production volumes of ${group} with ${target}. Disconnect their clients first. ` +
       "A held bookmark keeps their current content, so that another rollback can undo this one.",
     confirmationText: group,
-    run: () => postResource(getGroupPath(group, "/rollback"), { at }),
+    run: (command) => command.postOnce(getGroupPath(group, "/rollback"), { at }),
     renderResult: (result) => {
       const exception = result.untouched_volumes.length > 0 ? ", except on the untouched volumes" : "";
       return renderOutcome(result, `Production serves point ${result.point}${exception}.`);
@@ -54,12 +54,8 @@ function createRestoreAction(group, title, at, target) {
 }
 
 export function createRollbackAction(group, selection) {
-  return createRestoreAction(
-    group,
-    "Roll back",
-    selection.point,
-    `${describePoint(selection)}, removing every later write`,
-  );
+  const target = `${describePoint(selection)}, removing every later write`;
+  return { ...createRestoreAction(group, "Roll back", selection.point, target), warnings: selection.warnings };
 }
 
 /** Only a silent host holds back the points, so only those are offered for exclusion. */
@@ -81,36 +77,68 @@ function createFailoverRequest(selection, options) {
   };
 }
 
-function listUnreachableHostWarnings(hosts) {
+/** Without a current `status` or a report from the source site, no host is known to be reachable. */
+function listUnreachableHostWarnings(status) {
+  const hosts = status?.hosts ?? [];
   const names = hosts.filter(({ presence }) => presence === "silent" || presence === "unknown").map(({ name }) => name);
-  if (names.length === 0) return [];
-  return [`Not reachable from here: ${names.join(", ")} may keep accepting writes. Stop the applications there.`];
+  if (hosts.length > 0 && names.length === 0) return [];
+  const subject = names.join(", ") || "every production host";
+  return [`Not reachable from here: ${subject} may keep accepting writes. Stop the applications there.`];
 }
 
-/** Without a `selection`, the point is chosen after fencing, so that it holds every synchronous write. */
-export function createFailoverAction(group, selection, hosts = []) {
-  const loss = selection
-    ? `Every write after ${describePoint(selection)} will be missing.`
-    : "It uses the latest point. Writes that have not reached the recovery site will be missing.";
+function listLatestPointWarnings(status) {
+  const silentNames = (status?.hosts ?? []).filter(({ presence }) => presence === "silent").map(({ name }) => name);
+  if (silentNames.length === 0) return [];
+  return [
+    `The latest point waits for ${silentNames.join(", ")}. Unless you omit those volumes, the other hosts' newer ` +
+      "writes are left out, although they have reached the recovery site.",
+  ];
+}
+
+function describeLatestPoint(status) {
+  if (!status?.latest_point) return "It uses the latest point, whose time is not known now.";
+  const ageSeconds = Math.max(Date.now() / 1e3 - parseTime(status.latest_time) / 1e6, 0);
+  const point = describePoint({ point: status.latest_point, time: status.latest_time });
+  return `It uses the latest point, now ${point}, which is ${formatDuration(ageSeconds)} old.`;
+}
+
+/**
+ * Without a `selection`, the point is chosen after fencing, so that it holds every synchronous write. `getStatus` returns
+ * the group's current status, or undefined.
+ */
+export function createFailoverAction(group, selection, getStatus) {
   return {
     title: "Fail over",
-    description: `Serves ${group} at the recovery site. A production host refuses writes only once it has learned of the failover. ${loss}`,
-    warnings: listUnreachableHostWarnings(hosts),
+    get description() {
+      const loss = selection
+        ? `Every write after ${describePoint(selection)} will be missing.`
+        : `${describeLatestPoint(getStatus())} Later writes will be missing, unless they were acknowledged in synchronous mode.`;
+      return `Serves ${group} at the recovery site. A production host refuses writes only once it has learned of the failover. ${loss}`;
+    },
+    get warnings() {
+      const pointWarnings = selection ? (selection.warnings ?? []) : listLatestPointWarnings(getStatus());
+      return [...listUnreachableHostWarnings(getStatus()), ...pointWarnings];
+    },
     confirmationText: group,
-    options: selection ? [] : listFailoverOptions(hosts),
-    run: (options) => postResource(getGroupPath(group, "/failover"), createFailoverRequest(selection, options)),
+    get options() {
+      return selection ? [] : listFailoverOptions(getStatus()?.hosts ?? []);
+    },
+    getProgress: () => getStatus()?.reasons ?? [],
+    run: (command, options) =>
+      command.postOnce(getGroupPath(group, "/failover"), createFailoverRequest(selection, options)),
     renderResult: (result) => renderOutcome(result, `The recovery site serves ${describePoint(result)}.`),
   };
 }
 
-export function createFailbackAction(group) {
+export function createFailbackAction(group, getStatus) {
   return {
     title: "Fail back",
     description:
       `Overwrites the production volumes of ${group} with the recovery site's. Disconnect the clients at the recovery ` +
       "site first. Production writes that the failover left behind are first saved in a salvage image.",
     confirmationText: group,
-    run: () => postResource(getGroupPath(group, "/failback"), {}),
+    getProgress: () => getStatus()?.reasons ?? [],
+    run: (command) => command.postOnce(getGroupPath(group, "/failback"), {}),
     renderResult: (result) => renderOutcome(result, "Production serves again."),
   };
 }
@@ -125,16 +153,17 @@ export function createOpenSalvageAction(group, salvage) {
     description:
       "Opens a writable copy of the volumes as they were before they were overwritten or abandoned. " +
       "It is not an offered point: the volumes of different hosts may not be consistent with each other.",
-    run: () => postResource(`${getSalvagePath(group, salvage)}/images`, {}),
-    renderResult: (image) => renderOutcome(image, `Image ${image.image} is open.`),
+    run: (command) => command.postOnce(`${getSalvagePath(group, salvage)}/images`, {}),
+    // Its `point` and `time` are those of the base under the saved writes.
+    renderResult: (image) => renderOutcome({ ...image, point: null, time: null }, `Image ${image.image} is open.`),
   };
 }
 
 export function createDeleteSalvageAction(group, salvage) {
   return {
     title: "Delete salvage image",
-    description: `Deletes salvage ${salvage}, which may hold the only copy of some writes.`,
+    description: `Deletes salvage ${salvage} of ${group}, which may hold the only copy of some writes.`,
     confirmationText: group,
-    run: () => deleteResource(getSalvagePath(group, salvage)),
+    run: (command) => command.sendAttempt("DELETE", getSalvagePath(group, salvage)),
   };
 }

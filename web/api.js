@@ -2,13 +2,27 @@
 
 const READ_TIMEOUT_MS = 15000;
 
+const CONFLICT_MESSAGE =
+  "Nothing was changed, because another operation has changed the group since this dialog was opened. " +
+  "Close the dialog and check the group.";
+
 export class UnreachableError extends Error {}
+
+class ApiError extends Error {
+  constructor(status, { code, message }) {
+    super(code === "conflict" ? CONFLICT_MESSAGE : message);
+    this.isConflict = code === "conflict";
+    this.isOutcomeKnown = status < 500;
+  }
+}
 
 async function sendRequest(path, options) {
   let response;
   try {
     response = await fetch(path, options);
-  } catch {
+  } catch (error) {
+    // The appliance may be waiting for the other site, which says nothing about the other requests.
+    if (error.name === "TimeoutError") throw new Error(`No answer to ${path} within ${READ_TIMEOUT_MS / 1000} s.`);
     const consequence = options.method === "GET" ? "" : " The outcome is unknown; check the status before you retry.";
     throw new UnreachableError(
       `This appliance does not answer. \`tidemark dashboard\` links to one that does.${consequence}`,
@@ -16,7 +30,7 @@ async function sendRequest(path, options) {
   }
   if (response.status === 401) location.reload();
   const body = await response.json();
-  if (!response.ok) throw new Error(body.error.message);
+  if (!response.ok) throw new ApiError(response.status, body.error);
   return body;
 }
 
@@ -27,13 +41,48 @@ export function getResource(path, parameters = {}) {
   return sendRequest(target, { method: "GET", signal: AbortSignal.timeout(READ_TIMEOUT_MS) });
 }
 
-export function postResource(path, body) {
-  const headers = { "Content-Type": "application/json" };
-  return sendRequest(path, { method: "POST", headers, body: JSON.stringify(body) });
-}
-
 export function deleteResource(path) {
   return sendRequest(path, { method: "DELETE" });
+}
+
+/**
+ * Sends the attempts of one change at the recovery site, with both safeguards of docs/api.md. The change does not follow
+ * another one that was made after this object was created.
+ */
+export class Command {
+  constructor() {
+    this.restart();
+  }
+
+  restart() {
+    this.operationId = String(crypto.getRandomValues(new BigUint64Array(1))[0]);
+    this.readRevision();
+  }
+
+  readRevision() {
+    this.revision = getResource("/v1/revision", { site: "recovery" });
+    this.revision.catch(() => {}); // sendAttempt reports it.
+  }
+
+  async sendAttempt(method, path, body = undefined) {
+    const { revision } = await this.revision.catch((error) => {
+      this.readRevision();
+      throw error;
+    });
+    const headers = { "Content-Type": "application/json", "Tidemark-Base-Revision": String(revision) };
+    try {
+      return await sendRequest(path, { method, headers, body: JSON.stringify(body) });
+    } catch (error) {
+      // A refused change may have left a record, so its next attempt is a new change.
+      if (error.isOutcomeKnown && !error.isConflict) this.restart();
+      throw error;
+    }
+  }
+
+  /** For an operation that takes an `operation_id`. */
+  postOnce(path, body) {
+    return this.sendAttempt("POST", path, { ...body, operation_id: this.operationId });
+  }
 }
 
 export function getGroupPath(group, suffix = "") {

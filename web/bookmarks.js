@@ -1,6 +1,6 @@
 // A group's bookmarks, and the operations on them.
 
-import { deleteResource, getGroupPath, postResource } from "./api.js";
+import { getGroupPath } from "./api.js";
 import { renderCard, renderFields, renderName, renderTable } from "./components.js";
 import { renderActionButton } from "./dialog.js";
 import { describeElement } from "./dom.js";
@@ -18,7 +18,7 @@ function createBookmarkAction(group) {
       { name: "name", label: "Name", required: true },
       { name: "hold", label: "Hold it against trimming for (optional)", placeholder: "7d" },
     ],
-    run: (_options, values) => postResource(getGroupPath(group, "/bookmarks"), values),
+    run: (command, _options, values) => command.postOnce(getGroupPath(group, "/bookmarks"), values),
     renderResult: renderFields,
   };
 }
@@ -26,20 +26,24 @@ function createBookmarkAction(group) {
 function createHoldAction(group, { name }) {
   return {
     title: "Hold bookmark",
-    description: `Keeps the point of ${name} offered while the journal is trimmed, which uses disk space. A longer hold stays.`,
+    description: `Keeps the point of ${name} in ${group} offered while the journal is trimmed, which uses disk space. A longer hold stays.`,
     fields: [{ name: "hold", label: "Hold it from now for", value: "7d", required: true }],
-    run: (_options, values) => postResource(`${getBookmarkPath(group, name)}/hold`, values),
+    run: (command, _options, values) => command.sendAttempt("POST", `${getBookmarkPath(group, name)}/hold`, values),
   };
 }
 
-function createDeleteAction(group, bookmark) {
-  const isHeld = bookmark.hold_remaining_seconds > 0;
+function createDeleteAction(group, { name }, getBookmarks) {
+  const isHeld = () => getBookmarks()?.find((bookmark) => bookmark.name === name)?.hold_remaining_seconds > 0;
   return {
     title: "Delete bookmark",
-    description: `Deletes ${bookmark.name}.`,
-    warnings: isHeld ? ["This ends its hold. If trimming has passed its point, that point is lost for good."] : [],
-    confirmationText: isHeld ? group : undefined,
-    run: () => deleteResource(getBookmarkPath(group, bookmark.name)),
+    description: `Deletes ${name} of ${group}.`,
+    get warnings() {
+      return isHeld() ? ["This ends its hold. If trimming has passed its point, that point is lost for good."] : [];
+    },
+    get confirmationText() {
+      return isHeld() ? group : undefined;
+    },
+    run: (command) => command.sendAttempt("DELETE", getBookmarkPath(group, name)),
   };
 }
 
@@ -48,7 +52,7 @@ function renderBookmarkName({ name, point, offered, excluded_hosts: excludedHost
   return excludedHosts ? `${name} (without ${excludedHosts.join(", ")})` : picker.renderPointLink(point, name);
 }
 
-export function renderBookmarks(group, bookmarks, picker, isAdmin) {
+export function renderBookmarks(group, getBookmarks, picker, isAdmin) {
   const columns = {
     Bookmark: (bookmark) => renderName(renderBookmarkName(bookmark, picker)),
     Time: (bookmark) => formatTime(bookmark.time),
@@ -56,13 +60,13 @@ export function renderBookmarks(group, bookmarks, picker, isAdmin) {
       bookmark.held_indefinitely ? "no limit" : formatDuration(bookmark.hold_remaining_seconds || undefined),
     "": (bookmark) => [
       renderActionButton("Hold", createHoldAction(group, bookmark), isAdmin && bookmark.offered),
-      renderActionButton("Delete", createDeleteAction(group, bookmark), isAdmin),
+      renderActionButton("Delete", createDeleteAction(group, bookmark, getBookmarks), isAdmin),
     ],
   };
   const createButton = renderActionButton("Create bookmark", createBookmarkAction(group), isAdmin);
   return renderCard(
     "Bookmarks",
     describeElement("div", { class: "corner" }, createButton),
-    renderTable(bookmarks, columns),
+    renderTable(getBookmarks(), columns),
   );
 }

@@ -1,23 +1,32 @@
 // The modal dialog that confirms an operation, runs it and shows its result.
 
+import { Command } from "./api.js";
 import { renderAlerts } from "./components.js";
 import { describeElement, renderChildren } from "./dom.js";
+
+const REFRESH_INTERVAL_MS = 250;
 
 /**
  * `action` has a `title`, a `description`, `run` (returns a promise) and optionally `warnings` and `renderResult`. If it
  * has a `confirmationText`, the operator must type that text first. Each of its `options` is a checkbox with a `label`,
- * and each of its `fields` a text input with a `name` and a `label`. `run` receives the checked options and the values of
- * the fields that are not empty. `createUndoAction` may derive another action from the result.
+ * and each of its `fields` a text input with a `name` and a `label`. `run` receives a Command, the checked options and the
+ * values of the fields that are not empty. `getProgress` may return what it is waiting for. `createUndoAction` may derive
+ * another action from the result. The properties are read repeatedly, so getters can follow the group's state.
  *
  * Each call has its own dialog element, because an operation can still be running when the next dialog opens.
  */
 export function confirmAction(action) {
   const dialog = document.body.appendChild(document.createElement("dialog"));
-  const checkedOptions = new Set();
+  const command = new Command();
+  // By label. A checked option stays visible, also if the action no longer offers it.
+  const checkedOptions = new Map();
+  const listOptions = () => [
+    ...new Map([...(action.options ?? []).map((option) => [option.label, option]), ...checkedOptions]).values(),
+  ];
   const state = { typedText: "", isRunning: false, error: null, result: null };
   const renderCloseButton = (label) =>
     describeElement("button", { type: "button", onclick: closeDialog, disabled: state.isRunning }, label);
-  const isConfirmed = () => state.typedText === (action.confirmationText ?? "");
+  const isConfirmed = () => !action.confirmationText || state.typedText === action.confirmationText;
 
   function closeDialog() {
     dialog.close();
@@ -49,7 +58,7 @@ export function confirmAction(action) {
     const values = Object.fromEntries(entries.filter(([, value]) => value !== ""));
     updateState({ isRunning: true, error: null });
     try {
-      const result = await action.run([...checkedOptions], values);
+      const result = await action.run(command, [...checkedOptions.values()], values);
       if (action.renderResult) updateState({ isRunning: false, result });
       else closeDialog();
     } catch (error) {
@@ -60,9 +69,10 @@ export function confirmAction(action) {
   }
 
   function renderOption(option) {
-    const onchange = (event) => (event.target.checked ? checkedOptions.add(option) : checkedOptions.delete(option));
+    const onchange = (event) =>
+      event.target.checked ? checkedOptions.set(option.label, option) : checkedOptions.delete(option.label);
     const checkbox = describeElement("input", { type: "checkbox", onchange, disabled: state.isRunning });
-    return describeElement("label", { class: "option" }, checkbox, option.label);
+    return describeElement("label", { class: "option", "data-key": option.label }, checkbox, option.label);
   }
 
   function renderField({ label, ...attributes }) {
@@ -86,7 +96,7 @@ export function confirmAction(action) {
       describeElement("p", null, action.description),
       renderAlerts("warning", action.warnings ?? []),
       action.fields?.map(renderField),
-      action.options?.map(renderOption),
+      listOptions().map(renderOption),
       action.confirmationText &&
         describeElement(
           "label",
@@ -104,6 +114,7 @@ export function confirmAction(action) {
           describeElement("progress", { "aria-label": "Running" }),
           "Running. It continues if you leave this page.",
         ),
+      state.isRunning && renderAlerts("warning", action.getProgress?.() ?? []),
       describeElement(
         "div",
         { class: "toolbar" },
@@ -118,6 +129,14 @@ export function confirmAction(action) {
     if (!state.isRunning && !dialog.open) dialog.remove();
   };
   dialog.oncancel = () => !state.isRunning;
+  // The page that it belongs to is gone. A running operation's outcome must still be seen.
+  const closeIdleDialog = () => !state.isRunning && !state.result && closeDialog();
+  window.addEventListener("hashchange", closeIdleDialog);
+  const timer = setInterval(() => {
+    if (dialog.isConnected) return updateState({});
+    clearInterval(timer);
+    window.removeEventListener("hashchange", closeIdleDialog);
+  }, REFRESH_INTERVAL_MS);
   updateState({});
   dialog.showModal();
 }

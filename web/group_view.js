@@ -23,7 +23,7 @@ import {
 import { renderActionButton } from "./dialog.js";
 import { describeElement } from "./dom.js";
 import { formatDuration, formatLabel, formatRate, formatSize, formatTime, parseTime } from "./format.js";
-import { getSeverity, renderHealthBadge, renderPresenceBadge } from "./health.js";
+import { formatState, getSeverity, renderHealthBadge, renderPresenceBadge } from "./health.js";
 import { PointPicker } from "./point_picker.js";
 import { isThinned } from "./timeline.js";
 import { View, getSeries } from "./view.js";
@@ -70,7 +70,7 @@ function renderStatus(status) {
     describeElement(
       "div",
       { class: "tiles" },
-      renderTile("State", formatLabel(status.state), progress ?? `${formatLabel(status.mode)} mode`),
+      renderTile("State", formatState(status), progress ?? `${formatLabel(status.mode)} mode`),
       renderTile("Lag", formatDuration(status.lag_seconds), `limit ${formatDuration(status.lag_limit_seconds)}`),
       renderTile(
         "Throughput",
@@ -96,6 +96,7 @@ function renderStatus(status) {
 
 export class GroupView extends View {
   intervalMs = 1000;
+  getCurrentStatus = () => (this.isOld("status") ? undefined : this.results.status);
 
   constructor(session, requestRender, group) {
     super(session, requestRender);
@@ -119,10 +120,10 @@ export class GroupView extends View {
   renderHeading(status) {
     const button =
       status?.state === "failed_over"
-        ? renderActionButton("Fail back", createFailbackAction(this.group), this.isAdmin, "caution")
+        ? renderActionButton("Fail back", createFailbackAction(this.group, this.getCurrentStatus), this.isAdmin, "caution")
         : renderActionButton(
             "Fail over to latest",
-            createFailoverAction(this.group, null, status?.hosts),
+            createFailoverAction(this.group, null, this.getCurrentStatus),
             this.isAdmin,
             "caution",
           );
@@ -139,7 +140,7 @@ export class GroupView extends View {
     const columns = {
       Image: (image) => [image.image, image.revoked && renderBadge("critical", "revoked")],
       Content: (image) => (image.salvage ? `salvage ${image.salvage}` : this.picker.renderPointLink(image.point)),
-      Time: (image) => formatTime(image.time, 3),
+      Time: (image) => formatTime(image.salvage ? undefined : image.time, 3),
       Volumes: (image) =>
         describeElement(
           "details",
@@ -183,10 +184,11 @@ export class GroupView extends View {
 
   render() {
     const { status, points, bookmarks, images, salvages, events } = this.results;
+    const getBookmarks = () => this.results.bookmarks?.bookmarks;
     const renderColumns = (...cards) => describeElement("div", { class: "columns" }, cards);
     return [
       this.markIfOld("status", [this.renderHeading(status), status && renderStatus(status)]),
-      this.markIfOld("points", this.picker.render(points, bookmarks?.bookmarks ?? [], status?.hosts)),
+      this.markIfOld("points", this.picker.render(points, bookmarks?.bookmarks ?? [], this.getCurrentStatus)),
       images?.images.length > 0 && this.markIfOld("images", this.renderImages(images.images)),
       salvages?.salvages.length > 0 && this.markIfOld("salvages", this.renderSalvages(salvages.salvages)),
       this.markIfOld("status", [
@@ -197,7 +199,7 @@ export class GroupView extends View {
         ),
       ]),
       renderColumns(
-        this.markIfOld("bookmarks", renderBookmarks(this.group, bookmarks?.bookmarks, this.picker, this.isAdmin)),
+        this.markIfOld("bookmarks", renderBookmarks(this.group, getBookmarks, this.picker, this.isAdmin)),
         this.markIfOld("points", this.renderGaps(points)),
       ),
       this.markIfOld("events", renderCard("Recent events", renderEvents(events?.events))),

@@ -19,6 +19,12 @@ function getHealthLabel(status) {
   return status.degraded ? "degraded" : "warning";
 }
 
+/** The hosts' states reach the recovery site through the link. */
+export function formatState(status) {
+  const isReported = status.state !== "replicating" || !status.hosts?.some(({ presence }) => presence === "unknown");
+  return isReported ? formatLabel(status.state) : "unknown";
+}
+
 export function renderHealthBadge(status) {
   return renderBadge(getSeverity(status), getHealthLabel(status));
 }

@@ -16,6 +16,10 @@ const PAGES = [
 
 const page = document.getElementById("page");
 const session = await getResource("/v1/session");
+const linkWarnings =
+  location.search === "?link=invalid"
+    ? [`That link was used or has expired. You are still signed in as ${session.principal} (${session.role}).`]
+    : [];
 let view = null;
 
 function findCurrentPage() {
@@ -50,11 +54,9 @@ function renderHeader() {
 }
 
 function renderPage() {
-  renderChildren(
-    page,
-    renderHeader(),
-    describeElement("main", null, renderAlerts("critical", view.listErrors()), view.render()),
-  );
+  const content = view.render();
+  const alerts = [renderAlerts("critical", view.listErrors()), renderAlerts("warning", linkWarnings)];
+  renderChildren(page, renderHeader(), describeElement("main", null, alerts, content));
 }
 
 function openCurrentView() {

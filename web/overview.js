@@ -13,7 +13,7 @@ import {
 } from "./components.js";
 import { describeElement } from "./dom.js";
 import { formatDuration, formatLabel, formatRate, formatSize } from "./format.js";
-import { SEVERITIES, getSeverity, renderHealthBadge } from "./health.js";
+import { SEVERITIES, formatState, getSeverity, renderHealthBadge } from "./health.js";
 import { View, getSeries } from "./view.js";
 
 const nameCollator = new Intl.Collator("en", { numeric: true });
@@ -72,7 +72,7 @@ const GROUP_COLUMNS = {
   Group: (status) =>
     renderName(describeElement("a", { href: `#/groups/${encodeURIComponent(status.group)}` }, status.group)),
   Health: renderHealthBadge,
-  State: (status) => formatLabel(status.state),
+  State: formatState,
   Mode: (status) => formatLabel(status.mode),
   Lag: (status) => formatDuration(status.lag_seconds),
   Throughput: (status) => formatRate(getSeries(status.group).getLatestRate()),
@@ -125,10 +125,11 @@ export class Overview extends View {
 
   render() {
     if (!this.results.list) return null;
-    const { list, source, recovery } = this.results;
+    const { list } = this.results;
+    const applianceLists = ["source", "recovery"].map((site) => !this.isOld(site) && this.results[site]);
     const warnings = [list, ...list.groups].flatMap((result) => result.warnings ?? []);
     return this.markIfOld("list", [
-      renderAlerts("warning", [...[source, recovery].flatMap(describeDeadAppliances), ...new Set(warnings)]),
+      renderAlerts("warning", [...applianceLists.flatMap(describeDeadAppliances), ...new Set(warnings)]),
       renderSummary(list.groups, this.isOld("list")),
       this.renderGroups(list.groups),
       renderCharts(getSeries(""), "Highest lag"),

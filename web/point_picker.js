@@ -8,7 +8,7 @@ import { describeElement } from "./dom.js";
 import { formatDuration, formatTime, parseTime } from "./format.js";
 import { Timeline, listIntervals } from "./timeline.js";
 import { LISTED_WRITE_COUNT, renderWriteList } from "./write_list.js";
-import { findNextWrite, findPreviousWrite, listTimedGaps, listWritesFrom } from "./writes.js";
+import { findNextWrite, findPreviousWrite, isBefore, listTimedGaps, listWritesFrom } from "./writes.js";
 
 export class PointPicker {
   // At most one of these is set.
@@ -80,11 +80,18 @@ export class PointPicker {
       if (!this.selection) return;
       const point =
         direction > 0
-          ? await findNextWrite(this.group, this.selection.point)
+          ? await findNextWrite(this.group, this.selection.point, this.ranges)
           : await findPreviousWrite(this.group, this.selection.point, this.ranges);
       if (point) await this.loadSelection(point);
       else this.notice = `No ${direction > 0 ? "later" : "earlier"} write is offered as a point.`;
     });
+  }
+
+  /** The selection can be newer than the last list of ranges. */
+  isSelectionOffered() {
+    if (!this.selection) return false;
+    const range = this.ranges.find(({ last }) => !isBefore(last, this.selection.point));
+    return !range || !isBefore(this.selection.point, range.first);
   }
 
   renderPointLink(point, label = point) {
@@ -126,6 +133,7 @@ export class PointPicker {
         describeElement("strong", null, point),
         ` at ${formatTime(time, 6)}`,
         earlierBySeconds >= 1 && `, ${formatDuration(earlierBySeconds)} before the requested time`,
+        !this.isSelectionOffered() && " is no longer offered.",
       );
     }
     if (!this.selectedGap) return describeElement("p", { id: "selection", class: "muted" }, "No point is selected.");
@@ -141,14 +149,14 @@ export class PointPicker {
     );
   }
 
-  renderOperations(hosts) {
+  renderOperations(getStatus) {
     const renderButton = (label, style, createAction) =>
       describeElement(
         "button",
         {
           class: style,
-          disabled: !this.isAdmin || !this.selection || this.pendingWorkCount > 0,
-          onclick: () => confirmAction(createAction(this.group, this.selection, hosts)),
+          disabled: !this.isAdmin || !this.isSelectionOffered() || this.pendingWorkCount > 0,
+          onclick: () => confirmAction(createAction(this.group, this.selection, getStatus)),
         },
         label,
       );
@@ -163,7 +171,7 @@ export class PointPicker {
   }
 
   /** `pointList` is undefined while it is not available. */
-  render(pointList, bookmarks, hosts) {
+  render(pointList, bookmarks, getStatus) {
     if (!pointList) return renderCard("Timeline", renderTable(undefined));
     this.ranges = pointList.ranges;
     const selectedUs = this.selection ? parseTime(this.selection.time) : undefined;
@@ -180,7 +188,7 @@ export class PointPicker {
           this.renderControls(),
           notices,
           this.renderDescription(),
-          this.renderOperations(hosts),
+          this.renderOperations(getStatus),
         ),
         describeElement(
           "div",

@@ -26,6 +26,7 @@ export class View {
   results = {};
   resultTimesMs = {};
   errors = {};
+  dimmableNames = new Set();
   intervalMs = 2000;
   isClosed = false;
 
@@ -70,12 +71,13 @@ export class View {
   }
 
   markIfOld(name, description) {
+    this.dimmableNames.add(name);
     return this.isOld(name) ? markAsOld(description) : description;
   }
 
   listErrors() {
     const errors = [...new Set(Object.values(this.errors))];
-    const agesMs = Object.keys(this.results).flatMap((name) => (this.isOld(name) ? this.getResultAgeMs(name) : []));
+    const agesMs = [...this.dimmableNames].flatMap((name) => (this.isOld(name) ? this.getResultAgeMs(name) : []));
     if (agesMs.length === 0) return errors;
     return [
       `The dimmed data is old: no update for ${formatDuration(Math.ceil(Math.max(...agesMs) / 1000))}.`,

@@ -21,9 +21,10 @@ export function listWritesFrom(group, point, limit) {
   return listWritesAfter(group, `${term}.${index > 0n ? index - 1n : index}`, limit);
 }
 
-/** Returns the point of the next write, or undefined. */
-export async function findNextWrite(group, point) {
-  return (await listWritesAfter(group, point, 1))[0]?.point;
+/** Returns the next kept point, else the point of the next write, or undefined. */
+export async function findNextWrite(group, point, ranges) {
+  const kept = ranges.find((range) => range.kept && isBefore(point, range.first));
+  return kept?.first ?? (await listWritesAfter(group, point, 1))[0]?.point;
 }
 
 /**

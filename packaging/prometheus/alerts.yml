@@ -17,7 +17,7 @@ groups:
           summary: "Group {{ $labels.group }} cannot fail over"
           description: "Run `tidemark group status {{ $labels.group }}` for the reasons."
       - alert: TidemarkGroupNotProtected
-        expr: max by (group) (tidemark_group_health) == 1
+        expr: max by (group) (tidemark_group_health) >= 1
         for: 10m
         labels: {severity: warning}
         annotations:

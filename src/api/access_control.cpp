@@ -29,22 +29,25 @@ std::string compute_digest(const std::string& secret) {
 
 }  // namespace
 
-AccessControl::AccessControl(Runtime& runtime, const std::string& appliance_name)
-    : runtime_(runtime), cookie_name_("__Host-tidemark-" + appliance_name) {}
+AccessControl::AccessControl(Runtime& runtime, const std::string& appliance_name, TrustPredicate is_trusted)
+    : runtime_(runtime), cookie_name_("__Host-tidemark-" + appliance_name), is_trusted_(std::move(is_trusted)) {}
 
 std::optional<PeerIdentity> AccessControl::authenticate_request(const HttpRequest& request) const {
-  return request.peer ? request.peer : find_grant(sessions_, get_session_secret(request));
+  if (request.peer) return request.peer;
+  const Grant* session = find_grant(sessions_, get_session_secret(request));
+  return session == nullptr ? std::nullopt : std::optional(session->identity);
 }
 
-std::string AccessControl::create_login_token(PeerIdentity identity) {
-  return add_grant(logins_, std::move(identity), kLoginLifetime);
+std::string AccessControl::create_login_token(PeerIdentity identity, std::string certificate) {
+  return add_grant(logins_, {std::move(identity), std::move(certificate)}, kLoginLifetime);
 }
 
 std::optional<std::string> AccessControl::start_session(const std::string& login_token) {
-  const std::optional<PeerIdentity> identity = find_grant(logins_, login_token);
-  if (!identity) return std::nullopt;
+  const Grant* login = find_grant(logins_, login_token);
+  if (login == nullptr) return std::nullopt;
+  const std::string secret = add_grant(sessions_, *login, kSessionLifetime);
   logins_.erase(compute_digest(login_token));
-  return format_cookie(add_grant(sessions_, *identity, kSessionLifetime), kSessionLifetime);
+  return format_cookie(secret, kSessionLifetime);
 }
 
 std::string AccessControl::end_session(const HttpRequest& request) {
@@ -52,23 +55,24 @@ std::string AccessControl::end_session(const HttpRequest& request) {
   return format_cookie("", 0s);
 }
 
-std::string AccessControl::add_grant(GrantTable& table, PeerIdentity identity, Duration lifetime) {
+std::string AccessControl::add_grant(GrantTable& table, Grant grant, Duration lifetime) {
   size_t grant_count = 0;
   auto oldest = table.end();
   for (auto entry = table.begin(); entry != table.end(); ++entry) {
-    if (entry->second.identity.role != identity.role) continue;
+    if (entry->second.identity.role != grant.identity.role) continue;
     if (grant_count++ == 0 || entry->second.expiry_time < oldest->second.expiry_time) oldest = entry;
   }
   if (grant_count >= kMaximumGrantCount) table.erase(oldest);
   std::string secret = generate_secret();
-  table[compute_digest(secret)] = {std::move(identity), runtime_.get_monotonic_time() + lifetime};
+  grant.expiry_time = runtime_.get_monotonic_time() + lifetime;
+  table[compute_digest(secret)] = std::move(grant);
   return secret;
 }
 
-std::optional<PeerIdentity> AccessControl::find_grant(const GrantTable& table, const std::string& secret) const {
+const AccessControl::Grant* AccessControl::find_grant(const GrantTable& table, const std::string& secret) const {
   const auto entry = table.find(compute_digest(secret));
-  if (entry == table.end() || entry->second.expiry_time <= runtime_.get_monotonic_time()) return std::nullopt;
-  return entry->second.identity;
+  if (entry == table.end() || entry->second.expiry_time <= runtime_.get_monotonic_time()) return nullptr;
+  return is_trusted_(entry->second.certificate) ? &entry->second : nullptr;
 }
 
 std::string AccessControl::get_session_secret(const HttpRequest& request) const {

@@ -1,6 +1,7 @@
 // Decides who sent an HTTP request, and whether they may. Use it on the runtime's thread only.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 
@@ -19,13 +20,16 @@ class AccessControl {
   // Per role, for tokens and for sessions. A further one replaces the oldest.
   static constexpr size_t kMaximumGrantCount = 256;
 
+  // Takes a certificate in DER form. A token or session ends once the certificate that created it is not trusted.
+  using TrustPredicate = std::function<bool(const std::string& certificate)>;
+
   // Cookies ignore ports, so `appliance_name` separates the sessions of appliances on one machine.
-  AccessControl(Runtime& runtime, const std::string& appliance_name);
+  AccessControl(Runtime& runtime, const std::string& appliance_name, TrustPredicate is_trusted);
 
   // Returns nullopt if the request has neither a certificate nor a current session.
   std::optional<PeerIdentity> authenticate_request(const HttpRequest& request) const;
 
-  std::string create_login_token(PeerIdentity identity);
+  std::string create_login_token(PeerIdentity identity, std::string certificate);
   // These return the value of a Set-Cookie header. An unknown, used or expired `login_token` gives nullopt.
   std::optional<std::string> start_session(const std::string& login_token);
   std::string end_session(const HttpRequest& request);
@@ -33,18 +37,20 @@ class AccessControl {
  private:
   struct Grant {
     PeerIdentity identity;
+    std::string certificate;
     MonotonicTime expiry_time;
   };
   // Keyed by the SHA-256 digest of the secret, so that the time of a lookup reveals nothing about a secret.
   using GrantTable = std::map<std::string, Grant>;
 
-  std::string add_grant(GrantTable& table, PeerIdentity identity, Duration lifetime);
-  std::optional<PeerIdentity> find_grant(const GrantTable& table, const std::string& secret) const;
+  std::string add_grant(GrantTable& table, Grant grant, Duration lifetime);
+  const Grant* find_grant(const GrantTable& table, const std::string& secret) const;
   std::string get_session_secret(const HttpRequest& request) const;
   std::string format_cookie(const std::string& secret, Duration lifetime) const;
 
   Runtime& runtime_;
   std::string cookie_name_;
+  TrustPredicate is_trusted_;
   GrantTable logins_;
   GrantTable sessions_;
 };

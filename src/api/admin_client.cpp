@@ -76,8 +76,8 @@ Result<Json> combine_answers(const AnswerMerger& merge, const SiteAnswers& answe
   if (has_source && is_success(answers.recovery)) return merge(**answers.source, **answers.recovery);
   Result<Json> result = has_source ? *answers.source : *answers.recovery;
   if (result && !is_recovery_status_authoritative(*result)) {
-    add_warning(*result, fmt::format("the {} site did not answer; this is the other site's view",
-                                     get_site_name(has_source ? Site::kRecovery : Site::kSource)));
+    add_shared_warning(*result, fmt::format("the {} site did not answer; this is the other site's view",
+                                            get_site_name(has_source ? Site::kRecovery : Site::kSource)));
   }
   return result;
 }

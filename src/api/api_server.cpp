@@ -73,7 +73,7 @@ ApiServer::ApiServer(Runtime& runtime, std::string appliance_name, Site site, Ap
       appliance_name_(std::move(appliance_name)),
       site_(site),
       backend_(std::move(backend)),
-      access_control_(runtime, appliance_name_) {}
+      access_control_(runtime, appliance_name_, backend_.is_certificate_trusted) {}
 
 Task<HttpResponse> ApiServer::handle_request(HttpRequest request) {
   HttpResponse response = co_await route_request(std::move(request));
@@ -142,9 +142,7 @@ Task<HttpResponse> ApiServer::serve_operation(HttpRequest request, RequestTarget
   Result<Json> result = co_await backend_.execute_operation(
       {std::string(operation.name), std::move(*arguments), identity.name, *base_revision});
   if (result && has_status_warnings(operation)) {
-    ExpiryTimes expiry_times = list_host_expiry_times(*result);
-    expiry_times.merge(backend_.list_appliance_expiry_times());
-    add_expiry_warnings(*result, expiry_times, runtime_.get_wall_time());
+    add_node_expiry_warnings(*result, backend_.list_appliance_expiry_times(), runtime_.get_wall_time());
   }
   co_return co_await run_formatter(runtime_, site_, [result = std::move(result)] { return encode_result(result); });
 }
@@ -167,6 +165,8 @@ Task<HttpResponse> ApiServer::serve_metrics(PeerIdentity identity) {
                                        backend_.execute_operation({operation, Json::object(), identity.name})));
   }
   std::vector<Result<Json>> results = co_await wait_for_all(std::move(queries));
+  if (results[0])
+    add_node_expiry_warnings(*results[0], backend_.list_appliance_expiry_times(), runtime_.get_wall_time());
   MetricsInput input{appliance_name_, site_, backend_.list_appliance_expiry_times(), std::move(results[0]),
                      std::move(results[1])};
   std::string body =
@@ -182,6 +182,8 @@ HttpResponse ApiServer::serve_login(const HttpRequest& request, const RequestTar
     response.headers["set-cookie"] = *cookie;
   } else if (!access_control_.authenticate_request(request)) {
     return make_login_page();
+  } else if (has_token) {
+    response.headers["location"] = "/?link=invalid";
   }
   return response;
 }
@@ -197,7 +199,8 @@ Result<Json> ApiServer::create_login_link(const HttpRequest& request) {
     return make_error(ErrorCode::kInvalidArgument, "the only argument is \"read_only\", a boolean");
   }
   spdlog::info("login_link_created principal={} role={}", identity.name, get_role_name(identity.role));
-  return Json{{"url", get_server_origin(request) + "/login?token=" + access_control_.create_login_token(identity)},
+  return Json{{"url", get_server_origin(request) +
+                          "/login?token=" + access_control_.create_login_token(identity, request.peer_certificate)},
               {"role", get_role_name(identity.role)},
               {"expiry_time", format_time(runtime_.get_wall_time() + AccessControl::kLoginLifetime)}};
 }

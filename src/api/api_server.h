@@ -15,6 +15,7 @@ struct ApiBackend {
   // Succeeds if the site's etcd answers a linearizable read.
   std::function<Task<Status>()> check_readiness;
   std::function<ExpiryTimes()> list_appliance_expiry_times;
+  AccessControl::TrustPredicate is_certificate_trusted;
 };
 
 // The handler for start_http_server. Use it on the runtime's thread only; it must outlive its calls.

@@ -56,6 +56,16 @@ Json merge_group_lists(const Json& source_list, Json recovery_list) {
     if (source_status == source_statuses.end()) continue;
     status = is_status_known(status) ? merge_group_status(source_status->second, status) : source_status->second;
   }
+  // The source site learns of a deletion later. Any other group that only it has is unprotected.
+  for (const Json& status : recovery_list["groups"]) source_statuses.erase(status.value("group", ""));
+  for (const Json& name : recovery_list.value("deleted_groups", Json::array())) source_statuses.erase(name);
+  recovery_list.erase("deleted_groups");
+  for (auto& [name, status] : source_statuses) {
+    status["reasons"].push_back(
+        "the recovery site has no such group; `tidemark group create` protects its volumes again");
+    update_health(status);
+    recovery_list["groups"].push_back(std::move(status));
+  }
   copy_warnings(source_list, recovery_list);
   return recovery_list;
 }

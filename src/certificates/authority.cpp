@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "certificates/issued_certificates.h"
 #include "certificates/x509.h"
 #include "io/local_files.h"
 
@@ -187,6 +188,10 @@ Result<TlsFiles> issue_certificate(const std::string& authority_directory, const
   if (request.role == "etcd") {
     RETURN_IF_ERROR(copy_authority_certificate(kEtcdAuthorityName, authority_directory, output_directory));
   }
+  // Versions before 0.5.0 recorded nothing.
+  if (const Result<Certificate> replaced = read_certificate(paths.certificate_path))
+    RETURN_IF_ERROR(record_issued_certificate(authority_directory, **replaced));
+  RETURN_IF_ERROR(record_issued_certificate(authority_directory, *credentials.certificate));
   RETURN_IF_ERROR(write_credentials(paths, credentials, has_etcd_access ? &authority : nullptr));
   return paths;
 }

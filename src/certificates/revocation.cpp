@@ -3,16 +3,16 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
+
+#include "base/check.h"
 #include "certificates/authority.h"
-#include "certificates/x509.h"
+#include "certificates/authority_file.h"
+#include "certificates/issued_certificates.h"
 #include "io/local_files.h"
 
 namespace tidemark {
 namespace {
-
-using RevocationList = std::unique_ptr<X509_CRL, Deleter<X509_CRL_free>>;
-
-constexpr std::string_view kListHeader = "-----BEGIN " PEM_STRING_X509_CRL "-----";
 
 // The list is valid from the authority's start and never expires, so that no clock skew makes a node refuse everyone.
 RevocationList create_empty_list(const X509* authority) {
@@ -46,7 +46,7 @@ bool add_entry(X509_CRL* list, X509* certificate) {
 Result<std::string> revoke_certificate(const std::string& authority_directory, const std::string& certificate_path) {
   const TlsFiles paths = get_certificate_paths(authority_directory, kAuthorityName);
   ASSIGN_OR_RETURN(const Credentials authority, read_credentials(paths));
-  ASSIGN_OR_RETURN(const Certificate certificate, read_certificate(certificate_path));
+  ASSIGN_OR_RETURN(Certificate certificate, read_certificate(certificate_path));
   if (X509_verify(certificate.get(), authority.key.get()) != 1 || X509_check_ca(certificate.get()) != 0) {
     return make_error(
         ErrorCode::kFailedPrecondition,
@@ -57,18 +57,22 @@ Result<std::string> revoke_certificate(const std::string& authority_directory, c
   // Concurrent calls must not lose an entry. The key file is never replaced, so it can carry the lock.
   ASSIGN_OR_RETURN(const FileDescriptor lock, lock_file(paths.key_path));
   ASSIGN_OR_RETURN(const std::string text, read_text_file(paths.certificate_path));
-  const RevocationList list =
-      text.contains(kListHeader)
-          ? RevocationList(PEM_read_bio_X509_CRL(open_pem_text(text).get(), nullptr, nullptr, nullptr))
-          : create_empty_list(authority.certificate.get());
-  if (!list || !add_entry(list.get(), certificate.get()) ||
+  std::vector<Authority> authorities = read_authorities(text);
+  TIDEMARK_CHECK(!authorities.empty(), "path={} has lost its certificate", paths.certificate_path);
+  RevocationList& list = authorities.front().list;
+  if (!list) list = create_empty_list(authority.certificate.get());
+  ASSIGN_OR_RETURN(std::vector<Certificate> certificates, list_earlier_certificates(authority_directory, *certificate));
+  certificates.push_back(std::move(certificate));
+  const auto revoke = [&](const Certificate& each) {
+    return X509_verify(each.get(), authority.key.get()) != 1 || add_entry(list.get(), each.get());
+  };
+  if (!list || !std::ranges::all_of(certificates, revoke) ||
       !set_authority_key_identifier(list.get(), authority.certificate.get()) ||
       X509_CRL_sign(list.get(), authority.key.get(), EVP_sha256()) <= 0) {
     return make_openssl_error("update the revocation list in path=" + paths.certificate_path);
   }
-  ASSIGN_OR_RETURN(const std::string list_text,
-                   encode_pem([&list](BIO* output) { return PEM_write_bio_X509_CRL(output, list.get()) == 1; }));
-  RETURN_IF_ERROR(write_text_file(paths.certificate_path, text.substr(0, text.find(kListHeader)) + list_text));
+  ASSIGN_OR_RETURN(const std::string new_text, encode_authorities(authorities));
+  RETURN_IF_ERROR(write_text_file(paths.certificate_path, new_text));
   return paths.certificate_path;
 }
 

@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <iostream>
+#include <set>
 
 #include "cli/admin_connection.h"
 #include "cli/image_check.h"
@@ -27,12 +28,15 @@ class Bisection {
   Task<Result<Json>> execute_on_group(std::string operation, Json arguments);
   Task<Result<Gsn>> resolve_option(std::string option);
   Task<Result<TestedPoint>> test_point(Gsn point);
+  Task<Result<bool>> run_check(const Json& image, const std::set<std::string>& missing_volumes);
+  Task<Status> confirm_verdict(TestedPoint tested);
   Task<Result<TestedPoint>> test_end_point(std::string option, Gsn point);
   Task<Result<Output>> describe_boundary(const Json& point_list, TestedPoint good, TestedPoint bad);
 
   AdminClient& client_;
   const Arguments& arguments_;
   uint64_t check_count_ = 0;
+  std::set<std::string> known_volumes_;  // Of the images so far.
 };
 
 Task<Result<Output>> Bisection::run_search() {
@@ -44,7 +48,7 @@ Task<Result<Output>> Bisection::run_search() {
   CO_ASSIGN_OR_RETURN(const Json point_list, co_await execute_on_group("point.list", {}));
   CO_ASSIGN_OR_RETURN(const PointSequence points, PointSequence::create(point_list, first, last));
   std::cerr << fmt::format("Searching {} points with at most {} checks\n", points.get_size(),
-                           2 + std::bit_width(points.get_size() - 2));
+                           4 + std::bit_width(points.get_size() - 2));
   CO_ASSIGN_OR_RETURN(TestedPoint good, co_await test_end_point("--good", first));
   CO_ASSIGN_OR_RETURN(TestedPoint bad, co_await test_end_point("--bad", last));
   for (uint64_t good_index = 0, bad_index = points.get_size() - 1; bad_index - good_index > 1;) {
@@ -53,6 +57,7 @@ Task<Result<Output>> Bisection::run_search() {
     (tested.is_good ? good : bad) = tested;
     (tested.is_good ? good_index : bad_index) = index;
   }
+  for (const TestedPoint& tested : {bad, good}) CO_RETURN_IF_ERROR(co_await confirm_verdict(tested));
   co_return co_await describe_boundary(point_list, good, bad);
 }
 
@@ -69,18 +74,57 @@ Task<Result<Gsn>> Bisection::resolve_option(std::string option) {
 
 Task<Result<TestedPoint>> Bisection::test_point(Gsn point) {
   CO_ASSIGN_OR_RETURN(const Json image, co_await execute_on_group("image.open", {{"at", format_gsn(point)}}));
-  const Result<bool> is_good = co_await run_image_check(client_.get_runtime(), arguments_.get_list("COMMAND"), image);
+  std::set<std::string> missing_volumes = known_volumes_;
+  for (const Json& volume : image.at("volumes")) {
+    known_volumes_.insert(volume.value("name", ""));
+    missing_volumes.erase(volume.value("name", ""));
+  }
+  const Result<bool> is_good = co_await run_check(image, missing_volumes);
   const std::string image_id = image.value("image", "");
-  if (const Result<Json> closed = co_await client_.execute("image.close", {{"image", image_id}}); !closed) {
-    // The image may have been revoked during the check, so the verdict cannot be trusted.
+  const Result<Json> closed = co_await client_.execute("image.close", {{"image", image_id}});
+  if (!closed) {
     co_return make_error(closed.error().code, "cannot close image {} after its check: {}", image_id,
                          closed.error().message);
+  }
+  if (closed->value("revoked", false)) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the image of point {} was revoked during its check, so the verdict is void; see `event list` "
+                         "for the cause, and run `bisect` again",
+                         point);
   }
   CO_RETURN_IF_ERROR(is_good);
   const TestedPoint tested{point, image.value("time", ""), *is_good};
   std::cerr << fmt::format("Check {}: point {} ({}) is {}\n", ++check_count_, point, tested.time,
                            *is_good ? "good" : "bad");
   co_return tested;
+}
+
+// A check cannot judge a volume that the image lacks. If it finds the URIs in its environment, only a failure shows
+// that.
+Task<Result<bool>> Bisection::run_check(const Json& image, const std::set<std::string>& missing_volumes) {
+  const std::vector<std::string> command = arguments_.get_list("COMMAND");
+  const auto is_named = [&](const std::string& volume) {
+    return std::ranges::any_of(command, [&](const std::string& word) { return word.contains('{' + volume + '}'); });
+  };
+  if (std::ranges::none_of(missing_volumes, is_named)) {
+    CO_ASSIGN_OR_RETURN(const bool is_good, co_await run_image_check(client_.get_runtime(), command, image));
+    if (is_good || std::ranges::any_of(known_volumes_, is_named) || missing_volumes.empty()) co_return is_good;
+  }
+  co_return make_error(ErrorCode::kFailedPrecondition,
+                       "point {} lacks volumes={}, so the check has no verdict there; choose --good and --bad on one "
+                       "side of that change, or name only other volumes as {{VOLUME}} in the command",
+                       image.value("point", ""), fmt::join(missing_volumes, ","));
+}
+
+// A wrong verdict, as after the loss of an appliance during a check, always ends up as one of the two boundary points.
+Task<Status> Bisection::confirm_verdict(TestedPoint tested) {
+  CO_ASSIGN_OR_RETURN(const TestedPoint repeated, co_await test_point(tested.gsn));
+  if (repeated.is_good == tested.is_good) co_return Status();
+  co_return make_error(
+      ErrorCode::kFailedPrecondition,
+      "the check has both passed and failed at point {}, so it was disturbed or is not repeatable; see "
+      "`event list`, and run `bisect` again",
+      tested.gsn);
 }
 
 Task<Result<TestedPoint>> Bisection::test_end_point(std::string option, Gsn point) {
@@ -138,7 +182,8 @@ Command create_bisect_command() {
   return {.name = "bisect",
           .summary = "Find the write at which a check starts to fail",
           .description =
-              "Opens test images between two points and runs COMMAND on each, both ends included. Exit status 0 means "
+              "Opens test images between two points and runs COMMAND on each, both ends included, and again on the "
+              "last good and the first bad one. Exit status 0 means "
               "good and 1 to 125 bad; anything else ends the search. In COMMAND, {VOLUME} is replaced by that volume's "
               "NBD URI. Its environment has TIDEMARK_IMAGE, TIDEMARK_POINT, TIDEMARK_TIME and, for each volume, "
               "TIDEMARK_URI_VOLUME (in upper case, with _ for other characters than letters and digits).",

@@ -96,9 +96,9 @@ void add_certificate_commands(CommandList& commands) {
   commands.push_back(
       {.name = "certificate revoke",
        .summary = "Revoke the certificate of a person, a splitter or an attacher",
-       .description = "Adds it to the revocation list in the authority's authority.crt. Copy that file to every node "
-                      "and send SIGHUP, after which new connections are refused. Restart the appliances one at a time "
-                      "to end open connections and dashboard sessions.",
+       .description = "Adds it and its holder's earlier ones to the revocation list in the authority's authority.crt. "
+                      "Copy that file to every node "
+                      "and send SIGHUP, which ends the certificate's connections and dashboard sessions.",
        .parameters = {{.name = "FILE", .type = ValueType::kPath, .description = "The certificate", .is_required = true},
                       create_authority_parameter()},
        .examples = {"tidemark certificate revoke alice/alice.crt --authority-dir authority"},

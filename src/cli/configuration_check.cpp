@@ -8,6 +8,7 @@
 #include "api/status_warnings.h"
 #include "certificates/x509.h"
 #include "cli/table.h"
+#include "io/address.h"
 #include "splitter/volume_state/state_file.h"
 
 namespace tidemark::cli {
@@ -31,6 +32,36 @@ Status check_path(std::string_view key, const std::string& path, std::initialize
   }
   if (std::ranges::count(expected_types, type) != 0) return {};
   return make_error(ErrorCode::kInvalidArgument, "{}={} is not {}", key, path, expected_description);
+}
+
+// The daemon creates a missing state file, but not its directory.
+Status check_file_can_be_created(std::string_view key, const std::string& path) {
+  const std::filesystem::path directory = std::filesystem::path(path).parent_path();
+  if (get_file_type(path) != file_type::not_found || access(directory.c_str(), W_OK | X_OK) == 0) return {};
+  return make_error(ErrorCode::kInvalidArgument, "this user cannot create {}={} in directory={}: {}", key, path,
+                    directory.native(), std::generic_category().message(errno));
+}
+
+// It is only a warning, because systemd creates the packaged units' directories when it starts them.
+void warn_of_unusable_directory(Json& result, std::string_view key, const std::filesystem::path& directory) {
+  std::filesystem::path existing = directory;
+  while (existing.has_relative_path() && get_file_type(existing) == file_type::not_found)
+    existing = existing.parent_path();
+  if (directory.empty() ||
+      (get_file_type(existing) == file_type::directory && access(existing.c_str(), W_OK | X_OK) == 0))
+    return;
+  add_warning(
+      result,
+      fmt::format(
+          "this user cannot write to or create directory={} of {}; unless systemd creates it, the daemon cannot use it",
+          directory.native(), key));
+}
+
+void warn_of_unusable_directories(Json& result, const auto& config) {
+  warn_of_unusable_directory(result, "data_directory", config.data_directory);
+  warn_of_unusable_directory(result, "runtime_directory", config.runtime_directory);
+  if (const std::optional<std::string> path = get_unix_socket_path(config.nbd_address))
+    warn_of_unusable_directory(result, "nbd_address", std::filesystem::path(*path).parent_path());
 }
 
 Result<Json> check_node(SystemRuntime& runtime, const std::string& name, const TlsFiles& files,
@@ -76,13 +107,17 @@ Result<Output> check_splitter_configuration(SystemRuntime& runtime, const Splitt
     if (get_file_type(volume.path) == file_type::not_found) {
       add_warning(result, fmt::format("volume={} will not be served, because path={} does not exist", volume.name,
                                       volume.path));
+    } else {
+      RETURN_IF_ERROR(check_file_can_be_created("state_path", volume.state_path));
     }
   }
+  warn_of_unusable_directories(result, config);
   return create_check_output(result);
 }
 
 Result<Output> check_appliance_configuration(SystemRuntime& runtime, const ApplianceConfig& config) {
-  ASSIGN_OR_RETURN(const Json result, check_node(runtime, config.name, config.tls, config.data_directory));
+  ASSIGN_OR_RETURN(Json result, check_node(runtime, config.name, config.tls, config.data_directory));
+  warn_of_unusable_directories(result, config);
   return create_check_output(result);
 }
 

@@ -8,6 +8,7 @@
 #include "cli/system_service.h"
 #include "config/config_file.h"
 #include "control/etcd_store.h"
+#include "io/certificate_trust.h"
 #include "io/http_server.h"
 #include "io/worker_pool.h"
 #include "nbd/nbd_server.h"
@@ -47,10 +48,11 @@ Task<> reload_volumes(Runtime& runtime, Splitter& splitter, std::string config_p
   }
 }
 
-ApiBackend create_api_backend(ApplianceContext& context) {
+ApiBackend create_api_backend(ApplianceContext& context, const TlsCredentials& credentials) {
   return {.execute_operation = [&context](AdminRequest request) { return context.admin.execute(std::move(request)); },
           .check_readiness = [&context] { return context.mirror.synchronize(); },
-          .list_appliance_expiry_times = [&context] { return context.membership.list_certificate_expiry_times(); }};
+          .list_appliance_expiry_times = [&context] { return context.membership.list_certificate_expiry_times(); },
+          .is_certificate_trusted = std::bind_front(is_encoded_certificate_trusted, std::cref(credentials))};
 }
 
 Task<Status> wait_for_termination(SystemRuntime& runtime) {
@@ -126,7 +128,8 @@ Task<Status> serve_appliance(SystemRuntime& runtime, ApplianceConfig config) {
   if (ExportCatalog* catalog = appliance->get_export_catalog()) {
     CO_ASSIGN_OR_RETURN(nbd_server, NbdServer::start(runtime, config.nbd_address, *catalog));
   }
-  ApiServer api(runtime, config.name, config.site, create_api_backend(appliance->get_context()));
+  ApiServer api(runtime, config.name, config.site,
+                create_api_backend(appliance->get_context(), runtime.get_credentials()));
   CO_ASSIGN_OR_RETURN(const auto http_server, start_http_server(runtime, config.api_address,
                                                                 std::bind_front(&ApiServer::handle_request, &api)));
   notify_readiness();

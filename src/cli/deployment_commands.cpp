@@ -1,6 +1,8 @@
 #include "cli/deployment_commands.h"
 
+#include "cli/operation_command.h"
 #include "deployment/generator.h"
+#include "deployment/installed_files.h"
 
 namespace tidemark::cli {
 namespace {
@@ -16,8 +18,22 @@ Result<Output> run_generate(const Arguments& arguments) {
   text += text.empty() ? "Every file is current.\n"
                        : fmt::format("Copy {}/machines/NAME to each of these machines, and run `sudo sh install.sh`.\n",
                                      output_directory);
-  return Output{{{"new", report.new_names}, {"changed", report.changed_names}, {"manual_steps", report.manual_steps}},
-                text};
+  Json result = {{"new", report.new_names}, {"changed", report.changed_names}, {"manual_steps", report.manual_steps}};
+  if (!report.warnings.empty()) result["warnings"] = report.warnings;
+  return Output{result, text + format_warnings(result)};
+}
+
+Result<Output> run_merge(const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> notes,
+                   deployment::merge_installed_files(arguments.get_text("GENERATED"), arguments.get_text("INSTALLED"),
+                                                     arguments.get_text("OUTPUT")));
+  const Json result = {{"warnings", notes}};
+  return Output{result, format_warnings(result)};
+}
+
+Parameter create_directory_parameter(std::string name, std::string description) {
+  return {
+      .name = std::move(name), .type = ValueType::kPath, .description = std::move(description), .is_required = true};
 }
 
 }  // namespace
@@ -27,7 +43,8 @@ void add_deployment_commands(CommandList& commands) {
       {.name = "deployment generate",
        .summary = "Write every machine's configuration, credentials and etcd settings",
        .description = "To add a machine or a person, extend the inventory and run it again with the same directory. "
-                      "Existing certificates are kept. The directory holds the authority's key, so keep it private.",
+                      "Certificates are kept unless they expire within 30 days. The directory holds the authority's "
+                      "key, so keep it private.",
        .parameters = {{.name = "INVENTORY",
                        .type = ValueType::kPath,
                        .description = "The TOML list of machines and people",
@@ -39,6 +56,13 @@ void add_deployment_commands(CommandList& commands) {
                        .is_required = true}},
        .examples = {"tidemark deployment generate inventory.toml --output-dir deployment"},
        .run = run_generate});
+  commands.push_back({.name = "deployment merge",
+                      .summary = "Combine generated files with the installed ones, for install.sh",
+                      .parameters = {create_directory_parameter("GENERATED", "The new files"),
+                                     create_directory_parameter("INSTALLED", "The machine's files"),
+                                     create_directory_parameter("OUTPUT", "Where to write the result")},
+                      .run = run_merge,
+                      .is_hidden = true});
 }
 
 }  // namespace tidemark::cli

@@ -29,11 +29,19 @@ class GroupBatch {
     tasks.reserve(requests_.size());
     for (Json& arguments : requests_) tasks.push_back(describe_loss(arguments));
     std::vector<std::string> losses;
+    auto request = requests_.begin();
     for (const Result<std::string>& loss : co_await wait_for_all(std::move(tasks))) {
-      CO_RETURN_IF_ERROR(loss);
-      if (!loss->empty()) losses.push_back(*loss);
+      const std::string group = (request++)->at("group");
+      if (!loss) {
+        errors_.emplace(group, loss.error());
+        losses.push_back(fmt::format("Group {} will be left unchanged: {}", group, loss.error().message));
+      } else if (!loss->empty()) {
+        losses.push_back(*loss);
+      }
     }
-    co_return losses.empty() ? Status() : confirm_loss(fmt::to_string(fmt::join(losses, "\n")));
+    co_return losses.empty() || errors_.size() == requests_.size()
+        ? Status()
+        : confirm_loss(fmt::to_string(fmt::join(losses, "\n")));
   }
 
   Task<std::vector<Json>> execute_requests() {
@@ -52,7 +60,14 @@ class GroupBatch {
   Task<Json> execute_request(Json arguments) {
     const Semaphore::Reservation slot = co_await slots_.acquire();
     const std::string group = arguments.at("group");
-    const Result<Json> result = co_await client_.execute(definition_.operation, std::move(arguments));
+    const Json resolution = take_resolution_fields(arguments);
+    Result<Json> result;
+    if (const auto error = errors_.find(group); error != errors_.end()) {
+      result = std::unexpected(error->second);
+    } else {
+      result = co_await client_.execute(definition_.operation, std::move(arguments));
+    }
+    if (result) add_resolution_fields(*result, resolution);
     std::cerr << fmt::format("{} {}: {} ({} of {})\n", definition_.operation, replace_control_characters(group),
                              result ? "succeeded" : "failed", ++finished_count_, requests_.size());
     Json entry = result ? *result : describe_error(result.error());
@@ -63,6 +78,7 @@ class GroupBatch {
   AdminClient& client_;
   const OperationCommand& definition_;
   std::vector<Json> requests_;
+  std::map<std::string, Error> errors_;  // Of the groups whose loss could not be described.
   Semaphore slots_{kMaximumConcurrentGroupCount};
   size_t finished_count_ = 0;
 };

@@ -45,7 +45,10 @@ Output evaluate_health(const Result<Json>& result) {
     const Health group_health = compute_health(status);
     if (group_health == Health::kOk) continue;
     health = get_worse_health(health, group_health);
-    const Json reasons = status.value("reasons", Json());
+    Json reasons = status.value("reasons", Json());
+    for (const Json& warning : status.value("warnings", Json())) {
+      if (std::find(problems.begin(), problems.end(), warning) == problems.end()) reasons.push_back(warning);
+    }
     problems.push_back(fmt::format("{} is {}{}", status.value("group", ""), status.value("state", ""),
                                    reasons.empty() ? "" : " (" + format_value("reasons", reasons) + ')'));
   }

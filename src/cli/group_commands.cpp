@@ -82,24 +82,6 @@ Output create_verify_output(const Json& result) {
   return {result, format_result(result), result.value("ok", false) ? 0 : 1};
 }
 
-Task<Result<std::string>> describe_update_loss(AdminClient& client, Json& arguments) {
-  const std::string group = arguments["group"];
-  CO_ASSIGN_OR_RETURN(const Json status,
-                      co_await client.execute("group.status", {{"group", group}, {"site", "recovery"}}));
-  const Result<uint64_t> size_bytes = parse_size(arguments.value("journal_size", ""));
-  const Result<Duration> retention = parse_duration(arguments.value("retention", ""));
-  const Result<uint64_t> thinned_bytes = parse_size(arguments.value("thinned_size", ""));
-  const Json thinned = status.value("thinned_history", Json::object());
-  const double window_seconds = std::max(status.value("window_seconds", 0.0), thinned.value("window_seconds", 0.0));
-  const bool loses_history =
-      (size_bytes && *size_bytes < status.value("journal_bytes", uint64_t{0})) ||
-      (retention && to_seconds(*retention) < window_seconds) ||
-      (thinned_bytes && thinned.value("point_count", 0) != 0 && *thinned_bytes <= thinned.value("bytes", uint64_t{0}));
-  co_return loses_history
-      ? fmt::format("Group {} has more history than the new limit allows. Its oldest points will be deleted.", group)
-      : "";
-}
-
 Task<Result<std::string>> describe_deletion_loss(AdminClient& /*client*/, Json& arguments) {
   co_return fmt::format(
       "This deletes group {} at the recovery site: its replica, all points, bookmarks, test images and salvage images. "
@@ -155,8 +137,7 @@ std::vector<OperationCommand> list_group_definitions() {
       {.operation = "group.update",
        .description = "Settings that are not given stay. It asks first if a new limit deletes history.",
        .parameters = append_setting_parameters({group}),
-       .examples = {"tidemark group update db --bandwidth-limit 100MB/s --lag-limit 1m"},
-       .describe_loss = describe_update_loss},
+       .examples = {"tidemark group update db --bandwidth-limit 100MB/s --lag-limit 1m"}},
       {.operation = "group.delete",
        .parameters = {group,
                       {"--force", ValueType::kFlag,

@@ -55,16 +55,30 @@ Task<Result<Output>> watch_operation(AdminClient& client, const OperationCommand
   co_return Output();
 }
 
+bool has_keep_history_argument(const OperationCommand& definition) {
+  return find_admin_operation(definition.operation)->arguments.contains(kKeepHistoryArgument);
+}
+
 Task<Result<Output>> execute_operation(AdminClient& client, const OperationCommand& definition, Json arguments,
                                        bool is_confirmed) {
+  if (has_keep_history_argument(definition) && !is_confirmed) {
+    Json guarded_arguments = arguments;
+    guarded_arguments[kKeepHistoryArgument] = "true";
+    const Result<Json> result = co_await client.execute(definition.operation, std::move(guarded_arguments));
+    if (result) co_return create_output(definition, *result);
+    if (result.error().code != ErrorCode::kUnsavedContent) co_return std::unexpected(result.error());
+    CO_RETURN_IF_ERROR(confirm_loss(result.error().message));
+  }
   if (definition.describe_loss && !is_confirmed) {
     CO_ASSIGN_OR_RETURN(const std::string loss, co_await definition.describe_loss(client, arguments));
     if (!loss.empty()) CO_RETURN_IF_ERROR(confirm_loss(loss));
   }
+  const Json resolution = take_resolution_fields(arguments);
   TaskScope progress;
   if (definition.shows_progress)
     progress.spawn(show_progress(client, definition.operation, arguments.value("group", "")));
-  CO_ASSIGN_OR_RETURN(const Json result, co_await client.execute(definition.operation, arguments));
+  CO_ASSIGN_OR_RETURN(Json result, co_await client.execute(definition.operation, arguments));
+  add_resolution_fields(result, resolution);
   co_return create_output(definition, result);
 }
 
@@ -110,9 +124,10 @@ Command create_command(OperationCommand definition) {
     command.parameters.push_back({"--watch", ValueType::kFlag, "Repeat every second until interrupted"});
   } else {
     // Scripts may pass --yes to any command that changes something.
-    command.parameters.push_back(
-        {"--yes", ValueType::kFlag,
-         definition.describe_loss ? "Do not ask for confirmation" : "Accepted and not needed"});
+    command.parameters.push_back({"--yes", ValueType::kFlag,
+                                  definition.describe_loss || has_keep_history_argument(definition)
+                                      ? "Do not ask for confirmation"
+                                      : "Accepted and not needed"});
   }
   command.parameters.push_back(create_config_parameter());
   command.run = std::bind_front(run_operation, std::move(definition));
@@ -129,6 +144,17 @@ Status confirm_loss(const std::string& loss) {
   boost::trim(answer);
   if (boost::iequals(answer, "y") || boost::iequals(answer, "yes")) return {};
   return make_error(ErrorCode::kFailedPrecondition, "not confirmed; nothing was changed");
+}
+
+Json take_resolution_fields(Json& arguments) {
+  Json fields = arguments.value(kResolutionKey, Json::object());
+  arguments.erase(kResolutionKey);
+  return fields;
+}
+
+void add_resolution_fields(Json& result, const Json& resolution) {
+  for (const Json& warning : resolution.value("warnings", Json())) result["warnings"].push_back(warning);
+  if (resolution.contains("earlier_by_seconds")) result["earlier_by_seconds"] = resolution["earlier_by_seconds"];
 }
 
 std::string get_argument_name(const Parameter& parameter) {

@@ -30,6 +30,12 @@ Command create_command(OperationCommand definition);
 // Asks on the terminal whether to accept `loss`.
 Status confirm_loss(const std::string& loss);
 
+// A LossDescriber that replaces a time with its point stores the result of `point.resolve` under this key of the
+// arguments, because the operation's own result then lacks the warnings about that time.
+inline constexpr const char* kResolutionKey = "resolution";
+Json take_resolution_fields(Json& arguments);
+void add_resolution_fields(Json& result, const Json& resolution);
+
 std::string get_argument_name(const Parameter& parameter);
 
 // Formats the result of any operation, with the most important fields first.

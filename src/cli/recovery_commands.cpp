@@ -16,16 +16,45 @@ Task<Result<std::string>> fix_target_point(AdminClient& client, Json& arguments)
   for (const char* name : {"planned", "discard_unreplicated", "volumes"}) query.erase(name);
   CO_ASSIGN_OR_RETURN(const Json point, co_await client.execute("point.resolve", query));
   arguments["at"] = point.at("point");
-  co_return fmt::format("point {} ({})", point.value("point", ""), point.value("time", ""));
+  arguments[kResolutionKey] = point;
+  std::string details = point.value("time", "");
+  for (const Json& warning : point.value("warnings", Json())) details += "; warning: " + warning.get<std::string>();
+  co_return fmt::format("point {} ({})", point.value("point", ""), details);
+}
+
+// The failover chooses its point after fencing, so this is the least that it serves.
+Task<Result<std::string>> describe_latest_point(AdminClient& client, Json arguments) {
+  const auto excluded_hosts = arguments.value("exclude_hosts", std::vector<std::string>());
+  arguments["at"] = "latest";
+  CO_ASSIGN_OR_RETURN(const Json point, co_await client.execute("point.resolve", arguments));
+  CO_ASSIGN_OR_RETURN(const WallTime time, parse_time(point.value("time", "")));
+  std::string text = fmt::format(
+      "The latest point is {} ({}), which is {} old. Later writes will be missing, unless they were acknowledged in "
+      "synchronous mode or a newer point is offered first.",
+      point.value("point", ""), format_time(time),
+      format_duration(std::max(client.get_runtime().get_wall_time() - time, Duration::zero())));
+  const Result<Json> status =
+      co_await client.execute("group.status", {{"group", arguments.at("group")}, {"site", "recovery"}});
+  for (const Json& host : status.value_or(Json::object()).value("hosts", Json::array())) {
+    const std::string name = host.at("name");
+    if (host.at("presence") != "silent" || std::ranges::count(excluded_hosts, name) != 0) continue;
+    text += fmt::format(
+        " Host {0} is silent, so the other hosts' newer writes are left out although they have reached the recovery "
+        "site; --exclude-host {0} serves them.",
+        name);
+  }
+  co_return text;
 }
 
 Task<Result<std::string>> describe_failover_loss(AdminClient& client, Json& arguments) {
-  std::string loss = "Writes that have not reached the recovery site will be missing.";
+  std::string loss;
   if (arguments.contains("planned")) {
     loss = "The hosts first stop accepting writes and send the remaining ones, so none is lost.";
   } else if (arguments.value("at", "latest") != "latest") {
     CO_ASSIGN_OR_RETURN(const std::string point, co_await fix_target_point(client, arguments));
     loss = fmt::format("Every write after {} will be missing.", point);
+  } else {
+    CO_ASSIGN_OR_RETURN(loss, co_await describe_latest_point(client, arguments));
   }
   if (const auto hosts = arguments.value("exclude_hosts", std::vector<std::string>()); !hosts.empty())
     loss += fmt::format(" The volumes of {} will not be served.", fmt::join(hosts, ", "));

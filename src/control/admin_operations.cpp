@@ -22,7 +22,7 @@ constexpr auto kOperations = std::to_array<AdminOperation>({
      "compression?",
      "Create a group; a volume is HOST:VOLUME, or HOST for all of its unprotected volumes"},
     {"group.update", "PATCH", "/v1/groups/{group}", kRecovery, kCoordinator,
-     "journal_size? thinned_size? retention? journal_copies? lag_limit? bandwidth_limit? compression?",
+     "journal_size? thinned_size? retention? journal_copies? lag_limit? bandwidth_limit? compression? keep_history!",
      "Change a group's settings"},
     {"group.delete", "DELETE", "/v1/groups/{group}", kRecovery, kCoordinator, "force!",
      "Delete a group and its history", kDestructive},

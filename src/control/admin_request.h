@@ -44,6 +44,9 @@ void add_operation_id(const AdminOperation& operation, Json& arguments, uint64_t
 // Checks the arguments against the operation's row, and returns that row.
 Result<const AdminOperation*> validate_admin_request(const AdminRequest& request);
 
+// With this flag, an operation that would delete offered points fails with kUnsavedContent, and describes the loss.
+inline constexpr const char* kKeepHistoryArgument = "keep_history";
+
 // A status has this field if its coordinator may have been replaced.
 inline constexpr const char* kUnconfirmedCoordinatorField = "coordinator_unconfirmed";
 

@@ -2,6 +2,7 @@
 
 #include "base/units.h"
 #include "control/command_order.h"
+#include "control/group_health.h"
 #include "control/keys.h"
 #include "control/mirror_confirmation.h"
 #include "protocol/group.pb.h"
@@ -18,6 +19,8 @@ constexpr Duration kOperationTimeout = 24h * 30;
 // A caller without a base revision is assumed to wait this long, so that its concurrent commands do not fail.
 constexpr Duration kConflictRetryTimeout = 2s;
 constexpr Duration kRevisionTimeout = 1s;
+// Half of an event's message, which leaves room for the outcome.
+constexpr size_t kMaximumRecordedArgumentBytes = 500;
 
 bool may_repeat(const AdminOperation& operation, const Error& error) {
   if (operation.is_read_only()) return is_retryable(error);
@@ -116,7 +119,9 @@ Task<Result<Json>> AdminService::route_request(const AdminOperation& operation, 
       !operation.is_read_only() && get_target_site(operation, request, config_.site) == config_.site;
   if (is_audited && operation.is_destructive) record_request(request, "started");
   Result<Json> result = co_await route_until_answered(operation, request);
-  if (is_audited) record_request(request, result ? "succeeded" : "failed: " + result.error().message);
+  // Such a refusal only becomes the command line's question.
+  const bool is_question = request.has_flag(kKeepHistoryArgument) && has_error_code(result, ErrorCode::kUnsavedContent);
+  if (is_audited && !is_question) record_request(request, result ? "succeeded" : "failed: " + result.error().message);
   co_return result;
 }
 
@@ -124,8 +129,10 @@ void AdminService::record_request(const AdminRequest& request, std::string_view 
   Json arguments = request.arguments;
   arguments.erase(kOperationIdArgument);
   arguments.erase(kCallerProcessesArgument);
-  events_.record_event(request.get_argument("group"), request.operation,
-                       fmt::format("{} {}", serialize_json(arguments), outcome), request.principal);
+  std::string text = serialize_json(arguments);
+  if (text.size() > kMaximumRecordedArgumentBytes) text = text.substr(0, kMaximumRecordedArgumentBytes) + "...";
+  events_.record_event(request.get_argument("group"), request.operation, fmt::format("{} {}", text, outcome),
+                       request.principal);
 }
 
 Task<Result<Json>> AdminService::route_until_answered(const AdminOperation& operation, const AdminRequest& request) {
@@ -268,6 +275,7 @@ Task<Result<Json>> AdminService::run_coordinator_read(const Handler& handler, Ad
   CO_ASSIGN_OR_RETURN(Json status, co_await handler(std::move(request)));
   status[kUnconfirmedCoordinatorField] = true;
   status["warnings"].push_back(problem + "; this status may be out of date");
+  update_health(status);
   co_return status;
 }
 

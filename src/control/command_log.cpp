@@ -10,6 +10,7 @@ namespace tidemark {
 namespace {
 
 constexpr int kMaximumCommandCount = 256;
+constexpr int kMaximumResultCount = 4;
 
 // A caller may use one operation_id for different operations.
 uint64_t get_command_id(const AdminRequest& request) {
@@ -45,6 +46,22 @@ Status CommandLog::add_command(const AdminRequest& request, CommandKind kind) {
   command_ids.Add(get_command_id(request));
   if (kind == CommandKind::kBarrier) add_barrier();
   return {};
+}
+
+std::optional<Json> CommandLog::find_result(const AdminRequest& request) const {
+  const auto stored =
+      std::ranges::find(stored_->results(), get_command_id(request), &pb::CommandLog::Result::command_id);
+  if (stored == stored_->results().end()) return std::nullopt;
+  Result<Json> result = parse_json_object(stored->json());
+  return result ? std::optional(*std::move(result)) : std::nullopt;
+}
+
+void CommandLog::set_result(const AdminRequest& request, const Json& result) {
+  auto& results = *edited_.mutable_results();
+  if (results.size() >= kMaximumResultCount) results.erase(results.begin());
+  pb::CommandLog::Result& entry = *results.Add();
+  entry.set_command_id(get_command_id(request));
+  entry.set_json(serialize_json(result));
 }
 
 void CommandLog::add_to_transaction(Transaction& transaction, uint64_t transaction_id) {

@@ -28,11 +28,14 @@ class CommandLog {
   bool contains_command(const AdminRequest& request) const;
   // Returns kUnavailable in that case, because the result is the other attempt's, and kConflict after a later barrier.
   Status check_command(const AdminRequest& request) const;
+  // Returns the result that set_result has stored for `request`, unless several later ones have replaced it.
+  std::optional<Json> find_result(const AdminRequest& request) const;
   uint64_t get_transaction_id() const { return stored_->transaction_id(); }
   Transaction::Condition get_condition() const { return stored_.get_condition(); }
 
   // Fails like check_command.
   Status add_command(const AdminRequest& request, CommandKind kind);
+  void set_result(const AdminRequest& request, const Json& result);
   void add_barrier() { edited_.clear_barrier_revision(); }
   bool has_added_barrier() const { return edited_.barrier_revision() == 0; }
   void add_to_transaction(Transaction& transaction, uint64_t transaction_id);

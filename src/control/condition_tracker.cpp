@@ -5,6 +5,10 @@ namespace tidemark {
 std::vector<ConditionEvent> ConditionTracker::add_observation(const std::vector<Condition>& conditions) {
   for (auto& [key, entry] : entries_) entry.is_observed = false;
   for (const Condition& condition : conditions) {
+    if (const auto known = entries_.find(condition.end.message);
+        condition.is_expected && (known == entries_.end() || !known->second.has_started)) {
+      continue;
+    }
     Entry& entry = entries_[condition.end.message];
     entry.condition = condition;
     entry.is_observed = true;

@@ -16,7 +16,8 @@ struct ConditionEvent {
 
 struct Condition {
   ConditionEvent start;
-  ConditionEvent end;  // Its message identifies the condition.
+  ConditionEvent end;        // Its message identifies the condition.
+  bool is_expected = false;  // It does not start, but one that has started does not end either.
 };
 
 class ConditionTracker {

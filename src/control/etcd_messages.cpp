@@ -105,6 +105,16 @@ Result<int64_t> decode_transaction_reply(std::string_view text) {
   });
 }
 
+Result<std::vector<std::string>> decode_member_list_reply(std::string_view text) {
+  return decode_reply(text, [](const json& reply) -> Result<std::vector<std::string>> {
+    std::vector<std::string> urls;
+    for (const json& member : get_array_field(reply, "members")) {
+      for (const json& url : get_array_field(member, "clientURLs")) urls.push_back(url.get<std::string>());
+    }
+    return urls;
+  });
+}
+
 std::string encode_watch_request(int64_t after_revision) {
   json request = create_prefix_range("");
   // One revision early: a watch that starts exactly at the compaction revision silently misses its deletions.

@@ -22,6 +22,9 @@ std::string encode_watch_request(int64_t after_revision);
 // Returns the modifications after `after_revision` in one line of a watch stream; there may be none.
 Result<StoreSnapshot> decode_watch_reply(std::string_view text, int64_t after_revision);
 
+// Returns the client URLs of every member that has started.
+Result<std::vector<std::string>> decode_member_list_reply(std::string_view text);
+
 // Converts a reply whose HTTP status is not 200.
 Error decode_error_reply(int http_status, std::string_view text);
 

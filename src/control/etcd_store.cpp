@@ -1,7 +1,10 @@
 #include "control/etcd_store.h"
 
+#include <deque>
 #include <map>
+#include <set>
 
+#include "base/log.h"
 #include "control/etcd_messages.h"
 #include "io/http_client.h"
 
@@ -14,6 +17,7 @@ constexpr Duration kHedgeDelay = 250ms;
 constexpr Duration kRetryDelay = 100ms;
 // A member that has been silent for this long is probed, because a suspended one keeps its connections open.
 constexpr Duration kProbeInterval = 500ms;
+constexpr Duration kMembershipInterval = 3s;
 // Each concurrent request needs a connection. Hundreds of TLS handshakes at once would occupy the event loop until the
 // other appliances took over its groups, with as many transactions.
 constexpr size_t kMaximumConcurrentWriteCount = 8;
@@ -21,6 +25,7 @@ constexpr size_t kMaximumConcurrentWriteCount = 8;
 constexpr const char* kRangePath = "/v3/kv/range";
 constexpr const char* kTransactionPath = "/v3/kv/txn";
 constexpr const char* kWatchPath = "/v3/watch";
+constexpr const char* kMemberListPath = "/v3/cluster/member/list";
 constexpr int kHttpOk = 200;
 
 std::string get_endpoint_address(std::string_view endpoint) {
@@ -52,11 +57,10 @@ class EtcdStore final : public ControlStore {
  public:
   EtcdStore(SystemRuntime& runtime, const std::vector<std::string>& endpoints) : runtime_(runtime) {
     TIDEMARK_CHECK(!endpoints.empty(), "no etcd endpoints");
-    members_.reserve(endpoints.size());
-    for (const std::string& endpoint : endpoints) {
-      members_.emplace_back(runtime, get_endpoint_address(endpoint), ServerVerification::kHostName);
-    }
+    for (const std::string& endpoint : endpoints) configured_indexes_.push_back(find_or_add_member(endpoint));
+    current_indexes_ = configured_indexes_;
     preferred_index_ = runtime.generate_random() % members_.size();
+    tasks_.spawn(follow_membership());
   }
 
   Task<Result<StoreSnapshot>> read_prefix(std::string prefix) override {
@@ -116,6 +120,36 @@ class EtcdStore final : public ControlStore {
     Signal changed;
   };
 
+  size_t find_or_add_member(std::string_view endpoint) {
+    const std::string address = get_endpoint_address(endpoint);
+    const size_t index = std::ranges::find(members_, address, &HttpClient::get_address) - members_.begin();
+    if (index == members_.size()) members_.emplace_back(runtime_, address, ServerVerification::kHostName);
+    return index;
+  }
+
+  Task<> follow_membership() {
+    while (true) {
+      co_await sleep_for(runtime_, kMembershipInterval);
+      const Result<std::string> reply = co_await send_read(kMemberListPath, "{}");
+      const auto urls = reply ? decode_member_list_reply(*reply) : std::unexpected(reply.error());
+      if (urls) apply_member_urls(*urls);
+    }
+  }
+
+  void apply_member_urls(const std::vector<std::string>& urls) {
+    const auto is_known = [&](const std::string& url) {
+      return std::ranges::count(members_, get_endpoint_address(url), &HttpClient::get_address) != 0;
+    };
+    // Otherwise the configuration names proxies, which the members' own addresses must not bypass.
+    if (std::ranges::none_of(urls, is_known)) return;
+    std::set<size_t> indexes(configured_indexes_.begin(), configured_indexes_.end());
+    for (const std::string& url : urls) {
+      if (!is_known(url)) spdlog::info("etcd_member_discovered url={:?}", url);
+      indexes.insert(find_or_add_member(url));
+    }
+    current_indexes_.assign(indexes.begin(), indexes.end());
+  }
+
   void record_reply(size_t member_index) {
     preferred_index_ = member_index;
     next_probe_time_ = runtime_.get_monotonic_time() + kProbeInterval;
@@ -123,11 +157,12 @@ class EtcdStore final : public ControlStore {
 
   Task<Result<std::string>> send_read(const char* path, std::string body) {
     const MonotonicTime deadline = runtime_.get_monotonic_time() + kCallTimeout;
-    const size_t first_index = preferred_index_;
+    std::vector<size_t> indexes = current_indexes_;
+    std::ranges::rotate(indexes, std::ranges::find(indexes, preferred_index_));
     HedgedRead read{.errors = std::vector<std::string>(members_.size())};
     TaskScope attempts;
-    for (size_t offset = 0; offset < members_.size() && !read.reply; ++offset) {
-      const size_t index = (first_index + offset) % members_.size();
+    for (const size_t index : indexes) {
+      if (read.reply) break;
       attempts.spawn(retry_read(index, create_request(path, body), read));
       co_await wait_until(runtime_, read.changed, kHedgeDelay,
                           [&] { return read.reply || !read.errors[index].empty(); });
@@ -146,7 +181,8 @@ class EtcdStore final : public ControlStore {
       Result<std::string> reply = get_reply_body(co_await members_[member_index].send_request(request));
       read.changed.notify_all();
       if (reply || !is_retryable(reply.error())) {
-        record_reply(member_index);
+        // A member answers from its own copy of the list, which shows nothing about its quorum.
+        if (request.target != kMemberListPath) record_reply(member_index);
         read.reply = std::move(reply);
         co_return;
       }
@@ -166,7 +202,7 @@ class EtcdStore final : public ControlStore {
       auto connection = co_await run_with_timeout(runtime_, 2 * kProbeInterval, members_[index].acquire_connection());
       if (connection) co_return std::pair(index, std::move(*connection));
       next_probe_time_ = {};
-      if (attempt > members_.size()) co_return make_transport_error(connection.error());
+      if (attempt > current_indexes_.size()) co_return make_transport_error(connection.error());
     }
   }
 
@@ -253,12 +289,15 @@ class EtcdStore final : public ControlStore {
   }
 
   SystemRuntime& runtime_;
-  std::vector<HttpClient> members_;
+  std::deque<HttpClient> members_;  // Every one that was ever known, so that indexes and references stay valid.
+  std::vector<size_t> configured_indexes_;
+  std::vector<size_t> current_indexes_;  // The configured ones, and those of etcd's last member list.
   size_t preferred_index_ = 0;
   MonotonicTime next_probe_time_;
   std::optional<Watch> watch_;
   std::map<std::string, SharedRead> shared_reads_;  // By prefix.
   Semaphore write_slots_{kMaximumConcurrentWriteCount};
+  TaskScope tasks_;
 };
 
 }  // namespace

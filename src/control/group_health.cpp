@@ -16,7 +16,7 @@ Health compute_health(const Json& status) {
   if (!has_value("lagging", false) || has_value("failover_ready", false)) return Health::kCritical;
   const bool is_protected = has_value("failover_ready", true) && has_value("state", "replicating") &&
                             has_value("degraded", false) && !has_value("mode", "sync_pending") &&
-                            status.value("reasons", Json()).empty();
+                            status.value("reasons", Json()).empty() && status.value("warnings", Json()).empty();
   return is_protected ? Health::kOk : Health::kWarning;
 }
 

@@ -6,7 +6,7 @@
 namespace tidemark {
 
 // The values are the exit statuses of monitoring plugins. kOk means protected: a failover would work now, the lag is
-// within its limit, and `reasons` is empty.
+// within its limit, and `reasons` and `warnings` are empty.
 enum class Health : uint8_t { kOk, kWarning, kCritical, kUnknown };
 
 std::string_view get_health_name(Health health);

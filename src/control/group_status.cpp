@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kSilenceThreshold = 1500ms;
 // The flag is raised early by up to this much, which covers the time that reports spend in transit.
 constexpr Duration kMaximumLagMargin = 1s;
+// Longer than a reboot.
+constexpr Duration kStoppedHostWarningDelay = 5min;
 
 using Reasons = std::vector<std::string>;
 
@@ -218,6 +220,12 @@ void add_hosts(const pb::GroupSpec& spec, const GroupObservation& observation, J
                       "points need --exclude-host {0}",
                       host.name(), format_duration(view.report_age)));
     }
+    if (Duration(host.stopped_us()) > kStoppedHostWarningDelay && !is_failed_over(spec)) {
+      status["warnings"].push_back(
+          fmt::format("the splitter of host {} has been stopped for more than {}, and nothing that is written to its "
+                      "volumes meanwhile is protected; start it, or run `tidemark volume remove`",
+                      host.name(), format_duration(kStoppedHostWarningDelay)));
+    }
     if (const auto& restore = host.report().restore();
         spec.has_restore() && restore.id() == spec.restore().id() && !restore.problem().empty()) {
       reasons.push_back(fmt::format("the restore waits for host {}: {}", host.name(), restore.problem()));
@@ -252,7 +260,10 @@ void add_failover_readiness(const GroupObservation& observation, Json& status) {
 }
 
 void add_recovery_fields(const pb::RecoveryReport& recovery, Json& status, Reasons& reasons) {
-  if (const Result<Json> details = parse_json_object(recovery.details_json())) status.update(*details);
+  if (Result<Json> details = parse_json_object(recovery.details_json())) {
+    for (const Json& warning : status.value("warnings", Json())) (*details)["warnings"].push_back(warning);
+    status.update(*details);
+  }
   if (recovery.has_latest_point()) {
     const Point point = from_proto(recovery.latest_point());
     status["latest_point"] = format_gsn(point.gsn);

@@ -42,6 +42,8 @@ Task<Result<Json>> list_groups(ApplianceContext& context, AdminRequest request) 
   co_await queries.wait_until_empty();
   Json result;
   result["groups"] = std::move(statuses);
+  for (const auto& tombstone : context.mirror.list_values<pb::GroupSpec>(kDeletedGroupPrefix))
+    result["deleted_groups"].push_back(tombstone->name());
   co_return result;
 }
 

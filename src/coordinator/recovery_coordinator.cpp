@@ -22,11 +22,21 @@ namespace {
 
 constexpr Duration kMaintenanceInterval = 1s;
 // A change of coordinator loses at most this much of the elapsed time that ages points and holds.
-constexpr Duration kElapsedTimeSaveInterval = 5min;
+constexpr Duration kMaximumElapsedTimeSaveInterval = 1min;
 constexpr Duration kDetailsLifetime = 500ms;
 // For this long after its start, a coordinator delays a status until the copies and the source site have reported.
 constexpr Duration kStartupTimeout = 1500ms;
 constexpr Duration kStatusCommitTimeout = 500ms;
+
+// The loss is also a small fraction of each hold that has not ended.
+Duration get_elapsed_time_save_interval(const GroupStore& store) {
+  Duration interval = kMaximumElapsedTimeSaveInterval;
+  for (const auto& bookmark : store.list_bookmarks()) {
+    const Duration remaining_hold = Duration(bookmark->hold_end_us()) - Duration(store.get_state()->elapsed_us());
+    if (remaining_hold > Duration::zero()) interval = std::min(interval, get_age_sample_interval(remaining_hold));
+  }
+  return interval;
+}
 
 }  // namespace
 
@@ -134,7 +144,8 @@ Task<Status> RecoveryCoordinator::run_maintenance_pass() {
     record_resumption(group_, draft);
     release_partial_rollback(group_.copies.get_points(), draft);
     drop_trimmed_definitions(group_.store, draft);
-    if (group_.store.get_elapsed_time() >= Duration(draft.state->elapsed_us()) + kElapsedTimeSaveInterval)
+    if (group_.store.get_elapsed_time() >=
+        Duration(draft.state->elapsed_us()) + get_elapsed_time_save_interval(group_.store))
       draft.state.edit_value();
     return {};
   }));

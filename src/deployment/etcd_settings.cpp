@@ -43,7 +43,7 @@ std::string format_etcd_settings(const Appliance& member, const std::vector<Appl
 
 std::string format_member_add_command(const Appliance& member, const Appliance& existing_member) {
   return fmt::format(
-      "etcdctl --endpoints {0} --cacert /etc/etcd/tls/authority.crt --cert /etc/etcd/tls/{1}.crt --key "
+      "etcdctl --endpoints {0} --cacert /etc/etcd/tls/etcd-authority.crt --cert /etc/etcd/tls/{1}.crt --key "
       "/etc/etcd/tls/{1}.key member add {2} --peer-urls {3}",
       format_url(existing_member.address, kEtcdClientPort), existing_member.name, member.name,
       format_url(member.address, kEtcdPeerPort));

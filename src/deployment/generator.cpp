@@ -4,8 +4,10 @@
 #include <set>
 
 #include "certificates/authority.h"
+#include "certificates/authority_file.h"
 #include "config/config_file.h"
 #include "deployment/etcd_settings.h"
+#include "deployment/withdrawn_rights.h"
 
 namespace tidemark::deployment {
 namespace {
@@ -15,32 +17,50 @@ constexpr uint16_t kApiPort = 7443;
 constexpr uint16_t kNbdPort = 10809;
 constexpr const char* kEtcdSettingsName = "etcd/settings";
 
+// Status warns about a certificate for as long.
+constexpr Duration kRenewalPeriod = std::chrono::days(30);
+
 constexpr std::string_view kInstallPreamble = R"sh(#!/bin/sh
-# Installs this machine's files, and starts its services if they are stopped. Run it as root.
+# Installs this machine's files, and starts or reloads its services. Run it as root. It keeps the revocations, renewed
+# certificates, volumes and settings that were added on the machine.
 set -eu
 cd "$(dirname "$0")"
+merged=$(mktemp -d)
+trap 'rm -rf "$merged"' EXIT
+tidemark deployment merge . /etc/tidemark "$merged"
+tidemark deployment merge tls /etc/tidemark/tls "$merged/tls"
+[ ! -d etcd ] || tidemark deployment merge etcd /etc/etcd/tls "$merged/etcd"
 install -d -o tidemark -g tidemark -m 700 /etc/tidemark/tls
-install -o tidemark -g tidemark -m 600 tls/*.crt tls/*.key /etc/tidemark/tls
-install -m 644 ./*.toml /etc/tidemark
+install -o tidemark -g tidemark -m 600 "$merged"/tls/* /etc/tidemark/tls
+install -m 644 "$merged"/*.toml "$merged"/*.toml.generated /etc/tidemark
 )sh";
 
-constexpr std::string_view kInstallEtcd = R"sh(install -d -o etcd -g etcd -m 700 /etc/etcd/tls
-install -o etcd -g etcd -m 600 etcd/*.crt etcd/*.key /etc/etcd/tls
-if ! cmp -s etcd/settings /etc/default/etcd; then
-  install -m 644 etcd/settings /etc/default/etcd
-  systemctl restart --no-block etcd
-fi
+// etcd reads its certificate for each connection, but its authority only at its start.
+constexpr std::string_view kInstallEtcd = R"sh(needs_restart=false
+cmp -s etcd/settings /etc/default/etcd || needs_restart=true
+cmp -s "$merged/etcd/etcd-authority.crt" /etc/etcd/tls/etcd-authority.crt || needs_restart=true
+install -d -o etcd -g etcd -m 700 /etc/etcd/tls
+install -o etcd -g etcd -m 600 "$merged"/etcd/* /etc/etcd/tls
+install -m 644 etcd/settings /etc/default/etcd
+if $needs_restart; then systemctl restart --no-block etcd; fi
 )sh";
 
+// In a unit, % begins a specifier, and a backslash an escape sequence.
 constexpr std::string_view kInstallAppliance = R"sh({}{}data_directory={}
 install -d -o tidemark -g tidemark -m 700 "$data_directory"
 install -d /etc/systemd/system/tidemark-appliance.service.d
-printf '[Service]\nReadWritePaths="%s"\n' "$data_directory" >/etc/systemd/system/tidemark-appliance.service.d/data.conf
+escaped=$(printf %s "$data_directory" | sed 's/[\\"]/\\&/g; s/%/%%/g')
+printf '[Unit]\nRequiresMountsFor="%s"\n[Service]\nReadWritePaths="%s"\n' "$escaped" "$escaped" \
+  >/etc/systemd/system/tidemark-appliance.service.d/data.conf
+systemctl daemon-reload
+systemctl try-reload-or-restart tidemark-appliance
 systemctl enable --now tidemark-appliance
 )sh";
 
 // The udev rules give the backing devices in splitter.toml to the splitter.
-constexpr std::string_view kInstallHost = R"sh({}udevadm trigger --settle --subsystem-match=block
+constexpr std::string_view kInstallHost = R"sh({}udevadm control --reload
+udevadm trigger --settle --subsystem-match=block
+systemctl try-reload-or-restart tidemark-splitter
 systemctl enable --now tidemark-splitter tidemark-attach
 )sh";
 
@@ -61,22 +81,45 @@ class OutputDirectory {
 
   std::string read_file(const Path& name) const { return read_text_file(path_ / name).value_or(""); }
 
+  // Also gives the directory the authority's current revocation list.
   Status ensure_certificate(const Path& authority_directory, const CertificateRequest& request, const Path& name) {
+    const Path authority_name = get_certificate_paths(name, kAuthorityName).certificate_path;
+    ASSIGN_OR_RETURN(const std::string authority,
+                     read_text_file(get_certificate_paths(authority_directory, kAuthorityName).certificate_path));
+    const Result<std::string> merged_authority = merge_authority_files(authority, read_file(authority_name));
+    if (!merged_authority) {
+      return make_error(merged_authority.error().code, "cannot replace path={}: {}", (path_ / authority_name).native(),
+                        merged_authority.error().message);
+    }
     const std::string subject = fmt::format("{} {} {}{}\n", request.role, request.name, fmt::join(request.hosts, " "),
                                             fmt::join(request.groups, " "));
-    if (read_file(name / "subject") == subject) return {};
-    RETURN_IF_ERROR(issue_certificate(authority_directory, request, path_ / name));
-    return write_file(name / "subject", subject);
+    const Path certificate_name = get_certificate_paths(name, request.name).certificate_path;
+    const std::string certificate = read_file(certificate_name);
+    const CertificateState state = inspect_certificate(certificate, authority).value_or(CertificateState());
+    const auto now = std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now());
+    const bool has_subject = read_file(name / "subject") == subject;
+    if (state.is_revoked && has_subject) {
+      warnings_.push_back(
+          fmt::format("{} is revoked; remove {} from the inventory, or delete that file to get a new one",
+                      (path_ / certificate_name).native(), request.name));
+    } else if (!has_subject || !state.is_issued_by_authority || state.expiry_time < now + kRenewalPeriod) {
+      RETURN_IF_ERROR(issue_certificate(authority_directory, request, path_ / name));
+      is_changed_ = true;
+      RETURN_IF_ERROR(write_file(name / "subject", subject));
+    }
+    return write_file(authority_name, *merged_authority);
   }
 
   void add_to_report(GenerationReport& report) const {
     if (is_changed_) (is_new_ ? report.new_names : report.changed_names).push_back(path_.filename());
+    report.warnings.insert(report.warnings.end(), warnings_.begin(), warnings_.end());
   }
 
  private:
   Path path_;
   bool is_new_;
   bool is_changed_ = false;
+  std::vector<std::string> warnings_;
 };
 
 class Generator {
@@ -87,6 +130,7 @@ class Generator {
   Result<GenerationReport> generate_files() {
     for (const Site site : {Site::kSource, Site::kRecovery}) RETURN_IF_ERROR(plan_etcd_growth(site));
     RETURN_IF_ERROR(ensure_authority());
+    ASSIGN_OR_RETURN(report_.warnings, revoke_withdrawn_rights(inventory_, root_, authority_directory_));
     for (const Appliance& appliance : inventory_.appliances) RETURN_IF_ERROR(write_appliance(appliance));
     for (const Host& host : inventory_.hosts) RETURN_IF_ERROR(write_host(host));
     for (const Attacher& attacher : inventory_.attachers) RETURN_IF_ERROR(write_attacher(attacher));

@@ -10,10 +10,11 @@ struct GenerationReport {
   std::vector<std::string> new_names;
   std::vector<std::string> changed_names;
   std::vector<std::string> manual_steps;  // To be done before the new machines are installed.
+  std::vector<std::string> warnings;
 };
 
 // Writes authority/, machines/NAME/ and people/NAME/ below `output_directory`. A later call keeps the authority, and
-// every certificate whose role and addresses are unchanged.
+// every certificate that is revoked, or that has the same role and addresses and does not expire soon.
 Result<GenerationReport> generate_deployment(const Inventory& inventory, const Path& output_directory);
 
 }  // namespace tidemark::deployment

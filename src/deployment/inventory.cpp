@@ -1,5 +1,9 @@
 #include "deployment/inventory.h"
 
+#include <arpa/inet.h>
+
+#include <algorithm>
+#include <array>
 #include <regex>
 
 #include "config/common_keys.h"
@@ -11,9 +15,27 @@ namespace {
 
 constexpr size_t kMaximumAddressBytes = 253;
 
+bool is_ip_address(const std::string& address) {
+  in6_addr parsed{};
+  return inet_pton(AF_INET, address.c_str(), &parsed) == 1 || inet_pton(AF_INET6, address.c_str(), &parsed) == 1;
+}
+
+// etcd binds only to an IP address.
+Result<std::string> convert_listen_address(const std::string& address) {
+  if (is_ip_address(address)) return address;
+  return make_error(ErrorCode::kInvalidArgument, "expected an IP address without a port, got {:?}", address);
+}
+
+// The packaged unit hides these from the appliance.
+bool is_hidden_from_service(const std::string& directory) {
+  return std::ranges::any_of(std::array{"/home/", "/root/", "/run/user/", "/tmp/", "/var/tmp/"},
+                             [&](const char* prefix) { return (directory + '/').starts_with(prefix); });
+}
+
 Result<std::string> convert_address(const std::string& address) {
-  static const std::regex pattern("[A-Za-z0-9][A-Za-z0-9._-]*|[0-9A-Fa-f]*:[0-9A-Fa-f]*:[0-9A-Fa-f:.]*");
-  if (address.size() <= kMaximumAddressBytes && std::regex_match(address, pattern) &&
+  // RFC 1123, section 2.1: a DNS name is never all digits and dots.
+  static const std::regex name_pattern("(?![0-9.]*$)[A-Za-z0-9][A-Za-z0-9._-]*");
+  if (address.size() <= kMaximumAddressBytes && (is_ip_address(address) || std::regex_match(address, name_pattern)) &&
       !is_wildcard_address(format_endpoint(address, 1))) {
     return address;
   }
@@ -28,8 +50,13 @@ void read_appliance(TableReader& table, const TextConverter& convert_name, Appli
   appliance.wan_address = appliance.address;
   table.read_text("wan_address", appliance.wan_address, kOptional, convert_address);
   appliance.listen_address = appliance.address.contains(':') ? "::" : "0.0.0.0";
-  table.read_text("listen_address", appliance.listen_address, kOptional, convert_address);
+  table.read_text("listen_address", appliance.listen_address, kOptional, convert_listen_address);
   table.read_path("data_directory", appliance.data_directory, kOptional);
+  if (is_hidden_from_service(appliance.data_directory)) {
+    table.add_error("data_directory",
+                    "the appliance's systemd unit hides /home, /root, /run/user, /tmp and /var/tmp; choose another "
+                    "directory, such as one below /srv");
+  }
   table.read_flag("etcd", appliance.is_etcd_member);
 }
 
@@ -46,6 +73,7 @@ void read_host(TableReader& table, const TextConverter& convert_name, Host& host
 
 void read_inventory(TableReader& reader, Inventory& inventory) {
   std::set<std::string> used_names;
+  std::set<std::pair<Site, std::string>> used_addresses;
   const TextConverter convert_name = [&used_names](const std::string& name) -> Result<std::string> {
     RETURN_IF_ERROR(validate_name("machine or person", name));
     if (used_names.insert(name).second) return name;
@@ -54,7 +82,10 @@ void read_inventory(TableReader& reader, Inventory& inventory) {
   reader.read_list("admins", inventory.admins, kRequired, convert_name);
   reader.read_list("viewers", inventory.viewers, kOptional, convert_name);
   reader.read_table_array("appliance", [&](TableReader& table) {
-    read_appliance(table, convert_name, inventory.appliances.emplace_back());
+    Appliance& appliance = inventory.appliances.emplace_back();
+    read_appliance(table, convert_name, appliance);
+    if (!appliance.address.empty() && !used_addresses.emplace(appliance.site, appliance.address).second)
+      table.add_error("address", "another appliance of this site has this address");
   });
   reader.read_table_array("host",
                           [&](TableReader& table) { read_host(table, convert_name, inventory.hosts.emplace_back()); });

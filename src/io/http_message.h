@@ -18,6 +18,7 @@ struct HttpRequest {
   HttpHeaders headers;
   std::string body;
   std::optional<PeerIdentity> peer;  // Set by the server if the client presented a certificate, which was verified.
+  std::string peer_certificate;      // That certificate, in DER form.
 };
 
 struct HttpResponse {

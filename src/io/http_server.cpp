@@ -33,6 +33,7 @@ class ServerConnection {
                                             stream_.run_server_handshake(credentials, ClientCertificate::kOptional)));
     if (stream_.has_peer_certificate()) {
       CO_ASSIGN_OR_RETURN(peer_, stream_.get_peer_identity());
+      peer_certificate_ = stream_.encode_peer_certificate();
     }
     while (true) {
       if (!transport_.has_buffered_input()) {
@@ -58,13 +59,18 @@ class ServerConnection {
     if (has_error_code(status, ErrorCode::kUnavailable)) co_return std::unexpected(status.error());
 
     auto& message = parser.get();
+    // The request may have waited for a suspended process, while its client gave up and made later changes.
+    if (status && message.method() != http::verb::get && stream_.get_socket().is_closed()) {
+      co_return make_error(ErrorCode::kUnavailable, "the client has disconnected before its request was read");
+    }
     HttpResponse response;
     if (status) {
       response = co_await handler({.method = message.method_string(),
                                    .target = message.target(),
                                    .headers = read_http_headers(message),
                                    .body = std::move(message.body()),
-                                   .peer = peer_});
+                                   .peer = peer_,
+                                   .peer_certificate = peer_certificate_});
     } else {
       response = create_refusal(status.error(), parser.is_header_done() || message.has_content_length());
     }
@@ -103,6 +109,7 @@ class ServerConnection {
   TlsStream stream_;
   HttpTransport transport_{stream_};
   std::optional<PeerIdentity> peer_;
+  std::string peer_certificate_;
 };
 
 class HttpServer final : public Listener {

@@ -295,6 +295,8 @@ void Socket::move_to_loop(EventLoop& loop) {
   descriptor_ = std::make_unique<PolledDescriptor>(loop, descriptor_->release());
 }
 
+int Socket::get_descriptor() const { return descriptor_->get(); }
+
 FileDescriptor Socket::release_descriptor() { return descriptor_->release(); }
 
 std::unexpected<Error> Socket::make_connection_error(int error_number) const {

@@ -50,6 +50,8 @@ class Socket final : public ByteStream {
   Status set_congestion_control(std::string_view algorithm);
   // No call may be pending.
   void move_to_loop(EventLoop& loop);
+  // It stays the same after move_to_loop.
+  int get_descriptor() const;
   // No call may be pending, and none may follow.
   FileDescriptor release_descriptor();
   const std::string& get_peer_address() const { return peer_address_; }

@@ -10,6 +10,7 @@
 #include "io/event_loop.h"
 #include "io/inline_job_runner.h"
 #include "io/system_network.h"
+#include "io/tls_stream.h"
 #include "io/worker_pool.h"
 
 namespace tidemark {
@@ -36,6 +37,7 @@ void reload_credentials(TlsCredentials& credentials) {
     spdlog::error("certificate_reload_failed error=\"{}\"", status.error().message);
     return;
   }
+  TlsStream::shut_down_untrusted_streams(credentials);
   spdlog::info("certificate_reloaded expiry_time={}", format_time(credentials.get_expiry_time()));
 }
 

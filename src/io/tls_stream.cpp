@@ -2,12 +2,16 @@
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <sys/socket.h>
 
+#include <map>
 #include <mutex>
 
 #include "base/cpu_yield.h"
+#include "base/log.h"
 #include "base/scope_exit.h"
 #include "base/units.h"
+#include "io/certificate_trust.h"
 
 namespace tidemark {
 namespace {
@@ -24,6 +28,22 @@ constexpr const char* kTls12Ciphers = "ECDHE-ECDSA-CHACHA20-POLY1305:ECDHE-RSA-C
 thread_local Buffer spare_input_buffer;
 thread_local std::vector<uint8_t> spare_output_buffer;
 
+// The streams whose handshake has finished. A stream can move to another thread.
+struct StreamRegistry {
+  struct Entry {
+    const TlsCredentials* credentials = nullptr;
+    int descriptor = -1;
+  };
+
+  std::mutex mutex;
+  std::map<const TlsStream*, Entry> streams;
+};
+
+StreamRegistry& get_stream_registry() {
+  static auto* const registry = new StreamRegistry;  // Threads may outlive static objects.
+  return *registry;
+}
+
 }  // namespace
 
 std::string take_tls_error_reason() {
@@ -39,10 +59,39 @@ TlsStream::TlsStream(std::unique_ptr<Socket> socket, Runtime* handshake_runtime)
 
 // RFC 8446, section 6: a connection ends with close_notify, or with the alert that a failed read has produced.
 TlsStream::~TlsStream() {
+  {
+    const std::lock_guard lock(get_stream_registry().mutex);
+    get_stream_registry().streams.erase(this);
+  }
   if (!session_ || is_record_incomplete_) return;
   if (SSL_is_init_finished(session_.get()) == 1) SSL_shutdown(session_.get());
   ERR_clear_error();
   if (!unsent_output_.empty()) socket_->try_write(unsent_output_);
+}
+
+void TlsStream::shut_down_untrusted_streams(const TlsCredentials& credentials) {
+  const std::lock_guard lock(get_stream_registry().mutex);
+  for (const auto& [stream, entry] : get_stream_registry().streams) {
+    if (entry.credentials != &credentials || stream->is_peer_trusted(credentials)) continue;
+    spdlog::warn("untrusted_connection_closed peer={}", stream->socket_->get_peer_address());
+    shutdown(entry.descriptor, SHUT_RDWR);
+  }
+}
+
+Status TlsStream::register_stream(const TlsCredentials& credentials) {
+  // The handshake has verified the peer under the credentials with which it began.
+  if (credentials.get_context() != SSL_get_SSL_CTX(session_.get()) && !is_peer_trusted(credentials)) {
+    return make_error(ErrorCode::kPermissionDenied, "the certificate of peer={} is no longer trusted",
+                      socket_->get_peer_address());
+  }
+  const std::lock_guard lock(get_stream_registry().mutex);
+  get_stream_registry().streams[this] = {&credentials, socket_->get_descriptor()};
+  return {};
+}
+
+bool TlsStream::is_peer_trusted(const TlsCredentials& credentials) const {
+  return !has_peer_certificate() || is_certificate_trusted(credentials, SSL_get0_peer_certificate(session_.get()),
+                                                           SSL_get_peer_cert_chain(session_.get()));
 }
 
 const BIO_METHOD* TlsStream::get_buffer_method() {
@@ -97,7 +146,7 @@ Task<Status> TlsStream::run_client_handshake(const TlsCredentials& credentials,
     co_return make_session_error(SSL_ERROR_SSL);
   }
   SSL_set_connect_state(session_.get());
-  co_return co_await run_handshake();
+  co_return co_await run_handshake(credentials);
 }
 
 Task<Status> TlsStream::run_server_handshake(const TlsCredentials& credentials, ClientCertificate client_certificate,
@@ -109,7 +158,7 @@ Task<Status> TlsStream::run_server_handshake(const TlsCredentials& credentials, 
     co_return make_session_error(SSL_ERROR_SSL);
   }
   SSL_set_accept_state(session_.get());
-  co_return co_await run_handshake();
+  co_return co_await run_handshake(credentials);
 }
 
 Result<bool> TlsStream::advance_handshake() {
@@ -138,7 +187,7 @@ Task<Result<bool>> TlsStream::advance_handshake_in_job() {
   });
 }
 
-Task<Status> TlsStream::run_handshake() {
+Task<Status> TlsStream::run_handshake(const TlsCredentials& credentials) {
   while (true) {
     Result<bool> is_finished;
     if (handshake_runtime_ == nullptr) {
@@ -152,7 +201,7 @@ Task<Status> TlsStream::run_handshake() {
       co_return std::unexpected(is_finished.error());
     }
     CO_RETURN_IF_ERROR(co_await send_ciphertext());
-    if (*is_finished) co_return {};
+    if (*is_finished) co_return register_stream(credentials);
     CO_RETURN_IF_ERROR(co_await receive_ciphertext());
   }
 }
@@ -232,6 +281,14 @@ Task<Status> TlsStream::send_ciphertext() {
 }
 
 bool TlsStream::has_peer_certificate() const { return SSL_get0_peer_certificate(session_.get()) != nullptr; }
+
+std::string TlsStream::encode_peer_certificate() const {
+  uint8_t* bytes = nullptr;
+  const int length = has_peer_certificate() ? i2d_X509(SSL_get0_peer_certificate(session_.get()), &bytes) : 0;
+  std::string encoded(bytes, bytes + std::max(length, 0));
+  OPENSSL_free(bytes);
+  return encoded;
+}
 
 Result<PeerIdentity> TlsStream::get_peer_identity() const {
   if (!has_peer_certificate()) return make_error(ErrorCode::kPermissionDenied, "the peer presented no certificate");

@@ -29,8 +29,12 @@ class TlsStream final : public ByteStream {
   // Sends the closing alert if the socket accepts it at once.
   ~TlsStream() override;
 
-  // Call one of these first. If `expected_host` is given, the server's certificate must name it. A server's refusal of
-  // the client's certificate fails the client's first read, not its handshake.
+  // Shuts down the streams of `credentials` whose peer those no longer trust. Call it on their thread after a reload.
+  static void shut_down_untrusted_streams(const TlsCredentials& credentials);
+
+  // Call one of these first, with credentials that outlive the stream. If `expected_host` is given, the server's
+  // certificate must name it. A server's refusal of the client's certificate fails the client's first read, not its
+  // handshake.
   Task<Status> run_client_handshake(const TlsCredentials& credentials, std::optional<std::string> expected_host);
   Task<Status> run_server_handshake(const TlsCredentials& credentials, ClientCertificate client_certificate,
                                     TlsVersions versions = TlsVersions::kOnly13);
@@ -42,6 +46,8 @@ class TlsStream final : public ByteStream {
   Task<Status> send_close_notification();
 
   bool has_peer_certificate() const;
+  // Returns it in DER form, or an empty string.
+  std::string encode_peer_certificate() const;
   Result<PeerIdentity> get_peer_identity() const;
   // kPermissionDenied unless the peer's certificate has the appliance role.
   Status verify_peer_is_appliance() const;
@@ -53,7 +59,9 @@ class TlsStream final : public ByteStream {
   static int write_ciphertext(BIO* bio, const char* source, size_t size, size_t* byte_count);
 
   Status create_session(const TlsCredentials& credentials, int verify_mode);
-  Task<Status> run_handshake();
+  Task<Status> run_handshake(const TlsCredentials& credentials);
+  Status register_stream(const TlsCredentials& credentials);
+  bool is_peer_trusted(const TlsCredentials& credentials) const;
   // These two return false if they need more ciphertext.
   Result<bool> advance_handshake();
   Task<Result<bool>> advance_handshake_in_job();

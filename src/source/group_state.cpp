@@ -121,6 +121,7 @@ pb::SourceReport SourceGroupState::build_report() const {
       host.set_problem(refused->second.problem);
     }
     if (host.presence() == pb::SourceReport::PRESENCE_DETACHED) {
+      host.set_stopped_us(get_silence(name).count());
       const std::optional<Duration> lag = compute_detached_lag(name);
       if (!lag) host.mutable_report()->set_is_lag_unknown(true);
       report.set_lag_us(std::max(report.lag_us(), lag.value_or(0us).count()));

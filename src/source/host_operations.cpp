@@ -1,5 +1,6 @@
 #include "source/host_operations.h"
 
+#include "control/command_log.h"
 #include "control/hold.pb.h"
 #include "protocol/group_spec.h"
 
@@ -12,6 +13,7 @@ constexpr Duration kConnectionTimeout = 2s;
 constexpr Duration kPresenceInterval = 500ms;
 constexpr Duration kHoldTimeout = 45s;
 constexpr int kSilentCheckLimit = 20;
+constexpr size_t kMaximumStoredMismatchCount = 100;
 
 Task<Result<Json>> call_host(std::shared_ptr<RpcConnection> connection, AdminRequest request) {
   pb::RunHostOperation message;
@@ -79,6 +81,48 @@ bool is_reported_as_refused(const SourceGroupState& state, const pb::StreamSpec&
          });
 }
 
+CommandLog get_commands(const SourceGroupState& state) { return {state.context.mirror, state.leadership.group}; }
+
+// Returns the result of an attempt of `request` that has found mismatches, which it may have repaired since.
+Result<std::optional<Json>> find_verify_result(const SourceGroupState& state, const AdminRequest& request) {
+  const CommandLog commands = get_commands(state);
+  if (!commands.contains_command(request)) return std::nullopt;
+  if (std::optional<Json> result = commands.find_result(request)) return result;
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "an earlier attempt with operation_id={} has found mismatches; see `bookmark list` for the content "
+                    "before its repair",
+                    request.operation_id);
+}
+
+// Returns the stored result, which may be that of a concurrent attempt.
+Task<Result<Json>> store_verify_result(SourceGroupState& state, AdminRequest request, Json result) {
+  Json stored = result;
+  auto& mismatches = stored["mismatches"].get_ref<Json::array_t&>();
+  if (mismatches.size() > kMaximumStoredMismatchCount) {
+    stored["warnings"].push_back(
+        fmt::format("only {} of mismatch_count={} are listed, because the request was repeated",
+                    kMaximumStoredMismatchCount, mismatches.size()));
+    mismatches.resize(kMaximumStoredMismatchCount);
+  }
+  while (true) {
+    CO_ASSIGN_OR_RETURN(std::optional<Json> other_result, find_verify_result(state, request));
+    if (other_result) co_return *std::move(other_result);
+    CommandLog commands = get_commands(state);
+    CO_RETURN_IF_ERROR(commands.add_command(request, CommandKind::kCreation));
+    commands.set_result(request, stored);
+    Transaction transaction;
+    commands.add_to_transaction(transaction, state.context.runtime.generate_random());
+    const int64_t log_revision = commands.get_condition().revision;
+    const Status status = co_await state.commit(std::move(transaction));
+    if (status) co_return result;
+    if (get_commands(state).get_condition().revision != log_revision) continue;
+    co_return make_error(ErrorCode::kUnavailable,
+                         "volumes differ from their copies, which stay unchanged because the source site's etcd has "
+                         "not stored that result: {}",
+                         status.error().message);
+  }
+}
+
 }  // namespace
 
 Task<Result<Json>> verify_group(SourceGroupState& state, AdminRequest request) {
@@ -108,13 +152,20 @@ Task<Result<Json>> verify_group(SourceGroupState& state, AdminRequest request) {
     compared_bytes += host_bytes.get<uint64_t>();
   }
   Json result{{"ok", mismatches.empty()}, {"mismatches", mismatches}, {"compared_bytes", compared_bytes}};
-  if (mismatches.empty()) co_return result;
+  // An earlier attempt stores its result before it repairs, so this finds one whose repair the comparison has seen.
+  CO_ASSIGN_OR_RETURN(const std::optional<Json> earlier_result, find_verify_result(state, request));
+  if (mismatches.empty()) co_return earlier_result.value_or(result);
   CO_ASSIGN_OR_RETURN(const Json hold_fields,
                       co_await hold_newest_point(state, pb::HOLD_CAUSE_REPAIR, mismatching_hosts));
   result.update(hold_fields);
+  CO_ASSIGN_OR_RETURN(result, co_await store_verify_result(state, request, std::move(result)));
   request.operation = "verify.repair";
-  for (const std::string& host : mismatching_hosts)
-    CO_RETURN_IF_ERROR(co_await run_host_operation(state, host, request));
+  for (const std::string& host : mismatching_hosts) {
+    if (const Result<Json> repair = co_await run_host_operation(state, host, request); !repair) {
+      result["warnings"].push_back(fmt::format("the copies of host={} may not be repaired; run `verify` again: {}",
+                                               host, repair.error().message));
+    }
+  }
   co_return result;
 }
 

@@ -1,5 +1,6 @@
 #include "source/report_exchange.h"
 
+#include "control/group_health.h"
 #include "control/group_status.h"
 #include "source/latency_monitor.h"
 #include "source/ordering_repair.h"
@@ -58,6 +59,7 @@ Task<Result<Json>> ReportExchange::get_status() {
   for (const std::string& warning : list_slow_appliance_warnings(state_.context.membership)) {
     status["warnings"].push_back(warning);
   }
+  update_health(status);
   if (state_.recovery_report && state_.recovery_report->resync_bytes_total() > stored->resync_bytes_total()) {
     // No later coordinator may show a lower total, but status stays available without etcd.
     std::ignore = co_await run_with_timeout(runtime, kStatusCommitTimeout, store_report());

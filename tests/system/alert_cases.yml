@@ -24,6 +24,15 @@ tests:
           - {labels: '{alertname="TidemarkGroupLagging"}', value: 1}
           - {labels: '{alertname="TidemarkSiteUnavailable"}', value: 1}
           - {labels: '{alertname="TidemarkCertificateExpiring"}', value: 1}
+  - name: a brief lag does not restart the wait for a lasting reason
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_group_health{group="db",site="recovery"}', values: 1x5 2 1x8}
+    promql_expr_test:
+      - expr: count by (group) (ALERTS{alertstate="firing",alertname="TidemarkGroupNotProtected"})
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{group="db"}', value: 1}
   - name: a group without lag raises alerts if it cannot fail over or has another reason
     interval: 1m
     input_series:

@@ -1,5 +1,6 @@
 """Certificates, roles and file modes."""
 
+import contextlib
 import signal
 import stat
 import time
@@ -8,7 +9,13 @@ from pathlib import Path
 import pytest
 
 from harness import CommandError, get_binary_path, run_command, run_tidemark, wait_until
-from harness.https import get_credentials_directory, issue_certificate, send_request, write_client_config
+from harness.https import (
+    get_credentials_directory,
+    issue_certificate,
+    open_connection,
+    send_request,
+    write_client_config,
+)
 
 
 def get_daemon_names(cluster):
@@ -66,6 +73,35 @@ def test_revoked_certificates_are_refused_after_a_reload(cluster):
     cluster.start_cluster()
     cluster.run_load(count=100)
     cluster.check_replication()
+
+
+def test_reload_ends_the_connections_and_sessions_of_a_revoked_certificate(cluster):
+    def sign_in(name):
+        credentials = issue_certificate(cluster, "admin", name)
+        url = send_request(cluster, credentials, "POST", "/v1/login-links").parse_json()["url"]
+        with contextlib.closing(open_connection(cluster, None)) as browser:
+            browser.request("GET", url[url.index("/login") :])
+            cookie = browser.getresponse().headers["set-cookie"].partition(";")[0]
+        return credentials, open_connection(cluster, credentials), {"Cookie": cookie}
+
+    def get_http_status(connection):
+        connection.request("GET", "/v1/session")
+        with connection.getresponse() as response:
+            response.read()
+            return response.status
+
+    alice, alice_connection, alice_cookie = sign_in("alice")
+    _, bob_connection, bob_cookie = sign_in("bob")
+    assert get_http_status(alice_connection) == get_http_status(bob_connection) == 200
+    run_tidemark("certificate", "revoke", alice["certificate"], authority_dir=get_credentials_directory(cluster))
+    cluster.signal_nodes(signal.SIGHUP, "recovery0")
+    wait_until(lambda: "certificate_reloaded" in cluster.read_log("recovery0"), "the reload")
+    with pytest.raises(OSError):
+        get_http_status(alice_connection)
+    assert send_request(cluster, None, "GET", "/v1/session", headers=alice_cookie).status == 401
+    assert get_http_status(bob_connection) == 200
+    assert send_request(cluster, None, "GET", "/v1/session", headers=bob_cookie).status == 200
+    assert cluster.read_log("recovery0").count("untrusted_connection_closed") == 1
 
 
 @pytest.mark.parametrize("role", ["splitter", "appliance"])

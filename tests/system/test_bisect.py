@@ -1,9 +1,12 @@
 """`tidemark bisect` with a real check command."""
 
 import json
+import os
+import shutil
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -55,7 +58,7 @@ def test_names_the_first_bad_write_among_thousands(start_cluster):
     assert (write["volume"], write["offset"], write["length"]) == ("host1-vol0", MARKER_OFFSET, len(MARKER))
     assert write["point"] == result["first_bad_point"] and result["gap"] is None
     assert cluster.list_writes(result["last_good_point"], 1)["writes"] == [write]
-    assert result["check_count"] < 25 and list_images(cluster) == []
+    assert result["check_count"] < 27 and list_images(cluster) == []
 
 
 def test_reports_a_change_inside_a_gap(cluster):
@@ -95,3 +98,61 @@ def test_interruption_closes_the_image(cluster):
         wait_until(lambda: list_images(cluster), "the first image")
         process.send_signal(signal.SIGINT)
     assert process.returncode == 1 and list_images(cluster) == []
+
+
+def write_between_bookmarks(cluster, between=lambda: None):
+    cluster.create_bookmark("good")
+    between()
+    cluster.run_load(count=100, working_set="8MiB")
+    write_marker(cluster)
+    cluster.create_bookmark("bad")
+
+
+def test_check_that_fails_once_for_another_cause_names_no_write(cluster, scratch_directory):
+    write_between_bookmarks(cluster)
+    script = f'echo >>{scratch_directory}/count; [ "$(wc -l <{scratch_directory}/count)" != 3 ] && exec "$@"'
+    with pytest.raises(CommandError, match="both passed and failed"):
+        run_bisect(cluster, check=["sh", "-c", script, "sh", *CHECK_COMMAND])
+
+
+def test_point_without_the_checked_volume_has_no_verdict(cluster):
+    def remove_and_add_volume():
+        cluster.run_admin_command("volume", "remove", "group0", "host1-vol0", yes=True)
+        cluster.run_load(cluster.get_volumes(host="host0"), count=3000, queue_depth=8)
+        wait_until(lambda: cluster.run_admin_command("volume", "add", "group0", "host1:host1-vol0"), "the volume")
+
+    cluster.run_admin_command("group", "set-mode", "group0", "sync")
+    cluster.set_link(rtt="2ms")
+    write_between_bookmarks(cluster, remove_and_add_volume)
+    with pytest.raises(CommandError, match="lacks volumes=host1-vol0"):
+        run_bisect(cluster)
+    assert list_images(cluster) == []
+
+
+def test_verdict_on_a_revoked_image_is_not_used(mount_small_disk, start_cluster, scratch_directory):
+    cluster = start_cluster(volume_size="16MiB", volumes_per_host=1)
+    cluster.stop_nodes("recovery0")
+    cluster.wait_for_group_status(site="recovery", degraded=True)
+    cluster.create_bookmark()
+    directory = Path(cluster.get_node("recovery0")["data_directory"])
+    saved_directory = cluster.save_data_directory("recovery0")
+    mount_small_disk(directory)
+    shutil.copytree(saved_directory, directory, dirs_exist_ok=True)
+    cluster.start_nodes("recovery0")
+    cluster.wait_for_group_status(site="recovery", degraded=False)
+    write_between_bookmarks(cluster)
+    waiting_path = scratch_directory / "waiting"
+    script = (
+        f'qemu-io -f raw -c "write 0 1M" "$1"; touch {waiting_path}; while [ -e {waiting_path} ]; do sleep 0.1; done'
+    )
+    command = build_command(cluster, "good", "bad", ["sh", "-c", script, "sh", "{host1-vol0}"])
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as bisect:
+        try:
+            wait_until(waiting_path.exists, "the first check")
+            with open(directory / "filler", "wb") as filler:
+                os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(directory).free - (5 << 20))
+            wait_until(lambda: list_images(cluster)[0]["revoked"], "the revocation")
+            waiting_path.unlink()
+            assert "was revoked during its check" in bisect.communicate(timeout=60)[0]
+        finally:
+            bisect.terminate()

@@ -341,6 +341,8 @@ def test_salvage_image_is_opened_and_deleted(cluster, dashboard):
     dashboard.click_button("Close", "dialog")
     (image,) = cluster.run_admin_command("image", "list", "group0")["images"]
     assert hash_volumes(image) == expected_hashes
+    dashboard.wait_for_text(image["image"], "[aria-label='Test images']")
+    assert "UTC" not in dashboard.get_texts("[aria-label='Test images']")[0]
     cluster.run_admin_command("image", "close", image["image"])
     dashboard.click_button("Delete", "section[@aria-label='Salvage images']")
     dashboard.confirm_action("Delete salvage image", "group0")
@@ -408,3 +410,89 @@ def test_controls_and_reasons_fit_a_laptop_and_a_phone(cluster, dashboard):
             metrics = {"width": width, "height": 2400, "deviceScaleFactor": 1, "mobile": False}
             dashboard.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
             assert dashboard.list_overflowing_texts() == [], f"width={width}"
+
+
+def test_failover_dialog_states_the_age_and_what_a_silent_host_holds_back(cluster, dashboard):
+    dashboard.sign_in(cluster, "#/groups/group0")
+    dashboard.click_button("Fail over to latest")
+    dashboard.wait_for_text("It uses the latest point, now point", "dialog")
+    assert dashboard.get_texts("dialog .alert") == []
+    cluster.kill_nodes("host1")
+    dashboard.wait_for_text("the other hosts' newer writes are left out", "dialog .alert")
+    dashboard.wait_for_text("s old", "dialog")
+    cluster.set_link(down=True)
+    dashboard.wait_for_text("host0, host1 may keep accepting writes", "dialog .alert")
+    dashboard.wait_for_text("State\nunknown", ".tile")
+
+
+def test_failover_from_an_old_dialog_does_not_follow_a_failback(cluster, dashboard):
+    dashboard.sign_in(cluster, "#/groups/group0")
+    dashboard.click_button("Fail over to latest")
+    dashboard.delay_requests("/failover")
+    dashboard.confirm_action("Fail over", "group0")
+    cluster.fail_over()
+    cluster.run_admin_command("failback", "group0", yes=True)
+    dashboard.release_requests()
+    dashboard.wait_for_text("Nothing was changed", "dialog .alert")
+    assert cluster.get_group_status()["state"] != "failed_over"
+
+
+def test_failover_that_is_repeated_after_a_lost_reply_reports_the_first_point(cluster, dashboard):
+    dashboard.sign_in(cluster, "#/groups/group0")
+    dashboard.driver.execute_script(
+        """
+        const sendRequest = fetch;
+        window.fetch = async (path, options) => {
+          const response = await sendRequest(path, options);
+          if (!path.endsWith("/failover") || window.lostReply) return response;
+          window.lostReply = await response.json();
+          throw new TypeError("the reply is lost");
+        };"""
+    )
+    dashboard.click_button("Fail over to latest")
+    dashboard.confirm_action("Fail over", "group0")
+    dashboard.wait_for_text("The outcome is unknown", "dialog .alert")
+    dashboard.click_button("Fail over", "dialog")
+    point = dashboard.driver.execute_script("return lostReply.point")
+    dashboard.wait_for_text(f"The recovery site serves point {point} (", "dialog")
+
+
+def test_delete_dialog_follows_a_hold_and_closes_with_its_page(cluster, dashboard):
+    cluster.create_bookmark("nightly")
+    dashboard.sign_in(cluster)
+    dashboard.find_element("tbody a").click()
+    dashboard.click_button("Delete")
+    dashboard.wait_for_text("Deletes nightly of group0", "dialog")
+    cluster.run_admin_command("bookmark", "hold", "group0", "nightly", "1h")
+    dashboard.wait_for_text("This ends its hold", "dialog .alert")
+    assert not dashboard.find_button("Delete bookmark", "dialog").is_enabled()
+    dashboard.driver.back()
+    wait_until(lambda: not dashboard.get_texts("dialog"), "the dialog to close")
+
+
+def test_timeout_of_one_site_is_not_blamed_on_the_appliance(cluster, dashboard):
+    dashboard.sign_in(cluster)
+    dashboard.wait_for_text("protected", ".badge.ok")
+    dashboard.driver.execute_script(
+        """
+        const sendRequest = fetch;
+        const timeout = new DOMException("", "TimeoutError");
+        window.fetch = (path, options) =>
+          path.includes("site=source") ? Promise.reject(timeout) : sendRequest(path, options);
+        """
+    )
+    dashboard.wait_for_text("No answer to /v1/appliances?site=source", ".alert")
+    assert not any("does not answer" in text or "dimmed" in text for text in dashboard.get_texts(".alert"))
+
+
+def test_trimmed_selection_has_no_operations_and_a_used_link_is_reported(cluster, dashboard):
+    point = cluster.create_bookmark()["point"]
+    link = cluster.run_admin_command("dashboard")["url"]
+    for _ in range(2):
+        dashboard.driver.get(link + "#/groups/group0")
+    dashboard.wait_for_text("That link was used", ".alert")
+    dashboard.go_to_point(point)
+    dashboard.wait_for_text(f"Point {point} at", "#selection")
+    cluster.run_admin_command("group", "update", "group0", retention="1s", yes=True)
+    dashboard.wait_for_text("is no longer offered", "#selection")
+    assert not dashboard.find_button("Roll back to this point").is_enabled()

@@ -32,6 +32,11 @@ def test_generated_deployment_replicates_and_admits_another_etcd_member(scratch_
         assert run_tidemark("bookmark", "create", "db", "first", config=config)["point"]
 
         key = (machines / "r0/tls/r0.key").read_text()
+        # etcdctl cannot read an authority's file that has a revocation list.
+        authority_directory = scratch_directory / "output/authority"
+        options = {"authority_dir": authority_directory, "output_dir": scratch_directory}
+        revoked_path = run_tidemark("certificate", "issue", "viewer", "bob", **options)["certificate"]
+        run_tidemark("certificate", "revoke", revoked_path, authority_dir=authority_directory)
         report = generate_files(scratch_directory, inventory + format_appliance("r1", "recovery", f"{network}.3"))
         assert report["new"] == ["r1"]
         assert (machines / "r0/tls/r0.key").read_text() == key
@@ -43,6 +48,31 @@ def test_generated_deployment_replicates_and_admits_another_etcd_member(scratch_
             return len(run_tidemark("appliance", "list", site="recovery", config=config)["appliances"])
 
         wait_until(lambda: count_appliances() == 2, "the registration of r1")
+
+
+def test_appliance_uses_an_etcd_member_that_joins_later(scratch_directory, capfd):
+    network = f"127.{random.randrange(1, 255)}.{random.randrange(1, 255)}"
+    inventory = 'admins = ["admin"]\n' + format_appliance("s0", "source", f"{network}.1")
+    inventory += format_appliance("r0", "recovery", f"{network}.2")
+    generate_files(scratch_directory, inventory)
+    machines = scratch_directory / "output/machines"
+    with contextlib.ExitStack() as exit_stack:
+        start_machine(exit_stack, machines / "r0")
+        (step,) = generate_files(scratch_directory, inventory + format_appliance("r1", "recovery", f"{network}.3"))[
+            "manual_steps"
+        ]
+        add_command = shlex.split(relocate_paths(step.removeprefix("On r0, as root: "), machines / "r0"))
+        wait_until(lambda: run_command(*add_command), "the new member")
+        start_machine(exit_stack, machines / "r1").kill()
+        connections = ["ss", "--no-header", "--tcp", "--processes", "dst", f"{network}.3:2379"]
+        etcdctl = add_command[: add_command.index("member")]
+        wait_until(lambda: f"{network}.3:2379" in run_command(*etcdctl, "member", "list"), "the start of the member")
+        old_member = next(line for line in run_command(*etcdctl, "member", "list").splitlines() if " r0," in line)
+        wait_until(lambda: "etcd_member_discovered" in capfd.readouterr().err, "the discovery", timeout_seconds=60)
+        wait_until(lambda: run_command(*etcdctl, "member", "remove", old_member.split(",")[0]), "the removal")
+        wait_until(lambda: "tidemark" in run_command(*connections), "a connection to the new member")
+        config = scratch_directory / "output/people/admin/client.toml"
+        wait_until(lambda: "list_unconfirmed" not in run_tidemark("appliance", "list", config=config), "a current list")
 
 
 def test_example_gives_valid_scripts_and_a_second_run_changes_nothing(scratch_directory):

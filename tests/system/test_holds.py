@@ -110,15 +110,19 @@ def test_last_image_of_an_excluded_host_is_held_when_its_only_copy_returns(start
     assert "no available copy" in str(failover["warnings"])
 
 
-def test_rollbacks_evict_only_their_own_bookmarks(start_cluster):
+def test_many_rollbacks_keep_every_undo_bookmark(start_cluster):
     cluster = start_cluster(hosts=1, volumes_per_host=1, rtt="1ms")
     cluster.create_bookmark("before-rollback-test", hold="1h")
     undo_names = [
         cluster.run_admin_command("rollback", "group0", at="before-rollback-test", yes=True)["undo_bookmark"]
         for _ in range(17)
     ]
-    wait_until(lambda: undo_names[1] not in list_bookmarks(cluster), "the eviction of the second undo bookmark")
-    assert set(list_bookmarks(cluster)) == {"before-rollback-test", undo_names[0], *undo_names[2:]}
+    # The pass that would delete a bookmark also releases this one's pin, after which trimming passes it.
+    cluster.create_bookmark("brief", hold="100ms")
+    cluster.run_admin_command("group", "update", "group0", retention="1s", yes=True)
+    wait_until(lambda: not list_bookmarks(cluster)["brief"]["offered"], "a maintenance pass")
+    offered_names = {name for name, entry in list_bookmarks(cluster).items() if entry["offered"]}
+    assert offered_names == {"before-rollback-test", *undo_names}
 
 
 def test_planned_failover_succeeds_only_if_production_was_drained(cluster):
@@ -219,3 +223,11 @@ def test_deleting_a_group_with_a_salvage_image_requires_force(cluster):
     with pytest.raises(CommandError, match=f"salvage={salvage} .* --force"):
         cluster.run_admin_command("group", "delete", "group0", yes=True)
     cluster.run_admin_command("group", "delete", "group0", yes=True, force=True)
+
+
+def test_longer_hold_of_an_exclusion_bookmark_outlasts_the_exclusion(cluster):
+    (name,) = cluster.fail_over(exclude_host="host1")["exclusion_bookmarks"]
+    cluster.run_admin_command("bookmark", "hold", "group0", name, "30d")
+    cluster.run_admin_command("failback", "group0", yes=True)
+    wait_until(lambda: not list_bookmarks(cluster)[name].get("held_indefinitely"), "the end of the exclusion")
+    assert list_bookmarks(cluster)[name]["hold_remaining_seconds"] > 29 * 86400

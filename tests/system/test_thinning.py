@@ -40,9 +40,9 @@ def test_a_point_before_a_repeated_overwrite_is_kept_and_works_with_every_comman
 
     status = cluster.wait_for_group_status(site="recovery", retention_shortfall=True)
     assert parse_time(status["oldest_time"]) > intact_seconds > parse_time(status["thinned_history"]["oldest_time"])
-    assert status["thinned_history"]["limit_bytes"] == 2 * JOURNAL_BYTES
+    assert status["thinned_history"]["limit_bytes"] == 3 * JOURNAL_BYTES
     assert any("thinned" in reason for reason in status["reasons"])
-    cluster.run_admin_command("group", "update", "group0", thinned_size=2 * JOURNAL_BYTES, yes=True)
+    cluster.run_admin_command("group", "update", "group0", thinned_size=3 * JOURNAL_BYTES, yes=True)
     cluster.wait_for_group_status(retention_shortfall=False, health="ok")
     intact_time = datetime.fromtimestamp(intact_seconds, timezone.utc).isoformat()
     resolved = cluster.run_admin_command("point", "resolve", "group0", at=intact_time)

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from harness import CommandError, connect_nbd, hash_volumes, wait_until
+from harness.https import issue_certificate, send_request
 
 MEBIBYTE = 1 << 20
 
@@ -54,6 +55,22 @@ def test_change_behind_splitter_is_found_and_resynced(cluster, is_hole):
     # Production may be the corrupt side.
     cluster.run_admin_command("rollback", "group0", at=result["undo_bookmark"], yes=True)
     assert cluster.hash_production() == original_hashes
+
+
+def test_repeated_request_reports_the_mismatch_that_the_first_has_repaired(cluster):
+    with open(cluster.get_volumes()[0]["path"], "r+b") as file:
+        file.write(os.urandom(64))
+    credentials = issue_certificate(cluster, "admin", "script")
+
+    def send_verify(operation_id):
+        body = {"operation_id": operation_id}
+        return send_request(cluster, credentials, "POST", "/v1/groups/group0/verify", body, "source0").parse_json()
+
+    first_result = send_verify("7")
+    assert first_result["mismatches"] and first_result["undo_bookmark"]
+    wait_until(lambda: cluster.hash_new_point() == cluster.hash_production(), "the repair")
+    assert send_verify("7") == first_result
+    assert send_verify("8")["ok"]
 
 
 def flip_stored_block(cluster, block):

@@ -15,6 +15,7 @@ inline constexpr size_t kMaximumImageCount = 64;
 inline constexpr size_t kMaximumSalvageCount = 32;
 inline constexpr size_t kMaximumBookmarkCount = 1000;
 inline constexpr size_t kMaximumHeldBookmarkCount = 64;
+inline constexpr size_t kMaximumAutomaticHoldCount = 256;
 inline constexpr size_t kMaximumSizeChangeCount = 64;  // Per volume, within the retained history.
 
 inline constexpr uint64_t kMaximumVolumeBytes = uint64_t{256} << 40;

@@ -7,6 +7,7 @@
 #include "coordinator/commands/volume_selection.h"
 #include "coordinator/placement/copy_placement.h"
 #include "coordinator/retention/kept_points.h"
+#include "coordinator/retention/settings_loss.h"
 #include "coordinator/workflows/host_progress.h"
 #include "coordinator/workflows/restore_steps.h"
 #include "coordinator/workflows/salvage_images.h"
@@ -170,7 +171,7 @@ Task<Result<Json>> update_group(GroupContext& group, AdminRequest request) {
   CO_RETURN_IF_ERROR(co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
     ASSIGN_OR_RETURN(pb::GroupSettings settings, parse_settings(request, draft.spec->settings()));
     *draft.spec.edit_value().mutable_settings() = std::move(settings);
-    return {};
+    return request.has_flag(kKeepHistoryArgument) ? check_settings_keep_history(group, *draft.spec) : Status();
   }));
   CO_RETURN_IF_ERROR(co_await limit_control_wait(group.runtime, repair_placement(group)));
   co_return describe_settings(group.appliance, *group.store.get_spec());

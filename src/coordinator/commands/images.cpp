@@ -43,7 +43,7 @@ bool takes_space_on(const GroupContext& group, const pb::ImageRecord& image, con
   });
 }
 
-Task<Status> delete_image_record(ApplianceContext& appliance, std::string image_id) {
+Task<Status> delete_image_record(ApplianceContext& appliance, std::string image_id, bool& was_revoked) {
   CO_RETURN_IF_ERROR(co_await appliance.mirror.synchronize());
   if (!get_image(appliance, image_id).exists()) {
     co_return make_error(ErrorCode::kNotFound, "image={} is not open; see `image list`", image_id);
@@ -52,6 +52,7 @@ Task<Status> delete_image_record(ApplianceContext& appliance, std::string image_
     co_return make_error(ErrorCode::kFailedPrecondition, "image={} is a salvage image; use `salvage delete`", image_id);
   }
   for (Image image = get_image(appliance, image_id); image.exists(); image = get_image(appliance, image_id)) {
+    was_revoked = image->is_revoked();
     Status status = co_await commit_until_decided(appliance.runtime, appliance.mirror,
                                                   {{image.get_condition()}, {make_delete(image.key)}});
     if (!has_error_code(status, ErrorCode::kConflict)) co_return status;
@@ -59,8 +60,8 @@ Task<Status> delete_image_record(ApplianceContext& appliance, std::string image_
   co_return Status{};
 }
 
-// Commits the image's record and pin. Returns the warning about its point, if there is one.
-Task<Result<std::string>> create_image(GroupContext& group, AdminRequest request, std::string image_id) {
+// Commits the image's record and pin.
+Task<Result<ResolvedPoint>> create_image(GroupContext& group, AdminRequest request, std::string image_id) {
   const std::string when = request.get_argument("at");
   CO_ASSIGN_OR_RETURN(const HostSet excluded_hosts, parse_excluded_hosts(request, *group.store.get_spec()));
   CO_ASSIGN_OR_RETURN(const ResolvedPoint resolved, co_await resolve_point(group, when, excluded_hosts));
@@ -77,7 +78,15 @@ Task<Result<std::string>> create_image(GroupContext& group, AdminRequest request
     for (const StreamId stream_id : points.list_streams_at(point.gsn, excluded_hosts)) image.add_stream_ids(stream_id);
     return add_test_image(group, draft, request, image, make_pin("", point, excluded_hosts));
   }));
-  co_return resolved.warning;
+  co_return resolved;
+}
+
+// For a repeated attempt. A relative time may have moved on to another point, about which it says nothing.
+Task<ResolvedPoint> resolve_existing_image(GroupContext& group, AdminRequest request, Point point) {
+  const Result<HostSet> excluded_hosts = parse_excluded_hosts(request, *group.store.get_spec());
+  if (!excluded_hosts) co_return ResolvedPoint{point};
+  const Result<ResolvedPoint> resolved = co_await resolve_point(group, request.get_argument("at"), *excluded_hosts);
+  co_return resolved && resolved->point.gsn == point.gsn ? *resolved : ResolvedPoint{point};
 }
 
 Task<Status> commit_revocation(GroupContext& group, std::string image_id, std::string appliance) {
@@ -135,11 +144,15 @@ Status add_test_image(const GroupContext& group, GroupDraft& draft, const AdminR
 
 Task<Result<Json>> open_image(GroupContext& group, AdminRequest request) {
   const std::string image_id = derive_image_id(group, request);
-  std::string warning;
-  if (!get_image(group.appliance, image_id).exists()) {
-    CO_ASSIGN_OR_RETURN(warning, co_await create_image(group, std::move(request), image_id));
+  ResolvedPoint resolved;
+  if (const Image image = get_image(group.appliance, image_id); image.exists()) {
+    resolved = co_await resolve_existing_image(group, std::move(request), from_proto(image->point()));
+  } else {
+    CO_ASSIGN_OR_RETURN(resolved, co_await create_image(group, std::move(request), image_id));
   }
-  co_return co_await wait_for_image(group, image_id, std::move(warning));
+  CO_ASSIGN_OR_RETURN(Json result, co_await wait_for_image(group, image_id, ""));
+  add_resolution_fields(result, resolved);
+  co_return result;
 }
 
 Task<Result<Json>> wait_for_image(GroupContext& group, std::string image_id, std::string warning) {
@@ -165,8 +178,10 @@ Task<Result<Json>> list_images(GroupContext& group, AdminRequest /*request*/) {
 
 Task<Result<Json>> close_image(ApplianceContext& appliance, AdminRequest request) {
   const std::string image_id = request.get_argument("image");
-  CO_RETURN_IF_ERROR(co_await limit_control_wait(appliance.runtime, delete_image_record(appliance, image_id)));
-  co_return Json{{"image", image_id}};
+  bool was_revoked = false;
+  CO_RETURN_IF_ERROR(
+      co_await limit_control_wait(appliance.runtime, delete_image_record(appliance, image_id, was_revoked)));
+  co_return Json{{"image", image_id}, {"revoked", was_revoked}};
 }
 
 void release_closed_images(const GroupContext& group, GroupDraft& draft) {

@@ -61,8 +61,8 @@ void replace_write(Transaction& transaction, Transaction::Write write) {
 }
 
 Duration get_remaining_hold(const GroupStore& store, const pb::BookmarkRecord& bookmark) {
-  if (bookmark.is_held_indefinitely()) return kAutomaticHoldDuration;
-  return std::max(Duration(bookmark.hold_end_us()) - store.get_elapsed_time(), Duration::zero());
+  return std::max(Duration(bookmark.hold_end_us()) - store.get_elapsed_time(),
+                  bookmark.is_held_indefinitely() ? kAutomaticHoldDuration : Duration::zero());
 }
 
 Result<Bookmark> get_requested_bookmark(const GroupContext& group, const AdminRequest& request) {
@@ -85,7 +85,8 @@ Json describe_bookmark(const std::string& name, Point point) {
 
 void set_bookmark(GroupContext& group, GroupDraft& draft, pb::BookmarkRecord record, Duration hold) {
   if (hold > Duration::zero()) {
-    record.set_hold_end_us((group.store.get_elapsed_time() + hold).count());
+    record.set_hold_end_us(std::max((group.store.get_elapsed_time() + hold).count(),
+                                    group.store.get_bookmark(record.name())->hold_end_us()));
     // An existing pin records which streams have lost the point.
     if (const std::string pin_name = kBookmarkPinPrefix + record.name();
         find_pin(*draft.retention, pin_name) == nullptr) {
@@ -140,15 +141,14 @@ Task<Result<Json>> hold_bookmark(GroupContext& group, AdminRequest request) {
     ASSIGN_OR_RETURN(const Bookmark bookmark, get_requested_bookmark(group, request));
     const Point point = from_proto(bookmark->point());
     RETURN_IF_ERROR(check_point_is_offered(group, point.gsn, to_host_set(bookmark->excluded_hosts())));
-    if (bookmark->is_held_indefinitely()) {
-      return make_error(ErrorCode::kFailedPrecondition, "bookmark={} is already held without a time limit", name);
-    }
     const Duration remaining_hold = get_remaining_hold(group.store, *bookmark);
-    if (remaining_hold == 0us || bookmark->cause() != pb::HOLD_CAUSE_OPERATOR) {
-      RETURN_IF_ERROR(check_hold_is_allowed(group, *draft.retention));
-    }
     pb::BookmarkRecord record = *bookmark;
-    record.set_cause(pb::HOLD_CAUSE_OPERATOR);  // No later automatic hold may evict it.
+    // The cause of an indefinite hold decides when its expiry starts.
+    if (!bookmark->is_held_indefinitely()) {
+      if (remaining_hold == 0us || bookmark->cause() != pb::HOLD_CAUSE_OPERATOR)
+        RETURN_IF_ERROR(check_hold_is_allowed(group, *draft.retention));
+      record.set_cause(pb::HOLD_CAUSE_OPERATOR);
+    }
     const Duration new_hold = std::max(hold, remaining_hold);
     set_bookmark(group, draft, std::move(record), new_hold);
     result = describe_bookmark(name, point);

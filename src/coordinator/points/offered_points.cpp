@@ -107,9 +107,11 @@ void OfferedPoints::set_retention(const pb::Retention& retention) {
   trim_point_ = {from_proto(retention.trim_point()), to_wall_time(retention.trim_time_us())};
   pins_.clear();
   oldest_kept_gsn_ = kMaximumGsn;
+  kept_points_before_gaps_.clear();
   for (const pb::Retention::Pin& pin : retention.pins()) {
     const Point point{from_proto(pin.cut().point()), to_wall_time(pin.time_us())};
     if (is_kept_pin(pin)) oldest_kept_gsn_ = std::min(oldest_kept_gsn_, point.gsn);
+    if (pin.precedes_gap()) kept_points_before_gaps_.insert(point.gsn);
     if (pin.cut().overrides().empty() && point.gsn < trim_point_.gsn) {
       pins_.emplace(point.gsn, PinnedPoint{point, to_host_set(pin.excluded_hosts())});
     }
@@ -167,6 +169,12 @@ Gsn OfferedPoints::get_last_covered_gsn(StreamId stream_id) const {
   const auto entry = streams_.find(stream_id);
   if (entry == streams_.end() || entry->second.ranges.empty() || entry->second.has_restarted) return {};
   return entry->second.ranges.back().last.gsn;
+}
+
+std::optional<std::string> OfferedPoints::find_slowest_host(const HostSet& excluded_hosts) const {
+  const StreamList streams = select_streams(intervals_.back(), excluded_hosts);
+  if (streams.empty()) return std::nullopt;
+  return std::ranges::min(streams, {}, [this](const Stream* stream) { return get_last_covered_gsn(stream->id); })->host;
 }
 
 std::optional<Point> OfferedPoints::find_newest_label() const {
@@ -357,6 +365,10 @@ std::multimap<Gsn, std::string> OfferedPoints::list_range_starts(pb::GapReason r
 }
 
 std::string OfferedPoints::describe_gap(Gsn after, Gsn before, const HostSet& excluded_hosts) const {
+  if (const auto kept = kept_points_before_gaps_.lower_bound(after);
+      kept != kept_points_before_gaps_.end() && *kept < before) {
+    return "interrupted: replication had a gap in between, and the points around it were thinned";
+  }
   if (is_in_thinned_history(after)) return "thinned: the points in between were trimmed to fit journal_size";
   if (after < trim_point_.gsn) return "trimmed: the earlier point is kept by a pin";
   std::map<pb::GapReason, HostSet> hosts_by_reason;

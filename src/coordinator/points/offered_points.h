@@ -45,6 +45,8 @@ class OfferedPoints {
   const pb::StreamSummary* find_summary(StreamId stream_id) const;
   // Returns zero if the stream has no range, or has not reported since its restart.
   Gsn get_last_covered_gsn(StreamId stream_id) const;
+  // Returns the host of the currently required stream whose coverage ends first.
+  std::optional<std::string> find_slowest_host(const HostSet& excluded_hosts) const;
   // Returns the highest labelled GSN of any stream, which is at or above every offered point.
   std::optional<Point> find_newest_label() const;
   // Returns the streams without a summary, other than joining ones, that some point at or above the trim point
@@ -118,6 +120,7 @@ class OfferedPoints {
   std::set<Gsn> unlabelled_boundaries_;
   Point trim_point_;
   Gsn oldest_kept_gsn_ = kMaximumGsn;
+  std::set<Gsn> kept_points_before_gaps_;
   std::multimap<Gsn, PinnedPoint> pins_;  // Those below the trim point.
 };
 

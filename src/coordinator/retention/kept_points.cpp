@@ -20,19 +20,62 @@ struct ScheduleStep {
 constexpr std::array<ScheduleStep, 4> kSchedule{{{1min, 1s}, {10min, 10s}, {1h, 1min}, {24h, 15min}}};
 // Beyond the schedule, the spacing doubles until the retention has at most this many intervals.
 constexpr int kMaximumIntervalsPerRetention = 192;
-// Only a clock that jumps back and forth makes the schedule exceed this.
+// Only a long backlog, or a clock that jumps back and forth, makes the schedule exceed this.
 constexpr size_t kMaximumPointCount = 512;
+constexpr size_t kMaximumOverwriteCount = 32;
 constexpr size_t kDroppedShareDivisor = 4;
 // Dropping a point that has less than this fraction of the average exclusive bytes would gain next to nothing.
 constexpr uint64_t kNegligibleBytesDivisor = 8;
 
-// Sums the distances between labels, so that ages never decrease where the clock ran backwards.
+Duration measure_label_distance(const KeptPoint& earlier, const KeptPoint& later) {
+  return std::max(later.point.time - earlier.point.time, Duration::zero());
+}
+
+// A forward jump of the sequencer's clock overstates the distance between labels, and a backlog overstates the elapsed
+// time before it, so an age is the smaller of the two. Ages never decrease toward the oldest point.
 std::vector<Duration> list_ages(const std::vector<KeptPoint>& points) {
   std::vector<Duration> ages(points.size());
+  Duration label_age{};
   for (size_t index = points.size(); index-- > 1;) {
-    ages[index - 1] = ages[index] + std::max(points[index].point.time - points[index - 1].point.time, Duration::zero());
+    const KeptPoint& earlier = points[index - 1];
+    const Duration distance = measure_label_distance(earlier, points[index]);
+    label_age += distance;
+    ages[index - 1] = ages[index] + distance;
+    if (!earlier.elapsed_time || !points.back().elapsed_time) continue;
+    ages[index - 1] = std::max(ages[index], std::min(label_age, *points.back().elapsed_time - *earlier.elapsed_time));
   }
   return ages;
+}
+
+// The smallest overwrites beyond the limit lose their exemption from the schedule, the newer one first.
+void limit_overwrite_count(std::vector<KeptPoint>& points) {
+  std::vector<KeptPoint*> exempt_points;
+  for (KeptPoint& kept : points) {
+    if (kept.overwrite_bytes != 0) exempt_points.push_back(&kept);
+  }
+  std::ranges::sort(exempt_points, {}, [](const KeptPoint* kept) {
+    return std::pair(UINT64_MAX - kept->overwrite_bytes, kept->point.gsn);
+  });
+  for (size_t index = kMaximumOverwriteCount; index < exempt_points.size(); ++index)
+    exempt_points[index]->overwrite_bytes = 0;
+}
+
+// In the order in which points are dropped.
+enum class DropClass : uint8_t { kScheduled, kMiddleOverwrite, kOldest, kNewestOverwrite, kFirstOverwrite };
+
+std::vector<DropClass> list_drop_classes(const std::vector<KeptPoint>& points) {
+  std::vector<DropClass> classes(points.size(), DropClass::kScheduled);
+  classes.front() = DropClass::kOldest;
+  std::vector<size_t> indexes;
+  for (size_t index = 0; index < points.size(); ++index) {
+    if (points[index].overwrite_bytes == 0) continue;
+    classes[index] = DropClass::kMiddleOverwrite;
+    indexes.push_back(index);
+  }
+  if (indexes.empty()) return classes;
+  classes[indexes.back()] = DropClass::kNewestOverwrite;
+  classes[indexes.front()] = DropClass::kFirstOverwrite;
+  return classes;
 }
 
 template <typename SpacingGetter>
@@ -43,8 +86,10 @@ void keep_newest_per_interval(std::vector<KeptPoint>& points, SpacingGetter get_
       return points[each].point.time.time_since_epoch() / get_spacing(index);
     };
     if (index == 0 || index + 1 == points.size() || get_interval(index) != get_interval(index + 1) ||
-        points[index].excluded_hosts != points[index + 1].excluded_hosts) {
+        points[index].overwrite_bytes != 0 || points[index].excluded_hosts != points[index + 1].excluded_hosts) {
       kept.push_back(points[index]);
+    } else {
+      kept.back().precedes_gap |= points[index].precedes_gap;
     }
   }
   points = std::move(kept);
@@ -54,8 +99,11 @@ void keep_newest_per_interval(std::vector<KeptPoint>& points, SpacingGetter get_
 double measure_relative_gap(const std::vector<KeptPoint>& points, const std::vector<Duration>& ages, size_t index,
                             Duration retention) {
   const size_t next_index = std::min(index + 1, points.size() - 1);
-  if (points[index].excluded_hosts != points[next_index].excluded_hosts) return std::numeric_limits<double>::max();
-  return to_seconds(ages[index - 1] - ages[next_index]) / to_seconds(get_scheduled_spacing(ages[index], retention));
+  if (index == 0 || points[index].excluded_hosts != points[next_index].excluded_hosts)
+    return std::numeric_limits<double>::max();
+  const Duration gap = measure_label_distance(points[index - 1], points[index]) +
+                       measure_label_distance(points[index], points[next_index]);
+  return to_seconds(gap) / to_seconds(get_scheduled_spacing(ages[index], retention));
 }
 
 }  // namespace
@@ -64,7 +112,11 @@ std::vector<KeptPoint> list_kept_points(const pb::Retention& retention) {
   std::vector<KeptPoint> points;
   for (const Pin& pin : retention.pins()) {
     if (!is_kept_pin(pin)) continue;
-    points.push_back({{from_proto(pin.cut().point()), to_wall_time(pin.time_us())}, to_host_set(pin.excluded_hosts())});
+    points.push_back({.point = {from_proto(pin.cut().point()), to_wall_time(pin.time_us())},
+                      .excluded_hosts = to_host_set(pin.excluded_hosts()),
+                      .overwrite_bytes = pin.overwrite_bytes(),
+                      .precedes_gap = pin.precedes_gap()});
+    if (pin.has_elapsed_us()) points.back().elapsed_time = Duration(pin.elapsed_us());
   }
   std::ranges::sort(points, {}, [](const KeptPoint& kept) { return kept.point.gsn; });
   return points;
@@ -73,11 +125,21 @@ std::vector<KeptPoint> list_kept_points(const pb::Retention& retention) {
 void store_kept_points(pb::Retention& retention, const std::vector<KeptPoint>& points) {
   std::map<Gsn, const KeptPoint*> missing_points;
   for (const KeptPoint& kept : points) missing_points.emplace(kept.point.gsn, &kept);
+  const auto store_attributes = [](const KeptPoint& kept, Pin& pin) {
+    if (kept.elapsed_time) pin.set_elapsed_us(kept.elapsed_time->count());
+    pin.set_overwrite_bytes(kept.overwrite_bytes);
+    pin.set_precedes_gap(kept.precedes_gap);
+  };
+  for (Pin& pin : *retention.mutable_pins()) {
+    const auto kept = missing_points.find(from_proto(pin.cut().point()));
+    if (is_kept_pin(pin) && kept != missing_points.end()) store_attributes(*kept->second, pin);
+  }
   erase_elements(*retention.mutable_pins(), [&](const Pin& pin) {
     return is_kept_pin(pin) && missing_points.erase(from_proto(pin.cut().point())) == 0;
   });
   for (const auto& [gsn, kept] : missing_points) {
-    *retention.add_pins() = make_pin(kKeptPinPrefix + format_gsn(gsn), kept->point, kept->excluded_hosts);
+    Pin& pin = *retention.add_pins() = make_pin(kKeptPinPrefix + format_gsn(gsn), kept->point, kept->excluded_hosts);
+    store_attributes(*kept, pin);
   }
 }
 
@@ -91,6 +153,7 @@ Duration get_scheduled_spacing(Duration age, Duration retention) {
 }
 
 void apply_schedule(std::vector<KeptPoint>& points, Duration retention) {
+  limit_overwrite_count(points);
   const std::vector<Duration> ages = list_ages(points);
   keep_newest_per_interval(points, [&](size_t index) { return get_scheduled_spacing(ages[index], retention); });
   while (points.size() > kMaximumPointCount) drop_nearest_points(points, {}, UINT64_MAX, retention);
@@ -111,31 +174,40 @@ void drop_nearest_points(std::vector<KeptPoint>& points, const std::map<Gsn, uin
   for (const KeptPoint& kept : std::span(points).subspan(1)) total_bytes += get_bytes(kept);
   const uint64_t negligible_bytes = total_bytes / points.size() / kNegligibleBytesDivisor;
 
+  const size_t initial_count = points.size();
   const size_t final_count = points.size() - std::max<size_t>(points.size() / kDroppedShareDivisor, 1);
   for (uint64_t freed_bytes = 0; freed_bytes < excess_bytes && points.size() > final_count;) {
     const std::vector<Duration> ages = list_ages(points);
+    const std::vector<DropClass> classes = list_drop_classes(points);
     const auto get_rank = [&](size_t index) {
-      return std::tuple(get_bytes(points[index]) < negligible_bytes,
+      return std::tuple(classes[index], get_bytes(points[index]) < negligible_bytes,
                         measure_relative_gap(points, ages, index, retention), index);
     };
-    auto best = get_rank(1);
-    for (size_t index = 2; index < points.size(); ++index) best = std::min(best, get_rank(index));
+    auto best = get_rank(0);
+    for (size_t index = 1; index < points.size(); ++index) best = std::min(best, get_rank(index));
+    // The copies first report what the cheaper points have freed.
+    if (std::get<DropClass>(best) != DropClass::kScheduled && points.size() < initial_count) return;
     const auto dropped = points.begin() + static_cast<ptrdiff_t>(std::get<size_t>(best));
     freed_bytes += get_bytes(*dropped);
+    if (dropped != points.begin()) std::prev(dropped)->precedes_gap |= dropped->precedes_gap;
     points.erase(dropped);
   }
 }
 
-// With the default, a point survives even if every block of the volumes is overwritten after it.
-uint64_t get_thinned_size_bytes(const pb::GroupSpec& spec) {
-  if (spec.settings().has_thinned_size_bytes()) return spec.settings().thinned_size_bytes();
-  uint64_t bytes = spec.settings().journal_size_bytes();
+uint64_t sum_volume_bytes(const pb::GroupSpec& spec) {
+  uint64_t bytes = 0;
   for (const pb::StreamSpec& stream : spec.streams()) {
     for (const pb::VolumeSpec& volume : stream.volumes()) {
       if (!volume.sizes().empty()) bytes += volume.sizes().rbegin()->bytes();
     }
   }
   return bytes;
+}
+
+// With the default, the points before two overwrites of every block survive.
+uint64_t get_thinned_size_bytes(const pb::GroupSpec& spec) {
+  if (spec.settings().has_thinned_size_bytes()) return spec.settings().thinned_size_bytes();
+  return spec.settings().journal_size_bytes() + 2 * sum_volume_bytes(spec);
 }
 
 std::vector<SpacingTier> list_spacing_tiers(const std::vector<KeptPoint>& points, WallTime trim_time,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "coordinator/points/pins.h"
@@ -13,6 +14,10 @@ struct KeptPoint {
 
   Point point;
   HostSet excluded_hosts;  // They did not cover it.
+  // The group's elapsed time when the point was first offered, or a later one. Unknown before version 0.5.0.
+  std::optional<Duration> elapsed_time;
+  uint64_t overwrite_bytes = 0;  // Of the bulk overwrite that follows it, if one does; see overwrite_detector.h.
+  bool precedes_gap = false;     // Replication had a gap between it and the next kept point or the trim point.
 };
 
 // Every list of kept points is ascending by GSN.
@@ -23,16 +28,19 @@ void store_kept_points(pb::Retention& retention, const std::vector<KeptPoint>& p
 
 // `age` counts back from the trim point.
 Duration get_scheduled_spacing(Duration age, Duration retention);
-// Keeps the oldest point and the newest one of each scheduled interval.
+// Keeps the oldest point, the newest one of each scheduled interval, and those before the largest bulk overwrites.
 void apply_schedule(std::vector<KeptPoint>& points, Duration retention);
 // Keeps the oldest point and the newest one of each interval of `spacing`.
 void apply_uniform_spacing(std::vector<KeptPoint>& points, Duration spacing);
 
 // Removes up to a quarter of the points, and fewer once their `exclusive_bytes` add up to `excess_bytes`. Those that
-// are nearest each other for their age go first, points that hold almost nothing go late, and the oldest goes last.
+// are nearest each other for their age go first, and points that hold almost nothing go late. Last go the points before
+// bulk overwrites and the oldest point: the oldest one, the one before the newest overwrite, and the one before the
+// first.
 void drop_nearest_points(std::vector<KeptPoint>& points, const std::map<Gsn, uint64_t>& exclusive_bytes,
                          uint64_t excess_bytes, Duration retention);
 
+uint64_t sum_volume_bytes(const pb::GroupSpec& spec);
 // Returns thinned_size, or its default. 0 means that thinning is off.
 uint64_t get_thinned_size_bytes(const pb::GroupSpec& spec);
 

@@ -9,16 +9,14 @@
 namespace tidemark::coordinator {
 namespace {
 
-// Beyond this many candidates, their spacing doubles.
-constexpr size_t kMaximumCandidateCount = 4096;
-// A host whose coverage is this far behind the newest label is left out of new candidates.
-constexpr Duration kSilentHostLag = 5s;
 // The copies report the effect of dropped points within this time.
 constexpr Duration kDropInterval = 500ms;
 // While a disk lacks this fraction of its kept points' storage, new points would replace them as fast as they are
 // dropped.
 constexpr uint64_t kShortDiskDivisor = 4;
 constexpr Duration kEventInterval = 10min;
+
+Gsn get_gsn(const KeptPoint& kept) { return kept.point.gsn; }
 
 // The storage that some copies need only for kept points.
 struct HistorySize {
@@ -28,8 +26,7 @@ struct HistorySize {
     const int count = std::min({usage.pin_terms_size(), usage.pin_indexes_size(), usage.pin_exclusive_bytes_size()});
     for (int index = 0; index < count; ++index) {
       const Gsn pin{usage.pin_terms(index), usage.pin_indexes(index)};
-      const bool is_kept =
-          std::ranges::binary_search(points, pin, {}, [](const KeptPoint& kept) { return kept.point.gsn; });
+      const bool is_kept = std::ranges::binary_search(points, pin, {}, get_gsn);
       (is_kept ? exclusive_bytes[pin] : ended_bytes) += usage.pin_exclusive_bytes(index);
     }
     if (!points.empty()) total_bytes += usage.bytes() - std::min(usage.bytes(), ended_bytes);
@@ -73,53 +70,13 @@ const pb::CoordinatorState::ThinningReduction* find_recent_reduction(const Group
 
 }  // namespace
 
-std::optional<KeptPoint> Thinner::find_newest_candidate() const {
-  const OfferedPoints& points = group_.copies.get_points();
-  const std::optional<Point> newest_label = points.find_newest_label();
-  if (!newest_label) return std::nullopt;
-  const auto spec = group_.store.get_spec();
-  HostSet excluded_hosts;
-  // The other hosts' history remains useful while some hosts stop the group's points.
-  while (const std::optional<Point> latest = points.find_latest_point(excluded_hosts)) {
-    const bool is_new = candidates_.empty() || latest->gsn > candidates_.back().point.gsn;
-    if (is_new && latest->gsn >= from_proto(group_.store.get_retention()->trim_point())) {
-      return KeptPoint{*latest, std::move(excluded_hosts)};
-    }
-    const std::vector<StreamId> stream_ids = points.list_streams_at(kMaximumGsn, excluded_hosts);
-    if (newest_label->time - latest->time < kSilentHostLag || stream_ids.empty()) break;
-    const StreamId slowest =
-        std::ranges::min(stream_ids, {}, std::bind_front(&OfferedPoints::get_last_covered_gsn, &points));
-    excluded_hosts.merge(list_stream_hosts(*spec, {slowest}));
-  }
-  return std::nullopt;
-}
-
-void Thinner::sample_point() {
-  const Gsn trim_gsn = from_proto(group_.store.get_retention()->trim_point());
-  const auto get_gsn = [](const KeptPoint& kept) { return kept.point.gsn; };
-  candidates_.erase(candidates_.begin(), std::ranges::lower_bound(candidates_, trim_gsn, {}, get_gsn));
-  std::optional<KeptPoint> newest = find_newest_candidate();
-  if (!newest) return;
-  const auto get_interval = [&](const KeptPoint& kept) { return kept.point.time.time_since_epoch() / sample_spacing_; };
-  if (!candidates_.empty() && get_interval(candidates_.back()) == get_interval(*newest) &&
-      candidates_.back().excluded_hosts == newest->excluded_hosts) {
-    candidates_.pop_back();
-  }
-  candidates_.push_back(*std::move(newest));
-  if (candidates_.size() > kMaximumCandidateCount) {
-    sample_spacing_ *= 2;
-    apply_uniform_spacing(candidates_, sample_spacing_);
-  } else if (candidates_.size() < kMaximumCandidateCount / 4) {
-    sample_spacing_ = std::max<Duration>(sample_spacing_ / 2, 1s);
-  }
-}
-
 void Thinner::keep_points_below(GroupDraft& draft, Gsn target) const {
   if (get_thinned_size_bytes(*draft.spec) == 0 || is_disk_short_) return;
   const OfferedPoints& offered = group_.copies.get_points();
   const Point trim_point{from_proto(draft.retention->trim_point()), to_wall_time(draft.retention->trim_time_us())};
   std::vector<KeptPoint> points = list_kept_points(*draft.retention);
 
+  const std::vector<KeptPoint>& periodic_points = candidates_.get_periodic_points();
   std::map<Gsn, KeptPoint> passed;
   const auto add_candidate = [&](const KeptPoint& candidate) {
     const Gsn gsn = candidate.point.gsn;
@@ -130,16 +87,24 @@ void Thinner::keep_points_below(GroupDraft& draft, Gsn target) const {
       excluded_hosts.erase(host);
       if (!offered.is_offered(gsn, excluded_hosts)) excluded_hosts.insert(host);
     }
-    passed.emplace(gsn, KeptPoint{candidate.point, std::move(excluded_hosts)});
+    // A point that was not sampled was offered no later than the next one that was.
+    const auto following = std::ranges::lower_bound(periodic_points, gsn, {}, get_gsn);
+    const std::optional<Duration> elapsed_time =
+        following == periodic_points.end() ? group_.store.get_elapsed_time() : following->elapsed_time;
+    passed.emplace(gsn,
+                   KeptPoint{candidate.point, std::move(excluded_hosts),
+                             candidate.elapsed_time ? candidate.elapsed_time : elapsed_time, candidate.overwrite_bytes,
+                             !offered.is_offered(get_next_gsn(gsn), candidate.excluded_hosts)});
   };
+  for (const KeptPoint& candidate : candidates_.list_points_before_overwrites()) add_candidate(candidate);
   for (auto range = offered.find_range_at_or_after(trim_point.gsn); range && range->last.gsn < target;
        range = offered.find_range_at_or_after(get_next_gsn(range->last.gsn))) {
     if (range->has_last_label) add_candidate({range->last});
   }
-  for (const KeptPoint& candidate : candidates_) add_candidate(candidate);
+  for (const KeptPoint& candidate : periodic_points) add_candidate(candidate);
   // These stand in for the candidates of an earlier coordinator.
   for (const pb::CoordinatorState::AgeSample& sample : draft.state->age_samples()) {
-    add_candidate({from_proto(sample.point())});
+    add_candidate({.point = from_proto(sample.point()), .elapsed_time = Duration(sample.elapsed_us())});
   }
   if (points.empty() || passed.empty()) add_candidate({trim_point});
   if (passed.empty()) return;
@@ -150,13 +115,30 @@ void Thinner::keep_points_below(GroupDraft& draft, Gsn target) const {
   store_kept_points(draft.retention.edit_value(), points);
 }
 
+std::optional<Point> Thinner::find_expired_point(const std::vector<KeptPoint>& kept_points) const {
+  const Duration elapsed_time = group_.store.get_elapsed_time();
+  const Duration retention(group_.store.get_spec()->settings().retention_us());
+  std::optional<Point> expired = coordinator::find_expired_point(*group_.store.get_state(), elapsed_time, retention);
+  // The age samples of a longer retention are too far apart for the current one.
+  const auto add_overdue_points = [&](const std::vector<KeptPoint>& points) {
+    const auto has_age = [&](const KeptPoint& kept, Duration age) {
+      return kept.elapsed_time && *kept.elapsed_time + age <= elapsed_time;
+    };
+    auto point = std::ranges::upper_bound(points, expired.value_or(Point{}).gsn, {}, get_gsn);
+    if (point == points.end() || !has_age(*point, retention + get_age_sample_interval(retention))) return;
+    for (; point != points.end() && has_age(*point, retention); ++point) expired = point->point;
+  };
+  add_overdue_points(kept_points);
+  add_overdue_points(candidates_.get_periodic_points());
+  return expired;
+}
+
 void Thinner::drop_points(GroupDraft& draft) {
   if (group_.runtime.get_monotonic_time() < next_drop_time_) return;
   has_checked_points_ = true;
   std::vector<KeptPoint> points = list_kept_points(*draft.retention);
   const size_t previous_count = points.size();
-  const std::optional<Point> expired = find_expired_point(*draft.state, group_.store.get_elapsed_time(),
-                                                          Duration(draft.spec->settings().retention_us()));
+  const std::optional<Point> expired = find_expired_point(points);
   if (expired) std::erase_if(points, [&](const KeptPoint& kept) { return kept.point.gsn < expired->gsn; });
   if (get_thinned_size_bytes(*draft.spec) == 0) points.clear();
   is_disk_short_ = false;
@@ -246,6 +228,10 @@ Json describe_thinned_history(const GroupContext& group, std::optional<uint64_t>
       {"last_reduction_time", reduction == nullptr ? Json() : Json(format_time(to_wall_time(reduction->time_us())))},
       {"last_reduction_cause", reduction == nullptr ? Json() : Json(describe_cause(*reduction, *spec))},
       {"spacing", std::move(spacing)}};
+}
+
+uint64_t measure_kept_point_bytes(const GroupContext& group) {
+  return measure_group_history(group, list_kept_points(*group.store.get_retention())).total_bytes;
 }
 
 bool is_thinning_accepted(const GroupContext& group) {

@@ -8,7 +8,7 @@
 
 #include "control/admin_request.h"
 #include "coordinator/group_context.h"
-#include "coordinator/retention/kept_points.h"
+#include "coordinator/retention/candidate_points.h"
 
 namespace tidemark::coordinator {
 
@@ -18,8 +18,10 @@ class Thinner {
  public:
   explicit Thinner(GroupContext& group) : group_(group) {}
 
-  // Remembers the newest offered point as a candidate. Call it after each report.
-  void sample_point();
+  // Call it after each report.
+  void sample_point() { candidates_.sample_point(); }
+  // Returns the newest known point, among the candidates and `kept_points` too, that is at least `retention` old.
+  std::optional<Point> find_expired_point(const std::vector<KeptPoint>& kept_points = {}) const;
   // Pins the candidates that a trim to `target` passes. Call it before the draft's trim point is advanced.
   void keep_points_below(GroupDraft& draft, Gsn target) const;
   // Drops the kept points that have expired, and some more if space is short.
@@ -28,14 +30,10 @@ class Thinner {
   void finish_transaction();
 
  private:
-  std::optional<KeptPoint> find_newest_candidate() const;
   void reduce_to_available_space(GroupDraft& draft, std::vector<KeptPoint>& points);
 
   GroupContext& group_;
-  // At or above the trim point. They are lost with the coordinator, whose successor has coarser ones until they are
-  // trimmed.
-  std::vector<KeptPoint> candidates_;
-  Duration sample_spacing_ = 1s;
+  CandidatePoints candidates_{group_};
   MonotonicTime next_drop_time_;
   bool is_disk_short_ = false;       // No new point is kept.
   bool has_checked_points_ = false;  // In the current transaction.
@@ -46,6 +44,8 @@ class Thinner {
 // Returns the `thinned_history` field of `group status`. `required_journal_bytes` is what every write of the retention
 // would need.
 Json describe_thinned_history(const GroupContext& group, std::optional<uint64_t> required_journal_bytes);
+// As the primary copies last measured it.
+uint64_t measure_kept_point_bytes(const GroupContext& group);
 // Whether the operator has chosen thinning by setting thinned_size, and no disk has recently limited it.
 bool is_thinning_accepted(const GroupContext& group);
 // Returns a sentence for `reasons` about the kept points, or an empty string if there are none and none were dropped.

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "coordinator/points/provisional_points.h"
+#include "coordinator/retention/exclusion_pins.h"
 #include "coordinator/workflows/final_cut.h"
 #include "protocol/group_spec.h"
 #include "protocol/repeated_field.h"
@@ -17,6 +18,8 @@ constexpr uint64_t kSmallestStepDivisor = 64;
 constexpr uint64_t kLargestStepDivisor = 16;
 // With the largest step and one more segment, a trim then leaves three quarters of the size limit.
 constexpr uint64_t kMaximumHeadroomDivisor = 8;
+constexpr int kAgeSamplesPerRetention = 64;
+constexpr Duration kMinimumAgeSampleInterval = 1s;
 
 // An image of each stream that its host may have to read.
 struct HostImage {
@@ -72,6 +75,14 @@ std::optional<LogSegment> choose_segment_to_trim(JournalFootprint footprint, uin
   return chosen;
 }
 
+bool fits_size_limit(uint64_t retained_bytes, uint64_t size_limit_bytes) {
+  return retained_bytes <= size_limit_bytes - size_limit_bytes / kMaximumHeadroomDivisor;
+}
+
+Duration get_age_sample_interval(Duration retention) {
+  return std::max(retention / kAgeSamplesPerRetention, kMinimumAgeSampleInterval);
+}
+
 std::optional<Point> find_expired_point(const pb::CoordinatorState& state, Duration elapsed, Duration retention) {
   std::optional<Point> expired;
   for (const pb::CoordinatorState::AgeSample& sample : state.age_samples()) {
@@ -101,6 +112,7 @@ void advance_trim_point(pb::Retention& retention, const pb::GroupSpec& spec, con
 }
 
 void update_failover_pins(pb::Retention& retention, const OfferedPoints& points) {
+  update_exclusion_pins(retention, points);
   const std::optional<Point> latest = points.find_latest_point();
   if (!latest) return;
   remove_pin(retention, kLatestPin);

@@ -35,6 +35,11 @@ struct TrimPace {
 std::optional<LogSegment> choose_segment_to_trim(JournalFootprint footprint, uint64_t size_limit_bytes, TrimPace pace,
                                                  std::optional<Gsn> latest);
 
+// Whether a journal of `retained_bytes` is small enough never to be trimmed at `size_limit_bytes`.
+bool fits_size_limit(uint64_t retained_bytes, uint64_t size_limit_bytes);
+
+// The achieved window exceeds the retention by at most this.
+Duration get_age_sample_interval(Duration retention);
 // Returns the newest sampled point that is at least `retention` old.
 std::optional<Point> find_expired_point(const pb::CoordinatorState& state, Duration elapsed, Duration retention);
 

@@ -27,9 +27,6 @@ constexpr Duration kHeadroomWindow = 2s;
 constexpr Duration kPreferredTrimInterval = 400ms;
 // The copies report at least this often per turnover of the journal.
 constexpr double kReportsPerTurnover = 128;
-// The achieved window exceeds the retention by at most one sample interval.
-constexpr int kAgeSamplesPerRetention = 64;
-constexpr Duration kMinimumAgeSampleInterval = 1s;
 
 }  // namespace
 
@@ -115,8 +112,7 @@ std::optional<Trimmer::TrimTarget> Trimmer::choose_target(JournalFootprint footp
     }
   }
   const Gsn trim_gsn = from_proto(group_.store.get_retention()->trim_point());
-  const Duration retention(group_.store.get_spec()->settings().retention_us());
-  const std::optional<Point> expired = find_expired_point(*state, group_.store.get_elapsed_time(), retention);
+  const std::optional<Point> expired = thinner_.find_expired_point();
   if (expired && expired->gsn > trim_gsn) return TrimTarget{*expired, TrimCause::kAge};
   const std::optional<Point> size_target = choose_size_target(std::move(footprint));
   if (size_target && size_target->gsn > trim_gsn) return TrimTarget{*size_target, TrimCause::kSize};
@@ -153,8 +149,7 @@ void Trimmer::refresh_retention(GroupDraft& draft) {
 
 void Trimmer::sample_age(GroupDraft& draft) {
   const Duration elapsed = group_.store.get_elapsed_time();
-  const Duration interval =
-      std::max(Duration(draft.spec->settings().retention_us()) / kAgeSamplesPerRetention, kMinimumAgeSampleInterval);
+  const Duration interval = get_age_sample_interval(Duration(draft.spec->settings().retention_us()));
   const auto& samples = draft.state->age_samples();
   if (!samples.empty() && elapsed < Duration(samples.rbegin()->elapsed_us()) + interval) return;
   const std::optional<Point> newest = group_.copies.get_points().find_newest_label();

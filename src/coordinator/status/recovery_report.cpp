@@ -8,7 +8,6 @@
 #include "coordinator/retention/thinner.h"
 #include "coordinator/status/failover_readiness.h"
 #include "coordinator/workflows/host_progress.h"
-#include "coordinator/workflows/host_progress.h"
 #include "coordinator/workflows/rollback.h"
 #include "coordinator/workflows/write_stop.h"
 #include "protocol/group_spec.h"
@@ -214,7 +213,8 @@ HostSet list_outdated_stopped_hosts(GroupContext& group, const pb::GroupSpec& sp
   HostSet hosts;
   for (const pb::StreamSpec& stream : spec.streams()) {
     const pb::StreamSummary* summary = group.copies.get_points().find_summary(stream.id());
-    if (is_active(stream) && summary != nullptr && from_proto(summary->last_write().gsn()) > get_production_end_gsn(*summary))
+    if (is_active(stream) && summary != nullptr &&
+        from_proto(summary->last_write().gsn()) > get_production_end_gsn(*summary))
       hosts.insert(stream.host());
   }
   const HostSet running_hosts = list_pending_hosts(group, hosts, [](const pb::SourceReport::Host& host) {
@@ -320,18 +320,20 @@ Json describe_recovery_details(GroupContext& group) {
   const auto spec = group.store.get_spec();
   const RetentionWindow window = measure_window(group);
   const StreamTotals totals = sum_stream_totals(group);
+  const bool are_points_known = group.copies.get_points().list_unknown_streams().empty();
+  const auto describe_total = [&](uint64_t total) { return totals.is_complete ? Json(total) : Json(); };
   Json details = describe_copy_count(group.appliance, *spec);
   details.update(
       {{"recovery_coordinator", group.appliance.config.name},
        {"oldest_point", window.oldest ? Json(format_gsn(window.oldest->gsn)) : Json()},
        {"oldest_time", window.oldest ? Json(format_time(window.oldest->time)) : Json()},
-       {"window_seconds", to_seconds(window.length)},
+       {"window_seconds", are_points_known ? Json(to_seconds(window.length)) : Json()},
        {"retention_shortfall", window.has_shortfall},
        {"required_journal_size_bytes", window.required_journal_bytes ? Json(*window.required_journal_bytes) : Json()},
        {"thinned_history", describe_thinned_history(group, window.required_journal_bytes)},
-       {"written_bytes_total", totals.written_bytes},
-       {"write_count_total", totals.write_count},
-       {"replicated_bytes_total", totals.written_bytes + totals.resync_bytes},
+       {"written_bytes_total", describe_total(totals.written_bytes)},
+       {"write_count_total", describe_total(totals.write_count)},
+       {"replicated_bytes_total", describe_total(totals.written_bytes + totals.resync_bytes)},
        {"copies", describe_copies(group)}});
   if (spec->has_restore()) details["restore"] = describe_restore(group, *spec);
   if (spec->serving_site() != pb::SERVING_SITE_SOURCE) details["sequencer"] = group.appliance.config.name;

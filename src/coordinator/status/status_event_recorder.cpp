@@ -25,20 +25,22 @@ std::vector<Condition> list_conditions(const Json& status, Duration source_silen
     conditions.push_back({{"host_silent", fmt::format("host {} sends no reports", name)},
                           {"host_silence_ended", fmt::format("host {} is no longer silent", name)}});
   }
-  if (status.at("state") == "initializing") return conditions;
+  const bool is_initializing = status.at("state") == "initializing";
   if (status.at("state") == "tracking" || status.at("state") == "resyncing") {
     conditions.push_back(
         {{"resync_started", reasons}, {"resync_ended", "the group is no longer tracking or resyncing"}});
   }
   if (status.at("lagging") == true) {
-    conditions.push_back({{"lagging_started", reasons}, {"lagging_ended", "the lag is below its limit"}});
+    conditions.push_back(
+        {{"lagging_started", reasons}, {"lagging_ended", "the lag is below its limit"}, is_initializing});
   }
   if (status.at("degraded") == true) {
-    conditions.push_back({{"copies_degraded", reasons}, {"copies_restored", "every copy is in sync"}});
+    conditions.push_back({{"copies_degraded", reasons}, {"copies_restored", "every copy is in sync"}, is_initializing});
   }
   if (status.at("failover_ready") == false) {
     conditions.push_back({{"failover_impossible", join_texts(status.at("failover_errors"))},
-                          {"failover_possible", "a failover would work again"}});
+                          {"failover_possible", "a failover would work again"},
+                          is_initializing});
   }
   return conditions;
 }

@@ -436,7 +436,14 @@ Status check_finished_failover(GroupContext& group, const FailoverPlan& plan) {
 }
 
 Json describe_finished_failover(GroupContext& group, const FailoverPlan& plan) {
-  Json result = describe_point(group.copies.get_points().find_latest_point().value_or(Point{}));
+  // The newest point would hide how much that failover has lost. A failback that has begun has replaced its result.
+  const Json stored = parse_json_object(group.store.get_state()->last_command().result_json()).value_or(Json::object());
+  const auto retention = group.store.get_retention();
+  const Pin* base = find_pin(*retention, kFailbackBasePin);
+  Json result = stored.contains("point") && stored.contains("time")
+                    ? Json{{"point", stored["point"]}, {"time", stored["time"]}}
+                    : describe_point(base != nullptr ? get_pin_point(*base) : Point{});
+  result["already_failed_over"] = true;
   if (const std::optional<Selection> newer = select_newer_cut(group, group.store.create_draft(), plan.excluded_hosts)) {
     result["warnings"].push_back(describe_unserved_point(group.get_name(), format_gsn(get_pin_point(newer->pin).gsn),
                                                          to_host_set(newer->pin.excluded_hosts())));

@@ -15,6 +15,7 @@ Json describe_failover(GroupContext& group) {
   const pb::Cut cut = find_pin(*group.store.get_retention(), kFailoverPin)->cut();
   const Point point = from_proto(cut.overrides().empty() ? intent.target() : intent.first_point());
   Json result = describe_point(point);
+  result["point_age_seconds"] = to_seconds(std::max(group.runtime.get_wall_time() - point.time, Duration::zero()));
   if (!intent.undo_bookmark().empty()) result["undo_bookmark"] = intent.undo_bookmark();
   for (const std::string& name : intent.exclusion_bookmarks()) result["exclusion_bookmarks"].push_back(name);
   for (const std::string& name : intent.newer_bookmarks()) result["newer_bookmarks"].push_back(name);
@@ -28,6 +29,11 @@ Json describe_failover(GroupContext& group) {
     const auto bookmark = group.store.get_bookmark(intent.unserved_bookmark());
     result["warnings"].push_back(
         describe_unserved_point(group.get_name(), intent.unserved_bookmark(), to_host_set(bookmark->excluded_hosts())));
+  } else if (!intent.newer_bookmarks().empty()) {
+    result["warnings"].push_back(fmt::format(
+        "point={} lacks newer writes of some hosts that have reached the recovery site; they are in bookmarks={}, and "
+        "`bookmark list` shows the hosts that a failover must exclude to serve them",
+        point.gsn, fmt::join(intent.newer_bookmarks(), ",")));
   }
   const std::string provisional_warning =
       describe_provisional_point(*group.store.get_spec(), group.copies.get_points(), from_proto(intent.target().gsn()),

@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <ranges>
 
+#include "coordinator/commands/admin_limits.h"
 #include "coordinator/points/pins.h"
 #include "coordinator/points/point_resolver.h"
 #include "coordinator/workflows/journal_tails.h"
@@ -12,6 +13,7 @@
 namespace tidemark::coordinator {
 namespace {
 
+// Beyond this many per cause, bookmarks whose hold has ended are deleted.
 constexpr size_t kMaximumBookmarkCountPerCause = 16;
 // Each hold is one operation of an etcd transaction.
 constexpr size_t kMaximumPlannedHoldCount = kMaximumTransactionOperations / 2;
@@ -46,6 +48,10 @@ bool are_volumes_protected_again(GroupContext& group, const GroupDraft& draft, c
   });
 }
 
+bool is_held(const GroupContext& group, const Bookmark& bookmark) {
+  return bookmark->is_held_indefinitely() || Duration(bookmark->hold_end_us()) > group.store.get_elapsed_time();
+}
+
 }  // namespace
 
 std::string hold_point(GroupContext& group, GroupDraft& draft, const Hold& hold) {
@@ -58,6 +64,17 @@ std::string hold_point(GroupContext& group, GroupDraft& draft, const Hold& hold)
   *record.mutable_point() = to_proto(hold.point);
   set_bookmark(group, draft, record, kAutomaticHoldDuration);
   return record.name();
+}
+
+Status check_automatic_hold_count(const GroupContext& group) {
+  const size_t hold_count = std::ranges::count_if(group.store.list_bookmarks(), [&](const Bookmark& bookmark) {
+    return bookmark->cause() != pb::HOLD_CAUSE_OPERATOR && is_held(group, bookmark);
+  });
+  if (hold_count < kMaximumAutomaticHoldCount) return {};
+  return make_error(ErrorCode::kLimitExceeded,
+                    "group={} has reached the limit of {} automatic bookmarks that are still held; see `bookmark "
+                    "list`, and run `bookmark delete` for one that is no longer needed",
+                    group.get_name(), kMaximumAutomaticHoldCount);
 }
 
 std::vector<Hold> plan_newest_holds(GroupContext& group, pb::HoldCause cause, const HostSet& hosts, Gsn last_gsn) {
@@ -128,8 +145,16 @@ void maintain_holds(GroupContext& group, GroupDraft& draft) {
     }
   }
   for (const auto& [cause, bookmarks] : evictable_bookmarks) {
-    // The oldest stays, because it alone has the content from before a series of attempts.
-    if (bookmarks.size() > kMaximumBookmarkCountPerCause) remove_bookmark(draft, bookmarks[1]);
+    if (bookmarks.size() <= kMaximumBookmarkCountPerCause) continue;
+    const auto ended =
+        std::ranges::find_if(bookmarks, [&](const Bookmark& bookmark) { return !is_held(group, bookmark); });
+    if (ended != bookmarks.end()) {
+      remove_bookmark(draft, *ended);
+    } else if (cause == pb::HOLD_CAUSE_COMPARISON) {
+      // No command makes these, so none can be refused, and a splitter may restart without end. The oldest stays,
+      // because it alone has the content from before that series.
+      remove_bookmark(draft, bookmarks[1]);
+    }
   }
 }
 
@@ -137,6 +162,7 @@ Task<ReplyResult<pb::HoldNewestPoint>> hold_newest_point(GroupContext& group, pb
   if (request.cause() == pb::HOLD_CAUSE_OPERATOR || !pb::HoldCause_IsValid(request.cause())) {
     co_return make_error(ErrorCode::kInvalidArgument, "cause={} is invalid", static_cast<int>(request.cause()));
   }
+  if (request.cause() != pb::HOLD_CAUSE_COMPARISON) CO_RETURN_IF_ERROR(check_automatic_hold_count(group));
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
   // `verify` compares committed writes, which the newest offered point may lack.
   if (request.cause() == pb::HOLD_CAUSE_REPAIR) CO_RETURN_IF_ERROR(co_await capture_point(group, {}, kCaptureTimeout));

@@ -11,12 +11,15 @@ struct Hold {
   pb::HoldCause cause{};
   Point point;  // Must be offered without `excluded_hosts`.
   HostSet excluded_hosts;
-  // Its kAutomaticHoldDuration begins only at start_hold_expiry, and no newer hold evicts it until then.
+  // Its kAutomaticHoldDuration begins only at start_hold_expiry.
   bool is_indefinite = false;
 };
 
 // Returns the bookmark's name. Holding a point again for the same cause renews the hold.
 std::string hold_point(GroupContext& group, GroupDraft& draft, const Hold& hold);
+
+// A hold is never ended early, so a command that adds one calls this first. A failover does not, since it must work.
+Status check_automatic_hold_count(const GroupContext& group);
 
 // Returns holds of the newest offered point, and then of the newest point of each of `hosts` that is later because
 // another host has stopped covering. Points after `last_gsn`, which must end a generation, are ignored.
@@ -35,8 +38,8 @@ std::optional<std::string> hold_abandoned_tail(GroupContext& group, GroupDraft& 
 std::vector<Bookmark> list_indefinite_holds(const GroupStore& store, pb::HoldCause cause);
 void start_hold_expiry(GroupContext& group, GroupDraft& draft, const Bookmark& bookmark);
 
-// Starts the expiry of each exclusion hold whose volumes are protected again, and deletes the oldest bookmark of each
-// cause that has too many.
+// Starts the expiry of each exclusion hold whose volumes are protected again, and deletes the oldest bookmark whose
+// hold has ended of each cause that has too many.
 void maintain_holds(GroupContext& group, GroupDraft& draft);
 
 Task<ReplyResult<pb::HoldNewestPoint>> hold_newest_point(GroupContext& group, pb::HoldNewestPoint request);

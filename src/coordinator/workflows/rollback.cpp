@@ -236,6 +236,7 @@ Task<Result<ResolvedPoint>> plan_rollback(GroupContext& group, AdminRequest requ
   if (request.arguments.contains("volumes") && request.get_list_argument("volumes").empty())
     co_return make_error(ErrorCode::kInvalidArgument, "volumes is empty; omit it to roll back every volume");
   CO_RETURN_IF_ERROR(check_rollback_is_possible(*group.store.get_spec()));
+  if (!group.store.get_spec()->has_restore()) CO_RETURN_IF_ERROR(check_automatic_hold_count(group));
   co_return co_await resolve_point(group, request.get_argument("at"), {});
 }
 

@@ -41,6 +41,15 @@ def write_client_config(cluster: Cluster, credentials: Json) -> Path:
     return path
 
 
+def open_connection(cluster: Cluster, credentials: Json | None, node: str = "recovery0") -> http.client.HTTPSConnection:
+    """Verifies the appliance's certificate like any HTTPS client. It connects at the first request."""
+    context = ssl.create_default_context(cafile=get_credentials_directory(cluster) / "authority.crt")
+    if credentials:
+        context.load_cert_chain(credentials["certificate"], credentials["key"])
+    address = cluster.get_node(node)["api_address"]
+    return http.client.HTTPSConnection(address, context=context, timeout=COMMAND_TIMEOUT_SECONDS)
+
+
 def send_request(
     cluster: Cluster,
     credentials: Json | None,
@@ -50,12 +59,8 @@ def send_request(
     node: str = "recovery0",
     headers: dict[str, str] | None = None,
 ) -> HttpResponse:
-    """Verifies the appliance's certificate like any HTTPS client. A TLS refusal raises OSError."""
-    context = ssl.create_default_context(cafile=get_credentials_directory(cluster) / "authority.crt")
-    if credentials:
-        context.load_cert_chain(credentials["certificate"], credentials["key"])
-    address = cluster.get_node(node)["api_address"]
-    connection = http.client.HTTPSConnection(address, context=context, timeout=COMMAND_TIMEOUT_SECONDS)
+    """A TLS refusal raises OSError."""
+    connection = open_connection(cluster, credentials, node)
     try:
         connection.request(method, target, None if body is None else json.dumps(body), headers or {})
         response = connection.getresponse()

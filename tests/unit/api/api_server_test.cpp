@@ -68,7 +68,8 @@ class ApiServerTest : public testing::Test {
                    Site::kRecovery,
                    {.execute_operation = std::bind_front(&ApiServerTest::record_request, this),
                     .check_readiness = [this] { return check_readiness(); },
-                    .list_appliance_expiry_times = [this] { return ExpiryTimes{{"recovery0", expiry_time}}; }}};
+                    .list_appliance_expiry_times = [this] { return ExpiryTimes{{"recovery0", expiry_time}}; },
+                    .is_certificate_trusted = [](const std::string&) { return true; }}};
 };
 
 TEST_F(ApiServerTest, EveryOperationReceivesItsArgumentsUnchanged) {

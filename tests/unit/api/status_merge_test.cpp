@@ -31,6 +31,15 @@ TEST(StatusMergeTest, KeepsAFailoverErrorThatTheSourceSiteHasNotSeen) {
   EXPECT_EQ(status["reasons"], Json::array({"a failover is impossible: no quorum"}));
 }
 
+TEST(StatusMergeTest, ListsAGroupThatOnlyTheSourceSiteKnowsUnlessItWasDeleted) {
+  const Json source_list = {
+      {"groups", {create_status("source", {{"lagging", true}}), create_status("source", {{"group", "old"}})}}};
+  const Json list = merge_group_lists(source_list, {{"groups", Json::array()}, {"deleted_groups", {"old"}}});
+  ASSERT_EQ(list["groups"].size(), 1);
+  EXPECT_EQ(list["groups"][0]["group"], "db");
+  EXPECT_EQ(list["groups"][0]["health"], "critical");
+}
+
 TEST(StatusMergeTest, IgnoresASourceSiteThatMissedAFailoverOrFailback) {
   const Json failed_over = {{"state", "failed_over"}};
   EXPECT_EQ(merge_group_status(create_status("source"), create_status("recovery", failed_over)),
@@ -42,7 +51,8 @@ TEST(StatusMergeTest, IgnoresASourceSiteThatMissedAFailoverOrFailback) {
 TEST(StatusMergeTest, ListHasTheRecoverySitesGroupsAndReplacesUnknownEntries) {
   const Json source_list = {{"groups", {create_status("source"), create_status("source", {{"group", "deleted"}})}}};
   const Json new_group = create_status("recovery", {{"group", "new"}});
-  const Json recovery_list = {{"groups", {create_status("recovery", {{"state", "unknown"}}), new_group}}};
+  const Json recovery_list = {{"groups", {create_status("recovery", {{"state", "unknown"}}), new_group}},
+                              {"deleted_groups", {"deleted"}}};
   EXPECT_EQ(merge_group_lists(source_list, recovery_list)["groups"], Json::array({create_status("source"), new_group}));
 }
 

@@ -145,6 +145,7 @@ TEST_F(CommandLineTest, EveryOperationHasACommandWithAllOfItsArguments) {
     std::map<std::string, ArgumentSpec> specs = list_argument_specs(operation);
     specs.erase(kOperationIdArgument);      // The client chooses it.
     specs.erase(kCallerProcessesArgument);  // The client chooses it.
+    specs.erase(kKeepHistoryArgument);      // The client sets it without --yes.
     const bool takes_several_groups = std::ranges::count(command->parameters, "--all", &Parameter::name) == 1;
     for (Parameter parameter : command->parameters) {
       if (parameter.name == "--config" || parameter.name == "--yes" || parameter.name == "--watch" ||

@@ -46,6 +46,38 @@ TEST(KeptPointsTest, AClockThatJumpsBackAndForthCannotAccumulatePoints) {
   EXPECT_LE(points.size(), 512);
 }
 
+TEST(KeptPointsTest, AForwardJumpOfTheClockAgesNoPoint) {
+  std::vector<KeptPoint> points;
+  for (uint64_t second = 1; second <= 40; ++second) {
+    points.push_back(make_kept_point(second));
+    points.back().elapsed_time = std::chrono::seconds(second);
+    if (second > 30 && second <= 33) points.back().point.time += 1h;
+    apply_schedule(points, 24h);
+  }
+  EXPECT_EQ(points.size(), 40);
+}
+
+TEST(KeptPointsTest, ThePointsBeforeTheFirstAndTheNewestOverwriteOutlastTheScheduleAndTheLimit) {
+  std::vector<KeptPoint> points;
+  for (uint64_t second = 1; second <= 7200; ++second) {
+    points.push_back(make_kept_point(second));
+    if (second == 13 || second == 21 || second == 29) points.back().overwrite_bytes = 1000;
+  }
+  apply_schedule(points, 24h);
+  EXPECT_EQ(std::ranges::count(points, 1000, &KeptPoint::overwrite_bytes), 3);
+  while (points.size() > 2) drop_nearest_points(points, {}, UINT64_MAX, 24h);
+  EXPECT_EQ(points[0].point.gsn.index, 13);
+  EXPECT_EQ(points[1].point.gsn.index, 29);
+}
+
+TEST(KeptPointsTest, AGapStaysRecordedWhenThePointBeforeItIsDropped) {
+  std::vector<KeptPoint> points;
+  for (uint64_t second = 1; second <= 7200; ++second) points.push_back(make_kept_point(second));
+  points[50].precedes_gap = true;
+  apply_schedule(points, 24h);
+  EXPECT_TRUE(points.front().precedes_gap);
+}
+
 TEST(KeptPointsTest, LessSpaceGivesCoarserPointsOverTheSameWindow) {
   std::vector<KeptPoint> points = keep_points_for(24h);
   while (points.size() > 40) drop_nearest_points(points, {}, UINT64_MAX, 24h);

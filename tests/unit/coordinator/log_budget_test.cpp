@@ -127,5 +127,17 @@ TEST_F(LogBudgetTest, LoweredSizeTakesEffectAsTheLogShrinks) {
   EXPECT_LE(sum_occupied_bytes(), kSizeBytes / 4 * 6 / 5);
 }
 
+TEST_F(LogBudgetTest, ANewCoordinatorLeavesRoomForTheStreamsThatHaveNotReported) {
+  budget = {};
+  set_size(kSizeBytes);
+  for (pb::LogDemand& demand : demands) demand.set_occupied_bytes(kSizeBytes / kStreamCount);
+  for (int round = 0; round < 1000; ++round) {
+    poll(0);
+    try_append(0);
+  }
+  EXPECT_GT(sum_occupied_bytes(), kSizeBytes);
+  EXPECT_LE(sum_occupied_bytes(), kSizeBytes * 6 / 5);
+}
+
 }  // namespace
 }  // namespace tidemark::coordinator

@@ -78,6 +78,30 @@ TEST_F(TrimPointTest, LimitsEachStreamToItsCommittedLog) {
   EXPECT_EQ(get_stream_gsn(retention.trim_cut(), 2), (Gsn{1, 30}));
 }
 
+TEST_F(TrimPointTest, PinsTheLastPointWithoutASilentHostDuringAResyncOfTheOthers) {
+  add_streams(3);
+  cover_range(1, 1, 1, 10);
+  cover_range(2, 1, 1, 40);
+  cover_range(3, 1, 1, 45);
+  const auto trim_to = [&](uint64_t index) {
+    advance_trim_point(retention, spec, points, make_point(1, index));
+    update_failover_pins(retention, points);
+    apply_definitions();
+  };
+  for (const uint64_t index : {30, 60, 70}) {
+    trim_to(index);
+    EXPECT_EQ(points.find_latest_point({"host1"}), make_point(1, 40));
+    EXPECT_EQ(points.find_latest_point({"host1", "host2"}), make_point(1, 45));
+  }
+  cover_range(1, 1, 80, 95);
+  trim_to(85);
+  EXPECT_EQ(points.find_latest_point({"host1"}), make_point(1, 40));
+  cover_range(2, 1, 90, 95);
+  cover_range(3, 1, 90, 95);
+  trim_to(85);
+  EXPECT_TRUE(retention.pins().empty());
+}
+
 TEST_F(TrimPointTest, PinsTheLastConsistentImageUntilANewerOneIsOffered) {
   add_streams(2);
   cover_range(1, 1, 1, 100);

@@ -1,0 +1,119 @@
+#include "coordinator/retention/candidate_points.h"
+
+#include <algorithm>
+
+#include "coordinator/points/point_resolver.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+// Beyond this many candidates, their spacing doubles.
+constexpr size_t kMaximumCandidateCount = 4096;
+// A host whose coverage is this far behind the newest label is left out of new candidates.
+constexpr Duration kSilentHostLag = 5s;
+// A bulk overwrite has at least this fraction of the volumes' size or of journal_size, whichever is smaller.
+constexpr uint64_t kBulkOverwriteDivisor = 4;
+constexpr Duration kLabelRetryDelay = 1s;
+
+Gsn get_gsn(const KeptPoint& kept) { return kept.point.gsn; }
+
+}  // namespace
+
+CandidatePoints::CandidatePoints(GroupContext& group) : group_(group) { tasks_.spawn(fill_backlogs()); }
+
+std::optional<KeptPoint> CandidatePoints::find_newest_candidate() const {
+  const OfferedPoints& points = group_.copies.get_points();
+  const std::optional<Point> newest_label = points.find_newest_label();
+  if (!newest_label) return std::nullopt;
+  HostSet excluded_hosts;
+  // The other hosts' history remains useful while some hosts stop the group's points.
+  while (const std::optional<Point> latest = points.find_latest_point(excluded_hosts)) {
+    const bool is_new = points_.empty() || latest->gsn > points_.back().point.gsn;
+    if (is_new && latest->gsn >= from_proto(group_.store.get_retention()->trim_point())) {
+      return KeptPoint{*latest, std::move(excluded_hosts), group_.store.get_elapsed_time()};
+    }
+    if (newest_label->time - latest->time < kSilentHostLag) break;
+    const std::optional<std::string> slowest_host = points.find_slowest_host(excluded_hosts);
+    if (!slowest_host) break;
+    excluded_hosts.insert(*slowest_host);
+  }
+  return std::nullopt;
+}
+
+void CandidatePoints::sample_point() {
+  const Gsn trim_gsn = from_proto(group_.store.get_retention()->trim_point());
+  if (std::optional<KeptPoint> newest = find_newest_candidate()) {
+    const auto get_interval = [&](const KeptPoint& kept) { return kept.point.time.time_since_epoch() / spacing_; };
+    if (!points_.empty() && get_interval(*newest) > get_interval(points_.back()) + 1) {
+      backlogs_.push_back({points_.back().point, *newest});
+      backlog_added_.notify_all();
+    } else if (!points_.empty() && get_interval(points_.back()) == get_interval(*newest) &&
+               points_.back().excluded_hosts == newest->excluded_hosts) {
+      points_.pop_back();
+    }
+    points_.push_back(*std::move(newest));
+  }
+  sample_committed_bytes();
+  overwrites_.forget_points_below(trim_gsn);
+  points_.erase(points_.begin(), std::ranges::lower_bound(points_, trim_gsn, {}, get_gsn));
+  if (points_.size() > kMaximumCandidateCount) {
+    spacing_ *= 2;
+    apply_uniform_spacing(points_, spacing_);
+  } else if (points_.size() < kMaximumCandidateCount / 4) {
+    spacing_ = std::max<Duration>(spacing_ / 2, 1s);
+  }
+}
+
+void CandidatePoints::sample_committed_bytes() {
+  if (points_.empty()) return;
+  const auto spec = group_.store.get_spec();
+  uint64_t total_bytes = 0;
+  for (const pb::StreamSpec& stream : spec->streams()) {
+    const pb::StreamSummary* summary = group_.copies.get_points().find_summary(stream.id());
+    if (summary != nullptr && !stream.is_joining())
+      total_bytes += summary->written_bytes_total() + summary->resync_bytes_total();
+  }
+  overwrites_.add_sample(
+      group_.store.get_elapsed_time(), points_.back(), total_bytes,
+      std::min(sum_volume_bytes(*spec), spec->settings().journal_size_bytes()) / kBulkOverwriteDivisor);
+}
+
+Task<> CandidatePoints::fill_backlogs() {
+  while (true) {
+    while (backlogs_.empty()) co_await backlog_added_.wait();
+    if (co_await fill_backlog(backlogs_.front())) {
+      backlogs_.pop_front();
+    } else {
+      co_await sleep_for(group_.runtime, kLabelRetryDelay);
+    }
+  }
+}
+
+Task<Status> CandidatePoints::fill_backlog(Backlog backlog) {
+  const HostSet& excluded_hosts = backlog.before.excluded_hosts;
+  for (Point cursor = backlog.after;;) {
+    const OfferedPoints& offered = group_.copies.get_points();
+    const std::optional<OfferedRange> range = offered.find_range_at_or_after(cursor.gsn, excluded_hosts);
+    if (range && range->first.gsn > cursor.gsn) cursor = range->first;
+    if (!range || cursor.gsn >= get_gsn(backlog.before)) co_return Status();
+    const WallTime interval_end((cursor.time.time_since_epoch() / spacing_ + 1) * spacing_ - 1us);
+    pb::FindLabel request;
+    request.set_time_us(to_microseconds(interval_end));
+    CO_ASSIGN_OR_RETURN(std::vector<Point> labels,
+                        co_await find_labels(group_, request, offered.list_streams_at(cursor.gsn, excluded_hosts)));
+    labels.push_back(backlog.before.point);
+    std::ranges::sort(labels, {}, &Point::gsn);
+    const auto following = std::ranges::find_if(labels, [&](const Point& label) { return label.time > interval_end; });
+    // After a backward step of the clock, the search ends at an earlier label.
+    if (following == labels.end() || following->gsn <= cursor.gsn) co_return Status();
+    if (following != labels.begin() && std::prev(following)->gsn >= cursor.gsn) {
+      const KeptPoint found{*std::prev(following), excluded_hosts, backlog.before.elapsed_time};
+      const auto position = std::ranges::lower_bound(points_, get_gsn(found), {}, get_gsn);
+      if (position != points_.end() && get_gsn(*position) != get_gsn(found)) points_.insert(position, found);
+      TIDEMARK_PROBE("coordinator_backlog_candidate_found");
+    }
+    cursor = *following;
+  }
+}
+
+}  // namespace tidemark::coordinator

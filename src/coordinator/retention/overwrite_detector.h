@@ -1,0 +1,47 @@
+// Finds the last point before each bulk overwrite, from the rate at which the copies commit bytes. It does no I/O.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "coordinator/retention/kept_points.h"
+
+namespace tidemark::coordinator {
+
+// An overwrite begins when the rate exceeds twice that of the preceding seconds, and lasts while it stays well above
+// that baseline. Its size is what it has committed beyond the baseline.
+class OverwriteDetector {
+ public:
+  // `latest` is the newest offered point, and `total_bytes` the sum of the streams' written and resynchronized bytes.
+  // An overwrite of less than `minimum_bytes` is not a bulk one.
+  void add_sample(Duration elapsed_time, const KeptPoint& latest, uint64_t total_bytes, uint64_t minimum_bytes);
+  // Returns the points at or above the last `forget_points_below`, with their overwrite_bytes so far.
+  std::vector<KeptPoint> list_points() const;
+  void forget_points_below(Gsn gsn);
+
+ private:
+  struct Sample {
+    Duration elapsed_time{};
+    KeptPoint latest;
+    uint64_t total_bytes = 0;
+  };
+  struct Overwrite {
+    KeptPoint preceding_point;
+    Sample start;
+    double baseline_bytes_per_second = 0;
+    bool has_ended = false;
+  };
+
+  static double measure_rate(const Sample& first, const Sample& last);
+  void detect_start(const Sample& current);
+  void update_overwrites(const Sample& current);
+
+  std::deque<Sample> samples_;
+  std::vector<Overwrite> overwrites_;
+  uint64_t minimum_bytes_ = 0;
+  bool was_rate_high_ = false;  // In the interval that ends at the last sample.
+  bool is_rate_high_ = false;   // Since the last sample.
+};
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,155 @@
+"""Kept points go only by their schedule and their limits."""
+
+import os
+from datetime import datetime, timezone
+
+import pytest
+
+from harness import CommandError, connect_nbd, parse_point, parse_time, wait_until
+
+MEBIBYTE = 1 << 20
+
+
+@pytest.fixture
+def small_cluster(start_cluster):
+    return start_cluster(hosts=1, volumes_per_host=1, volume_size="4MiB", journal_size="1MiB", rtt="2ms")
+
+
+def overwrite_volume(cluster, length=4 * MEBIBYTE):
+    with connect_nbd(cluster.get_volumes()[0]["nbd_uri"]) as handle:
+        for offset in range(0, length, 64 << 10):
+            handle.pwrite(os.urandom(64 << 10), offset)
+
+
+def wait_for_labels(cluster, duration_seconds):
+    """Returns a bookmark that is `duration_seconds` after the call."""
+    end_seconds = parse_time(cluster.create_bookmark()["time"]) + duration_seconds
+    wait_until(lambda: parse_time(cluster.get_group_status()["latest_time"]) > end_seconds, "a later point")
+    return cluster.create_bookmark()
+
+
+def trim_past(cluster, point):
+    def has_passed():
+        overwrite_volume(cluster, 512 << 10)
+        cluster.create_bookmark()
+        return parse_point(cluster.get_group_status(site="recovery")["oldest_point"]) > parse_point(point)
+
+    wait_until(has_passed, "the trimming")
+
+
+def list_kept_points(cluster):
+    return [entry for entry in cluster.list_points()["ranges"] if entry.get("kept")]
+
+
+def test_storage_that_holds_share_evicts_no_kept_point(small_cluster):
+    cluster = small_cluster
+    overwrite_volume(cluster)
+    for _ in range(3):
+        for _ in range(2):
+            cluster.create_bookmark(hold="1h")
+        overwrite_volume(cluster)
+    cluster.run_admin_command("group", "update", "group0", thinned_size="6MiB", yes=True)
+    start = cluster.create_bookmark(hold="1h")
+    trim_past(cluster, wait_for_labels(cluster, 4)["point"])
+    wait_for_labels(cluster, 3)
+    assert sum(entry["first_time"] > start["time"] for entry in list_kept_points(cluster)) >= 3
+
+
+def test_each_second_of_a_backlog_has_a_kept_point(small_cluster):
+    cluster = small_cluster
+    start = cluster.create_bookmark()
+    cluster.set_link(down=True)
+    cluster.run_load(duration=6, rate=10, write_size="512")
+    cluster.set_link(up=True)
+    end = wait_for_labels(cluster, 1)
+    trim_past(cluster, end["point"])
+    assert sum(start["time"] < entry["first_time"] < end["time"] for entry in list_kept_points(cluster)) >= 5
+
+
+def test_point_before_a_bulk_overwrite_outlasts_the_others_at_the_default_limit(small_cluster):
+    cluster = small_cluster
+    overwrite_volume(cluster)
+    wait_for_labels(cluster, 1)
+    overwrite_volume(cluster)
+    intact_time = wait_for_labels(cluster, 10)["time"]
+    intact_hashes = cluster.hash_production()
+    while (
+        not cluster.get_group_status()["thinned_history"]["last_reduction_time"]
+        or cluster.hash_production() == intact_hashes
+    ):
+        overwrite_volume(cluster)
+    for _ in range(20):
+        overwrite_volume(cluster)
+        cluster.create_bookmark()
+    wait_for_labels(cluster, 2)
+    assert cluster.hash_point(intact_time) == intact_hashes
+
+
+def test_thinned_gap_is_not_reported_as_mere_thinning(small_cluster):
+    cluster = small_cluster
+    cluster.run_admin_command("group", "pause", "group0")
+    overwrite_volume(cluster, 64 << 10)
+    cluster.run_admin_command("group", "resume", "group0")
+    trim_past(cluster, cluster.create_bookmark()["point"])
+    assert sum(gap["reason"].startswith("interrupted") for gap in cluster.list_points()["gaps"]) >= 1
+
+
+def test_time_in_thinned_history_says_how_much_earlier_its_point_is(small_cluster):
+    cluster = small_cluster
+    trim_past(cluster, wait_for_labels(cluster, 3)["point"])
+    time = datetime.fromtimestamp(
+        parse_time(list_kept_points(cluster)[1]["first_time"]) + 2e-6, timezone.utc
+    ).isoformat()
+    with cluster.open_image(time) as image:
+        assert image["earlier_by_seconds"] > 0 and "thinned" in image["warnings"][0]
+    with pytest.raises(CommandError, match="warning: the history at .* is thinned.*--yes"):
+        cluster.run_admin_command("rollback", "group0", at=time)
+
+
+def test_update_asks_before_a_lower_automatic_limit_deletes_kept_points(small_cluster):
+    cluster = small_cluster
+    cluster.run_admin_command("group", "update", "group0", thinned_size="1GiB")
+
+    def exceeds_default_limit():
+        overwrite_volume(cluster)
+        return cluster.get_group_status(site="recovery")["thinned_history"]["bytes"] > 10 * MEBIBYTE
+
+    wait_until(exceeds_default_limit, "the kept points", interval_seconds=0.5)
+    with pytest.raises(CommandError, match="thinned_size=9 MiB.*--yes"):
+        cluster.run_admin_command("group", "update", "group0", thinned_size="auto")
+    assert cluster.run_admin_command("group", "update", "group0", retention="48h")["thinned_size_bytes"] == 1 << 30
+
+
+def test_update_asks_before_a_lower_retention_deletes_the_points_of_a_stalled_group(start_cluster):
+    cluster = start_cluster(volumes_per_host=1)
+    cluster.kill_nodes("host1")
+    retention_seconds = int(cluster.get_group_status()["window_seconds"]) + 2
+    wait_until(lambda: (cluster.get_group_status()["lag_seconds"] or 0) > retention_seconds, "the lag")
+    with pytest.raises(CommandError, match="oldest points will be deleted.*--yes"):
+        cluster.run_admin_command("group", "update", "group0", retention=f"{retention_seconds}s")
+    assert cluster.run_admin_command("group", "update", "group0", retention="1h")["retention_seconds"] == 3600
+
+
+def test_lowered_retention_applies_to_the_existing_history(small_cluster):
+    cluster = small_cluster
+    old_point = wait_for_labels(cluster, 2)["point"]
+    wait_for_labels(cluster, 9)
+    cluster.run_admin_command("group", "update", "group0", retention="7s", yes=True)
+    start_time = cluster.create_bookmark()["time"]
+    wait_until(
+        lambda: parse_point(cluster.list_points()["ranges"][0]["first"]) > parse_point(old_point), "the trimming"
+    )
+    # An age sample that is taken after the update would delete everything before the update at once.
+    assert parse_time(cluster.list_points()["ranges"][0]["first_time"]) < parse_time(start_time) - 1
+
+
+def test_hold_does_not_start_again_when_the_coordinator_changes(small_cluster):
+    cluster = small_cluster
+    cluster.create_bookmark("held", hold="60s")
+
+    def get_remaining_seconds():
+        return cluster.run_admin_command("bookmark", "list", "group0")["bookmarks"][0]["hold_remaining_seconds"]
+
+    wait_until(lambda: get_remaining_seconds() < 52, "a part of the hold")
+    cluster.stop_nodes(cluster.get_group_status()["recovery_coordinator"])
+    assert wait_until(get_remaining_seconds, "the next coordinator") < 57

@@ -1,0 +1,70 @@
+"""Every form of status gives the same verdict, and events and metrics state only what is known."""
+
+import json
+import re
+
+import pytest
+
+from harness import CommandError, wait_until
+from harness.https import issue_certificate, send_request
+
+
+def read_metrics(cluster, node="recovery0"):
+    text = send_request(cluster, issue_certificate(cluster, "viewer", "monitor"), "GET", "/metrics", node=node).text
+    return {name: float(value) for name, value in re.findall(r"^(tidemark_group_\w+)\{.*\} (\S+)", text, re.M)}
+
+
+def test_group_with_a_warning_is_not_ok_anywhere(start_cluster):
+    cluster = start_cluster(hosts=1)
+    cluster.run_admin_command("group", "update", "group0", journal_copies=3)
+    cluster.wait_for_group_status(health="warning", reasons=[])
+    wait_until(lambda: read_metrics(cluster)["tidemark_group_health"] == 1, "the metric")
+    listing = cluster.run_admin_command("group", "list")
+    assert listing["groups"][0]["health"] == "warning" and "journal_copies=3" in str(listing["warnings"])
+    for arguments in [[], ["group0"]]:
+        with pytest.raises(CommandError, match="journal_copies=3 is limited") as failure:
+            cluster.run_admin_command("group", "check", *arguments)
+        assert failure.value.exit_status == 1
+
+
+def test_event_of_a_long_command_has_its_outcome(start_cluster):
+    cluster = start_cluster(hosts=1)
+    with pytest.raises(CommandError):
+        cluster.run_admin_command("group", "create", "large", *[f"host0:missing-volume-{index}" for index in range(80)])
+
+    def list_messages():
+        return [event["message"] for event in cluster.run_admin_command("event", "list", group="large")["events"]]
+
+    assert "failed: " in wait_until(list_messages, "the event")[0]
+
+
+def test_counters_have_no_sample_while_a_stream_has_no_copy(start_cluster):
+    cluster = start_cluster(journal_copies=1)
+    cluster.write_and_bookmark(50)
+    coordinator = cluster.get_group_status()["recovery_coordinator"]
+    write_count = read_metrics(cluster)["tidemark_group_writes_total"]
+    (survivor,) = {"recovery0", "recovery1"} - {coordinator}
+    cluster.kill_nodes(coordinator)
+    cluster.wait_for_group_status(site="recovery", recovery_coordinator=survivor, failover_ready=False)
+    assert read_metrics(cluster, survivor).get("tidemark_group_writes_total", write_count) == write_count
+
+
+def test_group_with_a_bad_target_does_not_stop_the_question_for_the_others(start_cluster):
+    cluster = start_cluster(groups=2, volumes_per_host=1)
+    cluster.create_bookmark("drill", group="group1")
+    with pytest.raises(CommandError, match="group0 will be left unchanged.*Group group1 will be served"):
+        cluster.run_admin_command("failover", all=True, at="drill")
+    with pytest.raises(CommandError) as failure:
+        cluster.run_admin_command("failover", all=True, at="missing")
+    assert json.loads(failure.value.output)["failed_groups"] == ["group0", "group1"]
+
+
+def test_failover_question_states_the_age_and_what_a_silent_host_holds_back(cluster):
+    cluster.kill_nodes("host1")
+    wait_until(lambda: "silent" in str(cluster.get_group_status(site="recovery")["reasons"]), "the silence")
+    with pytest.raises(CommandError, match="latest point is .* old.*--exclude-host host1 serves them"):
+        cluster.run_admin_command("failover", "group0")
+    first_result = cluster.fail_over()
+    assert first_result["point_age_seconds"] >= 1
+    repeated_result = cluster.fail_over()
+    assert repeated_result["already_failed_over"] and repeated_result["time"] == first_result["time"]

@@ -1,0 +1,53 @@
+#include "coordinator/retention/overwrite_detector.h"
+
+#include <gtest/gtest.h>
+
+namespace tidemark::coordinator {
+namespace {
+
+constexpr uint64_t kMinimumBytes = 10'000;
+
+class OverwriteDetectorTest : public testing::Test {
+ protected:
+  // Reports every 100 ms. A point's index is its time in those steps.
+  void write_at_rate(uint64_t bytes_per_second, Duration duration) {
+    for (int64_t count = 0; count < duration / 100ms; ++count) {
+      total_bytes += bytes_per_second / 10;
+      ++step;
+      detector.add_sample(step * 100ms, {{{1, step}, {}}}, total_bytes, kMinimumBytes);
+    }
+  }
+
+  OverwriteDetector detector;
+  uint64_t step = 0;
+  uint64_t total_bytes = 0;
+};
+
+TEST_F(OverwriteDetectorTest, FindsAPointJustBeforeEachOverwrite) {
+  for (int count = 0; count < 3; ++count) {
+    write_at_rate(0, 8s);
+    write_at_rate(100'000, 1s);
+  }
+  const std::vector<KeptPoint> points = detector.list_points();
+  ASSERT_EQ(points.size(), 3);
+  for (uint64_t index = 0; index < 3; ++index) {
+    EXPECT_LE(points[index].point.gsn.index, 80 + 90 * index);
+    EXPECT_GE(points[index].point.gsn.index, 73 + 90 * index);
+  }
+}
+
+TEST_F(OverwriteDetectorTest, FindsAnOverwriteUnderASteadyLoadAndIgnoresABriefPeak) {
+  write_at_rate(1000, 60s);
+  detector.forget_points_below({1, 500});
+  write_at_rate(5000, 1s);
+  write_at_rate(1000, 29s);
+  EXPECT_TRUE(detector.list_points().empty());
+  write_at_rate(3000, 20s);
+  const std::vector<KeptPoint> points = detector.list_points();
+  ASSERT_EQ(points.size(), 1);
+  EXPECT_LE(points[0].point.gsn.index, 900);
+  EXPECT_GE(points[0].point.gsn.index, 890);
+}
+
+}  // namespace
+}  // namespace tidemark::coordinator
