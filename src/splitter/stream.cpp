@@ -111,8 +111,10 @@ Task<Status> Stream::grow_volume(StreamVolume& member, uint64_t size_bytes) {
   CO_RETURN_IF_ERROR(co_await volume.grow(size_bytes));
   if (!member.is_member()) co_return Status();
   problem_.clear();
-  if (has_data || !writer_.is_recording())
+  if (has_data || !writer_.is_recording()) {
     writer_.mark_unverified(member, ExtentSet(added), pb::GAP_REASON_INITIAL_COPY);
+    writer_.note_unreplicated_content(member, added);
+  }
   spdlog::info("volume_grown volume={} size_bytes={}", volume.get_name(), size_bytes);
   co_return co_await volume.get_store().persist_state();
 }

@@ -132,6 +132,7 @@ void repair_mismatches(StreamWriter& writer) {
       member->volume.accept_foreign_write(extent);
       writer.mark_dirty(*member, extent, pb::GAP_REASON_VERIFY_MISMATCH);
     }
+    if (!member->mismatched.is_empty()) writer.note_unreplicated_content(*member, member->mismatched.get_bounds());
     member->mismatched = {};
   }
 }

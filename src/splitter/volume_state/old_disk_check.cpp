@@ -134,8 +134,7 @@ Task<Status> repair_marked_regions(VolumeComparer& comparer, const pb::StreamSum
   TIDEMARK_PROBE("splitter_marked_regions_repaired");
   StreamVolume& member = comparer.get_member();
   const Gsn read_gsn = get_repair_gsn(summary);
-  ExtentSet extents = member.unverified;
-  extents.clip(member.volume.get_trust().get_repair_range());
+  const ExtentSet extents = member.volume.get_trust().get_repair_extents(member.unverified, summary);
   CopyProgress progress;
   ImageCopier copier(comparer, read_gsn, progress);
   const Status status = co_await copier.copy_ranges(extents);

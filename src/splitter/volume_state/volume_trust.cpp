@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "protocol/stream_summary.h"
 #include "protocol/sync_mode.h"
+#include "splitter/resync/dirty_blocks.h"
 
 namespace tidemark::splitter {
 namespace {
@@ -195,6 +196,11 @@ void VolumeTrust::adopt_epoch(const pb::OpenEpoch::Reply& reply) {
     *trust.mutable_comparison()->mutable_last_trusted_gsn() =
         continues_interval ? summary.provisional().after() : to_proto(get_consistent_gsn(summary));
   }
+  if (has_unreplicated_content(summary)) {
+    *trust.mutable_unreplicated_gsn() = summary.highest_gsn();
+  } else {
+    trust.clear_unreplicated_range();
+  }
   trust.clear_replacement_gsn();
   state_.set_generation(get_generation(summary.position().epoch()));
   state_.set_history_id(reply.history_id());
@@ -243,6 +249,28 @@ bool VolumeTrust::is_repairable(const pb::OpenEpoch::Reply& reply) const {
   return repair_ && !state_.trust().has_replacement_gsn() && has_same_history && !sessions.empty() &&
          sessions.rbegin()->revision() == repair_->session_revision &&
          from_proto(sessions.rbegin()->end()) > from_proto(state_.trust().full_resync_gsn());
+}
+
+bool VolumeTrust::has_unreplicated_content(const pb::StreamSummary& summary) const {
+  const Trust& trust = state_.trust();
+  return trust.has_unreplicated_range() &&
+         (!trust.has_unreplicated_gsn() || summary.ranges().empty() ||
+          from_proto(summary.ranges().rbegin()->first().gsn()) <= from_proto(trust.unreplicated_gsn()));
+}
+
+ExtentSet VolumeTrust::get_repair_extents(ExtentSet marked_extents, const pb::StreamSummary& summary) const {
+  marked_extents.clip(repair_.value().range);
+  if (has_unreplicated_content(summary)) marked_extents.remove(from_proto(state_.trust().unreplicated_range()));
+  return marked_extents;
+}
+
+void VolumeTrust::note_unreplicated_content(Extent range, std::optional<Gsn> highest_gsn) {
+  Trust& trust = edit_trust();
+  ExtentSet ranges(expand_to_blocks(range));
+  if (trust.has_unreplicated_range()) ranges.add(from_proto(trust.unreplicated_range()));
+  *trust.mutable_unreplicated_range() = to_proto(ranges.get_bounds());
+  trust.clear_unreplicated_gsn();
+  if (highest_gsn) *trust.mutable_unreplicated_gsn() = to_proto(*highest_gsn);
 }
 
 bool VolumeTrust::begin_overwrite() {

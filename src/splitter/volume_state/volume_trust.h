@@ -24,6 +24,7 @@
 
 #include <optional>
 
+#include "base/extent_set.h"
 #include "protocol/gsn.h"
 #include "protocol/stream.pb.h"
 #include "splitter/volume_state.pb.h"
@@ -86,7 +87,11 @@ class VolumeTrust {
   bool is_awaiting_repair() const { return repair_.has_value(); }
   // Whether it did, so that the stream and not the volume decides the content of those regions.
   bool is_repairable(const pb::OpenEpoch::Reply& reply) const;
-  Extent get_repair_range() const { return repair_.value().range; }
+  // Returns the part of `marked_extents` that the repair may overwrite.
+  ExtentSet get_repair_extents(ExtentSet marked_extents, const pb::StreamSummary& summary) const;
+  // `range` has content that a sync session lacks until its resync ends, so no repair may overwrite it meanwhile.
+  // `highest_gsn` is the highest that the host has received, if the stream is recording.
+  void note_unreplicated_content(Extent range, std::optional<Gsn> highest_gsn);
   void finish_repair() { repair_.reset(); }
 
   // Returns whether the state has changed.
@@ -110,6 +115,7 @@ class VolumeTrust {
 
   Trust& edit_trust() { return *state_.mutable_trust(); }
   void require_baseline(std::initializer_list<TrustState> baselines, std::string_view event) const;
+  bool has_unreplicated_content(const pb::StreamSummary& summary) const;
   void migrate_flags();
   void refuse_stale_state(std::string_view detail);
   std::string detect_stale_state(const pb::StreamSummary& summary, std::optional<Gsn> sent_gsn) const;

@@ -183,6 +183,11 @@ void StreamWriter::mark_unverified(StreamVolume& member, const ExtentSet& extent
   note_marked_blocks(reason);
 }
 
+void StreamWriter::note_unreplicated_content(StreamVolume& member, Extent range) {
+  member.volume.get_trust().note_unreplicated_content(
+      range, is_recording() ? std::optional(group_.pipeline.get_highest_gsn()) : std::nullopt);
+}
+
 void StreamWriter::note_restored(pb::GapReason reason) {
   for (StreamVolume* member : members_) {
     member->dirty.clear();

@@ -70,6 +70,8 @@ class StreamWriter final : public GrantConsumer {
   // These two close the range until a resync has handled the blocks.
   void mark_dirty(StreamVolume& member, Extent extent, pb::GapReason reason);
   void mark_unverified(StreamVolume& member, const ExtentSet& extents, pb::GapReason reason);
+  // For marked blocks whose content no client has written; see VolumeTrust::note_unreplicated_content.
+  void note_unreplicated_content(StreamVolume& member, Extent range);
   // Acknowledged writes from `time` on may be missing from every point before the next range.
   void note_unprotected_write(MonotonicTime time) { unprotected_time_ = std::min(unprotected_time_, time); }
 
