@@ -2,11 +2,13 @@
 
 #include "protocol/compression.h"
 #include "protocol/stream.pb.h"
+#include "rpc/connection.h"
 
 namespace tidemark {
 namespace {
 
-constexpr Duration kRequestTimeout = 120s;
+// Shorter than every timeout of a splitter's request.
+constexpr Duration kCallerCheckInterval = 2s;
 // A smaller batch is compressed faster than a worker thread wakes up.
 constexpr size_t kInlineCompressionBytes = 32 * kKibibyte;
 
@@ -60,9 +62,11 @@ Task<Result<Buffer>> Relay::forward_request(MethodId method_id, Buffer body, Cal
   auto request = method_id == get_method_id<pb::AppendBatch>()
                      ? send_batch(destination, std::move(body), std::move(call.payload))
                      : send_request(destination, method_id, std::move(body), std::move(call.payload));
-  CO_ASSIGN_OR_RETURN(
-      IncomingMessage reply,
-      co_await wait_for_first(std::move(request), fail_on_primary_change(destination.stream_id, destination.primary)));
+  // OpenEpoch is small, and splitters use it to test the path.
+  const bool may_extend = method_id != get_method_id<pb::OpenEpoch>();
+  auto failure = wait_for_first(fail_on_primary_change(destination.stream_id, destination.primary),
+                                monitor_caller(call, destination.primary, may_extend));
+  CO_ASSIGN_OR_RETURN(IncomingMessage reply, co_await wait_for_first(std::move(request), std::move(failure)));
   if (!reply.payload.empty()) call.reply_payload.push_back(std::move(reply.payload));
   co_return std::move(reply.body);
 }
@@ -75,10 +79,22 @@ Task<Result<IncomingMessage>> Relay::send_request(Destination destination, Metho
     request.payload.push_back(std::move(payload));
   }
   const bool is_large = !request.payload.empty() || method_id == get_method_id<pb::ReadExtents>();
-  RpcCaller& route = context_.router.get_appliance_route(
-      Site::kRecovery, destination.primary, is_large ? ChannelClass::kBulk : ChannelClass::kControl,
-      is_large ? large_request_count_++ % context_.config.wan_connection_count : 0);
-  co_return co_await route.call_raw(method_id, std::move(request), kRequestTimeout);
+  co_return co_await get_link(destination.primary).send_request(method_id, std::move(request), is_large);
+}
+
+Task<Result<IncomingMessage>> Relay::monitor_caller(CallContext& call, std::string primary, bool may_extend) {
+  bool has_progress = false;
+  do {
+    co_await sleep_for(context_.runtime, kCallerCheckInterval);
+    if (may_extend) has_progress = co_await get_link(primary).confirm_reachability();
+  } while (co_await call.connection->confirm_call(call.call_id, has_progress));
+  TIDEMARK_PROBE("relay_request_abandoned");
+  co_return make_error(ErrorCode::kUnavailable, "node={} no longer waits for the reply", call.peer.name);
+}
+
+WanLink& Relay::get_link(const std::string& primary) {
+  return links_.try_emplace(primary, context_.runtime, context_.router, primary, context_.config.wan_connection_count)
+      .first->second;
 }
 
 Task<Result<IncomingMessage>> Relay::send_batch(Destination destination, Buffer body, Buffer payload) {
@@ -106,13 +122,9 @@ Task<Result<IncomingMessage>> Relay::send_batch(Destination destination, Buffer 
         co_await run_job(context_.runtime, [input = std::move(batch), codec] { return compress_batch(input, codec); });
   }
   co_await destination.group.limiter->wait_for_admission(batch.get_bytes().size());
-  WanLink& link = links_
-                      .try_emplace(destination.primary, context_.runtime, context_.router, destination.primary,
-                                   context_.config.wan_connection_count)
-                      .first->second;
   // The request takes the only reference, so the memory is reused once the batch is sent, and not a round trip later.
   OutgoingMessage request{std::move(body), {Batch(std::move(batch)).get_bytes()}};
-  co_return co_await link.send_batch(header.sync_revision != 0, std::move(request));
+  co_return co_await get_link(destination.primary).send_batch(header.sync_revision != 0, std::move(request));
 }
 
 // Splitters spread their batches evenly, so each relay enforces an equal share of the group's limit.

@@ -41,6 +41,9 @@ class Relay {
   Task<Result<Buffer>> forward_request(MethodId method_id, Buffer body, CallContext& call);
   Task<Result<IncomingMessage>> send_request(Destination destination, MethodId method_id, Buffer body, Buffer payload);
   Task<Result<IncomingMessage>> send_batch(Destination destination, Buffer body, Buffer payload);
+  // Extends the caller's timeout while `primary` answers pings, if `may_extend`. Fails once the caller has gone.
+  Task<Result<IncomingMessage>> monitor_caller(CallContext& call, std::string primary, bool may_extend);
+  WanLink& get_link(const std::string& primary);
   uint64_t get_bandwidth_share(uint64_t group_id);
   Task<Result<IncomingMessage>> fail_on_primary_change(StreamId stream_id, std::string primary);
 
@@ -48,7 +51,6 @@ class Relay {
   std::map<StreamId, StreamEntry> streams_;
   std::map<uint64_t, GroupEntry> groups_;  // By group id.
   ControlMirror::PrefixVersion groups_version_;
-  uint32_t large_request_count_ = 0;
   Semaphore memory_;
   std::multiset<std::pair<StreamId, StreamPosition>> held_batches_;
   std::map<std::string, WanLink> links_;

@@ -6,7 +6,13 @@
 namespace tidemark {
 namespace {
 
-constexpr Duration kBatchTimeout = 120s;
+// TCP fails a connection that makes no progress, so this only guards against a proxy that discards data. It doubles
+// whenever it expires, so that a request finishes on a link of any speed.
+constexpr Duration kInitialCallTimeout = 10min;
+constexpr Duration kMaximumCallTimeout = 24h;
+constexpr Duration kConnectionProbeInterval = 10s;
+constexpr Duration kPingInterval = 1s;
+constexpr Duration kPingTimeout = 10s;
 
 }  // namespace
 
@@ -17,10 +23,45 @@ WanLink::WanLink(Runtime& runtime, Router& router, std::string appliance, uint32
       appliance_(std::move(appliance)),
       connection_count_(connection_count),
       asynchronous_connections_{1, ConnectionBalancer(connection_count)},
-      synchronous_connections_{1 + connection_count, ConnectionBalancer(connection_count)} {}
+      synchronous_connections_{1 + connection_count, ConnectionBalancer(connection_count)},
+      call_timeout_(kInitialCallTimeout) {}
 
 RpcCaller& WanLink::get_route(ChannelClass channel_class, uint32_t connection_index) {
   return router_.get_appliance_route(Site::kRecovery, appliance_, channel_class, connection_index);
+}
+
+Task<Result<IncomingMessage>> WanLink::call_route(RpcCaller& route, MethodId method_id, OutgoingMessage request) {
+  const Duration timeout = call_timeout_;
+  const MonotonicTime deadline = runtime_.get_monotonic_time() + timeout;
+  auto reply = co_await wait_for_first(route.call_raw(method_id, std::move(request), timeout), probe_connection(route));
+  if (runtime_.get_monotonic_time() >= deadline) {
+    call_timeout_ = std::clamp(2 * timeout, call_timeout_, kMaximumCallTimeout);
+  }
+  co_return reply;
+}
+
+// Never returns. A machine that has restarted resets a connection only when it receives something on it.
+Task<Result<IncomingMessage>> WanLink::probe_connection(RpcCaller& route) {
+  while (true) {
+    co_await sleep_for(runtime_, kConnectionProbeInterval);
+    // The ping can queue behind a large request. An expiry of the call's own timeout would close the connection.
+    std::ignore = co_await run_with_timeout(runtime_, kPingTimeout, route.call(pb::Ping(), kMaximumCallTimeout));
+  }
+}
+
+Task<bool> WanLink::confirm_reachability() {
+  const Semaphore::Reservation lock = co_await ping_mutex_.acquire();
+  if (runtime_.get_monotonic_time() >= next_ping_time_) {
+    is_reachable_ = (co_await get_route(ChannelClass::kControl, 0).call(pb::Ping(), kPingTimeout)).has_value();
+    next_ping_time_ = runtime_.get_monotonic_time() + kPingInterval;
+  }
+  co_return is_reachable_;
+}
+
+Task<Result<IncomingMessage>> WanLink::send_request(MethodId method_id, OutgoingMessage request, bool is_large) {
+  RpcCaller& route = is_large ? get_route(ChannelClass::kBulk, large_request_count_++ % connection_count_)
+                              : get_route(ChannelClass::kControl, 0);
+  return call_route(route, method_id, std::move(request));
 }
 
 Task<Result<IncomingMessage>> WanLink::send_batch(bool is_synchronous, OutgoingMessage request) {
@@ -28,7 +69,7 @@ Task<Result<IncomingMessage>> WanLink::send_batch(bool is_synchronous, OutgoingM
   ConnectionSet& connections = is_synchronous ? synchronous_connections_ : asynchronous_connections_;
   if (select_channel_class(request.payload) == ChannelClass::kControl) {
     RpcCaller& route = get_route(ChannelClass::kControl, connections.first_index);
-    co_return co_await route.call_raw(method_id, std::move(request), kBatchTimeout);
+    co_return co_await call_route(route, method_id, std::move(request));
   }
   const uint64_t batch_bytes = get_total_size(request.payload);
   const uint32_t offset = connections.balancer.begin_request(batch_bytes);
@@ -40,7 +81,7 @@ Task<Result<IncomingMessage>> WanLink::send_batch(bool is_synchronous, OutgoingM
   }
   RpcCaller& route = get_route(ChannelClass::kBulk, connections.first_index + offset);
   const MonotonicTime send_time = runtime_.get_monotonic_time();
-  CO_ASSIGN_OR_RETURN(IncomingMessage message, co_await route.call_raw(method_id, std::move(request), kBatchTimeout));
+  CO_ASSIGN_OR_RETURN(IncomingMessage message, co_await call_route(route, method_id, std::move(request)));
   CO_ASSIGN_OR_RETURN(const auto reply, parse_message<pb::AppendBatch::Reply>(message.body.get_span()));
   // Replies wait for earlier batches, so the bytes in flight alone would give a slow connection an equal share.
   const Duration latency = runtime_.get_monotonic_time() - send_time;
@@ -50,7 +91,7 @@ Task<Result<IncomingMessage>> WanLink::send_batch(bool is_synchronous, OutgoingM
 
 // A connection that opened on demand would delay its first batch, and every later commit, by several round trips.
 Task<> WanLink::open_connection(uint32_t connection_index) {
-  std::ignore = co_await get_route(ChannelClass::kBulk, connection_index).call(pb::Ping(), kBatchTimeout);
+  std::ignore = co_await get_route(ChannelClass::kBulk, connection_index).call(pb::Ping(), call_timeout_);
 }
 
 }  // namespace tidemark

@@ -1,4 +1,4 @@
-// Distributes batches over the connections from one relay to one recovery appliance.
+// Distributes requests over the connections from one relay to one recovery appliance.
 #pragma once
 
 #include <string>
@@ -16,6 +16,10 @@ class WanLink {
 
   // Sends an AppendBatch request. Small batches and synchronous ones have connections of their own.
   Task<Result<IncomingMessage>> send_batch(bool is_synchronous, OutgoingMessage request);
+  // Sends any other request. A large one has a large payload or reply.
+  Task<Result<IncomingMessage>> send_request(MethodId method_id, OutgoingMessage request, bool is_large);
+  // Whether the appliance has just answered a ping. Concurrent callers share one.
+  Task<bool> confirm_reachability();
 
  private:
   struct ConnectionSet {
@@ -25,6 +29,8 @@ class WanLink {
   };
 
   RpcCaller& get_route(ChannelClass channel_class, uint32_t connection_index);
+  Task<Result<IncomingMessage>> call_route(RpcCaller& route, MethodId method_id, OutgoingMessage request);
+  Task<Result<IncomingMessage>> probe_connection(RpcCaller& route);
   Task<> open_connection(uint32_t connection_index);
 
   Runtime& runtime_;
@@ -33,6 +39,11 @@ class WanLink {
   uint32_t connection_count_;
   ConnectionSet asynchronous_connections_;
   ConnectionSet synchronous_connections_;
+  uint32_t large_request_count_ = 0;
+  Duration call_timeout_;
+  Semaphore ping_mutex_;
+  MonotonicTime next_ping_time_;
+  bool is_reachable_ = false;
   TaskScope tasks_;
 };
 

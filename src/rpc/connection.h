@@ -25,16 +25,21 @@ class RpcConnection : public RpcCaller, public std::enable_shared_from_this<RpcC
 
   Task<Result<IncomingMessage>> call_raw(MethodId method_id, OutgoingMessage request, Duration timeout) override;
   void send_reply(uint64_t call_id, Result<OutgoingMessage> reply);
+  // For the handler of the peer's call `call_id`. Returns false if the caller no longer waits for the reply. Otherwise,
+  // with `has_progress`, the call's timeout starts again. Only an appliance can extend a timeout.
+  Task<bool> confirm_call(uint64_t call_id, bool has_progress);
 
  private:
   struct PendingCall {
     void complete(Result<IncomingMessage> reply);
 
     std::optional<Result<IncomingMessage>> result;
+    MonotonicTime progress_time;  // The timeout counts from here.
     Signal completed;
   };
 
   void receive_message(const Buffer& bytes);
+  Result<OutgoingMessage> answer_confirmation(const Buffer& body);
 
   Runtime& runtime_;
   RpcDispatcher& dispatcher_;

@@ -22,6 +22,7 @@ struct CallContext {
   std::shared_ptr<RpcConnection> connection;  // For calls in the reverse direction.
   Buffer payload;
   BufferChain reply_payload;
+  uint64_t call_id = 0;
 };
 
 // A handler runs to its end even if its caller disconnects or times out, so it must bound its own waits. Requests may

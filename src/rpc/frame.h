@@ -21,6 +21,13 @@ struct FrameHeader {
 };
 static_assert(sizeof(FrameHeader) == 24);
 
+// The body of a request with kConfirmationMethodId. See RpcConnection::confirm_call.
+struct CallConfirmation {
+  uint64_t call_id = 0;
+  uint64_t has_progress = 0;
+};
+inline constexpr MethodId kConfirmationMethodId = 0;
+
 struct Frame {
   FrameHeader header;
   IncomingMessage message;

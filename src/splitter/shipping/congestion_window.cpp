@@ -41,11 +41,6 @@ void CongestionWindow::note_reply(uint64_t bytes, Duration latency, MonotonicTim
   }
 }
 
-void CongestionWindow::note_failure() {
-  window_bytes_ = std::min(window_bytes_, kInitialBytes);
-  peak_bytes_ = 0;
-}
-
 Duration CongestionWindow::update_base_latency(Duration latency, MonotonicTime now) {
   if (now >= period_end_time_) {
     previous_minimum_ = std::exchange(current_minimum_, Duration::max());

@@ -25,7 +25,6 @@ class CongestionWindow {
   void remove_request(uint64_t bytes) { in_flight_bytes_ -= bytes; }
   // Adapts the window to a request of `bytes` that was answered after `latency`.
   void note_reply(uint64_t bytes, Duration latency, MonotonicTime now);
-  void note_failure();
 
  private:
   // Returns the latency without queueing.

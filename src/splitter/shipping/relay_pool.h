@@ -53,7 +53,7 @@ class RelayPool {
   RelayClient& select_relay(const RelayClient* avoided = nullptr);
 
   // Repeats an idempotent request, with growing timeouts, until it succeeds or fails with an error that is not
-  // retryable.
+  // retryable. The relay extends a timeout while the request makes progress.
   template <typename Request>
   Task<Result<ReplyWithPayload<typename Request::Reply>>> call_until_answered(Request request, Duration timeout,
                                                                               BufferChain payload = {}) {

@@ -117,6 +117,11 @@ TEST_F(WanLinkTest, AvoidsASlowConnectionAlthoughAllRepliesWaitForIt) {
   EXPECT_EQ(count_slow_batches(), 1);
 }
 
+TEST_F(WanLinkTest, DeliversABatchThatTakesManyMinutes) {
+  world.network.set_wan_conditions({.latency = 20ms, .bytes_per_second = 50'000});
+  EXPECT_TRUE(world.scheduler.run_until_complete(link.send_batch(false, {{}, {Buffer::allocate_zeros(28 << 20)}}), 1h));
+}
+
 TEST_F(WanLinkTest, UsesTheBandwidthOfEveryConnection) {
   WanLink wide_link(source.runtime, source.context.router, "recovery0", 4);
   std::vector<Task<Result<IncomingMessage>>> batches;
