@@ -7,7 +7,13 @@
 
 namespace tidemark {
 
-// Below it, new pins are refused.
+// The space that admission, revocation, thinning and placement compare with the reserve. Trimming and compaction need
+// `working_bytes`.
+constexpr uint64_t compute_usable_bytes(uint64_t available_bytes, uint64_t reclaimable_bytes, uint64_t working_bytes) {
+  return std::max(available_bytes + reclaimable_bytes, working_bytes) - working_bytes;
+}
+
+// With less usable space, new pins are refused.
 constexpr uint64_t get_pin_reserve_bytes(uint64_t disk_bytes) { return std::min(disk_bytes / 20, 2 * kGibibyte); }
 
 }  // namespace tidemark

@@ -59,14 +59,57 @@ bool Membership::has_lasted(std::optional<MonotonicTime> failure_time) const {
   return failure_time && runtime_.get_monotonic_time() >= *failure_time + kDisconnectionTimeout;
 }
 
+Membership::FailureTime Membership::find_contact_failure(const std::string& name,
+                                                         FailureTime ContactFailures::* contact) const {
+  if (name != config_.name) {
+    const auto peer = peers_.find(name);
+    return peer == peers_.end() ? std::nullopt : peer->second.failures.*contact;
+  }
+  FailureTime earliest_time;
+  for (const auto& [peer_name, peer] : peers_) {
+    const FailureTime time = peer.own_failures.*contact;
+    if (time && (!earliest_time || *time < *earliest_time)) earliest_time = time;
+  }
+  return earliest_time;
+}
+
 bool Membership::is_disconnected_from_etcd(const std::string& name) const {
+  return has_lasted(find_contact_failure(name, &ContactFailures::etcd));
+}
+
+bool Membership::is_disconnected_from_peers(const std::string& name) const {
+  return has_lasted(find_contact_failure(name, &ContactFailures::peers));
+}
+
+Membership::DiskState Membership::get_disk_state(const std::string& name) const {
+  if (name == config_.name) return disk_;
   const auto peer = peers_.find(name);
-  return peer != peers_.end() && has_lasted(peer->second.etcd_failure_time);
+  return peer == peers_.end() ? DiskState() : peer->second.disk;
+}
+
+bool Membership::is_fit(const std::string& name) const {
+  return is_alive(name) && !is_disconnected_from_etcd(name) && !get_disk_state(name).failure_time;
+}
+
+Duration Membership::get_unfit_duration(const std::string& name) const {
+  if (is_fit(name)) return 0us;
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  const Duration duration =
+      std::max<Duration>({get_downtime(name), now - get_disk_state(name).failure_time.value_or(now),
+                          now - find_contact_failure(name, &ContactFailures::etcd).value_or(now)});
+  return std::min<Duration>(duration, now - isolation_end_time_);
+}
+
+uint64_t Membership::get_spare_disk_bytes(const std::string& name) const { return get_disk_state(name).spare_bytes; }
+
+void Membership::set_disk_state(bool has_failed, uint64_t spare_bytes) {
+  update_failure_time(disk_.failure_time, has_failed);
+  disk_.spare_bytes = spare_bytes;
 }
 
 bool Membership::is_disconnected_from_remote_site(const std::string& name) const {
   const auto peer = peers_.find(name);
-  return peer != peers_.end() && has_lasted(peer->second.remote_failure_time);
+  return peer != peers_.end() && has_lasted(peer->second.failures.remote_site);
 }
 
 bool Membership::has_remote_contact(const std::string& name) const {
@@ -86,12 +129,21 @@ std::map<std::string, WallTime> Membership::list_certificate_expiry_times() cons
   return times;
 }
 
-Task<ReplyResult<pb::Ping>> Membership::answer_ping() {
+pb::Ping::Reply Membership::describe_contacts() const {
   pb::Ping::Reply reply;
-  reply.set_certificate_expiry_time_us(to_microseconds(runtime_.get_network().get_certificate_expiry_time()));
   reply.set_has_stale_mirror(!mirror_.is_current());
-  reply.set_coordination_revision(get_coordination_revision(mirror_));
   reply.set_lacks_remote_contact(!has_remote_contact(config_.name));
+  reply.set_reachable_peer_count(static_cast<uint32_t>(
+      std::ranges::count_if(peers_, [](const auto& entry) { return !entry.second.failure_time; })));
+  return reply;
+}
+
+Task<ReplyResult<pb::Ping>> Membership::answer_ping() {
+  pb::Ping::Reply reply = describe_contacts();
+  reply.set_certificate_expiry_time_us(to_microseconds(runtime_.get_network().get_certificate_expiry_time()));
+  reply.set_coordination_revision(get_coordination_revision(mirror_));
+  reply.set_has_failed_disk(disk_.failure_time.has_value());
+  reply.set_spare_disk_bytes(disk_.spare_bytes);
   co_return reply;
 }
 
@@ -177,13 +229,35 @@ Task<Status> Membership::register_appliance() {
   co_return co_await mirror_.commit(std::move(transaction));
 }
 
-void Membership::record_contacts(Peer& peer, const pb::Ping::Reply& reply) {
-  const auto update_failure_time = [this](std::optional<MonotonicTime>& time, bool has_failed) {
-    time = has_failed ? std::optional(time.value_or(runtime_.get_monotonic_time())) : std::nullopt;
-  };
-  update_failure_time(peer.etcd_failure_time, reply.has_stale_mirror() && mirror_.is_current());
-  update_failure_time(peer.remote_failure_time, reply.lacks_remote_contact() && has_remote_contact(config_.name));
-  peer.lacks_remote_contact = reply.lacks_remote_contact();
+void Membership::update_failure_time(FailureTime& time, bool has_failed) {
+  time = has_failed ? std::optional(time.value_or(runtime_.get_monotonic_time())) : std::nullopt;
+}
+
+void Membership::compare_contacts(ContactFailures& failures, const pb::Ping::Reply& subject,
+                                  const pb::Ping::Reply& reference) {
+  update_failure_time(failures.etcd, subject.has_stale_mirror() && !reference.has_stale_mirror());
+  update_failure_time(failures.remote_site, subject.lacks_remote_contact() && !reference.lacks_remote_contact());
+  // The other two contacts count first, so that two appliances never both count as the worse one.
+  const bool is_reference_connected =
+      !reference.has_stale_mirror() && (!reference.lacks_remote_contact() || subject.lacks_remote_contact());
+  update_failure_time(failures.peers,
+                      is_reference_connected && subject.reachable_peer_count() < reference.reachable_peer_count());
+}
+
+void Membership::record_contacts(Peer& peer, const ReplyResult<pb::Ping>& reply) {
+  const pb::Ping::Reply own_contacts = describe_contacts();
+  if (own_contacts.has_stale_mirror() || (own_contacts.reachable_peer_count() == 0 && peers_.size() > 1)) {
+    isolation_end_time_ = runtime_.get_monotonic_time();
+  }
+  peer.lacks_remote_contact = reply && reply->lacks_remote_contact();
+  if (!reply) {
+    peer.failures = peer.own_failures = {};
+    return;
+  }
+  compare_contacts(peer.failures, *reply, own_contacts);
+  compare_contacts(peer.own_failures, own_contacts, *reply);
+  update_failure_time(peer.disk.failure_time, reply->has_failed_disk());
+  peer.disk.spare_bytes = reply->spare_disk_bytes();
 }
 
 Task<> Membership::monitor_peer(std::string name) {
@@ -199,7 +273,7 @@ Task<> Membership::monitor_peer(std::string name) {
     if (!reply) reply = co_await client.call(pb::Ping(), timeout.get_timeout(start_time));
     timeout.record_ping(start_time, runtime_.get_monotonic_time(), reply.has_value());
     if (reply) peer.certificate_expiry_time = to_wall_time(reply->certificate_expiry_time_us());
-    record_contacts(peer, reply.value_or(pb::Ping::Reply()));
+    record_contacts(peer, reply);
     if (reply && peer.failure_time) {
       spdlog::info("appliance_reachable appliance={}", name);
       peer.failure_time.reset();

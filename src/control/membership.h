@@ -35,10 +35,20 @@ class Membership {
   bool is_alive(const std::string& name) const;
   // How long `name` has not been alive; zero while it is.
   Duration get_downtime(const std::string& name) const;
-  // These two: whether `name` answers pings but has lacked that contact for several seconds, while this appliance had
-  // it.
+  // These three: whether `name` answers pings but has lacked that contact for several seconds, while this appliance had
+  // it. The first two also compare this appliance with the others.
   bool is_disconnected_from_etcd(const std::string& name) const;
+  bool is_disconnected_from_peers(const std::string& name) const;
   bool is_disconnected_from_remote_site(const std::string& name) const;
+
+  // Whether `name` can hold copies: it is alive, reaches etcd, and its disk works.
+  bool is_fit(const std::string& name) const;
+  // How long `name` has been unfit, without the time before this appliance was last isolated itself.
+  Duration get_unfit_duration(const std::string& name) const;
+  // The disk space that new copies may take on `name`.
+  uint64_t get_spare_disk_bytes(const std::string& name) const;
+  void set_disk_state(bool has_failed, uint64_t spare_bytes);
+
   // Whether `name`, which may be this appliance, had recent replies from the other site when it last reported.
   bool has_remote_contact(const std::string& name) const;
   void note_remote_reply() { remote_reply_time_ = runtime_.get_monotonic_time(); }
@@ -51,14 +61,27 @@ class Membership {
   Signal& get_change_signal() { return changed_; }
 
  private:
+  using FailureTime = std::optional<MonotonicTime>;
+  // Since when one appliance has lacked a contact that another has.
+  struct ContactFailures {
+    FailureTime etcd;
+    FailureTime peers;
+    FailureTime remote_site;
+  };
+  struct DiskState {
+    FailureTime failure_time;
+    uint64_t spare_bytes = 0;
+  };
   struct Peer {
-    std::optional<MonotonicTime> failure_time;
-    std::optional<MonotonicTime> etcd_failure_time;
-    std::optional<MonotonicTime> remote_failure_time;
+    FailureTime failure_time;
+    ContactFailures failures;      // Of the peer, compared with this appliance.
+    ContactFailures own_failures;  // The reverse.
+    DiskState disk;
     bool lacks_remote_contact = false;
     std::optional<WallTime> certificate_expiry_time;
   };
 
+  pb::Ping::Reply describe_contacts() const;
   Task<ReplyResult<pb::Ping>> answer_ping();
   Task<> maintain_records();
   Task<ReplyResult<pb::GetIncarnation>> answer_incarnation_query();
@@ -66,7 +89,11 @@ class Membership {
   // Whether another process answers for this appliance's name at `address`.
   Task<bool> is_name_in_use(std::string address);
   Task<> monitor_peer(std::string name);
-  void record_contacts(Peer& peer, const pb::Ping::Reply& reply);
+  void record_contacts(Peer& peer, const ReplyResult<pb::Ping>& reply);
+  void compare_contacts(ContactFailures& failures, const pb::Ping::Reply& subject, const pb::Ping::Reply& reference);
+  void update_failure_time(FailureTime& time, bool has_failed);
+  FailureTime find_contact_failure(const std::string& name, FailureTime ContactFailures::* contact) const;
+  DiskState get_disk_state(const std::string& name) const;
   bool has_lasted(std::optional<MonotonicTime> failure_time) const;
 
   Runtime& runtime_;
@@ -79,6 +106,8 @@ class Membership {
   std::optional<Error> displacement_;
   MonotonicTime remote_reply_time_ = runtime_.get_monotonic_time();
   std::optional<MonotonicTime> host_request_time_;
+  MonotonicTime isolation_end_time_ = runtime_.get_monotonic_time();
+  DiskState disk_;
   std::map<std::string, Peer> peers_;
   Signal changed_;
   TaskScope tasks_;

@@ -63,6 +63,23 @@ IoThreadPool::~IoThreadPool() {
   }
 }
 
+Status IoThreadPool::start_first_thread() {
+  if (active_count_ > 0) return {};
+  const std::lock_guard lock(mutex_);
+  RETURN_IF_ERROR(start_thread(0));
+  active_count_ = std::max<size_t>(active_count_, 1);
+  return {};
+}
+
+Status IoThreadPool::start_thread(size_t index) {
+  try {
+    if (!threads_[index]) threads_[index] = std::make_unique<IoThread>(configure_thread_);
+    return {};
+  } catch (const std::runtime_error& error) {  // The base of std::system_error and of Boost's.
+    return make_error(ErrorCode::kUnavailable, "cannot start an I/O thread: {}", error.what());
+  }
+}
+
 EventLoop& IoThreadPool::select_loop(size_t user_index) {
   if (const Clock::time_point now = Clock::now(); now - kUpdateInterval >= update_time_.load())
     update_active_count(now);
@@ -81,13 +98,7 @@ void IoThreadPool::update_active_count(Clock::time_point now) {
   const size_t target_count =
       std::min(compute_active_thread_count(active_count_, busy_thread_count, maximum_utilization_), threads_.size());
   size_t thread_count = 0;
-  try {
-    for (; thread_count < target_count; ++thread_count) {
-      if (!threads_[thread_count]) threads_[thread_count] = std::make_unique<IoThread>(configure_thread_);
-    }
-  } catch (const std::system_error& error) {
-    TIDEMARK_CHECK(thread_count > 0, "cannot start the first I/O thread: {}", error.what());
-  }
+  while (thread_count < target_count && start_thread(thread_count)) ++thread_count;
   active_count_ = thread_count;
   update_time_ = now;
 }

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/result.h"
 #include "io/event_loop.h"
 
 namespace tidemark {
@@ -21,14 +22,18 @@ class IoThreadPool {
   IoThreadPool(size_t thread_limit, double maximum_utilization, void (*configure_thread)());
   ~IoThreadPool();
 
-  // Returns the loop on which the user with `user_index` should run now. Users have consecutive indexes, and call this
-  // regularly while they are busy.
+  // Starts the first thread, unless it runs. It fails at a limit of threads or descriptors.
+  Status start_first_thread();
+  // Requires the first thread. Returns the loop on which the user with `user_index` should run now. Users have
+  // consecutive indexes, and call this regularly while they are busy.
   EventLoop& select_loop(size_t user_index);
 
  private:
   using Clock = EventLoop::Clock;
   class IoThread;
 
+  // Requires the mutex.
+  Status start_thread(size_t index);
   void update_active_count(Clock::time_point now);
 
   const double maximum_utilization_;

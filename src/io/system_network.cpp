@@ -103,6 +103,7 @@ class SystemNetwork final : public Network {
     } else if (is_bulk_class(channel_class)) {
       placement = {&bulk_threads_, bulk_channel_count_++};
     }
+    if (placement.threads != nullptr) RETURN_IF_ERROR(placement.threads->start_first_thread());
     return create_tls_channel(runtime_.get_event_loop(), placement, std::move(stream), std::move(peer), usage_token_);
   }
 

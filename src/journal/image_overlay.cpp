@@ -121,13 +121,12 @@ class BlockStoreOverlay final : public ImageOverlay {
 }  // namespace journal
 
 Result<std::shared_ptr<ImageOverlay>> ImageOverlay::open(FileSystem& file_system, const std::string& directory,
-                                                         BaseReader read_base) {
+                                                         std::shared_ptr<JournalCache> cache, BaseReader read_base) {
   RETURN_IF_ERROR(file_system.create_directories(directory));
   ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system.list_directory(directory));
   const bool is_new = std::ranges::all_of(names, [](const std::string& name) { return name.ends_with(".tmp"); });
   auto overlay = std::make_shared<journal::BlockStoreOverlay>(std::move(read_base));
-  // An overlay has no index pages to cache.
-  RETURN_IF_ERROR(overlay->open_store({file_system, make_journal_cache(0), directory}, is_new));
+  RETURN_IF_ERROR(overlay->open_store({file_system, std::move(cache), directory}, is_new));
   return overlay;
 }
 

@@ -10,6 +10,8 @@
 
 namespace tidemark {
 
+class JournalCache;
+
 // Every method blocks and is thread-safe, except as noted. A write is durable after the next `flush`. After a power
 // loss, each 4 KiB block holds its content at the last flush or a later one. No method returns bytes that fail their
 // checksum: it returns kCorruption. After a failed write or sync, writes and flushes fail until the overlay is opened
@@ -29,7 +31,7 @@ class ImageOverlay {
 
   // Opens or creates the overlay in `directory`, which holds nothing else. To delete it, remove the directory.
   static Result<std::shared_ptr<ImageOverlay>> open(FileSystem& file_system, const std::string& directory,
-                                                    BaseReader read_base);
+                                                    std::shared_ptr<JournalCache> cache, BaseReader read_base);
 
   virtual ~ImageOverlay() = default;
 

@@ -65,7 +65,7 @@ Task<Result<OpenExport>> open_requested_export(ExportCatalog& catalog, std::stri
                          "cached content is discarded, and attach it again",
                          request.name, *request.restore_generation, generation);
   }
-  co_return OpenExport{std::move(device), request.attachment};
+  co_return OpenExport{std::move(device), request.attachment, request.name};
 }
 
 }  // namespace tidemark

@@ -23,6 +23,7 @@ std::string describe_client_removal(std::string_view export_name);
 struct OpenExport {
   std::unique_ptr<BlockDevice> device;
   Attachment attachment;
+  std::string name;
 };
 
 // kPermissionDenied if `text` presents another restore generation than the export's.

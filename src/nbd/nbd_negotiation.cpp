@@ -213,6 +213,7 @@ class Negotiation {
 
   Task<> select_export(std::string name, OpenExport opened) {
     result_.device = std::move(opened.device);
+    result_.name = std::move(opened.name);
     result_.has_allocation_context = context_export_name_ == name;
     co_await result_.device->attach_client(connection_, opened.attachment);
   }

@@ -15,6 +15,7 @@ struct NegotiatedExport {
   std::unique_ptr<BlockDevice> device;
   bool has_structured_replies = false;
   bool has_allocation_context = false;
+  std::string name;  // Without a generation or options.
 };
 
 // Sends the greeting and returns the client's handshake flags.

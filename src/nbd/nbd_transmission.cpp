@@ -25,17 +25,26 @@ class StallGuard {
 
  private:
   void restart_timer() {
-    timer_ = context_.runtime.start_timer(context_.limits.transfer_timeout, [this] {
-      const bool has_waiters = !context_.total_memory.try_acquire(0);
-      if (has_waiters || connection_.is_awaited()) connection_.close();
-      restart_timer();
-    });
+    timer_ = context_.runtime.start_timer(
+        context_.limits.transfer_timeout, [this, shortage_count = context_.shortage_count] {
+          const bool has_waiters = context_.shortage_count != shortage_count || !context_.total_memory.try_acquire(0);
+          if (has_waiters || connection_.is_awaited()) connection_.close();
+          restart_timer();
+        });
   }
 
   TransmissionContext& context_;
   StreamConnection& connection_;
   std::unique_ptr<Timer> timer_;
 };
+
+std::shared_ptr<Semaphore> get_spare_slot(TransmissionContext& context, const std::string& export_name) {
+  std::erase_if(context.spare_slots, [](const auto& entry) { return entry.second.expired(); });
+  std::weak_ptr<Semaphore>& entry = context.spare_slots[export_name];
+  std::shared_ptr<Semaphore> slot = entry.lock();
+  if (!slot) entry = slot = std::make_shared<Semaphore>();
+  return slot;
+}
 
 class Transmission {
  public:
@@ -68,6 +77,7 @@ class Transmission {
   struct MemoryReservation {
     Semaphore::Reservation connection_share;
     Semaphore::Reservation server_share;
+    Semaphore::Reservation spare_slot;
   };
 
   struct PendingReply {
@@ -137,7 +147,21 @@ class Transmission {
       co_return MemoryReservation{co_await private_memory_.acquire(bytes)};
     }
     Semaphore::Reservation connection_share = co_await connection_memory_.acquire(bytes);
-    co_return MemoryReservation{std::move(connection_share), co_await context_.total_memory.acquire(bytes)};
+    MemoryReservation memory = co_await wait_for_first(reserve_total_memory(bytes), reserve_spare_memory(bytes));
+    memory.connection_share = std::move(connection_share);
+    co_return memory;
+  }
+
+  Task<MemoryReservation> reserve_total_memory(uint64_t bytes) {
+    co_return MemoryReservation{.server_share = co_await context_.total_memory.acquire(bytes)};
+  }
+
+  Task<MemoryReservation> reserve_spare_memory(uint64_t bytes) {
+    ++context_.shortage_count;
+    if (!spare_slot_) spare_slot_ = get_spare_slot(context_, session_.name);
+    Semaphore::Reservation slot = co_await spare_slot_->acquire();
+    Semaphore::Reservation server_share = co_await context_.spare_memory.acquire(bytes);
+    co_return MemoryReservation{.server_share = std::move(server_share), .spare_slot = std::move(slot)};
   }
 
   Task<> complete_query(Request request, MemoryReservation memory) {
@@ -192,6 +216,7 @@ class Transmission {
   StreamConnection& connection_;
   NegotiatedExport session_;
   ReceiveBuffer input_;
+  std::shared_ptr<Semaphore> spare_slot_;
   Semaphore private_memory_{kPrivateMemoryBytes};
   Semaphore connection_memory_{context_.limits.connection_bytes};
   std::vector<PendingReply> queued_replies_;

@@ -1,6 +1,8 @@
 // The transmission phase of an NBD connection: concurrent requests in bounded memory.
 #pragma once
 
+#include <map>
+
 #include "io/runtime.h"
 #include "nbd/nbd_negotiation.h"
 #include "nbd/nbd_server.h"
@@ -15,11 +17,16 @@ struct TransmissionContext {
       : runtime(server_runtime),
         limits(server_limits),
         total_memory(limits.total_bytes),
+        spare_memory(limits.total_bytes),
         reader_slots(limits.reader_count) {}
 
   Runtime& runtime;
   const NbdServerLimits limits;
   Semaphore total_memory;
+  // For one request per export, so that the waiting requests of some exports do not stop the others.
+  Semaphore spare_memory;
+  std::map<std::string, std::weak_ptr<Semaphore>> spare_slots;  // By export name.
+  uint64_t shortage_count = 0;                                  // Of the requests that found no room in total_memory.
   Semaphore reader_slots;
   bool is_draining = false;
   Signal drain_started;

@@ -100,7 +100,12 @@ void ReceiveBuffer::copy_to(MutableByteSpan destination) {
 Buffer ReceiveBuffer::take_slice(size_t byte_count) {
   Buffer slice = chunk_.get_slice(begin_, byte_count);
   begin_ += byte_count;
-  shared_end_ = begin_;
+  // The few payloads of a short connection would retain a whole chunk.
+  if (total_slice_bytes_ += byte_count; total_slice_bytes_ < kChunkBytes) {
+    slice = Buffer::copy_from(slice.get_span());
+  } else {
+    shared_end_ = begin_;
+  }
   ++period_slice_count_;
   period_slice_bytes_ += byte_count;
   return slice;

@@ -43,6 +43,7 @@ class ReceiveBuffer {
   size_t shared_end_ = 0;
   size_t begin_ = 0;
   size_t end_ = 0;
+  uint64_t total_slice_bytes_ = 0;
 
   SocketReaderFactory start_reader_;
   Semaphore& reader_slots_;

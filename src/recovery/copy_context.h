@@ -28,6 +28,11 @@ inline constexpr Duration kHandlerTimeout = 5s;
 inline constexpr Duration kCopyCallTimeout = 10s;
 // Between two appliances, for the batches of copies that are in sync.
 inline constexpr uint32_t kBulkConnectionCount = 8;
+// Further reads of NBD clients wait outside the queue of jobs, where they would delay appends.
+inline constexpr uint64_t kMaximumConcurrentClientReads = 64;
+
+// Of the NBD requests that an appliance forwards to one other, whose memory they take.
+inline constexpr uint64_t kForwardedBytesPerPeer = 64 * kMebibyte;
 
 // The state behind one group's WatchCopies replies.
 struct GroupReportState {
@@ -55,6 +60,7 @@ struct SpaceNeeds {
 struct PeerState {
   IoScheduler link_scheduler;
   AdmissionDelay admission_delay;
+  Semaphore forwarding_memory{kForwardedBytesPerPeer};
   TaskScope notifications;  // Calls that outlast their copy.
 };
 
@@ -79,6 +85,7 @@ struct CopyResources {
   CreditPool credit_pool{appliance.config.buffer_bytes};
   DiskProbe disk_probe{appliance.runtime};
   IoScheduler disk_scheduler;
+  Semaphore client_read_slots{kMaximumConcurrentClientReads};
   // These two are of the appends of all copies.
   LatencyMeter disk_latency;
   ThroughputMeter throughput;

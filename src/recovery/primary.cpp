@@ -186,7 +186,11 @@ Task<Result<Buffer>> Primary::read_committed(pb::QueryCopy query) {
 }
 
 Task<Result<Buffer>> Primary::query_any_copy(pb::QueryCopy query) {
+  Semaphore::Reservation slot;
+  if (query.has_read_range() || query.has_list_data_extents())
+    slot = co_await context_.resources.client_read_slots.acquire();
   Result<Buffer> result = co_await store_.run_query(query);
+  slot = {};
   if (result || !is_media_error(result.error())) co_return result;
   for (const std::string& backup : replicator_.list_current_backups()) {
     TIDEMARK_PROBE("copy_read_from_backup");

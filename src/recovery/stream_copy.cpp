@@ -155,6 +155,12 @@ Task<Result<std::optional<ViewProposal>>> StreamCopy::propose_view(Versioned<pb:
   if (!is_member || !is_reconciled())
     co_return co_await propose_reconciliation(context_, *copy_set, store_.get_progress());
   std::optional<Takeover> takeover = role_.find_takeover(context_.get_time(), observe_primary(*copy_set));
+  if (takeover && takeover->cause != Takeover::Cause::kHandover) {
+    // An idle backup does not notice at once that its disk hangs, and would remove the only working copy from the set.
+    const bool is_writable = co_await context_.resources.disk_probe.confirm_writable();
+    if (!is_writable || !is_reconciled() || role_.get_highest_view() != copy_set->view()) co_return std::nullopt;
+    takeover = role_.find_takeover(context_.get_time(), observe_primary(*copy_set));
+  }
   if (!takeover) co_return std::nullopt;
   TIDEMARK_PROBE("copy_backup_took_over");
   if (takeover->cause == Takeover::Cause::kSlow) {
@@ -188,9 +194,11 @@ PrimaryObservation StreamCopy::observe_primary(const pb::CopySet& copy_set) cons
       .primary = primary,
       .is_own_appliance = primary == own_name,
       .is_alive = membership.is_alive(primary),
+      .is_disconnected_from_etcd = membership.is_disconnected_from_etcd(primary),
       .is_disconnected_from_source = membership.is_disconnected_from_remote_site(primary),
       .has_only_source_contact = membership.has_remote_contact(primary) && !membership.has_remote_contact(own_name),
       .is_less_preferred = std::ranges::find(placement, own_name) < std::ranges::find(placement, primary),
+      .is_own_appliance_fit = membership.is_fit(own_name),
       .has_own_storage_fault = has_storage_fault(context_, store_)};
   if (session_ && session_->get_view() == copy_set.view()) {
     observation.current_duration = session_->get_current_duration();
@@ -339,6 +347,8 @@ ReplyResult<pb::GetCopyProgress> StreamCopy::get_progress(const pb::GetCopyProgr
 std::string StreamCopy::describe_problem(const pb::CopySet& copy_set) const {
   const std::string open_error =
       store_.get_open_error().empty() ? "" : fmt::format("; this copy cannot be opened: {}", store_.get_open_error());
+  const Membership& membership = context_.appliance.membership;
+  if (membership.is_disconnected_from_etcd(context_.get_appliance_name())) return "it does not reach etcd";
   if (!problem_.empty()) return problem_ + open_error;
   if (store_.is_closed()) return store_.check_ready().error().message;
   if (store_.get_damage()) return store_.get_damage()->message;
@@ -349,6 +359,9 @@ std::string StreamCopy::describe_problem(const pb::CopySet& copy_set) const {
   }
   if (std::string problem = overlay_repairer_.describe_problem(); !problem.empty()) return problem;
   if (!maintenance_.get_problem().empty()) return maintenance_.get_problem();
+  if (membership.is_disconnected_from_peers(context_.get_appliance_name())) {
+    return "it does not reach all running recovery appliances";
+  }
   if (primary_) return primary_->get_problem();
   if (session_ && session_->get_view() == copy_set.view()) return session_->describe_problem();
   if (copy_set.view() == 0) return "the stream is being created";
@@ -369,7 +382,8 @@ pb::WatchCopies::Reply::Copy StreamCopy::build_report(Gsn first_range_end) {
 
   report.set_is_in_sync(is_reconciled() && contains_name(copy_set->in_sync(), context_.get_appliance_name()) &&
                         !store_.get_damage() && !store_.has_repair_request() &&
-                        !overlay_repairer_.has_pending_repair() && store_.check_writable());
+                        !overlay_repairer_.has_pending_repair() && store_.check_writable() &&
+                        context_.appliance.membership.is_fit(context_.get_appliance_name()));
   const JournalUsage usage = store_.get_files().get_journal().get_usage();
   report.set_log_bytes(usage.log_bytes);
   report.set_replica_bytes(usage.replica_bytes);
@@ -379,6 +393,9 @@ pb::WatchCopies::Reply::Copy StreamCopy::build_report(Gsn first_range_end) {
 
   *report.mutable_summary() = primary_->get_replicator().copy_committed_summary(first_range_end);
   *report.mutable_log_demand() = primary_->get_replicator().get_log_limiter().measure_demand();
+  for (const auto& [backup, link] : primary_->get_replicator().get_links()) {
+    if (link.is_excluded_persistently()) report.add_excluded_backups(backup);
+  }
   report.set_failover_error(describe_failover_error(context_, store_));
   for (const TrimCandidate& candidate : usage.candidates) {
     pb::WatchCopies::Reply::TrimCandidate& entry = *report.add_candidates();

@@ -78,9 +78,8 @@ void configure_compaction_pacing(Settings& settings, SeededRandom& random) {
   settings.worker_count = 12;
 }
 
-Task<> overload_compaction_without_thinning(Simulation& simulation) {
-  co_await simulation.deployment.execute_until_success("group.update", {{"thinned_size", "0"}});
-  co_await write_to_small_disks(simulation, (2 * kDataBytes + simulation.settings.journal_size_bytes) * 7 / 5);
+Task<> overload_compaction_on_smallest_disks(Simulation& simulation) {
+  return write_to_small_disks(simulation, (2 * kDataBytes + simulation.settings.journal_size_bytes) * 7 / 5);
 }
 
 }  // namespace tidemark::simulation

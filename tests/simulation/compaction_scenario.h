@@ -10,7 +10,7 @@ void configure_compaction_debt(Settings& settings, SeededRandom& random);
 Task<> overload_compaction(Simulation& simulation);
 
 void configure_compaction_pacing(Settings& settings, SeededRandom& random);
-// The same with less room and a load that fills it in a second, which is faster than kept points can be dropped.
-Task<> overload_compaction_without_thinning(Simulation& simulation);
+// The same with less room, and a load that would fill it before the coordinator has dropped kept points.
+Task<> overload_compaction_on_smallest_disks(Simulation& simulation);
 
 }  // namespace tidemark::simulation

@@ -50,7 +50,7 @@ Task<> check_failover_readiness(Simulation& simulation) {
   for (Node* appliance : deployment.list_appliances(Site::kRecovery)) {
     if (affects_all || appliance->get_name() == primary) faults.push_back(start_fault(simulation, fault, *appliance));
   }
-  const bool expects_ready = !affects_all && simulation.settings.journal_copies == 2 && fault != "etcd_partition";
+  const bool expects_ready = !affects_all && simulation.settings.journal_copies == 2;
   co_await simulation.sleep(kDetectionTimeout);
   for (int index = 0; index < kSampleCount; ++index) {
     const Json status = co_await deployment.wait_for_status(Site::kRecovery, [](const Json&) { return true; });

@@ -6,6 +6,7 @@
 #include "simulation/delay_scenarios.h"
 #include "simulation/fault_scenarios.h"
 #include "simulation/faults.h"
+#include "simulation/fitness_scenarios.h"
 #include "simulation/grant_scenarios.h"
 #include "simulation/healing_scenarios.h"
 #include "simulation/image_revocation_scenario.h"
@@ -227,7 +228,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"full_appliances", configure_full_appliances, run_random_schedule},
     {"large_volumes", configure_large_volumes, run_random_schedule},
     {"compaction_debt", configure_compaction_debt, overload_compaction},
-    {"compaction_pacing", configure_compaction_pacing, overload_compaction_without_thinning},
+    {"compaction_pacing", configure_compaction_pacing, overload_compaction_on_smallest_disks},
     {"thinning_race", configure_thinning, race_with_thinning},
     {"thinning_limits", configure_thinning, limit_thinned_history},
     {"thinning_lag", configure_thinning_with_lagging_host, thin_with_lagging_host},
@@ -284,6 +285,10 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"lost_loaded_appliance", configure_healing, lose_loaded_appliance},
     {"slow_catch_up", configure_healing, outrun_catch_up},
     {"noisy_site", configure_healing, pause_loaded_appliances},
+    {"appliance_pair_cut", configure_fitness, cut_appliance_pair},
+    {"unfit_appliance", configure_fitness, impair_copy_holder},
+    {"unusable_spare_disk", configure_two_spare_appliances, drain_beside_unusable_disk},
+    {"pause_after_isolation", configure_two_spare_appliances, pause_backup_after_isolation},
     {"failover_readiness", configure_failover_readiness, check_failover_readiness},
     {"declared_lost", configure_spare_appliance, declare_appliance_lost},
     {"lost_blocks", configure_lost_blocks, corrupt_only_copy},

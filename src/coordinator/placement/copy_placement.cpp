@@ -16,8 +16,9 @@ constexpr Duration kReplacementDowntime = 30s;
 
 std::set<std::string> list_available_appliances(const ApplianceContext& appliance) {
   std::set<std::string> names;
-  for (const pb::ApplianceRecord& record : appliance.membership.list_available_appliances())
-    names.insert(record.name());
+  for (const pb::ApplianceRecord& record : appliance.membership.list_available_appliances()) {
+    if (appliance.membership.is_fit(record.name())) names.insert(record.name());
+  }
   return names;
 }
 
@@ -25,15 +26,27 @@ Versioned<pb::ApplianceRecord> get_appliance_record(const ApplianceContext& appl
   return appliance.mirror.get_value<pb::ApplianceRecord>(kAppliancePrefix + name);
 }
 
+// Returns nullptr unless the stream is served.
+const CopyReport* find_primary_report(const GroupContext& group, StreamId stream_id) {
+  if (!group.copies.is_served(stream_id)) return nullptr;
+  return group.copies.find_copy(stream_id, group.store.get_copy_set(stream_id)->primary());
+}
+
 bool needs_replacement(const GroupContext& group, StreamId stream_id, const std::string& name) {
   const ApplianceContext& appliance = group.appliance;
   const auto record = get_appliance_record(appliance, name);
   if (!record.exists() || record->is_draining()) return true;
-  if (appliance.membership.is_alive(name)) return false;
+  const bool has_been_unfit = appliance.membership.get_unfit_duration(name) >= kReplacementDowntime;
+  if (appliance.membership.is_alive(name)) {
+    const CopyReport* primary = find_primary_report(group, stream_id);
+    if (primary == nullptr) return has_been_unfit && !group.store.get_copy_set(stream_id).exists();
+    return contains_name(primary->excluded_backups(), name) ||
+           (has_been_unfit && group.store.get_copy_set(stream_id)->primary() != name);
+  }
   if (is_declared_lost(appliance.mirror, stream_id, name)) return true;
   // The appliance may have the only copy, in sync or not, and a replacement would have nothing to rebuild from.
   const bool is_indispensable = group.store.get_copy_set(stream_id).exists() && !group.copies.is_served(stream_id);
-  return !is_indispensable && appliance.membership.get_downtime(name) >= kReplacementDowntime;
+  return !is_indispensable && has_been_unfit;
 }
 
 // Returns `stream` with the appliances that it should have.
@@ -42,7 +55,8 @@ pb::StreamSpec repair_stream(const GroupContext& group, pb::StreamSpec stream, s
   for (const std::string& name : stream.appliances()) {
     if (needs_replacement(group, stream.id(), name)) unsuitable.push_back(name);
   }
-  model.add_copies(stream, copy_count + unsuitable.size());
+  const CopyReport* primary = find_primary_report(group, stream.id());
+  model.add_copies(stream, copy_count + unsuitable.size(), primary == nullptr ? 0 : get_stored_bytes(*primary));
   // Without a replacement, a copy on an unsuitable appliance is better than none, unless that appliance was removed.
   for (const std::string& name : unsuitable) {
     const size_t minimum_count = get_appliance_record(group.appliance, name).exists() ? copy_count : 1;
@@ -99,7 +113,9 @@ LoadModel create_load_model(const ApplianceContext& appliance) {
     for (const pb::GroupLoad::Stream& stream : load->streams()) loads[stream.id()] = stream;
     limits.insert(limits.end(), load->limits().begin(), load->limits().end());
   }
-  LoadModel model(list_available_appliances(appliance), std::move(loads));
+  const std::set<std::string> names = list_available_appliances(appliance);
+  LoadModel model(names, std::move(loads));
+  for (const std::string& name : names) model.set_spare_bytes(name, appliance.membership.get_spare_disk_bytes(name));
   for (const auto& spec : specs) model.count_group(*spec);
   for (const pb::GroupLoad::Limit& limit : limits) model.add_limit(limit);
   return model;

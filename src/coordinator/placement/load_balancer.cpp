@@ -100,11 +100,9 @@ bool has_changed(const pb::GroupLoad::Stream& stream, const pb::GroupLoad& publi
          differs(stream.burst_bytes_per_second(), published.burst_bytes_per_second());
 }
 
-// A target without a copy of the group has no report.
 bool has_room_for_copy(const GroupContext& group, const PlacementChange& change) {
-  const CopyMonitor::ApplianceReport* report = group.copies.find_report(change.to_appliance);
-  return !change.is_move || report == nullptr ||
-         report->reply.disk_available_bytes() >= 2 * find_stored_bytes(group, change.stream_id).value_or(0);
+  return !change.is_move || group.appliance.membership.get_spare_disk_bytes(change.to_appliance) >
+                                2 * find_stored_bytes(group, change.stream_id).value_or(0);
 }
 
 }  // namespace

@@ -104,18 +104,22 @@ void LoadModel::count_group(const pb::GroupSpec& spec) {
   }
 }
 
-void LoadModel::add_copies(pb::StreamSpec& stream, size_t copy_count) {
+void LoadModel::add_copies(pb::StreamSpec& stream, size_t copy_count, uint64_t copy_bytes) {
+  const uint64_t required_bytes = copy_bytes + 1;  // Even an empty copy needs some room.
   while (static_cast<size_t>(stream.appliances_size()) < copy_count) {
-    std::vector<std::tuple<double, double, std::string>> candidates;
+    std::vector<std::tuple<uint64_t, double, double, std::string>> candidates;
     for (const auto& [name, traffic] : traffic_) {
       if (contains_name(stream.appliances(), name)) continue;
       double shared_traffic = 0;
       for (const std::string& member : stream.appliances()) shared_traffic += get_pair_traffic(member, name);
-      candidates.emplace_back(traffic.received * (traffic.is_limited() ? kLimitedApplianceFactor : 1), shared_traffic,
+      candidates.emplace_back(required_bytes - std::min(required_bytes, traffic.spare_bytes),
+                              traffic.received * (traffic.is_limited() ? kLimitedApplianceFactor : 1), shared_traffic,
                               name);
     }
     if (candidates.empty()) return;
     stream.add_appliances(std::get<std::string>(std::ranges::min(candidates)));
+    uint64_t& spare_bytes = traffic_.at(*stream.appliances().rbegin()).spare_bytes;
+    spare_bytes -= std::min(spare_bytes, copy_bytes);
     count_copy(stream, stream.appliances_size() - 1);
   }
 }

@@ -9,12 +9,10 @@ namespace {
 
 constexpr double kExhaustedReserveFraction = 0.5;
 
-uint64_t get_usable_bytes(const pb::WatchCopies::Reply& report) {
-  return report.disk_available_bytes() + report.disk_reclaimable_bytes();
-}
-
 bool is_space_below(const pb::WatchCopies::Reply& report, double reserve_fraction) {
-  return get_usable_bytes(report) < reserve_fraction * get_pin_reserve_bytes(report.disk_total_bytes());
+  const uint64_t usable_bytes =
+      compute_usable_bytes(report.disk_available_bytes(), report.disk_reclaimable_bytes(), report.disk_working_bytes());
+  return report.is_disk_full() || usable_bytes < reserve_fraction * get_pin_reserve_bytes(report.disk_total_bytes());
 }
 
 std::set<std::string> list_appliances_below(const GroupContext& group, double reserve_fraction) {
@@ -47,8 +45,9 @@ Task<bool> confirm_exhaustion(GroupContext& group, std::string appliance) {
 }
 
 uint64_t compute_missing_bytes(const pb::WatchCopies::Reply& report) {
-  const uint64_t required_bytes = report.disk_working_bytes() + get_pin_reserve_bytes(report.disk_total_bytes());
-  return required_bytes - std::min(required_bytes, get_usable_bytes(report));
+  const uint64_t required_bytes =
+      report.disk_working_bytes() + report.disk_headroom_bytes() + get_pin_reserve_bytes(report.disk_total_bytes());
+  return required_bytes - std::min(required_bytes, report.disk_available_bytes() + report.disk_reclaimable_bytes());
 }
 
 }  // namespace tidemark::coordinator

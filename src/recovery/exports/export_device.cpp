@@ -10,6 +10,8 @@ namespace tidemark {
 namespace {
 
 constexpr Duration kRetryDelay = 20ms;
+// Charged for each forwarded request besides its payload, which also bounds their number.
+constexpr uint64_t kForwardingOverheadBytes = 8 * kKibibyte;
 // How long the handshake waits for a primary. After that, the first write registers the connection.
 constexpr Duration kRegistrationTimeout = 1s;
 // A remote connection cannot be registered later, because nothing would prove that it is still open.
@@ -200,14 +202,21 @@ Task<Result<Buffer>> ExportDevice::send_request(pb::AccessVolume& request, Buffe
   request.set_lowest_pending_request_id(*pending_request_ids_.begin());
   if (copy_set->primary() == context_.config.name) co_return co_await copies_.access_volume(request, std::move(data));
 
+  CO_ASSIGN_OR_RETURN(IncomingMessage reply,
+                      co_await wait_for_first(forward_request(copy_set->primary(), request, std::move(data)),
+                                              wait_for_view_change(copy_set->view())));
+  co_return std::move(reply.payload);
+}
+
+Task<Result<IncomingMessage>> ExportDevice::forward_request(std::string primary, const pb::AccessVolume& request,
+                                                            Buffer data) {
+  const bool is_read = request.operation() == pb::AccessVolume::OPERATION_READ;
+  const auto memory = co_await copies_.get_resources().peers[primary].forwarding_memory.acquire(
+      kForwardingOverheadBytes + (is_read ? request.extent().length() : data.size()));
   OutgoingMessage message{serialize_message(request), {}};
   if (!data.empty()) message.payload.push_back(std::move(data));
-  RpcCaller& route = get_bulk_route(context_, copy_set->primary(), target_.stream_id);
-  CO_ASSIGN_OR_RETURN(
-      IncomingMessage reply,
-      co_await wait_for_first(route.call_raw(get_method_id<pb::AccessVolume>(), std::move(message), kCopyCallTimeout),
-                              wait_for_view_change(copy_set->view())));
-  co_return std::move(reply.payload);
+  RpcCaller& route = get_bulk_route(context_, primary, target_.stream_id);
+  co_return co_await route.call_raw(get_method_id<pb::AccessVolume>(), std::move(message), kCopyCallTimeout);
 }
 
 Task<Result<IncomingMessage>> ExportDevice::wait_for_view_change(uint64_t view) {

@@ -56,6 +56,7 @@ class ExportDevice : public BlockDevice {
   pb::ExportConnection describe_connection() const;
   Task<Status> prepare_first_write();
   Task<Result<Buffer>> send_request(pb::AccessVolume& request, Buffer data);
+  Task<Result<IncomingMessage>> forward_request(std::string primary, const pb::AccessVolume& request, Buffer data);
   Task<Result<IncomingMessage>> wait_for_view_change(uint64_t view);
   Versioned<pb::CopySet> get_copy_set() const;
 

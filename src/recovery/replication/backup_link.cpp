@@ -23,6 +23,8 @@ constexpr Duration kFullWindowPollInterval = 250ms;
 constexpr Duration kMinimumRetryDelay = 20ms;
 constexpr Duration kMaximumRetryDelay = 2s;
 constexpr Duration kStableSessionDuration = 10s;
+// Exceeds the admission delays that follow three slow periods.
+constexpr Duration kPersistentExclusionDuration = 60s;
 // A paused catch-up sends empty messages at this interval, whose replies tell when to continue.
 constexpr Duration kPausedPollInterval = 20ms;
 // A backup that was slow does not count as keeping up while its replies take longer.
@@ -54,6 +56,7 @@ BackupLink::BackupLink(CopyContext& context, CopyStore& store, ReplicationWindow
 
 void BackupLink::set_member(bool is_member) {
   peer_.admission_delay.record_downtime(context_.get_time(), context_.appliance.membership.get_downtime(backup_));
+  update_exclusion_duration(is_member);
   if (progress_.is_member() == is_member) return;
   progress_.set_member(is_member);
   if (is_member) return;
@@ -72,6 +75,17 @@ std::optional<std::string> BackupLink::find_removal_reason() const {
   }
   return progress_.find_removal_reason(context_.get_time(), context_.appliance.membership.is_alive(backup_));
 }
+
+void BackupLink::update_exclusion_duration(bool is_member) {
+  const Duration elapsed_time = context_.get_time() - std::exchange(exclusion_update_time_, context_.get_time());
+  if (is_member || (get_admission_delay() == 0us && context_.appliance.membership.is_alive(backup_))) {
+    exclusion_duration_ = {};
+  } else if (!transfer_ || !(transfer_->is_waiting() || share_.is_catching_up())) {
+    exclusion_duration_ += elapsed_time;
+  }
+}
+
+bool BackupLink::is_excluded_persistently() const { return exclusion_duration_ >= kPersistentExclusionDuration; }
 
 SpeedObservation BackupLink::observe_speeds() const {
   if (!is_current()) return {};
@@ -134,13 +148,20 @@ void BackupLink::update_transfer() {
   transfer_->update_limits();
 }
 
+bool BackupLink::has_room_for_overlay_update() const { return !sender_ || sender_->has_room_for_client_update(); }
+
+void BackupLink::end_stalled_catch_up() {
+  if (is_required() || has_room_for_overlay_update()) return;
+  sender_->fail({ErrorCode::kUnavailable, "the backup does not acknowledge the writes to images"});
+}
+
 void BackupLink::forward_overlay_update(const std::vector<OverlayWrite>& writes, uint64_t version, bool must_flush) {
-  if (progress_.get_overlay_state() == OverlayState::kCopying) sender_->send_overlay_update(writes, 0, false);
-  if (progress_.get_overlay_state() == OverlayState::kEqual) sender_->send_overlay_update(writes, version, must_flush);
+  if (progress_.get_overlay_state() == OverlayState::kCopying) sender_->send_client_update(writes, 0, false);
+  if (progress_.get_overlay_state() == OverlayState::kEqual) sender_->send_client_update(writes, version, must_flush);
 }
 
 void BackupLink::forward_connection_change(const pb::ConnectionChange& change) {
-  if (sender_) sender_->queue_connection_change(change);
+  if (progress_.get_state() >= BackupProgress::State::kCatchingUp) sender_->queue_connection_change(change);
 }
 
 Task<> BackupLink::run() {
@@ -172,6 +193,7 @@ void BackupLink::end_session(const Error& error) {
   transfer_.reset();
   sender_.reset();
   detector_ = {};
+  window_.changed.notify_all();
   context_.log_changed.notify_all();
   context_.control_changed.notify_all();
 }
@@ -185,14 +207,15 @@ Task<Status> BackupLink::run_session() {
                       co_await context_.get_route(backup_, ChannelClass::kBulk).call(request, kHandlerTimeout));
   progress_.begin_session();
   sender_.emplace(context_, backup_, backup_state.session_id(), window_.changed);
-  for (const pb::ConnectionChange& change : store_.get_connections().build_snapshot()) {
-    forward_connection_change(change);
-  }
   share_.restart_interval(context_.get_time());
   transfer_.emplace(context_, store_, *sender_, share_, window_.changed);
   CO_ASSIGN_OR_RETURN(const StreamPosition position, co_await align_log(backup_state));
   if (progress_.get_state() == BackupProgress::State::kRebuilding) backup_state.Clear();
   progress_.begin_catch_up();
+  // Not earlier, because a rebuild that waits for its turn sends no message, and the changes would accumulate.
+  for (const pb::ConnectionChange& change : store_.get_connections().build_snapshot()) {
+    forward_connection_change(change);
+  }
   // Trimming does not wait for the overlays, so a copy outside the set receives the log meanwhile.
   TaskScope overlay_transfer;
   overlay_transfer.spawn(synchronize_overlays(std::move(backup_state)));

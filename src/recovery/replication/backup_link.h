@@ -26,6 +26,8 @@ class BackupLink {
   bool is_current() const { return progress_.get_state() == BackupProgress::State::kCurrent; }
   const BackupProgress::Acknowledgement& get_acknowledgement() const { return progress_.get_acknowledgement(); }
   std::optional<std::string> find_removal_reason() const;
+  // Whether the backup has long been outside the set because it is too slow, or unreachable from this appliance.
+  bool is_excluded_persistently() const;
 
   // For these three, see TransferShare.
   void record_append(uint64_t appended_bytes);
@@ -33,11 +35,15 @@ class BackupLink {
   bool must_appends_wait();
   uint64_t get_trim_backlog_bytes() const { return is_current() ? sender_->get_last_reply().trim_backlog_bytes() : 0; }
 
+  bool has_room_for_overlay_update() const;
+  // Ends the session of a backup that has no such room, unless commits wait for it.
+  void end_stalled_catch_up();
   // The caller holds the window's overlay_mutex.
   void forward_overlay_update(const std::vector<OverlayWrite>& writes, uint64_t version, bool must_flush);
   void forward_connection_change(const pb::ConnectionChange& change);
 
  private:
+  void update_exclusion_duration(bool is_member);
   Task<> run();
   Task<Status> run_session();
   void end_session(const Error& error);
@@ -82,6 +88,8 @@ class BackupLink {
   BackupProgress progress_;
   TransferShare share_;
   Duration retry_delay_{};
+  Duration exclusion_duration_{};  // Without the times in which a transfer waited or gained.
+  MonotonicTime exclusion_update_time_ = context_.get_time();
   // From an outage or a rebuild until the backup is current. While it exists, compaction keeps what a resumed or
   // incremental rebuild needs.
   std::shared_ptr<SnapshotReader> snapshot_;

@@ -52,6 +52,7 @@ bool CopyRole::has_lost_primary(MonotonicTime now) const { return now - last_con
 std::optional<Takeover> CopyRole::find_takeover(MonotonicTime now, const PrimaryObservation& observation) const {
   TIDEMARK_CHECK(state_ == State::kReconciled, "a copy in state={} cannot take over", std::to_underlying(state_));
   if (observation.is_own_appliance) return Takeover{"the start of its previous view was interrupted"};
+  if (!observation.is_own_appliance_fit) return std::nullopt;
   const Takeover::Cause cause = observation.is_alive ? Takeover::Cause::kHandover : Takeover::Cause::kUnreachable;
   const std::string primary = "appliance=" + observation.primary;
   if (resigned_view_ == highest_view_) return Takeover{primary + " restarted or had a disk error", cause};
@@ -62,6 +63,7 @@ std::optional<Takeover> CopyRole::find_takeover(MonotonicTime now, const Primary
   if (observation.condition == pb::PRIMARY_CONDITION_STORAGE_FAULT) {
     return Takeover{fmt::format("the disk of {} is full, stalled or damaged", primary), cause};
   }
+  if (observation.is_disconnected_from_etcd) return Takeover{primary + " does not reach etcd", cause};
   if (observation.is_disconnected_from_source) return Takeover{primary + " does not reach the source site", cause};
   if (observation.has_only_source_contact) return std::nullopt;
   if (observation.condition == pb::PRIMARY_CONDITION_SLOW) {

@@ -18,6 +18,7 @@ struct PrimaryObservation {
   std::string primary;
   bool is_own_appliance = false;
   bool is_alive = true;
+  bool is_disconnected_from_etcd = false;
   bool is_disconnected_from_source = false;
   bool has_only_source_contact = false;  // The primary reaches the source site, and this appliance does not.
   bool is_less_preferred = false;        // Than this appliance, in the placement.
@@ -25,6 +26,7 @@ struct PrimaryObservation {
   Duration current_duration{};
   pb::PrimaryCondition condition = pb::PRIMARY_CONDITION_HEALTHY;
   // About this copy.
+  bool is_own_appliance_fit = true;
   bool has_own_storage_fault = false;
   bool exceeds_log_limit = false;
   bool was_slow = false;

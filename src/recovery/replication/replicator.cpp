@@ -10,6 +10,7 @@ namespace {
 constexpr uint64_t kMaximumUncommittedBytes = 128 * kMebibyte;
 constexpr Duration kFullDiskTimeout = 1s;
 constexpr Duration kTransferPollInterval = 100ms;
+constexpr Duration kOverlayStallTimeout = 3s;
 
 }  // namespace
 
@@ -167,6 +168,15 @@ uint64_t Replicator::request_barrier() {
 
 Task<Status> Replicator::wait_for_barrier(uint64_t barrier) {
   return wait_for_backups([this, barrier] { return confirmed_barrier_ >= barrier; });
+}
+
+Task<> Replicator::wait_for_overlay_room() {
+  const auto has_room = [this] {
+    return std::ranges::all_of(links_, [](const auto& entry) { return entry.second.has_room_for_overlay_update(); });
+  };
+  while (!co_await wait_until(context_.runtime, window_.changed, kOverlayStallTimeout, has_room)) {
+    for (auto& [backup, link] : links_) link.end_stalled_catch_up();
+  }
 }
 
 Task<Status> Replicator::update_overlays(std::vector<OverlayWrite> writes, bool must_flush) {

@@ -6,8 +6,7 @@ namespace tidemark {
 namespace {
 
 constexpr uint32_t kPipelineMessages = 64;
-constexpr uint64_t kMaximumInFlightBytes = 256 * kMebibyte;
-constexpr uint32_t kMaximumInFlightMessages = 2048;
+constexpr uint64_t kClientPipelineBytes = 8 * kMebibyte;
 
 }  // namespace
 
@@ -30,19 +29,25 @@ void SessionSender::set_window_bytes(uint64_t window_bytes) {
 }
 
 bool SessionSender::has_room() const {
-  return in_flight_bytes_ < window_bytes_ && in_flight_count_ < kPipelineMessages;
+  return log_pipeline_.payload_bytes < window_bytes_ && log_pipeline_.message_count < kPipelineMessages;
+}
+
+bool SessionSender::has_room_for_client_update() const {
+  return client_pipeline_.payload_bytes < kClientPipelineBytes && client_pipeline_.message_count < kPipelineMessages;
 }
 
 void SessionSender::send(pb::Replicate message, BufferChain payload, ReplyCallback on_reply) {
-  if (in_flight_bytes_ > kMaximumInFlightBytes || in_flight_count_ > kMaximumInFlightMessages) {
-    fail({ErrorCode::kUnavailable, fmt::format("the backup is in_flight_bytes={} behind", in_flight_bytes_)});
-  }
+  send_in_pipeline(log_pipeline_, std::move(message), std::move(payload), std::move(on_reply));
+}
+
+void SessionSender::send_in_pipeline(Pipeline& pipeline, pb::Replicate message, BufferChain payload,
+                                     ReplyCallback on_reply) {
   if (!status_) return;
   message.set_stream_id(context_.identity.stream_id);
   message.set_session_id(session_id_);
   message.set_index(next_index_++);
   message.mutable_connection_changes()->Swap(&connection_changes_);
-  calls_.spawn(call_backup(std::move(message), std::move(payload), std::move(on_reply)));
+  calls_.spawn(call_backup(pipeline, std::move(message), std::move(payload), std::move(on_reply)));
 }
 
 Task<Result<pb::Replicate::Reply>> SessionSender::send_alone(pb::Replicate message) {
@@ -53,12 +58,21 @@ Task<Result<pb::Replicate::Reply>> SessionSender::send_alone(pb::Replicate messa
 }
 
 void SessionSender::send_overlay_update(const std::vector<OverlayWrite>& writes, uint64_t version, bool must_flush) {
+  send_update(log_pipeline_, writes, version, must_flush);
+}
+
+void SessionSender::send_client_update(const std::vector<OverlayWrite>& writes, uint64_t version, bool must_flush) {
+  send_update(client_pipeline_, writes, version, must_flush);
+}
+
+void SessionSender::send_update(Pipeline& pipeline, const std::vector<OverlayWrite>& writes, uint64_t version,
+                                bool must_flush) {
   pb::Replicate message;
   pb::OverlayUpdate& update = *message.mutable_overlay_update();
   update.set_version(version);
   update.set_must_flush(must_flush);
   BufferChain payload = encode_overlay_writes(writes, *update.mutable_writes());
-  send(std::move(message), std::move(payload));
+  send_in_pipeline(pipeline, std::move(message), std::move(payload), nullptr);
 }
 
 void SessionSender::send_overlay_states(const std::vector<pb::OverlayState>& states, uint64_t version) {
@@ -87,15 +101,16 @@ Task<ReplyResult<pb::Replicate>> SessionSender::call_on_selected_route(pb::Repli
   co_return reply;
 }
 
-Task<> SessionSender::call_backup(pb::Replicate message, BufferChain payload, ReplyCallback on_reply) {
+Task<> SessionSender::call_backup(Pipeline& pipeline, pb::Replicate message, BufferChain payload,
+                                  ReplyCallback on_reply) {
   const uint64_t payload_bytes = get_total_size(payload);
-  in_flight_bytes_ += payload_bytes;
-  ++in_flight_count_;
+  pipeline.payload_bytes += payload_bytes;
+  ++pipeline.message_count;
   const MonotonicTime send_time = context_.get_time();
   auto reply = co_await call_on_selected_route(std::move(message), std::move(payload));
-  const bool had_room = has_room();
-  in_flight_bytes_ -= payload_bytes;
-  --in_flight_count_;
+  const bool had_room = has_room() && has_room_for_client_update();
+  pipeline.payload_bytes -= payload_bytes;
+  --pipeline.message_count;
   if (!reply) {
     fail(reply.error());
     co_return;

@@ -37,6 +37,8 @@ class TransferShare {
   bool retains_log() const { return state_ != State::kLosing; }
   // The less it has gained in the last interval, the more other transfers wait for it.
   pb::AdmitTransfer::Exclusion get_exclusion() const;
+  // Whether it has received more than the load then, and has not reached the head.
+  bool is_catching_up() const { return share_ > 1 && share_ != std::numeric_limits<double>::infinity(); }
   // Whether it has received only a small fraction of the load then.
   bool is_too_slow() const;
   // The bytes in flight with which the transfer gains at `latency`.

@@ -4,7 +4,7 @@ namespace tidemark {
 namespace {
 
 constexpr Duration kPollTimeout = 1s;
-// How long the preferred primary must be down before another appliance creates the stream.
+// How long the preferred primary must be unfit before another appliance creates the stream.
 constexpr Duration kCreationDowntime = 1s;
 
 ViewProposal make_proposal(const CopyContext& context, pb::CopySet copy_set, const std::vector<std::string>& members,
@@ -100,7 +100,7 @@ ViewProposal propose_takeover(const CopyContext& context, const pb::CopySet& cop
 std::optional<ViewProposal> propose_creation(CopyContext& context) {
   for (const std::string& candidate : context.list_placement()) {
     if (candidate == context.get_appliance_name()) return propose_new_history(context, {}, "the stream is new");
-    if (context.appliance.membership.get_downtime(candidate) < kCreationDowntime) break;
+    if (context.appliance.membership.get_unfit_duration(candidate) < kCreationDowntime) break;
   }
   return std::nullopt;
 }

@@ -16,16 +16,17 @@ std::optional<pb::OverlayId> find_underlying_overlay(pb::OverlayId overlay_id) {
 
 Result<std::shared_ptr<CopyFiles>> CopyFiles::open(FileSystem& file_system, const std::string& copy_directory,
                                                    std::shared_ptr<JournalCache> cache, uint64_t overlay_version) {
-  ASSIGN_OR_RETURN(auto journal,
-                   StreamJournal::open(file_system, get_journal_directory(copy_directory), std::move(cache)));
-  auto files = std::make_shared<CopyFiles>(file_system, copy_directory, std::move(journal));
+  ASSIGN_OR_RETURN(auto journal, StreamJournal::open(file_system, get_journal_directory(copy_directory), cache));
+  auto files = std::make_shared<CopyFiles>(file_system, copy_directory, std::move(cache), std::move(journal));
   RETURN_IF_ERROR(files->overlays_.load(overlay_version));
   return files;
 }
 
-CopyFiles::CopyFiles(FileSystem& file_system, std::string copy_directory, std::shared_ptr<StreamJournal> journal)
+CopyFiles::CopyFiles(FileSystem& file_system, std::string copy_directory, std::shared_ptr<JournalCache> cache,
+                     std::shared_ptr<StreamJournal> journal)
     : journal_(std::move(journal)),
-      overlays_(file_system, std::move(copy_directory), std::bind_front(&CopyFiles::read_under_overlay, this)) {}
+      overlays_(file_system, std::move(copy_directory), std::move(cache),
+                std::bind_front(&CopyFiles::read_under_overlay, this)) {}
 
 Status CopyFiles::read_image(const pb::OverlayId& overlay_id, uint64_t offset, MutableByteSpan destination) {
   ASSIGN_OR_RETURN(const auto overlay, overlays_.find_overlay(overlay_id));

@@ -18,7 +18,8 @@ class CopyFiles {
                                                  std::shared_ptr<JournalCache> cache, uint64_t overlay_version);
   static std::string get_journal_directory(const std::string& copy_directory) { return copy_directory + "/journal"; }
 
-  CopyFiles(FileSystem& file_system, std::string copy_directory, std::shared_ptr<StreamJournal> journal);
+  CopyFiles(FileSystem& file_system, std::string copy_directory, std::shared_ptr<JournalCache> cache,
+            std::shared_ptr<StreamJournal> journal);
 
   StreamJournal& get_journal() const { return *journal_; }
   OverlaySet& get_overlays() { return overlays_; }

@@ -1,5 +1,6 @@
 #include "recovery/storage/copy_maintenance.h"
 
+#include "control/disk_reserve.h"
 #include "io/ticks.h"
 #include "protocol/group_spec.h"
 #include "recovery/storage/disk_monitor.h"
@@ -115,9 +116,21 @@ uint64_t CopyMaintenance::get_spare_bytes() const {
   return compute_spare_bytes(context_.resources, context_.identity.stream_id);
 }
 
+// The coordinator drops kept points while any of the headroom is missing, so this ends. Meanwhile, the log limit makes
+// appends wait.
+bool CopyMaintenance::must_await_thinning() const {
+  const CopyResources& resources = context_.resources;
+  const auto [total_bytes, available_bytes] = resources.disk_space;
+  const uint64_t usable_bytes = compute_usable_bytes(available_bytes, resources.space_needs.reclaimable_bytes,
+                                                     resources.space_needs.working_bytes);
+  return usable_bytes < get_pin_reserve_bytes(total_bytes) + resources.history_headroom_bytes / 2 &&
+         store_.is_ready() && describe_history(store_.get_files().get_journal().get_usage()).bytes() > 0;
+}
+
 CopyMaintenance::Inputs CopyMaintenance::read_inputs() const {
+  const Gsn trim_point = store_.get_trim_point();
   return {store_.get_durable_position(),
-          store_.get_trim_point(),
+          trim_point > inputs_.trim_point && must_await_thinning() ? inputs_.trim_point : trim_point,
           context_.list_pins(),
           store_.get_held_position(),
           context_.get_time().time_since_epoch() / kRecheckInterval,

@@ -57,6 +57,8 @@ class CopyMaintenance {
   // The store must be ready.
   const SpaceNeeds& publish_space_needs();
   uint64_t get_spare_bytes() const;
+  // Whether kept points must be dropped before trimming moves more data to them.
+  bool must_await_thinning() const;
   Inputs read_inputs() const;
   void configure_journal(const pb::GroupSpec& spec);
 

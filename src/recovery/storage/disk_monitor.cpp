@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "control/disk_reserve.h"
+#include "io/ticks.h"
 
 namespace tidemark {
 namespace {
@@ -78,7 +79,9 @@ DiskMonitor::DiskMonitor(CopyResources& resources, std::string directory, std::f
     : resources_(resources),
       runtime_(resources.appliance.runtime),
       directory_(std::move(directory)),
-      on_change_(std::move(on_change)) {}
+      on_change_(std::move(on_change)) {
+  tasks_.spawn(report_periodically());
+}
 
 Task<> DiskMonitor::start() {
   co_await measure_space();
@@ -91,6 +94,18 @@ Task<> DiskMonitor::measure_periodically() {
     co_await sleep_for(runtime_, is_space_low ? kLowSpacePollInterval : kPollInterval);
     co_await measure_space();
     co_await update_reserve_file();
+  }
+}
+
+// A task of its own, because a measurement can hang with the disk.
+Task<> DiskMonitor::report_periodically() {
+  while (true) {
+    co_await sleep_for(runtime_, get_time_until_tick(runtime_, kPollInterval));
+    const auto [total_bytes, available_bytes] = resources_.disk_space;
+    const SpaceNeeds& needs = resources_.space_needs;
+    const uint64_t usable_bytes = compute_usable_bytes(available_bytes, needs.reclaimable_bytes, needs.working_bytes);
+    const uint64_t spare_bytes = usable_bytes - std::min(usable_bytes, get_pin_reserve_bytes(total_bytes));
+    resources_.appliance.membership.set_disk_state(!resources_.disk_probe.check_writable(), spare_bytes);
   }
 }
 

@@ -21,6 +21,7 @@ class DiskMonitor {
 
  private:
   Task<> measure_periodically();
+  Task<> report_periodically();
   Task<> measure_space();
   Task<> update_reserve_file();
 

@@ -32,15 +32,30 @@ Status DiskProbe::check_writable() const {
                     format_duration(kDiskWriteTimeout), last_error_.empty() ? "" : ": ", last_error_);
 }
 
+Task<bool> DiskProbe::confirm_writable() {
+  const uint64_t attempt = requested_attempt_ = attempt_count_ + 1;
+  write_requested_.notify_all();
+  co_return co_await wait_until(runtime_, write_finished_, kDiskWriteTimeout,
+                                [this, attempt] { return successful_attempt_ >= attempt; });
+}
+
 Task<> DiskProbe::write_periodically(std::string path) {
-  for (std::shared_ptr<File> file;; co_await sleep_for(runtime_, get_time_until_tick(runtime_, kProbeInterval))) {
+  std::shared_ptr<File> file;
+  while (true) {
+    ++attempt_count_;
     if (!attempt_time_) attempt_time_ = runtime_.get_monotonic_time();
     const Result<std::shared_ptr<File>> written = co_await run_job(
         runtime_, std::bind_front(write_probe_block, std::ref(runtime_.get_file_system()), path, file));
     file = written.value_or(file);
     const bool has_failed = !written && written.error().code != ErrorCode::kNoSpace;
     last_error_ = has_failed ? written.error().message : "";
-    if (!has_failed) attempt_time_.reset();
+    if (!has_failed) {
+      attempt_time_.reset();
+      successful_attempt_ = attempt_count_;
+      write_finished_.notify_all();
+    }
+    if (requested_attempt_ > attempt_count_) continue;
+    co_await wait_for_signal(runtime_, write_requested_, get_time_until_tick(runtime_, kProbeInterval));
   }
 }
 

@@ -23,6 +23,8 @@ class DiskProbe {
   void start(const std::string& directory);
   // Fails once writes have hung or failed for kDiskWriteTimeout. A full disk does not count.
   Status check_writable() const;
+  // Returns whether a write that starts after this call succeeds within kDiskWriteTimeout.
+  Task<bool> confirm_writable();
 
  private:
   Task<> write_periodically(std::string path);
@@ -30,6 +32,11 @@ class DiskProbe {
   Runtime& runtime_;
   std::optional<MonotonicTime> attempt_time_;  // Of the first attempt since the last success.
   std::string last_error_;                     // Of an attempt since then.
+  uint64_t attempt_count_ = 0;
+  uint64_t requested_attempt_ = 0;
+  uint64_t successful_attempt_ = 0;
+  Signal write_requested_;
+  Signal write_finished_;
   TaskScope tasks_;
 };
 

@@ -88,8 +88,10 @@ void OverlaySet::Entry::mark_incomplete(std::string cause) {
   is_modified = true;
 }
 
-OverlaySet::OverlaySet(FileSystem& file_system, std::string copy_directory, BaseReader read_base)
+OverlaySet::OverlaySet(FileSystem& file_system, std::string copy_directory, std::shared_ptr<JournalCache> cache,
+                       BaseReader read_base)
     : file_system_(file_system),
+      cache_(std::move(cache)),
       copy_directory_(std::move(copy_directory)),
       directory_(copy_directory_ + "/overlays"),
       read_base_(std::move(read_base)) {}
@@ -151,7 +153,7 @@ OverlaySet::Entry& OverlaySet::find_or_add_entry(const pb::OverlayId& overlay_id
 }
 
 Result<std::shared_ptr<ImageOverlay>> OverlaySet::open_files(const pb::OverlayId& overlay_id) {
-  return ImageOverlay::open(file_system_, directory_ + "/" + format_overlay_id(overlay_id),
+  return ImageOverlay::open(file_system_, directory_ + "/" + format_overlay_id(overlay_id), cache_,
                             std::bind_front(read_base_, overlay_id));
 }
 

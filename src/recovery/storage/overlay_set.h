@@ -37,7 +37,8 @@ class OverlaySet {
  public:
   using BaseReader = std::function<Status(const pb::OverlayId&, uint64_t offset, MutableByteSpan destination)>;
 
-  OverlaySet(FileSystem& file_system, std::string copy_directory, BaseReader read_base);
+  OverlaySet(FileSystem& file_system, std::string copy_directory, std::shared_ptr<JournalCache> cache,
+             BaseReader read_base);
 
   // An overlay that is not listed gets `stored_version`, the overlay version of the copy's state.
   Status load(uint64_t stored_version);
@@ -104,6 +105,7 @@ class OverlaySet {
   Status remove_files(const std::string& name);
 
   FileSystem& file_system_;
+  const std::shared_ptr<JournalCache> cache_;
   const std::string copy_directory_;
   const std::string directory_;
   const BaseReader read_base_;

@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <openssl/ssl.h>
+#include <sys/resource.h>
 
 #include <thread>
 
@@ -222,6 +223,25 @@ TEST(IoThreadPoolTest, ThreadCountFollowsTheLoadWithHysteresis) {
   EXPECT_EQ(compute_active_thread_count(1, 0.55, 0.5), 2);
   EXPECT_EQ(compute_active_thread_count(2, 0.45, 0.5), 2);
   EXPECT_EQ(compute_active_thread_count(4, 0.3, 0.5), 1);
+}
+
+TEST(IoThreadPoolTest, ContinuesWithItsThreadsAtTheDescriptorLimit) {
+  IoThreadPool pool(2, 1e-9, [] {});
+  IoThreadPool unstarted_pool(2, 0.5, [] {});
+  ASSERT_TRUE(pool.start_first_thread());
+  EventLoop& first_loop = pool.select_loop(0);
+  rlimit original_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &original_limit), 0);
+  const rlimit no_descriptors{0, original_limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &no_descriptors), 0);
+  EXPECT_FALSE(unstarted_pool.start_first_thread());
+  for (int round = 0; round < 3; ++round) {
+    first_loop.post([] { std::this_thread::sleep_for(20ms); });
+    std::this_thread::sleep_for(110ms);  // Exceeds the interval at which the pool measures its load.
+    EXPECT_EQ(&pool.select_loop(1), &first_loop);
+  }
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &original_limit), 0);
+  EXPECT_TRUE(unstarted_pool.start_first_thread());
 }
 
 TEST_F(SystemNetworkTest, ClosesWhenThePeerStopsReading) {

@@ -22,7 +22,7 @@ class ImageOverlayTest : public testing::Test {
   void SetUp() override { ASSERT_OK(open()); }
 
   Status open() {
-    ASSIGN_OR_RETURN(overlay, ImageOverlay::open(file_system, "/overlay", read_base));
+    ASSIGN_OR_RETURN(overlay, ImageOverlay::open(file_system, "/overlay", make_journal_cache(0), read_base));
     return {};
   }
 

@@ -136,7 +136,8 @@ TEST_F(OverlayDamageTest, RestartResendsOnlyTheOverlaysThatDiffer) {
 
 TEST(OverlaySetTest, ZerosAreReadAsRanges) {
   MemoryFileSystem disk;
-  OverlaySet overlays(disk, "/copy", [](const pb::OverlayId&, uint64_t, MutableByteSpan) { return Status(); });
+  OverlaySet overlays(disk, "/copy", make_journal_cache(0),
+                      [](const pb::OverlayId&, uint64_t, MutableByteSpan) { return Status(); });
   ASSERT_TRUE(overlays.load(0));
   pb::ReadOverlay request;
   request.mutable_id()->set_image_id("image0");

@@ -1,0 +1,25 @@
+# Thinning filled a recovery disk
+
+Found by an independent model tester (`thinning_fills_disk.py`).
+
+## Symptom
+
+Bursts of overwrites on disks with the documented room caused `disk_full` events, disk errors and a resync.
+
+## Cause
+
+Trimming moved data to kept points faster than the coordinator dropped them, which is a quarter per 500 ms.
+
+## Fix
+
+A copy with kept points stops trimming while it lacks half of their headroom. The log limit then delays appends until the
+coordinator has dropped enough points. Dropping faster was rejected, because another program's brief use of the disk would delete
+more history.
+
+## Test
+
+The scenario `compaction_pacing`, which runs with thinning again.
+
+## Cost
+
+The lag grows for the seconds that the dropping takes.

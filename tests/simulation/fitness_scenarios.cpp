@@ -1,0 +1,133 @@
+#include "simulation/fitness_scenarios.h"
+
+#include "base/log.h"
+#include "control/copy_sets.h"
+#include "simulation/faults.h"
+
+namespace tidemark::simulation {
+namespace {
+
+bool has_all_copies(const Json& status) {
+  return status.at("failover_ready") == true && status.at("degraded") == false;
+}
+
+Task<> wait_for_all_copies(Simulation& simulation, Duration timeout) {
+  const Duration start_time = simulation.world.scheduler.get_time();
+  const Json status = co_await simulation.deployment.wait_for_status(Site::kRecovery, [&](const Json& current) {
+    return has_all_copies(current) || simulation.world.scheduler.get_time() > start_time + timeout;
+  });
+  TIDEMARK_CHECK(has_all_copies(status), "after timeout_ms={}: {}", timeout / 1ms, status.dump());
+}
+
+bool is_in_placement(Simulation& simulation, const std::string& appliance) {
+  return std::ranges::any_of(simulation.deployment.get_spec().streams(), [&](const pb::StreamSpec& stream) {
+    return contains_name(stream.appliances(), appliance);
+  });
+}
+
+std::string get_etcd_name(Simulation& simulation) { return simulation.deployment.get_etcd(Site::kRecovery).get_name(); }
+
+Task<> set_draining(Simulation& simulation, std::string appliance, bool is_draining) {
+  co_await simulation.deployment.execute_until_success(
+      "appliance.drain", {{"appliance", appliance}, {"site", "recovery"}, {"undo", is_draining ? "false" : "true"}});
+}
+
+UndoGuard impair_appliance(Simulation& simulation, Node& appliance, const std::string& fault) {
+  spdlog::info("simulation_impairment appliance={} fault={}", appliance.get_name(), fault);
+  if (fault == "etcd_partition") return partition_network(simulation, appliance.get_name(), get_etcd_name(simulation));
+  if (fault == "hung_disk") appliance.set_job_delays({.is_disk_hung = true});
+  if (fault == "slow_disk") appliance.set_job_delays({.disk_bytes_per_second = 8 * kKibibyte});
+  if (fault == "failing_disk") appliance.get_disk().set_faults({.write_error_probability = 1});
+  if (fault == "full_disk") appliance.get_disk().set_capacity(appliance.get_disk().get_used_bytes() + 64 * kKibibyte);
+  return make_undo_guard([&simulation, &appliance] {
+    appliance.set_job_delays(simulation.deployment.get_normal_job_delays());
+    appliance.get_disk().set_faults({});
+    appliance.get_disk().set_capacity(std::nullopt);
+  });
+}
+
+}  // namespace
+
+void configure_fitness(Settings& settings, SeededRandom& random) {
+  set_host_count(settings, random, 3);
+  settings.recovery_appliance_count = 3;
+  settings.journal_copies = 2;
+  settings.is_synchronous = false;
+  settings.journal_size_bytes = 100 * kGibibyte;
+  settings.retention = 24h;
+  settings.worker_count = 2;
+  settings.maximum_burst_length = 2;
+  settings.mean_burst_interval = 200ms;
+  settings.active_duration = 5min;
+}
+
+void configure_two_spare_appliances(Settings& settings, SeededRandom& random) {
+  configure_fitness(settings, random);
+  set_host_count(settings, random, 1);
+  settings.recovery_appliance_count = 4;
+}
+
+Task<> cut_appliance_pair(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  const std::string coordinator =
+      (co_await deployment.wait_for_status(Site::kRecovery, is_healthy)).at("recovery_coordinator");
+  std::vector<Node*> peers = deployment.list_appliances(Site::kRecovery);
+  std::erase(peers, &deployment.get_node(coordinator));
+  const UndoGuard cut = partition_network(simulation, coordinator, simulation.random.draw_element(peers)->get_name());
+  co_await simulation.sleep(20s);
+  const Json status = co_await deployment.wait_for_status(Site::kRecovery, [](const Json&) { return true; });
+  TIDEMARK_CHECK(status.at("failover_ready") == true && status.at("health") != "ok", "{}", status.dump());
+  co_await wait_for_all_copies(simulation, 80s);
+}
+
+Task<> impair_copy_holder(Simulation& simulation) {
+  co_await simulation.wait_until_healthy();
+  simulation.workload->set_heavy(true);
+  const std::string name =
+      simulation.deployment.get_spec().streams(0).appliances(simulation.random.draw_boolean() ? 0 : 1);
+  const auto fault =
+      simulation.random.draw_choice<std::string>({"etcd_partition", "hung_disk", "failing_disk", "slow_disk"});
+  const UndoGuard impairment = impair_appliance(simulation, simulation.deployment.get_node(name), fault);
+  co_await simulation.sleep(20s);
+  co_await wait_for_all_copies(simulation, 100s);
+  TIDEMARK_CHECK(!is_in_placement(simulation, name), "appliance={} keeps copies with fault={}", name, fault);
+  simulation.workload->set_heavy(false);
+}
+
+Task<> drain_beside_unusable_disk(Simulation& simulation) {
+  co_await simulation.wait_until_healthy();
+  for (const char* spare : {"recovery2", "recovery3"}) co_await set_draining(simulation, spare, true);
+  co_await simulation.sleep(5s);
+  co_await wait_for_all_copies(simulation, 30s);
+  co_await simulation.sleep(15s);  // The spare appliances delete their copies.
+  const auto fault = simulation.random.draw_choice<std::string>({"failing_disk", "full_disk"});
+  const UndoGuard impairment = impair_appliance(simulation, simulation.deployment.get_node("recovery2"), fault);
+  co_await simulation.sleep(10s);
+  for (const char* spare : {"recovery3", "recovery2"}) co_await set_draining(simulation, spare, false);
+  co_await set_draining(simulation, "recovery1", true);
+  co_await simulation.sleep(5s);
+  TIDEMARK_CHECK(!is_in_placement(simulation, "recovery1") && !is_in_placement(simulation, "recovery2"),
+                 "with fault={}: {}", fault, simulation.deployment.get_spec().ShortDebugString());
+  co_await wait_for_all_copies(simulation, 30s);
+}
+
+Task<> pause_backup_after_isolation(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  const std::string coordinator =
+      (co_await deployment.wait_for_status(Site::kRecovery, is_healthy)).at("recovery_coordinator");
+  const pb::StreamSpec stream = deployment.get_spec().streams(0);
+  const std::string paused_name = stream.appliances(stream.appliances(1) == coordinator ? 0 : 1);
+  // No other appliance takes the leadership, because none reaches etcd.
+  UndoGuard etcd_outage = partition_network(simulation, "*", get_etcd_name(simulation));
+  UndoGuard isolation = partition_network(simulation, coordinator, "recovery");
+  co_await simulation.sleep(33s);
+  const UndoGuard pause = deployment.get_node(paused_name).suspend();
+  isolation.reset();
+  co_await simulation.sleep(2s);
+  etcd_outage.reset();
+  co_await simulation.sleep(15s);
+  TIDEMARK_CHECK(is_in_placement(simulation, paused_name), "appliance={} was replaced after a pause of 17 s",
+                 paused_name);
+}
+
+}  // namespace tidemark::simulation

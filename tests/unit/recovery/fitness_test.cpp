@@ -1,0 +1,136 @@
+// An appliance without etcd or a working disk gives up its roles, and a busy test image costs no copy its role.
+#include "recovery_site.h"
+#include "rpc/frame.h"
+
+namespace tidemark {
+namespace {
+
+template <typename T>
+Task<> discard_result(Task<T> task) {
+  std::ignore = co_await std::move(task);
+}
+
+class FitnessTest : public RecoverySiteTest {
+ protected:
+  void set_job_delays(const std::string& name, const JobDelays& delays) {
+    get_node(name).process->runtime.set_job_delays(delays);
+  }
+
+  void TearDown() override { world_.network.set_interceptor({}); }
+
+  static auto read_concurrently(BlockDevice& device, size_t read_count, uint64_t read_bytes) {
+    std::vector<Task<Result<Buffer>>> reads;
+    while (reads.size() < read_count) reads.push_back(device.read({0, read_bytes}));
+    return wait_for_all(std::move(reads));
+  }
+
+  std::unique_ptr<BlockDevice> open_test_image(const std::string& name = "a") {
+    write_blocks(kBlockCount);
+    create_image("image0", get_last_gsn());
+    return open_device(name, "image/image0/volume0");
+  }
+};
+
+TEST_F(FitnessTest, BackupReplacesAPrimaryWithoutEtcd) {
+  write_blocks(5);
+  world_.network.block_traffic("a", etcd_.get_name());
+  wait_for_condition("the takeover", [&] { return get_copy_set().primary() == "b"; });
+  write_blocks(5);
+  EXPECT_EQ(get_copy_set().in_sync_size(), 2);
+  const uint64_t view = get_copy_set().view();
+  world_.scheduler.run_for(20s);
+  EXPECT_EQ(get_copy_set().view(), view);
+
+  world_.network.unblock_traffic("a", etcd_.get_name());
+  wait_for_members("a", {"a", "b"});
+  expect_copies(2, get_last_gsn());
+}
+
+TEST_F(FitnessTest, BackupWithoutEtcdReportsIt) {
+  world_.network.block_traffic("b", etcd_.get_name());
+  wait_for_problem("b", "does not reach etcd");
+  EXPECT_FALSE(get_report("b").is_in_sync());
+  EXPECT_TRUE(get_report("a").is_in_sync());
+}
+
+class HungBackupTest : public FitnessTest, public testing::WithParamInterface<Duration> {};
+
+TEST_P(HungBackupTest, DoesNotRemoveAPausedPrimary) {
+  write_blocks(5);
+  set_job_delays("b", {.is_disk_hung = true});
+  world_.scheduler.run_for(GetParam());
+  get_node("a").process->runtime.suspend();
+  world_.scheduler.run_for(3s);
+  get_node("a").process->runtime.resume();
+  world_.scheduler.run_for(10s);
+  ASSERT_EQ(get_copy_set().primary(), "a");
+  write_blocks(5);
+}
+
+INSTANTIATE_TEST_SUITE_P(BeforeAndAfterDetection, HungBackupTest, testing::Values(0s, 15s));
+
+TEST_F(FitnessTest, DeepQueueOfImageWritesKeepsTheBackupInSync) {
+  const std::unique_ptr<BlockDevice> device = open_test_image();
+  set_job_delays("b", {.maximum_delay = 1ms});
+  set_job_delays("a", {.maximum_delay = 1us});
+  std::vector<Task<Status>> writes;
+  while (writes.size() < 3000)
+    writes.push_back(device->write(writes.size() % kBlockCount * kBlockBytes, make_block(1), false));
+  for (const Status& status : run_task(wait_for_all(std::move(writes)))) ASSERT_TRUE(status);
+  EXPECT_EQ(get_copy_set().in_sync_size(), 2);
+  EXPECT_FALSE(has_event("copy_removed"));
+}
+
+// The simulated workers have no limit, so the duration shows how many reads were jobs at once.
+TEST_F(FitnessTest, DeepQueueOfImageReadsEntersTheJobQueueGradually) {
+  constexpr Duration kMeanJobDuration = 5ms;
+  constexpr int kRoundCount = 50;
+  const std::unique_ptr<BlockDevice> device = open_test_image();
+  set_job_delays("a", {.maximum_delay = 2 * kMeanJobDuration});
+  const Duration start_time = world_.scheduler.get_time();
+  for (const auto& data :
+       run_task(read_concurrently(*device, kRoundCount * kMaximumConcurrentClientReads, kBlockBytes)))
+    ASSERT_TRUE(data);
+  EXPECT_GT(world_.scheduler.get_time() - start_time, kRoundCount * kMeanJobDuration / 2);
+}
+
+TEST_F(FitnessTest, ForwardedRequestsAreLimitedPerPrimary) {
+  constexpr uint64_t kReadBytes = kBlockCount * kBlockBytes;
+  const std::unique_ptr<BlockDevice> device = open_test_image("c");
+  uint64_t forwarded_bytes = 0;
+  world_.network.set_interceptor([&](SimulatedNetwork::InterceptedMessage message) {
+    if (parse_frame(message.bytes)->header.method_id != get_method_id<pb::AccessVolume>()) return message.transmit();
+    forwarded_bytes += kReadBytes;
+  });
+  TaskScope reads;
+  reads.spawn(discard_result(read_concurrently(*device, 4 * kForwardedBytesPerPeer / kReadBytes, kReadBytes)));
+  world_.scheduler.run_for(1s);
+  EXPECT_GT(forwarded_bytes, kForwardedBytesPerPeer / 2);
+  EXPECT_LE(forwarded_bytes, kForwardedBytesPerPeer);
+}
+
+TEST_F(FitnessTest, WaitingRebuildQueuesNoConnectionChanges) {
+  const std::unique_ptr<BlockDevice> device = open_test_image();
+  crash_node("b");
+  replace_disk("b");
+  wait_for_members("a", {"a"});
+  Callback begin_rebuild;
+  int maximum_change_count = 0;
+  world_.network.set_interceptor([&](SimulatedNetwork::InterceptedMessage message) {
+    const Frame frame = parse_frame(message.bytes).value();
+    if (frame.header.method_id != get_method_id<pb::Replicate>()) return message.transmit();
+    const auto request = parse_message<pb::Replicate>(frame.message.body.get_span()).value();
+    maximum_change_count = std::max(maximum_change_count, request.connection_changes_size());
+    if (!request.has_begin_rebuild() || begin_rebuild) return message.transmit();
+    begin_rebuild = std::move(message.transmit);
+  });
+  start_node("b");
+  wait_for_condition("the start of the rebuild", [&] { return begin_rebuild != nullptr; });
+  for (int count = 0; count < 300; ++count) ASSERT_TRUE(run_task(device->write(0, make_block(1), false)));
+  begin_rebuild();
+  wait_for_members("a", {"a", "b"});
+  EXPECT_LT(maximum_change_count, 10);
+}
+
+}  // namespace
+}  // namespace tidemark
