@@ -108,6 +108,7 @@ class HostSplitter final : public Splitter {
     host_.changed.notify_all();
     // Nothing waits for a volume of another group, whose storage may hang.
     std::vector<Task<Status>> stops;
+    stops.reserve(sessions_.size());
     for (const auto& [group_id, session] : sessions_) stops.push_back(stop_session(*session));
     for (const auto& [name, volume] : host_.volumes) {
       if (volume->membership == nullptr) stops.push_back(stop_volume(*volume));

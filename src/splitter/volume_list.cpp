@@ -87,7 +87,6 @@ Task<Status> VolumeList::refresh_entry(Entry& entry) {
 }
 
 Task<> VolumeList::close_volume(LocalVolume& volume) {
-  TIDEMARK_PROBE("splitter_volume_reopened");
   const std::string& name = volume.get_name();
   spdlog::info("volume_reopening volume={}", name);
   host_.open_errors[name] = {ErrorCode::kUnavailable, fmt::format("volume={} is being opened again", name)};

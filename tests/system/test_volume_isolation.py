@@ -1,6 +1,8 @@
 """A volume that hangs, fails or is held by another program blocks none of its host's other volumes."""
 
+import os
 import signal
+import subprocess
 
 import nbd
 import pytest
@@ -100,3 +102,17 @@ def test_start_with_a_volume_below_a_loop_device(storage, small_cluster):
         pass
     storage.close()
     wait_for_export(uri)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=subprocess.TimeoutExpired, reason="a stream records only with all of its volumes"
+)
+def test_synchronous_write_beside_a_missing_volume(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=6, appliances=1, volume_size="1MiB", rtt="2ms", mode="sync")
+    missing_volume, *other_volumes = cluster.get_volumes()
+    cluster.stop_nodes("host0")
+    os.unlink(missing_volume["path"])
+    cluster.start_nodes("host0")
+    wait_for_reason(cluster, "is missing")
+    for volume in other_volumes:
+        run_command("qemu-io", "--format=raw", "--cmd", "write 0 4k", volume["nbd_uri"], timeout_seconds=5)

@@ -16,6 +16,7 @@ from harness.production_storage import (
     protect_volume,
     read_export,
     read_point,
+    resize_loop_device,
     wait_for_export,
     wait_for_reason,
     write_export,
@@ -245,3 +246,16 @@ def test_failover_is_remembered_although_volumes_were_absent_in_alternate_runs(s
         run_command(
             "qemu-io", "--format=raw", "--cmd", "write 0 4k", get_volume_uri(cluster, VOLUME), timeout_seconds=30
         )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the added part is compared while the range is closed")
+def test_growth_of_a_block_device_leaves_no_gap(storage, small_cluster):
+    backing_path = storage.create_file("disk")
+    device = storage.attach_loop_device(backing_path)
+    protect_volume(small_cluster, "data", device)
+    gaps = small_cluster.list_points()["gaps"]
+    resize_loop_device(device, backing_path, 32 * MEBIBYTE)
+    small_cluster.run_admin_command("volume", "grow", "group0", "data", "32MiB")
+    wait_until(lambda: "volume_grown" in small_cluster.read_log("host0"), "the growth")
+    small_cluster.create_bookmark()
+    assert small_cluster.list_points()["gaps"] == gaps

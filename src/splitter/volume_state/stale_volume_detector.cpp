@@ -94,7 +94,6 @@ Task<Result<std::optional<T>>> StaleVolumeDetector::try_read_evidence(std::funct
   const uint64_t size_bytes = file_.get_attributes().size_bytes;
   for (const uint64_t offset : std::array{uint64_t{0}, size_bytes / 2, size_bytes - 1}) {
     if (!co_await file_.read_extents({Extent{offset, 1}}, &File::read_uncached)) continue;
-    TIDEMARK_PROBE("splitter_evidence_unreadable");
     spdlog::warn("evidence_unreadable volume={} error={}", get_state().volume_name(), error.message);
     co_return std::optional<T>();
   }

@@ -43,6 +43,7 @@ Task<Status> VolumeStateStore::load() {
 Task<> VolumeStateStore::close() {
   std::shared_ptr<StateFile> file = std::exchange(file_, nullptr);
   std::ignore = co_await commit_.wait_for_started_round();
+  intents_.unmark_all();  // They would count against the host's budget for good.
   co_await run_job(runtime_, [file = std::move(file), handle = std::exchange(handle_, nullptr)]() mutable {
     const WorkerPool::BlockingRegion region;
     file.reset();

@@ -57,7 +57,6 @@ Status GuardedFile::check_size(File& file) {
   if (record_->get_state() == CacheState::kDirty) record_->note_loss();
   const std::scoped_lock lock(mutex_);
   if (!has_shrunk_.exchange(true)) {
-    TIDEMARK_PROBE("splitter_volume_shrunk");
     failure_ = Error{ErrorCode::kIoError,
                      fmt::format("path={} has shrunk from size_bytes={} to {}, as a removed disk does; it is checked "
                                  "and served again when it returns",
