@@ -17,6 +17,16 @@ void ConnectionRegistry::remove_connection(uint64_t handle) {
   connection_removed_.notify_all();
 }
 
+void ConnectionRegistry::close_connections() {
+  std::vector<uint64_t> handles;
+  handles.reserve(entries_.size());
+  for (const auto& [handle, entry] : entries_) handles.push_back(handle);
+  for (const uint64_t handle : handles) {
+    const auto entry = entries_.find(handle);
+    if (entry != entries_.end() && entry->second.connection != nullptr) entry->second.connection->close();
+  }
+}
+
 Status ConnectionRegistry::begin_write(uint64_t handle) {
   const auto found = entries_.find(handle);
   if (found == entries_.end()) return {};

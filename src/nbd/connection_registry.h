@@ -19,6 +19,7 @@ class ConnectionRegistry {
   uint64_t add_connection(ClientConnection* connection, Attachment attachment, std::string export_name = "");
   // Call it when the connection's last request has finished.
   void remove_connection(uint64_t handle);
+  void close_connections();
   bool contains_connection(uint64_t handle) const { return entries_.contains(handle); }
 
   // Call it before each write. If the connection's writes are revoked, it closes it and returns kConflict.

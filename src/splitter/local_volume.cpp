@@ -83,6 +83,8 @@ Task<Status> LocalVolume::open() {
 
 Task<> LocalVolume::close() {
   is_closed_ = true;
+  // Clients that reconnect reach the volume that replaces this one.
+  clients_.get_connections().close_connections();
   co_await file_.close();
   co_await store_.close();
 }

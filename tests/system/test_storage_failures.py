@@ -1,5 +1,6 @@
 """A production disk that is removed, truncated or fails its writeback never supplies data."""
 
+import contextlib
 import os
 import subprocess
 
@@ -36,8 +37,10 @@ def write_as_new_client(nbd_uri):
 
 def assert_client_is_refused(nbd_uri):
     wait_for_export(nbd_uri)
-    with pytest.raises(nbd.Error), connect_nbd(nbd_uri) as handle:
-        handle.pwrite(bytes(BLOCK_BYTES), 0)
+    with connect_nbd(nbd_uri) as handle:
+        for request in (handle.flush, lambda: handle.pwrite(bytes(BLOCK_BYTES), 0)):
+            with pytest.raises(nbd.Error):
+                request()
 
 
 @pytest.mark.parametrize("mode", ["sync", "async"])
@@ -72,8 +75,16 @@ def test_removed_disk_is_resynced_only_when_it_has_returned(storage, small_clust
     small_cluster.run_admin_command("group", "resume", "group0")
     wait_for_reason(small_cluster, "has shrunk")
 
-    backing_path.write_bytes(content)
-    resize_loop_device(device, backing_path, len(content))
+    with connect_nbd(uri) as handle:
+        backing_path.write_bytes(content)
+        resize_loop_device(device, backing_path, len(content))
+
+        def is_disconnected():
+            with contextlib.suppress(nbd.Error):
+                handle.pread(BLOCK_BYTES, 0)
+            return not handle.aio_is_ready()
+
+        wait_until(is_disconnected, "the end of the connection to the removed disk", 30)
     assert read_point(small_cluster, "data", len(DATA)) == DATA
     write_export(uri, DATA, OFFSET)
     small_cluster.wait_for_group_status(health="ok")

@@ -106,7 +106,7 @@ def configure_volume(cluster: Cluster, name: str, path: object) -> None:
 def protect_volume(cluster: Cluster, name: str, path: object, group: str = DEFAULT_GROUP) -> str:
     """Adds a volume of host0 to the default group or to a new one, and returns its URI."""
     configure_volume(cluster, name, path)
-    command = ("volume", "add") if group == DEFAULT_GROUP else ("group", "create")
+    command = ("volume", "add") if group == DEFAULT_GROUP else ("group", "create", "--journal-copies=1")
     wait_until(lambda: cluster.run_admin_command(*command, group, f"host0:{name}"), f"the protection of volume={name}")
     cluster.wait_for_group_status(group, state="replicating", health="ok")
     return get_volume_uri(cluster, name)
