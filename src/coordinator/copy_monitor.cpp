@@ -100,7 +100,7 @@ Task<Status> CopyMonitor::wait_for_summaries(HostSet excluded_hosts, Duration ti
                        format_names(list_stream_hosts(*store_.get_spec(), list_unknown_streams())));
 }
 
-Task<Result<uint32_t>> CopyMonitor::refresh_summaries(std::vector<StreamId> stream_ids) {
+Task<Status> CopyMonitor::refresh_summaries(std::vector<StreamId> stream_ids) {
   // A primary of the view that is current now has everything that was committed in earlier views.
   CO_RETURN_IF_ERROR(co_await appliance_.mirror.synchronize());
   std::vector<Task<Result<pb::WatchCopies::Reply>>> calls;
@@ -108,10 +108,8 @@ Task<Result<uint32_t>> CopyMonitor::refresh_summaries(std::vector<StreamId> stre
     if (appliance_.membership.is_alive(appliance)) calls.push_back(fetch_current_report(appliance));
   }
   std::set<StreamId> stale_stream_ids(stream_ids.begin(), stream_ids.end());
-  uint32_t client_count = 0;
   for (const Result<pb::WatchCopies::Reply>& reply : co_await wait_for_all(std::move(calls))) {
     if (!reply) continue;
-    client_count += reply->volume_client_count();
     for (const CopyReport& copy : reply->copies()) {
       if (is_from_current_primary(copy) && has_adopted_history(copy)) stale_stream_ids.erase(copy.stream_id());
     }
@@ -119,7 +117,7 @@ Task<Result<uint32_t>> CopyMonitor::refresh_summaries(std::vector<StreamId> stre
   if (!stale_stream_ids.empty()) {
     co_return make_error(ErrorCode::kUnavailable, "stream={:x} has no reconciled primary", *stale_stream_ids.begin());
   }
-  co_return client_count;
+  co_return Status();
 }
 
 void CopyMonitor::set_poll_delay(double seconds) {

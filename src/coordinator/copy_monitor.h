@@ -47,9 +47,8 @@ class CopyMonitor {
 
   // Waits until no stream outside `excluded_hosts` is unknown; kUnavailable names the hosts of those that still are.
   Task<Status> wait_for_summaries(HostSet excluded_hosts, Duration timeout);
-  // On success, the summaries of `stream_ids` include every batch that was committed before the call. Returns the
-  // number of NBD clients of the group's failed-over volumes.
-  Task<Result<uint32_t>> refresh_summaries(std::vector<StreamId> stream_ids);
+  // On success, the summaries of `stream_ids` include every batch that was committed before the call.
+  Task<Status> refresh_summaries(std::vector<StreamId> stream_ids);
   // Returns a report that `appliance` has built after the call. A stored report can be several seconds old.
   Task<Result<pb::WatchCopies::Reply>> fetch_current_report(std::string appliance) {
     return fetch_report(std::move(appliance), 0, Duration::zero());

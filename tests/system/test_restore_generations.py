@@ -128,3 +128,17 @@ def test_declared_loss_moves_a_failed_over_group_to_a_common_point_in_a_new_gene
             assert handle.pread(1, 0) == b"\0"
     for uri in old_uris:
         assert_connection_is_refused(uri)
+
+
+def test_declared_loss_of_a_whole_stream_leaves_the_other_failed_over_volumes_served(start_cluster):
+    cluster = start_cluster(volumes_per_host=1, journal_copies=1)
+    kept_volume, lost_volume = cluster.fail_over()["volumes"]
+    with connect_nbd(kept_volume["nbd_uri"]) as handle:
+        handle.pwrite(NEW_BLOCK, 0)
+    cluster.create_bookmark()
+    cluster.kill_nodes(lost_volume["appliance"])
+    arguments = ["copy", "declare-lost", "group0", lost_volume["appliance"]]
+    wait_until(lambda: cluster.run_admin_command(*arguments, yes=True), "the detection of the lost appliance")
+    wait_until(lambda: "was lost" in str(cluster.get_group_status()["reasons"]), "the withdrawal of the history")
+    with connect_nbd(kept_volume["nbd_uri"]) as handle:
+        assert handle.pread(4096, 0) == NEW_BLOCK

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/copy_restarts.h"
+#include "control/copy_sets.h"
 #include "coordinator/commands/exports.h"
 #include "protocol/export_generation.h"
 
@@ -36,14 +37,23 @@ bool may_lose_served_writes(const GroupContext& group, const std::string& applia
   const auto spec = group.store.get_spec();
   if (spec->serving_site() == pb::SERVING_SITE_SOURCE) return false;
   return std::ranges::any_of(list_served_streams(*spec), [&](StreamId stream_id) {
-    const auto copy_set = group.store.get_copy_set(stream_id);
-    const auto has_current_copy = [&](const std::string& name) {
-      const CopyReport* copy = group.copies.find_copy(stream_id, name);
-      return copy != nullptr && group.appliance.membership.is_alive(name) && (name != appliance || copy->is_in_sync());
+    const ControlMirror& mirror = group.appliance.mirror;
+    const auto is_lost = [&](const std::string& name) {
+      return name == appliance || is_declared_lost(mirror, stream_id, name);
     };
-    const bool is_awaited = std::ranges::count(copy_set->in_sync(), appliance) > 0 ||
-                            std::ranges::count(find_stream(*spec, stream_id)->appliances(), appliance) > 0;
-    return is_awaited && std::ranges::none_of(copy_set->in_sync(), has_current_copy);
+    const auto is_current = [&](const std::string& name) {
+      const CopyReport* copy = group.copies.find_copy(stream_id, name);
+      return !is_lost(name) || (copy != nullptr && copy->is_in_sync());
+    };
+    const auto may_have_data = [&](const std::string& name) {
+      const CopyReport* copy = group.copies.find_copy(stream_id, name);
+      return !is_lost(name) || (copy != nullptr && copy->log_bytes() + copy->replica_bytes() > 0);
+    };
+    // Without any copy the stream is not served at all, and the others can continue.
+    const auto copy_set = group.store.get_copy_set(stream_id);
+    const std::vector<std::string> holders = list_holders(mirror, stream_id);
+    return contains_name(holders, appliance) && std::ranges::none_of(copy_set->in_sync(), is_current) &&
+           std::ranges::any_of(holders, may_have_data);
   });
 }
 
