@@ -175,6 +175,22 @@ def test_exit_of_a_forwarding_process_does_not_end_its_client(cluster, scratch_d
             handle.pwrite(NEW_BLOCK, 0)
 
 
+@pytest.mark.xfail(strict=True, reason="an unknown forwarder that has exited looks like a client that has exited")
+def test_end_of_an_unknown_forwarder_does_not_end_its_client(cluster, scratch_directory):
+    server_path, socket_path = get_production_uri(cluster).partition("socket=")[2], scratch_directory / "relay.sock"
+    point = cluster.create_bookmark()["point"]
+    command = [sys.executable, "-c", FORKING_FORWARDER_PROGRAM, socket_path, server_path]
+    with subprocess.Popen(command) as process, contextlib.ExitStack() as exit_stack:
+        exit_stack.callback(process.kill)
+        wait_until(socket_path.exists, "the forwarder's socket")
+        exit_stack.enter_context(connect_nbd(f"nbd+unix:///host0-vol0?socket={socket_path}")).pwrite(OLD_BLOCK, 0)
+        process.kill()
+        process.wait()
+        restart_splitter(cluster)
+        with pytest.raises(CommandError, match="lost its connection"):
+            roll_back(cluster, point)
+
+
 @pytest.mark.parametrize("site", ["source", "recovery"])
 def test_delayed_write_of_a_tcp_connection_does_not_follow_a_later_connection(
     cluster, start_on_tcp, scratch_directory, site
@@ -223,7 +239,14 @@ def test_remote_client_cannot_flush_writes_that_a_power_loss_may_have_taken(clus
             handle.flush()
 
 
-def test_client_of_an_old_disk_cannot_write_to_the_returned_one(cluster, scratch_directory):
+@pytest.mark.parametrize(
+    "is_rebooted",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="the copy of the clients ends with the boot")),
+    ],
+)
+def test_client_of_an_old_disk_cannot_write_to_the_returned_one(cluster, scratch_directory, is_rebooted):
     uri, volume_path = get_production_uri(cluster), Path(cluster.get_volumes()[0]["path"])
 
     def copy_disk(source_directory, target_directory):
@@ -248,6 +271,8 @@ def test_client_of_an_old_disk_cannot_write_to_the_returned_one(cluster, scratch
     with connect_nbd(versioned_uri) as handle:
         assert handle.pread(4096, 0) == OLD_BLOCK
         cluster.kill_nodes("host0")
+    if is_rebooted:  # A remote client would outlive that.
+        shutil.rmtree(cluster.directory / "run" / "host0")
     copy_disk(scratch_directory / "current", volume_path.parent)
     cluster.set_link(up=True)
     cluster.start_nodes("host0")

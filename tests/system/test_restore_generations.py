@@ -139,6 +139,6 @@ def test_declared_loss_of_a_whole_stream_leaves_the_other_failed_over_volumes_se
     cluster.kill_nodes(lost_volume["appliance"])
     arguments = ["copy", "declare-lost", "group0", lost_volume["appliance"]]
     wait_until(lambda: cluster.run_admin_command(*arguments, yes=True), "the detection of the lost appliance")
-    wait_until(lambda: "was lost" in str(cluster.get_group_status()["reasons"]), "the withdrawal of the history")
+    wait_until(lambda: "are excluded" in str(cluster.get_group_status()["reasons"]), "the lost stream's exclusion")
     with connect_nbd(kept_volume["nbd_uri"]) as handle:
         assert handle.pread(4096, 0) == NEW_BLOCK
