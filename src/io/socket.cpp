@@ -12,6 +12,7 @@
 #include "io/address.h"
 #include "io/event_loop.h"
 #include "io/io_vector.h"
+#include "io/name_resolver.h"
 
 namespace tidemark {
 
@@ -92,28 +93,6 @@ FileDescriptor open_tcp_socket(const tcp::endpoint& endpoint) {
   return descriptor;
 }
 
-Result<std::vector<tcp::endpoint>> convert_resolver_results(const std::string& host,
-                                                            const boost::system::error_code& error,
-                                                            const tcp::resolver::results_type& results) {
-  if (error) return make_error(ErrorCode::kUnavailable, "cannot resolve host={}: {}", host, error.message());
-  return std::vector<tcp::endpoint>(results.begin(), results.end());
-}
-
-Task<Result<std::vector<tcp::endpoint>>> resolve_address(EventLoop& loop, std::string address) {
-  CO_ASSIGN_OR_RETURN(const HostAndPort target, parse_host_and_port(address));
-  boost::system::error_code parse_error;
-  const asio::ip::address ip_address = asio::ip::make_address(target.host, parse_error);
-  if (!parse_error) co_return std::vector{tcp::endpoint(ip_address, target.port)};
-
-  const Promise<Result<std::vector<tcp::endpoint>>> promise;
-  tcp::resolver resolver(loop.get_context());
-  resolver.async_resolve(target.host, std::to_string(target.port), tcp::resolver::numeric_service,
-                         [promise, host = target.host](const boost::system::error_code& error, const auto& results) {
-                           promise.set_value(convert_resolver_results(host, error, results));
-                         });
-  co_return co_await promise.wait_for_value();
-}
-
 Task<Result<FileDescriptor>> connect_endpoint(EventLoop& loop, tcp::endpoint endpoint, std::string address) {
   FileDescriptor descriptor = open_tcp_socket(endpoint);
   if (!descriptor.is_valid() ||
@@ -131,11 +110,7 @@ Task<Result<FileDescriptor>> connect_endpoint(EventLoop& loop, tcp::endpoint end
 
 Result<tcp::endpoint> resolve_address_blocking(const std::string& address) {
   ASSIGN_OR_RETURN(const HostAndPort target, parse_host_and_port(address));
-  boost::system::error_code error;
-  asio::io_context context;
-  const auto results =
-      tcp::resolver(context).resolve(target.host, std::to_string(target.port), tcp::resolver::numeric_service, error);
-  ASSIGN_OR_RETURN(const auto endpoints, convert_resolver_results(target.host, error, results));
+  ASSIGN_OR_RETURN(const TcpEndpoints endpoints, resolve_blocking(target));
   if (is_local_address(address)) return endpoints.front();
   // Debian's /etc/hosts maps the machine's own name to 127.0.1.1.
   const auto endpoint =
