@@ -15,14 +15,39 @@ constexpr Duration kMinimumSwitchInterval = 1s;
 }  // namespace
 
 ApplianceDirectory::ApplianceDirectory(Runtime& runtime, RpcClientPool& clients,
-                                       std::vector<std::string> seed_addresses,
+                                       std::vector<std::string> seed_addresses, std::string data_directory,
                                        std::function<void(const Listing&)> on_listing)
     : runtime_(runtime),
       clients_(clients),
       seed_addresses_(std::move(seed_addresses)),
       on_listing_(std::move(on_listing)),
       address_(seed_addresses_[runtime.generate_random() % seed_addresses_.size()]),
-      last_switch_time_(runtime.get_monotonic_time()) {}
+      last_switch_time_(runtime.get_monotonic_time()) {
+  storage_tasks_.spawn(maintain_stored_addresses(std::move(data_directory)));
+}
+
+Task<> ApplianceDirectory::maintain_stored_addresses(std::string data_directory) {
+  FileSystem* file_system = &runtime_.get_file_system();
+  const std::string path = data_directory + "/appliances";
+  const Result<Buffer> content =
+      co_await run_job(runtime_, [file_system, path] { return read_checksummed_file(*file_system, path); });
+  Listing stored;
+  if (content && stored.ParseFromArray(content->data(), static_cast<int>(content->size()))) {
+    std::ranges::copy(stored.relay_addresses(), std::back_inserter(seed_addresses_));
+  }
+  while (true) {
+    while (!listing_ || std::ranges::equal(listing_->relay_addresses(), stored.relay_addresses())) {
+      co_await listing_changed_.wait();
+    }
+    *stored.mutable_relay_addresses() = listing_->relay_addresses();
+    const Status status =
+        co_await run_job(runtime_, [file_system, data_directory, path, bytes = stored.SerializeAsString()]() -> Status {
+          RETURN_IF_ERROR(file_system->create_directories(data_directory));
+          return write_checksummed_file(*file_system, path, to_bytes(bytes));
+        });
+    if (!status) spdlog::warn("appliance_addresses_not_stored error={}", status.error().message);
+  }
+}
 
 void ApplianceDirectory::set_inventory(pb::HostInventory inventory) {
   inventory_ = std::move(inventory);
@@ -80,6 +105,7 @@ Task<> ApplianceDirectory::poll_listing() {
     failed_address_.clear();
     if (listing_ && listing_->version() == reply->version()) continue;
     listing_ = std::move(*reply);
+    listing_changed_.notify_all();
     on_listing_(*listing_);
   }
 }

@@ -12,9 +12,10 @@ class ApplianceDirectory {
  public:
   using Listing = pb::RegisterHost::Reply;
 
-  // `on_listing` is called with the first listing and each changed one.
+  // `on_listing` is called with the first listing and each changed one. The listed appliances are stored in
+  // `data_directory`, because all of `seed_addresses` may be retired before the next start.
   ApplianceDirectory(Runtime& runtime, RpcClientPool& clients, std::vector<std::string> seed_addresses,
-                     std::function<void(const Listing&)> on_listing);
+                     std::string data_directory, std::function<void(const Listing&)> on_listing);
 
   // The first call starts the registration. The next listing counts as changed.
   void set_inventory(pb::HostInventory inventory);
@@ -32,6 +33,7 @@ class ApplianceDirectory {
   void restart_polling();
   void select_next_address();
   Task<> poll_listing();
+  Task<> maintain_stored_addresses(std::string data_directory);
 
   Runtime& runtime_;
   RpcClientPool& clients_;
@@ -43,7 +45,9 @@ class ApplianceDirectory {
   std::string address_;
   std::string failed_address_;  // Of the last request, if it failed.
   MonotonicTime last_switch_time_;
+  Signal listing_changed_;
   TaskScope tasks_;
+  TaskScope storage_tasks_;
 };
 
 }  // namespace tidemark::splitter
