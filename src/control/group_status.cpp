@@ -33,30 +33,32 @@ bool is_joining(const pb::GroupSpec& spec, StreamId stream_id) {
   return stream == nullptr || stream->is_joining();
 }
 
-Duration count_if_silent(Duration age) { return age > kSilenceThreshold ? age : 0us; }
+Duration count_if_silent(const pb::GroupSpec& spec, Duration age) {
+  return age > std::min(kSilenceThreshold, Duration(spec.settings().lag_limit_us())) ? age : 0us;
+}
 
 // The lag that the hosts report, aged by the time since their report.
-Duration compute_host_lag(const GroupObservation& observation) {
+Duration compute_host_lag(const pb::GroupSpec& spec, const GroupObservation& observation) {
   const Duration source_lag(observation.source->lag_us());
   const Duration report_age = std::max(observation.remote_silence, *observation.remote_report_age);
-  if (observation.site == Site::kSource) return std::max(source_lag, count_if_silent(report_age));
+  if (observation.site == Site::kSource) return std::max(source_lag, count_if_silent(spec, report_age));
   // A host may have written since its last report, which was already this old in the source site's report.
   Duration host_silence{};
   for (const auto& host : observation.source->hosts())
     host_silence = std::max(host_silence, Duration(host.silence_us()));
-  return std::max(source_lag > 0us ? source_lag + report_age : 0us, count_if_silent(report_age + host_silence));
+  return std::max(source_lag > 0us ? source_lag + report_age : 0us, count_if_silent(spec, report_age + host_silence));
 }
 
 // Even an idle group's latest point advances, so a write that it lacks can be as old as its last advance.
-std::optional<Duration> compute_point_lag(const GroupObservation& observation) {
+std::optional<Duration> compute_point_lag(const pb::GroupSpec& spec, const GroupObservation& observation) {
   const Duration age(observation.recovery->point_age_us());
   if (age < 0us) return std::nullopt;
-  return count_if_silent(observation.site == Site::kSource ? age + observation.remote_silence : age);
+  return count_if_silent(spec, observation.site == Site::kSource ? age + observation.remote_silence : age);
 }
 
 std::optional<Duration> compute_lag(const pb::GroupSpec& spec, const GroupObservation& observation) {
   if (!has_point(observation)) return std::nullopt;
-  const std::optional<Duration> point_lag = compute_point_lag(observation);
+  const std::optional<Duration> point_lag = compute_point_lag(spec, observation);
   if (is_failed_over(spec)) return point_lag;
   if (!observation.source || !observation.remote_report_age) return std::nullopt;
   // After a failback, no host knows the age of the writes that the last point of the recovery site lacks.
@@ -65,7 +67,7 @@ std::optional<Duration> compute_lag(const pb::GroupSpec& spec, const GroupObserv
   if (std::ranges::any_of(observation.source->hosts(), has_unknown_lag)) return std::nullopt;
 
   // A splitter or source coordinator that has restarted does not know the age of earlier writes.
-  return point_lag ? std::optional(std::max(compute_host_lag(observation), *point_lag)) : std::nullopt;
+  return point_lag ? std::optional(std::max(compute_host_lag(spec, observation), *point_lag)) : std::nullopt;
 }
 
 std::string_view get_state_name(const pb::GroupSpec& spec, const GroupObservation& observation) {

@@ -103,6 +103,7 @@ void SourceGroupState::request_exchange() {
 
 pb::SourceReport SourceGroupState::build_report() const {
   const auto ordering = get_ordering();
+  const Duration lag_limit(get_spec()->settings().lag_limit_us());
   pb::SourceReport report;
   report.set_mode(ordering->mode());
   report.set_mode_revision(ordering->mode_revision());
@@ -136,7 +137,7 @@ pb::SourceReport SourceGroupState::build_report() const {
     }
     host.set_silence_us(report_age.count());
     // A write that was missing at the last report has aged since, and a silent host may have written at any time.
-    if (host.report().lag_us() > 0 || report_age > kHostSilenceLimit) {
+    if (host.report().lag_us() > 0 || report_age > std::min(kHostSilenceLimit, lag_limit)) {
       report.set_lag_us(std::max(report.lag_us(), host.report().lag_us() + report_age.count()));
     }
   }

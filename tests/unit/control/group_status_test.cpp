@@ -55,6 +55,17 @@ TEST_F(GroupStatusTest, CountsSilenceAsLagAtBothSites) {
   }
 }
 
+TEST_F(GroupStatusTest, CountsSilenceBeyondAShortLagLimit) {
+  spec.mutable_settings()->set_lag_limit_us(Duration(500ms).count());
+  for (const Site site : {Site::kSource, Site::kRecovery}) {
+    observation.site = site;
+    observation.remote_silence = 300ms;
+    EXPECT_EQ(get_status()["lagging"], false);
+    observation.remote_silence = 600ms;
+    EXPECT_EQ(get_status()["lagging"], true);
+  }
+}
+
 TEST_F(GroupStatusTest, AddsTheSilenceOfAHostToThatOfTheSourceSite) {
   spec.mutable_settings()->set_lag_limit_us(Duration(2s).count());
   observation.site = Site::kRecovery;
