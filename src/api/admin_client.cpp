@@ -106,10 +106,20 @@ Task<Result<Json>> AdminClient::execute(std::string operation_name, Json argumen
   if (operation->arguments.contains(kCallerProcessesArgument))
     arguments[kCallerProcessesArgument] = list_ancestor_process_keys();
   CO_ASSIGN_OR_RETURN(HttpRequest request, encode_admin_request(*operation, std::move(arguments)));
-  if (operation->needs_base_revision()) co_return co_await send_command(*operation, std::move(request), site);
-  Result<Json> result = co_await (
-      asks_both_sites ? query_both_sites(merge, std::move(request))
-                      : send_request(std::move(request), site, SiteSelection::kPreferred, operation->is_repeatable()));
+  Result<Json> result = co_await (operation->needs_base_revision() ? send_command(*operation, std::move(request), site)
+                                  : asks_both_sites                ? query_both_sites(merge, std::move(request))
+                                                    : send_request(std::move(request), site, SiteSelection::kPreferred,
+                                                                   operation->is_repeatable()));
+  if (has_error_code(result, ErrorCode::kInvalidArgument)) {
+    // The client adds arguments of its own, which another version may not know.
+    const Result<Json> session =
+        co_await send_request({.target = "/v1/session"}, site, SiteSelection::kPreferred, true);
+    if (session && session->value("version", TIDEMARK_VERSION) != TIDEMARK_VERSION) {
+      result.error().message +=
+          fmt::format("; this client has version={} and the appliance has version={}, so use that version's client",
+                      TIDEMARK_VERSION, session->value("version", ""));
+    }
+  }
   if (result && has_status_warnings(*operation)) {
     add_expiry_warnings(*result, {{"this client", runtime_->get_credentials().get_expiry_time()}},
                         runtime_->get_wall_time());

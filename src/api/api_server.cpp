@@ -5,6 +5,7 @@
 #include "api/metrics.h"
 #include "api/openapi.h"
 #include "api/web_assets.h"
+#include "api/write_listing.h"
 #include "base/log.h"
 #include "io/tls_credentials.h"
 
@@ -109,7 +110,7 @@ Task<HttpResponse> ApiServer::route_authenticated_request(HttpRequest request, R
   const std::string route = request.method + ' ' + target.path;
   if (route == "GET /metrics") co_return co_await serve_metrics(identity);
   if (route == "GET /v1/openapi.json") co_return encode_result(build_openapi_document());
-  if (route == "POST /v1/login-links") co_return encode_result(create_login_link(request));
+  if (route == "POST /v1/login-links") co_return encode_result(create_login_link(request, target));
   if (route == "GET /v1/session") co_return encode_result(describe_session(identity));
   if (route == "DELETE /v1/session") {
     HttpResponse response = encode_result(Json::object());
@@ -139,8 +140,11 @@ Task<HttpResponse> ApiServer::serve_operation(HttpRequest request, RequestTarget
   if (!arguments) co_return encode_result(arguments);
   const Result<int64_t> base_revision = decode_base_revision(request);
   if (!base_revision) co_return encode_result(std::unexpected(base_revision.error()));
-  Result<Json> result = co_await backend_.execute_operation(
-      {std::string(operation.name), std::move(*arguments), identity.name, *base_revision});
+  AdminRequest admin_request{std::string(operation.name), std::move(*arguments), identity.name, *base_revision};
+  if (operation.name == "point.writes") {
+    co_return co_await list_writes_in_pages(backend_.execute_operation, std::move(admin_request));
+  }
+  Result<Json> result = co_await backend_.execute_operation(std::move(admin_request));
   if (result && has_status_warnings(operation)) {
     add_node_expiry_warnings(*result, backend_.list_appliance_expiry_times(), runtime_.get_wall_time());
   }
@@ -188,15 +192,15 @@ HttpResponse ApiServer::serve_login(const HttpRequest& request, const RequestTar
   return response;
 }
 
-Result<Json> ApiServer::create_login_link(const HttpRequest& request) {
+Result<Json> ApiServer::create_login_link(const HttpRequest& request, const RequestTarget& target) {
   // A session must not be able to extend itself.
   if (!request.peer) return make_error(ErrorCode::kPermissionDenied, "a login link needs a client certificate");
-  ASSIGN_OR_RETURN(Json options, parse_json_object(request.body.empty() ? "{}" : request.body));
+  ASSIGN_OR_RETURN(const Json options, decode_admin_arguments({}, target, request.body));
   PeerIdentity identity = *request.peer;
-  if (options.size() == 1 && options["read_only"].is_boolean()) {
-    if (options["read_only"].get<bool>()) identity.role = Role::kViewer;
-  } else if (!options.empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "the only argument is \"read_only\", a boolean");
+  if (options == Json{{"read_only", "true"}}) {
+    identity.role = Role::kViewer;
+  } else if (!options.empty() && options != Json{{"read_only", "false"}}) {
+    return make_error(ErrorCode::kInvalidArgument, "the only argument is \"read_only\", which is true or false");
   }
   spdlog::info("login_link_created principal={} role={}", identity.name, get_role_name(identity.role));
   return Json{{"url", get_server_origin(request) +

@@ -32,7 +32,7 @@ class ApiServer {
   Task<HttpResponse> serve_readiness();
   Task<HttpResponse> serve_metrics(PeerIdentity identity);
   HttpResponse serve_login(const HttpRequest& request, const RequestTarget& target);
-  Result<Json> create_login_link(const HttpRequest& request);
+  Result<Json> create_login_link(const HttpRequest& request, const RequestTarget& target);
   Json describe_session(const PeerIdentity& identity) const;
 
   Runtime& runtime_;

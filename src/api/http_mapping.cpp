@@ -145,7 +145,12 @@ std::vector<const AdminOperation*> match_admin_operations(const RequestTarget& t
 Result<Json> decode_admin_arguments(const AdminOperation& operation, const RequestTarget& target,
                                     std::string_view body) {
   ASSIGN_OR_RETURN(Json arguments, parse_json_object(body.empty() ? "{}" : body));
-  for (Json& value : arguments) {
+  for (const auto& [name, value] : arguments.items()) {
+    // Parsing has already made the point 3.1840 equal to 3.184.
+    if (value.is_number_float()) {
+      return make_error(ErrorCode::kInvalidArgument, "argument={:?} is a number that is not an integer; quote it",
+                        name);
+    }
     if (value.is_number() || value.is_boolean()) value = value.dump();
   }
   for (const auto& [name, value] : target.parameters) RETURN_IF_ERROR(add_argument(operation, arguments, name, value));

@@ -15,6 +15,12 @@ bool has_expected_type(const Json& value, const ArgumentSpec& spec) {
   return value.is_array() && std::ranges::all_of(value, [](const Json& element) { return element.is_string(); });
 }
 
+bool exceeds_depth(const Json& value, int maximum_depth) {
+  return value.is_structured() && std::ranges::any_of(value, [maximum_depth](const Json& element) {
+           return maximum_depth == 0 || exceeds_depth(element, maximum_depth - 1);
+         });
+}
+
 }  // namespace
 
 std::map<std::string, ArgumentSpec> list_argument_specs(const AdminOperation& operation) {
@@ -89,15 +95,10 @@ std::string serialize_json(const Json& value, int indent) {
 }
 
 Result<Json> parse_json_object(std::string_view text) {
-  // Copying and serializing recurse, so deeper values are discarded while parsing.
+  // Copying and serializing recurse, unlike parsing and destruction. With a callback, parsing takes quadratic time.
   constexpr int kMaximumDepth = 32;
-  bool is_too_deep = false;
-  const auto limit_depth = [&is_too_deep](int depth, Json::parse_event_t, Json&) {
-    is_too_deep = is_too_deep || depth > kMaximumDepth;
-    return !is_too_deep;
-  };
-  Json value = Json::parse(text, limit_depth, false);
-  if (is_too_deep || !value.is_object()) {
+  Json value = Json::parse(text, nullptr, false);
+  if (!value.is_object() || exceeds_depth(value, kMaximumDepth)) {
     return make_error(ErrorCode::kInvalidArgument, "expected a JSON object nested at most {} levels deep",
                       kMaximumDepth);
   }

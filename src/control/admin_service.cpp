@@ -111,7 +111,7 @@ Task<Result<Json>> AdminService::route_at_current_revision(const AdminOperation&
 // An outdated revision is safe: it can only cause a conflict.
 Task<Result<Json>> AdminService::get_revision() {
   if (mirror_.is_current()) std::ignore = co_await run_with_timeout(runtime_, kRevisionTimeout, mirror_.synchronize());
-  co_return Json{{"revision", mirror_.get_revision()}};
+  co_return Json{{"revision", encode_revision(mirror_)}};
 }
 
 Task<Result<Json>> AdminService::route_request(const AdminOperation& operation, AdminRequest request) {
@@ -230,6 +230,9 @@ Task<Result<Json>> AdminService::run_handler(const AdminOperation& operation, Ad
   if (handler == handlers_.end()) {
     co_return make_error(ErrorCode::kInvalidArgument, "the {} site does not serve operation={}",
                          get_site_name(config_.site), operation.name);
+  }
+  if (request.base_revision != 0) {
+    CO_ASSIGN_OR_RETURN(request.base_revision, co_await decode_revision(mirror_, request.base_revision));
   }
   if (operation.is_read_only() && operation.target != OperationTarget::kAnyAppliance) {
     co_return co_await run_coordinator_read(handler->second, std::move(request));

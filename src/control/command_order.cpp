@@ -1,9 +1,19 @@
 #include "control/command_order.h"
 
 #include "base/check.h"
+#include "base/checksum.h"
+#include "control/control_mirror.h"
 
 namespace tidemark {
 namespace {
+
+// The sum is below 53, so that JavaScript represents a revision exactly.
+constexpr int kRevisionBits = 40;
+constexpr int kStoreIdBits = 12;
+
+int64_t get_store_offset(const ControlMirror& mirror) {
+  return int64_t{compute_crc32c(to_bytes(mirror.get_store_id())) % (1U << kStoreIdBits)} << kRevisionBits;
+}
 
 Task<Result<int64_t>> read_base_revision(const CommandAttempts& attempts) {
   CO_ASSIGN_OR_RETURN(const Json result, co_await attempts.read_revision());
@@ -12,13 +22,27 @@ Task<Result<int64_t>> read_base_revision(const CommandAttempts& attempts) {
 
 }  // namespace
 
+int64_t encode_revision(const ControlMirror& mirror) { return get_store_offset(mirror) + mirror.get_revision(); }
+
+Task<Result<int64_t>> decode_revision(ControlMirror& mirror, int64_t base_revision) {
+  const auto is_known = [&] {
+    return base_revision > get_store_offset(mirror) && base_revision <= encode_revision(mirror);
+  };
+  if (!is_known()) CO_RETURN_IF_ERROR(co_await mirror.synchronize());
+  if (is_known()) co_return base_revision - get_store_offset(mirror);
+  co_return make_error(ErrorCode::kConflict,
+                       "the command changed nothing, because base_revision={} is not from this site's present etcd "
+                       "cluster; repeat the command if it is still needed",
+                       base_revision);
+}
+
 Status check_base_revision(const AdminRequest& request, int64_t revision) {
   if (request.base_revision == 0 || revision <= request.base_revision) return {};
   TIDEMARK_PROBE("admin_command_superseded");
   return make_error(ErrorCode::kConflict,
-                    "operation={} changed nothing, because a change at revision={} followed its base_revision={}; "
+                    "operation={} changed nothing, because another command followed its base revision; "
                     "repeat the command if it is still needed",
-                    request.operation, revision, request.base_revision);
+                    request.operation);
 }
 
 Task<Result<Json>> send_at_current_revision(CommandAttempts attempts) {

@@ -11,7 +11,14 @@
 
 namespace tidemark {
 
+class ControlMirror;
+
 inline constexpr const char* kRevisionOperation = "revision.get";
+
+// The revision that callers see also names the etcd cluster, because a new one starts again at revision 1.
+int64_t encode_revision(const ControlMirror& mirror);
+// Returns etcd's revision. Fails with kConflict if `base_revision` was read before etcd was replaced or restored.
+Task<Result<int64_t>> decode_revision(ControlMirror& mirror, int64_t base_revision);
 
 // Fails with kConflict if a key was written at `revision`, after the caller of `request` read its base revision.
 Status check_base_revision(const AdminRequest& request, int64_t revision);

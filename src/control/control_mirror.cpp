@@ -25,6 +25,11 @@ bool ControlMirror::is_current() const {
   return is_loaded() && runtime_.get_monotonic_time() < confirmation_time_ + kConfirmationLifetime;
 }
 
+std::string ControlMirror::get_store_id() const {
+  const Entry* entry = find_entry(kStoreIdKey);
+  return entry == nullptr ? "" : entry->bytes;
+}
+
 int64_t ControlMirror::get_key_revision(const std::string& key) const {
   const Entry* entry = find_entry(key);
   return entry == nullptr ? 0 : entry->revision;

@@ -57,6 +57,8 @@ class ControlMirror {
   // Whether the store has confirmed the mirror's revision within the last few seconds.
   bool is_current() const;
   int64_t get_revision() const { return revision_; }
+  // Differs between etcd clusters, but not after a restore. Empty until the mirror is loaded.
+  std::string get_store_id() const;
   // Returns the revision of the last write of `key`, or 0 if it is absent.
   int64_t get_key_revision(const std::string& key) const;
   // Returns a revision since which no key under `prefix`, a first path component with its slash, has changed.

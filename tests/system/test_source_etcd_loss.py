@@ -190,7 +190,6 @@ def test_returning_host_leaves_a_group_that_the_source_etcd_has_forgotten(start_
     assert cluster.hash_new_point() == cluster.hash_production()
 
 
-@pytest.mark.xfail(strict=True, reason="a base revision does not name its etcd cluster")
 def test_base_revision_of_a_replaced_etcd_is_refused(start_cluster):
     cluster = start_cluster(hosts=1, volumes_per_host=1, rtt="2ms")
     credentials = issue_certificate(cluster, "admin", "alice")

@@ -25,6 +25,5 @@ inline constexpr uint64_t kMaximumJournalCopies = 8;
 inline constexpr uint64_t kMinimumBandwidthBytesPerSecond = 64 * kKibibyte;
 inline constexpr Duration kMinimumDuration = 100ms;  // Of retention, lag_limit, hold and timeout.
 inline constexpr Duration kMaximumDuration = 3650 * 24h;
-inline constexpr uint64_t kMaximumListedWriteCount = 1'000'000;
 
 }  // namespace tidemark::coordinator

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/listing_limits.h"
 #include "coordinator/commands/admin_limits.h"
 #include "coordinator/commands/arguments.h"
 #include "coordinator/points/point_resolver.h"

@@ -81,6 +81,24 @@ TEST_F(ApiServerTest, EveryOperationReceivesItsArgumentsUnchanged) {
   }
 }
 
+TEST_F(ApiServerTest, AnUnquotedPointIsRefused) {
+  EXPECT_EQ(send_request({"POST", "/v1/groups/db/rollback", {}, R"({"at": 3.1840})", kAdmin}).status, 400);
+  EXPECT_TRUE(requests.empty());
+  ASSERT_EQ(send_request({"POST", "/v1/groups/db/rollback", {}, R"({"at": "3.1840"})", kAdmin}).status, 200);
+  EXPECT_EQ(requests.back().arguments.at("at"), "3.1840");
+}
+
+TEST_F(ApiServerTest, ALoginLinkTakesItsFlagLikeOtherOperations) {
+  const auto create_link = [&](const std::string& query, const std::string& body) {
+    return decode_result(send_request({"POST", "/v1/login-links" + query, {}, body, kAdmin}));
+  };
+  EXPECT_EQ(create_link("?read_only=true", "").value().at("role"), "viewer");
+  EXPECT_EQ(create_link("", R"({"read_only": "true"})").value().at("role"), "viewer");
+  EXPECT_EQ(create_link("?read_only=false", "").value().at("role"), "admin");
+  EXPECT_FALSE(create_link("?readonly=true", ""));
+  EXPECT_FALSE(create_link("?read_only=yes", ""));
+}
+
 TEST_F(ApiServerTest, TheBaseRevisionHeaderIsValidatedAndPassedOn) {
   ASSERT_EQ(pause_group({{kBaseRevisionHeader, "41"}}, kAdmin), 200);
   EXPECT_EQ(requests.back().base_revision, 41);

@@ -1,0 +1,10 @@
+// The limits of listings that both the API server and the coordinator apply.
+#pragma once
+
+#include <cstdint>
+
+namespace tidemark {
+
+inline constexpr uint64_t kMaximumListedWriteCount = 1'000'000;
+
+}  // namespace tidemark
