@@ -28,7 +28,8 @@ Task<Result<pb::StreamSummary>> fetch_summary(ApplianceContext& context, StreamI
 // Whether every epoch after `epoch` is only the fence of a failover that has excluded the stream.
 bool has_only_fences_after(const pb::StreamSummary& summary, uint64_t epoch) {
   const auto is_allowed = [epoch](const pb::StreamPosition& end) {
-    return end.epoch() <= epoch || (end.epoch() == get_generation_base(get_generation(end.epoch())) && end.sequence() == 0);
+    return end.epoch() <= epoch ||
+           (end.epoch() == get_generation_base(get_generation(end.epoch())) && end.sequence() == 0);
   };
   return is_allowed(summary.position()) && std::ranges::all_of(summary.previous_epochs(), is_allowed) &&
          (summary.previous_epochs().empty() || summary.previous_epochs(0).epoch() <= epoch);
@@ -96,7 +97,7 @@ Task<Status> CoverageProxy::run_epoch() {
       const auto ordering = state_.get_ordering();
       const Status check = co_await state_.commit({.conditions = {committed.get_condition()}});
       if (has_error_code(check, ErrorCode::kConflict)) co_return check;
-      if (check && from_proto(grant.first().gsn()) > from_proto(attachment.highest_gsn())) {
+      if (check && from_proto(grant.first().gsn()) > std::max(from_proto(attachment.highest_gsn()), last.gsn)) {
         last = from_proto(grant.first());
         if (last.gsn.term != first.gsn.term) first = last;
         set_watermark(header, first, last);

@@ -136,8 +136,7 @@ TEST_F(SystemNetworkTest, RefusesForeignExpiredAndRolelessClients) {
 }
 
 TEST_F(SystemNetworkTest, RefusesAServerWithoutTheApplianceRole) {
-  issue_certificate("splitter", "node");
-  ASSERT_TRUE(runtime->get_credentials().reload());
+  runtime->get_credentials() = get_value(TlsCredentials::load(issue_certificate("splitter", "node")));
   EXPECT_THAT(connect_channel().error().message, HasSubstr("expected appliance"));
 }
 
