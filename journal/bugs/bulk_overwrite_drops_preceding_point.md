@@ -17,8 +17,8 @@ oldest point outlasted that one, and the default limit had room for only one ful
 quarter of the volumes or of the journal. The 32 largest are exempt from the schedule, and go after the scheduled points at a
 limit. The default `thinned_size` has room for two full images.
 
-The detector's samples are in memory. If the coordinator changes between the overwrite's start and the trimming of that point, the
-point is not marked. An overwrite that does not double the rate is not marked either.
+A marked point is stored as a pin at once, so a later coordinator keeps it too. An overwrite that does not double the rate, or that
+begins while the group has no coordinator, is not marked.
 
 ## Rejected
 

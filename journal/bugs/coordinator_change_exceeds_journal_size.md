@@ -12,7 +12,12 @@ A stream that had not reported counted as empty, so the others got its share.
 
 ## Fix
 
-Until every stream has reported, or for 2 s, the budget assumes that the missing ones fill the rest of the journal.
+Until every stream has reported, or for 2 s, a new coordinator only renews the limits that the streams have.
+
+## Rejected
+
+Assuming that the missing streams fill the rest of `journal_size` still gave 1.39: a paused primary also keeps the unused part of
+its old limit.
 
 ## Test
 

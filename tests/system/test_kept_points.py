@@ -21,6 +21,12 @@ def overwrite_volume(cluster, length=4 * MEBIBYTE):
             handle.pwrite(os.urandom(64 << 10), offset)
 
 
+def write_small_blocks(cluster, offsets):
+    with connect_nbd(cluster.get_volumes()[0]["nbd_uri"]) as handle:
+        for offset in offsets:
+            handle.pwrite(os.urandom(8192), offset)
+
+
 def wait_for_labels(cluster, duration_seconds):
     """Returns a bookmark that is `duration_seconds` after the call."""
     end_seconds = parse_time(cluster.create_bookmark()["time"]) + duration_seconds
@@ -83,6 +89,33 @@ def test_point_before_a_bulk_overwrite_outlasts_the_others_at_the_default_limit(
         cluster.create_bookmark()
     wait_for_labels(cluster, 2)
     assert cluster.hash_point(intact_time) == intact_hashes
+
+
+def test_point_before_a_bulk_overwrite_stays_after_a_change_of_the_coordinator(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="4MiB", journal_size="16MiB", rtt="2ms")
+    wait_for_labels(cluster, 1)
+    overwrite_volume(cluster)
+    intact_time = wait_for_labels(cluster, 10)["time"]
+    intact_hashes = cluster.hash_production()
+    overwrite_volume(cluster)
+    last_point = wait_for_labels(cluster, 1)["point"]
+    cluster.stop_nodes(cluster.get_group_status()["recovery_coordinator"])
+    trim_past(cluster, last_point)
+    assert cluster.hash_point(intact_time) == intact_hashes
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="only a full merge measures what a newer layer supersedes")
+def test_kept_point_that_needs_more_than_thinned_size_is_dropped(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="128MiB", journal_size="2MiB", rtt="2ms")
+    cluster.run_admin_command("group", "update", "group0", thinned_size=0, yes=True)
+    write_small_blocks(cluster, range(0, 128 * MEBIBYTE, 8192))
+    trim_past(cluster, cluster.create_bookmark()["point"])
+    cluster.run_admin_command("group", "update", "group0", thinned_size="2MiB")
+    start = wait_for_labels(cluster, 2)
+    write_small_blocks(cluster, range(0, 96 * MEBIBYTE, 16 * 8192))
+    trim_past(cluster, cluster.create_bookmark()["point"])
+    wait_for_labels(cluster, 5)
+    assert all(entry["first_time"] > start["time"] for entry in list_kept_points(cluster))
 
 
 def test_thinned_gap_is_not_reported_as_mere_thinning(small_cluster):

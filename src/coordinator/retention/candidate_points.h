@@ -10,8 +10,8 @@
 
 namespace tidemark::coordinator {
 
-// It has the newest point of each second, and the last one before each bulk overwrite. They are lost with the
-// coordinator, whose successor has coarser ones until they are trimmed.
+// It has the newest point of each second, and the last one before each bulk overwrite. The former are lost
+// with the coordinator, whose successor has coarser ones until they are trimmed.
 class CandidatePoints {
  public:
   explicit CandidatePoints(GroupContext& group);

@@ -23,6 +23,7 @@ constexpr int kMaximumIntervalsPerRetention = 192;
 // Only a long backlog, or a clock that jumps back and forth, makes the schedule exceed this.
 constexpr size_t kMaximumPointCount = 512;
 constexpr size_t kMaximumOverwriteCount = 32;
+const std::string kOverwritePinPrefix = "overwrite/";  // + GSN
 constexpr size_t kDroppedShareDivisor = 4;
 // Dropping a point that has less than this fraction of the average exclusive bytes would gain next to nothing.
 constexpr uint64_t kNegligibleBytesDivisor = 8;
@@ -106,41 +107,76 @@ double measure_relative_gap(const std::vector<KeptPoint>& points, const std::vec
   return to_seconds(gap) / to_seconds(get_scheduled_spacing(ages[index], retention));
 }
 
-}  // namespace
+Gsn get_gsn(const KeptPoint& kept) { return kept.point.gsn; }
 
-std::vector<KeptPoint> list_kept_points(const pb::Retention& retention) {
+std::vector<KeptPoint> list_points(const pb::Retention& retention, const std::string& pin_prefix) {
   std::vector<KeptPoint> points;
   for (const Pin& pin : retention.pins()) {
-    if (!is_kept_pin(pin)) continue;
+    if (!pin.name().starts_with(pin_prefix)) continue;
     points.push_back({.point = {from_proto(pin.cut().point()), to_wall_time(pin.time_us())},
                       .excluded_hosts = to_host_set(pin.excluded_hosts()),
                       .overwrite_bytes = pin.overwrite_bytes(),
                       .precedes_gap = pin.precedes_gap()});
     if (pin.has_elapsed_us()) points.back().elapsed_time = Duration(pin.elapsed_us());
   }
-  std::ranges::sort(points, {}, [](const KeptPoint& kept) { return kept.point.gsn; });
+  std::ranges::sort(points, {}, get_gsn);
   return points;
 }
 
-void store_kept_points(pb::Retention& retention, const std::vector<KeptPoint>& points) {
+void store_attributes(const KeptPoint& kept, Pin& pin) {
+  if (kept.elapsed_time) pin.set_elapsed_us(kept.elapsed_time->count());
+  pin.set_overwrite_bytes(kept.overwrite_bytes);
+  pin.set_precedes_gap(kept.precedes_gap);
+}
+
+void store_points(pb::Retention& retention, const std::string& pin_prefix, const std::vector<KeptPoint>& points) {
   std::map<Gsn, const KeptPoint*> missing_points;
   for (const KeptPoint& kept : points) missing_points.emplace(kept.point.gsn, &kept);
-  const auto store_attributes = [](const KeptPoint& kept, Pin& pin) {
-    if (kept.elapsed_time) pin.set_elapsed_us(kept.elapsed_time->count());
-    pin.set_overwrite_bytes(kept.overwrite_bytes);
-    pin.set_precedes_gap(kept.precedes_gap);
-  };
   for (Pin& pin : *retention.mutable_pins()) {
     const auto kept = missing_points.find(from_proto(pin.cut().point()));
-    if (is_kept_pin(pin) && kept != missing_points.end()) store_attributes(*kept->second, pin);
+    if (pin.name().starts_with(pin_prefix) && kept != missing_points.end()) store_attributes(*kept->second, pin);
   }
   erase_elements(*retention.mutable_pins(), [&](const Pin& pin) {
-    return is_kept_pin(pin) && missing_points.erase(from_proto(pin.cut().point())) == 0;
+    return pin.name().starts_with(pin_prefix) && missing_points.erase(from_proto(pin.cut().point())) == 0;
   });
   for (const auto& [gsn, kept] : missing_points) {
-    Pin& pin = *retention.add_pins() = make_pin(kKeptPinPrefix + format_gsn(gsn), kept->point, kept->excluded_hosts);
-    store_attributes(*kept, pin);
+    store_attributes(*kept,
+                     *retention.add_pins() = make_pin(pin_prefix + format_gsn(gsn), kept->point, kept->excluded_hosts));
   }
+}
+
+}  // namespace
+
+std::vector<KeptPoint> list_kept_points(const pb::Retention& retention) {
+  return list_points(retention, kKeptPinPrefix);
+}
+
+void store_kept_points(pb::Retention& retention, const std::vector<KeptPoint>& points) {
+  store_points(retention, kKeptPinPrefix, points);
+}
+
+std::vector<KeptPoint> list_overwrite_candidates(const pb::Retention& retention) {
+  return list_points(retention, kOverwritePinPrefix);
+}
+
+void store_overwrite_candidates(pb::Retention& retention, const std::vector<KeptPoint>& points) {
+  store_points(retention, kOverwritePinPrefix, points);
+}
+
+std::vector<KeptPoint> merge_overwrite_candidates(std::vector<KeptPoint> stored, const std::vector<KeptPoint>& detected,
+                                                  Gsn trim_gsn) {
+  for (const KeptPoint& candidate : detected) {
+    const auto known = std::ranges::lower_bound(stored, candidate.point.gsn, {}, get_gsn);
+    if (known == stored.end() || get_gsn(*known) != candidate.point.gsn) {
+      stored.insert(known, candidate);
+    } else if (candidate.overwrite_bytes / 2 >= known->overwrite_bytes) {
+      known->overwrite_bytes = candidate.overwrite_bytes;
+    }
+  }
+  std::erase_if(stored, [&](const KeptPoint& kept) { return kept.point.gsn < trim_gsn; });
+  limit_overwrite_count(stored);
+  std::erase_if(stored, [](const KeptPoint& kept) { return kept.overwrite_bytes == 0; });
+  return stored;
 }
 
 Duration get_scheduled_spacing(Duration age, Duration retention) {

@@ -26,6 +26,14 @@ std::vector<KeptPoint> list_kept_points(const pb::Retention& retention);
 // the trim point that the copies know.
 void store_kept_points(pb::Retention& retention, const std::vector<KeptPoint>& points);
 
+// The points before bulk overwrites that trimming has not passed yet. They are pins too, so that a later coordinator
+// knows them.
+std::vector<KeptPoint> list_overwrite_candidates(const pb::Retention& retention);
+void store_overwrite_candidates(pb::Retention& retention, const std::vector<KeptPoint>& points);
+// Returns the largest of both at or above `trim_gsn`. A stored size changes only when it has doubled.
+std::vector<KeptPoint> merge_overwrite_candidates(std::vector<KeptPoint> stored, const std::vector<KeptPoint>& detected,
+                                                  Gsn trim_gsn);
+
 // `age` counts back from the trim point.
 Duration get_scheduled_spacing(Duration age, Duration retention);
 // Keeps the oldest point, the newest one of each scheduled interval, and those before the largest bulk overwrites.

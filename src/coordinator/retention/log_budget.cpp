@@ -32,11 +32,10 @@ void LogBudget::record_demand(StreamId stream_id, const pb::LogDemand& demand, M
   if (stream == streams_.end()) return;
   const bool was_unlimited = !stream->second.has_reported || demand.limit_bytes() == 0;
   if (!first_report_time_) first_report_time_ = now;
-  if (initial_bytes_ && !stream->second.has_reported) *initial_bytes_ += demand.occupied_bytes();
   stream->second = {demand, std::max(demand.occupied_bytes(), demand.limit_bytes()), true};
   if (now - *first_report_time_ >= kStallTimeout ||
       std::ranges::all_of(streams_, [](const auto& entry) { return entry.second.has_reported; })) {
-    initial_bytes_.reset();
+    awaits_first_reports_ = false;
   }
   update_excess(was_unlimited);
   update_stall(now);
@@ -54,11 +53,6 @@ void LogBudget::forget_demand(StreamId stream_id) {
 uint64_t LogBudget::get_total_bytes() const {
   const uint64_t size_bytes = std::min<uint64_t>(journal_size_bytes_, INT64_MAX / 2);
   return size_bytes + size_bytes / kSlackDivisor + excess_bytes_;
-}
-
-// A new coordinator assumes that the streams that have not reported yet fill the rest of the journal.
-uint64_t LogBudget::get_unreported_bytes() const {
-  return initial_bytes_ ? subtract_saturating(journal_size_bytes_, *initial_bytes_) : 0;
 }
 
 uint64_t LogBudget::sum_occupied_bytes() const {
@@ -101,8 +95,9 @@ uint64_t LogBudget::issue_limit(StreamId stream_id) {
   const auto entry = streams_.find(stream_id);
   if (entry == streams_.end() || is_suspended_) return 0;
   Stream& stream = entry->second;
+  if (awaits_first_reports_) return std::max<uint64_t>(stream.reserved_bytes, 1);
   const uint64_t occupied_bytes = sum_occupied_bytes();
-  uint64_t available_bytes = subtract_saturating(get_total_bytes(), get_unreported_bytes());
+  uint64_t available_bytes = get_total_bytes();
   uint64_t surplus_bytes = subtract_saturating(available_bytes, occupied_bytes);
   double total_weight = kUnreservedWeight;
   for (const auto& [other_id, other] : streams_) {

@@ -33,7 +33,6 @@ class LogBudget {
   };
 
   uint64_t get_total_bytes() const;
-  uint64_t get_unreported_bytes() const;
   uint64_t sum_occupied_bytes() const;
   void update_excess(bool may_grow);
   void update_stall(MonotonicTime now);
@@ -45,8 +44,8 @@ class LogBudget {
   uint64_t excess_bytes_ = 0;
   std::map<StreamId, Stream> streams_;
   std::optional<MonotonicTime> stall_start_time_;  // Since then a batch has been waiting, and no copy trimming.
-  // From the first report until every stream has reported, or for kStallTimeout: the streams' first occupied_bytes.
-  std::optional<uint64_t> initial_bytes_ = 0;
+  // Until every stream has reported, or for kStallTimeout. The others may hold all that the last coordinator has left.
+  bool awaits_first_reports_ = true;
   std::optional<MonotonicTime> first_report_time_;
   bool is_suspended_ = false;
 };

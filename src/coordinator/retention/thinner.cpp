@@ -97,6 +97,7 @@ void Thinner::keep_points_below(GroupDraft& draft, Gsn target) const {
                              !offered.is_offered(get_next_gsn(gsn), candidate.excluded_hosts)});
   };
   for (const KeptPoint& candidate : candidates_.list_points_before_overwrites()) add_candidate(candidate);
+  for (const KeptPoint& candidate : list_overwrite_candidates(*draft.retention)) add_candidate(candidate);
   for (auto range = offered.find_range_at_or_after(trim_point.gsn); range && range->last.gsn < target;
        range = offered.find_range_at_or_after(get_next_gsn(range->last.gsn))) {
     if (range->has_last_label) add_candidate({range->last});
@@ -131,6 +132,17 @@ std::optional<Point> Thinner::find_expired_point(const std::vector<KeptPoint>& k
   add_overdue_points(kept_points);
   add_overdue_points(candidates_.get_periodic_points());
   return expired;
+}
+
+void Thinner::record_overwrites(GroupDraft& draft) const {
+  const std::vector<KeptPoint> stored = list_overwrite_candidates(*draft.retention);
+  std::vector<KeptPoint> points = merge_overwrite_candidates(stored, candidates_.list_points_before_overwrites(),
+                                                             from_proto(draft.retention->trim_point()));
+  std::erase_if(points, [&](const KeptPoint& kept) {
+    return get_thinned_size_bytes(*draft.spec) == 0 ||
+           !group_.copies.get_points().is_offered(kept.point.gsn, kept.excluded_hosts);
+  });
+  if (points != stored) store_overwrite_candidates(draft.retention.edit_value(), points);
 }
 
 void Thinner::drop_points(GroupDraft& draft) {

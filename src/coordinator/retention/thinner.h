@@ -24,6 +24,8 @@ class Thinner {
   std::optional<Point> find_expired_point(const std::vector<KeptPoint>& kept_points = {}) const;
   // Pins the candidates that a trim to `target` passes. Call it before the draft's trim point is advanced.
   void keep_points_below(GroupDraft& draft, Gsn target) const;
+  // Call it after the draft's trim point is advanced.
+  void record_overwrites(GroupDraft& draft) const;
   // Drops the kept points that have expired, and some more if space is short.
   void drop_points(GroupDraft& draft);
   // Call it after each successful transaction with drop_points. It records an event for points that were dropped early.

@@ -56,6 +56,7 @@ Task<> Trimmer::trim_continuously() {
       } else {
         refresh_retention(draft);
       }
+      thinner_.record_overwrites(draft);
       thinner_.drop_points(draft);
       sample_age(draft);
       return {};

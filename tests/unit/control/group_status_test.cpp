@@ -136,6 +136,15 @@ TEST_F(GroupStatusTest, SaysThatSynchronousWritesWaitForTheLink) {
   EXPECT_THAT(get_status()["reasons"].dump(), testing::HasSubstr("synchronous writes wait"));
 }
 
+TEST_F(GroupStatusTest, WarnsOfAHostThatStaysStopped) {
+  host.set_presence(pb::SourceReport::PRESENCE_DETACHED);
+  host.set_stopped_us(Duration(1min).count());
+  EXPECT_EQ(get_status()["health"], "ok");
+  host.set_stopped_us(Duration(6min).count());
+  EXPECT_EQ(get_status()["health"], "warning");
+  EXPECT_THAT(get_status()["warnings"].dump(), testing::HasSubstr("host0"));
+}
+
 TEST_F(GroupStatusTest, NamesASilentHost) {
   host.set_presence(pb::SourceReport::PRESENCE_SILENT);
   EXPECT_THAT(get_status()["reasons"].dump(), testing::HasSubstr("host0"));

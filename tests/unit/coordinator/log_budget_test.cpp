@@ -130,13 +130,18 @@ TEST_F(LogBudgetTest, LoweredSizeTakesEffectAsTheLogShrinks) {
 TEST_F(LogBudgetTest, ANewCoordinatorLeavesRoomForTheStreamsThatHaveNotReported) {
   budget = {};
   set_size(kSizeBytes);
-  for (pb::LogDemand& demand : demands) demand.set_occupied_bytes(kSizeBytes / kStreamCount);
+  for (pb::LogDemand& demand : demands) {
+    demand.set_occupied_bytes(kSizeBytes / kStreamCount);
+    demand.set_limit_bytes(kSizeBytes * 6 / 5 / kStreamCount);
+  }
   for (int round = 0; round < 1000; ++round) {
     poll(0);
     try_append(0);
   }
-  EXPECT_GT(sum_occupied_bytes(), kSizeBytes);
-  EXPECT_LE(sum_occupied_bytes(), kSizeBytes * 6 / 5);
+  for (StreamId stream_id = 1; stream_id < kStreamCount; ++stream_id) {
+    while (try_append(stream_id)) continue;
+  }
+  EXPECT_EQ(sum_occupied_bytes(), kSizeBytes * 6 / 5);
 }
 
 }  // namespace

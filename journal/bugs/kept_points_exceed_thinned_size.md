@@ -1,0 +1,29 @@
+# Kept points can exceed `thinned_size` (open)
+
+Found by an independent model tester.
+
+## Symptom
+
+With large volumes, kept points use up to about a seventh of the data more than `thinned_size` before any is dropped. They still
+yield to a disk that is short of space, and no data is lost.
+
+## Cause
+
+Storage that a newer layer supersedes in an older one is measured only by a full merge.
+
+## Fix
+
+None yet. An exact figure needs a lookup in the older layers for every trimmed record.
+
+## Rejected
+
+Counting the newer layers' whole size as superseded is a bound, but it would drop points of a workload that only appends, and so
+overwrites nothing. It was not built.
+
+## Test
+
+`test_kept_point_that_needs_more_than_thinned_size_is_dropped`, which is expected to fail.
+
+## Cost
+
+None.
