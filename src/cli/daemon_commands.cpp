@@ -19,7 +19,8 @@ void log_invalid_certificate(SystemRuntime& runtime, const TlsFiles& files) {
 
 Result<Output> run_splitter(const Arguments& arguments) {
   const std::string config_path = arguments.get_text("--config");
-  ASSIGN_OR_RETURN(const SplitterConfig config, load_splitter_config(config_path));
+  const auto load_config = arguments.is_given("--check") ? load_splitter_config : load_splitter_daemon_config;
+  ASSIGN_OR_RETURN(const SplitterConfig config, load_config(config_path));
   ASSIGN_OR_RETURN(const auto runtime, create_daemon_runtime(config.tls, Role::kSplitter, config.name));
   if (arguments.is_given("--check")) return check_splitter_configuration(*runtime, config);
   log_invalid_certificate(*runtime, config.tls);

@@ -31,10 +31,9 @@ Task<> drain_nbd_server(Runtime& runtime, NbdServer& server) {
 }
 
 Task<Status> add_configured_volumes(Runtime& runtime, Splitter& splitter, std::string config_path) {
-  // Loading calls stat on every volume's path.
   CO_ASSIGN_OR_RETURN(SplitterConfig config, co_await run_job(runtime, [config_path] {
                         const WorkerPool::BlockingRegion region;
-                        return load_splitter_config(config_path);
+                        return load_splitter_daemon_config(config_path);
                       }));
   co_return co_await splitter.add_volumes(std::move(config.volumes));
 }

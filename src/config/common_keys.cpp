@@ -9,10 +9,11 @@ constexpr size_t kMaximumVolumeCount = 4096;
 
 // Reports `path` if an earlier volume or state file is the same file, also through a symbolic link.
 void check_unique_path(TableReader& reader, std::string_view key, const std::string& path,
-                       std::set<std::filesystem::path>& used_paths) {
+                       std::set<std::filesystem::path>& used_paths, bool follows_links) {
   if (path.empty()) return;
   std::error_code error;
-  const std::filesystem::path canonical_path = std::filesystem::weakly_canonical(path, error);
+  const std::filesystem::path canonical_path =
+      follows_links ? std::filesystem::weakly_canonical(path, error) : std::filesystem::path(path);
   if (!used_paths.insert(error ? std::filesystem::path(path) : canonical_path).second) {
     reader.add_error(key, fmt::format("{} is already a volume or a state file", path));
   }
@@ -31,7 +32,7 @@ void read_site(TableReader& reader, Site& site) {
   read_choice(reader, "site", site, kRequired, {{"source", Site::kSource}, {"recovery", Site::kRecovery}});
 }
 
-void read_volumes(TableReader& reader, std::vector<VolumeConfig>& volumes) {
+void read_volumes(TableReader& reader, std::vector<VolumeConfig>& volumes, bool examines_files) {
   std::set<std::string> used_names;
   std::set<std::filesystem::path> used_paths;
   reader.read_table_array("volume", [&](TableReader& table) {
@@ -44,15 +45,15 @@ void read_volumes(TableReader& reader, std::vector<VolumeConfig>& volumes) {
                       "/dev/disk/by-partuuid or /dev/mapper");
     }
     std::error_code error;
-    const bool is_block_device = std::filesystem::is_block_file(volume.path, error);
+    const bool is_block_device = examines_files && std::filesystem::is_block_file(volume.path, error);
     table.read_path("state_path", volume.state_path, is_block_device ? kRequired : kOptional);
     table.read_flag("write_through", volume.is_write_through);
     if (!volume.name.empty() && !used_names.insert(volume.name).second) {
       table.add_error("name", fmt::format("another volume is named \"{}\"", volume.name));
     }
     if (volume.state_path.empty() && !volume.path.empty()) volume.state_path = volume.path + ".tidemark";
-    check_unique_path(table, "path", volume.path, used_paths);
-    check_unique_path(table, "state_path", volume.state_path, used_paths);
+    check_unique_path(table, "path", volume.path, used_paths, examines_files);
+    check_unique_path(table, "state_path", volume.state_path, used_paths, examines_files);
   });
   if (volumes.size() > kMaximumVolumeCount) {
     reader.add_error("volume", fmt::format("a host has at most {} volumes", kMaximumVolumeCount));

@@ -13,7 +13,8 @@ inline constexpr auto kOptional = KeyPresence::kOptional;
 
 TextConverter make_name_converter(std::string_view kind);
 void read_site(TableReader& reader, Site& site);
-void read_volumes(TableReader& reader, std::vector<VolumeConfig>& volumes);
+// `examines_files` adds the checks that need the volumes' storage.
+void read_volumes(TableReader& reader, std::vector<VolumeConfig>& volumes, bool examines_files = true);
 
 template <typename Enum>
 void read_choice(TableReader& reader, std::string_view key, Enum& target, KeyPresence presence,

@@ -48,6 +48,7 @@ void read_tls_files(TableReader& reader, TlsFiles& tls) {
   });
 }
 
+template <bool kExaminesFiles>
 void read_splitter(TableReader& reader, SplitterConfig& config) {
   reader.read_text("name", config.name, kRequired, make_name_converter("host"));
   reader.read_path("data_directory", config.data_directory, kRequired);
@@ -61,7 +62,7 @@ void read_splitter(TableReader& reader, SplitterConfig& config) {
   read_choice(reader, "compression_stage", config.compression_stage, kOptional,
               {{"relay", CompressionStage::kRelay}, {"splitter", CompressionStage::kSplitter}});
   read_tls_files(reader, config.tls);
-  read_volumes(reader, config.volumes);
+  read_volumes(reader, config.volumes, kExaminesFiles);
 }
 
 void read_appliance_addresses(TableReader& reader, ApplianceConfig& config) {
@@ -108,7 +109,10 @@ Result<Config> load_config(const std::string& path, void (*read_keys)(TableReade
 
 }  // namespace
 
-Result<SplitterConfig> load_splitter_config(const std::string& path) { return load_config(path, read_splitter); }
+Result<SplitterConfig> load_splitter_config(const std::string& path) { return load_config(path, read_splitter<true>); }
+Result<SplitterConfig> load_splitter_daemon_config(const std::string& path) {
+  return load_config(path, read_splitter<false>);
+}
 Result<ApplianceConfig> load_appliance_config(const std::string& path) { return load_config(path, read_appliance); }
 Result<ClientConfig> load_client_config(const std::string& path) { return load_config(path, read_client); }
 

@@ -16,6 +16,8 @@ inline constexpr uint64_t kMinimumMemoryBytes = kMebibyte;
 inline constexpr uint64_t kMaximumMemoryBytes = 1024 * kGibibyte;
 
 Result<SplitterConfig> load_splitter_config(const std::string& path);
+// Touches no volume, whose storage may hang. The splitter makes those checks when it opens each volume.
+Result<SplitterConfig> load_splitter_daemon_config(const std::string& path);
 Result<ApplianceConfig> load_appliance_config(const std::string& path);
 Result<ClientConfig> load_client_config(const std::string& path);
 

@@ -73,6 +73,10 @@ Task<Status> LocalVolume::open() {
   if (!opened && !has_error_code(opened, ErrorCode::kNotFound)) {
     co_return make_error(ErrorCode::kUnavailable, "{}", opened.error().message);
   }
+  if (file_.get_attributes().is_block_device && config_.state_path == config_.path + ".tidemark") {
+    co_return make_error(ErrorCode::kFailedPrecondition, "path={} is a block device, so volume={} needs a state_path",
+                         config_.path, get_name());
+  }
   CO_RETURN_IF_ERROR(co_await load_state());
   // Both files may be on a file system that is not mounted yet. Only a restore creates them.
   store_.set_memory_only(!file_.is_open() && !store_.get_handle());

@@ -11,6 +11,7 @@ from harness import connect_nbd, run_command, wait_until
 from harness.production_storage import (
     MEBIBYTE,
     freeze_file_system,
+    get_config_path,
     get_volume_uri,
     protect_volume,
     wait_for_export,
@@ -50,6 +51,24 @@ def test_start_with_a_hung_volume(storage, small_cluster):
         wait_for_reason(small_cluster, "still being opened", "other")
     wait_for_export(uri)
     small_cluster.wait_for_group_status("other", health="ok")
+
+
+def test_start_with_a_file_server_that_does_not_answer(storage, small_cluster):
+    mount_point = storage.directory / "remote"
+    mount_point.mkdir()
+    server = subprocess.Popen(["nbdfuse", mount_point / "disk", "--command", "nbdkit", "-s", "memory", "1M"])
+    storage.callback(server.kill)
+    wait_until((mount_point / "disk").exists, "the FUSE mount")
+    storage.callback(run_command, "umount", "--lazy", "--no-canonicalize", mount_point)
+    small_cluster.stop_nodes("host0")
+    with open(get_config_path(small_cluster), "a") as config:
+        config.write(f'\n[[volume]]\nname = "hung"\npath = "{mount_point}/uncached"\n')
+    server.send_signal(signal.SIGSTOP)
+    try:
+        small_cluster.start_nodes("host0")
+        write_healthy_volume(small_cluster)
+    finally:
+        server.kill()
 
 
 def test_stop_with_a_hung_volume_detaches_the_other_group(storage, small_cluster):

@@ -198,6 +198,13 @@ def test_other_file_at_state_path_is_not_overwritten(small_cluster, scratch_dire
     assert (scratch_directory / "disk.tidemark").read_bytes() == DATA
 
 
+def test_state_file_is_not_shared_through_a_link(small_cluster, scratch_directory):
+    (scratch_directory / "disk").write_bytes(DATA)
+    (scratch_directory / "disk.tidemark").symlink_to(small_cluster.get_volumes()[0]["path"] + ".tidemark")
+    configure_volume(small_cluster, "data", scratch_directory / "disk")
+    wait_until(lambda: "is locked" in str(small_cluster.run_admin_command("host", "list")), "the problem", 30)
+
+
 def test_program_that_writes_nothing_needs_no_command(small_cluster):
     open(small_cluster.get_volumes()[0]["path"], "r+b").close()
     wait_until(lambda: "foreign_writer_detected" in small_cluster.read_log("host0"), "the detection")

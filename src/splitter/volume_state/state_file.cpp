@@ -86,6 +86,7 @@ Result<LoadedState> StateFile::load() {
                       "destroyed state file",
                       path_);
   }
+  if (is_exclusive_) RETURN_IF_ERROR(file_->lock_exclusively());
   // After a process crash, the newest slot and the file's name may be in the page cache only.
   RETURN_IF_ERROR(file_->sync());
   RETURN_IF_ERROR(file_system_.sync_directory(std::filesystem::path(path_).parent_path()));
@@ -186,6 +187,7 @@ Status StateFile::create_file(ByteSpan slot) {
     ASSIGN_OR_RETURN(file_, file_system_.open_file(path_, OpenMode::kCreateNew));
   }
   is_incomplete_ = true;
+  if (is_exclusive_) RETURN_IF_ERROR(file_->lock_exclusively());
   RETURN_IF_ERROR(file_->write_vector(0, std::array<ByteSpan, kSlotCount>{slot, slot}));
   RETURN_IF_ERROR(file_->sync());
   RETURN_IF_ERROR(file_system_.sync_directory(directory));

@@ -24,7 +24,9 @@ class StateFile {
   static constexpr uint32_t kVersion = 2;
   static constexpr size_t kSlotBytes = 8192;
 
-  StateFile(FileSystem& file_system, std::string path) : file_system_(file_system), path_(std::move(path)) {}
+  // `is_exclusive` locks the file, so that no two volumes share it.
+  StateFile(FileSystem& file_system, std::string path, bool is_exclusive = false)
+      : file_system_(file_system), path_(std::move(path)), is_exclusive_(is_exclusive) {}
 
   // kIncompatibleVersion if a slot has a newer format version, and kCorruption if the file is something else.
   Result<LoadedState> load();
@@ -41,6 +43,7 @@ class StateFile {
 
   FileSystem& file_system_;
   std::string path_;
+  bool is_exclusive_;
   std::shared_ptr<File> file_;
   uint64_t sequence_ = 0;  // Of the newest valid slot.
   size_t next_slot_index_ = 0;

@@ -17,7 +17,7 @@ constexpr size_t kOldestSpareCount = 4;
 
 VolumeStateStore::VolumeStateStore(Runtime& runtime, const std::string& path, std::shared_ptr<IntentPolicy> policy)
     : runtime_(runtime),
-      file_(std::make_shared<StateFile>(runtime.get_file_system(), path)),
+      file_(std::make_shared<StateFile>(runtime.get_file_system(), path, /*is_exclusive=*/true)),
       intents_(std::move(policy)),
       evidence_(1),
       commit_([this] { return write_state(); }) {}
