@@ -1,0 +1,77 @@
+"""The recovery site loses power, and every disk of a stream returns without its last synced writes.
+
+See journal/bugs/old_disks_lose_last_synchronous_writes.md.
+"""
+
+import os
+import shutil
+from pathlib import Path
+
+import nbd
+import pytest
+
+from harness import connect_nbd, run_command
+
+BLOCK_BYTES = 4096
+# The checkpoint in etcd reveals the loss if it falls between the write and the power loss.
+OPEN_BUG = pytest.mark.xfail(strict=False, raises=AssertionError, reason="only a periodic checkpoint records a commit")
+
+
+def write_block(nbd_uri, block):
+    with connect_nbd(nbd_uri) as handle:
+        handle.pwrite(block, 0, nbd.CMD_FLAG_FUA)
+
+
+def read_block(nbd_uri):
+    with connect_nbd(nbd_uri) as handle:
+        return handle.pread(BLOCK_BYTES, 0)
+
+
+def lose_writes_with_power(cluster, directories, write_blocks):
+    """Runs `write_blocks`, kills every node but etcd, and starts the recovery site with the earlier `directories`."""
+    appliances = cluster.get_node_names(role="appliance", site="recovery")
+    nodes = [node for node in cluster.get_nodes(running=True) if node["role"] in ("appliance", "splitter")]
+    cluster.suspend_nodes(*appliances)
+    for index, directory in enumerate(directories):
+        run_command("cp", "--archive", "--sparse=always", directory, cluster.directory / f"old{index}")
+    cluster.resume_nodes(*appliances)
+    write_blocks()
+    cluster.kill_nodes(*[node["name"] for node in nodes])
+    for name in appliances:
+        shutil.rmtree(cluster.directory / "run" / name)
+    for index, directory in enumerate(directories):
+        shutil.rmtree(directory)
+        os.rename(cluster.directory / f"old{index}", directory)
+    cluster.start_nodes(*appliances)
+    cluster.wait_for_group_status(site="recovery", failover_ready=True)
+
+
+@OPEN_BUG
+def test_synchronous_failover_has_no_write_without_the_one_before_it(start_cluster):
+    cluster = start_cluster(mode="sync", volumes_per_host=1, volume_size="1MiB", rtt="2ms")
+    marker, log_block, data_block = (os.urandom(BLOCK_BYTES) for _ in range(3))
+    log_uri, data_uri = (volume["nbd_uri"] for volume in cluster.get_volumes())
+    write_block(log_uri, marker)
+    cluster.create_bookmark()
+    segments = cluster.directory.glob("data/*/copies/*/journal/segment-*")
+    directories = {path.parent.parent for path in segments if marker in path.read_bytes()}
+
+    def write_blocks():
+        write_block(log_uri, log_block)
+        write_block(data_uri, data_block)
+
+    lose_writes_with_power(cluster, directories, write_blocks)
+    served_log, served_data = (read_block(volume["nbd_uri"]) for volume in cluster.fail_over()["volumes"])
+    assert served_log == log_block or served_data != data_block
+
+
+@OPEN_BUG
+def test_image_that_has_lost_a_write_is_revoked(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB")
+    nbd_uri = cluster.run_admin_command("image", "open", "group0", at="latest")["volumes"][0]["nbd_uri"]
+    write_block(nbd_uri, os.urandom(BLOCK_BYTES))
+    cluster.kill_nodes("host0")
+    directories = [Path(node["data_directory"]) for node in cluster.get_nodes(role="appliance", site="recovery")]
+    lose_writes_with_power(cluster, directories, lambda: write_block(nbd_uri, os.urandom(BLOCK_BYTES)))
+    with pytest.raises(nbd.Error):
+        assert not read_block(nbd_uri), "the image serves an older block"
