@@ -24,6 +24,10 @@ counts as finished only if there is no such cut, or a client has written; then i
 
 A bookmark for every host. One link cut would make 40 bookmarks that are milliseconds apart.
 
+At first, a group that 0.4.0 had failed over began a new generation at each repetition of the exclusion
+(`repeated_exclusion_after_upgrade_changes_generation.py`), because its served cut is not recorded. There, a command must exclude
+a served host to change anything.
+
 ## Test
 
 `test_later_exclusion.py`, and

@@ -22,6 +22,10 @@ ends with that round. A splitter drops all stages when the restore id changes.
 
 Clearing the flag when the command ends. A disk that is swapped while the command runs would still be overwritten.
 
+The round alone was not enough either: it stays open while a host is down, and a splitter that restarted meanwhile took the
+consent too (`discard_option_applies_after_restart.py`). A splitter now applies it only to a disk that it had open under an
+earlier assignment.
+
 ## Test
 
 `test_failback_saving.py`: the two tests of the discard option, and `test_new_failback_saves_what_an_earlier_one_has_copied`.

@@ -18,6 +18,10 @@ The copier overwrites a slice that it cannot read, and writes to holes only afte
 error that lasts 10 s ends the round with the volume and the offset. The coordinator then suspends a rollback, which can
 continue to any point, or stops a failback.
 
+At first, a suspended rollback accepted a point that lacked one of its volumes, and listed that overwritten volume as untouched
+(`retargeted_rollback_overwrites_untouched_volume.py`). It now refuses such a point, unless its target was lost; then it fails at
+its end and names the host.
+
 ## Test
 
 `test_rollback_outcome.py` (a lost block and a thin disk), and `rollback_test.cpp`.

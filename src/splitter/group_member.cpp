@@ -129,6 +129,7 @@ void GroupMember::detach_volume(LocalVolume& volume) {
   // What a restore has found out about the previous file does not apply to the next one.
   restore_round_.reset();
   failback_states_.erase(volume.membership->id);
+  discardable_volume_ids_.erase(volume.membership->id);
   streams_.at(volume.membership->writer.get_stream_id())->detach_volume(*volume.membership);
   has_changed_volumes_ = true;
 }
@@ -234,6 +235,7 @@ void GroupMember::remove_unassigned_streams(const pb::GroupSpec& spec) {
     const pb::StreamSpec* stream_spec = find_stream(spec, stream->get_id());
     if (stream_spec != nullptr && is_active(*stream_spec)) continue;
     restore_round_.reset();
+    stream->confirm_rollback(stream_spec);
     stream->release_volumes();
     streams_.erase(stream->get_id());
   }
@@ -404,6 +406,13 @@ void GroupMember::update_restore_intent(const pb::GroupSpec& spec) {
     failback_states_.clear();
     restore_start_time_ = host_.runtime.get_monotonic_time();
     restore_progress_ = {};
+  }
+  const bool is_discarding =
+      spec.restore().discards_unsaved_content() &&
+      (spec.restore().phase() == pb::Restore::PHASE_PREPARE || spec.restore().phase() == pb::Restore::PHASE_SAVE);
+  for (const StreamVolume* member : list_volumes()) {
+    if (!is_discarding) discardable_volume_ids_.insert(member->id);
+    if (is_discarding) failback_states_[member->id].is_discardable = discardable_volume_ids_.contains(member->id);
   }
   restore_ = restore;
   restore_refusal_ = restore.id() == 0 ? "" : find_restore_refusal(restore);

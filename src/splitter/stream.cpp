@@ -67,6 +67,7 @@ void Stream::detach_volume(StreamVolume& member) {
 
 Task<Status> Stream::apply_spec(const pb::StreamSpec& spec, const pb::GroupRecord& record) {
   writer_.set_joining(spec.is_joining());
+  confirm_rollback(&spec);
   for (StreamVolume* member : std::vector(writer_.list_volumes())) {
     const auto volume_spec = std::ranges::find(spec.volumes(), member->id, &pb::VolumeSpec::id);
     if (volume_spec == spec.volumes().end() || !is_active(*volume_spec)) release_volume(*member);
@@ -87,7 +88,6 @@ Task<Status> Stream::apply_spec(const pb::StreamSpec& spec, const pb::GroupRecor
       status = make_error(ErrorCode::kUnavailable, "{}", missing_volumes_[volume_spec.name()]);
       continue;
     }
-    volume->get_trust().confirm_rollback(spec.completed_rollback_id());
     if (!volume->get_trust().check_restore_generation(spec.restore_generation())) volume->log_refusal();
     if (volume->get_size() < size_bytes) growths.emplace_back(volume->membership, size_bytes);
   }
@@ -124,6 +124,13 @@ void Stream::release_volume(StreamVolume& member) {
   writer_.remove_volume(member);
   member.volume.unprotect();
   host_.changed.notify_all();
+}
+
+void Stream::confirm_rollback(const pb::StreamSpec* spec) {
+  for (StreamVolume* member : writer_.list_volumes()) {
+    const uint64_t finished_id = member->volume.get_state().trust().finished_rollback_id();
+    member->volume.get_trust().confirm_rollback(spec != nullptr ? spec->completed_rollback_id() : finished_id);
+  }
 }
 
 void Stream::release_volumes() {

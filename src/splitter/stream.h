@@ -25,6 +25,9 @@ class Stream {
   void detach_volume(StreamVolume& member);
   // Protects, grows and releases volumes in memory, as `spec` says. kUnavailable if it must be repeated later.
   Task<Status> apply_spec(const pb::StreamSpec& spec, const pb::GroupRecord& record);
+  // Serves the volumes that have finished a rollback, if `spec` says that it has succeeded. `spec` is null for a stream
+  // that no specification has any more. Its volumes equal the rollback's target, and no `volume accept` can follow.
+  void confirm_rollback(const pb::StreamSpec* spec);
   // The volumes become unprotected, and their waiting writes are acknowledged.
   void release_volumes();
   // `record` must be durable.

@@ -64,6 +64,9 @@ class FailedOverPeriod {
       // The exclusion follows a plain failover, and must serve no less than it would have at once.
       co_await deployment_.execute_until_success("failover");
       simulation_.checker.set_history(generation, nullptr);
+      const Tick first_tick = std::max(required_tick, simulation_.workload->get_last_synchronous_tick());
+      production_history_.check_image(co_await deployment_.read_served_volumes(), {first_tick, kNever},
+                                      "the plain failover's image");
     }
     if (const auto newest = newest_images.find(excluded_host);
         !target && newest != newest_images.end() && newest->second.point >= deployment_.get_trim_point()) {

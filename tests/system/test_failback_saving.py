@@ -74,6 +74,24 @@ def test_discard_option_does_not_apply_to_a_later_disk(cluster):
     assert hash_salvage(cluster, salvage) == production_hashes
 
 
+def test_discard_option_does_not_apply_to_a_splitter_that_restarts_during_the_command(start_cluster):
+    cluster = start_cluster(volumes_per_host=1, volume_size="4MiB", rtt="4ms")
+    failover = cluster.fail_over(planned=True)
+    (volume,) = cluster.get_volumes(host="host0")
+    copy_without_cutover(cluster, failover["volumes"][0]["nbd_uri"])
+    cluster.kill_nodes("host1")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        failback = executor.submit(fail_back, cluster, discard_unreplicated=True)
+        wait_for_restore_phase(cluster, "save")
+        wait_until(lambda: cluster.read_log("host0").count("phase=PHASE_SAVE") == 4, "the second round of host0")
+        cluster.stop_nodes("host0")
+        Path(volume["path"]).write_bytes(os.urandom(4 * MIB))
+        expected_hash = hash_file(volume)[VOLUME]
+        cluster.start_nodes("host0", "host1")
+        (salvage,) = failback.result()["salvages"]
+    assert hash_salvage(cluster, salvage)[VOLUME] == expected_hash
+
+
 def test_discard_option_ends_with_its_cancelled_failback(cluster):
     failover, production_hashes = fail_over_without_last_writes(cluster)
     (volume,) = cluster.get_volumes()

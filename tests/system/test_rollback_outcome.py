@@ -41,6 +41,15 @@ def accept_recovery_copy(cluster, name):
     )
 
 
+def list_source_hosts(cluster):
+    try:
+        return cluster.get_group_status(site="source")["hosts"]
+    except CommandError as error:
+        if error.code != "not_found":
+            raise
+        return []
+
+
 def replace_volume(cluster, name):
     cluster.run_admin_command("volume", "remove", "group0", name, yes=True)
     cluster.run_admin_command("volume", "add", "group0", f"{name[:5]}:{name}")
@@ -97,11 +106,50 @@ def test_restart_does_not_undo_a_rollback_of_some_volumes(start_small_cluster, l
     assert cluster.hash_new_point() == cluster.hash_production() == model.get_hashes()
 
 
-def test_rollback_of_some_volumes_is_cancelled_by_a_dead_host_despite_a_load(start_small_cluster):
-    cluster = start_small_cluster(volumes_per_host=2)
+@pytest.mark.parametrize("command", [("volume", "remove", "group0", "host0-vol0"), ("group", "delete", "group0")])
+def test_volume_that_leaves_the_group_after_a_successful_rollback_is_served(start_small_cluster, command):
+    cluster = start_small_cluster()
+    model, point, model.contents = write_two_versions(cluster)
+    cluster.set_link(bandwidth="1MB/s")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        executor.submit(roll_back, cluster, point)
+        wait_for_restore_phase(cluster, "overwrite")
+        cluster.kill_nodes("host1")
+        wait_for_finished_part(cluster, "host0")
+        log_offset = len(cluster.read_log("host1"))
+        cluster.start_nodes("host1")
+        wait_until(lambda: "epoch_opened" in cluster.read_log("host1")[log_offset:], "the return of host1")
+        cluster.kill_nodes("host0")
+        cluster.set_link(bandwidth="2GB/s")
+        wait_until(lambda: cluster.get_group_status(site="recovery")["state"] != "rolling_back", "the rollback's end")
+        cluster.run_admin_command(*command, yes=True)
+        wait_until(lambda: not any(host["name"] == "host0" for host in list_source_hosts(cluster)), "the release")
+        cluster.start_nodes("host0")
+        wait_until(lambda: "volume_released" in cluster.read_log("host0"), "the release at host0")
+    assert hash_volumes({"volumes": model.volumes[:1]}) == model.get_hashes("host0")
+
+
+def test_rollback_waits_for_a_backlog_inside_another_hosts_gap(start_small_cluster):
+    cluster = start_small_cluster()
+    point = cluster.create_bookmark()["point"]
+    cluster.set_link(bandwidth="200kB/s")
+    cluster.kill_nodes("host1")
+    VolumeModel(cluster.get_volumes()).write_extents("host0-vol0", [(0, MIB // 4)] * 40)
+    cluster.start_nodes("host1")
+    assert roll_back(cluster, point)["undo_is_complete"]
+
+
+@pytest.mark.parametrize("fault", ["dead_host", "refused_volume"])
+def test_rollback_of_some_volumes_is_cancelled_despite_a_load(start_small_cluster, fault):
+    cluster = start_small_cluster(volumes_per_host=4, volume_size="1GiB")
     point = cluster.create_bookmark()["point"]
     cluster.kill_nodes("host1")
-    cluster.start_load(cluster.get_volumes(name="host0-vol1"), rate=500)
+    loaded_volumes = cluster.get_volumes(name="host0-vol1")
+    if fault == "refused_volume":
+        missing_volume, *loaded_volumes = cluster.get_volumes(host="host1")
+        os.unlink(missing_volume["path"])
+        cluster.start_nodes("host1")
+    cluster.start_load(loaded_volumes, rate=200)
     assert "was cancelled" in expect_failure(1, roll_back, cluster, point, volume="host0-vol0")
 
 
@@ -130,8 +178,10 @@ def test_refused_failover_leaves_a_rollback_running(start_small_cluster):
 
 
 def test_rollback_to_a_lost_block_is_suspended_and_can_be_undone(start_small_cluster):
-    cluster = start_small_cluster(hosts=1, journal_copies=1)
+    cluster = start_small_cluster(journal_copies=1)
     model = VolumeModel(cluster.get_volumes())
+    incomplete_point = cluster.create_bookmark()["point"]
+    replace_volume(cluster, "host1-vol0")
     model.write_extents("host0-vol0", [(0, MIB), (2 * MIB, 4096)])
     lost_block = model.contents["host0-vol0"][2 * MIB :][:4096]
     point = cluster.create_bookmark()["point"]
@@ -143,6 +193,7 @@ def test_rollback_to_a_lost_block_is_suspended_and_can_be_undone(start_small_clu
                 os.pwrite(file.fileno(), bytes([lost_block[0] ^ 1]), offset)
     message = expect_failure(1, roll_back, cluster, point)
     assert "suspended" in message and "volume=host0-vol0 from offset=" in message
+    assert "lacks volumes of hosts=host1" in expect_failure(1, roll_back, cluster, incomplete_point)
     roll_back(cluster, message.split("bookmark=")[1].split(",")[0])
     assert cluster.hash_production() == cluster.hash_new_point() == model.get_hashes()
 

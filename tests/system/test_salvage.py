@@ -274,7 +274,12 @@ def test_failover_cancels_a_failback_that_is_copying(small_cluster, has_target):
     assert "restore" not in cluster.get_group_status(site="recovery")
     write_random_data(failover["volumes"][0], MIB, offset=8 * MIB)
     served_hashes = hash_volumes(failover)
-    first_salvage, _ = fail_back(cluster)["salvages"]  # The second has the partly overwritten volume.
+    path = Path(cluster.get_volumes()[0]["path"])
+    wait_until(lambda: "was interrupted" in cluster.read_log("host0"), "the end of the first copy")
+    overwritten_content = path.read_bytes()
+    first_salvage, second_salvage = fail_back(cluster)["salvages"]
+    with connect_nbd(open_salvage(cluster, second_salvage)["volumes"][0]["nbd_uri"]) as handle:
+        assert handle.pread(VOLUME_BYTES, 0) == overwritten_content
     assert cluster.hash_production() == served_hashes
     assert hash_volumes(open_salvage(cluster, first_salvage)) == production_hashes
 

@@ -69,7 +69,7 @@ pb::Restore::Phase get_copy_phase(const pb::GroupSpec& spec) {
   return spec.restore().cut().overrides().empty() ? pb::Restore::PHASE_COPY : pb::Restore::PHASE_OVERWRITE;
 }
 
-// The operator's consent to discard lasts for this one round, so it does not apply to a disk that is put in later.
+// The operator's consent to discard lasts for this one round. Hosts apply it to the disks that they had open before.
 Status add_save_round(GroupContext& group, GroupDraft& draft, bool discards_unsaved_content) {
   change_phase(draft, pb::Restore::PHASE_SAVE);
   pb::Restore& restore = *draft.spec.edit_value().mutable_restore();

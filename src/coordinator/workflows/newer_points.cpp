@@ -123,6 +123,9 @@ std::optional<Selection> select_newer_cut(GroupContext& group, const GroupDraft&
     return std::nullopt;
   std::vector<StreamId> served_ids = list_served_streams(*draft.spec);
   const HostSet served_hosts = list_stream_hosts(*draft.spec, served_ids);
+  // The pin that stands for the served cut of version 0.4.0 does not show which exclusions it has applied already.
+  const auto is_served = [&](const std::string& host) { return served_hosts.contains(host); };
+  if (!record.has_source_generation() && std::ranges::none_of(excluded_hosts, is_served)) return std::nullopt;
   for (const pb::StreamSpec& stream : draft.spec->streams()) {
     if (stream.is_excluded() && !served_hosts.contains(stream.host()) &&
         std::ranges::count(record.omitted_hosts(), stream.host()) == 0) {

@@ -10,6 +10,7 @@
 #include "coordinator/workflows/restore_steps.h"
 #include "coordinator/workflows/write_stop.h"
 #include "protocol/group_spec.h"
+#include "protocol/repeated_field.h"
 #include "protocol/sync_mode.h"
 
 namespace tidemark::coordinator {
@@ -93,11 +94,18 @@ Status replace_target(GroupContext& group, GroupDraft& draft, Point point, const
   std::erase_if(stream_ids, [&](StreamId stream_id) {
     return std::ranges::count(draft.spec->restore().skipped_stream_ids(), stream_id) > 0;
   });
-  if (stream_ids.empty()) {
+  std::vector<StreamId> omitted_ids = list_restored_streams(*draft.spec);
+  std::erase_if(omitted_ids, [&](StreamId stream_id) { return std::ranges::count(stream_ids, stream_id) > 0; });
+  const HostSet omitted_hosts = list_stream_hosts(*draft.spec, omitted_ids);
+  // After the loss of the target, no offered point may have those streams.
+  if (stream_ids.empty() || (!omitted_ids.empty() && !is_pin_lost(*draft.retention, kRestorePin))) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "point={} has none of the volumes that group={} is rolling back; choose another point", point.gsn,
-                      group.get_name());
+                      "point={} lacks volumes of hosts={} that the suspended rollback may have overwritten; choose a "
+                      "later point, or first roll back to bookmark={}",
+                      point.gsn, format_names(omitted_hosts), draft.state->restore().undo_bookmark());
   }
+  for (const std::string& host : omitted_hosts)
+    add_unique_element(*draft.state.edit_value().mutable_restore()->mutable_abandoned_hosts(), host);
   for (const std::string& name : {kRestorePin, kPreviousRestorePin}) remove_pin(draft.retention.edit_value(), name);
   add_restore(draft, draft.spec->restore().id(), pb::Restore::KIND_ROLLBACK, point, stream_ids);
   draft.spec.edit_value().mutable_restore()->set_phase(pb::Restore::PHASE_OVERWRITE);
@@ -133,43 +141,61 @@ Task<Status> finish_overwriting(GroupContext& group) {
   co_return std::unexpected(Error{ErrorCode::kFailedPrecondition, message});
 }
 
-std::map<StreamId, Gsn> list_covered_gsns(GroupContext& group) {
+struct StreamProgress {
+  Gsn covered_gsn;
+  uint64_t received_bytes = 0;
+  uint64_t backlog_bytes = 0;
+};
+using GroupProgress = std::map<StreamId, StreamProgress>;
+
+GroupProgress sample_progress(GroupContext& group) {
   const OfferedPoints& points = group.copies.get_points();
-  std::map<StreamId, Gsn> covered_gsns;
-  for (const StreamId stream_id : points.list_streams_at(kMaximumGsn))
-    covered_gsns[stream_id] = points.get_last_covered_gsn(stream_id);
-  return covered_gsns;
-}
-
-// Sums the buffered and resync bytes of the streams that have covered no point since `covered_gsns`.
-uint64_t sum_stalled_backlog(GroupContext& group, const std::map<StreamId, Gsn>& covered_gsns) {
-  std::set<StreamId> stalled_ids;
-  for (const auto& [stream_id, gsn] : covered_gsns) {
-    if (group.copies.get_points().get_last_covered_gsn(stream_id) == gsn) stalled_ids.insert(stream_id);
+  GroupProgress progress;
+  for (const StreamId stream_id : points.list_streams_at(kMaximumGsn)) {
+    const pb::StreamSummary* summary = points.find_summary(stream_id);
+    progress[stream_id] = {points.get_last_covered_gsn(stream_id),
+                           summary == nullptr ? 0 : summary->written_bytes_total() + summary->resync_bytes_total(),
+                           sum_unreplicated_bytes(group, {stream_id})};
   }
-  return sum_unreplicated_bytes(group, stalled_ids);
+  return progress;
 }
 
-// Waits for a point that holds every write, as long as the newest point or the backlog of the streams that hold it back
-// changes. Returns false if the operator has chosen to go on without one, and otherwise cancels the rollback if there
-// is none.
+// Whether the stream that covers least has advanced, or one without new coverage has sent or compared something.
+bool has_approached_point(const GroupProgress& previous, const GroupProgress& current) {
+  Gsn previous_gsn = kMaximumGsn;
+  Gsn current_gsn = kMaximumGsn;
+  for (const auto& [stream_id, now] : current) {
+    const auto entry = previous.find(stream_id);
+    if (entry == previous.end()) continue;
+    const StreamProgress& before = entry->second;
+    if (now.covered_gsn == before.covered_gsn &&
+        (now.received_bytes > before.received_bytes || now.backlog_bytes < before.backlog_bytes))
+      return true;
+    previous_gsn = std::min(previous_gsn, before.covered_gsn);
+    current_gsn = std::min(current_gsn, now.covered_gsn);
+  }
+  return current_gsn > previous_gsn;
+}
+
+// Waits for a point that holds every write, as long as the streams approach one. Returns false if the operator has
+// chosen to go on without one, and otherwise cancels the rollback if there is none.
 Task<Result<bool>> wait_for_undo_point(GroupContext& group) {
-  const auto get_latest_gsn = [&] { return group.copies.get_points().find_latest_point().value_or(Point{}).gsn; };
-  const auto is_reporting = [](const pb::SourceReport::Host& host) {
-    return host.presence() != pb::SourceReport::PRESENCE_SILENT;
+  const auto can_cover = [](const pb::SourceReport::Host& host) {
+    return host.presence() != pb::SourceReport::PRESENCE_SILENT &&
+           std::ranges::count(host.report().streams(), pb::STREAM_STATE_REFUSED, &pb::HostReport::Stream::state) == 0;
   };
-  std::pair progress(get_latest_gsn(), sum_stalled_backlog(group, list_covered_gsns(group)));
+  GroupProgress progress = sample_progress(group);
   MonotonicTime progress_time = group.runtime.get_monotonic_time();
   while (true) {
-    const std::map<StreamId, Gsn> covered_gsns = list_covered_gsns(group);
     const Result<Point> point = co_await capture_point(group, {}, kUndoPointTimeout);
     if (point || group.store.get_state()->restore().discards_unreplicated()) co_return point.has_value();
     TIDEMARK_PROBE("coordinator_undo_point_awaited");
-    const auto previous = std::exchange(progress, {get_latest_gsn(), sum_stalled_backlog(group, covered_gsns)});
+    const GroupProgress previous = std::exchange(progress, sample_progress(group));
     const HostSet hosts =
         list_stream_hosts(*group.store.get_spec(), group.copies.get_points().list_streams_at(kMaximumGsn));
     const MonotonicTime now = group.runtime.get_monotonic_time();
-    if (progress != previous && list_pending_hosts(group, hosts, is_reporting).empty()) progress_time = now;
+    if (has_approached_point(previous, progress) && list_pending_hosts(group, hosts, can_cover).empty())
+      progress_time = now;
     if (now - progress_time < kDrainStallTimeout) continue;
     const Status cancelled =
         co_await cancel_restore(group, fmt::format("the newest writes do not reach the recovery site, so nothing could "

@@ -76,6 +76,8 @@ Task<Result<bool>> VolumeFailback::is_volume_blank() {
 Task<Status> VolumeFailback::save_volume() {
   const bool is_saved = state_.stage == Stage::kSaved && state_.salvage_id == restore_.salvage_id();
   if (is_saved || state_.stage == Stage::kOverwritable) co_return Status();
+  // The next round finds it unsaved, and asks for a salvage image.
+  if (restore_.discards_unsaved_content() && !state_.is_discardable) co_return Status();
   state_ = {.salvage_id = restore_.salvage_id()};
   if (!restore_.discards_unsaved_content()) {
     CO_ASSIGN_OR_RETURN(const bool is_blank, co_await is_volume_blank());

@@ -18,6 +18,7 @@ struct FailbackVolumeState {
   };
 
   Stage stage = Stage::kUnsaved;
+  bool is_discardable = false;  // The disk was open before the operator's command to discard.
   std::string salvage_id;
   uint64_t saved_bytes = 0;
   // Unless `base_gsn` is zero, each block outside `differences` equals the image at `base_gsn` or at `target_gsn`.
