@@ -1,6 +1,7 @@
 #include "appliance/appliance.h"
 
 #include "control/site_operations.h"
+#include "control/spec_query.pb.h"
 #include "control/store_site.h"
 #include "coordinator/coordinator_service.h"
 #include "recovery/recovery_service.h"
@@ -12,6 +13,12 @@ namespace {
 
 Task<Status> check_source_store(const ApplianceConfig& config, const StoreSnapshot& snapshot) {
   co_return check_store_site(config, snapshot);
+}
+
+Task<ReplyResult<pb::GetGroupSpec>> get_group_spec(const ControlMirror& mirror, pb::GetGroupSpec request) {
+  pb::GetGroupSpec::Reply reply;
+  *reply.mutable_spec() = *mirror.get_value<pb::GroupSpec>(kGroupPrefix + request.group());
+  co_return reply;
 }
 
 }  // namespace
@@ -27,6 +34,9 @@ Appliance::Appliance(Runtime& runtime, ApplianceConfig config, ControlStore& sto
   add_site_operations(context_);
   if (context_.config.site == Site::kSource) {
     context_.mirror.set_store_check(std::bind_front(check_source_store, std::cref(context_.config)));
+    context_.dispatcher.add_handler<pb::GetGroupSpec>(
+        Access::kAppliances,
+        [this](pb::GetGroupSpec request, CallContext&) { return get_group_spec(context_.mirror, std::move(request)); });
     source_ = std::make_unique<SourceService>(context_);
   } else {
     recovery_ = std::make_unique<RecoveryService>(context_);

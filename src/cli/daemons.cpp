@@ -119,7 +119,9 @@ Task<Status> serve_appliance(SystemRuntime& runtime, ApplianceConfig config) {
   std::shared_ptr<File> lock;
   if (config.site == Site::kRecovery) {
     CO_ASSIGN_OR_RETURN(lock, lock_data_directory(runtime.get_file_system(), config.data_directory));
-    CO_RETURN_IF_ERROR(check_directory_owner(runtime.get_file_system(), config));
+    // After an I/O error, the copies repeat the check before they open the directory.
+    const Status owned = check_directory_owner(runtime.get_file_system(), config);
+    if (has_error_code(owned, ErrorCode::kInvalidArgument)) co_return owned;
   }
   const std::unique_ptr<ControlStore> store = create_etcd_store(runtime, config.etcd_endpoints);
   CO_ASSIGN_OR_RETURN(const auto appliance, Appliance::start(runtime, config, *store));

@@ -9,6 +9,7 @@
 #include "coordinator/placement/copy_placement.h"
 #include "coordinator/points/history_withdrawal.h"
 #include "coordinator/points/salvaged_point.h"
+#include "coordinator/spec_recovery.h"
 #include "coordinator/status/recovery_report.h"
 #include "coordinator/workflows/exclusion_holds.h"
 #include "coordinator/workflows/holds.h"
@@ -154,7 +155,8 @@ Task<Status> RecoveryCoordinator::run_maintenance_pass() {
   CO_RETURN_IF_ERROR(co_await revoke_withdrawn_images(group_.appliance, group_.store, group_.copies.get_points()));
   CO_RETURN_IF_ERROR(co_await repair_placement(group_));
   CO_RETURN_IF_ERROR(co_await pin_salvaged_point(group_));
-  co_return co_await fence_excluded_streams(group_);
+  CO_RETURN_IF_ERROR(co_await fence_excluded_streams(group_));
+  co_return co_await recover_lost_spec(group_);
 }
 
 Task<> RecoveryCoordinator::maintain_group() {

@@ -28,7 +28,9 @@ struct DataDirectory {
 };
 
 // A copy's directory is named "GROUP_ID-STREAM_ID".
-Result<DataDirectory> lock_and_list_copies(FileSystem& file_system, const std::string& directory) {
+Result<DataDirectory> lock_and_list_copies(FileSystem& file_system, const ApplianceConfig& config,
+                                           const std::string& directory) {
+  RETURN_IF_ERROR(check_directory_owner(file_system, config));
   DataDirectory result;
   RETURN_IF_ERROR(file_system.create_directories(directory));
   ASSIGN_OR_RETURN(result.lock_file, file_system.open_file(directory + "/lock", OpenMode::kCreateIfMissing));
@@ -73,11 +75,11 @@ std::string CopyManager::get_copy_directory(StreamId stream_id) const {
 }
 
 Task<Status> CopyManager::open_data_directory() {
-  CO_ASSIGN_OR_RETURN(
-      DataDirectory directory,
-      co_await run_job(context_.runtime, [&file_system = context_.runtime.get_file_system(), path = copies_directory_] {
-        return lock_and_list_copies(file_system, path);
-      }));
+  CO_ASSIGN_OR_RETURN(DataDirectory directory,
+                      co_await run_job(context_.runtime, [&file_system = context_.runtime.get_file_system(),
+                                                          config = context_.config, path = copies_directory_] {
+                        return lock_and_list_copies(file_system, config, path);
+                      }));
   lock_file_ = std::move(directory.lock_file);
   group_ids_ = std::move(directory.group_ids);
   co_return Status();
@@ -111,8 +113,10 @@ void CopyManager::update_copies() {
       if (deleting_streams_.contains(stream.id()) || (has_assigned_copy_ && copies_.contains(stream.id()))) continue;
       const bool is_assigned = contains_name(stream.appliances(), own_name) ||
                                contains_name(get_copy_set(context_.mirror, stream.id())->in_sync(), own_name);
-      has_assigned_copy_ |= is_assigned;
-      if (copies_.contains(stream.id())) continue;
+      if (const auto copy = copies_.find(stream.id()); copy != copies_.end()) {
+        has_assigned_copy_ |= is_assigned && copy->second->get_stored_progress().history_id() != 0;
+        continue;
+      }
       // A copy that was reassigned runs until it is deleted, because the others may need its data.
       if (is_assigned || group_ids_.contains(stream.id()) ||
           context_.mirror.get_key_revision(get_holder_key(stream.id(), own_name)) != 0) {

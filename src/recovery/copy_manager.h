@@ -57,7 +57,7 @@ class CopyManager {
   std::map<StreamId, uint64_t> group_ids_;  // Of every copy that runs or has a directory.
   std::set<StreamId> deleting_streams_;     // Also while a confirmation is requested.
   std::set<uint64_t> unknown_group_ids_;    // Those that have been reported.
-  bool has_assigned_copy_ = false;          // etcd has named this appliance for a stream.
+  bool has_assigned_copy_ = false;          // etcd names this appliance for a stream of which it has data.
   bool is_owner_recorded_ = false;
   EtcdGuard etcd_guard_{context_};
   Copies copies_;

@@ -13,9 +13,9 @@ std::string get_appliance_name(Site site, size_t index) { return fmt::format("{}
 Site get_other_site(Site site) { return site == Site::kSource ? Site::kRecovery : Site::kSource; }
 
 template <typename Message>
-std::vector<Message> read_messages(const SimulatedEtcd& etcd, const std::string& prefix) {
+std::vector<Message> read_messages(const StoreSnapshot& snapshot) {
   std::vector<Message> messages;
-  for (const StoreEntry& entry : etcd.read_prefix(prefix).entries) {
+  for (const StoreEntry& entry : snapshot.entries) {
     TIDEMARK_CHECK(messages.emplace_back().ParseFromString(entry.value), "key={} does not parse", entry.key);
   }
   return messages;
@@ -191,16 +191,30 @@ std::string Deployment::format_last_results() const {
   return text;
 }
 
+UndoGuard Deployment::unmount_recovery_etcd() {
+  sites_->unmounted_recovery_data = sites_->recovery_etcd.read_prefix("");
+  sites_->recovery_etcd.erase_data();
+  return make_undo_guard(
+      [this] { sites_->recovery_etcd.restore_data(std::exchange(sites_->unmounted_recovery_data, {}).value()); });
+}
+
+StoreSnapshot Deployment::read_recovery_data(const std::string& prefix) const {
+  if (!sites_->unmounted_recovery_data) return sites_->recovery_etcd.read_prefix(prefix);
+  StoreSnapshot data = *sites_->unmounted_recovery_data;
+  std::erase_if(data.entries, [&](const StoreEntry& entry) { return !entry.key.starts_with(prefix); });
+  return data;
+}
+
 pb::GroupSpec Deployment::get_spec() const {
-  return read_messages<pb::GroupSpec>(sites_->recovery_etcd, kGroupPrefix + settings_.group_name).at(0);
+  return read_messages<pb::GroupSpec>(read_recovery_data(kGroupPrefix + settings_.group_name)).at(0);
 }
 
 pb::CoordinatorState Deployment::get_coordinator_state() const {
-  return read_messages<pb::CoordinatorState>(sites_->recovery_etcd, coordinator::get_state_key(get_spec().id())).at(0);
+  return read_messages<pb::CoordinatorState>(read_recovery_data(coordinator::get_state_key(get_spec().id()))).at(0);
 }
 
 Gsn Deployment::get_trim_point() const {
-  const auto retentions = read_messages<pb::Retention>(sites_->recovery_etcd, kRetentionPrefix + settings_.group_name);
+  const auto retentions = read_messages<pb::Retention>(read_recovery_data(kRetentionPrefix + settings_.group_name));
   return retentions.empty() ? Gsn() : from_proto(retentions.front().trim_point());
 }
 
@@ -213,7 +227,7 @@ bool Deployment::is_protected(const std::string& volume_name, Gsn point) const {
 }
 
 bool Deployment::has_redundant_copies() const {
-  return std::ranges::all_of(read_messages<pb::CopySet>(sites_->recovery_etcd, kCopySetPrefix),
+  return std::ranges::all_of(read_messages<pb::CopySet>(read_recovery_data(kCopySetPrefix)),
                              [](const pb::CopySet& copies) { return copies.in_sync_size() > 1; });
 }
 

@@ -73,6 +73,8 @@ class Deployment {
   // The last result of each operation, for the report of a liveness failure.
   std::string format_last_results() const;
 
+  // That etcd runs without its data until the guard is destroyed.
+  [[nodiscard]] UndoGuard unmount_recovery_etcd();
   // These look into the recovery site's etcd. They keep faults within the fault model, and tell trimming from loss.
   pb::GroupSpec get_spec() const;
   pb::CoordinatorState get_coordinator_state() const;
@@ -88,11 +90,13 @@ class Deployment {
     CallTracker calls;
     SimulatedEtcd source_etcd;
     SimulatedEtcd recovery_etcd;
+    std::optional<StoreSnapshot> unmounted_recovery_data;
     MemoryFileSystem client_disk;
     SimulatedRuntime client_runtime;
     std::deque<Node> nodes;
   };
 
+  StoreSnapshot read_recovery_data(const std::string& prefix) const;
   std::vector<VolumeLayout> list_host_volumes(const std::string& host) const;
   void add_host(const std::string& name);
   void add_appliance(Site site, size_t index);

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "simulation/fault_choices.h"
+#include "simulation/faults.h"
 #include "splitter/volume_state/state_file.h"
 
 namespace tidemark::simulation {
@@ -122,6 +123,32 @@ Task<> lose_state_sector(Simulation& simulation) {
     std::ignore = random.draw_boolean() ? (*file)->write_zeros(sector, false) : (*file)->resize(sector.offset);
   }
   co_await wait_for_fault_duration(simulation);
+}
+
+Task<> mount_disks_late(Simulation& simulation) {
+  // A stream that is created meanwhile would have its only data below the mount points.
+  if (std::ranges::count(simulation.settings.workflows, "add_volume") != 0) co_return;
+  const auto reservation = co_await reserve_data_loss(simulation);
+  if (!reservation) co_return;
+  TIDEMARK_PROBE("simulation_disks_mounted_late");
+  simulation.latent_damage.cancel_all();
+  const std::vector<Node*> nodes = simulation.deployment.list_appliances(Site::kRecovery);
+  const bool are_swapped = simulation.random.draw_boolean();
+  spdlog::info("simulation_late_mount are_swapped={}", are_swapped);
+  std::vector<UndoGuard> outages = crash_nodes(nodes, CrashKind::kPowerLoss);
+  std::vector<MemoryFileSystem::Snapshot> disks;
+  for (Node* node : nodes) disks.push_back(node->get_disk().take_snapshot(Node::kDataDirectory));
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    nodes[index]->get_disk().restore_snapshot(
+        Node::kDataDirectory, are_swapped ? disks[(index + 1) % nodes.size()] : MemoryFileSystem().take_snapshot("/"));
+  }
+  outages.clear();
+  co_await wait_for_fault_duration(simulation);
+  outages = crash_nodes(nodes, CrashKind::kKill);
+  for (size_t index = 0; index < nodes.size(); ++index)
+    nodes[index]->get_disk().restore_snapshot(Node::kDataDirectory, disks[index]);
+  outages.clear();
+  co_await wait_for_repair(simulation);
 }
 
 Task<> flip_bits(Simulation& simulation) {

@@ -9,6 +9,8 @@ Task<> fill_disk(Simulation& simulation);
 Task<> fail_disk_operations(Simulation& simulation);
 Task<> slow_disk(Simulation& simulation);
 Task<> replace_disk(Simulation& simulation);
+// The recovery site loses power, and its appliances first start on empty directories, or on each other's.
+Task<> mount_disks_late(Simulation& simulation);
 Task<> flip_bits(Simulation& simulation);
 Task<> lose_state_sector(Simulation& simulation);
 

@@ -176,6 +176,15 @@ Task<> lose_source_etcd(Simulation& simulation) {
   co_await stop_etcd(simulation, Site::kSource);
 }
 
+// Its members run on empty directories for a while, as before a late mount.
+Task<> empty_recovery_etcd(Simulation& simulation) {
+  const auto reservation = simulation.data_loss_lock.try_acquire();
+  if (!reservation) co_return;
+  spdlog::info("simulation_etcd_erased site=recovery");
+  const UndoGuard outage = simulation.deployment.unmount_recovery_etcd();
+  co_await wait_for_fault_duration(simulation);
+}
+
 Task<> fail_etcd_requests(Simulation& simulation) {
   SeededRandom& random = simulation.random;
   SimulatedEtcd& etcd = simulation.deployment.get_etcd(draw_site(simulation));
@@ -206,9 +215,11 @@ const std::map<std::string, Task<> (*)(Simulation&)>& get_faults() {
       {"delayed_call", delay_calls},
       {"disk_error", fail_disk_operations},
       {"disk_full", fill_disk},
+      {"empty_etcd", empty_recovery_etcd},
       {"etcd_down", stop_any_etcd},
       {"etcd_error", fail_etcd_requests},
       {"kill", kill_node},
+      {"late_mount", mount_disks_late},
       {"link_down", cut_link},
       {"lost_disk", replace_disk},
       {"lost_etcd", lose_source_etcd},

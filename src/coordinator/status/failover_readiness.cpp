@@ -1,5 +1,6 @@
 #include "coordinator/status/failover_readiness.h"
 
+#include "coordinator/spec_recovery.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
@@ -10,6 +11,11 @@ std::vector<std::string> list_failover_errors(GroupContext& group) {
   if (!etcd_status) {
     errors.push_back(fmt::format("the recovery site's etcd commits no writes; check its quorum and its quota ({})",
                                  etcd_status.error().message));
+  }
+  if (has_lost_spec_changes(group)) {
+    errors.emplace_back(
+        "the recovery site lacks changes of the group that the source site has, as after a restore from a backup; if "
+        "this lasts, delete the group and create it again");
   }
   const auto spec = group.store.get_spec();
   HostSet hosts_without_primary;

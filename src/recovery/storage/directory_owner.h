@@ -6,7 +6,8 @@
 
 namespace tidemark {
 
-// Fails if the data directory records another name than `config.name`. A missing or unreadable file records none.
+// kInvalidArgument if the data directory records another name than `config.name`. A missing or corrupt file records
+// none.
 Status check_directory_owner(FileSystem& file_system, const ApplianceConfig& config);
 // Records `config.name`, unless the directory already records a name.
 Status record_directory_owner(FileSystem& file_system, const ApplianceConfig& config);
