@@ -245,7 +245,7 @@ def test_changes_avoid_an_appliance_that_is_cut_off_from_etcd(start_cluster):
     wait_until_healthy(cluster)
     cluster.kill_nodes("recovery-etcd0")
     wait_until(cluster.create_bookmark, "a new etcd leader")
-    assert cluster.run_admin_command("image", "close", image["image"]) == {"image": image["image"]}
+    assert cluster.run_admin_command("image", "close", image["image"])["image"] == image["image"]
 
 
 def test_group_without_a_reachable_copy_is_not_initializing(start_cluster):

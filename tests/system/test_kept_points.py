@@ -74,30 +74,37 @@ def test_each_second_of_a_backlog_has_a_kept_point(small_cluster):
 
 def test_point_before_a_bulk_overwrite_outlasts_the_others_at_the_default_limit(small_cluster):
     cluster = small_cluster
+    # The oldest point then needs a whole volume too.
+    cluster.run_admin_command("group", "update", "group0", thinned_size=0, yes=True)
     overwrite_volume(cluster)
-    wait_for_labels(cluster, 1)
+    trim_past(cluster, cluster.create_bookmark()["point"])
+    cluster.run_admin_command("group", "update", "group0", thinned_size="auto")
     overwrite_volume(cluster)
     intact_time = wait_for_labels(cluster, 10)["time"]
     intact_hashes = cluster.hash_production()
-    while (
-        not cluster.get_group_status()["thinned_history"]["last_reduction_time"]
-        or cluster.hash_production() == intact_hashes
-    ):
-        overwrite_volume(cluster)
+    wait_until(
+        lambda: overwrite_volume(cluster) or cluster.get_group_status()["thinned_history"]["last_reduction_time"],
+        "the limit",
+    )
     for _ in range(20):
         overwrite_volume(cluster)
         cluster.create_bookmark()
-    wait_for_labels(cluster, 2)
+
+    def fits_limit():
+        history = cluster.get_group_status(site="recovery")["thinned_history"]
+        return history["bytes"] <= history["limit_bytes"]
+
+    wait_until(fits_limit, "the dropping of points")
     assert cluster.hash_point(intact_time) == intact_hashes
 
 
 def test_point_before_a_bulk_overwrite_stays_after_a_change_of_the_coordinator(start_cluster):
     cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="4MiB", journal_size="16MiB", rtt="2ms")
-    wait_for_labels(cluster, 1)
     overwrite_volume(cluster)
+    write_small_blocks(cluster, [0])  # No log segment ends at the point.
     intact_time = wait_for_labels(cluster, 10)["time"]
     intact_hashes = cluster.hash_production()
-    overwrite_volume(cluster)
+    write_small_blocks(cluster, range(0, 4 * MEBIBYTE, 8192))
     last_point = wait_for_labels(cluster, 1)["point"]
     cluster.stop_nodes(cluster.get_group_status()["recovery_coordinator"])
     trim_past(cluster, last_point)
