@@ -19,8 +19,6 @@ install(FILES udev/59-tidemark-probe.rules udev/63-tidemark.rules DESTINATION li
 install(PROGRAMS systemd/guard-devices DESTINATION ${CMAKE_INSTALL_BINDIR} RENAME tidemark-guard-devices)
 install(PROGRAMS udev/tidemark-filter-links DESTINATION lib/udev)
 install(PROGRAMS initramfs/tidemark DESTINATION ${CMAKE_INSTALL_DATADIR}/initramfs-tools/hooks)
-# libblkid reads only /etc, which is outside an installation's prefix.
-install(FILES udev/blkid.conf DESTINATION ${CMAKE_INSTALL_DATADIR}/tidemark)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME tidemark.conf)
 install(DIRECTORY examples prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/tidemark)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC)

@@ -19,6 +19,9 @@ Each stream has a random `export_generation`. A failover keeps it if its cut has
 meanwhile. Mixing the group's identifier into the counter would repeat after a restore of etcd. A group that 0.4.0 failed over
 keeps its number. A rollback begins the generation with its overwrite phase.
 
+The first version decided that for each stream alone, also with `--at`. The simulation then found the client of an idle volume
+writing on while the group's other volumes went back. A group that goes back now ends all its generations.
+
 ## Test
 
 `test_restore_generations.py`.

@@ -109,7 +109,7 @@ bool may_be_same_client(const std::string& first_identity, const std::string& se
 
 std::string describe_client(const std::string& identity) {
   const std::vector<std::string> keys = list_process_keys(identity);
-  const std::string description = identity.substr(0, identity.find(" start="));
+  std::string description = identity.substr(0, identity.find(" start="));
   if (keys.size() < 2) return description;
   if (is_merged_identity(identity)) return fmt::format("{} and {} more", description, keys.size() - 1);
   return fmt::format("{}, forked by {}", description, keys.back().substr(0, keys.back().find(' ')));

@@ -160,6 +160,11 @@ Task<Result<Node::OpenDevice>> Node::open_export(std::string export_name) {
   const std::shared_ptr<BlockDevice> device(opened.device.release(), DeviceDeleter());
   co_await device->attach_client(get_connection(device), opened.attachment);
   const DeviceHandle handle = devices_.emplace_back(device);
+  // Like the NBD server, it releases the device of a connection that it has closed, also while the client is idle.
+  const auto release_device = [this, handle] {
+    world_.scheduler.schedule(1us, runtime_->get_process(), [this, handle] { devices_.remove(handle.lock()); });
+  };
+  get_connection(device).on_server_close = release_device;
   co_return OpenDevice{handle, make_undo_guard([this, handle] { close_device(handle); })};
 }
 

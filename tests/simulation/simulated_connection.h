@@ -8,7 +8,9 @@ namespace tidemark::simulation {
 class SimulatedConnection final : public ClientConnection {
  public:
   bool is_closed() const override { return is_closed_by_client || is_closed_by_server; }
-  void close() override { is_closed_by_server = true; }
+  void close() override {
+    if (!std::exchange(is_closed_by_server, true) && on_server_close) on_server_close();
+  }
   bool is_remote() const override { return false; }
   ConnectionEnd get_end() const override {
     return is_closed_by_client ? ConnectionEnd::kDetached : ConnectionEnd::kLost;
@@ -22,6 +24,7 @@ class SimulatedConnection final : public ClientConnection {
 
   bool is_closed_by_client = false;
   bool is_closed_by_server = false;
+  std::function<void()> on_server_close;
 };
 
 }  // namespace tidemark::simulation

@@ -93,6 +93,16 @@ def test_exclusion_of_a_host_keeps_the_clients_of_the_others(start_cluster):
             excluded.pwrite(NEW_BLOCK, 0)
 
 
+def test_failover_to_an_earlier_point_also_ends_the_generation_of_an_idle_volume(start_cluster):
+    cluster = start_cluster(volumes_per_host=1)
+    idle_uri, written_uri = (volume["nbd_uri"] for volume in cluster.fail_over()["volumes"])
+    point = cluster.create_bookmark()["point"]
+    with connect_nbd(written_uri) as handle:
+        handle.pwrite(OLD_BLOCK, 0)
+    cluster.fail_over(at=point)
+    assert_connection_is_refused(idle_uri)
+
+
 def test_failback_waits_for_a_client_of_an_appliance_without_a_copy(start_cluster):
     cluster = start_cluster(hosts=1, volumes_per_host=1, appliances=3)
     (volume,) = cluster.fail_over()["volumes"]

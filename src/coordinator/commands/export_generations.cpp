@@ -14,17 +14,26 @@ void carry_over_export_generations(pb::GroupSpec& spec) {
     stream.set_export_generation(get_export_generation(spec, stream));
 }
 
+void end_all_exports(pb::GroupSpec& spec) {
+  for (pb::StreamSpec& stream : *spec.mutable_streams()) stream.clear_export_generation();
+}
+
 void end_replaced_exports(GroupContext& group, GroupDraft& draft, const pb::Cut& cut,
                           const std::vector<StreamId>& stream_ids) {
+  bool has_lost_write = false;
   for (pb::StreamSpec& stream : *draft.spec.edit_value().mutable_streams()) {
     const pb::StreamSummary* summary = group.copies.get_points().find_summary(stream.id());
+    if (std::ranges::count(stream_ids, stream.id()) == 0 || summary == nullptr) stream.clear_export_generation();
+    if (stream.export_generation() == 0) continue;
     const Gsn lost_gsn = from_proto(get_adoption(*draft.retention, stream.id()).highest_lost_gsn());
-    // The record that began the served generation counts as a write.
-    const bool is_kept = std::ranges::count(stream_ids, stream.id()) > 0 && summary != nullptr &&
-                         get_stream_gsn(cut, stream.id()) >= from_proto(summary->last_write().gsn()) &&
-                         get_generation(lost_gsn.term) < draft.state->served_generation();
-    if (!is_kept) stream.clear_export_generation();
+    has_lost_write |= get_generation(lost_gsn.term) >= draft.state->served_generation();
+    // The record that began a generation counts as a write, in the generation's base term.
+    const Gsn last_write = from_proto(summary->last_write().gsn());
+    if (get_stream_gsn(cut, stream.id()) >= last_write) continue;
+    stream.clear_export_generation();
+    has_lost_write |= last_write.term != get_generation_base(get_generation(last_write.term));
   }
+  if (has_lost_write) end_all_exports(draft.spec.edit_value());
 }
 
 void assign_export_generations(Runtime& runtime, pb::GroupSpec& spec) {

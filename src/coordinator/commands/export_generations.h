@@ -7,6 +7,8 @@ namespace tidemark::coordinator {
 
 // Call it before a failover changes the serving site. It keeps the generations of the exports that have not ended.
 void carry_over_export_generations(pb::GroupSpec& spec);
+// For a group that goes back. The client of an unchanged volume may have acted on another volume's abandoned writes.
+void end_all_exports(pb::GroupSpec& spec);
 // Ends the exports whose content changes if only `stream_ids` are served, at `cut`. The streams must be fenced.
 void end_replaced_exports(GroupContext& group, GroupDraft& draft, const pb::Cut& cut,
                           const std::vector<StreamId>& stream_ids);

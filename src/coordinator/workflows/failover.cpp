@@ -473,6 +473,7 @@ Status add_failover_intent(GroupContext& group, GroupDraft& draft, uint64_t oper
   } else {
     commit_new_generation(draft);
   }
+  if (plan.target) end_all_exports(draft.spec.edit_value());
   return {};
 }
 
@@ -488,8 +489,7 @@ void add_failover_after_loss(GroupContext& group, GroupDraft& draft) {
     draft.state.edit_value().set_is_source_drained(false);
     commit_new_generation(draft);
   }
-  // Clients of the intact streams may have acted on the lost writes too.
-  for (pb::StreamSpec& stream : *draft.spec.edit_value().mutable_streams()) stream.clear_export_generation();
+  end_all_exports(draft.spec.edit_value());
 }
 
 Task<Result<Json>> resume_failover(GroupContext& group) {
