@@ -25,6 +25,9 @@ Overlays of older versions are listed at the first start. One that was already m
 A digest of the table cannot tell an interrupted flush from damage, and a power loss can interrupt it on both copies. A counter
 can: it is higher after the first, and lower after the second.
 
+The first version refused a write to an incomplete overlay after it had recorded the request as applied, so the repeated request
+succeeded without its data. `WriteWaitsForTheReplacementOnThePrimary` shows that.
+
 ## Test
 
 `OverlayDamageTest`.

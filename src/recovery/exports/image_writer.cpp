@@ -32,6 +32,11 @@ Task<Result<uint64_t>> ImageWriter::apply_writes(std::vector<OverlayWrite> write
     CO_ASSIGN_OR_RETURN(std::vector<OverlayWrite> parts, co_await align_write(std::move(write)));
     std::ranges::move(parts, std::back_inserter(aligned_writes));
   }
+  // A refusal must precede the record, or the repeated request would count as applied.
+  CO_RETURN_IF_ERROR(store_.check_ready());
+  for (const OverlayWrite& write : aligned_writes) {
+    CO_RETURN_IF_ERROR(store_.get_files().get_overlays().check_writable(write.overlay_id));
+  }
   if (record) replicator_.change_connections(*record);
   CO_RETURN_IF_ERROR(co_await replicator_.update_overlays(std::move(aligned_writes), false));
   co_return store_.get_overlay_version();

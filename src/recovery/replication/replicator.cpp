@@ -181,8 +181,6 @@ Task<> Replicator::wait_for_overlay_room() {
 
 Task<Status> Replicator::update_overlays(std::vector<OverlayWrite> writes, bool must_flush) {
   CO_RETURN_IF_ERROR(store_.check_ready());
-  for (const OverlayWrite& write : writes)
-    CO_RETURN_IF_ERROR(store_.get_files().get_overlays().check_writable(write.overlay_id));
   uint64_t version = store_.get_overlay_version();
   if (!writes.empty()) version = std::max(version, get_first_overlay_version(window_.view)) + 1;
   for (auto& [backup, link] : links_) link.forward_overlay_update(writes, version, must_flush);

@@ -84,6 +84,18 @@ TEST_F(OverlayDamageTest, ReplacementOnTheBackupKeepsConcurrentWrites) {
   expect_images_on_each_copy();
 }
 
+TEST_F(OverlayDamageTest, WriteWaitsForTheReplacementOnThePrimary) {
+  ASSERT_TRUE(get_node("a").disk.remove_path(get_overlay_path("image0") + "/chunks"));
+  // They span the detection and the replacement.
+  const Duration deadline = world_.scheduler.get_time() + 4s;
+  for (uint64_t index = 0; world_.scheduler.get_time() < deadline; ++index) {
+    write_image("image0", index % kBlockCount);
+    ASSERT_TRUE(read_volume(*open_image("image0")) == expected_contents_["image0"]) << "index=" << index;
+  }
+  EXPECT_TRUE(has_event("copy_repaired"));
+  expect_images_on_each_copy();
+}
+
 TEST_F(OverlayDamageTest, CorruptBlockEvictsNoCopy) {
   restart_members([&] {
     ASSERT_GT(corrupt_block("a", kFirstVersion), 0);
