@@ -101,6 +101,7 @@ def test_point_before_a_bulk_overwrite_outlasts_the_others_at_the_default_limit(
 def test_point_before_a_bulk_overwrite_stays_after_a_change_of_the_coordinator(start_cluster):
     cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="4MiB", journal_size="16MiB", rtt="2ms")
     overwrite_volume(cluster)
+    cluster.create_bookmark()
     write_small_blocks(cluster, [0])  # No log segment ends at the point.
     intact_time = wait_for_labels(cluster, 10)["time"]
     intact_hashes = cluster.hash_production()
