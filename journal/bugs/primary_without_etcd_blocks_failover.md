@@ -18,9 +18,11 @@ primary without etcd. An unfit appliance takes no role, gets no copy, reports it
 appliance after 30 s. Until then it stays in the in-sync set, because its disk still protects the writes. Contact with etcd is
 judged against the other appliances, so an outage of etcd moves nothing.
 
+A failover whose volumes are not served within a minute now fails instead of warning. The group stays failed over.
+
 ## Test
 
-`test_appliance_fitness.py`, `FitnessTest` in `recovery_test`, and the scenario `unfit_appliance`. The scenario
+`test_appliance_fitness.py`, `FitnessTest` in `recovery_test`, and the scenarios `unfit_appliance` and `unserved_failover`. The scenario
 `failover_readiness` had expected that a failover is impossible in this case, and now expects it to be possible.
 
 ## Cost

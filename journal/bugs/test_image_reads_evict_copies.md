@@ -18,6 +18,9 @@ An appliance runs at most 64 reads of NBD clients at a time. The others wait out
 
 `FitnessTest.DeepQueueOfImageReadsEntersTheJobQueueGradually` in `recovery_test`.
 
+The script passed twice on a tmpfs, where 0.4.0 fails it. On a disk that other work saturated, it failed in 3 of 4 runs. In the
+one that was traced, copies were removed as slow before the reads began.
+
 ## Cost
 
 An appliance's disk sees at most 64 concurrent client reads.

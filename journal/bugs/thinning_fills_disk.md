@@ -16,6 +16,9 @@ A copy with kept points stops trimming while it lacks half of their headroom. Th
 coordinator has dropped enough points. Dropping faster was rejected, because another program's brief use of the disk would delete
 more history.
 
+At first, a copy that waited alone counted as slow at trimming. It left the set, and its rebuild then filled the disk in 2 of 4 runs.
+Such a wait is now reported to the primary, and is no evidence of slowness.
+
 ## Test
 
 The scenario `compaction_pacing`, which runs with thinning again.

@@ -2,7 +2,9 @@
 
 #include "base/log.h"
 #include "control/copy_sets.h"
+#include "protocol/host.pb.h"
 #include "simulation/faults.h"
+#include "simulation/restore_workflows.h"
 
 namespace tidemark::simulation {
 namespace {
@@ -116,7 +118,7 @@ Task<> pause_backup_after_isolation(Simulation& simulation) {
   const std::string coordinator =
       (co_await deployment.wait_for_status(Site::kRecovery, is_healthy)).at("recovery_coordinator");
   const pb::StreamSpec stream = deployment.get_spec().streams(0);
-  const std::string paused_name = stream.appliances(stream.appliances(1) == coordinator ? 0 : 1);
+  const std::string& paused_name = stream.appliances(stream.appliances(1) == coordinator ? 0 : 1);
   // No other appliance takes the leadership, because none reaches etcd.
   UndoGuard etcd_outage = partition_network(simulation, "*", get_etcd_name(simulation));
   UndoGuard isolation = partition_network(simulation, coordinator, "recovery");
@@ -128,6 +130,22 @@ Task<> pause_backup_after_isolation(Simulation& simulation) {
   co_await simulation.sleep(15s);
   TIDEMARK_CHECK(is_in_placement(simulation, paused_name), "appliance={} was replaced after a pause of 17 s",
                  paused_name);
+}
+
+Task<> fail_over_without_grants(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  co_await simulation.wait_until_healthy();
+  TaskScope failover;
+  failover.spawn(fail_over_and_back(simulation));
+  // A planned failover needs grants until then.
+  while (deployment.get_spec().generation() == 0) co_await simulation.sleep(100us);
+  {
+    const CallDelay grants(deployment.get_calls(), {get_method_id<pb::RequestGrant>(), "recovery"});
+    while (deployment.get_spec().serving_site() != pb::SERVING_SITE_RECOVERY) co_await simulation.sleep(10ms);
+    const Result<Json> result = co_await deployment.execute("failover");
+    TIDEMARK_CHECK(!result, "the failover has succeeded with {}", result->dump());
+  }
+  co_await failover.wait_until_empty();
 }
 
 }  // namespace tidemark::simulation

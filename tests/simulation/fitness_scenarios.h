@@ -16,5 +16,7 @@ Task<> impair_copy_holder(Simulation& simulation);
 Task<> drain_beside_unusable_disk(Simulation& simulation);
 // The backup's appliance pauses briefly just as the coordinator's returns from a long isolation.
 Task<> pause_backup_after_isolation(Simulation& simulation);
+// The primaries get no GSNs after a failover, so it serves nothing and must fail.
+Task<> fail_over_without_grants(Simulation& simulation);
 
 }  // namespace tidemark::simulation

@@ -78,6 +78,18 @@ Task<> count_set_changes(Simulation& simulation, std::shared_ptr<size_t> change_
   }
 }
 
+Task<> limit_loaded_link(Simulation& simulation, bool has_single_queue) {
+  const LoadedSite site = co_await load_site(simulation, 10s);
+  const uint64_t bytes_per_second = co_await measure_stored_rate(simulation, *site.busiest_appliance);
+  SimulatedNetwork& network = simulation.deployment.get_network();
+  TaskScope checks;
+  checks.spawn(check_backlog_continuously(simulation));
+  network.limit_reception(site.busiest_appliance->get_name(), bytes_per_second / 3, has_single_queue);
+  co_await simulation.sleep(20s);
+  network.remove_reception_limit(site.busiest_appliance->get_name());
+  co_await simulation.wait_until_healthy();
+}
+
 }  // namespace
 
 void configure_healing(Settings& settings, SeededRandom& random) {
@@ -142,17 +154,9 @@ Task<> slow_down_loaded_disk(Simulation& simulation) {
   co_await simulation.wait_until_healthy();
 }
 
-Task<> slow_down_loaded_link(Simulation& simulation) {
-  const LoadedSite site = co_await load_site(simulation, 10s);
-  const uint64_t bytes_per_second = co_await measure_stored_rate(simulation, *site.busiest_appliance);
-  SimulatedNetwork& network = simulation.deployment.get_network();
-  TaskScope checks;
-  checks.spawn(check_backlog_continuously(simulation));
-  network.limit_reception(site.busiest_appliance->get_name(), bytes_per_second / 3);
-  co_await simulation.sleep(20s);
-  network.remove_reception_limit(site.busiest_appliance->get_name());
-  co_await simulation.wait_until_healthy();
-}
+Task<> slow_down_loaded_link(Simulation& simulation) { return limit_loaded_link(simulation, false); }
+
+Task<> slow_down_single_queue_link(Simulation& simulation) { return limit_loaded_link(simulation, true); }
 
 Task<> lose_loaded_appliance(Simulation& simulation) {
   constexpr Duration kLoadDuration = 20s;

@@ -13,6 +13,8 @@ Task<> cut_off_loaded_appliance(Simulation& simulation);
 Task<> slow_down_loaded_disk(Simulation& simulation);
 // The same with an appliance's network interface.
 Task<> slow_down_loaded_link(Simulation& simulation);
+// The same, with all connections in one queue.
+Task<> slow_down_single_queue_link(Simulation& simulation);
 // An appliance is lost, and the rebuild uses the spare capacity while the points keep flowing.
 Task<> lose_loaded_appliance(Simulation& simulation);
 // A returning appliance writes more slowly than the load. Appends wait for it at most once.

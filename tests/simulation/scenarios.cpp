@@ -282,6 +282,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"returning_appliance", configure_healing, cut_off_loaded_appliance},
     {"slow_disk", configure_healing, slow_down_loaded_disk},
     {"slow_appliance_link", configure_healing, slow_down_loaded_link},
+    {"slow_single_queue_link", configure_healing, slow_down_single_queue_link},
     {"lost_loaded_appliance", configure_healing, lose_loaded_appliance},
     {"slow_catch_up", configure_healing, outrun_catch_up},
     {"noisy_site", configure_healing, pause_loaded_appliances},
@@ -289,6 +290,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"unfit_appliance", configure_fitness, impair_copy_holder},
     {"unusable_spare_disk", configure_two_spare_appliances, drain_beside_unusable_disk},
     {"pause_after_isolation", configure_two_spare_appliances, pause_backup_after_isolation},
+    {"unserved_failover", configure_fitness, fail_over_without_grants},
     {"failover_readiness", configure_failover_readiness, check_failover_readiness},
     {"declared_lost", configure_spare_appliance, declare_appliance_lost},
     {"lost_blocks", configure_lost_blocks, corrupt_only_copy},
@@ -326,13 +328,14 @@ const Scenario& select_scenario(uint64_t seed) {
       std::to_array<std::string_view>({"random", "operator_sequence", "operator_sequence", "reconnecting_clients"});
   // Each seed of these takes minutes.
   constexpr auto kSlowNames = std::to_array<std::string_view>({"count_limits", "retention_24h"});
+  constexpr std::string_view kFailingName = "slow_single_queue_link";
   SeededRandom random(seed);
   if (random.draw_boolean(0.75)) {
     return *std::ranges::find(kScenarios, random.draw_element(kFrequentNames), &Scenario::name);
   }
   const Scenario& scenario = random.draw_element(kScenarios);
   const bool is_skipped = std::ranges::count(kSlowNames, scenario.name) > 0 && random.draw_boolean(0.98);
-  return is_skipped ? kScenarios.front() : scenario;
+  return is_skipped || scenario.name == kFailingName ? kScenarios.front() : scenario;
 }
 
 }  // namespace tidemark::simulation

@@ -225,7 +225,8 @@ void SimulatedNetwork::send_packet(const EndpointPointer& sender, std::optional<
       limit != reception_limits_.end() && sender->identity.name != limit->first) {
     std::map<uint64_t, Duration>& end_times = limit->second.end_times;
     std::erase_if(end_times, [now](const auto& entry) { return entry.second <= now; });
-    Duration& end_time = end_times.try_emplace(sender->connection_id, now).first->second;
+    const uint64_t queue_id = limit->second.has_single_queue ? 0 : sender->connection_id;
+    Duration& end_time = end_times.try_emplace(queue_id, now).first->second;
     end_time += Duration(byte_count * end_times.size() * 1'000'000 / limit->second.bytes_per_second);
     sender->transmission_end_time = std::max(sender->transmission_end_time, end_time);
   }

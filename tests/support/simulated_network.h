@@ -60,9 +60,9 @@ class SimulatedNetwork {
   void set_wan_conditions(const LinkConditions& conditions) { wan_conditions_ = conditions; }
   // `sender` is a node name, a site name or "*".
   void set_sender_faults(const std::string& sender, const SenderFaults& faults) { sender_faults_[sender] = faults; }
-  // The busy connections to the node `receiver` get equal shares of `bytes_per_second`.
-  void limit_reception(const std::string& receiver, uint64_t bytes_per_second) {
-    reception_limits_[receiver].bytes_per_second = bytes_per_second;
+  // The busy connections to the node `receiver` get equal shares of `bytes_per_second`, or all wait in one queue.
+  void limit_reception(const std::string& receiver, uint64_t bytes_per_second, bool has_single_queue = false) {
+    reception_limits_[receiver] = {bytes_per_second, has_single_queue};
   }
   void remove_reception_limit(const std::string& receiver) { reception_limits_.erase(receiver); }
 
@@ -89,6 +89,7 @@ class SimulatedNetwork {
   };
   struct ReceptionLimit {
     uint64_t bytes_per_second = 0;
+    bool has_single_queue = false;
     std::map<uint64_t, Duration> end_times;  // By connection.
   };
   class SimulatedChannel;

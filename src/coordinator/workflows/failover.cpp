@@ -383,7 +383,7 @@ Task<Status> serve_at_recovery_site(GroupContext& group, Json result) {
 
 }  // namespace
 
-Task<Json> add_served_volumes(GroupContext& group, Json result) {
+Task<Result<Json>> add_served_volumes(GroupContext& group, Json result) {
   // A point of a later term shows that every volume's writer has opened a range under the recovery site's sequencer.
   const uint64_t base_term = get_generation_base(group.store.get_spec()->generation());
   const bool has_point = co_await wait_until(group.runtime, group.changed, kServingTimeout, [&] {
@@ -391,7 +391,12 @@ Task<Json> add_served_volumes(GroupContext& group, Json result) {
   });
   const std::vector<StreamId> stream_ids = list_served_streams(*group.store.get_spec());
   const bool is_serving = has_point && co_await wait_for_primaries(group, stream_ids, kServingTimeout);
-  if (!is_serving) result["warnings"].push_back("some volumes are not served yet; see `group status`");
+  if (!is_serving) {
+    co_return make_error(ErrorCode::kTimeout,
+                         "group={} is failed over, but some of its volumes are not served; `group status` has the "
+                         "cause, and `failover` prints the volumes once that is repaired",
+                         group.get_name());
+  }
   result["volumes"] = describe_served_volumes(group);
   result["excluded_volumes"] = list_volumes_outside(*group.store.get_spec(), stream_ids);
   co_return result;

@@ -32,7 +32,7 @@ bool is_failover_finished(GroupContext& group, const FailoverPlan& plan);
 Status check_finished_failover(GroupContext& group, const FailoverPlan& plan);
 
 // Waits until the volumes serve I/O, and returns `result` with their URIs.
-Task<Json> add_served_volumes(GroupContext& group, Json result);
+Task<Result<Json>> add_served_volumes(GroupContext& group, Json result);
 
 // Returns the result of a command that finds its failover finished, without the fields of add_served_volumes.
 Json describe_finished_failover(GroupContext& group, const FailoverPlan& plan);

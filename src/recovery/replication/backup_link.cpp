@@ -90,10 +90,13 @@ bool BackupLink::is_excluded_persistently() const { return exclusion_duration_ >
 SpeedObservation BackupLink::observe_speeds() const {
   if (!is_current()) return {};
   const pb::Replicate::Reply& reply = sender_->get_last_reply();
-  // The primary's backlog includes what a transfer retains.
-  return {.primary = {store_.get_write_latency(), store_.get_held_position() ? 0 : window_.trim_backlog_bytes,
+  // A wait for thinning is not slowness, and the primary's backlog includes what a transfer retains.
+  const bool awaits_thinning = window_.awaits_thinning || reply.awaits_thinning();
+  return {.primary = {store_.get_write_latency(),
+                      awaits_thinning || store_.get_held_position() ? 0 : window_.trim_backlog_bytes,
                       context_.resources.throughput.get_ratio(context_.get_time())},
-          .backup = {Duration(reply.write_latency_us()), reply.trim_backlog_bytes(), reply.throughput_ratio()},
+          .backup = {Duration(reply.write_latency_us()), awaits_thinning ? 0 : reply.trim_backlog_bytes(),
+                     reply.throughput_ratio()},
           .commit_lag = window_.lag.get_lag(context_.get_time()),
           .log_limit_bytes = window_.log_limit_bytes,
           .resync_bytes_total = window_.committed.resync_bytes_total(),

@@ -115,6 +115,7 @@ pb::Replicate::Reply BackupSession::build_reply() {
   pb::Replicate::Reply reply;
   *reply.mutable_position() = to_proto(store_.get_durable_position());
   reply.set_trim_backlog_bytes(log_size.backlog_bytes);
+  reply.set_awaits_thinning(log_size.awaits_thinning);
   reply.set_log_bytes(log_size.total_bytes);
   reply.set_write_latency_us(store_.get_write_latency().count());
   reply.set_throughput_ratio(context_.resources.throughput.get_ratio(context_.get_time()));

@@ -20,6 +20,7 @@ struct ReplicationWindow {
   // The LogLimiter sets these two.
   uint64_t log_limit_bytes = 0;     // The coordinator's. 0 is no limit.
   uint64_t trim_backlog_bytes = 0;  // Of the primary's own log.
+  bool awaits_thinning = false;
   // A backup confirms a barrier by acknowledging, in this view, everything that was sent to it before the request.
   uint64_t requested_barrier = 1;
   Semaphore overlay_mutex;  // Orders the writes to test images with the copying of overlays.

@@ -158,6 +158,7 @@ CopyMaintenance::LogSize CopyMaintenance::measure_log() const {
   for (const TrimCandidate& candidate : usage.candidates) {
     if (candidate.last_gsn <= trim_point) size.backlog_bytes += candidate.bytes;
   }
+  size.awaits_thinning = size.backlog_bytes != 0 && must_await_thinning();
   return size;
 }
 

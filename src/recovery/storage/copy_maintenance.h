@@ -14,7 +14,8 @@ class CopyMaintenance {
  public:
   struct LogSize {
     uint64_t total_bytes = 0;
-    uint64_t backlog_bytes = 0;  // At or below the trim point. 0 while trimming is failing.
+    uint64_t backlog_bytes = 0;    // At or below the trim point. 0 while trimming is failing.
+    bool awaits_thinning = false;  // The backlog stays until kept points are dropped.
   };
 
   CopyMaintenance(CopyContext& context, CopyStore& store);

@@ -37,6 +37,7 @@ void LogLimiter::set_log_limit(uint64_t limit_bytes) {
 
 uint64_t LogLimiter::measure_logs() {
   const CopyMaintenance::LogSize log = maintenance_.measure_log();
+  window_.awaits_thinning = log.awaits_thinning;
   uint64_t backlog_bytes = window_.trim_backlog_bytes = log.backlog_bytes;
   for (const auto& [backup, link] : links_) backlog_bytes = std::max(backlog_bytes, link.get_trim_backlog_bytes());
   occupied_bytes_ = log.total_bytes - log.backlog_bytes + backlog_bytes + window_.uncommitted_bytes;
