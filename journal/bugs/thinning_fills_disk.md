@@ -25,4 +25,5 @@ The scenario `compaction_pacing`, which runs with thinning again.
 
 ## Cost
 
-The lag grows for the seconds that the dropping takes.
+The lag grows for the seconds that the dropping takes, so a host's buffer can overflow. The script passed 4 of 4 runs, each with 1 to 3
+resyncs during its bursts of 96 MB/s.
