@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import os
+import time
 
 import pytest
 
@@ -12,6 +13,11 @@ MEBIBYTE = 1 << 20
 
 def list_source_event_kinds(cluster):
     return [event["kind"] for event in cluster.run_admin_command("event", "list", site="source")["events"]]
+
+
+def find_blocking_reason(cluster):
+    reasons = cluster.get_group_status(site="source")["reasons"]
+    return next((reason for reason in reasons if "block clients" in reason), None)
 
 
 @pytest.mark.parametrize("command", ["failover", "rollback"])
@@ -42,3 +48,25 @@ def test_source_site_resumes_production_while_the_link_is_down(start_cluster, co
     assert cluster.hash_new_point() == production_hashes
     result = cluster.run_admin_command(command, "group0", yes=True, **options)
     assert cluster.hash_point(result.get("undo_bookmark", "latest")) == production_hashes
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="see journal/bugs/lost_write_stop_decision.md")
+def test_source_site_resumes_production_if_the_link_is_cut_after_its_vote(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB", rtt="4ms")
+    point = cluster.create_bookmark()["point"]
+    etcd_names = cluster.get_node_names(site="recovery", role="etcd")
+    cluster.suspend_nodes("host0")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        executor.submit(cluster.run_admin_command, "rollback", "group0", at=point, yes=True)
+        wait_until(lambda: cluster.get_group_status(site="source")["state"] == "rolling_back", "the write stop")
+        # The vote needs only the source site's etcd, and no status shows it while the link is up.
+        cluster.suspend_nodes(*etcd_names)
+        cluster.resume_nodes("host0")
+        time.sleep(2)
+        cluster.set_link(down=True)
+        cluster.resume_nodes(*etcd_names)
+        try:
+            reason = wait_until(lambda: find_blocking_reason(cluster), "the source site's reason")
+        finally:
+            cluster.set_link(up=True)
+    assert "resume after" in reason
