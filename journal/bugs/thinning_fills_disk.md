@@ -21,7 +21,7 @@ Such a wait is now reported to the primary, and is no evidence of slowness.
 
 ## Test
 
-The scenario `compaction_pacing`, which runs with thinning again.
+The scenario `thinning_burst`, in which every seed failed before. `compaction_pacing` runs with thinning again.
 
 ## Cost
 

@@ -8,12 +8,12 @@ constexpr uint64_t kRegionBytes = 64 * kKibibyte;
 constexpr Duration kFillDuration = 6s;
 constexpr Duration kOverloadDuration = 15s;
 
-Task<> write_to_small_disks(Simulation& simulation, uint64_t capacity_bytes) {
+Task<> write_to_small_disks(Simulation& simulation, uint64_t capacity_bytes, uint64_t speed_factor = 1) {
   Deployment& deployment = simulation.deployment;
   co_await simulation.wait_until_healthy();
 
   const std::vector<Node*> appliances = deployment.list_appliances(Site::kRecovery);
-  const uint64_t bytes_per_second = simulation.random.draw_between(2 * kMebibyte, 8 * kMebibyte);
+  const uint64_t bytes_per_second = speed_factor * simulation.random.draw_between(2 * kMebibyte, 8 * kMebibyte);
   for (Node* node : appliances) {
     node->get_disk().set_capacity(capacity_bytes);
     node->set_job_delays({.disk_bytes_per_second = bytes_per_second});
@@ -80,6 +80,15 @@ void configure_compaction_pacing(Settings& settings, SeededRandom& random) {
 
 Task<> overload_compaction_on_smallest_disks(Simulation& simulation) {
   return write_to_small_disks(simulation, (2 * kDataBytes + simulation.settings.journal_size_bytes) * 7 / 5);
+}
+
+void configure_thinning_burst(Settings& settings, SeededRandom& random) {
+  configure_compaction_pacing(settings, random);
+  settings.mean_burst_interval = 10ms;
+}
+
+Task<> outrun_thinning(Simulation& simulation) {
+  return write_to_small_disks(simulation, (2 * kDataBytes + simulation.settings.journal_size_bytes) * 7 / 5, 8);
 }
 
 }  // namespace tidemark::simulation

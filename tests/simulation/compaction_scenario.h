@@ -13,4 +13,8 @@ void configure_compaction_pacing(Settings& settings, SeededRandom& random);
 // The same with less room, and a load that would fill it before the coordinator has dropped kept points.
 Task<> overload_compaction_on_smallest_disks(Simulation& simulation);
 
+void configure_thinning_burst(Settings& settings, SeededRandom& random);
+// The same on fast disks, on which kept points grow several times faster.
+Task<> outrun_thinning(Simulation& simulation);
+
 }  // namespace tidemark::simulation

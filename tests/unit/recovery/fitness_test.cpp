@@ -73,10 +73,16 @@ TEST_F(FitnessTest, DeepQueueOfImageWritesKeepsTheBackupInSync) {
   const std::unique_ptr<BlockDevice> device = open_test_image();
   set_job_delays("b", {.maximum_delay = 1ms});
   set_job_delays("a", {.maximum_delay = 1us});
+  int session_count = 0;
+  world_.network.set_interceptor([&](SimulatedNetwork::InterceptedMessage message) {
+    if (parse_frame(message.bytes)->header.method_id == get_method_id<pb::StartSession>()) ++session_count;
+    message.transmit();
+  });
   std::vector<Task<Status>> writes;
   while (writes.size() < 3000)
     writes.push_back(device->write(writes.size() % kBlockCount * kBlockBytes, make_block(1), false));
   for (const Status& status : run_task(wait_for_all(std::move(writes)))) ASSERT_TRUE(status);
+  EXPECT_EQ(session_count, 0);
   EXPECT_EQ(get_copy_set().in_sync_size(), 2);
   EXPECT_FALSE(has_event("copy_removed"));
 }
