@@ -14,9 +14,11 @@ Placement and the creation of a stream passed over an appliance only if it was d
 
 Ping replies carry the state of the disk, and both use [fitness](primary_without_etcd_blocks_failover.md).
 
+An appliance that cannot even open its data directory counts as having a failed disk too.
+
 ## Test
 
-The scenarios `unusable_spare_disk` and `unfit_appliance`.
+The scenarios `unusable_spare_disk` and `unfit_appliance`, and `FitnessTest.ApplianceWithoutADataDirectoryIsUnfit`.
 
 ## Cost
 

@@ -17,7 +17,8 @@ inline constexpr Duration kDiskWriteTimeout = 5s;
 // Overwrites and syncs one block of a file periodically.
 class DiskProbe {
  public:
-  explicit DiskProbe(Runtime& runtime) : runtime_(runtime) {}
+  // The first attempt counts from here, because a failed disk can also prevent the call of `start`.
+  explicit DiskProbe(Runtime& runtime) : runtime_(runtime), attempt_time_(runtime.get_monotonic_time()) {}
 
   // The file is created in `directory`, which must exist.
   void start(const std::string& directory);

@@ -53,6 +53,19 @@ TEST_F(FitnessTest, BackupWithoutEtcdReportsIt) {
   EXPECT_TRUE(get_report("a").is_in_sync());
 }
 
+TEST_F(FitnessTest, ApplianceWithoutADataDirectoryIsUnfit) {
+  crash_node("c");
+  replace_disk("c");
+  ASSERT_TRUE(get_node("c").disk.open_file(kDataDirectory, OpenMode::kCreateIfMissing));  // Not a directory.
+  start_node("c");
+  const Membership& membership = get_node("a").process->context.membership;
+  world_.scheduler.run_for(10s);
+  EXPECT_TRUE(membership.is_alive("c"));
+  EXPECT_FALSE(membership.is_fit("c"));
+  ASSERT_TRUE(get_node("c").disk.remove_path(kDataDirectory));
+  wait_for_condition("a fit appliance", [&] { return membership.is_fit("c"); });
+}
+
 class HungBackupTest : public FitnessTest, public testing::WithParamInterface<Duration> {};
 
 TEST_P(HungBackupTest, DoesNotRemoveAPausedPrimary) {
