@@ -201,8 +201,19 @@ Task<> lose_failover_target(Simulation& simulation) {
                              : deployment.get_spec().generation() > 0;
   });
   co_await simulation.sleep(30s);
-  if (const std::optional<Image> served = co_await read_served_volumes(simulation)) {
+  const std::optional<Image> served = co_await read_served_volumes(simulation);
+  if (served && deployment.get_spec().generation() == 1) {
     check_content(*served, history.lost_content, "the interrupted failover");
+  } else if (served) {
+    // The failover had finished, so `copy declare-lost` has repeated it, to the last point that the old disks have.
+    const Json points = co_await deployment.execute_until_success("point.list");
+    Gsn last_point;
+    for (const Json& range : points.at("ranges")) {
+      if (const Gsn point = get_point(range.at("last")); get_generation(point.term) == 0) last_point = point;
+    }
+    const OpenImage expected = (co_await simulation.checker.check_point(format_gsn(last_point))).value();
+    TIDEMARK_CHECK(last_point >= history.retained_image.point && *served == expected.content,
+                   "the failover after a declared loss does not serve point={}", last_point);
   }
   const Json result =
       co_await deployment.execute_until_success("failover", {{"at", format_gsn(history.retained_image.point)}});
