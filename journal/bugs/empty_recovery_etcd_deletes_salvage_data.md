@@ -16,7 +16,7 @@ to.
 ## Fix
 
 Overlays are deleted only while etcd has their group and is as recent as the copy. A copy with a stored view never creates its
-stream. Each process registers with its site, and an appliance neither loads nor writes an etcd that has only the other site's.
+stream. Each process registers with its site, and an appliance neither loads nor writes an etcd of the other site.
 
 ## Rejected
 

@@ -18,7 +18,7 @@ A missing directory or a lower revision makes the overlay incomplete. Reads go t
 from a holder that has the version. An incomplete overlay is never a source, and a backup with a lower version becomes incomplete
 too.
 
-Overlays of older versions are listed at the first start. One that was already missing then cannot be recognized.
+Overlays of older versions are listed at the first start. See also `upgrade_with_missing_overlay_overwrites_backup.md`.
 
 ## Rejected
 

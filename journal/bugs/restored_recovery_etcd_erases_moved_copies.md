@@ -18,8 +18,7 @@ Each appliance stores the revisions of each group's specification, retention and
 unavailable. It compares keys, because heartbeats or the restore itself raise etcd's own revision. A copy also starts no view
 while its stored view or generation exceeds etcd's. Deleting `etcd-progress` accepts the old etcd.
 
-No code reconciles an old etcd with copies that have since changed their view or generation. Those keep their data, but are not
-served without the current etcd.
+`restored_etcd_locks_out_recovery_site.md` describes what follows that.
 
 ## Test
 

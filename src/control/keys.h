@@ -20,6 +20,9 @@ inline const std::string kProbePrefix = "probes/";              // + appliance n
 inline const std::string kProbeReplyPrefix = "probe_replies/";  // + appliance name: pb::ProbeReply
 inline const std::string kEventPrefix = "events/";              // pb::Event
 
+// Source site.
+inline const std::string kOrderingPrefix = "ordering/";  // + group: pb::OrderingRecord
+
 // Recovery site.
 inline const std::string kCopySetPrefix = "copies/";          // + format_id(stream id): pb::CopySet
 inline const std::string kCheckpointPrefix = "checkpoints/";  // + format_id(stream id): pb::CopyProgress

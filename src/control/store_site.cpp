@@ -1,25 +1,29 @@
 #include "control/store_site.h"
 
+#include <set>
+
 #include "control/incarnation.pb.h"
 #include "control/keys.h"
 
 namespace tidemark {
 
+// The keys of groups decide. In a store without groups, one appliance of the other site may itself be the mistake.
 Status check_store_site(const ApplianceConfig& config, const StoreSnapshot& snapshot) {
-  std::optional<std::string> foreign_key;
+  std::set<Site> group_sites;
+  size_t own_count = 0;
+  size_t foreign_count = 0;
   for (const StoreEntry& entry : snapshot.entries) {
-    // After an upgrade, a misconfigured source appliance may have registered first.
-    if (config.site == Site::kRecovery && entry.key.starts_with(kRetentionPrefix)) return {};
+    if (entry.key.starts_with(kRetentionPrefix) || entry.key.starts_with(kCopySetPrefix))
+      group_sites.insert(Site::kRecovery);
+    if (entry.key.starts_with(kOrderingPrefix)) group_sites.insert(Site::kSource);
     pb::IncarnationRecord record;
     if (!entry.key.starts_with(kIncarnationPrefix) || !record.ParseFromString(entry.value)) continue;
-    if (record.site() == get_site_name(config.site)) return {};
-    foreign_key = entry.key;
+    ++(record.site() == get_site_name(config.site) ? own_count : foreign_count);
   }
-  if (!foreign_key) return {};
-  return make_error(
-      ErrorCode::kUnavailable,
-      "the etcd_endpoints of {} appliance={} lead to the other site's etcd, which has key={}; correct them",
-      get_site_name(config.site), config.name, *foreign_key);
+  if (group_sites.empty() ? foreign_count <= own_count + 1 : group_sites.contains(config.site)) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "the etcd_endpoints of {} appliance={} lead to the other site's etcd; correct them",
+                    get_site_name(config.site), config.name);
 }
 
 }  // namespace tidemark

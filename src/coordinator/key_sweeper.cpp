@@ -37,7 +37,12 @@ Transaction KeySweeper::build_sweep() const {
        {kCoordinatorPrefix, kCopySetPrefix, kCheckpointPrefix, kLostCopyPrefix, kHolderPrefix}) {
     for (const std::string& key : appliance_.mirror.list_keys(prefix)) {
       if (sweep.writes.size() == kMaximumTransactionOperations / 2) return sweep;
-      if (!used_ids.contains(key.substr(prefix.size(), id_length))) sweep.writes.push_back(make_delete(key));
+      if (used_ids.contains(key.substr(prefix.size(), id_length))) continue;
+      // A holder that is down needs its key as the proof that its copy's stream was removed.
+      const std::string holder = prefix == kHolderPrefix ? key.substr(prefix.size() + id_length + 1) : "";
+      if (appliance_.mirror.get_key_revision(kAppliancePrefix + holder) != 0 && !appliance_.membership.is_alive(holder))
+        continue;
+      sweep.writes.push_back(make_delete(key));
     }
   }
   return sweep;

@@ -225,6 +225,65 @@ Result<BlockRun> BlockStore::find_next_run(VolumeId volume_id, uint64_t offset, 
   return run;
 }
 
+Result<bool> BlockStore::load_revision(VolumeId volume_id) {
+  uint64_t commit_count_total = 0;
+  bool is_known = true;
+  LocatedSector sector;
+  for (auto chunk = table_.find_next_chunk(volume_id, 0); chunk && chunk->volume_id == volume_id;
+       chunk = table_.find_next_chunk(volume_id, chunk->offset + kChunkBytes)) {
+    if (chunk->chunk_number == ChunkDescriptor::kZeroChunk) continue;
+    std::array<uint64_t, kSlots.size()> end_addresses{};
+    for (const Extent part : split_extent({chunk->offset, kChunkBytes}, kSectorCoverageBytes)) {
+      Extent damaged_extent;
+      const Status status = load_sector(volume_id, part.offset, sector, damaged_extent);
+      if (has_error_code(status, ErrorCode::kCorruption)) {
+        handle_damage_(volume_id, damaged_extent);
+        is_known = false;
+        continue;
+      }
+      RETURN_IF_ERROR(status);
+      commit_count_total += sector.entries.commit_count;
+      for (size_t index = 0; index < kBlocksPerSector; ++index) {
+        const BlockState state = sector.entries.states[index];
+        if (has_data(state)) end_addresses.at(state == kSlots[0] ? 0 : 1) = sector.address + (index + 1) * kBlockBytes;
+      }
+    }
+    for (size_t index = 0; index < kSlots.size(); ++index) {
+      if (end_addresses[index] == 0) continue;
+      const uint64_t last_address = end_addresses[index] - 1;
+      const std::string& path = get_data_file(kSlots[index], last_address).get_path();
+      const std::scoped_lock lock(data_files_mutex_);
+      file_sizes_[path] = std::max(file_sizes_[path], last_address % kDataFileBytes + 1);
+    }
+  }
+  table_.set_commit_count_total(commit_count_total);
+  return is_known;
+}
+
+Status BlockStore::replace_sector(VolumeId volume_id, uint64_t offset, std::span<const ImageOverlay::Run> runs) {
+  const std::scoped_lock lock(write_mutex_);
+  RETURN_IF_ERROR(write_status_);
+  LocatedSector located;
+  Extent damaged_extent;
+  if (Status status = load_sector(volume_id, offset, located, damaged_extent);
+      !has_error_code(status, ErrorCode::kCorruption))
+    return status;
+  BlockTable::ModifiedSector sector = table_.make_replacement_sector();
+  for (const ImageOverlay::Run& run : runs) {
+    for (const Extent block : split_extent(intersect_extents(run.extent, damaged_extent), kBlockBytes)) {
+      const size_t index = get_entry_index(block.offset);
+      sector.current.states[index] = run.is_lost ? BlockState::kLost : BlockState::kZeros;
+      if (run.data.empty()) continue;
+      const ByteSpan data = run.data.get_span().subspan(block.offset - run.extent.offset, kBlockBytes);
+      sector.current.states[index] = BlockState::kFirstSlot;
+      sector.current.block_checksums[index] = compute_crc32c(data);
+      RETURN_IF_ERROR(record_failure(write_data(BlockState::kFirstSlot, located.address + index * kBlockBytes, data)));
+    }
+  }
+  table_.update_sector(located.address / kSectorCoverageBytes, sector);
+  return {};
+}
+
 uint64_t BlockStore::get_revision() {
   const std::scoped_lock lock(write_mutex_);
   return table_.get_revision();
@@ -300,7 +359,7 @@ Status BlockStore::write_in_sector(VolumeId volume_id, Extent extent, ByteSpan s
   Result<BlockTable::ModifiedSector> sector = table_.read_for_update(address / kSectorCoverageBytes);
   if (has_error_code(sector, ErrorCode::kCorruption)) {
     if (extent.length == kSectorCoverageBytes) {
-      sector = BlockTable::ModifiedSector();
+      sector = table_.make_replacement_sector();
     } else {
       handle_damage_(volume_id, round_outwards(extent, kSectorCoverageBytes));
     }

@@ -12,6 +12,7 @@
 
 #include "journal/block_table.h"
 #include "journal/extents.h"
+#include "journal/image_overlay.h"
 
 namespace tidemark::journal {
 
@@ -54,8 +55,8 @@ class BlockStore {
   // Returns the first run of written blocks at or after the aligned `offset`, which is empty if there is none. A run of
   // data has at most `maximum_data_bytes`, and any other at most 1 GiB.
   Result<BlockRun> find_next_run(VolumeId volume_id, uint64_t offset, uint64_t maximum_data_bytes);
-  // For these two, see BlockTable.
-  Status load_revision() { return table_.load_revision(); }
+  // For these two, see ImageOverlay.
+  Result<bool> load_revision(VolumeId volume_id);
   uint64_t get_revision();
   std::optional<ChunkDescriptor> find_next_chunk(VolumeId volume_id, uint64_t offset) const {
     return table_.find_next_chunk(volume_id, offset);
@@ -72,6 +73,8 @@ class BlockStore {
   Status mark_lost(VolumeId volume_id, Extent extent);
   // See ImageOverlay::repair_block.
   Result<bool> repair_block(VolumeId volume_id, uint64_t offset, ByteSpan source);
+  // If the table sector of the aligned `offset` is corrupt, replaces it at once by one with the blocks of `runs`.
+  Status replace_sector(VolumeId volume_id, uint64_t offset, std::span<const ImageOverlay::Run> runs);
   Status flush();
   // Frees the data of the chunk that contains `offset`, which must not be read again.
   Status deallocate_chunk(VolumeId volume_id, uint64_t offset);

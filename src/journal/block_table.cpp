@@ -35,15 +35,6 @@ Status BlockTable::load() {
   return directory_.sync();
 }
 
-Status BlockTable::load_revision() {
-  SectorPage page;
-  for (uint64_t sector_number = 0; sector_number < allocated_chunk_count_ * kSectorsPerChunk; ++sector_number) {
-    ASSIGN_OR_RETURN(const TableSector sector, read_sector(sector_number, page));
-    commit_count_total_ += sector.commit_count;
-  }
-  return {};
-}
-
 std::map<std::string, uint64_t> BlockTable::list_file_sizes() const {
   std::map<std::string, uint64_t> sizes{
       {directory_.get_path(kDirectoryName), chunk_numbers_.size() * sizeof(ChunkDescriptor)}};

@@ -67,9 +67,14 @@ class BlockTable {
 
   Status create();
   Status load();
-  // Reads every sector to initialize the revision, which rises with each commit that changes the table: the number of
-  // chunks plus the commit counts of their sectors. Call it before any change.
-  Status load_revision();
+  // The revision rises with each commit that changes the table: it is the number of chunks plus the commit counts of
+  // their sectors. The caller passes the sum of the stored counts before any change.
+  void set_commit_count_total(uint64_t total) { commit_count_total_ = total; }
+  // Returns an empty sector in place of a corrupt one. Its count is high enough to keep the stored revision from
+  // falling.
+  ModifiedSector make_replacement_sector() const {
+    return {.current = {.commit_count = commit_count_total_ + UINT32_MAX}};
+  }
   uint64_t get_revision() const { return chunk_numbers_.size() + commit_count_total_; }
   // Returns the path and the minimum size of each file, given that every change is committed.
   std::map<std::string, uint64_t> list_file_sizes() const;

@@ -10,6 +10,7 @@ namespace journal {
 namespace {
 
 constexpr VolumeId kOverlayVolumeId = 0;
+static_assert(ImageOverlay::kSectorBytes == kSectorCoverageBytes);
 
 class BlockStoreOverlay final : public ImageOverlay {
  public:
@@ -51,7 +52,11 @@ class BlockStoreOverlay final : public ImageOverlay {
     return std::exchange(damaged_extents_, {}).list_extents();
   }
 
-  Status load_revision() override { return store_->load_revision(); }
+  Status replace_sector(uint64_t offset, std::span<const Run> runs) override {
+    return store_->replace_sector(kOverlayVolumeId, offset, runs);
+  }
+
+  Result<bool> load_revision() override { return store_->load_revision(kOverlayVolumeId); }
   uint64_t get_revision() override { return store_->get_revision(); }
 
   Result<Run> read_next_run(uint64_t offset, uint64_t maximum_bytes) override {

@@ -22,6 +22,9 @@ class ImageOverlay {
   // volume, up to the next multiple of 4 KiB.
   using BaseReader = std::function<Status(uint64_t offset, MutableByteSpan destination)>;
 
+  // The blocks that one unit of metadata describes.
+  static constexpr uint64_t kSectorBytes = uint64_t{256} << 10;
+
   // Consecutive written blocks of one kind. The extent is empty at the end of the overlay.
   struct Run {
     Extent extent;
@@ -44,11 +47,14 @@ class ImageOverlay {
   // Rewrites the block at `offset` if it is corrupt: with `source`, or as lost if that is empty. Returns false if
   // `source` does not have the block's checksum, and kCorruption if the block's metadata is damaged.
   virtual Result<bool> repair_block(uint64_t offset, ByteSpan source) = 0;
+  // If the metadata of the kSectorBytes at the aligned `offset` is corrupt, makes `runs` the written blocks there.
+  virtual Status replace_sector(uint64_t offset, std::span<const Run> runs) = 0;
   // Returns the extents in which reads have failed a checksum since the last call. Does no I/O.
   virtual std::vector<Extent> take_damaged_extents() = 0;
   // Returns a number that each flush of a change raises, so that files of an earlier state have a lower one. Call
   // load_revision once before it and before any write; that reads all metadata.
-  virtual Status load_revision() = 0;
+  // It returns false if some is corrupt, which leaves the revision unknown. check_files then covers all data.
+  virtual Result<bool> load_revision() = 0;
   virtual uint64_t get_revision() = 0;
   // Reads the first run at or after the aligned `offset`, with at most `maximum_bytes` of data.
   virtual Result<Run> read_next_run(uint64_t offset, uint64_t maximum_bytes) = 0;

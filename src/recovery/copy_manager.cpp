@@ -125,6 +125,7 @@ void CopyManager::update_copies() {
     }
   }
   for (const auto& [stream_id, group_id] : group_ids_) review_copy(stream_id, group_id, specs_by_id[group_id]);
+  has_started_copies_ = true;
   notify_copies();
 }
 
@@ -161,15 +162,19 @@ void CopyManager::review_copy(StreamId stream_id, uint64_t group_id, const pb::G
   if (deleting_streams_.contains(stream_id)) return;
   if (context_.mirror.get_key_revision(kDeletedGroupPrefix + format_id(group_id)) != 0) {
     tasks_.spawn(delete_copy(stream_id, DeletionProof::kGroupTombstone));
-  } else if (spec == nullptr) {
-    if (!unknown_group_ids_.insert(group_id).second) return;
-    context_.events.record_event(
-        "", "copies_unknown",
-        fmt::format("etcd does not know the group of {}/{}-*; those copies stay on the disk, and are "
-                    "used again if the etcd that knows them returns",
-                    copies_directory_, format_id(group_id)));
-  } else if (const pb::StreamSpec* stream = find_stream(*spec, stream_id); stream == nullptr) {
-    tasks_.spawn(delete_copy(stream_id, DeletionProof::kStreamRemoved));
+  } else if (const pb::StreamSpec* stream = spec == nullptr ? nullptr : find_stream(*spec, stream_id);
+             stream == nullptr) {
+    // A specification from before the stream's creation lacks it too, but that etcd has no holder of it.
+    const bool was_known = copies_.contains(stream_id) ||
+                           context_.mirror.get_key_revision(get_holder_key(stream_id, context_.config.name)) != 0;
+    if (spec != nullptr && was_known) {
+      tasks_.spawn(delete_copy(stream_id, DeletionProof::kStreamRemoved));
+    } else if (unknown_stream_ids_.insert(stream_id).second) {
+      context_.events.record_event("", "copies_unknown",
+                                   fmt::format("etcd does not know the copy in {}; it stays on the disk, and is used "
+                                               "again if the etcd that knows it returns",
+                                               get_copy_directory(stream_id)));
+    }
   } else if (copies_.contains(stream_id) && is_replaced(*stream)) {
     tasks_.spawn(delete_if_confirmed(stream_id));
   }

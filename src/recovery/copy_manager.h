@@ -22,6 +22,8 @@ class CopyManager {
 
   CopyResources& get_resources() { return resources_; }
   std::vector<StreamCopy*> list_group_copies(const std::string& group) const;
+  // Whether it has started every copy of its disk that etcd knows.
+  bool has_started_copies() const { return has_started_copies_; }
   // These return kWrongNode if there is none. The pointers are valid until the caller suspends.
   Result<StreamCopy*> find_copy(StreamId stream_id) const;
   Result<Primary*> find_primary(StreamId stream_id) const;
@@ -32,7 +34,7 @@ class CopyManager {
  private:
   enum class DeletionProof : uint8_t {
     kGroupTombstone,
-    kStreamRemoved,         // From a specification that the EtcdGuard has accepted.
+    kStreamRemoved,         // From a specification that is known to have had it.
     kReplacementConfirmed,  // By the running primary.
   };
 
@@ -56,8 +58,9 @@ class CopyManager {
   CopyResources resources_;
   std::map<StreamId, uint64_t> group_ids_;  // Of every copy that runs or has a directory.
   std::set<StreamId> deleting_streams_;     // Also while a confirmation is requested.
-  std::set<uint64_t> unknown_group_ids_;    // Those that have been reported.
+  std::set<StreamId> unknown_stream_ids_;   // Those that have been reported.
   bool has_assigned_copy_ = false;          // etcd names this appliance for a stream of which it has data.
+  bool has_started_copies_ = false;
   bool is_owner_recorded_ = false;
   EtcdGuard etcd_guard_{context_};
   Copies copies_;

@@ -151,8 +151,7 @@ Task<ReplyResult<pb::ConfirmReplacement>> Primary::confirm_replacement(pb::Confi
   std::vector<std::string> current_copies = replicator_.list_current_backups();
   current_copies.push_back(context_.get_appliance_name());
   const auto is_current = [&](const std::string& name) { return contains_name(current_copies, name); };
-  const bool is_damaged = store_.get_damage() || store_.has_repair_request() ||
-                          !std::ranges::all_of(store_.list_overlay_damages(), &OverlayDamage::has_no_source);
+  const bool is_damaged = store_.get_damage() || store_.has_repair_request() || !store_.list_overlay_damages().empty();
   if (is_damaged || request.progress().view() > replicator_.get_view() ||
       !std::ranges::all_of(context_.list_placement(), is_current)) {
     co_return make_error(ErrorCode::kUnavailable, "the copies of the placement do not replace one of view={} yet",

@@ -113,6 +113,7 @@ Task<ReplyResult<pb::Replicate>> replicate(CopyManager& copies, pb::Replicate re
 
 Task<ReplyResult<pb::GetCopyProgress>> get_copy_progress(CopyManager& copies, pb::GetCopyProgress request,
                                                          CallContext& /*call*/) {
+  if (!copies.has_started_copies()) co_return make_error(ErrorCode::kUnavailable, "the appliance is starting");
   CO_ASSIGN_OR_RETURN(StreamCopy* const copy, copies.find_copy(request.stream_id()));
   co_return copy->get_progress(request);
 }

@@ -150,7 +150,14 @@ Task<Status> StreamCopy::resolve_previous_copy() {
 }
 
 Task<Result<std::optional<ViewProposal>>> StreamCopy::propose_view(Versioned<pb::CopySet> copy_set, bool is_member) {
-  if (!is_reconciled() || !copy_set.exists()) CO_RETURN_IF_ERROR(store_.check_mirror_is_recent());
+  if (!is_reconciled() || !copy_set.exists()) {
+    const pb::CopyProgress progress = store_.get_progress();
+    CO_RETURN_IF_ERROR(store_.check_generation_is_known());
+    if (progress.view() > copy_set->view() && progress.history_id() == copy_set->history_id()) {
+      co_return co_await propose_later_view(context_, *copy_set, progress);
+    }
+    CO_RETURN_IF_ERROR(store_.check_mirror_is_recent());
+  }
   if (!copy_set.exists()) co_return propose_creation(context_);
   if (!is_member || !is_reconciled())
     co_return co_await propose_reconciliation(context_, *copy_set, store_.get_progress());
@@ -303,11 +310,11 @@ Task<Result<Buffer>> StreamCopy::answer_repair_query(pb::QueryCopy request) {
   const bool is_member = contains_name(context_.get_copy_set()->in_sync(), context_.get_appliance_name());
   request.set_is_copy_outdated(!is_member || !is_reconciled());
   if (store_.has_previous_copy()) co_return co_await store_.query_previous_copy(std::move(request));
-  if (store_.get_progress().history_id() != request.history_id()) {
-    CO_RETURN_IF_ERROR(co_await store_.drain());  // The store looks blank while it is being reopened.
-    const bool is_blank = !store_.has_previous_copy() && store_.get_progress().history_id() != request.history_id();
-    co_return make_error(is_blank ? ErrorCode::kNotFound : ErrorCode::kUnavailable, "the copy has no data");
-  }
+  const pb::CopyProgress progress = store_.get_progress();
+  // A disk that has never been current may stand in for one that is not mounted.
+  if (progress.view() == 0) co_return make_error(ErrorCode::kUnavailable, "its disk is empty or not mounted");
+  if (progress.history_id() != request.history_id())
+    co_return make_error(ErrorCode::kNotFound, "the copy has another history");
   if (request.has_repair_request() && is_member && !is_reconciled()) {
     co_return make_error(ErrorCode::kUnavailable, "the copy is not current yet");
   }
@@ -380,10 +387,11 @@ pb::WatchCopies::Reply::Copy StreamCopy::build_report(Gsn first_range_end) {
   if (session_) report.set_replica_bytes(session_->get_received_bytes());  // Of an unfinished snapshot.
   if (!store_.is_ready()) return report;
 
+  // The group of a sole member is degraded or has one copy anyway, and an image's damage does not prevent a failover.
+  const bool awaits_overlay_repair = copy_set->in_sync_size() > 1 && overlay_repairer_.has_pending_repair();
   report.set_is_in_sync(is_reconciled() && contains_name(copy_set->in_sync(), context_.get_appliance_name()) &&
-                        !store_.get_damage() && !store_.has_repair_request() &&
-                        !overlay_repairer_.has_pending_repair() && store_.check_writable() &&
-                        context_.appliance.membership.is_fit(context_.get_appliance_name()));
+                        !store_.get_damage() && !store_.has_repair_request() && !awaits_overlay_repair &&
+                        store_.check_writable() && context_.appliance.membership.is_fit(context_.get_appliance_name()));
   const JournalUsage usage = store_.get_files().get_journal().get_usage();
   report.set_log_bytes(usage.log_bytes);
   report.set_replica_bytes(usage.replica_bytes);

@@ -3,11 +3,12 @@
 
 #include <string>
 
+#include "control/keys.h"
+
 namespace tidemark {
 
 inline const std::string kInventoryPrefix = "hosts/";                      // + host: pb::HostInventory
 inline const std::string kInventoryRequestPrefix = "inventory-requests/";  // + host: empty; its revision counts
-inline const std::string kOrderingPrefix = "ordering/";                    // + group: pb::OrderingRecord
 inline const std::string kReportPrefix = "reports/";  // + group: the durable part of the last pb::RecoveryReport
 inline const std::string kAttachmentPrefix = "attachments/";  // + group + "/" + host: pb::AttachmentRecord
 

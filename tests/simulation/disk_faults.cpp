@@ -137,6 +137,7 @@ Task<> mount_disks_late(Simulation& simulation) {
   spdlog::info("simulation_late_mount are_swapped={}", are_swapped);
   std::vector<UndoGuard> outages = crash_nodes(nodes, CrashKind::kPowerLoss);
   std::vector<MemoryFileSystem::Snapshot> disks;
+  disks.reserve(nodes.size());
   for (Node* node : nodes) disks.push_back(node->get_disk().take_snapshot(Node::kDataDirectory));
   for (size_t index = 0; index < nodes.size(); ++index) {
     nodes[index]->get_disk().restore_snapshot(

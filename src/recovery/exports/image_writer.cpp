@@ -32,6 +32,15 @@ Task<Result<uint64_t>> ImageWriter::apply_writes(std::vector<OverlayWrite> write
     CO_ASSIGN_OR_RETURN(std::vector<OverlayWrite> parts, co_await align_write(std::move(write)));
     std::ranges::move(parts, std::back_inserter(aligned_writes));
   }
+  // A write into a corrupt table sector would make the whole overlay incomplete, so it waits for the repair.
+  Status table_status = co_await store_.run_with_files([aligned_writes](CopyFiles& files) -> Status {
+    for (const OverlayWrite& write : aligned_writes)
+      RETURN_IF_ERROR(files.get_overlays().check_table(write.overlay_id, write.extent));
+    return {};
+  });
+  if (has_error_code(table_status, ErrorCode::kIoError)) store_.close(table_status.error());
+  if (!table_status && is_media_error(table_status.error())) table_status.error().code = ErrorCode::kUnavailable;
+  CO_RETURN_IF_ERROR(table_status);
   // A refusal must precede the record, or the repeated request would count as applied.
   CO_RETURN_IF_ERROR(store_.check_ready());
   for (const OverlayWrite& write : aligned_writes) {

@@ -354,6 +354,11 @@ Task<Status> BackupLink::copy_overlays(const pb::StartSession::Reply& backup_sta
   OverlayTransfer transfer(context_, store_, window_, *sender_, backup_);
   auto lock = co_await window_.overlay_mutex.acquire();
   CO_RETURN_IF_ERROR(store_.check_ready());
+  if (auto missing_states = list_missing_unlisted_overlays(store_, backup_state.overlays());
+      progress_.is_member() && !missing_states.empty()) {
+    CO_RETURN_IF_ERROR(co_await store_.write_overlays({}, 0, std::move(missing_states)));
+    CO_RETURN_IF_ERROR(store_.check_ready());
+  }
   if (transfer.select_overlays(backup_state.overlays())) {
     progress_.set_overlay_state(OverlayState::kCopying);
     lock = {};

@@ -131,6 +131,18 @@ Task<Result<uint64_t>> OverlayTransfer::copy_unwritten_blocks(pb::OverlayId over
   co_return write->extent.get_end();
 }
 
+std::vector<pb::OverlayState> list_missing_unlisted_overlays(const CopyStore& store,
+                                                             const OverlayStates& backup_states) {
+  std::vector<pb::OverlayState> missing_states;
+  for (const pb::OverlayState& state : backup_states) {
+    const bool is_unlisted =
+        state.table_revision() == 0 && state.version() != 0 && !state.is_exact() && !state.is_incomplete();
+    if (!is_unlisted || store.get_files().get_overlays().find_overlay(state.id()) != nullptr) continue;
+    missing_states.emplace_back(state).set_is_incomplete(true);
+  }
+  return missing_states;
+}
+
 Status check_overlays_are_dispensable(const CopyStore& store, const OverlayStates& backup_states) {
   RETURN_IF_ERROR(store.check_ready());
   for (const OverlayDamage& damage : store.get_files().get_overlays().list_damages()) {

@@ -45,6 +45,10 @@ class OverlayTransfer {
   std::set<std::string> damaged_overlays_;
 };
 
+// Returns, as incomplete, the overlays that a member with `backup_states` has from before overlays were listed, and
+// that `store` lacks.
+std::vector<pb::OverlayState> list_missing_unlisted_overlays(const CopyStore& store,
+                                                             const OverlayStates& backup_states);
 // Fails while a backup with `backup_states` has an overlay that `store` needs as a replacement.
 Status check_overlays_are_dispensable(const CopyStore& store, const OverlayStates& backup_states);
 

@@ -113,6 +113,30 @@ Task<ReplyResult<pb::GetCopyProgress>> poll_member(CopyContext& context, std::st
   co_return co_await context.get_route(member, ChannelClass::kControl).call(request, kPollTimeout);
 }
 
+Task<Result<std::optional<ViewProposal>>> propose_later_view(CopyContext& context, pb::CopySet copy_set,
+                                                             pb::CopyProgress own_progress) {
+  const std::string& own_name = context.get_appliance_name();
+  for (const pb::ApplianceRecord& appliance : context.appliance.membership.list_appliances()) {
+    if (appliance.name() == own_name) continue;
+    const auto answer = co_await poll_member(context, appliance.name(), 0);
+    if (!answer && answer.error().code != ErrorCode::kWrongNode) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "etcd is older than this copy, and appliance={0} may have a newer one; start it, or run "
+                           "`tidemark appliance remove {0}`",
+                           appliance.name());
+    }
+    if (answer && answer->progress().history_id() == own_progress.history_id() &&
+        std::pair(get_rank(answer->progress()), appliance.name()) > std::pair(get_rank(own_progress), own_name)) {
+      co_return std::nullopt;
+    }
+  }
+  copy_set.set_view(own_progress.view());
+  ViewProposal proposal =
+      make_proposal(context, std::move(copy_set), {own_name}, "it has the latest view, which etcd lacks");
+  proposal.marked_overlay_version = context.commit_marker.read_overlay_version();
+  co_return proposal;
+}
+
 Task<bool> has_reconciled_member(CopyContext& context, pb::CopySet copy_set) {
   ReconciliationPoll poll(copy_set);
   poll.record_answer(context.get_appliance_name(), {});

@@ -34,6 +34,10 @@ std::optional<ViewProposal> propose_creation(CopyContext& context);
 Task<Result<std::optional<ViewProposal>>> propose_reconciliation(CopyContext& context, pb::CopySet copy_set,
                                                                  pb::CopyProgress own_progress);
 
+// For a copy with a later view than `copy_set`, which is from a restored etcd and may name any members. Polls every
+// appliance, and proposes that the most recent copy continue alone.
+Task<Result<std::optional<ViewProposal>>> propose_later_view(CopyContext& context, pb::CopySet copy_set,
+                                                             pb::CopyProgress own_progress);
 // Whether another member answers a poll as reconciled.
 Task<bool> has_reconciled_member(CopyContext& context, pb::CopySet copy_set);
 

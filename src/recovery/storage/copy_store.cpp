@@ -141,15 +141,23 @@ bool CopyStore::has_unreadable_sectors() const {
   return io_error_count_ >= kRecurringErrorCount && context_.get_time() - io_error_time_ <= kRecurringErrorInterval;
 }
 
-Status CopyStore::check_mirror_is_recent() const {
-  const uint64_t view = context_.get_copy_set()->view();
+Status CopyStore::check_generation_is_known() const {
   const uint32_t generation = context_.get_group_spec()->generation();
   const uint32_t stored_generation = get_generation(durable_position_.epoch);
-  if (state_.view() <= view && stored_generation <= generation) return {};
-  return make_error(ErrorCode::kUnavailable,
-                    "the copy has view={} and generation={}, but etcd has only view={} and generation={}; start the "
-                    "recovery site's etcd on its current data",
-                    state_.view(), stored_generation, view, generation);
+  if (stored_generation <= generation) return {};
+  return make_error(
+      ErrorCode::kUnavailable,
+      "the copy has generation={}, but etcd has only generation={}; start the recovery site's etcd on its current data",
+      stored_generation, generation);
+}
+
+Status CopyStore::check_mirror_is_recent() const {
+  const uint64_t view = context_.get_copy_set()->view();
+  if (state_.view() <= view) return check_generation_is_known();
+  return make_error(
+      ErrorCode::kUnavailable,
+      "the copy has view={}, but etcd has only view={}; start the recovery site's etcd on its current data",
+      state_.view(), view);
 }
 
 Task<Status> CopyStore::drain() {

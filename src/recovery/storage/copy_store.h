@@ -34,7 +34,8 @@ class CopyStore {
   Task<Status> open();
   // Empty unless the store is blank because of an error.
   const std::string& get_open_error() const { return open_error_; }
-  // Fails if the copy has a view or a generation that the mirror lacks.
+  // These fail if the copy has a generation that the mirror lacks, and the second also for such a view.
+  Status check_generation_is_known() const;
   Status check_mirror_is_recent() const;
   // Waits for the queued batches and all operations in progress.
   Task<Status> drain();

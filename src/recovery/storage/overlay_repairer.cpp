@@ -1,6 +1,7 @@
 #include "recovery/storage/overlay_repairer.h"
 
 #include "io/ticks.h"
+#include "journal/extents.h"
 #include "recovery/storage/repair_sources.h"
 
 namespace tidemark {
@@ -72,34 +73,79 @@ void OverlayRepairer::record_new_damages(const std::vector<OverlayDamage>& damag
 
 Task<> OverlayRepairer::repair_overlay(OverlayDamage damage) {
   const pb::OverlayId& overlay_id = damage.state.id();
-  uint64_t repaired_count = 0;
-  uint64_t lost_count = 0;
+  BlockCounts counts;
   if (damage.corrupt_extents.empty()) {
     const Result<bool> is_replaced =
         co_await try_sources(std::bind_front(&OverlayRepairer::replace_overlay, this, damage.state));
     if (!store_.is_ready()) co_return;
     store_.get_files().get_overlays().set_has_no_source(overlay_id, is_replaced == false);
-    repaired_count += is_replaced == true ? 1 : 0;
+    counts.repaired_count += is_replaced == true ? 1 : 0;
   }
   for (const Extent extent : damage.corrupt_extents) {
-    for (uint64_t offset = extent.offset; offset < extent.get_end(); offset += kOverlayBlockBytes) {
-      const Result<bool> is_repaired =
-          co_await try_sources(std::bind_front(&OverlayRepairer::fetch_block, this, overlay_id, offset));
-      if (is_repaired == true) ++repaired_count;
-      if (is_repaired == false && co_await write_block(overlay_id, offset, {})) ++lost_count;
+    for (const Extent part : journal::split_extent(extent, ImageOverlay::kSectorBytes)) {
+      const Status table_status = co_await store_.run_with_files(
+          [overlay_id, part](CopyFiles& files) { return files.get_overlays().check_table(overlay_id, part); });
+      if (table_status) {
+        co_await repair_blocks(overlay_id, part, counts);
+      } else if (table_status.error().code == ErrorCode::kCorruption) {
+        std::ignore = co_await repair_sector(damage.state, round_down(part.offset, ImageOverlay::kSectorBytes), counts);
+      }
     }
   }
-  if (repaired_count != 0) {
+  if (counts.repaired_count != 0) {
     TIDEMARK_PROBE("copy_overlay_repaired");
     ++repair_count_;
     context_.record_event("copy_repaired",
                           fmt::format("the writes to image={} were repaired from another copy", overlay_id.image_id()));
   }
-  if (lost_count != 0) {
+  if (counts.lost_count != 0) {
     context_.record_event("blocks_lost",
                           fmt::format("block_count={} corrupt blocks of image={} had no other copy and are unreadable",
-                                      lost_count, overlay_id.image_id()));
+                                      counts.lost_count, overlay_id.image_id()));
   }
+}
+
+Task<> OverlayRepairer::repair_blocks(pb::OverlayId overlay_id, Extent extent, BlockCounts& counts) {
+  for (uint64_t offset = extent.offset; offset < extent.get_end(); offset += kOverlayBlockBytes) {
+    const Result<bool> is_repaired =
+        co_await try_sources(std::bind_front(&OverlayRepairer::fetch_block, this, overlay_id, offset));
+    if (is_repaired == true) ++counts.repaired_count;
+    if (is_repaired == false && co_await write_block(overlay_id, offset, {})) ++counts.lost_count;
+  }
+}
+
+Task<Status> OverlayRepairer::fetch_run(pb::OverlayState state, uint64_t offset, std::vector<ImageOverlay::Run>& runs,
+                                        std::string source) {
+  CO_ASSIGN_OR_RETURN(
+      const auto writes,
+      co_await fetch_blocks(std::move(source), make_request(state.id(), offset, kOverlayBlockBytes, state.version())));
+  if (writes.empty() || writes.front().extent.offset != offset) co_return Status();
+  if (writes.front().is_lost) co_return make_error(ErrorCode::kLostData, "the copy has lost the block too");
+  runs.push_back({{offset, kOverlayBlockBytes}, writes.front().data});
+  co_return Status();
+}
+
+Task<Status> OverlayRepairer::repair_sector(pb::OverlayState state, uint64_t offset, BlockCounts& counts) {
+  std::vector<ImageOverlay::Run> runs;
+  uint64_t lost_count = 0;
+  for (const Extent block : journal::split_extent({offset, ImageOverlay::kSectorBytes}, kOverlayBlockBytes)) {
+    const auto fetch = std::bind_front(&OverlayRepairer::fetch_run, this, state, block.offset, std::ref(runs));
+    CO_ASSIGN_OR_RETURN(bool is_fetched, co_await try_sources(fetch));
+    if (!is_fetched && lost_count == 0 && !list_repair_sources(context_).empty()) {
+      // The write of this version may still be on its way to the other copies.
+      co_await sleep_for(context_.runtime, kPollInterval);
+      CO_ASSIGN_OR_RETURN(is_fetched, co_await try_sources(fetch));
+    }
+    if (is_fetched) continue;
+    runs.push_back({.extent = block, .is_lost = true});
+    ++lost_count;
+  }
+  counts.repaired_count += ImageOverlay::kSectorBytes / kOverlayBlockBytes - lost_count;
+  counts.lost_count += lost_count;
+  co_return handle_local_error(
+      store_, co_await store_.run_with_files([overlay_id = state.id(), offset, runs](CopyFiles& files) {
+        return files.get_overlays().replace_sector(overlay_id, offset, runs);
+      }));
 }
 
 Task<Result<bool>> OverlayRepairer::try_sources(std::function<Task<Status>(std::string)> attempt) {

@@ -88,6 +88,11 @@ void OverlaySet::Entry::mark_incomplete(std::string cause) {
   is_modified = true;
 }
 
+void OverlaySet::Entry::collect_corrupt_extents() {
+  if (!overlay) return;
+  for (const Extent extent : overlay->take_damaged_extents()) corrupt_extents.add(extent);
+}
+
 OverlaySet::OverlaySet(FileSystem& file_system, std::string copy_directory, std::shared_ptr<JournalCache> cache,
                        BaseReader read_base)
     : file_system_(file_system),
@@ -125,18 +130,19 @@ Status OverlaySet::load_overlay(Entry& entry, bool has_directory) {
     return {};
   }
   ASSIGN_OR_RETURN(entry.overlay, overlay);
-  const Status status = entry.overlay->load_revision();
-  if (has_error_code(status, ErrorCode::kCorruption)) {
-    entry.damage = status.error().message;  // The blocks of its other sectors stay readable.
-    return {};
-  }
-  RETURN_IF_ERROR(status);
+  ASSIGN_OR_RETURN(const bool has_revision, entry.overlay->load_revision());
   const uint64_t revision = entry.overlay->get_revision();
-  if (revision != entry.state.table_revision()) entry.state.set_is_exact(false);
-  if (revision < entry.state.table_revision()) {
+  if (!has_revision || revision != entry.state.table_revision()) entry.state.set_is_exact(false);
+  if (has_revision && revision < entry.state.table_revision()) {
     entry.mark_incomplete(
         fmt::format("their files have revision={}, below revision={}", revision, entry.state.table_revision()));
+    return {};
   }
+  // An unlisted overlay without blocks is from a first write that was never flushed.
+  if (revision == 0 && !entry.state.is_exact()) entry.state.set_version(0);
+  Status status = entry.overlay->check_files();
+  if (!has_error_code(status, ErrorCode::kCorruption)) return status;
+  entry.damage = status.error().message;  // The blocks of its other files stay readable.
   return {};
 }
 
@@ -241,7 +247,9 @@ void OverlaySet::apply_state(const pb::OverlayState& state) {
 void OverlaySet::define_version(uint64_t version) {
   const std::scoped_lock lock(directory_mutex_, mutex_);
   for (auto& [name, entry] : entries_) {
-    if (entry.state.is_exact() || entry.damage) continue;
+    // The other copies supply a table sector only for a version that they have.
+    entry.collect_corrupt_extents();
+    if (entry.state.is_exact() || entry.damage || !entry.corrupt_extents.is_empty()) continue;
     entry.state.set_version(version);
     entry.state.set_is_exact(true);
     entry.is_modified = true;
@@ -350,15 +358,38 @@ Result<bool> OverlaySet::repair_block(const pb::OverlayId& overlay_id, uint64_t 
   if (found == entries_.end() || !found->second.overlay) return true;
   Entry& entry = found->second;
   const Result<bool> is_repaired = entry.overlay->repair_block(offset, source);
-  if (!has_error_code(is_repaired, ErrorCode::kCorruption) && !is_repaired.value_or(false)) return is_repaired;
+  if (has_error_code(is_repaired, ErrorCode::kCorruption))
+    return make_error(ErrorCode::kUnavailable, "the table is corrupt too");
+  if (!is_repaired.value_or(false)) return is_repaired;
   {
     const std::scoped_lock lock(mutex_);
-    if (!is_repaired) entry.damage = is_repaired.error().message;
     if (source.empty()) entry.state.set_is_exact(false);
     entry.corrupt_extents.remove({offset, kOverlayBlockBytes});
   }
   RETURN_IF_ERROR(commit_entry(entry));
   return true;
+}
+
+Status OverlaySet::check_table(const pb::OverlayId& overlay_id, Extent extent) {
+  const std::shared_ptr<ImageOverlay> overlay = find_overlay(overlay_id).value_or(nullptr);
+  if (overlay) RETURN_IF_ERROR(overlay->list_unwritten_extents(extent));
+  return {};
+}
+
+Status OverlaySet::replace_sector(const pb::OverlayId& overlay_id, uint64_t offset,
+                                  const std::vector<ImageOverlay::Run>& runs) {
+  const std::scoped_lock directory_lock(directory_mutex_);
+  const auto found = entries_.find(format_overlay_id(overlay_id));
+  if (found == entries_.end() || !found->second.overlay || found->second.state.is_incomplete()) return {};
+  Entry& entry = found->second;
+  RETURN_IF_ERROR(entry.overlay->replace_sector(offset, runs));
+  {
+    const std::scoped_lock lock(mutex_);
+    entry.state.set_is_exact(false);
+    entry.collect_corrupt_extents();
+    entry.corrupt_extents.remove({offset, ImageOverlay::kSectorBytes});
+  }
+  return commit_entry(entry);
 }
 
 Result<uint64_t> OverlaySet::begin_replacement(const pb::OverlayId& overlay_id) {
@@ -424,7 +455,7 @@ std::vector<OverlayDamage> OverlaySet::list_damages() {
     if (entry.damage) {
       damages.push_back({entry.state, *entry.damage, {}, entry.has_no_source});
     } else if (entry.overlay) {
-      for (const Extent extent : entry.overlay->take_damaged_extents()) entry.corrupt_extents.add(extent);
+      entry.collect_corrupt_extents();
       if (entry.corrupt_extents.is_empty()) continue;
       damages.push_back({entry.state, "a block fails its checksum", entry.corrupt_extents.list_extents()});
     }

@@ -27,7 +27,7 @@ struct OverlayWrite {
 struct OverlayDamage {
   pb::OverlayState state;
   std::string cause;
-  // Without these, the overlay's metadata is damaged, and it needs a replacement.
+  // Blocks and table sectors. Without these, the overlay's files are missing or old, and it needs a replacement.
   std::vector<Extent> corrupt_extents;
   bool has_no_source = false;  // At the last attempt, no copy had a replacement.
 };
@@ -65,6 +65,10 @@ class OverlaySet {
 
   // See ImageOverlay::repair_block. An empty `source` gives the block up.
   Result<bool> repair_block(const pb::OverlayId& overlay_id, uint64_t offset, ByteSpan source);
+  // kCorruption if the table is corrupt within the aligned `extent`, which records that damage.
+  Status check_table(const pb::OverlayId& overlay_id, Extent extent);
+  // See ImageOverlay::replace_sector.
+  Status replace_sector(const pb::OverlayId& overlay_id, uint64_t offset, const std::vector<ImageOverlay::Run>& runs);
   // A replacement begins empty, and receives new writes while `fill_replacement` adds the other blocks from a copy that
   // has at least the returned version. It ends with an empty `writes`. kConflict if it must begin again.
   Result<uint64_t> begin_replacement(const pb::OverlayId& overlay_id);
@@ -83,6 +87,7 @@ class OverlaySet {
   struct Entry {
     Error make_damage_error() const;
     void mark_incomplete(std::string cause);
+    void collect_corrupt_extents();
 
     pb::OverlayState state;
     size_t list_index = 0;

@@ -1,5 +1,4 @@
 // Stored data outlasts disks that are mounted late, and an etcd that is empty, old or the other site's.
-#include "control/incarnation.pb.h"
 #include "recovery_site.h"
 
 namespace tidemark {
@@ -96,9 +95,7 @@ TEST_F(DataRetentionTest, EtcdOfTheSourceSiteIsRefused) {
   const StoreSnapshot data = etcd_.read_prefix("");
   for (const char* name : {"a", "b", "c"}) crash_node(name);
   etcd_.erase_data();
-  pb::IncarnationRecord source_appliance;
-  source_appliance.set_site("source");
-  put_value(kIncarnationPrefix + "source0", source_appliance);
+  put_value(kOrderingPrefix + kGroup, pb::CopySet());
   put_value(kGroupPrefix + kGroup, spec_);
   for (const char* name : {"a", "b", "c"}) start_node(name);
   world_.scheduler.run_for(20s);
@@ -108,6 +105,37 @@ TEST_F(DataRetentionTest, EtcdOfTheSourceSiteIsRefused) {
   etcd_.restore_data(data);
   wait_for_members("a", {"a", "b"});
   expect_copies(2, get_last_gsn());
+}
+
+TEST_F(DataRetentionTest, AcceptedOldEtcdContinuesFromTheCopyWithTheLatestView) {
+  const StoreSnapshot old_data = etcd_.read_prefix("");
+  crash_node("a");
+  write_blocks(10);
+  move_copies({"c"});
+  write_blocks(10);
+  for (const char* name : {"a", "b", "c"}) {
+    crash_node(name);
+    ASSERT_TRUE(get_node(name).disk.remove_path("/data/etcd-progress"));
+  }
+  etcd_.restore_data(old_data);
+  for (const char* name : {"a", "b", "c"}) start_node(name);
+  world_.scheduler.run_for(1min);
+  wait_for_members("a", {"a", "b"});
+  expect_copies(2, get_last_gsn());
+}
+
+TEST_F(DataRetentionTest, OldEtcdWithoutAProgressFileDeletesNoLaterStream) {
+  write_blocks(20);
+  for (const char* name : {"a", "b", "c"}) {
+    crash_node(name);
+    ASSERT_TRUE(get_node(name).disk.remove_path("/data/etcd-progress"));
+  }
+  etcd_.erase_data();
+  spec_.clear_streams();
+  put_value(kGroupPrefix + kGroup, spec_);
+  start_node("a");
+  world_.scheduler.run_for(20s);
+  EXPECT_TRUE(has_copy_state("a"));
 }
 
 // The parameters are whether the appliances restart, and whether the restore raises etcd's revision.

@@ -86,6 +86,18 @@ INSTANTIATE_TEST_SUITE_P(ReplicaAndLog, LostDataTest, testing::Values(150, 190))
 
 using RepairableDataTest = RecoverySiteTest;
 
+TEST_F(RepairableDataTest, OnlyHolderKeepsTrimmingWithoutAnOperator) {
+  set_placement({"a"});
+  world_.scheduler.run_for(5s);
+  write_blocks(20);
+  ASSERT_GT(corrupt_block("a", 10), 0);
+  world_.scheduler.run_for(1min);
+  EXPECT_TRUE(has_event("blocks_lost"));
+  write_blocks(200);
+  trim_log({{kTerm, 20}});
+  expect_copies(1, get_last_gsn());
+}
+
 TEST_F(RepairableDataTest, NothingIsGivenUpWhileTheOtherCopyIsDown) {
   write_blocks(180);
   trim_log();

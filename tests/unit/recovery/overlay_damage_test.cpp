@@ -125,6 +125,8 @@ TEST_F(OverlayDamageTest, CorruptBlockOfTheOnlyCopyDoesNotPreventASecondCopy) {
   replace_disk("b");
   ASSERT_GT(corrupt_block("a", kFirstVersion), 0);
   start_node("b");
+  wait_for_problem("a", "declare-lost group0 b");
+  declare_lost("b");
   wait_for_members("a", {"a", "b"});
   wait_for_condition("the event", [&] { return has_event("blocks_lost"); });
   crash_node("a");
@@ -132,6 +134,64 @@ TEST_F(OverlayDamageTest, CorruptBlockOfTheOnlyCopyDoesNotPreventASecondCopy) {
   EXPECT_FALSE(run_task(device->read({0, kBlockBytes})));
   EXPECT_TRUE(to_text(run_task(device->read({kBlockBytes, kBlockBytes})).value().get_span()) ==
               expected_contents_["image0"].substr(kBlockBytes, kBlockBytes));
+}
+
+TEST_F(OverlayDamageTest, CorruptBlockWaitsForADiskThatIsNotMounted) {
+  crash_node("b");
+  const MemoryFileSystem::Snapshot disk = save_disk("b");
+  ASSERT_GT(corrupt_block("a", kFirstVersion), 0);
+  restart_on_disks({{"b", nullptr}});
+  world_.scheduler.run_for(1min);
+  restart_on_disks({{"b", disk}});
+  wait_for_members("a", {"a", "b"});
+  expect_images_on_each_copy();
+}
+
+TEST_F(OverlayDamageTest, DataFileThatIsMissingAtTheStartIsNoticedBeforeTheScrub) {
+  crash_node("b");
+  ASSERT_TRUE(get_node("b").disk.remove_path(get_overlay_path("image0") + "/slot0-0000000000"));
+  start_node("b");
+  world_.scheduler.run_for(3s);
+  crash_node("a");
+  expect_images();
+}
+
+TEST_F(OverlayDamageTest, CorruptTableSectorIsRepairedWithoutDiscardingTheOthers) {
+  restart_members([&] {
+    get_node("a").disk.flip_bit(get_overlay_path("image0") + "/table", 512 + 300);
+    ASSERT_GT(corrupt_block("b", kFirstVersion), 0);
+  });
+  expect_images_on_each_copy();
+  EXPECT_FALSE(has_event("blocks_lost"));
+}
+
+TEST_F(OverlayDamageTest, OnlyCopyWithACorruptTableSectorMovesItsOtherBlocks) {
+  set_placement({"a"});
+  world_.scheduler.run_for(5s);
+  crash_node("a");
+  get_node("a").disk.flip_bit(get_overlay_path("image0") + "/table", 512 + 300);
+  start_node("a");
+  set_placement({"c"});
+  wait_for_members("c", {"c"});
+  expect_images();
+}
+
+TEST_F(OverlayDamageTest, OverlayThatIsMissingBeforeItWasListedIsReplaced) {
+  restart_members([&] {
+    for (const char* name : {"a", "b"}) {
+      const auto state_file = get_node(name).disk.open_file(get_copy_directory() + "/state", OpenMode::kExisting);
+      ASSERT_TRUE((*state_file)->resize(8192));
+    }
+    ASSERT_TRUE(get_node("a").disk.remove_path(get_overlay_path("image0")));
+  });
+  expect_images_on_each_copy();
+}
+
+TEST_F(OverlayDamageTest, SoleMemberWithACorruptBlockStaysInSync) {
+  crash_node("b");
+  ASSERT_GT(corrupt_block("a", kFirstVersion), 0);
+  wait_for_problem("a", "declare-lost group0 b");
+  EXPECT_TRUE(get_report("a").is_in_sync());
 }
 
 TEST_F(OverlayDamageTest, RestartResendsOnlyTheOverlaysThatDiffer) {
