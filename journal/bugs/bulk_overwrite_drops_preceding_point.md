@@ -24,6 +24,10 @@ begins while the group has no coordinator, is not marked.
 
 The superseded bytes per pin show an overwrite only after a merge, by which time the schedule has dropped the point.
 
+A first version dropped a marked point only in a round that had dropped no scheduled one. Trimming adds a scheduled point before
+every round, so marked points stayed far above `thinned_size`, and `thinning_limits` never finished. One scheduled point, whose
+storage is known exactly, no longer defers them.
+
 ## Test
 
 `overwrite_detector_test.cpp`, `kept_points_test.cpp` and

@@ -210,8 +210,11 @@ void drop_nearest_points(std::vector<KeptPoint>& points, const std::map<Gsn, uin
   for (const KeptPoint& kept : std::span(points).subspan(1)) total_bytes += get_bytes(kept);
   const uint64_t negligible_bytes = total_bytes / points.size() / kNegligibleBytesDivisor;
 
-  const size_t initial_count = points.size();
-  const size_t final_count = points.size() - std::max<size_t>(points.size() / kDroppedShareDivisor, 1);
+  // What one point frees is known exactly, but several also free what they share, which the copies must report first.
+  // Trimming adds a scheduled point at any time, so a single one must not shield the others.
+  const bool may_drop_any_class = std::ranges::count(list_drop_classes(points), DropClass::kScheduled) <= 1;
+  const size_t final_count =
+      may_drop_any_class ? 0 : points.size() - std::max<size_t>(points.size() / kDroppedShareDivisor, 1);
   for (uint64_t freed_bytes = 0; freed_bytes < excess_bytes && points.size() > final_count;) {
     const std::vector<Duration> ages = list_ages(points);
     const std::vector<DropClass> classes = list_drop_classes(points);
@@ -221,12 +224,13 @@ void drop_nearest_points(std::vector<KeptPoint>& points, const std::map<Gsn, uin
     };
     auto best = get_rank(0);
     for (size_t index = 1; index < points.size(); ++index) best = std::min(best, get_rank(index));
-    // The copies first report what the cheaper points have freed.
-    if (std::get<DropClass>(best) != DropClass::kScheduled && points.size() < initial_count) return;
+    const bool is_scheduled = std::get<DropClass>(best) == DropClass::kScheduled;
+    if (!is_scheduled && !may_drop_any_class) return;
     const auto dropped = points.begin() + static_cast<ptrdiff_t>(std::get<size_t>(best));
     freed_bytes += get_bytes(*dropped);
     if (dropped != points.begin()) std::prev(dropped)->precedes_gap |= dropped->precedes_gap;
     points.erase(dropped);
+    if (!is_scheduled) return;
   }
 }
 

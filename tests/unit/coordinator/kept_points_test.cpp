@@ -70,6 +70,19 @@ TEST(KeptPointsTest, ThePointsBeforeTheFirstAndTheNewestOverwriteOutlastTheSched
   EXPECT_EQ(points[1].point.gsn.index, 29);
 }
 
+TEST(KeptPointsTest, NewPointsDoNotShieldOverwritePointsThatExceedTheLimit) {
+  std::vector<KeptPoint> points;
+  for (uint64_t second = 1; second <= 5; ++second) {
+    points.push_back(make_kept_point(second));
+    points.back().overwrite_bytes = 1000;
+  }
+  for (uint64_t second = 6; second <= 10; ++second) {
+    points.push_back(make_kept_point(second));
+    drop_nearest_points(points, {}, UINT64_MAX, 24h);
+  }
+  EXPECT_TRUE(points.empty());
+}
+
 TEST(KeptPointsTest, AGapStaysRecordedWhenThePointBeforeItIsDropped) {
   std::vector<KeptPoint> points;
   for (uint64_t second = 1; second <= 7200; ++second) points.push_back(make_kept_point(second));
