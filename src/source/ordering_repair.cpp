@@ -13,7 +13,9 @@ bool is_mode_outdated(const pb::OrderingRecord& ordering, const pb::KnownOrderin
 
 // MODE_ASYNC was committed only after every host had left its session. An unfinished change to it is cancelled.
 void repair_mode(pb::OrderingRecord& ordering, const pb::KnownOrdering& known) {
-  ordering.set_mode(known.mode() == pb::MODE_ASYNC ? pb::MODE_ASYNC : pb::MODE_SYNC);
+  const bool is_asynchronous =
+      known.mode() == pb::MODE_ASYNC && (ordering.mode() == pb::MODE_ASYNC || !known.was_detached());
+  ordering.set_mode(is_asynchronous ? pb::MODE_ASYNC : pb::MODE_SYNC);
   ordering.set_mode_revision(known.mode_revision() + 1);
   ordering.clear_session_revision();
   ordering.clear_stopped_hosts();
@@ -30,7 +32,8 @@ bool repair_ordering(pb::OrderingRecord& ordering, const pb::GroupSpec& spec, co
     ordering.set_restart_count(known.restart_count());
     revoke_detachments(ordering);
   }
-  const bool has_lost_abort = known.is_write_stop_aborted() && requests_write_stop(spec) &&
+  const bool has_lost_abort = known.aborted_spec_revision() > ordering.write_stop_end_revision() &&
+                              requests_write_stop(spec) &&
                               ordering.write_stop() == pb::OrderingRecord::WRITE_STOP_UNDECIDED;
   if (has_lost_abort) ordering.set_write_stop(pb::OrderingRecord::WRITE_STOP_ABORTED);
   return has_lost_mode || has_lost_restart || has_lost_abort;

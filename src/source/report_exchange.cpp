@@ -158,7 +158,11 @@ Task<Status> ReportExchange::exchange_report() {
 Task<Status> ReportExchange::restore_lost_mode() {
   const pb::KnownOrdering known = get_known_ordering(*state_.get_spec(), *state_.recovery_report);
   const auto is_lost = [&] {
-    return state_.get_ordering().exists() && known.mode_revision() > state_.get_ordering()->mode_revision();
+    const auto ordering = state_.get_ordering();
+    // The repair from a host's record may have used the revision of a lost change to MODE_SYNC.
+    const bool has_lost_sync_mode = known.mode_revision() == ordering->mode_revision() &&
+                                    known.mode() == pb::MODE_SYNC && ordering->mode() == pb::MODE_ASYNC;
+    return ordering.exists() && (known.mode_revision() > ordering->mode_revision() || has_lost_sync_mode);
   };
   if (!is_lost()) co_return Status();
   const auto lock = co_await state_.ordering_mutex.acquire();

@@ -29,6 +29,9 @@ Task<Status> commit_state(SourceGroupState& state, WriteStop write_stop) {
   const auto stored = state.get_ordering();
   pb::OrderingRecord ordering = *stored;
   ordering.set_write_stop(write_stop);
+  if (write_stop == pb::OrderingRecord::WRITE_STOP_UNDECIDED) {
+    ordering.set_write_stop_end_revision(state.get_spec()->revision());
+  }
   return state.commit({{stored.get_condition(), state.get_spec().get_condition()}, {make_put(stored.key, ordering)}});
 }
 

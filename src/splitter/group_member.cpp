@@ -201,7 +201,7 @@ void GroupMember::update_ordering(const pb::Assignment& assignment) {
     record_.set_session_revision(assignment.session_revision());
   }
   record_.set_restart_count(std::max(record_.restart_count(), assignment.restart_count()));
-  record_.set_is_write_stop_aborted(assignment.is_write_stop_aborted());
+  record_.set_aborted_spec_revision(assignment.is_write_stop_aborted() ? assignment.spec().revision() : 0);
   record_.set_is_detached(false);
 }
 

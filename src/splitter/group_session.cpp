@@ -67,7 +67,8 @@ pb::KnownOrdering GroupSession::get_known_ordering() const {
   known.set_mode(record.mode());
   known.set_mode_revision(record.mode_revision());
   known.set_restart_count(record.restart_count());
-  known.set_is_write_stop_aborted(record.is_write_stop_aborted());
+  known.set_aborted_spec_revision(record.aborted_spec_revision());
+  known.set_was_detached(record.is_detached());
   return known;
 }
 

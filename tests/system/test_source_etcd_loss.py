@@ -110,6 +110,27 @@ def test_restored_etcd_keeps_the_mode_and_can_change_it(start_cluster):
     write_data(cluster, "host0-vol0")
 
 
+@pytest.mark.parametrize("backup_mode", ["sync", "async"])
+def test_host_that_was_stopped_during_a_change_to_sync_does_not_undo_it(start_cluster, backup_mode):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, mode=backup_mode)
+    backup = back_up_etcd(cluster)
+    for mode in ["sync", "async"]:
+        set_mode(cluster, mode)
+    cluster.create_bookmark()
+    cluster.stop_nodes("host0")
+    set_mode(cluster, "sync")
+    cut_power(cluster)
+
+    replace_etcd(cluster, backup)
+    attachment_count = cluster.read_log("host0").count("group_attached")
+    cluster.start_nodes("source0", "source1", "host0")
+    wait_until(lambda: cluster.read_log("host0").count("group_attached") > attachment_count, "the attachment")
+    if backup_mode == "sync":
+        assert cluster.get_group_status(site="source")["mode"] == "sync_pending"
+    cluster.set_link(up=True)
+    cluster.wait_for_group_status(site="source", mode="sync", health="ok", timeout_seconds=60)
+
+
 def test_emptied_etcd_keeps_a_change_to_async_that_the_recovery_site_has_missed(start_cluster):
     cluster = start_cluster(volumes_per_host=1, mode="sync")
     cluster.set_link(down=True)
@@ -144,8 +165,8 @@ def test_restored_etcd_does_not_repeat_a_finished_failback(start_cluster):
         assert read_block(image, "host0-vol0") == read_block(cluster.get_status(), "host0-vol0") == block
 
 
-def test_emptied_etcd_does_not_revive_a_cancelled_planned_failover(start_cluster):
-    cluster = start_cluster(hosts=1, volumes_per_host=1)
+def cancel_planned_failover(cluster):
+    """Kills the recovery appliances during the write stop."""
     cluster.set_link(bandwidth="256kB/s")
     write_data(cluster, "host0-vol0", 8 * MEBIBYTE)
     with concurrent.futures.ThreadPoolExecutor() as executor:
@@ -155,9 +176,31 @@ def test_emptied_etcd_does_not_revive_a_cancelled_planned_failover(start_cluster
         with contextlib.suppress(CommandError):
             workflow.result()
     write_data(cluster, "host0-vol0")  # It waits for the source site's cancellation.
-
-    replace_etcd(cluster)
     cluster.set_link(bandwidth="2GB/s")
+
+
+def test_remembered_cancellation_does_not_cancel_a_later_failover(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1)
+    cancel_planned_failover(cluster)
+    cluster.kill_nodes("host0")
+    cluster.start_nodes("recovery0", "recovery1")
+
+    def is_stopping_writes(site):
+        return "a planned failover is draining" in str(cluster.get_group_status(site=site))
+
+    wait_until(lambda: not is_stopping_writes("recovery"), "the end of the first failover")
+    cluster.get_group_status(site="source")  # It exchanges reports.
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        workflow = executor.submit(cluster.fail_over, planned=True)
+        wait_until(lambda: is_stopping_writes("source"), "the second write stop")
+        cluster.start_nodes("host0")
+        assert workflow.result()["volumes"]
+
+
+def test_emptied_etcd_does_not_revive_a_cancelled_planned_failover(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1)
+    cancel_planned_failover(cluster)
+    replace_etcd(cluster)
     cluster.start_nodes("recovery0", "recovery1")
 
     def get_settled_status():

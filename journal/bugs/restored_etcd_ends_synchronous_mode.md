@@ -1,0 +1,14 @@
+# Two regressions in the repair of a restored source etcd
+
+Found by an independent model tester of [that repair](old_source_etcd_hides_sync_mode.md), before its release.
+
+| Script | How it showed | Cause | Fix |
+|---|---|---|---|
+| `restored_etcd_ends_synchronous_mode` | A synchronous group became asynchronous for good, with health `ok`, and a failover lost a write | A host that was stopped during `set-mode sync` still remembered `async`. Its repair used the revision that the lost etcd had given to `sync`, so the recovery site's record did not count as newer. | A host that was detached cannot end synchronous mode. A running or crashed one can, because no change to `sync` succeeds without its session. The recovery site's `sync` also wins at an equal revision. |
+| `old_abort_cancels_next_rollback` | A returning host cancelled an unrelated rollback | Its record did not say which write stop was aborted | It stores the specification's revision, and the ordering record stores where the last write stop ended. |
+
+I had seen both cases while designing the repair, and misjudged the first as impossible and the second as too rare.
+
+**Tests.** `test_source_etcd_loss.py`.
+
+**Cost.** If every host was stopped and the link is down, a lost change to `async` must be repeated.
