@@ -15,7 +15,7 @@ waited for every state file.
 
 ## Fix
 
-Each volume is opened in its own task, and a held one is an open error. The read is an inline job, and the loading touches no volume. A record takes effect once
+Each volume is opened in its own task, and a held one is an open error. The read is an inline job, and the loading touches no volume. A record that only permits writes takes effect once
 one state file has it, except that a restore needs those of its volumes. At a stop, each group's volumes are stopped without waiting for other groups.
 
 ## Test

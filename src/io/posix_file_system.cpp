@@ -169,8 +169,13 @@ class PosixFile final : public File {
     struct statx opened{};
     struct statx named{};
     if (statx(descriptor_.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &opened) != 0 ||
-        statx(AT_FDCWD, path_.c_str(), 0, STATX_INO, &named) != 0) {
+        statx(AT_FDCWD, path_.c_str(), 0, STATX_INO | STATX_TYPE, &named) != 0) {
       return make_file_error("statx", path_);
+    }
+    // A device's node can be created again. A removed device's number can be given to another one.
+    if (is_block_device_ && S_ISBLK(named.stx_mode) && opened.stx_rdev_major == named.stx_rdev_major &&
+        opened.stx_rdev_minor == named.stx_rdev_minor && get_size().value_or(0) != 0) {
+      return {};
     }
     if (std::tie(opened.stx_dev_major, opened.stx_dev_minor, opened.stx_ino) ==
         std::tie(named.stx_dev_major, named.stx_dev_minor, named.stx_ino)) {

@@ -39,6 +39,8 @@ Task<Status> store_volume_record(LocalVolume& volume, uint64_t version) {
   CO_RETURN_IF_ERROR(co_await volume.get_store().persist_state());
   if (StreamVolume* member = volume.membership; member != nullptr && member->stored_record_version < version) {
     member->stored_record_version = version;
+    const pb::GroupRecord& record = volume.get_state().group();
+    if (record.version() == version) member->stored_restrictions = get_restrictions(record);
   }
   co_return Status();
 }
@@ -268,8 +270,7 @@ void GroupMember::stop_replication() {
   for (Stream* stream : list_streams()) stream->close_epoch();
 }
 
-// The newest copy of the record applies at a start, so one volume's failed or hung state file need not block the
-// others.
+// One volume's failed or hung state file does not delay a change that only permits writes.
 Task<Status> GroupMember::store_record() {
   if (!MessageDifferencer::Equals(record_, stored_record_) && !MessageDifferencer::Equals(record_, storing_record_)) {
     record_.set_version(record_.version() + 1);
@@ -280,6 +281,7 @@ Task<Status> GroupMember::store_record() {
   for (StreamVolume* member : list_volumes()) {
     if (member->stored_record_version == record.version()) continue;
     *member->volume.get_state().mutable_group() = make_volume_record(record, member->id);
+    member->stored_restrictions &= get_restrictions(record);
     stores.push_back(run_in_scope(tasks_, store_volume_record(member->volume, record.version())));
   }
   const auto has_record = [&record](const StreamVolume* member) {
@@ -291,12 +293,12 @@ Task<Status> GroupMember::store_record() {
     });
   };
   const Status status = co_await wait_for_first(run_all(std::move(stores)), wait_for_any_copy(host_.runtime, has_copy));
-  // A restore could not overwrite such a volume, so it must not be confirmed.
-  const auto blocks_restore = [&](const StreamVolume* member) {
-    return record.restore_id() != 0 && is_volume_restored(record.restored_volume_ids(), member->id) &&
-           !has_record(member);
+  // A start may find only this volume, and a restore could not overwrite it.
+  const auto needs_record = [&](const StreamVolume* member) {
+    const bool is_restored = record.restore_id() != 0 && is_volume_restored(record.restored_volume_ids(), member->id);
+    return !has_record(member) && (is_restored || (get_restrictions(record) & ~member->stored_restrictions) != 0);
   };
-  if (!status && (!has_copy() || std::ranges::any_of(list_volumes(), blocks_restore))) co_return status;
+  if (!status && (!has_copy() || std::ranges::any_of(list_volumes(), needs_record))) co_return status;
   if (record.version() >= stored_record_.version()) stored_record_ = record;
   if (!status && store_retries_.is_empty()) store_retries_.spawn(retry_record_stores());
   co_return Status();

@@ -1,5 +1,7 @@
 #include "splitter/local_volume.h"
 
+#include <filesystem>
+
 #include "base/log.h"
 #include "splitter/resync/dirty_blocks.h"
 
@@ -90,6 +92,7 @@ Task<> LocalVolume::close() {
   // Clients that reconnect reach the volume that replaces this one.
   clients_.get_connections().close_connections();
   co_await file_.close();
+  cache_probe_.reset();
   co_await store_.close();
 }
 
@@ -130,7 +133,8 @@ Task<bool> LocalVolume::inspect_storage() {
     }
   }
   // runtime_directory may be full, or be deleted before the next start.
-  if (file_.get_cache_record().get_state() == CacheState::kLost && has_state() && !get_state().has_lost_writes()) {
+  if (file_.get_cache_record().get_state() == CacheState::kLost &&
+      file_.get_cache_record().has_cached_acknowledgement() && has_state() && !get_state().has_lost_writes()) {
     get_state().set_has_lost_writes(true);
     tasks_.spawn(store_state_in_background(*this));
   }
@@ -178,19 +182,35 @@ Task<Status> LocalVolume::load_state() {
   }
   surviving_memory_ = co_await evidence_.open_write_log(config_.state_path + ".writes",
                                                         fmt::format("{}/{}", runtime_directory_, get_name()));
-  file_.get_cache_record().open(
-      co_await open_log_file(runtime_, fmt::format("{}/{}.cache", runtime_directory_, get_name()), sizeof(CacheState)));
+  file_.get_cache_record().open(co_await open_log_file(
+      runtime_, fmt::format("{}/{}.cache", runtime_directory_, get_name()), CacheRecord::kFileBytes));
   // The file system was mounted again after a shutdown, and only runtime_directory has outlasted that.
-  const bool has_lost_cache = surviving_memory_.has_runtime_directory && !surviving_memory_.has_page_cache;
-  if (get_state().has_lost_writes() || (has_lost_cache && file_.get_cache_record().get_state() == CacheState::kDirty)) {
-    file_.get_cache_record().note_loss();
-  }
+  const bool has_page_cache = co_await probe_page_cache();
+  const bool has_lost_cache = surviving_memory_.has_runtime_directory && !has_page_cache;
+  CacheRecord& record = file_.get_cache_record();
+  if (get_state().has_lost_writes()) record.note_cached_acknowledgement();
+  if (get_state().has_lost_writes() || (has_lost_cache && record.get_state() == CacheState::kDirty)) record.note_loss();
   if (is_protected() && get_state().volume_name() != get_name()) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "state_path={} belongs to volume={}, not to volume={}; correct the configuration",
                          config_.state_path, get_state().volume_name(), get_name());
   }
   co_return Status();
+}
+
+// The write log shows the page cache of the state file's file system, so a volume elsewhere needs a file of its own.
+Task<bool> LocalVolume::probe_page_cache() {
+  const auto get_directory = [](const std::string& path) { return std::filesystem::path(path).parent_path(); };
+  if (get_directory(config_.path) == get_directory(config_.state_path)) co_return surviving_memory_.has_page_cache;
+  if (!file_.is_open() || file_.get_attributes().is_block_device) co_return true;
+  cache_probe_ = co_await open_log_file(runtime_, config_.path + ".cached", sizeof(bool));
+  if (!cache_probe_) co_return true;
+  co_return co_await run_job(file_.get_jobs(), [probe = cache_probe_] {
+    std::array<uint8_t, 1> content{};
+    probe->read(0, content);
+    probe->write(0, std::array<uint8_t, 1>{1});
+    return content[0] != 0;
+  });
 }
 
 Task<Status> LocalVolume::check_deferred_log() {
@@ -225,14 +245,16 @@ Task<Status> LocalVolume::handle_lost_writes() {
     CO_RETURN_IF_ERROR(
         co_await run_job(file_.get_jobs(), [file = file_.get_handle()] { return file->evict_cached_pages(); }));
   }
-  spdlog::error(
-      "acknowledged_writes_lost volume={}: its storage has failed before it had stored the unflushed writes, so "
-      "its clients must restart",
-      get_name());
   WriteLog& log = file_.get_write_log();
   log.append_start({0, get_size()});
   log.set_first_uncommitted({});
-  clients_.begin_restore_generation(runtime_.generate_random());
+  if (file_.get_cache_record().has_cached_acknowledgement()) {
+    spdlog::error(
+        "acknowledged_writes_lost volume={}: its storage has failed, or may have lost its cache, while it had "
+        "unflushed writes, so its clients must restart",
+        get_name());
+    clients_.begin_restore_generation(runtime_.generate_random());
+  }
   get_state().clear_has_lost_writes();
   if (has_state()) CO_RETURN_IF_ERROR(co_await store_.persist_state());
   file_.get_cache_record().clear_loss();

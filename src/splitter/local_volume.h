@@ -28,6 +28,7 @@ class LocalVolume {
   Task<Status> check_paths();
   // Leaves the files as a crash would. The volume is refused from this call on, and writes nothing after it.
   Task<> close();
+  bool is_closed() const { return is_closed_; }
 
   const std::string& get_name() const { return config_.name; }
   const VolumeConfig& get_config() const { return config_; }
@@ -101,6 +102,8 @@ class LocalVolume {
 
  private:
   Task<Status> load_state();
+  // False if the volume's page cache may have been lost since the previous process.
+  Task<bool> probe_page_cache();
   Task<Status> check_deferred_log();
   Task<Status> handle_lost_writes();
   Task<Status> examine_file();
@@ -124,6 +127,7 @@ class LocalVolume {
   bool is_overwrite_durable_ = false;
   bool is_admission_pending_ = false;
   bool is_closed_ = false;
+  std::shared_ptr<VolatileFile> cache_probe_;
   std::string path_problem_;
   uint64_t foreign_write_count_ = 0;
   bool was_stopped_cleanly_ = false;

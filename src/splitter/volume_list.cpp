@@ -1,5 +1,7 @@
 #include "splitter/volume_list.h"
 
+#include <set>
+
 #include "base/log.h"
 #include "base/run_all.h"
 #include "splitter/volume_state/mount_record.h"
@@ -27,6 +29,9 @@ Task<Status> VolumeList::add_volumes(std::vector<VolumeConfig> configs) {
   std::vector<std::pair<Entry*, uint64_t>> rounds;
   ++addition_count_;
   const ScopeExit finish([this] { --addition_count_; });
+  std::set<std::string> names;
+  for (const VolumeConfig& config : configs) names.insert(config.name);
+  for (auto& [name, entry] : entries_) entry.is_configured = names.contains(name);
   for (const VolumeConfig& config : configs) {
     const auto [position, is_new] = entries_.try_emplace(config.name, *this, config);
     Entry& entry = position->second;
@@ -139,9 +144,10 @@ pb::HostInventory VolumeList::build_inventory() const {
   inventory.set_host(host_.config.name);
   size_t problem_count = 0;
   for (const auto& [name, entry] : entries_) {
+    LocalVolume* volume = host_.find_volume(name);
+    if (!entry.is_configured && (volume == nullptr || !volume->is_protected())) continue;
     pb::HostInventory::Volume& listed = *inventory.add_volumes();
     listed.set_name(name);
-    LocalVolume* volume = host_.find_volume(name);
     std::string problem = volume == nullptr ? host_.open_errors.at(name).message : volume->describe_storage_problem();
     if (volume != nullptr) {
       listed.set_size_bytes(std::max(volume->get_size(), volume->get_file().get_attributes().size_bytes));

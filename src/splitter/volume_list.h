@@ -30,6 +30,7 @@ class VolumeList {
     Entry(VolumeList& list, VolumeConfig volume_config);
 
     VolumeConfig config;
+    bool is_configured = true;  // Otherwise it stays open until the splitter stops.
     std::unique_ptr<LocalVolume> unpublished;
     GroupCommit refreshes;
   };

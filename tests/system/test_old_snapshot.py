@@ -3,6 +3,7 @@
 import shutil
 from pathlib import Path
 
+import nbd
 import pytest
 
 from harness import connect_nbd, wait_until
@@ -48,6 +49,24 @@ def find_hold(cluster):
 def test_point_before_the_resync_is_held(small_cluster):
     restart_with_old_volume(small_cluster)
     assert read_point(small_cluster, VOLUME, len(NEW_BLOCK), at=find_hold(small_cluster)) == NEW_BLOCK
+
+
+def test_power_losses_leave_a_bounded_number_of_holds(small_cluster):
+    (volume,) = small_cluster.get_volumes()
+    names = set()
+
+    def list_holds():
+        bookmarks = small_cluster.run_admin_command("bookmark", "list", "group0")["bookmarks"]
+        return {entry["name"] for entry in bookmarks if entry["name"].startswith("before-resync-")}
+
+    while len(names) <= 16:
+        with connect_nbd(volume["nbd_uri"]) as handle:
+            handle.pwrite(NEW_BLOCK, 0, nbd.CMD_FLAG_FUA)
+        small_cluster.kill_nodes("host0")
+        shutil.rmtree(small_cluster.directory / "run" / "host0")
+        small_cluster.start_nodes("host0")
+        names |= wait_until(lambda: list_holds() - names, "a new hold", 30)
+    wait_until(lambda: len(list_holds()) == 16, "the deletion of a hold", 30)
 
 
 @pytest.mark.xfail(strict=True, reason="a client's unreplicated write of the old content leaves the same evidence")

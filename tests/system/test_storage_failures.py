@@ -174,10 +174,14 @@ def test_resync_does_not_read_a_disk_whose_writeback_has_failed(thin_volume, sma
     assert read_image_volume(small_cluster.fail_over(), "host0-vol0", len(DATA)) == bytes(len(DATA))
 
 
-@pytest.mark.parametrize("stop", ["stop_nodes", "kill_nodes"])
-def test_shutdown_of_the_file_system_refuses_clients_with_unflushed_writes(storage, small_cluster, stop):
+@pytest.mark.parametrize(
+    "stop,has_separate_state", [("stop_nodes", False), ("kill_nodes", False), ("kill_nodes", True)]
+)
+def test_shutdown_of_the_file_system_refuses_clients_with_unflushed_writes(
+    storage, small_cluster, stop, has_separate_state
+):
     mount_point = storage.mount_ext4("data")
-    uri = protect_volume(small_cluster, "data", storage.create_file("data/disk"))
+    uri = protect_volume(small_cluster, "data", storage.create_file("data/disk"), has_separate_state=has_separate_state)
     # A checkpoint would make the write durable, and the next one follows the start by 10 s.
     small_cluster.stop_nodes("host0")
     small_cluster.start_nodes("host0")
@@ -189,6 +193,19 @@ def test_shutdown_of_the_file_system_refuses_clients_with_unflushed_writes(stora
     small_cluster.start_nodes("host0")
     assert_client_is_refused(uri)
     write_as_new_client(uri)
+
+
+def test_evicted_write_log_refuses_no_client_whose_writes_were_durable(storage, small_cluster):
+    storage.mount_ext4("data")
+    path = storage.create_file("data/disk")
+    uri = protect_volume(small_cluster, "data", path)
+    with connect_nbd(uri) as handle:
+        handle.pwrite(DATA, 0, nbd.CMD_FLAG_FUA)
+        small_cluster.kill_nodes("host0")
+    storage.unmount("data")
+    storage.mount_ext4("data")
+    small_cluster.start_nodes("host0")
+    write_export(uri, DATA, OFFSET)
 
 
 def test_file_system_without_direct_io_is_served_after_a_restart(storage, small_cluster):

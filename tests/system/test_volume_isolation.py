@@ -7,7 +7,7 @@ import subprocess
 import nbd
 import pytest
 
-from harness import connect_nbd, run_command, wait_until
+from harness import CommandError, connect_nbd, run_command, wait_until
 from harness.production_storage import (
     MEBIBYTE,
     freeze_file_system,
@@ -99,6 +99,16 @@ def test_change_of_mode_with_a_failed_state_file(storage, start_cluster):
     write_healthy_volume(cluster)
 
 
+def test_synchronous_mode_is_not_confirmed_while_a_state_file_lacks_it(storage, small_cluster):
+    mount_point = storage.mount_ext4("data")
+    protect_volume(small_cluster, "hung", storage.create_file("data/disk"))
+    with freeze_file_system(mount_point):
+        with pytest.raises(CommandError):
+            small_cluster.run_admin_command("group", "set-mode", "group0", "sync", timeout="4s")
+        write_healthy_volume(small_cluster)
+    small_cluster.wait_for_group_status(mode="sync")
+
+
 def test_start_without_the_mount_of_a_volume(storage, small_cluster):
     storage.mount_ext4("data")
     protect_volume(small_cluster, "late", storage.create_file("data/disk"))
@@ -121,6 +131,7 @@ def test_start_with_a_volume_below_a_loop_device(storage, small_cluster):
         pass
     storage.close()
     wait_for_export(uri)
+    assert small_cluster.create_bookmark(group="other")["point"]
 
 
 @pytest.mark.xfail(

@@ -205,6 +205,29 @@ def test_state_file_is_not_shared_through_a_link(small_cluster, scratch_director
     wait_until(lambda: "is locked" in str(small_cluster.run_admin_command("host", "list")), "the problem", 30)
 
 
+def test_rollback_undoes_a_write_that_has_bypassed_the_splitter(small_cluster):
+    (volume,) = small_cluster.get_volumes()
+    point = small_cluster.create_bookmark()["point"]
+    with open(volume["path"], "r+b") as file:
+        file.write(DATA)
+    wait_for_reason(small_cluster, "another program has written")
+    small_cluster.run_admin_command("rollback", "group0", at=point, yes=True)
+    assert read_export(volume["nbd_uri"], len(DATA)) == bytes(len(DATA))
+    small_cluster.wait_for_group_status(health="ok")
+
+
+def test_bare_host_ignores_a_volume_that_has_left_the_configuration(small_cluster, scratch_directory):
+    config = get_config_path(small_cluster).read_text()
+    configure_volume(small_cluster, "old", scratch_directory / "missing")
+    wait_until(lambda: "'old'" in str(small_cluster.run_admin_command("host", "list")), "the inventory")
+    get_config_path(small_cluster).write_text(config)
+    (scratch_directory / "disk").write_bytes(DATA)
+    configure_volume(small_cluster, "data", scratch_directory / "disk")
+    wait_for_export(get_volume_uri(small_cluster, "data"))
+    result = small_cluster.run_admin_command("group", "create", "other", "host0")
+    assert [volume["name"] for volume in result["volumes"]] == ["data"]
+
+
 def test_program_that_writes_nothing_needs_no_command(small_cluster):
     open(small_cluster.get_volumes()[0]["path"], "r+b").close()
     wait_until(lambda: "foreign_writer_detected" in small_cluster.read_log("host0"), "the detection")

@@ -63,7 +63,13 @@ def describe_stored_data(cluster: Cluster, points: list[str]) -> Json:
         **{f"point={point}": cluster.hash_point(point) for point in points},
         **{f"write={write['point']}": write for write in cluster.list_writes(points[0], LISTED_WRITE_COUNT)["writes"]},
         **{f"image={image['image']}": (image["point"], hash_volumes(image)) for image in images},
-        **{f"bookmark={entry['name']}": (entry["point"], cluster.hash_point(entry["name"])) for entry in bookmarks},
+        **{
+            f"bookmark={entry['name']}": (
+                entry["point"],
+                cluster.hash_point(entry["name"], exclude_host=entry.get("excluded_hosts")),
+            )
+            for entry in bookmarks
+        },
     }
 
 

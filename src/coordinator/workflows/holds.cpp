@@ -150,7 +150,7 @@ void maintain_holds(GroupContext& group, GroupDraft& draft) {
         std::ranges::find_if(bookmarks, [&](const Bookmark& bookmark) { return !is_held(group, bookmark); });
     if (ended != bookmarks.end()) {
       remove_bookmark(draft, *ended);
-    } else if (cause == pb::HOLD_CAUSE_COMPARISON) {
+    } else if (cause == pb::HOLD_CAUSE_COMPARISON || cause == pb::HOLD_CAUSE_RESYNC) {
       // No command makes these, so none can be refused, and a splitter may restart without end. The oldest stays,
       // because it alone has the content from before that series.
       remove_bookmark(draft, bookmarks[1]);

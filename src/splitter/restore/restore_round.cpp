@@ -138,7 +138,10 @@ Task<Status> RestoreRound::roll_back_volume(StreamVolume& member, ScanSlots& slo
   VolumeComparer comparer(host_, member, slots);
   ImageCopier copier(comparer, target, progress_);
   ExtentSet marked = member.is_clean() ? ExtentSet() : member.volume.get_store().get_intents().get_marked_extents();
+  // No record or mark names the blocks that another program has written.
+  if (member.volume.get_state().has_foreign_writer()) marked = ExtentSet({0, member.volume.get_size()});
   CO_RETURN_IF_ERROR(co_await copier.copy_changes(std::move(marked), target, kMaximumGsn));
+  member.mismatched = {};
   co_return co_await member.volume.get_file().sync();
 }
 

@@ -1,15 +1,17 @@
 #include "splitter/write_path/cache_record.h"
 
-#include "base/object_bytes.h"
+#include <array>
+#include <utility>
 
 namespace tidemark::splitter {
 
 void CacheRecord::open(std::unique_ptr<VolatileFile> file) {
   const std::scoped_lock lock(mutex_);
   file_ = std::move(file);
-  CacheState stored = CacheState::kClean;
-  if (file_) file_->read(0, get_mutable_object_bytes(stored));
-  set_state(std::max(state_, std::min(stored, CacheState::kLost)));
+  std::array<uint8_t, kFileBytes> stored{};
+  if (file_) file_->read(0, stored);
+  has_cached_acknowledgement_ = has_cached_acknowledgement_ || stored[1] != 0;
+  set_state(std::max(state_, std::min(CacheState{stored[0]}, CacheState::kLost)));
 }
 
 void CacheRecord::close() {
@@ -43,6 +45,16 @@ void CacheRecord::note_sync(std::optional<uint64_t> write_count) {
   if (state_ == CacheState::kDirty && write_count == begun_write_count_) set_state(CacheState::kClean);
 }
 
+void CacheRecord::note_cached_acknowledgement() {
+  const std::scoped_lock lock(mutex_);
+  if (!std::exchange(has_cached_acknowledgement_, true)) set_state(std::max(state_, CacheState::kDirty));
+}
+
+bool CacheRecord::has_cached_acknowledgement() const {
+  const std::scoped_lock lock(mutex_);
+  return has_cached_acknowledgement_;
+}
+
 void CacheRecord::note_loss() {
   const std::scoped_lock lock(mutex_);
   set_state(CacheState::kLost);
@@ -50,12 +62,15 @@ void CacheRecord::note_loss() {
 
 void CacheRecord::clear_loss() {
   const std::scoped_lock lock(mutex_);
-  if (state_ == CacheState::kLost) set_state(CacheState::kDirty);
+  if (state_ != CacheState::kLost) return;
+  has_cached_acknowledgement_ = false;
+  set_state(CacheState::kDirty);
 }
 
 void CacheRecord::set_state(CacheState state) {
   state_ = state;
-  if (file_) file_->write(0, get_object_bytes(state));
+  if (state == CacheState::kClean) has_cached_acknowledgement_ = false;
+  if (file_) file_->write(0, std::array{std::to_underlying(state), static_cast<uint8_t>(has_cached_acknowledgement_)});
 }
 
 }  // namespace tidemark::splitter

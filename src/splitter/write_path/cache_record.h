@@ -13,6 +13,8 @@ enum class CacheState : uint8_t { kClean = 0, kDirty = 1, kLost = 2 };
 // Thread-safe. Without a file, it works in memory.
 class CacheRecord {
  public:
+  static constexpr uint64_t kFileBytes = 2;
+
   // Continues from the state in `file`, which may be null.
   void open(std::unique_ptr<VolatileFile> file);
   void close();
@@ -25,6 +27,10 @@ class CacheRecord {
   // `write_count` is get_idle_write_count from before the sync.
   void note_sync(std::optional<uint64_t> write_count);
 
+  // A client was told of a write that only the cache may hold. It lasts until a sync or clear_loss.
+  void note_cached_acknowledgement();
+  bool has_cached_acknowledgement() const;
+
   // kLost lasts until clear_loss.
   void note_loss();
   void clear_loss();
@@ -35,6 +41,7 @@ class CacheRecord {
   mutable std::mutex mutex_;
   std::unique_ptr<VolatileFile> file_;
   CacheState state_ = CacheState::kClean;
+  bool has_cached_acknowledgement_ = false;
   uint64_t begun_write_count_ = 0;
   uint64_t ended_write_count_ = 0;
 };

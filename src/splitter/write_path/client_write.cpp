@@ -90,6 +90,9 @@ Task<Status> execute_client_write(Runtime& runtime, LocalVolume& volume, LocalWr
       CO_RETURN_IF_ERROR(co_await file.wait_for_extent_sync(sync_round));
       is_durable = true;
     } else {
+      // The volume that has replaced this one may have undone the write, as after a crash.
+      if (volume.is_closed()) co_return std::unexpected(volume.get_refusal());
+      if (!is_durable) file.get_cache_record().note_cached_acknowledgement();
       co_return queue != nullptr ? queue->get_outcome(entry.ticket) : Status();
     }
   }

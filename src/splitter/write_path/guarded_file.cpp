@@ -71,6 +71,8 @@ Status GuardedFile::note_sync_result(const Status& status) {
   const std::scoped_lock lock(mutex_);
   if (!failure_) {
     TIDEMARK_PROBE("splitter_local_sync_failed");
+    // The pages may be those of an earlier process that kept no record.
+    record_->note_cached_acknowledgement();
     record_->note_loss();
     spdlog::error("volume_sync_failed path={} error={}", path_, status.error().message);
     failure_ = Error{ErrorCode::kIoError,

@@ -11,6 +11,12 @@ class StreamWriter;
 // The memory of a record or batch beyond its data.
 inline constexpr uint64_t kRecordOverheadBytes = 192;
 
+// Returns a bit for each field of `record` that keeps a start from acknowledging writes on its own.
+inline uint32_t get_restrictions(const pb::GroupRecord& record) {
+  return (record.mode() != pb::MODE_ASYNC ? 1 : 0) | (record.is_fenced() ? 2 : 0) | (record.is_quiesced() ? 4 : 0) |
+         (record.is_detached() ? 8 : 0);
+}
+
 // A volume in a stream. It lives as long as the writer, also after the volume has left the stream. Each byte of the
 // volume is dirty, unverified, being read by a resync, or equal to the image after the stream's last record.
 struct StreamVolume {
@@ -28,6 +34,7 @@ struct StreamVolume {
   uint64_t buffered_bytes = 0;
   bool is_overflowing = false;                    // Its last write was dropped for lack of buffer space.
   std::optional<uint64_t> stored_record_version;  // Of the pb::GroupRecord that its state file is known to hold.
+  uint32_t stored_restrictions = 0;               // Those of get_restrictions that its state file certainly has.
 };
 
 enum class RecordKind : uint8_t { kClientWrite, kResync, kRevert };

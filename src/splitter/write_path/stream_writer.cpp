@@ -19,6 +19,7 @@ StreamVolume& StreamWriter::add_volume(LocalVolume& volume) {
   StreamVolume& member =
       volumes_.emplace_back(volume, *this, volume.get_state().volume_id(), DirtyBlocks(host_.config.dirty_bitmap_bytes),
                             DirtyBlocks(host_.config.dirty_bitmap_bytes));
+  member.stored_restrictions = get_restrictions(volume.get_state().group());
   volume.membership = &member;
   members_.push_back(&member);
   return member;

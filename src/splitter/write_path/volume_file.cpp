@@ -155,6 +155,7 @@ Task<Status> VolumeFile::write_deferred_batch(std::vector<LocalWrite> writes) {
     return {};
   });
   has_unsynced_writes_ = true;
+  cache_record_->note_cached_acknowledgement();
   ExtentSet overwritten;
   for (const LocalWrite& write : writes | std::views::reverse | std::views::take(kLoggedWriteCount)) {
     if (!overwritten.overlaps(write.extent)) log_finished_write({.write = write, .status = status});
@@ -277,7 +278,11 @@ Task<Status> VolumeFile::sync() {
 
 Task<Status> VolumeFile::sync_file() {
   if (const std::optional<Error> failure = get_sync_failure()) co_return std::unexpected(*failure);
-  if (!std::exchange(has_unsynced_writes_, false)) co_return Status();
+  if (!std::exchange(has_unsynced_writes_, false)) {
+    // A write can be acknowledged after the sync that has covered it.
+    cache_record_->note_sync(cache_record_->get_idle_write_count());
+    co_return Status();
+  }
   const Status status = co_await run_job(runtime_, [file = file_] { return file->sync(); });
   has_unsynced_writes_ = has_unsynced_writes_ || !status;
   co_return status;

@@ -94,18 +94,20 @@ def get_volume_uri(cluster: Cluster, name: str) -> str:
     return f"nbd+unix:///{name}?socket={cluster.directory}/run/host0.sock"
 
 
-def configure_volume(cluster: Cluster, name: str, path: object) -> None:
-    """Adds a volume to host0. The state file of a block device is in the cluster's directory."""
+def configure_volume(cluster: Cluster, name: str, path: object, has_separate_state: bool = False) -> None:
+    """Adds a volume to host0. A separate state file, as a block device has, is in the cluster's directory."""
     with open(get_config_path(cluster), "a") as config:
         config.write(f'\n[[volume]]\nname = "{name}"\npath = "{path}"\n')
-        if str(path).startswith("/dev/loop"):
+        if has_separate_state or str(path).startswith("/dev/loop"):
             config.write(f'state_path = "{cluster.directory}/{name}.state"\n')
     cluster.signal_nodes(signal.SIGHUP, "host0")
 
 
-def protect_volume(cluster: Cluster, name: str, path: object, group: str = DEFAULT_GROUP) -> str:
+def protect_volume(
+    cluster: Cluster, name: str, path: object, group: str = DEFAULT_GROUP, has_separate_state: bool = False
+) -> str:
     """Adds a volume of host0 to the default group or to a new one, and returns its URI."""
-    configure_volume(cluster, name, path)
+    configure_volume(cluster, name, path, has_separate_state)
     command = ("volume", "add") if group == DEFAULT_GROUP else ("group", "create", "--journal-copies=1")
     wait_until(lambda: cluster.run_admin_command(*command, group, f"host0:{name}"), f"the protection of volume={name}")
     cluster.wait_for_group_status(group, state="replicating", health="ok")

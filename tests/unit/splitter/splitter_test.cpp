@@ -417,6 +417,19 @@ class SynchronousCrashTest : public SplitterTest {
   MemoryFileSystem::Snapshot old_file;
 };
 
+TEST_F(SynchronousCrashTest, WaitingWriteFailsWhenItsVolumeIsOpenedAgain) {
+  site.is_link_up = false;
+  const PendingWrite write = start_write(2 * kBlock, 3);
+  world.scheduler.run_for(1s);
+  const auto current_file = disk.take_snapshot(kPath);
+  ASSERT_TRUE((*disk.open_file(kPath, OpenMode::kExisting))->resize(0));
+  disk.restore_snapshot(kPath, current_file);
+  world.scheduler.run_for(3s);
+  site.is_link_up = true;
+  EXPECT_FALSE(wait_for_write(write));
+  wait_for_replication();
+}
+
 TEST_F(SynchronousCrashTest, OldDiskIsRepairedInsteadOfOverwritingAnAcknowledgedWrite) {
   kill_splitter();
   disk.lose_power();
