@@ -8,7 +8,7 @@ from pathlib import Path
 import nbd
 import pytest
 
-from harness import Cluster, connect_nbd, get_binary_path, hash_volumes
+from harness import Cluster, connect_nbd, get_binary_path, hash_volumes, wait_until
 from harness.contract import SITES, TIME_PATTERN, VolumeModel, expect_failure, get_checked_status
 
 VOLUME_BYTES = 4 << 20
@@ -40,6 +40,11 @@ def test_every_kind_of_export_in_any_directory(scratch_directory, name):
             check_export(image["volumes"][1]["nbd_uri"])
         cluster.stop_cluster()
         assert cluster.start_cluster()["volumes"] == started["volumes"]
+        # After a restart, the copy with the longest log is the primary until the preferred one takes the role back.
+        wait_until(
+            lambda: [copy["primary_count"] for copy in cluster.get_group_status()["copies"]] == [1, 1],
+            "one primary on each appliance",
+        )
         result = cluster.fail_over()
         assert TIME_PATTERN.fullmatch(result["time"]) and hash_volumes(result) == hash_volumes(started)
         check_export(result["volumes"][1]["nbd_uri"])
