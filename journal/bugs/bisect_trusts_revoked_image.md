@@ -15,9 +15,11 @@ It took every status from 1 to 125 as a verdict, and expected `image.close` to f
 `image.close` returns `revoked`. A revoked image or a missing volume ends the search with an error. The two boundary points are
 checked again, since a wrong verdict always ends up as one of them.
 
+A point that thinning drops during the search no longer ends it, since protected points are dropped over several rounds.
+
 ## Test
 
-The last three tests of `test_bisect.py`.
+The last four tests of `test_bisect.py`.
 
 ## Cost
 

@@ -45,17 +45,27 @@ Task<Result<Output>> Bisection::run_search() {
   if (first >= last) {
     co_return make_error(ErrorCode::kInvalidArgument, "--good (point {}) must precede --bad (point {})", first, last);
   }
-  CO_ASSIGN_OR_RETURN(const Json point_list, co_await execute_on_group("point.list", {}));
-  CO_ASSIGN_OR_RETURN(const PointSequence points, PointSequence::create(point_list, first, last));
+  CO_ASSIGN_OR_RETURN(Json point_list, co_await execute_on_group("point.list", {}));
+  CO_ASSIGN_OR_RETURN(PointSequence points, PointSequence::create(point_list, first, last));
   std::cerr << fmt::format("Searching {} points with at most {} checks\n", points.get_size(),
                            4 + std::bit_width(points.get_size() - 2));
   CO_ASSIGN_OR_RETURN(TestedPoint good, co_await test_end_point("--good", first));
   CO_ASSIGN_OR_RETURN(TestedPoint bad, co_await test_end_point("--bad", last));
   for (uint64_t good_index = 0, bad_index = points.get_size() - 1; bad_index - good_index > 1;) {
     const uint64_t index = good_index + (bad_index - good_index) / 2;
-    CO_ASSIGN_OR_RETURN(const TestedPoint tested, co_await test_point(points.get_point(index)));
-    (tested.is_good ? good : bad) = tested;
-    (tested.is_good ? good_index : bad_index) = index;
+    const Result<TestedPoint> tested = co_await test_point(points.get_point(index));
+    if (has_error_code(tested, ErrorCode::kPointNotOffered)) {
+      // Thinning has dropped it. The search continues among the remaining points.
+      CO_ASSIGN_OR_RETURN(point_list, co_await execute_on_group("point.list", {}));
+      CO_ASSIGN_OR_RETURN(points, PointSequence::create(point_list, good.gsn, bad.gsn));
+      if (points.get_size() > bad_index - good_index) co_return std::unexpected(tested.error());
+      good_index = 0;
+      bad_index = points.get_size() - 1;
+      continue;
+    }
+    CO_RETURN_IF_ERROR(tested);
+    (tested->is_good ? good : bad) = *tested;
+    (tested->is_good ? good_index : bad_index) = index;
   }
   for (const TestedPoint& tested : {bad, good}) CO_RETURN_IF_ERROR(co_await confirm_verdict(tested));
   co_return co_await describe_boundary(point_list, good, bad);

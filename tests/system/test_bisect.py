@@ -156,3 +156,19 @@ def test_verdict_on_a_revoked_image_is_not_used(mount_small_disk, start_cluster,
             assert "was revoked during its check" in bisect.communicate(timeout=60)[0]
         finally:
             bisect.terminate()
+
+
+def test_search_continues_when_trimming_passes_its_points(cluster):
+    cluster.create_bookmark("good", hold="1h")
+    cluster.run_load(count=100, working_set="8MiB")
+    write_marker(cluster)
+    bad_point = cluster.create_bookmark("bad", hold="1h")["point"]
+    tidemark = f"{get_binary_path('tidemark')} {{}} group0 --config {cluster.config_path}"
+    script = f"""
+        {tidemark.format("group update")} --retention 1s --yes
+        until {tidemark.format("point list")} --json | tr -d ' \\n' | grep -q '"first":"{bad_point}"'
+        do sleep 0.1; done
+        exec "$@"
+    """
+    result = run_bisect(cluster, check=["sh", "-c", script, "sh", *CHECK_COMMAND])
+    assert result["first_bad_point"] == bad_point and result["gap"]["reason"].startswith("trimmed")

@@ -45,6 +45,9 @@ def test_journal_stays_near_its_size_and_reports_the_shortfall(start_cluster):
     assert status["window_seconds"] < 120
     assert status["required_journal_size_bytes"] > 100 * JOURNAL_BYTES
     assert any("journal_size" in reason for reason in status["reasons"])
+    # The last point before the load is kept, and may be that bookmark's.
+    cluster.run_admin_command("group", "update", "group0", thinned_size=0, yes=True)
+    wait_until(lambda: not any(entry.get("kept") for entry in cluster.list_points()["ranges"]), "the end of thinning")
     for when in [trimmed_point, "early"]:
         with pytest.raises(CommandError) as refusal:
             cluster.check_point(when)

@@ -44,6 +44,12 @@ def test_a_point_before_a_repeated_overwrite_is_kept_and_works_with_every_comman
     assert any("thinned" in reason for reason in status["reasons"])
     cluster.run_admin_command("group", "update", "group0", thinned_size=3 * JOURNAL_BYTES, yes=True)
     cluster.wait_for_group_status(retention_shortfall=False, health="ok")
+
+    def fits_limit():
+        history = cluster.get_group_status(site="recovery")["thinned_history"]
+        return history["bytes"] <= history["limit_bytes"]
+
+    wait_until(fits_limit, "the dropping of points")
     intact_time = datetime.fromtimestamp(intact_seconds, timezone.utc).isoformat()
     resolved = cluster.run_admin_command("point", "resolve", "group0", at=intact_time)
     assert abs(parse_time(resolved["time"]) + resolved["earlier_by_seconds"] - intact_seconds) < 0.001
