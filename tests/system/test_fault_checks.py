@@ -78,7 +78,7 @@ def test_online_checks_detect_wrong_points_and_listings(client):
     old_point = history.initial_point = write_history(client, history)
     new_point = write_history(client, history)
     checks = online_checks.OnlineChecks(
-        client, history, ["host0"], reconnections.ReconnectionCheck(client, 0), NEVER_SECONDS
+        client, history, ["host0"], reconnections.ReconnectionCheck(client), NEVER_SECONDS
     )
     for check in [checks.check_latest, checks.check_excluded_host, checks.check_bookmark, checks.check_writes]:
         check()
@@ -181,7 +181,7 @@ def test_late_write_of_a_closed_connection_is_detected(client, monkeypatch):
 
     monkeypatch.setattr(reconnections, "abandon_writes", write_late)
     with expect_violation(client, "a write of a closed connection"):
-        reconnections.ReconnectionCheck(client, 0).run_trials("production", client.cluster.get_status())
+        reconnections.ReconnectionCheck(client).run_trials("production", client.cluster.get_status())
 
 
 @pytest.fixture

@@ -1,5 +1,6 @@
 """Standard NBD clients work against production volumes and test images."""
 
+import contextlib
 import json
 import random
 import re
@@ -10,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from harness import get_binary_path, hash_volumes, run_command, wait_until
+from harness.block_devices import find_missing_kernel_support, mount_volume
 
 VOLUME_BYTES = 16 << 20
 
@@ -112,3 +114,13 @@ def test_libnbd_and_qemu_connect_with_tls(small_cluster, scratch_directory):
                 assert "failed" not in run_command("qemu-io", "--object", tls_object, *commands, "--image-opts", image)
         finally:
             splitter.terminate()
+
+
+@pytest.mark.skipif(bool(reason := find_missing_kernel_support()), reason=reason or "")
+def test_harness_detaches_a_device_whose_mount_another_namespace_has_copied(small_cluster, scratch_directory):
+    with contextlib.ExitStack() as exit_stack:
+        with mount_volume(scratch_directory, small_cluster.get_volumes()[0]["nbd_uri"], is_new=True):
+            command = ["unshare", "--mount", "sh", "-c", "echo; exec cat"]
+            process = exit_stack.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+            process.stdout.readline()
+        assert str(scratch_directory) not in run_command("losetup", "--list")

@@ -72,3 +72,5 @@ def mount_volume(directory: Path, nbd_uri: str, is_new: bool = False, reconnects
             yield mount_point
         finally:
             run_command("umount", mount_point)
+            # That also ends the mount's copies in mount namespaces that were created meanwhile, which hold the device.
+            mount_point.rmdir()
