@@ -1,6 +1,9 @@
 #include "cli/daemons.h"
 
+#include <unistd.h>
+
 #include <csignal>
+#include <thread>
 
 #include "api/api_server.h"
 #include "appliance/appliance.h"
@@ -47,6 +50,18 @@ Task<> reload_volumes(Runtime& runtime, Splitter& splitter, std::string config_p
   }
 }
 
+// The kernel wakes one thread for a signal, and may choose one that hung storage blocks. So the calling thread and
+// those that it starts later leave these signals to an idle one.
+void start_signal_thread() {
+  std::thread([] {
+    while (true) pause();
+  }).detach();
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : {SIGTERM, SIGINT, SIGHUP}) sigaddset(&signals, signal_number);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
 ApiBackend create_api_backend(ApplianceContext& context, const TlsCredentials& credentials) {
   return {.execute_operation = [&context](AdminRequest request) { return context.admin.execute(std::move(request)); },
           .check_readiness = [&context] { return context.mirror.synchronize(); },
@@ -89,6 +104,7 @@ Result<std::unique_ptr<SystemRuntime>> create_daemon_runtime(const TlsFiles& tls
 Task<Status> serve_splitter(SystemRuntime& runtime, SplitterConfig config, std::string config_path) {
   std::function<void()> on_reload = [] {};
   runtime.handle_signals([&on_reload] { on_reload(); });
+  start_signal_thread();
   CO_ASSIGN_OR_RETURN(
       const auto lock,
       lock_data_directory(runtime.get_file_system(), config.runtime_directory + "/" + config.name, "splitter.lock"));

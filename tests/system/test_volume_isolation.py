@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import time
 
 import nbd
 import pytest
@@ -73,8 +74,15 @@ def test_start_with_a_file_server_that_does_not_answer(storage, small_cluster):
 
 def test_stop_with_a_hung_volume_detaches_the_other_group(storage, small_cluster):
     mount_point = storage.mount_ext4("data")
-    protect_volume(small_cluster, "hung", storage.create_file("data/disk"), group="other")
+    uri = protect_volume(small_cluster, "hung", storage.create_file("data/disk"), group="other")
+    hung = nbd.NBD()
+    hung.connect_uri(uri)
+    hung.pwrite(b"1" * 4096, 0)
+    time.sleep(1)  # Until the fingerprints are stored, a write can wait for the state file instead.
     with freeze_file_system(mount_point):
+        # This write blocks the main thread, which the kernel prefers for a signal.
+        hung.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(4096)), 4096)
+        time.sleep(2)  # A thread that the splitter starts after the signal would take it.
         small_cluster.signal_nodes(signal.SIGTERM, "host0")
         wait_until(lambda: "volume_stopped volume=host0-vol0" in small_cluster.read_log("host0"), "the clean stop", 60)
 
