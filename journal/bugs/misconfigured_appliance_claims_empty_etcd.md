@@ -21,4 +21,4 @@ it.
 
 ## Cost
 
-A misconfigured appliance can join an etcd that has no group and few appliances. `appliance remove` removes its record.
+A misconfigured appliance can join an etcd that has no group and few appliances. Others ignore it, and `appliance remove` removes its record.

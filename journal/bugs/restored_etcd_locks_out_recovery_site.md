@@ -19,6 +19,8 @@ above etcd's is still refused, unless the source site has the later specificatio
 
 `DataRetentionTest.AcceptedOldEtcdContinuesFromTheCopyWithTheLatestView`.
 
+`test_accepted_etcd_from_before_a_failover_offers_points` shows the case that is still open, and is expected to fail.
+
 ## Cost
 
 Every registered appliance must answer, or be removed.

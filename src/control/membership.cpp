@@ -33,7 +33,9 @@ Membership::Membership(Runtime& runtime, const ApplianceConfig& config, ControlM
 
 std::vector<pb::ApplianceRecord> Membership::list_appliances() const {
   std::vector<pb::ApplianceRecord> appliances;
-  for (const auto& record : mirror_.list_values<pb::ApplianceRecord>(kAppliancePrefix)) appliances.push_back(*record);
+  for (const auto& record : mirror_.list_values<pb::ApplianceRecord>(kAppliancePrefix)) {
+    if (!is_from_other_site(record->name())) appliances.push_back(*record);
+  }
   return appliances;
 }
 
@@ -43,10 +45,16 @@ std::vector<pb::ApplianceRecord> Membership::list_available_appliances() const {
   return appliances;
 }
 
+bool Membership::is_from_other_site(const std::string& name) const {
+  const auto owner = mirror_.get_value<pb::IncarnationRecord>(kIncarnationPrefix + name);
+  return owner.exists() && owner->site() != get_site_name(config_.site);
+}
+
 bool Membership::is_alive(const std::string& name) const {
   const auto peer = peers_.find(name);
   if (peer != peers_.end()) return !peer->second.failure_time;
-  return name == config_.name || mirror_.get_value<pb::ApplianceRecord>(kAppliancePrefix + name).exists();
+  return name == config_.name ||
+         (mirror_.get_value<pb::ApplianceRecord>(kAppliancePrefix + name).exists() && !is_from_other_site(name));
 }
 
 Duration Membership::get_downtime(const std::string& name) const {

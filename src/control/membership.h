@@ -83,6 +83,8 @@ class Membership {
 
   pb::Ping::Reply describe_contacts() const;
   Task<ReplyResult<pb::Ping>> answer_ping();
+  // Whether a misconfigured appliance has left that record.
+  bool is_from_other_site(const std::string& name) const;
   Task<> maintain_records();
   Task<ReplyResult<pb::GetIncarnation>> answer_incarnation_query();
   Task<Status> register_appliance();

@@ -102,9 +102,7 @@ uint64_t Router::get_directory_version() {
 
 pb::GetSiteDirectory::Reply Router::build_directory() const {
   pb::GetSiteDirectory::Reply directory;
-  for (const auto& record : mirror_.list_values<pb::ApplianceRecord>(kAppliancePrefix)) {
-    *directory.add_appliances() = *record;
-  }
+  for (pb::ApplianceRecord& record : membership_.list_appliances()) *directory.add_appliances() = std::move(record);
   for (const auto& spec : mirror_.list_values<pb::GroupSpec>(kGroupPrefix)) {
     auto& group = *directory.add_groups();
     group.set_name(spec->name());

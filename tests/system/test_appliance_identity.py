@@ -118,6 +118,28 @@ def test_paused_primary_that_was_replaced_under_its_name_exits(cluster, start_ot
         assert handle.pread(4096, 0) == b"N" * 4096
 
 
+def test_record_of_a_misconfigured_appliance_in_a_new_etcd_is_ignored(cluster):
+    members = cluster.get_node_names(site="source", role="etcd")
+    cluster.stop_nodes("source0", "source1", "recovery1")
+    cluster.kill_nodes(*members)
+    for member in members:
+        cluster.replace_data_directory(member)
+    cluster.start_nodes(*members)
+    config_path = Path(cluster.get_node("recovery1")["config"])
+    correct_text = config_path.read_text()
+    source_endpoints = ENDPOINTS_PATTERN.search(Path(cluster.get_node("source0")["config"]).read_text()).group()
+    config_path.write_text(ENDPOINTS_PATTERN.sub(source_endpoints, correct_text))
+    cluster.start_nodes("recovery1")
+    wait_until(lambda: "copies_unknown" in cluster.read_log("recovery1"), "the use of the source site's etcd")
+    cluster.stop_nodes("recovery1")
+    config_path.write_text(correct_text)
+    cluster.start_cluster()
+    cluster.run_load(count=50)
+    cluster.check_replication()
+    appliances = cluster.run_admin_command("appliance", "list", site="source")["appliances"]
+    assert [entry["name"] for entry in appliances] == ["source0", "source1"]
+
+
 @pytest.mark.parametrize("name, other_name", [("source1", "recovery0"), ("recovery1", "source0")])
 def test_appliance_does_not_join_the_other_sites_etcd(cluster, name, other_name):
     other_node = cluster.get_node(other_name)

@@ -31,6 +31,13 @@ def restore_directories(cluster, saved_directories):
         cluster.start_cluster(timeout="2s")
 
 
+def accept_old_etcd(cluster):
+    cluster.stop_nodes(*APPLIANCES)
+    for name in APPLIANCES:
+        (Path(cluster.get_node(name)["data_directory"]) / "etcd-progress").unlink()
+    cluster.start_nodes(*APPLIANCES)
+
+
 def test_old_etcd_is_refused_until_the_operator_accepts_it(cluster):
     point, hashes = cluster.write_and_bookmark(50)
     saved_directories = save_directories(cluster, MEMBERS)
@@ -41,13 +48,20 @@ def test_old_etcd_is_refused_until_the_operator_accepts_it(cluster):
     for name in APPLIANCES:
         wait_until(lambda: "An old recovery etcd" in cluster.read_log(name), f"the refusal by appliance={name}")
 
-    cluster.stop_nodes(*APPLIANCES)
-    for name in APPLIANCES:
-        (Path(cluster.get_node(name)["data_directory"]) / "etcd-progress").unlink()
+    accept_old_etcd(cluster)
     cluster.start_cluster()
     assert cluster.hash_point(point) == hashes
     cluster.run_load(count=50)
     cluster.check_replication()
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="nothing rebuilds a failover that etcd has lost")
+def test_accepted_etcd_from_before_a_failover_offers_points(cluster):
+    saved_directories = save_directories(cluster, MEMBERS)
+    cluster.fail_over()
+    restore_directories(cluster, saved_directories)
+    accept_old_etcd(cluster)
+    cluster.wait_for_group_status(site="recovery", degraded=False, timeout_seconds=10)
 
 
 def test_group_is_created_again_on_an_empty_etcd_beside_its_old_copies(cluster):

@@ -119,7 +119,10 @@ Task<> CopySetUpdater::checkpoint_periodically() {
     const bool has_image_writes = std::ranges::any_of(store_.get_committed_image_versions(), [this](const auto& entry) {
       return context_.find_overlay_id(entry.first, 0).has_value();
     });
-    if (is_failed_over || is_synchronous || has_image_writes || context_.get_copy_set()->in_sync_size() == 1)
+    // After a reboot, only the checkpoint shows that a disk is from an earlier view.
+    const bool is_view_new = context_.get_checkpoint()->view() < replicator_.get_view();
+    if (is_view_new || is_failed_over || is_synchronous || has_image_writes ||
+        context_.get_copy_set()->in_sync_size() == 1)
       co_await write_checkpoint();
   }
 }

@@ -9,8 +9,8 @@
 
 namespace tidemark {
 
-// Uses etcd only when the set must change, the primary is the sole member, or the group is synchronous or failed over.
-// Commits never wait for a checkpoint.
+// Uses etcd only once per view, and when the set must change, the primary is the sole member, or the group is
+// synchronous or failed over. Commits never wait for a checkpoint.
 class CopySetUpdater {
  public:
   CopySetUpdater(CopyContext& context, const CopyStore& store, Replicator& replicator);

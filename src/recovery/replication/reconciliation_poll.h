@@ -35,6 +35,10 @@ class ReconciliationPoll {
   const std::string& get_awaited_copy() const { return awaited_copy_; }
   bool has_answer(const std::string& name) const { return copies_.contains(name); }
   bool has_data(const std::string& name) const { return copies_.at(name).history_id() != 0; }
+  // Whether the copy's disk was not in use during the last view that is known to have committed.
+  bool precedes_committed_view(const std::string& name, const pb::CopyProgress& checkpoint) const {
+    return copies_.at(name).view() < std::max(validate_history(checkpoint).view(), marked_progress_.view());
+  }
   std::vector<std::string> list_answering_copies() const;
   // The highest in any copy's CommitMarker.
   uint64_t get_marked_overlay_version() const { return marked_overlay_version_; }

@@ -41,16 +41,18 @@ Task<Result<bool>> poll_copies(CopyContext& context, uint64_t view, std::vector<
                        poll.get_awaited_copy(), context.identity.group);
 }
 
-// An empty disk may be one that is not mounted, and after a failover no other site has what an old disk lacks. Only the
-// operator may give up on their return.
+// A disk that is empty, or from an earlier view, may be what lies below a mount point, and after a failover no other
+// site has what an old disk lacks. Only the operator may give up on their return.
 Status check_loss_is_acceptable(const CopyContext& context, const pb::CopySet& copy_set,
                                 const ReconciliationPoll& poll) {
   const bool is_failed_over = context.get_group_spec()->serving_site() != pb::SERVING_SITE_SOURCE;
   const bool was_served = was_history_served(context, copy_set);
   std::vector<std::string> names = list_holders(context.appliance.mirror, context.identity.stream_id);
   std::erase_if(names, [&](const std::string& name) {
-    const bool needs_consent = (is_failed_over && contains_name(copy_set.in_sync(), name)) ||
-                               (was_served && !(poll.has_answer(name) && poll.has_data(name)));
+    const bool is_member = contains_name(copy_set.in_sync(), name);
+    const bool may_be_unmounted = !poll.has_answer(name) || !poll.has_data(name) ||
+                                  (is_member && poll.precedes_committed_view(name, *context.get_checkpoint()));
+    const bool needs_consent = (is_failed_over && is_member) || (was_served && may_be_unmounted);
     return !needs_consent || context.is_declared_lost(name);
   });
   if (names.empty()) return {};

@@ -53,6 +53,22 @@ TEST_F(DataRetentionTest, OutdatedCopyDoesNotReplaceASoleMemberThatIsMountedLate
   expect_copies(2, get_last_gsn());
 }
 
+TEST_F(DataRetentionTest, OlderCopiesBelowTheMountPointsTruncateNothing) {
+  write_blocks(5);
+  const SavedDisks old_disks = save_member_disks();
+  restart_on_disks(old_disks);
+  write_blocks(20);
+  world_.scheduler.run_for(2s);
+  const SavedDisks disks = save_member_disks();
+  restart_on_disks(old_disks);
+  for (const auto& [name, disk] : disks) {
+    world_.scheduler.run_for(20s);
+    restart_on_disks({{name, disk}});
+  }
+  wait_for_members("a", {"a", "b"});
+  expect_copies(2, get_last_gsn());
+}
+
 TEST_F(DataRetentionTest, CopyThatFailsToOpenIsNotErased) {
   move_copies({"a"});
   write_blocks(20);
