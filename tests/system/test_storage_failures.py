@@ -236,3 +236,20 @@ def test_unreadable_fingerprint_does_not_keep_the_volume_offline(storage, small_
     small_cluster.start_nodes("host0")
     assert read_export(uri, len(DATA)) == DATA
     assert "evidence_unreadable" in small_cluster.read_log("host0")
+
+
+# Not strict: a checkpoint between the write and the kill makes the write durable.
+@pytest.mark.xfail(raises=nbd.Error, strict=False, reason="an evicted page looks like a cache that was lost")
+def test_evicted_write_log_refuses_no_client_whose_unflushed_writes_were_written_back(storage, small_cluster):
+    storage.mount_ext4("data")
+    path = storage.create_file("data/disk")
+    uri = protect_volume(small_cluster, "data", path)
+    with connect_nbd(uri) as handle:
+        handle.pwrite(DATA, 0)
+        small_cluster.kill_nodes("host0")
+    run_command("sync", "--file-system", path)
+    with open(f"{path}.tidemark.writes", "rb") as file:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    small_cluster.start_nodes("host0")
+    assert read_export(uri, len(DATA)) == DATA
+    write_export(uri, DATA, OFFSET)

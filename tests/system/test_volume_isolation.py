@@ -154,3 +154,12 @@ def test_synchronous_write_beside_a_missing_volume(start_cluster):
     wait_for_reason(cluster, "is missing")
     for volume in other_volumes:
         run_command("qemu-io", "--format=raw", "--cmd", "write 0 4k", volume["nbd_uri"], timeout_seconds=5)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a stop waits for every volume of the group")
+def test_stop_with_a_hung_volume_stops_the_other_volume_of_its_group(storage, small_cluster):
+    mount_point = storage.mount_ext4("data")
+    protect_volume(small_cluster, "hung", storage.create_file("data/disk"))
+    with freeze_file_system(mount_point):
+        small_cluster.signal_nodes(signal.SIGTERM, "host0")
+        wait_until(lambda: "volume_stopped volume=host0-vol0" in small_cluster.read_log("host0"), "the clean stop", 8)

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import CommandError, run_command, run_tidemark, wait_until
+from harness import CommandError, connect_nbd, run_command, run_tidemark, wait_until
 from harness.production_storage import (
     MEBIBYTE,
     configure_volume,
@@ -289,3 +289,17 @@ def test_growth_of_a_block_device_leaves_no_gap(storage, small_cluster):
     wait_until(lambda: "volume_grown" in small_cluster.read_log("host0"), "the growth")
     small_cluster.create_bookmark()
     assert small_cluster.list_points()["gaps"] == gaps
+
+
+# Not strict: a pause of the client for two inspections lets the modification time reveal the writer.
+@pytest.mark.xfail(raises=TimeoutError, strict=False, reason="Linux reports a writer only when it closes the file")
+def test_open_writer_of_a_busy_volume_is_reported(small_cluster):
+    (volume,) = small_cluster.get_volumes()
+    with connect_nbd(volume["nbd_uri"]) as handle, open(volume["path"], "r+b", buffering=0) as file:
+
+        def write_and_check_reasons():
+            handle.pwrite(DATA[:4096], MEBIBYTE)
+            os.pwrite(file.fileno(), DATA[:4096], 0)
+            return "another program" in str(small_cluster.get_group_status()["reasons"])
+
+        wait_until(write_and_check_reasons, "the reason", 5)
