@@ -23,3 +23,5 @@ rejected, because the connections of one export could use it up.
 
 The bound is 1 GiB instead of 512 MiB. While the total is used up, other exports serve one large request at a time. 16 stalled
 exports with requests of 32 MiB each still use up both budgets.
+That remains open: `test_incomplete_isolation.py::test_maximum_size_writes_of_stalled_exports_leave_memory_for_another_group` is
+an expected failure. It uses two connections per export; with one, which sent both requests, the other group's write completed.

@@ -1,0 +1,42 @@
+"""Open bugs in which one stalled, full, partitioned or slow part affects healthy ones. See journal/bugs."""
+
+import time
+
+import nbd
+import pytest
+
+from harness import wait_until
+
+MEBIBYTE = 1 << 20
+
+
+def poll_until_complete(handle, cookie, timeout_seconds):
+    """Returns whether the request completed within timeout_seconds."""
+    deadline = time.monotonic() + timeout_seconds
+    while time.monotonic() < deadline:
+        if handle.aio_command_completed(cookie):
+            return True
+        handle.poll(100)
+    return False
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="16 stalled exports exhaust both NBD memory budgets")
+def test_maximum_size_writes_of_stalled_exports_leave_memory_for_another_group(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=17, volume_size="32MiB", mode="sync", appliances=1)
+    *synchronous_volumes, other_volume = cluster.get_volumes()
+    cluster.run_admin_command("volume", "remove", "group0", other_volume["name"], yes=True)
+    wait_until(
+        lambda: cluster.run_admin_command("group", "create", "other", f"host0:{other_volume['name']}"), "a group"
+    )
+    cluster.wait_for_group_status("other", state="replicating")
+    cluster.set_link(down=True)
+    *stalled_handles, other_handle = [nbd.NBD() for _ in range(33)]
+    other_handle.connect_uri(other_volume["nbd_uri"])
+    buffer = nbd.Buffer.from_bytearray(bytearray(b"1" * 32 * MEBIBYTE))
+    for handle, volume in zip(stalled_handles, synchronous_volumes * 2):
+        handle.connect_uri(volume["nbd_uri"])
+        handle.aio_pwrite(buffer, 0)
+        while handle.aio_get_direction() & nbd.AIO_DIRECTION_WRITE and handle.poll(300):
+            pass
+    cookie = other_handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"2" * MEBIBYTE)), 0)
+    assert poll_until_complete(other_handle, cookie, 10), "the write to the asynchronous group got no reply"
