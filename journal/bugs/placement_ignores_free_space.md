@@ -22,3 +22,8 @@ The scenario `unusable_spare_disk`.
 ## Cost
 
 None.
+
+## Open
+
+A new stream is still placed by count, also on an appliance without room for it.
+`test_incomplete_isolation.py::test_new_stream_avoids_an_appliance_without_room` is an expected failure.
