@@ -22,3 +22,5 @@ The scenario `appliance_pair_cut`.
 ## Cost
 
 None measured. A cut after which no appliance reaches every primary still stops the points.
+That remains open: `test_incomplete_isolation.py::test_points_continue_if_no_appliance_reaches_every_primary` is an expected
+failure. It cuts two pairs of four appliances, and passes with only one cut.

@@ -22,3 +22,11 @@ The scenario `unfit_appliance`.
 ## Cost
 
 If every appliance is too slow, a copy can move once a minute. The balancer may later try the slow appliance again.
+
+## Open
+
+Benchmarks had shown an appliance that was short of CPU and kept its copies. That has no test, because SIGSTOP and SIGCONT did not
+reproduce it. In 14 runs of 25 s with one stream, the primary or the backup ran for a nominal 0.2 to 10 ms after each stop of 20 to
+400 ms. It left the in-sync set in 9 runs, and kept up in 5, with at most 2.3 s of sampled lag. No healthy copy was removed. In two
+runs the host's buffer of 32 MiB overflowed before the takeover. A throttled coordinator kept that role, with at most 1.3 s of lag.
+Rebuilds under overload and the balancer at a load step were not tried.

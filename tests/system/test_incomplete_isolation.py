@@ -1,4 +1,4 @@
-"""Open bugs in which one stalled, full, partitioned or slow part affects healthy ones. See journal/bugs."""
+"""Open bugs in which one stalled, full or partitioned part affects healthy ones. See journal/bugs."""
 
 import os
 import shutil
@@ -8,6 +8,7 @@ import nbd
 import pytest
 
 from harness import connect_nbd, run_command, wait_until
+from harness.appliance_proxy import ApplianceProxies
 
 MEBIBYTE = 1 << 20
 
@@ -67,3 +68,23 @@ def test_new_stream_avoids_an_appliance_without_room(mount_small_disk, start_clu
     wait_until(lambda: cluster.run_admin_command("group", "create", "other", f"host1:{volume['name']}"), "a group")
     copies = wait_until(lambda: cluster.get_group_status("other").get("copies"), "the copies of group=other")
     assert "recovery2" not in [copy["appliance"] for copy in copies], "48 MiB were placed on a disk with 16 MiB free"
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the coordinator must reach every primary directly")
+def test_points_continue_if_no_appliance_reaches_every_primary(start_cluster):
+    cluster = start_cluster(hosts=4, volumes_per_host=1, volume_size="1MiB", appliances=4, rtt="2ms")
+    with ApplianceProxies(cluster) as proxies:
+        wait_until(
+            lambda: [copy["primary_count"] for copy in cluster.get_group_status()["copies"]] == [1] * 4,
+            "one primary on each appliance",
+        )
+        cluster.wait_for_group_status(health="ok")
+        cluster.create_bookmark()
+        # Each stream's copies are on consecutive appliances, so every primary still reaches its backup.
+        proxies.cut_pair("recovery0", "recovery2")
+        proxies.cut_pair("recovery1", "recovery3")
+        cluster.run_load(count=100)
+        try:
+            wait_until(lambda: cluster.create_bookmark(timeout="5s"), "a new point", 15)
+        except TimeoutError as error:
+            raise AssertionError(f"no new point: reasons={cluster.get_group_status()['reasons']}") from error

@@ -18,6 +18,12 @@ def forward_bytes(source: socket.socket, destination: socket.socket) -> None:
         destination.shutdown(socket.SHUT_WR)
 
 
+def close_sockets(sockets: list[socket.socket]) -> None:
+    for each in sockets:
+        with contextlib.suppress(OSError), each:
+            each.shutdown(socket.SHUT_RDWR)
+
+
 def accept_connections(listener: socket.socket, target: tuple[str, int], sockets: list[socket.socket]) -> None:
     with contextlib.suppress(OSError):
         while True:
@@ -45,6 +51,4 @@ def route_etcd_through_proxies(cluster: Cluster, name: str) -> Iterator[None]:
         cluster.start_nodes(name)
         yield
     finally:
-        for each in sockets:
-            with contextlib.suppress(OSError), each:
-                each.shutdown(socket.SHUT_RDWR)
+        close_sockets(sockets)
