@@ -282,9 +282,10 @@ Task<Status> LocalVolume::examine_file() {
     get_state().set_may_lack_committed_writes(true);
   recover_backlog();
   trust_.start(evidence_.note_start(), store_.get_intents().has_marks());
+  const bool syncs_every_write = config_.is_write_through || get_state().group().mode() != pb::MODE_ASYNC;
   clients_.resume(
-      {.may_have_lost_writes = !was_stopped_cleanly_ && !surviving_memory_.has_page_cache && !config_.is_write_through,
-       .is_awaiting_repair = trust_.is_awaiting_repair(),
+      {.may_have_lost_writes = !was_stopped_cleanly_ && !surviving_memory_.has_page_cache && !syncs_every_write,
+       .was_stopped_cleanly = was_stopped_cleanly_,
        .random_id = runtime_.generate_random()});
   CO_RETURN_IF_ERROR(co_await replay_deferred_writes());
   co_return co_await store_.persist_state();

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import socket
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -253,17 +254,29 @@ def test_process_that_loses_a_connection_and_orders_a_restore_needs_the_generati
             assert handle.pread(8192, 0) == NEW_BLOCK + OLD_BLOCK
 
 
-def test_process_that_closes_its_connection_and_orders_a_restore_writes_afterwards(cluster):
+@pytest.mark.parametrize("workflow", ["failback", "planned_failback", "rollback"])
+def test_process_that_closes_its_connection_and_orders_a_restore_writes_afterwards(cluster, workflow):
     uri = get_production_uri(cluster)
     point = cluster.create_bookmark()["point"]
     handle = nbd.NBD()
     handle.connect_uri(uri)
     handle.pwrite(OLD_BLOCK, 0)
-    del handle
-    cluster.run_admin_command("rollback", "group0", at=point, yes=True)
+    # The splitter stores the end of the connection before it closes its own side.
+    with socket.fromfd(handle.aio_get_fd(), socket.AF_UNIX, socket.SOCK_STREAM) as connection:
+        connection.shutdown(socket.SHUT_WR)
+        connection.settimeout(120)
+        assert connection.recv(1) == b""
+    if workflow == "failback":
+        lose_host_and_fail_back(cluster)
+    elif workflow == "planned_failback":
+        cluster.fail_over(planned=True)
+        cluster.run_admin_command("failback", "group0", yes=True)
+    else:
+        cluster.run_admin_command("rollback", "group0", at=point, yes=True)
+    restored_block = {"failback": NEW_BLOCK, "planned_failback": OLD_BLOCK, "rollback": bytes(4096)}[workflow]
     with connect_nbd(uri) as handle:
         handle.pwrite(NEW_BLOCK, 4096)
-        assert handle.pread(8192, 0) == bytes(4096) + NEW_BLOCK
+        assert handle.pread(8192, 0) == restored_block + NEW_BLOCK
 
 
 def test_sigterm_lets_a_waiting_client_resend_its_write(cluster, scratch_directory):

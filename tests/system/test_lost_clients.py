@@ -5,6 +5,7 @@ import json
 import re
 import resource
 import shutil
+import signal
 import socket
 import struct
 import subprocess
@@ -23,6 +24,7 @@ from test_fencing import (
     OLD_BLOCK,
     ChildClient,
     add_export_parameters,
+    enter_sync_mode,
     get_production_uri,
     read_restore_generation,
 )
@@ -227,11 +229,10 @@ def test_remote_client_cannot_flush_writes_that_a_power_loss_may_have_taken(clus
     generation = read_restore_generation(uri)
     with connect_nbd(uri) as handle:
         handle.pwrite(OLD_BLOCK, 0)
+        if has_lost_page_cache:
+            cut_power(cluster, splitter)
         splitter.kill()
         splitter.wait()
-    if has_lost_page_cache:
-        Path(cluster.get_volumes()[0]["path"] + ".tidemark.writes").unlink()
-        shutil.rmtree(cluster.directory / "run" / "host0")
     start_on_tcp("host0")
     assert (read_restore_generation(uri) != generation) == has_lost_page_cache
     with connect_nbd(uri) as handle:
@@ -246,7 +247,9 @@ def test_remote_client_cannot_flush_writes_that_a_power_loss_may_have_taken(clus
         pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="the copy of the clients ends with the boot")),
     ],
 )
-def test_client_of_an_old_disk_cannot_write_to_the_returned_one(cluster, scratch_directory, is_rebooted):
+@pytest.mark.parametrize("mode", ["async", "sync"])
+def test_client_of_an_old_disk_cannot_write_to_the_returned_one(start_cluster, scratch_directory, mode, is_rebooted):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, mode=mode)
     uri, volume_path = get_production_uri(cluster), Path(cluster.get_volumes()[0]["path"])
 
     def copy_disk(source_directory, target_directory):
@@ -258,7 +261,9 @@ def test_client_of_an_old_disk_cannot_write_to_the_returned_one(cluster, scratch
         with connect_nbd(uri) as handle:
             handle.pwrite(block, 0, nbd.CMD_FLAG_FUA)
         cluster.create_bookmark()
-        cluster.kill_nodes("host0")
+        # A synchronous volume that was killed would wait for its repair, and not serve the old disk.
+        is_clean = (mode, name) == ("sync", "old")
+        cluster.kill_nodes("host0", signal_number=signal.SIGTERM if is_clean else signal.SIGKILL)
         copy_disk(volume_path.parent, scratch_directory / name)
         if name == "old":
             cluster.start_nodes("host0")
@@ -347,3 +352,42 @@ def test_block_status_hides_a_trim_that_cannot_be_acknowledged(start_cluster):
         first_extent = json.loads(run_command("nbdinfo", "--map", "--json", uri))[0]
         cluster.set_link(up=True)
     assert first_extent["description"] == "data"
+
+
+def cut_power(cluster, splitter):
+    splitter.kill()
+    splitter.wait()
+    Path(cluster.get_volumes()[0]["path"] + ".tidemark.writes").unlink()
+    shutil.rmtree(cluster.directory / "run" / "host0")
+
+
+@pytest.mark.parametrize("cause", ["synchronous_mode", "clean_restart"])
+def test_power_loss_that_takes_no_remote_write_keeps_tcp_clients(cluster, start_on_tcp, cause):
+    if cause == "synchronous_mode":
+        enter_sync_mode(cluster)
+    splitter, server_uri = start_on_tcp("host0")
+    with connect_nbd(server_uri + "host0-vol0") as handle:
+        handle.pread(4096, 0)
+        if cause == "clean_restart":
+            splitter.terminate()
+            splitter.wait()
+            splitter, _ = start_on_tcp("host0")
+        cut_power(cluster, splitter)
+    start_on_tcp("host0")
+    with connect_nbd(server_uri + "host0-vol0") as handle:
+        handle.pwrite(NEW_BLOCK, 0)
+
+
+def test_stale_tcp_client_and_its_confirmation_leave_a_current_one_connected(cluster, start_on_tcp):
+    uri = start_on_tcp("host0")[1] + "host0-vol0"
+    with connect_nbd(uri) as handle:
+        handle.pwrite(OLD_BLOCK, 0)
+        cluster.fail_over()
+        cluster.run_admin_command("failback", "group0", yes=True)
+    with connect_nbd(f"{uri}@generation={read_restore_generation(uri)}") as current:
+        current.pwrite(NEW_BLOCK, 0)
+        assert_write_is_refused(uri)
+        current.pwrite(NEW_BLOCK, 0)
+        confirm_stopped_clients(uri)
+        with connect_nbd(uri) as handle:
+            handle.pwrite(NEW_BLOCK, 0)

@@ -1,5 +1,6 @@
 """A restore generation changes exactly when a volume's content is replaced, also at the recovery site."""
 
+import contextlib
 import re
 from concurrent.futures import ThreadPoolExecutor
 
@@ -8,7 +9,7 @@ import pytest
 
 from harness import CommandError, connect_nbd, wait_until
 from test_fencing import NEW_BLOCK, OLD_BLOCK, read_restore_generation
-from test_lost_clients import assert_write_is_refused, confirm_stopped_clients
+from test_lost_clients import assert_write_is_refused, confirm_stopped_clients, start_child_client
 
 
 def replace_appliance(volume, appliance):
@@ -66,6 +67,34 @@ def test_failed_over_export_without_a_generation_refuses_writes_only_after_a_los
         handle.pwrite(NEW_BLOCK, 4096)
 
 
+def test_client_without_a_generation_that_detaches_after_its_error_stays_stale(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1)
+    point = cluster.create_bookmark()["point"]
+    uri = remove_generation(cluster.fail_over()["volumes"][0]["nbd_uri"])
+    with connect_nbd(uri) as handle:
+        handle.pwrite(OLD_BLOCK, 0)
+        cluster.fail_over(at=point)
+        with pytest.raises(nbd.Error):
+            handle.pwrite(OLD_BLOCK, 0)
+    assert_write_is_refused(uri)
+
+
+def test_exit_of_a_client_without_a_generation_leaves_the_next_failover_writable(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1)
+    point = cluster.create_bookmark()["point"]
+    uri = remove_generation(cluster.fail_over()["volumes"][0]["nbd_uri"])
+    with start_child_client(uri):
+        pass
+    cluster.fail_over(at=point)
+
+    def try_write():
+        with connect_nbd(uri) as handle, contextlib.suppress(nbd.Error):
+            handle.pwrite(NEW_BLOCK, 0)
+            return True
+
+    wait_until(try_write, "the removal of the exited client")
+
+
 def test_cancelled_rollback_keeps_the_generation(cluster):
     uri, busy_uri = (cluster.get_volumes(host=host)[0]["nbd_uri"] for host in ["host0", "host1"])
     generation, point = read_restore_generation(uri), cluster.create_bookmark()["point"]
@@ -117,7 +146,8 @@ def test_failback_waits_for_a_client_of_an_appliance_without_a_copy(start_cluste
         assert handle.pread(4096, 0) == NEW_BLOCK
 
 
-def test_declared_loss_moves_a_failed_over_group_to_a_common_point_in_a_new_generation(start_cluster):
+def lose_current_copy_of_one_stream(start_cluster):
+    """Returns the cluster, the URIs from before, and the killed appliances with the current and the older copy."""
     cluster = start_cluster(volumes_per_host=1, appliances=3)
     cluster.fail_over()
     copies = sorted(cluster.wait_for_group_status(degraded=False)["copies"], key=lambda copy: copy["stream_count"])
@@ -130,6 +160,25 @@ def test_declared_loss_moves_a_failed_over_group_to_a_common_point_in_a_new_gene
         with connect_nbd(old_uris[sequence % 2]) as handle:
             handle.pwrite(bytes([sequence]), 0)
     cluster.kill_nodes(lost)
+    return cluster, old_uris, lost, shared
+
+
+def test_older_copy_that_returns_after_its_declared_loss_is_not_served(start_cluster):
+    cluster, old_uris, lost, shared = lose_current_copy_of_one_stream(start_cluster)
+    for name in [shared, lost]:
+        wait_until(
+            lambda: cluster.run_admin_command("copy", "declare-lost", "group0", name, yes=True), "the declaration"
+        )
+    cluster.start_nodes(shared)
+    values = []
+    for uri in old_uris:
+        with contextlib.suppress(nbd.Error), connect_nbd(uri) as handle:
+            values.append(handle.pread(1, 0)[0])
+    assert values in ([5], [6])
+
+
+def test_declared_loss_moves_a_failed_over_group_to_a_common_point_in_a_new_generation(start_cluster):
+    cluster, old_uris, lost, shared = lose_current_copy_of_one_stream(start_cluster)
     cluster.start_nodes(shared)
     wait_until(lambda: "declare-lost" in str(cluster.get_group_status()["reasons"]), "the advice to declare the loss")
     cluster.run_admin_command("copy", "declare-lost", "group0", lost, yes=True)

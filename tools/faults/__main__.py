@@ -145,8 +145,9 @@ def run_external(arguments: argparse.Namespace, directory: Path, report: Report)
             arguments.seed,
             arguments.change_mode,
             arguments.volatile_cache,
-            EXTERNAL_STABLE_SECONDS,
-            EXTERNAL_CHECK_INTERVAL_SECONDS,
+            is_forwarded=True,
+            stable_seconds=EXTERNAL_STABLE_SECONDS,
+            check_interval_seconds=EXTERNAL_CHECK_INTERVAL_SECONDS,
         )
         hosts = {host["name"] for host in cluster.get_group_status(arguments.group)["hosts"]}
         volumes = [volume for volume in json.load(arguments.volumes)["volumes"] if volume["host"] in hosts]

@@ -33,6 +33,7 @@ class AuditSettings:
     seed: int
     has_mode_changes: bool
     has_volatile_cache: bool = False
+    is_forwarded: bool = False
     stable_seconds: float = 1  # A healed group must stay healthy for this long.
     check_interval_seconds: float = 1
 
@@ -179,7 +180,8 @@ class GroupAudit:
             self._held_bookmark = (name, self._client.use_held_point(name, self._client.hash_image))
         name, expected_hashes = self._held_bookmark
         self.stop_production()
-        self._client.confirm_stopped_clients(self._production)
+        if self._settings.is_forwarded:
+            self._client.confirm_stopped_clients(self._production)
         rollback = self._client.run_command("rollback", self._client.group, at=name, yes=True)
         log_event(f"rolled_back point={rollback['point']}")
         if self._client.hash_image(self._production) != expected_hashes:
@@ -290,5 +292,6 @@ class GroupAudit:
         check_salvages(self._client, *self._abandoned_production)
         self._abandoned_production = None
         self._report.add_count("failbacks")
-        self._client.confirm_stopped_clients(self._production)
+        if self._settings.is_forwarded:
+            self._client.confirm_stopped_clients(self._production)
         self._start_production()

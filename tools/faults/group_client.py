@@ -171,7 +171,7 @@ class GroupClient:
         return {name: hashlib.sha256(digest).hexdigest() for name, digest in digests.items()}
 
     def confirm_stopped_clients(self, production: Json) -> None:
-        """A splitter cannot see the exit of a client behind a forwarder, and this process loses connections too."""
+        """A splitter cannot see the exit of a client behind a forwarder."""
 
         def attempt_confirmation(image: Json) -> None:
             for volume in image["volumes"]:

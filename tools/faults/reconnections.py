@@ -2,7 +2,6 @@
 
 import concurrent.futures
 import contextlib
-import functools
 import os
 import random
 import socket
@@ -81,12 +80,19 @@ class ReconnectionCheck:
 
     def run_trials(self, kind: str, image: Json) -> None:
         """`image` must have no other writer. It keeps its content, but its points meanwhile hold random blocks."""
-        with concurrent.futures.ThreadPoolExecutor(TRIAL_COUNT) as executor:
-            list(executor.map(functools.partial(self._run_trial, kind, image), range(TRIAL_COUNT)))
+        volume_count = len(image["volumes"])
 
-    def _run_trial(self, kind: str, image: Json, trial_index: int) -> None:
-        volume_index, offset = random.randrange(len(image["volumes"])), trial_index * BLOCK_BYTES
-        has_backlog = kind == "production" and trial_index % 2 == 0
+        # Concurrent trials on one volume would revoke each other's connections.
+        def run_volume_trials(volume_index: int) -> None:
+            for trial_index in range(volume_index, TRIAL_COUNT, volume_count):
+                self._run_trial(kind, image, volume_index, trial_index)
+
+        with concurrent.futures.ThreadPoolExecutor(TRIAL_COUNT) as executor:
+            list(executor.map(run_volume_trials, range(volume_count)))
+
+    def _run_trial(self, kind: str, image: Json, volume_index: int, trial_index: int) -> None:
+        offset = trial_index * BLOCK_BYTES
+        has_backlog = kind == "production" and trial_index // len(image["volumes"]) % 2 == 0
         content = self._read_block(image, volume_index, offset)
         with abandon_writes(draw_uri(image, volume_index), offset, BACKLOG_WRITE_COUNT if has_backlog else 0):
             self._write_block(image, volume_index, offset, content)

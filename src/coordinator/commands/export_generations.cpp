@@ -42,10 +42,11 @@ void assign_export_generations(Runtime& runtime, pb::GroupSpec& spec) {
   }
 }
 
-bool may_lose_served_writes(const GroupContext& group, const std::string& appliance) {
+ServedLoss find_served_loss(const GroupContext& group, const std::string& appliance) {
   const auto spec = group.store.get_spec();
-  if (spec->serving_site() == pb::SERVING_SITE_SOURCE) return false;
-  return std::ranges::any_of(list_served_streams(*spec), [&](StreamId stream_id) {
+  if (spec->serving_site() == pb::SERVING_SITE_SOURCE) return {};
+  ServedLoss loss;
+  for (const StreamId stream_id : list_served_streams(*spec)) {
     const ControlMirror& mirror = group.appliance.mirror;
     const auto is_lost = [&](const std::string& name) {
       return name == appliance || is_declared_lost(mirror, stream_id, name);
@@ -58,12 +59,13 @@ bool may_lose_served_writes(const GroupContext& group, const std::string& applia
       const CopyReport* copy = group.copies.find_copy(stream_id, name);
       return !is_lost(name) || (copy != nullptr && copy->log_bytes() + copy->replica_bytes() > 0);
     };
-    // Without any copy the stream is not served at all, and the others can continue.
     const auto copy_set = group.store.get_copy_set(stream_id);
     const std::vector<std::string> holders = list_holders(mirror, stream_id);
-    return contains_name(holders, appliance) && std::ranges::none_of(copy_set->in_sync(), is_current) &&
-           std::ranges::any_of(holders, may_have_data);
-  });
+    if (!contains_name(holders, appliance) || std::ranges::any_of(copy_set->in_sync(), is_current)) continue;
+    loss.stream_ids.push_back(stream_id);
+    loss.has_older_copy |= std::ranges::any_of(holders, may_have_data);
+  }
+  return loss;
 }
 
 }  // namespace tidemark::coordinator

@@ -15,7 +15,12 @@ void end_replaced_exports(GroupContext& group, GroupDraft& draft, const pb::Cut&
 // Call it when the recovery site begins to serve.
 void assign_export_generations(Runtime& runtime, pb::GroupSpec& spec);
 
-// Whether a failed-over stream may go back to an older copy if `appliance` is declared lost.
-bool may_lose_served_writes(const GroupContext& group, const std::string& appliance);
+// The failed-over streams that lose their last current copy if an appliance is declared lost.
+struct ServedLoss {
+  std::vector<StreamId> stream_ids;
+  bool has_older_copy = false;  // Of any of them, as far as is known.
+};
+
+ServedLoss find_served_loss(const GroupContext& group, const std::string& appliance);
 
 }  // namespace tidemark::coordinator

@@ -4,6 +4,7 @@
 #include "coordinator/commands/command_record.h"
 #include "coordinator/commands/export_generations.h"
 #include "coordinator/placement/copy_placement.h"
+#include "coordinator/points/history_withdrawal.h"
 #include "coordinator/points/point_resolver.h"
 #include "coordinator/workflows/failback.h"
 #include "coordinator/workflows/restore_steps.h"
@@ -102,10 +103,24 @@ Task<Result<Json>> WorkflowRunner::fail_back(AdminRequest request) {
 
 Task<Result<Json>> WorkflowRunner::declare_appliance_lost(AdminRequest request) {
   const Semaphore::Reservation lock = co_await start_mutex_.acquire();
-  const bool repeats_failover =
-      !has_begun(request) && may_lose_served_writes(group_, request.get_argument("appliance"));
+  const ServedLoss loss =
+      has_begun(request) ? ServedLoss() : find_served_loss(group_, request.get_argument("appliance"));
+  const bool has_loss = !loss.stream_ids.empty();
+  const auto spec = group_.store.get_spec();
+  const bool is_in_workflow = spec->has_restore() || spec->serving_site() != pb::SERVING_SITE_RECOVERY;
+  const bool repeats_failover = has_loss && (loss.has_older_copy || is_in_workflow);
+  if (has_loss) CO_RETURN_IF_ERROR(group_.store.get_commands().check_command(request));
+  if (has_loss && !repeats_failover) {
+    // The other streams continue, so an older copy that returns after all must not be served beside them.
+    CO_RETURN_IF_ERROR(co_await group_.store.commit_change([&](GroupDraft& draft) -> Status {
+      for (pb::StreamSpec& stream : *draft.spec.edit_value().mutable_streams()) {
+        if (std::ranges::count(loss.stream_ids, stream.id()) > 0)
+          exclude_stream(stream, draft.spec->generation(), draft.state.edit_value());
+      }
+      return {};
+    }));
+  }
   if (repeats_failover) {
-    CO_RETURN_IF_ERROR(group_.store.get_commands().check_command(request));
     if (execution_ && !group_.store.get_state()->has_failover()) {
       execution_tasks_.cancel_all();
       finish_execution(make_error(ErrorCode::kFailedPrecondition,
@@ -119,9 +134,8 @@ Task<Result<Json>> WorkflowRunner::declare_appliance_lost(AdminRequest request) 
   CO_ASSIGN_OR_RETURN(Json result, co_await declare_copies_lost(group_, std::move(request)));
   if (repeats_failover) {
     result["warnings"].push_back(
-        "the group fails over again, to the last point that all its volumes have; attach them again when `group "
-        "status` "
-        "prints their new URIs");
+        "the group fails over again, to the last point that all its volumes have; attach them again when "
+        "`group status` prints their new URIs");
   }
   co_return result;
 }

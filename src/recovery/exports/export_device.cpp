@@ -3,7 +3,6 @@
 #include "base/log.h"
 #include "base/object_bytes.h"
 #include "protocol/export_generation.h"
-#include "recovery/exports/unversioned_clients.h"
 #include "recovery/extent_list.h"
 
 namespace tidemark {
@@ -22,8 +21,13 @@ constexpr Duration kFailedOverRequestTimeout = 10min;
 
 }  // namespace
 
-ExportDevice::ExportDevice(CopyManager& copies, ConnectionRegistry& registry, ExportTarget target)
-    : copies_(copies), context_(copies.get_resources().appliance), registry_(registry), target_(std::move(target)) {
+ExportDevice::ExportDevice(CopyManager& copies, ConnectionRegistry& registry, UnversionedClients& unversioned_clients,
+                           ExportTarget target)
+    : copies_(copies),
+      context_(copies.get_resources().appliance),
+      registry_(registry),
+      unversioned_clients_(unversioned_clients),
+      target_(std::move(target)) {
   add_to_client_count(1);
 }
 
@@ -35,8 +39,9 @@ ExportDevice::~ExportDevice() {  // NOLINT(bugprone-exception-escape): allocates
 Task<> ExportDevice::attach_client(ClientConnection& connection, Attachment attachment) {
   connection_ = &connection;
   attachment_ = attachment;
-  is_unversioned_ = is_failed_over() && !attachment.has_generation && !connection.get_client_identity().empty();
-  if (is_unversioned_ && !target_.may_be_outdated) {
+  if (is_failed_over() && !attachment.has_generation && !connection.get_client_identity().empty())
+    unversioned_connection_ = {target_.name, target_.restore_generation, context_.runtime.generate_random()};
+  if (unversioned_connection_.id != 0 && !target_.may_be_outdated) {
     if (const Status status = co_await record_unversioned_client(); !status)
       spdlog::warn("unversioned_client_not_recorded error={:?}", status.error().message);
   }
@@ -45,13 +50,18 @@ Task<> ExportDevice::attach_client(ClientConnection& connection, Attachment atta
 }
 
 Task<> ExportDevice::detach_client() {
-  if (is_recorded_ && (connection_->get_end() == ConnectionEnd::kDetached || !has_transferred_data_))
-    std::ignore = co_await remove_unversioned_client(context_.mirror, target_.name, target_.restore_generation);
+  registry_.remove_connection(handle_);
+  if (unversioned_connection_.id == 0 || !refusal_) co_return;
+  // Some clients react to the end of their generation by detaching, and reconnecting with their cache.
+  const bool has_detached = connection_->get_end() == ConnectionEnd::kDetached && check_open();
+  if (has_detached || !has_transferred_data_)
+    co_return co_await unversioned_clients_.remove_connection(unversioned_connection_);
+  unversioned_clients_.record_lost_connection(unversioned_connection_, connection_->get_client_identity());
 }
 
 Task<Status> ExportDevice::record_unversioned_client() {
-  const Status status = co_await add_unversioned_client(context_.mirror, target_.name, target_.restore_generation,
-                                                        attachment_.forgets_clients);
+  const Status status =
+      co_await unversioned_clients_.add_connection(unversioned_connection_, attachment_.forgets_clients);
   is_recorded_ = status.has_value();
   if (has_error_code(status, ErrorCode::kPermissionDenied)) refusal_ = status;
   co_return status;
@@ -83,7 +93,7 @@ Task<Status> ExportDevice::prepare_first_write() {
   const Semaphore::Reservation lock = co_await fence_mutex_.acquire();
   if (has_fenced_) co_return Status();
   CO_RETURN_IF_ERROR(refusal_);
-  if (is_unversioned_ && !is_recorded_) CO_RETURN_IF_ERROR(co_await record_unversioned_client());
+  if (unversioned_connection_.id != 0 && !is_recorded_) CO_RETURN_IF_ERROR(co_await record_unversioned_client());
   if (connection_id_ == 0) {
     CO_RETURN_IF_ERROR(co_await register_connection());
     // A later connection may have written before the primary knew this one.

@@ -7,6 +7,7 @@
 #include "nbd/block_device.h"
 #include "nbd/connection_registry.h"
 #include "recovery/copy_manager.h"
+#include "recovery/exports/unversioned_clients.h"
 
 namespace tidemark {
 
@@ -27,7 +28,8 @@ struct ExportTarget {
 // revoked, or the restore generation has ended. A write of a revoked connection closes it.
 class ExportDevice : public BlockDevice {
  public:
-  ExportDevice(CopyManager& copies, ConnectionRegistry& registry, ExportTarget target);
+  ExportDevice(CopyManager& copies, ConnectionRegistry& registry, UnversionedClients& unversioned_clients,
+               ExportTarget target);
   ExportDevice(const ExportDevice&) = delete;
   ~ExportDevice() override;
 
@@ -63,13 +65,14 @@ class ExportDevice : public BlockDevice {
   CopyManager& copies_;
   ApplianceContext& context_;
   ConnectionRegistry& registry_;
+  UnversionedClients& unversioned_clients_;
   const ExportTarget target_;
   ClientConnection* connection_ = nullptr;
   Attachment attachment_;
   uint64_t handle_ = 0;         // In `registry_`.
   uint64_t connection_id_ = 0;  // In the primary's ConnectionTable; 0 until the connection is registered.
   bool has_fenced_ = false;
-  bool is_unversioned_ = false;  // See unversioned_clients.h.
+  UnversionedClients::Connection unversioned_connection_;  // Its `id` is 0 unless the client is one.
   bool is_recorded_ = false;
   Status refusal_;  // Of every write, if the client may be stale.
   bool has_transferred_data_ = false;

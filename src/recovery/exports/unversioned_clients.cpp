@@ -1,5 +1,6 @@
 #include "recovery/exports/unversioned_clients.h"
 
+#include "nbd/client_identity.h"
 #include "nbd/export_request.h"
 #include "recovery/copy.pb.h"
 
@@ -8,15 +9,28 @@ namespace {
 
 const std::string kUnversionedClientsPrefix = "unversioned_clients/";  // + export name: pb::UnversionedClients
 
+constexpr Duration kRemovalTimeout = 1s;
+constexpr Duration kPollInterval = 100ms;
+
+bool has_client(const pb::UnversionedClients& clients) {
+  return !clients.connections().empty() || clients.has_lost_remote_client();
+}
+
+void forget_lost_clients(pb::UnversionedClients& clients) {
+  clients.clear_has_lost_remote_client();
+  auto& connections = *clients.mutable_connections();
+  for (auto entry = connections.begin(); entry != connections.end();)
+    entry = entry->second ? connections.erase(entry) : std::next(entry);
+}
+
 Task<Status> update_clients(ControlMirror& mirror, std::string export_name,
                             std::function<Status(pb::UnversionedClients&)> update) {
   while (true) {
     const auto stored = mirror.get_value<pb::UnversionedClients>(kUnversionedClientsPrefix + export_name);
     pb::UnversionedClients clients = *stored;
     CO_RETURN_IF_ERROR(update(clients));
-    Transaction transaction{
-        {stored.get_condition()},
-        {clients.connection_count() == 0 ? make_delete(stored.key) : make_put(stored.key, clients)}};
+    Transaction transaction{{stored.get_condition()},
+                            {has_client(clients) ? make_put(stored.key, clients) : make_delete(stored.key)}};
     const Status status = co_await mirror.commit(std::move(transaction));
     if (!has_error_code(status, ErrorCode::kConflict)) co_return status;
   }
@@ -24,29 +38,53 @@ Task<Status> update_clients(ControlMirror& mirror, std::string export_name,
 
 }  // namespace
 
-Task<Status> add_unversioned_client(ControlMirror& mirror, std::string export_name, uint64_t restore_generation,
-                                    bool forgets_earlier_clients) {
-  return update_clients(mirror, export_name, [=](pb::UnversionedClients& clients) -> Status {
-    const bool is_current = clients.restore_generation() == restore_generation;
-    if (!is_current && clients.connection_count() > 0 && !forgets_earlier_clients) {
+Task<Status> UnversionedClients::add_connection(Connection connection, bool forgets_lost_clients) {
+  return update_clients(mirror_, connection.export_name, [=](pb::UnversionedClients& clients) -> Status {
+    const bool is_current = clients.restore_generation() == connection.restore_generation;
+    if (!is_current && has_client(clients) && !forgets_lost_clients) {
       return make_error(ErrorCode::kPermissionDenied,
                         "export={0} is read-only without a generation, because a client of its earlier content has not "
                         "detached; to write, discard the cache and connect to export={0}@generation={1}, or stop every "
                         "such client and {2}",
-                        export_name, restore_generation, describe_client_removal(export_name));
+                        connection.export_name, connection.restore_generation,
+                        describe_client_removal(connection.export_name));
     }
-    clients.set_connection_count(is_current ? clients.connection_count() + 1 : 1);
-    clients.set_restore_generation(restore_generation);
+    if (!is_current) clients.Clear();
+    if (forgets_lost_clients) forget_lost_clients(clients);
+    clients.set_restore_generation(connection.restore_generation);
+    (*clients.mutable_connections())[connection.id] = false;
     return {};
   });
 }
 
-Task<Status> remove_unversioned_client(ControlMirror& mirror, std::string export_name, uint64_t restore_generation) {
-  return update_clients(mirror, std::move(export_name), [=](pb::UnversionedClients& clients) -> Status {
-    if (clients.restore_generation() == restore_generation && clients.connection_count() > 0)
-      clients.set_connection_count(clients.connection_count() - 1);
+Task<> UnversionedClients::remove_connection(Connection connection) {
+  std::ignore = co_await run_with_timeout(
+      runtime_, kRemovalTimeout, run_in_scope(tasks_, change_connection(std::move(connection), Change::kRemove)));
+}
+
+void UnversionedClients::record_lost_connection(Connection connection, std::string identity) {
+  tasks_.spawn(follow_lost_client(std::move(connection), std::move(identity)));
+}
+
+Task<> UnversionedClients::follow_lost_client(Connection connection, std::string identity) {
+  const bool is_process = !list_process_keys(identity).empty();
+  std::ignore = co_await change_connection(connection, is_process ? Change::kAwaitExit : Change::kKeepAsRemote);
+  const std::string key = kUnversionedClientsPrefix + connection.export_name;
+  while (mirror_.get_value<pb::UnversionedClients>(key)->connections().contains(connection.id)) {
+    if (has_client_exited(identity)) std::ignore = co_await change_connection(connection, Change::kRemove);
+    co_await sleep_for(runtime_, kPollInterval);
+  }
+}
+
+Task<Status> UnversionedClients::change_connection(Connection connection, Change change) {
+  const auto update = [id = connection.id, change](pb::UnversionedClients& clients) -> Status {
+    if (clients.mutable_connections()->erase(id) == 0) return {};
+    if (change == Change::kAwaitExit) (*clients.mutable_connections())[id] = true;
+    if (change == Change::kKeepAsRemote) clients.set_has_lost_remote_client(true);
     return {};
-  });
+  };
+  while (!co_await update_clients(mirror_, connection.export_name, update)) co_await sleep_for(runtime_, kPollInterval);
+  co_return Status();
 }
 
 }  // namespace tidemark

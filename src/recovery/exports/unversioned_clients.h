@@ -1,19 +1,44 @@
 // Keeps a client that gives no restore generation from writing its cache to a later generation of a failed-over export.
 //
-// etcd counts each export name's connections of such clients, until they detach. While the count belongs to an earlier
-// generation, also of a deleted group, the name is read-only without a generation.
+// etcd lists each export name's connections of such clients, until they detach or their process exits. While the list
+// belongs to an earlier generation, also of a deleted group, the name is read-only without a generation.
 #pragma once
 
 #include <string>
 
+#include "base/task_scope.h"
 #include "control/control_mirror.h"
 
 namespace tidemark {
 
-// kPermissionDenied if the client may be stale. After another error, the count may be too high.
-Task<Status> add_unversioned_client(ControlMirror& mirror, std::string export_name, uint64_t restore_generation,
-                                    bool forgets_earlier_clients);
-// Call it at most once for each success of add_unversioned_client.
-Task<Status> remove_unversioned_client(ControlMirror& mirror, std::string export_name, uint64_t restore_generation);
+// Runtime thread only.
+class UnversionedClients {
+ public:
+  struct Connection {
+    std::string export_name;
+    uint64_t restore_generation = 0;
+    uint64_t id = 0;
+  };
+
+  UnversionedClients(Runtime& runtime, ControlMirror& mirror) : runtime_(runtime), mirror_(mirror) {}
+
+  // kPermissionDenied if the client may be stale. After another error, the connection may be listed all the same.
+  Task<Status> add_connection(Connection connection, bool forgets_lost_clients);
+  // It waits only briefly for etcd, and continues in the background.
+  Task<> remove_connection(Connection connection);
+  // For a client that may reconnect with its cache.
+  void record_lost_connection(Connection connection, std::string identity);
+
+ private:
+  enum class Change : uint8_t { kRemove, kAwaitExit, kKeepAsRemote };
+
+  // Repeats the change until it is committed.
+  Task<Status> change_connection(Connection connection, Change change);
+  Task<> follow_lost_client(Connection connection, std::string identity);
+
+  Runtime& runtime_;
+  ControlMirror& mirror_;
+  TaskScope tasks_;
+};
 
 }  // namespace tidemark

@@ -63,8 +63,10 @@ void VolumeClients::resume(StartConditions conditions) {
   const bool has_remote_client = std::ranges::any_of(state_.clients().entries(), [](const Client& client) {
     return !client.is_stale() && is_remote_identity(client.identity());
   });
-  if (conditions.is_awaiting_repair || !(is_other_disk || (conditions.may_have_lost_writes && has_remote_client)))
-    return;
+  const bool has_lost_remote_write =
+      conditions.may_have_lost_writes && has_remote_client && !state_.clients().are_remote_writes_synced();
+  if (conditions.was_stopped_cleanly && has_remote_client) state_.mutable_clients()->set_are_remote_writes_synced(true);
+  if (!is_other_disk && !has_lost_remote_write) return;
   spdlog::warn("clients_invalidated volume={} cause={}", state_.volume_name(),
                is_other_disk ? "replaced_disk" : "power_loss");
   begin_restore_generation(conditions.random_id);
@@ -120,8 +122,18 @@ VolumeClients::ClientKey VolumeClients::add_connection(std::string identity, Att
   });
   if (attachment.forgets_clients) {
     spdlog::info("clients_forgotten volume={} caller={:?}", state_.volume_name(), describe_client(identity));
-    for (auto& [key, connected] : connected_clients_) connected.worst_end = ConnectionEnd::kDetached;
+    for (auto& [key, connected] : connected_clients_) {
+      connected.worst_end = ConnectionEnd::kDetached;
+      // Current clients can share an entry with the stopped ones.
+      if (Client* client = find_client(key); client != nullptr && connected.stale_connection_count == 0)
+        client->clear_is_stale();
+    }
   }
+  if (is_remote_identity(identity)) {
+    ++remote_connection_total_;
+    state_.mutable_clients()->clear_are_remote_writes_synced();
+  }
+  const bool is_stale_connection = !attachment.has_generation && is_stale(identity);
   auto& clients = *state_.mutable_clients()->mutable_entries();
   ClientKey key{attachment_id, attachment_id == 0 ? identity : ""};
   if (find_client(key) == nullptr && clients.size() >= kMaximumClientCount) {
@@ -134,6 +146,7 @@ VolumeClients::ClientKey VolumeClients::add_connection(std::string identity, Att
   Client* client = find_client(key);
   ConnectedClient& connected = connected_clients_[key];
   if (connected.connection_count++ == 0 && client != nullptr) connected.worst_end = get_worst_end(*client);
+  if (is_stale_connection) ++connected.stale_connection_count;
   if (client == nullptr) client = clients.Add();
   client->set_attachment_id(key.first);
   client->set_identity(std::move(identity));
@@ -141,17 +154,30 @@ VolumeClients::ClientKey VolumeClients::add_connection(std::string identity, Att
   return key;
 }
 
-void VolumeClients::remove_connection(const ClientKey& key, ConnectionEnd end, bool has_transferred_data) {
+void VolumeClients::remove_connection(const ClientKey& key, ConnectionEnd end, bool has_transferred_data,
+                                      bool was_stale) {
   ConnectedClient& connected = connected_clients_.at(key);
   // An attachment's connection continues its earlier ones. Other connections of one process may serve other clients.
   if (key.first != 0 && end == ConnectionEnd::kDetached) connected.worst_end = end;
   if (has_transferred_data) connected.worst_end = std::min(connected.worst_end, end);
+  if (was_stale && connected.stale_connection_count > 0) --connected.stale_connection_count;
   if (--connected.connection_count > 0) return;
   if (Client* client = find_client(key)) client->set_ending(to_ending(connected.worst_end));
   connected_clients_.erase(key);
   erase_clients([](const Client& client) {
     return client.ending() == Client::ENDING_DETACHED && !client.is_stale() && !client.is_write_refused();
   });
+}
+
+std::optional<uint64_t> VolumeClients::begin_remote_sync() const {
+  const bool is_connected = std::ranges::any_of(state_.clients().entries(), [this](const Client& client) {
+    return is_remote_identity(client.identity()) && connected_clients_.contains(get_key(client));
+  });
+  return is_connected ? std::nullopt : std::optional(remote_connection_total_);
+}
+
+void VolumeClients::note_remote_sync(uint64_t token) {
+  if (token == remote_connection_total_) state_.mutable_clients()->set_are_remote_writes_synced(true);
 }
 
 void VolumeClients::set_write_refused(const ClientKey& key, bool is_refused) {
@@ -182,6 +208,7 @@ void VolumeClients::begin_restore_generation(uint64_t generation) {
   auto& clients = *state_.mutable_clients()->mutable_entries();
   erase_elements(clients, [](const Client& client) { return client.attachment_id() != 0; });
   for (Client& client : clients) client.set_is_stale(true);
+  for (auto& [key, connected] : connected_clients_) connected.stale_connection_count = connected.connection_count;
 }
 
 void VolumeClients::assume_remote_client_if_unrecorded() {

@@ -23,7 +23,7 @@ class VolumeClients {
 
   struct StartConditions {
     bool may_have_lost_writes = false;  // Acknowledged ones, in a power loss.
-    bool is_awaiting_repair = false;    // Clients wait until the volume has every acknowledged write.
+    bool was_stopped_cleanly = false;
     uint64_t random_id = 0;
   };
 
@@ -40,7 +40,11 @@ class VolumeClients {
   void write_backup();
 
   ClientKey add_connection(std::string identity, Attachment attachment);
-  void remove_connection(const ClientKey& key, ConnectionEnd end, bool has_transferred_data);
+  void remove_connection(const ClientKey& key, ConnectionEnd end, bool has_transferred_data, bool was_stale = false);
+  // Returns nullopt while a remote client is connected. Otherwise pass it to note_remote_sync, after a sync of the
+  // volume.
+  std::optional<uint64_t> begin_remote_sync() const;
+  void note_remote_sync(uint64_t token);
   // Some clients react to an error by reconnecting, with their cache. So a client whose write a failover or restore has
   // refused stays in the state when it disconnects, until one of its writes is admitted. It does not prevent a
   // rollback.
@@ -65,6 +69,7 @@ class VolumeClients {
   struct ConnectedClient {
     uint32_t connection_count = 0;
     ConnectionEnd worst_end = ConnectionEnd::kDetached;  // Of its earlier connections.
+    uint32_t stale_connection_count = 0;
   };
 
   pb::VolumeState::Client* find_client(const ClientKey& key);
@@ -76,6 +81,7 @@ class VolumeClients {
   ConnectionRegistry connections_;
   std::map<ClientKey, ConnectedClient> connected_clients_;
   std::unique_ptr<VolatileFile> backup_file_;
+  uint64_t remote_connection_total_ = 0;
   bool is_other_disk_ = false;
   uint64_t run_id_ = 0;
   uint64_t backup_run_id_ = 0;  // At the start.

@@ -31,6 +31,13 @@ Task<Status> store_clients(LocalVolume& volume) {
   co_return stored;
 }
 
+// A later power loss can then take none of the remote clients' writes.
+Task<> sync_remote_writes(LocalVolume& volume, uint64_t token) {
+  if (!co_await volume.get_file().sync()) co_return;
+  volume.get_clients().note_remote_sync(token);
+  std::ignore = co_await store_clients(volume);
+}
+
 enum class Admission : uint8_t { kWait, kStart, kDefer };
 
 class VolumeExport final : public BlockDevice {
@@ -64,6 +71,10 @@ class VolumeExport final : public BlockDevice {
     const bool has_changed =
         !identity_.empty() && (connection_->get_end() != ConnectionEnd::kLost || !has_transferred_data_);
     release_volume();
+    if (connection_->is_remote() && volume_.is_protected() && check_usable()) {
+      if (const auto token = clients_.begin_remote_sync())
+        volume_.get_tasks().spawn(sync_remote_writes(volume_, *token));
+    }
     if (has_changed) std::ignore = co_await run_in_scope(volume_.get_tasks(), store_clients(volume_));
   }
 
@@ -121,7 +132,9 @@ class VolumeExport final : public BlockDevice {
     if (std::exchange(is_released_, true)) return;
     --clients_.export_count;
     clients_.get_connections().remove_connection(handle_);
-    if (!identity_.empty()) clients_.remove_connection(client_key_, connection_->get_end(), has_transferred_data_);
+    if (identity_.empty()) return;
+    const bool was_stale = is_stale_ || clients_.get_restore_generation() != restore_generation_;
+    clients_.remove_connection(client_key_, connection_->get_end(), has_transferred_data_, was_stale);
   }
 
   // The last of `maximum_count` extents covers the rest.
@@ -241,6 +254,11 @@ class VolumeExport final : public BlockDevice {
   }
 
   Task<Status> apply_write(LocalWrite write, bool force_unit_access) {
+    // A refused write must not revoke other connections.
+    if (const Status writable = must_fence_ ? check_writable(write.extent) : Status(); !writable) {
+      record_write_refusal();
+      co_return writable;
+    }
     ConnectionRegistry& connections = clients_.get_connections();
     CO_RETURN_IF_ERROR(connections.begin_write(handle_));
     if (must_fence_) CO_RETURN_IF_ERROR(co_await connections.fence_earlier_connections(handle_));

@@ -65,14 +65,16 @@ TEST_F(VolumeClientsTest, ClientBeyondTheEntryLimitIsStaleAfterEntriesAreFreed) 
   EXPECT_FALSE(run_connection(format_identity(kClientCount), ConnectionEnd::kDetached));
 }
 
-TEST_F(VolumeClientsTest, PowerLossInvalidatesOnlyRemoteClientsOfAVolumeWithoutARepair) {
+TEST_F(VolumeClientsTest, PowerLossInvalidatesOnlyRemoteClientsWithUnsyncedWrites) {
   run_connection("address unix", ConnectionEnd::kLost);
   clients_.resume({.may_have_lost_writes = true, .random_id = 1});
   EXPECT_EQ(clients_.get_restore_generation(), 0);
   run_connection(kClient, ConnectionEnd::kLost);
   clients_.resume({.random_id = 2});
-  clients_.resume({.may_have_lost_writes = true, .is_awaiting_repair = true, .random_id = 3});
+  clients_.note_remote_sync(clients_.begin_remote_sync().value_or(0));
+  clients_.resume({.may_have_lost_writes = true, .random_id = 3});
   EXPECT_EQ(clients_.get_restore_generation(), 0);
+  run_connection(kClient, ConnectionEnd::kLost);
   clients_.resume({.may_have_lost_writes = true, .random_id = 4});
   EXPECT_EQ(clients_.get_restore_generation(), 4);
   EXPECT_TRUE(clients_.is_stale(kClient));
