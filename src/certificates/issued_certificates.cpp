@@ -39,6 +39,11 @@ Status record_issued_certificate(const std::string& authority_directory, X509& c
   return write_text_file(record.path, record.text + record.entry);
 }
 
+Result<std::vector<Certificate>> list_recorded_certificates(const std::string& authority_directory, X509& certificate) {
+  ASSIGN_OR_RETURN(const Record record, read_record(authority_directory, certificate));
+  return read_pem_objects<Certificate>(record.text, PEM_read_bio_X509);
+}
+
 Result<std::vector<Certificate>> list_earlier_certificates(const std::string& authority_directory, X509& certificate) {
   ASSIGN_OR_RETURN(const Record record, read_record(authority_directory, certificate));
   const size_t offset = record.text.find(record.entry);

@@ -13,5 +13,7 @@ Status record_issued_certificate(const std::string& authority_directory, X509& c
 
 // Returns the holder's certificates that were recorded before `certificate`, or none if that one was not recorded.
 Result<std::vector<Certificate>> list_earlier_certificates(const std::string& authority_directory, X509& certificate);
+// Returns all of the holder's recorded certificates.
+Result<std::vector<Certificate>> list_recorded_certificates(const std::string& authority_directory, X509& certificate);
 
 }  // namespace tidemark

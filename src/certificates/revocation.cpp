@@ -43,7 +43,8 @@ bool add_entry(X509_CRL* list, X509* certificate) {
 
 }  // namespace
 
-Result<std::string> revoke_certificate(const std::string& authority_directory, const std::string& certificate_path) {
+Result<std::string> revoke_certificate(const std::string& authority_directory, const std::string& certificate_path,
+                                       LaterCertificates later) {
   const TlsFiles paths = get_certificate_paths(authority_directory, kAuthorityName);
   ASSIGN_OR_RETURN(const Credentials authority, read_credentials(paths));
   ASSIGN_OR_RETURN(Certificate certificate, read_certificate(certificate_path));
@@ -61,7 +62,9 @@ Result<std::string> revoke_certificate(const std::string& authority_directory, c
   TIDEMARK_CHECK(!authorities.empty(), "path={} has lost its certificate", paths.certificate_path);
   RevocationList& list = authorities.front().list;
   if (!list) list = create_empty_list(authority.certificate.get());
-  ASSIGN_OR_RETURN(std::vector<Certificate> certificates, list_earlier_certificates(authority_directory, *certificate));
+  ASSIGN_OR_RETURN(std::vector<Certificate> certificates,
+                   later == LaterCertificates::kRevoke ? list_recorded_certificates(authority_directory, *certificate)
+                                                       : list_earlier_certificates(authority_directory, *certificate));
   certificates.push_back(std::move(certificate));
   const auto revoke = [&](const Certificate& each) {
     return X509_verify(each.get(), authority.key.get()) != 1 || add_entry(list.get(), each.get());

@@ -13,6 +13,22 @@ namespace {
 // Each request needs up to two of an appliance's API connections.
 constexpr size_t kMaximumConcurrentGroupCount = 32;
 
+constexpr Duration kListingTimeout = 15s;
+constexpr Duration kListingRetryDelay = 200ms;
+
+Task<Result<Json>> fetch_confirmed_listing(AdminClient& client) {
+  Runtime& runtime = client.get_runtime();
+  const MonotonicTime deadline = runtime.get_monotonic_time() + kListingTimeout;
+  while (runtime.get_monotonic_time() < deadline) {
+    Result<Json> listing = co_await client.execute("group.list", {{"site", "recovery"}});
+    if (!listing || !listing->contains(kUnconfirmedListField)) co_return listing;
+    co_await sleep_for(runtime, kListingRetryDelay);
+  }
+  co_return make_error(ErrorCode::kUnavailable,
+                       "nothing was changed, because no recovery appliance that reaches etcd has answered, so --all "
+                       "could omit groups; restore etcd, or name the groups");
+}
+
 class GroupBatch {
  public:
   GroupBatch(AdminClient& client, const OperationCommand& definition, const std::set<std::string>& groups,
@@ -109,13 +125,7 @@ Task<Result<Output>> execute_for_groups(AdminClient& client, const OperationComm
                          "point={} belongs to one group; for several groups, pass a time or a bookmark to --at", when);
   }
   if (groups.empty()) {
-    CO_ASSIGN_OR_RETURN(const Json listing, co_await client.execute("group.list", {{"site", "recovery"}}));
-    if (listing.contains(kUnconfirmedListField)) {
-      co_return make_error(
-          ErrorCode::kUnavailable,
-          "nothing was changed, because no recovery appliance that reaches etcd has answered, so --all "
-          "could omit groups; restore etcd, or name the groups");
-    }
+    CO_ASSIGN_OR_RETURN(const Json listing, co_await fetch_confirmed_listing(client));
     for (const Json& status : listing.at("groups")) {
       if (definition.is_selected_by_all(status)) groups.push_back(status.at("group"));
     }

@@ -59,11 +59,11 @@ void merge_values(const toml::table& base, const toml::table& generated, toml::t
   }
 }
 
-toml::table* find_volume(toml::table& config, const toml::table& volume) {
+toml::table* find_volume(toml::table& config, const toml::table& volume, std::string_view key = "name") {
   toml::array* volumes = config["volume"].as_array();
   for (size_t index = 0; volumes != nullptr && index < volumes->size(); ++index) {
     toml::table* candidate = volumes->at(index).as_table();
-    if (candidate != nullptr && are_equal(candidate->get("name"), volume.get("name"))) return candidate;
+    if (candidate != nullptr && are_equal(candidate->get(key), volume.get(key))) return candidate;
   }
   return nullptr;
 }
@@ -82,6 +82,11 @@ void merge_volumes(toml::table& base, const toml::table& generated, toml::table&
                    fmt::format("volume={} in {}", name, location), notes);
     } else if (base_volume != nullptr) {
       notes.push_back(fmt::format("{} still lacks volume={}, which was deleted from it", location, name));
+    } else if (const toml::table* same_file = find_volume(installed, *volume, "path")) {
+      // A protected volume's state file has its name, so only the operator can rename it.
+      notes.push_back(fmt::format(
+          "{} keeps the name {} for the path of volume={}; to rename it, remove it from its group and edit that file",
+          location, (*same_file)["name"].value_or(""), name));
     } else {
       if (!installed["volume"].is_array()) installed.insert_or_assign("volume", toml::array());
       installed["volume"].as_array()->push_back(*volume);
@@ -108,6 +113,8 @@ Result<std::string> merge_configuration(const Path& generated_path, const Path& 
   } else {
     for (const char* key : kTopologyKeys) base.erase(key);
     base.erase("volume");
+    // Only an appliance's follows the inventory.
+    if (generated.contains("site")) base.erase("nbd_address");
   }
   toml::table merged = installed;
   merge_values(base, generated, merged, installed_path, notes);

@@ -55,10 +55,10 @@ Result<std::vector<std::string>> revoke_withdrawn_rights(const Inventory& invent
     if (current == identities.end()) {
       warnings.push_back(fmt::format(
           "{} is not in the inventory, and its certificate is still valid; run `tidemark certificate revoke {} "
-          "--authority-dir {}`, and generate again",
+          "--authority-dir {}`, also for any later renewal, and generate again",
           issued->name, path.native(), authority_directory.native()));
     } else if (current->second.role != issued->role || !std::ranges::includes(current->second.groups, issued->groups)) {
-      RETURN_IF_ERROR(revoke_certificate(authority_directory, path));
+      RETURN_IF_ERROR(revoke_certificate(authority_directory, path, LaterCertificates::kRevoke));
       warnings.push_back(
           fmt::format("the previous {} certificate of {} is revoked on each machine that is installed again",
                       get_role_name(issued->role), issued->name));

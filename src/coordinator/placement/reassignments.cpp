@@ -33,8 +33,8 @@ bool is_in_progress(const GroupContext& group, const pb::GroupSpec& spec, const 
 std::optional<ReassignmentCosts> estimate_costs(GroupContext& group, const Reassignment& reassignment) {
   const StreamId stream_id = reassignment.stream_id();
   const auto record = group.appliance.mirror.get_value<pb::ApplianceRecord>(kAppliancePrefix + reassignment.original());
-  if (!record.exists() || record->is_draining() || group.copies.find_report(reassignment.original()) == nullptr ||
-      !group.copies.is_served(stream_id)) {
+  if (!record.exists() || record->is_draining() || !group.appliance.membership.is_fit(reassignment.original()) ||
+      group.copies.find_report(reassignment.original()) == nullptr || !group.copies.is_served(stream_id)) {
     return std::nullopt;
   }
   const CopyReport& primary = *group.copies.find_copy(stream_id, group.store.get_copy_set(stream_id)->primary());
@@ -68,7 +68,7 @@ void record_reassignments(GroupContext& group, GroupDraft& draft, const pb::Stre
   auto replacement = std::ranges::find_if(repaired.appliances(), is_new);
   for (const std::string& original : stream.appliances()) {
     if (replacement == repaired.appliances().end()) return;
-    if (contains_name(repaired.appliances(), original) || group.appliance.membership.is_alive(original)) continue;
+    if (contains_name(repaired.appliances(), original) || group.appliance.membership.is_fit(original)) continue;
     const uint64_t appended_bytes = get_appended_bytes_total(group, stream.id());
     const uint64_t missed_bytes =
         estimate_written_bytes(group, stream.id(), group.appliance.membership.get_downtime(original));

@@ -1,0 +1,123 @@
+"""Administration commands and install.sh beside a change of the inventory, the history or etcd."""
+
+import os
+import signal
+import threading
+import time
+import tomllib
+
+import pytest
+
+from harness import get_binary_path, run_tidemark, wait_until
+from harness.generated_deployment import format_appliance, generate_files
+from test_bisect import run_bisect
+from test_kept_points import overwrite_volume, trim_past, wait_for_labels, write_small_blocks
+from test_reinstallation import INVENTORY, Deployment, is_revoked
+
+CLUSTER_OPTIONS = {"volumes_per_host": 1, "volume_size": "4MiB", "rtt": "2ms"}
+
+
+@pytest.fixture
+def deployment(scratch_directory):
+    return Deployment(scratch_directory)
+
+
+def test_renewed_certificate_of_a_demoted_admin_is_revoked(deployment):
+    options = {"authority_dir": deployment.authority_directory, "output_dir": deployment.directory / "renewed"}
+    renewed_path = run_tidemark("certificate", "issue", "admin", "alice", **options)["certificate"]
+    generate_files(deployment.directory, 'viewers = ["alice"]\n' + INVENTORY.replace(', "alice"]', "]"))
+    assert is_revoked(renewed_path, deployment.install_machine("s0") / "tidemark/tls/authority.crt")
+
+
+def test_volume_that_is_renamed_in_the_inventory_is_installed_once(deployment):
+    deployment.install_machine("db1")
+    generate_files(deployment.directory, INVENTORY.replace('name = "data"', 'name = "orders"'))
+    config_path = deployment.install_machine("db1") / "tidemark/splitter.toml"
+    assert [volume["path"] for volume in tomllib.loads(config_path.read_text())["volume"]] == ["/srv/data.raw"]
+
+
+def test_new_address_reaches_an_appliance_that_version_0_4_0_has_installed(deployment):
+    inventory = INVENTORY + format_appliance("r1", "recovery", "192.0.2.3", has_etcd=False)
+    generate_files(deployment.directory, inventory)
+    config_path = deployment.install_machine("r1") / "tidemark/appliance.toml"
+    config_path.with_suffix(".toml.generated").unlink(missing_ok=True)
+    generate_files(deployment.directory, inventory.replace("192.0.2.3", "192.0.2.4"))
+    for _ in range(2):
+        deployment.install_machine("r1")
+    assert "192.0.2.3" not in config_path.read_text()
+
+
+@pytest.mark.xfail(reason="the drop-in takes data_directory from the inventory, not the merge")
+def test_unit_can_write_to_the_installed_data_directory(deployment):
+    directory = deployment.install_machine("r0")
+    config_path = directory / "tidemark/appliance.toml"
+    config_path.write_text(config_path.read_text().replace("/var/lib/tidemark/appliance", "/srv/journals"))
+    drop_in_path = directory / "systemd/system/tidemark-appliance.service.d/data.conf"
+    drop_in_path.write_text('[Service]\nReadWritePaths="/srv/journals"\n')
+    deployment.install_machine("r0")
+    assert tomllib.loads(config_path.read_text())["data_directory"] in drop_in_path.read_text()
+
+
+@pytest.mark.xfail(reason="the overwrite detector samples bytes on arrival, not by their labels")
+def test_point_before_a_bulk_overwrite_during_a_link_cut_stays(start_cluster):
+    cluster = start_cluster(hosts=1, journal_size="1MiB", **CLUSTER_OPTIONS)
+    overwrite_volume(cluster)
+    wait_for_labels(cluster, 8)
+    cluster.set_link(down=True)
+    time.sleep(1)
+    write_small_blocks(cluster, [0])
+    time.sleep(3)
+    intact_hashes = cluster.hash_production()
+    overwrite_volume(cluster)
+    cluster.set_link(up=True)
+    for _ in range(5):
+        overwrite_volume(cluster)
+        wait_for_labels(cluster, 0.5)
+    wait_until(lambda: cluster.get_group_status()["thinned_history"]["last_reduction_time"], "the limit")
+    wait_for_labels(cluster, 2)
+    kept_points = [entry["first"] for entry in cluster.list_points()["ranges"] if entry.get("kept")]
+    assert intact_hashes in [cluster.hash_point(point) for point in kept_points]
+
+
+def test_failover_of_all_groups_waits_through_a_brief_etcd_outage(start_cluster):
+    cluster = start_cluster(groups=2, appliances=3, **CLUSTER_OPTIONS)
+    cluster.kill_nodes("recovery2")
+    time.sleep(8)  # The other appliances take over its groups.
+    members = cluster.get_nodes(site="recovery", role="etcd")
+    cluster.suspend_nodes(*[member["name"] for member in members])
+    timer = threading.Timer(6, lambda: [os.kill(member["pid"], signal.SIGCONT) for member in members])
+    timer.start()
+    try:
+        assert cluster.run_admin_command("failover", all=True, yes=True)["failed_groups"] == []
+    finally:
+        timer.join()
+
+
+@pytest.mark.xfail(reason="any missing volume voids a failure of a check that names no volume")
+def test_bisect_ignores_the_removal_of_a_volume_that_the_check_does_not_read(start_cluster):
+    cluster = start_cluster(hosts=2, **CLUSTER_OPTIONS)
+    cluster.create_bookmark("good")
+    cluster.run_admin_command("volume", "remove", "group0", "host1-vol0", yes=True)
+    write_small_blocks(cluster, [0])
+    cluster.create_bookmark("bad")
+    script = 'qemu-io -r -f raw -c "read -P 0 0 4k" "$TIDEMARK_URI_HOST0_VOL0"'
+    assert run_bisect(cluster, check=["sh", "-c", script])["first_bad_write"]["volume"] == "host0-vol0"
+
+
+@pytest.mark.xfail(reason="the repeated check of the boundary does not expect a dropped point")
+def test_bisect_continues_when_thinning_drops_a_point_that_it_has_checked(start_cluster, scratch_directory):
+    cluster = start_cluster(hosts=1, journal_size="1MiB", **CLUSTER_OPTIONS)
+    cluster.create_bookmark("good", hold="1h")
+    wait_for_labels(cluster, 5)
+    write_small_blocks(cluster, [3 << 20])
+    bad_point = cluster.create_bookmark("bad", hold="1h")["point"]
+    trim_past(cluster, bad_point)
+    script = f"""
+        echo >>{scratch_directory}/count
+        if [ "$(wc -l <{scratch_directory}/count)" = 3 ]; then
+            {get_binary_path("tidemark")} group update group0 --config {cluster.config_path} --thinned-size 0 --yes
+        fi
+        sleep 1.5
+        qemu-io -r -f raw -c "read -P 0 3M 4k" "$1"
+    """
+    assert run_bisect(cluster, check=["sh", "-c", script, "sh", "{host0-vol0}"])["first_bad_point"] == bad_point
