@@ -26,3 +26,10 @@ It is not detected if the restored site makes as many changes of its own before 
 ## Cost
 
 None.
+
+## A failover before the adoption
+
+The `failback` case of the test hung once in CI. The failover began a second after the restore, before the first source report, so it took a generation
+below the one in which the host was already writing, and repeated its fence for ever. `skip_lost_generations` now moves it past every stream's epoch.
+In 30 runs the race occurred 3 times, and all passed. No test forces it. The specification's revision stays below the source site's in that case; a
+failback after it was not tried.

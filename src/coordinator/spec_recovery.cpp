@@ -1,5 +1,6 @@
 #include "coordinator/spec_recovery.h"
 
+#include "base/log.h"
 #include "control/spec_query.pb.h"
 #include "protocol/group_spec.h"
 
@@ -16,6 +17,22 @@ bool is_replicating(const pb::GroupSpec& spec) {
 
 bool has_lost_spec_changes(const GroupContext& group) {
   return group.source_spec_revision > group.store.get_spec()->revision();
+}
+
+Task<Status> skip_lost_generations(GroupContext& group) {
+  const auto spec = group.store.get_spec();
+  uint32_t generation = 0;
+  for (const pb::StreamSpec& stream : spec->streams()) {
+    if (const pb::StreamSummary* summary = group.copies.get_points().find_summary(stream.id())) {
+      generation = std::max(generation, get_generation(summary->position().epoch()));
+    }
+  }
+  if (generation <= spec->generation()) co_return Status();
+  spdlog::warn("lost_generations_skipped group={} generation={}", group.get_name(), generation);
+  co_return co_await group.store.commit_change([generation](GroupDraft& draft) -> Status {
+    if (generation > draft.spec->generation()) draft.spec.edit_value().set_generation(generation + 1);
+    return {};
+  });
 }
 
 Task<Status> recover_lost_spec(GroupContext& group) {

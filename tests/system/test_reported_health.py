@@ -117,7 +117,7 @@ def test_writes_that_fail_on_a_full_host_disk_are_reported_until_they_succeed(cl
         config.write(f'[[volume]]\nname="thin"\npath="{mount_point}/volume"\nstate_path="{scratch_directory}/state"\n')
     cluster.start_nodes("host0")
     wait_until(lambda: cluster.run_admin_command("volume", "add", "group0", "host0:thin"), "the new volume")
-    (mount_point / "padding").write_bytes(bytes(1 << 20))
+    (mount_point / "padding").write_bytes(bytes(shutil.disk_usage(mount_point).free))
     with connect_nbd(cluster.get_volumes()[0]["nbd_uri"].replace("host0-vol0", "thin")) as handle:
         with pytest.raises(nbd.Error):
             handle.pwrite(os.urandom(4096), 0)

@@ -8,6 +8,7 @@
 #include "coordinator/commands/exports.h"
 #include "coordinator/points/history_withdrawal.h"
 #include "coordinator/points/point_resolver.h"
+#include "coordinator/spec_recovery.h"
 #include "coordinator/stream_calls.h"
 #include "coordinator/workflows/exclusion_holds.h"
 #include "coordinator/workflows/failover_result.h"
@@ -258,6 +259,7 @@ HostSet list_unavailable_excluded_hosts(GroupContext& group) {
 }
 
 Task<Status> fence_hosts(GroupContext& group, HostSet unfenced_hosts) {
+  CO_RETURN_IF_ERROR(co_await skip_lost_generations(group));
   CO_RETURN_IF_ERROR(co_await fence_streams(group, list_included_streams(*group.store.get_spec(), unfenced_hosts)));
   co_return co_await group.copies.wait_for_summaries(unfenced_hosts, kStepTimeout);
 }
