@@ -12,3 +12,9 @@ I had seen both cases while designing the repair, and misjudged the first as imp
 **Tests.** `test_source_etcd_loss.py`.
 
 **Cost.** If every host was stopped and the link is down, a lost change to `async` must be repeated.
+
+## A third: the restore during an exchange
+
+`restored_source_etcd_ignores_mode` failed once in 12 runs of the repaired build: the group became asynchronous, with health `ok`. That run's logs were not kept, so the
+cause is from reading. If the mirror loads the restored etcd while an exchange is in flight, the reply has no specification. The repair then paired the recovery
+site's mode revision with the mode of the old specification. It now waits for the next exchange. No test forces this order.

@@ -147,10 +147,13 @@ Task<Status> ReportExchange::exchange_report() {
   }
   state_.recovery_report = std::move(report);
   state_.recovery_report_time = state_.context.runtime.get_monotonic_time();
+  const uint64_t spec_revision = std::max(request.known_spec_revision(), reply.spec().revision());
   if (reply.has_spec()) {
     state_.request_exchange();
     CO_RETURN_IF_ERROR(co_await store_spec(std::move(*reply.mutable_spec())));
   }
+  // If etcd was restored during the call, the specification has the mode of an older revision than the report's.
+  if (state_.get_spec()->revision() < spec_revision) co_return Status();
   co_return co_await restore_lost_mode();
 }
 
