@@ -82,7 +82,11 @@ pb::OrderingRecord update_ordering(const SourceGroupState& state, const std::str
 
 bool is_host_ahead(const SourceGroupState& state, const pb::SyncHost& request) {
   pb::OrderingRecord ordering = *state.get_ordering();
-  return request.known_version() > get_assignment_version(state) ||
+  const uint64_t version = get_assignment_version(state);
+  // A restored etcd can give the host's version to another assignment, which the host would never receive.
+  const bool is_version_reused =
+      request.known_version() == version && request.known_ordering().mode_revision() < ordering.mode_revision();
+  return request.known_version() > version || is_version_reused ||
          repair_ordering(ordering, *state.get_spec(), request.known_ordering());
 }
 
