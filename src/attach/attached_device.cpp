@@ -68,7 +68,8 @@ AttachedDevice::AttachedDevice(SystemRuntime& runtime, NbdDriver& driver, TlsCon
       tls_connector_(tls_connector),
       spec_(std::move(spec)),
       device_(std::move(adopted_device)),
-      attachment_id_(device_ ? device_->identity.attachment_id : runtime.generate_random() | 1) {
+      attachment_id_(device_ ? device_->identity.attachment_id : runtime.generate_random() | 1),
+      disconnection_time_(runtime.get_monotonic_time()) {
   tasks_.spawn(maintain_connection());
 }
 
@@ -129,10 +130,16 @@ ExportRequest AttachedDevice::create_request() const {
 }
 
 Task<Status> AttachedDevice::flush_device(KernelDevice device, Duration timeout) {
-  if (state_ == DeviceState::kInvalidated) co_return Status();
-  Status status = co_await wait_until_connected(kGreetingTimeout);
+  // A reconnection gets time to finish. After a longer outage, queued devices must not each wait that long.
+  const Duration remaining_time = disconnection_time_ + kHandshakeTimeout - runtime_.get_monotonic_time();
+  Status status = co_await wait_until_connected(std::clamp(remaining_time, kGreetingTimeout, timeout));
   if (status) status = co_await run_with_timeout(runtime_, timeout, driver_.flush_device(device));
   if (status) co_return status;
+  // An export that has ended accepts no pending write, so there is nothing to flush.
+  if (has_export_ended_) {
+    co_await wait_until(runtime_, changed_, timeout, [this] { return state_ == DeviceState::kInvalidated; });
+    co_return Status();
+  }
   co_return make_error(ErrorCode::kUnavailable, "cannot flush device={} ({}); --force discards its pending writes",
                        device.get_path(), status.error().message);
 }
@@ -152,6 +159,7 @@ Task<> AttachedDevice::maintain_connection() {
       status = co_await serve_directly(std::move(*connection));
     }
   }
+  has_export_ended_ = true;
   socket_copy_.shut_down();
   if (device_) std::ignore = co_await driver_.disconnect_device(*device_);
   set_state(DeviceState::kInvalidated, status.error());
@@ -256,6 +264,7 @@ bool AttachedDevice::is_permanent(const Error& error) const {
 
 void AttachedDevice::set_state(DeviceState state, std::optional<Error> error) {
   const bool is_changed = state != state_ || error.value_or(Error()).code != last_error_.value_or(Error()).code;
+  if (state_ == DeviceState::kConnected) disconnection_time_ = runtime_.get_monotonic_time();
   state_ = state;
   last_error_ = std::move(error);
   changed_.notify_all();

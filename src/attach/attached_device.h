@@ -70,11 +70,13 @@ class AttachedDevice {
   const uint64_t attachment_id_;
   SocketCopy socket_copy_{attachment_id_};  // Only without the proxy, which has the other end.
   DeviceState state_ = DeviceState::kConnecting;
+  MonotonicTime disconnection_time_;  // When `state_` was last kConnected, or of the construction.
   std::optional<Error> last_error_;
   size_t attempt_count_ = 0;
   std::string server_address_;  // Of the latest attempt.
   uint64_t size_bytes_ = 0;     // As last given to the kernel.
   bool has_socket_failed_ = false;
+  bool has_export_ended_ = false;  // Set before the kernel device is disconnected, and so before kInvalidated.
   Signal changed_;
   Semaphore driver_mutex_;  // Orders the creation and the removal of the kernel device.
   TaskScope tasks_;

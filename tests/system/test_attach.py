@@ -40,6 +40,11 @@ def get_device(guest, name):
     return device
 
 
+def wait_for_server_address(guest, name):
+    """A device has no server while it reconnects, which a late heartbeat can cause at any time."""
+    return wait_until(lambda: get_device(guest, name).get("server"), f"a connection of device={name}")
+
+
 def count_rounds(guest, name):
     return int(guest.run_script(f"wc --lines </run/{name}.rounds"))
 
@@ -123,7 +128,7 @@ def test_shutdown_late_disk_and_rollback_keep_the_file_system_intact(protected_h
         udevadm settle
         systemctl restart tidemark-splitter tidemark-attach"""
     )
-    assert "volume=data" in wait_until(lambda: get_device(host, "data").get("reason"), "the splitter's refusal")
+    wait_until(lambda: "volume=data" in get_device(host, "data").get("reason", ""), "the splitter's refusal")
     host.run_script(
         f"echo {disk} >/sys/bus/virtio/drivers/virtio_blk/bind; udevadm wait --timeout 120 /dev/tidemark/data"
     )
@@ -185,7 +190,7 @@ def test_many_volumes_grow_and_move_between_recovery_appliances(scratch_director
                 "two copies of every group",
             )
             with run_writer(guest, name):
-                appliance = deployment.get_appliance(get_device(guest, name)["server"])
+                appliance = deployment.get_appliance(wait_for_server_address(guest, name))
                 appliance.send_signal(signal_number)
                 wait_for_rounds(guest, name)
                 appliance.send_signal(signal.SIGCONT)

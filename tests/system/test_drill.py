@@ -1,12 +1,11 @@
 """The drill of docs/drill.md: PostgreSQL on Debian's kernel and systemd, from protection to failback."""
 
-import json
-
 import pytest
 
 from harness import wait_until
 from harness.commands import REPOSITORY_DIRECTORY
 from harness.guest_deployment import GuestDeployment, find_missing_guest_support
+from test_attach import wait_for_server_address
 
 pytestmark = [
     pytest.mark.skipif(bool(reason := find_missing_guest_support()), reason=reason or ""),
@@ -168,8 +167,7 @@ def test_database_survives_reboot_upgrade_failover_and_failback(scratch_director
         assert verify_database(standby) >= replicated_row_count
         start_transactions(standby)
         wait_for_transactions(standby)
-        wal_address = json.loads(standby.run_script("tidemark device list --json"))["devices"][1]["server"]
-        deployment.get_appliance(wal_address).kill()
+        deployment.get_appliance(wait_for_server_address(standby, "wal")).kill()
         wait_for_transactions(standby)
 
         host.power_on()

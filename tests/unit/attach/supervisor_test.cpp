@@ -45,25 +45,34 @@ class FakeDriver final : public NbdDriver {
     devices.at(device.index).size_bytes = size_bytes;
     co_return Status();
   }
-  Task<Status> flush_device(KernelDevice /*device*/) override { co_return Status(); }
+  Task<Status> flush_device(KernelDevice /*device*/) override {
+    if (!on_flush) co_return Status();
+    on_flush();
+    co_await device_disconnected_.wait();
+    co_return make_error(ErrorCode::kIoError, "fsync failed");
+  }
   Task<Status> remove_unused_device(KernelDevice device) override {
-    if (devices.at(device.index).is_mounted) co_return make_error(ErrorCode::kFailedPrecondition, "mounted");
+    if (devices.contains(device.index) && devices.at(device.index).is_mounted)
+      co_return make_error(ErrorCode::kFailedPrecondition, "mounted");
     devices.erase(device.index);
     co_return Status();
   }
   Task<Status> disconnect_device(KernelDevice device) override {
     devices.at(device.index).socket.reset();
     std::ignore = co_await remove_unused_device(device);
+    device_disconnected_.notify_all();
     co_return Status();
   }
 
   std::map<uint32_t, Device> devices;
+  std::function<void()> on_flush;  // If set, a flush calls it and fails at the next disconnection.
 
  private:
   EventLoop& loop_;
   uint32_t next_index_ = 0;
   std::vector<uint32_t> failed_indexes_;
   Signal socket_failed_;
+  Signal device_disconnected_;
 };
 
 // The parameter is DeviceSpec::is_proxied.
@@ -163,6 +172,32 @@ TEST_P(SupervisorTest, RestoreInvalidatesAMountedDeviceAcrossRestarts) {
   get_value(run_task(supervisor->detach_device("data", {})));
   get_value(run_task(supervisor->attach_device(create_spec("data"))));
   expect_working_connection(*get_device().socket);
+}
+
+TEST_P(SupervisorTest, DetachSucceedsIfAReconnectionFindsTheExportEnded) {
+  ++catalog.restore_generation;
+  restart_supervisor();
+  ASSERT_EQ(supervisor->describe_devices().at(0).at("state"), "connecting");
+  get_value(run_task(supervisor->detach_device("data", {})));
+  EXPECT_TRUE(driver->devices.empty());
+}
+
+TEST_P(SupervisorTest, DetachSucceedsIfTheExportEndsDuringTheFlush) {
+  driver->on_flush = [&] {
+    server.reset();
+    ++catalog.restore_generation;
+    server = start_server("server", catalog);
+    driver->report_failed_socket(0);
+  };
+  get_value(run_task(supervisor->detach_device("data", {})));
+  EXPECT_TRUE(driver->devices.empty());
+}
+
+TEST_P(SupervisorTest, DetachRefusesAMountedDeviceWhoseExportHasJustEnded) {
+  get_device().is_mounted = true;
+  ++catalog.restore_generation;
+  restart_supervisor();
+  EXPECT_TRUE(has_error_code(run_task(supervisor->detach_device("data", {})), ErrorCode::kFailedPrecondition));
 }
 
 TEST_P(SupervisorTest, DetachesAMountedDeviceOnlyByForce) {
