@@ -63,3 +63,7 @@ needs every in-sync disk to lose synced writes, all of them newer than the check
 docs/internals/copies.md states that as an assumption about disks.
 
 Without the witness, `stale_sync_tail` failed in 22 of 40 seeds (before random faults were added to it).
+
+Version 0.5.0 closes that remainder with a checkpoint before each acknowledgement, at a rate that is bounded for the whole site:
+[the bug's entry](bugs/old_disks_lose_last_synchronous_writes.md) has the options and the cost. The witness still covers the time in which
+etcd is unavailable.

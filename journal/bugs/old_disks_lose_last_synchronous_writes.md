@@ -1,4 +1,4 @@
-# Open: a loss of the last synced writes on every disk can go unnoticed
+# A loss of the last synced writes on every disk went unnoticed
 
 Found by an independent model tester (`old_disks_lose_last_synchronous_writes.py`,
 `old_disks_lose_last_test_image_writes.py`).
@@ -6,31 +6,47 @@ Found by an independent model tester (`old_disks_lose_last_synchronous_writes.py
 ## Symptom
 
 The recovery site loses power, and every in-sync disk of one stream returns without its last second of synced writes. A
-synchronous failover then serves a data page without the log record before it, and a test image an older block, with no
-warning. Offered points stay consistent.
+synchronous failover then served a data page without the log record before it, and a test image an older block, with no
+warning. Failed-over volumes and salvage images had the same defect.
 
 ## Cause
 
-After a power loss, only the checkpoint in etcd shows what a stream had committed, and it is up to 1 s old. In the second
-script no other store survives, so a fix for both needs etcd to know of a write before its acknowledgement.
+After a power loss, only the checkpoint in etcd shows what a stream had committed, and it was up to 1 s old.
 
-## Attempt
+## Options
 
-**A checkpoint before each acknowledgement** was built: [the patch](old_disks_lose_last_synchronous_writes.patch). The
-waiting writes of a stream share one transaction, and stop waiting while etcd takes over 1 s. Both scripts then pass.
+| Option | Outcome |
+|---|---|
+| After a reboot of every copy, serve only what is provably complete | Only the checkpoint is provable, so a plain power failure would lose a second of acknowledged writes. |
+| Store the other streams' positions with each batch | It finds a lost write only if a later one depends on it. A lost last write, and any write to an image, stay silent: in the second script no store but etcd survives. |
+| One transaction per stream before each acknowledgement | Built. With 8 streams, etcd's CPU time over a 10 s load rose from 0.8 s to 26-33 s, and it grows with the streams. That endangers leases. |
+| One key per appliance | It needs a second record, with its own pruning and its own rules after a restart. |
+| Wait only for FUA and FLUSH on exports | The attach supervisor's heartbeat is a flush, which must not depend on a primary. |
+| **The existing checkpoints, in one paced transaction per appliance** | Chosen. |
 
-It was measured alternately, three times each, with 8 synchronous streams, 4,000 writes/s for 10 s, a 40 ms round trip, and
-all data in memory, on a shared 32-core machine with a load average of 43 to 84. The log writes' p50 rose from 42.7, 41.7 and
-41.9 ms to 50.6, 47.2 and 50.1 ms. The recovery etcd's CPU time rose from 0.7, 0.8 and 0.8 s to 25.9, 33.3 and 30.0 s.
+## Fix
 
-So 8 streams keep three cores of etcd busy, and a site has 40 or more. The same etcd holds the leases that detect failures,
-and every failover needs it. The patch would put that at risk under plain load, to cover disks that break the fault model, so
-it is not applied.
+An acknowledgement waits until the checkpoint has the write. `CheckpointWriter` shares one transaction among an appliance's
+streams, and paces itself so that all appliances together stay within a fixed budget. It takes the number of writing appliances from the
+revisions since its last transaction, so a single busy appliance gets the whole budget. No stored format changes.
 
-The next attempt should write one key per appliance, with the positions of all its primaries, at most every 5 ms and outside
-the mirrored prefix. That bounds the load by the number of appliances. The other exact design, positions in grants and
-batches, changes the batch format and does not cover test images.
+If etcd takes over 1 s, writes continue without checkpoints, because replication must not depend on etcd. What remains therefore needs
+three faults within a second or two: no etcd, a power loss, and disks that lose synced writes.
 
-## Test
+## Cost
 
-`test_unwitnessed_loss.py`, which is expected to fail.
+Three alternating runs with all data in memory, on a shared 32-core machine with a load average of 180 to 210, which inflates every
+latency. The load is 4,000 writes/s of 4 KiB, with a 40 ms round trip. A cell has the values before and after.
+
+| | 2 appliances, 8 streams | 8 appliances, 16 streams |
+|---|---|---|
+| CPU time of the three etcd members over 10 s, s | 0.9, 1.0, 0.9 → 7.8, 7.8, 5.9 | 1.8, 1.6, 1.4 → 9.7, 8.7, 10.5 |
+| Synchronous, p50 in ms | 71, 69, 68 → 94, 86, 100 | 70, 71, 70 → 140, 135, 107 |
+| Failed over, p50 in ms | 6, 8, 6 → 33, 27, 38 | 15, 16, 18 → 78, 65, 51 |
+| Failed over, one write in flight, p50 in ms | 0.3, 0.2, 0.3 → 7.7, 7.3, 7.0 | 0.8, 0.8, 0.9 → 15, 13, 11 |
+
+Every run kept the offered rate. Asynchronous replication does not wait. When etcd fails, the waiting writes pause once for 1 s.
+
+## Tests
+
+`test_unwitnessed_loss.py`, of which three cases fail without the fix. The scenario `stale_sync_tail` now also draws a power loss.

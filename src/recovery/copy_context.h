@@ -14,6 +14,7 @@
 #include "protocol/group.pb.h"
 #include "recovery/copy.pb.h"
 #include "recovery/replication/admission_delay.h"
+#include "recovery/replication/checkpoint_writer.h"
 #include "recovery/replication/commit_marker.h"
 #include "recovery/replication/slow_copy_detector.h"
 #include "recovery/replication/transfer_queue.h"
@@ -83,6 +84,7 @@ struct CopyResources {
   bool is_reserve_exhausted = false;    // Almost none of it is; maintenance stops.
   bool has_write_lacked_space = false;  // Cleared by the DiskMonitor.
   CreditPool credit_pool{appliance.config.buffer_bytes};
+  CheckpointWriter checkpoint_writer{appliance};
   DiskProbe disk_probe{appliance.runtime};
   IoScheduler disk_scheduler;
   Semaphore client_read_slots{kMaximumConcurrentClientReads};

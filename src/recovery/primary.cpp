@@ -36,6 +36,7 @@ Status check_volume_is_retained(const CopyContext& context, VolumeId volume_id) 
 
 Primary::Primary(CopyContext& context, CopyStore& store, CopyMaintenance& maintenance, const pb::CopySet& copy_set)
     : context_(context), store_(store), replicator_(context, store, maintenance, copy_set) {
+  if (!store_.get_tail().sync_sessions().empty()) synchronous_position_ = store_.get_tail_position();
   requests_.spawn(follow_serving_site());
 }
 
@@ -81,6 +82,9 @@ Task<ReplyResult<pb::AppendBatch>> Primary::append_batch(pb::CreditDemand demand
   }
   CO_RETURN_IF_ERROR(co_await replicator_.wait_for_commit(position));
   const StreamPosition committed_position = replicator_.get_committed_position();
+  // The reply acknowledges every batch up to `committed_position`.
+  if (synchronous_position_)
+    co_await updater_.wait_for_position_checkpoint(std::min(*synchronous_position_, committed_position));
   pb::AppendBatch::Reply reply;
   *reply.mutable_committed_position() =
       to_proto(committed_position.epoch == position.epoch ? committed_position : position);
@@ -102,7 +106,12 @@ Task<Status> Primary::append_in_order(Batch batch) {
   }
   if (store_.get_tail_position() == predecessor) {
     CO_RETURN_IF_ERROR(co_await replicator_.wait_for_credit(batch.get_bytes().size() - sizeof(BatchHeader)));
-    if (store_.get_tail_position() == predecessor) co_return replicator_.append(batch);
+    if (store_.get_tail_position() == predecessor) {
+      CO_RETURN_IF_ERROR(replicator_.append(batch));
+      if (batch.get_header().sync_revision != 0 && batch.get_header().record_count != 0)
+        synchronous_position_ = position;
+      co_return Status();
+    }
   }
   if (store_.get_tail_position().epoch != position.epoch) co_return std::unexpected(make_epoch_error(position.epoch));
   TIDEMARK_PROBE("copy_batch_deduplicated");
@@ -142,7 +151,9 @@ Task<ReplyResult<pb::BeginGeneration>> Primary::begin_generation(pb::BeginGenera
 
 Task<ReplyResult<pb::WriteSalvage>> Primary::write_salvage(pb::WriteSalvage request, Buffer payload) {
   CO_ASSIGN_OR_RETURN(auto writes, co_await prepare_salvage_writes(context_, std::move(request), std::move(payload)));
+  const std::string image_id = writes.empty() ? "" : writes.front().overlay_id.image_id();
   CO_RETURN_IF_ERROR(co_await image_writer_.write_all(std::move(writes)));
+  co_await updater_.wait_for_image_checkpoint(image_id);
   co_return pb::WriteSalvage::Reply();
 }
 
@@ -246,6 +257,11 @@ Task<Result<Buffer>> Primary::access_volume(pb::AccessVolume request, Buffer dat
     case pb::AccessVolume::OPERATION_WRITE:
     case pb::AccessVolume::OPERATION_WRITE_ZEROS:
       CO_RETURN_IF_ERROR(co_await deduplicator_.execute_once(request, write_volume(request, std::move(data))));
+      if (request.image_id().empty()) {
+        co_await updater_.wait_for_position_checkpoint(replicator_.get_committed_position());
+      } else {
+        co_await updater_.wait_for_image_checkpoint(request.image_id());
+      }
       co_return Buffer();
     case pb::AccessVolume::OPERATION_REGISTER: {
       CO_ASSIGN_OR_RETURN(const uint64_t connection_id, co_await fencer_.register_connection(request.connection()));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -64,6 +65,8 @@ class Primary {
   ConnectionFencer fencer_{context_, store_.get_connections(), replicator_};
   WriteDeduplicator deduplicator_{context_.runtime, store_.get_connections(), replicator_};
   pb::CreditDemand credit_demand_;  // Of the batch that arrived last.
+  // No later batch has a write that is acknowledged synchronously.
+  std::optional<StreamPosition> synchronous_position_;
   TaskScope requests_;
 };
 

@@ -313,9 +313,10 @@ void configure_stale_synchronous_tail(Settings& settings, SeededRandom& random) 
   settings.is_synchronous = true;
   settings.wan_latency = 1ms;
   settings.mean_burst_interval = 10ms;
-  // A power loss would erase the witnesses.
+  // These can delay the checkpoints, and a power loss would then erase the only witnesses.
   settings.faults = draw_subset(random, {"kill", "suspend", "partition", "message", "slow_disk", "etcd_error",
                                          "etcd_down", "reset", "delayed_call"});
+  if (random.draw_boolean(0.4)) settings.faults.clear();
 }
 
 Task<> lose_synchronous_tail(Simulation& simulation) {
@@ -340,7 +341,7 @@ Task<> lose_synchronous_tail(Simulation& simulation) {
   std::vector<UndoGuard> source_outages = crash_nodes(list_site_nodes(simulation, Site::kSource), CrashKind::kKill);
   const bool is_disk_old = simulation.random.draw_boolean(0.7);
   if (is_disk_old) {
-    snapshots.restore_disks(CrashKind::kKill).clear();
+    snapshots.restore_disks(simulation.settings.faults.empty() ? CrashKind::kPowerLoss : CrashKind::kKill).clear();
   } else {
     crash_nodes(deployment.list_appliances(Site::kRecovery), CrashKind::kPowerLoss).clear();
   }

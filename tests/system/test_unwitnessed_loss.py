@@ -10,11 +10,9 @@ from pathlib import Path
 import nbd
 import pytest
 
-from harness import connect_nbd, run_command
+from harness import connect_nbd, run_command, wait_until
 
 BLOCK_BYTES = 4096
-# The checkpoint in etcd reveals the loss if it falls between the write and the power loss.
-OPEN_BUG = pytest.mark.xfail(strict=False, raises=AssertionError, reason="only a periodic checkpoint records a commit")
 
 
 def write_block(nbd_uri, block):
@@ -43,11 +41,14 @@ def lose_writes_with_power(cluster, directories, write_blocks):
         shutil.rmtree(directory)
         os.rename(cluster.directory / f"old{index}", directory)
     cluster.start_nodes(*appliances)
-    cluster.wait_for_group_status(site="recovery", failover_ready=True)
 
 
-@OPEN_BUG
-def test_synchronous_failover_has_no_write_without_the_one_before_it(start_cluster):
+def list_recovery_directories(cluster):
+    return [Path(node["data_directory"]) for node in cluster.get_nodes(role="appliance", site="recovery")]
+
+
+@pytest.mark.parametrize("is_disk_old", [True, False])
+def test_synchronous_failover_has_no_write_without_the_one_before_it(start_cluster, is_disk_old):
     cluster = start_cluster(mode="sync", volumes_per_host=1, volume_size="1MiB", rtt="2ms")
     marker, log_block, data_block = (os.urandom(BLOCK_BYTES) for _ in range(3))
     log_uri, data_uri = (volume["nbd_uri"] for volume in cluster.get_volumes())
@@ -60,18 +61,43 @@ def test_synchronous_failover_has_no_write_without_the_one_before_it(start_clust
         write_block(log_uri, log_block)
         write_block(data_uri, data_block)
 
-    lose_writes_with_power(cluster, directories, write_blocks)
-    served_log, served_data = (read_block(volume["nbd_uri"]) for volume in cluster.fail_over()["volumes"])
-    assert served_log == log_block or served_data != data_block
+    lose_writes_with_power(cluster, directories if is_disk_old else [], write_blocks)
+    cluster.wait_for_group_status(site="recovery", failover_ready=True)
+    result = cluster.fail_over()
+    served_blocks = [read_block(volume["nbd_uri"]) for volume in result["volumes"]]
+    assert served_blocks == ([marker, bytes(BLOCK_BYTES)] if is_disk_old else [log_block, data_block])
+    assert any("restarted from an old disk" in warning for warning in result.get("warnings", [])) == is_disk_old
 
 
-@OPEN_BUG
 def test_image_that_has_lost_a_write_is_revoked(start_cluster):
     cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB")
     nbd_uri = cluster.run_admin_command("image", "open", "group0", at="latest")["volumes"][0]["nbd_uri"]
     write_block(nbd_uri, os.urandom(BLOCK_BYTES))
     cluster.kill_nodes("host0")
-    directories = [Path(node["data_directory"]) for node in cluster.get_nodes(role="appliance", site="recovery")]
+    directories = list_recovery_directories(cluster)
     lose_writes_with_power(cluster, directories, lambda: write_block(nbd_uri, os.urandom(BLOCK_BYTES)))
+    cluster.wait_for_group_status(site="recovery", failover_ready=True)
     with pytest.raises(nbd.Error):
         assert not read_block(nbd_uri), "the image serves an older block"
+
+
+def test_failed_over_volume_that_has_lost_a_write_waits_for_the_operator(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB")
+    nbd_uri = cluster.fail_over()["volumes"][0]["nbd_uri"]
+    directories = list_recovery_directories(cluster)
+    lose_writes_with_power(cluster, directories, lambda: write_block(nbd_uri, os.urandom(BLOCK_BYTES)))
+    wait_until(
+        lambda: "are empty, corrupt or old" in str(cluster.get_group_status(site="recovery")["reasons"]),
+        "the report of the old disks",
+    )
+
+
+def test_synchronous_writes_continue_without_the_recovery_etcd(start_cluster):
+    cluster = start_cluster(mode="sync", hosts=1, volumes_per_host=1, volume_size="1MiB", rtt="2ms")
+    nbd_uri = cluster.get_volumes()[0]["nbd_uri"]
+    etcd_names = cluster.get_node_names(site="recovery", role="etcd")
+    cluster.suspend_nodes(*etcd_names)
+    for _ in range(200):
+        write_block(nbd_uri, os.urandom(BLOCK_BYTES))
+    cluster.resume_nodes(*etcd_names)
+    assert cluster.hash_new_point() == cluster.hash_production()

@@ -3,15 +3,12 @@
 #include "control/image_record.h"
 
 namespace tidemark {
-namespace {
 
 std::map<std::string, uint64_t> get_image_versions(const pb::CopyProgress& checkpoint) {
   std::map<std::string, uint64_t> versions;
   for (const auto& image : checkpoint.image_versions()) versions[image.image_id()] = image.overlay_version();
   return versions;
 }
-
-}  // namespace
 
 pb::CopyProgress build_checkpoint(const CopyContext& context, const CopyStore& store,
                                   const pb::CopyProgress& progress) {

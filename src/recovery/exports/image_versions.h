@@ -5,6 +5,9 @@
 
 namespace tidemark {
 
+// Returns the checkpoint's overlay versions by image.
+std::map<std::string, uint64_t> get_image_versions(const pb::CopyProgress& checkpoint);
+
 // Returns the stream's next checkpoint: `progress`, with the overlay version of the
 // last committed write to each open image.
 pb::CopyProgress build_checkpoint(const CopyContext& context, const CopyStore& store, const pb::CopyProgress& progress);

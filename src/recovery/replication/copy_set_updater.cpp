@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kCheckpointInterval = 1s;
+constexpr Duration kCheckpointTimeout = 1s;
 
 }  // namespace
 
@@ -17,6 +18,7 @@ CopySetUpdater::CopySetUpdater(CopyContext& context, const CopyStore& store, Rep
     : context_(context), store_(store), replicator_(replicator) {
   tasks_.spawn(maintain_members());
   tasks_.spawn(checkpoint_periodically());
+  tasks_.spawn(write_requested_checkpoints());
 }
 
 Task<> CopySetUpdater::maintain_members() {
@@ -93,6 +95,8 @@ Task<Status> CopySetUpdater::commit_plan(Versioned<pb::CopySet> copy_set, Plan p
   const Status committed = co_await context_.appliance.mirror.commit(std::move(transaction));
   if (!committed) co_return has_error_code(committed, ErrorCode::kConflict) ? Status() : committed;
 
+  // The transaction may have replaced a later checkpoint.
+  if (plan.members.size() == 1) request_checkpoint();
   spdlog::info("in_sync_set_changed stream={} view={} members={}", format_id(context_.identity.stream_id),
                next_set.view(), fmt::join(plan.members, ","));
   for (const auto& [backup, reason] : plan.removal_reasons) {
@@ -123,22 +127,71 @@ Task<> CopySetUpdater::checkpoint_periodically() {
     const bool is_view_new = context_.get_checkpoint()->view() < replicator_.get_view();
     if (is_view_new || is_failed_over || is_synchronous || has_image_writes ||
         context_.get_copy_set()->in_sync_size() == 1)
-      co_await write_checkpoint();
+      request_checkpoint();
   }
 }
 
-Task<> CopySetUpdater::write_checkpoint() {
+void CopySetUpdater::request_checkpoint() {
+  is_checkpoint_requested_ = true;
+  checkpoint_requested_.notify_all();
+}
+
+Task<> CopySetUpdater::wait_for_position_checkpoint(StreamPosition position) {
+  return wait_for_checkpoint([this, position](const pb::CopyProgress& checkpoint) {
+    return checkpoint.view() == replicator_.get_view() && from_proto(checkpoint.position()) >= position;
+  });
+}
+
+Task<> CopySetUpdater::wait_for_image_checkpoint(std::string image_id) {
+  const auto& committed_versions = store_.get_committed_image_versions();
+  const uint64_t version = committed_versions.contains(image_id) ? committed_versions.at(image_id) : 0;
+  return wait_for_checkpoint([this, image_id = std::move(image_id), version](const pb::CopyProgress& checkpoint) {
+    if (!context_.find_overlay_id(image_id, 0)) return true;
+    return checkpoint.view() == replicator_.get_view() && get_image_versions(checkpoint)[image_id] >= version;
+  });
+}
+
+Task<> CopySetUpdater::wait_for_checkpoint(std::function<bool(const pb::CopyProgress&)> predicate) {
+  const auto is_satisfied = [&] { return predicate(*context_.get_checkpoint()); };
+  if (is_satisfied()) co_return;
+  request_checkpoint();
+  if (co_await wait_until(context_.runtime, checkpoint_written_, kCheckpointTimeout,
+                          [&] { return is_checkpoint_late_ || is_satisfied(); }))
+    co_return;
+  TIDEMARK_PROBE("copy_checkpoint_late");
+  is_checkpoint_late_ = true;
+  checkpoint_written_.notify_all();
+}
+
+Task<> CopySetUpdater::write_requested_checkpoints() {
+  while (true) {
+    while (!is_checkpoint_requested_) co_await checkpoint_requested_.wait();
+    const MonotonicTime start_time = context_.get_time();
+    const Status status = co_await context_.resources.checkpoint_writer.write_checkpoint(
+        std::bind_front(&CopySetUpdater::add_checkpoint, this));
+    if (!status) {
+      is_checkpoint_requested_ = true;
+    } else if (context_.get_time() - start_time < kCheckpointTimeout) {
+      is_checkpoint_late_ = false;
+    }
+    checkpoint_written_.notify_all();
+  }
+}
+
+void CopySetUpdater::add_checkpoint(Transaction& transaction) {
+  is_checkpoint_requested_ = false;
   const auto copy_set = context_.get_copy_set();
-  if (copy_set->view() != replicator_.get_view() || !replicator_.is_established() || !store_.is_ready()) co_return;
+  if (copy_set->view() != replicator_.get_view() || !replicator_.is_established() || !store_.is_ready()) return;
   const auto checkpoint = context_.get_checkpoint();
   pb::CopyProgress progress = get_committed_progress();
   // A backup may not have stored the primary's overlay version yet.
   if (copy_set->in_sync_size() > 1) progress.clear_overlay_version();
   progress = build_checkpoint(context_, store_, get_rank(progress) > get_rank(*checkpoint) ? progress : *checkpoint);
-  if (progress.SerializeAsString() == checkpoint->SerializeAsString()) co_return;
-  const Status committed =
-      co_await context_.appliance.mirror.commit({{copy_set.get_condition()}, {make_put(checkpoint.key, progress)}});
-  if (!committed) spdlog::debug("checkpoint_failed error={}", committed.error().message);
+  if (progress.SerializeAsString() == checkpoint->SerializeAsString()) return;
+  transaction.conditions.push_back(copy_set.get_condition());
+  // A transaction that has timed out may still commit, and must not replace a later one.
+  transaction.conditions.push_back(checkpoint.get_condition());
+  transaction.writes.push_back(make_put(checkpoint.key, progress));
 }
 
 }  // namespace tidemark

@@ -1,6 +1,7 @@
 // A primary's changes to the in-sync set within its view, and to the stream's checkpoint.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -9,14 +10,19 @@
 
 namespace tidemark {
 
-// Uses etcd only once per view, and when the set must change, the primary is the sole member, or the group is
-// synchronous or failed over. Commits never wait for a checkpoint.
+// Commits never wait for a checkpoint. The acknowledgement of a client's write does, because after a power loss nothing
+// else shows that every disk lacks the write.
 class CopySetUpdater {
  public:
   CopySetUpdater(CopyContext& context, const CopyStore& store, Replicator& replicator);
 
   // Empty unless a change to the set has failed.
   const std::string& get_problem() const { return problem_; }
+
+  // These wait until the checkpoint has the committed `position`, or the committed writes to `image_id`. If etcd takes
+  // over 1 s they return without it, and later calls return at once until etcd has recovered.
+  Task<> wait_for_position_checkpoint(StreamPosition position);
+  Task<> wait_for_image_checkpoint(std::string image_id);
 
  private:
   struct Plan {
@@ -30,7 +36,10 @@ class CopySetUpdater {
   Plan plan_members(const pb::CopySet& copy_set) const;
   Task<Status> commit_plan(Versioned<pb::CopySet> copy_set, Plan plan, Transaction transaction);
   Task<> checkpoint_periodically();
-  Task<> write_checkpoint();
+  void request_checkpoint();
+  Task<> wait_for_checkpoint(std::function<bool(const pb::CopyProgress&)> predicate);
+  Task<> write_requested_checkpoints();
+  void add_checkpoint(Transaction& transaction);
   pb::CopyProgress get_committed_progress() const;
 
   CopyContext& context_;
@@ -40,6 +49,10 @@ class CopySetUpdater {
   std::set<std::string> proposed_members_;
   int64_t proposal_revision_ = 0;
   std::string problem_;
+  bool is_checkpoint_requested_ = false;
+  bool is_checkpoint_late_ = false;
+  Signal checkpoint_requested_;
+  Signal checkpoint_written_;
   TaskScope tasks_;
 };
 

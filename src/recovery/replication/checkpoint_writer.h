@@ -1,0 +1,39 @@
+// Writes the checkpoints of an appliance's primaries to etcd in shared transactions, at a rate that is bounded for the
+// whole site. See journal/stale-disks.md.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "control/appliance_context.h"
+
+namespace tidemark {
+
+// Runtime thread only.
+class CheckpointWriter {
+ public:
+  // Adds at most two conditions and one write.
+  using TransactionBuilder = std::function<void(Transaction&)>;
+
+  explicit CheckpointWriter(ApplianceContext& context);
+
+  // Calls `builder` just before the next transaction is sent, unless this task is cancelled first. The transaction also
+  // fails if another caller's condition does.
+  Task<Status> write_checkpoint(TransactionBuilder builder);
+
+ private:
+  struct Request {
+    TransactionBuilder builder;
+    Promise<Status> completion;
+  };
+
+  Task<> commit_requests();
+
+  ApplianceContext& context_;
+  std::deque<std::weak_ptr<Request>> requests_;
+  Signal request_added_;
+  TaskScope tasks_;
+};
+
+}  // namespace tidemark
