@@ -70,8 +70,11 @@ class File {
   virtual Status check_writeback() { return {}; }
   // kNotFound if the file's path names no file now, and kConflict if it names another one.
   virtual Status check_path() { return {}; }
-  // Whether a descriptor with write access was closed since the previous call, or a loop device is attached.
+  // Whether another process has written the file or closed a descriptor with write access since the previous call, or a
+  // loop device is attached. Linux reports neither stores to a mapping nor io_submit.
   virtual bool detect_other_writer() { return false; }
+  // Whether another process has kept a descriptor of any access mode during the last calls of detect_other_writer.
+  virtual bool is_open_elsewhere() { return false; }
   // Excludes other writers (io/exclusive_access.h) until the file is closed. kFailedPrecondition if there is one.
   virtual Status lock_exclusively() = 0;
 };
