@@ -10,8 +10,14 @@ struct RaceState {
   Signal changed;
 };
 
+// `timeout` excludes the lookup, which takes 5 s longer for each lost name server.
+Task<Result<std::unique_ptr<HttpConnection>>> connect_server(Runtime& runtime, HttpClient& server, Duration timeout) {
+  CO_RETURN_IF_ERROR(co_await server.resolve_server_name());
+  co_return co_await run_with_timeout(runtime, timeout, server.acquire_connection());
+}
+
 Task<> connect_candidate(Runtime& runtime, HttpClient& server, Duration timeout, RaceState& state) {
-  auto connection = co_await run_with_timeout(runtime, timeout, server.acquire_connection());
+  auto connection = co_await connect_server(runtime, server, timeout);
   if (!connection) {
     const Error& error = connection.error();
     if (error.code == ErrorCode::kPermissionDenied) state.error_code = error.code;

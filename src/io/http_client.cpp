@@ -3,6 +3,7 @@
 #include "base/units.h"
 #include "io/address.h"
 #include "io/http_transport.h"
+#include "io/name_resolver.h"
 #include "io/tls_stream.h"
 
 namespace tidemark {
@@ -72,6 +73,11 @@ Task<Result<HttpResponse>> HttpClient::send_request(HttpRequest request) {
   Result<HttpResponse> response = co_await connection->send_request(std::move(request));
   if (response) release_connection(std::move(connection));
   co_return response;
+}
+
+Task<Status> HttpClient::resolve_server_name() {
+  CO_RETURN_IF_ERROR(co_await resolve_address(runtime_.get_event_loop(), address_));
+  co_return Status();
 }
 
 Task<Result<std::unique_ptr<HttpConnection>>> HttpClient::acquire_connection() {

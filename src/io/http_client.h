@@ -38,6 +38,8 @@ class HttpClient {
   // Calls may run concurrently. A request is sent at most once. There is no timeout; wrap it in run_with_timeout.
   Task<Result<HttpResponse>> send_request(HttpRequest request);
 
+  // Waits for as long as the system's resolver takes. After a success, lookups delay connections by at most 200 ms.
+  Task<Status> resolve_server_name();
   // Returns an idle or a new connection. After a failure, no request has been sent.
   Task<Result<std::unique_ptr<HttpConnection>>> acquire_connection();
   void release_connection(std::unique_ptr<HttpConnection> connection);
