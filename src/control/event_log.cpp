@@ -28,9 +28,19 @@ EventLog::EventLog(Runtime& runtime, const ApplianceConfig& config, ControlMirro
 }
 
 void EventLog::record_event(std::string group, std::string kind, std::string message, std::string principal) {
+  queue_event(std::move(group), std::move(kind), std::move(message), std::move(principal), {});
+}
+
+void EventLog::record_guarded_event(Transaction::Condition guard, std::string group, std::string kind,
+                                    std::string message) {
+  queue_event(std::move(group), std::move(kind), std::move(message), "", {std::move(guard)});
+}
+
+void EventLog::queue_event(std::string group, std::string kind, std::string message, std::string principal,
+                           std::vector<Transaction::Condition> conditions) {
   spdlog::info("{} group={} principal={:?} message={:?}", kind, group, principal, message);
   if (pending_events_.size() == kMaximumPendingEvents) return;
-  pb::Event& event = pending_events_.emplace_back();
+  pb::Event& event = pending_events_.emplace_back(pb::Event(), std::move(conditions)).event;
   event.set_time_us(to_microseconds(runtime_.get_wall_time()));
   event.set_appliance(config_.name);
   event.set_group(std::move(group));
@@ -49,8 +59,8 @@ std::vector<Versioned<pb::Event>> EventLog::list_events() const {
 Task<> EventLog::store_events() {
   while (true) {
     while (pending_events_.empty()) co_await event_added_.wait();
-    const pb::Event& event = pending_events_.front();
-    Transaction transaction{.writes = {make_put(kEventPrefix + format_id(runtime_.generate_random()), event)}};
+    const auto& [event, conditions] = pending_events_.front();
+    Transaction transaction{conditions, {make_put(kEventPrefix + format_id(runtime_.generate_random()), event)}};
     size_t event_count = 1;
     for (const auto& stored : list_events()) {
       if (stored->principal().empty() == event.principal().empty() && ++event_count > kMaximumStoredEvents &&
@@ -58,7 +68,11 @@ Task<> EventLog::store_events() {
         transaction.writes.push_back(make_delete(stored.key));
       }
     }
-    while (!co_await mirror_.commit(transaction)) co_await sleep_for(runtime_, kRetryDelay);
+    while (true) {
+      const Status status = co_await mirror_.commit(transaction);
+      if (status || (!conditions.empty() && status.error().code == ErrorCode::kConflict)) break;
+      co_await sleep_for(runtime_, kRetryDelay);
+    }
     pending_events_.pop_front();
   }
 }

@@ -17,16 +17,26 @@ class EventLog {
   // Logs the event and stores it in etcd in the background. `kind` is a snake_case name; `group` may be empty.
   void record_event(std::string group, std::string kind, std::string message, std::string principal = "");
 
+  // Likewise, but drops the event unless `guard` holds when it is stored.
+  void record_guarded_event(Transaction::Condition guard, std::string group, std::string kind, std::string message);
+
   // Returns the stored events, newest first.
   std::vector<Versioned<pb::Event>> list_events() const;
 
  private:
+  struct PendingEvent {
+    pb::Event event;
+    std::vector<Transaction::Condition> conditions;
+  };
+
+  void queue_event(std::string group, std::string kind, std::string message, std::string principal,
+                   std::vector<Transaction::Condition> conditions);
   Task<> store_events();
 
   Runtime& runtime_;
   const ApplianceConfig& config_;
   ControlMirror& mirror_;
-  std::deque<pb::Event> pending_events_;
+  std::deque<PendingEvent> pending_events_;
   Signal event_added_;
   TaskScope tasks_;
 };

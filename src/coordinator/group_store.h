@@ -52,6 +52,7 @@ class GroupStore {
   Versioned<pb::GroupSpec> get_spec() const { return mirror_.get_value<pb::GroupSpec>(spec_key_); }
   Versioned<pb::Retention> get_retention() const { return mirror_.get_value<pb::Retention>(retention_key_); }
   Versioned<pb::CoordinatorState> get_state() const { return mirror_.get_value<pb::CoordinatorState>(state_key_); }
+  const Transaction::Condition& get_leadership_guard() const { return leadership_.guard; }
   CommandLog get_commands() const { return {mirror_, leadership_.group}; }
   Versioned<pb::CopySet> get_copy_set(StreamId stream_id) const;
   std::vector<Versioned<pb::ImageRecord>> list_images() const;

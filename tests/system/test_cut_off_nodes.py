@@ -49,7 +49,6 @@ def test_backup_that_returns_to_etcd_is_not_replaced_by_a_full_disk(mount_small_
     cluster.wait_for_group_status(health="ok", timeout_seconds=60)
 
 
-@pytest.mark.xfail(reason="a deposed coordinator records the events of its own stale view")
 def test_coordinator_without_etcd_records_no_false_link_loss(start_cluster):
     cluster = start_cluster(hosts=1, volumes_per_host=1, rtt="2ms")
     with route_etcd_through_proxies(cluster, "recovery1"):
@@ -91,7 +90,6 @@ def answer_queries(server, address):
             server.sendto(query[:2] + bytes([0x81, 0x80, 0, 1, 0, has_answer, 0, 0, 0, 0]) + question + answer, client)
 
 
-@pytest.mark.xfail(reason="the client's connect timeout of 8 s includes the name lookup")
 def test_status_works_with_only_the_third_name_server(small_cluster, scratch_directory):
     if subprocess.run(["unshare", "--mount", "true"]).returncode != 0:
         pytest.skip("mount namespaces are not permitted")

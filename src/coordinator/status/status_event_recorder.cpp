@@ -58,10 +58,13 @@ Task<> StatusEventRecorder::record_changes() {
   while (true) {
     co_await sleep_for(group_.runtime, kObservationInterval);
     const Result<Json> status = co_await get_status_();
-    if (!status) continue;
+    // Another appliance replaces this coordinator then, and the source site reports to that one.
+    if (!status || group_.appliance.membership.is_disconnected_from_etcd(group_.appliance.config.name)) continue;
     const Duration source_silence = group_.runtime.get_monotonic_time() - group_.source_report_time;
     for (ConditionEvent& event : tracker.add_observation(list_conditions(*status, source_silence))) {
-      group_.record_event(std::move(event.kind), std::move(event.message));
+      // A coordinator that is cut off from etcd and its peers cannot know that it has been replaced.
+      group_.appliance.events.record_guarded_event(group_.store.get_leadership_guard(), group_.get_name(),
+                                                   std::move(event.kind), std::move(event.message));
     }
     // The counter also reveals a resync that began and ended between two observations.
     const uint64_t resync_bytes = status->at("resync_bytes_total");
