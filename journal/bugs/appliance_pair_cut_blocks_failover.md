@@ -15,12 +15,15 @@ The election asked only whether the leader was reachable.
 Ping replies count the peers that an appliance reaches. A recovery coordinator yields to an appliance that has reached more for 5
 s, and its copies report the cut. A backup that its primary cannot reach for 60 s is replaced.
 
+That left the cuts after which no appliance reaches every primary, such as two pairs of four appliances. An appliance now pings an
+unreachable peer through the others, and sends its requests to coordinators and primaries through one that reaches it. Moving the
+primaries instead would not work for every cut, and would leave the exports of the other appliances without them. A route exists only after
+a forwarded ping has succeeded, so a dead appliance is treated as before.
+
 ## Test
 
-The scenario `appliance_pair_cut`.
+The scenario `appliance_pair_cut`, and `test_appliance_fitness.py`.
 
 ## Cost
 
-None measured. A cut after which no appliance reaches every primary still stops the points.
-That remains open: `test_incomplete_isolation.py::test_points_continue_if_no_appliance_reaches_every_primary` is an expected
-failure. It cuts two pairs of four appliances, and passes with only one cut.
+Each appliance sends up to four more pings a second per dead peer. A path through two other appliances is not used.

@@ -10,20 +10,21 @@ A drain chose a nearly full disk over an empty one and never ended. A test image
 
 Placement compared only traffic, and the coordinator had no report from an appliance without a copy of its group.
 
+New streams were placed by count alone (`new_stream_is_placed_on_full_disk`), and with no fit appliance they got no copy at all.
+
 ## Fix
 
-Ping replies carry the spare space. A replacement goes to an appliance with room for the copy, or else to the one with the most
-room, since kept points can still yield there. The balancer uses the same figure.
+Ping replies carry the disk's capacity. A replacement goes to an appliance with room for the copy, or else to the one with the most
+room, since kept points can still yield there. One that could not hold the copy even without its pins gets none, because the
+rebuild would fill its disk and stop its other copies. The status then names it. The balancer uses the same figure.
+
+A new stream goes to the appliances with room for its volumes. Sparse volumes can exceed every disk, so a lack of room refuses
+nothing: the appliances are ranked by the power of two by which they fall short. Without a fit appliance, the command is refused.
 
 ## Test
 
-The scenario `unusable_spare_disk`.
+`test_placement_space.py`, and the scenario `unusable_spare_disk`.
 
 ## Cost
 
-None.
-
-## Open
-
-A new stream is still placed by count, also on an appliance without room for it.
-`test_incomplete_isolation.py::test_new_stream_avoids_an_appliance_without_room` is an expected failure.
+A group stays degraded while no appliance has room. `group create` and `volume add` wait up to 2 s for an appliance that has just started.

@@ -6,7 +6,7 @@ Found by an independent model tester of the fitness rules: `unfit_backup_is_repl
 
 **Cause.** Only the replacement of a dead appliance was recorded for undoing.
 
-**Fix.** That of an unfit one is too, and it is undone only once the appliance is fit. A full disk is still chosen if it is the only candidate, also for a new
-stream (`new_stream_is_placed_on_full_disk`; open, with a test in `test_incomplete_isolation.py`).
+**Fix.** That of an unfit one is too, and it is undone only once the appliance is fit. A disk that
+[cannot hold the copy](placement_ignores_free_space.md) is no longer chosen.
 
 **Test.** `test_cut_off_nodes.py`. **Cost.** None.

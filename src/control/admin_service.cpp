@@ -180,7 +180,7 @@ Task<Result<Json>> AdminService::try_route_request(const AdminOperation& operati
   const std::string group = request.get_argument("group");
   CO_ASSIGN_OR_RETURN(const std::string coordinator, co_await find_group_coordinator(group));
   if (coordinator == config_.name) co_return co_await run_handler(operation, request);
-  RpcCaller& route = router_.get_appliance_route(site, coordinator);
+  RpcCaller& route = router_.get_any_route(site, coordinator);
   CO_RETURN_IF_ERROR(co_await check_reachability(route, kPingInterval));
   co_return co_await wait_for_first(forward_request(route, request, true),
                                     fail_on_coordinator_change(group, coordinator));

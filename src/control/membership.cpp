@@ -14,6 +14,8 @@ constexpr Duration kPingInterval = 125ms;
 // Exceeds the difference between the times at which two appliances notice the start or end of an outage of etcd or
 // of the link.
 constexpr Duration kDisconnectionTimeout = 5s;
+// A peer that has been silent for longer is no evidence of this appliance's isolation.
+constexpr Duration kIsolationLifetime = 10s;
 constexpr Duration kRemoteReplyLifetime = 5s;
 constexpr Duration kHostRequestLifetime = 5s;
 constexpr Duration kIncarnationQueryTimeout = 1s;
@@ -108,11 +110,22 @@ Duration Membership::get_unfit_duration(const std::string& name) const {
   return std::min<Duration>(duration, now - isolation_end_time_);
 }
 
-uint64_t Membership::get_spare_disk_bytes(const std::string& name) const { return get_disk_state(name).spare_bytes; }
+std::optional<pb::DiskCapacity> Membership::find_disk_capacity(const std::string& name) const {
+  return get_disk_state(name).capacity;
+}
 
-void Membership::set_disk_state(bool has_failed, uint64_t spare_bytes) {
+void Membership::set_disk_state(bool has_failed, std::optional<pb::DiskCapacity> capacity) {
   update_failure_time(disk_.failure_time, has_failed);
-  disk_.spare_bytes = spare_bytes;
+  disk_.capacity = std::move(capacity);
+}
+
+bool Membership::is_isolated() const {
+  const auto count_replies = [this](Duration maximum_age) {
+    return std::ranges::count_if(peers_, [&](const auto& entry) {
+      return entry.second.reply_time && runtime_.get_monotonic_time() < *entry.second.reply_time + maximum_age;
+    });
+  };
+  return count_replies(PingTimeout::kMinimumTimeout) == 0 && count_replies(kIsolationLifetime) > 1;
 }
 
 bool Membership::is_disconnected_from_remote_site(const std::string& name) const {
@@ -151,7 +164,7 @@ Task<ReplyResult<pb::Ping>> Membership::answer_ping() {
   reply.set_certificate_expiry_time_us(to_microseconds(runtime_.get_network().get_certificate_expiry_time()));
   reply.set_coordination_revision(get_coordination_revision(mirror_));
   reply.set_has_failed_disk(disk_.failure_time.has_value());
-  reply.set_spare_disk_bytes(disk_.spare_bytes);
+  if (disk_.capacity) *reply.mutable_disk_capacity() = *disk_.capacity;
   co_return reply;
 }
 
@@ -265,7 +278,8 @@ void Membership::record_contacts(Peer& peer, const ReplyResult<pb::Ping>& reply)
   compare_contacts(peer.failures, *reply, own_contacts);
   compare_contacts(peer.own_failures, own_contacts, *reply);
   update_failure_time(peer.disk.failure_time, reply->has_failed_disk());
-  peer.disk.spare_bytes = reply->spare_disk_bytes();
+  peer.disk.capacity = reply->has_disk_capacity() ? std::optional(reply->disk_capacity()) : std::nullopt;
+  peer.reply_time = runtime_.get_monotonic_time();
 }
 
 Task<> Membership::monitor_peer(std::string name) {

@@ -45,9 +45,12 @@ class Membership {
   bool is_fit(const std::string& name) const;
   // How long `name` has been unfit, without the time before this appliance was last isolated itself.
   Duration get_unfit_duration(const std::string& name) const;
-  // The disk space that new copies may take on `name`.
-  uint64_t get_spare_disk_bytes(const std::string& name) const;
-  void set_disk_state(bool has_failed, uint64_t spare_bytes);
+  // Returns nullopt until `name` has measured its disk and reported the result.
+  std::optional<pb::DiskCapacity> find_disk_capacity(const std::string& name) const;
+  void set_disk_state(bool has_failed, std::optional<pb::DiskCapacity> capacity);
+  // Whether several peers have recently stopped answering and none answers, so that the cause is probably this
+  // appliance's own link or CPU.
+  bool is_isolated() const;
 
   // Whether `name`, which may be this appliance, had recent replies from the other site when it last reported.
   bool has_remote_contact(const std::string& name) const;
@@ -70,10 +73,11 @@ class Membership {
   };
   struct DiskState {
     FailureTime failure_time;
-    uint64_t spare_bytes = 0;
+    std::optional<pb::DiskCapacity> capacity;
   };
   struct Peer {
     FailureTime failure_time;
+    std::optional<MonotonicTime> reply_time;
     ContactFailures failures;      // Of the peer, compared with this appliance.
     ContactFailures own_failures;  // The reverse.
     DiskState disk;

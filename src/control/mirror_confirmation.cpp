@@ -17,7 +17,7 @@ Task<bool> confirm_mirror(Runtime& runtime, const ApplianceConfig& config, Contr
   std::vector<Task<ReplyResult<pb::Ping>>> pings;
   for (const auto& record : mirror.list_values<pb::ApplianceRecord>(kAppliancePrefix)) {
     if (record->name() == config.name) continue;
-    pings.push_back(router.get_appliance_route(config.site, record->name()).call(pb::Ping(), kConfirmationTimeout));
+    pings.push_back(router.get_any_route(config.site, record->name()).call(pb::Ping(), kConfirmationTimeout));
   }
   const std::vector<ReplyResult<pb::Ping>> replies = co_await wait_for_all(std::move(pings));
   co_return std::ranges::all_of(replies, [&](const ReplyResult<pb::Ping>& reply) {

@@ -33,7 +33,12 @@ RpcCaller& get_unknown_route() {
 
 Router::Router(Runtime& runtime, const ApplianceConfig& config, ControlMirror& mirror, Membership& membership,
                RpcDispatcher& dispatcher, RpcClientPool& clients)
-    : runtime_(runtime), config_(config), mirror_(mirror), membership_(membership), clients_(clients) {
+    : runtime_(runtime),
+      config_(config),
+      mirror_(mirror),
+      membership_(membership),
+      clients_(clients),
+      indirect_routes_(runtime, config, mirror, membership, dispatcher, clients) {
   dispatcher.add_handler<pb::GetSiteDirectory>(Access::kAppliances, [this](pb::GetSiteDirectory request, CallContext&) {
     return serve_directory(std::move(request));
   });
@@ -54,6 +59,17 @@ RpcCaller& Router::get_appliance_route(Site site, const std::string& name, Chann
   return clients_.get_client(record->wan_address(), to_wan_class(channel_class), connection_index, name);
 }
 
+RpcCaller& Router::get_any_route(Site site, const std::string& name, ChannelClass channel_class,
+                                 uint32_t connection_index) {
+  return site == config_.site && indirect_routes_.has_route(name)
+             ? indirect_routes_.get_route(name, channel_class, connection_index)
+             : get_appliance_route(site, name, channel_class, connection_index);
+}
+
+bool Router::is_reachable(const std::string& name) const {
+  return membership_.is_alive(name) || indirect_routes_.has_route(name);
+}
+
 RpcCaller& Router::get_site_route(Site site) {
   if (site == config_.site) return get_appliance_route(site, config_.name);
   return remote_address_.empty() ? get_unknown_route()
@@ -61,11 +77,11 @@ RpcCaller& Router::get_site_route(Site site) {
 }
 
 RpcCaller& Router::get_coordinator_route(Site site, const std::string& group) {
-  return get_appliance_route(site, find_coordinator(site, group));
+  return get_any_route(site, find_coordinator(site, group));
 }
 
 RpcCaller& Router::get_primary_route(StreamId stream_id, ChannelClass channel_class) {
-  return get_appliance_route(Site::kRecovery, find_primary(stream_id), channel_class);
+  return get_any_route(Site::kRecovery, find_primary(stream_id), channel_class);
 }
 
 std::string Router::find_coordinator(Site site, const std::string& group) const {

@@ -6,6 +6,7 @@
 
 #include "config/node_config.h"
 #include "control/control_mirror.h"
+#include "control/indirect_routes.h"
 #include "control/membership.h"
 #include "control/site.pb.h"
 #include "protocol/gsn.h"
@@ -23,6 +24,12 @@ class Router {
 
   RpcCaller& get_appliance_route(Site site, const std::string& name,
                                  ChannelClass channel_class = ChannelClass::kControl, uint32_t connection_index = 0);
+  // This and the routes to coordinators and primaries go through another recovery appliance if only that reaches
+  // `name`.
+  RpcCaller& get_any_route(Site site, const std::string& name, ChannelClass channel_class = ChannelClass::kControl,
+                           uint32_t connection_index = 0);
+  // Whether `name`, an appliance of this site, answers on that route.
+  bool is_reachable(const std::string& name) const;
   // An appliance that answered recently; at this site, this one.
   RpcCaller& get_site_route(Site site);
   RpcCaller& get_coordinator_route(Site site, const std::string& group);
@@ -49,6 +56,7 @@ class Router {
   ControlMirror& mirror_;
   Membership& membership_;
   RpcClientPool& clients_;
+  IndirectRoutes indirect_routes_;
   std::string remote_address_;
   pb::GetSiteDirectory::Reply remote_directory_;
   MonotonicTime remote_confirmation_time_;

@@ -44,7 +44,7 @@ std::optional<Duration> CopyMonitor::get_point_age() const {
 
 const CopyMonitor::ApplianceReport* CopyMonitor::find_report(const std::string& appliance) const {
   const auto report = reports_.find(appliance);
-  return report == reports_.end() || !appliance_.membership.is_alive(appliance) ? nullptr : &report->second;
+  return report == reports_.end() || !appliance_.router.is_reachable(appliance) ? nullptr : &report->second;
 }
 
 const CopyReport* CopyMonitor::find_copy(StreamId stream_id, const std::string& appliance) const {
@@ -105,7 +105,7 @@ Task<Status> CopyMonitor::refresh_summaries(std::vector<StreamId> stream_ids) {
   CO_RETURN_IF_ERROR(co_await appliance_.mirror.synchronize());
   std::vector<Task<Result<pb::WatchCopies::Reply>>> calls;
   for (const std::string& appliance : appliances_) {
-    if (appliance_.membership.is_alive(appliance)) calls.push_back(fetch_current_report(appliance));
+    if (appliance_.router.is_reachable(appliance)) calls.push_back(fetch_current_report(appliance));
   }
   std::set<StreamId> stale_stream_ids(stream_ids.begin(), stream_ids.end());
   for (const Result<pb::WatchCopies::Reply>& reply : co_await wait_for_all(std::move(calls))) {
@@ -139,7 +139,7 @@ Task<> CopyMonitor::follow_placement() {
     }
     const auto state = store_.get_state();
     for (const pb::CoordinatorState::Reassignment& reassignment : state->reassignments()) {
-      if (appliance_.membership.is_alive(reassignment.original())) appliances_.insert(reassignment.original());
+      if (appliance_.router.is_reachable(reassignment.original())) appliances_.insert(reassignment.original());
     }
     for (const std::string& appliance : appliances_) {
       if (watched_appliances_.insert(appliance).second) tasks_.spawn(watch_appliance(appliance));
@@ -183,7 +183,7 @@ Task<Result<pb::WatchCopies::Reply>> CopyMonitor::fetch_report(std::string appli
         (*request.mutable_log_limits())[copy.stream_id()] = log_budget_.issue_limit(copy.stream_id());
     }
   }
-  RpcCaller& route = appliance_.router.get_appliance_route(Site::kRecovery, appliance);
+  RpcCaller& route = appliance_.router.get_any_route(Site::kRecovery, appliance);
   CO_ASSIGN_OR_RETURN(pb::WatchCopies::Reply reply, co_await route.call(request, hold + kReplyTimeout));
   co_await apply_summaries(request, reply);
   co_return reply;

@@ -52,7 +52,7 @@ RecoveryCoordinator::RecoveryCoordinator(ApplianceContext& appliance, Leadership
 bool RecoveryCoordinator::has_every_report() {
   return group_.copies.get_points().list_unknown_streams().empty() &&
          std::ranges::all_of(group_.copies.get_appliances(), [this](const std::string& name) {
-           return group_.copies.find_report(name) != nullptr || !group_.appliance.membership.is_alive(name);
+           return group_.copies.find_report(name) != nullptr || !group_.appliance.router.is_reachable(name);
          });
 }
 

@@ -118,9 +118,10 @@ Result<pb::OverlayId> CopyContext::find_overlay_id(const std::string& image_id, 
 
 RpcCaller& CopyContext::get_route(const std::string& appliance_name, ChannelClass channel_class,
                                   uint64_t connection_offset) const {
-  if (channel_class == ChannelClass::kBulk)
-    return get_bulk_route(appliance, appliance_name, identity.stream_id + connection_offset);
-  return appliance.router.get_appliance_route(Site::kRecovery, appliance_name);
+  if (channel_class != ChannelClass::kBulk)
+    return appliance.router.get_appliance_route(Site::kRecovery, appliance_name);
+  const auto connection_index = static_cast<uint32_t>((identity.stream_id + connection_offset) % kBulkConnectionCount);
+  return appliance.router.get_appliance_route(Site::kRecovery, appliance_name, channel_class, connection_index);
 }
 
 RpcCaller& CopyContext::get_transfer_route(const std::string& appliance_name, uint32_t connection_offset) const {
@@ -140,8 +141,8 @@ void CopyContext::set_problem(std::string& problem, const std::string& text) con
 }
 
 RpcCaller& get_bulk_route(ApplianceContext& context, const std::string& appliance_name, StreamId stream_id) {
-  return context.router.get_appliance_route(Site::kRecovery, appliance_name, ChannelClass::kBulk,
-                                            static_cast<uint32_t>(stream_id % kBulkConnectionCount));
+  return context.router.get_any_route(Site::kRecovery, appliance_name, ChannelClass::kBulk,
+                                      static_cast<uint32_t>(stream_id % kBulkConnectionCount));
 }
 
 bool is_served_at_recovery_site(const pb::GroupSpec& spec, StreamId stream_id) {

@@ -201,6 +201,7 @@ PrimaryObservation StreamCopy::observe_primary(const pb::CopySet& copy_set) cons
       .primary = primary,
       .is_own_appliance = primary == own_name,
       .is_alive = membership.is_alive(primary),
+      .is_own_appliance_isolated = membership.is_isolated(),
       .is_disconnected_from_etcd = membership.is_disconnected_from_etcd(primary),
       .is_disconnected_from_source = membership.is_disconnected_from_remote_site(primary),
       .has_only_source_contact = membership.has_remote_contact(primary) && !membership.has_remote_contact(own_name),

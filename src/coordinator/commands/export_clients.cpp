@@ -9,11 +9,12 @@ constexpr Duration kClientMoveTimeout = 5s;
 
 Task<Result<uint32_t>> count_appliance_clients(GroupContext& group, std::string appliance) {
   const Membership& membership = group.appliance.membership;
-  if (!membership.is_alive(appliance) && membership.get_downtime(appliance) >= kClientMoveTimeout) co_return 0;
+  if (!group.appliance.router.is_reachable(appliance) && membership.get_downtime(appliance) >= kClientMoveTimeout)
+    co_return 0;
   pb::WatchCopies request;
   request.set_group(group.get_name());
   const auto reply =
-      co_await group.appliance.router.get_appliance_route(Site::kRecovery, appliance).call(request, kReplyTimeout);
+      co_await group.appliance.router.get_any_route(Site::kRecovery, appliance).call(request, kReplyTimeout);
   if (reply) co_return reply->volume_client_count();
   co_return make_error(ErrorCode::kUnavailable, "appliance={} has not reported its clients: {}", appliance,
                        reply.error().message);

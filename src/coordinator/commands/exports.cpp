@@ -46,8 +46,7 @@ Task<bool> ping_primaries(GroupContext& group, std::vector<StreamId> stream_ids)
   std::vector<Task<Result<pb::Ping::Reply>>> pings;
   pings.reserve(primaries.size());
   for (const std::string& primary : primaries) {
-    pings.push_back(
-        group.appliance.router.get_appliance_route(Site::kRecovery, primary).call(pb::Ping(), kPingTimeout));
+    pings.push_back(group.appliance.router.get_any_route(Site::kRecovery, primary).call(pb::Ping(), kPingTimeout));
   }
   const std::vector<Result<pb::Ping::Reply>> replies = co_await wait_for_all(std::move(pings));
   co_return std::ranges::all_of(replies, [](const auto& reply) { return reply.has_value(); });

@@ -142,6 +142,7 @@ Task<Result<HostInventories>> fetch_inventories(ApplianceContext& appliance, std
     CO_ASSIGN_OR_RETURN(const Selector selector, parse_selector(text));
     hosts.insert(selector.host);
   }
+  co_await wait_for_disk_capacities(appliance);
   const MonotonicTime deadline = appliance.runtime.get_monotonic_time() + kRegistrationTimeout;
   while (true) {
     Result<HostInventories> inventories = co_await fetch_registered_inventories(appliance, hosts);
@@ -155,10 +156,7 @@ Status add_streams(const ApplianceContext& appliance, const std::vector<std::str
   ASSIGN_OR_RETURN(const VolumesByHost volumes_by_host,
                    select_volumes(appliance.mirror, selectors, inventories, spec.name()));
   const size_t appliance_count = appliance.membership.list_available_appliances().size();
-  if (appliance_count == 0) {
-    return make_error(ErrorCode::kFailedPrecondition, "every recovery appliance is draining; see `appliance list`");
-  }
-  Placement placement = create_placement(appliance, spec);
+  ASSIGN_OR_RETURN(Placement placement, create_placement(appliance, spec));
   for (const auto& [host, volumes] : volumes_by_host) {
     const int first_index = spec.streams_size();
     const size_t stream_count = choose_stream_count(volumes.size(), inventories.size(), appliance_count);
@@ -166,7 +164,6 @@ Status add_streams(const ApplianceContext& appliance, const std::vector<std::str
       pb::StreamSpec& stream = *spec.add_streams();
       stream.set_id(appliance.runtime.generate_random());
       stream.set_host(host);
-      placement.add_copies(stream, spec.settings().journal_copies());
     }
     for (size_t index = 0; index < volumes.size(); ++index) {
       pb::VolumeSpec& volume =
@@ -174,6 +171,9 @@ Status add_streams(const ApplianceContext& appliance, const std::vector<std::str
       volume.set_id(++last_volume_id);
       volume.set_name(volumes[index].name());
       volume.add_sizes()->set_bytes(volumes[index].size_bytes());
+    }
+    for (int index = first_index; index < spec.streams_size(); ++index) {
+      placement.add_copies(*spec.mutable_streams(index), spec.settings().journal_copies());
     }
   }
   return check_group_size(spec);

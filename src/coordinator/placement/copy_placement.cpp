@@ -13,6 +13,8 @@ namespace {
 
 // An appliance that returns sooner catches up from the log instead of being replaced.
 constexpr Duration kReplacementDowntime = 30s;
+constexpr Duration kCapacityTimeout = 2s;
+constexpr Duration kCapacityPollInterval = 25ms;
 
 std::set<std::string> list_available_appliances(const ApplianceContext& appliance) {
   std::set<std::string> names;
@@ -32,12 +34,20 @@ const CopyReport* find_primary_report(const GroupContext& group, StreamId stream
   return group.copies.find_copy(stream_id, group.store.get_copy_set(stream_id)->primary());
 }
 
+// Kept points yield on a short disk, so a copy needs only this much.
+uint64_t get_unpinned_bytes(const CopyReport* copy) {
+  return copy == nullptr ? 0 : copy->log_bytes() + copy->replica_bytes();
+}
+
 bool needs_replacement(const GroupContext& group, StreamId stream_id, const std::string& name) {
   const ApplianceContext& appliance = group.appliance;
   const auto record = get_appliance_record(appliance, name);
   if (!record.exists() || record->is_draining()) return true;
-  const bool has_been_unfit = appliance.membership.get_unfit_duration(name) >= kReplacementDowntime;
-  if (appliance.membership.is_alive(name)) {
+  // A copy also works on an appliance that this one reaches only indirectly.
+  const CopyReport* copy = group.copies.find_copy(stream_id, name);
+  const bool has_been_unfit =
+      appliance.membership.get_unfit_duration(name) >= kReplacementDowntime && (copy == nullptr || !copy->is_in_sync());
+  if (appliance.router.is_reachable(name)) {
     const CopyReport* primary = find_primary_report(group, stream_id);
     if (primary == nullptr) return has_been_unfit && !group.store.get_copy_set(stream_id).exists();
     return contains_name(primary->excluded_backups(), name) ||
@@ -56,7 +66,8 @@ pb::StreamSpec repair_stream(const GroupContext& group, pb::StreamSpec stream, s
     if (needs_replacement(group, stream.id(), name)) unsuitable.push_back(name);
   }
   const CopyReport* primary = find_primary_report(group, stream.id());
-  model.add_copies(stream, copy_count + unsuitable.size(), primary == nullptr ? 0 : get_stored_bytes(*primary));
+  model.add_copies(stream, copy_count + unsuitable.size(), primary == nullptr ? 0 : get_stored_bytes(*primary),
+                   get_unpinned_bytes(primary));
   // Without a replacement, a copy on an unsuitable appliance is better than none, unless that appliance was removed.
   for (const std::string& name : unsuitable) {
     const size_t minimum_count = get_appliance_record(group.appliance, name).exists() ? copy_count : 1;
@@ -95,8 +106,29 @@ Task<Status> commit_lost_copy_keys(GroupContext& group, AdminRequest request, st
 
 }  // namespace
 
-Placement create_placement(const ApplianceContext& appliance, const pb::GroupSpec& spec) {
-  Placement placement(list_available_appliances(appliance));
+pb::DiskCapacity get_disk_capacity(const ApplianceContext& appliance, const std::string& name) {
+  return appliance.membership.find_disk_capacity(name).value_or(pb::DiskCapacity());
+}
+
+Task<> wait_for_disk_capacities(ApplianceContext& appliance) {
+  const auto is_known = [&](const auto& name) { return appliance.membership.find_disk_capacity(name).has_value(); };
+  const MonotonicTime deadline = appliance.runtime.get_monotonic_time() + kCapacityTimeout;
+  while (!std::ranges::all_of(list_available_appliances(appliance), is_known) &&
+         appliance.runtime.get_monotonic_time() < deadline) {
+    co_await sleep_for(appliance.runtime, kCapacityPollInterval);
+  }
+}
+
+Result<Placement> create_placement(const ApplianceContext& appliance, const pb::GroupSpec& spec) {
+  const std::set<std::string> names = list_available_appliances(appliance);
+  if (names.empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "every recovery appliance is draining, down, cut off from etcd or unable to write to its "
+                      "data_directory; see `appliance list` and the appliances' logs");
+  }
+  Placement placement(names);
+  for (const std::string& name : names)
+    placement.set_spare_bytes(name, get_disk_capacity(appliance, name).spare_bytes());
   placement.count_own_group(spec);
   for (const auto& other : appliance.mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
     if (other->name() != spec.name()) placement.count_other_group(*other);
@@ -115,7 +147,10 @@ LoadModel create_load_model(const ApplianceContext& appliance) {
   }
   const std::set<std::string> names = list_available_appliances(appliance);
   LoadModel model(names, std::move(loads));
-  for (const std::string& name : names) model.set_spare_bytes(name, appliance.membership.get_spare_disk_bytes(name));
+  for (const std::string& name : names) {
+    const pb::DiskCapacity capacity = get_disk_capacity(appliance, name);
+    model.set_disk_capacity(name, capacity.spare_bytes(), capacity.maximum_bytes());
+  }
   for (const auto& spec : specs) model.count_group(*spec);
   for (const pb::GroupLoad::Limit& limit : limits) model.add_limit(limit);
   return model;
@@ -133,6 +168,26 @@ Json describe_copy_count(const ApplianceContext& appliance, const pb::GroupSpec&
                     configured_count, copy_count, list_available_appliances(appliance).size())};
   }
   return fields;
+}
+
+std::optional<std::string> find_space_problem(const GroupContext& group) {
+  const auto spec = group.store.get_spec();
+  for (const pb::StreamSpec& stream : spec->streams()) {
+    const size_t copy_count = spec->settings().journal_copies();
+    if (static_cast<size_t>(stream.appliances_size()) > copy_count || !needs_repair(group, stream, copy_count))
+      continue;
+    std::set<std::string> names = list_available_appliances(group.appliance);
+    for (const std::string& member : stream.appliances()) names.erase(member);
+    const uint64_t required_bytes = get_unpinned_bytes(find_primary_report(group, stream.id()));
+    const auto lacks_room = [&](const std::string& name) {
+      const auto capacity = group.appliance.membership.find_disk_capacity(name);
+      return capacity && capacity->maximum_bytes() <= required_bytes;
+    };
+    if (names.empty() || !std::ranges::all_of(names, lacks_room)) continue;
+    return fmt::format("a new copy of {} does not fit on recovery appliance {}; free disk space or add an appliance",
+                       format_size(required_bytes), format_names(names));
+  }
+  return std::nullopt;
 }
 
 Task<Status> repair_placement(GroupContext& group) {

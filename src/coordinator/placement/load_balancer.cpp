@@ -101,7 +101,7 @@ bool has_changed(const pb::GroupLoad::Stream& stream, const pb::GroupLoad& publi
 }
 
 bool has_room_for_copy(const GroupContext& group, const PlacementChange& change) {
-  return !change.is_move || group.appliance.membership.get_spare_disk_bytes(change.to_appliance) >
+  return !change.is_move || get_disk_capacity(group.appliance, change.to_appliance).spare_bytes() >
                                 2 * find_stored_bytes(group, change.stream_id).value_or(0);
 }
 

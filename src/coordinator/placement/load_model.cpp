@@ -104,12 +104,17 @@ void LoadModel::count_group(const pb::GroupSpec& spec) {
   }
 }
 
-void LoadModel::add_copies(pb::StreamSpec& stream, size_t copy_count, uint64_t copy_bytes) {
+void LoadModel::set_disk_capacity(const std::string& appliance, uint64_t spare_bytes, uint64_t maximum_bytes) {
+  traffic_.at(appliance).spare_bytes = spare_bytes;
+  traffic_.at(appliance).maximum_bytes = maximum_bytes;
+}
+
+void LoadModel::add_copies(pb::StreamSpec& stream, size_t copy_count, uint64_t copy_bytes, uint64_t unpinned_bytes) {
   const uint64_t required_bytes = copy_bytes + 1;  // Even an empty copy needs some room.
   while (static_cast<size_t>(stream.appliances_size()) < copy_count) {
     std::vector<std::tuple<uint64_t, double, double, std::string>> candidates;
     for (const auto& [name, traffic] : traffic_) {
-      if (contains_name(stream.appliances(), name)) continue;
+      if (contains_name(stream.appliances(), name) || traffic.maximum_bytes <= unpinned_bytes) continue;
       double shared_traffic = 0;
       for (const std::string& member : stream.appliances()) shared_traffic += get_pair_traffic(member, name);
       candidates.emplace_back(required_bytes - std::min(required_bytes, traffic.spare_bytes),
@@ -118,8 +123,9 @@ void LoadModel::add_copies(pb::StreamSpec& stream, size_t copy_count, uint64_t c
     }
     if (candidates.empty()) return;
     stream.add_appliances(std::get<std::string>(std::ranges::min(candidates)));
-    uint64_t& spare_bytes = traffic_.at(*stream.appliances().rbegin()).spare_bytes;
-    spare_bytes -= std::min(spare_bytes, copy_bytes);
+    Traffic& target = traffic_.at(*stream.appliances().rbegin());
+    target.spare_bytes -= std::min(target.spare_bytes, copy_bytes);
+    target.maximum_bytes -= unpinned_bytes;
     count_copy(stream, stream.appliances_size() - 1);
   }
 }
@@ -161,6 +167,8 @@ double LoadModel::score_handover(const pb::StreamSpec& stream, const std::string
 
 std::optional<PlacementChange> LoadModel::find_best_change(const std::vector<const pb::StreamSpec*>& streams,
                                                            bool may_move_copies) const {
+  // A change costs throughput, which a site with a growing backlog does not have to spare.
+  if (std::ranges::any_of(traffic_, [](const auto& entry) { return entry.second.backlogged > 0; })) return std::nullopt;
   std::optional<PlacementChange> best_change;
   std::pair best_rank(false, 0.0);
   for (const pb::StreamSpec* stream : streams) {
@@ -185,12 +193,13 @@ bool LoadModel::may_relieve(const PlacementChange& change, const pb::StreamSpec&
   const bool is_primary = change.from_appliance == stream.appliances(0);
   const double weight = get_weight(stream.id());
   if (source.backlogged < target.backlogged || target.backlogged > target.received * kSlowApplianceShare) return false;
-  // The backlog of a few streams may be due to their hosts or their other appliances.
-  const bool may_unbalance = source.backlogged > std::max(weight, source.received * (1 - kSlowApplianceShare)) &&
-                             has_room_for_primary(change.to_appliance, is_primary ? weight : 0);
-  if (change.is_move) return may_unbalance && !target.is_limited();
-  return is_primary && !overloads_pair(change.to_appliance, change.from_appliance, weight) &&
-         (may_unbalance || narrows_imbalance(weight, source.primary, target.primary));
+  // The backlog of a few streams may be due to their hosts, the link between the sites or their other appliances.
+  if (source.backlogged <= std::max(weight, source.received * (1 - kSlowApplianceShare)) ||
+      !has_room_for_primary(change.to_appliance, is_primary ? weight : 0)) {
+    return false;
+  }
+  if (change.is_move) return !target.is_limited();
+  return is_primary && !overloads_pair(change.to_appliance, change.from_appliance, weight);
 }
 
 std::optional<PlacementChange> LoadModel::find_relief(const std::vector<const pb::StreamSpec*>& streams,

@@ -43,11 +43,11 @@ class LoadModel {
   double get_primary_traffic(const std::string& appliance) const { return traffic_.at(appliance).primary; }
 
   // Appends the least loaded appliances to the counted `stream` until it has `copy_count` or none is left.
-  // Appliances without room for `copy_bytes` come last, and the fullest of them very last.
-  void add_copies(pb::StreamSpec& stream, size_t copy_count, uint64_t copy_bytes = 0);
-  void set_spare_bytes(const std::string& appliance, uint64_t spare_bytes) {
-    traffic_.at(appliance).spare_bytes = spare_bytes;
-  }
+  // Appliances without room for `copy_bytes` come last, and the fullest of them very last. One whose maximum_bytes do
+  // not exceed `unpinned_bytes` is skipped, because a full disk would stop its other copies.
+  void add_copies(pb::StreamSpec& stream, size_t copy_count, uint64_t copy_bytes = 0, uint64_t unpinned_bytes = 0);
+  // See pb::DiskCapacity.
+  void set_disk_capacity(const std::string& appliance, uint64_t spare_bytes, uint64_t maximum_bytes);
 
   // Returns the move of a copy of `streams` that gains the most per byte moved, or else the best change of a primary.
   // Each narrows a difference between two appliances, so repeated changes end. A move also must not worsen the balance
@@ -71,6 +71,7 @@ class LoadModel {
     std::map<std::string, double> by_primary;  // What its backups receive from each appliance.
     size_t copy_count = 0;
     uint64_t spare_bytes = UINT64_MAX;  // Of its disk.
+    uint64_t maximum_bytes = UINT64_MAX;
     double primary_limit = std::numeric_limits<double>::infinity();
     double backlogged = 0;  // The part of `received` that belongs to backlogged streams.
   };

@@ -1,12 +1,22 @@
 #include "coordinator/placement/placement.h"
 
 #include <algorithm>
+#include <bit>
 #include <tuple>
 
 #include "control/copy_sets.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
+namespace {
+
+uint64_t sum_volume_sizes(const pb::StreamSpec& stream) {
+  uint64_t total_bytes = 0;
+  for (const pb::VolumeSpec& volume : stream.volumes()) total_bytes += get_volume_size(volume).value_or(0);
+  return total_bytes;
+}
+
+}  // namespace
 
 Placement::Placement(const std::set<std::string>& appliances) {
   for (const std::string& appliance : appliances) loads_[appliance] = {};
@@ -35,17 +45,25 @@ void Placement::count_group(const pb::GroupSpec& spec, bool is_own_group) {
   }
 }
 
+void Placement::set_spare_bytes(const std::string& appliance, uint64_t spare_bytes) {
+  loads_.at(appliance).spare_bytes = spare_bytes;
+}
+
 void Placement::count_own_group(const pb::GroupSpec& spec) { count_group(spec, true); }
 void Placement::count_other_group(const pb::GroupSpec& spec) { count_group(spec, false); }
 
 std::optional<std::string> Placement::choose_appliance(const pb::StreamSpec& stream) const {
   const bool is_primary = stream.appliances().empty();
+  const uint64_t copy_bytes = sum_volume_sizes(stream);
   const auto get_rank = [&](const Load& load) {
+    // Zero with room. Sparse volumes may exceed every disk, and similar disks then have the same value.
+    const int shortage = std::bit_width((load.added_bytes + copy_bytes) / std::max<uint64_t>(load.spare_bytes, 1));
     if (is_primary)
-      return std::tuple(load.group_primary_count, load.site_primary_count, load.site_copy_count, size_t{0});
+      return std::tuple(shortage, load.group_primary_count, load.site_primary_count, load.site_copy_count, size_t{0});
     // A primary's streams get different backups, so that no pair of machines carries all of its traffic.
     const auto shared = load.backup_counts.find(stream.appliances(0));
-    return std::tuple(load.group_backup_count, load.site_copy_count, load.site_copy_count - load.site_primary_count,
+    return std::tuple(shortage, load.group_backup_count, load.site_copy_count,
+                      load.site_copy_count - load.site_primary_count,
                       shared == load.backup_counts.end() ? 0 : shared->second);
   };
   // Ties go to the appliance that follows the stream's last one.
@@ -64,6 +82,7 @@ void Placement::add_copies(pb::StreamSpec& stream, size_t copy_count) {
     const std::optional<std::string> appliance = choose_appliance(stream);
     if (!appliance) return;
     stream.add_appliances(*appliance);
+    loads_.at(*appliance).added_bytes += sum_volume_sizes(stream);
     count_copy(stream, stream.appliances_size() - 1, true);
   }
 }

@@ -20,7 +20,10 @@ class Placement {
   void count_own_group(const pb::GroupSpec& spec);
   void count_other_group(const pb::GroupSpec& spec);
 
-  // Appends appliances to `stream` until it has `copy_count` or none is left, and counts them.
+  void set_spare_bytes(const std::string& appliance, uint64_t spare_bytes);
+
+  // Appends appliances to `stream` until it has `copy_count` or none is left, and counts them. Appliances without room
+  // for the stream's volumes come last.
   void add_copies(pb::StreamSpec& stream, size_t copy_count);
 
  private:
@@ -29,6 +32,8 @@ class Placement {
     size_t group_backup_count = 0;
     size_t site_primary_count = 0;
     size_t site_copy_count = 0;
+    uint64_t spare_bytes = UINT64_MAX;
+    uint64_t added_bytes = 0;                     // The volumes of the copies that add_copies has placed here.
     std::map<std::string, size_t> backup_counts;  // By the appliance of the primary.
   };
 

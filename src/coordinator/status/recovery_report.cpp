@@ -129,6 +129,12 @@ void add_copy_health(const GroupContext& group, const pb::GroupSpec& spec, pb::R
     report.add_reasons(fmt::format("degraded: copies on {} are not in sync yet", format_names(rebuilding_appliances)));
   }
   report.mutable_reasons()->Add(problems.begin(), problems.end());
+  if (const std::optional<std::string> problem = find_space_problem(group)) report.add_reasons(*problem);
+  for (const std::string& appliance : group.copies.get_appliances()) {
+    if (group.appliance.membership.is_alive(appliance) || !group.appliance.router.is_reachable(appliance)) continue;
+    report.add_reasons(fmt::format("recovery appliance {} reaches {} only through another appliance",
+                                   group.appliance.config.name, appliance));
+  }
 }
 
 // Reports which hosts are ahead of a stalled latest point, and what the appends of the others wait for.

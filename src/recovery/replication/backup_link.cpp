@@ -73,7 +73,8 @@ std::optional<std::string> BackupLink::find_removal_reason() const {
         detector_.get_reply_latency(context_.get_time()) / 1ms, observe_speeds().backup.write_latency / 1ms,
         store_.get_write_latency() / 1ms, get_trim_backlog_bytes());
   }
-  return progress_.find_removal_reason(context_.get_time(), context_.appliance.membership.is_alive(backup_));
+  const Membership& membership = context_.appliance.membership;
+  return progress_.find_removal_reason(context_.get_time(), membership.is_alive(backup_) || membership.is_isolated());
 }
 
 void BackupLink::update_exclusion_duration(bool is_member) {
@@ -107,11 +108,14 @@ SpeedObservation BackupLink::observe_speeds() const {
 }
 
 bool BackupLink::is_backup_slow() const {
-  return detector_.is_backup_slow(context_.get_time(), observe_speeds()) && !has_storage_fault(context_, store_);
+  return detector_.is_backup_slow(context_.get_time(), observe_speeds()) && !has_storage_fault(context_, store_) &&
+         !context_.appliance.membership.is_isolated();
 }
 
 pb::PrimaryCondition BackupLink::get_primary_condition() const {
   if (has_storage_fault(context_, store_)) return pb::PRIMARY_CONDITION_STORAGE_FAULT;
+  const Membership& membership = context_.appliance.membership;
+  if (!membership.is_alive(backup_) && membership.is_isolated()) return pb::PRIMARY_CONDITION_SLOW;
   return detector_.is_primary_slow(context_.get_time(), observe_speeds()) ? pb::PRIMARY_CONDITION_SLOW
                                                                           : pb::PRIMARY_CONDITION_HEALTHY;
 }

@@ -56,10 +56,13 @@ std::optional<Takeover> CopyRole::find_takeover(MonotonicTime now, const Primary
   const Takeover::Cause cause = observation.is_alive ? Takeover::Cause::kHandover : Takeover::Cause::kUnreachable;
   const std::string primary = "appliance=" + observation.primary;
   if (resigned_view_ == highest_view_) return Takeover{primary + " restarted or had a disk error", cause};
-  if (now - last_contact_time_ > (observation.is_alive ? kSilentPrimaryTimeout : kDeadPrimaryTimeout)) {
+  const bool is_dead = !observation.is_alive && !observation.is_own_appliance_isolated;
+  if (now - last_contact_time_ > (is_dead ? kDeadPrimaryTimeout : kSilentPrimaryTimeout)) {
     return Takeover{primary + " is unreachable", cause};
   }
-  if (observation.current_duration < kHandoverDelay || observation.has_own_storage_fault) return std::nullopt;
+  if (observation.current_duration < kHandoverDelay || observation.has_own_storage_fault ||
+      observation.is_own_appliance_isolated)
+    return std::nullopt;
   if (observation.condition == pb::PRIMARY_CONDITION_STORAGE_FAULT) {
     return Takeover{fmt::format("the disk of {} is full, stalled or damaged", primary), cause};
   }

@@ -18,6 +18,7 @@ struct PrimaryObservation {
   std::string primary;
   bool is_own_appliance = false;
   bool is_alive = true;
+  bool is_own_appliance_isolated = false;  // Then `is_alive` says nothing about the primary.
   bool is_disconnected_from_etcd = false;
   bool is_disconnected_from_source = false;
   bool has_only_source_contact = false;  // The primary reaches the source site, and this appliance does not.

@@ -62,6 +62,17 @@ uint64_t compute_history_headroom_bytes(const DiskSpace& space, const SpaceNeeds
   return room_bytes - std::min(room_bytes, needs.garbage_bytes - needs.reclaimable_bytes);
 }
 
+void report_disk_state(CopyResources& resources) {
+  const auto [total_bytes, available_bytes] = resources.disk_space;
+  const SpaceNeeds& needs = resources.space_needs;
+  const uint64_t usable_bytes = compute_usable_bytes(available_bytes, needs.reclaimable_bytes, needs.working_bytes);
+  pb::DiskCapacity capacity;
+  capacity.set_spare_bytes(usable_bytes - std::min(usable_bytes, get_pin_reserve_bytes(total_bytes)));
+  capacity.set_maximum_bytes(usable_bytes + needs.pin_bytes);
+  resources.appliance.membership.set_disk_state(!resources.disk_probe.check_writable(),
+                                                total_bytes == 0 ? std::nullopt : std::optional(capacity));
+}
+
 }  // namespace
 
 uint64_t compute_spare_bytes(const CopyResources& resources, StreamId stream_id) {
@@ -85,6 +96,7 @@ DiskMonitor::DiskMonitor(CopyResources& resources, std::string directory, std::f
 
 Task<> DiskMonitor::start() {
   co_await measure_space();
+  report_disk_state(resources_);
   tasks_.spawn(measure_periodically());
 }
 
@@ -101,11 +113,7 @@ Task<> DiskMonitor::measure_periodically() {
 Task<> DiskMonitor::report_periodically() {
   while (true) {
     co_await sleep_for(runtime_, get_time_until_tick(runtime_, kPollInterval));
-    const auto [total_bytes, available_bytes] = resources_.disk_space;
-    const SpaceNeeds& needs = resources_.space_needs;
-    const uint64_t usable_bytes = compute_usable_bytes(available_bytes, needs.reclaimable_bytes, needs.working_bytes);
-    const uint64_t spare_bytes = usable_bytes - std::min(usable_bytes, get_pin_reserve_bytes(total_bytes));
-    resources_.appliance.membership.set_disk_state(!resources_.disk_probe.check_writable(), spare_bytes);
+    report_disk_state(resources_);
   }
 }
 

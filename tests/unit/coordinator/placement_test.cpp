@@ -216,11 +216,21 @@ TEST_F(LoadModelTest, TakesAPrimaryFromABackloggedApplianceAndDoesNotReturnIt) {
     model.add_limit(limit);
     EXPECT_FALSE(model.find_best_change({&stream}) || model.find_relief({&stream}));
   }
-  // The role returns only if it overloads its new appliance.
+  // If the backlog continues, the former primary was not its cause.
   loads[stream.id()].set_is_backlogged(true);
   LoadModel model = create_model(spec, 8, loads);
   model.add_limit(limit);
-  EXPECT_EQ(model.find_relief({&stream}).value().to_appliance, limit.appliance());
+  EXPECT_FALSE(model.find_relief({&stream}));
+}
+
+TEST_F(LoadModelTest, ChangesNothingWhileOnlyOneStreamIsBacklogged) {
+  ASSERT_TRUE(find_best_change(spec, 8, loads));
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    loads[stream.id()].set_is_backlogged(true);
+    EXPECT_FALSE(find_best_change(spec, 8, loads));
+    EXPECT_FALSE(create_model(spec, 8, loads).find_relief({&stream}, true));
+    loads[stream.id()].set_is_backlogged(false);
+  }
 }
 
 TEST_F(LoadModelTest, RelievesTheApplianceThatAllBackloggedStreamsShare) {
@@ -253,6 +263,20 @@ TEST_F(LoadModelTest, RelievesAnApplianceWithHalfTheSpeedOfTheOthersUntilItKeeps
     if (change.is_move) ++move_count;
   }
   EXPECT_EQ(move_count, 3);
+}
+
+TEST(PlacementTest, SpreadsVolumesThatExceedEveryDiskButAvoidsAFullOne) {
+  Placement placement(make_appliances(4));
+  for (const uint64_t index : {0, 1, 2})
+    placement.set_spare_bytes(fmt::format("recovery{}", index), (10 + index) * kGibibyte);
+  placement.set_spare_bytes("recovery3", kMebibyte);
+  pb::GroupSpec spec;
+  for (int index = 0; index < 6; ++index) {
+    pb::StreamSpec& stream = *spec.add_streams();
+    stream.add_volumes()->add_sizes()->set_bytes(100 * kGibibyte);
+    placement.add_copies(stream, 2);
+  }
+  EXPECT_THAT(count_copies(spec, 0), testing::AllOf(SizeIs(3), Each(Pair(testing::_, 2))));
 }
 
 TEST(PlacementTest, ReliefPutsNoTwoBusyStreamsOnOnePairOfASmallSite) {
