@@ -1,10 +1,9 @@
-# Open: `install.sh` keeps an edited `data_directory`, but resets the unit's access to it
+# `install.sh` kept an edited `data_directory`, but reset the unit's access to it
 
-Found by an independent model tester: `install_revokes_access_to_data_directory`. It was not run under systemd. Version 0.4.0 reset both, and so lost the edit.
+Found by an independent model tester: `install_revokes_access_to_data_directory`. Version 0.4.0 reset both, and so lost the edit.
 
-**Cause.** `deployment/generator.cpp` puts the inventory's value into the script's drop-in, not the merged one. With `ProtectSystem=strict`, the appliance then
-cannot write after its next restart.
+**Cause.** The script's drop-in had the inventory's value, not the merged one. With `ProtectSystem=strict`, the appliance could not write after its next restart.
 
-**Not attempted.** `deployment merge` would have to give the script the merged value.
+**Fix.** `deployment merge` writes the resulting value to a file, which the script reads. It costs nothing.
 
-**Test.** `test_command_interference.py`, expected to fail.
+**Test.** `test_unit_can_write_to_the_installed_data_directory`.

@@ -19,7 +19,8 @@ Result<Record> read_record(const std::string& authority_directory, X509& certifi
   std::array<char, ub_common_name + 1> name{};
   X509_NAME_get_text_by_NID(X509_get_subject_name(&certificate), NID_commonName, name.data(), name.size());
   RETURN_IF_ERROR(validate_name("certificate", name.data()));
-  Record record{.path = get_certificate_paths(Path(authority_directory) / "issued", name.data()).certificate_path};
+  Record record{
+      .path = get_certificate_paths(Path(authority_directory) / kIssuedDirectoryName, name.data()).certificate_path};
   if (is_existing_path(record.path)) {
     ASSIGN_OR_RETURN(record.text, read_text_file(record.path));
   }
@@ -37,11 +38,6 @@ Status record_issued_certificate(const std::string& authority_directory, X509& c
   if (record.text.contains(record.entry)) return {};
   RETURN_IF_ERROR(create_private_directory(record.path.parent_path()));
   return write_text_file(record.path, record.text + record.entry);
-}
-
-Result<std::vector<Certificate>> list_recorded_certificates(const std::string& authority_directory, X509& certificate) {
-  ASSIGN_OR_RETURN(const Record record, read_record(authority_directory, certificate));
-  return read_pem_objects<Certificate>(record.text, PEM_read_bio_X509);
 }
 
 Result<std::vector<Certificate>> list_earlier_certificates(const std::string& authority_directory, X509& certificate) {

@@ -8,12 +8,12 @@
 
 namespace tidemark {
 
+inline constexpr const char* kIssuedDirectoryName = "issued";
+
 // Does nothing if the record has `certificate` already.
 Status record_issued_certificate(const std::string& authority_directory, X509& certificate);
 
 // Returns the holder's certificates that were recorded before `certificate`, or none if that one was not recorded.
 Result<std::vector<Certificate>> list_earlier_certificates(const std::string& authority_directory, X509& certificate);
-// Returns all of the holder's recorded certificates.
-Result<std::vector<Certificate>> list_recorded_certificates(const std::string& authority_directory, X509& certificate);
 
 }  // namespace tidemark

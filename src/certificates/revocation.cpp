@@ -43,18 +43,29 @@ bool add_entry(X509_CRL* list, X509* certificate) {
 
 }  // namespace
 
-Result<std::string> revoke_certificate(const std::string& authority_directory, const std::string& certificate_path,
-                                       LaterCertificates later) {
+Result<std::string> revoke_certificate(const std::string& authority_directory, const std::string& certificate_path) {
   const TlsFiles paths = get_certificate_paths(authority_directory, kAuthorityName);
   ASSIGN_OR_RETURN(const Credentials authority, read_credentials(paths));
-  ASSIGN_OR_RETURN(Certificate certificate, read_certificate(certificate_path));
-  if (X509_verify(certificate.get(), authority.key.get()) != 1 || X509_check_ca(certificate.get()) != 0) {
+  ASSIGN_OR_RETURN(const std::string text, read_text_file(certificate_path));
+  std::vector<Certificate> chain = read_pem_objects<Certificate>(text, PEM_read_bio_X509);
+  Certificate certificate = chain.empty() ? nullptr : std::move(chain.back());
+  if (!certificate || X509_verify(certificate.get(), authority.key.get()) != 1 ||
+      X509_check_ca(certificate.get()) != 0) {
     return make_error(
         ErrorCode::kFailedPrecondition,
         "path={} is not a splitter, admin, viewer or attacher certificate of {}; only a new authority invalidates "
         "an appliance or etcd certificate",
         certificate_path, paths.certificate_path);
   }
+  ASSIGN_OR_RETURN(std::vector<Certificate> certificates, list_earlier_certificates(authority_directory, *certificate));
+  certificates.push_back(std::move(certificate));
+  RETURN_IF_ERROR(revoke_certificates(authority_directory, certificates));
+  return paths.certificate_path;
+}
+
+Status revoke_certificates(const std::string& authority_directory, const std::vector<Certificate>& certificates) {
+  const TlsFiles paths = get_certificate_paths(authority_directory, kAuthorityName);
+  ASSIGN_OR_RETURN(const Credentials authority, read_credentials(paths));
   // Concurrent calls must not lose an entry. The key file is never replaced, so it can carry the lock.
   ASSIGN_OR_RETURN(const FileDescriptor lock, lock_file(paths.key_path));
   ASSIGN_OR_RETURN(const std::string text, read_text_file(paths.certificate_path));
@@ -62,10 +73,6 @@ Result<std::string> revoke_certificate(const std::string& authority_directory, c
   TIDEMARK_CHECK(!authorities.empty(), "path={} has lost its certificate", paths.certificate_path);
   RevocationList& list = authorities.front().list;
   if (!list) list = create_empty_list(authority.certificate.get());
-  ASSIGN_OR_RETURN(std::vector<Certificate> certificates,
-                   later == LaterCertificates::kRevoke ? list_recorded_certificates(authority_directory, *certificate)
-                                                       : list_earlier_certificates(authority_directory, *certificate));
-  certificates.push_back(std::move(certificate));
   const auto revoke = [&](const Certificate& each) {
     return X509_verify(each.get(), authority.key.get()) != 1 || add_entry(list.get(), each.get());
   };
@@ -75,8 +82,7 @@ Result<std::string> revoke_certificate(const std::string& authority_directory, c
     return make_openssl_error("update the revocation list in path=" + paths.certificate_path);
   }
   ASSIGN_OR_RETURN(const std::string new_text, encode_authorities(authorities));
-  RETURN_IF_ERROR(write_text_file(paths.certificate_path, new_text));
-  return paths.certificate_path;
+  return write_text_file(paths.certificate_path, new_text);
 }
 
 }  // namespace tidemark

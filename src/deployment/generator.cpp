@@ -1,6 +1,5 @@
 #include "deployment/generator.h"
 
-#include <boost/algorithm/string/replace.hpp>
 #include <set>
 
 #include "certificates/authority.h"
@@ -46,7 +45,7 @@ if $needs_restart; then systemctl restart --no-block etcd; fi
 )sh";
 
 // In a unit, % begins a specifier, and a backslash an escape sequence.
-constexpr std::string_view kInstallAppliance = R"sh({}{}data_directory={}
+constexpr std::string_view kInstallAppliance = R"sh({}{}data_directory=$(cat "$merged/data_directory")
 install -d -o tidemark -g tidemark -m 700 "$data_directory"
 install -d /etc/systemd/system/tidemark-appliance.service.d
 escaped=$(printf %s "$data_directory" | sed 's/[\\"]/\\&/g; s/%/%%/g')
@@ -63,10 +62,6 @@ udevadm trigger --settle --subsystem-match=block
 systemctl try-reload-or-restart tidemark-splitter
 systemctl enable --now tidemark-splitter tidemark-attach
 )sh";
-
-std::string quote_for_shell(const std::string& text) {
-  return "'" + boost::replace_all_copy(text, "'", R"('\'')") + "'";
-}
 
 // The directory of one machine or person.
 class OutputDirectory {
@@ -216,8 +211,7 @@ class Generator {
         directory.write_file("appliance.toml", format_appliance_config(create_appliance_config(appliance))));
     if (appliance.is_etcd_member) RETURN_IF_ERROR(write_etcd_member(appliance, directory));
     RETURN_IF_ERROR(directory.write_file(
-        "install.sh", fmt::format(kInstallAppliance, kInstallPreamble, appliance.is_etcd_member ? kInstallEtcd : "",
-                                  quote_for_shell(appliance.data_directory))));
+        "install.sh", fmt::format(kInstallAppliance, kInstallPreamble, appliance.is_etcd_member ? kInstallEtcd : "")));
     directory.add_to_report(report_);
     return {};
   }

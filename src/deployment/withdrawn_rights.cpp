@@ -1,10 +1,14 @@
 #include "deployment/withdrawn_rights.h"
 
+#include <openssl/pem.h>
+
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include "certificates/authority.h"
 #include "certificates/authority_file.h"
+#include "certificates/issued_certificates.h"
 #include "certificates/revocation.h"
 #include "io/tls_credentials.h"
 
@@ -23,8 +27,13 @@ std::map<std::string, PeerIdentity> list_identities(const Inventory& inventory) 
   return identities;
 }
 
-Result<std::vector<Path>> list_generated_certificates(const Path& output_directory) {
+// Versions before 0.5.0 recorded nothing, so the generated files count too.
+Result<std::vector<Path>> list_certificate_files(const Path& output_directory, const Path& authority_directory) {
   std::vector<Path> paths;
+  if (const Path issued_directory = authority_directory / kIssuedDirectoryName; is_existing_path(issued_directory)) {
+    ASSIGN_OR_RETURN(const std::vector<std::string> names, PosixFileSystem().list_directory(issued_directory));
+    for (const std::string& name : names) paths.push_back(issued_directory / name);
+  }
   for (const Path& parent : {output_directory / "machines", output_directory / "people"}) {
     if (!is_existing_path(parent)) continue;
     ASSIGN_OR_RETURN(const std::vector<std::string> names, PosixFileSystem().list_directory(parent));
@@ -36,6 +45,23 @@ Result<std::vector<Path>> list_generated_certificates(const Path& output_directo
   return paths;
 }
 
+bool is_valid(X509& certificate, const std::string& authority) {
+  const Result<std::string> text =
+      encode_pem([&](BIO* output) { return PEM_write_bio_X509(output, &certificate) == 1; });
+  const Result<CertificateState> state = inspect_certificate(text.value_or(""), authority);
+  return state && state->is_issued_by_authority && !state->is_revoked &&
+         X509_cmp_current_time(X509_get0_notAfter(&certificate)) > 0;
+}
+
+bool is_machine(const PeerIdentity& identity) {
+  return identity.role == Role::kAppliance || identity.role == Role::kSplitter;
+}
+
+bool has_every_right(const PeerIdentity& current, const PeerIdentity& issued) {
+  if (current.role == Role::kAdmin && issued.role == Role::kViewer) return true;
+  return current.role == issued.role && std::ranges::includes(current.groups, issued.groups);
+}
+
 }  // namespace
 
 Result<std::vector<std::string>> revoke_withdrawn_rights(const Inventory& inventory, const Path& output_directory,
@@ -43,28 +69,34 @@ Result<std::vector<std::string>> revoke_withdrawn_rights(const Inventory& invent
   const std::map<std::string, PeerIdentity> identities = list_identities(inventory);
   ASSIGN_OR_RETURN(const std::string authority,
                    read_text_file(get_certificate_paths(authority_directory, kAuthorityName).certificate_path));
-  ASSIGN_OR_RETURN(const std::vector<Path> paths, list_generated_certificates(output_directory));
-  std::vector<std::string> warnings;
+  ASSIGN_OR_RETURN(const std::vector<Path> paths, list_certificate_files(output_directory, authority_directory));
+  std::map<std::string, std::string> warnings;  // By holder.
+  std::vector<Certificate> withdrawn;
   for (const Path& path : paths) {
-    const Result<CertificateState> state = inspect_certificate(read_text_file(path).value_or(""), authority);
-    if (!state || !state->is_issued_by_authority || state->is_revoked) continue;
-    ASSIGN_OR_RETURN(const Certificate certificate, read_certificate(path));
-    const Result<PeerIdentity> issued = read_certificate_identity(*certificate);
-    if (!issued || issued->role == Role::kAppliance) continue;
-    const auto current = identities.find(issued->name);
-    if (current == identities.end()) {
-      warnings.push_back(fmt::format(
-          "{} is not in the inventory, and its certificate is still valid; run `tidemark certificate revoke {} "
-          "--authority-dir {}`, also for any later renewal, and generate again",
-          issued->name, path.native(), authority_directory.native()));
-    } else if (current->second.role != issued->role || !std::ranges::includes(current->second.groups, issued->groups)) {
-      RETURN_IF_ERROR(revoke_certificate(authority_directory, path, LaterCertificates::kRevoke));
-      warnings.push_back(
-          fmt::format("the previous {} certificate of {} is revoked on each machine that is installed again",
-                      get_role_name(issued->role), issued->name));
+    ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
+    for (Certificate& certificate : read_pem_objects<Certificate>(text, PEM_read_bio_X509)) {
+      const Result<PeerIdentity> issued = read_certificate_identity(*certificate);
+      if (!issued || issued->role == Role::kAppliance || !is_valid(*certificate, authority)) continue;
+      const auto current = identities.find(issued->name);
+      // A machine's name can also be that of a client on it, whose certificate was issued by hand.
+      if (current == identities.end() || (is_machine(current->second) && !is_machine(*issued))) {
+        warnings.emplace(
+            issued->name,
+            fmt::format("{} {} is not in the inventory, and has a valid certificate; unless it should keep "
+                        "that, run `tidemark certificate revoke {} --authority-dir {}`, and generate again",
+                        get_role_name(issued->role), issued->name, path.native(), authority_directory.native()));
+      } else if (!has_every_right(current->second, *issued)) {
+        withdrawn.push_back(std::move(certificate));
+        warnings.emplace(
+            issued->name,
+            fmt::format("the previous {} certificate of {} is revoked on each machine that is installed again",
+                        get_role_name(issued->role), issued->name));
+      }
     }
   }
-  return warnings;
+  if (!withdrawn.empty()) RETURN_IF_ERROR(revoke_certificates(authority_directory, withdrawn));
+  const auto texts = std::views::values(warnings);
+  return std::vector(texts.begin(), texts.end());
 }
 
 }  // namespace tidemark::deployment

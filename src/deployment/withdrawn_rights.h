@@ -1,4 +1,4 @@
-// Finds the certificates of an earlier generation that allow more than the inventory now does.
+// Finds the valid certificates that allow more than the inventory now does.
 #pragma once
 
 #include "deployment/inventory.h"
@@ -6,7 +6,7 @@
 
 namespace tidemark::deployment {
 
-// Revokes those whose holder has another role or has lost a group. A holder that is missing from the inventory only
+// Revokes those whose holder has lost a role or a group. A holder that is missing from the inventory only
 // gets a warning, because a revocation cannot be undone and would stop a running splitter. Returns the warnings.
 Result<std::vector<std::string>> revoke_withdrawn_rights(const Inventory& inventory, const Path& output_directory,
                                                          const Path& authority_directory);

@@ -34,6 +34,7 @@ class Deployment:
         (root / "etc/default").mkdir(exist_ok=True)
         script_path = self.output_directory / "machines" / name / "install.sh"
         script = re.sub(r"/(etc|var/lib)/", rf"{root}/\1/", re.sub(r"-o \w+ -g \w+ ", "", script_path.read_text()))
+        script = script.replace('700 "$data_directory"', f'700 "{root}$data_directory"')
         functions = f'systemctl() {{ :; }}; udevadm() {{ :; }}; tidemark() {{ {get_binary_path("tidemark")} "$@"; }}\n'
         run_command("sh", "-c", functions + script, script_path)
         return root / "etc"
