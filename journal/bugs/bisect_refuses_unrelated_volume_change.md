@@ -1,8 +1,10 @@
-# Open: `bisect` ends without a result in two more cases
+# `bisect` ended without a result in two more cases
 
-Found by an independent model tester. Neither gives a wrong answer, and no fix was attempted. The tests in `test_command_interference.py` are expected to fail.
+Found by an independent model tester. Neither gave a wrong answer. The tests are in `test_command_interference.py`.
 
-| Find | Trigger | Cause |
+| Find | Trigger and cause | Fix |
 |---|---|---|
-| `bisect_refuses_unrelated_volume_change` (new since 0.4.0) | A volume that the check never reads was added or removed between the ends, and the check takes its URIs from the environment | `run_check` cannot tell which volumes such a check needs, even after it has passed without that one. The error names a workaround. |
-| `bisect_fails_on_dropped_boundary` | Thinning drops a boundary point after its check | `confirm_verdict` opens it again. |
+| `bisect_refuses_unrelated_volume_change` | A volume that the check never reads was removed between the ends, and the check takes its URIs from the environment. A failure at a point without that volume could mean either thing. | The check runs once more at a good point, without that volume's URI. If it passes, it does not need the volume. |
+| `bisect_fails_on_dropped_boundary` | Thinning dropped a boundary point after its check, and the confirmation opened it again. | The search returns to the previous checked point on that side. |
+
+**Cost.** One more check for each set of missing volumes.

@@ -15,8 +15,16 @@ namespace {
 struct TestedPoint {
   Gsn gsn;
   std::string time;
+  std::set<std::string> missing_volumes;  // Those of earlier images that this one lacks.
   bool is_good = false;
 };
+
+std::unexpected<Error> make_missing_volume_error(const TestedPoint& tested) {
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "point {} lacks volumes={}, so the check has no verdict there; choose --good and --bad on one "
+                    "side of that change",
+                    tested.gsn, fmt::join(tested.missing_volumes, ","));
+}
 
 class Bisection {
  public:
@@ -28,15 +36,22 @@ class Bisection {
   Task<Result<Json>> execute_on_group(std::string operation, Json arguments);
   Task<Result<Gsn>> resolve_option(std::string option);
   Task<Result<TestedPoint>> test_point(Gsn point);
-  Task<Result<bool>> run_check(const Json& image, const std::set<std::string>& missing_volumes);
+  Task<Result<TestedPoint>> check_image(Gsn point, std::set<std::string> hidden_volumes);
+  bool is_any_named(const std::set<std::string>& volumes) const;
+  Task<Status> find_boundary(PointSequence points);
   Task<Status> confirm_verdict(TestedPoint tested);
-  Task<Result<TestedPoint>> test_end_point(std::string option, Gsn point);
+  Task<Status> test_end_point(std::string option, Gsn point);
   Task<Result<Output>> describe_boundary(const Json& point_list, TestedPoint good, TestedPoint bad);
 
   AdminClient& client_;
   const Arguments& arguments_;
   uint64_t check_count_ = 0;
-  std::set<std::string> known_volumes_;  // Of the images so far.
+  std::set<std::string> known_volumes_;   // Of the images so far.
+  std::set<std::string> unused_volumes_;  // The check has passed without them.
+  std::set<Gsn> dropped_points_;          // A second failure to open one ends the search.
+  // The last ones are nearest to the boundary.
+  std::vector<TestedPoint> good_points_;
+  std::vector<TestedPoint> bad_points_;
 };
 
 Task<Result<Output>> Bisection::run_search() {
@@ -49,26 +64,33 @@ Task<Result<Output>> Bisection::run_search() {
   CO_ASSIGN_OR_RETURN(PointSequence points, PointSequence::create(point_list, first, last));
   std::cerr << fmt::format("Searching {} points with at most {} checks\n", points.get_size(),
                            4 + std::bit_width(points.get_size() - 2));
-  CO_ASSIGN_OR_RETURN(TestedPoint good, co_await test_end_point("--good", first));
-  CO_ASSIGN_OR_RETURN(TestedPoint bad, co_await test_end_point("--bad", last));
+  CO_RETURN_IF_ERROR(co_await test_end_point("--good", first));
+  CO_RETURN_IF_ERROR(co_await test_end_point("--bad", last));
+  while (true) {
+    const Status status = co_await find_boundary(points);
+    if (status) co_return co_await describe_boundary(point_list, good_points_.back(), bad_points_.back());
+    if (!has_error_code(status, ErrorCode::kPointNotOffered) || good_points_.empty() || bad_points_.empty())
+      co_return std::unexpected(status.error());
+    // Thinning has dropped a point. The search continues among the remaining ones.
+    CO_ASSIGN_OR_RETURN(point_list, co_await execute_on_group("point.list", {}));
+    CO_ASSIGN_OR_RETURN(points, PointSequence::create(point_list, good_points_.back().gsn, bad_points_.back().gsn));
+  }
+}
+
+// Ends with two confirmed points that are adjacent in `points`. A boundary point that is gone is forgotten.
+Task<Status> Bisection::find_boundary(PointSequence points) {
   for (uint64_t good_index = 0, bad_index = points.get_size() - 1; bad_index - good_index > 1;) {
     const uint64_t index = good_index + (bad_index - good_index) / 2;
-    const Result<TestedPoint> tested = co_await test_point(points.get_point(index));
-    if (has_error_code(tested, ErrorCode::kPointNotOffered)) {
-      // Thinning has dropped it. The search continues among the remaining points.
-      CO_ASSIGN_OR_RETURN(point_list, co_await execute_on_group("point.list", {}));
-      CO_ASSIGN_OR_RETURN(points, PointSequence::create(point_list, good.gsn, bad.gsn));
-      if (points.get_size() > bad_index - good_index) co_return std::unexpected(tested.error());
-      good_index = 0;
-      bad_index = points.get_size() - 1;
-      continue;
-    }
-    CO_RETURN_IF_ERROR(tested);
-    (tested->is_good ? good : bad) = *tested;
-    (tested->is_good ? good_index : bad_index) = index;
+    CO_ASSIGN_OR_RETURN(const TestedPoint tested, co_await test_point(points.get_point(index)));
+    (tested.is_good ? good_points_ : bad_points_).push_back(tested);
+    (tested.is_good ? good_index : bad_index) = index;
   }
-  for (const TestedPoint& tested : {bad, good}) CO_RETURN_IF_ERROR(co_await confirm_verdict(tested));
-  co_return co_await describe_boundary(point_list, good, bad);
+  for (std::vector<TestedPoint>* tested_points : {&bad_points_, &good_points_}) {
+    const Status status = co_await confirm_verdict(tested_points->back());
+    if (has_error_code(status, ErrorCode::kPointNotOffered)) tested_points->pop_back();
+    CO_RETURN_IF_ERROR(status);
+  }
+  co_return Status();
 }
 
 Task<Result<Json>> Bisection::execute_on_group(std::string operation, Json arguments) {
@@ -82,14 +104,35 @@ Task<Result<Gsn>> Bisection::resolve_option(std::string option) {
   co_return parse_gsn(point.value("point", ""));
 }
 
+// A check cannot judge a volume that the image lacks. If it finds the URIs in its environment, it needs those without
+// which it fails at a good point.
 Task<Result<TestedPoint>> Bisection::test_point(Gsn point) {
-  CO_ASSIGN_OR_RETURN(const Json image, co_await execute_on_group("image.open", {{"at", format_gsn(point)}}));
-  std::set<std::string> missing_volumes = known_volumes_;
-  for (const Json& volume : image.at("volumes")) {
-    known_volumes_.insert(volume.value("name", ""));
-    missing_volumes.erase(volume.value("name", ""));
+  CO_ASSIGN_OR_RETURN(const TestedPoint tested, co_await check_image(point, {}));
+  if (tested.is_good || tested.missing_volumes.empty() || is_any_named(known_volumes_) ||
+      std::ranges::includes(unused_volumes_, tested.missing_volumes)) {
+    co_return tested;
   }
-  const Result<bool> is_good = co_await run_check(image, missing_volumes);
+  CO_ASSIGN_OR_RETURN(const TestedPoint reduced, co_await check_image(good_points_.back().gsn, tested.missing_volumes));
+  if (!reduced.is_good) co_return make_missing_volume_error(tested);
+  unused_volumes_ = tested.missing_volumes;
+  co_return tested;
+}
+
+Task<Result<TestedPoint>> Bisection::check_image(Gsn point, std::set<std::string> hidden_volumes) {
+  const Result<Json> opened = co_await execute_on_group("image.open", {{"at", format_gsn(point)}});
+  if (has_error_code(opened, ErrorCode::kPointNotOffered) && !dropped_points_.insert(point).second)
+    co_return make_error(ErrorCode::kFailedPrecondition, "{}", opened.error().message);
+  CO_ASSIGN_OR_RETURN(Json image, opened);
+  TestedPoint tested{.gsn = point, .time = image.value("time", ""), .missing_volumes = known_volumes_};
+  for (const Json& volume : std::exchange(image.at("volumes"), Json::array())) {
+    const std::string name = volume.value("name", "");
+    known_volumes_.insert(name);
+    tested.missing_volumes.erase(name);
+    if (!hidden_volumes.contains(name)) image["volumes"].push_back(volume);
+  }
+  Result<bool> is_good = make_missing_volume_error(tested);
+  if (!is_any_named(tested.missing_volumes))
+    is_good = co_await run_image_check(client_.get_runtime(), arguments_.get_list("COMMAND"), image);
   const std::string image_id = image.value("image", "");
   const Result<Json> closed = co_await client_.execute("image.close", {{"image", image_id}});
   if (!closed) {
@@ -102,28 +145,17 @@ Task<Result<TestedPoint>> Bisection::test_point(Gsn point) {
                          "for the cause, and run `bisect` again",
                          point);
   }
-  CO_RETURN_IF_ERROR(is_good);
-  const TestedPoint tested{point, image.value("time", ""), *is_good};
-  std::cerr << fmt::format("Check {}: point {} ({}) is {}\n", ++check_count_, point, tested.time,
-                           *is_good ? "good" : "bad");
+  CO_ASSIGN_OR_RETURN(tested.is_good, is_good);
+  const std::string omission = hidden_volumes.empty() ? "" : fmt::format(" without {}", fmt::join(hidden_volumes, ","));
+  std::cerr << fmt::format("Check {}: point {} ({}) is {}{}\n", ++check_count_, point, tested.time,
+                           tested.is_good ? "good" : "bad", omission);
   co_return tested;
 }
 
-// A check cannot judge a volume that the image lacks. If it finds the URIs in its environment, only a failure shows
-// that.
-Task<Result<bool>> Bisection::run_check(const Json& image, const std::set<std::string>& missing_volumes) {
-  const std::vector<std::string> command = arguments_.get_list("COMMAND");
-  const auto is_named = [&](const std::string& volume) {
-    return std::ranges::any_of(command, [&](const std::string& word) { return word.contains('{' + volume + '}'); });
-  };
-  if (std::ranges::none_of(missing_volumes, is_named)) {
-    CO_ASSIGN_OR_RETURN(const bool is_good, co_await run_image_check(client_.get_runtime(), command, image));
-    if (is_good || std::ranges::any_of(known_volumes_, is_named) || missing_volumes.empty()) co_return is_good;
-  }
-  co_return make_error(ErrorCode::kFailedPrecondition,
-                       "point {} lacks volumes={}, so the check has no verdict there; choose --good and --bad on one "
-                       "side of that change, or name only other volumes as {{VOLUME}} in the command",
-                       image.value("point", ""), fmt::join(missing_volumes, ","));
+bool Bisection::is_any_named(const std::set<std::string>& volumes) const {
+  return std::ranges::any_of(arguments_.get_list("COMMAND"), [&](const std::string& word) {
+    return std::ranges::any_of(volumes, [&](const std::string& volume) { return word.contains('{' + volume + '}'); });
+  });
 }
 
 // A wrong verdict, as after the loss of an appliance during a check, always ends up as one of the two boundary points.
@@ -137,9 +169,10 @@ Task<Status> Bisection::confirm_verdict(TestedPoint tested) {
       tested.gsn);
 }
 
-Task<Result<TestedPoint>> Bisection::test_end_point(std::string option, Gsn point) {
+Task<Status> Bisection::test_end_point(std::string option, Gsn point) {
   CO_ASSIGN_OR_RETURN(const TestedPoint tested, co_await test_point(point));
-  if (tested.is_good == (option == "--good")) co_return tested;
+  (tested.is_good ? good_points_ : bad_points_).push_back(tested);
+  if (tested.is_good == (option == "--good")) co_return Status();
   co_return make_error(ErrorCode::kFailedPrecondition,
                        "the check {} at {} (point {}); correct the check or choose {} point",
                        tested.is_good ? "passes" : "fails", option, point, tested.is_good ? "a later" : "an earlier");
