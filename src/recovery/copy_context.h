@@ -80,6 +80,7 @@ struct CopyResources {
   std::map<StreamId, SpaceNeeds> copy_space_needs;
   SpaceNeeds space_needs;               // The highest working_bytes of a copy, and the sums of the other fields.
   uint64_t history_headroom_bytes = 0;  // The further space that kept points must leave available.
+  uint64_t test_image_bytes = 0;        // Thinning counts them as available, so that a test image costs no kept point.
   bool is_disk_full = false;            // Less than the reserve is available.
   bool is_reserve_exhausted = false;    // Almost none of it is; maintenance stops.
   bool has_write_lacked_space = false;  // Cleared by the DiskMonitor.

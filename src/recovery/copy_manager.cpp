@@ -229,6 +229,12 @@ Task<> CopyManager::delete_copy(StreamId stream_id, DeletionProof proof) {
   deleting_streams_.erase(stream_id);
 }
 
+uint64_t CopyManager::measure_test_image_bytes() const {
+  uint64_t total_bytes = 0;
+  for (const auto& [stream_id, copy] : copies_) total_bytes += copy->measure_test_image_bytes();
+  return total_bytes;
+}
+
 void CopyManager::notify_copies() {
   for (const auto& [stream_id, copy] : copies_) copy->notify_environment_changed();
 }

@@ -50,6 +50,7 @@ class CopyManager {
   Task<> record_owner();
   Task<> follow_liveness();
   void notify_copies();
+  uint64_t measure_test_image_bytes() const;
   std::string get_copy_directory(StreamId stream_id) const;
 
   ApplianceContext& context_;
@@ -65,7 +66,8 @@ class CopyManager {
   EtcdGuard etcd_guard_{context_};
   Copies copies_;
   std::unordered_map<std::string, std::vector<StreamCopy*>> copies_by_group_;
-  DiskMonitor disk_monitor_{resources_, copies_directory_, [this] { notify_copies(); }};
+  DiskMonitor disk_monitor_{resources_, copies_directory_, [this] { notify_copies(); },
+                            [this] { return measure_test_image_bytes(); }};
   TaskScope tasks_;
 };
 

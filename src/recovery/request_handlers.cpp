@@ -16,6 +16,7 @@ pb::WatchCopies::Reply build_report(CopyManager& copies, const pb::WatchCopies& 
   reply.set_disk_available_bytes(copies.get_resources().disk_space.available_bytes);
   reply.set_disk_working_bytes(copies.get_resources().space_needs.working_bytes);
   reply.set_disk_headroom_bytes(copies.get_resources().history_headroom_bytes);
+  reply.set_disk_test_image_bytes(copies.get_resources().test_image_bytes);
   reply.set_is_disk_full(copies.get_resources().is_disk_full);
   // Without its reserve, the appliance runs no maintenance and so reclaims nothing.
   if (!copies.get_resources().is_reserve_exhausted) {

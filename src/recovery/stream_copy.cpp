@@ -376,6 +376,16 @@ std::string StreamCopy::describe_problem(const pb::CopySet& copy_set) const {
   return fmt::format("waiting for the primary copy on appliance={}", copy_set.primary());
 }
 
+uint64_t StreamCopy::measure_test_image_bytes() {
+  if (!store_.is_ready()) return 0;
+  uint64_t total_bytes = 0;
+  for (const auto& [image_id, bytes] : store_.get_files().list_overlay_bytes()) {
+    const auto image = context_.appliance.mirror.get_value<pb::ImageRecord>(kImagePrefix + image_id);
+    if (image.exists() && !image->has_salvage()) total_bytes += bytes;
+  }
+  return total_bytes;
+}
+
 pb::WatchCopies::Reply::Copy StreamCopy::build_report(Gsn first_range_end) {
   const auto copy_set = context_.get_copy_set();
   pb::WatchCopies::Reply::Copy report;

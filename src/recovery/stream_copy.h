@@ -30,6 +30,7 @@ class StreamCopy {
   ReplyResult<pb::GetCopyProgress> get_progress(const pb::GetCopyProgress& request);
 
   pb::CopyProgress get_stored_progress() const { return store_.get_progress(); }
+  uint64_t measure_test_image_bytes();
   // The summary omits the ranges that end below `first_range_end`.
   pb::WatchCopies::Reply::Copy build_report(Gsn first_range_end);
 

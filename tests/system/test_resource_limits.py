@@ -7,8 +7,12 @@ import pytest
 
 from harness import connect_nbd, run_command, wait_until
 from harness.processes import get_resident_bytes
+from test_kept_points import list_kept_points, overwrite_volume, trim_past, wait_for_labels
 
 MEBIBYTE = 1 << 20
+SMALL_DISK_OPTIONS = dict(
+    hosts=1, volumes_per_host=1, volume_size="256MiB", journal_size="2MiB", appliances=1, journal_copies=1
+)
 
 
 def count_descriptors(cluster, name):
@@ -19,16 +23,40 @@ def open_current_image(cluster):
     return cluster.run_admin_command("image", "open", "group0", at=cluster.create_bookmark()["point"])
 
 
-def test_image_that_fills_a_disk_with_a_large_index_is_revoked(mount_small_disk, start_cluster):
-    cluster = start_cluster(
-        hosts=1, volumes_per_host=1, volume_size="256MiB", journal_size="2MiB", appliances=1, journal_copies=1
-    )
+def move_to_small_disk(cluster, mount_small_disk):
     cluster.stop_nodes("recovery0")
     saved_directory = cluster.save_data_directory("recovery0")
     data_directory = cluster.get_node("recovery0")["data_directory"]
     mount_small_disk(data_directory)
     run_command("cp", "-a", f"{saved_directory}/.", data_directory)
     cluster.start_nodes("recovery0")
+    return data_directory
+
+
+def test_writes_to_a_test_image_cost_no_kept_point(mount_small_disk, start_cluster):
+    cluster = start_cluster(**SMALL_DISK_OPTIONS)
+    data_directory = move_to_small_disk(cluster, mount_small_disk)
+    for _ in range(4):
+        overwrite_volume(cluster, 8 * MEBIBYTE)
+        trim_past(cluster, wait_for_labels(cluster, 1)["point"])
+    image = open_current_image(cluster)
+    wait_for_labels(cluster, 2)
+    kept_points = list_kept_points(cluster)
+    assert len(kept_points) >= 4
+    with connect_nbd(image["volumes"][0]["nbd_uri"]) as handle:
+        offsets = iter(range(0, 256 * MEBIBYTE, MEBIBYTE))
+        while os.statvfs(data_directory).f_bavail * 4096 > 24 * MEBIBYTE:
+            handle.pwrite(os.urandom(MEBIBYTE), next(offsets))
+    wait_for_labels(cluster, 3)
+    cluster.run_admin_command("image", "close", image["image"])
+    wait_for_labels(cluster, 2)
+    assert cluster.get_group_status()["thinned_history"]["last_reduction_time"] is None
+    assert list_kept_points(cluster)[: len(kept_points)] == kept_points
+
+
+def test_image_that_fills_a_disk_with_a_large_index_is_revoked(mount_small_disk, start_cluster):
+    cluster = start_cluster(**SMALL_DISK_OPTIONS)
+    data_directory = move_to_small_disk(cluster, mount_small_disk)
     cluster.run_admin_command("group", "update", "group0", thinned_size=0, yes=True)
     with connect_nbd(cluster.get_volumes()[0]["nbd_uri"]) as production:
         for offset in range(0, 28 * MEBIBYTE, 512):

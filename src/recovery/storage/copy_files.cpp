@@ -38,6 +38,12 @@ Status CopyFiles::read_under_overlay(const pb::OverlayId& overlay_id, uint64_t o
   return journal_->read(overlay_id.volume_id(), from_proto(overlay_id.at()), offset, destination);
 }
 
+uint64_t CopyFiles::get_overlay_bytes() {
+  uint64_t total_bytes = 0;
+  for (const auto& [image_id, bytes] : list_overlay_bytes()) total_bytes += bytes;
+  return total_bytes;
+}
+
 Result<std::vector<Extent>> CopyFiles::list_overlay_extents(const pb::OverlayId& overlay_id, uint64_t offset) {
   ASSIGN_OR_RETURN(const auto overlay, overlays_.find_overlay(overlay_id));
   if (!overlay) return std::vector<Extent>();

@@ -27,8 +27,9 @@ class CopyFiles {
   Status read_image(const pb::OverlayId& overlay_id, uint64_t offset, MutableByteSpan destination);
   // See ImageOverlay::list_written_extents.
   Result<std::vector<Extent>> list_overlay_extents(const pb::OverlayId& overlay_id, uint64_t offset);
-  // Does no I/O.
-  uint64_t get_overlay_bytes() { return overlays_.get_allocated_bytes(); }
+  // These do no I/O.
+  uint64_t get_overlay_bytes();
+  std::map<std::string, uint64_t> list_overlay_bytes() { return overlays_.list_allocated_bytes(); }
 
  private:
   Status read_under_overlay(const pb::OverlayId& overlay_id, uint64_t offset, MutableByteSpan destination);

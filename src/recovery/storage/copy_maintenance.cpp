@@ -123,7 +123,8 @@ bool CopyMaintenance::must_await_thinning() const {
   const auto [total_bytes, available_bytes] = resources.disk_space;
   const uint64_t usable_bytes = compute_usable_bytes(available_bytes, resources.space_needs.reclaimable_bytes,
                                                      resources.space_needs.working_bytes);
-  return usable_bytes < get_pin_reserve_bytes(total_bytes) + resources.history_headroom_bytes / 2 &&
+  return usable_bytes + resources.test_image_bytes <
+             get_pin_reserve_bytes(total_bytes) + resources.history_headroom_bytes / 2 &&
          store_.is_ready() && describe_history(store_.get_files().get_journal().get_usage()).bytes() > 0;
 }
 

@@ -86,11 +86,13 @@ uint64_t compute_spare_bytes(const CopyResources& resources, StreamId stream_id)
   return static_cast<uint64_t>(share * static_cast<double>(spare_bytes));
 }
 
-DiskMonitor::DiskMonitor(CopyResources& resources, std::string directory, std::function<void()> on_change)
+DiskMonitor::DiskMonitor(CopyResources& resources, std::string directory, std::function<void()> on_change,
+                         std::function<uint64_t()> measure_test_image_bytes)
     : resources_(resources),
       runtime_(resources.appliance.runtime),
       directory_(std::move(directory)),
-      on_change_(std::move(on_change)) {
+      on_change_(std::move(on_change)),
+      measure_test_image_bytes_(std::move(measure_test_image_bytes)) {
   tasks_.spawn(report_periodically());
 }
 
@@ -117,12 +119,23 @@ Task<> DiskMonitor::report_periodically() {
   }
 }
 
+// The files of a closed image are deleted a little later, so a decrease counts only then.
+void DiskMonitor::update_test_image_bytes() {
+  constexpr Duration kDeletionDelay = 10s;
+  const uint64_t bytes = measure_test_image_bytes_();
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  if (bytes < resources_.test_image_bytes && now < test_image_peak_time_ + kDeletionDelay) return;
+  resources_.test_image_bytes = bytes;
+  test_image_peak_time_ = now;
+}
+
 Task<> DiskMonitor::measure_space() {
   const Result<DiskSpace> space = co_await run_job(
       runtime_,
       [&file_system = runtime_.get_file_system(), path = directory_] { return file_system.get_disk_space(path); });
   if (!space) co_return;
   resources_.disk_space = *space;
+  update_test_image_bytes();
   SpaceNeeds& total = resources_.space_needs = {};
   for (const auto& [stream_id, needs] : resources_.copy_space_needs) {
     total = {std::max(total.working_bytes, needs.working_bytes),  total.reclaimable_bytes + needs.reclaimable_bytes,

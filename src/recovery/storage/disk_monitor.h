@@ -14,7 +14,8 @@ namespace tidemark {
 class DiskMonitor {
  public:
   // Calls `on_change` when the disk becomes full, or no longer is.
-  DiskMonitor(CopyResources& resources, std::string directory, std::function<void()> on_change);
+  DiskMonitor(CopyResources& resources, std::string directory, std::function<void()> on_change,
+              std::function<uint64_t()> measure_test_image_bytes);
 
   // The directory must exist. Returns after the first measurement.
   Task<> start();
@@ -23,12 +24,15 @@ class DiskMonitor {
   Task<> measure_periodically();
   Task<> report_periodically();
   Task<> measure_space();
+  void update_test_image_bytes();
   Task<> update_reserve_file();
 
   CopyResources& resources_;
   Runtime& runtime_;
   const std::string directory_;
   const std::function<void()> on_change_;
+  const std::function<uint64_t()> measure_test_image_bytes_;
+  MonotonicTime test_image_peak_time_;
   bool is_reserve_file_full_ = false;
   TaskScope tasks_;
 };

@@ -471,11 +471,13 @@ std::vector<pb::OverlayState> OverlaySet::list_states() {
   return states;
 }
 
-uint64_t OverlaySet::get_allocated_bytes() {
+std::map<std::string, uint64_t> OverlaySet::list_allocated_bytes() {
   const std::scoped_lock lock(mutex_);
-  uint64_t total_bytes = 0;
-  for (const auto& [name, entry] : entries_) total_bytes += entry.overlay ? entry.overlay->get_allocated_bytes() : 0;
-  return total_bytes;
+  std::map<std::string, uint64_t> sizes;
+  for (const auto& [name, entry] : entries_) {
+    if (entry.overlay) sizes[entry.state.id().image_id()] += entry.overlay->get_allocated_bytes();
+  }
+  return sizes;
 }
 
 }  // namespace tidemark

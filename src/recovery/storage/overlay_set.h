@@ -81,7 +81,8 @@ class OverlaySet {
   std::vector<OverlayDamage> list_damages();
   // An overlay that awaits a replacement is listed as incomplete.
   std::vector<pb::OverlayState> list_states();
-  uint64_t get_allocated_bytes();
+  // By image identifier.
+  std::map<std::string, uint64_t> list_allocated_bytes();
 
  private:
   struct Entry {
