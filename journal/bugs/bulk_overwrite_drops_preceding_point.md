@@ -20,6 +20,11 @@ limit. The default `thinned_size` has room for two full images.
 A marked point is stored as a pin at once, so a later coordinator keeps it too. An overwrite that does not double the rate, or that
 begins while the group has no coordinator, is not marked.
 
+## An overwrite that does not double the rate
+
+It stays open. The sizes and times of its writes can equal those of the normal load, so only addresses could tell them apart, and a load that appends or
+sweeps its volumes has the same ones. Keeping the point before every possible start is keeping every second, which is the limit on `journal_size`.
+
 ## Rejected
 
 The superseded bytes per pin show an overwrite only after a merge, by which time the schedule has dropped the point.

@@ -20,6 +20,10 @@ None yet. An exact figure needs a lookup in the older layers for every trimmed r
 Counting the newer layers' whole size as superseded is a bound, but it would drop points of a workload that only appends, and so
 overwrites nothing. It was not built.
 
+A full merge whenever the unmeasured bytes exceed a share of `thinned_size` would bound the excess. But it rewrites the index, which is 5% of the data with
+8 KiB writes: with 1 TB and a `thinned_size` of 1 GB, that is 50 GB for each 250 MB of writes, and replication would stall to save space that the disk has.
+It was not built either.
+
 ## Test
 
 `test_kept_point_that_needs_more_than_thinned_size_is_dropped`, which is expected to fail.

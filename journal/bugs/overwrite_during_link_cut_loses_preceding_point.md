@@ -1,13 +1,22 @@
-# Open: the point before a bulk overwrite during a link cut is thinned
+# The point before a bulk overwrite during a link cut was thinned
 
 Found by an independent model tester: `overwrite_during_link_cut_loses_preceding_point`, 5 of 5; 0.4.0 has it in 3 of 5.
 
-**How it shows.** Cut the link, write, idle, overwrite the volume, and restore the link. Once `thinned_size` is reached, the protected point is the one at
-the start of the cut, and no kept point has the content from just before the overwrite.
+**How it showed.** Cut the link, write, idle, overwrite the volume, and restore the link. Once `thinned_size` was reached, the protected point was the one at
+the start of the cut, and no kept point had the content from just before the overwrite.
 
-**Cause.** `retention/candidate_points.cpp` samples written bytes when they arrive, so the whole backlog is one overwrite. The backlog's candidates are
-only scheduled, and go first.
+**Cause.** Written bytes were sampled when they arrived, so the whole backlog was one overwrite.
 
-**Not attempted.** The detector would have to sample by the writes' labels.
+**Fix.** `OverwriteSampler` lists the writes of points that arrive together, and replays them to the detector at the times of their labels. A trim that would
+pass them waits. Dividing the backlog's bytes by its sequence numbers needs no listing, but misses a few large writes among many small ones.
 
-**Test.** `test_command_interference.py`, expected to fail.
+Running the tests on a loaded machine showed two more mistakes:
+
+- The protected point was the newest watermark before the overwrite. A time between the last write and that watermark has the same image, but resolved to an
+  older kept point. It is now the last write's point.
+- A pause inside an overwrite started a new one, which then outranked the first as "the newest". Later phases are now marked, and go first.
+
+**Tests.** `test_point_before_a_bulk_overwrite_during_a_link_cut_stays`, `test_point_before_a_bulk_overwrite_stays_after_a_change_of_the_coordinator` (it now
+idles before the overwrite, and failed so before the fix), `overwrite_detector_test.cpp` and `kept_points_test.cpp`.
+
+**Cost.** The primaries read a backlog's log once more, for at most 2 s after each arrival. What remains after that counts as written on arrival.

@@ -20,6 +20,7 @@ Task<HttpResponse> list_writes_in_pages(std::function<Task<Result<Json>>(AdminRe
   HttpResponse response = encode_result(Json::object());
   response.body = R"({"writes":[)";
   Json last_write;
+  bool is_incomplete = false;
   for (uint64_t write_count = 0; write_count < limit;) {
     // A later page begins with the last write of the previous one, unless trimming has passed that meanwhile.
     const uint64_t overlap_count = write_count == 0 ? 0 : 1;
@@ -28,7 +29,9 @@ Task<HttpResponse> list_writes_in_pages(std::function<Task<Result<Json>>(AdminRe
     const Result<Json> page = co_await execute_operation(request);
     if (!page) co_return encode_result(page);
     const Json& writes = page->at("writes");
-    if (overlap_count != 0 && (writes.empty() || writes.front() != last_write)) break;
+    const bool has_lost_overlap = overlap_count != 0 && (writes.empty() || writes.front() != last_write);
+    is_incomplete |= has_lost_overlap || page->contains("warnings");
+    if (has_lost_overlap) break;
     for (size_t index = overlap_count; index < writes.size(); ++index) {
       response.body += (write_count++ == 0 ? "" : ",") + serialize_json(writes[index]);
     }
@@ -36,7 +39,8 @@ Task<HttpResponse> list_writes_in_pages(std::function<Task<Result<Json>>(AdminRe
     last_write = writes.back();
     request.arguments["after"] = writes[writes.size() - 2].at("point");
   }
-  response.body += "]}\n";
+  response.body += is_incomplete ? fmt::format(R"(],"warnings":["{}"])", kIncompleteListingWarning) : "]";
+  response.body += "}\n";
   co_return response;
 }
 

@@ -6,5 +6,7 @@
 namespace tidemark {
 
 inline constexpr uint64_t kMaximumListedWriteCount = 1'000'000;
+inline constexpr const char* kIncompleteListingWarning =
+    "the listing omits the writes of a gap or of trimmed history; `point list` shows the offered ranges";
 
 }  // namespace tidemark

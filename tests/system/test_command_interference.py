@@ -1,6 +1,7 @@
 """Administration commands and install.sh beside a change of the inventory, the history or etcd."""
 
 import os
+import shutil
 import signal
 import threading
 import time
@@ -22,10 +23,26 @@ def deployment(scratch_directory):
     return Deployment(scratch_directory)
 
 
-def test_renewed_certificate_of_a_demoted_admin_is_revoked(deployment):
+@pytest.mark.parametrize("generated_certificate", ["valid", "revoked", "deleted"])
+def test_renewed_certificate_of_a_demoted_admin_is_revoked(deployment, generated_certificate):
+    if generated_certificate == "revoked":
+        deployment.revoke_certificate("alice")
+    elif generated_certificate == "deleted":
+        shutil.rmtree(deployment.output_directory / "people/alice")
     options = {"authority_dir": deployment.authority_directory, "output_dir": deployment.directory / "renewed"}
     renewed_path = run_tidemark("certificate", "issue", "admin", "alice", **options)["certificate"]
     generate_files(deployment.directory, 'viewers = ["alice"]\n' + INVENTORY.replace(', "alice"]', "]"))
+    assert is_revoked(renewed_path, deployment.install_machine("s0") / "tidemark/tls/authority.crt")
+
+
+def test_remedy_for_a_removed_holder_revokes_its_renewal_too(deployment):
+    options = {"authority_dir": deployment.authority_directory, "output_dir": deployment.directory / "renewed"}
+    renewed_path = run_tidemark("certificate", "issue", "admin", "alice", **options)["certificate"]
+    shutil.rmtree(deployment.output_directory / "people/alice")
+    inventory = INVENTORY.replace(', "alice"]', "]")
+    (warning,) = generate_files(deployment.directory, inventory)["warnings"]
+    run_tidemark(*warning.split("`")[1].split()[1:])
+    assert "warnings" not in generate_files(deployment.directory, inventory)
     assert is_revoked(renewed_path, deployment.install_machine("s0") / "tidemark/tls/authority.crt")
 
 
@@ -47,7 +64,6 @@ def test_new_address_reaches_an_appliance_that_version_0_4_0_has_installed(deplo
     assert "192.0.2.3" not in config_path.read_text()
 
 
-@pytest.mark.xfail(reason="the drop-in takes data_directory from the inventory, not the merge")
 def test_unit_can_write_to_the_installed_data_directory(deployment):
     directory = deployment.install_machine("r0")
     config_path = directory / "tidemark/appliance.toml"
@@ -58,7 +74,6 @@ def test_unit_can_write_to_the_installed_data_directory(deployment):
     assert tomllib.loads(config_path.read_text())["data_directory"] in drop_in_path.read_text()
 
 
-@pytest.mark.xfail(reason="the overwrite detector samples bytes on arrival, not by their labels")
 def test_point_before_a_bulk_overwrite_during_a_link_cut_stays(start_cluster):
     cluster = start_cluster(hosts=1, journal_size="1MiB", **CLUSTER_OPTIONS)
     overwrite_volume(cluster)
@@ -93,7 +108,6 @@ def test_failover_of_all_groups_waits_through_a_brief_etcd_outage(start_cluster)
         timer.join()
 
 
-@pytest.mark.xfail(reason="any missing volume voids a failure of a check that names no volume")
 def test_bisect_ignores_the_removal_of_a_volume_that_the_check_does_not_read(start_cluster):
     cluster = start_cluster(hosts=2, **CLUSTER_OPTIONS)
     cluster.create_bookmark("good")
@@ -104,7 +118,6 @@ def test_bisect_ignores_the_removal_of_a_volume_that_the_check_does_not_read(sta
     assert run_bisect(cluster, check=["sh", "-c", script])["first_bad_write"]["volume"] == "host0-vol0"
 
 
-@pytest.mark.xfail(reason="the repeated check of the boundary does not expect a dropped point")
 def test_bisect_continues_when_thinning_drops_a_point_that_it_has_checked(start_cluster, scratch_directory):
     cluster = start_cluster(hosts=1, journal_size="1MiB", **CLUSTER_OPTIONS)
     cluster.create_bookmark("good", hold="1h")
@@ -121,3 +134,19 @@ def test_bisect_continues_when_thinning_drops_a_point_that_it_has_checked(start_
         qemu-io -r -f raw -c "read -P 0 3M 4k" "$1"
     """
     assert run_bisect(cluster, check=["sh", "-c", script, "sh", "{host0-vol0}"])["first_bad_point"] == bad_point
+
+
+def test_write_listing_warns_only_if_it_omits_writes(start_cluster):
+    cluster = start_cluster(hosts=1, journal_size="1MiB", **CLUSTER_OPTIONS)
+    trimmed_point = cluster.create_bookmark("trimmed", hold="1h")["point"]
+    trim_past(cluster, trimmed_point)
+    for limit in [10, 20_000]:
+        assert "omits the writes" in cluster.list_writes(trimmed_point, limit)["warnings"][0]
+    cluster.run_admin_command("group", "update", "group0", journal_size="1GiB")
+    write_small_blocks(cluster, [0])
+    retained_point = cluster.create_bookmark("retained")["point"]
+    write_small_blocks(cluster, [4096])
+    cluster.create_bookmark("last")
+    for limit in [10, 20_000]:
+        listing = cluster.list_writes(retained_point, limit)
+        assert [write["offset"] for write in listing["writes"]] == [4096] and "warnings" not in listing

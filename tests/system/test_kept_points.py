@@ -105,6 +105,7 @@ def test_point_before_a_bulk_overwrite_stays_after_a_change_of_the_coordinator(s
     write_small_blocks(cluster, [0])  # No log segment ends at the point.
     intact_time = wait_for_labels(cluster, 10)["time"]
     intact_hashes = cluster.hash_production()
+    wait_for_labels(cluster, 1)  # Any time after the last write names the same image.
     write_small_blocks(cluster, range(0, 4 * MEBIBYTE, 8192))
     last_point = wait_for_labels(cluster, 1)["point"]
     cluster.stop_nodes(cluster.get_group_status()["recovery_coordinator"])

@@ -6,44 +6,13 @@
 #include "coordinator/commands/admin_limits.h"
 #include "coordinator/commands/arguments.h"
 #include "coordinator/points/point_resolver.h"
-#include "coordinator/stream_calls.h"
+#include "coordinator/points/write_pages.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
 namespace {
 
 constexpr uint64_t kDefaultListedWriteCount = 1000;
-constexpr uint64_t kMinimumPageWriteCount = 64;
-constexpr uint64_t kMaximumPageWriteCount = 1000;
-
-// Every write of the group after some GSN and up to `last`, ascending.
-struct WritePage {
-  std::vector<pb::Write> writes;
-  Gsn last;
-};
-
-Gsn get_write_gsn(const pb::Write& write) { return from_proto(write.point().gsn()); }
-
-// Reads the writes of `range` that follow `after`, or a prefix of them that has about `write_count`.
-Task<Result<WritePage>> read_write_page(GroupContext& group, Gsn after, OfferedRange range, uint64_t write_count) {
-  const std::vector<StreamId> stream_ids = group.copies.get_points().list_streams_at(range.last.gsn);
-  pb::ListWrites request;
-  *request.mutable_after() = to_proto(after);
-  *request.mutable_last() = to_proto(range.last.gsn);
-  request.set_limit(std::clamp(2 * write_count / stream_ids.size(), kMinimumPageWriteCount, kMaximumPageWriteCount));
-  CO_ASSIGN_OR_RETURN(const auto replies,
-                      co_await call_primaries(group.appliance, address_to_streams(request, stream_ids), kCopyTimeout));
-  WritePage page{.last = range.last.gsn};
-  for (const pb::ListWrites::Reply& reply : replies) {
-    page.writes.insert(page.writes.end(), reply.writes().begin(), reply.writes().end());
-    if (static_cast<uint32_t>(reply.writes_size()) >= request.limit()) {
-      page.last = std::min(page.last, get_write_gsn(page.writes.back()));
-    }
-  }
-  std::erase_if(page.writes, [&](const pb::Write& write) { return get_write_gsn(write) > page.last; });
-  std::ranges::sort(page.writes, {}, get_write_gsn);
-  co_return page;
-}
 
 void append_writes(Json& writes, const WritePage& page, const pb::GroupSpec& spec, uint64_t limit) {
   std::map<VolumeId, const pb::VolumeSpec*> volumes;
@@ -100,23 +69,33 @@ Task<Result<Json>> list_point_writes(GroupContext& group, AdminRequest request) 
   CO_ASSIGN_OR_RETURN(Gsn after, co_await parse_after_argument(group, request.get_argument("after")));
   const Gsn end = group.copies.get_points().find_latest_point().value_or(Point{}).gsn;
   Json writes = Json::array();
+  const std::vector<OfferedRange> ranges = group.copies.get_points().list_ranges({});
+  const auto first_range =
+      std::ranges::find_if(ranges, [&](const OfferedRange& range) { return range.last.gsn > after; });
+  bool is_incomplete = first_range != ranges.end() && first_range->first.gsn > get_next_gsn(after);
   while (writes.size() < limit && after < end) {
     // The writes at and below the trim point have left the log.
-    after = std::max(after, from_proto(group.store.get_retention()->trim_point()));
+    const Gsn trim_gsn = from_proto(group.store.get_retention()->trim_point());
+    is_incomplete |= after < trim_gsn;
+    after = std::max(after, trim_gsn);
     const std::optional<OfferedRange> range = group.copies.get_points().find_range_at_or_after(get_next_gsn(after));
     if (!range) break;
     after = std::max(after, get_previous_gsn(range->first.gsn));
-    const Result<WritePage> page = co_await read_write_page(group, after, *range, limit - writes.size());
+    const Result<WritePage> page = co_await read_write_page(group, after, range->last.gsn, limit - writes.size());
     if (after < from_proto(group.store.get_retention()->trim_point())) {
       TIDEMARK_PROBE("coordinator_write_listing_trimmed");
+      is_incomplete = true;
       if (writes.empty()) continue;
       break;
     }
     if (!page) co_return std::unexpected(page.error());
+    is_incomplete |= first_range != ranges.end() && range->first.gsn > first_range->last.gsn;
     append_writes(writes, *page, *group.store.get_spec(), limit);
     after = page->last;
   }
-  co_return Json{{"writes", std::move(writes)}};
+  Json result = {{"writes", std::move(writes)}};
+  if (is_incomplete) result["warnings"] = {kIncompleteListingWarning};
+  co_return result;
 }
 
 Task<Result<Json>> show_resolved_point(GroupContext& group, AdminRequest request) {

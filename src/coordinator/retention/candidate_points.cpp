@@ -11,8 +11,6 @@ namespace {
 constexpr size_t kMaximumCandidateCount = 4096;
 // A host whose coverage is this far behind the newest label is left out of new candidates.
 constexpr Duration kSilentHostLag = 5s;
-// A bulk overwrite has at least this fraction of the volumes' size or of journal_size, whichever is smaller.
-constexpr uint64_t kBulkOverwriteDivisor = 4;
 constexpr Duration kLabelRetryDelay = 1s;
 
 Gsn get_gsn(const KeptPoint& kept) { return kept.point.gsn; }
@@ -42,10 +40,12 @@ std::optional<KeptPoint> CandidatePoints::find_newest_candidate() const {
 
 void CandidatePoints::sample_point() {
   const Gsn trim_gsn = from_proto(group_.store.get_retention()->trim_point());
+  std::optional<Point> backlog_start;
   if (std::optional<KeptPoint> newest = find_newest_candidate()) {
     const auto get_interval = [&](const KeptPoint& kept) { return kept.point.time.time_since_epoch() / spacing_; };
     if (!points_.empty() && get_interval(*newest) > get_interval(points_.back()) + 1) {
-      backlogs_.push_back({points_.back().point, *newest});
+      backlog_start = points_.back().point;
+      backlogs_.push_back({*backlog_start, *newest});
       backlog_added_.notify_all();
     } else if (!points_.empty() && get_interval(points_.back()) == get_interval(*newest) &&
                points_.back().excluded_hosts == newest->excluded_hosts) {
@@ -53,7 +53,7 @@ void CandidatePoints::sample_point() {
     }
     points_.push_back(*std::move(newest));
   }
-  sample_committed_bytes();
+  if (!points_.empty()) overwrites_.add_sample(points_.back(), backlog_start);
   overwrites_.forget_points_below(trim_gsn);
   points_.erase(points_.begin(), std::ranges::lower_bound(points_, trim_gsn, {}, get_gsn));
   if (points_.size() > kMaximumCandidateCount) {
@@ -62,20 +62,6 @@ void CandidatePoints::sample_point() {
   } else if (points_.size() < kMaximumCandidateCount / 4) {
     spacing_ = std::max<Duration>(spacing_ / 2, 1s);
   }
-}
-
-void CandidatePoints::sample_committed_bytes() {
-  if (points_.empty()) return;
-  const auto spec = group_.store.get_spec();
-  uint64_t total_bytes = 0;
-  for (const pb::StreamSpec& stream : spec->streams()) {
-    const pb::StreamSummary* summary = group_.copies.get_points().find_summary(stream.id());
-    if (summary != nullptr && !stream.is_joining())
-      total_bytes += summary->written_bytes_total() + summary->resync_bytes_total();
-  }
-  overwrites_.add_sample(
-      group_.store.get_elapsed_time(), points_.back(), total_bytes,
-      std::min(sum_volume_bytes(*spec), spec->settings().journal_size_bytes()) / kBulkOverwriteDivisor);
 }
 
 Task<> CandidatePoints::fill_backlogs() {

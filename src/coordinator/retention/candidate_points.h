@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "coordinator/group_context.h"
-#include "coordinator/retention/overwrite_detector.h"
+#include "coordinator/retention/overwrite_sampler.h"
 
 namespace tidemark::coordinator {
 
@@ -21,6 +21,7 @@ class CandidatePoints {
   // Ascending by GSN. Each has its elapsed_time.
   const std::vector<KeptPoint>& get_periodic_points() const { return points_; }
   std::vector<KeptPoint> list_points_before_overwrites() const { return overwrites_.list_points(); }
+  bool is_searching_below(Gsn target) const { return overwrites_.is_replaying_below(target); }
 
  private:
   // Two consecutive candidates that are further apart than the spacing, because the points arrived together.
@@ -30,14 +31,13 @@ class CandidatePoints {
   };
 
   std::optional<KeptPoint> find_newest_candidate() const;
-  void sample_committed_bytes();
   Task<> fill_backlogs();
   Task<Status> fill_backlog(Backlog backlog);
 
   GroupContext& group_;
   std::vector<KeptPoint> points_;
   Duration spacing_ = 1s;
-  OverwriteDetector overwrites_;
+  OverwriteSampler overwrites_{group_};
   std::deque<Backlog> backlogs_;
   Signal backlog_added_;
   TaskScope tasks_;

@@ -71,7 +71,7 @@ std::vector<DropClass> list_drop_classes(const std::vector<KeptPoint>& points) {
   for (size_t index = 0; index < points.size(); ++index) {
     if (points[index].overwrite_bytes == 0) continue;
     classes[index] = DropClass::kMiddleOverwrite;
-    indexes.push_back(index);
+    if (indexes.empty() || !points[index].continues_overwrite) indexes.push_back(index);
   }
   if (indexes.empty()) return classes;
   classes[indexes.back()] = DropClass::kNewestOverwrite;
@@ -116,7 +116,8 @@ std::vector<KeptPoint> list_points(const pb::Retention& retention, const std::st
     points.push_back({.point = {from_proto(pin.cut().point()), to_wall_time(pin.time_us())},
                       .excluded_hosts = to_host_set(pin.excluded_hosts()),
                       .overwrite_bytes = pin.overwrite_bytes(),
-                      .precedes_gap = pin.precedes_gap()});
+                      .precedes_gap = pin.precedes_gap(),
+                      .continues_overwrite = pin.continues_overwrite()});
     if (pin.has_elapsed_us()) points.back().elapsed_time = Duration(pin.elapsed_us());
   }
   std::ranges::sort(points, {}, get_gsn);
@@ -127,6 +128,7 @@ void store_attributes(const KeptPoint& kept, Pin& pin) {
   if (kept.elapsed_time) pin.set_elapsed_us(kept.elapsed_time->count());
   pin.set_overwrite_bytes(kept.overwrite_bytes);
   pin.set_precedes_gap(kept.precedes_gap);
+  pin.set_continues_overwrite(kept.continues_overwrite);
 }
 
 void store_points(pb::Retention& retention, const std::string& pin_prefix, const std::vector<KeptPoint>& points) {

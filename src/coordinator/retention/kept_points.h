@@ -16,8 +16,9 @@ struct KeptPoint {
   HostSet excluded_hosts;  // They did not cover it.
   // The group's elapsed time when the point was first offered, or a later one. Unknown before version 0.5.0.
   std::optional<Duration> elapsed_time;
-  uint64_t overwrite_bytes = 0;  // Of the bulk overwrite that follows it, if one does; see overwrite_detector.h.
-  bool precedes_gap = false;     // Replication had a gap between it and the next kept point or the trim point.
+  uint64_t overwrite_bytes = 0;      // Of the bulk overwrite that follows it, if one does; see overwrite_detector.h.
+  bool precedes_gap = false;         // Replication had a gap between it and the next kept point or the trim point.
+  bool continues_overwrite = false;  // Its overwrite is a later phase of a previous one.
 };
 
 // Every list of kept points is ascending by GSN.
@@ -43,8 +44,8 @@ void apply_uniform_spacing(std::vector<KeptPoint>& points, Duration spacing);
 
 // Removes up to a quarter of the points, and fewer once their `exclusive_bytes` add up to `excess_bytes`. Those that
 // are nearest each other for their age go first, and points that hold almost nothing go late. Last go the points before
-// bulk overwrites and the oldest point: the oldest one, the one before the newest overwrite, and the one before the
-// first.
+// bulk overwrites and the oldest point: the oldest one, the one before the first phase of the newest overwrite, and the
+// one before the first.
 void drop_nearest_points(std::vector<KeptPoint>& points, const std::map<Gsn, uint64_t>& exclusive_bytes,
                          uint64_t excess_bytes, Duration retention);
 

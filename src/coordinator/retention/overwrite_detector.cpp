@@ -11,6 +11,7 @@ constexpr size_t kBaselineSampleCount = 32;
 constexpr size_t kEndSampleCount = 8;
 constexpr double kStartRateFactor = 2;
 constexpr double kEndRateFactor = 1.5;
+constexpr Duration kMaximumPhasePause = 1min;
 
 }  // namespace
 
@@ -23,7 +24,9 @@ void OverwriteDetector::add_sample(Duration elapsed_time, const KeptPoint& lates
                                    uint64_t minimum_bytes) {
   minimum_bytes_ = std::max<uint64_t>(minimum_bytes, 1);
   const Sample current{elapsed_time, latest, total_bytes};
-  if (!samples_.empty()) {
+  if (samples_.empty()) {
+    last_bulk_time_ = elapsed_time;
+  } else {
     // A small journal can be trimmed past the start within one interval, so every call counts.
     detect_start(current);
     update_overwrites(current);
@@ -32,6 +35,15 @@ void OverwriteDetector::add_sample(Duration elapsed_time, const KeptPoint& lates
   was_rate_high_ = std::exchange(is_rate_high_, false);
   samples_.push_back(current);
   if (samples_.size() > kBaselineSampleCount) samples_.pop_front();
+}
+
+void OverwriteDetector::extend_idle_time(Duration elapsed_time, const KeptPoint& latest, uint64_t total_bytes) {
+  if (samples_.empty()) return;
+  const Duration earliest_time = elapsed_time - static_cast<int64_t>(kBaselineSampleCount) * kSampleInterval;
+  for (Duration time = std::max(samples_.back().elapsed_time + kSampleInterval, earliest_time); time <= elapsed_time;
+       time += kSampleInterval) {
+    add_sample(time, latest, total_bytes, minimum_bytes_);
+  }
 }
 
 void OverwriteDetector::detect_start(const Sample& current) {
@@ -51,13 +63,25 @@ void OverwriteDetector::update_overwrites(const Sample& current) {
     const double excess_rate = measure_rate(overwrite.start, current) - overwrite.baseline_bytes_per_second;
     const Duration duration = std::max(current.elapsed_time - overwrite.start.elapsed_time, kSampleInterval);
     uint64_t& bytes = overwrite.preceding_point.overwrite_bytes;
+    const bool was_bulk = bytes >= minimum_bytes_;
     bytes = std::max(bytes, static_cast<uint64_t>(std::max(excess_rate, 0.0) * to_seconds(duration)));
     overwrite.has_ended = window_start.elapsed_time >= overwrite.start.elapsed_time &&
                           measure_rate(window_start, current) <= kEndRateFactor * overwrite.baseline_bytes_per_second;
+    if (bytes < minimum_bytes_) continue;
+    if (!was_bulk) assign_phase(overwrite);
+    if (overwrite.has_ended) last_bulk_time_ = std::max(last_bulk_time_, window_start.elapsed_time);
   }
   std::erase_if(overwrites_, [&](const Overwrite& overwrite) {
     return overwrite.has_ended && overwrite.preceding_point.overwrite_bytes < minimum_bytes_;
   });
+}
+
+void OverwriteDetector::assign_phase(Overwrite& overwrite) {
+  const Duration pause = overwrite.start.elapsed_time - last_bulk_time_;
+  if (pause < Duration::zero()) return;  // A gradual increase that encloses the newest one.
+  overwrite.preceding_point.continues_overwrite = pause < maximum_phase_pause_;
+  if (!overwrite.preceding_point.continues_overwrite) maximum_phase_pause_ = std::min(pause / 2, kMaximumPhasePause);
+  last_bulk_time_ = overwrite.start.elapsed_time;
 }
 
 std::vector<KeptPoint> OverwriteDetector::list_points() const {

@@ -91,10 +91,11 @@ void Thinner::keep_points_below(GroupDraft& draft, Gsn target) const {
     const auto following = std::ranges::lower_bound(periodic_points, gsn, {}, get_gsn);
     const std::optional<Duration> elapsed_time =
         following == periodic_points.end() ? group_.store.get_elapsed_time() : following->elapsed_time;
-    passed.emplace(gsn,
-                   KeptPoint{candidate.point, std::move(excluded_hosts),
-                             candidate.elapsed_time ? candidate.elapsed_time : elapsed_time, candidate.overwrite_bytes,
-                             !offered.is_offered(get_next_gsn(gsn), candidate.excluded_hosts)});
+    passed.emplace(
+        gsn,
+        KeptPoint{candidate.point, std::move(excluded_hosts),
+                  candidate.elapsed_time ? candidate.elapsed_time : elapsed_time, candidate.overwrite_bytes,
+                  !offered.is_offered(get_next_gsn(gsn), candidate.excluded_hosts), candidate.continues_overwrite});
   };
   for (const KeptPoint& candidate : candidates_.list_points_before_overwrites()) add_candidate(candidate);
   for (const KeptPoint& candidate : list_overwrite_candidates(*draft.retention)) add_candidate(candidate);

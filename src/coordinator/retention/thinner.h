@@ -22,6 +22,8 @@ class Thinner {
   void sample_point() { candidates_.sample_point(); }
   // Returns the newest known point, among the candidates and `kept_points` too, that is at least `retention` old.
   std::optional<Point> find_expired_point(const std::vector<KeptPoint>& kept_points = {}) const;
+  // Whether a trim to `target` must wait briefly, because the candidates that it would pass are not known yet.
+  bool is_searching_below(Gsn target) const { return candidates_.is_searching_below(target); }
   // Pins the candidates that a trim to `target` passes. Call it before the draft's trim point is advanced.
   void keep_points_below(GroupDraft& draft, Gsn target) const;
   // Call it after the draft's trim point is advanced.

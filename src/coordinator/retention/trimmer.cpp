@@ -116,7 +116,8 @@ std::optional<Trimmer::TrimTarget> Trimmer::choose_target(JournalFootprint footp
   const std::optional<Point> expired = thinner_.find_expired_point();
   if (expired && expired->gsn > trim_gsn) return TrimTarget{*expired, TrimCause::kAge};
   const std::optional<Point> size_target = choose_size_target(std::move(footprint));
-  if (size_target && size_target->gsn > trim_gsn) return TrimTarget{*size_target, TrimCause::kSize};
+  if (size_target && size_target->gsn > trim_gsn && !thinner_.is_searching_below(size_target->gsn))
+    return TrimTarget{*size_target, TrimCause::kSize};
   return std::nullopt;
 }
 

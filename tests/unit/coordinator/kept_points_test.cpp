@@ -83,6 +83,17 @@ TEST(KeptPointsTest, NewPointsDoNotShieldOverwritePointsThatExceedTheLimit) {
   EXPECT_TRUE(points.empty());
 }
 
+TEST(KeptPointsTest, ThePointBeforeAnOverwriteOutlastsThoseBeforeItsLaterPhases) {
+  std::vector<KeptPoint> points;
+  for (const uint64_t second : {1, 1000, 1010, 1020}) {
+    points.push_back(make_kept_point(second));
+    points.back().overwrite_bytes = 1000;
+    points.back().continues_overwrite = second > 1000;
+  }
+  while (points.size() > 2) drop_nearest_points(points, {}, UINT64_MAX, 24h);
+  EXPECT_EQ(points.back().point.gsn.index, 1000);
+}
+
 TEST(KeptPointsTest, AGapStaysRecordedWhenThePointBeforeItIsDropped) {
   std::vector<KeptPoint> points;
   for (uint64_t second = 1; second <= 7200; ++second) points.push_back(make_kept_point(second));

@@ -49,5 +49,15 @@ TEST_F(OverwriteDetectorTest, FindsAnOverwriteUnderASteadyLoadAndIgnoresABriefPe
   EXPECT_GE(points[0].point.gsn.index, 890);
 }
 
+TEST_F(OverwriteDetectorTest, RecognizesTheLaterPhasesOfAnOverwrite) {
+  for (const Duration pause : {600s, 600s, 1s, 20s, 100s, 55s}) {
+    write_at_rate(0, pause);
+    write_at_rate(100'000, 1s);
+  }
+  std::vector<bool> flags;
+  for (const KeptPoint& kept : detector.list_points()) flags.push_back(kept.continues_overwrite);
+  EXPECT_EQ(flags, (std::vector{false, false, true, true, false, false}));
+}
+
 }  // namespace
 }  // namespace tidemark::coordinator

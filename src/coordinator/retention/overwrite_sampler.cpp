@@ -1,0 +1,99 @@
+#include "coordinator/retention/overwrite_sampler.h"
+
+#include <algorithm>
+
+#include "coordinator/points/write_pages.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+// A bulk overwrite has at least this fraction of the volumes' size or of journal_size, whichever is smaller.
+constexpr uint64_t kBulkOverwriteDivisor = 4;
+// From a backlog's arrival. What is left of it then counts as written on arrival.
+constexpr Duration kReplayTimeout = 2s;
+constexpr uint64_t kPageWriteCount = 10'000;
+
+}  // namespace
+
+OverwriteSampler::OverwriteSampler(GroupContext& group) : group_(group) { tasks_.spawn(process_samples()); }
+
+void OverwriteSampler::add_sample(const KeptPoint& latest, std::optional<Point> backlog_start) {
+  const auto spec = group_.store.get_spec();
+  Sample sample{
+      .elapsed_time = group_.store.get_elapsed_time(),
+      .latest = latest,
+      .minimum_bytes = std::min(sum_volume_bytes(*spec), spec->settings().journal_size_bytes()) / kBulkOverwriteDivisor,
+      .backlog_start = backlog_start};
+  const OfferedPoints& points = group_.copies.get_points();
+  const std::optional<OfferedRange> range = points.find_range_at_or_before(latest.point.gsn, latest.excluded_hosts);
+  Point last_change = range && range->has_first_label ? range->first : latest.point;
+  for (const pb::StreamSpec& stream : spec->streams()) {
+    const pb::StreamSummary* summary = points.find_summary(stream.id());
+    if (summary == nullptr || stream.is_joining()) continue;
+    sample.total_bytes += summary->written_bytes_total() + summary->resync_bytes_total();
+    last_change = std::ranges::max(last_change, from_proto(summary->last_write()), {}, &Point::gsn);
+  }
+  // It has the same image, and every time since then resolves to it.
+  if (last_change.gsn < latest.point.gsn) sample.latest.point = last_change;
+  if (backlog_start && backlog_start->gsn >= sample.latest.point.gsn) sample.backlog_start.reset();
+  if (!pending_samples_.empty() || sample.backlog_start) {
+    pending_samples_.push_back(std::move(sample));
+    backlog_added_.notify_all();
+  } else {
+    submit_sample(std::move(sample));
+  }
+}
+
+bool OverwriteSampler::is_replaying_below(Gsn target) const {
+  return std::ranges::any_of(pending_samples_, [&](const Sample& sample) {
+    return sample.backlog_start && sample.backlog_start->gsn < target;
+  });
+}
+
+void OverwriteSampler::submit_sample(Sample sample) {
+  detector_.add_sample(sample.elapsed_time + replayed_time_, sample.latest, sample.total_bytes, sample.minimum_bytes);
+  previous_sample_ = std::move(sample);
+}
+
+Task<> OverwriteSampler::process_samples() {
+  while (true) {
+    while (pending_samples_.empty()) co_await backlog_added_.wait();
+    const Sample& sample = pending_samples_.front();
+    const Duration timeout = sample.elapsed_time + kReplayTimeout - group_.store.get_elapsed_time();
+    if (sample.backlog_start && timeout > Duration::zero())
+      std::ignore = co_await run_with_timeout(group_.runtime, timeout, replay_backlog(sample));
+    submit_sample(std::move(pending_samples_.front()));
+    pending_samples_.pop_front();
+  }
+}
+
+Task<Status> OverwriteSampler::replay_backlog(Sample sample) {
+  const HostSet& excluded_hosts = sample.latest.excluded_hosts;
+  Sample replayed = previous_sample_;
+  replayed.latest.excluded_hosts = excluded_hosts;
+  WallTime label_time = sample.backlog_start->time;
+  for (Gsn after = sample.backlog_start->gsn; after < sample.latest.point.gsn;) {
+    const std::optional<OfferedRange> range =
+        group_.copies.get_points().find_range_at_or_after(get_next_gsn(after), excluded_hosts);
+    if (!range || range->first.gsn > sample.latest.point.gsn) break;
+    CO_ASSIGN_OR_RETURN(
+        const WritePage page,
+        co_await read_write_page(group_, std::max(after, get_previous_gsn(range->first.gsn)),
+                                 std::min(range->last.gsn, sample.latest.point.gsn), kPageWriteCount, excluded_hosts));
+    for (const pb::Write& write : page.writes) {
+      const Point point = from_proto(write.point());
+      const Duration idle_time = std::max(point.time - std::exchange(label_time, point.time), Duration::zero());
+      replayed_time_ += idle_time;
+      detector_.extend_idle_time(replayed.elapsed_time + replayed_time_, replayed.latest, replayed.total_bytes);
+      replayed.latest.point = point;
+      replayed.latest.elapsed_time = sample.elapsed_time;
+      replayed.total_bytes = std::min(replayed.total_bytes + write.extent().length(), sample.total_bytes);
+      submit_sample(replayed);
+      TIDEMARK_PROBE("coordinator_backlog_write_replayed");
+    }
+    after = page.last;
+  }
+  co_return Status();
+}
+
+}  // namespace tidemark::coordinator

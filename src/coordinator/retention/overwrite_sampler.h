@@ -1,0 +1,46 @@
+// Gives the OverwriteDetector the rate at which the hosts wrote, also if their writes arrive later and together.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "coordinator/group_context.h"
+#include "coordinator/retention/overwrite_detector.h"
+
+namespace tidemark::coordinator {
+
+class OverwriteSampler {
+ public:
+  explicit OverwriteSampler(GroupContext& group);
+
+  // `latest` is the newest offered point. If the points after `backlog_start` have arrived together, their writes are
+  // first replayed at the times of their labels.
+  void add_sample(const KeptPoint& latest, std::optional<Point> backlog_start);
+  // Whether a trim to `target` would remove writes that are about to be replayed. That lasts at most 2 s.
+  bool is_replaying_below(Gsn target) const;
+  std::vector<KeptPoint> list_points() const { return detector_.list_points(); }
+  void forget_points_below(Gsn gsn) { detector_.forget_points_below(gsn); }
+
+ private:
+  struct Sample {
+    Duration elapsed_time{};
+    KeptPoint latest;
+    uint64_t total_bytes = 0;
+    uint64_t minimum_bytes = 0;
+    std::optional<Point> backlog_start;
+  };
+
+  void submit_sample(Sample sample);
+  Task<> process_samples();
+  Task<Status> replay_backlog(Sample sample);
+
+  GroupContext& group_;
+  OverwriteDetector detector_;
+  std::deque<Sample> pending_samples_;  // They wait for the replay of the first one's backlog.
+  Sample previous_sample_;              // The last one that the detector has.
+  Duration replayed_time_{};            // The detector's clock is ahead of the elapsed time by this.
+  Signal backlog_added_;
+  TaskScope tasks_;
+};
+
+}  // namespace tidemark::coordinator
