@@ -40,6 +40,16 @@ Task<> reach_bookmark_limits(Simulation& simulation) {
   co_await deployment.execute_until_success("bookmark.delete", {{"name", "held0"}});
 }
 
+// The volumes already have the target's content, so the checkers see no change.
+Task<> reach_automatic_hold_limit(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  co_await deployment.execute_until_success("bookmark.create", {{"name", "target"}, {"hold", "1h"}});
+  const Json last = co_await reach_limit(deployment, "rollback", 256, [](size_t) { return Json{{"at", "target"}}; });
+  co_await deployment.execute_until_success("bookmark.delete", {{"name", last.at("undo_bookmark")}});
+  co_await deployment.execute_until_success("rollback", {{"at", "target"}});
+  co_await deployment.execute_until_success("bookmark.delete", {{"name", "target"}});
+}
+
 Task<> run_failback(Deployment& deployment) {
   const Result<Json> result = co_await deployment.execute("failback");
   TIDEMARK_CHECK(result.has_value(), "the failback failed: {}", result.error().message);
@@ -97,6 +107,7 @@ Task<> reach_count_limits(Simulation& simulation) {
   const Json image = co_await reach_limit(deployment, "image.open", 64, [](size_t) { return Json{{"at", "latest"}}; });
   co_await simulation.checker.close_image(image.at("image"));
   co_await reach_bookmark_limits(simulation);
+  co_await reach_automatic_hold_limit(simulation);
 }
 
 void configure_failback_rounds(Settings& settings, SeededRandom& random) {

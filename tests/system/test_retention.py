@@ -1,5 +1,6 @@
 """Trimming by size and by age, and the pins that outlive it."""
 
+import itertools
 import time
 
 import pytest
@@ -45,6 +46,11 @@ def test_journal_stays_near_its_size_and_reports_the_shortfall(start_cluster):
     assert status["window_seconds"] < 120
     assert status["required_journal_size_bytes"] > 100 * JOURNAL_BYTES
     assert any("journal_size" in reason for reason in status["reasons"])
+    kept_points = [parse_point(entry["first"]) for entry in cluster.list_points()["ranges"] if entry.get("kept")]
+    term, index = next(last for first, last in itertools.pairwise(kept_points) if last[1] > first[1] + 1)
+    with pytest.raises(CommandError) as refusal:
+        cluster.check_point(f"{term}.{index - 1}")
+    assert refusal.value.exit_status == EXIT_STATUS_POINT_NOT_OFFERED
     # The last point before the load is kept, and may be that bookmark's.
     cluster.run_admin_command("group", "update", "group0", thinned_size=0, yes=True)
     wait_until(lambda: not any(entry.get("kept") for entry in cluster.list_points()["ranges"]), "the end of thinning")

@@ -138,6 +138,7 @@ TEST_F(LogBudgetTest, ANewCoordinatorLeavesRoomForTheStreamsThatHaveNotReported)
     poll(0);
     try_append(0);
   }
+  EXPECT_GT(sum_occupied_bytes(), kSizeBytes);
   for (StreamId stream_id = 1; stream_id < kStreamCount; ++stream_id) {
     while (try_append(stream_id)) continue;
   }
