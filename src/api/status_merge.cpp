@@ -62,7 +62,9 @@ Json merge_group_lists(const Json& source_list, Json recovery_list) {
   recovery_list.erase("deleted_groups");
   for (auto& [name, status] : source_statuses) {
     status["reasons"].push_back(
-        "the recovery site has no such group; `tidemark group create` protects its volumes again");
+        "the recovery site has no such group; `tidemark group create` with this name and mode protects its volumes "
+        "again, "
+        "and must also precede a `group delete`");
     update_health(status);
     recovery_list["groups"].push_back(std::move(status));
   }

@@ -5,6 +5,7 @@
 #include "base/units.h"
 #include "certificates/authority.h"
 #include "io/local_files.h"
+#include "io/tls_credentials.h"
 
 namespace tidemark {
 namespace {
@@ -19,8 +20,12 @@ Result<Record> read_record(const std::string& authority_directory, X509& certifi
   std::array<char, ub_common_name + 1> name{};
   X509_NAME_get_text_by_NID(X509_get_subject_name(&certificate), NID_commonName, name.data(), name.size());
   RETURN_IF_ERROR(validate_name("certificate", name.data()));
-  Record record{
-      .path = get_certificate_paths(Path(authority_directory) / kIssuedDirectoryName, name.data()).certificate_path};
+  // A machine can have a splitter's and an attacher's certificate with one name.
+  const Result<PeerIdentity> identity = read_certificate_identity(certificate);
+  const bool is_splitter = identity && identity->role == Role::kSplitter;
+  const std::string holder = fmt::format("{}{}", name.data(), is_splitter ? "@splitter" : "");
+  Record record{.path =
+                    get_certificate_paths(Path(authority_directory) / kIssuedDirectoryName, holder).certificate_path};
   if (is_existing_path(record.path)) {
     ASSIGN_OR_RETURN(record.text, read_text_file(record.path));
   }

@@ -126,7 +126,20 @@ Task<Result<Json>> drain_appliance(ApplianceContext& context, AdminRequest reque
                          "no other appliance can take over from appliance={}; add one first", record.name());
   }
   CO_RETURN_IF_ERROR(co_await context.mirror.commit({{stored.get_condition()}, {make_put(stored.key, record)}}));
-  co_return describe_appliance(context, record);
+  Json result = describe_appliance(context, record);
+  if (!record.is_draining() || context.config.site != Site::kRecovery) co_return result;
+  const size_t other_count =
+      std::ranges::count_if(others, [&](const auto& other) { return other.name() != record.name(); });
+  std::set<std::string> groups;
+  for (const auto& spec : context.mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
+    if (spec->settings().journal_copies() > other_count) groups.insert(spec->name());
+  }
+  if (groups.empty()) co_return result;
+  result["warnings"] = {
+      fmt::format("the copies of groups={} stay, because only {} other appliances are available; add one, or lower "
+                  "--journal-copies with `group update`",
+                  fmt::join(groups, ","), other_count)};
+  co_return result;
 }
 
 Task<Result<Json>> remove_appliance(ApplianceContext& context, AdminRequest request) {

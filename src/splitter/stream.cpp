@@ -23,7 +23,7 @@ std::string describe_missing_volume(const HostContext& host, const std::string& 
   return fmt::format("volume={} {}", name,
                      host.find_volume(name) == nullptr
                          ? "is not in the host's configuration; add it and reload, or remove it from the group"
-                         : "still belongs to another stream");
+                         : "still belongs to another stream; if `group list` shows its earlier group, delete that");
 }
 
 }  // namespace

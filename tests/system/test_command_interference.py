@@ -46,6 +46,41 @@ def test_remedy_for_a_removed_holder_revokes_its_renewal_too(deployment):
     assert is_revoked(renewed_path, deployment.install_machine("s0") / "tidemark/tls/authority.crt")
 
 
+def test_revoking_an_attacher_leaves_the_splitter_of_its_name(deployment):
+    options = {"authority_dir": deployment.authority_directory}
+    attacher = run_tidemark(
+        "certificate", "issue", "attacher", "db1", group="db", output_dir=deployment.directory / "attacher", **options
+    )
+    run_tidemark("certificate", "revoke", attacher["certificate"], **options)
+    authority_path = deployment.authority_directory / "authority.crt"
+    assert is_revoked(attacher["certificate"], authority_path)
+    assert not is_revoked(deployment.output_directory / "machines/db1/tls/db1.crt", authority_path)
+
+
+def test_drain_warns_if_no_appliance_can_take_the_copies(start_cluster):
+    cluster = start_cluster(hosts=1, **CLUSTER_OPTIONS)
+    assert "groups=group0" in cluster.run_admin_command("appliance", "drain", "recovery0")["warnings"][0]
+    assert "warnings" not in cluster.run_admin_command("appliance", "drain", "recovery0", undo=True)
+    cluster.run_admin_command("group", "update", "group0", journal_copies=1)
+    assert "warnings" not in cluster.run_admin_command("appliance", "drain", "recovery0")
+    wait_until(lambda: cluster.run_admin_command("appliance", "list")["appliances"][0]["copy_count"] == 0, "the drain")
+
+
+def test_group_that_a_rebuilt_site_lacks_is_deleted_as_its_reason_says(start_cluster):
+    cluster = start_cluster(hosts=1, **CLUSTER_OPTIONS)
+    names = cluster.get_node_names(site="recovery")
+    cluster.kill_nodes(*names)
+    for name in names:
+        cluster.replace_data_directory(name)
+    cluster.start_nodes(*names)
+    wait_until(lambda: "`group delete`" in str(cluster.run_admin_command("group", "list")), "the reason")
+    wait_until(lambda: cluster.run_admin_command("group", "create", "group0", "host0"), "the creation")
+    cluster.run_admin_command("group", "delete", "group0", yes=True)
+    wait_until(lambda: not cluster.run_admin_command("group", "list")["groups"], "the deletion")
+    cluster.run_admin_command("group", "create", "other", "host0")
+    wait_until(lambda: cluster.run_admin_command("bookmark", "create", "other", "first"), "a point")
+
+
 def test_volume_that_is_renamed_in_the_inventory_is_installed_once(deployment):
     deployment.install_machine("db1")
     generate_files(deployment.directory, INVENTORY.replace('name = "data"', 'name = "orders"'))
