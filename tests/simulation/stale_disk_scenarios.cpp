@@ -129,12 +129,15 @@ Task<std::optional<Image>> read_served_volumes(Simulation& simulation) {
   co_return image ? std::optional(std::move(*image)) : std::nullopt;
 }
 
-// A failed-over stream whose disks precede its checkpoint waits for this.
-Task<> declare_awaited_copies_lost(Simulation& simulation) {
+// A failed-over stream whose disks precede its checkpoint waits for this. It sets `repetition` once a result has told
+// the operator that the failover is repeated.
+Task<> declare_awaited_copies_lost(Simulation& simulation, Promise<bool> repetition = {}) {
   while (true) {
     co_await simulation.sleep(5s);
     for (const Node* node : simulation.deployment.list_appliances(Site::kRecovery)) {
-      std::ignore = co_await simulation.deployment.execute("copy.declare_lost", {{"appliance", node->get_name()}});
+      const Json arguments = {{"appliance", node->get_name()}};
+      const Result<Json> result = co_await simulation.deployment.execute("copy.declare_lost", arguments);
+      if (result && result->dump().contains("fails over again")) repetition.set_value(true);
     }
   }
 }
@@ -194,7 +197,8 @@ Task<> lose_failover_target(Simulation& simulation) {
   simulation.checker.set_history(1, nullptr);
   simulation.overwritten_volumes = simulation.protected_volumes;
   TaskScope scope;
-  scope.spawn(declare_awaited_copies_lost(simulation));
+  const Promise<bool> repetition;
+  scope.spawn(declare_awaited_copies_lost(simulation, repetition));
   const bool awaits_resolution = simulation.random.draw_boolean();
   co_await interrupt_operation(simulation, history, "failover", [&] {
     return awaits_resolution ? deployment.get_coordinator_state().failover().has_first_point()
@@ -202,7 +206,7 @@ Task<> lose_failover_target(Simulation& simulation) {
   });
   co_await simulation.sleep(30s);
   const std::optional<Image> served = co_await read_served_volumes(simulation);
-  if (served && deployment.get_spec().generation() == 1) {
+  if (served && (deployment.get_spec().generation() == 1 || !repetition.has_value())) {
     check_content(*served, history.lost_content, "the interrupted failover");
   } else if (served) {
     // The failover had finished, so `copy declare-lost` has repeated it, to the last point that the old disks have.
