@@ -17,10 +17,10 @@ I had seen both cases while designing the repair, and misjudged the first as imp
 
 `restored_source_etcd_ignores_mode` failed once in 12 runs of the repaired build: the group became asynchronous, with health `ok`. That run's logs were not kept, so the
 cause is from reading. If the mirror loads the restored etcd while an exchange is in flight, the reply has no specification. The repair then paired the recovery
-site's mode revision with the mode of the old specification. It now waits for the next exchange. No test forces this order.
+site's mode revision with the mode of the old specification. It now waits for the next exchange. The scenario `etcd_restore_during_exchange` forces this order: 8 of 8 seeds end in `async` without the fix.
 
 ## A fourth: a reused assignment version
 
 In 9 of 32 further runs of that script, a host never began its session, and writes waited. The repair had got the same etcd revision as the lost change, so the host
 took the assignment for one that it had. A host with the current version and an older mode revision now attaches again. Then 20 of 20 runs ended in `sync`.
-No test forces this order either.
+The scenario `reused_assignment_version` builds that state: 8 of 8 seeds stay `sync_pending` without the fix.

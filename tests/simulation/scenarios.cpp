@@ -23,6 +23,7 @@
 #include "simulation/rebuild_scenario.h"
 #include "simulation/replacement_scenarios.h"
 #include "simulation/retention_scenario.h"
+#include "simulation/source_etcd_scenarios.h"
 #include "simulation/stale_disk_scenarios.h"
 #include "simulation/stale_volume_scenario.h"
 #include "simulation/synchronous_floor_scenario.h"
@@ -310,6 +311,8 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"excluded_tail", configure_excluded_tail, exclude_host_without_copy},
     {"synchronous_floor", configure_synchronous_floor, fail_over_with_returned_host},
     {"late_write_stop", configure_late_write_stop, start_host_before_write_stop},
+    {"etcd_restore_during_exchange", configure_restored_mode, restore_etcd_during_exchange},
+    {"reused_assignment_version", configure_restored_mode, reuse_assignment_version},
     {"lost_write_stop_vote", configure_lost_write_stop_vote, lose_write_stop_vote},
     {"late_retry", keep_settings, repeat_deleted_creations},
     {"late_command", configure_late_commands, delay_commands},
