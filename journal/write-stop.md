@@ -16,9 +16,8 @@ wrong message.
 | The source site votes, and may abort until it has voted (kept) | One more WAN round trip and etcd transaction. The timeout only decides when to abort. |
 
 As in any two-phase commit, a cut between the vote and the decision blocks the hosts. That interval is about one round trip,
-where it was the whole drain. Only the source site knows whether it has voted, so its status says whether the hosts will resume. A
-command that releases them there was not built: after a decision to fail over, both sites would accept writes. The remedies are the
-link, or an unplanned failover, which has every drained write. The scenario `lost_write_stop_vote` checks both.
+where it was the whole drain. Only the source site knows whether it has voted, so its status says whether the hosts will resume. Version
+0.5.0 [ends that block too](bugs/lost_write_stop_decision.md): by itself for a rollback, and on the operator's command for a planned failover.
 
 `volume grow` had the same shape: the recovery site committed a size before the host had agreed. The host now extends its file,
 or checks its device, first. A command that fails after that leaves a longer file, and the volume keeps its size.

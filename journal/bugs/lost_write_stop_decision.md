@@ -1,31 +1,47 @@
-# Open: a link cut between the vote and the decision blocks production
+# A link cut between the vote and the decision blocked production
 
 Known since the design of the write stop.
 
 ## Symptom
 
-The link is cut just after the source site has confirmed the write stop of a planned failover or a rollback. The hosts block
-their clients until the link returns, or until an unplanned failover serves the volumes at the recovery site. No write is
-lost. The scenario `lost_write_stop_vote` shows it.
+The link is cut just after the source site has confirmed the write stop of a planned failover or a rollback. The hosts blocked
+their clients until the link returned, and no command released them. No write was lost.
 
 ## Cause
 
-The source site has [promised not to resume](../write-stop.md), and the decision is at the recovery site.
+The source site had [promised not to resume](../write-stop.md), and the decision was at the recovery site.
 
-## Analysis
+## Fix
 
-**A planned failover has no safe release.** The source site has received the same messages whether the recovery site has
-failed over or has cancelled. If it resumes in one case, it resumes in both, and then both sites accept writes after a
-failover that has reported no loss. A further round of messages only moves that interval.
+**A rollback is decided when the source site stores `PHASE_OVERWRITE`**, because no host overwrites before that. Until then the source
+site aborts after 10 s without contact, also after its vote. The recovery site cancels a rollback in that phase when a report shows
+the abort, and a second `ConfirmWriteStop` has ruled out a delayed report.
 
-**A rollback has one, which is not built.** Its overwrite starts only when the source site stores the specification with
-`PHASE_OVERWRITE`, so that transaction can be the decision, and the source site can abort until then. That needs three more
-changes. The recovery site must cancel a rollback in that phase, with its floor and the state of a partial rollback. The
-hosts must restore the abort in an emptied source etcd for that phase too, or they would overwrite writes that the undo
-bookmark lacks. And a source etcd from a backup must not abort a rollback that has begun to overwrite. A mistake in any of
-them loses data, where the present behaviour loses time. Once a host has overwritten a block, the volumes must stay closed in
-any case.
+A restored or emptied source etcd needs four rules:
 
-## Test
+| Risk | Rule |
+|---|---|
+| etcd has lost the abort, and the hosts would overwrite writes that the undo bookmark lacks | A host keeps its record of the abort against older specifications. An assignment for that host omits the rollback, and its attachment stores the abort again. |
+| etcd has `PHASE_PREPARE` of a rollback that is overwriting | There is no abort while a host reports a later specification. |
+| etcd has the abort of an earlier workflow | An abort names its rollback, and cancels no other that is overwriting. |
+| Some hosts have overwritten all the same | Their volumes are refused, as after any abandoned rollback. |
 
-`test_write_stop.py::test_source_site_resumes_production_if_the_link_is_cut_after_its_vote`, which is expected to fail.
+**A planned failover has no safe automatic release.** The source site has received the same messages whether the recovery site has
+failed over or has cancelled, and a further round of messages only moves that interval. The operator can see both sites, so
+`group unblock` aborts on their word. If they are wrong, the result is that of an unplanned failover across a cut link: the hosts are
+fenced when the link returns, and the failback saves their writes.
+
+## Limit
+
+A synchronous `rollback --volume` is not aborted after the vote. A failover before the recovery site has learned of the abort would undo
+that rollback, and with it the later writes to those volumes. Only the named volumes stay closed, as they do during the overwrite that
+begins one round trip later.
+
+## Tests
+
+`test_write_stop.py`, and the scenario `lost_write_stop_vote`, which also restores or empties the source etcd after the abort. Without the
+first rule, 3 of its first 60 seeds overwrite production.
+
+## Cost
+
+One more admin operation. A rollback that is cancelled in this way leaves its undo bookmark.

@@ -82,6 +82,13 @@ Output create_verify_output(const Json& result) {
   return {result, format_result(result), result.value("ok", false) ? 0 : 1};
 }
 
+Task<Result<std::string>> describe_unblocking_loss(AdminClient& /*client*/, Json& arguments) {
+  co_return fmt::format(
+      "The hosts of group {} will accept writes again. If the recovery site has failed over, both sites accept writes "
+      "until the link returns, and a failback moves those of the hosts to a salvage image.",
+      arguments.value("group", ""));
+}
+
 Task<Result<std::string>> describe_deletion_loss(AdminClient& /*client*/, Json& arguments) {
   co_return fmt::format(
       "This deletes group {} at the recovery site: its replica, all points, bookmarks, test images and salvage images. "
@@ -166,6 +173,12 @@ std::vector<OperationCommand> list_group_definitions() {
        .examples = {"tidemark group set-mode db sync", "tidemark group set-mode db async --stopped-host db2"},
        .shows_progress = true,
        .create_output = create_status_output},
+      {.operation = "group.unblock",
+       .description = "Use it while the link is down, after `group status --site recovery` has shown that the group is "
+                      "not failed over and the failover has been cancelled.",
+       .parameters = {group},
+       .examples = {"tidemark group unblock db"},
+       .describe_loss = describe_unblocking_loss},
       {.operation = "verify",
        .description = "Works while the volumes are in use. After a mismatch it exits with 1, holds the copies' content "
                       "for 24h as a bookmark, and replaces the differing blocks with production's.",

@@ -30,6 +30,8 @@ constexpr auto kOperations = std::to_array<AdminOperation>({
     {"group.resume", "POST", "/v1/groups/{group}/resume", kRecovery, kCoordinator, "", "Resume replication"},
     {"group.set_mode", "POST", "/v1/groups/{group}/mode", kSource, kCoordinator,
      "mode stopped_hosts[]? timeout? operation_id?", "Switch between synchronous and asynchronous mode"},
+    {"group.unblock", "POST", "/v1/groups/{group}/unblock", kSource, kCoordinator, "operation_id?",
+     "Resume production that an interrupted planned failover blocks", kDestructive},
     {"volume.add", "POST", "/v1/groups/{group}/volumes", kRecovery, kCoordinator, "volumes[]",
      "Add volumes and wait until they are protected"},
     {"volume.grow", "POST", "/v1/groups/{group}/volumes/{volume}/grow", kRecovery, kCoordinator, "size",

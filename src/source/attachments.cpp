@@ -19,11 +19,15 @@ uint64_t get_assignment_version(const SourceGroupState& state) {
   return std::max(state.get_spec().revision, state.get_ordering().revision);
 }
 
-pb::Assignment build_assignment(const SourceGroupState& state, const std::string& host) {
+pb::Assignment build_assignment(const SourceGroupState& state, const std::string& host,
+                                const pb::KnownOrdering& known) {
   const auto ordering = state.get_ordering();
+  // A host that has resumed production must not receive the rollback before etcd has the abort again.
+  pb::OrderingRecord repaired_ordering = *ordering;
+  restore_lost_abort(repaired_ordering, *state.get_spec(), known);
   pb::Assignment assignment;
   assignment.set_version(get_assignment_version(state));
-  *assignment.mutable_spec() = get_effective_spec(state);
+  *assignment.mutable_spec() = get_effective_spec(repaired_ordering, *state.get_spec());
   *assignment.mutable_foreign_stream_ids() = list_foreign_stream_ids(assignment.spec(), host);
   erase_elements(*assignment.mutable_spec()->mutable_streams(),
                  [&](const auto& stream) { return stream.host() != host; });
@@ -35,7 +39,7 @@ pb::Assignment build_assignment(const SourceGroupState& state, const std::string
   assignment.set_term_id(ordering->term_id());
   assignment.set_is_self_sequenced(ordering->sequencer_host() == host);
   assignment.set_restart_count(ordering->restart_count());
-  assignment.set_is_write_stop_aborted(ordering->write_stop() == pb::OrderingRecord::WRITE_STOP_ABORTED);
+  assignment.set_is_write_stop_aborted(is_write_stop_aborted(repaired_ordering, *state.get_spec()));
   return assignment;
 }
 
@@ -143,7 +147,7 @@ Task<ReplyResult<pb::AttachHost>> attach_host(SourceGroupState& state, std::shar
   spdlog::info("host_attached group={} host={} epoch={}", request.group(), host, attachment.epoch());
   pb::AttachHost::Reply reply;
   reply.set_epoch(attachment.epoch());
-  *reply.mutable_assignment() = build_assignment(state, host);
+  *reply.mutable_assignment() = build_assignment(state, host, request.known_ordering());
   co_return reply;
 }
 
@@ -176,7 +180,7 @@ Task<ReplyResult<pb::SyncHost>> sync_host(SourceGroupState& state, std::shared_p
   CO_RETURN_IF_ERROR(check_epoch(state, host, request.epoch()));
   pb::SyncHost::Reply reply;
   reply.set_reply_time_us(runtime.get_monotonic_time().time_since_epoch().count());
-  if (has_new_assignment()) *reply.mutable_assignment() = build_assignment(state, host);
+  if (has_new_assignment()) *reply.mutable_assignment() = build_assignment(state, host, request.known_ordering());
   if (state.recovery_report && state.recovery_report->has_latest_point()) {
     *reply.mutable_latest_point() = state.recovery_report->latest_point().gsn();
   }

@@ -3,6 +3,7 @@
 #include "control/command_log.h"
 #include "protocol/group_spec.h"
 #include "source/source_keys.h"
+#include "source/write_stop.h"
 
 namespace tidemark {
 namespace {
@@ -110,7 +111,7 @@ pb::SourceReport SourceGroupState::build_report() const {
   report.set_session_revision(ordering->session_revision());
   report.set_awaits_sessions(ordering->awaits_sessions());
   if (const Status status = context.heartbeat.check_writable(); !status) report.set_etcd_error(status.error().message);
-  report.set_has_aborted_write_stop(ordering->write_stop() == pb::OrderingRecord::WRITE_STOP_ABORTED);
+  report.set_has_aborted_write_stop(is_write_stop_aborted(*ordering, *get_spec()));
   report.set_sequencer(ordering->sequencer_host().empty() ? context.config.name : ordering->sequencer_host());
   for (const std::string& name : list_active_hosts(*get_spec())) {
     pb::SourceReport::Host& host = *report.add_hosts();

@@ -32,10 +32,7 @@ bool repair_ordering(pb::OrderingRecord& ordering, const pb::GroupSpec& spec, co
     ordering.set_restart_count(known.restart_count());
     revoke_detachments(ordering);
   }
-  const bool has_lost_abort = known.aborted_spec_revision() > ordering.write_stop_end_revision() &&
-                              requests_write_stop(spec) &&
-                              ordering.write_stop() == pb::OrderingRecord::WRITE_STOP_UNDECIDED;
-  if (has_lost_abort) ordering.set_write_stop(pb::OrderingRecord::WRITE_STOP_ABORTED);
+  const bool has_lost_abort = restore_lost_abort(ordering, spec, known);
   return has_lost_mode || has_lost_restart || has_lost_abort;
 }
 

@@ -79,6 +79,9 @@ void SourceService::add_admin_handlers() {
   add_handler("group.status",
               [](SourceCoordinator& coordinator, const AdminRequest&) { return coordinator.get_status(); });
   add_handler("group.set_mode", std::mem_fn(&SourceCoordinator::set_mode));
+  add_handler("group.unblock", [](SourceCoordinator& coordinator, const AdminRequest& request) {
+    return unblock_hosts(coordinator.get_state(), request);
+  });
   add_handler("verify", [](SourceCoordinator& coordinator, const AdminRequest& request) {
     return verify_group(coordinator.get_state(), request);
   });

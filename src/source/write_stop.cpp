@@ -1,5 +1,7 @@
 #include "source/write_stop.h"
 
+#include "base/log.h"
+#include "control/command_log.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark {
@@ -10,36 +12,62 @@ constexpr Duration kReportedSilence = 1500ms;
 
 using WriteStop = pb::OrderingRecord::WriteStop;
 
-bool is_preparing_rollback(const pb::GroupSpec& spec) {
-  return spec.has_restore() && spec.restore().kind() == pb::Restore::KIND_ROLLBACK &&
-         spec.restore().phase() == pb::Restore::PHASE_PREPARE;
+bool has_rollback(const pb::GroupSpec& spec) {
+  return spec.has_restore() && spec.restore().kind() == pb::Restore::KIND_ROLLBACK;
+}
+
+bool is_overwriting(const pb::GroupSpec& spec) {
+  return has_rollback(spec) && spec.restore().phase() != pb::Restore::PHASE_PREPARE;
+}
+
+bool requests_write_stop(const pb::GroupSpec& spec) { return spec.is_quiesced() || has_rollback(spec); }
+
+// Requires a specification that requests the stop.
+bool may_abort_write_stop(const SourceGroupState& state) {
+  const auto spec = state.get_spec();
+  const WriteStop current = state.get_ordering()->write_stop();
+  // A restored etcd can have PHASE_PREPARE of a rollback that the hosts have continued.
+  const auto has_later_spec = [&](const auto& entry) { return entry.second.report.spec_revision() > spec->revision(); };
+  return (current == pb::OrderingRecord::WRITE_STOP_UNDECIDED || current == pb::OrderingRecord::WRITE_STOP_PREPARED) &&
+         !is_overwriting(*spec) && std::ranges::none_of(state.sessions, has_later_spec);
 }
 
 WriteStop choose_next_state(const SourceGroupState& state) {
   if (!requests_write_stop(*state.get_spec())) return pb::OrderingRecord::WRITE_STOP_UNDECIDED;
-  const WriteStop current = state.get_ordering()->write_stop();
   const bool has_timed_out =
       state.context.runtime.get_monotonic_time() - state.recovery_report_time > kWriteStopTimeout;
-  return current == pb::OrderingRecord::WRITE_STOP_UNDECIDED && has_timed_out ? pb::OrderingRecord::WRITE_STOP_ABORTED
-                                                                              : current;
+  return has_timed_out && may_abort_write_stop(state) ? pb::OrderingRecord::WRITE_STOP_ABORTED
+                                                      : state.get_ordering()->write_stop();
+}
+
+// Until the recovery site has learned of an abort, its failover would undo a synchronous rollback of some volumes, and
+// with it their later writes; see coordinator/workflows/partial_rollback.h. So that kind is not aborted after the vote.
+WriteStop choose_vote(const SourceGroupState& state) {
+  const auto spec = state.get_spec();
+  const bool is_revocable =
+      has_rollback(*spec) && (spec->restore().volume_ids().empty() || state.get_ordering()->mode() == pb::MODE_ASYNC);
+  return is_revocable ? pb::OrderingRecord::WRITE_STOP_PREPARED : pb::OrderingRecord::WRITE_STOP_CONFIRMED;
+}
+
+void set_write_stop(pb::OrderingRecord& ordering, const pb::GroupSpec& spec, WriteStop write_stop) {
+  ordering.set_write_stop(write_stop);
+  ordering.set_aborted_restore_id(write_stop == pb::OrderingRecord::WRITE_STOP_ABORTED ? spec.restore().id() : 0);
+  if (write_stop == pb::OrderingRecord::WRITE_STOP_UNDECIDED) ordering.set_write_stop_end_revision(spec.revision());
 }
 
 // Requires the ordering mutex.
-Task<Status> commit_state(SourceGroupState& state, WriteStop write_stop) {
+Transaction make_transition(const SourceGroupState& state, WriteStop write_stop) {
   const auto stored = state.get_ordering();
   pb::OrderingRecord ordering = *stored;
-  ordering.set_write_stop(write_stop);
-  if (write_stop == pb::OrderingRecord::WRITE_STOP_UNDECIDED) {
-    ordering.set_write_stop_end_revision(state.get_spec()->revision());
-  }
-  return state.commit({{stored.get_condition(), state.get_spec().get_condition()}, {make_put(stored.key, ordering)}});
+  set_write_stop(ordering, *state.get_spec(), write_stop);
+  return {{stored.get_condition(), state.get_spec().get_condition()}, {make_put(stored.key, ordering)}};
 }
 
 Task<> advance_state(SourceGroupState& state) {
   const auto lock = co_await state.ordering_mutex.acquire();
   const WriteStop next = choose_next_state(state);
   if (next == state.get_ordering()->write_stop()) co_return;
-  if (!co_await commit_state(state, next) || next != pb::OrderingRecord::WRITE_STOP_ABORTED) co_return;
+  if (!co_await state.commit(make_transition(state, next)) || next != pb::OrderingRecord::WRITE_STOP_ABORTED) co_return;
   TIDEMARK_PROBE("write_stop_aborted");
   state.context.events.record_event(
       state.leadership.group, "production_resumed",
@@ -49,40 +77,78 @@ Task<> advance_state(SourceGroupState& state) {
 
 }  // namespace
 
-bool requests_write_stop(const pb::GroupSpec& spec) { return spec.is_quiesced() || is_preparing_rollback(spec); }
+// A restored etcd can have the abort of an earlier workflow. That cancels a rollback only before it overwrites.
+bool is_write_stop_aborted(const pb::OrderingRecord& ordering, const pb::GroupSpec& spec) {
+  return ordering.write_stop() == pb::OrderingRecord::WRITE_STOP_ABORTED &&
+         (!is_overwriting(spec) || ordering.aborted_restore_id() == spec.restore().id());
+}
+
+bool restore_lost_abort(pb::OrderingRecord& ordering, const pb::GroupSpec& spec, const pb::KnownOrdering& known) {
+  if (known.aborted_spec_revision() <= ordering.write_stop_end_revision() || !requests_write_stop(spec) ||
+      ordering.write_stop() == pb::OrderingRecord::WRITE_STOP_CONFIRMED || is_write_stop_aborted(ordering, spec))
+    return false;
+  set_write_stop(ordering, spec, pb::OrderingRecord::WRITE_STOP_ABORTED);
+  return true;
+}
+
+pb::GroupSpec get_effective_spec(const pb::OrderingRecord& ordering, pb::GroupSpec spec) {
+  if (!is_write_stop_aborted(ordering, spec)) return spec;
+  spec.clear_is_quiesced();
+  if (has_rollback(spec)) spec.clear_restore();
+  return spec;
+}
 
 pb::GroupSpec get_effective_spec(const SourceGroupState& state) {
-  pb::GroupSpec spec = *state.get_spec();
-  if (state.get_ordering()->write_stop() != pb::OrderingRecord::WRITE_STOP_ABORTED) return spec;
-  spec.clear_is_quiesced();
-  if (is_preparing_rollback(spec)) spec.clear_restore();
-  return spec;
+  return get_effective_spec(*state.get_ordering(), *state.get_spec());
 }
 
 Task<ReplyResult<pb::ConfirmWriteStop>> confirm_write_stop(SourceGroupState& state, pb::ConfirmWriteStop request) {
   const auto lock = co_await state.ordering_mutex.acquire();
-  if (state.get_spec()->revision() < request.spec_revision() || !requests_write_stop(*state.get_spec())) {
+  const auto spec = state.get_spec();
+  if (spec->revision() < request.spec_revision() || !requests_write_stop(*spec)) {
     co_return make_error(ErrorCode::kUnavailable, "the source site lacks spec_revision={}", request.spec_revision());
   }
   pb::ConfirmWriteStop::Reply reply;
-  reply.set_is_confirmed(state.get_ordering()->write_stop() != pb::OrderingRecord::WRITE_STOP_ABORTED);
-  if (reply.is_confirmed()) CO_RETURN_IF_ERROR(co_await commit_state(state, pb::OrderingRecord::WRITE_STOP_CONFIRMED));
+  reply.set_is_confirmed(!is_write_stop_aborted(*state.get_ordering(), *spec));
+  if (!reply.is_confirmed()) co_return reply;
+  CO_RETURN_IF_ERROR(co_await state.commit(make_transition(state, choose_vote(state))));
+  spdlog::info("write_stop_confirmed group={} spec_revision={}", spec->name(), spec->revision());
   co_return reply;
+}
+
+Task<Result<Json>> unblock_hosts(SourceGroupState& state, AdminRequest request) {
+  const Json result{{"group", state.leadership.group}};
+  const auto lock = co_await state.ordering_mutex.acquire();
+  if (CommandLog(state.context.mirror, state.leadership.group).contains_command(request)) co_return result;
+  if (!get_effective_spec(state).is_quiesced()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "no planned failover blocks the hosts of group={0}; see `group status {0} --site source`",
+                         state.leadership.group);
+  }
+  CO_RETURN_IF_ERROR(
+      co_await state.commit_command(request, make_transition(state, pb::OrderingRecord::WRITE_STOP_ABORTED)));
+  state.context.events.record_event(state.leadership.group, "production_resumed",
+                                    "`group unblock` has ended the write stop of a planned failover");
+  co_return result;
 }
 
 std::string describe_blocked_hosts(const SourceGroupState& state) {
   if (state.context.runtime.get_monotonic_time() - state.recovery_report_time < kReportedSilence) return "";
   const pb::GroupSpec spec = get_effective_spec(state);
-  if (!state.is_source_serving() || (!spec.is_quiesced() && !spec.has_restore())) return "";
+  if (!state.is_source_serving() || !requests_write_stop(spec)) return "";
   const std::string_view workflow = spec.is_quiesced() ? "planned failover" : "rollback";
-  if (requests_write_stop(spec) && state.get_ordering()->write_stop() == pb::OrderingRecord::WRITE_STOP_UNDECIDED) {
+  if (may_abort_write_stop(state)) {
     return fmt::format("the hosts block clients for a {}, and resume after {} without contact with the recovery site",
                        workflow, format_duration(kWriteStopTimeout));
   }
+  const std::string unblock_remedy =
+      spec.is_quiesced()
+          ? fmt::format("; if that site has not failed over, `group unblock {}` resumes production", spec.name())
+          : "";
   return fmt::format(
       "the hosts block clients until the link returns, because only the recovery site knows the outcome of the {}; "
-      "restore the link, or run `failover {}` and use the volumes at the recovery site",
-      workflow, spec.name());
+      "restore the link, or run `failover {}` and use the volumes at the recovery site{}",
+      workflow, spec.name(), unblock_remedy);
 }
 
 Task<> maintain_write_stop(SourceGroupState& state) {

@@ -102,6 +102,7 @@ void GroupMember::adopt_volume(LocalVolume& volume) {
   }
   context_.restored_volume_ids = list_restored_volume_ids({&record_, &stored_record_});
   find_or_create_stream(volume.get_state().stream_id()).add_volume(volume);
+  disk_set_id_ = host_.runtime.generate_random();
   has_changed_volumes_ = true;
   on_report_change_();
 }
@@ -131,7 +132,6 @@ void GroupMember::detach_volume(LocalVolume& volume) {
   // What a restore has found out about the previous file does not apply to the next one.
   restore_round_.reset();
   failback_states_.erase(volume.membership->id);
-  discardable_volume_ids_.erase(volume.membership->id);
   streams_.at(volume.membership->writer.get_stream_id())->detach_volume(*volume.membership);
   has_changed_volumes_ = true;
 }
@@ -203,7 +203,9 @@ void GroupMember::update_ordering(const pb::Assignment& assignment) {
     record_.set_session_revision(assignment.session_revision());
   }
   record_.set_restart_count(std::max(record_.restart_count(), assignment.restart_count()));
-  record_.set_aborted_spec_revision(assignment.is_write_stop_aborted() ? assignment.spec().revision() : 0);
+  // An older specification is from a restored etcd, which needs this record to repeat the abort.
+  if (assignment.spec().revision() >= record_.aborted_spec_revision())
+    record_.set_aborted_spec_revision(assignment.is_write_stop_aborted() ? assignment.spec().revision() : 0);
   record_.set_is_detached(false);
 }
 
@@ -409,12 +411,9 @@ void GroupMember::update_restore_intent(const pb::GroupSpec& spec) {
     restore_start_time_ = host_.runtime.get_monotonic_time();
     restore_progress_ = {};
   }
-  const bool is_discarding =
-      spec.restore().discards_unsaved_content() &&
-      (spec.restore().phase() == pb::Restore::PHASE_PREPARE || spec.restore().phase() == pb::Restore::PHASE_SAVE);
-  for (const StreamVolume* member : list_volumes()) {
-    if (!is_discarding) discardable_volume_ids_.insert(member->id);
-    if (is_discarding) failback_states_[member->id].is_discardable = discardable_volume_ids_.contains(member->id);
+  if (restore.discards_unsaved_content()) {
+    const bool is_discardable = std::ranges::count(restore.discarded_disk_set_ids(), disk_set_id_) != 0;
+    for (const StreamVolume* member : list_volumes()) failback_states_[member->id].is_discardable = is_discardable;
   }
   restore_ = restore;
   restore_refusal_ = restore.id() == 0 ? "" : find_restore_refusal(restore);
@@ -466,6 +465,7 @@ pb::HostReport GroupMember::build_report() {
   pb::HostReport report;
   report.set_spec_revision(reported_spec_revision_);
   report.set_mode_revision(applied_mode_revision_);
+  report.set_disk_set_id(disk_set_id_);
   const MonotonicTime now = host_.runtime.get_monotonic_time();
   MonotonicTime oldest_write_time = context_.lag.get_oldest_write_time().value_or(now);
   for (Stream* stream : list_streams()) {

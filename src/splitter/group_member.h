@@ -104,7 +104,7 @@ class GroupMember {
   std::string restore_refusal_;
   CopyProgress restore_progress_;
   FailbackStates failback_states_;
-  std::set<VolumeId> discardable_volume_ids_;  // Open since an assignment without Restore.discards_unsaved_content.
+  uint64_t disk_set_id_ = host_.runtime.generate_random();  // See pb::HostReport.
   std::optional<RestoreRound> restore_round_;
   TaskScope store_retries_;
   TaskScope tasks_;

@@ -1,6 +1,8 @@
 #include "simulation/workflow_scenarios.h"
 
+#include "protocol/group_spec.h"
 #include "simulation/faults.h"
+#include "simulation/workflows.h"
 
 namespace tidemark::simulation {
 namespace {
@@ -28,6 +30,60 @@ Task<> check_status_reason(Simulation& simulation, Site site, std::string expect
 Task<> run_planned_failover(Simulation& simulation) {
   const Json arguments = {{"planned", "true"}};
   co_await simulation.deployment.execute_until_success("failover", arguments);
+}
+
+Task<> write_without_link(Simulation& simulation) {
+  co_await set_mode(simulation, false);
+  simulation.workload->resume();
+  co_await simulation.workload->write_every_volume();
+  co_await simulation.workload->pause();
+}
+
+Task<> attempt_rollback(Simulation& simulation, Gsn point) {
+  const Json arguments = {{"at", format_gsn(point)}};
+  const Result<Json> result = co_await simulation.deployment.execute("rollback", arguments);
+  TIDEMARK_CHECK(!result, "the rollback has succeeded after production resumed: {}", result->dump());
+}
+
+// The link is cut after the source site's vote. The recovery site may have begun to overwrite, as far as it knows.
+Task<> lose_rollback_decision(Simulation& simulation, Gsn point) {
+  Deployment& deployment = simulation.deployment;
+  SimulatedEtcd& etcd = deployment.get_etcd(Site::kSource);
+  simulation.may_requests_fail = true;
+  simulation.workload->disconnect_permanently();
+  std::vector<StoreSnapshot> backups{{.revision = 1}, etcd.read_prefix("")};
+  std::optional<CallDelay> votes(
+      std::in_place, deployment.get_calls(),
+      CallPattern{.method_id = get_method_id<pb::ConfirmWriteStop>(), .phase = CallPhase::kReply});
+  TaskScope workflow;
+  workflow.spawn(attempt_rollback(simulation, point));
+  while (votes->get_held_count() == 0) co_await simulation.sleep(1ms);
+  backups.push_back(etcd.read_prefix(""));
+  std::optional<CallDelay> specs(
+      std::in_place, deployment.get_calls(),
+      CallPattern{.method_id = get_method_id<pb::ExchangeGroupState>(), .phase = CallPhase::kReply});
+  if (simulation.random.draw_boolean(0.8)) {
+    votes.reset();
+    while (deployment.get_spec().restore().phase() != pb::Restore::PHASE_OVERWRITE) co_await simulation.sleep(1ms);
+  }
+  UndoGuard partition = partition_network(simulation, "source", "recovery");
+  co_await simulation.sleep(kWriteStopTimeout + 3s);
+  simulation.create_production_workload();
+  co_await write_without_link(simulation);
+  const Image production = simulation.read_production();
+
+  if (simulation.random.draw_boolean()) {
+    simulation.has_lost_etcd = true;
+    etcd.restore_data(simulation.random.draw_element(backups));
+    co_await simulation.sleep_up_to(15s);
+  }
+  votes.reset();
+  specs.reset();
+  partition.reset();
+  co_await workflow.wait_until_empty();
+  while (deployment.get_spec().has_restore()) co_await simulation.sleep(kRetryInterval);
+  co_await simulation.create_bookmark();
+  TIDEMARK_CHECK(simulation.read_production() == production, "the cancelled rollback has changed production");
 }
 
 }  // namespace
@@ -105,19 +161,23 @@ Task<> lose_write_stop_vote(Simulation& simulation) {
   co_await simulation.workload->pause();
   const Image production = simulation.read_production();
 
+  if (simulation.random.draw_boolean()) co_return co_await lose_rollback_decision(simulation, point);
+
   CallDelay votes(deployment.get_calls(),
                   {.method_id = get_method_id<pb::ConfirmWriteStop>(), .phase = CallPhase::kReply});
   TaskScope workflow;
-  workflow.spawn(simulation.random.draw_boolean()
-                     ? run_cancelled_workflow(simulation, "rollback", {{"at", format_gsn(point)}})
-                     : run_cancelled_workflow(simulation, "failover", {{"planned", "true"}}));
+  workflow.spawn(run_cancelled_workflow(simulation, "failover", {{"planned", "true"}}));
   while (votes.get_held_count() == 0) co_await simulation.sleep(1ms);
   UndoGuard partition = partition_network(simulation, "source", "recovery");
   co_await workflow.wait_until_empty();
   co_await check_status_reason(simulation, Site::kRecovery, "may block clients");
   co_await check_status_reason(simulation, Site::kSource, "block clients until the link returns");
 
-  if (simulation.random.draw_boolean()) {
+  if (simulation.random.draw_boolean(0.7)) {
+    if (simulation.random.draw_boolean()) {
+      co_await deployment.execute_until_success("group.unblock");
+      co_await write_without_link(simulation);
+    }
     partition.reset();
     co_await deployment.wait_for_status(
         Site::kRecovery, [](const Json& status) { return !status.at("reasons").dump().contains("block clients"); });

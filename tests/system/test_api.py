@@ -87,6 +87,7 @@ def call_management_operations(cluster, api):
     api.call_operation("volume.accept", 409, group="group0", volume="host0-vol0", keep="recovery")
     api.call_operation("volume.remove", group="group0", volume="host0-vol1")
     api.call_operation("volume.add", 404, group="group0", volumes=["host0:missing"])
+    api.call_operation("group.unblock", 409, group="group0")
     api.call_operation("copy.declare_lost", 409, group="group0", appliance="recovery1")
     api.call_operation("appliance.drain", appliance="source1", site="source")
     api.call_operation("appliance.remove", 409, appliance="recovery1")

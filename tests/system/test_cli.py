@@ -69,6 +69,7 @@ def test_destructive_commands_refuse_without_a_terminal(cluster):
         "group update group0 --retention 100ms",
         "volume remove group0 host0-vol0",
         "volume accept group0 host0-vol0 --keep recovery",
+        "group unblock group0",
         "copy declare-lost group0 recovery0",
         "appliance remove recovery0",
     ]:

@@ -92,6 +92,25 @@ def test_discard_option_does_not_apply_to_a_splitter_that_restarts_during_the_co
     assert hash_salvage(cluster, salvage)[VOLUME] == expected_hash
 
 
+def test_discard_option_does_not_apply_to_a_disk_that_is_opened_before_it_arrives(cluster):
+    cluster.fail_over(planned=True)
+    (volume,) = cluster.get_volumes()
+    wait_until(lambda: "group_fenced" in cluster.read_log("host0"), "the fence")
+    cluster.set_link(down=True)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        failback = executor.submit(fail_back, cluster, discard_unreplicated=True)
+        wait_for_restore_phase(cluster, "prepare")
+        cluster.stop_nodes("host0")
+        Path(volume["path"]).write_bytes(os.urandom(4 * MIB))
+        expected_hashes = hash_file(volume)
+        attachment_count = cluster.read_log("host0").count("group_attached")
+        cluster.start_nodes("host0")
+        wait_until(lambda: cluster.read_log("host0").count("group_attached") > attachment_count, "the attachment")
+        cluster.set_link(up=True)
+        (salvage,) = failback.result()["salvages"]
+    assert hash_salvage(cluster, salvage) == expected_hashes
+
+
 def test_discard_option_ends_with_its_cancelled_failback(cluster):
     failover, production_hashes = fail_over_without_last_writes(cluster)
     (volume,) = cluster.get_volumes()

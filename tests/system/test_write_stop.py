@@ -2,17 +2,22 @@
 
 import concurrent.futures
 import os
-import time
 
 import pytest
 
-from harness import CommandError, connect_nbd, wait_until
+from harness import CommandError, connect_nbd, hash_volumes, wait_until
+from harness.restores import fail_back, hash_salvage
 
 MEBIBYTE = 1 << 20
 
 
 def list_source_event_kinds(cluster):
     return [event["kind"] for event in cluster.run_admin_command("event", "list", site="source")["events"]]
+
+
+def has_write_stop(cluster):
+    status = cluster.get_group_status(site="source")
+    return status["state"] == "rolling_back" or "planned failover" in str(status)
 
 
 def find_blocking_reason(cluster):
@@ -29,13 +34,9 @@ def test_source_site_resumes_production_while_the_link_is_down(start_cluster, co
     with connect_nbd(uri) as handle:
         handle.pwrite(os.urandom(16 * MEBIBYTE), 0)
 
-    def is_draining():
-        status = cluster.get_group_status(site="source")
-        return status["state"] == "rolling_back" or "planned failover" in str(status)
-
     with concurrent.futures.ThreadPoolExecutor() as executor:
         workflow = executor.submit(cluster.run_admin_command, command, "group0", yes=True, **options)
-        wait_until(is_draining, "the write stop")
+        wait_until(lambda: has_write_stop(cluster), "the write stop")
         cluster.set_link(down=True)
         with pytest.raises(CommandError, match="was cancelled.*hosts=host0 have not confirmed the cancellation"):
             workflow.result()
@@ -50,23 +51,55 @@ def test_source_site_resumes_production_while_the_link_is_down(start_cluster, co
     assert cluster.hash_point(result.get("undo_bookmark", "latest")) == production_hashes
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="see journal/bugs/lost_write_stop_decision.md")
-def test_source_site_resumes_production_if_the_link_is_cut_after_its_vote(start_cluster):
+def cut_link_after_vote(cluster, executor, command, **options):
+    """Returns the command's future. The recovery site cannot commit its decision before the link is down."""
+    etcd_names = cluster.get_node_names(site="recovery", role="etcd")
+    appliances = cluster.get_node_names(site="source", role="appliance")
+    cluster.suspend_nodes("host0")
+    workflow = executor.submit(cluster.run_admin_command, command, "group0", yes=True, **options)
+    wait_until(lambda: has_write_stop(cluster), "the write stop")
+    cluster.suspend_nodes(*etcd_names)
+    cluster.resume_nodes("host0")
+    wait_until(lambda: any("write_stop_confirmed" in cluster.read_log(name) for name in appliances), "the vote")
+    cluster.set_link(down=True)
+    cluster.resume_nodes(*etcd_names)
+    return workflow
+
+
+def write_production(cluster):
+    """Returns the hashes of production afterwards."""
+    with connect_nbd(cluster.get_volumes()[0]["nbd_uri"]) as handle:
+        handle.pwrite(os.urandom(MEBIBYTE), 0)
+    return cluster.hash_production()
+
+
+def test_rollback_is_cancelled_if_the_link_is_cut_after_the_vote(start_cluster):
     cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB", rtt="4ms")
     point = cluster.create_bookmark()["point"]
-    etcd_names = cluster.get_node_names(site="recovery", role="etcd")
-    cluster.suspend_nodes("host0")
     with concurrent.futures.ThreadPoolExecutor() as executor:
-        executor.submit(cluster.run_admin_command, "rollback", "group0", at=point, yes=True)
-        wait_until(lambda: cluster.get_group_status(site="source")["state"] == "rolling_back", "the write stop")
-        # The vote needs only the source site's etcd, and no status shows it while the link is up.
-        cluster.suspend_nodes(*etcd_names)
-        cluster.resume_nodes("host0")
-        time.sleep(2)
-        cluster.set_link(down=True)
-        cluster.resume_nodes(*etcd_names)
+        rollback = cut_link_after_vote(cluster, executor, "rollback", at=point)
         try:
-            reason = wait_until(lambda: find_blocking_reason(cluster), "the source site's reason")
+            assert "resume after" in wait_until(lambda: find_blocking_reason(cluster), "the source site's reason")
+            wait_until(lambda: "production_resumed" in list_source_event_kinds(cluster), "the source site's decision")
+            production_hashes = wait_until(lambda: write_production(cluster), "the resumption of the host")
         finally:
             cluster.set_link(up=True)
-    assert "resume after" in reason
+        with pytest.raises(CommandError, match="was cancelled"):
+            rollback.result()
+    assert cluster.hash_new_point() == cluster.hash_production() == production_hashes
+
+
+def test_unblock_resumes_production_and_loses_nothing_if_the_group_has_failed_over(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB", rtt="4ms")
+    with pytest.raises(CommandError, match="no planned failover blocks"):
+        cluster.run_admin_command("group", "unblock", "group0", yes=True)
+    drained_hashes = write_production(cluster)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        cut_link_after_vote(cluster, executor, "failover", planned=True)
+        assert "group unblock group0" in wait_until(lambda: find_blocking_reason(cluster), "the source site's reason")
+        cluster.run_admin_command("group", "unblock", "group0", yes=True)
+        production_hashes = write_production(cluster)
+    assert hash_volumes(cluster.fail_over()) == drained_hashes
+    cluster.set_link(up=True)
+    (salvage,) = fail_back(cluster)["salvages"]
+    assert hash_salvage(cluster, salvage) == production_hashes

@@ -17,6 +17,9 @@ namespace {
 
 // The source site may just have been started.
 constexpr Duration kAbsenceTimeout = 30s;
+// A splitter may have started just before a command to discard its disks. Without its report, they are saved.
+constexpr Duration kHostReportDelay = 300ms;
+constexpr Duration kSourceReportTimeout = 2s;
 // The copy rounds end when one leaves less than this to the cutover, or after kMaximumCopyRounds.
 constexpr uint64_t kCutoverBytes = 64 * kMebibyte;
 constexpr int kMaximumCopyRounds = 8;
@@ -69,7 +72,7 @@ pb::Restore::Phase get_copy_phase(const pb::GroupSpec& spec) {
   return spec.restore().cut().overrides().empty() ? pb::Restore::PHASE_COPY : pb::Restore::PHASE_OVERWRITE;
 }
 
-// The operator's consent to discard lasts for this one round. Hosts apply it to the disks that they had open before.
+// The operator's consent to discard lasts for this one round.
 Status add_save_round(GroupContext& group, GroupDraft& draft, bool discards_unsaved_content) {
   change_phase(draft, pb::Restore::PHASE_SAVE);
   pb::Restore& restore = *draft.spec.edit_value().mutable_restore();
@@ -238,6 +241,14 @@ void serve_at_source(GroupDraft& draft) {
   draft.state.edit_value().clear_new_salvage_ids();
 }
 
+// A consent can reach a host late, so it names the disks that the hosts had open before it.
+void record_discarded_disks(const GroupContext& group, pb::Restore& restore) {
+  restore.clear_discarded_disk_set_ids();
+  if (!group.source_report || !restore.discards_unsaved_content()) return;
+  for (const pb::SourceReport::Host& host : group.source_report->hosts())
+    restore.add_discarded_disk_set_ids(host.report().disk_set_id());
+}
+
 // Hosts do not continue a round that they have refused, nor notice a change within one.
 Status reactivate_failback(GroupContext& group, GroupDraft& draft, bool discards_unsaved_content) {
   const pb::Restore restore = draft.spec->restore();
@@ -258,6 +269,11 @@ Status reactivate_failback(GroupContext& group, GroupDraft& draft, bool discards
 Task<Status> begin_failback(GroupContext& group, AdminRequest request) {
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
   const bool discards_unsaved_content = request.has_flag("discard_unreplicated");
+  if (discards_unsaved_content) {
+    const MonotonicTime minimum_report_time = group.runtime.get_monotonic_time() + kHostReportDelay;
+    co_await wait_until(group.runtime, group.changed, kSourceReportTimeout,
+                        [&] { return group.source_report_time > minimum_report_time; });
+  }
   const uint64_t restore_id = group.runtime.generate_random();
   co_return co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
     if (draft.spec->serving_site() == pb::SERVING_SITE_SOURCE) {
@@ -267,7 +283,9 @@ Task<Status> begin_failback(GroupContext& group, AdminRequest request) {
     record_command(draft, request.operation_id);
     if (draft.spec->has_restore()) {
       set_restore_callers(draft, request);
-      return reactivate_failback(group, draft, discards_unsaved_content);
+      RETURN_IF_ERROR(reactivate_failback(group, draft, discards_unsaved_content));
+      record_discarded_disks(group, *draft.spec.edit_value().mutable_restore());
+      return {};
     }
     if (draft.spec->serving_site() == pb::SERVING_SITE_NONE) {
       return make_error(ErrorCode::kFailedPrecondition,
@@ -277,6 +295,7 @@ Task<Status> begin_failback(GroupContext& group, AdminRequest request) {
     ASSIGN_OR_RETURN(const Point point, get_served_point(group));
     add_restore(draft, restore_id, pb::Restore::KIND_FAILBACK, point, list_served_streams(*draft.spec));
     draft.spec.edit_value().mutable_restore()->set_discards_unsaved_content(discards_unsaved_content);
+    record_discarded_disks(group, *draft.spec.edit_value().mutable_restore());
     set_restore_callers(draft, request);
     return {};
   });

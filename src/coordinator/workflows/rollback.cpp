@@ -127,9 +127,14 @@ Status check_host_failures(const GroupContext& group) {
   return {};
 }
 
-// Waits until every host has overwritten its volumes, or suspends the rollback.
+// Waits until every host has overwritten its volumes, or suspends or cancels the rollback.
 Task<Status> finish_overwriting(GroupContext& group) {
-  const Status status = co_await wait_for_restore_round(group, [&] { return check_host_failures(group); });
+  const Status status = co_await wait_for_first(
+      wait_for_restore_round(group, [&] { return check_host_failures(group); }), fail_on_confirmed_abort(group));
+  if (has_error_code(status, ErrorCode::kStaleEpoch)) {
+    TIDEMARK_PROBE("coordinator_overwrite_cancelled");
+    co_return co_await cancel_restore(group, status.error().message);
+  }
   if (!has_error_code(status, ErrorCode::kFailedPrecondition)) co_return status;
   CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
     draft.state.edit_value().mutable_restore()->set_is_suspended(true);

@@ -11,7 +11,8 @@ constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kResumptionTimeout = 3s;
 
 std::unexpected<Error> make_abort_error() {
-  return make_error(ErrorCode::kStaleEpoch, "the source site resumed production after {} without contact",
+  return make_error(ErrorCode::kStaleEpoch,
+                    "the source site resumed production, after {} without contact or by `group unblock`",
                     format_duration(kWriteStopTimeout));
 }
 
@@ -41,6 +42,16 @@ Task<Status> confirm_write_stop(GroupContext& group) {
       co_return make_error(ErrorCode::kTimeout, "the source site did not confirm that writes are stopped ({})",
                            reply.error().message);
     }
+    co_await sleep_for(group.runtime, kRetryDelay);
+  }
+}
+
+Task<Status> fail_on_confirmed_abort(GroupContext& group) {
+  while (true) {
+    std::ignore = co_await fail_on_aborted_write_stop(group);
+    // A delayed report can be about an earlier workflow.
+    const Status status = co_await confirm_write_stop(group);
+    if (has_error_code(status, ErrorCode::kStaleEpoch)) co_return status;
     co_await sleep_for(group.runtime, kRetryDelay);
   }
 }

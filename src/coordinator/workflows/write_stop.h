@@ -8,8 +8,12 @@ namespace tidemark::coordinator {
 // Returns only with kStaleEpoch, once the source site reports that it has aborted the write stop.
 Task<Status> fail_on_aborted_write_stop(GroupContext& group);
 
-// On success, the source site has not aborted the write stop and never will. Otherwise the workflow must be cancelled.
+// On success, the source site has not aborted the write stop. It may still abort a rollback of which no host has begun
+// to overwrite. On failure the workflow must be cancelled.
 Task<Status> confirm_write_stop(GroupContext& group);
+// For a rollback in PHASE_OVERWRITE. Returns only with kStaleEpoch, once it is certain that the source site has
+// aborted.
+Task<Status> fail_on_confirmed_abort(GroupContext& group);
 
 // Call it in the transaction that cancels the workflow.
 void record_write_stop_cancellation(GroupDraft& draft);
