@@ -21,4 +21,5 @@ the replies accumulate after the handler, in the connection's queue.
 
 ## Cost
 
-The bound grows by 64 MiB per appliance. Requests that wait for one stream can delay those of another with the same primary.
+The bound grows by 64 MiB per appliance, and by one request per appliance and group. Requests that wait for one stream can delay
+those of another stream of its group with the same primary.

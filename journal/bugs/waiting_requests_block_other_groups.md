@@ -15,13 +15,18 @@ All exports shared 512 MiB, which 8 connections could fill.
 Each export may have one more request outside that total, from a second budget of the same size. A guarantee per connection was
 rejected, because the connections of one export could use it up.
 
+16 stalled exports with requests of 32 MiB used up both budgets. So each group may have one more request outside both. A fixed bound
+cannot give that guarantee, because any number of groups can stall, and splitting a request would offer points inside one write.
+
+The 64 MiB that an appliance may forward to a primary had the same flaw, and each group now has one request outside those too.
+
 ## Test
 
-`test_resource_limits.py::test_writes_that_wait_for_the_link_leave_memory_for_another_group`.
+`test_resource_limits.py::test_writes_that_wait_for_the_link_leave_memory_for_another_group`;
+`test_group_isolation.py`; `recovery_test`:
+`FitnessTest.WaitingRequestsOfOneGroupDoNotDelayTheForwardingOfAnother`.
 
 ## Cost
 
-The bound is 1 GiB instead of 512 MiB. While the total is used up, other exports serve one large request at a time. 16 stalled
-exports with requests of 32 MiB each still use up both budgets.
-That remains open: `test_incomplete_isolation.py::test_maximum_size_writes_of_stalled_exports_leave_memory_for_another_group` is
-an expected failure. It uses two connections per export; with one, which sent both requests, the other group's write completed.
+The bound is 1 GiB and 32 MiB per group instead of 512 MiB. While the budgets are used up, other groups serve one large request at a
+time.

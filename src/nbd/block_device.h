@@ -34,6 +34,8 @@ class BlockDevice {
   virtual uint64_t get_restore_generation() const = 0;
   // Whether a client can know a later generation than this server does.
   virtual bool may_have_later_generation() const { return false; }
+  // The requests of one group can all wait for the same cause. 0 if the export is in none.
+  virtual uint64_t get_group_id() const { return 0; }
   virtual Task<Result<Buffer>> read(Extent extent) = 0;
   // `data` may be a slice of a receive buffer, which stays allocated while the slice is retained.
   virtual Task<Status> write(uint64_t offset, Buffer data, bool force_unit_access) = 0;

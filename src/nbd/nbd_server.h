@@ -15,7 +15,7 @@ struct NbdServerLimits {
   size_t connection_count = 4096;
   // Requests in progress and unsent replies. At either limit the server stops reading requests.
   uint64_t connection_bytes = 64 * kMebibyte;
-  // Each export can have one more request, from a second budget of this size.
+  // Each export can have one more request, from a second budget of this size. Each group can have one outside both.
   uint64_t total_bytes = 512 * kMebibyte;
   // Busy connections that may have a SocketReader, each with a thread and 4 MiB of read-ahead.
   uint64_t reader_count = 8;

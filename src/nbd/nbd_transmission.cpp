@@ -38,14 +38,6 @@ class StallGuard {
   std::unique_ptr<Timer> timer_;
 };
 
-std::shared_ptr<Semaphore> get_spare_slot(TransmissionContext& context, const std::string& export_name) {
-  std::erase_if(context.spare_slots, [](const auto& entry) { return entry.second.expired(); });
-  std::weak_ptr<Semaphore>& entry = context.spare_slots[export_name];
-  std::shared_ptr<Semaphore> slot = entry.lock();
-  if (!slot) entry = slot = std::make_shared<Semaphore>();
-  return slot;
-}
-
 class Transmission {
  public:
   Transmission(TransmissionContext& context, ByteStream& stream, StreamConnection& connection, NegotiatedExport session,
@@ -77,7 +69,8 @@ class Transmission {
   struct MemoryReservation {
     Semaphore::Reservation connection_share;
     Semaphore::Reservation server_share;
-    Semaphore::Reservation spare_slot;
+    SlotTable::Slot export_slot;
+    SlotTable::Slot group_slot;
   };
 
   struct PendingReply {
@@ -147,21 +140,28 @@ class Transmission {
       co_return MemoryReservation{co_await private_memory_.acquire(bytes)};
     }
     Semaphore::Reservation connection_share = co_await connection_memory_.acquire(bytes);
-    MemoryReservation memory = co_await wait_for_first(reserve_total_memory(bytes), reserve_spare_memory(bytes));
+    MemoryReservation memory =
+        co_await wait_for_first(reserve_from(context_.total_memory, bytes), reserve_spare_memory(bytes));
     memory.connection_share = std::move(connection_share);
     co_return memory;
   }
 
-  Task<MemoryReservation> reserve_total_memory(uint64_t bytes) {
-    co_return MemoryReservation{.server_share = co_await context_.total_memory.acquire(bytes)};
+  static Task<MemoryReservation> reserve_from(Semaphore& budget, uint64_t bytes) {
+    co_return MemoryReservation{.server_share = co_await budget.acquire(bytes)};
   }
 
   Task<MemoryReservation> reserve_spare_memory(uint64_t bytes) {
     ++context_.shortage_count;
-    if (!spare_slot_) spare_slot_ = get_spare_slot(context_, session_.name);
-    Semaphore::Reservation slot = co_await spare_slot_->acquire();
-    Semaphore::Reservation server_share = co_await context_.spare_memory.acquire(bytes);
-    co_return MemoryReservation{.server_share = std::move(server_share), .spare_slot = std::move(slot)};
+    SlotTable::Slot export_slot = co_await context_.export_slots.acquire_slot(session_.name);
+    MemoryReservation memory =
+        co_await wait_for_first(reserve_from(context_.spare_memory, bytes), reserve_group_slot());
+    memory.export_slot = std::move(export_slot);
+    co_return memory;
+  }
+
+  Task<MemoryReservation> reserve_group_slot() {
+    const std::string key = std::to_string(session_.device->get_group_id());
+    co_return MemoryReservation{.group_slot = co_await context_.group_slots.acquire_slot(key)};
   }
 
   Task<> complete_query(Request request, MemoryReservation memory) {
@@ -216,7 +216,6 @@ class Transmission {
   StreamConnection& connection_;
   NegotiatedExport session_;
   ReceiveBuffer input_;
-  std::shared_ptr<Semaphore> spare_slot_;
   Semaphore private_memory_{kPrivateMemoryBytes};
   Semaphore connection_memory_{context_.limits.connection_bytes};
   std::vector<PendingReply> queued_replies_;

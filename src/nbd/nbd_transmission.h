@@ -1,12 +1,11 @@
 // The transmission phase of an NBD connection: concurrent requests in bounded memory.
 #pragma once
 
-#include <map>
-
 #include "io/runtime.h"
 #include "nbd/nbd_negotiation.h"
 #include "nbd/nbd_server.h"
 #include "nbd/receive_buffer.h"
+#include "nbd/slot_table.h"
 #include "nbd/stream_connection.h"
 
 namespace tidemark::nbd {
@@ -25,8 +24,10 @@ struct TransmissionContext {
   Semaphore total_memory;
   // For one request per export, so that the waiting requests of some exports do not stop the others.
   Semaphore spare_memory;
-  std::map<std::string, std::weak_ptr<Semaphore>> spare_slots;  // By export name.
-  uint64_t shortage_count = 0;                                  // Of the requests that found no room in total_memory.
+  SlotTable export_slots;
+  // For one request per group outside spare_memory, which the exports of other groups can use up.
+  SlotTable group_slots;
+  uint64_t shortage_count = 0;  // Of the requests that found no room in total_memory.
   Semaphore reader_slots;
   bool is_draining = false;
   Signal drain_started;

@@ -114,7 +114,8 @@ Task<Result<std::unique_ptr<BlockDevice>>> RecoveryService::open_export(std::str
                          "no such export; `tidemark image list` and `tidemark group status` print the current URIs");
   }
   target->may_be_outdated = !synchronized;
-  co_return std::make_unique<ExportDevice>(copies_, connections_, unversioned_clients_, std::move(*target));
+  co_return std::make_unique<ExportDevice>(copies_, connections_, unversioned_clients_, forwarding_slots_,
+                                           std::move(*target));
 }
 
 }  // namespace tidemark

@@ -31,6 +31,7 @@ class RecoveryService : public ExportCatalog {
   ApplianceContext& context_;
   CopyManager copies_;
   ConnectionRegistry connections_;
+  SlotTable forwarding_slots_;
   UnversionedClients unversioned_clients_{context_.runtime, context_.mirror};
 };
 

@@ -19,14 +19,30 @@ constexpr Duration kRemoteRegistrationTimeout = 10s;
 constexpr Duration kImageRequestTimeout = 60s;
 constexpr Duration kFailedOverRequestTimeout = 10min;
 
+struct ForwardingReservation {
+  Semaphore::Reservation memory;
+  SlotTable::Slot slot;
+};
+
+Task<ForwardingReservation> reserve_memory(Semaphore& memory, uint64_t bytes) {
+  co_return ForwardingReservation{.memory = co_await memory.acquire(bytes)};
+}
+
+// One request of each group proceeds even if the waiting requests of other groups hold all of `memory`.
+Task<ForwardingReservation> reserve_group_slot(SlotTable& slots, std::string key, Semaphore& memory, uint64_t bytes) {
+  SlotTable::Slot slot = co_await slots.acquire_slot(std::move(key));
+  co_return ForwardingReservation{memory.try_acquire(bytes).value_or(Semaphore::Reservation()), std::move(slot)};
+}
+
 }  // namespace
 
 ExportDevice::ExportDevice(CopyManager& copies, ConnectionRegistry& registry, UnversionedClients& unversioned_clients,
-                           ExportTarget target)
+                           SlotTable& forwarding_slots, ExportTarget target)
     : copies_(copies),
       context_(copies.get_resources().appliance),
       registry_(registry),
       unversioned_clients_(unversioned_clients),
+      forwarding_slots_(forwarding_slots),
       target_(std::move(target)) {
   add_to_client_count(1);
 }
@@ -221,8 +237,11 @@ Task<Result<Buffer>> ExportDevice::send_request(pb::AccessVolume& request, Buffe
 Task<Result<IncomingMessage>> ExportDevice::forward_request(std::string primary, const pb::AccessVolume& request,
                                                             Buffer data) {
   const bool is_read = request.operation() == pb::AccessVolume::OPERATION_READ;
-  const auto memory = co_await copies_.get_resources().peers[primary].forwarding_memory.acquire(
-      kForwardingOverheadBytes + (is_read ? request.extent().length() : data.size()));
+  const uint64_t bytes = kForwardingOverheadBytes + (is_read ? request.extent().length() : data.size());
+  Semaphore& memory = copies_.get_resources().peers[primary].forwarding_memory;
+  const std::string slot_key = fmt::format("{} {}", primary, target_.group_id);
+  const ForwardingReservation reservation = co_await wait_for_first(
+      reserve_group_slot(forwarding_slots_, slot_key, memory, bytes), reserve_memory(memory, bytes));
   OutgoingMessage message{serialize_message(request), {}};
   if (!data.empty()) message.payload.push_back(std::move(data));
   RpcCaller& route = get_bulk_route(context_, primary, target_.stream_id);

@@ -6,6 +6,7 @@
 
 #include "nbd/block_device.h"
 #include "nbd/connection_registry.h"
+#include "nbd/slot_table.h"
 #include "recovery/copy_manager.h"
 #include "recovery/exports/unversioned_clients.h"
 
@@ -29,7 +30,7 @@ struct ExportTarget {
 class ExportDevice : public BlockDevice {
  public:
   ExportDevice(CopyManager& copies, ConnectionRegistry& registry, UnversionedClients& unversioned_clients,
-               ExportTarget target);
+               SlotTable& forwarding_slots, ExportTarget target);
   ExportDevice(const ExportDevice&) = delete;
   ~ExportDevice() override;
 
@@ -37,6 +38,7 @@ class ExportDevice : public BlockDevice {
   Task<> detach_client() override;
   uint64_t get_restore_generation() const override { return target_.restore_generation; }
   bool may_have_later_generation() const override { return is_failed_over() && target_.may_be_outdated; }
+  uint64_t get_group_id() const override { return target_.group_id; }
   uint64_t get_size() const override { return target_.size_bytes; }
   Task<Result<Buffer>> read(Extent extent) override;
   Task<Status> write(uint64_t offset, Buffer data, bool force_unit_access) override;
@@ -66,6 +68,7 @@ class ExportDevice : public BlockDevice {
   ApplianceContext& context_;
   ConnectionRegistry& registry_;
   UnversionedClients& unversioned_clients_;
+  SlotTable& forwarding_slots_;  // By primary and group.
   const ExportTarget target_;
   ClientConnection* connection_ = nullptr;
   Attachment attachment_;

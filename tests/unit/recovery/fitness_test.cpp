@@ -128,6 +128,33 @@ TEST_F(FitnessTest, ForwardedRequestsAreLimitedPerPrimary) {
   EXPECT_LE(forwarded_bytes, kForwardedBytesPerPeer);
 }
 
+TEST_F(FitnessTest, WaitingRequestsOfOneGroupDoNotDelayTheForwardingOfAnother) {
+  constexpr uint64_t kReadBytes = kBlockCount * kBlockBytes;
+  const std::unique_ptr<BlockDevice> stalled_device = open_test_image("c");
+  pb::GroupSpec other_spec = spec_;
+  other_spec.set_name("group1");
+  other_spec.set_id(kGroupId + 1);
+  put_value(kGroupPrefix + other_spec.name(), other_spec);
+  pb::ImageRecord image;
+  image.set_id("image1");
+  image.set_group(other_spec.name());
+  *image.mutable_point()->mutable_gsn() = to_proto(get_last_gsn());
+  image.add_stream_ids(kStreamId);
+  put_value(kImagePrefix + image.id(), image);
+  const std::unique_ptr<BlockDevice> device = open_device("c", "image/image1/volume0");
+  bool is_forwarded = false;
+  world_.network.set_interceptor([&](SimulatedNetwork::InterceptedMessage message) {
+    const Frame frame = parse_frame(message.bytes).value();
+    if (frame.header.method_id != get_method_id<pb::AccessVolume>()) return message.transmit();
+    is_forwarded |= parse_message<pb::AccessVolume>(frame.message.body.get_span())->image_id() == image.id();
+  });
+  TaskScope reads;
+  reads.spawn(discard_result(read_concurrently(*stalled_device, 4 * kForwardedBytesPerPeer / kReadBytes, kReadBytes)));
+  reads.spawn(discard_result(device->read({0, kReadBytes})));
+  world_.scheduler.run_for(1s);
+  EXPECT_TRUE(is_forwarded);
+}
+
 TEST_F(FitnessTest, WaitingRebuildQueuesNoConnectionChanges) {
   const std::unique_ptr<BlockDevice> device = open_test_image();
   crash_node("b");

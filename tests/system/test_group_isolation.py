@@ -1,26 +1,12 @@
-"""Open bugs in which one stalled, full or partitioned part affects healthy ones. See journal/bugs."""
-
-import time
+"""The waiting requests of one group do not stop those of another."""
 
 import nbd
-import pytest
 
 from harness import wait_until
 
 MEBIBYTE = 1 << 20
 
 
-def poll_until_complete(handle, cookie, timeout_seconds):
-    """Returns whether the request completed within timeout_seconds."""
-    deadline = time.monotonic() + timeout_seconds
-    while time.monotonic() < deadline:
-        if handle.aio_command_completed(cookie):
-            return True
-        handle.poll(100)
-    return False
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="16 stalled exports exhaust both NBD memory budgets")
 def test_maximum_size_writes_of_stalled_exports_leave_memory_for_another_group(start_cluster):
     cluster = start_cluster(hosts=1, volumes_per_host=17, volume_size="32MiB", mode="sync", appliances=1)
     *synchronous_volumes, other_volume = cluster.get_volumes()
@@ -39,4 +25,4 @@ def test_maximum_size_writes_of_stalled_exports_leave_memory_for_another_group(s
         while handle.aio_get_direction() & nbd.AIO_DIRECTION_WRITE and handle.poll(300):
             pass
     cookie = other_handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"2" * MEBIBYTE)), 0)
-    assert poll_until_complete(other_handle, cookie, 10), "the write to the asynchronous group got no reply"
+    wait_until(lambda: other_handle.poll(100) and other_handle.aio_command_completed(cookie), "the other write", 60, 0)
