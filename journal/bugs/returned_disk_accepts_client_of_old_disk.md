@@ -17,8 +17,12 @@ The clients and the generation were only in the state file, which by default is 
 copy's clients and begins a generation, unless a synchronous repair restores the content first. A restore onto a disk whose state
 has never had a client assumes a remote one.
 
-The copy ends with the boot, as local clients do. A remote client that connected only to the old disk, with a reboot before the
-current disk returns, is still not known; that needs a record at the appliances.
+That copy ends with the boot, as local clients do. For remote clients, `data_directory` has the identifier of the last process that
+served one. It is durable before the handshake ends, and applies when there is no copy. One stale address makes all stale, so it
+needs no list. A record at the appliances was the earlier plan, but an old disk is served longest when they are unreachable.
+
+If `data_directory` is replaced together with the disk, as with a snapshot of the whole machine, nothing that the returning host can
+read without an appliance differs from a plain reboot. Refusing then would refuse every remote client after every reboot.
 
 ## Test
 
@@ -26,4 +30,4 @@ current disk returns, is still not known; that needs a record at the appliances.
 
 ## Cost
 
-One page of memory per volume.
+One page of memory per volume. One synced file when a volume gets its first remote client, and when it loses its last.

@@ -23,7 +23,24 @@ stale, because clients change addresses.
 The operator's confirmation was a connection that only flushed. QEMU makes the same when it reconnects and shuts down, so it is
 now the export parameter `forget_clients=1`.
 
-An unknown forwarder that is itself restarted cannot be told from a client that has exited. Its clients need `generation`.
+## Why an unknown forwarder stays open
+
+Take two runs with a process P on the Unix socket. In the first, P is the client; it is killed, the volume is rolled back, and a new
+P writes. In the second, P relays a client C, which survives, and the new P relays C's stale write. P sends the same bytes at the
+same times in both, and has the same credentials, name and exit. NBD has no field that a stock client keeps across its connections.
+So any rule admits or refuses both, and refusing the first is a refusal after a plain crash.
+
+These observations do not separate the runs either:
+
+| Observation | Counterexample |
+|---|---|
+| P has other sockets, or listens | QEMU has its monitor and VNC. A forwarder that `inetd` or `ssh` starts has only pipes. Reading another user's descriptors also needs `CAP_SYS_PTRACE`. |
+| P was forked without exec | So are the jobs of `fio` and `qemu-nbd --fork`. |
+| P is not a known client | A script with libnbd and a forwarder in Python have one name. |
+| The new connection writes before it reads | So does `nbdcopy`. |
+
+The list of names is therefore only a default for common programs. A forwarder that connects over TCP, or a client that gives
+`generation`, is safe whatever its name. `test_end_of_an_unknown_forwarder_does_not_end_its_client` is an expected failure.
 
 ## Test
 

@@ -59,13 +59,14 @@ Task<> store_state_in_background(LocalVolume& volume) {
 }  // namespace
 
 LocalVolume::LocalVolume(Runtime& runtime, VolumeConfig config, std::string host, std::string runtime_directory,
-                         std::shared_ptr<IntentPolicy> policy)
+                         const std::string& data_directory, std::shared_ptr<IntentPolicy> policy)
     : runtime_(runtime),
       config_(apply_default_state_path(std::move(config))),
       host_(std::move(host)),
       runtime_directory_(std::move(runtime_directory)),
       file_(runtime, config_.path),
       store_(runtime, config_.state_path, std::move(policy)),
+      remote_client_record_(runtime, fmt::format("{}/remote-clients/{}", data_directory, config_.name)),
       evidence_(runtime, file_, store_),
       trust_(store_.get_state()) {}
 
@@ -177,6 +178,7 @@ Task<Status> LocalVolume::load_state() {
   const std::string backup_path = fmt::format("{}/{}.clients", runtime_directory_, get_name());
   clients_.load_backup(co_await open_log_file(runtime_, backup_path, VolatileFile::kSizeBytes),
                        runtime_.generate_random());
+  clients_.load_remote_run_id(co_await remote_client_record_.load_run_id());
   if (const std::string& host = get_state().group().host(); !host.empty() && host != host_) {
     co_return std::unexpected(describe_foreign_state());
   }

@@ -5,6 +5,7 @@
 #include "protocol/gsn.h"
 #include "splitter/volume_state/stale_volume_detector.h"
 #include "splitter/write_path/flush_predictor.h"
+#include "splitter/write_path/remote_client_record.h"
 #include "splitter/write_path/request_failure.h"
 #include "splitter/write_path/volume_clients.h"
 
@@ -16,7 +17,7 @@ struct StreamVolume;
 class LocalVolume {
  public:
   LocalVolume(Runtime& runtime, VolumeConfig config, std::string host, std::string runtime_directory,
-              std::shared_ptr<IntentPolicy> policy);
+              const std::string& data_directory, std::shared_ptr<IntentPolicy> policy);
 
   // Opens the file and its state, and looks for the signs of an old disk. A missing file is no error.
   Task<Status> open();
@@ -39,6 +40,7 @@ class LocalVolume {
   const VolumeTrust& get_trust() const { return trust_; }
   VolumeClients& get_clients() { return clients_; }
   const VolumeClients& get_clients() const { return clients_; }
+  RemoteClientRecord& get_remote_client_record() { return remote_client_record_; }
   pb::VolumeState& get_state() { return store_.get_state(); }
   const pb::VolumeState& get_state() const { return store_.get_state(); }
   bool is_protected() const { return get_state().has_group(); }
@@ -122,6 +124,7 @@ class LocalVolume {
   VolumeFile file_;
   VolumeStateStore store_;
   VolumeClients clients_{store_.get_state()};
+  RemoteClientRecord remote_client_record_;
   StaleVolumeDetector evidence_;
   VolumeTrust trust_;
   bool is_overwrite_durable_ = false;

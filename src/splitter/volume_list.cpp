@@ -104,7 +104,8 @@ Task<> VolumeList::close_volume(LocalVolume& volume) {
 Task<Status> VolumeList::open_volume(Entry& entry) {
   const SplitterConfig& config = host_.config;
   auto volume = std::make_unique<LocalVolume>(host_.runtime, entry.config, config.name,
-                                              config.runtime_directory + "/" + config.name, host_.intent_policy);
+                                              config.runtime_directory + "/" + config.name, config.data_directory,
+                                              host_.intent_policy);
   CO_RETURN_IF_ERROR(co_await run_job(
       volume->get_file().get_jobs(),
       [file_system = &host_.runtime.get_file_system(), paths = volume->get_config(),

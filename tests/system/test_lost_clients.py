@@ -240,23 +240,15 @@ def test_remote_client_cannot_flush_writes_that_a_power_loss_may_have_taken(clus
             handle.flush()
 
 
-@pytest.mark.parametrize(
-    "is_rebooted",
-    [
-        False,
-        pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="the copy of the clients ends with the boot")),
-    ],
-)
-@pytest.mark.parametrize("mode", ["async", "sync"])
-def test_client_of_an_old_disk_cannot_write_to_the_returned_one(start_cluster, scratch_directory, mode, is_rebooted):
-    cluster = start_cluster(hosts=1, volumes_per_host=1, mode=mode)
+def copy_disk(volume_path, source_directory, target_directory):
+    target_directory.mkdir(exist_ok=True)
+    names = [volume_path.name, volume_path.name + ".tidemark"]
+    run_command("cp", "--archive", *[source_directory / name for name in names], target_directory)
+
+
+def install_old_disk(cluster, scratch_directory, mode):
+    """Stops host0, cuts the link, and replaces the volume's disk. Returns a function that returns the current one."""
     uri, volume_path = get_production_uri(cluster), Path(cluster.get_volumes()[0]["path"])
-
-    def copy_disk(source_directory, target_directory):
-        target_directory.mkdir(exist_ok=True)
-        names = [volume_path.name, volume_path.name + ".tidemark"]
-        run_command("cp", "--archive", *[source_directory / name for name in names], target_directory)
-
     for name, block in [("old", OLD_BLOCK), ("current", NEW_BLOCK)]:
         with connect_nbd(uri) as handle:
             handle.pwrite(block, 0, nbd.CMD_FLAG_FUA)
@@ -264,28 +256,92 @@ def test_client_of_an_old_disk_cannot_write_to_the_returned_one(start_cluster, s
         # A synchronous volume that was killed would wait for its repair, and not serve the old disk.
         is_clean = (mode, name) == ("sync", "old")
         cluster.kill_nodes("host0", signal_number=signal.SIGTERM if is_clean else signal.SIGKILL)
-        copy_disk(volume_path.parent, scratch_directory / name)
+        copy_disk(volume_path, volume_path.parent, scratch_directory / name)
         if name == "old":
             cluster.start_nodes("host0")
     cluster.set_link(down=True)
     Path(f"{volume_path}.tidemark.writes").unlink()
     shutil.rmtree(cluster.directory / "run" / "host0")
-    copy_disk(scratch_directory / "old", volume_path.parent)
-    cluster.start_nodes("host0")
-    versioned_uri = add_export_parameters(uri, f"@generation={read_restore_generation(uri)}")
-    with connect_nbd(versioned_uri) as handle:
-        assert handle.pread(4096, 0) == OLD_BLOCK
-        cluster.kill_nodes("host0")
-    if is_rebooted:  # A remote client would outlive that.
-        shutil.rmtree(cluster.directory / "run" / "host0")
-    copy_disk(scratch_directory / "current", volume_path.parent)
-    cluster.set_link(up=True)
-    cluster.start_nodes("host0")
+    copy_disk(volume_path, scratch_directory / "old", volume_path.parent)
+
+    def install_current_disk():
+        copy_disk(volume_path, scratch_directory / "current", volume_path.parent)
+        cluster.set_link(up=True)
+
+    return install_current_disk
+
+
+def assert_client_of_old_disk_is_refused(uri, versioned_uri):
     with pytest.raises(nbd.Error, match="policy"), connect_nbd(versioned_uri):
         pass
     assert_write_is_refused(uri)
     with connect_nbd(uri) as handle:
         assert handle.pread(4096, 0) == NEW_BLOCK
+
+
+@pytest.mark.parametrize("mode", ["async", "sync"])
+def test_client_of_an_old_disk_cannot_write_to_the_returned_one(start_cluster, scratch_directory, mode):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, mode=mode)
+    uri = get_production_uri(cluster)
+    install_current_disk = install_old_disk(cluster, scratch_directory, mode)
+    cluster.start_nodes("host0")
+    versioned_uri = add_export_parameters(uri, f"@generation={read_restore_generation(uri)}")
+    with connect_nbd(versioned_uri) as handle:
+        assert handle.pread(4096, 0) == OLD_BLOCK
+        cluster.kill_nodes("host0")
+    install_current_disk()
+    cluster.start_nodes("host0")
+    assert_client_of_old_disk_is_refused(uri, versioned_uri)
+
+
+@pytest.mark.parametrize("mode", ["async", "sync"])
+def test_remote_client_of_an_old_disk_cannot_write_to_the_returned_one_after_a_reboot(
+    cluster, start_on_tcp, scratch_directory, mode
+):
+    if mode == "sync":
+        enter_sync_mode(cluster)
+    install_current_disk = install_old_disk(cluster, scratch_directory, mode)
+    splitter, server_uri = start_on_tcp("host0")
+    uri = server_uri + "host0-vol0"
+    versioned_uri = f"{uri}@generation={read_restore_generation(uri)}"
+    with connect_nbd(versioned_uri) as handle:
+        assert handle.pread(4096, 0) == OLD_BLOCK
+        cut_power(cluster, splitter)
+    install_current_disk()
+    splitter, _ = start_on_tcp("host0")
+    generation = read_restore_generation(uri)
+    reboot_host(cluster, splitter)
+    start_on_tcp("host0")
+    assert read_restore_generation(uri) == generation
+    assert_client_of_old_disk_is_refused(uri, versioned_uri)
+    confirm_stopped_clients(uri)
+    with connect_nbd(uri) as handle:
+        handle.pwrite(NEW_BLOCK, 0)
+
+
+def test_remote_client_continues_through_reboots_on_one_disk(cluster, start_on_tcp):
+    """Some boots serve only a local client, or none, and data_directory loses its record once."""
+    config_path = Path(cluster.get_node("host0")["config"])
+    local_uri, local_config = get_production_uri(cluster), config_path.read_text()
+    generation = read_restore_generation(local_uri)
+    for step in ["remote", "local", "local", "none", "remote", "lost_record", "remote"]:
+        if step == "local":
+            config_path.write_text(local_config)
+            cluster.start_nodes("host0")
+            with connect_nbd(local_uri) as handle:
+                handle.pwrite(NEW_BLOCK, 0)
+            cluster.stop_nodes("host0")
+            shutil.rmtree(cluster.directory / "run" / "host0")
+            continue
+        splitter, server_uri = start_on_tcp("host0")
+        assert read_restore_generation(server_uri + "host0-vol0") == generation
+        if step == "remote":
+            handle = nbd.NBD()
+            handle.connect_uri(server_uri + "host0-vol0")
+            handle.pwrite(NEW_BLOCK, 0)
+        reboot_host(cluster, splitter)
+        if step == "lost_record":
+            shutil.rmtree(Path(cluster.get_node("host0")["data_directory"], "remote-clients"))
 
 
 def test_client_is_stale_after_a_failback_onto_a_disk_without_its_state_file(cluster):
@@ -352,6 +408,12 @@ def test_block_status_hides_a_trim_that_cannot_be_acknowledged(start_cluster):
         first_extent = json.loads(run_command("nbdinfo", "--map", "--json", uri))[0]
         cluster.set_link(up=True)
     assert first_extent["description"] == "data"
+
+
+def reboot_host(cluster, splitter):
+    splitter.terminate()
+    splitter.wait()
+    shutil.rmtree(cluster.directory / "run" / "host0")
 
 
 def cut_power(cluster, splitter):

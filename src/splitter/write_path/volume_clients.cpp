@@ -13,6 +13,7 @@ using Client = pb::VolumeState::Client;
 
 // The state file's slots have a fixed size, so further clients share entries.
 constexpr int kMaximumClientCount = 8;
+constexpr const char* kAnyRemoteIdentity = "address unknown";
 const VolumeClients::ClientKey kMergedKey{0, "merged"};
 
 VolumeClients::ClientKey get_key(const Client& client) {
@@ -56,6 +57,23 @@ void VolumeClients::load_backup(std::unique_ptr<VolatileFile> backup_file, uint6
   is_other_disk_ = backup.run_id() != 0 && backup.run_id() != state_.clients().run_id() &&
                    backup.run_id() != state_.clients().previous_run_id();
   if (is_other_disk_) merge_clients(backup);
+}
+
+void VolumeClients::load_remote_run_id(uint64_t remote_run_id) {
+  remote_run_id_ = remote_run_id;
+  const pb::VolumeState::Clients& clients = state_.clients();
+  if (remote_run_id == 0 || remote_run_id == clients.run_id() || remote_run_id == clients.known_remote_run_id() ||
+      backup_run_id_ != 0) {
+    return;
+  }
+  is_other_disk_ = true;
+  if (!has_remote_entry()) state_.mutable_clients()->add_entries()->set_identity(kAnyRemoteIdentity);
+}
+
+uint64_t VolumeClients::get_remote_run_id() const { return has_remote_entry() ? run_id_ : 0; }
+
+bool VolumeClients::has_remote_entry() const {
+  return std::ranges::any_of(state_.clients().entries(), is_remote_identity, &Client::identity);
 }
 
 void VolumeClients::resume(StartConditions conditions) {
@@ -112,6 +130,7 @@ void VolumeClients::erase_clients(const std::function<bool(const Client&)>& pred
 VolumeClients::ClientKey VolumeClients::add_connection(std::string identity, Attachment attachment) {
   state_.mutable_clients()->set_run_id(run_id_);
   state_.mutable_clients()->set_previous_run_id(backup_run_id_);
+  state_.mutable_clients()->set_known_remote_run_id(remote_run_id_);
   // An attachment that presents the generation needs no record to be refused after a restore.
   const uint64_t attachment_id = attachment.has_generation ? attachment.id : 0;
   erase_clients([&](const Client& client) {
@@ -205,6 +224,7 @@ std::string VolumeClients::find_rollback_refusal(const CallerKeys& callers) cons
 
 void VolumeClients::begin_restore_generation(uint64_t generation) {
   state_.mutable_clients()->set_restore_generation(generation);
+  state_.mutable_clients()->set_known_remote_run_id(remote_run_id_);
   auto& clients = *state_.mutable_clients()->mutable_entries();
   erase_elements(clients, [](const Client& client) { return client.attachment_id() != 0; });
   for (Client& client : clients) client.set_is_stale(true);
@@ -213,7 +233,7 @@ void VolumeClients::begin_restore_generation(uint64_t generation) {
 
 void VolumeClients::assume_remote_client_if_unrecorded() {
   if (state_.clients().run_id() != 0 || state_.clients().entries_size() > 0) return;
-  state_.mutable_clients()->add_entries()->set_identity("address unknown");
+  state_.mutable_clients()->add_entries()->set_identity(kAnyRemoteIdentity);
 }
 
 void VolumeClients::forget_stale_callers(const CallerKeys& callers) {

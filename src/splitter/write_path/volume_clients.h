@@ -34,6 +34,10 @@ class VolumeClients {
   // Call it when the state is loaded. `backup_file`, which may be null, keeps a copy of the clients that stays when the
   // state file is lost or replaced. `random_id` identifies this process.
   void load_backup(std::unique_ptr<VolatileFile> backup_file, uint64_t random_id);
+  // Call it after load_backup, with the content of the RemoteClientRecord. That replaces the backup after a reboot.
+  void load_remote_run_id(uint64_t remote_run_id);
+  // Returns what the RemoteClientRecord must hold once the state has been stored.
+  uint64_t get_remote_run_id() const;
   // Call it before the volume is served. It begins a restore generation if clients may have cached other content.
   void resume(StartConditions conditions);
   // Call it after the state has been stored.
@@ -75,6 +79,7 @@ class VolumeClients {
   pb::VolumeState::Client* find_client(const ClientKey& key);
   // Erases the matching clients that have no connection.
   void erase_clients(const std::function<bool(const pb::VolumeState::Client&)>& predicate);
+  bool has_remote_entry() const;
   void merge_clients(const pb::VolumeState::Clients& clients);
 
   pb::VolumeState& state_;
@@ -85,6 +90,7 @@ class VolumeClients {
   bool is_other_disk_ = false;
   uint64_t run_id_ = 0;
   uint64_t backup_run_id_ = 0;  // At the start.
+  uint64_t remote_run_id_ = 0;  // Likewise.
 };
 
 }  // namespace tidemark::splitter

@@ -23,11 +23,13 @@ Status check_servable(const HostContext& host, const LocalVolume& volume) {
 }
 
 // A failure does not refuse the client. The next successful store records it.
-Task<Status> store_clients(LocalVolume& volume) {
+Task<Status> store_clients(LocalVolume& volume, bool has_remote_change = false) {
   if (!volume.is_protected()) co_return Status();
   const Status stored = co_await volume.get_store().persist_state();
   if (stored) volume.get_clients().write_backup();
   if (!stored) spdlog::warn("volume_clients_not_stored volume={} error={}", volume.get_name(), stored.error().message);
+  if (stored && has_remote_change)
+    co_await volume.get_remote_client_record().store_run_id(volume.get_clients().get_remote_run_id());
   co_return stored;
 }
 
@@ -63,7 +65,7 @@ class VolumeExport final : public BlockDevice {
     client_key_ = clients_.add_connection(identity_, attachment);
     is_stale_ = !attachment.has_generation && clients_.is_stale(identity_);
     if (is_stale_) spdlog::warn("stale_client_connected error={:?}", describe_stale_client());
-    std::ignore = co_await store_clients(volume_);
+    std::ignore = co_await store_clients(volume_, connection.is_remote() || attachment.forgets_clients);
   }
 
   Task<> detach_client() override {
@@ -75,10 +77,12 @@ class VolumeExport final : public BlockDevice {
       if (const auto token = clients_.begin_remote_sync())
         volume_.get_tasks().spawn(sync_remote_writes(volume_, *token));
     }
-    if (has_changed) std::ignore = co_await run_in_scope(volume_.get_tasks(), store_clients(volume_));
+    if (has_changed)
+      std::ignore = co_await run_in_scope(volume_.get_tasks(), store_clients(volume_, connection_->is_remote()));
   }
 
   uint64_t get_restore_generation() const override { return restore_generation_; }
+  uint64_t get_group_id() const override { return volume_.get_state().group().id(); }
   // A client that has learned of a growth through another connection can use the added part.
   uint64_t get_size() const override { return std::max(size_bytes_, volume_.get_size()); }
 

@@ -31,7 +31,7 @@ class LocalVolumeTest : public testing::Test {
   Status run_task(Task<Status> task) { return world.scheduler.run_until_complete(std::move(task)); }
 
   Status open_volume(const std::string& name = "data") {
-    volume.emplace(runtime, VolumeConfig{.name = name, .path = kPath}, "host0", "/run",
+    volume.emplace(runtime, VolumeConfig{.name = name, .path = kPath}, "host0", "/run", "/var",
                    std::make_shared<IntentPolicy>());
     return run_task(volume->open());
   }
