@@ -23,7 +23,7 @@ needs a round trip per change, during which the others wait, and was not built.
 
 ## Test
 
-`test_lost_clients.py`, `fencing_test.cpp`.
+`test_lost_clients.py`, `fencing_test.cpp`. `scripts/check-faults namespaces` drops the packets of TCP clients under load.
 
 ## Cost
 

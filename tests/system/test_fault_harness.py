@@ -34,6 +34,13 @@ def test_promises_hold_under_random_faults(scratch_directory, option):
     assert [report[name] for name in ["rollbacks", "failovers", "failbacks", "healing_checks"]] == [1, 1, 1, 2]
 
 
+@pytest.mark.skipif(subprocess.run(["unshare", "--net", "true"]).returncode != 0, reason="it needs network namespaces")
+def test_promises_hold_for_tcp_clients_in_network_namespaces(scratch_directory):
+    report = run_fault_harness(scratch_directory, "--duration", "20s", "namespaces")
+    assert report["violations"] == []
+    assert [report[name] for name in ["rollbacks", "failovers", "failbacks", "healing_checks"]] == [1, 1, 1, 2]
+
+
 def test_harness_detects_broken_ordering(scratch_directory):
     (scratch_directory / "tidemark").symlink_to(get_binary_path("tidemark-broken-ordering"))
     for name in ["tidemark-load", "tidemark-check"]:

@@ -13,12 +13,14 @@ import tempfile
 import time
 from pathlib import Path
 
-from harness import Cluster, Json, connect_nbd
+from harness import Cluster, Json, connect_nbd, wait_until
 
 from .audit import AuditSettings, GroupAudit
 from .group_client import GroupClient
 from .injector import FaultInjector
-from .local_faults import NORMAL_LINK, save_host_disk
+from .local_faults import FAULT_TYPES, NORMAL_LINK, FaultType, save_host_disk
+from .namespace_cluster import NamespaceCluster, enter_namespaces
+from .network_faults import NAMESPACE_FAULT_TYPES
 from .report import Report, log_event
 from .upgrade import check_upgrades
 from .working_set import create_working_set
@@ -102,24 +104,43 @@ def run_cycle(
         audit.check_healing(restore_old_disk)
 
 
+def run_cycles(
+    arguments: argparse.Namespace, cluster: Cluster, report: Report, fault_types: list[FaultType], is_forwarded: bool
+) -> None:
+    settings = AuditSettings(
+        arguments.mode, arguments.rate, arguments.seed, arguments.change_mode, is_forwarded=is_forwarded
+    )
+    volumes = cluster.get_volumes()
+    client = create_client(cluster, "group0", volumes, report, arguments.working_set_bytes)
+    audit = GroupAudit(client, volumes, settings)
+    cycle_count = math.ceil(arguments.duration / CYCLE_SECONDS)
+    with FaultInjector(cluster, report, arguments.seed, fault_types) as injector:
+        for index in reversed(range(cycle_count)):
+            run_cycle(
+                cluster, audit, injector, arguments.duration / cycle_count, FAILOVER_KINDS[index % len(FAILOVER_KINDS)]
+            )
+    audit.stop_production()
+
+
 def run_local(arguments: argparse.Namespace, directory: Path, report: Report) -> None:
     with Cluster(directory) as cluster:
         cluster.start_cluster(mode=arguments.mode, volume_size=arguments.volume_size, **LOCAL_CLUSTER_OPTIONS)
-        settings = AuditSettings(arguments.mode, arguments.rate, arguments.seed, arguments.change_mode)
-        volumes = cluster.get_volumes()
-        client = create_client(cluster, "group0", volumes, report, arguments.working_set_bytes)
-        audit = GroupAudit(client, volumes, settings)
-        cycle_count = math.ceil(arguments.duration / CYCLE_SECONDS)
-        with FaultInjector(cluster, report, arguments.seed) as injector:
-            for index in reversed(range(cycle_count)):
-                run_cycle(
-                    cluster,
-                    audit,
-                    injector,
-                    arguments.duration / cycle_count,
-                    FAILOVER_KINDS[index % len(FAILOVER_KINDS)],
-                )
-        audit.stop_production()
+        run_cycles(arguments, cluster, report, FAULT_TYPES, is_forwarded=False)
+
+
+def run_in_namespaces(arguments: argparse.Namespace, directory: Path, report: Report) -> None:
+    cluster = NamespaceCluster(directory, arguments.volume_bytes)
+    with cluster:
+        cluster.start_machines()
+        hosts = cluster.get_node_names(role="splitter")
+        wait_until(lambda: len(cluster.run_admin_command("host", "list")["hosts"]) == len(hosts), "the hosts")
+        options = {name: LOCAL_CLUSTER_OPTIONS[name] for name in ["journal_size", "lag_limit"]}
+        wait_until(
+            lambda: cluster.run_admin_command("group", "create", "group0", *hosts, mode=arguments.mode, **options),
+            "the creation of the group",
+        )
+        cluster.wait_for_group_status(state="replicating", lagging=False, degraded=False)
+        run_cycles(arguments, cluster, report, NAMESPACE_FAULT_TYPES, is_forwarded=True)
 
 
 def wait_for_signal(signals: queue.SimpleQueue[tuple[int, float]]) -> int:
@@ -192,6 +213,11 @@ def create_parser() -> argparse.ArgumentParser:
     upgrade = commands.add_parser("upgrade", help="check that this build serves the data of an earlier one")
     upgrade.set_defaults(run=run_upgrades)
     upgrade.add_argument("old_executable", type=Path, help="the earlier build's tidemark")
+    namespaces = commands.add_parser(
+        "namespaces", help="as root: add packet loss, with a network namespace per machine"
+    )
+    namespaces.set_defaults(run=run_in_namespaces)
+    namespaces.add_argument("--volume-bytes", type=int, default=8 << 20, help="replaces --volume-size")
     external = commands.add_parser("external", help="check other machines", description=EXTERNAL_HELP)
     external.set_defaults(run=run_external)
     external.add_argument("group")
@@ -204,7 +230,9 @@ def create_parser() -> argparse.ArgumentParser:
 
 def main() -> None:
     arguments = create_parser().parse_args()
-    directory = Path(tempfile.mkdtemp(prefix="faults-", dir=arguments.directory))
+    if arguments.run == run_in_namespaces:
+        enter_namespaces()
+    directory = Path(tempfile.mkdtemp(prefix="faults-", dir=arguments.directory)).resolve()
     log_event(f"run_started directory={directory} mode={arguments.mode} seed={arguments.seed}")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     report = Report()

@@ -8,7 +8,7 @@ from typing import Iterator
 
 from harness import Cluster, wait_until
 
-from .local_faults import FAULT_TYPES, FaultContext
+from .local_faults import FAULT_TYPES, FaultContext, FaultType
 from .report import Report, log_event
 
 MAXIMUM_ACTIVE_FAULTS = 3
@@ -22,7 +22,8 @@ class FaultInjector:
     The seed fixes the draws, but which of them find their nodes free depends on timing.
     """
 
-    def __init__(self, cluster: Cluster, report: Report, seed: int) -> None:
+    def __init__(self, cluster: Cluster, report: Report, seed: int, fault_types: list[FaultType] = FAULT_TYPES) -> None:
+        self._fault_types = fault_types
         self._cluster = cluster
         self._report = report
         self._random = random.Random(seed)
@@ -110,7 +111,7 @@ class FaultInjector:
             self._cluster.start_nodes(name)
 
     def _start_fault(self, reserved_names: set[str]) -> None:
-        (fault_type,) = self._random.choices(FAULT_TYPES, [fault_type.weight for fault_type in FAULT_TYPES])
+        (fault_type,) = self._random.choices(self._fault_types, [entry.weight for entry in self._fault_types])
         context = self._create_context()
         names = fault_type.choose_nodes(context)
         if reserved_names.intersection(names):

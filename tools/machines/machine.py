@@ -48,7 +48,7 @@ class Machine:
         if self.find_process(name):
             return
         with open(self.log_directory / f"{name}.log", "ab") as log:
-            process = subprocess.Popen(command, stdout=log, stderr=log)
+            process = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
         (self.log_directory / f"{name}.pid").write_text(str(process.pid))
 
     def signal_node(self, node: Node, signal_number: int) -> None:
