@@ -11,6 +11,7 @@ pytestmark = [
     pytest.mark.timeout(3600),
 ]
 
+INITRAMFS_TIMEOUT_SECONDS = 1800  # update-initramfs starts thousands of programs, in emulation.
 LATE_RULE = b'SUBSYSTEM=="block", ENV{ID_SERIAL}=="late", SYMLINK+="disk/by-id/site-late"\n'
 # It writes once the shutdown has unmounted the file system in the host's namespace.
 CONTAINER_SCRIPT = b"""
@@ -37,9 +38,11 @@ def test_backing_devices_stay_hidden_at_boot_with_an_invalid_configuration(scrat
             vgcreate inner /dev/disk/by-id/virtio-pv-part1; lvcreate --name db --size 16M inner
             udevadm settle; vgchange --activate n inner; mkfs.ext2 -q -L late /dev/disk/by-id/site-late
             sh /root/install.sh; tidemark attach lv late
-            mkfs.ext2 -q -L lv /dev/tidemark/lv; lvcreate --snapshot --name backup --size 32M vg0/data
-            tidemark-guard-devices
-            systemctl mask tidemark-free-devices  # It would hide a failure of the initramfs.
+            mkfs.ext2 -q -L lv /dev/tidemark/lv; lvcreate --snapshot --name backup --size 32M vg0/data"""
+        )
+        host.run_script("tidemark-guard-devices", timeout_seconds=INITRAMFS_TIMEOUT_SECONDS)
+        host.run_script(
+            """systemctl mask tidemark-free-devices  # It would hide a failure of the initramfs.
             cp /etc/tidemark/splitter.toml /root/valid.toml; echo 'unknown_key = 1' >>/etc/tidemark/splitter.toml"""
         )
         host.use_installed_initramfs()

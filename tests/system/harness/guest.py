@@ -97,7 +97,9 @@ class Guest:
         self._initramfs_path = self._directory / "initrd.img"
         self._initramfs_path.write_bytes(base64.b64decode(self.run_script("base64 --wrap 0 /boot/initrd.img-*")))
 
-    def run_script(self, script: str, standard_input: bytes = b"\n") -> str:
+    def run_script(
+        self, script: str, standard_input: bytes = b"\n", timeout_seconds: float = GUEST_TIMEOUT_SECONDS
+    ) -> str:
         """Runs a bash script as root. Returns its standard output, or raises CommandError at its first failure."""
         print(f"{time.strftime('%T')} {self._directory.name}# {script[:200]}", file=sys.stderr)
         arguments = ["-e", "-o", "pipefail", "-c", script]
@@ -111,7 +113,7 @@ class Guest:
             status = self._call_agent("guest-exec-status", pid=process_id)
             return status if status["exited"] else None
 
-        status: Any = wait_until(get_final_status, f"the guest's script={script!r}", GUEST_TIMEOUT_SECONDS)
+        status: Any = wait_until(get_final_status, f"the guest's script={script!r}", timeout_seconds)
         output, errors = (base64.b64decode(status.get(key, "")).decode() for key in ["out-data", "err-data"])
         if status.get("exitcode") != 0:
             raise CommandError(subprocess.CompletedProcess([script], status.get("exitcode", -1), output, errors))
