@@ -1,9 +1,12 @@
-# Open: three effects of a lost etcd or name server
+# A backup that is cut off from etcd never trims
 
-Found by an independent model tester; 0.4.0 has all three. No fix was attempted. The tests in `test_cut_off_nodes.py` are expected to fail.
+Found by an independent model tester (`backup_without_etcd_never_trims`); 0.4.0 has it too.
 
-| Find | How it shows | Cause |
-|---|---|---|
-| `backup_without_etcd_never_trims` | With no spare appliance, the backup's journal reached 158 MB at a `journal_size` of 8 MiB | It stays in sync, but takes the trim point and the pins from its stale mirror (`storage/copy_maintenance.cpp`). |
-| `deposed_coordinator_records_false_events` | False `link_lost` and `lagging_started` events, without an end | `status/status_event_recorder.cpp` keeps evaluating while its leadership is unconfirmed. |
-| `slow_lookup_exceeds_client_timeout` | With two of three name servers lost, `group status` fails after 8 s | The client's connection timeout includes the first lookup. |
+**How it showed.** With no spare appliance, the backup's journal reached 158 MB at a `journal_size` of 8 MiB.
+
+**Cause.** It stays in sync, but took the trim point and the pins from its stale mirror. After a change of the view it did not even index its log.
+
+**Fix.** The primary sends such a backup the stream's trim cut and pins with their etcd revision, after each change. The backup uses them until its
+mirror has that revision. Removing it from the set instead would give up the second copy.
+
+**Test.** `test_backup_without_etcd_stays_within_the_journal_size`. **Cost.** None while the backup reaches etcd.

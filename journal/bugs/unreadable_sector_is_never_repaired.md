@@ -26,4 +26,4 @@ A repair's write of less than a page also has to read the bad sector first.
 
 ## Cost
 
-A whole rebuild for one sector, also after three passing errors. On the only copy, the sector still prevents a second copy.
+A whole rebuild for one sector, also after three passing errors. For the only copy, see `corrupt_batch_header_blocks_second_copy.md`.

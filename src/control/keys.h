@@ -33,6 +33,8 @@ inline const std::string kImagePrefix = "images/";            // + image id: pb:
 inline const std::string kLostCopyPrefix = "lost/";
 // With the same suffix and an empty value: the appliance has been in the in-sync set, and has not deleted its copy.
 inline const std::string kHolderPrefix = "holders/";
+// + format_id(group id): a pb::GroupSpec from an appliance's disk with changes that etcd lacks, until it is merged.
+inline const std::string kLostSpecPrefix = "lost_specs/";
 
 inline std::string format_id(uint64_t id) { return fmt::format("{:016x}", id); }
 

@@ -1,5 +1,7 @@
 #include "control/router.h"
 
+#include <fmt/ranges.h>
+
 #include "base/checksum.h"
 #include "control/copy_sets.h"
 #include "control/keys.h"
@@ -29,6 +31,30 @@ RpcCaller& get_unknown_route() {
   return route;
 }
 
+// The key depends on the configured addresses, so that correcting those also discards what they have led to.
+Versioned<pb::GetSiteDirectory::Reply> get_stored_directory(const ApplianceConfig& config,
+                                                            const ControlMirror& mirror) {
+  const std::string addresses = fmt::format("{}", fmt::join(config.remote_appliances, ","));
+  return mirror.get_value<pb::GetSiteDirectory::Reply>(
+      fmt::format("remote_addresses/{:08x}", compute_crc32c(to_bytes(addresses))));
+}
+
+// Lets an appliance find the other site after the configured ones have been retired. It writes once per change of its
+// own directory, which can be older than that of its peers.
+Task<> store_remote_addresses(Runtime& runtime, const ApplianceConfig& config, ControlMirror& mirror, Router& router) {
+  for (std::string saved_value;;
+       co_await wait_for_signal(runtime, router.get_remote_change_signal(), kVersionLifetime)) {
+    pb::GetSiteDirectory::Reply addresses;
+    for (const pb::ApplianceRecord& record : router.get_remote_directory().appliances())
+      addresses.add_appliances()->set_wan_address(record.wan_address());
+    const std::string value = addresses.SerializeAsString();
+    const auto stored = get_stored_directory(config, mirror);
+    if (value.empty() || (value == saved_value && stored.exists()) || !mirror.is_current()) continue;
+    const Transaction transaction{.writes = {make_put(stored.key, addresses)}};
+    if (stored->SerializeAsString() == value || co_await mirror.commit(transaction)) saved_value = value;
+  }
+}
+
 }  // namespace
 
 Router::Router(Runtime& runtime, const ApplianceConfig& config, ControlMirror& mirror, Membership& membership,
@@ -45,6 +71,7 @@ Router::Router(Runtime& runtime, const ApplianceConfig& config, ControlMirror& m
   if (config_.remote_appliances.empty()) return;
   remote_address_ = config_.remote_appliances.front();
   tasks_.spawn(follow_remote_directory());
+  tasks_.spawn(store_remote_addresses(runtime_, config_, mirror_, *this));
 }
 
 RpcCaller& Router::get_appliance_route(Site site, const std::string& name, ChannelClass channel_class,
@@ -151,7 +178,9 @@ Task<ReplyResult<pb::GetSiteDirectory>> Router::serve_directory(pb::GetSiteDirec
 
 std::vector<std::string> Router::list_remote_addresses() const {
   std::vector<std::string> addresses = config_.remote_appliances;
-  for (const pb::ApplianceRecord& record : remote_directory_.appliances()) {
+  const auto stored = get_stored_directory(config_, mirror_);
+  for (const pb::ApplianceRecord& record :
+       (remote_directory_.version() != 0 ? remote_directory_ : *stored).appliances()) {
     if (std::ranges::count(addresses, record.wan_address()) == 0) addresses.push_back(record.wan_address());
   }
   return addresses;

@@ -6,6 +6,7 @@
 #include "coordinator/copy_monitor.h"
 #include "coordinator/group_store.h"
 #include "coordinator/retention/journal_size_estimator.h"
+#include "protocol/spec_history.h"
 
 namespace tidemark::coordinator {
 
@@ -26,6 +27,7 @@ struct GroupContext {
   Signal changed;
   std::optional<pb::SourceReport> source_report;
   uint64_t source_spec_revision = 0;  // The one that the source site had stored when it built `source_report`.
+  SpecVersion source_spec_version;    // The last that it has named. Its reports count only if etcd includes that.
   // When `source_report` arrived or, without one, when this coordinator started.
   MonotonicTime source_report_time = runtime.get_monotonic_time();
   std::optional<MonotonicTime> disk_exhaustion_time;  // Since when maintenance has found an appliance out of space.

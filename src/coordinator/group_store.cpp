@@ -1,6 +1,7 @@
 #include "coordinator/group_store.h"
 
 #include "control/copy_sets.h"
+#include "protocol/spec_history.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -46,7 +47,8 @@ Transaction GroupStore::build_transaction(GroupDraft draft, uint64_t transaction
   Transaction transaction = std::move(draft.other_keys);
   transaction.conditions.push_back(leadership_.guard);
   if (draft.spec.is_edited()) {
-    draft.spec.edit_value().set_revision(draft.spec->revision() + 1);
+    const uint64_t writer_id = mirror_.get_value<pb::LeaderRecord>(leadership_.guard.key)->incarnation();
+    record_spec_change(draft.spec.edit_value(), *get_spec(), writer_id);
     transaction.writes.push_back(make_put(draft.spec.get_key(), *draft.spec));
   }
   if (draft.retention.is_edited()) transaction.writes.push_back(make_put(draft.retention.get_key(), *draft.retention));

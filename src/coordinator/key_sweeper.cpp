@@ -34,7 +34,7 @@ Transaction KeySweeper::build_sweep() const {
   const size_t id_length = format_id(0).size();
   Transaction sweep;
   for (const std::string& prefix :
-       {kCoordinatorPrefix, kCopySetPrefix, kCheckpointPrefix, kLostCopyPrefix, kHolderPrefix}) {
+       {kCoordinatorPrefix, kCopySetPrefix, kCheckpointPrefix, kLostCopyPrefix, kHolderPrefix, kLostSpecPrefix}) {
     for (const std::string& key : appliance_.mirror.list_keys(prefix)) {
       if (sweep.writes.size() == kMaximumTransactionOperations / 2) return sweep;
       if (used_ids.contains(key.substr(prefix.size(), id_length))) continue;

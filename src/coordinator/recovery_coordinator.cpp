@@ -9,7 +9,7 @@
 #include "coordinator/placement/copy_placement.h"
 #include "coordinator/points/history_withdrawal.h"
 #include "coordinator/points/salvaged_point.h"
-#include "coordinator/spec_recovery.h"
+#include "coordinator/retention/lost_trims.h"
 #include "coordinator/status/recovery_report.h"
 #include "coordinator/workflows/exclusion_holds.h"
 #include "coordinator/workflows/holds.h"
@@ -95,6 +95,12 @@ Task<ReplyResult<pb::ExchangeGroupState>> RecoveryCoordinator::exchange_state(pb
     co_return make_error(ErrorCode::kNotFound, "group={} with group_id={:x} was deleted", request.group(),
                          request.group_id());
   }
+  group_.source_spec_version = {request.known_spec_writer_id(), request.known_spec_revision()};
+  // Its report refers to other revisions than this site's, and it must keep its specification until the merge.
+  if (!includes_version(*group_.store.get_spec(), group_.source_spec_version)) {
+    co_return make_error(ErrorCode::kUnavailable, "the recovery site has yet to recover spec_revision={} of group={}",
+                         request.known_spec_revision(), request.group());
+  }
   const MonotonicTime now = group_.runtime.get_monotonic_time();
   if (request.has_report() && !is_deposed_source_coordinator(request.sender())) {
     group_.source_report = std::move(*request.mutable_report());
@@ -156,7 +162,7 @@ Task<Status> RecoveryCoordinator::run_maintenance_pass() {
   CO_RETURN_IF_ERROR(co_await repair_placement(group_));
   CO_RETURN_IF_ERROR(co_await pin_salvaged_point(group_));
   CO_RETURN_IF_ERROR(co_await fence_excluded_streams(group_));
-  co_return co_await recover_lost_spec(group_);
+  co_return co_await recover_lost_trims(group_);
 }
 
 Task<> RecoveryCoordinator::maintain_group() {

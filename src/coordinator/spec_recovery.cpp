@@ -1,7 +1,13 @@
 #include "coordinator/spec_recovery.h"
 
-#include "base/log.h"
 #include "control/spec_query.pb.h"
+#include "coordinator/commands/command_record.h"
+#include "coordinator/points/history_withdrawal.h"
+#include "coordinator/workflows/failover.h"
+#include "coordinator/workflows/holds.h"
+#include "coordinator/workflows/newer_points.h"
+#include "coordinator/workflows/partial_rollback.h"
+#include "coordinator/workflows/restore_steps.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
@@ -9,59 +15,121 @@ namespace {
 
 constexpr Duration kQueryTimeout = 4s;
 
-bool is_replicating(const pb::GroupSpec& spec) {
-  return spec.serving_site() == pb::SERVING_SITE_SOURCE && !spec.has_restore() && !spec.is_quiesced();
+Versioned<pb::GroupSpec> get_archived_spec(const GroupContext& group) {
+  return group.appliance.mirror.get_value<pb::GroupSpec>(kLostSpecPrefix + format_id(group.store.get_group_id()));
+}
+
+bool has_lost_source_changes(const GroupContext& group) {
+  return !includes_version(*group.store.get_spec(), group.source_spec_version);
+}
+
+void end_workflow(GroupDraft& draft) {
+  remove_restore(draft);
+  draft.state.edit_value().clear_failover();
+  for (const std::string& name : {kFailoverPin, kUndoPin}) remove_pin(draft.retention.edit_value(), name);
+  record_command(draft, /*operation_id=*/0);
+}
+
+// Nothing has kept the rollback's target from being trimmed, and the hosts must go on refusing clients.
+void suspend_rollback(GroupDraft& draft) {
+  const Point point{from_proto(draft.spec->restore().cut().point()), {}};
+  Pin pin = make_pin(kRestorePin, point, list_active_hosts(*draft.spec));
+  pin.set_is_lost(true);
+  set_pin(draft.retention.edit_value(), std::move(pin));
+  pb::RestoreIntent& intent = *draft.state.edit_value().mutable_restore();
+  *intent.mutable_point() = to_proto(point);
+  intent.set_is_suspended(true);
+}
+
+// Ends what belongs to an earlier generation than the specification's.
+void reset_generation_state(GroupDraft& draft) {
+  release_newer_points(draft);
+  end_partial_rollback(draft);
+  for (const std::string& name : {kFloorPin, kFailbackBasePin}) remove_pin(draft.retention.edit_value(), name);
+  pb::CoordinatorState& state = draft.state.edit_value();
+  const uint32_t served_generation = get_served_generation(*draft.spec);
+  state.set_is_source_drained(false);
+  state.clear_resumption_spec_revision();
+  state.set_tail_rule(served_generation == 0 ? pb::CoordinatorState::TAIL_RULE_SYNC_SESSIONS
+                                             : pb::CoordinatorState::TAIL_RULE_HEADS);
+  if (served_generation != 0) state.set_served_generation(served_generation);
+}
+
+// A group whose failover has failed goes on waiting for the operator's choice of a point.
+void fence_lost_generation(GroupContext& group, GroupDraft& draft) {
+  if (draft.spec->serving_site() == pb::SERVING_SITE_NONE && !draft.state->has_failover()) {
+    draft.spec.edit_value().set_generation(draft.spec->generation() + 1);
+  } else {
+    repeat_failover(group, draft);
+  }
+}
+
+void record_streams(GroupDraft& draft, const pb::GroupSpec& lost) {
+  pb::CoordinatorState& state = draft.state.edit_value();
+  const uint32_t served_generation = get_served_generation(*draft.spec);
+  for (pb::StreamSpec& stream : *draft.spec.edit_value().mutable_streams()) {
+    if (stream.is_excluded() && served_generation != 0 && served_generation == get_served_generation(lost))
+      exclude_stream(stream, served_generation, state);
+    for (const pb::VolumeSpec& volume : stream.volumes())
+      state.set_last_volume_id(std::max(state.last_volume_id(), volume.id()));
+  }
 }
 
 }  // namespace
 
 bool has_lost_spec_changes(const GroupContext& group) {
-  return group.source_spec_revision > group.store.get_spec()->revision();
+  return get_archived_spec(group).exists() || has_lost_source_changes(group);
 }
 
-Task<Status> skip_lost_generations(GroupContext& group) {
-  const auto spec = group.store.get_spec();
-  uint32_t generation = 0;
-  for (const pb::StreamSpec& stream : spec->streams()) {
-    if (const pb::StreamSummary* summary = group.copies.get_points().find_summary(stream.id())) {
-      generation = std::max(generation, get_generation(summary->position().epoch()));
-    }
-  }
-  if (generation <= spec->generation()) co_return Status();
-  spdlog::warn("lost_generations_skipped group={} generation={}", group.get_name(), generation);
-  co_return co_await group.store.commit_change([generation](GroupDraft& draft) -> Status {
-    if (generation > draft.spec->generation()) draft.spec.edit_value().set_generation(generation + 1);
-    return {};
-  });
-}
-
-Task<Status> recover_lost_spec(GroupContext& group) {
-  if (!has_lost_spec_changes(group)) co_return Status();
+Task<Result<std::optional<pb::GroupSpec>>> fetch_lost_spec(GroupContext& group) {
+  if (const auto archived = get_archived_spec(group); archived.exists()) co_return *archived;
+  if (!has_lost_source_changes(group)) co_return std::nullopt;
   pb::GetGroupSpec request;
   request.set_group(group.get_name());
-  CO_ASSIGN_OR_RETURN(const auto reply,
-                      co_await group.appliance.router.get_site_route(Site::kSource).call(request, kQueryTimeout));
-  bool is_adopted = false;
-  CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
-    pb::GroupSpec spec = reply.spec();
-    is_adopted = spec.id() == draft.spec->id() && spec.revision() > draft.spec->revision() && is_replicating(spec) &&
-                 is_replicating(*draft.spec);
-    if (!is_adopted) return {};
-    // The copies are where the backup has them.
-    for (pb::StreamSpec& stream : *spec.mutable_streams()) {
-      if (const pb::StreamSpec* stored = find_stream(*draft.spec, stream.id()))
-        *stream.mutable_appliances() = stored->appliances();
-    }
-    draft.spec.edit_value() = std::move(spec);
-    return {};
-  }));
-  if (is_adopted) {
-    group.record_event(
-        "specification_recovered",
-        fmt::format("the recovery site had lost changes of the group, and has adopted revision={} from the source site",
-                    reply.spec().revision()));
+  RpcCaller& route = group.appliance.router.get_coordinator_route(Site::kSource, group.get_name());
+  CO_ASSIGN_OR_RETURN(auto reply, co_await route.call(request, kQueryTimeout));
+  if (reply.spec().id() != group.store.get_group_id()) co_return std::nullopt;
+  co_return std::move(*reply.mutable_spec());
+}
+
+// The copies of an appliance that has offered its specification do not start before the merge.
+bool should_await_failover(const GroupContext& group, const pb::GroupSpec& lost) {
+  const auto spec = group.store.get_spec();
+  return has_failed_over_since_loss(*spec, lost) && !spec->has_restore() && !get_archived_spec(group).exists();
+}
+
+std::optional<ServiceOrigin> apply_lost_spec(GroupContext& group, GroupDraft& draft, const pb::GroupSpec& lost) {
+  std::optional<ServiceOrigin> origin;
+  if (!includes_version(*draft.spec, get_spec_version(lost))) {
+    TIDEMARK_PROBE("coordinator_lost_spec_merged");
+    SpecMerge merge = merge_specs(*draft.spec, lost);
+    origin = merge.origin;
+    const std::optional<Point> latest = group.copies.get_points().find_latest_point();
+    // Clients may have written to the restored exports.
+    if (origin == ServiceOrigin::kLost && draft.spec->serving_site() == pb::SERVING_SITE_RECOVERY && latest)
+      hold_point(group, draft, {pb::HOLD_CAUSE_FAILOVER, *latest});
+    const bool adopts_workflow = origin == ServiceOrigin::kLost || origin == ServiceOrigin::kLostWorkflow;
+    if (adopts_workflow) end_workflow(draft);
+    draft.spec.edit_value() = std::move(merge.spec);
+    if (adopts_workflow && draft.spec->has_restore()) suspend_rollback(draft);
+    if (origin == ServiceOrigin::kLost) reset_generation_state(draft);
+    record_streams(draft, lost);
+    if (origin == ServiceOrigin::kOwnInLostGeneration) fence_lost_generation(group, draft);
   }
-  co_return Status();
+  if (const auto archived = get_archived_spec(group);
+      archived.exists() && includes_version(*draft.spec, get_spec_version(*archived))) {
+    draft.other_keys.conditions.push_back(archived.get_condition());
+    draft.other_keys.writes.push_back(make_delete(archived.key));
+  }
+  return origin;
+}
+
+void record_spec_recovery(const GroupContext& group, const pb::GroupSpec& lost, ServiceOrigin origin) {
+  const bool is_fenced = origin == ServiceOrigin::kLost && lost.serving_site() != pb::SERVING_SITE_SOURCE;
+  group.record_event(
+      "specification_recovered",
+      fmt::format("the recovery site's etcd had lost changes of the group up to revision={}, and has them again{}",
+                  lost.revision(), is_fenced ? "; the group had failed over, so run `failover` to serve it" : ""));
 }
 
 }  // namespace tidemark::coordinator

@@ -1,17 +1,25 @@
-// Brings a recovery site that was restored from a backup up to the source site's specification of a group.
+// The recovery site owns a group's specification. The source site and each recovery appliance keep a copy, so they
+// still have the changes that the recovery site's etcd loses when it is restored.
 #pragma once
 
 #include "coordinator/group_context.h"
+#include "coordinator/spec_merge.h"
 
 namespace tidemark::coordinator {
 
-// The source site only copies the specification, so it has a higher revision only if this site has lost changes.
+// Whether the source site or an appliance has reported a specification that etcd does not include.
 bool has_lost_spec_changes(const GroupContext& group);
-// Adopts the source site's specification, unless a workflow is in progress or the group is failed over in either one.
-Task<Status> recover_lost_spec(GroupContext& group);
 
-// For a failover that has begun before the lost specification was recovered. The hosts may already have written in a
-// later generation, which the failover could not fence.
-Task<Status> skip_lost_generations(GroupContext& group);
+// Returns one such specification, or nullopt if there is none.
+Task<Result<std::optional<pb::GroupSpec>>> fetch_lost_spec(GroupContext& group);
+
+// Whether a running failover can, and therefore should, finish before `lost` is merged.
+bool should_await_failover(const GroupContext& group, const pb::GroupSpec& lost);
+
+// Merges `lost` into the draft, and makes the group's state and pins agree. Unless the result is ServiceOrigin::kOwn,
+// it has ended the workflow that was in progress. Returns nullopt if the draft already includes `lost`.
+std::optional<ServiceOrigin> apply_lost_spec(GroupContext& group, GroupDraft& draft, const pb::GroupSpec& lost);
+
+void record_spec_recovery(const GroupContext& group, const pb::GroupSpec& lost, ServiceOrigin origin);
 
 }  // namespace tidemark::coordinator

@@ -46,7 +46,7 @@ Status FileEvacuator::read_source(Source& source, MutableByteSpan destination) {
     const uint64_t end = round_up(get_end(moves[count - 1]), kDirectIoAlignmentBytes);
     const MutableByteSpan bytes = buffer.get_span().first(end - begin);
     // Some file systems have no direct I/O.
-    if (!file->read_uncached(begin, bytes)) RETURN_IF_ERROR(file->read(begin, bytes));
+    if (!file->read_uncached(begin, bytes)) RETURN_IF_ERROR(source.file->read(begin, bytes));
     for (const Move& move : moves.first(count)) {
       std::copy_n(buffer.data() + (move.source_offset - begin), move.length, &destination[move.destination_offset]);
     }

@@ -143,7 +143,7 @@ Status IndexRun::scrub_parity_page(uint32_t page_index) const {
   ASSIGN_OR_RETURN(const Buffer expected, compute_page_from_group(*this, group, offset));
   const Buffer stored = Buffer::allocate(kIndexPageBytes);
   ASSIGN_OR_RETURN(const auto open_file, file->open());
-  RETURN_IF_ERROR(open_file->read(offset, stored.get_span()));
+  RETURN_IF_ERROR(file->read(offset, stored.get_span()));
   if (std::ranges::equal(stored.get_span(), expected.get_span())) return {};
   return open_file->write(offset, expected.get_span());
 }

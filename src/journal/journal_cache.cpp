@@ -8,7 +8,39 @@ std::shared_ptr<JournalCache> make_journal_cache(uint64_t capacity_bytes) {
   return std::make_shared<JournalCache>(capacity_bytes);
 }
 
+void JournalCache::set_masks_unreadable_sectors(const std::string& directory, bool masks_sectors) {
+  const std::scoped_lock lock(masking_mutex_);
+  masking_directories_.erase(directory + "/");
+  if (masks_sectors) masking_directories_.insert(directory + "/");
+}
+
+bool JournalCache::masks_unreadable_sectors(const std::string& path) {
+  const std::scoped_lock lock(masking_mutex_);
+  return std::ranges::any_of(masking_directories_,
+                             [&](const std::string& directory) { return path.starts_with(directory); });
+}
+
 namespace journal {
+namespace {
+
+constexpr uint64_t kSectorBytes = kDirectIoAlignmentBytes;
+constexpr int kSectorReadAttempts = 8;
+// Zeros would be valid in a sparse file.
+constexpr uint8_t kMaskByte = 0xa5;
+
+// An error is returned if it may be one of the whole disk, whose data can return.
+Status read_or_mask_sector(File& file, uint64_t offset, MutableByteSpan destination) {
+  for (int attempt = 0; attempt < kSectorReadAttempts; ++attempt) {
+    if (Status status = file.read(offset, destination); !has_error_code(status, ErrorCode::kIoError)) return status;
+  }
+  const Buffer other_sector = allocate_aligned_buffer(kSectorBytes);
+  RETURN_IF_ERROR(file.read_uncached(offset < kSectorBytes ? kSectorBytes : 0, other_sector.get_span()));
+  if (file.read(offset, destination)) return {};
+  std::ranges::fill(destination, kMaskByte);
+  return {};
+}
+
+}  // namespace
 
 CachedFile::CachedFile(const Directory& directory, std::string_view name)
     : file_system_(directory.file_system),
@@ -42,7 +74,15 @@ Result<std::shared_ptr<File>> CachedFile::open(OpenMode mode) const {
 
 Status CachedFile::read(uint64_t offset, MutableByteSpan destination) const {
   ASSIGN_OR_RETURN(const auto file, open());
-  return file->read(offset, destination);
+  Status status = file->read(offset, destination);
+  if (!has_error_code(status, ErrorCode::kIoError) || !cache_->masks_unreadable_sectors(path_)) return status;
+  while (!destination.empty()) {
+    const uint64_t length = std::min(destination.size(), kSectorBytes - offset % kSectorBytes);
+    RETURN_IF_ERROR(read_or_mask_sector(*file, offset, destination.first(length)));
+    offset += length;
+    destination = destination.subspan(length);
+  }
+  return {};
 }
 
 Status CachedFile::keep_open() const {

@@ -7,6 +7,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "io/file_system.h"
@@ -75,15 +76,23 @@ class JournalCache {
  public:
   explicit JournalCache(uint64_t capacity_bytes) : pages_(capacity_bytes), files_(kMaximumOpenFiles) {}
 
+  // While this is set for a directory, an unreadable sector of a file under it reads as bytes that fail their
+  // checksums.
+  void set_masks_unreadable_sectors(const std::string& directory, bool masks_sectors);
+
  private:
   friend class journal::CachedFile;
 
   static constexpr uint64_t kMaximumOpenFiles = 512;
 
+  bool masks_unreadable_sectors(const std::string& path);
+
   journal::LruCache<Buffer> pages_;
   // Only keeps files open. A hit does not touch it, since all threads share its mutex, so the oldest is closed first.
   journal::LruCache<std::shared_ptr<File>> files_;
   std::atomic<uint64_t> next_file_id_ = 0;
+  std::mutex masking_mutex_;
+  std::set<std::string> masking_directories_;
 };
 
 namespace journal {

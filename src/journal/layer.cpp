@@ -55,7 +55,7 @@ Status Layer::scrub_metadata() const {
   const Buffer expected = encode_metadata();
   const Buffer stored = Buffer::allocate(expected.size());
   ASSIGN_OR_RETURN(const auto file, run.file->open());
-  RETURN_IF_ERROR(file->read(run.get_file_bytes(), stored.get_span()));
+  RETURN_IF_ERROR(run.file->read(run.get_file_bytes(), stored.get_span()));
   if (std::ranges::equal(stored.get_span(), expected.get_span())) return {};
   RETURN_IF_ERROR(file->write(run.get_file_bytes(), expected.get_span()));
   return file->sync();

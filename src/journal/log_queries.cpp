@@ -56,16 +56,18 @@ Result<std::vector<Batch>> read_batches(const View& view, StreamPosition after, 
   const auto has_later_batch = [&](const LogSpan& span) { return span.last_position > after; };
   std::vector<Batch> batches;
   size_t total_bytes = 0;
-  RETURN_IF_ERROR(visit_frames(view, view.find_segment(has_later_batch), has_later_batch,
-                               [&](const Segment& segment, const Frame& frame) -> Result<bool> {
-                                 if (frame.batch.get_header().get_position() <= after) return true;
+  const Status status = visit_frames(view, view.find_segment(has_later_batch), has_later_batch,
+                                     [&](const Segment& segment, const Frame& frame) -> Result<bool> {
+                                       if (frame.batch.get_header().get_position() <= after) return true;
 
-                                 ASSIGN_OR_RETURN(Batch batch, export_batch(view, segment, frame));
-                                 total_bytes += batch.get_bytes().size();
-                                 if (!batches.empty() && total_bytes > maximum_bytes) return false;
-                                 batches.push_back(std::move(batch));
-                                 return total_bytes < maximum_bytes;
-                               }));
+                                       ASSIGN_OR_RETURN(Batch batch, export_batch(view, segment, frame));
+                                       total_bytes += batch.get_bytes().size();
+                                       if (!batches.empty() && total_bytes > maximum_bytes) return false;
+                                       batches.push_back(std::move(batch));
+                                       return total_bytes < maximum_bytes;
+                                     });
+  // An error is thus always about the batch that follows `after`, or about its span.
+  if (batches.empty()) RETURN_IF_ERROR(status);
   return batches;
 }
 

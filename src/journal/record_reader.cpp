@@ -106,8 +106,9 @@ Status visit_stored_bytes(const View& view, size_t count, EntryGetter get_entry,
     }
   }
   for (const ReadGroup* group : uncached_groups) {
-    ASSIGN_OR_RETURN(const auto file, open_file(view, group->file_key));
-    RETURN_IF_ERROR(file->read(group->file_extent.offset, buffer.get_span().first(group->file_extent.length)));
+    RETURN_IF_ERROR(open_file(view, group->file_key));
+    RETURN_IF_ERROR(get_file(view, group->file_key)
+                        .read(group->file_extent.offset, buffer.get_span().first(group->file_extent.length)));
     RETURN_IF_ERROR(decode_group(*group));
   }
   return {};

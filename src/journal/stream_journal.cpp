@@ -51,7 +51,8 @@ JournalUsage measure_usage(const View& view) {
       .pin_bytes = layers.pinned_bytes,
       .garbage_bytes = layers.garbage_bytes + layers.unpinned_bytes,
       .reclaimable_bytes = estimate_reclaimable_bytes(layers),
-      .working_bytes = std::max(kWriteBudgetDivisor * layers.index_bytes, 2 * view.layout->largest_reencoded_bytes)};
+      .working_bytes = std::max(kWriteBudgetDivisor * layers.index_bytes, 2 * view.layout->largest_reencoded_bytes),
+      .floor_gsn = view.layout->floor_gsn};
   if (const std::optional<LegacyStores>& legacy = view.layout->legacy) {
     usage.replica_bytes += legacy->replica->get_allocated_bytes();
     for (const auto& [pin, store] : legacy->pin_stores) usage.pin_bytes += store->get_allocated_bytes();
@@ -113,6 +114,7 @@ class DiskJournal final : public StreamJournal {
     usage.surviving_fraction = trimmer_.get_surviving_fraction();
     return usage;
   }
+  std::set<Gsn> list_retained_pins() override { return state_.get_view()->layout->pins; }
   std::vector<PinUsage> list_pin_usage() override { return state_.get_view()->layer_usage->pins; }
   uint64_t measure_pinned_bytes(const std::set<Gsn>& pins) override {
     return pins.empty() ? 0 : measure_layers(state_.get_view()->layout->layers, pins).pinned_bytes;

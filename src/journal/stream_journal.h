@@ -47,6 +47,7 @@ struct JournalUsage {
   uint64_t working_bytes = 0;       // The available space that trimming and compaction need.
   uint64_t awaited_trim_bytes = 0;  // The available space that a due trim is waiting for, or 0.
   double surviving_fraction = 1;    // Of the bytes that the last trim passed, with its pins as close as they were.
+  Gsn floor_gsn;                    // Below it, only pins are readable.
   std::vector<TrimCandidate> candidates;  // Oldest first; the bytes are not cumulative.
 };
 
@@ -116,6 +117,8 @@ class StreamJournal {
   // These ten do no I/O and may be called on the runtime's thread.
   virtual pb::StreamSummary get_summary() = 0;
   virtual JournalUsage get_usage() = 0;
+  // Returns the readable GSNs below JournalUsage::floor_gsn.
+  virtual std::set<Gsn> list_retained_pins() = 0;
   // Returns the pins below the trim point, ascending.
   virtual std::vector<PinUsage> list_pin_usage() = 0;
   // Returns the part of JournalUsage::pin_bytes that some of `pins` need.

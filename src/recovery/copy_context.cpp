@@ -13,6 +13,12 @@ Versioned<pb::Retention> get_retention(const CopyContext& context) {
   return context.appliance.mirror.get_value<pb::Retention>(kRetentionPrefix + context.identity.group);
 }
 
+// Returns nullptr unless the primary has sent a later retention than the mirror's.
+const pb::StreamRetention* find_forwarded_retention(const CopyContext& context) {
+  return context.forwarded_retention.revision() > get_retention(context).revision ? &context.forwarded_retention
+                                                                                  : nullptr;
+}
+
 }  // namespace
 
 CopyContext::CopyContext(CopyResources& shared_resources, CopyIdentity copy_identity)
@@ -36,7 +42,25 @@ Versioned<pb::CopyProgress> CopyContext::get_checkpoint() const {
   return appliance.mirror.get_value<pb::CopyProgress>(kCheckpointPrefix + format_id(identity.stream_id));
 }
 
+pb::StreamRetention CopyContext::get_stream_retention() const {
+  if (const pb::StreamRetention* forwarded = find_forwarded_retention(*this)) return *forwarded;
+  const auto retention = get_retention(*this);
+  pb::StreamRetention result;
+  result.set_revision(retention.revision);
+  *result.mutable_trim_cut() = to_proto(get_trim_cut());
+  for (const pb::Retention::Pin& pin : retention->pins()) {
+    *(is_kept_pin(pin) ? result.add_kept_pins() : result.add_other_pins()) =
+        to_proto(get_stream_gsn(pin.cut(), identity.stream_id));
+  }
+  return result;
+}
+
+bool CopyContext::has_lost_trim(Gsn floor_gsn) const {
+  return find_forwarded_retention(*this) == nullptr && from_proto(get_retention(*this)->trim_cut().point()) < floor_gsn;
+}
+
 Gsn CopyContext::get_trim_cut() const {
+  if (const pb::StreamRetention* forwarded = find_forwarded_retention(*this)) return from_proto(forwarded->trim_cut());
   const auto retention = get_retention(*this);
   const Gsn trim_gsn = get_stream_gsn(retention->trim_cut(), identity.stream_id);
   const pb::Retention::Adoption& adoption = tidemark::get_adoption(*retention, identity.stream_id);
@@ -49,6 +73,11 @@ Gsn CopyContext::get_trim_cut() const {
 std::set<Gsn> CopyContext::list_pins() const {
   const auto retention = get_retention(*this);
   std::set<Gsn> pins;
+  if (const pb::StreamRetention* forwarded = find_forwarded_retention(*this)) {
+    pins = list_pins_except_kept_points();
+    for (const pb::Gsn& pin : forwarded->kept_pins()) pins.insert(from_proto(pin));
+    return pins;
+  }
   for (const pb::Retention::Pin& pin : retention->pins()) pins.insert(get_stream_gsn(pin.cut(), identity.stream_id));
   return pins;
 }
@@ -56,6 +85,10 @@ std::set<Gsn> CopyContext::list_pins() const {
 std::set<Gsn> CopyContext::list_pins_except_kept_points() const {
   const auto retention = get_retention(*this);
   std::set<Gsn> pins;
+  if (const pb::StreamRetention* forwarded = find_forwarded_retention(*this)) {
+    for (const pb::Gsn& pin : forwarded->other_pins()) pins.insert(from_proto(pin));
+    return pins;
+  }
   for (const pb::Retention::Pin& pin : retention->pins()) {
     if (!is_kept_pin(pin)) pins.insert(get_stream_gsn(pin.cut(), identity.stream_id));
   }

@@ -118,10 +118,13 @@ class CopyContext {
   Versioned<pb::CopySet> get_copy_set() const;
   Versioned<pb::CopyProgress> get_checkpoint() const;
   // This stream's part of the group's pb::Retention. Two calls without a suspension between them see one value.
+  pb::StreamRetention get_stream_retention() const;
   Gsn get_trim_cut() const;
   std::set<Gsn> list_pins() const;
   std::set<Gsn> list_pins_except_kept_points() const;
   pb::Retention::Adoption get_adoption() const;
+  // Whether a copy with `floor_gsn` has trimmed past the group's trim point, which a restored etcd has set back.
+  bool has_lost_trim(Gsn floor_gsn) const;
   // The group's journal_size, divided equally among its active streams.
   uint64_t get_journal_share_bytes() const;
   // Whether a restart may have lost the image at `gsn`; see control/copy_restarts.h.
@@ -151,6 +154,8 @@ class CopyContext {
   CommitMarker commit_marker;
   // Of the copy set that this copy last tried to replace. While it is current, that commit may still take effect.
   int64_t replaced_set_revision = 0;
+  // From the primary, while this appliance does not reach etcd. It replaces the mirror's until that has its revision.
+  pb::StreamRetention forwarded_retention;
   Signal control_changed;  // The mirror, liveness, free space, the role or a backup's state.
   Signal log_changed;      // Durability, an acknowledgement, or anything that the manager notifies.
 };

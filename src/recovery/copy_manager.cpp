@@ -91,6 +91,7 @@ Task<> CopyManager::run() {
     co_await sleep_for(context_.runtime, kRetryDelay);
   }
   resources_.disk_probe.start(copies_directory_);
+  co_await spec_archive_.start();
   co_await disk_monitor_.start();
   while (true) {
     const int64_t revision = context_.mirror.get_revision();
@@ -107,7 +108,12 @@ void CopyManager::update_copies() {
   const std::string& own_name = context_.config.name;
   const auto specs = context_.mirror.list_values<pb::GroupSpec>(kGroupPrefix);
   std::map<uint64_t, const pb::GroupSpec*> specs_by_id;
+  std::set<uint64_t> outdated_group_ids;
   for (const auto& spec : specs) {
+    if (spec_archive_.is_outdated(*spec)) {
+      outdated_group_ids.insert(spec->id());
+      continue;
+    }
     specs_by_id[spec->id()] = spec.value.get();
     for (const pb::StreamSpec& stream : spec->streams()) {
       if (deleting_streams_.contains(stream.id()) || (has_assigned_copy_ && copies_.contains(stream.id()))) continue;
@@ -124,8 +130,10 @@ void CopyManager::update_copies() {
       }
     }
   }
-  for (const auto& [stream_id, group_id] : group_ids_) review_copy(stream_id, group_id, specs_by_id[group_id]);
-  has_started_copies_ = true;
+  for (const auto& [stream_id, group_id] : group_ids_) {
+    if (!outdated_group_ids.contains(group_id)) review_copy(stream_id, group_id, specs_by_id[group_id]);
+  }
+  has_started_copies_ |= outdated_group_ids.empty();
   notify_copies();
 }
 

@@ -8,6 +8,7 @@
 #include <unordered_map>
 
 #include "recovery/etcd_guard.h"
+#include "recovery/spec_archive.h"
 #include "recovery/storage/disk_monitor.h"
 #include "recovery/stream_copy.h"
 
@@ -64,6 +65,7 @@ class CopyManager {
   bool has_started_copies_ = false;
   bool is_owner_recorded_ = false;
   EtcdGuard etcd_guard_{context_};
+  SpecArchive spec_archive_{context_, etcd_guard_};
   Copies copies_;
   std::unordered_map<std::string, std::vector<StreamCopy*>> copies_by_group_;
   DiskMonitor disk_monitor_{resources_, copies_directory_, [this] { notify_copies(); },

@@ -18,6 +18,9 @@ class EtcdGuard {
   EtcdGuard(const EtcdGuard&) = delete;
   ~EtcdGuard();
 
+  // False if the operator has deleted the file since etcd last had the group.
+  bool may_have_record(uint64_t group_id) const { return !is_loaded_ || groups_.contains(group_id); }
+
  private:
   Task<> run();
   Task<Status> load_progress();

@@ -32,6 +32,14 @@ Status check_volume_is_retained(const CopyContext& context, VolumeId volume_id) 
                     spec->name());
 }
 
+// A revert to a trimmed image would close every copy.
+Status check_gsn_is_retained(const CopyStore& store, Gsn gsn) {
+  RETURN_IF_ERROR(store.check_ready());
+  StreamJournal& journal = store.get_files().get_journal();
+  if (gsn >= journal.get_usage().floor_gsn || journal.list_retained_pins().contains(gsn)) return {};
+  return make_error(ErrorCode::kTrimmed, "the copy has trimmed gsn={}", gsn);
+}
+
 }  // namespace
 
 Primary::Primary(CopyContext& context, CopyStore& store, CopyMaintenance& maintenance, const pb::CopySet& copy_set)
@@ -135,6 +143,7 @@ Task<ReplyResult<pb::BeginGeneration>> Primary::begin_generation(pb::BeginGenera
   }
   if (tail_position < position) {
     CO_RETURN_IF_ERROR(check_gsn_is_held(from_proto(request.target())));
+    CO_RETURN_IF_ERROR(check_gsn_is_retained(store_, from_proto(request.target())));
     const Point first_point = from_proto(request.first_point());
     BatchHeader header{.gap_reason = pb::GAP_REASON_FAILOVER,
                        .stream_id = context_.identity.stream_id,

@@ -52,6 +52,26 @@ Task<ReplyResult<Request>> run_on_primary(CopyManager& copies, Request request, 
   co_return co_await primary->run_request((primary->*Method)(std::move(request)));
 }
 
+// The hosts can be in a generation that a restored etcd lacks. They must not write over a failover that has used it
+// again, nor replicate volumes whose sizes and streams this site does not know yet.
+Status check_writer_epoch(const StreamCopy& copy, const ControlMirror& mirror, uint64_t epoch) {
+  const auto spec = mirror.get_value<pb::GroupSpec>(kGroupPrefix + copy.get_identity().group);
+  const uint32_t generation = get_generation(epoch);
+  const bool is_fence = epoch == get_generation_base(generation);
+  if (is_fence || generation < spec->generation() ||
+      (generation == spec->generation() && spec->serving_site() == pb::SERVING_SITE_SOURCE)) {
+    return {};
+  }
+  return make_error(ErrorCode::kUnavailable, "the recovery site does not know yet that the hosts serve generation={}",
+                    generation);
+}
+
+Task<ReplyResult<pb::OpenEpoch>> open_epoch(CopyManager& copies, pb::OpenEpoch request, CallContext& call) {
+  CO_ASSIGN_OR_RETURN(const StreamCopy* copy, copies.find_copy(request.stream_id()));
+  CO_RETURN_IF_ERROR(check_writer_epoch(*copy, copies.get_resources().appliance.mirror, request.epoch()));
+  co_return co_await run_on_primary<pb::OpenEpoch, &Primary::open_epoch>(copies, std::move(request), call);
+}
+
 Task<ReplyResult<pb::AppendBatch>> append_batch(CopyManager& copies, pb::AppendBatch request, CallContext& call) {
   CO_ASSIGN_OR_RETURN(Primary* const primary, copies.find_primary(request.stream_id()));
   co_return co_await primary->run_request(primary->append_batch(request.demand(), std::move(call.payload)));
@@ -136,7 +156,7 @@ void add_handler(RpcDispatcher& dispatcher, CopyManager& copies,
 }  // namespace
 
 void register_copy_handlers(RpcDispatcher& dispatcher, CopyManager& copies) {
-  add_handler(dispatcher, copies, run_on_primary<pb::OpenEpoch, &Primary::open_epoch>);
+  add_handler(dispatcher, copies, open_epoch);
   add_handler(dispatcher, copies, append_batch);
   add_handler(dispatcher, copies, run_on_primary<pb::ConfirmReplacement, &Primary::confirm_replacement>);
   add_handler(dispatcher, copies, run_on_primary<pb::BeginGeneration, &Primary::begin_generation>);

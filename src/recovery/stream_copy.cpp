@@ -6,6 +6,7 @@
 #include "io/ticks.h"
 #include "protocol/stream_summary.h"
 #include "recovery/exports/image_versions.h"
+#include "recovery/storage/repair_sources.h"
 
 namespace tidemark {
 namespace {
@@ -42,6 +43,17 @@ std::string describe_failover_error(const CopyContext& context, const CopyStore&
     return "its last append failed: " + status.error().message;
   }
   return context.appliance.heartbeat.check_writable() ? "" : "it cannot write to the recovery site's etcd";
+}
+
+// Returns zero while another copy may still repair the log, or can be built from it.
+Gsn find_unreadable_log_gsn(const CopyContext& context, Primary& primary) {
+  const auto& links = primary.get_replicator().get_links();
+  Gsn gsn;
+  for (const auto& [backup, link] : links) gsn = std::max(gsn, link.get_unreadable_log_gsn());
+  const auto is_blocked = [&](const std::string& name) {
+    return links.contains(name) && !links.at(name).get_unreadable_log_gsn().is_zero();
+  };
+  return !gsn.is_zero() && std::ranges::all_of(list_repair_sources(context), is_blocked) ? gsn : Gsn();
 }
 
 }  // namespace
@@ -153,12 +165,9 @@ Task<Result<std::optional<ViewProposal>>> StreamCopy::propose_view(Versioned<pb:
   if (!is_reconciled() || !copy_set.exists()) {
     const pb::CopyProgress progress = store_.get_progress();
     CO_RETURN_IF_ERROR(store_.check_generation_is_known());
-    if (progress.view() > copy_set->view() && progress.history_id() == copy_set->history_id()) {
-      co_return co_await propose_later_view(context_, *copy_set, progress);
-    }
-    CO_RETURN_IF_ERROR(store_.check_mirror_is_recent());
+    if (progress.view() > copy_set->view()) co_return co_await propose_later_view(context_, *copy_set, progress);
   }
-  if (!copy_set.exists()) co_return propose_creation(context_);
+  if (!copy_set.exists()) co_return co_await propose_creation(context_);
   if (!is_member || !is_reconciled())
     co_return co_await propose_reconciliation(context_, *copy_set, store_.get_progress());
   std::optional<Takeover> takeover = role_.find_takeover(context_.get_time(), observe_primary(*copy_set));
@@ -219,7 +228,9 @@ PrimaryObservation StreamCopy::observe_primary(const pb::CopySet& copy_set) cons
 
 Task<Status> StreamCopy::start_view(Versioned<pb::CopySet> previous_set, ViewProposal proposal) {
   pb::CopySet& copy_set = proposal.copy_set;
-  const bool is_new_history = copy_set.history_id() != previous_set->history_id();
+  // A restored etcd can lack the history that this copy has.
+  const bool is_new_history = copy_set.history_id() != previous_set->history_id() &&
+                              copy_set.history_id() != store_.get_progress().history_id();
   if (previous_set.exists() && (is_new_history || proposal.is_salvage || !is_reconciled())) {
     add_restart(copy_set, context_.get_adoption(), is_new_history ? Point() : get_highest_point(store_.get_tail()));
   }
@@ -415,6 +426,9 @@ pb::WatchCopies::Reply::Copy StreamCopy::build_report(Gsn first_range_end) {
   for (const auto& [backup, link] : primary_->get_replicator().get_links()) {
     if (link.is_excluded_persistently()) report.add_excluded_backups(backup);
   }
+  *report.mutable_unreadable_log_gsn() = to_proto(find_unreadable_log_gsn(context_, *primary_));
+  *report.mutable_floor_gsn() = to_proto(usage.floor_gsn);
+  for (const Gsn pin : maintenance_.list_trimmed_pins(usage)) *report.add_trimmed_pins() = to_proto(pin);
   report.set_failover_error(describe_failover_error(context_, store_));
   for (const TrimCandidate& candidate : usage.candidates) {
     pb::WatchCopies::Reply::TrimCandidate& entry = *report.add_candidates();

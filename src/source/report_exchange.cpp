@@ -2,6 +2,7 @@
 
 #include "control/group_health.h"
 #include "control/group_status.h"
+#include "protocol/spec_history.h"
 #include "source/latency_monitor.h"
 #include "source/ordering_repair.h"
 #include "source/source_keys.h"
@@ -128,6 +129,7 @@ Task<Status> ReportExchange::exchange_report() {
   request.set_group_id(state_.leadership.group_id);
   request.set_sender(state_.context.config.name);
   request.set_known_spec_revision(state_.get_spec()->revision());
+  request.set_known_spec_writer_id(get_spec_version(*state_.get_spec()).writer_id);
   if (state_.get_ordering().exists()) *request.mutable_report() = state_.build_report();
   RpcCaller& route = state_.context.router.get_coordinator_route(Site::kRecovery, request.group());
   request.set_previous_reply_time_us(previous_reply_time_us_);

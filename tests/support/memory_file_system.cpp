@@ -100,6 +100,11 @@ class MemoryFileSystem::OpenFile final : public File {
     const std::lock_guard lock(owner_.mutex_);
     RETURN_IF_ERROR(check_open());
     if (owner_.draw_fault(path_, owner_.faults_.read_error_probability)) return make_injected_error("read");
+    if (const Extent unreadable = owner_.faults_.unreadable_extent; unreadable.length != 0 &&
+                                                                    path_.starts_with(owner_.faults_.path_prefix) &&
+                                                                    unreadable.overlaps({offset, destination.size()})) {
+      return make_injected_error("read");
+    }
     inode_->content.read(offset, destination);
     return {};
   }

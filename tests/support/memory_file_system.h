@@ -25,6 +25,7 @@ class MemoryFileSystem final : public FileSystem {
     double sync_error_probability = 0;
     double cache_miss_probability = 0;  // Of File::try_read_cached.
     std::string path_prefix;
+    Extent unreadable_extent;  // Every read that overlaps it fails.
   };
 
   explicit MemoryFileSystem(uint64_t seed = 0);

@@ -61,7 +61,6 @@ def test_coordinator_without_etcd_records_no_false_link_loss(start_cluster):
     assert " link_lost " not in cluster.read_log("recovery1")
 
 
-@pytest.mark.xfail(reason="a backup without etcd receives the log, but no trim point")
 def test_backup_without_etcd_stays_within_the_journal_size(start_cluster):
     cluster = start_cluster(hosts=1, volumes_per_host=1, journal_size="8MiB", rtt="2ms")
     with contextlib.ExitStack() as proxies:

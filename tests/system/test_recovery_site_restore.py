@@ -1,11 +1,14 @@
 """The recovery site's etcd, or the whole site, returns with older data or with none."""
 
 import contextlib
+import os
 from pathlib import Path
 
 import pytest
 
-from harness import CommandError, connect_nbd, hash_volumes, wait_until
+from harness import CommandError, connect_nbd, hash_volumes, parse_point, wait_until
+from harness.production_storage import MEBIBYTE, protect_volume
+from harness.restores import fail_back, hash_salvage
 
 APPLIANCES = ["recovery0", "recovery1"]
 MEMBERS = [f"recovery-etcd{index}" for index in range(3)]
@@ -55,13 +58,100 @@ def test_old_etcd_is_refused_until_the_operator_accepts_it(cluster):
     cluster.check_replication()
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="nothing rebuilds a failover that etcd has lost")
-def test_accepted_etcd_from_before_a_failover_offers_points(cluster):
+def add_volume(cluster):
+    """Adds the volume "added", and returns the production volumes."""
+    path = cluster.directory / "added"
+    path.write_bytes(os.urandom(MEBIBYTE))
+    added = {"name": "added", "nbd_uri": protect_volume(cluster, "added", path)}
+    return {"volumes": [*cluster.get_volumes(), added]}
+
+
+def write_last_blocks(image):
+    """Writes the last block of each volume, and returns their hashes."""
+    for volume in image["volumes"]:
+        with connect_nbd(volume["nbd_uri"]) as handle:
+            handle.pwrite(os.urandom(4096), handle.get_size() - 4096)
+    return hash_volumes(image)
+
+
+def wait_for_recovered_specification(cluster):
+    def list_event_kinds():
+        return [event["kind"] for event in cluster.run_admin_command("event", "list", site="recovery")["events"]]
+
+    wait_until(lambda: "specification_recovered" in list_event_kinds(), "the recovered specification")
+
+
+def fail_over_when_ready(cluster):
+    cluster.wait_for_group_status(site="recovery", failover_ready=True, degraded=False)
+    return cluster.fail_over()
+
+
+@pytest.mark.parametrize("has_snapshot", [True, False])
+def test_failover_that_etcd_has_lost_is_served_again(cluster, has_snapshot):
+    saved_directories = save_directories(cluster, MEMBERS) if has_snapshot else dict.fromkeys(MEMBERS)
+    cluster.run_admin_command("volume", "grow", "group0", "host0-vol0", "8MiB")
+    production = add_volume(cluster)
+    cluster.create_bookmark()
+    cluster.kill_site("source")
+    expected_hashes = write_last_blocks(cluster.fail_over())
+    restore_directories(cluster, saved_directories)
+    cluster.kill_site("source")
+    accept_old_etcd(cluster)
+    wait_for_recovered_specification(cluster)
+    served = fail_over_when_ready(cluster)
+    assert hash_volumes(served) == expected_hashes
+
+    expected_hashes = write_last_blocks(served)
+    cluster.start_nodes(*cluster.get_node_names(running=False))
+    fail_back(cluster)
+    assert hash_volumes(production) == expected_hashes
+
+
+def test_lost_failover_keeps_its_exclusion(start_cluster):
+    cluster = start_cluster(hosts=2, volumes_per_host=1, volume_size="4MiB")
     saved_directories = save_directories(cluster, MEMBERS)
-    cluster.fail_over()
+    expected_hashes = write_last_blocks(cluster.fail_over(exclude_host="host1"))
     restore_directories(cluster, saved_directories)
     accept_old_etcd(cluster)
-    cluster.wait_for_group_status(site="recovery", degraded=False, timeout_seconds=10)
+    wait_for_recovered_specification(cluster)
+    assert hash_volumes(fail_over_when_ready(cluster)) == expected_hashes
+
+
+def test_failed_over_volumes_accept_writes_after_etcd_has_lost_their_term(cluster):
+    cluster.fail_over()
+    saved_directories = save_directories(cluster, MEMBERS)
+    for _ in range(2):
+        cluster.stop_nodes(*APPLIANCES)
+        cluster.start_nodes(*APPLIANCES)
+        expected_hashes = write_last_blocks(fail_over_when_ready(cluster))
+    restore_directories(cluster, saved_directories)
+    accept_old_etcd(cluster)
+    served = fail_over_when_ready(cluster)
+    assert hash_volumes(served) == expected_hashes
+    expected_hashes = write_last_blocks(served)
+    assert cluster.hash_new_point() == expected_hashes
+
+
+def test_points_that_were_trimmed_since_the_snapshot_are_not_listed(cluster):
+    cluster.run_load(count=50)
+    point = cluster.create_bookmark("released", hold="1h")["point"]
+    saved_directories = save_directories(cluster, MEMBERS)
+    cluster.run_admin_command("bookmark", "delete", "group0", "released")
+    cluster.run_admin_command("group", "update", "group0", journal_size="1MiB", thinned_size="0")
+    cluster.run_load(count=2000)
+    cluster.create_bookmark()
+    wait_until(
+        lambda: all(
+            copy["journal_bytes"] < 2 * MEBIBYTE for copy in cluster.get_group_status(site="recovery")["copies"]
+        ),
+        "the trim",
+    )
+    restore_directories(cluster, saved_directories)
+    accept_old_etcd(cluster)
+    wait_for_recovered_specification(cluster)
+    cluster.wait_for_group_status(site="recovery", failover_ready=True)
+    wait_until(lambda: parse_point(cluster.list_points()["ranges"][0]["first"]) > parse_point(point), "the trim point")
+    cluster.check_point(cluster.list_points()["ranges"][0]["first"])
 
 
 def test_group_is_created_again_on_an_empty_etcd_beside_its_old_copies(cluster):
@@ -93,14 +183,86 @@ def test_restored_site_adopts_the_changes_that_the_source_site_knows(cluster, ch
     assert hash_volumes(cluster.fail_over()) == expected_hashes
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a corrupt batch header cannot be sent to another copy")
+def restore_site_without_link(cluster, saved_directories):
+    cluster.set_link(down=True)
+    # A restored machine has rebooted. Its processes keep only unlinked files until they are killed.
+    for path in list(cluster.directory.glob("run/**/witnesses/*")):
+        path.unlink()
+    restore_directories(cluster, saved_directories)
+    cluster.wait_for_group_status(site="recovery", failover_ready=True)
+
+
+def test_restored_site_that_has_changed_the_group_merges_its_lost_changes(cluster):
+    saved_directories = save_directories(cluster, APPLIANCES + MEMBERS)
+    cluster.run_admin_command("group", "update", "group0", retention="48h", lag_limit="10s")
+    cluster.run_admin_command("volume", "grow", "group0", "host0-vol0", "8MiB")
+    production = add_volume(cluster)
+    restore_site_without_link(cluster, saved_directories)
+    for seconds in range(11, 21):  # More revisions than it has lost.
+        cluster.run_admin_command("group", "update", "group0", lag_limit=f"{seconds}s")
+    cluster.set_link(up=True)
+    expected_hashes = write_last_blocks(production)
+    wait_until(lambda: cluster.hash_new_point() == expected_hashes, "a point with both whole volumes", 60)
+    settings = cluster.run_admin_command("group", "update", "group0", compression="lz4")
+    assert (settings["retention_seconds"], settings["lag_limit_seconds"]) == (48 * 3600, 20)
+    assert hash_volumes(cluster.fail_over()) == expected_hashes
+
+
+def test_failover_of_a_restored_site_fences_the_generations_that_it_has_lost(cluster):
+    _, backup_hashes = cluster.write_and_bookmark(50)
+    saved_directories = save_directories(cluster, APPLIANCES + MEMBERS)
+    cluster.fail_over(planned=True)
+    fail_back(cluster)
+    production = add_volume(cluster)
+    production_hashes = write_last_blocks(production)
+    restore_site_without_link(cluster, saved_directories)
+    served = cluster.fail_over()
+    assert hash_volumes(served) == backup_hashes
+    served_hashes = write_last_blocks(served)
+
+    cluster.set_link(up=True)
+    wait_for_recovered_specification(cluster)
+    cluster.wait_for_group_status(site="source", state="failed_over")
+    wait_until(lambda: hash_volumes(served) == served_hashes, "the same content at the same URIs")
+    (salvage,) = fail_back(cluster)["salvages"]
+    assert hash_salvage(cluster, salvage)["host0-vol0"] == production_hashes["host0-vol0"]
+    assert hash_volumes(production) == production_hashes | served_hashes
+    wait_until(lambda: cluster.hash_new_point() == production_hashes | served_hashes, "a point with both volumes", 60)
+
+
+def test_site_that_is_restored_to_a_failover_adopts_the_failback(cluster):
+    cluster.fail_over(planned=True)
+    saved_directories = save_directories(cluster, APPLIANCES + MEMBERS)
+    fail_back(cluster)
+    restore_site_without_link(cluster, saved_directories)
+    cluster.run_admin_command("group", "update", "group0", lag_limit="20s")
+    cluster.set_link(up=True)
+    expected_hashes = write_last_blocks(cluster.get_status())
+    cluster.wait_for_group_status(site="recovery", state="replicating")
+    wait_until(lambda: cluster.hash_new_point() == expected_hashes, "a point of production", 60)
+
+
+def test_restored_site_reports_that_its_group_was_deleted(cluster):
+    saved_directories = save_directories(cluster, APPLIANCES + MEMBERS)
+    cluster.run_admin_command("group", "delete", "group0", yes=True)
+    wait_until(lambda: cluster.run_admin_command("group", "create", "group0", "host0"), "the new group")
+    cluster.create_bookmark()
+    restore_directories(cluster, saved_directories)
+    wait_until(lambda: "was deleted" in str(cluster.get_group_status(site="recovery")["failover_errors"]), "the reason")
+
+
 def test_corrupt_batch_header_of_the_only_copy_does_not_prevent_a_second_copy(cluster):
     cluster.kill_nodes("recovery1")
     cluster.replace_data_directory("recovery1")
+    cluster.run_load(count=50)
+    held_point, held_hashes = cluster.create_bookmark(hold="1h")["point"], cluster.hash_production()
     cluster.write_and_bookmark(50)
     path = min(Path(cluster.get_node("recovery0")["data_directory"]).glob("copies/*/journal/segment-*"))
     with open(path, "r+b") as segment:
         segment.seek(segment.read().rindex(b"TMB1"))
         segment.write(b"U")
     cluster.start_nodes("recovery1")
-    cluster.wait_for_group_status(site="recovery", degraded=False, timeout_seconds=10)
+    cluster.wait_for_group_status(site="recovery", degraded=False)
+    cluster.kill_nodes("recovery0")
+    assert wait_until(lambda: cluster.hash_point(held_point), "the held point") == held_hashes
+    assert wait_until(cluster.hash_new_point, "a new point") == cluster.hash_production()

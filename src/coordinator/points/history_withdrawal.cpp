@@ -13,12 +13,6 @@
 namespace tidemark::coordinator {
 namespace {
 
-bool is_stream_pinned(const Pin& pin, const pb::StreamSpec& stream, const OfferedPoints& points) {
-  return pin.cut().overrides().contains(stream.id()) ||
-         std::ranges::count(points.list_streams_at(from_proto(pin.cut().point()), to_host_set(pin.excluded_hosts())),
-                            stream.id()) > 0;
-}
-
 void withdraw_stream(GroupDraft& draft, pb::StreamSpec& stream, const OfferedPoints& points) {
   TIDEMARK_PROBE("coordinator_history_withdrawn");
   for (Pin& pin : *draft.retention.edit_value().mutable_pins()) {
@@ -116,6 +110,12 @@ void record_events(ApplianceContext& appliance, const GroupStore& store, const W
 }
 
 }  // namespace
+
+bool is_stream_pinned(const Pin& pin, const pb::StreamSpec& stream, const OfferedPoints& points) {
+  return pin.cut().overrides().contains(stream.id()) ||
+         std::ranges::count(points.list_streams_at(from_proto(pin.cut().point()), to_host_set(pin.excluded_hosts())),
+                            stream.id()) > 0;
+}
 
 Task<Status> adopt_histories(ApplianceContext& appliance, GroupStore& store,
                              std::function<const OfferedPoints&()> get_points) {

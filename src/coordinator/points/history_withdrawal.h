@@ -8,6 +8,9 @@
 
 namespace tidemark::coordinator {
 
+// Whether the image of `pin` includes `stream`.
+bool is_stream_pinned(const pb::Retention::Pin& pin, const pb::StreamSpec& stream, const OfferedPoints& points);
+
 // Records the history_id of each stream's copy set in the coordinator's state. If one has changed, the same transaction
 // stops offering the pinned points that include the stream, revokes its test images and leaves it out of a failover or
 // restore, so that nothing reads the empty stream as if it were the lost one.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/points/time_resolution.h"
+#include "coordinator/retention/lost_trims.h"
 #include "coordinator/stream_calls.h"
 
 namespace tidemark::coordinator {
@@ -209,6 +210,9 @@ Task<Result<std::vector<Point>>> find_labels(GroupContext& group, pb::FindLabel 
 Task<Result<ResolvedPoint>> resolve_point(GroupContext& group, std::string when, HostSet excluded_hosts) {
   const WallTime now = group.runtime.get_wall_time();
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries(excluded_hosts, kCopyTimeout));
+  // The newest point is never trimmed, and a failover to it must not depend on another query.
+  if (when != kLatestPointName)
+    CO_RETURN_IF_ERROR(co_await limit_control_wait(group.runtime, recover_lost_trims(group)));
   if (when == kLatestPointName) {
     if (const auto latest = group.copies.get_points().find_latest_point(excluded_hosts))
       co_return ResolvedPoint{*latest};

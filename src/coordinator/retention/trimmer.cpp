@@ -63,6 +63,12 @@ Task<> Trimmer::trim_continuously() {
     });
     if (!committed) continue;  // This coordinator is about to be destroyed.
     thinner_.finish_transaction();
+    if (target && target->cause == TrimCause::kUnreadableLog) {
+      group_.record_event("history_thinned",
+                          fmt::format("a damaged batch of the only copy prevented a second one, so only kept points "
+                                      "and held bookmarks remain before point={}",
+                                      target->point.gsn));
+    }
     if (target) previous_retained_bytes_ = group_.copies.get_footprint().retained_bytes;
   }
 }
@@ -105,6 +111,19 @@ std::optional<Point> Trimmer::choose_size_target(JournalFootprint footprint) {
   return segment->last_gsn >= newest->gsn ? *newest : Point{segment->last_gsn, segment->last_time};
 }
 
+std::optional<Point> Trimmer::find_unreadable_log_end(const JournalFootprint& footprint) const {
+  const Gsn trim_gsn = from_proto(group_.store.get_retention()->trim_point());
+  for (const LogSegment& segment : footprint.segments) {
+    const CopyReport* copy =
+        group_.copies.find_copy(segment.stream_id, group_.store.get_copy_set(segment.stream_id)->primary());
+    if (copy != nullptr && segment.last_gsn > trim_gsn && from_proto(copy->unreadable_log_gsn()) > trim_gsn &&
+        segment.last_gsn >= from_proto(copy->unreadable_log_gsn())) {
+      return Point{segment.last_gsn, segment.last_time};
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<Trimmer::TrimTarget> Trimmer::choose_target(JournalFootprint footprint) {
   const auto state = group_.store.get_state();
   if (!state->has_offered_point()) {
@@ -115,6 +134,7 @@ std::optional<Trimmer::TrimTarget> Trimmer::choose_target(JournalFootprint footp
   const Gsn trim_gsn = from_proto(group_.store.get_retention()->trim_point());
   const std::optional<Point> expired = thinner_.find_expired_point();
   if (expired && expired->gsn > trim_gsn) return TrimTarget{*expired, TrimCause::kAge};
+  if (const auto end = find_unreadable_log_end(footprint)) return TrimTarget{*end, TrimCause::kUnreadableLog};
   const std::optional<Point> size_target = choose_size_target(std::move(footprint));
   if (size_target && size_target->gsn > trim_gsn && !thinner_.is_searching_below(size_target->gsn))
     return TrimTarget{*size_target, TrimCause::kSize};
@@ -124,7 +144,7 @@ std::optional<Trimmer::TrimTarget> Trimmer::choose_target(JournalFootprint footp
 void Trimmer::apply_target(GroupDraft& draft, const TrimTarget& target) {
   const OfferedPoints& points = group_.copies.get_points();
   const bool is_size_limited = target.cause == TrimCause::kSize && draft.state->has_offered_point();
-  if (is_size_limited) thinner_.keep_points_below(draft, target.point.gsn);
+  if (is_size_limited || target.cause == TrimCause::kUnreadableLog) thinner_.keep_points_below(draft, target.point.gsn);
   advance_trim_point(draft.retention.edit_value(), *draft.spec, points, target.point);
   update_failover_pins(draft.retention.edit_value(), points);
   if (target.cause == TrimCause::kInitialCopy) draft.state.edit_value().set_has_offered_point(true);

@@ -15,7 +15,7 @@ class Trimmer {
   explicit Trimmer(GroupContext& group);
 
  private:
-  enum class TrimCause : uint8_t { kSize, kAge, kInitialCopy };
+  enum class TrimCause : uint8_t { kSize, kAge, kInitialCopy, kUnreadableLog };
   struct TrimTarget {
     Point point;
     TrimCause cause = TrimCause::kSize;
@@ -24,6 +24,7 @@ class Trimmer {
   Task<> trim_continuously();
   std::optional<TrimTarget> choose_target(JournalFootprint footprint);
   std::optional<Point> choose_size_target(JournalFootprint footprint);
+  std::optional<Point> find_unreadable_log_end(const JournalFootprint& footprint) const;
   void observe_growth(uint64_t retained_bytes);
   uint64_t predict_growth_bytes(Duration duration) const;
   void apply_target(GroupDraft& draft, const TrimTarget& target);

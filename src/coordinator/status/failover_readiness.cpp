@@ -14,10 +14,15 @@ std::vector<std::string> list_failover_errors(GroupContext& group) {
   }
   if (has_lost_spec_changes(group)) {
     errors.emplace_back(
-        "the recovery site lacks changes of the group that the source site has, as after a restore from a backup; if "
-        "this lasts, delete the group and create it again");
+        "the recovery site's etcd has lost changes of the group, as after a restore from a backup, and has not "
+        "recovered them yet");
   }
   const auto spec = group.store.get_spec();
+  if (std::ranges::count(group.appliance.router.get_remote_directory().deleted_group_ids(), spec->id()) != 0) {
+    errors.emplace_back(
+        "the recovery site lacks changes, as after a restore from a backup: this group was deleted since, and no host "
+        "replicates to it; copy what you need from its points, delete it, and create any later group again");
+  }
   HostSet hosts_without_primary;
   HostSet hosts_without_intact_copy;
   std::map<std::string, std::string> errors_by_primary;

@@ -8,7 +8,6 @@
 #include "coordinator/commands/exports.h"
 #include "coordinator/points/history_withdrawal.h"
 #include "coordinator/points/point_resolver.h"
-#include "coordinator/spec_recovery.h"
 #include "coordinator/stream_calls.h"
 #include "coordinator/workflows/exclusion_holds.h"
 #include "coordinator/workflows/failover_result.h"
@@ -259,7 +258,6 @@ HostSet list_unavailable_excluded_hosts(GroupContext& group) {
 }
 
 Task<Status> fence_hosts(GroupContext& group, HostSet unfenced_hosts) {
-  CO_RETURN_IF_ERROR(co_await skip_lost_generations(group));
   CO_RETURN_IF_ERROR(co_await fence_streams(group, list_included_streams(*group.store.get_spec(), unfenced_hosts)));
   co_return co_await group.copies.wait_for_summaries(unfenced_hosts, kStepTimeout);
 }
@@ -484,18 +482,25 @@ Status add_failover_intent(GroupContext& group, GroupDraft& draft, uint64_t oper
   return {};
 }
 
-void add_failover_after_loss(GroupContext& group, GroupDraft& draft) {
+void repeat_failover(GroupContext& group, GroupDraft& draft) {
+  pb::FailoverIntent intent = draft.state->failover();
   if (!draft.state->has_failover()) {
     const HostSet served_hosts = list_stream_hosts(*draft.spec, list_served_streams(*draft.spec));
-    pb::FailoverIntent& intent = *draft.state.edit_value().mutable_failover();
-    intent.set_id(group.runtime.generate_random());
     for (const std::string& host : list_active_hosts(*draft.spec)) {
       if (!served_hosts.contains(host)) intent.add_excluded_hosts(host);
     }
-    record_command(draft, /*operation_id=*/0);
-    draft.state.edit_value().set_is_source_drained(false);
-    commit_new_generation(draft);
   }
+  intent.set_id(group.runtime.generate_random());
+  intent.clear_first_point();
+  intent.clear_is_offering_undo_point();
+  *draft.state.edit_value().mutable_failover() = std::move(intent);
+  record_command(draft, /*operation_id=*/0);
+  draft.state.edit_value().set_is_source_drained(false);
+  commit_new_generation(draft);
+}
+
+void add_failover_after_loss(GroupContext& group, GroupDraft& draft) {
+  if (!draft.state->has_failover()) repeat_failover(group, draft);
   end_all_exports(draft.spec.edit_value());
 }
 

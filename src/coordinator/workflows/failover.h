@@ -40,6 +40,10 @@ Json describe_finished_failover(GroupContext& group, const FailoverPlan& plan);
 // Adds the intent, in place of any failover or restore in progress.
 Status add_failover_intent(GroupContext& group, GroupDraft& draft, uint64_t operation_id, const FailoverPlan& plan);
 
+// Fences a failed-over group, and adds the intent to serve the same hosts, or to resolve the current intent again, in
+// the next generation. No execution may be running.
+void repeat_failover(GroupContext& group, GroupDraft& draft);
+
 // Fences a failed-over group before one of its streams goes back to an older copy. The failover then serves the last
 // point that all streams have, in new restore generations.
 void add_failover_after_loss(GroupContext& group, GroupDraft& draft);

@@ -18,12 +18,14 @@ class FailoverSequencer {
   Task<ReplyResult<pb::WaitForActivity>> wait_for_activity(pb::WaitForActivity request);
 
  private:
-  bool has_current_sequencer() const;
-  Task<Status> start_sequencer();
+  // The term must not precede or reuse that of `request`.
+  bool has_current_sequencer(const pb::RequestGrant& request = {}) const;
+  Task<Status> start_sequencer(pb::RequestGrant request = {});
 
   GroupContext& group_;
   Semaphore start_mutex_;
   std::optional<Sequencer> sequencer_;
+  uint64_t term_id_ = 0;
 };
 
 }  // namespace tidemark::coordinator

@@ -6,6 +6,7 @@
 #include "coordinator/placement/copy_placement.h"
 #include "coordinator/points/history_withdrawal.h"
 #include "coordinator/points/point_resolver.h"
+#include "coordinator/spec_recovery.h"
 #include "coordinator/workflows/failback.h"
 #include "coordinator/workflows/restore_steps.h"
 #include "coordinator/workflows/rollback.h"
@@ -140,6 +141,32 @@ Task<Result<Json>> WorkflowRunner::declare_appliance_lost(AdminRequest request) 
   co_return result;
 }
 
+Task<Status> WorkflowRunner::recover_lost_spec() {
+  CO_ASSIGN_OR_RETURN(const std::optional<pb::GroupSpec> lost, co_await fetch_lost_spec(group_));
+  if (!lost) co_return Status();
+  const Semaphore::Reservation lock = co_await start_mutex_.acquire();
+  if (execution_ && should_await_failover(group_, *lost)) co_return Status();
+  const auto ends_workflow = [](std::optional<ServiceOrigin> origin) {
+    return origin && origin != ServiceOrigin::kOwn;
+  };
+  if (GroupDraft draft = group_.store.create_draft();
+      execution_ && ends_workflow(apply_lost_spec(group_, draft, *lost))) {
+    execution_tasks_.cancel_all();
+    finish_execution(make_error(ErrorCode::kFailedPrecondition,
+                                "the operation was cancelled, because the recovery site's etcd had lost changes of "
+                                "group={}; see `group status`, and repeat it",
+                                group_.get_name()));
+  }
+  std::optional<ServiceOrigin> origin;
+  CO_RETURN_IF_ERROR(co_await group_.store.commit_change([&](GroupDraft& draft) -> Status {
+    origin = apply_lost_spec(group_, draft, *lost);
+    if (execution_ && ends_workflow(origin)) return make_error(ErrorCode::kConflict, "the workflow has advanced");
+    return {};
+  }));
+  if (origin) record_spec_recovery(group_, *lost, *origin);
+  co_return Status();
+}
+
 bool WorkflowRunner::has_begun(const AdminRequest& request) const {
   return group_.store.get_commands().contains_command(request);
 }
@@ -189,6 +216,9 @@ bool WorkflowRunner::try_resume_workflow() {
 
 Task<> WorkflowRunner::resume_pending_workflows() {
   while (true) {
+    if (const Status status = co_await recover_lost_spec(); !status) {
+      spdlog::warn("specification_recovery_failed group={} error=\"{}\"", group_.get_name(), status.error().message);
+    }
     try_resume_workflow();
     co_await sleep_for(group_.runtime, kResumeInterval);
   }

@@ -38,6 +38,8 @@ class WorkflowRunner {
   // These two require start_mutex_. The running execution ends only if `change` is committed.
   Task<Status> replace_execution(AdminRequest failover, GroupStore::Change change);
   Task<Status> replace_workflow(AdminRequest request, FailoverPlan plan);
+  // Merges a specification that etcd has lost, if there is one; see spec_recovery.h.
+  Task<Status> recover_lost_spec();
   // Starts an execution if an intent has none. Returns false if it cannot, because a command holds start_mutex_.
   bool try_resume_workflow();
   Task<> resume_pending_workflows();

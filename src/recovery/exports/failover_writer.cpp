@@ -113,6 +113,8 @@ Task<> FailoverWriter::request_grant(std::shared_ptr<Grant> grant) {
   request.set_group(context_.identity.group);
   request.set_count(grant->get_gsn_count());
   request.set_is_activity(grant->write_count != 0);
+  request.set_highest_term(store_.get_tail().highest_gsn().term());
+  request.set_highest_term_id(store_.get_tail().term_id());
   grant->reply = (co_await get_sequencer().call(request, kGrantTimeout)).value_or(pb::RequestGrant::Reply());
   grant->is_answered = true;
   grant_answered_.notify_all();

@@ -175,6 +175,7 @@ Task<> BackupLink::run() {
   while (true) {
     if (!context_.appliance.membership.is_alive(backup_)) {
       retry_delay_ = {};
+      unreadable_log_gsn_ = {};
       co_await wait_for_signal(context_.runtime, context_.control_changed, kMaximumRetryDelay);
       // After a failure, a later rebuild may have to be a full one.
       if (!snapshot_ && !is_required()) std::ignore = co_await open_snapshot({});
@@ -200,6 +201,7 @@ void BackupLink::end_session(const Error& error) {
   transfer_.reset();
   sender_.reset();
   detector_ = {};
+  sent_retention_revision_ = 0;
   window_.changed.notify_all();
   context_.log_changed.notify_all();
   context_.control_changed.notify_all();
@@ -335,7 +337,9 @@ Task<Status> BackupLink::send_snapshot_chunks() {
       may_finish = true;
     }
     const auto read = [snapshot = snapshot_, may_finish](CopyFiles&) { return snapshot->read_chunk(may_finish); };
-    CO_ASSIGN_OR_RETURN(SnapshotReader::Chunk chunk, co_await store_.run_with_files(read));
+    Result<SnapshotReader::Chunk> result = co_await store_.run_with_files(read);
+    if (has_error_code(result, ErrorCode::kIoError)) store_.close(result.error());
+    CO_ASSIGN_OR_RETURN(SnapshotReader::Chunk chunk, std::move(result));
     snapshot_progress_ = chunk.progress;
     pb::Replicate message;
     pb::Replicate::SnapshotChunk& header = *message.mutable_snapshot_chunk();
@@ -426,6 +430,8 @@ Task<Result<std::vector<Batch>>> BackupLink::read_committed_batches(StreamPositi
   const uint64_t message_bytes = is_required() ? SessionSender::kMessageBytes : transfer_->get_message_bytes();
   auto batches = co_await store_.run_with_files(
       [after, message_bytes](CopyFiles& files) { return files.get_journal().read_batches(after, message_bytes); });
+  unreadable_log_gsn_ = has_error_code(batches, ErrorCode::kCorruption) ? store_.find_unreadable_log_gsn(after) : Gsn();
+  if (has_error_code(batches, ErrorCode::kIoError)) store_.close(batches.error());
   if (has_error_code(batches, ErrorCode::kTrimmed)) {
     TIDEMARK_PROBE("copy_behind_trim_point");
     progress_.require_rebuild(RebuildNeed::kIncremental);
@@ -443,6 +449,7 @@ Task<Result<std::vector<Batch>>> BackupLink::read_committed_batches(StreamPositi
 }
 
 void BackupLink::record_head_reached() {
+  unreadable_log_gsn_ = {};
   if (progress_.has_joined()) return;
   catch_up_start_time_.reset();
   transfer_->set_priority(std::nullopt);
@@ -466,6 +473,13 @@ std::vector<Batch> BackupLink::list_uncommitted_batches(StreamPosition after) co
   return batches;
 }
 
+void BackupLink::forward_retention(pb::Replicate::Append& append) {
+  if (!context_.appliance.membership.is_disconnected_from_etcd(backup_)) return;
+  pb::StreamRetention retention = context_.get_stream_retention();
+  if (std::exchange(sent_retention_revision_, retention.revision()) != retention.revision())
+    *append.mutable_retention() = std::move(retention);
+}
+
 void BackupLink::send_batches(const std::vector<Batch>& batches, StreamPosition end_position) {
   pb::Replicate message;
   pb::Replicate::Append& append = *message.mutable_append();
@@ -483,6 +497,7 @@ void BackupLink::send_batches(const std::vector<Batch>& batches, StreamPosition 
   append.set_is_commit_late(is_current() && is_commit_late());
   append.set_log_limit_bytes(window_.log_limit_bytes);
   append.set_was_backup_slow(get_admission_delay() > 0us);
+  forward_retention(append);
 
   const uint64_t payload_bytes = get_total_size(payload);
   const MonotonicTime send_time = context_.get_time();

@@ -28,6 +28,8 @@ class BackupLink {
   std::optional<std::string> find_removal_reason() const;
   // Whether the backup has long been outside the set because it is too slow, or unreachable from this appliance.
   bool is_excluded_persistently() const;
+  // Returns the result of CopyStore::find_unreadable_log_gsn if the backup's catch-up has stopped there, or zero.
+  Gsn get_unreadable_log_gsn() const { return unreadable_log_gsn_; }
 
   // For these three, see TransferShare.
   void record_append(uint64_t appended_bytes);
@@ -68,6 +70,7 @@ class BackupLink {
   Task<Result<std::vector<Batch>>> read_committed_batches(StreamPosition after);
   std::vector<Batch> list_uncommitted_batches(StreamPosition after) const;
   void record_head_reached();
+  void forward_retention(pb::Replicate::Append& append);
   void send_batches(const std::vector<Batch>& batches, StreamPosition end_position);
   void record_reply(BackupProgress::Acknowledgement acknowledgement);
 
@@ -88,6 +91,7 @@ class BackupLink {
   BackupProgress progress_;
   TransferShare share_;
   Duration retry_delay_{};
+  Gsn unreadable_log_gsn_;
   Duration exclusion_duration_{};  // Without the times in which a transfer waited or gained.
   MonotonicTime exclusion_update_time_ = context_.get_time();
   // From an outage or a rebuild until the backup is current. While it exists, compaction keeps what a resumed or
@@ -98,6 +102,7 @@ class BackupLink {
   SnapshotReader::Progress snapshot_progress_ = SnapshotReader::Progress::kFinished;
   std::optional<SessionSender> sender_;
   SlowCopyDetector detector_;
+  int64_t sent_retention_revision_ = 0;
   std::optional<MonotonicTime> catch_up_start_time_;  // Of the first read since the backup was last at the head.
   std::optional<BackupTransfer> transfer_;            // Until it joins.
   TaskScope tasks_;

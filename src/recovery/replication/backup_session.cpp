@@ -157,6 +157,10 @@ Task<Status> BackupSession::append_batches(const pb::Replicate::Append& append, 
   if (primary_condition_ != append.primary_condition()) context_.control_changed.notify_all();
   primary_condition_ = append.primary_condition();
   log_limit_bytes_ = append.log_limit_bytes();
+  if (append.retention().revision() > context_.forwarded_retention.revision()) {
+    context_.forwarded_retention = append.retention();
+    context_.log_changed.notify_all();
+  }
   if (append.is_commit_late()) context_.resources.transfer_queue.record_late_commit(context_.get_time());
   if (append.was_backup_slow()) context_.resources.slow_expiry_time = context_.get_time() + kSlowReportLifetime;
   // A damaged backup ends its session once the primary can serve as the source of a rebuild.

@@ -1,5 +1,7 @@
 #include "recovery/replication/view_election.h"
 
+#include "protocol/group_spec.h"
+
 namespace tidemark {
 namespace {
 
@@ -87,6 +89,23 @@ Task<Result<std::optional<ViewProposal>>> propose_salvage(CopyContext& context, 
   co_return proposal;
 }
 
+// For a stream that etcd had lost. A copy with data starts its own view; see propose_later_view.
+Task<Status> check_stream_has_no_copy(CopyContext& context) {
+  const std::vector<std::string> placement = context.list_placement();
+  for (const pb::ApplianceRecord& appliance : context.appliance.membership.list_appliances()) {
+    if (appliance.name() == context.get_appliance_name()) continue;
+    const auto answer = co_await poll_member(context, appliance.name(), 0);
+    const bool has_no_copy =
+        has_error_code(answer, ErrorCode::kWrongNode) && !contains_name(placement, appliance.name());
+    if (has_no_copy || (answer && answer->progress().view() == 0)) continue;
+    co_return make_error(ErrorCode::kUnavailable,
+                         "etcd had lost the stream, and appliance={0} may have a copy; start it, or run "
+                         "`tidemark appliance remove {0}`",
+                         appliance.name());
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 bool was_history_served(const CopyContext& context, const pb::CopySet& copy_set) {
@@ -99,12 +118,17 @@ ViewProposal propose_takeover(const CopyContext& context, const pb::CopySet& cop
   return make_proposal(context, copy_set, members, std::move(takeover.reason));
 }
 
-std::optional<ViewProposal> propose_creation(CopyContext& context) {
+Task<Result<std::optional<ViewProposal>>> propose_creation(CopyContext& context) {
+  const auto spec = context.get_group_spec();
+  const pb::StreamSpec* stream = find_stream(*spec, context.identity.stream_id);
   for (const std::string& candidate : context.list_placement()) {
-    if (candidate == context.get_appliance_name()) return propose_new_history(context, {}, "the stream is new");
+    if (candidate == context.get_appliance_name()) {
+      if (stream->is_recovered()) CO_RETURN_IF_ERROR(co_await check_stream_has_no_copy(context));
+      co_return propose_new_history(context, {}, "the stream is new");
+    }
     if (context.appliance.membership.get_unfit_duration(candidate) < kCreationDowntime) break;
   }
-  return std::nullopt;
+  co_return std::nullopt;
 }
 
 Task<ReplyResult<pb::GetCopyProgress>> poll_member(CopyContext& context, std::string member, uint64_t view) {
@@ -127,11 +151,18 @@ Task<Result<std::optional<ViewProposal>>> propose_later_view(CopyContext& contex
                            "`tidemark appliance remove {0}`",
                            appliance.name());
     }
-    if (answer && answer->progress().history_id() == own_progress.history_id() &&
-        std::pair(get_rank(answer->progress()), appliance.name()) > std::pair(get_rank(own_progress), own_name)) {
-      co_return std::nullopt;
+    if (!answer) continue;
+    if (answer->is_reconciled() && answer->progress().history_id() != own_progress.history_id()) {
+      co_return make_error(
+          ErrorCode::kUnavailable,
+          "etcd is older than this copy, and appliance={} serves another history of the stream; delete "
+          "this copy's directory to have it rebuilt",
+          appliance.name());
     }
+    if (std::pair(get_rank(answer->progress()), appliance.name()) > std::pair(get_rank(own_progress), own_name))
+      co_return std::nullopt;
   }
+  copy_set.set_history_id(own_progress.history_id());
   copy_set.set_view(own_progress.view());
   ViewProposal proposal =
       make_proposal(context, std::move(copy_set), {own_name}, "it has the latest view, which etcd lacks");

@@ -26,7 +26,7 @@ bool was_history_served(const CopyContext& context, const pb::CopySet& copy_set)
 ViewProposal propose_takeover(const CopyContext& context, const pb::CopySet& copy_set, Takeover takeover);
 
 // For a stream without a copy set: proposes an empty one on the first appliance of the placement that is up.
-std::optional<ViewProposal> propose_creation(CopyContext& context);
+Task<Result<std::optional<ViewProposal>>> propose_creation(CopyContext& context);
 
 // For a member that is not reconciled, or a copy outside the set whose primary is silent. Polls the other copies, and
 // returns nullopt if one of them should be the primary. If no member can hold everything that was committed, the most

@@ -85,7 +85,8 @@ Task<Result<bool>> CopyMaintenance::run_step() {
   // Running out of space would close the store, and the copy could then serve no reads. A mirror that is older than the
   // copy may lack pins.
   if (!store_.is_ready() || !context_.get_group_spec().exists() || context_.resources.is_reserve_exhausted ||
-      store_.get_progress().view() > context_.get_copy_set()->view()) {
+      (store_.get_progress().view() > context_.get_copy_set()->view() &&
+       context_.forwarded_retention.revision() == 0)) {
     inputs_ = read_inputs();
     has_pending_work_ = true;
     co_return false;
@@ -178,6 +179,14 @@ pb::HistoryUsage CopyMaintenance::describe_history(const JournalUsage& usage) co
   return history;
 }
 
+std::vector<Gsn> CopyMaintenance::list_trimmed_pins(const JournalUsage& usage) const {
+  std::vector<Gsn> pins;
+  std::ranges::set_difference(context_.list_pins(), store_.get_files().get_journal().list_retained_pins(),
+                              std::back_inserter(pins));
+  std::erase_if(pins, [&](Gsn pin) { return pin.is_zero() || pin >= usage.floor_gsn; });
+  return pins;
+}
+
 CopyMaintenance::LogSize CopyMaintenance::get_recent_log_size() {
   if (context_.get_time() >= next_measurement_time_) {
     next_measurement_time_ = context_.get_time() + kMeasurementInterval;
@@ -200,9 +209,14 @@ Task<Result<bool>> CopyMaintenance::maintain_journal() {
   has_pending_work_ = true;
   const MaintenancePacing pacing{.defers_merges = true,
                                  .skips_reencoding = context_.resources.disk_scheduler.is_congested()};
-  const Result<bool> has_more_work = co_await store_.run_with_access([inputs = inputs_, pacing](CopyFiles& files) {
-    return files.get_journal().run_maintenance(inputs.trim_point, inputs.pins, pacing);
-  });
+  Inputs inputs = inputs_;
+  // One of its own pins can be the newest point, which the coordinator pins again when it raises the trim point.
+  if (StreamJournal& journal = store_.get_files().get_journal(); context_.has_lost_trim(journal.get_usage().floor_gsn))
+    inputs.pins.merge(journal.list_retained_pins());
+  const Result<bool> has_more_work =
+      co_await store_.run_with_access([inputs = std::move(inputs), pacing](CopyFiles& files) {
+        return files.get_journal().run_maintenance(inputs.trim_point, inputs.pins, pacing);
+      });
   context_.report_state.mark_changed();
   if (!has_more_work) {
     close_store_on_disk_error(has_more_work.error());

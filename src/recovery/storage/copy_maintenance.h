@@ -30,6 +30,8 @@ class CopyMaintenance {
   uint64_t get_repair_count() const { return repairer_.get_repair_count(); }
   // The trim point that was last passed to the journal.
   Gsn get_trim_point() const { return inputs_.trim_point; }
+  // Returns the pins in etcd that the journal has trimmed. The store must be ready.
+  std::vector<Gsn> list_trimmed_pins(const JournalUsage& usage) const;
   // Empty unless the last repair or step failed, or some blocks are lost.
   const std::string& get_problem() const;
 

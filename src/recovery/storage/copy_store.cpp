@@ -4,6 +4,8 @@
 
 #include "base/log.h"
 #include "control/disk_reserve.h"
+#include "journal/journal_cache.h"
+#include "journal/repair.h"
 #include "protocol/stream_summary.h"
 #include "recovery/copy_query.h"
 #include "recovery/storage/copy_directory.h"
@@ -75,6 +77,10 @@ Task<Status> CopyStore::run_replacement(std::function<Result<Contents>(FileSyste
   state_.Clear();
   context_.resources.copy_space_needs.erase(context_.identity.stream_id);
   unfinished_snapshot_.Clear();
+  // Any other copy is rebuilt instead.
+  context_.resources.journal_cache->set_masks_unreadable_sectors(
+      directory_, has_unreadable_sectors() && std::ranges::equal(context_.get_copy_set()->in_sync(),
+                                                                 std::array{context_.get_appliance_name()}));
   Result<Contents> contents = co_await run_job(
       context_.runtime, [&file_system = context_.runtime.get_file_system(), load = std::move(load),
                          files = std::move(files_), receiver = std::move(snapshot_receiver_)]() mutable {
@@ -139,6 +145,15 @@ Task<Status> CopyStore::open() {
 
 bool CopyStore::has_unreadable_sectors() const {
   return io_error_count_ >= kRecurringErrorCount && context_.get_time() - io_error_time_ <= kRecurringErrorInterval;
+}
+
+Gsn CopyStore::find_unreadable_log_gsn(StreamPosition after) const {
+  if (!is_ready() || has_index_damage()) return {};
+  const std::optional<std::string> request = files_->get_journal().get_repair_request();
+  if (!request || journal::is_record_request(*request)) return {};
+  const std::vector<TrimCandidate> candidates = files_->get_journal().get_usage().candidates;
+  const auto candidate = std::ranges::upper_bound(candidates, after, {}, &TrimCandidate::last_position);
+  return candidate == candidates.end() ? Gsn() : candidate->last_gsn;
 }
 
 Status CopyStore::check_generation_is_known() const {

@@ -102,6 +102,9 @@ class CopyStore {
   void mark_damaged(Error error);
   // Whether I/O errors have kept closing the store although it could be reopened. A rebuild ends that.
   bool has_unreadable_sectors() const;
+  // For a read of the batches after `after` that has found corruption. Returns the GSN to which the log must be trimmed
+  // to pass it, or zero if the damage is of a kind that a repair or a loss marker ends.
+  Gsn find_unreadable_log_gsn(StreamPosition after) const;
   // Whether a batch has reverted to an image that this copy had trimmed. It cannot catch up past that batch.
   bool lacks_revert_target() const { return lacks_revert_target_; }
   void close(Error error);

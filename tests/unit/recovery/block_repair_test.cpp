@@ -87,5 +87,44 @@ TEST_F(UnreadableSectorTest, CopyIsRebuiltInOtherFiles) {
   expect_copies(2, get_last_gsn());
 }
 
+// The parameter is whether trimming has passed the sector.
+class OnlyCopySectorTest : public RecoverySiteTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(LogAndLayers, OnlyCopySectorTest, testing::Bool());
+
+TEST_P(OnlyCopySectorTest, SecondCopyIsBuiltWithoutTheUnreadableBlocks) {
+  constexpr uint64_t kWriteCount = 60;
+  crash_node("b");
+  write_blocks(kWriteCount);
+  MemoryFileSystem& disk = get_node("a").disk;
+  const Buffer block = make_block(30);
+  if (GetParam()) {
+    write_blocks(200);
+    trim_log({{kTerm, kWriteCount}});
+    world_.scheduler.run_for(2s);
+  }
+  create_image("image0", {kTerm, kWriteCount});
+  for (const std::string& path : disk.list_files(get_copy_directory())) {
+    const Buffer content = Buffer::allocate(disk.get_content(path).get_size());
+    disk.get_content(path).read(0, content.get_span());
+    const size_t offset = to_text(content.get_span()).find(to_text(block.get_span()));
+    if (offset != std::string_view::npos)
+      disk.set_faults({.path_prefix = path, .unreadable_extent = {offset + 100, 1}});
+  }
+  start_node("b");
+  // The sector can also hold a batch header, which the coordinator trims.
+  wait_for_condition("a second copy", [&] {
+    if (!from_proto(get_report("a").unreadable_log_gsn()).is_zero()) trim_log({{kTerm, kWriteCount}});
+    return get_copy_set().in_sync_size() == 2;
+  });
+  crash_node("a");
+  const auto device = open_device("c", "image/image0/volume0");
+  for (uint64_t index = 1; index <= kWriteCount; ++index) {
+    const Result<Buffer> data = run_task(device->read({index * kBlockBytes, kBlockBytes}));
+    if (index != 29) ASSERT_EQ(data.has_value(), index != 30) << "index=" << index;
+    if (data) EXPECT_TRUE(std::ranges::equal(data->get_span(), make_block(index).get_span())) << "index=" << index;
+  }
+}
+
 }  // namespace
 }  // namespace tidemark

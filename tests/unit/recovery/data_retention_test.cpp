@@ -135,6 +135,8 @@ TEST_F(DataRetentionTest, AcceptedOldEtcdContinuesFromTheCopyWithTheLatestView) 
   }
   etcd_.restore_data(old_data);
   for (const char* name : {"a", "b", "c"}) start_node(name);
+  wait_for_condition("the lost specification", [&] { return !etcd_.read_prefix(kLostSpecPrefix).entries.empty(); });
+  set_placement({"a", "b"});  // The coordinator's merge.
   world_.scheduler.run_for(1min);
   wait_for_members("a", {"a", "b"});
   expect_copies(2, get_last_gsn());

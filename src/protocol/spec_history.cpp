@@ -1,0 +1,107 @@
+#include "protocol/spec_history.h"
+
+#include <google/protobuf/util/message_differencer.h>
+
+#include <vector>
+
+#include "protocol/group_spec.h"
+
+namespace tidemark {
+namespace {
+
+constexpr size_t kMaximumWriterCount = 64;
+
+// Returns the last version of each writer, in ascending order of their revisions.
+std::vector<SpecVersion> list_versions(const pb::GroupSpec& spec) {
+  std::vector<SpecVersion> versions;
+  for (const pb::SpecHistory::Writer& writer : spec.history().writers())
+    versions.push_back({writer.id(), writer.revision()});
+  if (versions.empty()) versions.emplace_back();
+  versions.back().revision = spec.revision();
+  return versions;
+}
+
+void add_version(std::vector<SpecVersion>& versions, SpecVersion version) {
+  if (const auto known = std::ranges::find(versions, version.writer_id, &SpecVersion::writer_id);
+      known != versions.end()) {
+    if (known->revision >= version.revision) return;
+    versions.erase(known);
+  }
+  versions.insert(std::ranges::upper_bound(versions, version.revision, {}, &SpecVersion::revision), version);
+  if (versions.size() > kMaximumWriterCount) versions.erase(versions.begin());
+}
+
+void store_versions(pb::GroupSpec& spec, const std::vector<SpecVersion>& versions) {
+  spec.mutable_history()->clear_writers();
+  for (const SpecVersion& version : versions) {
+    pb::SpecHistory::Writer& writer = *spec.mutable_history()->add_writers();
+    writer.set_id(version.writer_id);
+    writer.set_revision(version.revision);
+  }
+  spec.set_revision(versions.back().revision);
+}
+
+void record_setting_changes(pb::GroupSpec& spec, const pb::GroupSettings& previous) {
+  auto& revisions = *spec.mutable_history()->mutable_setting_revisions();
+  for (int index = 0; index < pb::GroupSettings::descriptor()->field_count(); ++index) {
+    const google::protobuf::FieldDescriptor* field = pb::GroupSettings::descriptor()->field(index);
+    if (google::protobuf::util::MessageDifferencer().CompareWithFields(spec.settings(), previous, {field}, {field}))
+      continue;
+    revisions.Resize(std::max(revisions.size(), field->number() + 1), 0);
+    revisions.Set(field->number(), spec.revision());
+  }
+}
+
+}  // namespace
+
+SpecVersion get_spec_version(const pb::GroupSpec& spec) {
+  const auto& writers = spec.history().writers();
+  return {writers.empty() ? 0 : writers.rbegin()->id(), spec.revision()};
+}
+
+bool includes_version(const pb::GroupSpec& spec, SpecVersion version) {
+  const std::vector<SpecVersion> versions = list_versions(spec);
+  const auto known = std::ranges::find(versions, version.writer_id, &SpecVersion::writer_id);
+  if (known != versions.end()) return version.revision <= known->revision;
+  return versions.size() == kMaximumWriterCount && version.revision <= versions.front().revision;
+}
+
+uint64_t find_common_revision(const pb::GroupSpec& left, const pb::GroupSpec& right) {
+  const std::vector<SpecVersion> right_versions = list_versions(right);
+  uint64_t revision = 0;
+  for (const SpecVersion& version : list_versions(left)) {
+    const auto shared = std::ranges::find(right_versions, version.writer_id, &SpecVersion::writer_id);
+    if (shared != right_versions.end()) revision = std::max(revision, std::min(version.revision, shared->revision));
+  }
+  return revision;
+}
+
+uint32_t get_served_generation(const pb::GroupSpec& spec) {
+  if (spec.serving_site() == pb::SERVING_SITE_SOURCE) return 0;
+  return spec.serving_site() == pb::SERVING_SITE_RECOVERY ? spec.generation() : spec.history().served_generation();
+}
+
+void merge_spec_versions(pb::GroupSpec& spec, const pb::GroupSpec& other) {
+  std::vector<SpecVersion> versions = list_versions(spec);
+  for (const SpecVersion& version : list_versions(other)) add_version(versions, version);
+  store_versions(spec, versions);
+}
+
+void record_spec_change(pb::GroupSpec& spec, const pb::GroupSpec& previous, uint64_t writer_id) {
+  std::vector<SpecVersion> versions = list_versions(spec);
+  add_version(versions, {writer_id, spec.revision() + 1});
+  store_versions(spec, versions);
+  record_setting_changes(spec, previous.settings());
+  for (pb::StreamSpec& stream : *spec.mutable_streams()) {
+    if (find_stream(previous, stream.id()) == nullptr) stream.set_added_revision(spec.revision());
+  }
+  pb::SpecHistory& history = *spec.mutable_history();
+  if (spec.generation() != previous.generation()) history.set_generation_revision(spec.revision());
+  if (spec.serving_site() != pb::SERVING_SITE_NONE) {
+    history.clear_served_generation();
+  } else if (history.served_generation() == 0) {
+    history.set_served_generation(get_served_generation(previous));
+  }
+}
+
+}  // namespace tidemark
