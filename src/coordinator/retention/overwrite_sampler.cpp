@@ -23,7 +23,8 @@ void OverwriteSampler::add_sample(const KeptPoint& latest, std::optional<Point> 
       .elapsed_time = group_.store.get_elapsed_time(),
       .latest = latest,
       .minimum_bytes = std::min(sum_volume_bytes(*spec), spec->settings().journal_size_bytes()) / kBulkOverwriteDivisor,
-      .backlog_start = backlog_start};
+      .backlog_start = backlog_start,
+      .label_time = latest.point.time};
   const OfferedPoints& points = group_.copies.get_points();
   const std::optional<OfferedRange> range = points.find_range_at_or_before(latest.point.gsn, latest.excluded_hosts);
   Point last_change = range && range->has_first_label ? range->first : latest.point;
@@ -35,7 +36,6 @@ void OverwriteSampler::add_sample(const KeptPoint& latest, std::optional<Point> 
   }
   // It has the same image, and every time since then resolves to it.
   if (last_change.gsn < latest.point.gsn) sample.latest.point = last_change;
-  if (backlog_start && backlog_start->gsn >= sample.latest.point.gsn) sample.backlog_start.reset();
   if (!pending_samples_.empty() || sample.backlog_start) {
     pending_samples_.push_back(std::move(sample));
     backlog_added_.notify_all();
@@ -72,6 +72,10 @@ Task<Status> OverwriteSampler::replay_backlog(Sample sample) {
   Sample replayed = previous_sample_;
   replayed.latest.excluded_hosts = excluded_hosts;
   WallTime label_time = sample.backlog_start->time;
+  const auto advance_clock = [&](WallTime time) {
+    replayed_time_ += std::max(time - std::exchange(label_time, time), Duration::zero());
+    detector_.extend_idle_time(replayed.elapsed_time + replayed_time_, replayed.latest, replayed.total_bytes);
+  };
   for (Gsn after = sample.backlog_start->gsn; after < sample.latest.point.gsn;) {
     const std::optional<OfferedRange> range =
         group_.copies.get_points().find_range_at_or_after(get_next_gsn(after), excluded_hosts);
@@ -82,9 +86,7 @@ Task<Status> OverwriteSampler::replay_backlog(Sample sample) {
                                  std::min(range->last.gsn, sample.latest.point.gsn), kPageWriteCount, excluded_hosts));
     for (const pb::Write& write : page.writes) {
       const Point point = from_proto(write.point());
-      const Duration idle_time = std::max(point.time - std::exchange(label_time, point.time), Duration::zero());
-      replayed_time_ += idle_time;
-      detector_.extend_idle_time(replayed.elapsed_time + replayed_time_, replayed.latest, replayed.total_bytes);
+      advance_clock(point.time);
       replayed.latest.point = point;
       replayed.latest.elapsed_time = sample.elapsed_time;
       replayed.total_bytes = std::min(replayed.total_bytes + write.extent().length(), sample.total_bytes);
@@ -93,6 +95,7 @@ Task<Status> OverwriteSampler::replay_backlog(Sample sample) {
     }
     after = page.last;
   }
+  advance_clock(sample.label_time);
   co_return Status();
 }
 

@@ -28,6 +28,7 @@ class OverwriteSampler {
     uint64_t total_bytes = 0;
     uint64_t minimum_bytes = 0;
     std::optional<Point> backlog_start;
+    WallTime label_time;  // Of the newest offered point, which has the same image as `latest`.
   };
 
   void submit_sample(Sample sample);
