@@ -122,9 +122,26 @@ Task<> ControlMirror::follow_changes() {
     Result<StoreSnapshot> snapshot;
     do {
       co_await sleep_for(runtime_, kRetryDelay);
-      snapshot = co_await store_.read_prefix(store_check_ ? "" : kStoreIdKey);
+      snapshot = co_await store_.read_prefix("");
     } while (!snapshot || is_from_other_store(*snapshot, revision_) || !co_await check_store(*snapshot));
+    if (can_resume_watch(*snapshot)) continue;
+    TIDEMARK_PROBE("mirror_reloaded_after_interruption");
+    ++replacement_count_;
+    load_snapshot(std::move(*snapshot));
   }
+}
+
+// A restored etcd may have passed the mirror's revision by other changes, which its watch would omit. A key that is
+// missing from `snapshot` may also have been deleted since, but nothing proves that.
+bool ControlMirror::can_resume_watch(const StoreSnapshot& snapshot) const {
+  size_t known_key_count = 0;
+  for (const StoreEntry& stored : snapshot.entries) {
+    const Entry* entry = find_entry(stored.key);
+    if (entry != nullptr) ++known_key_count;
+    const bool is_equal = entry != nullptr && entry->revision == stored.revision && entry->bytes == stored.value;
+    if (!is_equal && stored.revision <= revision_) return false;
+  }
+  return known_key_count == entries_.size();
 }
 
 void ControlMirror::apply_changes(StoreSnapshot changes) {
@@ -167,6 +184,12 @@ Task<Status> ControlMirror::reload() {
     spdlog::warn("etcd_replaced revision={} previous_revision={}", snapshot.revision, initial_revision);
   }
   watch_tasks_.cancel_all();
+  load_snapshot(std::move(snapshot));
+  watch_tasks_.spawn(follow_changes());
+  co_return Status();
+}
+
+void ControlMirror::load_snapshot(StoreSnapshot snapshot) {
   confirmation_time_ = runtime_.get_monotonic_time();
   entry_index_.clear();
   entries_.clear();
@@ -174,8 +197,6 @@ Task<Status> ControlMirror::reload() {
   reload_revision_ = snapshot.revision;
   apply_changes(std::move(snapshot));
   prefix_revisions_.clear();
-  watch_tasks_.spawn(follow_changes());
-  co_return Status();
 }
 
 }  // namespace tidemark

@@ -128,6 +128,8 @@ class ControlMirror {
   Task<Result<StoreSnapshot>> read_identified_store();
   bool is_from_other_store(const StoreSnapshot& snapshot, int64_t initial_revision) const;
   Task<Status> check_store(const StoreSnapshot& snapshot);
+  bool can_resume_watch(const StoreSnapshot& snapshot) const;
+  void load_snapshot(StoreSnapshot snapshot);
   Task<Status> reload();
   Task<Status> wait_for_revision(int64_t revision);
 
