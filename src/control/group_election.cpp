@@ -71,12 +71,12 @@ void GroupElection::observe_claims() {
   claims_ = std::move(claims);
 }
 
-// A source coordinator sequences without the other appliances, and its replacement would leave a gap.
 bool GroupElection::is_disconnected(const std::string& appliance) const {
   const Membership& membership = context_.membership;
-  if (membership.is_disconnected_from_etcd(appliance)) return true;
-  return context_.config.site == Site::kRecovery &&
-         (membership.is_disconnected_from_remote_site(appliance) || membership.is_disconnected_from_peers(appliance));
+  if (membership.is_disconnected_from_etcd(appliance) || membership.is_disconnected_from_remote_site(appliance))
+    return true;
+  // A source coordinator sequences without the other appliances, and its replacement would leave a gap.
+  return context_.config.site == Site::kRecovery && membership.is_disconnected_from_peers(appliance);
 }
 
 bool GroupElection::needs_leader(const std::string& group, const pb::LeaderRecord& leader) {

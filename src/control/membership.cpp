@@ -17,6 +17,8 @@ constexpr Duration kDisconnectionTimeout = 5s;
 // A peer that has been silent for longer is no evidence of this appliance's isolation.
 constexpr Duration kIsolationLifetime = 10s;
 constexpr Duration kRemoteReplyLifetime = 5s;
+// The other site polls this site's appliances in turn, each under up to two addresses.
+constexpr Duration kRemoteRequestDelayPerPeer = 600ms;
 constexpr Duration kHostRequestLifetime = 5s;
 constexpr Duration kIncarnationQueryTimeout = 1s;
 constexpr Duration kRetryDelay = 200ms;
@@ -129,13 +131,14 @@ bool Membership::is_isolated() const {
 }
 
 bool Membership::is_disconnected_from_remote_site(const std::string& name) const {
-  const auto peer = peers_.find(name);
-  return peer != peers_.end() && has_lasted(peer->second.failures.remote_site);
+  return has_lasted(find_contact_failure(name, &ContactFailures::remote_site));
 }
 
 bool Membership::has_remote_contact(const std::string& name) const {
   if (const auto peer = peers_.find(name); peer != peers_.end()) return !peer->second.lacks_remote_contact;
-  return runtime_.get_monotonic_time() < remote_reply_time_ + kRemoteReplyLifetime;
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  return now < remote_reply_time_ + kRemoteReplyLifetime &&
+         now < remote_request_time_ + kRemoteReplyLifetime + kRemoteRequestDelayPerPeer * std::ssize(peers_);
 }
 
 bool Membership::has_host_contact() const {
@@ -257,8 +260,9 @@ void Membership::update_failure_time(FailureTime& time, bool has_failed) {
 void Membership::compare_contacts(ContactFailures& failures, const pb::Ping::Reply& subject,
                                   const pb::Ping::Reply& reference) {
   update_failure_time(failures.etcd, subject.has_stale_mirror() && !reference.has_stale_mirror());
-  update_failure_time(failures.remote_site, subject.lacks_remote_contact() && !reference.lacks_remote_contact());
-  // The other two contacts count first, so that two appliances never both count as the worse one.
+  // Earlier contacts count first, so that two appliances never both count as the worse one.
+  update_failure_time(failures.remote_site, subject.lacks_remote_contact() && !reference.lacks_remote_contact() &&
+                                                !reference.has_stale_mirror());
   const bool is_reference_connected =
       !reference.has_stale_mirror() && (!reference.lacks_remote_contact() || subject.lacks_remote_contact());
   update_failure_time(failures.peers,

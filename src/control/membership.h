@@ -36,7 +36,7 @@ class Membership {
   // How long `name` has not been alive; zero while it is.
   Duration get_downtime(const std::string& name) const;
   // These three: whether `name` answers pings but has lacked that contact for several seconds, while this appliance had
-  // it. The first two also compare this appliance with the others.
+  // it. They also compare this appliance with the others.
   bool is_disconnected_from_etcd(const std::string& name) const;
   bool is_disconnected_from_peers(const std::string& name) const;
   bool is_disconnected_from_remote_site(const std::string& name) const;
@@ -52,9 +52,11 @@ class Membership {
   // appliance's own link or CPU.
   bool is_isolated() const;
 
-  // Whether `name`, which may be this appliance, had recent replies from the other site when it last reported.
+  // Whether `name`, which may be this appliance, had recent replies and requests from the other site when it last
+  // reported.
   bool has_remote_contact(const std::string& name) const;
   void note_remote_reply() { remote_reply_time_ = runtime_.get_monotonic_time(); }
+  void note_remote_request() { remote_request_time_ = runtime_.get_monotonic_time(); }
   // Whether a host has recently asked this appliance for the directory.
   bool has_host_contact() const;
   void note_host_request() { host_request_time_ = runtime_.get_monotonic_time(); }
@@ -111,6 +113,7 @@ class Membership {
   std::optional<ControlMirror::PrefixVersion> registration_version_;
   std::optional<Error> displacement_;
   MonotonicTime remote_reply_time_ = runtime_.get_monotonic_time();
+  MonotonicTime remote_request_time_ = runtime_.get_monotonic_time();
   std::optional<MonotonicTime> host_request_time_;
   MonotonicTime isolation_end_time_ = runtime_.get_monotonic_time();
   DiskState disk_;

@@ -381,6 +381,9 @@ std::string StreamCopy::describe_problem(const pb::CopySet& copy_set) const {
   if (membership.is_disconnected_from_peers(context_.get_appliance_name())) {
     return "it does not reach all running recovery appliances";
   }
+  if (membership.is_disconnected_from_remote_site(context_.get_appliance_name())) {
+    return "its connections to or from the source site fail";
+  }
   if (primary_) return primary_->get_problem();
   if (session_ && session_->get_view() == copy_set.view()) return session_->describe_problem();
   if (copy_set.view() == 0) return "the stream is being created";
