@@ -25,8 +25,9 @@ Task<Status> ImageWriter::write_all(std::vector<OverlayWrite> writes, std::optio
 
 Task<Result<uint64_t>> ImageWriter::apply_writes(std::vector<OverlayWrite> writes,
                                                  std::optional<pb::ConnectionChange> record) {
+  const MonotonicTime arrival_time = context_.get_time();
   const auto lock = co_await replicator_.get_overlay_mutex().acquire();
-  co_await replicator_.wait_for_overlay_room();
+  co_await replicator_.wait_for_overlay_room(arrival_time);
   std::vector<OverlayWrite> aligned_writes;
   for (OverlayWrite& write : writes) {
     CO_ASSIGN_OR_RETURN(std::vector<OverlayWrite> parts, co_await align_write(std::move(write)));

@@ -11,6 +11,8 @@ constexpr uint64_t kMaximumUncommittedBytes = 128 * kMebibyte;
 constexpr Duration kFullDiskTimeout = 1s;
 constexpr Duration kTransferPollInterval = 100ms;
 constexpr Duration kOverlayStallTimeout = 3s;
+// Of a write in the queue behind a catch-up that acknowledges slowly. Its client gets an error after 60 s.
+constexpr Duration kMaximumOverlayDelay = 15s;
 
 }  // namespace
 
@@ -170,12 +172,15 @@ Task<Status> Replicator::wait_for_barrier(uint64_t barrier) {
   return wait_for_backups([this, barrier] { return confirmed_barrier_ >= barrier; });
 }
 
-Task<> Replicator::wait_for_overlay_room() {
+Task<> Replicator::wait_for_overlay_room(MonotonicTime arrival_time) {
   const auto has_room = [this] {
     return std::ranges::all_of(links_, [](const auto& entry) { return entry.second.has_room_for_overlay_update(); });
   };
-  while (!co_await wait_until(context_.runtime, window_.changed, kOverlayStallTimeout, has_room)) {
+  Duration timeout =
+      std::min<Duration>(kOverlayStallTimeout, arrival_time + kMaximumOverlayDelay - context_.get_time());
+  while (!co_await wait_until(context_.runtime, window_.changed, std::max(timeout, 0us), has_room)) {
     for (auto& [backup, link] : links_) link.end_stalled_catch_up();
+    timeout = kOverlayStallTimeout;
   }
 }
 

@@ -44,8 +44,9 @@ class Replicator {
   Task<Status> wait_for_barrier(uint64_t barrier);
   Task<Status> confirm_view() { return wait_for_barrier(request_barrier()); }
 
-  // Waits until every backup can take another overlay update. The caller holds the overlay mutex.
-  Task<> wait_for_overlay_room();
+  // Waits until every backup can take another overlay update. The caller holds the overlay mutex, and its write has
+  // waited since `arrival_time`.
+  Task<> wait_for_overlay_room(MonotonicTime arrival_time);
   // Applies aligned writes to the overlays of every copy, and flushes them if `must_flush`. The caller holds
   // the overlay mutex, and afterwards confirms the view.
   Task<Status> update_overlays(std::vector<OverlayWrite> writes, bool must_flush);
