@@ -1,23 +1,28 @@
-# A slow disk or link delays appends for longer than the scenarios allow
+# A slow disk or link delayed appends for longer than the scenarios allow
 
-Found by seed sweeps of `slow_catch_up` (29081822) and `slow_appliance_link` (29094929). **This is open.**
+Found by seed sweeps of `slow_catch_up` (29081822), `slow_appliance_link` (29094929) and `slow_single_queue_link`.
 
 ## Symptom
 
-A host's lag exceeds 3 s. No data is lost.
+A host's lag exceeded 3 s. No data was lost. Of fresh seeds, `slow_single_queue_link` failed 59 of 100, `slow_catch_up` 1 of 200, and
+`slow_appliance_link` 0 of 200. The two original seeds no longer replay, because other changes have shifted their draws.
 
-## Cause
+## Causes and fixes
 
-| Scenario | Cause |
-|---|---|
-| `slow_catch_up` | Probably a late enforcement: a transfer that gains slowly reaches its deficit only after minutes, and appends then wait for it. |
-| `slow_appliance_link` | The backup is removed only after the lag and the fall in throughput have both shown, which can take 3 s. |
-| `slow_single_queue_link` | With all connections in one queue, the appliance behind the slow link misses its peers' pings. In the traced seed, it removed a healthy backup as unreachable. |
+| Cause | Fix | Failures after it |
+|---|---|---|
+| Behind one queue, the slow appliance missed all of its peers' replies. It removed its healthy backup as unreachable, or replaced a healthy primary. | An appliance that hears from no peer suspects itself. It waits for the longer timeouts, and its primaries report themselves as slow. | 2 of 400 |
+| Appends were made to wait for a transfer to that appliance while it was unreachable. | Only a reachable backup gets that. | 0 of 300 |
+| A transfer's window grew with the fast replies of other sessions, before its own showed the queue. A rebuild then stalled a healthy appliance for 2 s, which was removed. | Only a transfer's own replies raise the link's window. | |
+| A backup that another primary had found slow joined at its first contact with the head, with seconds of work queued. | It must keep up for 10 s, as for that primary. | |
 
-## Status
+The last two are from the trace of the one failing seed of `slow_catch_up`, so their rates were not measured separately.
 
-Both seeds pass now, but only because other changes have shifted their random draws. Nothing was changed for them.
-`slow_appliance_link` passed seeds 1001 to 1150. The model with one queue is back as `slow_single_queue_link`, and fails 6 of
-16 seeds. `ctest` expects that failure.
+## Tests
 
-Untried: a primary that reaches fewer peers than another appliance gives up its role instead of removing a backup.
+The three scenarios, with their limits unchanged.
+
+## Cost
+
+If all peers of an appliance lose power together, it continues alone after 3 to 4 s instead of 1 s. A site of two appliances has no
+third to compare with, and behaves as before. For 5 minutes after an appliance was slow, each of its copies joins 10 s later.

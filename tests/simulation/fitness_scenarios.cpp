@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "control/copy_sets.h"
 #include "protocol/host.pb.h"
+#include "protocol/stream.pb.h"
 #include "simulation/faults.h"
 #include "simulation/restore_workflows.h"
 
@@ -63,6 +64,11 @@ void configure_fitness(Settings& settings, SeededRandom& random) {
   settings.active_duration = 5min;
 }
 
+void configure_two_source_appliances(Settings& settings, SeededRandom& random) {
+  configure_fitness(settings, random);
+  settings.source_appliance_count = 2;
+}
+
 void configure_two_spare_appliances(Settings& settings, SeededRandom& random) {
   configure_fitness(settings, random);
   set_host_count(settings, random, 1);
@@ -82,6 +88,39 @@ Task<> cut_appliance_pair(Simulation& simulation) {
   co_await wait_for_all_copies(simulation, 80s);
 }
 
+Task<> cut_link_of_source_coordinator(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  const std::string coordinator = (co_await deployment.wait_for_status(Site::kRecovery, is_healthy)).at("sequencer");
+  const std::string other_name = coordinator == "source0" ? "source1" : "source0";
+  if (simulation.random.draw_boolean()) {
+    co_await deployment.execute_until_success("appliance.drain", {{"appliance", other_name}, {"site", "source"}});
+  }
+  const UndoGuard cut = partition_network(simulation, coordinator, "recovery");
+  co_await simulation.sleep(25s);
+  const auto read_leader_revision = [&] {
+    return deployment.get_etcd(Site::kSource).read_prefix(kLeaderPrefix).entries.front().revision;
+  };
+  const int64_t leader_revision = read_leader_revision();
+  co_await simulation.sleep(10s);
+  TIDEMARK_CHECK(read_leader_revision() == leader_revision, "the coordinator has changed again");
+  const Json status = co_await deployment.wait_for_status(Site::kRecovery, [](const Json&) { return true; });
+  TIDEMARK_CHECK(status.at("sequencer") == other_name, "{}", status.dump());
+}
+
+Task<> cut_incoming_link(Simulation& simulation) {
+  co_await simulation.wait_until_healthy();
+  const std::string name = simulation.deployment.get_spec().streams(0).appliances(0);
+  std::list<CallDelay> delays;
+  for (const MethodId method_id :
+       {get_method_id<pb::AppendBatch>(), get_method_id<pb::OpenEpoch>(), get_method_id<pb::Ping>(),
+        get_method_id<pb::GetSiteDirectory>(), get_method_id<pb::ExchangeGroupState>()}) {
+    delays.emplace_back(simulation.deployment.get_calls(), CallPattern{method_id, "source", name});
+  }
+  co_await simulation.sleep(30s);
+  const Json status = co_await simulation.deployment.wait_for_status(Site::kRecovery, [](const Json&) { return true; });
+  TIDEMARK_CHECK(is_healthy(status) && status.at("reasons").dump().contains("copy on " + name), "{}", status.dump());
+}
+
 Task<> impair_copy_holder(Simulation& simulation) {
   co_await simulation.wait_until_healthy();
   simulation.workload->set_heavy(true);
@@ -93,6 +132,8 @@ Task<> impair_copy_holder(Simulation& simulation) {
   co_await simulation.sleep(20s);
   co_await wait_for_all_copies(simulation, 100s);
   TIDEMARK_CHECK(!is_in_placement(simulation, name), "appliance={} keeps copies with fault={}", name, fault);
+  co_await simulation.sleep(12s);
+  TIDEMARK_CHECK(!is_in_placement(simulation, name), "a copy has returned to appliance={} with fault={}", name, fault);
   simulation.workload->set_heavy(false);
 }
 

@@ -6,10 +6,15 @@
 namespace tidemark::simulation {
 
 void configure_fitness(Settings& settings, SeededRandom& random);
+void configure_two_source_appliances(Settings& settings, SeededRandom& random);
 void configure_two_spare_appliances(Settings& settings, SeededRandom& random);
 
 // The coordinator's appliance and one other cannot reach each other.
 Task<> cut_appliance_pair(Simulation& simulation);
+// The source coordinator's appliance loses the link, but not its own site. In half of the seeds, the other is draining.
+Task<> cut_link_of_source_coordinator(Simulation& simulation);
+// No request of the source site reaches a primary's appliance, while its own requests to that site work.
+Task<> cut_incoming_link(Simulation& simulation);
 // An appliance that holds copies loses etcd or its disk, or its disk becomes far too slow.
 Task<> impair_copy_holder(Simulation& simulation);
 // A copy is replaced while the first spare appliance has a failed or nearly full disk.

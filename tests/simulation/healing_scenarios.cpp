@@ -158,6 +158,21 @@ Task<> slow_down_loaded_link(Simulation& simulation) { return limit_loaded_link(
 
 Task<> slow_down_single_queue_link(Simulation& simulation) { return limit_loaded_link(simulation, true); }
 
+Task<> overload_every_disk(Simulation& simulation) {
+  const LoadedSite site = co_await load_site(simulation, 5s);
+  const uint64_t bytes_per_second = co_await measure_stored_rate(simulation, *site.busiest_appliance);
+  const auto change_count = std::make_shared<size_t>();
+  TaskScope checks;
+  checks.spawn(count_set_changes(simulation, change_count));
+  for (Node* appliance : simulation.deployment.list_appliances(Site::kRecovery)) {
+    set_disk_speed(simulation, *appliance, bytes_per_second * 2 / 3);
+  }
+  co_await simulation.sleep(25s);
+  TIDEMARK_CHECK(*change_count == 0, "equal disks have caused change_count={}", *change_count);
+  set_site_speed(simulation, kCapacityFactor * site.bytes_per_second);
+  co_await simulation.wait_until_healthy();
+}
+
 Task<> lose_loaded_appliance(Simulation& simulation) {
   constexpr Duration kLoadDuration = 20s;
   constexpr Duration kReassignmentDelay = 33s;

@@ -15,6 +15,8 @@ Task<> slow_down_loaded_disk(Simulation& simulation);
 Task<> slow_down_loaded_link(Simulation& simulation);
 // The same, with all connections in one queue.
 Task<> slow_down_single_queue_link(Simulation& simulation);
+// Every disk is slower than the load. No copy may be blamed for that.
+Task<> overload_every_disk(Simulation& simulation);
 // An appliance is lost, and the rebuild uses the spare capacity while the points keep flowing.
 Task<> lose_loaded_appliance(Simulation& simulation);
 // A returning appliance writes more slowly than the load. Appends wait for it at most once.

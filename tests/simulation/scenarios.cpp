@@ -287,8 +287,11 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"slow_single_queue_link", configure_healing, slow_down_single_queue_link},
     {"lost_loaded_appliance", configure_healing, lose_loaded_appliance},
     {"slow_catch_up", configure_healing, outrun_catch_up},
+    {"overloaded_site", configure_healing, overload_every_disk},
     {"noisy_site", configure_healing, pause_loaded_appliances},
     {"appliance_pair_cut", configure_fitness, cut_appliance_pair},
+    {"source_coordinator_link_cut", configure_two_source_appliances, cut_link_of_source_coordinator},
+    {"incoming_link_cut", configure_fitness, cut_incoming_link},
     {"unfit_appliance", configure_fitness, impair_copy_holder},
     {"unusable_spare_disk", configure_two_spare_appliances, drain_beside_unusable_disk},
     {"pause_after_isolation", configure_two_spare_appliances, pause_backup_after_isolation},
@@ -332,7 +335,7 @@ const Scenario& select_scenario(uint64_t seed) {
       std::to_array<std::string_view>({"random", "operator_sequence", "operator_sequence", "reconnecting_clients"});
   // Each seed of these takes minutes.
   constexpr auto kSlowNames = std::to_array<std::string_view>({"count_limits", "retention_24h"});
-  constexpr std::string_view kFailingName = "slow_single_queue_link";
+  constexpr std::string_view kFailingName = "overloaded_site";
   SeededRandom random(seed);
   if (random.draw_boolean(0.75)) {
     return *std::ranges::find(kScenarios, random.draw_element(kFrequentNames), &Scenario::name);

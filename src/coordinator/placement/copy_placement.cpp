@@ -13,6 +13,7 @@ namespace {
 
 // An appliance that returns sooner catches up from the log instead of being replaced.
 constexpr Duration kReplacementDowntime = 30s;
+constexpr Duration kLimitLifetime = 30min;
 constexpr Duration kCapacityTimeout = 2s;
 constexpr Duration kCapacityPollInterval = 25ms;
 
@@ -79,6 +80,21 @@ pb::StreamSpec repair_stream(const GroupContext& group, pb::StreamSpec stream, s
     while (static_cast<size_t>(stream.appliances_size()) > copy_count) stream.mutable_appliances()->RemoveLast();
   }
   return stream;
+}
+
+// Without a limit, the balancer would move a copy back as soon as its replacement is in sync.
+void limit_excluded_appliances(const GroupContext& group, GroupDraft& draft) {
+  const auto published = group.appliance.mirror.get_value<pb::GroupLoad>(get_load_key(draft.spec->id()));
+  std::optional<pb::GroupLoad> load;
+  for (const pb::StreamSpec& stream : draft.spec->streams()) {
+    const CopyReport* primary = find_primary_report(group, stream.id());
+    if (primary == nullptr) continue;
+    for (const std::string& name : primary->excluded_backups()) {
+      if (!load) load = *published;
+      limit_appliance(group, *load, name, 0);
+    }
+  }
+  if (load) draft.other_keys.writes.push_back(make_put(published.key, *load));
 }
 
 bool needs_repair(const GroupContext& group, const pb::StreamSpec& stream, size_t copy_count) {
@@ -156,6 +172,15 @@ LoadModel create_load_model(const ApplianceContext& appliance) {
   return model;
 }
 
+void limit_appliance(const GroupContext& group, pb::GroupLoad& load, const std::string& appliance,
+                     double bytes_per_second) {
+  erase_elements(*load.mutable_limits(), [&](const auto& limit) { return limit.appliance() == appliance; });
+  pb::GroupLoad::Limit& limit = *load.add_limits();
+  limit.set_appliance(appliance);
+  limit.set_bytes_per_second(bytes_per_second);
+  limit.set_end_us((group.store.get_elapsed_time() + kLimitLifetime).count());
+}
+
 Json describe_copy_count(const ApplianceContext& appliance, const pb::GroupSpec& spec) {
   const uint32_t configured_count = spec.settings().journal_copies();
   uint32_t copy_count = configured_count;
@@ -214,6 +239,7 @@ Task<Status> repair_placement(GroupContext& group) {
       *draft.spec.edit_value().mutable_streams(index) = std::move(repaired);
       ++changed_count;
     }
+    if (changed_count > 0) limit_excluded_appliances(group, draft);
     return {};
   }));
   if (changed_count > 0) {

@@ -20,6 +20,10 @@ Result<Placement> create_placement(const ApplianceContext& appliance, const pb::
 // Returns the model of the same appliances, with the stored specification and load of every group.
 LoadModel create_load_model(const ApplianceContext& appliance);
 
+// For 30 minutes, no copy moves to `appliance`, and its primaries stay below `bytes_per_second`.
+void limit_appliance(const GroupContext& group, pb::GroupLoad& load, const std::string& appliance,
+                     double bytes_per_second);
+
 // Returns the fields that show how many copies each stream has, and a warning if that is fewer than configured.
 Json describe_copy_count(const ApplianceContext& appliance, const pb::GroupSpec& spec);
 

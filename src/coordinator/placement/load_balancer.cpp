@@ -6,7 +6,6 @@
 #include "control/copy_sets.h"
 #include "coordinator/placement/copy_placement.h"
 #include "protocol/group_spec.h"
-#include "protocol/repeated_field.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -16,7 +15,6 @@ constexpr Duration kInterval = 5s;
 constexpr Duration kFastInterval = 1s;
 constexpr Duration kFastPeriod = 15s;
 constexpr Duration kSiteChangeLifetime = 500ms;
-constexpr Duration kLimitLifetime = 30min;
 // The consecutive measurements with a backlog after which a primary role moves, and after which a copy may.
 constexpr int kHandoverBacklogCount = 2;
 constexpr int kMoveBacklogCount = 4;
@@ -212,12 +210,7 @@ Task<Status> LoadBalancer::relieve_backlog() {
     apply_change(draft, *change);
     const auto published = get_published_load();
     pb::GroupLoad load = *published;
-    erase_elements(*load.mutable_limits(),
-                   [&](const auto& limit) { return limit.appliance() == change->from_appliance; });
-    pb::GroupLoad::Limit& limit = *load.add_limits();
-    limit.set_appliance(change->from_appliance);
-    limit.set_bytes_per_second(model.get_primary_traffic(change->from_appliance));
-    limit.set_end_us((group_.store.get_elapsed_time() + kLimitLifetime).count());
+    limit_appliance(group_, load, change->from_appliance, model.get_primary_traffic(change->from_appliance));
     draft.other_keys.writes.push_back(make_put(published.key, load));
     return {};
   }));

@@ -5,7 +5,6 @@
 namespace tidemark {
 namespace {
 
-constexpr Duration kMinimumAdmissionDelay = 10s;
 constexpr Duration kMaximumAdmissionDelay = 160s;
 constexpr Duration kAdmissionDelayLifetime = 5min;
 // Pings over a saturated link fail for a shorter time.
@@ -16,14 +15,14 @@ constexpr Duration kMinimumOutageDuration = 3s;
 void AdmissionDelay::record_slow_copy(MonotonicTime now) {
   // The streams of one appliance fail together, and none can have returned within the delay.
   if (now - failure_time_ >= delay_) {
-    delay_ = std::clamp(2 * get_delay(now), kMinimumAdmissionDelay, kMaximumAdmissionDelay);
+    delay_ = std::clamp(2 * get_delay(now), kMinimumDelay, kMaximumAdmissionDelay);
   }
   failure_time_ = now;
   expiry_time_ = now + kAdmissionDelayLifetime;
 }
 
 void AdmissionDelay::record_downtime(MonotonicTime now, Duration downtime) {
-  if (delay_ == kMinimumAdmissionDelay && downtime > kMinimumOutageDuration &&
+  if (delay_ == kMinimumDelay && downtime > kMinimumOutageDuration &&
       now - downtime - failure_time_ < kMinimumOutageDuration) {
     expiry_time_ = now;
   }

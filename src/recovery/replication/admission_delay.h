@@ -8,6 +8,8 @@ namespace tidemark {
 // How long an appliance that was slow must keep up with a stream before it enters the in-sync set again.
 class AdmissionDelay {
  public:
+  static constexpr Duration kMinimumDelay = 10s;
+
   void record_slow_copy(MonotonicTime now);
   // Forgets a first verdict that was only the start of an outage, which has lasted for `downtime`.
   void record_downtime(MonotonicTime now, Duration downtime);

@@ -88,6 +88,10 @@ void BackupLink::update_exclusion_duration(bool is_member) {
 
 bool BackupLink::is_excluded_persistently() const { return exclusion_duration_ >= kPersistentExclusionDuration; }
 
+Duration BackupLink::get_join_delay() const {
+  return std::max(get_admission_delay(), sender_->get_last_reply().was_slow() ? AdmissionDelay::kMinimumDelay : 0us);
+}
+
 SpeedObservation BackupLink::observe_speeds() const {
   if (!is_current()) return {};
   const pb::Replicate::Reply& reply = sender_->get_last_reply();
@@ -143,8 +147,8 @@ bool BackupLink::must_appends_wait() {
 void BackupLink::update_transfer() {
   if (!transfer_ || transfer_->is_waiting()) return;
   // The first round of a snapshot ends under any load, and a slow disk would leave the set again.
-  const bool may_enforce = snapshot_progress_ != SnapshotReader::Progress::kScanning && get_admission_delay() == 0us &&
-                           !sender_->get_last_reply().was_slow();
+  const bool may_enforce = snapshot_progress_ != SnapshotReader::Progress::kScanning && get_join_delay() == 0us &&
+                           context_.appliance.membership.is_alive(backup_);
   const bool was_enforced = share_.get_state() == TransferShare::State::kEnforced;
   const MonotonicTime now = context_.get_time();
   share_.update_state(now, may_enforce);
@@ -409,7 +413,7 @@ bool BackupLink::has_unsent_updates(StreamPosition sent_position) const {
   }
   if (transfer_->is_waiting()) return false;
   const bool may_join =
-      progress_.get_overlay_state() == OverlayState::kEqual && (progress_.is_member() || get_admission_delay() == 0us);
+      progress_.get_overlay_state() == OverlayState::kEqual && (progress_.is_member() || get_join_delay() == 0us);
   return may_join || sent_position < window_.get_committed_position();
 }
 
@@ -454,10 +458,10 @@ void BackupLink::record_head_reached() {
   catch_up_start_time_.reset();
   transfer_->set_priority(std::nullopt);
   share_.record_head_reached();
-  if (!progress_.is_member() && (get_admission_delay() > 0us || sender_->get_last_reply().was_slow()) &&
+  if (!progress_.is_member() && get_join_delay() > 0us &&
       detector_.get_reply_latency(context_.get_time()) > kMaximumAdmissionLatency)
     return;
-  progress_.record_head_reached(context_.get_time(), get_admission_delay());
+  progress_.record_head_reached(context_.get_time(), get_join_delay());
 }
 
 std::vector<Batch> BackupLink::list_uncommitted_batches(StreamPosition after) const {

@@ -77,6 +77,8 @@ class BackupLink {
   void record_transfer(uint64_t transferred_bytes);
   void update_transfer();
   Duration get_admission_delay() const { return peer_.admission_delay.get_delay(context_.get_time()); }
+  // Also covers a backup that another primary has found slow. Requires a session.
+  Duration get_join_delay() const;
   bool is_commit_late() const { return is_lag_excessive(window_.lag.get_lag(context_.get_time())); }
   SpeedObservation observe_speeds() const;
   bool is_backup_slow() const;

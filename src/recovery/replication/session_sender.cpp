@@ -107,6 +107,7 @@ Task<> SessionSender::call_backup(Pipeline& pipeline, pb::Replicate message, Buf
   pipeline.payload_bytes += payload_bytes;
   ++pipeline.message_count;
   const MonotonicTime send_time = context_.get_time();
+  const bool is_background = payload_bytes != 0 && !message.append().is_current();
   auto reply = co_await call_on_selected_route(std::move(message), std::move(payload));
   const bool had_room = has_room() && has_room_for_client_update();
   pipeline.payload_bytes -= payload_bytes;
@@ -118,8 +119,10 @@ Task<> SessionSender::call_backup(Pipeline& pipeline, pb::Replicate message, Buf
   // A queue delays every message, and a retransmission only those of one connection.
   transit_times_.at(reply_count_++ % transit_times_.size()) =
       context_.get_time() - send_time - Duration(reply->backup_duration_us());
-  link_scheduler_.record_latency(context_.get_time(),
-                                 std::ranges::min(transit_times_) + Duration(reply->write_duration_us()));
+  const Duration latency = std::ranges::min(transit_times_) + Duration(reply->write_duration_us());
+  // The fast replies of other sessions would raise the window before a transfer's own replies show its queue.
+  if (is_background || latency > IoScheduler::kTargetLatency)
+    link_scheduler_.record_latency(context_.get_time(), latency);
   last_reply_ = *std::move(reply);
   if (status_ && on_reply) on_reply();
   if (!had_room) changed_.notify_all();

@@ -7,7 +7,7 @@ import threading
 import tomllib
 
 from .cluster import Cluster
-from .commands import run_command
+from .commands import CommandError, run_command
 from .etcd_proxy import close_sockets, forward_bytes
 
 
@@ -55,7 +55,7 @@ class ApplianceProxies:
         return str(nodes[0]["name"]) if nodes else ""
 
     def _forward_connection(self, name: str, client: socket.socket, target: tuple[str, int]) -> None:
-        with contextlib.suppress(OSError), client:
+        with contextlib.suppress(OSError, CommandError), client:  # The cluster may have been removed.
             client_name = self._find_client_name(client)
             with self._lock:
                 if not client_name or {name, client_name} in self._cut_pairs:

@@ -1,0 +1,31 @@
+# Open: under overload, healthy copies are judged slow
+
+Found by benchmarks, and then shown on one machine.
+
+## Symptom
+
+Three appliances each ran for 1 ms of every 15 ms, under 5,000 writes/s. Two left their in-sync sets within 7 s. The lag fell from 5 s to
+under 1 s, and the group stayed degraded for the remaining 40 s. In a site that was far shorter of CPU, a removed copy's rebuild started
+another round every 5 s, because trimming passed it. No data is lost, and the group heals when the overload ends.
+
+## Cause
+
+The busiest disk collects the queue. Its peers wait for it, so their own appends become short, and the comparison of latencies then
+blames it. Appends do not wait for a copy that was slow, so its transfer gains only when the load leaves room.
+
+## Failed attempts
+
+The scenario `overloaded_site` limits every disk to two thirds of the load, and requires that no in-sync set changes.
+
+| Attempt | Seeds that pass |
+|---|---|
+| None | 2 of 16 |
+| A disk must be 20 times slower than its peer, instead of 5 | 3 of 24 |
+| Also, a link is blamed only if replies are far slower than both disks | 5 of 24 |
+
+The ratios between equal disks reached 33, and some seeds end in the timeout of 3 s. Neither change was kept, since both hide real
+faults. Comparing the bytes written would not find a disk that is slow from the start: in-sync copies write the same bytes.
+
+## Test
+
+`overloaded_site`. `ctest` expects its assertion to fail.
