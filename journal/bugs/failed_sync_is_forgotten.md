@@ -25,7 +25,7 @@ Copying the committed blocks back from the journal was rejected: uncommitted wri
 
 ## Test
 
-`test_storage_failures.py`, `splitter_test.cpp` and `loop_device_test.cpp`.
+`test_storage_failures.py`, `local_durability_test.cpp` and `loop_device_test.cpp`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ appended records to the stream, the repair reads the last image of production.
 
 ## Test
 
-`splitter_test.cpp`: `RepairOutlastsAFailoverThatExcludesTheHost`.
+`synchronous_repair_test.cpp`: `RepairOutlastsAFailoverThatExcludesTheHost`.
 
 ## Cost
 

@@ -26,7 +26,7 @@ volume that had another writer.
 
 ## Test
 
-`splitter_test.cpp`, `test_storage_failures.py`, `test_volume_isolation.py`, `test_volume_paths.py` and `test_old_snapshot.py`.
+`synchronous_repair_test.cpp`, `test_storage_failures.py`, `test_volume_isolation.py`, `test_volume_paths.py` and `test_old_snapshot.py`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ A spilled batch's extents move to a compressed bitmap per volume. A batch withou
 
 ## Test
 
-`splitter_test.cpp`, `SpilledWritesTakeNoBufferSpaceEach`, and `bandwidth_limiter_test.cpp`.
+`shipping_test.cpp`, `SpilledWritesTakeNoBufferSpaceEach`, and `bandwidth_limiter_test.cpp`.
 
 ## Cost
 

@@ -1,0 +1,103 @@
+// The repair of marked regions after a crash in synchronous mode.
+#include <gtest/gtest.h>
+
+#include "splitter_fixture.h"
+
+namespace tidemark::splitter {
+namespace {
+
+// `old_file` lacks a synchronously acknowledged write in a marked region, and matches all evidence.
+class SynchronousCrashTest : public SplitterTest {
+ protected:
+  void SetUp() override {
+    SplitterTest::SetUp();
+    set_mode(pb::MODE_SYNC);
+    write_block(0, 1);
+    old_file = disk.take_snapshot(kPath);
+    write_block(kBlock, 2);
+    for (int count = 0; count < 60; ++count) write_block(0, 1);
+    world.scheduler.run_for(1s);
+  }
+
+  void set_mode(pb::Mode mode) {
+    site.assignment.set_mode(mode);
+    site.assignment.set_mode_revision(site.assignment.mode_revision() + 1);
+    site.publish_assignment();
+    world.scheduler.run_for(1s);
+  }
+
+  MemoryFileSystem::Snapshot old_file;
+};
+
+TEST_F(SynchronousCrashTest, WaitingWriteFailsWhenItsVolumeIsOpenedAgain) {
+  site.is_link_up = false;
+  const PendingWrite write = start_write(2 * kBlock, 3);
+  world.scheduler.run_for(1s);
+  const auto current_file = disk.take_snapshot(kPath);
+  ASSERT_TRUE((*disk.open_file(kPath, OpenMode::kExisting))->resize(0));
+  disk.restore_snapshot(kPath, current_file);
+  world.scheduler.run_for(3s);
+  site.is_link_up = true;
+  EXPECT_FALSE(wait_for_write(write));
+  wait_for_replication();
+}
+
+TEST_F(SynchronousCrashTest, OldDiskIsRepairedInsteadOfOverwritingAnAcknowledgedWrite) {
+  kill_splitter();
+  disk.lose_power();
+  disk.restore_snapshot(kPath, old_file);
+  start_splitter();
+  wait_for_replication();
+  EXPECT_EQ(read_production_byte(kBlock), 2);
+  EXPECT_EQ(get_resync_bytes(), 0);
+}
+
+TEST_F(SynchronousCrashTest, RepairOutlastsAFailoverThatExcludesTheHost) {
+  kill_splitter();
+  disk.lose_power();
+  disk.restore_snapshot(kPath, old_file);
+  site.assignment.mutable_spec()->set_serving_site(pb::SERVING_SITE_RECOVERY);
+  site.publish_assignment();
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    kill_splitter();
+    start_splitter();
+    world.scheduler.run_for(2s);
+    ASSERT_NE(device, nullptr);
+    EXPECT_TRUE(world.scheduler.run_until_complete(device->read({0, kBlock})));
+  }
+  site.assignment.mutable_spec()->set_serving_site(pb::SERVING_SITE_SOURCE);
+  site.publish_assignment();
+  wait_for_replication();
+  EXPECT_EQ(read_production_byte(kBlock), 2);
+}
+
+TEST_F(SynchronousCrashTest, RecoverySiteThatLostTheLastWriteDoesNotOverwriteIt) {
+  const FakeSite::Copy old_copy = site.copy;
+  write_block(kBlock, 3);
+  kill_splitter();
+  world.scheduler.run_for(1s);
+  site.copy = old_copy;
+  start_splitter();
+  wait_for_replication();
+  EXPECT_EQ(read_production_byte(kBlock), 3);
+}
+
+TEST_F(SynchronousCrashTest, ReadWaitsForTheRepairUntilTheModeChanges) {
+  kill_splitter();
+  disk.lose_power();
+  site.is_link_up = false;
+  start_splitter();
+  const Promise<Result<Buffer>> read;
+  writes.spawn(detail::fulfill_promise(device->read({0, kBlock}), read));
+  world.scheduler.run_for(5s);
+  EXPECT_FALSE(read.has_value());
+  set_mode(pb::MODE_ASYNC);
+  EXPECT_TRUE(read.has_value());
+  write_block(kBlock, 3);
+  site.is_link_up = true;
+  wait_for_replication();
+  EXPECT_EQ(read_production_byte(kBlock), 3);
+}
+
+}  // namespace
+}  // namespace tidemark::splitter

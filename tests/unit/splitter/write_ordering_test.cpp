@@ -1,0 +1,152 @@
+// How the splitter numbers writes and orders reads with them. Tests named after a protocol rule check that rule.
+#include <gtest/gtest.h>
+
+#include "splitter_fixture.h"
+
+namespace tidemark::splitter {
+namespace {
+
+TEST_F(SplitterTest, RequestAfterReceipt) {
+  const PendingWrite first = start_held_write(0, 1);
+  const PendingWrite second = start_held_write(kBlock, 2);
+  answer_held_grant(1, site.take_gsns(1));
+  EXPECT_TRUE(first.has_value());
+  answer_held_grant(0, site.take_gsns(1));
+  EXPECT_FALSE(second.has_value());
+  answer_held_grant(2, site.take_gsns(1));
+  EXPECT_TRUE(second.has_value());
+}
+
+TEST_F(SplitterTest, DiscardReorderedGrants) {
+  start_held_write(0, 1);
+  const PendingWrite second = start_held_write(0, 2);
+  const Gsn lower = site.take_gsns(1);
+  answer_held_grant(0, site.take_gsns(1));
+  answer_held_grant(1, lower);
+  EXPECT_FALSE(second.has_value());
+  answer_held_grant(2, site.take_gsns(1));
+  wait_for_replication();
+  EXPECT_EQ(site.copy.summary.ranges_size(), 1);
+}
+
+TEST_F(SplitterTest, EachTurnSendsOneRequestWithoutWaitingForEarlierReplies) {
+  write_block(0, 1);
+  site.is_holding_grants = true;
+  for (uint8_t write_count = 1; write_count <= 6; ++write_count) {
+    for (uint8_t index = 0; index < write_count; ++index) start_write(index * kBlock, write_count);
+    world.scheduler.run_for(200us);
+    ASSERT_EQ(site.held_grants.size(), write_count);
+    EXPECT_EQ(site.held_grants.back().count, write_count);
+  }
+}
+
+TEST_F(SplitterTest, GrantThatPrecedesTheLocalWriteNumbersItAfterwards) {
+  write_block(0, 1);
+  runtime->set_job_delays({.stall_probability = 1, .maximum_stall = 1000s});
+  const PendingWrite write = start_held_write(0, 2);
+  runtime->set_job_delays({});
+  const Gsn gsn = site.take_gsns(1);
+  answer_held_grant(0, gsn);
+  world.scheduler.run_for(200ms);
+  ASSERT_EQ(read_production_byte(0), 1);
+  EXPECT_FALSE(write.has_value());
+  EXPECT_LT(site.get_covered_gsn(), gsn);
+  ASSERT_TRUE(world.scheduler.run_until([&] { return write.has_value(); }, 1000s));
+  EXPECT_EQ(site.held_grants.size(), 1);
+  wait_for_replication();
+  EXPECT_EQ(site.build_image(gsn)[0], 2);
+}
+
+TEST_F(SplitterTest, LateRequestIsRepeatedBeforeTheGrantTimeout) {
+  const PendingWrite write = start_held_write(0, 1);
+  ASSERT_TRUE(world.scheduler.run_until([&] { return site.held_grants.size() == 2; }, config.grant_timeout / 2));
+  answer_held_grant(1, site.take_gsns(1));
+  EXPECT_TRUE(write.has_value());
+  wait_for_replication();
+  EXPECT_EQ(site.copy.summary.ranges_size(), 1);
+}
+
+TEST_F(SplitterTest, RejectOldTerms) {
+  const Gsn old_term_gsn = site.take_gsns(1);
+  site.begin_term(2);
+  wait_for_replication();
+  EXPECT_EQ(get_last_gap_reason(), pb::GAP_REASON_TERM_CHANGE);
+  const PendingWrite write = start_held_write(0, 1);
+  answer_held_grant(0, old_term_gsn);
+  EXPECT_FALSE(write.has_value());
+}
+
+TEST_F(SplitterTest, GrantTimeoutStallsOneWriteAndNeedsNoResync) {
+  site.is_holding_grants = true;
+  const Duration start_time = world.scheduler.get_time();
+  for (uint8_t value = 1; value <= 100; ++value) write_block(0, value);
+  EXPECT_LT(world.scheduler.get_time() - start_time, 100ms);
+  wait_for_replication();
+  EXPECT_EQ(get_last_gap_reason(), pb::GAP_REASON_GRANT_TIMEOUT);
+  EXPECT_EQ(site.build_image(from_proto(site.copy.summary.ranges(1).first().gsn()))[0], 100);
+  EXPECT_EQ(get_resync_bytes(), 0);
+}
+
+TEST_F(SplitterTest, StallOfTheSplitterIsNoGrantTimeout) {
+  const PendingWrite write = start_held_write(0, 1);
+  runtime->suspend();
+  world.scheduler.run_for(2 * config.grant_timeout);
+  runtime->resume();
+  world.scheduler.run_for(10ms);
+  EXPECT_FALSE(write.has_value());
+  answer_held_grant(0, site.take_gsns(1));
+  wait_for_replication();
+  EXPECT_EQ(site.copy.summary.ranges_size(), 1);
+}
+
+TEST_F(SplitterTest, ReadWaitsForUnnumberedOverlappingWrite) {
+  start_held_write(0, 7);
+  const Promise<Result<Buffer>> read;
+  writes.spawn(detail::fulfill_promise(device->read({512, 512}), read));
+  world.scheduler.run_for(10ms);
+  EXPECT_FALSE(read.has_value());
+  answer_held_grant(0, site.take_gsns(1));
+  EXPECT_EQ(world.scheduler.run_until_complete(read.wait_for_value())->data()[0], 7);
+}
+
+// Each round has other job delays, and the read starts either before or after the write.
+TEST_F(SplitterTest, ReadInAJobOrBehindAJobNeverReturnsAnUnnumberedWrite) {
+  for (uint8_t value = 1; value <= 20; ++value) {
+    site.is_holding_grants = true;
+    const Promise<Result<Buffer>> read;
+    const bool is_read_first = value % 2 == 0;
+    if (is_read_first) writes.spawn(detail::fulfill_promise(device->read({0, kMebibyte}), read));
+    const PendingWrite write = start_write(0, value, is_read_first ? kBlock : kMebibyte);
+    if (!is_read_first) writes.spawn(detail::fulfill_promise(device->read({0, kBlock}), read));
+    const Result<Buffer> data = world.scheduler.run_until_complete(read.wait_for_value());
+    world.scheduler.run_for(1us);
+    EXPECT_TRUE(data->data()[0] != value || write.has_value()) << "round=" << int{value};
+    wait_for_replication();
+  }
+}
+
+// A simulated read is atomic. Its result shows whether it ran concurrently with the write, which could tear a real one.
+TEST_F(SplitterTest, ReadInAJobIsRepeatedAfterAnOverlappingWrite) {
+  runtime->set_job_delays({.maximum_delay = 5ms});
+  write_block(0, 100);
+  for (uint8_t value = 1; value <= 20; ++value) {
+    const Promise<Result<Buffer>> read;
+    writes.spawn(detail::fulfill_promise(device->read({0, kMebibyte}), read));
+    start_write(0, value, kMebibyte);
+    EXPECT_EQ(world.scheduler.run_until_complete(read.wait_for_value())->data()[0], value);
+    world.scheduler.run_until_complete(writes.wait_until_empty());
+  }
+}
+
+TEST_F(SplitterTest, OverlapOrder) {
+  runtime->set_job_delays({.maximum_delay = 5ms});
+  for (uint8_t round = 0; round < 10; ++round) {
+    for (uint8_t value = 1; value < 10; ++value)
+      start_write(value * kBlock, value + 10 * round, value % 2 == 0 ? kBlock : kMebibyte);
+    world.scheduler.run_until_complete(writes.wait_until_empty());
+    wait_for_replication();
+  }
+}
+
+}  // namespace
+}  // namespace tidemark::splitter
