@@ -12,12 +12,15 @@
 #include <mutex>
 
 #include "base/check.h"
+#include "base/object_bytes.h"
+#include "io/mount_instance.h"
 #include "io/process_status.h"
 
 namespace tidemark {
 namespace {
 
-constexpr size_t kHeaderBytes = 64;  // The boot identifier, padded with zeros.
+constexpr size_t kBootIdBytes = 56;                               // Padded with zeros.
+constexpr size_t kHeaderBytes = kBootIdBytes + sizeof(uint64_t);  // It ends with read_mount_instance.
 
 // The kernel evicts the idle pages of a larger file, so its user needs a small one as proof that it is current.
 constexpr size_t kMaximumCheckedBytes = 8192;
@@ -71,6 +74,8 @@ class MappedVolatileFile final : public VolatileFile {
     return true;
   }
 
+  void write_header(const std::string& content) { copy_bytes(mapping_, content.data(), kHeaderBytes); }
+
   bool is_header_cached() const {
     unsigned char residency = 0;
     return mincore(mapping_, kHeaderBytes, &residency) == 0 && (residency & 1) != 0;
@@ -96,10 +101,12 @@ class MappedVolatileFile final : public VolatileFile {
   size_t file_bytes_;
 };
 
-Result<std::string> build_empty_content(size_t file_bytes) {
+Result<std::string> build_empty_content(size_t file_bytes, uint64_t mount_instance) {
   std::string content = read_boot_id();
-  if (content.empty() || content.size() > kHeaderBytes)
+  if (content.empty() || content.size() > kBootIdBytes)
     return make_error(ErrorCode::kIoError, "/proc provides no boot identifier");
+  content.resize(kBootIdBytes);
+  content += to_text(get_object_bytes(mount_instance));
   content.resize(file_bytes);
   return content;
 }
@@ -109,10 +116,11 @@ bool is_on_tmpfs(const FileDescriptor& descriptor) {
   return fstatfs(descriptor.get(), &status) == 0 && status.f_type == TMPFS_MAGIC;
 }
 
-bool has_same_header(const FileDescriptor& descriptor, const std::string& expected_content) {
-  std::string content(expected_content.size(), '\0');
-  return pread(descriptor.get(), content.data(), content.size(), 0) == std::ssize(content) &&
-         content.compare(0, kHeaderBytes, expected_content, 0, kHeaderBytes) == 0;
+// Returns an empty string unless the file has `file_bytes`.
+std::string read_header(const FileDescriptor& descriptor, size_t file_bytes) {
+  std::string content(file_bytes, '\0');
+  const bool is_complete = pread(descriptor.get(), content.data(), content.size(), 0) == std::ssize(content);
+  return content.substr(0, is_complete ? kHeaderBytes : 0);
 }
 
 }  // namespace
@@ -126,13 +134,23 @@ Result<std::unique_ptr<VolatileFile>> map_volatile_file(const std::string& path,
     return make_error(ErrorCode::kIoError, "{} failed for path={}: {}", operation, path,
                       std::system_category().message(error_number));
   };
-  ASSIGN_OR_RETURN(const std::string empty_content, build_empty_content(file_bytes));
+  const uint64_t mount_instance = read_mount_instance(descriptor);
+  ASSIGN_OR_RETURN(const std::string empty_content, build_empty_content(file_bytes, mount_instance));
   void* mapping = mmap(nullptr, file_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor.get(), 0);
   if (mapping == MAP_FAILED) return make_mapping_error("mmap", errno);
   auto file = std::make_unique<MappedVolatileFile>(mapping, file_bytes);
   // A file on a disk is outdated if its file system was mounted again after losing its cache. No page is cached then.
-  const bool is_current = size_bytes > kMaximumCheckedBytes || is_on_tmpfs(descriptor) || file->is_header_cached();
-  if (is_current && has_same_header(descriptor, empty_content)) return file;
+  const bool is_cached = size_bytes > kMaximumCheckedBytes || is_on_tmpfs(descriptor) || file->is_header_cached();
+  const std::string header = read_header(descriptor, file_bytes);
+  const bool has_same_header = header == empty_content.substr(0, kHeaderBytes);
+  // Otherwise the kernel has only evicted the page, after writing it. syncfs reports the file system's failed
+  // writebacks, also those of evicted inodes.
+  if (has_same_header && (is_cached || (mount_instance != 0 && syncfs(descriptor.get()) == 0))) return file;
+  // Version 0.4.0 stored no mount instance, and a copied file has another one.
+  if (is_cached && header.starts_with(empty_content.substr(0, kBootIdBytes))) {
+    file->write_header(empty_content);
+    return file;
+  }
   const ssize_t written_bytes = pwrite(descriptor.get(), empty_content.data(), file_bytes, 0);
   if (written_bytes != std::ssize(empty_content))
     return make_mapping_error("write", written_bytes < 0 ? errno : ENOSPC);

@@ -238,8 +238,6 @@ def test_unreadable_fingerprint_does_not_keep_the_volume_offline(storage, small_
     assert "evidence_unreadable" in small_cluster.read_log("host0")
 
 
-# Not strict: a checkpoint between the write and the kill makes the write durable.
-@pytest.mark.xfail(raises=nbd.Error, strict=False, reason="an evicted page looks like a cache that was lost")
 def test_evicted_write_log_refuses_no_client_whose_unflushed_writes_were_written_back(storage, small_cluster):
     storage.mount_ext4("data")
     path = storage.create_file("data/disk")

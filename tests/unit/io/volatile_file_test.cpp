@@ -40,7 +40,8 @@ TEST_F(VolatileFileTest, ContentOfAnotherBootReadsAsZeros) {
   EXPECT_EQ(read_last_bytes(), std::string(4, '\0'));
 }
 
-TEST_F(VolatileFileTest, ContentThatLeftThePageCacheReadsAsZeros) {
+TEST_F(VolatileFileTest, EvictedContentOfAnotherMountReadsAsZeros) {
+  std::fstream(get_path()).seekp(56) << "instance";
   const FileDescriptor descriptor(open(get_path().c_str(), O_RDWR | O_CLOEXEC));
   struct statfs status{};
   ASSERT_EQ(fstatfs(descriptor.get(), &status), 0);
@@ -48,6 +49,11 @@ TEST_F(VolatileFileTest, ContentThatLeftThePageCacheReadsAsZeros) {
   ASSERT_EQ(fdatasync(descriptor.get()), 0);
   ASSERT_EQ(posix_fadvise(descriptor.get(), 0, 0, POSIX_FADV_DONTNEED), 0);
   EXPECT_EQ(read_last_bytes(), std::string(4, '\0'));
+}
+
+TEST_F(VolatileFileTest, CachedContentWithoutAMountInstanceStays) {
+  std::fstream(get_path()).seekp(56) << std::string(8, '\0');
+  EXPECT_EQ(read_last_bytes(), "data");
 }
 
 TEST_F(VolatileFileTest, LargeFileOutlastsTheEvictionOfItsPages) {
