@@ -17,9 +17,22 @@ inotify reports each close of a writable descriptor, and each open, after which 
 watched too. The volume is then compared, and a difference stays a reason until `verify` repairs it, also across a restart. The repair discards the
 evidence about its blocks.
 
-The difference is not replicated unasked, because it may be an old backup that was copied over the file. fanotify would name the writer, but costs an
-event for each of the splitter's own writes, and the packaged service may not use it. A writer that keeps its descriptor open beside a continuous load
-is noticed only when it closes it.
+The difference is not replicated unasked, because it may be an old backup that was copied over the file.
+
+At first, a writer that kept its descriptor open beside a continuous load was noticed only at its close. These were considered, for the packaged
+unit, which is not root:
+
+| Means | Result |
+|---|---|
+| fanotify | Used. Since Linux 5.13 it needs no privilege, and gives the process identifier only for the listener's own events, which is enough. Tried as `nobody` on a file and a device. It reports no store to a mapping, and `io_submit` has no event either. |
+| Counting inotify's opens and closes | Used for those two. It lacks the access mode, so the comparisons are silent, and slow down. |
+| A lease | Only for regular files of the same owner, and the splitter's own descriptors conflict with it |
+| `/proc/*/fd` | Unreadable for other users' processes |
+| Device statistics | Count writeback, so the splitter's share is unknown |
+| `O_EXCL`, `flock` | In use already; they stop only programs that ask for them too |
+
+Still unseen beside a load: another machine, another node or a partition of the same device, and a mapping or `io_submit` through a descriptor that is older than
+the splitter's process or was opened together with one that is closed again, until it is closed.
 
 ## Test
 
@@ -27,4 +40,5 @@ is noticed only when it closes it.
 
 ## Cost
 
-A program that opens a volume for writing causes one comparison of its stream, even if it writes nothing.
+A program that opens a volume for writing causes one comparison of its stream, even if it writes nothing. One that keeps it open for reading causes
+comparisons for up to a tenth of the time. fanotify adds about 1.2 µs to each write call: 2.1 to 2.4 µs instead of 0.9 to 1.2 µs for 4 KiB into the page cache, in a test program.

@@ -184,7 +184,13 @@ class PosixFile final : public File {
     return make_error(ErrorCode::kConflict, "path={} names another file than when it was opened", path_);
   }
 
-  bool detect_other_writer() override { return writer_detector_.detect_writer(descriptor_); }
+  bool detect_other_writer() override {
+    // Opened later, it would count as another process's.
+    std::ignore = open_direct_descriptor();
+    return writer_detector_.detect_writer(descriptor_);
+  }
+
+  bool is_open_elsewhere() override { return writer_detector_.is_open_elsewhere(); }
 
   Result<uint64_t> get_size() override {
     if (uint64_t size_bytes = 0; is_block_device_) {

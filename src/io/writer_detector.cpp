@@ -15,6 +15,12 @@ namespace {
 // losetup opens the file before it attaches the device.
 constexpr int kLoopCheckCount = 3;
 
+struct WatchState {
+  uint32_t mask = 0;
+  // An estimate, because inotify merges equal events that follow each other unread.
+  uint32_t open_count = 0;
+};
+
 // One for the process, because a user may have only 128 instances by default.
 class EventQueue {
  public:
@@ -27,37 +33,45 @@ class EventQueue {
     const std::scoped_lock lock(mutex_);
     if (!descriptor_.is_valid()) descriptor_ = FileDescriptor(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
     const int watch = descriptor_.is_valid() ? inotify_add_watch(descriptor_.get(), path.c_str(), kEventMask) : -1;
-    if (watch >= 0) masks_[watch] = 0;
+    if (watch >= 0) watches_[watch] = {};
     return watch;
   }
 
   void remove_watch(int watch) {
     const std::scoped_lock lock(mutex_);
     inotify_rm_watch(descriptor_.get(), watch);
-    masks_.erase(watch);
+    watches_.erase(watch);
   }
 
-  uint32_t take_events(int watch) {
+  WatchState take_events(int watch) {
     const std::scoped_lock lock(mutex_);
     // The events of a watched file have no name, and so a fixed size.
     alignas(inotify_event) std::array<uint8_t, 256 * sizeof(inotify_event)> bytes{};
     for (ssize_t size = 0; (size = read(descriptor_.get(), bytes.data(), bytes.size())) > 0;) {
       for (size_t offset = 0; std::cmp_less(offset, size); offset += sizeof(inotify_event)) {
         const auto* event = reinterpret_cast<const inotify_event*>(bytes.data() + offset);
-        if (const auto entry = masks_.find(event->wd); entry != masks_.end()) entry->second |= event->mask;
+        if (const auto entry = watches_.find(event->wd); entry != watches_.end())
+          apply_event(entry->second, event->mask);
         if ((event->mask & IN_Q_OVERFLOW) == 0) continue;
-        for (auto& [other_watch, mask] : masks_) mask = kEventMask;
+        for (auto& [other_watch, state] : watches_) state.mask = kEventMask;
       }
     }
-    return std::exchange(masks_[watch], 0);
+    WatchState& state = watches_[watch];
+    return {std::exchange(state.mask, 0), state.open_count};
   }
 
  private:
-  static constexpr uint32_t kEventMask = IN_OPEN | IN_CLOSE_WRITE;
+  static constexpr uint32_t kEventMask = IN_OPEN | IN_CLOSE;
+
+  static void apply_event(WatchState& state, uint32_t mask) {
+    state.mask |= mask;
+    if ((mask & IN_OPEN) != 0) ++state.open_count;
+    if ((mask & IN_CLOSE) != 0 && state.open_count > 0) --state.open_count;
+  }
 
   std::mutex mutex_;
   FileDescriptor descriptor_;
-  std::map<int, uint32_t> masks_;  // By watch.
+  std::map<int, WatchState> watches_;
 };
 
 }  // namespace
@@ -66,18 +80,26 @@ WriterDetector::~WriterDetector() {
   if (watch_ && *watch_ >= 0) EventQueue::get_instance().remove_watch(*watch_);
 }
 
+// A brief reader, such as udev, does not count.
+bool WriterDetector::is_open_elsewhere() {
+  const std::scoped_lock lock(mutex_);
+  return open_check_count_ > 1;
+}
+
 bool WriterDetector::detect_writer(const FileDescriptor& descriptor) {
   const std::scoped_lock lock(mutex_);
   if (!watch_) {
     watch_ = EventQueue::get_instance().add_watch(get_descriptor_path(descriptor));
     if (*watch_ < 0) spdlog::warn("inotify_unavailable error={}", std::system_category().message(errno));
   }
-  if (*watch_ < 0) return false;
-  const uint32_t events = EventQueue::get_instance().take_events(*watch_);
+  const bool is_modified = modifications_.detect_modification(descriptor);
+  if (*watch_ < 0) return is_modified;
+  const auto [events, open_count] = EventQueue::get_instance().take_events(*watch_);
+  open_check_count_ = open_count == 0 ? 0 : open_check_count_ + 1;
   if ((events & IN_OPEN) != 0) remaining_loop_check_count_ = kLoopCheckCount;
   const bool has_loop_device = remaining_loop_check_count_ > 0 && find_loop_device(descriptor);
   if (remaining_loop_check_count_ > 0 && !has_loop_device) --remaining_loop_check_count_;
-  return has_loop_device || (events & IN_CLOSE_WRITE) != 0;
+  return is_modified || has_loop_device || (events & IN_CLOSE_WRITE) != 0;
 }
 
 }  // namespace tidemark

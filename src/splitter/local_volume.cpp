@@ -37,6 +37,7 @@ struct Inspection {
   std::string path_change;
   bool is_replaced = false;
   bool has_other_writer = false;
+  bool is_open_elsewhere = false;
   std::optional<uint64_t> size_bytes;
 };
 
@@ -47,6 +48,7 @@ Inspection inspect_file(FileSystem& file_system, const std::string& path, Guarde
   inspection.is_replaced = !inspection.path_change.empty() && has_error_code(file->check_path(), ErrorCode::kConflict);
   std::ignore = file->check_writeback();
   inspection.has_other_writer = file->detect_other_writer();
+  inspection.is_open_elsewhere = file->is_open_elsewhere();
   if (const Result<uint64_t> size_bytes = file->get_size()) inspection.size_bytes = *size_bytes;
   return inspection;
 }
@@ -125,14 +127,8 @@ Task<bool> LocalVolume::inspect_storage() {
     inspection = {.has_other_writer = inspection.has_other_writer};
   }
   path_problem_ = inspection.path_change.empty() ? state_change : inspection.path_change;
-  if (inspection.has_other_writer && is_protected() && !is_refused()) {
-    ++foreign_write_count_;
-    if (!get_state().has_foreign_writer()) {
-      spdlog::warn("foreign_writer_detected volume={} path={}", get_name(), config_.path);
-      get_state().set_has_foreign_writer(true);
-      tasks_.spawn(store_state_in_background(*this));
-    }
-  }
+  is_open_elsewhere_ = inspection.is_open_elsewhere;
+  if (inspection.has_other_writer) note_foreign_writer();
   // runtime_directory may be full, or be deleted before the next start.
   if (file_.get_cache_record().get_state() == CacheState::kLost &&
       file_.get_cache_record().has_cached_acknowledgement() && has_state() && !get_state().has_lost_writes()) {
@@ -140,6 +136,7 @@ Task<bool> LocalVolume::inspect_storage() {
     tasks_.spawn(store_state_in_background(*this));
   }
   if (is_being_accepted || !replacement_mutex_.try_acquire()) co_return false;
+  if (must_reopen) co_return true;
   if (file_.get_sync_failure()) {
     // A refusal would stop the stream's other volumes, so a removed device stays open until it returns.
     const bool has_returned = !file_.get_attributes().is_block_device || inspection.size_bytes.value_or(0) != 0;
@@ -151,6 +148,15 @@ Task<bool> LocalVolume::inspect_storage() {
   if (is_resized && !is_protected() && co_await file_.open(OpenMode::kExisting)) update_required_size();
   const bool is_written = is_protected() ? !get_state().group().is_fenced() : clients_.export_count != 0;
   co_return !path_problem_.empty() && (is_refused() || !is_written);
+}
+
+void LocalVolume::note_foreign_writer() {
+  if (!is_protected() || is_refused()) return;
+  ++foreign_write_count_;
+  if (get_state().has_foreign_writer()) return;
+  spdlog::warn("foreign_writer_detected volume={} path={}", get_name(), config_.path);
+  get_state().set_has_foreign_writer(true);
+  tasks_.spawn(store_state_in_background(*this));
 }
 
 std::string LocalVolume::describe_storage_problem() const {
@@ -397,7 +403,10 @@ void LocalVolume::protect(const pb::GroupRecord& group, StreamId stream_id, Volu
 }
 
 void LocalVolume::unprotect() {
-  store_.reset(trust_.unprotect(file_.is_open()));
+  pb::VolumeState state = trust_.unprotect(file_.is_open());
+  state.set_stream_id(get_state().stream_id());
+  state.set_volume_id(get_state().volume_id());
+  store_.reset(std::move(state));
   log_refusal();
   tasks_.spawn(store_state_in_background(*this));
 }

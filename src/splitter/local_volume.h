@@ -90,7 +90,11 @@ class LocalVolume {
 
   // `extent` has changed without the splitter, and the operator keeps that. The caller stores the state.
   void accept_foreign_write(Extent extent);
-  // Increases whenever inspect_storage sets the state's has_foreign_writer.
+  // Sets the state's has_foreign_writer.
+  void note_foreign_writer();
+  // Another program has the file open, for reading or writing.
+  bool is_open_elsewhere() const { return is_open_elsewhere_; }
+  // Increases with each note_foreign_writer.
   uint64_t get_foreign_write_count() const { return foreign_write_count_; }
   bool was_stopped_cleanly() const { return was_stopped_cleanly_; }
 
@@ -101,6 +105,7 @@ class LocalVolume {
   RequestFailure request_failure;
   FlushPredictor flush_predictor;
   bool is_being_accepted = false;
+  bool must_reopen = false;  // Makes inspect_storage return true.
 
  private:
   Task<Status> load_state();
@@ -133,6 +138,7 @@ class LocalVolume {
   std::shared_ptr<VolatileFile> cache_probe_;
   std::string path_problem_;
   uint64_t foreign_write_count_ = 0;
+  bool is_open_elsewhere_ = false;
   bool was_stopped_cleanly_ = false;
   SurvivingMemory surviving_memory_;
   bool are_deferred_writes_requested_ = false;

@@ -1,6 +1,7 @@
 """A volume is the file at its path, at its present size, and only the splitter writes it."""
 
 import contextlib
+import mmap
 import os
 import signal
 from pathlib import Path
@@ -291,15 +292,24 @@ def test_growth_of_a_block_device_leaves_no_gap(storage, small_cluster):
     assert small_cluster.list_points()["gaps"] == gaps
 
 
-# Not strict: a pause of the client for two inspections lets the modification time reveal the writer.
-@pytest.mark.xfail(raises=TimeoutError, strict=False, reason="Linux reports a writer only when it closes the file")
-def test_open_writer_of_a_busy_volume_is_reported(small_cluster):
+def test_open_reader_leaves_the_health_ok(small_cluster):
     (volume,) = small_cluster.get_volumes()
-    with connect_nbd(volume["nbd_uri"]) as handle, open(volume["path"], "r+b", buffering=0) as file:
+    with open(volume["path"], "rb"):
+        small_cluster.run_load(duration="4s")
+    assert "foreign_writer_detected" not in small_cluster.read_log("host0")
+
+
+@pytest.mark.parametrize("is_mapped", [False, True])
+@pytest.mark.parametrize("is_device", [False, True])
+def test_open_writer_of_a_busy_volume_is_reported(storage, small_cluster, is_device, is_mapped):
+    path = storage.attach_loop_device(storage.create_file("disk")) if is_device else storage.create_file("disk")
+    with connect_nbd(protect_volume(small_cluster, "data", path)) as handle, open(path, "r+b", buffering=0) as file:
+        handle.pwrite(DATA[:4096], MEBIBYTE)
+        (mmap.mmap(file.fileno(), 4096) if is_mapped else file).write(DATA[:4096])
 
         def write_and_check_reasons():
             handle.pwrite(DATA[:4096], MEBIBYTE)
-            os.pwrite(file.fileno(), DATA[:4096], 0)
-            return "another program" in str(small_cluster.get_group_status()["reasons"])
+            return "another program has written" in str(small_cluster.get_group_status()["reasons"])
 
-        wait_until(write_and_check_reasons, "the reason", 5)
+        wait_until(write_and_check_reasons, "the reason", 30)
+    assert "foreign_writer_detected volume=host0-vol0" not in small_cluster.read_log("host0")

@@ -6,15 +6,43 @@ namespace tidemark::splitter {
 namespace {
 
 constexpr Duration kPollInterval = 1s;
+// The program is more likely a reader, such as a backup, so its comparisons take at most a tenth of the time.
+constexpr int kPausePerComparisonTime = 9;
+constexpr Duration kMaximumPause = 10min;
 
 // After a mismatch, the repair by `verify` makes it true again.
 bool needs_comparison(const StreamVolume* member) {
   return member->volume.get_state().has_foreign_writer() && member->mismatched.is_empty();
 }
 
+Task<> compare_open_volumes(HostContext& host, StreamWriter& writer) {
+  const auto is_suspect = [](const StreamVolume* member) {
+    return member->volume.is_open_elsewhere() && !member->volume.get_state().has_foreign_writer();
+  };
+  for (Duration pause = kPollInterval;;) {
+    co_await sleep_for(host.runtime, kPollInterval);
+    if (std::ranges::none_of(writer.list_volumes(), is_suspect)) {
+      pause = kPollInterval;
+      continue;
+    }
+    const MonotonicTime start_time = host.runtime.get_monotonic_time();
+    if (!co_await verify_stream(host, writer)) continue;
+    for (StreamVolume* member : writer.list_volumes()) {
+      if (is_suspect(member) && !member->mismatched.is_empty()) member->volume.note_foreign_writer();
+    }
+    const MonotonicTime now = host.runtime.get_monotonic_time();
+    const MonotonicTime end_time = now + std::max(pause, kPausePerComparisonTime * (now - start_time));
+    pause = std::min(2 * pause, kMaximumPause);
+    while (host.runtime.get_monotonic_time() < end_time && std::ranges::any_of(writer.list_volumes(), is_suspect))
+      co_await sleep_for(host.runtime, kPollInterval);
+  }
+}
+
 }  // namespace
 
 Task<> check_foreign_writes(HostContext& host, StreamWriter& writer) {
+  TaskScope scope;
+  scope.spawn(compare_open_volumes(host, writer));
   while (true) {
     co_await sleep_for(host.runtime, kPollInterval);
     std::vector<std::pair<StreamVolume*, uint64_t>> write_counts;

@@ -190,6 +190,11 @@ Status GuardedFile::check_path() {
   return handles->main->check_path();
 }
 
+bool GuardedFile::is_open_elsewhere() {
+  const auto handles = get_handles();
+  return handles && (*handles)->main->is_open_elsewhere();
+}
+
 bool GuardedFile::detect_other_writer() {
   const auto handles = get_handles();
   if (!handles) return false;

@@ -43,6 +43,7 @@ class GuardedFile final : public File {
   Status check_path() override;
   // Also if the modification time changes between calls without a write. Calls must not run concurrently.
   bool detect_other_writer() override;
+  bool is_open_elsewhere() override;
   Status lock_exclusively() override { return {}; }
 
  private:
