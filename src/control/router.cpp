@@ -166,6 +166,8 @@ pb::GetSiteDirectory::Reply Router::build_directory() const {
 
 Task<ReplyResult<pb::GetSiteDirectory>> Router::serve_directory(pb::GetSiteDirectory request) {
   membership_.note_remote_request();
+  // A poll is held. Any other caller needs a linearizable read.
+  if (request.hold_us() == 0) CO_RETURN_IF_ERROR(co_await mirror_.synchronize());
   co_await wait_until(runtime_, mirror_.get_change_signal(), std::min(Duration(request.hold_us()), kDirectoryHold),
                       [&] { return get_directory_version() > request.known_version(); });
   if (!mirror_.is_loaded()) {

@@ -11,6 +11,12 @@ namespace {
 
 constexpr Duration kCheckInterval = 1s;
 constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kConfirmationTimeout = 2s;
+
+struct Change {
+  Transaction transaction;
+  std::optional<pb::GetSiteDirectory::Reply::Group> successor;  // Of a group that is removed without a tombstone.
+};
 
 pb::GroupSpec make_placeholder(const std::string& name, uint64_t id) {
   pb::GroupSpec spec;
@@ -34,27 +40,35 @@ Transaction make_removal_step(const ControlMirror& mirror, const Versioned<pb::G
   return transaction;
 }
 
-std::optional<Transaction> find_next_change(const ControlMirror& mirror, const pb::GetSiteDirectory::Reply& directory) {
+std::optional<Change> find_next_change(const ControlMirror& mirror, const pb::GetSiteDirectory::Reply& directory) {
   for (const auto& spec : mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
-    if (std::ranges::count(directory.deleted_group_ids(), spec->id()) != 0) return make_removal_step(mirror, spec);
+    if (std::ranges::count(directory.deleted_group_ids(), spec->id()) != 0)
+      return Change{make_removal_step(mirror, spec)};
   }
   for (const auto& group : directory.groups()) {
     const auto spec = mirror.get_value<pb::GroupSpec>(kGroupPrefix + group.name());
     const auto tombstone = mirror.get_value<pb::GroupSpec>(kDeletedGroupPrefix + format_id(group.id()));
     if (tombstone.exists() || spec->id() == group.id()) continue;
     // A recovery site that has lost its etcd cannot list the previous group of this name as deleted.
-    if (spec.exists()) return make_removal_step(mirror, spec);
+    if (spec.exists()) return Change{make_removal_step(mirror, spec), group};
     Transaction transaction{{spec.get_condition(), tombstone.get_condition()},
                             {make_put(spec.key, make_placeholder(group.name(), group.id()))}};
     CommandLog commands(mirror, group.name());
     commands.add_barrier();
     commands.add_to_transaction(transaction, group.id());
-    return transaction;
+    return Change{std::move(transaction)};
   }
   return std::nullopt;
 }
 
 }  // namespace
+
+Task<bool> confirm_group_id(ApplianceContext& context, std::string name, uint64_t group_id) {
+  const auto directory =
+      co_await context.router.get_site_route(Site::kRecovery).call(pb::GetSiteDirectory(), kConfirmationTimeout);
+  co_return directory&& std::ranges::any_of(
+      directory->groups(), [&](const auto& group) { return group.name() == name && group.id() == group_id; });
+}
 
 bool has_every_group(const ApplianceContext& context) {
   const auto specs = context.mirror.list_values<pb::GroupSpec>(kGroupPrefix);
@@ -70,10 +84,14 @@ bool has_every_group(const ApplianceContext& context) {
 Task<> follow_recovery_groups(ApplianceContext& context) {
   while (!context.mirror.is_loaded()) co_await context.mirror.get_change_signal().wait();
   while (true) {
-    std::optional<Transaction> change = find_next_change(context.mirror, context.router.get_remote_directory());
+    std::optional<Change> change = find_next_change(context.mirror, context.router.get_remote_directory());
+    if (change && change->successor) {
+      const auto& successor = *change->successor;
+      if (!co_await confirm_group_id(context, successor.name(), successor.id())) change.reset();
+    }
     if (!change) {
       co_await wait_for_signal(context.runtime, context.router.get_remote_change_signal(), kCheckInterval);
-    } else if (!co_await context.mirror.commit(std::move(*change))) {
+    } else if (!co_await context.mirror.commit(std::move(change->transaction))) {
       co_await sleep_for(context.runtime, kRetryDelay);
     }
   }

@@ -68,30 +68,37 @@ void add_group(const ApplianceContext& context, const pb::GroupSpec& spec, const
 }
 
 // Both sites give the name of `group` to another one. If both have lost their etcd, neither has its tombstone.
-bool is_replaced(const ApplianceContext& context, const pb::RegisterHost::Reply::Group& group) {
-  const uint64_t id = context.mirror.get_value<pb::GroupSpec>(kGroupPrefix + group.name())->id();
-  return id != group.id() &&
-         std::ranges::any_of(context.router.get_remote_directory().groups(),
-                             [&](const auto& entry) { return entry.name() == group.name() && entry.id() == id; });
+Task<bool> is_replaced(ApplianceContext& context, pb::RegisterHost::Reply::Group group) {
+  const auto spec = context.mirror.get_value<pb::GroupSpec>(kGroupPrefix + group.name());
+  if (!spec.exists() || spec->id() == group.id()) co_return false;
+  co_return co_await confirm_group_id(context, group.name(), spec->id());
 }
 
 // A source etcd that was replaced lacks the tombstones of its predecessor.
-std::set<uint64_t> list_deleted_group_ids(const ApplianceContext& context, const pb::RegisterHost& request) {
+std::set<uint64_t> list_deleted_group_ids(const ApplianceContext& context) {
   const auto& remote_ids = context.router.get_remote_directory().deleted_group_ids();
   std::set<uint64_t> group_ids(remote_ids.begin(), remote_ids.end());
   for (const auto& spec : context.mirror.list_values<pb::GroupSpec>(kDeletedGroupPrefix)) group_ids.insert(spec->id());
-  for (const auto& group : request.unlisted_groups()) {
-    if (is_replaced(context, group)) group_ids.insert(group.id());
-  }
   return group_ids;
 }
 
+Task<std::set<uint64_t>> list_replaced_group_ids(ApplianceContext& context, pb::RegisterHost request) {
+  std::set<uint64_t> group_ids;
+  const std::set<uint64_t> deleted_group_ids = list_deleted_group_ids(context);
+  for (const auto& group : request.unlisted_groups()) {
+    if (deleted_group_ids.contains(group.id())) continue;
+    if (co_await is_replaced(context, group)) group_ids.insert(group.id());
+  }
+  co_return group_ids;
+}
+
 pb::RegisterHost::Reply build_directory(const ApplianceContext& context, const std::string& host,
-                                        const pb::RegisterHost& request) {
+                                        const pb::RegisterHost& request, std::set<uint64_t> replaced_group_ids) {
   pb::RegisterHost::Reply reply;
   for (const auto& record : context.membership.list_available_appliances()) reply.add_relay_addresses(record.address());
   if (reply.relay_addresses().empty()) reply.add_relay_addresses(context.config.address);
-  const std::set<uint64_t> deleted_group_ids = list_deleted_group_ids(context, request);
+  std::set<uint64_t> deleted_group_ids = list_deleted_group_ids(context);
+  deleted_group_ids.merge(replaced_group_ids);
   for (const auto& spec : context.mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
     if (deleted_group_ids.contains(spec->id())) continue;
     const bool is_unlisted =
@@ -140,8 +147,9 @@ Task<ReplyResult<pb::RegisterHost>> register_host(ApplianceContext& context, pb:
   const MonotonicTime deadline =
       context.runtime.get_monotonic_time() +
       get_time_until_tick(context.runtime, std::min(Duration(request.hold_us()), kMaximumHold));
+  const std::set<uint64_t> replaced_group_ids = co_await list_replaced_group_ids(context, request);
   while (true) {
-    pb::RegisterHost::Reply reply = build_directory(context, call.peer.name, request);
+    pb::RegisterHost::Reply reply = build_directory(context, call.peer.name, request, replaced_group_ids);
     const Duration remaining = deadline - context.runtime.get_monotonic_time();
     if (reply.version() != request.known_version() || remaining <= 0us) co_return reply;
     if (!co_await wait_for_first(wait_for_directory_change(context, remaining), wait_for_membership_change(context))) {
