@@ -17,9 +17,18 @@ running, and the new one is refused until it is restarted. It fails its clients'
 - Refusing while the last report is recent: a plain restart would be refused. The answered reply is a proof, and needs no timeout.
 - Letting the refused process wait for its turn: a clone would take over at the original's next reboot.
 
-**What remains.** A clone that starts while the original is cut off from the source appliances for over 1.5 s is, to them, a restart. The
-original is refused when it returns, and what it acknowledged asynchronously meanwhile is only on its disk.
+**Two later finds.**
+- Each group decided alone, so a refused clone could still win a new group, whose initial copy then came from the clone's disk while production was
+  refused. A refused process now attaches to no further group. Two that start together can still win one group each; each stream then has one writer, and
+  both statuses name both. Refusing both would stop production altogether.
+- An outdated clone that started while the host was silent attached, had its volumes refused, and still got the host refused when it returned. Each
+  process now says whether it has replicated, and one that has takes the attachment from one that has not. That order cannot reverse, so they do not alternate.
 
-**Tests.** `test_host_identity.py`: a current clone, an outdated one, and the failback.
+**What remains.** A clone with the host's current state that starts while the original is cut off from the source appliances for over 1.5 s sends
+exactly what the host sends after a power loss: the same certificate and state files, another boot, and perhaps another address. That start must
+succeed. So the clone replicates, and the points lack what the original acknowledges asynchronously until it returns and is refused; those writes are only on its disk.
+Only a lease could prevent that, by stopping asynchronous production whenever the appliances are unreachable. A state is current only until the host's next replicated write.
+
+**Tests.** `test_host_identity.py`: a current clone, an outdated one, the failback, and both later finds. The simulation has the workflow `clone_host`.
 
 **Cost.** A splitter that returns within 1.5 s of a power loss, or of a change of coordinator, attaches up to 1.5 s later.

@@ -18,10 +18,16 @@ waited for every state file.
 Each volume is opened in its own task, and a held one is an open error. The read is an inline job, and the loading touches no volume. A record that only permits writes takes effect once
 one state file has it, except that a restore needs those of its volumes. At a stop, each group's volumes are stopped without waiting for other groups.
 
+Each step of a stop that waits for storage now has a timeout. A write that hangs is never acknowledged, so it does not prevent the detachment, and a
+late checkpoint or clean stop only leaves the volume as a crash does. A timer ends the process if its threads cannot be joined.
+
+The group still does not detach if a *state file* hangs. The next start could find only that volume, and without an appliance it would acknowledge writes
+while an appliance covers for the host. A record in the data directory would make that directory necessary for consistency.
+
 ## Test
 
-`test_volume_isolation.py`.
+`test_volume_isolation.py` and `test_hung_volume.py`.
 
 ## Cost
 
-A cached read takes one more turn of the event loop. The process cannot exit while its storage hangs, and the hung volume's group does not detach.
+A cached read takes one more turn of the event loop. A disk that needs over 25 s to sync at a stop is compared at the next start.

@@ -12,8 +12,10 @@ An asynchronous write is then acknowledged without a GSN, so its order among the
 
 ## Fix
 
-None was attempted. Offering points meanwhile could break their consistency, and waiting longer delays production. A higher `grant_timeout` makes that
-trade.
+None is possible. Host 1 acknowledges write A without a GSN, and its application tells host 2's, which issues B. The sequencer resumes, and has both requests.
+The same requests arrive, with the same delays, if B came first and A depended on it. So in one of the two histories, it numbers the dependent write first,
+and the point between them is inconsistent. Only clocks could tell the histories apart, and no promise may depend on them. So either A waits for the sequencer
+without limit, or those points are not offered. A higher `grant_timeout` makes that trade. The gap ends with the first request after the late grant, and needs no resync.
 
 ## Test
 

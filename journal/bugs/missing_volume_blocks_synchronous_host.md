@@ -1,25 +1,37 @@
-# Open: a missing volume blocks the synchronous writes of its stream
+# A missing volume blocked the synchronous writes of its stream
 
 Found by an independent model tester (`missing_volume_blocks_synchronous_host.py`).
 
 ## Symptom
 
-One of a host's six volumes was missing at the start, and the writes to the other five waited.
+One of a host's six volumes was missing at the start, and the writes to the others of its stream waited.
 
 ## Cause
 
-A stream records only with all of its volumes, and a synchronous write waits for its record.
+A stream recorded only with all of its volumes, and a synchronous write waits for its record.
 
 ## Fix
 
-None was built. Recording without the volume needs proof that the journal has all of its acknowledged writes, and the epochs and state counters of
-that time would get the volume refused as old when it returns. Both checks protect against lost writes, so weakening them for availability was
-rejected. `group set-mode async` and `volume remove` release the writes.
+The stream records without the volume if its summary proves that it has the volume's acknowledged writes: the last session has the present revision,
+and the newest image is consistent. It sends no watermark meanwhile, so it claims no point.
+
+The new epochs and state counters would get the volume refused as old when it returns. So the other volumes' states keep the stream's values from before, and
+the volume is checked against those. An old copy of it fails them, as an old copy of a recorded volume fails the new ones.
+
+## Rejected
+
+- Sending no state counter meanwhile needs no record, but an old copy of a recorded volume would pass.
+- Offering points: the absent volume may have a grown part that the stream lacks, and a later range would make its repair erase that part.
+
+## What remains
+
+The writes still wait if the stream lacks that proof, as when the volume went missing during a resync or before the group became synchronous, and during
+`volume accept`. If every recorded volume is replaced or removed before the absent one returns, that one is refused, and `volume accept --keep recovery` loses nothing.
 
 ## Test
 
-`test_volume_isolation.py`, as an expected failure.
+`test_absent_volumes.py`, and the simulated faults `removed_disk` and `late_volume`.
 
 ## Cost
 
-None.
+One more store of the state files when the volume returns.

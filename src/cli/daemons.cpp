@@ -22,6 +22,7 @@ namespace tidemark::cli {
 namespace {
 
 constexpr Duration kDrainTimeout = 2s;
+constexpr Duration kExitTimeout = 10s;
 
 // A synchronous write waits without limit while the recovery site is unreachable, so draining must be bounded.
 Task<> drain_nbd_server(Runtime& runtime, NbdServer& server) {
@@ -31,6 +32,15 @@ Task<> drain_nbd_server(Runtime& runtime, NbdServer& server) {
   };
   if (!co_await run_with_timeout(runtime, kDrainTimeout, drain(server))) spdlog::warn("nbd_drain_timed_out");
   server.close_connections();
+}
+
+// A thread that waits for hung storage cannot be joined.
+void start_exit_timer() {
+  std::thread([] {
+    std::this_thread::sleep_for(kExitTimeout);
+    spdlog::error("splitter_exit_timed_out timeout={}: a volume's storage hangs", format_duration(kExitTimeout));
+    _exit(EXIT_FAILURE);
+  }).detach();
 }
 
 Task<Status> add_configured_volumes(Runtime& runtime, Splitter& splitter, std::string config_path) {
@@ -123,7 +133,11 @@ Task<Status> serve_splitter(SystemRuntime& runtime, SplitterConfig config, std::
     reloads.cancel_all();
     co_await drain_nbd_server(runtime, **nbd_server);
   }
-  CO_RETURN_IF_ERROR(co_await splitter->stop());
+  const Status stopped = co_await splitter->stop();
+  start_exit_timer();
+  // The exit may never print it.
+  if (has_error_code(stopped, ErrorCode::kTimeout)) spdlog::error("splitter_stop_failed {}", stopped.error().message);
+  CO_RETURN_IF_ERROR(stopped);
   if (!nbd_server) co_return std::unexpected(nbd_server.error());
   // Lets the writes that stopping has failed finish. Their clients get no reply, and resend them after reconnecting.
   co_await drain_nbd_server(runtime, **nbd_server);

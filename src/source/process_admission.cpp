@@ -1,6 +1,7 @@
 #include "source/process_admission.h"
 
 #include "base/log.h"
+#include "protocol/gsn.h"
 
 namespace tidemark {
 namespace {
@@ -20,6 +21,13 @@ std::unexpected<Error> refuse_process(SourceGroupState& state, const PeerIdentit
   return std::unexpected(Error{ErrorCode::kAlreadyExists, problem});
 }
 
+// The stream is still the caller's if the process that attached during its absence has replicated nothing, as when its
+// volumes are old.
+bool may_reclaim_attachment(const SourceGroupState& state, const HostProcess& attached, const pb::AttachHost& request) {
+  return attached.recorded_epoch == 0 && request.recorded_epoch() != 0 && state.is_source_serving() &&
+         get_generation(request.recorded_epoch()) == state.get_spec()->generation() && !state.get_spec()->has_restore();
+}
+
 }  // namespace
 
 Task<Status> admit_process(SourceGroupState& state, const PeerIdentity& peer, const pb::AttachHost& request) {
@@ -32,7 +40,9 @@ Task<Status> admit_process(SourceGroupState& state, const PeerIdentity& peer, co
       co_return Status();
     const HostProcess& attached = state.get_process(peer.name);
     if (attached.connection && !attached.connection->is_open()) co_return Status();
-    if (attached.running_time > request_time) co_return refuse_process(state, peer);
+    if (attached.running_time > request_time) {
+      co_return may_reclaim_attachment(state, attached, request) ? Status() : refuse_process(state, peer);
+    }
     if (runtime.get_monotonic_time() > attached.contact_time + kHostSilenceLimit) co_return Status();
     co_await sleep_for(runtime, kCheckInterval);
   }

@@ -7,7 +7,7 @@ namespace tidemark {
 
 // Returns once the process that has the attachment has closed its connection or become silent. Fails with
 // kAlreadyExists if that process instead answers a reply that followed `request`, which a predecessor of the caller
-// cannot do.
+// cannot do, unless only the caller has replicated the host's volumes.
 Task<Status> admit_process(SourceGroupState& state, const PeerIdentity& peer, const pb::AttachHost& request);
 
 }  // namespace tidemark

@@ -26,6 +26,7 @@ struct GroupContext {
   std::vector<VolumeId> restored_volume_ids;
   std::optional<Error> fence_refusal;
   bool is_holding_writes = false;
+  uint64_t recorded_epoch = 0;  // See pb::AttachHost.
 
   // A stream cannot continue in its epoch; `newest_epoch` is the recovery site's. Handled in a later turn.
   std::function<void(uint64_t newest_epoch)> on_epoch_superseded;

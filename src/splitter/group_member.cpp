@@ -19,6 +19,8 @@ constexpr Duration kClientDisconnectGrace = 1s;
 constexpr Duration kDrainPollInterval = 5ms;
 constexpr Duration kDrainTimeout = 15s;
 constexpr Duration kDrainSilenceTimeout = 2500ms;
+// For each of the final checkpoints and the detached record.
+constexpr Duration kStopStorageTimeout = 5s;
 
 // Returns an empty list if one of `records` restores every volume.
 std::vector<VolumeId> list_restored_volume_ids(std::initializer_list<const pb::GroupRecord*> records) {
@@ -325,6 +327,14 @@ Task<> GroupMember::retry_record_stores() {
   }
 }
 
+Task<Status> GroupMember::store_detachment() {
+  record_.set_is_detached(true);
+  while (true) {
+    const Status status = co_await store_record();
+    if (!has_error_code(status, ErrorCode::kTimeout)) co_return status;
+  }
+}
+
 Task<> GroupMember::store_record_until_durable() {
   while (!co_await store_record()) co_await sleep_for(host_.runtime, kStoreRetryDelay);
 }
@@ -496,22 +506,24 @@ Task<bool> GroupMember::wait_while_committing(std::function<bool()> is_finished)
   co_return true;
 }
 
-Task<bool> GroupMember::drain() {
+Task<> GroupMember::drain() {
   const auto is_settled = [](Stream* stream) {
     const StreamWriter& writer = stream->get_writer();
-    const bool can_open_range = writer.is_recording() && !writer.is_paused() && !writer.is_suspended();
+    const bool can_open_range =
+        writer.is_recording() && !writer.is_paused() && !writer.is_suspended() && !writer.is_incomplete();
     return can_open_range ? writer.is_drained() : writer.get_buffered_bytes() == 0;
   };
-  return wait_while_committing(
+  co_await wait_while_committing(
       [this, is_settled] { return !has_active_writes() && std::ranges::all_of(list_streams(), is_settled); });
 }
 
-Task<std::optional<Gsn>> GroupMember::stop(bool is_drained) {
+Task<std::optional<Gsn>> GroupMember::stop(bool may_detach) {
   restore_round_.reset();
   context_.pipeline.stop();
   const std::vector<Stream*> streams = list_streams();
-  bool may_detach = is_drained && is_attached_ && record_.restore_id() == 0 &&
-                    std::ranges::all_of(streams, [](Stream* stream) { return stream->get_writer().is_drained(); });
+  // A write that hung storage still holds is never acknowledged, so no point needs it.
+  may_detach = may_detach && is_attached_ && record_.restore_id() == 0 &&
+               std::ranges::all_of(streams, [](Stream* stream) { return stream->get_writer().is_drained(); });
   for (Stream* stream : streams) {
     stream->get_tasks().cancel_all();
     stream->get_writer().get_acknowledgements()->fail(UINT64_MAX,
@@ -526,12 +538,13 @@ Task<std::optional<Gsn>> GroupMember::stop(bool is_drained) {
   }
   stop_replication();  // It marks the blocks of uncommitted records dirty.
   if (record_.restore_id() != 0) co_return std::nullopt;
-  for (Stream* stream : streams) {
-    if (!co_await stream->get_checkpointer().run_final_checkpoints()) may_detach = false;
-  }
-  if (!may_detach) co_return std::nullopt;
-  record_.set_is_detached(true);
-  if (!co_await store_record()) co_return std::nullopt;
+  std::vector<Task<Status>> checkpoints;
+  checkpoints.reserve(streams.size());
+  for (Stream* stream : streams) checkpoints.push_back(stream->get_checkpointer().run_final_checkpoints());
+  // A checkpoint that is late only keeps its volume's marks.
+  const Status status = co_await run_with_timeout(host_.runtime, kStopStorageTimeout, run_all(std::move(checkpoints)));
+  if (!may_detach || (!status && !has_error_code(status, ErrorCode::kTimeout))) co_return std::nullopt;
+  if (!co_await run_with_timeout(host_.runtime, kStopStorageTimeout, store_detachment())) co_return std::nullopt;
   co_return context_.pipeline.get_highest_gsn();
 }
 

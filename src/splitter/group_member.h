@@ -52,11 +52,12 @@ class GroupMember {
   bool has_applied_spec() const { return has_applied_spec_; }
   pb::HostReport build_report();
 
-  // Waits a bounded time for the writes in flight and the commit of every record. Returns whether every range is open.
-  Task<bool> drain();
-  // Fails the waiting writes and ends the replication. If `is_drained` and a last watermark commits, it durably records
-  // that the host is detached, and returns the GSN for DetachHost.
-  Task<std::optional<Gsn>> stop(bool is_drained);
+  // Waits a bounded time for the writes in flight and the commit of every record.
+  Task<> drain();
+  // Fails the waiting writes and ends the replication. If `may_detach`, every range is open and a last watermark
+  // commits, it durably records that the host is detached, and returns the GSN for DetachHost. Hung storage delays it
+  // for a bounded time.
+  Task<std::optional<Gsn>> stop(bool may_detach);
 
  private:
   Stream& find_or_create_stream(StreamId stream_id);
@@ -68,6 +69,7 @@ class GroupMember {
   void adopt_record(const pb::GroupRecord& record);
   Task<Status> store_record();
   Task<> retry_record_stores();
+  Task<Status> store_detachment();
   Task<> store_record_until_durable();
   void update_admission();
   void start_streams(const pb::Assignment& assignment, uint64_t epoch);

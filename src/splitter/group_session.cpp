@@ -117,7 +117,9 @@ Task<Status> GroupSession::attach() {
     request.set_minimum_term(std::max(pipeline.get_highest_gsn().term, pipeline.get_required_term()));
     *request.mutable_known_ordering() = get_known_ordering();
     request.set_process_id(host_.process_id);
-    request.set_is_duplicate(member_.is_duplicate());
+    request.set_recorded_epoch(member_.get_context().recorded_epoch);
+    // A refused process keeps the groups that it has, because the other one may have been refused by those.
+    request.set_is_duplicate(member_.is_duplicate() || (host_.is_duplicate && assignment_.version() == 0));
   }
   auto reply = co_await call_coordinator(*attach_request_, kAttachTimeout);
   if (!reply) co_return Status();
@@ -125,6 +127,7 @@ Task<Status> GroupSession::attach() {
   if (has_error_code(*reply, ErrorCode::kAlreadyExists)) {
     epoch_ = 0;
     next_attach_time_ = host_.runtime.get_monotonic_time() + kDuplicateReportInterval;
+    host_.is_duplicate = true;
     member_.refuse_as_duplicate(reply->error().message);
     co_return Status();
   }
@@ -149,6 +152,7 @@ Task<Status> GroupSession::attach() {
 Task<Status> GroupSession::exchange_report() {
   pb::SyncHost request;
   request.set_epoch(epoch_);
+  request.set_recorded_epoch(member_.get_context().recorded_epoch);
   request.set_known_version(assignment_.version());
   request.set_hold_us(kReportHold.count());
   request.set_previous_reply_time_us(previous_reply_time_us_);
@@ -187,9 +191,9 @@ void GroupSession::release() {
 }
 
 Task<> GroupSession::stop() {
-  const bool is_drained = co_await member_.drain();
+  co_await member_.drain();
   tasks_.cancel_all();
-  const std::optional<Gsn> highest_gsn = co_await member_.stop(is_drained && epoch_ != 0 && is_assignment_applied_);
+  const std::optional<Gsn> highest_gsn = co_await member_.stop(epoch_ != 0 && is_assignment_applied_);
   if (highest_gsn) {
     co_await detach(*highest_gsn);
   } else {

@@ -42,6 +42,7 @@ struct HostContext {
   // Notified when buffer space is released, and when the conditions for admitting a write change.
   Signal changed;
   bool is_stopping = false;
+  bool is_duplicate = false;  // A group has refused this process, because another one has the host's name.
   const uint64_t process_id = runtime.generate_random() | 1;
 };
 

@@ -14,17 +14,27 @@ namespace {
 
 // Clients wait this long for the attachments, which usually saves a resync and reveals old disks before they are used.
 constexpr Duration kStartupTimeout = 3s;
+// With the times of the other steps, it stays below the 90 s after which systemd kills the process.
+constexpr Duration kVolumeStopTimeout = 20s;
 
-Task<Status> stop_volume(LocalVolume& volume) {
-  CO_RETURN_IF_ERROR(co_await volume.record_clean_stop());
+Task<Status> stop_volume(Runtime& runtime, LocalVolume& volume) {
+  const Status status = co_await run_with_timeout(runtime, kVolumeStopTimeout, volume.record_clean_stop());
+  if (has_error_code(status, ErrorCode::kTimeout)) {
+    co_return make_error(ErrorCode::kTimeout,
+                         "the storage of volume={} did not finish its writes within {}, so the next start checks it as "
+                         "after a crash",
+                         volume.get_name(), format_duration(kVolumeStopTimeout));
+  }
+  CO_RETURN_IF_ERROR(status);
   spdlog::info("volume_stopped volume={}", volume.get_name());
   co_return Status();
 }
 
-Task<Status> stop_session(GroupSession& session) {
+Task<Status> stop_session(Runtime& runtime, GroupSession& session) {
   // The session can release some of them while it drains.
   std::vector<Task<Status>> stops;
-  for (const StreamVolume* member : session.get_member().list_volumes()) stops.push_back(stop_volume(member->volume));
+  for (const StreamVolume* member : session.get_member().list_volumes())
+    stops.push_back(stop_volume(runtime, member->volume));
   co_await session.stop();
   co_return co_await run_all(std::move(stops));
 }
@@ -110,9 +120,9 @@ class HostSplitter final : public Splitter {
     // Nothing waits for a volume of another group, whose storage may hang.
     std::vector<Task<Status>> stops;
     stops.reserve(sessions_.size());
-    for (const auto& [group_id, session] : sessions_) stops.push_back(stop_session(*session));
+    for (const auto& [group_id, session] : sessions_) stops.push_back(stop_session(host_.runtime, *session));
     for (const auto& [name, volume] : host_.volumes) {
-      if (volume->membership == nullptr) stops.push_back(stop_volume(*volume));
+      if (volume->membership == nullptr) stops.push_back(stop_volume(host_.runtime, *volume));
     }
     co_return co_await run_all(std::move(stops));
   }

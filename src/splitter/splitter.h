@@ -22,7 +22,7 @@ class Splitter : public ExportCatalog {
   virtual Task<Status> add_volumes(std::vector<VolumeConfig> volumes) = 0;
 
   // Fails the writes that can no longer complete, flushes, drains, detaches and records a clean stop. Its time is
-  // bounded while the recovery site is unreachable. Later requests are refused.
+  // bounded while the recovery site is unreachable or storage hangs. Later requests are refused.
   virtual Task<Status> stop() = 0;
 };
 

@@ -18,12 +18,27 @@ constexpr Duration kCleanPollInterval = 20ms;
 // A stream that dropped a record this recently is reported as tracking, not as resyncing.
 constexpr Duration kRecentDropPeriod = 1s;
 
+constexpr std::string_view kUnconfirmedStateCause =
+    "its state file is older than the recovery copy, and only that of another volume of its stream, which is not open, "
+    "can show that it was merely absent; it is checked again when that one returns";
+
+// Identifiers are never reused, so only a specification from before the removal has these.
+bool has_left(const LocalVolume& volume, StreamId stream_id, VolumeId volume_id) {
+  return volume.get_state().stream_id() == stream_id && volume.get_state().volume_id() == volume_id;
+}
+
 std::string describe_missing_volume(const HostContext& host, const std::string& name) {
   if (const auto error = host.open_errors.find(name); error != host.open_errors.end()) return error->second.message;
+  const LocalVolume* volume = host.find_volume(name);
+  if (volume == nullptr) {
+    return fmt::format("volume={} is not in the host's configuration; add it and reload, or remove it from the group",
+                       name);
+  }
   return fmt::format("volume={} {}", name,
-                     host.find_volume(name) == nullptr
-                         ? "is not in the host's configuration; add it and reload, or remove it from the group"
-                         : "still belongs to another stream; if `group list` shows its earlier group, delete that");
+                     volume->is_protected()
+                         ? "still belongs to another stream; if `group list` shows its earlier group, delete that"
+                         : "has left the group, whose specification is from before that; if this "
+                           "lasts while the link is up, run `tidemark volume remove` again");
 }
 
 }  // namespace
@@ -47,6 +62,12 @@ void Stream::add_volume(LocalVolume& volume) {
   // A volume that a reload has added is not recorded before it has been checked.
   if (!is_blocked_) replace_epoch();
   missing_volumes_.erase(volume.get_name());
+  for (StreamVolume* other : writer_.list_volumes()) {
+    if (other->volume.get_trust().get_refusal_cause() == kUnconfirmedStateCause && !volume.is_refused() &&
+        volume.get_state().state_counter() > other->volume.get_state().state_counter()) {
+      other->volume.must_reopen = true;
+    }
+  }
   StreamVolume& member = writer_.add_volume(volume);
   const bool is_new = volume.get_state().state_counter() == 0;
   const pb::GapReason reason =
@@ -75,11 +96,13 @@ Task<Status> Stream::apply_spec(const pb::StreamSpec& spec, const pb::GroupRecor
   Status status;
   std::vector<std::pair<StreamVolume*, uint64_t>> growths;
   missing_volumes_.clear();
+  assigned_volume_ids_.clear();
   for (const pb::VolumeSpec& volume_spec : spec.volumes()) {
     if (!is_active(volume_spec)) continue;
+    assigned_volume_ids_.push_back(volume_spec.id());
     const uint64_t size_bytes = get_volume_size(volume_spec).value_or(0);
     LocalVolume* volume = host_.find_volume(volume_spec.name());
-    if (volume != nullptr && !volume->is_protected()) {
+    if (volume != nullptr && !volume->is_protected() && !has_left(*volume, get_id(), volume_spec.id())) {
       volume->protect(make_volume_record(record, volume_spec.id()), get_id(), volume_spec.id(), size_bytes);
       add_volume(*volume);
     }
@@ -147,6 +170,9 @@ void Stream::apply_settings(const pb::GroupRecord& record, bool is_paused, bool 
   if (record.mode() == pb::MODE_ASYNC || restores_every_volume) cancel_repairs();
   if (!is_suspended) refuse_partly_overwritten_volumes();
   writer_.set_suspended(is_suspended);
+  const uint32_t session_revision = record.mode() == pb::MODE_ASYNC ? 0 : get_session_revision(record);
+  const bool has_new_revision = std::exchange(session_revision_, session_revision) != session_revision;
+  if (writer_.is_incomplete() && (has_new_revision || !may_record_incompletely())) replace_epoch();
   if (restores_every_volume) writer_.get_acknowledgements()->end_session();
   writer_.set_mode(record.mode(), record.mode_revision(), get_session_revision(record));
   if (!std::exchange(has_spec_, true)) writer_.get_acknowledgements()->hold_until_session();
@@ -174,7 +200,7 @@ void Stream::refuse_partly_overwritten_volumes() {
 
 void Stream::note_asynchronous_recording() {
   if (!writer_.is_recording() || !writer_.get_acknowledgements()->is_asynchronous()) return;
-  for (StreamVolume* member : writer_.list_volumes()) member->volume.get_trust().note_unconfirmed_points();
+  for (StreamVolume* member : writer_.list_recorded_volumes()) member->volume.get_trust().note_unconfirmed_points();
 }
 
 void Stream::update_resynchronizer() {
@@ -204,7 +230,7 @@ void Stream::open_epoch(uint64_t epoch) {
 }
 
 void Stream::retry_blocked_epoch() {
-  if (!is_blocked_ || !find_recording_error().empty()) return;
+  if (!is_blocked_ || !plan_recording()) return;
   is_blocked_ = false;
   epoch_tasks_.spawn(run_epoch());
 }
@@ -251,11 +277,15 @@ Task<> Stream::run_epoch() {
     const Status status = co_await start_recording(std::move(reply), round_trip);
     if (status && !writer_.is_recording()) co_return;
     problem_ = status ? "" : status.error().message;
-    if (!status) co_await sleep_for(host_.runtime, kRetryDelay);
+    if (status) continue;
+    writer_.stop_recording();
+    co_await sleep_for(host_.runtime, kRetryDelay);
   }
   epoch_tasks_.spawn(compare_in_background());
-  epoch_tasks_.spawn(clear_cache_loss_after_commit());
-  epoch_tasks_.spawn(check_foreign_writes(host_, writer_));
+  if (!writer_.is_incomplete()) {
+    epoch_tasks_.spawn(clear_cache_loss_after_commit());
+    epoch_tasks_.spawn(check_foreign_writes(host_, writer_));
+  }
   while (!writer_.is_rejected()) co_await writer_.get_progress_signal().wait();
   // If the history was lost, opening the epoch again would let its first batches in.
   group_.on_epoch_superseded((co_await fetch_summary()).position().epoch());
@@ -293,10 +323,13 @@ Task<Status> Stream::start_recording(pb::OpenEpoch::Reply reply, Duration round_
   const pb::StreamSummary& summary = reply.summary();
   group_.pipeline.advance_minimum_gsn(from_proto(summary.highest_gsn()), summary.term_id());
   if (summary.sync_sessions().empty()) writer_.get_acknowledgements()->release_until_first_session();
+  const AbsentVolumes previous_absences(writer_.list_volumes(), summary);
+  if (!previous_absences.has_current_state()) refuse_unconfirmed_states(summary);
   ScanSlots slots;
   std::vector<Task<Status>> checks;
   for (StreamVolume* member : writer_.list_volumes()) {
-    checks.push_back(check_against_recovery_site(host_, *member, slots, reply));
+    checks.push_back(
+        check_against_recovery_site(host_, *member, slots, reply, previous_absences.get_expected_summary(member->id)));
   }
   CO_RETURN_IF_ERROR(co_await run_all(std::move(checks)));
   if (std::ranges::any_of(writer_.list_volumes(), [](const StreamVolume* member) {
@@ -304,23 +337,82 @@ Task<Status> Stream::start_recording(pb::OpenEpoch::Reply reply, Duration round_
       })) {
     co_return co_await withdraw_points();
   }
-  checked_summary_ = summary;
-  is_blocked_ = !find_recording_error().empty();
+  checked_reply_ = reply;
+  std::optional<AbsentVolumes> absent_volumes = plan_recording();
+  is_blocked_ = !absent_volumes;
   host_.changed.notify_all();
-  if (is_blocked_) co_return Status();
+  if (!absent_volumes) co_return Status();
+  if (!find_recording_error().empty()) {
+    TIDEMARK_PROBE("splitter_recording_without_volume");
+    writer_.set_incomplete(summary.has_provisional() && !summary.provisional().has_ended());
+  }
 
   is_initializing_ = summary.ranges().empty();
   if (get_generation(summary.highest_gsn().term()) < get_generation(epoch_)) {
     writer_.set_gap_reason(pb::GAP_REASON_FAILBACK);
   }
-  for (StreamVolume* member : writer_.list_volumes()) adopt_history(*member, reply);
-  CO_RETURN_IF_ERROR(co_await checkpointer_.advance_state_counter(summary.state_counter()));
+  for (StreamVolume* member : writer_.list_recorded_volumes()) adopt_history(*member, reply);
+  CO_RETURN_IF_ERROR(co_await store_epoch(std::move(*absent_volumes)));
+  group_.recorded_epoch = epoch_;
   spdlog::info("epoch_opened stream={:x} epoch={}", get_id(), epoch_);
   writer_.start_recording(epoch_, round_trip, from_proto(summary.highest_gsn()));
   note_asynchronous_recording();
   update_resynchronizer();
   host_.changed.notify_all();
   co_return Status();
+}
+
+// Unlike that of VolumeTrust::check_epoch, this refusal is not stored.
+void Stream::refuse_unconfirmed_states(const pb::StreamSummary& summary) {
+  const auto is_missing = [](const StreamVolume* member) { return !member->volume.get_file().is_open(); };
+  if (session_revision_ == 0 || (!has_missing_volume() && std::ranges::none_of(writer_.list_volumes(), is_missing)))
+    return;
+  for (StreamVolume* member : writer_.list_volumes()) {
+    LocalVolume& volume = member->volume;
+    if (volume.is_refused() || !volume.get_trust().is_stale(summary, std::nullopt)) continue;
+    volume.get_trust().refuse(std::string(kUnconfirmedStateCause));
+    volume.log_refusal();
+  }
+}
+
+std::vector<VolumeId> Stream::list_absent_volume_ids() const {
+  std::vector<VolumeId> volume_ids = assigned_volume_ids_;
+  for (const StreamVolume* member : writer_.list_volumes()) {
+    if (!member->volume.is_refused()) std::erase(volume_ids, member->id);
+  }
+  return volume_ids;
+}
+
+// An asynchronous stream acknowledges without recording. A restore or an acceptance needs the stream to itself.
+bool Stream::may_record_incompletely() const {
+  const std::vector<StreamVolume*>& members = writer_.list_volumes();
+  return session_revision_ != 0 && !writer_.is_suspended() && !find_recording_error().empty() &&
+         std::ranges::any_of(members, [](const StreamVolume* member) { return !member->volume.is_refused(); }) &&
+         std::ranges::none_of(members, [](const StreamVolume* member) { return member->volume.is_being_accepted; });
+}
+
+std::optional<AbsentVolumes> Stream::plan_recording() const {
+  AbsentVolumes absent_volumes(writer_.list_volumes(), checked_reply_.summary());
+  if (find_recording_error().empty()) return absent_volumes;
+  const auto has_other_history = [this](const StreamVolume* member) {
+    return !member->volume.is_refused() && member->volume.get_trust().find_history_change(checked_reply_);
+  };
+  if (!may_record_incompletely() || std::ranges::any_of(writer_.list_volumes(), has_other_history) ||
+      !absent_volumes.try_add_volumes(list_absent_volume_ids(), session_revision_)) {
+    return std::nullopt;
+  }
+  return absent_volumes;
+}
+
+// A volume that has returned counts as absent until its own state and write log are current.
+Task<Status> Stream::store_epoch(AbsentVolumes absent_volumes) {
+  const pb::StreamSummary& summary = checked_reply_.summary();
+  absent_volumes.update_states(writer_.list_recorded_volumes());
+  CO_RETURN_IF_ERROR(co_await checkpointer_.advance_state_counter(summary.state_counter()));
+  if (!absent_volumes.retain_volumes(list_absent_volume_ids())) co_return Status();
+  writer_.log_sent_gsn(from_proto(summary.highest_gsn()));
+  absent_volumes.update_states(writer_.list_recorded_volumes());
+  co_return co_await store_states(writer_.list_recorded_volumes());
 }
 
 Task<Status> Stream::withdraw_points() {

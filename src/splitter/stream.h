@@ -2,6 +2,7 @@
 #pragma once
 
 #include "splitter/resync/resynchronizer.h"
+#include "splitter/volume_state/absent_volumes.h"
 #include "splitter/volume_state/checkpointer.h"
 
 namespace tidemark::splitter {
@@ -21,7 +22,7 @@ class Stream {
 
   // The volume's state names this stream. Its marked regions will be compared.
   void add_volume(LocalVolume& volume);
-  // The stream records nothing until add_volume has replaced the volume.
+  // The stream covers no point until add_volume has replaced the volume.
   void detach_volume(StreamVolume& member);
   // Protects, grows and releases volumes in memory, as `spec` says. kUnavailable if it must be repeated later.
   Task<Status> apply_spec(const pb::StreamSpec& spec, const pb::GroupRecord& record);
@@ -37,7 +38,7 @@ class Stream {
 
   // Opens `epoch` in the background, unless it is the current one, and then records writes.
   void open_epoch(uint64_t epoch);
-  // Repeats the checks of the current epoch, after a refused volume was accepted.
+  // Repeats the checks of the current epoch, if the stream can record now.
   void retry_blocked_epoch();
   void close_epoch();
   // Requests a new epoch, which fences the batches in flight and checks every volume again.
@@ -48,11 +49,11 @@ class Stream {
   bool is_blocked() const { return is_blocked_; }
   bool has_missing_volume() const { return !missing_volumes_.empty(); }
   bool lacks_volume(const std::string& name) const { return missing_volumes_.contains(name); }
-  // Why the stream cannot record, or an empty string.
+  // Why the stream cannot record all of its volumes, or an empty string.
   std::string find_recording_error() const;
 
   // The summary against which the volumes were last checked.
-  const pb::StreamSummary& get_checked_summary() const { return checked_summary_; }
+  const pb::StreamSummary& get_checked_summary() const { return checked_reply_.summary(); }
   // Waits for the recovery site.
   Task<pb::StreamSummary> fetch_summary();
 
@@ -74,6 +75,12 @@ class Stream {
   void stop_recording();
   Task<pb::OpenEpoch::Reply> call_open_epoch(uint64_t epoch);
   Task<Status> start_recording(pb::OpenEpoch::Reply reply, Duration round_trip);
+  void refuse_unconfirmed_states(const pb::StreamSummary& summary);
+  std::vector<VolumeId> list_absent_volume_ids() const;
+  bool may_record_incompletely() const;
+  // Returns the stream's absent volumes, if it can record now.
+  std::optional<AbsentVolumes> plan_recording() const;
+  Task<Status> store_epoch(AbsentVolumes absent_volumes);
   // Uses up the epoch.
   Task<Status> withdraw_points();
   void adopt_history(StreamVolume& member, const pb::OpenEpoch::Reply& reply);
@@ -89,7 +96,9 @@ class Stream {
   std::map<std::string, std::string> missing_volumes_;  // From the name to the cause.
   std::string problem_;
   uint64_t epoch_ = 0;
-  pb::StreamSummary checked_summary_;
+  uint32_t session_revision_ = 0;  // 0 in asynchronous mode.
+  std::vector<VolumeId> assigned_volume_ids_;
+  pb::OpenEpoch::Reply checked_reply_;
   Checkpointer checkpointer_;
   std::optional<Resynchronizer> resynchronizer_;
   TaskScope epoch_tasks_;

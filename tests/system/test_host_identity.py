@@ -12,6 +12,7 @@ import pytest
 
 from harness import CommandError, connect_nbd, get_binary_path, run_command, wait_until
 from harness.https import get_credentials_directory, issue_certificate
+from harness.production_storage import wait_for_reason
 
 VOLUME = "host0-vol0"
 BLOCK_BYTES = 4096
@@ -25,10 +26,11 @@ def write_block(nbd_uri, offset=0):
 
 
 @contextlib.contextmanager
-def run_splitter(config_path, nbd_uri):
+def run_splitter(config_path, nbd_uri=None):
     with subprocess.Popen([get_binary_path("tidemark"), "splitter", "--config", config_path]) as process:
         try:
-            wait_until(lambda: run_command("nbdinfo", "--list", nbd_uri), "the splitter's socket")
+            if nbd_uri:
+                wait_until(lambda: run_command("nbdinfo", "--list", nbd_uri), "the splitter's socket")
             yield process
         finally:
             process.kill()
@@ -151,3 +153,44 @@ def test_failback_restores_only_the_first_of_two_machines(start_cluster, scratch
         with connect_nbd(replacement_uri) as handle:
             assert handle.pread(BLOCK_BYTES, 0) == served_block
     assert Path(volume["path"]).read_bytes()[:BLOCK_BYTES] == unreplicated_block
+
+
+def test_refused_clone_takes_no_other_group(start_cluster, scratch_directory):
+    cluster = start_cluster(hosts=1, volumes_per_host=2, appliances=1, volume_size="1MiB", rtt="2ms")
+    cluster.run_admin_command("volume", "remove", "group0", VOLUME, yes=True)
+    wait_until(lambda: "volume_released" in cluster.read_log("host0"), "the release")
+    production_uri = cluster.get_volumes(name=VOLUME)[0]["nbd_uri"]
+    config_path, clone_uri = clone_host(cluster, scratch_directory / "clone")
+    block = write_block(production_uri)
+    with run_splitter(config_path, clone_uri):
+        wait_for_duplicate_reason(cluster)
+        # The clone is the first to ask the new group.
+        cluster.suspend_nodes("host0")
+        try:
+            cluster.run_admin_command("group", "create", "other", f"host0:{VOLUME}", journal_copies=1)
+            wait_for_reason(cluster, "two splitters", "other")
+        finally:
+            cluster.resume_nodes("host0")
+        write_block(production_uri, BLOCK_BYTES)
+        wait_until(lambda: cluster.get_group_status("other")["state"] == "replicating", "the initial copy")
+        with cluster.open_image(cluster.create_bookmark(group="other")["point"], group="other") as image:
+            with connect_nbd(image["volumes"][0]["nbd_uri"]) as handle:
+                assert handle.pread(BLOCK_BYTES, 0) == block
+
+
+def test_silent_host_takes_its_group_back_from_an_outdated_clone(small_cluster, scratch_directory):
+    production_uri = small_cluster.get_volumes()[0]["nbd_uri"]
+    config_path, _ = clone_host(small_cluster, scratch_directory / "clone")
+    small_cluster.stop_nodes("host0")
+    small_cluster.start_nodes("host0")
+    write_block(production_uri)
+    small_cluster.create_bookmark()
+    small_cluster.suspend_nodes("host0")
+    with run_splitter(config_path):
+        try:
+            wait_for_reason(small_cluster, "older than the recovery copy")
+        finally:
+            small_cluster.resume_nodes("host0")
+        wait_for_duplicate_reason(small_cluster)
+        write_block(production_uri)
+        assert small_cluster.hash_new_point() == small_cluster.hash_production()

@@ -11,6 +11,7 @@ import pytest
 
 from harness import CommandError, connect_nbd, run_command, wait_until
 from harness.block_devices import find_missing_kernel_support
+from harness.production_storage import protect_volume, read_export, read_point
 
 MEBIBYTE = 1 << 20
 MISSING_SUPPORT = find_missing_kernel_support()
@@ -108,3 +109,23 @@ def test_frozen_file_system_with_the_state_files_stalls_no_other_volume(start_cl
         run_command("qemu-io", "--format=raw", "--cmd", "write 0 4k", healthy_uri, timeout_seconds=20)
         cluster.create_bookmark()
         assert hung.poll(0) == 0 and hung.aio_in_flight() == 1
+
+
+def test_stop_with_a_hung_write_detaches_and_exits(start_cluster, scratch_directory):
+    cluster = start_cluster(hosts=2, volumes_per_host=1, appliances=1, volume_size="4MiB", rtt="2ms")
+    with mount_pausable_file(scratch_directory) as (path, control):
+        uri = protect_volume(cluster, "hung", path)
+        hung = nbd.NBD()
+        hung.connect_uri(uri)
+        hung.pwrite(b"1" * 4096, 0, nbd.CMD_FLAG_FUA)
+        with pause_storage(control):
+            hung.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"2" * 4096)), 4096, flags=nbd.CMD_FLAG_FUA)
+            cluster.signal_nodes(signal.SIGTERM, "host0")
+            wait_until(lambda: "group_detached" in cluster.read_log("host0"), "the detachment", 60)
+            assert read_point(cluster, "hung", 4096) == b"1" * 4096
+            # The kernel ends a thread that waits for a FUSE server only after the reply.
+            wait_until(lambda: "splitter_exit_timed_out" in cluster.read_log("host0"), "the exit", 90)
+        wait_until(lambda: not cluster.get_node("host0")["running"], "the end of the process")
+        cluster.start_nodes("host0")
+        assert read_point(cluster, "hung", 8192) == read_export(uri, 8192)
+        cluster.stop_nodes("host0")

@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import os
+import time
 
 import nbd
 import pytest
@@ -245,3 +246,36 @@ def test_base_revision_of_a_replaced_etcd_is_refused(start_cluster):
     response = send_request(cluster, credentials, "POST", "/v1/groups/group0/mode", {"mode": "async"}, headers=headers)
     assert (response.status, response.parse_json()["error"]["code"]) == (409, "conflict")
     assert cluster.get_group_status()["mode"] == "sync"
+
+
+def test_appliance_with_an_old_directory_does_not_delete_a_recreated_group(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB", rtt="2ms")
+    cluster.suspend_nodes("source0")
+    wait_until(lambda: cluster.run_admin_command("group", "delete", "group0", yes=True), "the deletion")
+    wait_until(lambda: cluster.run_admin_command("group", "create", "group0", "host0"), "the new group")
+    cluster.create_bookmark()
+    cluster.kill_nodes("link")
+    election_count = cluster.read_log("source1").count("group=group0")
+    replace_etcd(cluster)
+    wait_until(lambda: cluster.read_log("source1").count("group=group0") > election_count, "the placeholder")
+    cluster.resume_nodes("source0")
+    time.sleep(8)  # source0 loads the new etcd, and must then do nothing.
+    cluster.start_nodes("link")
+    assert cluster.read_log("host0").count("group_released") == 1
+    write_data(cluster, "host0-vol0")
+    assert wait_until(cluster.hash_new_point, "a new point") == cluster.hash_production()
+
+
+def test_restored_etcd_does_not_protect_a_removed_volume_again(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=2, appliances=1, volume_size="1MiB", rtt="2ms", mode="sync")
+    backup = back_up_etcd(cluster)
+    wait_until(lambda: cluster.run_admin_command("volume", "remove", "group0", "host0-vol0", yes=True), "the removal")
+    wait_until(lambda: "volume_released" in cluster.read_log("host0"), "the release")
+    write_data(cluster, "host0-vol0")
+    cluster.kill_nodes("link")
+    replace_etcd(cluster, backup)
+    wait_until(lambda: "has left the group" in cluster.read_log("host0"), "the old specification", 60)
+    write_data(cluster, "host0-vol0")
+    cluster.start_nodes("link")
+    cluster.wait_for_group_status(health="ok")
+    write_data(cluster, "host0-vol0")

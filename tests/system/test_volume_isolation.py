@@ -1,6 +1,5 @@
 """A volume that hangs, fails or is held by another program blocks none of its host's other volumes."""
 
-import os
 import signal
 import subprocess
 import time
@@ -142,24 +141,11 @@ def test_start_with_a_volume_below_a_loop_device(storage, small_cluster):
     assert small_cluster.create_bookmark(group="other")["point"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=subprocess.TimeoutExpired, reason="a stream records only with all of its volumes"
-)
-def test_synchronous_write_beside_a_missing_volume(start_cluster):
-    cluster = start_cluster(hosts=1, volumes_per_host=6, appliances=1, volume_size="1MiB", rtt="2ms", mode="sync")
-    missing_volume, *other_volumes = cluster.get_volumes()
-    cluster.stop_nodes("host0")
-    os.unlink(missing_volume["path"])
-    cluster.start_nodes("host0")
-    wait_for_reason(cluster, "is missing")
-    for volume in other_volumes:
-        run_command("qemu-io", "--format=raw", "--cmd", "write 0 4k", volume["nbd_uri"], timeout_seconds=5)
-
-
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a stop waits for every volume of the group")
 def test_stop_with_a_hung_volume_stops_the_other_volume_of_its_group(storage, small_cluster):
     mount_point = storage.mount_ext4("data")
     protect_volume(small_cluster, "hung", storage.create_file("data/disk"))
     with freeze_file_system(mount_point):
         small_cluster.signal_nodes(signal.SIGTERM, "host0")
-        wait_until(lambda: "volume_stopped volume=host0-vol0" in small_cluster.read_log("host0"), "the clean stop", 8)
+        wait_until(lambda: "volume_stopped volume=host0-vol0" in small_cluster.read_log("host0"), "the clean stop", 30)
+        # A start that found only the hung volume would acknowledge writes while an appliance covered for the host.
+        assert "group_not_detached" in small_cluster.read_log("host0")

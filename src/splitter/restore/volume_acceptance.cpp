@@ -43,7 +43,7 @@ Task<Status> prepare_volume(StreamVolume& member) {
   co_return co_await member.volume.prepare_replacement();
 }
 
-// The stream records nothing while one of its volumes is refused, so its images do not change during the copy.
+// The stream records nothing while one of its volumes is being accepted, so its images do not change during the copy.
 Task<Result<Json>> copy_recovery_image(HostContext& host, Stream& stream, StreamVolume& member,
                                        std::optional<Gsn> image_gsn) {
   const pb::StreamSummary summary = co_await stream.fetch_summary();
@@ -73,23 +73,21 @@ Status check_acceptable(const Stream& stream, const LocalVolume& volume) {
     return make_error(ErrorCode::kFailedPrecondition, "volume={} {}", volume.get_name(), cause);
   };
   if (!volume.is_refused()) return refuse("is not refused, so there is nothing to accept");
-  if (volume.is_being_accepted) return refuse("is already being accepted");
   if (volume.get_state().group().is_fenced()) return refuse("belongs to a failed-over group; failback overwrites it");
   if (!stream.is_blocked()) return refuse("has not reached the recovery site yet; try again when the link is up");
   return {};
 }
 
-}  // namespace
-
-Task<Result<Json>> accept_volume(HostContext& host, Stream& stream, StreamVolume& member, bool keeps_recovery,
-                                 std::optional<Gsn> image_gsn) {
+Task<Result<Json>> replace_content(HostContext& host, Stream& stream, StreamVolume& member, bool keeps_recovery,
+                                   std::optional<Gsn> image_gsn) {
   LocalVolume& volume = member.volume;
+  volume.is_being_accepted = true;
+  const ScopeExit finish([&volume] { volume.is_being_accepted = false; });
+  if (volume.is_refused() && member.writer.is_incomplete()) stream.replace_epoch();
   co_await wait_until(host.runtime, host.changed, kEpochTimeout, [&] {
     return stream.is_blocked() || !volume.is_refused() || volume.get_state().group().is_fenced();
   });
   CO_RETURN_IF_ERROR(check_acceptable(stream, volume));
-  volume.is_being_accepted = true;
-  const ScopeExit finish([&volume] { volume.is_being_accepted = false; });
   const pb::StreamSummary summary = stream.get_checked_summary();
   Json result{{"bytes_transferred", 0}};
   if (keeps_recovery) {
@@ -105,6 +103,18 @@ Task<Result<Json>> accept_volume(HostContext& host, Stream& stream, StreamVolume
                                                         get_generation(summary.position().epoch())));
   spdlog::info("volume_accepted volume={} keep={}", volume.get_name(), keeps_recovery ? "recovery" : "production");
   member.writer.set_gap_reason(pb::GAP_REASON_HOST_RESTART);
+  co_return result;
+}
+
+}  // namespace
+
+Task<Result<Json>> accept_volume(HostContext& host, Stream& stream, StreamVolume& member, bool keeps_recovery,
+                                 std::optional<Gsn> image_gsn) {
+  if (member.volume.is_being_accepted) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "volume={} is already being accepted",
+                         member.volume.get_name());
+  }
+  Result<Json> result = co_await replace_content(host, stream, member, keeps_recovery, image_gsn);
   stream.retry_blocked_epoch();
   co_return result;
 }

@@ -102,7 +102,7 @@ Task<> Resynchronizer::wait_after_error(Error error) {
 Task<> Resynchronizer::compare_unverified_extents() {
   while (true) {
     std::vector<Task<Status>> comparisons;
-    for (StreamVolume* member : writer_.list_volumes()) {
+    for (StreamVolume* member : writer_.list_recorded_volumes()) {
       if (!member->unverified.is_empty()) comparisons.push_back(compare_volume(*member));
     }
     if (comparisons.empty()) {
@@ -152,7 +152,7 @@ Task<Status> Resynchronizer::compare_slice(VolumeComparer& comparer, ComparisonS
 }
 
 StreamVolume* Resynchronizer::select_dirty_volume() {
-  const std::vector<StreamVolume*>& members = writer_.list_volumes();
+  const std::vector<StreamVolume*>& members = writer_.list_recorded_volumes();
   for (size_t attempt = 0; attempt < members.size(); ++attempt) {
     StreamVolume* member = members[next_volume_index_++ % members.size()];
     if (!member->dirty.is_empty()) return member;
@@ -163,7 +163,7 @@ StreamVolume* Resynchronizer::select_dirty_volume() {
 bool Resynchronizer::has_room_for_read() const {
   return writer_.get_unsent_bytes() <
              std::max(kMinimumUnsentBytes, writer_.get_window_bytes() / kUnsentWindowDivisor) &&
-         host_.buffer.has_room_for_resync(writer_.get_buffered_bytes());
+         (host_.buffer.has_room_for_resync(writer_.get_buffered_bytes()) || writer_.may_exceed_buffer());
 }
 
 uint64_t Resynchronizer::get_read_bytes() const {

@@ -73,8 +73,8 @@ Task<Status> compare_volume(HostContext& host, StreamVolume& member) {
 }
 
 StreamVolume* find_pending_volume(const StreamWriter& writer) {
-  const auto member = std::ranges::find_if(writer.list_volumes(), is_provisional);
-  return member == writer.list_volumes().end() ? nullptr : *member;
+  const auto member = std::ranges::find_if(writer.list_recorded_volumes(), is_provisional);
+  return member == writer.list_recorded_volumes().end() ? nullptr : *member;
 }
 
 }  // namespace
@@ -95,7 +95,7 @@ Task<bool> run_pending_comparisons(HostContext& host, StreamWriter& writer) {
 
 uint64_t count_uncompared_bytes(const StreamWriter& writer) {
   uint64_t total_bytes = 0;
-  for (const StreamVolume* member : writer.list_volumes()) {
+  for (const StreamVolume* member : writer.list_recorded_volumes()) {
     if (is_provisional(member)) total_bytes += get_remaining_bytes(member->volume);
   }
   return total_bytes;

@@ -84,19 +84,20 @@ Checkpointer::Checkpointer(HostContext& host, StreamWriter& writer) : host_(host
 
 Task<Status> Checkpointer::advance_state_counter(uint64_t minimum) {
   uint64_t counter = std::max(minimum, writer_.get_state_counter());
-  for (const StreamVolume* member : writer_.list_volumes()) {
+  for (const StreamVolume* member : writer_.list_recorded_volumes()) {
     counter = std::max(counter, member->volume.get_state().state_counter());
   }
   ++counter;
-  for (StreamVolume* member : writer_.list_volumes()) member->volume.get_trust().advance_state_counter(counter);
-  CO_RETURN_IF_ERROR(co_await store_states(writer_.list_volumes()));
+  for (StreamVolume* member : writer_.list_recorded_volumes())
+    member->volume.get_trust().advance_state_counter(counter);
+  CO_RETURN_IF_ERROR(co_await store_states(writer_.list_recorded_volumes()));
   writer_.raise_state_counter(counter);
   co_return Status();
 }
 
 void Checkpointer::update_committed_position() {
   if (!writer_.is_recording()) return;
-  for (StreamVolume* member : writer_.list_volumes()) {
+  for (StreamVolume* member : writer_.list_recorded_volumes()) {
     member->volume.get_trust().advance_committed_position(writer_.get_committed_position());
   }
 }
@@ -115,7 +116,7 @@ Task<> Checkpointer::renew_evidence_after_writes() {
     }
     const bool has_paused = writer_.get_write_count() == write_count;
     interval = has_paused ? kInitialRenewalInterval : std::min(2 * interval, kMaximumRenewalInterval);
-    log_checkpoint_error(co_await renew_evidence(writer_.list_volumes(), has_paused), writer_);
+    log_checkpoint_error(co_await renew_evidence(writer_.list_recorded_volumes(), has_paused), writer_);
     const MonotonicTime now = runtime.get_monotonic_time();
     budget_time = std::max(budget_time, now) + kRenewalCost;
     co_await sleep_for(runtime, std::max(budget_time - now - kRenewalBurstCount * kRenewalCost, 0us));
@@ -125,9 +126,10 @@ Task<> Checkpointer::renew_evidence_after_writes() {
 Task<> Checkpointer::renew_evidence_after_flushes() {
   const auto has_new_writes = [](const StreamVolume* member) { return member->volume.get_evidence().has_new_writes(); };
   while (true) {
-    while (std::ranges::none_of(writer_.list_volumes(), has_new_writes)) co_await writer_.get_written_signal().wait();
+    while (std::ranges::none_of(writer_.list_recorded_volumes(), has_new_writes))
+      co_await writer_.get_written_signal().wait();
     co_await sleep_for(host_.runtime, kFlushRenewalInterval);
-    std::vector<StreamVolume*> members = writer_.list_volumes();
+    std::vector<StreamVolume*> members = writer_.list_recorded_volumes();
     std::erase_if(members, [](const StreamVolume* member) {
       return !member->volume.get_evidence().has_flushed_writes() || !is_usable(*member);
     });
@@ -144,7 +146,8 @@ Task<> Checkpointer::advance_counter_after_flushes() {
     write_count = writer_.get_write_count();
     co_await sleep_for(runtime, kFlushDelay);
     bool has_flush = false;
-    for (StreamVolume* member : writer_.list_volumes()) has_flush |= member->volume.get_evidence().take_flush();
+    for (StreamVolume* member : writer_.list_recorded_volumes())
+      has_flush |= member->volume.get_evidence().take_flush();
     if (!has_flush || !writer_.is_recording() || !writer_.get_acknowledgements()->is_asynchronous()) continue;
     const MonotonicTime start_time = runtime.get_monotonic_time();
     // The renewal of the evidence reports an error.
@@ -161,7 +164,7 @@ Task<Status> Checkpointer::renew_evidence(std::vector<StreamVolume*> members, bo
   }
   CO_RETURN_IF_ERROR(co_await run_all(std::move(refreshes)));
   // The counter advances only in an open epoch; otherwise an old disk could catch up with the recovery site's.
-  if (!writer_.is_recording()) co_return co_await store_states(writer_.list_volumes());
+  if (!writer_.is_recording()) co_return co_await store_states(writer_.list_recorded_volumes());
   update_committed_position();
   co_return co_await advance_state_counter(0);
 }
@@ -174,7 +177,7 @@ Task<> Checkpointer::run_checkpoints() {
                              std::max(due_time - runtime.get_monotonic_time(), 0us));
     const bool is_periodic = runtime.get_monotonic_time() >= due_time;
     if (is_periodic) due_time = runtime.get_monotonic_time() + kCheckpointInterval;
-    for (StreamVolume* member : writer_.list_volumes()) {
+    for (StreamVolume* member : writer_.list_recorded_volumes()) {
       if (!checkpoints_[member->id].is_empty() || !is_usable(*member) || writer_.is_suspended()) continue;
       WriteIntents& intents = get_intents(*member);
       const uint64_t backlog_bytes = member->dirty.get_total_bytes() + member->unverified.get_total_bytes();
@@ -194,8 +197,9 @@ Task<Status> Checkpointer::run_final_checkpoints() {
   tasks_.cancel_all();
   checkpoints_.clear();
   std::vector<Task<Status>> checkpoints;
-  for (StreamVolume* member : writer_.list_volumes()) {
-    if (!member->volume.is_refused()) checkpoints.push_back(run_checkpoint(*member));
+  for (StreamVolume* member : writer_.list_recorded_volumes()) {
+    if (!member->volume.is_refused())
+      checkpoints.push_back(run_in_scope(member->volume.get_tasks(), run_checkpoint(*member)));
   }
   return run_all(std::move(checkpoints));
 }
@@ -230,7 +234,7 @@ Task<> Checkpointer::retire_committed_extents() {
     co_await writer_.get_progress_signal().wait();
     std::vector<std::pair<StreamVolume*, UncommittedExtents::Position>> positions;
     uint64_t sequence_sum = 0;
-    for (StreamVolume* member : writer_.list_volumes()) {
+    for (StreamVolume* member : writer_.list_recorded_volumes()) {
       positions.emplace_back(member,
                              member->volume.get_file().get_write_log().get_uncommitted_extents().get_position());
       sequence_sum += positions.back().second.sequence;

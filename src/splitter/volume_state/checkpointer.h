@@ -17,6 +17,7 @@ class Checkpointer {
   // Copies the writer's committed position to the states in memory.
   void update_committed_position();
   // For a stop: ends the background work, and leaves only the backlog marked. The writer must not be recording.
+  // After a cancellation, each checkpoint continues in its volume's tasks.
   Task<Status> run_final_checkpoints();
 
  private:

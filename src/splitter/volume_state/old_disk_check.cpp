@@ -172,11 +172,11 @@ Task<Status> check_slice(VolumeComparer& comparer, ContentCheck check, const Com
 }
 
 Task<Status> check_against_recovery_site(HostContext& host, StreamVolume& member, ScanSlots& slots,
-                                         const pb::OpenEpoch::Reply& reply) {
+                                         const pb::OpenEpoch::Reply& reply, pb::StreamSummary expected_summary) {
   LocalVolume& volume = member.volume;
   VolumeTrust& trust = volume.get_trust();
   if (volume.is_refused() || !member.is_member()) co_return Status();
-  trust.check_epoch(reply.summary(), volume.get_file().get_write_log().get_sent_gsn());
+  trust.check_epoch(expected_summary, volume.get_file().get_write_log().get_sent_gsn());
   volume.log_refusal();
   if (volume.is_refused()) co_return co_await volume.get_store().persist_state();
   VolumeComparer comparer(host, member, slots);

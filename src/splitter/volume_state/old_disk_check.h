@@ -6,9 +6,9 @@
 namespace tidemark::splitter {
 
 // Refuses the volume if it is older than the stream that `reply` describes, and repairs it if VolumeTrust says so. The
-// stream must not record meanwhile.
+// stream must not record meanwhile. `expected_summary` is from AbsentVolumes.
 Task<Status> check_against_recovery_site(HostContext& host, StreamVolume& member, ScanSlots& slots,
-                                         const pb::OpenEpoch::Reply& reply);
+                                         const pb::OpenEpoch::Reply& reply, pb::StreamSummary expected_summary);
 
 inline constexpr std::string_view kUnmarkedRegionCause = "it had no unreplicated write to this region";
 

@@ -22,6 +22,7 @@ StreamVolume& StreamWriter::add_volume(LocalVolume& volume) {
   member.stored_restrictions = get_restrictions(volume.get_state().group());
   volume.membership = &member;
   members_.push_back(&member);
+  recorded_members_.push_back(&member);
   return member;
 }
 
@@ -30,6 +31,13 @@ void StreamWriter::remove_volume(StreamVolume& member) {
   member.dirty.clear();
   member.unverified = {};
   std::erase(members_, &member);
+  std::erase(recorded_members_, &member);
+}
+
+void StreamWriter::set_incomplete(bool is_provisional) {
+  is_incomplete_ = true;
+  has_provisional_absence_ = is_provisional;
+  std::erase_if(recorded_members_, [](const StreamVolume* member) { return member->volume.is_refused(); });
 }
 
 void StreamWriter::start_recording(uint64_t epoch, Duration round_trip, Gsn highest_gsn) {
@@ -53,6 +61,7 @@ void StreamWriter::start_recording(uint64_t epoch, Duration round_trip, Gsn high
 }
 
 void StreamWriter::stop_recording() {
+  if (std::exchange(is_incomplete_, false)) recorded_members_ = members_;
   if (!is_recording()) return;
   coverage_.discard_range();
   acknowledgements_->end_session();
@@ -233,11 +242,11 @@ void StreamWriter::request_opening() {
 }
 
 bool StreamWriter::is_clean() const {
-  return resync_read_count_ == 0 && std::ranges::all_of(members_, &StreamVolume::is_clean);
+  return resync_read_count_ == 0 && std::ranges::all_of(recorded_members_, &StreamVolume::is_clean);
 }
 
 bool StreamWriter::is_drained() const {
-  return coverage_.is_range_open() && committed_range_number_ == range_count_ &&
+  return !is_incomplete_ && coverage_.is_range_open() && committed_range_number_ == range_count_ &&
          committed_ticket_ >= last_queued_ticket_;
 }
 
@@ -304,7 +313,8 @@ void StreamWriter::seal_batch() {
 
 void StreamWriter::send_batch() {
   BatchHeader header{.sync_revision = acknowledgements_->get_session_revision(), .state_counter = state_counter_};
-  for (const StreamVolume* member : members_) {
+  if (is_incomplete_ && has_provisional_absence_) header.flags |= kProvisionalFlag;
+  for (const StreamVolume* member : recorded_members_) {
     if (member->volume.get_trust().get_baseline() == TrustState::kProvisional) header.flags |= kProvisionalFlag;
     // After a power loss, only its mark shows that the volume may lack a write that the recovery site has.
     if (!member->volume.get_file().get_deferred_writes().is_empty()) {
@@ -318,14 +328,15 @@ void StreamWriter::send_batch() {
     header.term = term_;
     header.term_id = term_id_;
   }
-  if (const std::optional<Watermark> watermark = coverage_.take_watermark()) {
+  const std::optional<Watermark> watermark = coverage_.take_watermark();
+  if (watermark) progress.range_number = range_count_;
+  if (watermark && !is_incomplete_) {
     set_watermark(header, watermark->first, watermark->last);
     header.gap_reason = static_cast<uint8_t>(watermark->preceding_gap_reason);
     const auto may_lack_writes = [](const StreamVolume* member) {
       return member->volume.get_state().may_lack_committed_writes();
     };
     if (std::ranges::any_of(members_, may_lack_writes)) header.gap_reason = pb::GAP_REASON_CACHE_LOSS;
-    progress.range_number = range_count_;
     progress.last_gsn = std::max(progress.last_gsn, watermark->last.gsn);
   }
   if (batches_->has_records()) log_sent_gsn(progress.last_gsn);
@@ -333,7 +344,7 @@ void StreamWriter::send_batch() {
 }
 
 void StreamWriter::log_sent_gsn(Gsn gsn) {
-  for (StreamVolume* member : members_) member->volume.get_file().get_write_log().set_sent_gsn(gsn);
+  for (StreamVolume* member : recorded_members_) member->volume.get_file().get_write_log().set_sent_gsn(gsn);
 }
 
 void StreamWriter::handle_commit(uint64_t sequence) {
@@ -346,7 +357,7 @@ void StreamWriter::handle_commit(uint64_t sequence) {
     acknowledgements_->note_commit(progress.session_number, progress.last_ticket);
   }
   committed_position_.sequence = sequence;
-  for (StreamVolume* member : members_) {
+  for (StreamVolume* member : recorded_members_) {
     member->volume.get_file().get_write_log().set_committed_position(committed_position_);
     if (!member->spilled.is_empty() && !batches_->has_compacted_batches()) member->spilled.clear();
   }

@@ -30,6 +30,12 @@ class StreamWriter final : public GrantConsumer {
   StreamVolume& add_volume(LocalVolume& volume);
   void remove_volume(StreamVolume& member);
   const std::vector<StreamVolume*>& list_volumes() const { return members_; }
+  // Those of list_volumes, less the refused ones while is_incomplete.
+  const std::vector<StreamVolume*>& list_recorded_volumes() const { return recorded_members_; }
+  // Until stop_recording, the stream lacks its refused and missing volumes. It then has sync sessions, but sends no
+  // watermark. `is_provisional`: an absent volume may be.
+  void set_incomplete(bool is_provisional);
+  bool is_incomplete() const { return is_incomplete_; }
 
   // `epoch` is open. Until this call, writes are tracked as dirty blocks.
   void start_recording(uint64_t epoch, Duration round_trip, Gsn highest_gsn);
@@ -56,8 +62,11 @@ class StreamWriter final : public GrantConsumer {
 
   // The write path. Outside asynchronous mode, a write waits until it can become a record before it starts.
   bool must_wait_for_buffer() const {
-    return (host_.buffer.is_full() || !is_recording()) && !acknowledgements_->is_asynchronous();
+    return !acknowledgements_->is_asynchronous() &&
+           (!is_recording() || (host_.buffer.is_full() && !may_exceed_buffer()));
   }
+  // Another group's records can fill the buffer for as long as that group stalls.
+  bool may_exceed_buffer() const { return !acknowledgements_->is_asynchronous() && get_buffered_bytes() == 0; }
   // Requests a write's GSN before the local write, unless the write will probably be dropped.
   std::optional<WriteAnnouncement> announce_write(const StreamVolume& member);
   // Returns the write's ticket.
@@ -87,6 +96,8 @@ class StreamWriter final : public GrantConsumer {
   // Requests the GSN that opens a range, if one may open.
   void request_opening();
 
+  // See WriteLog::set_sent_gsn.
+  void log_sent_gsn(Gsn gsn);
   // Sends what has been collected, without lingering.
   void seal_batch();
   // Waits until the records added so far are committed. kUnavailable if the epoch ends first.
@@ -141,7 +152,6 @@ class StreamWriter final : public GrantConsumer {
 
   bool has_unsent_content() const { return batches_ && (batches_->has_records() || coverage_.has_unsent_watermark()); }
   void send_batch();
-  void log_sent_gsn(Gsn gsn);
   void handle_commit(uint64_t sequence);
   void release_extents(const std::vector<RecordedExtent>& extents, bool is_discarded);
 
@@ -150,6 +160,9 @@ class StreamWriter final : public GrantConsumer {
   StreamId stream_id_;
   std::deque<StreamVolume> volumes_;
   std::vector<StreamVolume*> members_;
+  std::vector<StreamVolume*> recorded_members_;
+  bool is_incomplete_ = false;
+  bool has_provisional_absence_ = false;
   CoverageTracker coverage_;
   std::shared_ptr<AcknowledgementQueue> acknowledgements_ = std::make_shared<AcknowledgementQueue>();
   bool is_pause_requested_ = false;

@@ -1,0 +1,164 @@
+"""A synchronous stream acknowledges the writes to its other volumes while one is missing or refused."""
+
+import os
+import shutil
+from pathlib import Path
+
+import nbd
+import pytest
+
+from harness import connect_nbd, run_command, wait_until
+from harness.production_storage import read_export, read_image_volume, wait_for_export, wait_for_reason, write_export
+
+BLOCK_BYTES = 4096
+SUFFIXES = ["", ".tidemark"]
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """Its four volumes share two streams. Each has a write."""
+    cluster = start_cluster(hosts=1, volumes_per_host=4, appliances=1, volume_size="1MiB", rtt="2ms", mode="sync")
+    write_volumes(cluster.get_volumes(), 1)
+    return cluster
+
+
+def write_volumes(volumes, value):
+    for volume in volumes:
+        command = f"write -P {value} 0 {BLOCK_BYTES}"
+        run_command("qemu-io", "--format=raw", "--cmd", command, volume["nbd_uri"], timeout_seconds=30)
+
+
+def make_block(value):
+    return bytes([value]) * BLOCK_BYTES
+
+
+def get_stream_volumes(cluster):
+    """Returns two volumes that share a stream."""
+    volumes = cluster.get_volumes()
+    return volumes[0], volumes[2]
+
+
+def move_files(volume, source_suffix, target_suffix, suffixes=SUFFIXES):
+    for suffix in suffixes:
+        os.rename(f"{volume['path']}{suffix}{source_suffix}", f"{volume['path']}{suffix}{target_suffix}")
+
+
+def save_files(volume):
+    for suffix in SUFFIXES:
+        shutil.copy2(f"{volume['path']}{suffix}", f"{volume['path']}{suffix}.old")
+
+
+def assert_volume_is_refused(cluster, volume):
+    wait_for_reason(cluster, f"volume={volume['name']} at path={volume['path']} is refused")
+    with pytest.raises(nbd.Error), connect_nbd(volume["nbd_uri"]):
+        pass
+
+
+@pytest.mark.parametrize("stop", ["stop_nodes", "kill_nodes"])
+@pytest.mark.parametrize("suffixes", [[""], SUFFIXES])
+def test_missing_volume_blocks_no_write_and_resumes_when_it_returns(cluster, stop, suffixes):
+    absent, *others = cluster.get_volumes()
+    getattr(cluster, stop)("host0")
+    move_files(absent, "", ".away", suffixes)
+    cluster.start_nodes("host0")
+    write_volumes(others, 2)
+    getattr(cluster, stop)("host0")
+    cluster.start_nodes("host0")
+    write_volumes(others, 3)
+    assert cluster.get_group_status()["health"] != "ok"
+
+    move_files(absent, ".away", "", reversed(suffixes))
+    wait_for_export(absent["nbd_uri"])
+    assert read_export(absent["nbd_uri"], BLOCK_BYTES) == make_block(1)
+    write_volumes(cluster.get_volumes(), 4)
+    cluster.wait_for_group_status(health="ok")
+    assert cluster.hash_new_point() == cluster.hash_production()
+
+
+def test_failover_has_the_writes_of_the_missing_volume_and_the_later_ones_of_the_others(cluster):
+    absent, *others = cluster.get_volumes()
+    cluster.kill_nodes("host0")
+    move_files(absent, "", ".away")
+    cluster.start_nodes("host0")
+    write_volumes(others, 2)
+    cluster.kill_site("source")
+    image = cluster.fail_over()
+    assert read_image_volume(image, absent["name"], BLOCK_BYTES) == make_block(1)
+    for volume in others:
+        assert read_image_volume(image, volume["name"], BLOCK_BYTES) == make_block(2)
+
+
+def test_old_copy_of_the_missing_volume_is_refused_and_can_be_accepted(cluster):
+    absent, *others = cluster.get_volumes()
+    cluster.stop_nodes("host0")
+    save_files(absent)
+    cluster.start_nodes("host0")
+    write_volumes([absent], 2)
+    cluster.stop_nodes("host0")
+    move_files(absent, "", ".away")
+    cluster.start_nodes("host0")
+    write_volumes(others, 3)
+    move_files(absent, ".old", "", reversed(SUFFIXES))
+    wait_for_reason(cluster, "older than the recovery copy")
+    assert_volume_is_refused(cluster, absent)
+    write_volumes(others, 4)
+
+    cluster.run_admin_command("volume", "accept", "group0", absent["name"], keep="recovery", yes=True)
+    assert read_export(absent["nbd_uri"], BLOCK_BYTES) == make_block(2)
+    write_volumes(others, 5)
+    assert cluster.hash_new_point() == cluster.hash_production()
+
+
+def test_old_copy_of_a_volume_that_was_written_during_the_absence_is_refused(cluster):
+    absent, other = get_stream_volumes(cluster)
+    cluster.stop_nodes("host0")
+    save_files(other)
+    move_files(absent, "", ".away")
+    cluster.start_nodes("host0")
+    write_volumes([other], 2)
+    cluster.stop_nodes("host0")
+    move_files(absent, ".away", "")
+    move_files(other, ".old", "")
+    cluster.start_nodes("host0")
+    assert_volume_is_refused(cluster, other)
+
+
+def test_volumes_that_were_missing_in_alternate_runs_resume_when_both_are_present(cluster):
+    first, second = get_stream_volumes(cluster)
+    cluster.stop_nodes("host0")
+    move_files(first, "", ".away")
+    cluster.start_nodes("host0")
+    write_volumes([second], 2)
+    cluster.stop_nodes("host0")
+    move_files(first, ".away", "")
+    move_files(second, "", ".away")
+    cluster.start_nodes("host0")
+    wait_until(lambda: "merely absent" in cluster.read_log("host0"), "the refusal")
+    move_files(second, ".away", "", reversed(SUFFIXES))
+    cluster.wait_for_group_status(health="ok")
+    write_volumes([first, second], 3)
+    assert cluster.hash_new_point() == cluster.hash_production()
+
+
+def test_removal_of_the_missing_volume_resumes_the_points(cluster):
+    absent, *others = cluster.get_volumes()
+    cluster.stop_nodes("host0")
+    Path(absent["path"]).unlink()
+    cluster.start_nodes("host0")
+    write_volumes(others, 2)
+    cluster.run_admin_command("volume", "remove", "group0", absent["name"], yes=True)
+    write_volumes(others, 3)
+    cluster.create_bookmark()
+
+
+def test_volume_returns_after_a_change_to_asynchronous_mode(cluster):
+    absent, other = get_stream_volumes(cluster)
+    cluster.stop_nodes("host0")
+    move_files(absent, "", ".away")
+    cluster.start_nodes("host0")
+    write_volumes([other], 2)
+    cluster.run_admin_command("group", "set-mode", "group0", "async")
+    write_export(other["nbd_uri"], make_block(3))
+    move_files(absent, ".away", "", reversed(SUFFIXES))
+    cluster.wait_for_group_status(health="ok")
+    assert cluster.hash_new_point() == cluster.hash_production()
