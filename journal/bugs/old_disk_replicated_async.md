@@ -37,8 +37,9 @@ and the case above would remain.
 
 ## Test
 
-`splitter_test.cpp` has the snapshot. `test_old_snapshot.py` has the hold, and the remaining case as an expected failure. `operator_sequence` no
-longer avoids the case.
+`old_disk_test.cpp` has the snapshot. `test_old_snapshot.py` has the hold, and the remaining case as an expected failure. `operator_sequence` no
+longer avoids the case. Its oracle accepts the old content only if the host is asynchronous, has lost power or stopped without a digest, and a held
+`before-resync` bookmark has acceptable content that differs from it only in marked blocks.
 
 ## Cost
 

@@ -268,6 +268,8 @@ void Deployment::install_host_disk(Node& host, bool are_volumes_grown) {
   disk.restart();
   disk.set_faults({});
   disk.set_capacity(std::nullopt);
+  disk.reattach_files();
+  disk.set_mount_point(kVolumeDirectory);
   for (const VolumeLayout& layout : list_host_volumes(host.get_name())) {
     const auto file = disk.open_file(get_volume_path(layout), OpenMode::kCreateIfMissing).value();
     file->resize(are_volumes_grown ? layout.grown_size_bytes : layout.initial_size_bytes).value();

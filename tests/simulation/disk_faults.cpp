@@ -125,6 +125,37 @@ Task<> lose_state_sector(Simulation& simulation) {
   co_await wait_for_fault_duration(simulation);
 }
 
+Task<> remove_production_disk(Simulation& simulation) {
+  const VolumeLayout& layout = simulation.random.draw_element(simulation.settings.volumes);
+  Node& host = simulation.deployment.get_node(layout.host);
+  simulation.may_requests_fail = simulation.may_requests_stall = true;
+  spdlog::info("simulation_disk_removed volume={}", layout.name);
+  host.get_disk().detach_file(Deployment::get_volume_path(layout), /*is_unmounted=*/false);
+  co_await wait_for_fault_duration(simulation);
+  // The model knows only a power loss as a cause of lost unflushed writes.
+  if (simulation.random.draw_boolean(0.3)) host.crash(CrashKind::kPowerLoss).reset();
+  spdlog::info("simulation_disk_returned volume={}", layout.name);
+  host.get_disk().reattach_files();
+}
+
+Task<> mount_volumes_late(Simulation& simulation) {
+  SeededRandom& random = simulation.random;
+  const VolumeLayout& first = random.draw_element(simulation.settings.volumes);
+  Node& host = simulation.deployment.get_node(first.host);
+  simulation.may_requests_fail = simulation.may_requests_stall = true;
+  UndoGuard outage = random.draw_boolean() ? host.crash(CrashKind::kPowerLoss) : co_await host.stop_cleanly();
+  for (const VolumeLayout& layout : simulation.settings.volumes) {
+    if (layout.host != first.host || (&layout != &first && random.draw_boolean(0.7))) continue;
+    spdlog::info("simulation_volume_unmounted volume={}", layout.name);
+    for (const char* suffix : {"", ".tidemark", ".tidemark.writes"})
+      host.get_disk().detach_file(Deployment::get_volume_path(layout) + suffix, /*is_unmounted=*/true);
+  }
+  outage.reset();
+  co_await wait_for_fault_duration(simulation);
+  spdlog::info("simulation_volumes_mounted node={}", host.get_name());
+  host.get_disk().reattach_files();
+}
+
 Task<> mount_disks_late(Simulation& simulation) {
   // A stream that is created meanwhile would have its only data below the mount points.
   if (std::ranges::count(simulation.settings.workflows, "add_volume") != 0) co_return;

@@ -11,6 +11,10 @@ Task<> slow_disk(Simulation& simulation);
 Task<> replace_disk(Simulation& simulation);
 // The recovery site loses power, and its appliances first start on empty directories, or on each other's.
 Task<> mount_disks_late(Simulation& simulation);
+// A volume's disk disappears below its running splitter, and returns.
+Task<> remove_production_disk(Simulation& simulation);
+// A host starts without some of its volumes and their state files, which appear later.
+Task<> mount_volumes_late(Simulation& simulation);
 Task<> flip_bits(Simulation& simulation);
 Task<> lose_state_sector(Simulation& simulation);
 

@@ -9,6 +9,13 @@ constexpr Duration kPollInterval = 1s;
 
 }  // namespace
 
+bool KnownStateChecker::OldFile::is_hidden_by_marks(const VolumeImage& newer_content) const {
+  for (size_t cell = 0; cell < content.size(); ++cell) {
+    if (!is_cell_marked[cell] && content[cell] != newer_content[cell]) return false;
+  }
+  return true;
+}
+
 const KnownStateChecker::Suspect* KnownStateChecker::find_suspect(const std::string& volume) const {
   const auto entry = suspects_.find(volume);
   return entry == suspects_.end() ? nullptr : &entry->second;
@@ -44,6 +51,7 @@ Task<Image> KnownStateChecker::resolve_suspects() {
     if (!volume) continue;
     TIDEMARK_CHECK(++unknown_bookmark_count < kMaximumUnknownBookmarkCount,
                    "volume={} is replicated with unknown content", *volume);
+    co_await accept_resynced_old_file(*volume);
   }
   Image image;
   for (const auto& [volume, suspect] : suspects_)
@@ -88,6 +96,19 @@ Task<> KnownStateChecker::accept_refused_volumes(Json status) {
     suspect.is_current = choice.is_chosen;
     suspect.may_be_served = false;
   }
+}
+
+// The group may replicate such a file only if the point that it holds from before the resync has the lost writes.
+Task<> KnownStateChecker::accept_resynced_old_file(std::string volume) {
+  Suspect& suspect = suspects_.at(volume);
+  const std::optional<OldFile> old_file = suspect.old_file;
+  if (!old_file || !old_file->has_lost_evidence() || choices_.contains(volume)) co_return;
+  const auto has_lost_writes = [&](const VolumeImage& held_content) {
+    return suspect.is_current(held_content) && old_file->is_hidden_by_marks(held_content);
+  };
+  if (!co_await simulation_.preservation.find_held_bookmark("before-resync-", volume, has_lost_writes)) co_return;
+  TIDEMARK_PROBE("simulation_old_file_resynced");
+  suspect.is_current = std::bind_front(std::equal_to<>(), old_file->content);
 }
 
 std::optional<std::string> KnownStateChecker::find_unknown_volume() {

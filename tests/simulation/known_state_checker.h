@@ -8,6 +8,18 @@ namespace tidemark::simulation {
 // It uses only the exports, the admin interface and the volumes' files. Every check aborts on a violation.
 class KnownStateChecker {
  public:
+  // An asynchronous volume's old file. If the host has lost its evidence, a client's unreplicated writes of the same
+  // content would have left the same files; see journal/bugs/old_disk_replicated_async.md.
+  struct OldFile {
+    // Whether `content` differs from `newer_content` only in marked cells.
+    bool is_hidden_by_marks(const VolumeImage& newer_content) const;
+
+    VolumeImage content;
+    VolumeImage replaced_content;
+    std::vector<bool> is_cell_marked;
+    std::function<bool()> has_lost_evidence;
+  };
+
   // A volume whose files were replaced, or whose restore was interrupted.
   struct Suspect {
     // Whether the group may replicate this content without `volume accept`.
@@ -18,6 +30,7 @@ class KnownStateChecker {
     ContentPredicate is_offered;
     // A replaced disk may count as current until it is compared. The host knows of an interrupted restore.
     bool may_be_served = false;
+    std::optional<OldFile> old_file;
   };
 
   // `simulation` must outlive the checker.
@@ -42,6 +55,7 @@ class KnownStateChecker {
 
   Task<bool> have_comparisons_ended();
   Task<> accept_refused_volumes(Json status);
+  Task<> accept_resynced_old_file(std::string volume);
   std::optional<std::string> find_unknown_volume();
 
   Simulation& simulation_;

@@ -54,6 +54,7 @@ UndoGuard Node::crash(CrashKind kind) {
   spdlog::info("simulation_{} node={}", is_power_loss ? "power_loss" : "kill", get_name());
   ++outage_count_;
   if (is_power_loss) {
+    last_power_loss_time_ = world_.scheduler.get_time();
     world_.network.abandon_channels(get_name());
     world_.network.block_traffic("*", get_name());
   }
@@ -149,7 +150,7 @@ Task<> Node::start_daemon() {
   const Status status = co_await create_daemon();
   if (status) co_return;
   spdlog::warn("simulation_start_failed node={} error={}", get_name(), status.error().message);
-  world_.scheduler.schedule(kRestartDelay, nullptr, [this] {
+  restart_timer_ = world_.scheduler.start_timer(kRestartDelay, nullptr, [this] {
     if (!is_running()) crash(CrashKind::kKill).reset();
   });
 }

@@ -41,6 +41,8 @@ class Node {
   bool is_running() const { return (appliance_ || splitter_) && !runtime_->get_process()->is_dead(); }
   bool is_responsive() const { return is_running() && suspension_count_ == 0; }
   MemoryFileSystem& get_disk() { return disk_; }
+  const Config& get_config() const { return config_; }
+  std::optional<Duration> get_last_power_loss_time() const { return last_power_loss_time_; }
 
   // `callback` runs after each end of the daemon, once the failures of its calls have been delivered.
   void add_crash_callback(std::function<void(CrashKind)> callback) { crash_callbacks_.push_back(std::move(callback)); }
@@ -128,7 +130,9 @@ class Node {
   bool has_stopped_cleanly_ = false;
   size_t outage_count_ = 0;
   size_t suspension_count_ = 0;
+  std::optional<Duration> last_power_loss_time_;
   std::unique_ptr<Timer> start_timer_;
+  std::unique_ptr<Timer> restart_timer_;
 
   // The daemon.
   std::unique_ptr<SimulatedRuntime> runtime_;

@@ -21,6 +21,25 @@ Task<> wait_for_deferred_writes(Simulation& simulation) {
   }
 }
 
+std::optional<KnownStateChecker::OldFile> describe_old_file(const OperatorSequence& sequence,
+                                                            const VolumeLayout& layout, VolumeImage replaced_content) {
+  Deployment& deployment = sequence.simulation.deployment;
+  Node& host = deployment.get_node(layout.host);
+  const pb::VolumeState state = read_volume_state(host.get_disk(), layout);
+  if (!state.has_group() || state.group().mode() != pb::MODE_ASYNC) return std::nullopt;
+  KnownStateChecker::OldFile old_file{.content = deployment.read_production(layout),
+                                      .replaced_content = std::move(replaced_content)};
+  const ExtentSet marks = read_marked_extents(host.get_disk(), layout);
+  for (size_t cell = 0; cell < old_file.content.size(); ++cell)
+    old_file.is_cell_marked.push_back(marks.overlaps(layout.get_extent({cell, 1})));
+  // A clean stop's digest outlasts a power loss.
+  old_file.has_lost_evidence = [&host, state, start_time = sequence.step_start_time] {
+    return state.has_clean_stop() ? state.clean_stop().digested_bytes() == 0
+                                  : host.get_last_power_loss_time() >= start_time;
+  };
+  return old_file;
+}
+
 }  // namespace
 
 Task<> OperatorSequence::stop_clients() const {
@@ -88,8 +107,11 @@ Task<bool> OperatorSequence::replace_host_files(const VolumeLayout& layout, cons
                                      .is_offered = match_history(history, layout.name, {replicated_tick, now})};
   if (const KnownStateChecker::Suspect* previous = known_states.find_suspect(layout.name)) suspect = *previous;
   suspect.may_be_served = true;
+  const VolumeImage replaced_content = simulation.deployment.read_production(layout);
+  const bool is_file_replaced = disks.replace_files(layout);
+  if (is_file_replaced) suspect.old_file = describe_old_file(*this, layout, replaced_content);
   known_states.add_suspect(layout.name, std::move(suspect));
-  co_return disks.replace_files(layout);
+  co_return is_file_replaced;
 }
 
 }  // namespace tidemark::simulation

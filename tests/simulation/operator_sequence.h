@@ -30,6 +30,7 @@ struct OperatorSequence {
   Simulation& simulation;
   HostDiskArchive disks;
   KnownStateChecker known_states;
+  Duration step_start_time{};  // Before the step's first bookmark, which shows that every earlier resync has ended.
 };
 
 }  // namespace tidemark::simulation

@@ -93,6 +93,22 @@ Task<> roll_back_during_impairment(OperatorSequence& sequence) {
   co_await simulation.preservation.check_requirements({production});
 }
 
+// A failover may serve such a file's content, so it must keep the newer one.
+void admit_indistinguishable_file(OperatorSequence& sequence, const std::string& volume) {
+  KnownStateChecker::Suspect suspect = *sequence.known_states.find_suspect(volume);
+  const std::optional<KnownStateChecker::OldFile> file = suspect.old_file;
+  if (!file || suspect.is_current(file->content) || !file->has_lost_evidence() ||
+      !file->is_hidden_by_marks(file->replaced_content)) {
+    return;
+  }
+  sequence.simulation.get_history().record_restore({{volume, file->content}});
+  sequence.simulation.preservation.add_requirement(volume, suspect.is_current, "the resync of an old file");
+  suspect.is_current = [is_current = suspect.is_current, old_content = file->content](const VolumeImage& content) {
+    return is_current(content) || content == old_content;
+  };
+  sequence.known_states.add_suspect(volume, std::move(suspect));
+}
+
 Task<> replace_files_during_impairment(OperatorSequence& sequence) {
   Simulation& simulation = sequence.simulation;
   const VolumeLayout& layout =
@@ -111,6 +127,7 @@ Task<> replace_files_during_impairment(OperatorSequence& sequence) {
   co_await simulation.sleep_up_to(3s);
   if (simulation.random.draw_boolean(0.3)) {
     if (!impairment.is_outage) impairment.silent_host = layout.host;
+    admit_indistinguishable_file(sequence, layout.name);
     co_await run_failed_over_steps(sequence, std::move(impairment), replicated_tick);
     co_return;
   }
@@ -282,6 +299,7 @@ Task<> run_operator_sequence(Simulation& simulation) {
   TaskScope faults;
   faults.spawn(inject_faults_until(simulation, finished));
   for (uint64_t count = simulation.random.draw_between(1, kMaximumStepCount); count > 0; --count) {
+    sequence.step_start_time = simulation.world.scheduler.get_time();
     co_await restart_clients(simulation);
     sequence.disks.take_snapshots();
     simulation.workload->resume();

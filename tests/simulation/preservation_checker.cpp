@@ -29,6 +29,18 @@ Task<> PreservationChecker::check_requirements(std::vector<Image> unheld_images)
   TIDEMARK_PROBE("simulation_preservation_checked");
 }
 
+Task<bool> PreservationChecker::find_held_bookmark(std::string prefix, std::string volume,
+                                                   ContentPredicate is_expected) {
+  for (const Opener& opener : co_await list_held_images()) {
+    if (!opener.second.value("at", "").starts_with(prefix)) continue;
+    const std::optional<Image> image = co_await read_held_image(opener);
+    if (!image || !image->contains(volume) || !is_expected(image->at(volume))) continue;
+    needed_images_.emplace(opener, *image);
+    co_return true;
+  }
+  co_return false;
+}
+
 Task<> PreservationChecker::check_held_images() {
   for (const auto& [opener, expected] : needed_images_) {
     const std::optional<Image> image = co_await read_held_image(opener);

@@ -22,6 +22,8 @@ class PreservationChecker {
 
   // Each requirement must be met by a held image or by one of `unheld_images`, to which normal retention applies.
   Task<> check_requirements(std::vector<Image> unheld_images = {});
+  // Whether a held bookmark whose name starts with `prefix` has such content. That then counts as a met requirement.
+  Task<bool> find_held_bookmark(std::string prefix, std::string volume, ContentPredicate is_expected);
   // The held images that met a requirement must still be held, and unchanged.
   Task<> check_held_images();
 

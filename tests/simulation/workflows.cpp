@@ -1,6 +1,7 @@
 #include "simulation/workflows.h"
 
 #include "base/log.h"
+#include "simulation/host_identity_workflows.h"
 #include "simulation/old_volume_workflow.h"
 #include "simulation/restore_workflows.h"
 
@@ -133,13 +134,21 @@ Task<> update_settings(Simulation& simulation) {
 
 const std::map<std::string, Task<> (*)(Simulation&)>& get_workflows() {
   static const std::map<std::string, Task<> (*)(Simulation&)> workflows = {
-      {"add_volume", add_volume},   {"bookmark", check_bookmark},
-      {"drain", drain_appliance},   {"failover", fail_over_and_back},
-      {"grow_volume", grow_volume}, {"image", write_to_test_image},
-      {"mode", toggle_mode},        {"old_volume", recover_from_old_volume},
-      {"pause", pause_replication}, {"remove_volume", remove_volume},
-      {"rollback", roll_back},      {"verify", verify_under_load},
+      {"add_volume", add_volume},
+      {"bookmark", check_bookmark},
+      {"drain", drain_appliance},
+      {"failover", fail_over_and_back},
+      {"grow_volume", grow_volume},
+      {"image", write_to_test_image},
+      {"mode", toggle_mode},
+      {"old_volume", recover_from_old_volume},
+      {"pause", pause_replication},
+      {"remove_volume", remove_volume},
+      {"rollback", roll_back},
+      {"verify", verify_under_load},
       {"update", update_settings},
+      {"clone_host", run_cloned_host},
+      {"rename_host", run_renamed_host},
   };
   return workflows;
 }

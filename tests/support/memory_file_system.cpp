@@ -17,6 +17,7 @@ struct MemoryFileSystem::Inode {
   int64_t modification_time_ns = 0;
   const File* lock_holder = nullptr;
   uint64_t sync_error_count = 0;
+  uint64_t detachment_count = 0;
   // The content of a VolatileFile, which is valid while the file system has this power_loss_count_.
   std::vector<uint8_t> volatile_bytes;
   uint64_t power_loss_count = 0;
@@ -106,6 +107,7 @@ class MemoryFileSystem::OpenFile final : public File {
       return make_injected_error("read");
     }
     inode_->content.read(offset, destination);
+    if (is_detached()) std::ranges::fill(destination, 0);
     return {};
   }
 
@@ -188,12 +190,13 @@ class MemoryFileSystem::OpenFile final : public File {
   Result<std::optional<Extent>> find_next_data(uint64_t offset) override {
     const std::lock_guard lock(owner_.mutex_);
     RETURN_IF_ERROR(check_open());
-    return inode_->content.find_next_data(offset);
+    return is_detached() ? std::nullopt : inode_->content.find_next_data(offset);
   }
 
   Result<FileAttributes> get_attributes() override {
     const std::lock_guard lock(owner_.mutex_);
     RETURN_IF_ERROR(check_open());
+    if (is_detached()) return FileAttributes();
     return FileAttributes{inode_->content.get_size(), inode_->content.get_allocated_bytes(),
                           inode_->modification_time_ns, /*is_block_device=*/false, inode_->link_count};
   }
@@ -207,8 +210,8 @@ class MemoryFileSystem::OpenFile final : public File {
   Status check_path() override {
     const std::lock_guard lock(owner_.mutex_);
     RETURN_IF_ERROR(check_open());
-    const std::shared_ptr<Inode> named = owner_.find_inode(path_);
-    if (named == inode_) return {};
+    const std::shared_ptr<Inode> named = owner_.detached_paths_.contains(path_) ? nullptr : owner_.find_inode(path_);
+    if (named == inode_ && !is_detached()) return {};
     return make_error(named ? ErrorCode::kConflict : ErrorCode::kNotFound, "path={} was replaced or removed", path_);
   }
 
@@ -224,6 +227,8 @@ class MemoryFileSystem::OpenFile final : public File {
   }
 
  private:
+  bool is_detached() const { return detachment_count_ != inode_->detachment_count; }
+
   Status check_open() const {
     if (boot_count_ != owner_.boot_count_) {
       return make_error(ErrorCode::kIoError, "path={} was opened before a crash", path_);
@@ -244,6 +249,7 @@ class MemoryFileSystem::OpenFile final : public File {
 
   Status begin_modification() {
     RETURN_IF_ERROR(check_open());
+    if (is_detached()) return make_error(ErrorCode::kNoSpace, "path={} is detached", path_);
     RETURN_IF_ERROR(owner_.begin_mutation(path_));
     inode_->modification_time_ns = static_cast<int64_t>(owner_.mutation_count_);
     return {};
@@ -258,6 +264,7 @@ class MemoryFileSystem::OpenFile final : public File {
   std::shared_ptr<Inode> inode_;
   uint64_t boot_count_;
   uint64_t sync_error_count_ = inode_->sync_error_count;
+  uint64_t detachment_count_ = inode_->detachment_count;
   bool holds_lock_ = false;
 };
 
@@ -294,6 +301,10 @@ MemoryFileSystem::MemoryFileSystem(uint64_t seed)
 Result<std::shared_ptr<File>> MemoryFileSystem::open_file(const std::string& path, OpenMode mode) {
   const std::lock_guard lock(mutex_);
   RETURN_IF_ERROR(check_running(path));
+  if (detached_paths_.contains(path)) {
+    return make_error(mode == OpenMode::kExisting ? ErrorCode::kNotFound : ErrorCode::kIoError, "path={} is detached",
+                      path);
+  }
   std::shared_ptr<Inode> inode = find_inode(path);
   if (inode && mode == OpenMode::kCreateNew) return make_error(ErrorCode::kIoError, "path={} exists", path);
   if (!inode) {
@@ -388,6 +399,19 @@ Result<DiskSpace> MemoryFileSystem::get_disk_space(const std::string& path) {
   const std::lock_guard lock(mutex_);
   RETURN_IF_ERROR(check_running(path));
   return DiskSpace{capacity_bytes_.value_or(kUnlimitedDiskBytes), get_available_bytes()};
+}
+
+Result<std::string> MemoryFileSystem::find_mount_point(const std::string& path) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = detached_paths_.find(path);
+  const bool is_unmounted = entry != detached_paths_.end() && entry->second;
+  return path.starts_with(mount_point_) && !is_unmounted ? mount_point_ : "/";
+}
+
+void MemoryFileSystem::detach_file(const std::string& path, bool is_unmounted) {
+  const std::lock_guard lock(mutex_);
+  detached_paths_[path] = is_unmounted;
+  if (const std::shared_ptr<Inode> inode = find_inode(path)) ++inode->detachment_count;
 }
 
 void MemoryFileSystem::set_faults(Faults faults) {

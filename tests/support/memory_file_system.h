@@ -39,6 +39,14 @@ class MemoryFileSystem final : public FileSystem {
   Status remove_path(const std::string& path) override;
   Status sync_directory(const std::string& path) override;
   Result<DiskSpace> get_disk_space(const std::string& path) override;
+  Result<std::string> find_mount_point(const std::string& path) override;
+
+  // Makes `directory` the mount point of the paths below it.
+  void set_mount_point(std::string directory) { mount_point_ = std::move(directory); }
+  // Until reattach_files, `path` is missing and cannot be created. Its open files stay empty for good, as those of a
+  // removed disk do. With `is_unmounted`, its mount point is the root. The methods that ignore faults still find it.
+  void detach_file(const std::string& path, bool is_unmounted);
+  void reattach_files() { detached_paths_.clear(); }
 
   void set_faults(Faults faults);
   // Writes that need more space fail with kNoSpace. nullopt removes the limit.
@@ -104,6 +112,8 @@ class MemoryFileSystem final : public FileSystem {
   std::shared_ptr<Inode> root_;
   std::list<DirectoryOperation> unsynced_operations_;
   Faults faults_;
+  std::string mount_point_ = "/";
+  std::map<std::string, bool> detached_paths_;  // The value is `is_unmounted`.
   std::optional<uint64_t> capacity_bytes_;
   uint64_t mutation_count_ = 0;  // Also the clock of modification times.
   uint64_t written_bytes_total_ = 0;
