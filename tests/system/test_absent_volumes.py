@@ -16,8 +16,8 @@ SUFFIXES = ["", ".tidemark"]
 
 @pytest.fixture
 def cluster(start_cluster):
-    """Its four volumes share two streams. Each has a write."""
-    cluster = start_cluster(hosts=1, volumes_per_host=4, appliances=1, volume_size="1MiB", rtt="2ms", mode="sync")
+    """Its two volumes share a stream. Each has a write."""
+    cluster = start_cluster(hosts=1, volumes_per_host=2, appliances=1, volume_size="1MiB", rtt="2ms", mode="sync")
     write_volumes(cluster.get_volumes(), 1)
     return cluster
 
@@ -30,12 +30,6 @@ def write_volumes(volumes, value):
 
 def make_block(value):
     return bytes([value]) * BLOCK_BYTES
-
-
-def get_stream_volumes(cluster):
-    """Returns two volumes that share a stream."""
-    volumes = cluster.get_volumes()
-    return volumes[0], volumes[2]
 
 
 def move_files(volume, source_suffix, target_suffix, suffixes=SUFFIXES):
@@ -110,7 +104,7 @@ def test_old_copy_of_the_missing_volume_is_refused_and_can_be_accepted(cluster):
 
 
 def test_old_copy_of_a_volume_that_was_written_during_the_absence_is_refused(cluster):
-    absent, other = get_stream_volumes(cluster)
+    absent, other = cluster.get_volumes()
     cluster.stop_nodes("host0")
     save_files(other)
     move_files(absent, "", ".away")
@@ -124,7 +118,7 @@ def test_old_copy_of_a_volume_that_was_written_during_the_absence_is_refused(clu
 
 
 def test_volumes_that_were_missing_in_alternate_runs_resume_when_both_are_present(cluster):
-    first, second = get_stream_volumes(cluster)
+    first, second = cluster.get_volumes()
     cluster.stop_nodes("host0")
     move_files(first, "", ".away")
     cluster.start_nodes("host0")
@@ -152,7 +146,7 @@ def test_removal_of_the_missing_volume_resumes_the_points(cluster):
 
 
 def test_volume_returns_after_a_change_to_asynchronous_mode(cluster):
-    absent, other = get_stream_volumes(cluster)
+    absent, other = cluster.get_volumes()
     cluster.stop_nodes("host0")
     move_files(absent, "", ".away")
     cluster.start_nodes("host0")

@@ -295,7 +295,7 @@ def test_growth_of_a_block_device_leaves_no_gap(storage, small_cluster):
 def test_open_reader_leaves_the_health_ok(small_cluster):
     (volume,) = small_cluster.get_volumes()
     with open(volume["path"], "rb"):
-        small_cluster.run_load(duration="4s")
+        small_cluster.run_load(duration=4)
     assert "foreign_writer_detected" not in small_cluster.read_log("host0")
 
 

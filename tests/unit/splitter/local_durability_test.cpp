@@ -6,8 +6,6 @@
 namespace tidemark::splitter {
 namespace {
 
-using testing::HasSubstr;
-
 TEST_F(SplitterTest, ErrorMarksDirty) {
   write_block(0, 1);
   disk.set_faults({.write_error_probability = 1});

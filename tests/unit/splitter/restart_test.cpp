@@ -23,7 +23,8 @@ TEST_F(SplitterTest, RestartRepeatsLastFailbackRoundOfPartlyOverwrittenVolume) {
   {
     // A retry after a failed store in finish_replacement stores the final generation with is_partly_overwritten.
     SimulatedRuntime volume_runtime(world, disk);
-    LocalVolume volume(volume_runtime, config.volumes[0], config.name, "/run", std::make_shared<IntentPolicy>());
+    LocalVolume volume(volume_runtime, config.volumes[0], config.name, "/run", config.data_directory,
+                       std::make_shared<IntentPolicy>());
     ASSERT_TRUE(world.scheduler.run_until_complete(volume.open()));
     ASSERT_EQ(volume.get_state().generation(), spec.generation());
     ASSERT_TRUE(volume.get_trust().begin_overwrite());
