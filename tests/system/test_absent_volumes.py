@@ -43,7 +43,7 @@ def save_files(volume):
 
 
 def assert_volume_is_refused(cluster, volume):
-    wait_for_reason(cluster, f"volume={volume['name']} at path={volume['path']} is refused")
+    wait_until(lambda: f"volume_refused volume={volume['name']}" in cluster.read_log("host0"), "the refusal")
     with pytest.raises(nbd.Error), connect_nbd(volume["nbd_uri"]):
         pass
 

@@ -130,6 +130,8 @@ TEST_F(SplitterTest, ReadInAJobIsRepeatedAfterAnOverlappingWrite) {
   runtime->set_job_delays({.maximum_delay = 5ms});
   write_block(0, 100);
   for (uint8_t value = 1; value <= 20; ++value) {
+    // A write that replaced every fingerprint would wait for the state file, and so follow the read.
+    write_block(2 * kMebibyte + value * kBlock, value);
     const Promise<Result<Buffer>> read;
     writes.spawn(detail::fulfill_promise(device->read({0, kMebibyte}), read));
     start_write(0, value, kMebibyte);
