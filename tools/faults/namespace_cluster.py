@@ -19,7 +19,7 @@ CLIENT_ADDRESS = "192.0.2.1"
 # No interface has it, so frames to it are dropped without an error.
 UNUSED_HARDWARE_ADDRESS = "02:00:00:00:00:00"
 ISOLATION_VARIABLE = "TIDEMARK_FAULTS_ISOLATED"
-LINK_NODE = {"name": "link", "role": "link", "site": "wan", "running": True}
+LINK_NODE = {"name": "link", "role": "link", "site": "wan", "running": True, "pid": None}
 
 
 def enter_namespaces() -> None:
