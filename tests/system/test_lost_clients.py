@@ -1,5 +1,6 @@
 """The splitter forgets a client only on proof, and admits none that may have cached other content."""
 
+import concurrent.futures
 import contextlib
 import json
 import re
@@ -453,3 +454,41 @@ def test_stale_tcp_client_and_its_confirmation_leave_a_current_one_connected(clu
         confirm_stopped_clients(uri)
         with connect_nbd(uri) as handle:
             handle.pwrite(NEW_BLOCK, 0)
+
+
+def test_client_that_was_lost_before_the_protection_is_stale_after_a_failback(cluster):
+    uri = get_production_uri(cluster)
+    cluster.run_admin_command("group", "delete", "group0", yes=True)
+    wait_until(lambda: "volume_released" in cluster.read_log("host0"), "the end of the group")
+    with start_child_client(uri) as client:
+        cluster.stop_nodes("host0")
+        cluster.start_nodes("host0")
+        wait_until(lambda: cluster.run_admin_command("group", "create", "group0", "host0"), "the new group")
+        cluster.wait_for_group_status(state="replicating")
+        cluster.create_bookmark()
+        cluster.fail_over()
+        cluster.run_admin_command("failback", "group0", yes=True)
+        client.replace_connection(uri)
+        assert client.write_block(OLD_BLOCK) == "EPERM"
+
+
+def test_read_of_a_stale_client_waits_for_the_synchronous_repair(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, mode="sync")
+    uri, volume_path = get_production_uri(cluster), Path(cluster.get_volumes()[0]["path"])
+    with start_child_client(uri) as stale_client, ThreadPoolExecutor() as executor:
+        cluster.fail_over()
+        cluster.run_admin_command("failback", "group0", yes=True)
+        with connect_nbd(uri) as writer:
+            writer.pwrite(OLD_BLOCK, 0)
+            cluster.kill_nodes("link")
+            writer.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(NEW_BLOCK)), 0)
+            wait_until(lambda: volume_path.read_bytes().startswith(NEW_BLOCK), "the local write")
+            cluster.kill_nodes("host0")
+        cluster.start_nodes("host0")
+        stale_client.replace_connection(uri)
+        read = executor.submit(stale_client.execute_statement, "block = handle.pread(4096, 0)")
+        concurrent.futures.wait([read], timeout=1)
+        cluster.start_nodes("link")
+        assert read.result() == "ok"
+        with connect_nbd(uri) as handle:
+            assert stale_client.execute_statement(f"assert block == {bytes(handle.pread(4096, 0))!r}") == "ok"

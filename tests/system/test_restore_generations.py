@@ -79,6 +79,19 @@ def test_client_without_a_generation_that_detaches_after_its_error_stays_stale(s
     assert_write_is_refused(uri)
 
 
+def test_reader_that_connects_without_etcd_is_stale_after_the_next_failover(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1)
+    point = cluster.create_bookmark()["point"]
+    uri = remove_generation(cluster.fail_over()["volumes"][0]["nbd_uri"])
+    members = cluster.get_node_names(site="recovery", role="etcd")
+    cluster.kill_nodes(*members)
+    with connect_nbd(uri) as reader:
+        cluster.start_cluster()
+        reader.pread(4096, 0)
+        wait_until(lambda: cluster.fail_over(at=point), "the next failover")
+        assert_write_is_refused(uri)
+
+
 def test_exit_of_a_client_without_a_generation_leaves_the_next_failover_writable(start_cluster):
     cluster = start_cluster(hosts=1, volumes_per_host=1)
     point = cluster.create_bookmark()["point"]

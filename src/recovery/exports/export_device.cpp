@@ -61,6 +61,9 @@ Task<> ExportDevice::attach_client(ClientConnection& connection, Attachment atta
     if (const Status status = co_await record_unversioned_client(); !status)
       spdlog::warn("unversioned_client_not_recorded error={:?}", status.error().message);
   }
+  // A client that only reads has a cache too.
+  if (unversioned_connection_.id != 0 && !is_recorded_ && refusal_ && !attachment.forgets_clients)
+    unversioned_clients_.add_connection_in_background(unversioned_connection_);
   const Duration timeout = connection.is_remote() ? kRemoteRegistrationTimeout : kRegistrationTimeout;
   std::ignore = co_await run_with_timeout(context_.runtime, timeout, register_connection());
 }

@@ -24,7 +24,7 @@ Status check_servable(const HostContext& host, const LocalVolume& volume) {
 
 // A failure does not refuse the client. The next successful store records it.
 Task<Status> store_clients(LocalVolume& volume, bool has_remote_change = false) {
-  if (!volume.is_protected()) co_return Status();
+  if (!volume.has_state()) co_return Status();
   const Status stored = co_await volume.get_store().persist_state();
   if (stored) volume.get_clients().write_backup();
   if (!stored) spdlog::warn("volume_clients_not_stored volume={} error={}", volume.get_name(), stored.error().message);
@@ -198,7 +198,11 @@ class VolumeExport final : public BlockDevice {
     return member == nullptr ? nullptr : member->writer.get_group().find_write_refusal(member->id);
   }
 
-  bool must_wait_for_check() const { return volume_.get_trust().is_awaiting_repair() && check_writable({}); }
+  // A failover postpones the repair without a limit.
+  bool must_wait_for_check() const {
+    return volume_.get_trust().is_awaiting_repair() && check_usable() && !file_.get_sync_failure() &&
+           find_write_refusal() == nullptr;
+  }
 
   bool must_wait_for_admission() const {
     if (must_wait_for_check()) return true;
