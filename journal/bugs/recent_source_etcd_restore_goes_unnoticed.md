@@ -19,7 +19,7 @@ earlier state of that. Otherwise it loads what it has read.
 
 ## Tests
 
-`GroupElectionTest.MirrorFollowsARestoredClusterThatHasPassedItsRevision`, and the simulation's fault `restored_source_etcd`.
+`ControlMirrorTest.FollowsARestoredClusterThatHasReachedItsRevision`, and the simulation's fault `restored_source_etcd`.
 
 ## Cost
 

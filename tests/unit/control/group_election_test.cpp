@@ -79,20 +79,6 @@ TEST_F(GroupElectionTest, MirrorOfAReplacedClusterCommitsNothingToItsSuccessor) 
   EXPECT_TRUE(world.scheduler.run_until_complete(mirror.commit({.writes = {{"current", "value"}}})));
 }
 
-TEST_F(GroupElectionTest, MirrorFollowsARestoredClusterThatHasPassedItsRevision) {
-  ControlMirror& mirror = nodes.front().context.mirror;
-  ASSERT_TRUE(world.scheduler.run_until_complete(mirror.commit({.writes = {{"changed", "old"}}})));
-  for (const std::string key : {"changed", "created"}) {
-    const StoreSnapshot backup = etcd.read_prefix("");
-    ASSERT_TRUE(world.scheduler.run_until_complete(mirror.commit({.writes = {{key, "lost"}}})));
-    etcd.restore_data(backup);
-    while (etcd.commit({.writes = {{"other", ""}}}).value() <= mirror.get_revision()) {
-    }
-    world.scheduler.run_for(5s);
-    EXPECT_TRUE(etcd.commit({.conditions = {{key, mirror.get_key_revision(key)}}})) << key;
-  }
-}
-
 TEST_F(GroupElectionTest, LeaderStopsIfAReplacedClusterHasAnotherRecordAtItsRevision) {
   Node* old_leader = list_leaders().front();
   const Transaction::Condition guard = old_leader->find_coordinator().value()->leadership.guard;

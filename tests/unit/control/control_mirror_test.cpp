@@ -1,0 +1,30 @@
+#include "control/control_mirror.h"
+
+#include <gtest/gtest.h>
+
+#include "support/simulated_etcd.h"
+
+namespace tidemark {
+namespace {
+
+TEST(ControlMirrorTest, FollowsARestoredClusterThatHasReachedItsRevision) {
+  SimulatedWorld world;
+  SimulatedEtcd etcd(world);
+  MemoryFileSystem disk;
+  SimulatedRuntime runtime(world, disk, {.name = "appliance"});
+  const std::unique_ptr<ControlStore> store = etcd.create_client(runtime);
+  ControlMirror mirror(runtime, *store);
+  ASSERT_TRUE(etcd.commit({.writes = {{"changed", "old"}}}));
+  world.scheduler.run_for(1s);
+  for (const std::string key : {"changed", "created"}) {
+    const StoreSnapshot backup = etcd.read_prefix("");
+    ASSERT_TRUE(world.scheduler.run_until_complete(mirror.commit({.writes = {{key, "lost"}}})));
+    etcd.restore_data(backup);
+    ASSERT_EQ(etcd.commit({.writes = {{"other", ""}}}).value(), mirror.get_revision());
+    world.scheduler.run_for(10s);
+    EXPECT_TRUE(etcd.commit({.conditions = {{key, mirror.get_key_revision(key)}}})) << key;
+  }
+}
+
+}  // namespace
+}  // namespace tidemark
