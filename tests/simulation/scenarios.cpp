@@ -316,6 +316,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"late_write_stop", configure_late_write_stop, start_host_before_write_stop},
     {"etcd_restore_during_exchange", configure_restored_mode, restore_etcd_during_exchange},
     {"reused_assignment_version", configure_restored_mode, reuse_assignment_version},
+    {"failover_timeout", configure_failover_timeout, delay_serving_after_failover},
     {"lost_write_stop_vote", configure_lost_write_stop_vote, lose_write_stop_vote},
     {"late_retry", keep_settings, repeat_deleted_creations},
     {"late_command", configure_late_commands, delay_commands},

@@ -191,6 +191,35 @@ Task<> lose_write_stop_vote(Simulation& simulation) {
   co_await fail_back_to_new_history(simulation);
 }
 
+void configure_failover_timeout(Settings& settings, SeededRandom& random) {
+  // With one copy of each stream on its own appliance, some primary is not the coordinator.
+  set_host_count(settings, random, 2);
+  settings.recovery_appliance_count = 2;
+  settings.journal_copies = 1;
+  settings.active_duration = 3min;
+}
+
+Task<> delay_serving_after_failover(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  simulation.may_requests_fail = simulation.may_requests_stall = true;
+  co_await simulation.wait_until_healthy();
+  const Gsn point = co_await simulation.create_bookmark({{"hold", "1h"}});
+  co_await simulation.workload->write_every_volume();
+  co_await simulation.workload->pause();
+  co_await simulation.create_bookmark();
+  simulation.checker.set_history(1, nullptr);
+  simulation.checker.set_history(2, nullptr);
+  {
+    const CallDelay grants(deployment.get_calls(), {get_method_id<pb::RequestGrant>(), "recovery"});
+    const Json arguments = {{"at", format_gsn(point)}};
+    const Result<Json> result = co_await deployment.execute("failover", arguments);
+    TIDEMARK_CHECK(!result && result.error().message.contains("undo_bookmark=before-failover"), "failover returned {}",
+                   result ? result->dump() : result.error().message);
+  }
+  co_await deployment.execute_until_success("failover");
+  co_await fail_back_to_new_history(simulation);
+}
+
 void configure_late_write_stop(Settings& settings, SeededRandom& random) {
   set_host_count(settings, random, 1);
   settings.is_synchronous = false;

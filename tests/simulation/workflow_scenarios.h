@@ -23,4 +23,8 @@ Task<> lose_write_stop_vote(Simulation& simulation);
 void configure_late_write_stop(Settings& settings, SeededRandom& random);
 Task<> start_host_before_write_stop(Simulation& simulation);
 
+void configure_failover_timeout(Settings& settings, SeededRandom& random);
+// A failover commits, but its volumes are not served in time. Its error must still name the undo bookmark.
+Task<> delay_serving_after_failover(Simulation& simulation);
+
 }  // namespace tidemark::simulation

@@ -394,8 +394,8 @@ Task<Result<Json>> add_served_volumes(GroupContext& group, Json result) {
   if (!is_serving) {
     co_return make_error(ErrorCode::kTimeout,
                          "group={} is failed over, but some of its volumes are not served; `group status` has the "
-                         "cause, and `failover` prints the volumes once that is repaired",
-                         group.get_name());
+                         "cause, and `failover` prints the volumes once that is repaired; {}",
+                         group.get_name(), summarize_failover_result(result));
   }
   result["volumes"] = describe_served_volumes(group);
   result["excluded_volumes"] = list_volumes_outside(*group.store.get_spec(), stream_ids);

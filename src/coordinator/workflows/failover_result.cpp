@@ -52,4 +52,16 @@ Json describe_failover(GroupContext& group) {
   return result;
 }
 
+std::string summarize_failover_result(const Json& result) {
+  std::string text = "point=" + result.value("point", "");
+  if (result.contains("undo_bookmark")) text += " undo_bookmark=" + result.value("undo_bookmark", "");
+  for (const char* name : {"exclusion_bookmarks", "newer_bookmarks", "salvages"}) {
+    if (result.contains(name))
+      text += fmt::format(" {}={}", name, fmt::join(result.at(name).get<std::vector<std::string>>(), ","));
+  }
+  for (const Json& warning : result.value("warnings", Json::array()))
+    text += "; warning: " + warning.get<std::string>();
+  return text;
+}
+
 }  // namespace tidemark::coordinator
