@@ -137,6 +137,8 @@ Task<Status> Stream::grow_volume(StreamVolume& member, uint64_t size_bytes) {
   if (has_data || !writer_.is_recording()) {
     writer_.mark_unverified(member, ExtentSet(added), pb::GAP_REASON_INITIAL_COPY);
     writer_.note_unreplicated_content(member, added);
+    if (writer_.get_acknowledgements()->is_in_session() && !member.served_size_bytes)
+      member.served_size_bytes = added.offset;
   }
   spdlog::info("volume_grown volume={} size_bytes={}", volume.get_name(), size_bytes);
   co_return co_await volume.get_store().persist_state();

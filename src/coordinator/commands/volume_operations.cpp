@@ -118,6 +118,29 @@ Task<Status> reserve_capacity(GroupContext& group, AdminRequest request) {
                        request.get_argument("volume"), request.get_argument("size"), reply.error().message);
 }
 
+// Returns whether the last report of a synchronous group shows a resync of the stream, which delays its new size.
+bool is_resyncing_synchronously(const GroupContext& group, StreamId stream_id) {
+  if (!group.source_report || group.source_report->mode() == pb::MODE_ASYNC) return false;
+  return std::ranges::any_of(group.source_report->hosts(), [&](const pb::SourceReport::Host& host) {
+    const auto report = std::ranges::find(host.report().streams(), stream_id, &pb::HostReport::Stream::id);
+    return report != host.report().streams().end() &&
+           (report->state() == pb::STREAM_STATE_RESYNCING || report->state() == pb::STREAM_STATE_TRACKING);
+  });
+}
+
+// Returns false if the copy of the added part has not ended, and cannot be expected to end soon.
+Task<bool> wait_for_added_part(GroupContext& group, StreamId stream_id, std::string host) {
+  const auto is_attached = [](const auto& entry) { return entry.presence() == pb::SourceReport::PRESENCE_ATTACHED; };
+  while (is_resyncing_synchronously(group, stream_id)) {
+    if (!check_source_is_replicating(*group.store.get_spec(), "growing a volume") ||
+        !list_pending_hosts(group, {host}, is_attached).empty() ||
+        group.runtime.get_monotonic_time() - group.source_report_time > kHostTimeout)
+      co_return false;
+    co_await wait_for_signal(group.runtime, group.changed, kHostTimeout);
+  }
+  co_return true;
+}
+
 Status retire_volume(GroupContext& group, pb::GroupSpec& spec, VolumeLocation location) {
   // The newest point that has the volume, with any other hosts excluded. The host may be gone for good, so the stream
   // cannot be required to cover anything later.
@@ -237,10 +260,12 @@ Task<Result<Json>> grow_volume(GroupContext& group, AdminRequest request) {
   }
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
   std::string host;
+  StreamId stream_id = 0;
   const GroupStore::Change change = [&](GroupDraft& draft) -> Status {
     RETURN_IF_ERROR(check_source_is_serving(*draft.spec, "growing a volume"));
     ASSIGN_OR_RETURN(const VolumeLocation location, locate_volume(draft.spec.edit_value(), name));
     host = location.stream->host();
+    stream_id = location.stream->id();
     return append_size(group, *location.volume, size_bytes);
   };
   GroupDraft discarded_draft = group.store.create_draft();
@@ -253,8 +278,14 @@ Task<Result<Json>> grow_volume(GroupContext& group, AdminRequest request) {
       group, {host}, [&](const pb::SourceReport::Host& entry) { return entry.report().spec_revision() >= revision; });
   Json result{
       {"group", group.get_name()}, {"volume", name}, {"size_bytes", size_bytes}, {"unconfirmed_hosts", pending_hosts}};
-  if (!pending_hosts.empty())
+  if (!pending_hosts.empty()) {
     result["warnings"].push_back(fmt::format("host={} serves the old size until it reconnects", host));
+  } else if (!co_await wait_for_added_part(group, stream_id, host)) {
+    result["unconfirmed_hosts"].push_back(host);
+    result["warnings"].push_back(
+        fmt::format("host={} may serve the old size until its resync has ended, or until `group set-mode {} async`",
+                    host, group.get_name()));
+  }
   co_return result;
 }
 

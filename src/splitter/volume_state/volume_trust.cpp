@@ -262,9 +262,13 @@ bool VolumeTrust::is_repairable(const pb::OpenEpoch::Reply& reply) const {
 
 bool VolumeTrust::has_unreplicated_content(const pb::StreamSummary& summary) const {
   const Trust& trust = state_.trust();
+  // A failover also begins a range, which proves no resync.
+  const auto follows_resync = [&](const pb::CoverageRange& range) {
+    const Gsn first_gsn = from_proto(range.first().gsn());
+    return first_gsn > from_proto(trust.unreplicated_gsn()) && first_gsn < get_production_end_gsn(summary);
+  };
   return trust.has_unreplicated_range() &&
-         (!trust.has_unreplicated_gsn() || summary.ranges().empty() ||
-          from_proto(summary.ranges().rbegin()->first().gsn()) <= from_proto(trust.unreplicated_gsn()));
+         (!trust.has_unreplicated_gsn() || std::ranges::none_of(summary.ranges(), follows_resync));
 }
 
 ExtentSet VolumeTrust::get_repair_extents(ExtentSet marked_extents, const pb::StreamSummary& summary) const {

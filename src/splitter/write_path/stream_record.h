@@ -31,6 +31,8 @@ struct StreamVolume {
   ExtentSet unverified;  // To be compared by hash.
   std::vector<const ExtentSet*> resync_reads;
   ExtentSet mismatched;  // Found by the last `verify`, and not repaired yet.
+  // The size before a growth in a sync session. Clients keep it until a failover would have all of the added part.
+  std::optional<uint64_t> served_size_bytes;
   uint64_t buffered_bytes = 0;
   bool is_overflowing = false;                    // Its last write was dropped for lack of buffer space.
   std::optional<uint64_t> stored_record_version;  // Of the pb::GroupRecord that its state file is known to hold.

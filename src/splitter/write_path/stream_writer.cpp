@@ -94,6 +94,7 @@ void StreamWriter::set_mode(pb::Mode mode, uint32_t revision, uint32_t session_r
   set_paused(is_pause_requested_);
   begin_session_if_needed();
   host_.changed.notify_all();
+  publish_grown_sizes();
 }
 
 void StreamWriter::set_paused(bool is_paused) {
@@ -204,8 +205,14 @@ void StreamWriter::note_restored(pb::GapReason reason) {
     member->unverified = {};
   }
   resync_range_number_ = 0;
+  publish_grown_sizes();
   unprotected_time_ = MonotonicTime::max();
   coverage_.set_gap_reason(reason);
+}
+
+void StreamWriter::publish_grown_sizes() {
+  if (is_resync_pending() && !acknowledgements_->is_asynchronous()) return;
+  for (StreamVolume* member : members_) member->served_size_bytes.reset();
 }
 
 void StreamWriter::note_marked_blocks(pb::GapReason reason) {
@@ -357,6 +364,7 @@ void StreamWriter::handle_commit(uint64_t sequence) {
     acknowledgements_->note_commit(progress.session_number, progress.last_ticket);
   }
   committed_position_.sequence = sequence;
+  publish_grown_sizes();
   for (StreamVolume* member : recorded_members_) {
     member->volume.get_file().get_write_log().set_committed_position(committed_position_);
     if (!member->spilled.is_empty() && !batches_->has_compacted_batches()) member->spilled.clear();

@@ -142,6 +142,7 @@ class StreamWriter final : public GrantConsumer {
  private:
   bool may_open_range() const { return is_recording() && !is_paused() && !is_suspended_ && is_clean(); }
   void close_range(pb::GapReason reason);
+  void publish_grown_sizes();
   void note_marked_blocks(pb::GapReason reason);
   void release_unnumbered_writes(pb::GapReason reason);
   void begin_session_if_needed();

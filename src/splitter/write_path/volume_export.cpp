@@ -40,6 +40,11 @@ Task<> sync_remote_writes(LocalVolume& volume, uint64_t token) {
   std::ignore = co_await store_clients(volume);
 }
 
+uint64_t get_served_size(const LocalVolume& volume) {
+  return volume.membership == nullptr ? volume.get_size()
+                                      : volume.membership->served_size_bytes.value_or(volume.get_size());
+}
+
 enum class Admission : uint8_t { kWait, kStart, kDefer };
 
 class VolumeExport final : public BlockDevice {
@@ -49,7 +54,7 @@ class VolumeExport final : public BlockDevice {
         volume_(volume),
         file_(volume.get_file()),
         clients_(volume.get_clients()),
-        size_bytes_(volume.get_size()),
+        size_bytes_(get_served_size(volume)),
         restore_generation_(clients_.get_restore_generation()) {
     ++clients_.export_count;
   }
@@ -84,7 +89,7 @@ class VolumeExport final : public BlockDevice {
   uint64_t get_restore_generation() const override { return restore_generation_; }
   uint64_t get_group_id() const override { return volume_.get_state().group().id(); }
   // A client that has learned of a growth through another connection can use the added part.
-  uint64_t get_size() const override { return std::max(size_bytes_, volume_.get_size()); }
+  uint64_t get_size() const override { return std::max(size_bytes_, get_served_size(volume_)); }
 
   Task<Result<Buffer>> read(Extent extent) override {
     while (must_wait_for_check()) co_await host_.changed.wait();
