@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "simulation/disk_faults.h"
 #include "simulation/fault_choices.h"
+#include "simulation/source_etcd_scenarios.h"
 
 namespace tidemark::simulation {
 namespace {
@@ -230,6 +231,7 @@ const std::map<std::string, Task<> (*)(Simulation&)>& get_faults() {
       {"power_loss", cut_node_power},
       {"removed_disk", remove_production_disk},
       {"reset", reset_connections},
+      {"restored_source_etcd", restore_source_etcd},
       {"site_power_loss", cut_site_power},
       {"slow_disk", slow_disk},
       {"slow_link", slow_link},

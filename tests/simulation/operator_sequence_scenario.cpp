@@ -278,10 +278,12 @@ void configure_operator_sequence(Settings& settings, SeededRandom& random) {
   settings.active_duration = 15min;
   settings.mean_fault_interval = random.draw_choice<Duration>({2s, 6s});
   if (random.draw_boolean(0.6)) {
-    settings.faults =
-        draw_subset(random, {"appliances_down", "clean_stop", "delayed_call", "etcd_down", "etcd_error", "kill",
-                             "link_down", "message", "partition", "power_loss", "reset", "site_power_loss", "slow_disk",
-                             "suspend", "bit_flip", "clock", "disk_full", "lost_disk", "split_site"});
+    settings.faults = draw_subset(random, {"appliances_down",     "clean_stop", "delayed_call", "etcd_down",
+                                           "etcd_error",          "kill",       "link_down",    "message",
+                                           "partition",           "power_loss", "reset",        "site_power_loss",
+                                           "slow_disk",           "suspend",    "bit_flip",     "clock",
+                                           "disk_full",           "lost_disk",  "split_site",   "lost_etcd",
+                                           "restored_source_etcd"});
     // A full disk revokes the image that keeps a workflow's target offered.
     if (settings.retention < 24h || settings.journal_size_bytes < kGibibyte) settings.faults.erase("disk_full");
   }
