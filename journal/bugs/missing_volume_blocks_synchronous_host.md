@@ -15,23 +15,24 @@ A stream recorded only with all of its volumes, and a synchronous write waits fo
 The stream records without the volume if its summary proves that it has the volume's acknowledged writes: the last session has the present revision,
 and the newest image is consistent. It sends no watermark meanwhile, so it claims no point.
 
-The new epochs and state counters would get the volume refused as old when it returns. So the other volumes' states keep the stream's values from before, and
+The new epochs and state counters would get the volume refused as old when it returns. So a file in the data directory keeps the stream's values from before, and
 the volume is checked against those. An old copy of it fails them, as an old copy of a recorded volume fails the new ones.
 
 ## Rejected
 
 - Sending no state counter meanwhile needs no record, but an old copy of a recorded volume would pass.
+- Keeping those values in the other volumes' states was built first. The simulation then removed the last such volume from the group, and the absent one was refused.
 - Offering points: the absent volume may have a grown part that the stream lacks, and a later range would make its repair erase that part.
 
 ## What remains
 
 The writes still wait if the stream lacks that proof, as when the volume went missing during a resync or before the group became synchronous, and during
-`volume accept`. If every recorded volume is replaced or removed before the absent one returns, that one is refused, and `volume accept --keep recovery` loses nothing.
+`volume accept`. If the data directory is lost before the volume returns, it is refused, and `volume accept --keep recovery` loses nothing.
 
 ## Test
 
-`test_absent_volumes.py`, and the simulated faults `removed_disk` and `late_volume`.
+`test_absent_volumes.py`, and the simulated faults `removed_disk` and `late_volume`. Those also found that a `verify` which was waiting for the stream crashed on the absent volume.
 
 ## Cost
 
-One more store of the state files when the volume returns.
+A small file per stream that has had an absent volume.

@@ -428,9 +428,12 @@ void GroupMember::update_restore_intent(const pb::GroupSpec& spec) {
   restore_ = restore;
   restore_refusal_ = restore.id() == 0 ? "" : find_restore_refusal(restore);
   *record_.mutable_restored_volume_ids() = restore.volume_ids();
-  if (restore.id() != record_.restore_id()) record_.set_restore_id(restore_refusal_.empty() ? restore.id() : 0);
-  // A rollback that is still being prepared can be cancelled, and has then changed nothing.
   const bool is_failback = restore.kind() == pb::Restore::KIND_FAILBACK;
+  // The host has confirmed such a rollback earlier, although the state files that say so may not be open yet.
+  const bool is_confirmed = !is_failback && restore.phase() != pb::Restore::PHASE_PREPARE;
+  if (restore.id() != record_.restore_id())
+    record_.set_restore_id(is_confirmed || restore_refusal_.empty() ? restore.id() : 0);
+  // A rollback that is still being prepared can be cancelled, and has then changed nothing.
   if (record_.restore_id() == 0 || (!is_failback && restore.phase() == pb::Restore::PHASE_PREPARE)) return;
   for (StreamVolume* member : list_restored_volumes(restore)) {
     VolumeClients& clients = member->volume.get_clients();

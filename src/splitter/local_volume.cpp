@@ -136,7 +136,6 @@ Task<bool> LocalVolume::inspect_storage() {
     tasks_.spawn(store_state_in_background(*this));
   }
   if (is_being_accepted || !replacement_mutex_.try_acquire()) co_return false;
-  if (must_reopen) co_return true;
   if (file_.get_sync_failure()) {
     // A refusal would stop the stream's other volumes, so a removed device stays open until it returns.
     const bool has_returned = !file_.get_attributes().is_block_device || inspection.size_bytes.value_or(0) != 0;

@@ -105,7 +105,6 @@ class LocalVolume {
   RequestFailure request_failure;
   FlushPredictor flush_predictor;
   bool is_being_accepted = false;
-  bool must_reopen = false;  // Makes inspect_storage return true.
 
  private:
   Task<Status> load_state();

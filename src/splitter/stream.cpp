@@ -18,10 +18,6 @@ constexpr Duration kCleanPollInterval = 20ms;
 // A stream that dropped a record this recently is reported as tracking, not as resyncing.
 constexpr Duration kRecentDropPeriod = 1s;
 
-constexpr std::string_view kUnconfirmedStateCause =
-    "its state file is older than the recovery copy, and only that of another volume of its stream, which is not open, "
-    "can show that it was merely absent; it is checked again when that one returns";
-
 // Identifiers are never reused, so only a specification from before the removal has these.
 bool has_left(const LocalVolume& volume, StreamId stream_id, VolumeId volume_id) {
   return volume.get_state().stream_id() == stream_id && volume.get_state().volume_id() == volume_id;
@@ -62,12 +58,6 @@ void Stream::add_volume(LocalVolume& volume) {
   // A volume that a reload has added is not recorded before it has been checked.
   if (!is_blocked_) replace_epoch();
   missing_volumes_.erase(volume.get_name());
-  for (StreamVolume* other : writer_.list_volumes()) {
-    if (other->volume.get_trust().get_refusal_cause() == kUnconfirmedStateCause && !volume.is_refused() &&
-        volume.get_state().state_counter() > other->volume.get_state().state_counter()) {
-      other->volume.must_reopen = true;
-    }
-  }
   StreamVolume& member = writer_.add_volume(volume);
   const bool is_new = volume.get_state().state_counter() == 0;
   const pb::GapReason reason =
@@ -232,7 +222,7 @@ void Stream::open_epoch(uint64_t epoch) {
 }
 
 void Stream::retry_blocked_epoch() {
-  if (!is_blocked_ || !plan_recording()) return;
+  if (!is_blocked_ || !can_record()) return;
   is_blocked_ = false;
   epoch_tasks_.spawn(run_epoch());
 }
@@ -325,13 +315,12 @@ Task<Status> Stream::start_recording(pb::OpenEpoch::Reply reply, Duration round_
   const pb::StreamSummary& summary = reply.summary();
   group_.pipeline.advance_minimum_gsn(from_proto(summary.highest_gsn()), summary.term_id());
   if (summary.sync_sessions().empty()) writer_.get_acknowledgements()->release_until_first_session();
-  const AbsentVolumes previous_absences(writer_.list_volumes(), summary);
-  if (!previous_absences.has_current_state()) refuse_unconfirmed_states(summary);
+  CO_RETURN_IF_ERROR(co_await load_absent_volumes(summary));
   ScanSlots slots;
   std::vector<Task<Status>> checks;
   for (StreamVolume* member : writer_.list_volumes()) {
     checks.push_back(
-        check_against_recovery_site(host_, *member, slots, reply, previous_absences.get_expected_summary(member->id)));
+        check_against_recovery_site(host_, *member, slots, reply, absent_volumes_.get_expected_summary(member->id)));
   }
   CO_RETURN_IF_ERROR(co_await run_all(std::move(checks)));
   if (std::ranges::any_of(writer_.list_volumes(), [](const StreamVolume* member) {
@@ -340,10 +329,9 @@ Task<Status> Stream::start_recording(pb::OpenEpoch::Reply reply, Duration round_
     co_return co_await withdraw_points();
   }
   checked_reply_ = reply;
-  std::optional<AbsentVolumes> absent_volumes = plan_recording();
-  is_blocked_ = !absent_volumes;
+  is_blocked_ = !can_record();
   host_.changed.notify_all();
-  if (!absent_volumes) co_return Status();
+  if (is_blocked_) co_return Status();
   if (!find_recording_error().empty()) {
     TIDEMARK_PROBE("splitter_recording_without_volume");
     writer_.set_incomplete(summary.has_provisional() && !summary.provisional().has_ended());
@@ -354,7 +342,13 @@ Task<Status> Stream::start_recording(pb::OpenEpoch::Reply reply, Duration round_
     writer_.set_gap_reason(pb::GAP_REASON_FAILBACK);
   }
   for (StreamVolume* member : writer_.list_recorded_volumes()) adopt_history(*member, reply);
-  CO_RETURN_IF_ERROR(co_await store_epoch(std::move(*absent_volumes)));
+  CO_RETURN_IF_ERROR(co_await checkpointer_.advance_state_counter(summary.state_counter()));
+  if (writer_.is_incomplete()) {
+    // A volume that has returned counts as absent until its state and its write log are current.
+    writer_.log_sent_gsn(from_proto(summary.highest_gsn()));
+    CO_RETURN_IF_ERROR(
+        co_await run_in_scope(tasks_, store_absent_volumes(absent_volumes_.build_record(list_absent_volume_ids()))));
+  }
   group_.recorded_epoch = epoch_;
   spdlog::info("epoch_opened stream={:x} epoch={}", get_id(), epoch_);
   writer_.start_recording(epoch_, round_trip, from_proto(summary.highest_gsn()));
@@ -364,17 +358,18 @@ Task<Status> Stream::start_recording(pb::OpenEpoch::Reply reply, Duration round_
   co_return Status();
 }
 
-// Unlike that of VolumeTrust::check_epoch, this refusal is not stored.
-void Stream::refuse_unconfirmed_states(const pb::StreamSummary& summary) {
-  const auto is_missing = [](const StreamVolume* member) { return !member->volume.get_file().is_open(); };
-  if (session_revision_ == 0 || (!has_missing_volume() && std::ranges::none_of(writer_.list_volumes(), is_missing)))
-    return;
-  for (StreamVolume* member : writer_.list_volumes()) {
+// A stream of current volumes does not depend on the data directory.
+Task<Status> Stream::load_absent_volumes(pb::StreamSummary summary) {
+  const auto is_current = [&summary](const StreamVolume* member) {
     LocalVolume& volume = member->volume;
-    if (volume.is_refused() || !volume.get_trust().is_stale(summary, std::nullopt)) continue;
-    volume.get_trust().refuse(std::string(kUnconfirmedStateCause));
-    volume.log_refusal();
-  }
+    return !volume.is_refused() &&
+           !volume.get_trust().is_stale(summary, volume.get_file().get_write_log().get_sent_gsn());
+  };
+  absent_volumes_ = AbsentVolumes(summary);
+  if (!has_missing_volume() && std::ranges::all_of(writer_.list_volumes(), is_current)) co_return Status();
+  const Semaphore::Reservation lock = co_await absence_mutex_.acquire();
+  CO_ASSIGN_OR_RETURN(absent_volumes_, co_await AbsentVolumes::load(host_, get_id(), std::move(summary)));
+  co_return Status();
 }
 
 std::vector<VolumeId> Stream::list_absent_volume_ids() const {
@@ -393,28 +388,18 @@ bool Stream::may_record_incompletely() const {
          std::ranges::none_of(members, [](const StreamVolume* member) { return member->volume.is_being_accepted; });
 }
 
-std::optional<AbsentVolumes> Stream::plan_recording() const {
-  AbsentVolumes absent_volumes(writer_.list_volumes(), checked_reply_.summary());
-  if (find_recording_error().empty()) return absent_volumes;
+bool Stream::can_record() const {
+  if (find_recording_error().empty()) return true;
   const auto has_other_history = [this](const StreamVolume* member) {
     return !member->volume.is_refused() && member->volume.get_trust().find_history_change(checked_reply_);
   };
-  if (!may_record_incompletely() || std::ranges::any_of(writer_.list_volumes(), has_other_history) ||
-      !absent_volumes.try_add_volumes(list_absent_volume_ids(), session_revision_)) {
-    return std::nullopt;
-  }
-  return absent_volumes;
+  return may_record_incompletely() && std::ranges::none_of(writer_.list_volumes(), has_other_history) &&
+         absent_volumes_.has_acknowledged_writes(list_absent_volume_ids(), session_revision_);
 }
 
-// A volume that has returned counts as absent until its own state and write log are current.
-Task<Status> Stream::store_epoch(AbsentVolumes absent_volumes) {
-  const pb::StreamSummary& summary = checked_reply_.summary();
-  absent_volumes.update_states(writer_.list_recorded_volumes());
-  CO_RETURN_IF_ERROR(co_await checkpointer_.advance_state_counter(summary.state_counter()));
-  if (!absent_volumes.retain_volumes(list_absent_volume_ids())) co_return Status();
-  writer_.log_sent_gsn(from_proto(summary.highest_gsn()));
-  absent_volumes.update_states(writer_.list_recorded_volumes());
-  co_return co_await store_states(writer_.list_recorded_volumes());
+Task<Status> Stream::store_absent_volumes(pb::AbsenceRecord record) {
+  const Semaphore::Reservation lock = co_await absence_mutex_.acquire();
+  co_return co_await store_absence_record(host_, get_id(), record);
 }
 
 Task<Status> Stream::withdraw_points() {

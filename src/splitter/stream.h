@@ -75,12 +75,11 @@ class Stream {
   void stop_recording();
   Task<pb::OpenEpoch::Reply> call_open_epoch(uint64_t epoch);
   Task<Status> start_recording(pb::OpenEpoch::Reply reply, Duration round_trip);
-  void refuse_unconfirmed_states(const pb::StreamSummary& summary);
+  Task<Status> load_absent_volumes(pb::StreamSummary summary);
   std::vector<VolumeId> list_absent_volume_ids() const;
   bool may_record_incompletely() const;
-  // Returns the stream's absent volumes, if it can record now.
-  std::optional<AbsentVolumes> plan_recording() const;
-  Task<Status> store_epoch(AbsentVolumes absent_volumes);
+  bool can_record() const;
+  Task<Status> store_absent_volumes(pb::AbsenceRecord record);
   // Uses up the epoch.
   Task<Status> withdraw_points();
   void adopt_history(StreamVolume& member, const pb::OpenEpoch::Reply& reply);
@@ -99,6 +98,8 @@ class Stream {
   uint32_t session_revision_ = 0;  // 0 in asynchronous mode.
   std::vector<VolumeId> assigned_volume_ids_;
   pb::OpenEpoch::Reply checked_reply_;
+  AbsentVolumes absent_volumes_;
+  Semaphore absence_mutex_;
   Checkpointer checkpointer_;
   std::optional<Resynchronizer> resynchronizer_;
   TaskScope epoch_tasks_;

@@ -1,5 +1,7 @@
 """A synchronous stream acknowledges the writes to its other volumes while one is missing or refused."""
 
+import concurrent.futures
+import fcntl
 import os
 import shutil
 from pathlib import Path
@@ -8,7 +10,14 @@ import nbd
 import pytest
 
 from harness import connect_nbd, run_command, wait_until
-from harness.production_storage import read_export, read_image_volume, wait_for_export, wait_for_reason, write_export
+from harness.production_storage import (
+    MEBIBYTE,
+    read_export,
+    read_image_volume,
+    wait_for_export,
+    wait_for_reason,
+    write_export,
+)
 
 BLOCK_BYTES = 4096
 SUFFIXES = ["", ".tidemark"]
@@ -127,10 +136,10 @@ def test_volumes_that_were_missing_in_alternate_runs_resume_when_both_are_presen
     move_files(first, ".away", "")
     move_files(second, "", ".away")
     cluster.start_nodes("host0")
-    wait_until(lambda: "merely absent" in cluster.read_log("host0"), "the refusal")
+    write_volumes([first], 3)
     move_files(second, ".away", "", reversed(SUFFIXES))
     cluster.wait_for_group_status(health="ok")
-    write_volumes([first, second], 3)
+    write_volumes([first, second], 4)
     assert cluster.hash_new_point() == cluster.hash_production()
 
 
@@ -156,3 +165,48 @@ def test_volume_returns_after_a_change_to_asynchronous_mode(cluster):
     move_files(absent, ".away", "", reversed(SUFFIXES))
     cluster.wait_for_group_status(health="ok")
     assert cluster.hash_new_point() == cluster.hash_production()
+
+
+def test_missing_volume_resumes_after_the_removal_of_the_other(cluster):
+    absent, other = cluster.get_volumes()
+    cluster.stop_nodes("host0")
+    move_files(absent, "", ".away")
+    cluster.start_nodes("host0")
+    write_volumes([other], 2)
+    cluster.run_admin_command("volume", "remove", "group0", other["name"], yes=True)
+    wait_until(lambda: "volume_released" in cluster.read_log("host0"), "the release")
+    move_files(absent, ".away", "", reversed(SUFFIXES))
+    cluster.wait_for_group_status(health="ok")
+    write_volumes([absent], 3)
+
+
+def test_rollback_continues_when_its_volumes_appear_one_after_the_other(start_cluster):
+    cluster = start_cluster(hosts=2, volumes_per_host=2, appliances=1, volume_size="4MiB", rtt="2ms")
+    first, second = cluster.get_volumes(host="host0")
+    write_export(first["nbd_uri"], make_block(1))
+    write_export(cluster.get_volumes(host="host1")[0]["nbd_uri"], os.urandom(4 * MEBIBYTE))
+    point, hashes = cluster.create_bookmark()["point"], cluster.hash_production()
+    write_export(first["nbd_uri"], make_block(2))
+    write_export(cluster.get_volumes(host="host1")[0]["nbd_uri"], bytes(4 * MEBIBYTE))
+    cluster.create_bookmark()
+    # The slow link keeps host1 overwriting after host0 has finished.
+    cluster.set_link(bandwidth="200KB/s")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        rollback = executor.submit(cluster.run_admin_command, "rollback", "group0", at=point, yes=True)
+        wait_until(lambda: "restore_round_finished round=2" in cluster.read_log("host0"), "the overwrite", 30)
+        cluster.suspend_nodes("host1")
+        cluster.kill_nodes("host0")
+        with open(second["path"]) as second_file:
+            fcntl.flock(second_file, fcntl.LOCK_EX)
+            with open(first["path"]) as first_file:
+                fcntl.flock(first_file, fcntl.LOCK_EX)
+                cluster.start_nodes("host0")
+                wait_until(lambda: "group_session_error" in cluster.read_log("host0"), "the assignment", 30)
+            wait_until(
+                lambda: f"volume={second['name']} cannot" in str(cluster.get_group_status()["reasons"]), "the open"
+            )
+        cluster.set_link(bandwidth="1GB/s")
+        cluster.resume_nodes("host1")
+        rollback.result()
+    cluster.wait_for_group_status(health="ok")
+    assert cluster.hash_production() == hashes

@@ -42,7 +42,7 @@ class StreamVerifier {
 
   Task<Status> wait_until_comparable() {
     const MonotonicTime deadline = host_.runtime.get_monotonic_time() + kResyncTimeout;
-    while (!writer_.is_recording() || !writer_.is_clean() || writer_.is_suspended()) {
+    while (!writer_.is_recording() || writer_.is_incomplete() || !writer_.is_clean() || writer_.is_suspended()) {
       if (host_.runtime.get_monotonic_time() >= deadline || writer_.is_paused() || writer_.is_suspended()) {
         co_return make_error(ErrorCode::kFailedPrecondition,
                              "host={} has blocks that are not replicated yet; verify when the group is replicating",

@@ -1,35 +1,34 @@
 // Lets a synchronous stream record without its missing or refused volumes, and recognize them when they return.
 //
-// The epochs and state counters of that time make an absent volume's state look old. So the recorded volumes' states
-// keep the summary's values from before, and the absent one must reach those instead.
+// The epochs and state counters of that time make an absent volume's state look old. So a file in the data directory
+// keeps the summary's values from before, and that volume must reach those instead.
 #pragma once
 
-#include "splitter/write_path/stream_record.h"
+#include "splitter/host_context.h"
 
 namespace tidemark::splitter {
 
 class AbsentVolumes {
  public:
-  // Uses only the states of `members` that are current by `summary`.
-  AbsentVolumes(const std::vector<StreamVolume*>& members, pb::StreamSummary summary);
+  explicit AbsentVolumes(pb::StreamSummary summary = {}) : summary_(std::move(summary)) {}
+  // Ignores a file that is missing, corrupt, or from before the stream's last recording epoch. That can only refuse a
+  // volume.
+  static Task<Result<AbsentVolumes>> load(HostContext& host, StreamId stream_id, pb::StreamSummary summary);
 
-  // Otherwise nothing tells an absent volume's state from an old one.
-  bool has_current_state() const { return has_current_state_; }
   // Returns the summary for VolumeTrust::check_epoch.
   pb::StreamSummary get_expected_summary(VolumeId volume_id) const;
-
-  // Adds `volume_ids`, unless the stream's newest image may lack a write that one of them has acknowledged, or a state
-  // file has no room for them. `session_revision` is that of the group's present synchronous mode.
-  bool try_add_volumes(const std::vector<VolumeId>& volume_ids, uint32_t session_revision);
-  // Removes every other volume, and returns whether there was one.
-  bool retain_volumes(const std::vector<VolumeId>& volume_ids);
-  // Changes the states in memory.
-  void update_states(const std::vector<StreamVolume*>& members) const;
+  // Whether the stream's newest image has every write that `volume_ids` have acknowledged. `session_revision` is that
+  // of the group's present synchronous mode.
+  bool has_acknowledged_writes(const std::vector<VolumeId>& volume_ids, uint32_t session_revision) const;
+  // Returns the record of the summary's epoch, in which exactly `volume_ids` are absent.
+  pb::AbsenceRecord build_record(const std::vector<VolumeId>& volume_ids) const;
 
  private:
   pb::StreamSummary summary_;
-  std::map<VolumeId, pb::VolumeState::Absence> absences_;  // Without their volume_ids.
-  bool has_current_state_ = false;
+  pb::AbsenceRecord record_;
 };
+
+// The states of the stream's other volumes must be stored. Calls must not overlap.
+Task<Status> store_absence_record(HostContext& host, StreamId stream_id, const pb::AbsenceRecord& record);
 
 }  // namespace tidemark::splitter

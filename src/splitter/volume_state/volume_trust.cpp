@@ -125,12 +125,6 @@ void VolumeTrust::refuse_difference(std::string cause) {
   refuse(std::move(cause));
 }
 
-// The counter also advances while the link is down, so that of a replaced disk can be the higher one.
-bool VolumeTrust::has_current_counter(const pb::StreamSummary& summary) const {
-  return state_.committed_position().epoch() >= summary.state_epoch() &&
-         state_.state_counter() >= summary.state_counter();
-}
-
 bool VolumeTrust::is_stale(const pb::StreamSummary& summary, std::optional<Gsn> sent_gsn) const {
   return get_baseline() != TrustState::kNew && !detect_stale_state(summary, sent_gsn).empty();
 }
@@ -142,7 +136,8 @@ std::string VolumeTrust::detect_stale_state(const pb::StreamSummary& summary, st
     if (last_write_gsn <= replacement_gsn) return "";
     return fmt::format("it was restored to gsn={}, and the recovery site has gsn={}", replacement_gsn, last_write_gsn);
   }
-  if (!has_current_counter(summary)) {
+  // The counter also advances while the link is down, so that of a replaced disk can be the higher one.
+  if (state_.committed_position().epoch() < summary.state_epoch() || state_.state_counter() < summary.state_counter()) {
     return fmt::format("it has epoch={} and state_counter={}, and the recovery site has seen {} and {}",
                        state_.committed_position().epoch(), state_.state_counter(), summary.state_epoch(),
                        summary.state_counter());

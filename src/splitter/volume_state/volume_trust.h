@@ -67,8 +67,6 @@ class VolumeTrust {
   bool check_restore_generation(uint32_t restore_generation);
   // Refuses the volume if its state is older than the stream. `sent_gsn` is from the write log.
   void check_epoch(const pb::StreamSummary& summary, std::optional<Gsn> sent_gsn);
-  // Whether the state is that of the stream's last recording epoch, and has its counter.
-  bool has_current_counter(const pb::StreamSummary& summary) const;
   // Whether check_epoch would refuse the volume.
   bool is_stale(const pb::StreamSummary& summary, std::optional<Gsn> sent_gsn) const;
   // Returns why the stream's newest image may differ from the volume outside its marks, if it may.
