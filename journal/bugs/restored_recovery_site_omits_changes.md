@@ -34,6 +34,9 @@ The first fix adopted the source site's specification if its revision was higher
 skip the generations that the streams had seen, which left its revision below the source site's, so the hosts never learned of the failback.
 Both are removed. Inferring the lost failover from the streams' summaries would not give the sizes and volumes that were added since the snapshot.
 
+The first merge recorded what it had adopted as new changes. An independent model tester (`second_merge_keeps_stale_specification`) let an appliance
+with an older archive start first: its failover then counted as the operator's, and fenced production that had failed back. Adopted changes now keep their revisions.
+
 ## Tests
 
 `test_recovery_site_restore.py`, `SpecMergeTest`, and the simulation's fault `old_etcd`.

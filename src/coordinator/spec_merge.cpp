@@ -24,12 +24,16 @@ ServiceOrigin choose_origin(const pb::GroupSpec& own, const pb::GroupSpec& lost)
   return has_same_workflow ? ServiceOrigin::kOwn : ServiceOrigin::kLostWorkflow;
 }
 
-void merge_settings(pb::GroupSpec& spec, pb::GroupSettings lost, uint64_t common_revision) {
+uint64_t get_setting_revision(const pb::GroupSpec& spec, int field_number) {
   const auto& revisions = spec.history().setting_revisions();
+  return field_number < revisions.size() ? revisions[field_number] : 0;
+}
+
+void merge_settings(pb::GroupSpec& spec, pb::GroupSettings lost, uint64_t common_revision) {
   std::vector<const google::protobuf::FieldDescriptor*> fields;
   for (int index = 0; index < pb::GroupSettings::descriptor()->field_count(); ++index) {
     const google::protobuf::FieldDescriptor* field = pb::GroupSettings::descriptor()->field(index);
-    if (field->number() >= revisions.size() || revisions[field->number()] <= common_revision) fields.push_back(field);
+    if (get_setting_revision(spec, field->number()) <= common_revision) fields.push_back(field);
   }
   pb::GroupSettings::GetReflection()->SwapFields(spec.mutable_settings(), &lost, fields);
 }
@@ -135,6 +139,26 @@ void adopt_generation(pb::GroupSpec& spec, const pb::GroupSpec& lost) {
   for (pb::StreamSpec& stream : *spec.mutable_streams()) stream.clear_export_generation();
 }
 
+// A further lost specification may descend from `lost`. It must replace what was adopted from `lost`, and not the
+// changes since the loss, which therefore get the revision of the merge.
+void merge_change_revisions(SpecMerge& merge, const pb::GroupSpec& lost, uint64_t common_revision) {
+  const uint64_t merge_revision = merge.spec.revision() + 1;
+  pb::SpecHistory& history = *merge.spec.mutable_history();
+  auto& revisions = *history.mutable_setting_revisions();
+  revisions.Resize(std::max(revisions.size(), lost.history().setting_revisions_size()), 0);
+  for (int number = 0; number < revisions.size(); ++number)
+    revisions[number] = revisions[number] > common_revision ? merge_revision : get_setting_revision(lost, number);
+  if (merge.origin == ServiceOrigin::kLost) {
+    history.set_generation_revision(lost.history().generation_revision());
+  } else if (history.generation_revision() > common_revision) {
+    history.set_generation_revision(merge_revision);
+  }
+  for (pb::StreamSpec& stream : *merge.spec.mutable_streams()) {
+    if (find_stream(lost, stream.id()) == nullptr && stream.added_revision() > common_revision)
+      stream.set_added_revision(merge_revision);
+  }
+}
+
 }  // namespace
 
 bool has_failed_over_since_loss(const pb::GroupSpec& own, const pb::GroupSpec& lost) {
@@ -159,6 +183,7 @@ SpecMerge merge_specs(const pb::GroupSpec& own, const pb::GroupSpec& lost) {
   if (merge.origin == ServiceOrigin::kLostWorkflow || merge.origin == ServiceOrigin::kLost) adopt_workflow(spec, lost);
   if (merge.origin == ServiceOrigin::kLost) adopt_generation(spec, lost);
   merge_spec_versions(spec, lost);
+  merge_change_revisions(merge, lost, common_revision);
   return merge;
 }
 

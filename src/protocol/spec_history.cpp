@@ -41,11 +41,15 @@ void store_versions(pb::GroupSpec& spec, const std::vector<SpecVersion>& version
   spec.set_revision(versions.back().revision);
 }
 
-void record_setting_changes(pb::GroupSpec& spec, const pb::GroupSettings& previous) {
+void record_change_revisions(pb::GroupSpec& spec, const pb::GroupSpec& previous) {
+  if (spec.generation() != previous.generation()) spec.mutable_history()->set_generation_revision(spec.revision());
+  for (pb::StreamSpec& stream : *spec.mutable_streams()) {
+    if (find_stream(previous, stream.id()) == nullptr) stream.set_added_revision(spec.revision());
+  }
   auto& revisions = *spec.mutable_history()->mutable_setting_revisions();
   for (int index = 0; index < pb::GroupSettings::descriptor()->field_count(); ++index) {
     const google::protobuf::FieldDescriptor* field = pb::GroupSettings::descriptor()->field(index);
-    if (google::protobuf::util::MessageDifferencer().CompareWithFields(spec.settings(), previous, {field}, {field}))
+    if (google::protobuf::util::MessageDifferencer().CompareWithFields(spec.settings(), previous.settings(), {field}, {field}))
       continue;
     revisions.Resize(std::max(revisions.size(), field->number() + 1), 0);
     revisions.Set(field->number(), spec.revision());
@@ -88,15 +92,12 @@ void merge_spec_versions(pb::GroupSpec& spec, const pb::GroupSpec& other) {
 }
 
 void record_spec_change(pb::GroupSpec& spec, const pb::GroupSpec& previous, uint64_t writer_id) {
+  const bool is_merge = !google::protobuf::util::MessageDifferencer::Equals(spec.history(), previous.history());
   std::vector<SpecVersion> versions = list_versions(spec);
   add_version(versions, {writer_id, spec.revision() + 1});
   store_versions(spec, versions);
-  record_setting_changes(spec, previous.settings());
-  for (pb::StreamSpec& stream : *spec.mutable_streams()) {
-    if (find_stream(previous, stream.id()) == nullptr) stream.set_added_revision(spec.revision());
-  }
+  if (!is_merge) record_change_revisions(spec, previous);
   pb::SpecHistory& history = *spec.mutable_history();
-  if (spec.generation() != previous.generation()) history.set_generation_revision(spec.revision());
   if (spec.serving_site() != pb::SERVING_SITE_NONE) {
     history.clear_served_generation();
   } else if (history.served_generation() == 0) {

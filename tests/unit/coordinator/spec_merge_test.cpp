@@ -61,6 +61,29 @@ TEST_F(SpecMergeTest, HigherRevisionOfAnotherWriterIncludesNoLostChange) {
   EXPECT_GT(merged.revision(), own.revision());
 }
 
+TEST_F(SpecMergeTest, LaterLostVersionReplacesAnEarlierOneButNoChangeSinceTheLoss) {
+  const auto merge_and_commit = [](const pb::GroupSpec& own, const pb::GroupSpec& lost) {
+    return commit_edit(own, kRestoredWriter, [&](pb::GroupSpec& spec) { spec = merge_specs(own, lost).spec; });
+  };
+  const pb::GroupSpec earlier = commit_edit(commit_edit(backup_, kBackupWriter), kBackupWriter, [](pb::GroupSpec& spec) {
+    set_service(1, pb::SERVING_SITE_RECOVERY)(spec);
+    spec.mutable_settings()->set_retention_us(1);
+  });
+  const pb::GroupSpec later = commit_edit(earlier, kBackupWriter, [](pb::GroupSpec& spec) {
+    set_service(2, pb::SERVING_SITE_SOURCE)(spec);
+    add_stream(2, "second")(spec);
+    spec.mutable_settings()->set_retention_us(2);
+  });
+  const pb::GroupSpec own =
+      commit_edit(backup_, kRestoredWriter, [](pb::GroupSpec& spec) { spec.mutable_settings()->set_lag_limit_us(3); });
+  const pb::GroupSpec merged = merge_and_commit(merge_and_commit(own, earlier), later);
+  EXPECT_EQ(merged.serving_site(), pb::SERVING_SITE_SOURCE);
+  EXPECT_EQ(merged.generation(), 2);
+  EXPECT_FALSE(merged.streams(1).is_excluded());
+  EXPECT_EQ(merged.settings().retention_us(), 2);
+  EXPECT_EQ(merged.settings().lag_limit_us(), 3);
+}
+
 TEST_F(SpecMergeTest, EveryAncestorIsIncludedAfterManyWriters) {
   std::vector<pb::GroupSpec> specs(1);
   specs.front().set_revision(7);  // From a version without writers.
