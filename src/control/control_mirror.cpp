@@ -63,7 +63,18 @@ Task<Status> ControlMirror::commit(Transaction transaction) {
   if (const auto id = entries_.find(kStoreIdKey); id != entries_.end()) {
     transaction.conditions.push_back({get_guard_key(id->second.bytes), id->second.revision});
   }
+  const bool has_put =
+      std::ranges::any_of(transaction.writes, [](const auto& write) { return write.value.has_value(); });
+  const int64_t minimum_revision = revision_ + (has_put ? 1 : 0);
+  const uint64_t replacement_count = replacement_count_;
   const Result<int64_t> revision = co_await store_.commit(std::move(transaction));
+  // The conditions can hold in a restored etcd that the watch has not noticed yet.
+  if (revision && *revision < minimum_revision) {
+    CO_RETURN_IF_ERROR(co_await reload());
+    if (replacement_count_ != replacement_count) co_return Status();
+    co_return make_error(ErrorCode::kUnavailable, "etcd has committed at revision={}, which the mirror has passed",
+                         *revision);
+  }
   if (revision) co_return co_await wait_for_revision(*revision);
   if (revision.error().code == ErrorCode::kConflict) CO_RETURN_IF_ERROR(co_await synchronize());
   co_return std::unexpected(revision.error());

@@ -46,15 +46,37 @@ void DamageLog::add_damage(Damage damage) {
     }
   }
   if (!damage.unrepairable_reason.empty()) damages_.clear();
+  // It would otherwise be tried alone until it has caught up with the others.
+  std::optional<uint64_t> lowest_count;
+  for (const Damage& other : damages_) {
+    if (other.record) lowest_count = std::min(other.deferral_count, lowest_count.value_or(UINT64_MAX));
+  }
+  damage.deferral_count = lowest_count.value_or(0);
   damage.id = next_damage_id_++;
   damages_.push_back(std::move(damage));
 }
 
-std::optional<Damage> DamageLog::get_oldest_damage() const {
+std::optional<Damage> DamageLog::get_next_damage() const {
   const std::scoped_lock lock(mutex_);
   if (damages_.empty()) return std::nullopt;
-  return *std::ranges::min_element(
-      damages_, {}, [](const Damage& damage) { return damage.record ? damage.record->gsn : kMaximumGsn; });
+  return *std::ranges::min_element(damages_, {}, [](const Damage& damage) {
+    return damage.record ? std::pair(damage.deferral_count, damage.record->gsn) : std::pair(UINT64_MAX, kMaximumGsn);
+  });
+}
+
+void DamageLog::defer_damage(uint64_t damage_id) {
+  const std::scoped_lock lock(mutex_);
+  const auto deferred = std::ranges::find(damages_, damage_id, &Damage::id);
+  if (deferred != damages_.end()) ++deferred->deferral_count;
+}
+
+std::vector<IndexKey> DamageLog::list_damaged_records() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<IndexKey> records;
+  for (const Damage& damage : damages_) {
+    if (damage.record) records.push_back(*damage.record);
+  }
+  return records;
 }
 
 std::optional<Damage> DamageLog::find_damage(uint64_t damage_id) const {

@@ -29,6 +29,7 @@ struct Damage {
   std::optional<IndexKey> record;  // In a layer, or in `span` if that is set.
   uint32_t checksum = 0;           // Of the data of a record in a layer.
   std::string unrepairable_reason;
+  uint64_t deferral_count = 0;
 };
 
 // Thread-safe.
@@ -38,8 +39,11 @@ class DamageLog {
   // May read the segment's footer. `record` is the key of the damaged record, if its header is intact.
   void record_log_damage(const Segment& segment, uint64_t file_offset, std::optional<IndexKey> record);
   void record_unrepairable_damage(std::string reason);
-  // Records come first, in GSN order, so that the base of a delta is repaired before it.
-  std::optional<Damage> get_oldest_damage() const;
+  // Records come first. Among those that were deferred equally often, the base of a delta precedes it.
+  std::optional<Damage> get_next_damage() const;
+  // For a repair that waits for a peer, which may in turn need another of the damaged records.
+  void defer_damage(uint64_t damage_id);
+  std::vector<IndexKey> list_damaged_records() const;
   std::optional<Damage> find_damage(uint64_t damage_id) const;
   void remove_damage(uint64_t damage_id);
   // Removes the damage of segments in [first_segment_id, end_segment_id).

@@ -142,7 +142,7 @@ Status Migrator::remove_stores() {
   RETURN_IF_ERROR(state_.commit_layout(std::move(layout)));
   state_.wait_for_readers();
 
-  const std::optional<Damage> damage = state_.get_damage_log().get_oldest_damage();
+  const std::optional<Damage> damage = state_.get_damage_log().get_next_damage();
   if (damage && damage->unrepairable_reason == kLegacyDamageReason) state_.get_damage_log().remove_damage(damage->id);
   const Directory& directory = state_.get_directory();
   ASSIGN_OR_RETURN(const std::vector<std::string> names, directory.file_system.list_directory(directory.path));

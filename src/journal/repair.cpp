@@ -70,6 +70,12 @@ Result<pb::RepairReply> build_span_reply(const View& view, const pb::RepairReque
   return reply;
 }
 
+Result<pb::RepairReply> build_image_reply(const View& view, const pb::RepairRequest& request) {
+  pb::RepairReply reply;
+  RETURN_IF_ERROR(add_image(view, request, reply));
+  return reply;
+}
+
 Result<pb::RepairReply> build_record_reply(const View& view, const pb::RepairRequest& request) {
   const Gsn record_gsn = from_proto(request.record_gsn());
   if (!request.has_extent() || request.extent().length() > kMaximumRecordDataBytes ||
@@ -86,12 +92,17 @@ Result<pb::RepairReply> build_record_reply(const View& view, const pb::RepairReq
   return reply;
 }
 
-// Whether this copy may have the requested data once its own earlier damage is repaired. The order of the damages keeps
-// two copies from waiting for each other.
-bool has_preceding_damage(const DamageLog& damage_log, const pb::RepairRequest& request) {
-  const std::optional<Damage> damage = damage_log.get_oldest_damage();
-  const Gsn record_gsn = request.has_extent() ? from_proto(request.record_gsn()) : kMaximumGsn;
-  return damage_log.has_run_damage() || (damage && damage->record && damage->record->gsn < record_gsn);
+// Whether this copy may have the requested data once its own damage is repaired: that of the base of a delta, or of a
+// later record in the requested image. Damage of the requested record itself is final, so that two copies that both
+// lack a record do not wait for each other. `records` are those that were damaged at any time during the read.
+bool has_blocking_damage(const std::vector<IndexKey>& records, const pb::RepairRequest& request) {
+  if (!request.has_extent()) return !records.empty();
+  const Gsn record_gsn = from_proto(request.record_gsn());
+  const auto overlaps = [&](const IndexKey& key) {
+    return key.volume_id == request.volume_id() && key.get_extent().overlaps(from_proto(request.extent()));
+  };
+  return std::ranges::none_of(records, [&](const IndexKey& key) { return key.gsn == record_gsn && overlaps(key); }) &&
+         std::ranges::any_of(records, [&](const IndexKey& key) { return key.gsn < record_gsn || overlaps(key); });
 }
 
 // Gives a data record of the peer the encoding that this copy's index describes, and returns its offset in the segment.
@@ -235,7 +246,7 @@ Status apply_reply(JournalState& state, const TrimSettings& settings, const Dama
 }  // namespace
 
 std::optional<std::string> make_repair_request(const View& view, const TrimSettings& settings) {
-  const std::optional<Damage> damage = view.damage_log->get_oldest_damage();
+  const std::optional<Damage> damage = view.damage_log->get_next_damage();
   if (!damage) return std::nullopt;
   pb::RepairRequest request;
   request.set_damage_id(damage->id);
@@ -259,13 +270,23 @@ Result<Buffer> read_repair_data(const View& view, const std::string& encoded_req
   pb::RepairRequest request;
   RETURN_IF_ERROR(decode_message(to_bytes(encoded_request), "a repair request", request));
   RETURN_IF_ERROR(check_repairable(request));
+  std::vector<IndexKey> damaged_records = view.damage_log->list_damaged_records();
+  const auto is_blocked = [&](const Result<pb::RepairReply>& reply) {
+    if (!has_error_code(reply, ErrorCode::kCorruption)) return false;
+    std::ranges::copy(view.damage_log->list_damaged_records(), std::back_inserter(damaged_records));
+    return view.damage_log->has_run_damage() || has_blocking_damage(damaged_records, request);
+  };
+  const auto is_damaged = [](const Result<pb::RepairReply>& reply) {
+    return has_error_code(reply, ErrorCode::kCorruption) || has_error_code(reply, ErrorCode::kLostData);
+  };
   Result<pb::RepairReply> reply = is_current ? build_span_reply(view, request) : build_record_reply(view, request);
-  if (is_current && (has_error_code(reply, ErrorCode::kCorruption) || has_error_code(reply, ErrorCode::kLostData))) {
-    reply = build_record_reply(view, request);
+  if (is_current && is_damaged(reply)) {
+    // Below the floor, later records can have replaced parts of the record, which then fails its checksum.
+    const bool needs_image = request.has_extent() && from_proto(request.record_gsn()) <= view.layout->floor_gsn;
+    if (needs_image) reply = build_image_reply(view, request);
+    if (!needs_image || (is_damaged(reply) && !is_blocked(reply))) reply = build_record_reply(view, request);
   }
-  if (has_error_code(reply, ErrorCode::kCorruption) && has_preceding_damage(*view.damage_log, request)) {
-    return make_error(ErrorCode::kUnavailable, "this copy must first repair its own damage");
-  }
+  if (is_blocked(reply)) return make_error(ErrorCode::kUnavailable, "this copy must first repair its own damage");
   RETURN_IF_ERROR(reply);
   return encode_message(*reply);
 }
@@ -283,6 +304,12 @@ Status accept_record_loss(DamageLog& damage_log, const std::string& encoded_requ
   return {};
 }
 
+void defer_repair(DamageLog& damage_log, const std::string& encoded_request) {
+  pb::RepairRequest request;
+  if (decode_message(to_bytes(encoded_request), "a repair request", request))
+    damage_log.defer_damage(request.damage_id());
+}
+
 Status apply_repair(JournalState& state, const TrimSettings& settings, const std::string& encoded_request,
                     const Buffer& encoded_reply) {
   pb::RepairRequest request;
@@ -293,7 +320,13 @@ Status apply_repair(JournalState& state, const TrimSettings& settings, const std
   const std::optional<Damage> damage = state.get_damage_log().find_damage(request.damage_id());
   if (!damage) return {};  // Trimming or truncation has removed the damage.
 
-  RETURN_IF_ERROR(apply_reply(state, settings, *damage, reply));
+  const Status status = apply_reply(state, settings, *damage, reply);
+  const auto may_be_base = [&](const IndexKey& key) { return damage->record && key.gsn < damage->record->gsn; };
+  if ((has_error_code(status, ErrorCode::kCorruption) || has_error_code(status, ErrorCode::kFailedPrecondition)) &&
+      damage->span && std::ranges::any_of(state.get_damage_log().list_damaged_records(), may_be_base)) {
+    return make_error(ErrorCode::kUnavailable, "this copy must first repair an earlier record");
+  }
+  RETURN_IF_ERROR(status);
   state.get_damage_log().remove_damage(damage->id);
   return {};
 }

@@ -29,6 +29,7 @@ Result<Buffer> read_repair_data(const View& view, const std::string& encoded_req
 bool is_record_request(const std::string& encoded_request);
 // See StreamJournal.
 Status accept_record_loss(DamageLog& damage_log, const std::string& encoded_request);
+void defer_repair(DamageLog& damage_log, const std::string& encoded_request);
 // The caller excludes all other maintenance.
 Status apply_repair(JournalState& state, const TrimSettings& settings, const std::string& encoded_request,
                     const Buffer& encoded_reply);

@@ -228,6 +228,8 @@ class DiskJournal final : public StreamJournal {
     return journal::accept_record_loss(state_.get_damage_log(), request);
   }
 
+  void defer_repair(const std::string& request) override { journal::defer_repair(state_.get_damage_log(), request); }
+
   Status apply_repair(const std::string& request, const Buffer& data) override {
     return run_exclusively([&] { return journal::apply_repair(state_, settings_, request, data); });
   }

@@ -166,6 +166,8 @@ class StreamJournal {
   virtual Result<Buffer> read_repair_data(const std::string& request, bool is_current) = 0;
   Result<Buffer> read_repair_data(const std::string& request) { return read_repair_data(request, true); }
   virtual Status apply_repair(const std::string& request, const Buffer& data) = 0;
+  // Makes get_repair_request return the other damaged records first. It does no I/O.
+  virtual void defer_repair(const std::string& request) = 0;
 
   // While losses are accepted, corrupt data is marked as lost, so that it stops neither trimming nor read_batches nor
   // a snapshot. accept_record_loss applies to the record of one request. These three do no I/O.

@@ -49,7 +49,8 @@ void record_change_revisions(pb::GroupSpec& spec, const pb::GroupSpec& previous)
   auto& revisions = *spec.mutable_history()->mutable_setting_revisions();
   for (int index = 0; index < pb::GroupSettings::descriptor()->field_count(); ++index) {
     const google::protobuf::FieldDescriptor* field = pb::GroupSettings::descriptor()->field(index);
-    if (google::protobuf::util::MessageDifferencer().CompareWithFields(spec.settings(), previous.settings(), {field}, {field}))
+    if (google::protobuf::util::MessageDifferencer().CompareWithFields(spec.settings(), previous.settings(), {field},
+                                                                       {field}))
       continue;
     revisions.Resize(std::max(revisions.size(), field->number() + 1), 0);
     revisions.Set(field->number(), spec.revision());

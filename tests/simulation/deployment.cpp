@@ -191,9 +191,9 @@ std::string Deployment::format_last_results() const {
   return text;
 }
 
-UndoGuard Deployment::unmount_recovery_etcd() {
+UndoGuard Deployment::unmount_recovery_etcd(const std::optional<StoreSnapshot>& other_data) {
   sites_->unmounted_recovery_data = sites_->recovery_etcd.read_prefix("");
-  sites_->recovery_etcd.erase_data();
+  other_data ? sites_->recovery_etcd.restore_data(*other_data) : sites_->recovery_etcd.erase_data();
   return make_undo_guard(
       [this] { sites_->recovery_etcd.restore_data(std::exchange(sites_->unmounted_recovery_data, {}).value()); });
 }
@@ -215,7 +215,7 @@ pb::CoordinatorState Deployment::get_coordinator_state() const {
 
 Gsn Deployment::get_trim_point() const {
   const auto retentions = read_messages<pb::Retention>(read_recovery_data(kRetentionPrefix + settings_.group_name));
-  return retentions.empty() ? Gsn() : from_proto(retentions.front().trim_point());
+  return std::max(lost_trim_point_, retentions.empty() ? Gsn() : from_proto(retentions.front().trim_point()));
 }
 
 bool Deployment::is_protected(const std::string& volume_name, Gsn point) const {

@@ -73,8 +73,11 @@ class Deployment {
   // The last result of each operation, for the report of a liveness failure.
   std::string format_last_results() const;
 
-  // That etcd runs without its data until the guard is destroyed.
-  [[nodiscard]] UndoGuard unmount_recovery_etcd();
+  // That etcd runs with `other_data`, or without any, until the guard is destroyed.
+  [[nodiscard]] UndoGuard unmount_recovery_etcd(const std::optional<StoreSnapshot>& other_data = {});
+  StoreSnapshot read_recovery_data(const std::string& prefix) const;
+  // Keeps get_trim_point from going back when that etcd is restored.
+  void retain_trim_point() { lost_trim_point_ = get_trim_point(); }
   // These look into the recovery site's etcd. They keep faults within the fault model, and tell trimming from loss.
   pb::GroupSpec get_spec() const;
   pb::CoordinatorState get_coordinator_state() const;
@@ -96,7 +99,6 @@ class Deployment {
     std::deque<Node> nodes;
   };
 
-  StoreSnapshot read_recovery_data(const std::string& prefix) const;
   std::vector<VolumeLayout> list_host_volumes(const std::string& host) const;
   void add_host(const std::string& name);
   void add_appliance(Site site, size_t index);
@@ -107,6 +109,7 @@ class Deployment {
   const Settings& settings_;
   std::shared_ptr<Sites> sites_;
   std::map<std::string, std::string> last_results_;
+  Gsn lost_trim_point_;
 };
 
 // Whether a `group status` result reports a replicating group with all of its copies and without lag.

@@ -1,6 +1,8 @@
 #include "simulation/disk_faults.h"
 
 #include "base/log.h"
+#include "base/object_bytes.h"
+#include "protocol/batch.h"
 #include "simulation/fault_choices.h"
 #include "simulation/faults.h"
 #include "splitter/volume_state/state_file.h"
@@ -37,6 +39,34 @@ Task<> keep_flipped_bit(Deployment& deployment, UndoGuard flip) {
 
 void undo_damage_of_other_nodes(Simulation& simulation, const Node& node) {
   if (std::exchange(simulation.damaged_node, &node) != &node) simulation.latent_damage.cancel_all();
+}
+
+// Returns the offsets of the data of those records in a segment file whose GSN index has `parity`.
+std::vector<uint64_t> list_record_offsets(const FileContent& content, uint64_t parity) {
+  const Buffer bytes = Buffer::allocate(content.get_size());
+  content.read(0, bytes.get_span());
+  const std::string_view text = to_text(bytes.get_span());
+  const std::string_view magic = to_text(get_object_bytes(kBatchMagic));
+  std::vector<uint64_t> offsets;
+  for (size_t offset = text.find(magic); offset != std::string_view::npos; offset = text.find(magic, offset + 1)) {
+    BatchHeader header;
+    if (text.size() - offset < sizeof(header)) break;
+    std::memcpy(&header, text.data() + offset, sizeof(header));
+    if (header.total_bytes > text.size() - offset) continue;
+    const Result<Batch> batch = Batch::parse(bytes.get_slice(offset, header.total_bytes));
+    for (const Record& record : batch ? batch->list_records() : std::vector<Record>()) {
+      if (record.header.type == RecordType::kData && record.header.index % 2 == parity)
+        offsets.push_back(record.stored_bytes.data() - bytes.data());
+    }
+  }
+  return offsets;
+}
+
+void flip_latent_bit(Simulation& simulation, Node& node, const std::string& path, uint64_t offset) {
+  spdlog::info("simulation_bit_flip node={} path={} offset={}", node.get_name(), path, offset);
+  TIDEMARK_PROBE("simulation_bit_flipped");
+  UndoGuard flip = make_undo_guard(node.get_disk().flip_bit(path, offset, simulation.random.draw_below(8)));
+  simulation.latent_damage.spawn(keep_flipped_bit(simulation.deployment, std::move(flip)));
 }
 
 Task<> wait_for_repair(Simulation& simulation) {
@@ -199,11 +229,32 @@ Task<> flip_bits(Simulation& simulation) {
     }
     if (extents.empty()) continue;
     const Extent extent = simulation.random.draw_element(extents);
-    const uint64_t offset = extent.offset + simulation.random.draw_below(extent.length);
-    spdlog::info("simulation_bit_flip node={} path={} offset={}", node.get_name(), path, offset);
-    TIDEMARK_PROBE("simulation_bit_flipped");
-    UndoGuard flip = make_undo_guard(disk.flip_bit(path, offset, simulation.random.draw_below(8)));
-    simulation.latent_damage.spawn(keep_flipped_bit(simulation.deployment, std::move(flip)));
+    flip_latent_bit(simulation, node, path, extent.offset + simulation.random.draw_below(extent.length));
+  }
+  co_await wait_for_repair(simulation);
+}
+
+Task<> damage_two_appliances(Simulation& simulation) {
+  const auto reservation = co_await reserve_data_loss(simulation);
+  if (!reservation) co_return;
+  TIDEMARK_PROBE("simulation_two_appliances_damaged");
+  simulation.latent_damage.cancel_all();
+  simulation.damaged_node = nullptr;
+  const std::vector<Node*> nodes = simulation.deployment.list_appliances(Site::kRecovery);
+  const uint64_t first_index = simulation.random.draw_below(nodes.size());
+  for (const uint64_t parity : {0, 1}) {
+    Node& node = *nodes[(first_index + parity) % nodes.size()];
+    std::vector<std::pair<std::string, uint64_t>> locations;
+    for (const std::string& path : node.get_disk().list_files(Node::kDataDirectory)) {
+      if (!path.contains("/segment-")) continue;
+      for (const uint64_t offset : list_record_offsets(node.get_disk().get_content(path), parity))
+        locations.emplace_back(path, offset);
+    }
+    for (uint64_t count = simulation.random.draw_between(1, 8); count > 0 && !locations.empty(); --count) {
+      const auto location = locations.begin() + simulation.random.draw_below(locations.size());
+      flip_latent_bit(simulation, node, location->first, location->second);
+      locations.erase(location);
+    }
   }
   co_await wait_for_repair(simulation);
 }

@@ -16,6 +16,8 @@ Task<> remove_production_disk(Simulation& simulation);
 // A host starts without some of its volumes and their state files, which appear later.
 Task<> mount_volumes_late(Simulation& simulation);
 Task<> flip_bits(Simulation& simulation);
+// Corrupts the data of different records on each, so that only the two copies together are complete.
+Task<> damage_two_appliances(Simulation& simulation);
 Task<> lose_state_sector(Simulation& simulation);
 
 }  // namespace tidemark::simulation

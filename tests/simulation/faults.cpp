@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "simulation/disk_faults.h"
 #include "simulation/fault_choices.h"
+#include "simulation/old_etcd.h"
 #include "simulation/source_etcd_scenarios.h"
 
 namespace tidemark::simulation {
@@ -216,6 +217,7 @@ const std::map<std::string, Task<> (*)(Simulation&)>& get_faults() {
       {"delayed_call", delay_calls},
       {"disk_error", fail_disk_operations},
       {"disk_full", fill_disk},
+      {"double_damage", damage_two_appliances},
       {"empty_etcd", empty_recovery_etcd},
       {"etcd_down", stop_any_etcd},
       {"etcd_error", fail_etcd_requests},
@@ -227,6 +229,7 @@ const std::map<std::string, Task<> (*)(Simulation&)>& get_faults() {
       {"lost_etcd", lose_source_etcd},
       {"lost_marks", lose_state_sector},
       {"message", misdeliver_messages},
+      {"old_etcd", restore_old_etcd_briefly},
       {"partition", isolate_node},
       {"power_loss", cut_node_power},
       {"removed_disk", remove_production_disk},

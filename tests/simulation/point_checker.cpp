@@ -222,15 +222,14 @@ Task<Result<Image>> PointChecker::read_image(Json volumes) {
   co_return image;
 }
 
-// Returns kNotFound only for an image that a full disk may have revoked.
+// Returns kNotFound only for an image that a full disk may have revoked, or a restored etcd may have lost.
 Task<Result<Json>> PointChecker::find_image_volumes(std::string image_id) {
   CO_ASSIGN_OR_RETURN(const Json result, co_await deployment_.execute("image.list"));
   for (const Json& image : result.at("images")) {
     if (image.at("image") == image_id && !image.value("revoked", false)) co_return image.at("volumes");
   }
-  const bool may_be_revoked = settings_.faults.contains("disk_full");
-  co_return make_error(may_be_revoked ? ErrorCode::kNotFound : ErrorCode::kUnavailable, "image={} is not listed",
-                       image_id);
+  co_return make_error(may_lose_images(settings_) ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
+                       "image={} is not listed", image_id);
 }
 
 void PointChecker::check_image(Gsn point, const Image& content, const std::string& excluded_host) {

@@ -1,6 +1,7 @@
 #include "simulation/random_schedule.h"
 
 #include "simulation/faults.h"
+#include "simulation/old_etcd.h"
 #include "simulation/workflows.h"
 #include "source/source_keys.h"
 
@@ -65,7 +66,9 @@ Task<> run_workflows(Simulation& simulation, Duration deadline) {
     if (is_concurrent_workflow(name)) {
       concurrent_workflows.spawn(run_workflow(simulation, name));
     } else {
+      const std::optional<StoreSnapshot> snapshot = draw_etcd_snapshot(simulation);
       co_await run_workflow(simulation, name);
+      if (snapshot) co_await accept_old_etcd(simulation, *snapshot);
     }
   }
   co_await concurrent_workflows.wait_until_empty();

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "simulation/faults.h"
+#include "simulation/old_etcd.h"
 #include "simulation/workflows.h"
 
 namespace tidemark::simulation {
@@ -79,6 +80,7 @@ class FailoverRun {
   Task<> run() {
     simulation_.may_requests_fail = true;
     simulation_.may_requests_stall = true;
+    std::optional<StoreSnapshot> etcd_snapshot = draw_etcd_snapshot(simulation_);
     std::optional<OpenImage> target;
     if (random_.draw_boolean(0.2)) target = co_await open_restore_target(simulation_);
     const bool is_latest = !target;
@@ -92,7 +94,9 @@ class FailoverRun {
     }
     const Image base = co_await fail_over(std::move(target), is_planned);
     if (is_latest) old_history_.check_image(base, {required_tick, kNever}, "the failover image");
+    if (!etcd_snapshot) etcd_snapshot = draw_etcd_snapshot(simulation_);
     co_await simulation_.sleep_up_to(2s);
+    if (etcd_snapshot) co_await lose_failover(*etcd_snapshot);
     const bool serves_every_volume = excluded_host_.empty() && simulation_.list_groups().size() == 1;
     if (is_source_destroyed_ && serves_every_volume && random_.draw_boolean()) rebuild_source_site();
     disaster_.clear();
@@ -188,6 +192,18 @@ class FailoverRun {
     workload_->set_heavy(true);
     workload_->resume();
     co_return base;
+  }
+
+  // The clients continue with the same history, so they notice any write that is lost.
+  Task<> lose_failover(StoreSnapshot etcd_snapshot) {
+    co_await workload_->disconnect();
+    co_await accept_old_etcd(simulation_, std::move(etcd_snapshot));
+    Json arguments = Json::object();
+    if (!excluded_host_.empty()) arguments["exclude_hosts"] = {excluded_host_};
+    co_await deployment_.execute_until_success("failover", arguments);
+    co_await workload_->read_volumes();
+    workload_->resume();
+    TIDEMARK_PROBE("simulation_lost_failover_served");
   }
 
   Task<> repeat_failover() {

@@ -81,8 +81,8 @@ void configure_concurrent_commands(Settings& settings, SeededRandom& random) {
 
 void configure_storage_race(Settings& settings, SeededRandom& random) {
   configure_concentrated_faults(settings, random,
-                                {"bit_flip", "delayed_call", "disk_error", "disk_full", "kill", "lost_disk",
-                                 "partition", "power_loss", "site_power_loss", "slow_disk", "suspend"});
+                                {"bit_flip", "delayed_call", "disk_error", "disk_full", "double_damage", "kill",
+                                 "lost_disk", "partition", "power_loss", "site_power_loss", "slow_disk", "suspend"});
   settings.journal_size_bytes = random.draw_choice({kMebibyte, 100 * kGibibyte});
   settings.retention = random.draw_choice<Duration>({1s, 2s, 24h});
 }

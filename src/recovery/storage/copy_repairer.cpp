@@ -66,6 +66,7 @@ Task<Status> CopyRepairer::repair_damage(std::string request) {
     has_new_loss_ = true;
     co_return store_.get_files().get_journal().accept_record_loss(request);
   }
+  if (waiting_cause && store_.is_ready()) store_.get_files().get_journal().defer_repair(request);
   is_only_copy_ = is_conclusive && !has_other_data;
   const Error error{ErrorCode::kCorruption, "corrupt data is not repaired: " +
                                                 rebuild_cause.value_or(waiting_cause.value_or("no other copy has it"))};

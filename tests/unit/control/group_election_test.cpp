@@ -79,6 +79,17 @@ TEST_F(GroupElectionTest, MirrorOfAReplacedClusterCommitsNothingToItsSuccessor) 
   EXPECT_TRUE(world.scheduler.run_until_complete(mirror.commit({.writes = {{"current", "value"}}})));
 }
 
+TEST_F(GroupElectionTest, CommitToARestoredClusterFailsIfTheMirrorRefusesIt) {
+  ControlMirror& mirror = nodes.front().context.mirror;
+  const StoreSnapshot old_cluster = etcd.read_prefix("");
+  ASSERT_TRUE(world.scheduler.run_until_complete(mirror.commit({.writes = {{"current", "value"}}})));
+  mirror.set_store_check([](const StoreSnapshot&) -> Task<Status> {
+    co_return make_error(ErrorCode::kUnavailable, "the cluster is old");
+  });
+  etcd.restore_data(old_cluster);
+  EXPECT_FALSE(world.scheduler.run_until_complete(mirror.commit({.writes = {{"stale", "value"}}})));
+}
+
 TEST_F(GroupElectionTest, LeaderStopsIfAReplacedClusterHasAnotherRecordAtItsRevision) {
   Node* old_leader = list_leaders().front();
   const Transaction::Condition guard = old_leader->find_coordinator().value()->leadership.guard;

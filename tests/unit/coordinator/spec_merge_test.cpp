@@ -65,10 +65,11 @@ TEST_F(SpecMergeTest, LaterLostVersionReplacesAnEarlierOneButNoChangeSinceTheLos
   const auto merge_and_commit = [](const pb::GroupSpec& own, const pb::GroupSpec& lost) {
     return commit_edit(own, kRestoredWriter, [&](pb::GroupSpec& spec) { spec = merge_specs(own, lost).spec; });
   };
-  const pb::GroupSpec earlier = commit_edit(commit_edit(backup_, kBackupWriter), kBackupWriter, [](pb::GroupSpec& spec) {
-    set_service(1, pb::SERVING_SITE_RECOVERY)(spec);
-    spec.mutable_settings()->set_retention_us(1);
-  });
+  const pb::GroupSpec earlier =
+      commit_edit(commit_edit(backup_, kBackupWriter), kBackupWriter, [](pb::GroupSpec& spec) {
+        set_service(1, pb::SERVING_SITE_RECOVERY)(spec);
+        spec.mutable_settings()->set_retention_us(1);
+      });
   const pb::GroupSpec later = commit_edit(earlier, kBackupWriter, [](pb::GroupSpec& spec) {
     set_service(2, pb::SERVING_SITE_SOURCE)(spec);
     add_stream(2, "second")(spec);

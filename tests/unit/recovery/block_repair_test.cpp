@@ -55,6 +55,35 @@ TEST_P(BlockRepairTest, CopiesWithDifferentCorruptBlocksRepairEachOther) {
   expect_no_loss({"a", "b"});
 }
 
+// Each image of one of these records also needs the next one, which is corrupt in the other copy.
+TEST_P(BlockRepairTest, CopiesWithOverlappingCorruptRecordsRepairEachOther) {
+  constexpr uint64_t kOffset = kBlockCount * kBlockBytes;
+  constexpr uint64_t kFirstVersion = 1000;
+  std::string expected(3 * kBlockBytes, '\0');
+  for (uint64_t index = 0; index < 4; ++index) {
+    const Buffer block = make_block(kFirstVersion + index);
+    expected.replace(index * kBlockBytes / 2, kBlockBytes, to_text(block.get_span()));
+    BatchBuilder builder;
+    builder.add_write({{kTerm, ++last_index_}}, kVolumeId, kOffset + index * kBlockBytes / 2, block);
+    ASSERT_TRUE(run_task(append_batch(builder.build(
+        {.stream_id = kStreamId, .epoch = position_.epoch, .sequence = ++position_.sequence, .term = kTerm}))));
+  }
+  write_and_trim();
+  for (uint64_t index = 0; index < 4; ++index)
+    ASSERT_GT(corrupt_block(index % 2 == 0 ? "a" : "b", kFirstVersion + index), 0);
+  expect_no_loss({"a", "b"});
+  pb::HashExtents request;
+  request.set_volume_id(kVolumeId);
+  *request.mutable_at() = to_proto(kMaximumGsn);
+  *request.add_extents() = to_proto(Extent{kOffset, expected.size()});
+  request.set_block_bytes(expected.size());
+  request.set_from_every_copy(true);
+  const auto reply = run_task(call_primary(request));
+  ASSERT_TRUE(reply) << reply.error().message;
+  const ContentHash expected_hash = compute_content_hash(to_bytes(expected));
+  for (const auto& copy : reply->copies()) EXPECT_EQ(copy.hashes(), to_text(expected_hash));
+}
+
 TEST_P(BlockRepairTest, BlockThatIsCorruptInBothCopiesFailsAlone) {
   write_and_trim();
   for (const char* name : {"a", "b"}) ASSERT_GT(corrupt_block(name, 30), 0);

@@ -1,0 +1,18 @@
+// The fault "old_etcd": the recovery site's etcd is restored from a snapshot.
+#pragma once
+
+#include "simulation/simulation.h"
+
+namespace tidemark::simulation {
+
+// The appliances refuse the snapshot, and etcd then returns with its current data.
+Task<> restore_old_etcd_briefly(Simulation& simulation);
+
+// Returns a snapshot for accept_old_etcd in some calls, if the run has the fault.
+std::optional<StoreSnapshot> draw_etcd_snapshot(Simulation& simulation);
+
+// Restores `snapshot` for good, and follows docs/faults.md to accept it. Returns when the specification is recovered.
+// No workflow may be in progress.
+Task<> accept_old_etcd(Simulation& simulation, StoreSnapshot snapshot);
+
+}  // namespace tidemark::simulation
