@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/run_all.h"
 #include "protocol/group_spec.h"
+#include "protocol/host_problems.h"
 #include "protocol/sync_mode.h"
 #include "splitter/resync/foreign_writes.h"
 #include "splitter/volume_state/background_comparison.h"
@@ -31,10 +32,9 @@ std::string describe_missing_volume(const HostContext& host, const std::string& 
                        name);
   }
   return fmt::format("volume={} {}", name,
-                     volume->is_protected()
-                         ? "still belongs to another stream; if `group list` shows its earlier group, delete that"
-                         : "has left the group, whose specification is from before that; if this "
-                           "lasts while the link is up, run `tidemark volume remove` again");
+                     volume->is_protected() ? kForeignVolumeProblem
+                                            : "has left the group, whose specification is from before that; if this "
+                                              "lasts while the link is up, run `tidemark volume remove` again");
 }
 
 }  // namespace

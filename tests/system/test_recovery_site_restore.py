@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from harness import CommandError, connect_nbd, hash_volumes, parse_point, wait_until
+from harness.contract import expect_failure
 from harness.production_storage import MEBIBYTE, protect_volume
 from harness.restores import fail_back, hash_salvage
 
@@ -228,6 +229,28 @@ def test_failover_of_a_restored_site_fences_the_generations_that_it_has_lost(clu
     assert hash_salvage(cluster, salvage)["host0-vol0"] == production_hashes["host0-vol0"]
     assert hash_volumes(production) == production_hashes | served_hashes
     wait_until(lambda: cluster.hash_new_point() == production_hashes | served_hashes, "a point with both volumes", 60)
+
+
+def test_volume_that_has_moved_to_another_group_is_removed_before_the_failback(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=2, volume_size="1MiB")
+    saved_directories = save_directories(cluster, APPLIANCES + MEMBERS)
+    cluster.run_admin_command("volume", "remove", "group0", "host0-vol1", yes=True)
+    wait_until(lambda: cluster.run_admin_command("group", "create", "other", "host0:host0-vol1"), "the other group")
+    cluster.create_bookmark(group="other")
+    production_hashes = cluster.hash_production()
+    restore_site_without_link(cluster, saved_directories)
+    served_hashes = write_last_blocks(cluster.fail_over())
+    cluster.create_bookmark()
+    cluster.set_link(up=True)
+
+    def remove_volume(name):
+        return cluster.run_admin_command("volume", "remove", "group0", name, yes=True)
+
+    removal = wait_until(lambda: remove_volume("host0-vol1"), "the removal")
+    assert "is failed over" in expect_failure(1, remove_volume, "host0-vol0")
+    fail_back(cluster)
+    assert cluster.hash_production() == production_hashes | {"host0-vol0": served_hashes["host0-vol0"]}
+    assert cluster.hash_point(removal["removal_bookmark"]) == served_hashes
 
 
 def test_site_that_is_restored_to_a_failover_adopts_the_failback(cluster):

@@ -11,6 +11,7 @@
 #include "coordinator/workflows/host_progress.h"
 #include "coordinator/workflows/restore_steps.h"
 #include "protocol/group_spec.h"
+#include "protocol/host_problems.h"
 #include "protocol/repeated_field.h"
 #include "protocol/sync_mode.h"
 
@@ -169,6 +170,17 @@ Task<bool> capture_host_point(GroupContext& group, pb::StreamSpec stream) {
   co_return (co_await capture_point(group, other_hosts, kLastPointTimeout)).has_value();
 }
 
+// Whether the group is failed over, and the volume's host reports that it cannot take the volume back.
+bool prevents_failback(const GroupContext& group, const pb::GroupSpec& spec, const std::string& volume_name) {
+  if (spec.serving_site() != pb::SERVING_SITE_RECOVERY || spec.has_restore() || !group.source_report) return false;
+  const auto names_volume = [&](const pb::HostReport::Stream& stream) {
+    return stream.problem().starts_with(fmt::format("volume={} {}", volume_name, kForeignVolumeProblem));
+  };
+  return std::ranges::any_of(group.source_report->hosts(), [&](const pb::SourceReport::Host& host) {
+    return std::ranges::any_of(host.report().streams(), names_volume);
+  });
+}
+
 // The recovery site may have the only copy of a volume whose host offers no new point. Returns fields of the result.
 Json hold_removed_volume(GroupContext& group, GroupDraft& draft, const pb::StreamSpec& stream) {
   TIDEMARK_PROBE("coordinator_removed_volume_held");
@@ -296,7 +308,8 @@ Task<Result<Json>> remove_volume(GroupContext& group, AdminRequest request) {
   bool needs_hold = false;
   Json result = Json::object();
   const GroupStore::Change change = [&](GroupDraft& draft) -> Status {
-    RETURN_IF_ERROR(check_source_is_serving(*draft.spec, "removing a volume"));
+    if (!prevents_failback(group, *draft.spec, name))
+      RETURN_IF_ERROR(check_source_is_serving(*draft.spec, "removing a volume"));
     ASSIGN_OR_RETURN(const VolumeLocation location, locate_volume(draft.spec.edit_value(), name));
     stream = *location.stream;
     if (needs_hold) result = hold_removed_volume(group, draft, stream);
@@ -305,7 +318,8 @@ Task<Result<Json>> remove_volume(GroupContext& group, AdminRequest request) {
   };
   // The commit decides about an error, because this draft can be outdated.
   GroupDraft discarded_draft = group.store.create_draft();
-  needs_hold = !change(discarded_draft);
+  const bool is_failed_over = discarded_draft.spec->serving_site() != pb::SERVING_SITE_SOURCE;
+  needs_hold = !change(discarded_draft) || is_failed_over;
   if (!needs_hold && !stream.is_joining()) needs_hold = !co_await capture_host_point(group, stream);
   if (needs_hold && stream.id() != 0 && !stream.is_joining()) {
     const std::vector<StreamId> stream_ids{stream.id()};
@@ -313,6 +327,8 @@ Task<Result<Json>> remove_volume(GroupContext& group, AdminRequest request) {
   }
   CO_RETURN_IF_ERROR(co_await commit_volume_command(group, request, change));
   result.update({{"group", group.get_name()}, {"volume", name}});
+  if (is_failed_over)
+    result["warnings"].push_back("no failback returns this volume's writes; copy them from removal_bookmark");
   co_return result;
 }
 

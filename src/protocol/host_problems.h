@@ -1,0 +1,12 @@
+// The texts in HostReport.Stream.problem on which the recovery site acts. Each follows "volume=NAME ".
+#pragma once
+
+#include <string_view>
+
+namespace tidemark {
+
+inline constexpr std::string_view kForeignVolumeProblem =
+    "still belongs to another stream; if `group list` shows its earlier group, delete that, or else remove the volume "
+    "from this one";
+
+}  // namespace tidemark
