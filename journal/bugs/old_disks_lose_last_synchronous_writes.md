@@ -31,7 +31,8 @@ streams, and paces itself so that all appliances together stay within a fixed bu
 revisions since its last transaction, so a single busy appliance gets the whole budget. No stored format changes.
 
 If etcd takes over 1 s, writes continue without checkpoints, because replication must not depend on etcd. What remains therefore needs
-three faults within a second or two: no etcd, a power loss, and disks that lose synced writes.
+three faults together: no etcd, a power loss, and disks that lose synced writes. Then no surviving store knows of the write, so the only fix would be to
+stop every such write while etcd is down.
 
 ## Cost
 
@@ -45,8 +46,14 @@ latency. The load is 4,000 writes/s of 4 KiB, with a 40 ms round trip. A cell ha
 | Failed over, p50 in ms | 6, 8, 6 → 33, 27, 38 | 15, 16, 18 → 78, 65, 51 |
 | Failed over, one write in flight, p50 in ms | 0.3, 0.2, 0.3 → 7.7, 7.3, 7.0 | 0.8, 0.8, 0.9 → 15, 13, 11 |
 
-Every run kept the offered rate. Asynchronous replication does not wait. When etcd fails, the waiting writes pause once for 1 s.
+Every run kept the offered rate. Asynchronous replication does not wait. When etcd fails, the waiting writes pause once for 1 s per appliance.
+
+An independent model tester (`test_slow_etcd_follower_throttles_writes.py`) found two more costs. That pause was at first per stream, so a client
+that wrote to 8 streams in turn waited 8 s; the appliance's writer now decides it. And a follower that lags by 150 to 200 ms adds about 100 ms to each
+write of the appliances that use it. That remains: with a hedge delay below 250 ms, a busy machine would change members often, and each change fails
+the slow transactions in flight.
 
 ## Tests
 
-`test_unwitnessed_loss.py`, of which three cases fail without the fix. The scenario `stale_sync_tail` now also draws a power loss.
+`test_unwitnessed_loss.py`, of which three cases fail without the fix. One more shows what remains, and is expected to fail. The scenario `stale_sync_tail` now also draws a power loss.
+`checkpoint_writer_test.cpp` checks the bound on the rate, and the timeout.

@@ -69,13 +69,28 @@ def test_synchronous_failover_has_no_write_without_the_one_before_it(start_clust
     assert any("restarted from an old disk" in warning for warning in result.get("warnings", [])) == is_disk_old
 
 
-def test_image_that_has_lost_a_write_is_revoked(start_cluster):
+WITHOUT_ETCD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no store that survives knows of the write")
+
+
+@pytest.mark.parametrize("has_etcd", [True, pytest.param(False, marks=WITHOUT_ETCD)])
+def test_image_that_has_lost_a_write_is_revoked(start_cluster, has_etcd):
     cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB")
     nbd_uri = cluster.run_admin_command("image", "open", "group0", at="latest")["volumes"][0]["nbd_uri"]
-    write_block(nbd_uri, os.urandom(BLOCK_BYTES))
     cluster.kill_nodes("host0")
     directories = list_recovery_directories(cluster)
-    lose_writes_with_power(cluster, directories, lambda: write_block(nbd_uri, os.urandom(BLOCK_BYTES)))
+    etcd_names = cluster.get_node_names(site="recovery", role="etcd")
+    with connect_nbd(nbd_uri) as handle:
+        handle.pwrite(os.urandom(BLOCK_BYTES), 0)
+
+        def write_last_block():
+            handle.pread(BLOCK_BYTES, 0)  # Waits for a primary, whose election would need etcd.
+            if not has_etcd:
+                cluster.kill_nodes(*etcd_names)
+            handle.pwrite(os.urandom(BLOCK_BYTES), 0)
+
+        lose_writes_with_power(cluster, directories, write_last_block)
+        if not has_etcd:
+            cluster.start_nodes(*etcd_names)
     cluster.wait_for_group_status(site="recovery", failover_ready=True)
     with pytest.raises(nbd.Error):
         assert not read_block(nbd_uri), "the image serves an older block"

@@ -33,9 +33,18 @@ Task<Status> CheckpointWriter::write_checkpoint(TransactionBuilder builder) {
   co_return co_await request->completion.wait_for_value();
 }
 
+bool CheckpointWriter::is_late() const {
+  return was_last_commit_late_ ||
+         (first_attempt_time_ && context_.runtime.get_monotonic_time() - *first_attempt_time_ >= kCheckpointTimeout);
+}
+
 Task<> CheckpointWriter::commit_requests() {
   int64_t previous_revision = 0;
   while (true) {
+    if (requests_.empty()) {
+      first_attempt_time_.reset();
+      was_last_commit_late_ = false;
+    }
     while (requests_.empty()) co_await request_added_.wait();
     Transaction transaction;
     std::vector<Promise<Status>> completions;
@@ -50,7 +59,12 @@ Task<> CheckpointWriter::commit_requests() {
     Duration interval = 0us;
     if (!transaction.writes.empty()) {
       const Duration cost = compute_cost(transaction);
+      if (!first_attempt_time_) first_attempt_time_ = start_time;
       status = co_await context_.mirror.commit(std::move(transaction));
+      if (status) {
+        first_attempt_time_.reset();
+        was_last_commit_late_ = context_.runtime.get_monotonic_time() - start_time >= kCheckpointTimeout;
+      }
       // The revisions since this appliance's previous transaction count the appliances that share the budget now.
       const int64_t revision = context_.mirror.get_revision();
       const int64_t writer_count = std::min<int64_t>(revision - std::exchange(previous_revision, revision),

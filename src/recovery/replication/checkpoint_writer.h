@@ -5,10 +5,14 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "control/appliance_context.h"
 
 namespace tidemark {
+
+// How long an acknowledgement waits for its checkpoint.
+inline constexpr Duration kCheckpointTimeout = 1s;
 
 // Runtime thread only.
 class CheckpointWriter {
@@ -21,6 +25,8 @@ class CheckpointWriter {
   // Calls `builder` just before the next transaction is sent, unless this task is cancelled first. The transaction also
   // fails if another caller's condition does.
   Task<Status> write_checkpoint(TransactionBuilder builder);
+  // Whether the current transaction with its retries, or the last one, has taken kCheckpointTimeout.
+  bool is_late() const;
 
  private:
   struct Request {
@@ -32,6 +38,8 @@ class CheckpointWriter {
 
   ApplianceContext& context_;
   std::deque<std::weak_ptr<Request>> requests_;
+  std::optional<MonotonicTime> first_attempt_time_;  // Since the last commit.
+  bool was_last_commit_late_ = false;
   Signal request_added_;
   TaskScope tasks_;
 };

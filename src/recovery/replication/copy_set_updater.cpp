@@ -10,7 +10,6 @@ namespace {
 
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kCheckpointInterval = 1s;
-constexpr Duration kCheckpointTimeout = 1s;
 
 }  // namespace
 
@@ -155,25 +154,17 @@ Task<> CopySetUpdater::wait_for_checkpoint(std::function<bool(const pb::CopyProg
   const auto is_satisfied = [&] { return predicate(*context_.get_checkpoint()); };
   if (is_satisfied()) co_return;
   request_checkpoint();
-  if (co_await wait_until(context_.runtime, checkpoint_written_, kCheckpointTimeout,
-                          [&] { return is_checkpoint_late_ || is_satisfied(); }))
-    co_return;
-  TIDEMARK_PROBE("copy_checkpoint_late");
-  is_checkpoint_late_ = true;
-  checkpoint_written_.notify_all();
+  co_await wait_until(context_.runtime, checkpoint_written_, kCheckpointTimeout,
+                      [&] { return context_.resources.checkpoint_writer.is_late() || is_satisfied(); });
+  if (!is_satisfied()) TIDEMARK_PROBE("copy_checkpoint_late");
 }
 
 Task<> CopySetUpdater::write_requested_checkpoints() {
   while (true) {
     while (!is_checkpoint_requested_) co_await checkpoint_requested_.wait();
-    const MonotonicTime start_time = context_.get_time();
     const Status status = co_await context_.resources.checkpoint_writer.write_checkpoint(
         std::bind_front(&CopySetUpdater::add_checkpoint, this));
-    if (!status) {
-      is_checkpoint_requested_ = true;
-    } else if (context_.get_time() - start_time < kCheckpointTimeout) {
-      is_checkpoint_late_ = false;
-    }
+    if (!status) is_checkpoint_requested_ = true;
     checkpoint_written_.notify_all();
   }
 }

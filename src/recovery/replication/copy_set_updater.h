@@ -50,7 +50,6 @@ class CopySetUpdater {
   int64_t proposal_revision_ = 0;
   std::string problem_;
   bool is_checkpoint_requested_ = false;
-  bool is_checkpoint_late_ = false;
   Signal checkpoint_requested_;
   Signal checkpoint_written_;
   TaskScope tasks_;
