@@ -13,3 +13,10 @@ certificate of a file, so the record that the warning names revokes them all.
 **Tests.** `test_renewed_certificate_of_a_demoted_admin_is_revoked` and `test_remedy_for_a_removed_holder_revokes_its_renewal_too`.
 
 **Cost.** A certificate that was issued by hand to someone outside the inventory gets a warning from each `deployment generate`.
+
+## Found in the fix
+
+| Find | Cause | Fix |
+|---|---|---|
+| `generation_revokes_splitter_on_attacher_machine` | A hand-issued splitter with a client's name counted as that client. | A daemon and a client are never one holder. `test_generation_keeps_a_splitter_that_has_a_clients_name` |
+| `demotion_keeps_certificate_of_old_authority` | Only the old authority's key can revoke its certificates, and `generate` does not have it. | The output no longer claims that. Ending the replacement invalidates them, and the manual says so. |

@@ -16,6 +16,10 @@ Running the tests on a loaded machine showed two more mistakes:
   older kept point. It is now the last write's point.
 - A pause inside an overwrite started a new one, which then outranked the first as "the newest". Later phases are now marked, and go first.
 
+A second independent model tester broke the first version twice. `backlog_in_pieces_loses_point_before_overwrite`: the idle time after a piece's last write
+was not replayed, and a backlog that drains in small pieces not at all; the detector's clock now follows the labels. `idle_time_expires_point_before_overwrite`: the last write's point expired by the time of that write. It now expires by the time of the
+overwrite, and is at most a sixteenth of the retention older, so that trimming by age does not pass it first.
+
 **Tests.** `test_point_before_a_bulk_overwrite_during_a_link_cut_stays`, `test_point_before_a_bulk_overwrite_stays_after_a_change_of_the_coordinator` (it now
 idles before the overwrite, and failed so before the fix), `overwrite_detector_test.cpp` and `kept_points_test.cpp`.
 

@@ -20,10 +20,11 @@ Result<Record> read_record(const std::string& authority_directory, X509& certifi
   std::array<char, ub_common_name + 1> name{};
   X509_NAME_get_text_by_NID(X509_get_subject_name(&certificate), NID_commonName, name.data(), name.size());
   RETURN_IF_ERROR(validate_name("certificate", name.data()));
-  // A machine can have a splitter's and an attacher's certificate with one name.
+  // A machine's daemons and a client on it can have certificates with one name.
   const Result<PeerIdentity> identity = read_certificate_identity(certificate);
-  const bool is_splitter = identity && identity->role == Role::kSplitter;
-  const std::string holder = fmt::format("{}{}", name.data(), is_splitter ? "@splitter" : "");
+  std::string holder = name.data();
+  if (!identity || identity->role == Role::kSplitter || identity->role == Role::kAppliance)
+    holder += fmt::format("@{}", identity ? get_role_name(identity->role) : "etcd");
   Record record{.path =
                     get_certificate_paths(Path(authority_directory) / kIssuedDirectoryName, holder).certificate_path};
   if (is_existing_path(record.path)) {

@@ -1,5 +1,5 @@
-// The authority's record of what it has issued: issued/NAME.crt, or NAME@splitter.crt, has each certificate of that
-// holder, oldest first. So a revocation also reaches the certificates that a renewal has overwritten.
+// The authority's record of what it has issued: issued/NAME.crt, or a daemon's NAME@ROLE.crt, has each certificate of
+// that holder, oldest first. So a revocation also reaches the certificates that a renewal has overwritten.
 #pragma once
 
 #include <vector>

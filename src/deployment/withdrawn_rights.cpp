@@ -53,8 +53,10 @@ bool is_valid(X509& certificate, const std::string& authority) {
          X509_cmp_current_time(X509_get0_notAfter(&certificate)) > 0;
 }
 
-bool is_machine(const PeerIdentity& identity) {
-  return identity.role == Role::kAppliance || identity.role == Role::kSplitter;
+// A daemon and a client on its machine can have one name.
+bool is_same_holder(const PeerIdentity& current, const PeerIdentity& issued) {
+  const auto is_daemon = [](Role role) { return role == Role::kAppliance || role == Role::kSplitter; };
+  return current.role == issued.role || (!is_daemon(current.role) && !is_daemon(issued.role));
 }
 
 bool has_every_right(const PeerIdentity& current, const PeerIdentity& issued) {
@@ -78,8 +80,7 @@ Result<std::vector<std::string>> revoke_withdrawn_rights(const Inventory& invent
       const Result<PeerIdentity> issued = read_certificate_identity(*certificate);
       if (!issued || issued->role == Role::kAppliance || !is_valid(*certificate, authority)) continue;
       const auto current = identities.find(issued->name);
-      // A machine's name can also be that of a client on it, whose certificate was issued by hand.
-      if (current == identities.end() || (is_machine(current->second) && !is_machine(*issued))) {
+      if (current == identities.end() || !is_same_holder(current->second, *issued)) {
         warnings.emplace(
             issued->name,
             fmt::format("{} {} is not in the inventory, and has a valid certificate; unless it should keep "
@@ -87,10 +88,10 @@ Result<std::vector<std::string>> revoke_withdrawn_rights(const Inventory& invent
                         get_role_name(issued->role), issued->name, path.native(), authority_directory.native()));
       } else if (!has_every_right(current->second, *issued)) {
         withdrawn.push_back(std::move(certificate));
-        warnings.emplace(
-            issued->name,
-            fmt::format("the previous {} certificate of {} is revoked on each machine that is installed again",
-                        get_role_name(issued->role), issued->name));
+        warnings.emplace(issued->name,
+                         fmt::format("the previous {} certificate of {} is revoked on each machine that is installed "
+                                     "again; one of a previous authority stays valid until that is no longer trusted",
+                                     get_role_name(issued->role), issued->name));
       }
     }
   }

@@ -57,6 +57,13 @@ def test_revoking_an_attacher_leaves_the_splitter_of_its_name(deployment):
     assert not is_revoked(deployment.output_directory / "machines/db1/tls/db1.crt", authority_path)
 
 
+def test_generation_keeps_a_splitter_that_has_a_clients_name(deployment):
+    options = {"authority_dir": deployment.authority_directory, "output_dir": deployment.directory / "splitter"}
+    path = run_tidemark("certificate", "issue", "splitter", "alice", **options)["certificate"]
+    assert "splitter alice is not in the inventory" in generate_files(deployment.directory, INVENTORY)["warnings"][0]
+    assert not is_revoked(path, deployment.authority_directory / "authority.crt")
+
+
 def test_drain_warns_if_no_appliance_can_take_the_copies(start_cluster):
     cluster = start_cluster(hosts=1, **CLUSTER_OPTIONS)
     assert "groups=group0" in cluster.run_admin_command("appliance", "drain", "recovery0")["warnings"][0]
@@ -109,11 +116,12 @@ def test_unit_can_write_to_the_installed_data_directory(deployment):
     assert tomllib.loads(config_path.read_text())["data_directory"] in drop_in_path.read_text()
 
 
-def test_point_before_a_bulk_overwrite_during_a_link_cut_stays(start_cluster):
+@pytest.mark.parametrize("bandwidth", [None, "2MB/s"])
+def test_point_before_a_bulk_overwrite_during_a_link_cut_stays(start_cluster, bandwidth):
     cluster = start_cluster(hosts=1, journal_size="1MiB", **CLUSTER_OPTIONS)
     overwrite_volume(cluster)
     wait_for_labels(cluster, 8)
-    cluster.set_link(down=True)
+    cluster.set_link(down=True, bandwidth=bandwidth)
     time.sleep(1)
     write_small_blocks(cluster, [0])
     time.sleep(3)
@@ -124,7 +132,7 @@ def test_point_before_a_bulk_overwrite_during_a_link_cut_stays(start_cluster):
         overwrite_volume(cluster)
         wait_for_labels(cluster, 0.5)
     wait_until(lambda: cluster.get_group_status()["thinned_history"]["last_reduction_time"], "the limit")
-    wait_for_labels(cluster, 2)
+    wait_for_labels(cluster, 6)
     kept_points = [entry["first"] for entry in cluster.list_points()["ranges"] if entry.get("kept")]
     assert intact_hashes in [cluster.hash_point(point) for point in kept_points]
 

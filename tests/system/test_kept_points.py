@@ -1,6 +1,7 @@
 """Kept points go only by their schedule and their limits."""
 
 import os
+import time
 from datetime import datetime, timezone
 
 import pytest
@@ -111,6 +112,46 @@ def test_point_before_a_bulk_overwrite_stays_after_a_change_of_the_coordinator(s
     cluster.stop_nodes(cluster.get_group_status()["recovery_coordinator"])
     trim_past(cluster, last_point)
     assert cluster.hash_point(intact_time) == intact_hashes
+
+
+def test_point_before_a_bulk_overwrite_stays_when_a_busy_backlog_drains(start_cluster):
+    cluster = start_cluster(
+        hosts=1,
+        volumes_per_host=2,
+        volume_size="32MiB",
+        journal_size="16MiB",
+        splitter_buffer="256MiB",
+        rtt="2ms",
+        bandwidth="30MB/s",
+    )
+    cluster.run_admin_command("group", "update", "group0", thinned_size="90MiB", yes=True)
+    cluster.start_load(cluster.get_volumes()[1:], rate=100, write_size="32KiB", working_set="4MiB")
+    wait_for_labels(cluster, 10)
+    cluster.set_link(down=True)
+    time.sleep(10)
+    start_seconds = time.time()
+    overwrite_volume(cluster, 32 * MEBIBYTE)
+    cluster.set_link(up=True)
+    for _ in range(5):
+        overwrite_volume(cluster, 32 * MEBIBYTE)
+        cluster.create_bookmark()
+    wait_for_labels(cluster, 10)
+    offsets = [parse_time(entry["first_time"]) - start_seconds for entry in list_kept_points(cluster)]
+    assert any(-1.5 < offset <= 0.1 for offset in offsets), offsets
+
+
+def test_point_before_a_bulk_overwrite_expires_by_the_time_of_the_overwrite(small_cluster):
+    cluster = small_cluster
+    cluster.run_admin_command("group", "update", "group0", retention="40s", thinned_size="6MiB", yes=True)
+    overwrite_volume(cluster)
+    trim_past(cluster, cluster.create_bookmark()["point"])
+    intact_seconds = parse_time(wait_for_labels(cluster, 30)["time"])
+    intact_hashes = cluster.hash_production()
+    for _ in range(6):
+        overwrite_volume(cluster)
+        cluster.create_bookmark()
+    wait_until(lambda: parse_time(cluster.get_group_status()["latest_time"]) > intact_seconds + 18, "a later point")
+    assert intact_hashes in [cluster.hash_point(entry["first"]) for entry in list_kept_points(cluster)]
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="only a full merge measures what a newer layer supersedes")

@@ -11,6 +11,7 @@ namespace {
 constexpr size_t kMaximumCandidateCount = 4096;
 // A host whose coverage is this far behind the newest label is left out of new candidates.
 constexpr Duration kSilentHostLag = 5s;
+constexpr int kRecentRetentionDivisor = 16;
 constexpr Duration kLabelRetryDelay = 1s;
 
 Gsn get_gsn(const KeptPoint& kept) { return kept.point.gsn; }
@@ -53,7 +54,7 @@ void CandidatePoints::sample_point() {
     }
     points_.push_back(*std::move(newest));
   }
-  if (!points_.empty()) overwrites_.add_sample(points_.back(), backlog_start);
+  if (!points_.empty()) overwrites_.add_sample(points_.back(), find_earliest_recent_point(), backlog_start);
   overwrites_.forget_points_below(trim_gsn);
   points_.erase(points_.begin(), std::ranges::lower_bound(points_, trim_gsn, {}, get_gsn));
   if (points_.size() > kMaximumCandidateCount) {
@@ -62,6 +63,15 @@ void CandidatePoints::sample_point() {
   } else if (points_.size() < kMaximumCandidateCount / 4) {
     spacing_ = std::max<Duration>(spacing_ / 2, 1s);
   }
+}
+
+// A protected point that was much older than its overwrite could be trimmed by age before it.
+Point CandidatePoints::find_earliest_recent_point() const {
+  const Duration retention(group_.store.get_spec()->settings().retention_us());
+  const Duration start_time = group_.store.get_elapsed_time() - retention / kRecentRetentionDivisor;
+  const auto recent =
+      std::ranges::partition_point(points_, [&](const KeptPoint& kept) { return kept.elapsed_time < start_time; });
+  return recent == points_.begin() ? Point{} : std::prev(recent)->point;
 }
 
 Task<> CandidatePoints::fill_backlogs() {

@@ -31,6 +31,7 @@ class CandidatePoints {
   };
 
   std::optional<KeptPoint> find_newest_candidate() const;
+  Point find_earliest_recent_point() const;
   Task<> fill_backlogs();
   Task<Status> fill_backlog(Backlog backlog);
 

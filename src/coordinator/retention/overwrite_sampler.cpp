@@ -11,13 +11,15 @@ namespace {
 constexpr uint64_t kBulkOverwriteDivisor = 4;
 // From a backlog's arrival. What is left of it then counts as written on arrival.
 constexpr Duration kReplayTimeout = 2s;
+// A longer interval between samples is a silence, which the next label accounts for.
+constexpr Duration kMaximumReportInterval = 250ms;
 constexpr uint64_t kPageWriteCount = 10'000;
 
 }  // namespace
 
 OverwriteSampler::OverwriteSampler(GroupContext& group) : group_(group) { tasks_.spawn(process_samples()); }
 
-void OverwriteSampler::add_sample(const KeptPoint& latest, std::optional<Point> backlog_start) {
+void OverwriteSampler::add_sample(const KeptPoint& latest, Point earliest, std::optional<Point> backlog_start) {
   const auto spec = group_.store.get_spec();
   Sample sample{
       .elapsed_time = group_.store.get_elapsed_time(),
@@ -27,7 +29,8 @@ void OverwriteSampler::add_sample(const KeptPoint& latest, std::optional<Point> 
       .label_time = latest.point.time};
   const OfferedPoints& points = group_.copies.get_points();
   const std::optional<OfferedRange> range = points.find_range_at_or_before(latest.point.gsn, latest.excluded_hosts);
-  Point last_change = range && range->has_first_label ? range->first : latest.point;
+  Point last_change =
+      std::ranges::max(range && range->has_first_label ? range->first : latest.point, earliest, {}, &Point::gsn);
   for (const pb::StreamSpec& stream : spec->streams()) {
     const pb::StreamSummary* summary = points.find_summary(stream.id());
     if (summary == nullptr || stream.is_joining()) continue;
@@ -50,8 +53,20 @@ bool OverwriteSampler::is_replaying_below(Gsn target) const {
   });
 }
 
+void OverwriteSampler::advance_clock(WallTime label_time) {
+  if (label_time == label_time_) return;
+  const Duration step = std::max(label_time - std::exchange(label_time_, label_time), Duration::zero());
+  clock_ += std::max(step, std::exchange(unlabelled_duration_, Duration::zero()));
+}
+
 void OverwriteSampler::submit_sample(Sample sample) {
-  detector_.add_sample(sample.elapsed_time + replayed_time_, sample.latest, sample.total_bytes, sample.minimum_bytes);
+  const bool has_new_label = sample.label_time != label_time_;
+  advance_clock(sample.label_time);
+  if (has_new_label || sample.total_bytes != previous_sample_.total_bytes) {
+    if (!has_new_label)
+      unlabelled_duration_ += std::min(sample.elapsed_time - previous_sample_.elapsed_time, kMaximumReportInterval);
+    detector_.add_sample(clock_ + unlabelled_duration_, sample.latest, sample.total_bytes, sample.minimum_bytes);
+  }
   previous_sample_ = std::move(sample);
 }
 
@@ -71,10 +86,9 @@ Task<Status> OverwriteSampler::replay_backlog(Sample sample) {
   const HostSet& excluded_hosts = sample.latest.excluded_hosts;
   Sample replayed = previous_sample_;
   replayed.latest.excluded_hosts = excluded_hosts;
-  WallTime label_time = sample.backlog_start->time;
-  const auto advance_clock = [&](WallTime time) {
-    replayed_time_ += std::max(time - std::exchange(label_time, time), Duration::zero());
-    detector_.extend_idle_time(replayed.elapsed_time + replayed_time_, replayed.latest, replayed.total_bytes);
+  const auto replay_idle_time = [&](WallTime end_time) {
+    advance_clock(end_time);
+    detector_.extend_idle_time(clock_, replayed.latest, replayed.total_bytes);
   };
   for (Gsn after = sample.backlog_start->gsn; after < sample.latest.point.gsn;) {
     const std::optional<OfferedRange> range =
@@ -86,16 +100,16 @@ Task<Status> OverwriteSampler::replay_backlog(Sample sample) {
                                  std::min(range->last.gsn, sample.latest.point.gsn), kPageWriteCount, excluded_hosts));
     for (const pb::Write& write : page.writes) {
       const Point point = from_proto(write.point());
-      advance_clock(point.time);
+      replay_idle_time(point.time);
       replayed.latest.point = point;
       replayed.latest.elapsed_time = sample.elapsed_time;
       replayed.total_bytes = std::min(replayed.total_bytes + write.extent().length(), sample.total_bytes);
-      submit_sample(replayed);
+      detector_.add_sample(clock_, replayed.latest, replayed.total_bytes, sample.minimum_bytes);
       TIDEMARK_PROBE("coordinator_backlog_write_replayed");
     }
     after = page.last;
   }
-  advance_clock(sample.label_time);
+  replay_idle_time(sample.label_time);
   co_return Status();
 }
 

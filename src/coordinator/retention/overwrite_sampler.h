@@ -15,7 +15,8 @@ class OverwriteSampler {
 
   // `latest` is the newest offered point. If the points after `backlog_start` have arrived together, their writes are
   // first replayed at the times of their labels.
-  void add_sample(const KeptPoint& latest, std::optional<Point> backlog_start);
+  // A point with the same image stands in for `latest`, but none before `earliest`.
+  void add_sample(const KeptPoint& latest, Point earliest, std::optional<Point> backlog_start);
   // Whether a trim to `target` would remove writes that are about to be replayed. That lasts at most 2 s.
   bool is_replaying_below(Gsn target) const;
   std::vector<KeptPoint> list_points() const { return detector_.list_points(); }
@@ -31,6 +32,7 @@ class OverwriteSampler {
     WallTime label_time;  // Of the newest offered point, which has the same image as `latest`.
   };
 
+  void advance_clock(WallTime label_time);
   void submit_sample(Sample sample);
   Task<> process_samples();
   Task<Status> replay_backlog(Sample sample);
@@ -39,7 +41,11 @@ class OverwriteSampler {
   OverwriteDetector detector_;
   std::deque<Sample> pending_samples_;  // They wait for the replay of the first one's backlog.
   Sample previous_sample_;              // The last one that the detector has.
-  Duration replayed_time_{};            // The detector's clock is ahead of the elapsed time by this.
+  // The detector's clock follows the labels. While bytes arrive without a new point, as in a resync, it follows the
+  // elapsed time.
+  Duration clock_{};
+  Duration unlabelled_duration_{};
+  WallTime label_time_;
   Signal backlog_added_;
   TaskScope tasks_;
 };

@@ -152,7 +152,11 @@ void Thinner::drop_points(GroupDraft& draft) {
   std::vector<KeptPoint> points = list_kept_points(*draft.retention);
   const size_t previous_count = points.size();
   const std::optional<Point> expired = find_expired_point(points);
-  if (expired) std::erase_if(points, [&](const KeptPoint& kept) { return kept.point.gsn < expired->gsn; });
+  const Duration expiry_time = group_.store.get_elapsed_time() - Duration(draft.spec->settings().retention_us());
+  // The point before an overwrite was the current image until its elapsed_time.
+  std::erase_if(points, [&](const KeptPoint& kept) {
+    return expired && kept.point.gsn < expired->gsn && (kept.overwrite_bytes == 0 || kept.elapsed_time <= expiry_time);
+  });
   if (get_thinned_size_bytes(*draft.spec) == 0) points.clear();
   is_disk_short_ = false;
   if (!points.empty()) reduce_to_available_space(draft, points);
