@@ -11,8 +11,18 @@ namespace {
 constexpr size_t kMaximumCandidateCount = 4096;
 // A host whose coverage is this far behind the newest label is left out of new candidates.
 constexpr Duration kSilentHostLag = 5s;
+constexpr Duration kMinimumBacklogDuration = 400ms;
+constexpr Duration kMaximumStallDuration = 1500ms;
 constexpr int kRecentRetentionDivisor = 16;
 constexpr Duration kLabelRetryDelay = 1s;
+
+// Whether the overwrite detector would miss the rate of the writes between two consecutive points. A brief stall does
+// not count, because listing its writes would burden a site that is already overloaded.
+bool is_backlog(const KeptPoint& previous, const KeptPoint& next) {
+  const Duration distance = next.point.time - previous.point.time;
+  const Duration interval = next.elapsed_time.value_or(Duration()) - previous.elapsed_time.value_or(Duration());
+  return distance > std::clamp<Duration>(2 * interval, kMinimumBacklogDuration, kMaximumStallDuration);
+}
 
 Gsn get_gsn(const KeptPoint& kept) { return kept.point.gsn; }
 
@@ -43,10 +53,10 @@ void CandidatePoints::sample_point() {
   const Gsn trim_gsn = from_proto(group_.store.get_retention()->trim_point());
   std::optional<Point> backlog_start;
   if (std::optional<KeptPoint> newest = find_newest_candidate()) {
+    if (!points_.empty() && is_backlog(points_.back(), *newest)) backlog_start = points_.back().point;
     const auto get_interval = [&](const KeptPoint& kept) { return kept.point.time.time_since_epoch() / spacing_; };
     if (!points_.empty() && get_interval(*newest) > get_interval(points_.back()) + 1) {
-      backlog_start = points_.back().point;
-      backlogs_.push_back({*backlog_start, *newest});
+      backlogs_.push_back({points_.back().point, *newest});
       backlog_added_.notify_all();
     } else if (!points_.empty() && get_interval(points_.back()) == get_interval(*newest) &&
                points_.back().excluded_hosts == newest->excluded_hosts) {
