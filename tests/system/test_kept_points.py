@@ -119,7 +119,7 @@ def test_point_before_a_bulk_overwrite_stays_when_a_busy_backlog_drains(start_cl
         hosts=1,
         volumes_per_host=2,
         volume_size="32MiB",
-        journal_size="16MiB",
+        journal_size="128MiB",
         splitter_buffer="256MiB",
         rtt="2ms",
         bandwidth="30MB/s",
@@ -132,25 +132,27 @@ def test_point_before_a_bulk_overwrite_stays_when_a_busy_backlog_drains(start_cl
     start_seconds = time.time()
     overwrite_volume(cluster, 32 * MEBIBYTE)
     cluster.set_link(up=True)
-    for _ in range(5):
+    for _ in range(8):
         overwrite_volume(cluster, 32 * MEBIBYTE)
         cluster.create_bookmark()
     wait_for_labels(cluster, 10)
     offsets = [parse_time(entry["first_time"]) - start_seconds for entry in list_kept_points(cluster)]
+    assert cluster.get_group_status()["thinned_history"]["last_reduction_time"]
     assert any(-1.5 < offset <= 0.1 for offset in offsets), offsets
 
 
 def test_point_before_a_bulk_overwrite_expires_by_the_time_of_the_overwrite(small_cluster):
     cluster = small_cluster
-    cluster.run_admin_command("group", "update", "group0", retention="40s", thinned_size="6MiB", yes=True)
+    cluster.run_admin_command("group", "update", "group0", retention="60s", yes=True)
     overwrite_volume(cluster)
-    trim_past(cluster, cluster.create_bookmark()["point"])
-    intact_seconds = parse_time(wait_for_labels(cluster, 30)["time"])
+    wait_for_labels(cluster, 3)
+    write_small_blocks(cluster, [0])
+    intact_seconds = parse_time(wait_for_labels(cluster, 45)["time"])
     intact_hashes = cluster.hash_production()
     for _ in range(6):
         overwrite_volume(cluster)
-        cluster.create_bookmark()
-    wait_until(lambda: parse_time(cluster.get_group_status()["latest_time"]) > intact_seconds + 18, "a later point")
+        wait_for_labels(cluster, 0.5)
+    wait_until(lambda: parse_time(cluster.get_group_status()["latest_time"]) > intact_seconds + 30, "a later point")
     assert intact_hashes in [cluster.hash_point(entry["first"]) for entry in list_kept_points(cluster)]
 
 
