@@ -12,8 +12,14 @@ A device has no holes, so its added part must be compared, and a stream with unc
 
 ## Fix
 
-None was built. Zeroing the added part would destroy data that is already there. Copying it inside an open range, while clients still have the old
-size, needs a resync that does not close the range.
+None was built. These designs were worked through:
+
+| Design | Why not |
+|---|---|
+| Zero the added part | It destroys data that is already there. |
+| Copy it inside the open range | The specification gives every later point the new size, so those points would have only some of the part's bytes, which production never had. That trades a visible gap for inexact points. |
+| Close the range only when a client reads an uncopied block | A bookmark would differ from what a later read of production returns. |
+| Copy it first, and publish the size afterwards, as `volume add` does | It is right, but the journal must then hold records beyond a volume's size and keep them out of its images, and `volume grow` becomes a workflow that outlasts restarts. An asynchronous volume's new space would also be unusable until all of it is read. |
 
 ## Test
 

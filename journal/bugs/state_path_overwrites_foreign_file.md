@@ -22,3 +22,6 @@ unopened, and `--check` fails.
 ## Cost
 
 A state file that is destroyed entirely must be deleted by hand.
+
+A later tester read that `PATH.cached`, the probe of a volume's page cache, would likewise overwrite a file of that name. A file of another size is now left
+alone, and the volume then has no probe.

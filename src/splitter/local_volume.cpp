@@ -33,6 +33,14 @@ std::string find_path_change(FileSystem& file_system, const std::string& path, F
   return has_error_code(status, ErrorCode::kConflict) ? fmt::format("path={} was replaced", path) : "";
 }
 
+// Blocks. The probe of the page cache has the header of a volatile file and one byte, or is empty after a power loss.
+bool is_foreign_file(FileSystem& file_system, const std::string& probe_path) {
+  constexpr uint64_t kProbeBytes = 65;
+  const auto file = file_system.open_file(probe_path, OpenMode::kExisting);
+  const uint64_t size_bytes = file ? (*file)->get_size().value_or(0) : 0;
+  return size_bytes != 0 && size_bytes != kProbeBytes;
+}
+
 struct Inspection {
   std::string path_change;
   bool is_replaced = false;
@@ -210,7 +218,14 @@ Task<bool> LocalVolume::probe_page_cache() {
   const auto get_directory = [](const std::string& path) { return std::filesystem::path(path).parent_path(); };
   if (get_directory(config_.path) == get_directory(config_.state_path)) co_return surviving_memory_.has_page_cache;
   if (!file_.is_open() || file_.get_attributes().is_block_device) co_return true;
-  cache_probe_ = co_await open_log_file(runtime_, config_.path + ".cached", sizeof(bool));
+  const std::string probe_path = config_.path + ".cached";
+  if (co_await run_job(file_.get_jobs(), [file_system = &runtime_.get_file_system(), probe_path] {
+        return is_foreign_file(*file_system, probe_path);
+      })) {
+    spdlog::warn("cache_probe_unavailable volume={}: path={} is another program's file", get_name(), probe_path);
+    co_return true;
+  }
+  cache_probe_ = co_await open_log_file(runtime_, probe_path, sizeof(bool));
   if (!cache_probe_) co_return true;
   co_return co_await run_job(file_.get_jobs(), [probe = cache_probe_] {
     std::array<uint8_t, 1> content{};

@@ -160,9 +160,14 @@ Task<> remove_production_disk(Simulation& simulation) {
   Node& host = simulation.deployment.get_node(layout.host);
   simulation.may_requests_fail = simulation.may_requests_stall = true;
   spdlog::info("simulation_disk_removed volume={}", layout.name);
+  // The model knows only a power loss as a cause of lost writes, so a failed sync must not outlast the volume's
+  // opening. A failback that finds no file discards its deferred writes, whose clients the removal has invalidated.
+  const bool may_lose_writes = host.requires_reboot() || (simulation.settings.defers_writes &&
+                                                          simulation.settings.workflows.contains("failover"));
+  if (may_lose_writes) host.crash(CrashKind::kPowerLoss).reset();
+  if (simulation.settings.faults.contains("disk_error")) simulation.deployment.write_back_production(layout);
   host.get_disk().detach_file(Deployment::get_volume_path(layout), /*is_unmounted=*/false);
   co_await wait_for_fault_duration(simulation);
-  // The model knows only a power loss as a cause of lost unflushed writes.
   if (simulation.random.draw_boolean(0.3)) host.crash(CrashKind::kPowerLoss).reset();
   spdlog::info("simulation_disk_returned volume={}", layout.name);
   host.get_disk().reattach_files();

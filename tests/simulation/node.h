@@ -51,6 +51,7 @@ class Node {
 
   // Makes the next end of the daemon a power loss.
   void require_reboot() { requires_reboot_ = true; }
+  bool requires_reboot() const { return requires_reboot_; }
 
   // Starts the daemon unless it runs or an outage is in progress.
   void start();

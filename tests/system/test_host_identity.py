@@ -194,3 +194,19 @@ def test_silent_host_takes_its_group_back_from_an_outdated_clone(small_cluster, 
         wait_for_duplicate_reason(small_cluster)
         write_block(production_uri)
         assert small_cluster.hash_new_point() == small_cluster.hash_production()
+
+
+# Not strict: the write can precede the refusal's arrival at the host.
+@pytest.mark.xfail(strict=False, raises=nbd.Error, reason="such a clone looks like the host after a power loss")
+def test_current_clone_does_not_replace_a_silent_host(small_cluster, scratch_directory):
+    small_cluster.create_bookmark()
+    config_path, clone_uri = clone_host(small_cluster, scratch_directory / "clone")
+    small_cluster.suspend_nodes("host0")
+    try:
+        with run_splitter(config_path, clone_uri):
+            small_cluster.create_bookmark()
+            small_cluster.resume_nodes("host0")
+            wait_for_duplicate_reason(small_cluster)
+            write_block(small_cluster.get_volumes()[0]["nbd_uri"])
+    finally:
+        small_cluster.resume_nodes("host0")

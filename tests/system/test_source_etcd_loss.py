@@ -251,13 +251,14 @@ def test_base_revision_of_a_replaced_etcd_is_refused(start_cluster):
 def test_appliance_with_an_old_directory_does_not_delete_a_recreated_group(start_cluster):
     cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB", rtt="2ms")
     cluster.suspend_nodes("source0")
+    time.sleep(2)  # Its pending polls of the directory must not return the deletion.
     wait_until(lambda: cluster.run_admin_command("group", "delete", "group0", yes=True), "the deletion")
     wait_until(lambda: cluster.run_admin_command("group", "create", "group0", "host0"), "the new group")
     cluster.create_bookmark()
     cluster.kill_nodes("link")
-    election_count = cluster.read_log("source1").count("group=group0")
+    election_count = cluster.read_log("source1").count("coordinator_started")
     replace_etcd(cluster)
-    wait_until(lambda: cluster.read_log("source1").count("group=group0") > election_count, "the placeholder")
+    wait_until(lambda: cluster.read_log("source1").count("coordinator_started") > election_count, "the placeholder")
     cluster.resume_nodes("source0")
     time.sleep(8)  # source0 loads the new etcd, and must then do nothing.
     cluster.start_nodes("link")

@@ -313,3 +313,10 @@ def test_open_writer_of_a_busy_volume_is_reported(storage, small_cluster, is_dev
 
         wait_until(write_and_check_reasons, "the reason", 30)
     assert "foreign_writer_detected volume=host0-vol0" not in small_cluster.read_log("host0")
+
+
+def test_file_with_the_name_of_the_cache_probe_is_not_overwritten(storage, small_cluster):
+    other_path = storage.directory / "disk.cached"
+    other_path.write_bytes(DATA)
+    write_export(protect_volume(small_cluster, "data", storage.create_file("disk"), has_separate_state=True), DATA)
+    assert other_path.read_bytes() == DATA
