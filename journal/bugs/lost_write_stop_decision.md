@@ -35,7 +35,7 @@ fenced when the link returns, and the failback saves their writes.
 
 A synchronous `rollback --volume` is not aborted after the vote. A failover before the recovery site has learned of the abort would undo
 that rollback, and with it the later writes to those volumes. Only the named volumes stay closed, as they do during the overwrite that
-begins one round trip later.
+begins one round trip later. A test in `test_write_stop.py` shows it, and is expected to fail.
 
 ## Tests
 
