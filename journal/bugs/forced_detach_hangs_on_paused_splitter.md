@@ -16,11 +16,13 @@ The driver's disconnection needs a lock that a blocked send holds. The splitter 
 The supervisor keeps a copy of the socket, also in systemd's descriptor store, and shuts it down first. Afterwards it connects
 once with the device's attachment and detaches. The splitter records attachments separately.
 
-A device whose supervisor was stopped, and not restarted, has no copy until its next reconnection.
+A device whose supervisor was stopped, and not restarted, has no copy until its next reconnection. Every other way to end the
+driver's send needs the same lock, and a send timeout would break connections under ordinary backpressure. So a forced detach then
+returns an error that names the remedy, once no detach has ended for 45 s, and completes when the splitter continues or ends.
 
 ## Test
 
-`test_device_guards.py`.
+`test_device_guards.py`; `supervisor_test.cpp`: `ForcedDetachReturnsWhileTheDriverIsBlockedAndCompletesLater`.
 
 ## Cost
 

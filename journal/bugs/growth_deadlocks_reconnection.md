@@ -13,9 +13,22 @@ The driver waits for pending requests while it holds the netlink lock, without w
 
 ## Fix
 
-The supervisor resizes only if the size differs, and reads and writes each are idle or have just completed a request. That leaves
-a window: a request must stall within milliseconds of the check, and the splitter end before it completes. A proxy between the
-kernel and the splitter during the resize would only move that window to the supervisor's own end, so it was not built.
+The supervisor resizes only if the size differs, and reads and writes each are idle or have just completed a request. It samples them
+only after a new socket's waiting requests have started, and does not queue the resize behind another command, which could delay it
+without a limit.
+
+## Why a window stays open
+
+A request must stall within milliseconds of the check, and the splitter end before it completes. Only the kernel can close that:
+
+1. Netlink is the only way to resize such a device; the driver refuses `NBD_SET_SIZE`.
+2. Any user can submit a request between a check and the driver's freeze of the queue. Writes to the queue's sysfs attributes freeze
+   it too, but only until they return. `FIFREEZE` holds back neither reads nor raw users.
+3. That request completes only by a reply on its socket, or after a new socket, which needs the lock. So the end of whichever process
+   has read it is a deadlock.
+
+A proxy during the resize would move the window from the splitter's end to the supervisor's, and pause I/O twice for each growth. A
+request timeout would end the deadlock, but by failing the device, also when the request is merely slow. Neither was built.
 
 ## Test
 

@@ -3,7 +3,9 @@
 #include <linux/nbd.h>
 #include <netlink/genl/ctrl.h>
 #include <netlink/genl/genl.h>
+#include <sys/file.h>
 
+#include <atomic>
 #include <charconv>
 #include <fstream>
 #include <sstream>
@@ -27,7 +29,11 @@ constexpr std::chrono::milliseconds kResendInterval = 2s;
 // udev opens a device briefly after each change.
 constexpr Duration kCloseTimeout = 5s;
 constexpr Duration kClosePollInterval = 10ms;
+constexpr Duration kProbeTimeout = 20s;
 constexpr Duration kProgressTimeout = 200ms;
+
+// The kernel executes one command at a time.
+std::atomic<int> pending_command_count = 0;
 
 // packaging/udev creates both words as links in /dev.
 std::string format_identity(const DeviceIdentity& identity) {
@@ -86,7 +92,10 @@ Result<uint32_t> send_command(int family, uint8_t command, std::string_view oper
   TIDEMARK_CHECK(message != nullptr, "cannot allocate a netlink message");
   genlmsg_put(message, NL_AUTO_PORT, NL_AUTO_SEQ, family, 0, 0, command, NBD_GENL_VERSION);
   writer(message);
-  RETURN_IF_ERROR(check_netlink_result(nl_send_sync(socket.get(), message), operation));
+  ++pending_command_count;
+  const int result = nl_send_sync(socket.get(), message);
+  --pending_command_count;
+  RETURN_IF_ERROR(check_netlink_result(result, operation));
   return indexes.empty() ? 0 : indexes.front();
 }
 
@@ -116,6 +125,8 @@ bool wait_for_request_progress(const KernelDevice& device) {
   constexpr std::array<size_t, 2> kCompletionFields = {0, 4};  // Of Documentation/block/stat.rst.
   const auto initial_counters = read_counters<5>(device, "stat");
   for (Duration elapsed{}; elapsed < kProgressTimeout; elapsed += kClosePollInterval) {
+    // The requests that have waited for a new socket count as pending only once they are being sent.
+    std::this_thread::sleep_for(kClosePollInterval);
     const auto counters = read_counters<5>(device, "stat");
     const auto pending_counts = read_counters<2>(device, "inflight");
     const auto has_progress = [&](size_t direction) {
@@ -123,7 +134,6 @@ bool wait_for_request_progress(const KernelDevice& device) {
       return pending_counts.at(direction) == 0 || counters.at(field) != initial_counters.at(field);
     };
     if (has_progress(0) && has_progress(1)) return true;
-    std::this_thread::sleep_for(kClosePollInterval);
   }
   return false;
 }
@@ -133,6 +143,8 @@ Status resize_unless_stalled(int family, const KernelDevice& device, uint64_t si
   if (read_counters<1>(device, "size").front() >= size_bytes / kLogicalBlockBytes) return {};
   if (!wait_for_request_progress(device))
     return make_error(ErrorCode::kUnavailable, "device={} has a stalled request", device.get_path());
+  // A request could stall while the command waits for another one.
+  if (pending_command_count > 0) return make_error(ErrorCode::kUnavailable, "the NBD driver is busy");
   return set_device_attribute(family, device, NBD_ATTR_SIZE_BYTES, size_bytes);
 }
 
@@ -144,6 +156,15 @@ void put_socket(nl_msg* message, const FileDescriptor& socket) {
   nla_nest_end(message, list);
 }
 
+// udev holds a shared lock while it probes a device, and postpones a probe while another process holds an exclusive
+// one.
+void exclude_udev(const FileDescriptor& descriptor) {
+  for (Duration elapsed{}; elapsed < kProbeTimeout && flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0;
+       elapsed += kClosePollInterval) {
+    std::this_thread::sleep_for(kClosePollInterval);
+  }
+}
+
 // O_EXCL finds only exclusive users. The kernel finds the others, by disconnecting at the last close.
 Status remove_at_last_close(int family, const KernelDevice& device) {
   if (is_present(device)) {
@@ -153,6 +174,7 @@ Status remove_at_last_close(int family, const KernelDevice& device) {
       return make_error(ErrorCode::kFailedPrecondition, "device={} is mounted or held exclusively; unmount it first",
                         device.get_path());
     }
+    exclude_udev(descriptor);
     // It fails for a disconnected device, which the last close removes anyway.
     std::ignore = set_device_attribute(family, device, NBD_ATTR_CLIENT_FLAGS, NBD_CFLAG_DISCONNECT_ON_CLOSE);
   }

@@ -27,10 +27,11 @@ Result<DeviceSpec> read_spec(const Path& path) {
 
 }  // namespace
 
-Supervisor::Supervisor(SystemRuntime& runtime, NbdDriver& driver, Path state_directory)
+Supervisor::Supervisor(SystemRuntime& runtime, NbdDriver& driver, Path state_directory, Duration forced_detach_timeout)
     : runtime_(runtime),
       driver_(driver),
       state_directory_(std::move(state_directory)),
+      forced_detach_timeout_(forced_detach_timeout),
       attach_slots_(kConcurrentCommandCount),
       detach_slots_(kConcurrentCommandCount) {
   tasks_.spawn(dispatch_failed_sockets());
@@ -98,10 +99,30 @@ Task<Result<nlohmann::json>> Supervisor::attach_device(DeviceSpec spec) {
 }
 
 Task<Status> Supervisor::detach_device(std::string name, DetachOptions options) {
+  Task<Status> detach = execute_detach(std::move(name), options);
+  if (!options.is_forced) co_return co_await std::move(detach);
+  co_return co_await wait_for_first(run_in_scope(tasks_, std::move(detach)), wait_for_detach_timeout());
+}
+
+// Without a SocketCopy, nothing interrupts a driver that is blocked in sending a request.
+Task<Status> Supervisor::wait_for_detach_timeout() {
+  uint64_t count = 0;
+  do {
+    count = ended_detach_count_;
+    co_await sleep_for(runtime_, forced_detach_timeout_);
+  } while (count != ended_detach_count_);
+  co_return make_error(ErrorCode::kTimeout,
+                       "the kernel's NBD driver waits for a server that does not answer; the detach completes when "
+                       "that continues or ends, as with `systemctl kill --signal KILL tidemark-splitter`");
+}
+
+Task<Status> Supervisor::execute_detach(std::string name, DetachOptions options) {
   const Semaphore::Reservation lock = co_await mutexes_.try_emplace(name).first->second.acquire();
   const Semaphore::Reservation slot = co_await detach_slots_.acquire();
   if (!devices_.contains(name)) co_return make_error(ErrorCode::kNotFound, "not attached; see `tidemark device list`");
-  co_return co_await remove_device(name, options);
+  const Status status = co_await remove_device(name, options);
+  ++ended_detach_count_;
+  co_return status;
 }
 
 Task<Status> Supervisor::remove_device(std::string name, DetachOptions options) {

@@ -20,25 +20,29 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DetachOptions, is_forced, is_temporary)
 // supervisor adopts or recreates every device, whenever this one ends.
 class Supervisor {
  public:
-  Supervisor(SystemRuntime& runtime, NbdDriver& driver, Path state_directory);
+  Supervisor(SystemRuntime& runtime, NbdDriver& driver, Path state_directory, Duration forced_detach_timeout = 45s);
 
   // Call it first. It does not wait for any server.
   Status resume_devices();
 
   // Returns the device's state. Repeating it updates the addresses and TLS files. A new device that fails is not kept.
   Task<Result<nlohmann::json>> attach_device(DeviceSpec spec);
+  // A forced one returns kTimeout if no detach has ended for `forced_detach_timeout`, and continues in the background.
   Task<Status> detach_device(std::string name, DetachOptions options);
   nlohmann::json describe_devices() const;
 
  private:
   Task<> dispatch_failed_sockets();
   Status check_attachable(const DeviceSpec& spec);
+  Task<Status> execute_detach(std::string name, DetachOptions options);
+  Task<Status> wait_for_detach_timeout();
   Task<Status> remove_device(std::string name, DetachOptions options);
   Path get_spec_path(const std::string& name) const { return state_directory_ / (name + ".json"); }
 
   SystemRuntime& runtime_;
   NbdDriver& driver_;
   const Path state_directory_;
+  const Duration forced_detach_timeout_;
   TlsConnector tls_connector_{runtime_};
   std::map<std::string, AttachedDevice> devices_;
   std::set<std::string> detached_names_;      // A kernel device with such a name may still be open.
@@ -46,6 +50,7 @@ class Supervisor {
   MonotonicTime attach_deadline_;
   Semaphore attach_slots_;
   Semaphore detach_slots_;
+  uint64_t ended_detach_count_ = 0;
   TaskScope tasks_;
 };
 

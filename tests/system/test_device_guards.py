@@ -11,6 +11,8 @@ pytestmark = [
     pytest.mark.timeout(3600),
 ]
 
+ARRAY_UUIDS = {"outer": "00000001:00000001:00000001:00000001", "inner": "00000002:00000002:00000002:00000002"}
+ARRAY_PATHS = {name: f"/dev/disk/by-id/md-uuid-{uuid}" for name, uuid in ARRAY_UUIDS.items()}
 INITRAMFS_TIMEOUT_SECONDS = 1800  # update-initramfs starts thousands of programs, in emulation.
 LATE_RULE = b'SUBSYSTEM=="block", ENV{ID_SERIAL}=="late", SYMLINK+="disk/by-id/site-late"\n'
 # It writes once the shutdown has unmounted the file system in the host's namespace.
@@ -22,22 +24,33 @@ while true; do sleep 1; done
 """
 
 
+def format_array_creation(name, member_path):
+    """Returns commands that create an md array with one member, and a file system with the label `name`."""
+    options = f"--run --force --level 1 --raid-devices 1 --uuid {ARRAY_UUIDS[name]}"
+    path = f"/dev/md/{name}"
+    return f"""mdadm --create {path} {options} {member_path}; udevadm wait --timeout 240 {path}
+        mkfs.ext2 -q -L {name} {path}; udevadm settle"""
+
+
 def test_backing_devices_stay_hidden_at_boot_with_an_invalid_configuration(scratch_directory):
     paths = {"lv": "/dev/vg0/data", "pv": "/dev/disk/by-id/virtio-pv-part1", "late": "/dev/disk/by-id/site-late"}
+    paths |= {"outer": ARRAY_PATHS["outer"], "member": "/dev/disk/by-id/virtio-member"}
     with GuestDeployment(scratch_directory, format_host(paths)) as deployment:
-        (host,) = deployment.start_machines(db1=["lv", "pv", "late"])
+        (host,) = deployment.start_machines(db1=["lv", "pv", "late", "outer", "member"])
         # udev loads the package's rules before its account exists.
         host.run_script(
             """cat >/etc/udev/rules.d/99-site.rules; dpkg --purge tidemark; userdel tidemark; dpkg --unpack /root/*.deb
             udevadm control --reload; udevadm trigger --settle /dev/vdb; dpkg --configure tidemark""",
             LATE_RULE,
         )
+        host.run_script(format_array_creation("outer", "/dev/disk/by-id/virtio-outer"))
+        host.run_script(format_array_creation("inner", paths["member"]) + "; mdadm --stop /dev/md/inner")
         host.run_script(
             """vgcreate vg0 /dev/disk/by-id/virtio-lv; lvcreate --name data --size 32M vg0
             echo type=lvm | sfdisk --quiet --label gpt /dev/disk/by-id/virtio-pv; udevadm trigger --settle /dev/vd?
             vgcreate inner /dev/disk/by-id/virtio-pv-part1; lvcreate --name db --size 16M inner
             udevadm settle; vgchange --activate n inner; mkfs.ext2 -q -L late /dev/disk/by-id/site-late
-            sh /root/install.sh; tidemark attach lv late
+            sh /root/install.sh; tidemark attach lv late outer
             mkfs.ext2 -q -L lv /dev/tidemark/lv; lvcreate --snapshot --name backup --size 32M vg0/data"""
         )
         host.run_script("tidemark-guard-devices", timeout_seconds=INITRAMFS_TIMEOUT_SECONDS)
@@ -47,34 +60,48 @@ def test_backing_devices_stay_hidden_at_boot_with_an_invalid_configuration(scrat
         )
         host.use_installed_initramfs()
         host.reboot_machine()
-        host.run_script("udevadm wait --timeout 240 /dev/vg0/backup; udevadm settle")
+        host.run_script(f"udevadm wait --timeout 240 /dev/vg0/backup {paths['outer']}; udevadm settle")
         assert "inner" not in host.run_script("dmsetup ls")
-        for label in ["lv", "late"]:
+        assert ARRAY_UUIDS["inner"] not in host.run_script("mdadm --detail --scan")
+        for label in ["lv", "late", "outer", "inner"]:
             assert_script_fails(host, f"findfs LABEL={label}", "unable to resolve")
         host.run_script(
             """cp /root/valid.toml /etc/tidemark/splitter.toml; vgchange --activate y inner
+            mdadm --assemble --run /dev/md/inner /dev/disk/by-id/virtio-member; udevadm settle
             systemctl unmask tidemark-free-devices; systemctl restart tidemark-splitter; tidemark attach --all"""
         )
-        for label in ["lv", "late"]:
+        for label in ["lv", "late", "outer"]:
             assert host.run_script(f"udevadm settle; findfs LABEL={label}").strip() == get_device(host, label)["device"]
+
+        # The attached devices hold an array and a volume group, which a shutdown must stop before it detaches them.
+        host.run_script("udevadm wait --timeout 240 /dev/disk/by-label/inner /dev/inner/db; mount LABEL=inner /mnt")
+        parents = host.run_script("lsblk --inverse --raw --paths --noheadings --output NAME /dev/disk/by-label/inner")
+        assert parents.split()[1:] == [get_device(host, "member")["device"]]
+        host.run_script("systemd-run --working-directory /mnt sleep infinity")
+        host.reboot_machine()
+        shutdown_log = host.run_script("journalctl --boot -1 --unit tidemark-release-devices")
+        assert "Stopped" in shutdown_log and "by force" not in shutdown_log
 
 
 def test_images_stay_hidden_and_devices_leave_only_when_ordered(scratch_directory):
-    paths = {name: f"/srv/{name}.raw" for name in ["data", "first", "second"]}
+    paths = {name: f"/srv/{name}.raw" for name in ["data", "first", "second", "member"]}
     with GuestDeployment(scratch_directory, format_host(paths)) as deployment:
         (host,) = deployment.start_machines(db1=[])
         host.copy_directory(scratch_directory / "output/people/admin", "/admin")
         host.run_script(
-            """truncate -s 16M /srv/data.raw; truncate -s 128M /srv/{first,second}.raw; chown tidemark /srv/*.raw
-            sh /root/install.sh; tidemark attach --all; modprobe btrfs
+            """truncate -s 16M /srv/{data,member}.raw; truncate -s 128M /srv/{first,second}.raw
+            chown tidemark /srv/*.raw; sh /root/install.sh; tidemark attach --all; modprobe btrfs
             echo type=linux | sfdisk --quiet /dev/tidemark/data; udevadm settle
             mkfs.ext4 -q -L data $(realpath /dev/tidemark/data)p1; mkfs.btrfs -q /dev/tidemark/{first,second}"""
         )
+        host.run_script(format_array_creation("inner", "/dev/tidemark/member") + "; mdadm --stop /dev/md/inner")
+        host.run_script("tidemark detach member")
         deployment.create_group("tidemark group create db db1 --journal-size 256MiB")
         deployment.run_admin_command("tidemark bookmark create db good --timeout 240s")
         image = deployment.run_admin_command("tidemark image open db --at good")["image"]
         host.run_script(f"tidemark attach --image {image} --prefix test- --config /admin/client.toml; udevadm settle")
         assert host.run_script("findfs LABEL=data").strip() == get_device(host, "data")["device"] + "p1"
+        assert ARRAY_UUIDS["inner"] not in host.run_script("mdadm --detail --scan")
         members = host.run_script("mount /dev/tidemark/first /mnt; ls /sys/fs/btrfs/*/devices; umount /mnt").split()
         assert {f"/dev/{name}" for name in members} == {
             get_device(host, name)["device"] for name in ["first", "second"]

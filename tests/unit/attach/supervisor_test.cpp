@@ -58,6 +58,7 @@ class FakeDriver final : public NbdDriver {
     co_return Status();
   }
   Task<Status> disconnect_device(KernelDevice device) override {
+    const Semaphore::Reservation lock = co_await send_lock.acquire();
     devices.at(device.index).socket.reset();
     std::ignore = co_await remove_unused_device(device);
     device_disconnected_.notify_all();
@@ -65,6 +66,7 @@ class FakeDriver final : public NbdDriver {
   }
 
   std::map<uint32_t, Device> devices;
+  Semaphore send_lock;             // A disconnection waits for it.
   std::function<void()> on_flush;  // If set, a flush calls it and fails at the next disconnection.
 
  private:
@@ -209,6 +211,19 @@ TEST_P(SupervisorTest, DetachesAMountedDeviceOnlyByForce) {
   EXPECT_TRUE(has_error_code(run_task(supervisor->attach_device(create_spec("data"))), ErrorCode::kFailedPrecondition));
   restart_supervisor();
   EXPECT_TRUE(supervisor->describe_devices().empty());
+}
+
+TEST_P(SupervisorTest, ForcedDetachReturnsWhileTheDriverIsBlockedAndCompletesLater) {
+  supervisor.reset();
+  supervisor = std::make_unique<Supervisor>(*runtime, *driver, directory / "state", /*forced_detach_timeout=*/50ms);
+  get_value(supervisor->resume_devices());
+  get_device().is_mounted = true;
+  auto lock = driver->send_lock.try_acquire();
+  for (int attempt = 0; attempt < 2; ++attempt)
+    EXPECT_TRUE(has_error_code(run_task(supervisor->detach_device("data", {.is_forced = true})), ErrorCode::kTimeout));
+  lock.reset();
+  EXPECT_TRUE(run_until([&] { return supervisor->describe_devices().empty(); }));
+  EXPECT_EQ(get_device().socket, nullptr);
 }
 
 TEST_P(SupervisorTest, RefusedRequestsLeaveNoState) {
