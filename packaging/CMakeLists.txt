@@ -17,7 +17,7 @@ install(DIRECTORY systemd/ DESTINATION lib/systemd/system FILES_MATCHING PATTERN
 install(PROGRAMS systemd/release-devices DESTINATION ${CMAKE_INSTALL_BINDIR} RENAME tidemark-release-devices)
 install(FILES udev/59-tidemark-probe.rules udev/63-tidemark.rules DESTINATION lib/udev/rules.d)
 install(PROGRAMS systemd/guard-devices DESTINATION ${CMAKE_INSTALL_BINDIR} RENAME tidemark-guard-devices)
-install(PROGRAMS udev/tidemark-filter-links DESTINATION lib/udev)
+install(PROGRAMS udev/tidemark-filter-links udev/tidemark-uses-image DESTINATION lib/udev)
 install(PROGRAMS initramfs/tidemark DESTINATION ${CMAKE_INSTALL_DATADIR}/initramfs-tools/hooks)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME tidemark.conf)
 install(DIRECTORY examples prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/tidemark)

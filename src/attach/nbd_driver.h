@@ -43,6 +43,9 @@ class NbdDriver {
   virtual Task<Status> disconnect_device(KernelDevice device) = 0;
 };
 
+// Returns nullopt unless /dev/nbdINDEX is a device of Tidemark.
+std::optional<DeviceIdentity> read_device_identity(uint32_t index);
+
 // Uses the generic netlink family "nbd", which needs CAP_SYS_ADMIN and Linux 5.14.
 Result<std::unique_ptr<NbdDriver>> open_netlink_driver(SystemRuntime& runtime);
 

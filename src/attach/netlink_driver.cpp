@@ -41,21 +41,9 @@ std::string format_identity(const DeviceIdentity& identity) {
                      identity.is_test_image ? "image" : "volume", identity.attachment_id, identity.restore_generation);
 }
 
-std::optional<DeviceIdentity> read_identity(uint32_t index) {
-  const std::string text = read_text_file(fmt::format("/sys/block/nbd{}/backend", index)).value_or("");
-  std::istringstream fields(text);
-  DeviceIdentity identity;
-  std::string kind;
-  fields.ignore(std::ssize(text), '/') >> identity.name;
-  std::getline(fields.ignore(std::ssize(text), '/'), kind, '-') >> identity.attachment_id;
-  fields.ignore() >> identity.restore_generation;
-  identity.is_test_image = kind == "image";
-  return text == format_identity(identity) + '\n' ? std::optional(identity) : std::nullopt;
-}
-
 // The kernel reuses indexes.
 bool is_present(const KernelDevice& device) {
-  const std::optional<DeviceIdentity> identity = read_identity(device.index);
+  const std::optional<DeviceIdentity> identity = read_device_identity(device.index);
   return identity && identity->attachment_id == device.identity.attachment_id;
 }
 
@@ -220,7 +208,7 @@ class NetlinkDriver final : public NbdDriver {
       if (!name.starts_with(kPrefix)) continue;
       uint32_t index = 0;
       std::from_chars(name.data() + kPrefix.size(), name.data() + name.size(), index);
-      if (auto identity = read_identity(index)) devices.push_back({index, std::move(*identity)});
+      if (auto identity = read_device_identity(index)) devices.push_back({index, std::move(*identity)});
     }
     return devices;
   }
@@ -298,6 +286,18 @@ class NetlinkDriver final : public NbdDriver {
 };
 
 }  // namespace
+
+std::optional<DeviceIdentity> read_device_identity(uint32_t index) {
+  const std::string text = read_text_file(fmt::format("/sys/block/nbd{}/backend", index)).value_or("");
+  std::istringstream fields(text);
+  DeviceIdentity identity;
+  std::string kind;
+  fields.ignore(std::ssize(text), '/') >> identity.name;
+  std::getline(fields.ignore(std::ssize(text), '/'), kind, '-') >> identity.attachment_id;
+  fields.ignore() >> identity.restore_generation;
+  identity.is_test_image = kind == "image";
+  return text == format_identity(identity) + '\n' ? std::optional(identity) : std::nullopt;
+}
 
 Result<std::unique_ptr<NbdDriver>> open_netlink_driver(SystemRuntime& runtime) {
   auto driver = std::make_unique<NetlinkDriver>(runtime);

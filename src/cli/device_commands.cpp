@@ -3,6 +3,7 @@
 #include <csignal>
 #include <thread>
 
+#include "attach/btrfs_conflicts.h"
 #include "attach/control_socket.h"
 #include "cli/admin_connection.h"
 #include "cli/device_selection.h"
@@ -50,6 +51,23 @@ void wait_for_links(Json& devices) {
   }
 }
 
+// `devices` are the states of `specs`, in their order.
+Status refuse_btrfs_conflicts(const std::vector<attach::DeviceSpec>& specs, Json& devices) {
+  const std::set<std::string> names = attach::list_btrfs_conflicts();
+  attach::ControlRequest request;
+  for (size_t index = 0; index < specs.size(); ++index) {
+    if (!names.contains(specs[index].name)) continue;
+    if (specs[index].is_test_image) request.names_to_detach.push_back(specs[index].name);
+    const std::string reason = fmt::format(
+        "Linux would mix the members of a btrfs with those of its test image (devices={}); {}", fmt::join(names, ","),
+        specs[index].is_test_image ? "detach the production volumes first, or use another machine"
+                                   : "before you mount it, detach the image, and detach and attach these volumes");
+    devices.at(index) = {{"name", specs[index].name}, {"state", "failed"}, {"reason", reason}};
+  }
+  if (!request.names_to_detach.empty()) RETURN_IF_ERROR(send_request(std::move(request)));
+  return {};
+}
+
 Output format_devices(const Json& devices) {
   const bool has_failure =
       std::ranges::any_of(devices, [](const Json& device) { return device.at("state") == "failed"; });
@@ -60,9 +78,10 @@ Output format_devices(const Json& devices) {
 }
 
 Result<Output> run_attach(const Arguments& arguments) {
-  ASSIGN_OR_RETURN(auto specs, select_devices(arguments));
-  ASSIGN_OR_RETURN(Json devices, send_request({.specs_to_attach = std::move(specs)}));
+  ASSIGN_OR_RETURN(const auto specs, select_devices(arguments));
+  ASSIGN_OR_RETURN(Json devices, send_request({.specs_to_attach = specs}));
   wait_for_links(devices);
+  RETURN_IF_ERROR(refuse_btrfs_conflicts(specs, devices));
   return format_devices(devices);
 }
 

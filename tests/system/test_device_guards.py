@@ -1,5 +1,7 @@
 """No backing device, snapshot or test image passes for an attached device, and none leaves under its users."""
 
+import re
+
 import pytest
 
 from harness import wait_until
@@ -15,6 +17,7 @@ ARRAY_UUIDS = {"outer": "00000001:00000001:00000001:00000001", "inner": "0000000
 ARRAY_PATHS = {name: f"/dev/disk/by-id/md-uuid-{uuid}" for name, uuid in ARRAY_UUIDS.items()}
 INITRAMFS_TIMEOUT_SECONDS = 1800  # update-initramfs starts thousands of programs, in emulation.
 LATE_RULE = b'SUBSYSTEM=="block", ENV{ID_SERIAL}=="late", SYMLINK+="disk/by-id/site-late"\n'
+NO_SERIAL_RULE = b'SUBSYSTEM=="block", ENV{ID_SERIAL}=="table", ENV{ID_SERIAL}=""\n'
 # It writes once the shutdown has unmounted the file system in the host's namespace.
 CONTAINER_SCRIPT = b"""
 mount --make-rprivate /
@@ -35,13 +38,21 @@ def format_array_creation(name, member_path):
 def test_backing_devices_stay_hidden_at_boot_with_an_invalid_configuration(scratch_directory):
     paths = {"lv": "/dev/vg0/data", "pv": "/dev/disk/by-id/virtio-pv-part1", "late": "/dev/disk/by-id/site-late"}
     paths |= {"outer": ARRAY_PATHS["outer"], "member": "/dev/disk/by-id/virtio-member"}
+    paths |= {"table": "/dev/disk/by-id/virtio-table"}
     with GuestDeployment(scratch_directory, format_host(paths)) as deployment:
-        (host,) = deployment.start_machines(db1=["lv", "pv", "late", "outer", "member"])
+        (host,) = deployment.start_machines(db1=["lv", "pv", "late", "outer", "member", "table"])
         # udev loads the package's rules before its account exists.
         host.run_script(
             """cat >/etc/udev/rules.d/99-site.rules; dpkg --purge tidemark; userdel tidemark; dpkg --unpack /root/*.deb
             udevadm control --reload; udevadm trigger --settle /dev/vdb; dpkg --configure tidemark""",
             LATE_RULE,
+        )
+        host.run_script(
+            """cat >/etc/udev/rules.d/61-site.rules; udevadm control --reload; disk=/dev/disk/by-id/virtio-table
+            echo type=lvm,name=nested | sfdisk --quiet --label gpt $disk; udevadm trigger --settle $disk
+            udevadm wait --timeout 240 $disk-part1; vgcreate nested $disk-part1; lvcreate --name db --size 16M nested
+            udevadm settle; vgchange --activate n nested""",
+            NO_SERIAL_RULE,
         )
         host.run_script(format_array_creation("outer", "/dev/disk/by-id/virtio-outer"))
         host.run_script(format_array_creation("inner", paths["member"]) + "; mdadm --stop /dev/md/inner")
@@ -61,17 +72,25 @@ def test_backing_devices_stay_hidden_at_boot_with_an_invalid_configuration(scrat
         host.use_installed_initramfs()
         host.reboot_machine()
         host.run_script(f"udevadm wait --timeout 240 /dev/vg0/backup {paths['outer']}; udevadm settle")
-        assert "inner" not in host.run_script("dmsetup ls")
+        assert not re.search("inner|nested", host.run_script("dmsetup ls"))
+        assert_script_fails(host, "findfs PARTLABEL=nested", "unable to resolve")
         assert ARRAY_UUIDS["inner"] not in host.run_script("mdadm --detail --scan")
         for label in ["lv", "late", "outer", "inner"]:
             assert_script_fails(host, f"findfs LABEL={label}", "unable to resolve")
         host.run_script(
             """cp /root/valid.toml /etc/tidemark/splitter.toml; vgchange --activate y inner
             mdadm --assemble --run /dev/md/inner /dev/disk/by-id/virtio-member; udevadm settle
-            systemctl unmask tidemark-free-devices; systemctl restart tidemark-splitter; tidemark attach --all"""
+            systemctl unmask tidemark-free-devices; systemctl restart tidemark-splitter"""
         )
+        wait_until(lambda: host.run_script("tidemark attach --all"), "the splitter's access to all devices", 300)
         for label in ["lv", "late", "outer"]:
             assert host.run_script(f"udevadm settle; findfs LABEL={label}").strip() == get_device(host, label)["device"]
+
+        host.run_script(
+            """ln -s /bin/true /usr/local/sbin/update-initramfs
+            printf 'label: dos\\nlabel-id: 0x12345678\\n' | sfdisk --quiet --wipe always /dev/tidemark/late
+            until [ -e /etc/tidemark/backing-devices/content-12345678 ]; do sleep 1; done"""
+        )
 
         # The attached devices hold an array and a volume group, which a shutdown must stop before it detaches them.
         host.run_script("udevadm wait --timeout 240 /dev/disk/by-label/inner /dev/inner/db; mount LABEL=inner /mnt")
@@ -99,15 +118,25 @@ def test_images_stay_hidden_and_devices_leave_only_when_ordered(scratch_director
         deployment.create_group("tidemark group create db db1 --journal-size 256MiB")
         deployment.run_admin_command("tidemark bookmark create db good --timeout 240s")
         image = deployment.run_admin_command("tidemark image open db --at good")["image"]
-        host.run_script(f"tidemark attach --image {image} --prefix test- --config /admin/client.toml; udevadm settle")
-        assert host.run_script("findfs LABEL=data").strip() == get_device(host, "data")["device"] + "p1"
+        attach_image = f"tidemark attach --image {image} --prefix test- --config /admin/client.toml"
+        assert_script_fails(
+            host, f"{attach_image} >&2", "members of a btrfs.*devices=first,second,test-first,test-second"
+        )
+        host.run_script("udevadm settle; test ! -e /dev/tidemark/test-first -a ! -e /dev/tidemark/test-second")
         assert ARRAY_UUIDS["inner"] not in host.run_script("mdadm --detail --scan")
         members = host.run_script("mount /dev/tidemark/first /mnt; ls /sys/fs/btrfs/*/devices; umount /mnt").split()
         assert {f"/dev/{name}" for name in members} == {
             get_device(host, name)["device"] for name in ["first", "second"]
         }
-        host.run_script("tidemark detach data first second; udevadm settle")
-        assert_script_fails(host, "findfs LABEL=data", "unable to resolve")
+        host.run_script(
+            """mdadm --assemble --run /dev/md/inner /dev/tidemark/test-member
+            dmsetup create copy --table "0 8192 linear $(realpath /dev/tidemark/test-data)p1 0"; udevadm settle"""
+        )
+        assert host.run_script("findfs LABEL=data").strip() == get_device(host, "data")["device"] + "p1"
+        host.run_script(f"tidemark detach data first second; {attach_image}; udevadm settle")
+        for label in ["data", "inner"]:
+            assert_script_fails(host, f"findfs LABEL={label}", "unable to resolve")
+        host.run_script("dmsetup remove --retry copy; mdadm --stop /dev/md/inner")
 
         deployment.run_admin_command(f"tidemark image close {image}")
         wait_until(lambda: get_device(host, "test-data")["state"] == "invalidated", "the idle device's invalidation")

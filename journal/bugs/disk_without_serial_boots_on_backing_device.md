@@ -1,0 +1,26 @@
+# A partitioned backing disk was not fully hidden
+
+Found by an independent model tester (`disk_without_serial_boots_on_backing_device.py`, `power_loss_activates_new_physical_volume.py`,
+`used_test_image_replaces_production.py`).
+
+## Symptom
+
+After a reboot, the application ran on a logical volume of the backing disk if that had no serial number, or if it was partitioned
+through the attached device shortly before a power loss. Its partitions also kept their `PARTUUID=` and `PARTLABEL=` links.
+
+## Cause
+
+Only serial numbers and file system UUIDs were recorded, and only a new file system updated the records.
+
+## Fix
+
+The partition table's UUID is recorded too, also when it is created. A partition inside a hidden device loses both links; a backing
+device that is itself a partition keeps them.
+
+## Test
+
+`test_device_guards.py`.
+
+## Cost
+
+Clones of a partitioned backing disk are hidden too.
