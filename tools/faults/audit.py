@@ -139,6 +139,8 @@ class GroupAudit:
         if restore_old_disk:
             restore_old_disk()
             check_old_disk(self._client, self._production, hashes)
+            if self._settings.is_forwarded:
+                self._client.readmit_clients(self._production)
         self._report.add_count("healing_checks")
         log_event("healed")
         self._start_production()
@@ -180,9 +182,14 @@ class GroupAudit:
             self._held_bookmark = (name, self._client.use_held_point(name, self._client.hash_image))
         name, expected_hashes = self._held_bookmark
         self.stop_production()
-        if self._settings.is_forwarded:
-            self._client.confirm_stopped_clients(self._production)
-        rollback = self._client.run_command("rollback", self._client.group, at=name, yes=True)
+
+        # The splitter can notice the loss of a connection after the confirmation.
+        def attempt_rollback() -> Json:
+            if self._settings.is_forwarded:
+                self._client.confirm_stopped_clients(self._production)
+            return self._client.cluster.run_admin_command("rollback", self._client.group, at=name, yes=True)
+
+        rollback = self._client.retry_operation("rollback", attempt_rollback)
         log_event(f"rolled_back point={rollback['point']}")
         if self._client.hash_image(self._production) != expected_hashes:
             raise Violation(f"production differs from bookmark={name} after the rollback")
@@ -293,5 +300,5 @@ class GroupAudit:
         self._abandoned_production = None
         self._report.add_count("failbacks")
         if self._settings.is_forwarded:
-            self._client.confirm_stopped_clients(self._production)
+            self._client.readmit_clients(self._production)
         self._start_production()

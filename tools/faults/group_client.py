@@ -171,14 +171,21 @@ class GroupClient:
         return {name: hashlib.sha256(digest).hexdigest() for name, digest in digests.items()}
 
     def confirm_stopped_clients(self, production: Json) -> None:
-        """A splitter cannot see the exit of a client behind a forwarder."""
+        """A splitter cannot see the exit of a client behind a forwarder. This makes one attempt."""
+        for volume in production["volumes"]:
+            with connect_nbd(volume["nbd_uri"].replace("?", "@forget_clients=1?")):
+                pass
 
-        def attempt_confirmation(image: Json) -> None:
-            for volume in image["volumes"]:
-                with connect_nbd(volume["nbd_uri"].replace("?", "@forget_clients=1?")):
-                    pass
+    def readmit_clients(self, production: Json) -> None:
+        """After a restore. The connection of a stale client that was cut off can outlast a confirmation."""
 
-        self.read_images(attempt_confirmation, production)
+        def attempt_readmission() -> None:
+            self.confirm_stopped_clients(production)
+            for volume in production["volumes"]:
+                with connect_nbd(volume["nbd_uri"]) as handle:
+                    handle.flush()
+
+        self.retry_operation("readmit clients", attempt_readmission)
 
     def flush_volumes(self, image: Json) -> None:
         def attempt_flush(current_image: Json) -> None:
