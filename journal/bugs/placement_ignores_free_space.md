@@ -18,6 +18,9 @@ Ping replies carry the disk's capacity. A replacement goes to an appliance with 
 room, since kept points can still yield there. One that could not hold the copy even without its pins gets none, because the
 rebuild would fill its disk and stop its other copies. The status then names it. The balancer uses the same figure.
 
+A second tester broke the first version of that rule in two ways. It counted neither the copies that were assigned but not yet written
+(`replacements_together_fill_a_disk`), nor an earlier copy that the appliance still had (`returned_copy_is_refused_for_its_own_space`). Both count now.
+
 A new stream goes to the appliances with room for its volumes. Sparse volumes can exceed every disk, so a lack of room refuses
 nothing: the appliances are ranked by the power of two by which they fall short. Without a fit appliance, the command is refused.
 

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import time
 
 import pytest
 
@@ -16,15 +17,15 @@ def write_random_data(volume):
             production.pwrite(os.urandom(MEBIBYTE), offset)
 
 
-def restart_on_short_disk(cluster, mount_small_disk, name):
-    """Leaves 16 MiB of the appliance's disk available, and returns the path of the file that takes the rest."""
+def restart_on_short_disk(cluster, mount_small_disk, name, available_bytes=16 * MEBIBYTE):
+    """Leaves `available_bytes` on the appliance's disk, and returns the path of the file that takes the rest."""
     cluster.stop_nodes(name)
     saved_directory = cluster.save_data_directory(name)
     data_directory = cluster.get_node(name)["data_directory"]
     mount_small_disk(data_directory)
     run_command("cp", "-a", f"{saved_directory}/.", data_directory)
     filler_path = f"{data_directory}/filler"
-    run_command("fallocate", "--length", shutil.disk_usage(data_directory).free - 16 * MEBIBYTE, filler_path)
+    run_command("fallocate", "--length", shutil.disk_usage(data_directory).free - available_bytes, filler_path)
     cluster.start_nodes(name)
     wait_until(
         lambda: all(entry["alive"] for entry in cluster.run_admin_command("appliance", "list")["appliances"]),
@@ -80,3 +81,39 @@ def test_new_stream_is_refused_without_a_fit_appliance(start_cluster):
     os.rmdir(probe_path)
     wait_until(lambda: cluster.run_admin_command("group", "create", "other", f"host1:{volume['name']}"), "a group")
     cluster.wait_for_group_status("other", state="replicating")
+
+
+def test_replacements_that_fit_only_one_by_one_do_not_fill_a_disk(mount_small_disk, start_cluster):
+    cluster = start_cluster(hosts=3, volumes_per_host=1, volume_size="40MiB", appliances=3, rtt="2ms")
+    cluster.run_admin_command("appliance", "drain", "recovery2")
+    wait_until(lambda: "recovery2" not in list_copy_holders(cluster), "the drain of recovery2")
+    wait_until(lambda: cluster.read_log("recovery2").count("copy_deleted") == 2, "the deletion of its copies")
+    for volume in cluster.get_volumes():
+        write_random_data(volume)
+    cluster.create_bookmark()
+    restart_on_short_disk(cluster, mount_small_disk, "recovery2", 100 * MEBIBYTE)
+    cluster.run_admin_command("appliance", "drain", "recovery1")
+    cluster.run_admin_command("appliance", "drain", "recovery2", undo=True)
+    wait_until(lambda: "recovery2" in list_copy_holders(cluster), "a replacement")
+    cluster.wait_for_group_status(degraded=False, timeout_seconds=60)
+    time.sleep(3)  # The coordinator repairs the placement once a second.
+    status = cluster.get_group_status()
+    assert status["copies"][-1]["stream_count"] < 3
+    assert "does not fit on recovery appliance recovery2" in " ".join(status["reasons"])
+
+
+def test_earlier_copy_counts_as_room_for_a_replacement(mount_small_disk, start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="48MiB", appliances=3, rtt="2ms")
+    write_random_data(cluster.get_volumes()[0])
+    cluster.create_bookmark()
+    restart_on_short_disk(cluster, mount_small_disk, "recovery1", 40 * MEBIBYTE)
+    cluster.wait_for_group_status(degraded=False)
+    cluster.run_admin_command("appliance", "drain", "recovery1")
+    cluster.kill_nodes("recovery1")
+    wait_until(lambda: list_copy_holders(cluster) == ["recovery0", "recovery2"], "the replacement")
+    cluster.kill_nodes("recovery2")
+    cluster.start_nodes("recovery1")
+    cluster.run_admin_command("appliance", "drain", "recovery2")
+    cluster.run_admin_command("appliance", "drain", "recovery1", undo=True)
+    wait_until(lambda: list_copy_holders(cluster) == ["recovery0", "recovery1"], "the return of the copy", 60)
+    cluster.wait_for_group_status(degraded=False)

@@ -45,7 +45,9 @@ class LoadModel {
   // Appends the least loaded appliances to the counted `stream` until it has `copy_count` or none is left.
   // Appliances without room for `copy_bytes` come last, and the fullest of them very last. One whose maximum_bytes do
   // not exceed `unpinned_bytes` is skipped, because a full disk would stop its other copies.
-  void add_copies(pb::StreamSpec& stream, size_t copy_count, uint64_t copy_bytes = 0, uint64_t unpinned_bytes = 0);
+  // `holders` count as having room, because they still store an earlier copy.
+  void add_copies(pb::StreamSpec& stream, size_t copy_count, uint64_t copy_bytes = 0, uint64_t unpinned_bytes = 0,
+                  const std::vector<std::string>& holders = {});
   // See pb::DiskCapacity.
   void set_disk_capacity(const std::string& appliance, uint64_t spare_bytes, uint64_t maximum_bytes);
 
