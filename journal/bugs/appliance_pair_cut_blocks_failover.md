@@ -20,6 +20,10 @@ unreachable peer through the others, and sends its requests to coordinators and 
 primaries instead would not work for every cut, and would leave the exports of the other appliances without them. A route exists only after
 a forwarded ping has succeeded, so a dead appliance is treated as before.
 
+A second tester found two paths that this missed. The primary asked only directly about an earlier NBD connection, and so revoked it
+(`forwarded_writers_revoke_each_other`). And commands failed if the client's first appliance reached no peer at all
+(`isolated_appliance_fails_commands`); the client now tries another, which costs 8 to 16 s per command.
+
 ## Test
 
 The scenario `appliance_pair_cut`, and `test_appliance_fitness.py`.

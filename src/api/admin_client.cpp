@@ -175,8 +175,9 @@ Task<Result<Json>> AdminClient::send_to_any_appliance(HttpRequest request, Site 
                                                       bool is_repeatable, bool prefers_ready_appliance) {
   const bool is_read_only = request.method == "GET";
   std::vector<RaceCandidate> candidates = list_candidates(site, selection);
+  bool is_server_ready = false;
   if (prefers_ready_appliance)
-    co_await prefer_ready_server(*runtime_, list_candidates(site, SiteSelection::kOnly), candidates);
+    is_server_ready = co_await prefer_ready_server(*runtime_, list_candidates(site, SiteSelection::kOnly), candidates);
   std::optional<Error> loss_error;  // Of the previous attempt, which may have taken effect.
   while (true) {
     const Result<RaceWinner> winner = co_await race_connections(*runtime_, candidates, kConnectTimeout);
@@ -184,8 +185,15 @@ Task<Result<Json>> AdminClient::send_to_any_appliance(HttpRequest request, Site 
     const Result<HttpResponse> response = co_await wait_for_first(
         winner->connection->send_request(request),
         wait_for_server_failure(*runtime_, *winner->server, is_read_only ? kReadProbeTimeout : kWriteProbeTimeout));
+    const auto is_winner = [&winner](const RaceCandidate& candidate) { return candidate.server == winner->server; };
     if (response) {
       Result<Json> result = decode_result(*response);
+      // The appliance reaches etcd, but not the coordinator.
+      if (std::exchange(is_server_ready, false) && has_error_code(result, ErrorCode::kWrongNode) &&
+          candidates.size() > 1) {
+        std::erase_if(candidates, is_winner);
+        continue;
+      }
       if (loss_error && has_error_code(result, ErrorCode::kUnavailable)) co_return std::unexpected(*loss_error);
       co_return result;
     }
@@ -194,7 +202,7 @@ Task<Result<Json>> AdminClient::send_to_any_appliance(HttpRequest request, Site 
     loss_error = Error{ErrorCode::kUnavailable, fmt::format("the appliance at {} was lost during the request ({}){}",
                                                             winner->server->get_address(), response.error().message,
                                                             is_read_only ? "" : kUnknownOutcomeAdvice)};
-    std::erase_if(candidates, [&winner](const RaceCandidate& candidate) { return candidate.server == winner->server; });
+    std::erase_if(candidates, is_winner);
     if (!is_repeatable || candidates.empty()) co_return std::unexpected(*loss_error);
   }
 }

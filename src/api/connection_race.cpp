@@ -67,9 +67,9 @@ Task<Result<RaceWinner>> race_connections(Runtime& runtime, std::vector<RaceCand
   co_return make_error(state.error_code, "no appliance accepted a connection: {}", fmt::join(state.failures, "; "));
 }
 
-Task<> prefer_ready_server(Runtime& runtime, std::vector<RaceCandidate> servers,
-                           std::vector<RaceCandidate>& candidates) {
-  if (servers.size() < 2) co_return;
+Task<bool> prefer_ready_server(Runtime& runtime, std::vector<RaceCandidate> servers,
+                               std::vector<RaceCandidate>& candidates) {
+  if (servers.size() < 2) co_return false;
   ReadinessRace race;
   TaskScope probes;
   Duration start_delay{};
@@ -80,9 +80,10 @@ Task<> prefer_ready_server(Runtime& runtime, std::vector<RaceCandidate> servers,
   co_await wait_until(runtime, race.changed, kReadinessTimeout,
                       [&] { return race.winner != nullptr || race.failure_count == servers.size(); });
   const auto winner = std::ranges::find(candidates, race.winner, &RaceCandidate::server);
-  if (winner == candidates.end()) co_return;
+  if (winner == candidates.end()) co_return false;
   std::rotate(candidates.begin(), winner, winner + 1);
   candidates[1].start_delay = kReadyServerHeadStart;
+  co_return true;
 }
 
 }  // namespace tidemark

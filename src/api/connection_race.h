@@ -25,7 +25,8 @@ Task<Result<RaceWinner>> race_connections(Runtime& runtime, std::vector<RaceCand
 
 // Moves the first of `servers` that reports readiness to the front of `candidates`, with a head start. An appliance
 // that is cut off from its site's etcd completes handshakes, but can change nothing. Leaves the order if none is ready.
-Task<> prefer_ready_server(Runtime& runtime, std::vector<RaceCandidate> servers,
-                           std::vector<RaceCandidate>& candidates);
+// Returns whether it has found one.
+Task<bool> prefer_ready_server(Runtime& runtime, std::vector<RaceCandidate> servers,
+                               std::vector<RaceCandidate>& candidates);
 
 }  // namespace tidemark

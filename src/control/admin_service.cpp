@@ -153,7 +153,12 @@ Task<Result<Json>> AdminService::route_until_answered(const AdminOperation& oper
     }
     if (runtime_.get_monotonic_time() >= deadline && get_leader_revision() == leader_revision) {
       // An appliance that reaches etcd may know a newer coordinator.
-      const bool needs_other_appliance = operation.is_read_only() && !mirror_.is_current();
+      const bool may_be_outdated = operation.is_read_only() && !mirror_.is_current();
+      // This appliance would have replaced a coordinator that had failed, so the others probably reach it.
+      const std::string coordinator = router_.find_coordinator(config_.site, request.get_argument("group"));
+      const bool is_cut_off = !may_have_begun && result.error().code == ErrorCode::kWrongNode && mirror_.is_current() &&
+                              !coordinator.empty() && !router_.is_reachable(coordinator);
+      const bool needs_other_appliance = may_be_outdated || is_cut_off;
       co_return make_error(needs_other_appliance ? ErrorCode::kWrongNode : ErrorCode::kUnavailable,
                            "the {} site cannot run operation={} now: {}{}",
                            get_site_name(get_target_site(operation, request, config_.site)), operation.name,

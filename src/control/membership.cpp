@@ -122,12 +122,18 @@ void Membership::set_disk_state(bool has_failed, std::optional<pb::DiskCapacity>
 }
 
 bool Membership::is_isolated() const {
-  const auto count_replies = [this](Duration maximum_age) {
-    return std::ranges::count_if(peers_, [&](const auto& entry) {
-      return entry.second.reply_time && runtime_.get_monotonic_time() < *entry.second.reply_time + maximum_age;
-    });
-  };
-  return count_replies(PingTimeout::kMinimumTimeout) == 0 && count_replies(kIsolationLifetime) > 1;
+  // The failures of several peers are noticed one after another, so only a later reply shows that the link works.
+  MonotonicTime earliest_reply_time = runtime_.get_monotonic_time() - PingTimeout::kMinimumTimeout;
+  for (const auto& [name, peer] : peers_) {
+    earliest_reply_time = std::max(earliest_reply_time, peer.failure_time.value_or(earliest_reply_time));
+  }
+  size_t silent_count = 0;
+  for (const auto& [name, peer] : peers_) {
+    if (!peer.reply_time) continue;
+    if (*peer.reply_time > earliest_reply_time) return false;
+    if (runtime_.get_monotonic_time() < *peer.reply_time + kIsolationLifetime) ++silent_count;
+  }
+  return silent_count > 1;
 }
 
 bool Membership::is_disconnected_from_remote_site(const std::string& name) const {

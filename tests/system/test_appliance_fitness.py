@@ -24,14 +24,18 @@ def test_failover_is_served_while_the_primary_is_cut_off_from_etcd(start_cluster
     assert hash_volumes(cluster.fail_over()) == hashes
 
 
+def wait_for_one_primary_each(cluster, appliance_count):
+    wait_until(
+        lambda: [copy["primary_count"] for copy in cluster.get_group_status()["copies"]] == [1] * appliance_count,
+        "one primary on each appliance",
+    )
+    cluster.wait_for_group_status(health="ok")
+
+
 def test_points_and_failover_work_if_no_appliance_reaches_every_primary(start_cluster):
     cluster = start_cluster(hosts=4, volumes_per_host=1, volume_size="1MiB", appliances=4, rtt="2ms")
     with ApplianceProxies(cluster) as proxies:
-        wait_until(
-            lambda: [copy["primary_count"] for copy in cluster.get_group_status()["copies"]] == [1] * 4,
-            "one primary on each appliance",
-        )
-        cluster.wait_for_group_status(health="ok")
+        wait_for_one_primary_each(cluster, 4)
         # Each stream's copies are on consecutive appliances, so every primary still reaches its backup.
         proxies.cut_pair("recovery0", "recovery2")
         proxies.cut_pair("recovery1", "recovery3")
@@ -42,9 +46,26 @@ def test_points_and_failover_work_if_no_appliance_reaches_every_primary(start_cl
         _, hashes = cluster.write_and_bookmark(100)
         result = cluster.fail_over()
         assert hash_volumes(result) == hashes
-        # One appliance serves every volume, also that of the primary which it does not reach.
-        address = urlsplit(result["volumes"][0]["nbd_uri"]).netloc
-        for volume in result["volumes"]:
-            with connect_nbd(volume["nbd_uri"].replace(urlsplit(volume["nbd_uri"]).netloc, address)) as handle:
-                handle.pwrite(b"1" * 4096, 0)
-                assert handle.pread(4096, 0) == b"1" * 4096
+        # Two connections of one attachment on recovery0 write to the volume whose primary is recovery2.
+        uris = {volume["appliance"]: volume["nbd_uri"] for volume in result["volumes"]}
+        nbd_uri = f"{uris['recovery2'].split('?')[0]}@attachment=7@sequence=1?{urlsplit(uris['recovery0']).query}"
+        with connect_nbd(nbd_uri) as first_handle, connect_nbd(nbd_uri) as second_handle:
+            for index, handle in enumerate([first_handle, second_handle] * 2):
+                handle.pwrite(bytes([index]) * 4096, 0)
+                assert first_handle.pread(4096, 0) == bytes([index]) * 4096
+
+
+def read_peer_logs(cluster):
+    return cluster.read_log("recovery1") + cluster.read_log("recovery2")
+
+
+def test_appliance_that_all_peers_reject_gives_up_its_roles_and_commands(start_cluster):
+    cluster = start_cluster(hosts=3, volumes_per_host=1, volume_size="1MiB", appliances=3, rtt="2ms")
+    with ApplianceProxies(cluster) as proxies:
+        wait_for_one_primary_each(cluster, 3)
+        # The client tries recovery0 first.
+        proxies.cut_pair("recovery0", "recovery1")
+        proxies.cut_pair("recovery0", "recovery2")
+        wait_until(lambda: "appliance=recovery0 left the in-sync set" in read_peer_logs(cluster), "the removal", 60)
+        cluster.run_load(count=100)
+        cluster.create_bookmark()

@@ -84,7 +84,7 @@ Task<Status> ConnectionFencer::drain_or_revoke_connections(ConnectionGroups::val
         co_await wait_for_first(drain_connections(group, writer), wait_for_appliance_failure(appliance));
     if (is_drained && *is_drained) co_return Status();
     if (is_drained) co_return make_error(ErrorCode::kUnavailable, "appliance={} is draining a connection", appliance);
-    if (context_.get_time() >= deadline || !context_.appliance.membership.is_alive(appliance)) break;
+    if (context_.get_time() >= deadline || !context_.appliance.router.is_reachable(appliance)) break;
     co_await sleep_for(context_.runtime, kRetryDelay);
   }
   TIDEMARK_PROBE("copy_connection_revoked");
@@ -98,7 +98,9 @@ Task<Result<bool>> ConnectionFencer::wait_for_appliance_failure(std::string appl
   // The failure detector may not have noticed yet that the appliance has returned.
   co_await sleep_for(context_.runtime, kDeadApplianceTimeout);
   Membership& membership = context_.appliance.membership;
-  while (membership.is_alive(appliance)) co_await membership.get_change_signal().wait();
+  while (context_.appliance.router.is_reachable(appliance)) {
+    co_await wait_for_signal(context_.runtime, membership.get_change_signal(), kDeadApplianceTimeout);
+  }
   co_return make_error(ErrorCode::kUnavailable, "appliance={} is unreachable", appliance);
 }
 
@@ -113,9 +115,9 @@ Task<Result<bool>> ConnectionFencer::drain_connections(ConnectionGroups::value_t
     const auto entry = find_connection(table_, connection_id);
     if (entry) request.add_handles(handles[connection_id] = (*entry)->connection.handle());
   }
-  CO_ASSIGN_OR_RETURN(
-      const pb::DrainConnections::Reply reply,
-      co_await context_.get_route(group.first.first, ChannelClass::kControl).call(request, kRevocationTimeout));
+  CO_ASSIGN_OR_RETURN(const pb::DrainConnections::Reply reply,
+                      co_await context_.appliance.router.get_any_route(Site::kRecovery, group.first.first)
+                          .call(request, kRevocationTimeout));
   const std::set<uint64_t> remaining_handles(reply.remaining_handles().begin(), reply.remaining_handles().end());
   for (const auto& [connection_id, handle] : handles) {
     if (!remaining_handles.contains(handle)) remove_connection(connection_id);

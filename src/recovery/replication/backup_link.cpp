@@ -22,6 +22,8 @@ constexpr Duration kUnqueuedCatchUpDuration = 250ms;
 constexpr Duration kFullWindowPollInterval = 250ms;
 constexpr Duration kMinimumRetryDelay = 20ms;
 constexpr Duration kMaximumRetryDelay = 2s;
+// An isolated primary leaves its backup this long to take over.
+constexpr Duration kIsolatedRemovalDelay = 3s;
 constexpr Duration kStableSessionDuration = 10s;
 // Exceeds the admission delays that follow three slow periods.
 constexpr Duration kPersistentExclusionDuration = 60s;
@@ -74,7 +76,9 @@ std::optional<std::string> BackupLink::find_removal_reason() const {
         store_.get_write_latency() / 1ms, get_trim_backlog_bytes());
   }
   const Membership& membership = context_.appliance.membership;
-  return progress_.find_removal_reason(context_.get_time(), membership.is_alive(backup_) || membership.is_isolated());
+  if (membership.is_isolated() && progress_.get_silence(context_.get_time()) < kIsolatedRemovalDelay)
+    return std::nullopt;
+  return progress_.find_removal_reason(context_.get_time(), membership.is_alive(backup_));
 }
 
 void BackupLink::update_exclusion_duration(bool is_member) {
