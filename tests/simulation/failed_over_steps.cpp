@@ -202,6 +202,7 @@ class FailedOverPeriod {
   void prepare_failback() {
     impairment_ = {};
     for (const std::string& volume : list_keys(bases_.back())) {
+      failback_volumes_.insert(volume);
       const bool is_described =
           simulation_.overwritten_volumes.insert(volume).second ||
           production_history_.is_consistent(volume, deployment_.read_production(deployment_.get_layout(volume)),
@@ -299,6 +300,11 @@ class FailedOverPeriod {
       simulation_.get_history().check_image({{volume, deployment_.read_production(deployment_.get_layout(volume))}},
                                             sequence_.get_current_window(), "production after the failback");
     }
+    // No failback has touched an excluded volume, and the synchronous repair rightly overwrites its replaced file.
+    for (const std::string& volume : simulation_.protected_volumes) {
+      if (simulation_.is_synchronous && !failback_volumes_.contains(volume))
+        simulation_.preservation.remove_requirements(volume, kFailbackCause);
+    }
     co_await check_requirements();
     for (const auto& [volume, history] : last_histories_) {
       const KnownStateChecker::Suspect* previous = sequence_.known_states.find_suspect(volume);
@@ -348,6 +354,7 @@ class FailedOverPeriod {
   std::vector<Image> bases_;  // What each failover served at first.
   std::map<std::string, const History*> last_histories_;
   NameSet required_volumes_;  // Their production content has a requirement.
+  NameSet failback_volumes_;  // A failback was ordered while they were served.
   NameSet saved_volumes_;     // A failback has reported a finished copy to their current files.
   std::unique_ptr<Workload> workload_;
 };

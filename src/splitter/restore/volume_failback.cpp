@@ -38,8 +38,10 @@ Task<Status> VolumeFailback::run_round(uint32_t generation) {
 
   const bool is_last_round = restore_.phase() == pb::Restore::PHASE_OVERWRITE;
   // After a failed store in finish_replacement, the state can have the new generation and still be kOverwriting.
-  const bool is_replaced = volume_.get_state().generation() == generation && !volume_.is_refused() &&
-                           volume_.get_trust().get_state() != TrustState::kOverwriting;
+  // A file that has disappeared since then is checked when it returns.
+  const bool is_replaced = volume_.get_state().generation() == generation &&
+                           !volume_.get_state().trust().is_partly_overwritten() &&
+                           (!volume_.is_refused() || !volume_.get_file().is_open());
   // An earlier process has finished, and the coordinator may already rely on its report.
   if (is_last_round && is_replaced) co_return Status();
   const bool is_saved = state_.stage == Stage::kSaved && state_.salvage_id == restore_.salvage_id();

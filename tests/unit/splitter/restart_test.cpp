@@ -42,6 +42,29 @@ TEST_F(SplitterTest, RestartRepeatsLastFailbackRoundOfPartlyOverwrittenVolume) {
   EXPECT_TRUE(opened) << opened.error().message;
 }
 
+TEST_F(SplitterTest, DiskThatIsAbsentAfterTheLastFailbackRoundIsServedWhenItReturns) {
+  pb::GroupSpec& spec = *site.assignment.mutable_spec();
+  spec.set_serving_site(pb::SERVING_SITE_NONE);
+  pb::Restore& restore = *spec.mutable_restore();
+  restore.set_id(1);
+  restore.set_kind(pb::Restore::KIND_FAILBACK);
+  restore.set_phase(pb::Restore::PHASE_OVERWRITE);
+  restore.set_discards_unsaved_content(true);
+  site.publish_assignment();
+  ASSERT_TRUE(world.scheduler.run_until([&] { return site.last_report.restore().is_done(); }));
+  disk.detach_file(kPath, /*is_unmounted=*/false);
+  world.scheduler.run_for(3s);
+
+  spec.clear_restore();
+  spec.set_serving_site(pb::SERVING_SITE_SOURCE);
+  site.publish_assignment();
+  world.scheduler.run_for(1s);
+  disk.reattach_files();
+  world.scheduler.run_for(3s);
+  const auto opened = world.scheduler.run_until_complete(splitter->open_export("data"));
+  EXPECT_TRUE(opened) << opened.error().message;
+}
+
 TEST_F(SplitterTest, FileThatAppearsAfterTheStartIsCheckedAndReplicated) {
   write_block(0, 1);
   const auto old_file = disk.take_snapshot(kPath);
