@@ -61,3 +61,77 @@ A further review, which had no part in these changes either, read each hunk that
 | `compaction_pacing` runs without thinning, and the sizes of `compaction_debt` were changed after seeds failed | Both are new, but fitted to the product: with thinning, 2 of 40 seeds fill the disk. That failure is [open](compaction-debt.md). |
 | `slow_appliance_link` shares the limited rate among connections instead of using one queue | A new scenario whose model changed after seeds failed. Sharing is closer to TCP and the bound is unchanged, but a link with one queue is not tested. |
 | `2da6f0e`: the job of `BlockingJobTest` also sleeps for 2 ms | As strict. It ensures the test's precondition, and no assertion changed. |
+
+## Changes for 0.5.0
+
+An independent model reviewer, which wrote none of them, read the changes to existing tests, oracles and harnesses from `6b0a529` to `3317f71`.
+It also read those to `tools/faults` and to the full-disk test since `9c01e83`. It ran nothing, and skipped new tests and the move in `e560bb7`.
+The verdicts describe `3317f71`.
+
+### Weaker
+
+The first six were expected failures, whose short timeouts also made them fail quickly. Each still detects its bug's unbounded wait, but not a long delay.
+
+| Test | Change | Verdict and reason |
+|---|---|---|
+| `test_points_and_failover_work_if_no_appliance_reaches_every_primary` | A new point was due within 15 s. The route and the point now have 120 s each. | Weaker in timing, stricter in content. The manual says about 15 s, so the route and the first point need that limit together. |
+| `test_maximum_size_writes_of_stalled_exports_leave_memory_for_another_group` | 60 s instead of 10 s | Weaker: the other group's delay is what it tests. It needs 10 s again. |
+| `test_synchronous_write_beside_a_missing_volume` | Replaced by `test_absent_volumes.py`, where a write has 30 s instead of 5 s | Weaker in timing, stricter in content. `write_volumes` needs 5 s after a start with a missing volume. |
+| `test_stop_with_a_hung_volume_stops_the_other_volume_of_its_group` | 30 s instead of 8 s | Weaker than its reason requires: two timeouts of 5 s justify about 15 s. |
+| `test_open_writer_of_a_busy_volume_is_reported` | 30 s instead of 5 s; one foreign write instead of many; devices and mappings | Stricter in workload, weaker in timing. Only a mapping needs a comparison, so the other cases need 5 s again. |
+| The corrupt batch header and the lost failover in `test_recovery_site_restore.py` | 120 s instead of 10 s to stop being degraded; both now read the data | Weaker in timing, stricter in content. Those waits need `timeout_seconds=10` again. |
+| The simulation's test images | `may_lose_images` excuses a lost image and a withdrawn pin in every seed that has the fault `old_etcd` | Weaker: only an accepted snapshot loses images, and many such seeds accept none. The excuse must depend on a flag that `accept_old_etcd` sets. |
+| `lost_write_stop_vote` | A rollback whose vote is cut off must let production resume, instead of blocking it | The new expectation is valid. Weaker in coverage: no failover follows such a rollback any more. Some seeds need one before the link returns. |
+| `ContentThatLeftThePageCacheReadsAsZeros` | It now stores another mount's instance first | Valid where the instance is known. Weaker otherwise: the old rule still holds for an instance of 0, and its eviction has no test. It needs that case. |
+| `test_backing_devices_stay_hidden_at_boot_with_an_invalid_configuration` | `attach --all` is retried for 300 s after the splitter's restart | Weaker: a first attempt that fails now passes. It needs a wait for the splitter's volumes, and then one attempt. |
+| `tools/faults/reconnections.py` | One trial at a time per volume, on volumes in order; no delay after a close; backlogs also through forwarders | Stricter in timing, and valid: concurrent trials revoke each other. Weaker in coverage: volumes after the twelfth get no trial, and with 12 or more every production trial has a backlog. Both must be drawn at random. |
+| A copy of the tester's `host_fault_load.py` | The write that provokes a writeback error gives up after 5 s | Valid only in synchronous mode without the link. Weaker otherwise: a write that hangs on a failing disk must fail the run. |
+
+### Looser, for a valid reason
+
+| Test | Change | Verdict and reason |
+|---|---|---|
+| `operator_sequence` | It accepts an asynchronous host's old file that differs only in marked blocks | Valid: [no check can refuse it](bugs/old_disk_replicated_async.md). The host must have lost its evidence, and the newer content must be held. |
+| `operator_sequence` | The failback need not preserve the replaced file of a synchronous volume that was excluded throughout | Valid: no failback touches that volume. Its content is still checked when it replicates again. |
+| `test_lost_clients.py` | The client that outlives a reboot uses TCP | Valid: a Unix client cannot. The assertions remain, with a second reboot. |
+| `test_repair_scope.py` | `volume grow` runs in the background, and the test waits for the new size | Valid: the command now waits for the copy. The kills still fall within it, and the expected hash is the file's. |
+| `test_images_stay_hidden_and_devices_leave_only_when_ordered` | A btrfs image beside its production volumes is refused | Valid: that is documented. The members and labels are still checked, with md and device-mapper added. |
+| `test_attach.py`, `test_drill.py` | They wait for a device's `server` and `reason` | Valid: a device may be reconnecting. The values are required as before. |
+| `test_device_guards.py` | `update-initramfs` has 1,800 s | Valid: it limits an emulated setup step. |
+| `TakesAPrimaryFromABackloggedApplianceAndDoesNotReturnIt` | One stream's backlog no longer returns its role | Valid: the rule was deleted. The new expectation is as exact. |
+| `AcceptedOldEtcdContinuesFromTheCopyWithTheLatestView` | It merges the specification itself | Valid: it has no coordinator. It waits for the offer, and `spec_merge_test.cpp` covers the merge. |
+| `tools/faults`, with forwarded clients | It confirms stopped clients in each rollback attempt, after a failback and after an old disk | Valid: that is the operator's documented step, and the clients have stopped. Direct clients get no confirmation. |
+| The copy of `host_fault_load.py` | It confirms stopped clients for one volume after a writeback error | Valid: that client is rightly stale. The sector checks are unchanged. |
+
+### As strict, or stricter
+
+| Test | Change | Verdict and reason |
+|---|---|---|
+| `test_writes_that_fail_on_a_full_host_disk_are_reported_until_they_succeed` | The padding is the free space instead of 1 MiB | As strict: the disk is full, and the write must fail. |
+| `test_point_before_a_bulk_overwrite_during_a_link_cut_stays` | It checks after 6 s instead of 2 s, and also on a slow link | Stricter: a dropped point cannot return. |
+| `test_point_before_a_bulk_overwrite_stays_after_a_change_of_the_coordinator` | One more idle second before the overwrite | Stricter: the requested time is no longer the newest watermark. |
+| `test_write_stop.py`, `test_unwitnessed_loss.py` | Exact bytes, a warning and a control replace a reason and an implication | Stricter. The remaining cases are expected failures. |
+| `stale_failover` | An older image needs an announced repetition | Stricter: it undoes the loosening in `4a942fd`. |
+| `unfit_appliance`, `count_limits`, `test_retention.py`, `log_budget_test.cpp`, `test_api.py`, `test_cli.py`, the demoted administrator's certificate | Added assertions or cases | Stricter |
+| The synchronous tail on old disks | Two fifths of the seeds have a power loss and no other fault | Stricter: the scenario avoided that case. |
+| `random`, `operator_sequence`, `storage_race` | More faults and workflows | Stricter, although each seed now has another schedule. |
+| Expected failures that pass, including `slow_single_queue_link` | The mark is removed | Stricter |
+| `PreservationChecker` | It retries while the group is not found | As strict: a missing bookmark still fails. |
+| `ReadInAJobIsRepeatedAfterAnOverlappingWrite` | A further write keeps a fingerprint elsewhere | As strict: it ensures the overlap, and the assertion is unchanged. |
+| `tools/faults/upgrade.py` | It opens a bookmark with its excluded hosts | As strict: both builds must give the same hashes. |
+| `FakeDriver`, `MemoryFileSystem`, the simulated restart timer, `ApplianceProxies`, `test_reinstallation.py`, `tools/machines` | New parameters, paths and cleanup | As strict: no check changed. |
+| Copies of the testers' `guest_common.py` | They install four new files of the package | As strict: the guest matches the package. |
+| The tester's `unopenable_write_log_discards_deferred_writes.py` | Proposed: `defer_writes = true` | As strict: that was the default, and the script requires a deferred write. |
+| The tester's `authority_replacement_locks_out_etcd.py` and `revocation_breaks_etcdctl.py` | Proposed: `--journal-copies 1` | As strict: one recovery appliance holds one copy either way, and the verdicts are the exit statuses of `failover` and `etcdctl`. |
+
+### Tests that had been fitted earlier
+
+| Test | State | Verdict and reason |
+|---|---|---|
+| `compaction_pacing` | It runs with thinning on the same disks, and `thinning_burst` adds a faster load | Undone |
+| `compaction_debt` | It keeps the sizes that were chosen after seeds failed | Not undone. The tighter disks of `compaction_pacing` cover only synchronous mode. |
+| `slow_appliance_link` | `slow_single_queue_link` has one queue and the same bound, and must pass | Undone |
+| An old volume after an asynchronous host's power loss | It may return with its state files | Undone |
+| The oracles under "Looser, for a valid reason" for 0.4.0 | Unchanged, and not reviewed again | The per-cell check of a disk that is replaced in a failback is still looser than the product. The oracle still shares the parser of deferred writes. |
+| The run on separate machines | Unchanged: 4 MiB per repeated check, and `--volatile-cache` excuses unflushed writes after any disconnection | Not undone. The excuse should require a power loss, which should also clear `runtime_directory`. The run in network namespaces excuses nothing, but has no power loss. |
+| Reconnecting clients | The delay of 0.5 s is gone, and `cut_off_clients` drops their packets | Undone. Disks are still replaced only while no copy is missing, as the fault model requires. |
