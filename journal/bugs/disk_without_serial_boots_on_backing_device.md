@@ -15,7 +15,8 @@ Only serial numbers and file system UUIDs were recorded, and only a new file sys
 ## Fix
 
 The partition table's UUID is recorded too, also when it is created. A partition inside a hidden device loses both links; a backing
-device that is itself a partition keeps them.
+device that is itself a partition keeps them. A request that arrives while the records are being updated repeats the update. Deactivating a volume group on a
+backing device also removes LVM's record of its activation, which otherwise prevented the next one.
 
 ## Test
 

@@ -78,7 +78,8 @@ def test_backing_devices_stay_hidden_at_boot_with_an_invalid_configuration(scrat
         for label in ["lv", "late", "outer", "inner"]:
             assert_script_fails(host, f"findfs LABEL={label}", "unable to resolve")
         host.run_script(
-            """cp /root/valid.toml /etc/tidemark/splitter.toml; vgchange --activate y inner
+            """cp /root/valid.toml /etc/tidemark/splitter.toml
+            pvscan --cache --activate ay /dev/disk/by-id/virtio-pv-part1; dmsetup info inner-db
             mdadm --assemble --run /dev/md/inner /dev/disk/by-id/virtio-member; udevadm settle
             systemctl unmask tidemark-free-devices; systemctl restart tidemark-splitter"""
         )
