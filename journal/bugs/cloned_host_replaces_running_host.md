@@ -22,7 +22,8 @@ running, and the new one is refused until it is restarted. It fails its clients'
   refused. A refused process now attaches to no further group. Two that start together can still win one group each; each stream then has one writer, and
   both statuses name both. Refusing both would stop production altogether.
 - An outdated clone that started while the host was silent attached, had its volumes refused, and still got the host refused when it returned. Each
-  process now says whether it has replicated, and one that has takes the attachment from one that has not. That order cannot reverse, so they do not alternate.
+  process now says in which epoch it has replicated, and takes the attachment from one whose state files have no later epoch. At first only the other's memory
+  counted, so a restarted replacement lost to the outdated original (`outdated_host_reclaims_group_from_restarted_replacement`, by an independent model tester).
 
 **What remains.** A clone with the host's current state that starts while the original is cut off from the source appliances for over 1.5 s sends
 exactly what the host sends after a power loss: the same certificate and state files, another boot, and perhaps another address. That start must

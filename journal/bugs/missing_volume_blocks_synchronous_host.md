@@ -18,6 +18,8 @@ and the newest image is consistent. It sends no watermark meanwhile, so it claim
 The new epochs and state counters would get the volume refused as old when it returns. So a file in the data directory keeps the stream's values from before, and
 the volume is checked against those. An old copy of it fails them, as an old copy of a recorded volume fails the new ones.
 
+A planned failover blocked the other volumes for 2 minutes before it gave up on such a stream. It is now refused before it stops any write.
+
 ## Rejected
 
 - Sending no state counter meanwhile needs no record, but an old copy of a recorded volume would pass.

@@ -13,6 +13,7 @@ The host repeated the round for the missing file, and recorded the start of an o
 ## Fix
 
 A state that has finished the round stays finished while its file is missing. The file is checked as at any start when it returns.
+A rollback had the same mistake: its success was ignored for a volume that was missing at that moment.
 
 ## Test
 

@@ -16,9 +16,11 @@ namespace {
 constexpr int kLoopCheckCount = 3;
 
 struct WatchState {
+  bool has_descriptor() const { return has_older_descriptor || new_open_count != 0; }
+
   uint32_t mask = 0;
-  // An estimate, because inotify merges equal events that follow each other unread.
-  uint32_t open_count = 0;
+  uint32_t new_open_count = 0;  // Of the descriptors that were opened since take_events, and not closed.
+  bool has_older_descriptor = false;
 };
 
 // One for the process, because a user may have only 128 instances by default.
@@ -57,7 +59,7 @@ class EventQueue {
       }
     }
     WatchState& state = watches_[watch];
-    return {std::exchange(state.mask, 0), state.open_count};
+    return std::exchange(state, {.has_older_descriptor = state.has_descriptor()});
   }
 
  private:
@@ -65,8 +67,11 @@ class EventQueue {
 
   static void apply_event(WatchState& state, uint32_t mask) {
     state.mask |= mask;
-    if ((mask & IN_OPEN) != 0) ++state.open_count;
-    if ((mask & IN_CLOSE) != 0 && state.open_count > 0) --state.open_count;
+    if ((mask & IN_OPEN) != 0) ++state.new_open_count;
+    if ((mask & IN_CLOSE) == 0) return;
+    // inotify merges equal events, so one can stand for all closes of a process that exits.
+    if (state.new_open_count == 0) state.has_older_descriptor = false;
+    if (state.new_open_count > 0) --state.new_open_count;
   }
 
   std::mutex mutex_;
@@ -94,8 +99,9 @@ bool WriterDetector::detect_writer(const FileDescriptor& descriptor) {
   }
   const bool is_modified = modifications_.detect_modification(descriptor);
   if (*watch_ < 0) return is_modified;
-  const auto [events, open_count] = EventQueue::get_instance().take_events(*watch_);
-  open_check_count_ = open_count == 0 ? 0 : open_check_count_ + 1;
+  const WatchState state = EventQueue::get_instance().take_events(*watch_);
+  const uint32_t events = state.mask;
+  open_check_count_ = state.has_descriptor() ? open_check_count_ + 1 : 0;
   if ((events & IN_OPEN) != 0) remaining_loop_check_count_ = kLoopCheckCount;
   const bool has_loop_device = remaining_loop_check_count_ > 0 && find_loop_device(descriptor);
   if (remaining_loop_check_count_ > 0 && !has_loop_device) --remaining_loop_check_count_;

@@ -21,11 +21,12 @@ std::unexpected<Error> refuse_process(SourceGroupState& state, const PeerIdentit
   return std::unexpected(Error{ErrorCode::kAlreadyExists, problem});
 }
 
-// The stream is still the caller's if the process that attached during its absence has replicated nothing, as when its
-// volumes are old.
+// The stream is still the caller's if the other machine has replicated nothing in a later epoch, as when its volumes
+// are old.
 bool may_reclaim_attachment(const SourceGroupState& state, const HostProcess& attached, const pb::AttachHost& request) {
-  return attached.recorded_epoch == 0 && request.recorded_epoch() != 0 && state.is_source_serving() &&
-         get_generation(request.recorded_epoch()) == state.get_spec()->generation() && !state.get_spec()->has_restore();
+  return request.recorded_epoch() != 0 && attached.recorded_epoch <= request.recorded_epoch() &&
+         state.is_source_serving() && get_generation(request.recorded_epoch()) == state.get_spec()->generation() &&
+         !state.get_spec()->has_restore();
 }
 
 }  // namespace

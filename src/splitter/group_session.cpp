@@ -25,6 +25,14 @@ Task<std::optional<T>> wait_for_interruption(Signal& signal) {
   co_return std::nullopt;
 }
 
+// Returns the last epoch in which this process or an earlier one has recorded one of the volumes.
+uint64_t get_stored_epoch(GroupMember& group) {
+  uint64_t epoch = group.get_context().recorded_epoch;
+  for (const StreamVolume* member : group.list_volumes())
+    epoch = std::max(epoch, member->volume.get_state().committed_position().epoch());
+  return epoch;
+}
+
 }  // namespace
 
 GroupSession::GroupSession(HostContext& host, pb::GroupRecord record)
@@ -108,9 +116,7 @@ Task<Status> GroupSession::attach() {
   }
   GrantPipeline& pipeline = member_.get_context().pipeline;
   if (!attach_request_) {
-    for (const StreamVolume* member : member_.list_volumes()) {
-      minimum_epoch_ = std::max(minimum_epoch_, member->volume.get_state().committed_position().epoch());
-    }
+    minimum_epoch_ = std::max(minimum_epoch_, get_stored_epoch(member_));
     pb::AttachHost& request = attach_request_.emplace();
     request.set_attach_id(host_.runtime.generate_random());
     request.set_minimum_epoch(minimum_epoch_);
@@ -152,7 +158,7 @@ Task<Status> GroupSession::attach() {
 Task<Status> GroupSession::exchange_report() {
   pb::SyncHost request;
   request.set_epoch(epoch_);
-  request.set_recorded_epoch(member_.get_context().recorded_epoch);
+  request.set_recorded_epoch(get_stored_epoch(member_));
   request.set_known_version(assignment_.version());
   request.set_hold_us(kReportHold.count());
   request.set_previous_reply_time_us(previous_reply_time_us_);

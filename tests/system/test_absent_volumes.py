@@ -9,7 +9,7 @@ from pathlib import Path
 import nbd
 import pytest
 
-from harness import connect_nbd, run_command, wait_until
+from harness import CommandError, connect_nbd, run_command, wait_until
 from harness.production_storage import (
     MEBIBYTE,
     read_export,
@@ -83,6 +83,9 @@ def test_failover_has_the_writes_of_the_missing_volume_and_the_later_ones_of_the
     cluster.kill_nodes("host0")
     move_files(absent, "", ".away")
     cluster.start_nodes("host0")
+    wait_for_reason(cluster, "is missing")
+    with pytest.raises(CommandError, match="needs every volume"):
+        cluster.fail_over(planned=True)
     write_volumes(others, 2)
     cluster.kill_site("source")
     image = cluster.fail_over()

@@ -210,3 +210,24 @@ def test_current_clone_does_not_replace_a_silent_host(small_cluster, scratch_dir
             write_block(small_cluster.get_volumes()[0]["nbd_uri"])
     finally:
         small_cluster.resume_nodes("host0")
+
+
+def test_outdated_host_does_not_take_its_group_back_from_a_restarted_replacement(small_cluster, scratch_directory):
+    small_cluster.create_bookmark()
+    config_path, replacement_uri = clone_host(small_cluster, scratch_directory / "clone")
+    small_cluster.suspend_nodes("host0")
+    try:
+        with run_splitter(config_path, replacement_uri):
+            write_block(replacement_uri)
+            small_cluster.create_bookmark()
+        small_cluster.set_link(down=True)
+        attachment_count = small_cluster.read_log("source0").count("host_attached")
+        with run_splitter(config_path, replacement_uri):
+            wait_until(
+                lambda: small_cluster.read_log("source0").count("host_attached") > attachment_count, "the restart"
+            )
+            small_cluster.resume_nodes("host0")
+            wait_until(lambda: "duplicate_splitter_refused" in small_cluster.read_log("host0"), "the refusal", 30)
+            write_block(replacement_uri)
+    finally:
+        small_cluster.resume_nodes("host0")

@@ -402,6 +402,35 @@ Task<Result<Json>> add_served_volumes(GroupContext& group, Json result) {
   co_return result;
 }
 
+// Returns the problem of a stream that can offer no point, so that a drain would only block the clients.
+std::optional<std::string> find_refused_stream(const GroupContext& group, const HostSet& excluded_hosts) {
+  const auto spec = group.store.get_spec();
+  if (!group.source_report || spec->serving_site() != pb::SERVING_SITE_SOURCE) return std::nullopt;
+  for (const pb::SourceReport::Host& host : group.source_report->hosts()) {
+    if (host.presence() != pb::SourceReport::PRESENCE_ATTACHED) continue;
+    for (const pb::HostReport::Stream& report : host.report().streams()) {
+      const pb::StreamSpec* stream = find_stream(*spec, report.id());
+      if (report.state() == pb::STREAM_STATE_REFUSED && stream != nullptr && is_active(*stream) &&
+          !stream->is_joining() && !excluded_hosts.contains(stream->host())) {
+        return fmt::format("host={}: {}", stream->host(), report.problem());
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+Task<Status> check_hosts_can_drain(GroupContext& group, HostSet excluded_hosts) {
+  constexpr Duration kReportTimeout = 5s;  // The last report can precede a repair.
+  co_await wait_until(group.runtime, group.changed, kReportTimeout,
+                      [&] { return !find_refused_stream(group, excluded_hosts); });
+  const std::optional<std::string> problem = find_refused_stream(group, excluded_hosts);
+  if (!problem) co_return Status();
+  co_return make_error(
+      ErrorCode::kFailedPrecondition,
+      "a planned failover of group={} needs every volume; correct this, exclude the host, or omit --planned: {}",
+      group.get_name(), *problem);
+}
+
 Task<Result<FailoverPlan>> plan_failover(GroupContext& group, AdminRequest request) {
   FailoverPlan plan{.is_planned = request.has_flag("planned")};
   const std::string when = request.find_argument("at").value_or(kLatestPointName);
@@ -410,6 +439,7 @@ Task<Result<FailoverPlan>> plan_failover(GroupContext& group, AdminRequest reque
                          when);
   }
   CO_ASSIGN_OR_RETURN(plan.excluded_hosts, parse_excluded_hosts(request, *group.store.get_spec()));
+  if (plan.is_planned) CO_RETURN_IF_ERROR(co_await check_hosts_can_drain(group, plan.excluded_hosts));
   CO_ASSIGN_OR_RETURN(const ResolvedPoint resolved, co_await resolve_point(group, when, plan.excluded_hosts));
   if (when != kLatestPointName) plan.target = resolved.point;
   plan.resolution = resolved;

@@ -1,5 +1,6 @@
 #include "splitter/resync/foreign_writes.h"
 
+#include "base/log.h"
 #include "splitter/resync/verifier.h"
 
 namespace tidemark::splitter {
@@ -8,7 +9,6 @@ namespace {
 constexpr Duration kPollInterval = 1s;
 // The program is more likely a reader, such as a backup, so its comparisons take at most a tenth of the time.
 constexpr int kPausePerComparisonTime = 9;
-constexpr Duration kMaximumPause = 10min;
 
 // After a mismatch, the repair by `verify` makes it true again.
 bool needs_comparison(const StreamVolume* member) {
@@ -31,8 +31,9 @@ Task<> compare_open_volumes(HostContext& host, StreamWriter& writer) {
       if (is_suspect(member) && !member->mismatched.is_empty()) member->volume.note_foreign_writer();
     }
     const MonotonicTime now = host.runtime.get_monotonic_time();
-    const MonotonicTime end_time = now + std::max(pause, kPausePerComparisonTime * (now - start_time));
-    pause = std::min(2 * pause, kMaximumPause);
+    pause = std::max(2 * pause, kPausePerComparisonTime * (now - start_time));
+    spdlog::info("open_volume_compared stream={:x} pause={}", writer.get_stream_id(), format_duration(pause));
+    const MonotonicTime end_time = now + pause;
     while (host.runtime.get_monotonic_time() < end_time && std::ranges::any_of(writer.list_volumes(), is_suspect))
       co_await sleep_for(host.runtime, kPollInterval);
   }

@@ -297,8 +297,8 @@ void VolumeTrust::finish_rollback(uint64_t restore_id, Gsn committed_gsn) {
 }
 
 void VolumeTrust::confirm_rollback(uint64_t restore_id) {
-  if (get_state() != TrustState::kOverwriting || restore_id == 0 || state_.trust().finished_rollback_id() != restore_id)
-    return;
+  // Also while it is refused, as a missing file is. That refusal stays until the file is examined again.
+  if (restore_id == 0 || state_.trust().finished_rollback_id() != restore_id) return;
   edit_trust().clear_is_partly_overwritten();
   edit_trust().clear_finished_rollback_id();
 }

@@ -101,8 +101,9 @@ class VolumeTrust {
   // The volume equals the rollback's target, which the stream's images up to `committed_gsn` may lack. It stays
   // kOverwriting, because the rollback can still fail on another host.
   void finish_rollback(uint64_t restore_id, Gsn committed_gsn);
-  // These two do nothing unless the state is kOverwriting. `restore_id` has succeeded for the whole group.
+  // `restore_id` has succeeded for the whole group.
   void confirm_rollback(uint64_t restore_id);
+  // Does nothing unless the state is kOverwriting.
   void abandon_overwrite();
   // An operator or a failback has made the content the source of the stream after `gsn`.
   void finish_replacement(Gsn gsn, uint32_t generation);

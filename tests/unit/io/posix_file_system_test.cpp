@@ -2,6 +2,8 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include <fstream>
+
 #include "base/units.h"
 #include "support/system_runtime_fixture.h"
 
@@ -45,6 +47,24 @@ TEST_F(PosixFileSystemTest, WritesMoreVectorsThanOneCallAcceptsAndReadsZerosPast
   ASSERT_TRUE(file->write_vector(2, parts));
   ASSERT_TRUE(file->sync());
   EXPECT_EQ(read_text(*file, 3005), std::string(2, '\0') + std::string(3000, 'x') + std::string(3, '\0'));
+}
+
+TEST_F(PosixFileSystemTest, OtherDescriptorsCountUntilTheyAreClosedTogether) {
+  const auto file = open_file();
+  const auto is_open_elsewhere = [&file] {
+    for (int count = 0; count < 2; ++count) EXPECT_FALSE(file->detect_other_writer());
+    return file->is_open_elsewhere();
+  };
+  EXPECT_FALSE(is_open_elsewhere());
+  {
+    const std::ifstream first(directory / "file");
+    EXPECT_TRUE(is_open_elsewhere());
+    std::ifstream(directory / "file").close();
+    EXPECT_TRUE(is_open_elsewhere());
+    const std::ifstream second(directory / "file");
+    EXPECT_TRUE(is_open_elsewhere());
+  }
+  EXPECT_FALSE(is_open_elsewhere());
 }
 
 TEST_F(PosixFileSystemTest, ZeroesUnalignedExtentsWithoutChangingTheSize) {

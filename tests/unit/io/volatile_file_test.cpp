@@ -40,8 +40,12 @@ TEST_F(VolatileFileTest, ContentOfAnotherBootReadsAsZeros) {
   EXPECT_EQ(read_last_bytes(), std::string(4, '\0'));
 }
 
-TEST_F(VolatileFileTest, EvictedContentOfAnotherMountReadsAsZeros) {
-  std::fstream(get_path()).seekp(56) << "instance";
+// The parameter is the stored mount instance: that of another mount, or none.
+class EvictedVolatileFileTest : public VolatileFileTest, public testing::WithParamInterface<char> {};
+INSTANTIATE_TEST_SUITE_P(MountInstances, EvictedVolatileFileTest, testing::Values('x', '\0'));
+
+TEST_P(EvictedVolatileFileTest, ContentReadsAsZeros) {
+  std::fstream(get_path()).seekp(56) << std::string(8, GetParam());
   const FileDescriptor descriptor(open(get_path().c_str(), O_RDWR | O_CLOEXEC));
   struct statfs status{};
   ASSERT_EQ(fstatfs(descriptor.get(), &status), 0);

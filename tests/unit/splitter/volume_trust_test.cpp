@@ -125,6 +125,16 @@ TEST_F(VolumeTrustTest, FinishedRollbackIsServedOnlyIfItHasSucceededForTheGroup)
   EXPECT_EQ(trust.get_state(), kKnown);
 }
 
+TEST_F(VolumeTrustTest, RollbackThatSucceedsWhileTheFileIsMissingIsServedAfterItsReturn) {
+  restart(Evidence::kUnchanged);
+  trust.begin_overwrite();
+  trust.finish_rollback(5, {1, 7});
+  trust.refuse("the file is missing");
+  trust.confirm_rollback(5);
+  EXPECT_EQ(trust.get_state(), kRefused);
+  EXPECT_EQ(restart(Evidence::kUnchanged), kKnown);
+}
+
 TEST_F(VolumeTrustTest, WithdrawalOutlastsARestartAndAFailback) {
   restart(Evidence::kMatching);
   trust.adopt_epoch(reply);
