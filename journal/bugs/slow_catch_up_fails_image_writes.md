@@ -9,6 +9,6 @@ progress. A queue of writes could therefore wait for up to 3 s per write.
 
 **Fix.** The session also ends when a write has waited for 15 s since its arrival.
 
-**Test.** `ImageWriteDelayTest`.
+**Test.** `ImageWriteDelayTest`, which shows this mechanism with 3,000 writers. The checker's own run was not repeated.
 
 **Cost.** Such a backup starts the transfer of that overlay again.

@@ -19,7 +19,6 @@ constexpr double kFailedShare = 0.25;
 // The share is enforced at a deficit of this much load.
 constexpr Duration kMaximumDeficit = 13s;
 constexpr Duration kMaximumExclusiveDeficit = 2500ms;
-constexpr Duration kMaximumExclusiveDuration = 45s;
 constexpr int64_t kMaximumCreditBytes = 64 * kMebibyte;
 
 }  // namespace
@@ -45,7 +44,6 @@ void TransferShare::record_transfer(uint64_t transferred_bytes) {
 void TransferShare::record_head_reached() {
   state_ = State::kGaining;
   deficit_bytes_ = 0;
-  duration_ = {};
   share_ = std::numeric_limits<double>::infinity();
 }
 
@@ -53,7 +51,6 @@ void TransferShare::record_full_log() { interval_.had_full_log = true; }
 
 void TransferShare::update_state(MonotonicTime now, bool may_enforce) {
   if (now - interval_start_time_ < kInterval) return;
-  duration_ += now - interval_start_time_;
   const double seconds = to_seconds(now - std::exchange(interval_start_time_, now));
   const Interval interval = std::exchange(interval_, {});
   const bool has_delayed_appends = state_ == State::kEnforced || (interval.had_full_log && retains_log());
@@ -81,9 +78,8 @@ void TransferShare::update_state(MonotonicTime now, bool may_enforce) {
 bool TransferShare::is_too_slow() const { return share_ <= kFailedShare; }
 
 pb::AdmitTransfer::Exclusion TransferShare::get_exclusion() const {
-  // If it stays below or near its minimum share anyway, the others' waiting would only make their backlogs grow.
-  const bool is_exclusion_futile = duration_ > kMaximumExclusiveDuration ||
-                                   deficit_bytes_ > load_bytes_per_second_ * to_seconds(kMaximumExclusiveDeficit);
+  // If it stays below its minimum share anyway, the others' waiting would only make their backlogs grow.
+  const bool is_exclusion_futile = deficit_bytes_ > load_bytes_per_second_ * to_seconds(kMaximumExclusiveDeficit);
   if (!is_exclusion_futile && share_ < kApplianceExclusionShare) return pb::AdmitTransfer::EXCLUSION_APPLIANCES;
   return share_ < kLinkExclusionShare ? pb::AdmitTransfer::EXCLUSION_LINK : pb::AdmitTransfer::EXCLUSION_NONE;
 }

@@ -57,7 +57,6 @@ class TransferShare {
   Interval interval_;
   double load_bytes_per_second_ = 0;  // The rate of appends when they last did not wait.
   double deficit_bytes_ = 0;          // What the transfer lacks to its minimum share.
-  Duration duration_{};               // Of the intervals since the backup was last at the head.
   int64_t append_credit_bytes_ = 0;   // In kEnforced.
 };
 

@@ -4,7 +4,14 @@
 namespace tidemark {
 namespace {
 
-using ImageWriteDelayTest = RecoverySiteTest;
+class ImageWriteDelayTest : public RecoverySiteTest {
+ protected:
+  Task<Status> write_until(BlockDevice& device, uint64_t offset, Duration end_time) {
+    while (world_.scheduler.get_time() < end_time)
+      CO_RETURN_IF_ERROR(co_await device.write(offset, make_block(1), false));
+    co_return Status();
+  }
+};
 
 TEST_F(ImageWriteDelayTest, SlowCatchUpFailsNoImageWrite) {
   write_blocks(kBlockCount);
@@ -12,15 +19,14 @@ TEST_F(ImageWriteDelayTest, SlowCatchUpFailsNoImageWrite) {
   const std::unique_ptr<BlockDevice> device = open_device("a", "image/image0/volume0");
   get_node("b").process->runtime.suspend();
   wait_for_members("a", {"a"});
-  ASSERT_TRUE(run_task(device->write(0, make_block(1), false)));
-  get_node("b").process->runtime.set_job_delays({.maximum_delay = 1s});
+  get_node("a").process->runtime.set_job_delays({.maximum_delay = 2ms});
+  get_node("b").process->runtime.set_job_delays({.maximum_delay = 50ms});
   get_node("b").process->runtime.resume();
-  std::vector<Task<Status>> writes;
-  while (writes.size() < 1000) {
-    writes.push_back(device->write(writes.size() % kBlockCount * kBlockBytes, make_block(2), false));
-  }
-  world_.scheduler.run_for(1s);
-  for (const Status& status : run_task(wait_for_all(std::move(writes)))) ASSERT_TRUE(status);
+  const Duration end_time = world_.scheduler.get_time() + 60s;
+  std::vector<Task<Status>> writers;
+  while (writers.size() < 3000)
+    writers.push_back(write_until(*device, writers.size() % kBlockCount * kBlockBytes, end_time));
+  for (const Status& status : run_task(wait_for_all(std::move(writers)))) ASSERT_TRUE(status);
   get_node("b").process->runtime.set_job_delays({});
   wait_for_members("a", {"a", "b"});
 }
