@@ -129,7 +129,7 @@ The first six were expected failures, whose short timeouts also made them fail q
 | Test | State | Verdict and reason |
 |---|---|---|
 | `compaction_pacing` | It runs with thinning on the same disks, and `thinning_burst` adds a faster load | Undone |
-| `compaction_debt` | It keeps the sizes that were chosen after seeds failed | Not undone. The tighter disks of `compaction_pacing` cover only synchronous mode. |
+| `compaction_debt` | It keeps the sizes that were chosen after seeds failed | Not undone. `compaction_pacing` and `asynchronous_compaction_pacing` run both modes on tighter disks. |
 | `slow_appliance_link` | `slow_single_queue_link` has one queue and the same bound, and must pass | Undone |
 | An old volume after an asynchronous host's power loss | It may return with its state files | Undone |
 | The oracles under "Looser, for a valid reason" for 0.4.0 | Unchanged, and not reviewed again | The per-cell check of a disk that is replaced in a failback is still looser than the product. The oracle still shares the parser of deferred writes. |

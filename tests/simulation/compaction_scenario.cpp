@@ -36,6 +36,12 @@ Task<> write_to_small_disks(Simulation& simulation, uint64_t capacity_bytes, uin
   }
 }
 
+// The replica, the test image's pin, and the newest offered point if a host can overflow. A disk also needs room for
+// the index, the least garbage and the reserve.
+uint64_t compute_stored_bytes(const Settings& settings) {
+  return (settings.is_synchronous ? 2 : 3) * kDataBytes + settings.journal_size_bytes;
+}
+
 }  // namespace
 
 void configure_compaction_debt(Settings& settings, SeededRandom& random) {
@@ -65,11 +71,7 @@ void configure_compaction_debt(Settings& settings, SeededRandom& random) {
 }
 
 Task<> overload_compaction(Simulation& simulation) {
-  // The replica, the test image's pin, and the newest offered point if a host can overflow. The rest is for the index,
-  // the least garbage and the reserve.
-  const uint64_t image_count = simulation.settings.is_synchronous ? 2 : 3;
-  const uint64_t capacity_bytes = (image_count * kDataBytes + simulation.settings.journal_size_bytes) * 3 / 2;
-  return write_to_small_disks(simulation, capacity_bytes);
+  return write_to_small_disks(simulation, compute_stored_bytes(simulation.settings) * 3 / 2);
 }
 
 void configure_compaction_pacing(Settings& settings, SeededRandom& random) {
@@ -78,8 +80,13 @@ void configure_compaction_pacing(Settings& settings, SeededRandom& random) {
   settings.worker_count = 12;
 }
 
+void configure_asynchronous_compaction_pacing(Settings& settings, SeededRandom& random) {
+  configure_compaction_pacing(settings, random);
+  settings.is_synchronous = false;
+}
+
 Task<> overload_compaction_on_smallest_disks(Simulation& simulation) {
-  return write_to_small_disks(simulation, (2 * kDataBytes + simulation.settings.journal_size_bytes) * 7 / 5);
+  return write_to_small_disks(simulation, compute_stored_bytes(simulation.settings) * 7 / 5);
 }
 
 void configure_thinning_burst(Settings& settings, SeededRandom& random) {

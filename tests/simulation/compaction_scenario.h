@@ -10,6 +10,7 @@ void configure_compaction_debt(Settings& settings, SeededRandom& random);
 Task<> overload_compaction(Simulation& simulation);
 
 void configure_compaction_pacing(Settings& settings, SeededRandom& random);
+void configure_asynchronous_compaction_pacing(Settings& settings, SeededRandom& random);
 // The same with less room, and a load that would fill it before the coordinator has dropped kept points.
 Task<> overload_compaction_on_smallest_disks(Simulation& simulation);
 

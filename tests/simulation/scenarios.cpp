@@ -230,6 +230,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"large_volumes", configure_large_volumes, run_random_schedule},
     {"compaction_debt", configure_compaction_debt, overload_compaction},
     {"compaction_pacing", configure_compaction_pacing, overload_compaction_on_smallest_disks},
+    {"asynchronous_compaction_pacing", configure_asynchronous_compaction_pacing, overload_compaction_on_smallest_disks},
     {"thinning_burst", configure_thinning_burst, outrun_thinning},
     {"thinning_race", configure_thinning, race_with_thinning},
     {"thinning_limits", configure_thinning, limit_thinned_history},
