@@ -32,7 +32,7 @@ unit, which is not root:
 | `O_EXCL`, `flock` | In use already; they stop only programs that ask for them too |
 
 Still unseen beside a load: another machine, another node or a partition of the same device, and a mapping or `io_submit` through a descriptor that is older than
-the splitter's process or than another program's lasting descriptor that is closed again, until it is closed. The opposite choice, an exact count, stayed above
+the splitter's process or whose open or lifetime overlaps another program's that is closed again, until it is closed. The opposite choice, an exact count, stayed above
 zero when inotify merged two closes, and the comparisons never ended (`closed_reader_keeps_comparisons_running`).
 
 ## Test

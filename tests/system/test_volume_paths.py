@@ -4,6 +4,7 @@ import contextlib
 import mmap
 import os
 import signal
+import stat
 from pathlib import Path
 
 import pytest
@@ -302,8 +303,14 @@ def test_open_reader_leaves_the_health_ok(small_cluster):
 @pytest.mark.parametrize("is_mapped", [False, True])
 @pytest.mark.parametrize("is_device", [False, True])
 def test_open_writer_of_a_busy_volume_is_reported(storage, small_cluster, is_device, is_mapped):
-    path = storage.attach_loop_device(storage.create_file("disk")) if is_device else storage.create_file("disk")
-    with connect_nbd(protect_volume(small_cluster, "data", path)) as handle, open(path, "r+b", buffering=0) as file:
+    path = storage.create_file("disk")
+    if is_device:
+        # Other tests scan the nodes in /dev, and inotify merges their events with this test's.
+        device_number = os.stat(storage.attach_loop_device(path)).st_rdev
+        path = storage.mount("nodes", "-t", "tmpfs", "tmpfs") / "disk"
+        os.mknod(path, stat.S_IFBLK | 0o600, device_number)
+    uri = protect_volume(small_cluster, "data", path, has_separate_state=is_device)
+    with connect_nbd(uri) as handle, open(path, "r+b", buffering=0) as file:
         handle.pwrite(DATA[:4096], MEBIBYTE)
         (mmap.mmap(file.fileno(), 4096) if is_mapped else file).write(DATA[:4096])
 
