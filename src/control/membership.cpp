@@ -17,6 +17,8 @@ constexpr Duration kDisconnectionTimeout = 5s;
 // A peer that has been silent for longer is no evidence of this appliance's isolation.
 constexpr Duration kIsolationLifetime = 10s;
 constexpr Duration kRemoteReplyLifetime = 5s;
+// A new process assumes contact with the other site for this long, which must not make its peers count as disconnected.
+constexpr Duration kInitialContactLifetime = kDisconnectionTimeout / 2;
 // The other site polls this site's appliances in turn, each under up to two addresses.
 constexpr Duration kRemoteRequestDelayPerPeer = 600ms;
 constexpr Duration kHostRequestLifetime = 5s;
@@ -28,7 +30,12 @@ constexpr Duration kUnregisteredDowntime = 24h;
 
 Membership::Membership(Runtime& runtime, const ApplianceConfig& config, ControlMirror& mirror,
                        RpcDispatcher& dispatcher, RpcClientPool& clients)
-    : runtime_(runtime), config_(config), mirror_(mirror), clients_(clients), incarnation_(runtime.generate_random()) {
+    : runtime_(runtime),
+      config_(config),
+      mirror_(mirror),
+      clients_(clients),
+      incarnation_(runtime.generate_random()),
+      remote_reply_time_(runtime.get_monotonic_time() - kRemoteReplyLifetime + kInitialContactLifetime) {
   dispatcher.add_handler<pb::Ping>(Access::kNodes, [this](pb::Ping, CallContext&) { return answer_ping(); });
   dispatcher.add_handler<pb::GetIncarnation>(
       Access::kAppliances, [this](pb::GetIncarnation, CallContext&) { return answer_incarnation_query(); });

@@ -112,7 +112,7 @@ class Membership {
   // The mirror's count of etcd replacements, and the revision, of this process's IncarnationRecord when last seen.
   std::optional<ControlMirror::PrefixVersion> registration_version_;
   std::optional<Error> displacement_;
-  MonotonicTime remote_reply_time_ = runtime_.get_monotonic_time();
+  MonotonicTime remote_reply_time_;
   MonotonicTime remote_request_time_ = runtime_.get_monotonic_time();
   std::optional<MonotonicTime> host_request_time_;
   MonotonicTime isolation_end_time_ = runtime_.get_monotonic_time();

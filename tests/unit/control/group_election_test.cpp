@@ -112,6 +112,19 @@ TEST_F(GroupElectionTest, LeaderStopsIfAReplacedClusterHasAnotherRecordAtItsRevi
   EXPECT_NE(list_leaders().front(), old_leader);
 }
 
+TEST_F(GroupElectionTest, RestartedApplianceWithoutTheLinkReplacesNoLeader) {
+  world.scheduler.run_for(10s);
+  Node* leader = list_leaders().front();
+  const int64_t revision = leader->find_coordinator().value()->leadership.guard.revision;
+  const std::string name = get_other_node(leader).context.config.name;
+  for (int restart_count = 0; restart_count < 30; ++restart_count) {
+    nodes.remove_if([&](const Node& node) { return node.context.config.name == name; });
+    nodes.emplace_back(world, etcd, name);
+    world.scheduler.run_for(8013ms);
+    ASSERT_EQ(leader->context.mirror.get_key_revision(kLeaderPrefix + "group"), revision) << restart_count;
+  }
+}
+
 TEST_F(GroupElectionTest, RoutesAnOperationToTheOneLeader) {
   ASSERT_EQ(list_leaders().size(), 1);
   for (Node& node : nodes) EXPECT_EQ(execute_status(node).value()["name"], list_leaders().front()->context.config.name);
