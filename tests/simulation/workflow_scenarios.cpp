@@ -51,6 +51,7 @@ Task<> lose_rollback_decision(Simulation& simulation, Gsn point) {
   SimulatedEtcd& etcd = deployment.get_etcd(Site::kSource);
   simulation.may_requests_fail = true;
   simulation.workload->disconnect_permanently();
+  const Image drained = simulation.read_production();
   std::vector<StoreSnapshot> backups{{.revision = 1}, etcd.read_prefix("")};
   std::optional<CallDelay> votes(
       std::in_place, deployment.get_calls(),
@@ -72,6 +73,16 @@ Task<> lose_rollback_decision(Simulation& simulation, Gsn point) {
   co_await write_without_link(simulation);
   const Image production = simulation.read_production();
 
+  if (simulation.random.draw_boolean(0.3)) {
+    simulation.checker.set_history(1, nullptr);
+    co_await deployment.execute_until_success("failover");
+    const Image served = co_await deployment.read_served_volumes();
+    TIDEMARK_CHECK(served == drained, "the failover after an aborted rollback differs from the drained production");
+    votes.reset();
+    specs.reset();
+    partition.reset();
+    co_return co_await fail_back_to_new_history(simulation);
+  }
   if (simulation.random.draw_boolean()) {
     simulation.has_lost_etcd = true;
     etcd.restore_data(simulation.random.draw_element(backups));
