@@ -51,6 +51,22 @@ def test_point_before_the_resync_is_held(small_cluster):
     assert read_point(small_cluster, VOLUME, len(NEW_BLOCK), at=find_hold(small_cluster)) == NEW_BLOCK
 
 
+def test_point_before_the_resync_is_held_although_trimming_has_passed_it(start_cluster):
+    cluster = start_cluster(volumes_per_host=1, volume_size="1MiB", rtt="4ms", retention="1s")
+    with connect_nbd(cluster.get_volumes(name=VOLUME)[0]["nbd_uri"]) as handle:
+        handle.pwrite(NEW_BLOCK, 0, nbd.CMD_FLAG_FUA)
+    cluster.create_bookmark()
+    cluster.kill_nodes("host0")
+    shutil.rmtree(cluster.directory / "run" / "host0")
+    wait_until(
+        lambda: len(cluster.run_admin_command("point", "list", "group0", exclude_host="host0")["ranges"]) > 1,
+        "a trim beyond the newest point",
+    )
+    cluster.start_nodes("host0")
+    hold = wait_until(lambda: find_hold(cluster), "the hold", 30)
+    assert read_point(cluster, VOLUME, len(NEW_BLOCK), at=hold) == NEW_BLOCK
+
+
 def test_power_losses_leave_a_bounded_number_of_holds(small_cluster):
     (volume,) = small_cluster.get_volumes()
     names = set()

@@ -7,6 +7,7 @@
 
 #include "coordinator/points/pins.h"
 #include "coordinator/workflows/exclusion_holds.h"
+#include "coordinator/workflows/resync_holds.h"
 #include "protocol/repeated_field.h"
 
 namespace tidemark::coordinator {
@@ -51,6 +52,7 @@ Task<> Trimmer::trim_continuously() {
     const Status committed = co_await group_.store.commit_change([&](GroupDraft& draft) -> Status {
       if (!group_.copies.get_points().list_unknown_streams().empty()) return {};
       if (hold_deferred_exclusion(group_, draft)) return {};
+      if (target && hold_points_before_resyncs(group_, draft)) return {};
       if (target) {
         apply_target(draft, *target);
       } else {
@@ -164,7 +166,8 @@ void Trimmer::refresh_retention(GroupDraft& draft) {
     advance_trim_point(retention, *draft.spec, points, {});
   }
   update_failover_pins(retention, points);
-  if (!google::protobuf::util::MessageDifferencer::Equals(retention, *draft.retention)) {
+  if (!google::protobuf::util::MessageDifferencer::Equals(retention, *draft.retention) &&
+      !hold_points_before_resyncs(group_, draft)) {
     draft.retention.edit_value() = std::move(retention);
   }
 }

@@ -2,11 +2,11 @@
 
 namespace tidemark::coordinator {
 
-void hold_points_before_resyncs(GroupContext& group, GroupDraft& draft) {
+bool hold_points_before_resyncs(GroupContext& group, GroupDraft& draft) {
   const OfferedPoints& points = group.copies.get_points();
-  if (!points.list_unknown_streams().empty()) return;
+  if (!points.list_unknown_streams().empty()) return false;
   const auto starts = points.list_range_starts(pb::GAP_REASON_CACHE_LOSS, from_proto(draft.state->resync_hold_gsn()));
-  if (starts.empty()) return;
+  if (starts.empty()) return false;
   // The holds of one resync fit into a transaction. The next pass continues.
   const Gsn first_gsn = starts.begin()->first;
   HostSet hosts;
@@ -16,6 +16,7 @@ void hold_points_before_resyncs(GroupContext& group, GroupDraft& draft) {
     hold_point(group, draft, hold);
   }
   *draft.state.edit_value().mutable_resync_hold_gsn() = to_proto(first_gsn);
+  return true;
 }
 
 }  // namespace tidemark::coordinator

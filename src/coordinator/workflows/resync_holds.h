@@ -6,7 +6,7 @@
 namespace tidemark::coordinator {
 
 // Holds the last point before each such resync, once. Until then, that point is pinned as the newest or as the last
-// confirmed one.
-void hold_points_before_resyncs(GroupContext& group, GroupDraft& draft);
+// confirmed one, so call this before those pins are updated. Returns whether it has changed `draft`.
+bool hold_points_before_resyncs(GroupContext& group, GroupDraft& draft);
 
 }  // namespace tidemark::coordinator
