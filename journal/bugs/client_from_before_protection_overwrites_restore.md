@@ -12,7 +12,8 @@ The clients of an unprotected volume were not stored.
 
 ## Fix
 
-They are stored whenever the volume has a state.
+They are stored whenever the volume has a state. At first, the sync after a remote client's end, and a clean stop, were still recorded only
+in a group, so a later power loss refused new TCP clients (`test_unprotected_tcp_client.py`).
 
 ## Test
 

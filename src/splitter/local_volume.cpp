@@ -558,6 +558,9 @@ Task<Status> LocalVolume::record_clean_stop() {
   if (are_deferred_writes_requested_) get_state().clear_deferred_log_id();
   if (is_protected() && !is_refused()) {
     CO_RETURN_IF_ERROR(co_await evidence_.note_clean_stop());
+  } else if (!is_protected() && has_state() && !is_refused() && clients_.get_remote_run_id() != 0) {
+    // Without a group, the next start does not learn that this stop was clean.
+    if (const auto token = clients_.begin_remote_sync()) clients_.note_remote_sync(*token);
   } else if (!are_deferred_writes_requested_) {
     co_return Status();
   }

@@ -472,6 +472,29 @@ def test_client_that_was_lost_before_the_protection_is_stale_after_a_failback(cl
         assert client.write_block(OLD_BLOCK) == "EPERM"
 
 
+@pytest.mark.parametrize("ending", ["detach", "clean_restart"])
+def test_power_loss_keeps_tcp_clients_whose_writes_were_synced_before_the_protection(cluster, start_on_tcp, ending):
+    cluster.run_admin_command("group", "delete", "group0", yes=True)
+    wait_until(lambda: "volume_released" in cluster.read_log("host0"), "the end of the group")
+    splitter, server_uri = start_on_tcp("host0")
+    uri = server_uri + "host0-vol0"
+    with connect_nbd(uri) as handle:
+        handle.pwrite(OLD_BLOCK, 0)
+        splitter.send_signal(signal.SIGKILL if ending == "detach" else signal.SIGTERM)
+        splitter.wait()
+    splitter, _ = start_on_tcp("host0")
+    if ending == "detach":
+        with connect_nbd(uri) as handle:
+            handle.pwrite(OLD_BLOCK, 0)
+    wait_until(lambda: cluster.run_admin_command("group", "create", "group0", "host0"), "the new group")
+    cluster.wait_for_group_status(state="replicating")
+    cluster.create_bookmark()
+    cut_power(cluster, splitter)
+    start_on_tcp("host0")
+    with connect_nbd(uri) as handle:
+        handle.pwrite(NEW_BLOCK, 0)
+
+
 def test_read_of_a_stale_client_waits_for_the_synchronous_repair(start_cluster):
     cluster = start_cluster(hosts=1, volumes_per_host=1, mode="sync")
     uri, volume_path = get_production_uri(cluster), Path(cluster.get_volumes()[0]["path"])

@@ -78,7 +78,7 @@ class VolumeExport final : public BlockDevice {
     const bool has_changed =
         !identity_.empty() && (connection_->get_end() != ConnectionEnd::kLost || !has_transferred_data_);
     release_volume();
-    if (connection_->is_remote() && volume_.is_protected() && check_usable()) {
+    if (connection_->is_remote() && volume_.has_state() && check_usable()) {
       if (const auto token = clients_.begin_remote_sync())
         volume_.get_tasks().spawn(sync_remote_writes(volume_, *token));
     }
