@@ -32,9 +32,10 @@ Task<Status> read_first_byte(ByteStream& stream) {
 
 // A new device has no cache, so it presents the current generation. The splitter would otherwise take this process for
 // the client of an earlier device.
-Task<Result<ExportInfo>> select_export_generation(ByteStream& stream, ExportRequest request) {
+Task<Result<ExportInfo>> select_export_generation(Runtime& runtime, ByteStream& stream, ExportRequest request) {
   if (request.restore_generation) co_return co_await select_export(stream, request);
-  CO_ASSIGN_OR_RETURN(const ExportInfo current, co_await query_export(stream, request));
+  CO_ASSIGN_OR_RETURN(const ExportInfo current,
+                      co_await run_with_timeout(runtime, kHandshakeTimeout, query_export(stream, request)));
   request.restore_generation = current.restore_generation;
   CO_ASSIGN_OR_RETURN(const ExportInfo info, co_await select_export(stream, request));
   // udev reads a new device, and creates no links if that takes longer than 3 minutes.
@@ -201,7 +202,9 @@ Task<Result<AttachedDevice::Connection>> AttachedDevice::connect_to_export() {
   for (Duration delay = kMinimumRetryDelay;; delay = std::min(2 * delay, kMaximumRetryDelay)) {
     if (attempt_count_ > 0) co_await sleep_for(runtime_, delay);
     server_address_ = spec_.addresses[attempt_count_++ % spec_.addresses.size()];
-    auto connection = co_await run_with_timeout(runtime_, kHandshakeTimeout, open_connection(server_address_));
+    // A new device opens the export twice, and without etcd an appliance delays each for seconds.
+    const Duration timeout = device_ ? kHandshakeTimeout : 2 * kHandshakeTimeout;
+    auto connection = co_await run_with_timeout(runtime_, timeout, open_connection(server_address_));
     if (connection || is_permanent(connection.error())) co_return connection;
     set_state(DeviceState::kConnecting, connection.error());
   }
@@ -213,7 +216,7 @@ Task<Result<AttachedDevice::Connection>> AttachedDevice::open_connection(std::st
   const ExportRequest request = create_request();
   Connection connection;
   if (!spec_.is_proxied) {
-    CO_ASSIGN_OR_RETURN(connection.info, co_await select_export_generation(*socket, request));
+    CO_ASSIGN_OR_RETURN(connection.info, co_await select_export_generation(runtime_, *socket, request));
     connection.socket = socket->release_descriptor();
     co_return connection;
   }
@@ -223,7 +226,7 @@ Task<Result<AttachedDevice::Connection>> AttachedDevice::open_connection(std::st
     CO_ASSIGN_OR_RETURN(connection.stream,
                         co_await tls_connector_.start_session(std::move(socket), address, spec_.tls));
   }
-  CO_ASSIGN_OR_RETURN(connection.info, co_await select_export_generation(*connection.stream, request));
+  CO_ASSIGN_OR_RETURN(connection.info, co_await select_export_generation(runtime_, *connection.stream, request));
   co_return connection;
 }
 
