@@ -83,16 +83,16 @@ class ReconnectionCheck:
         volume_count = len(image["volumes"])
 
         # Concurrent trials on one volume would revoke each other's connections.
-        def run_volume_trials(volume_index: int) -> None:
-            for trial_index in range(volume_index, TRIAL_COUNT, volume_count):
+        def run_volume_trials(first_trial_index: int, volume_index: int) -> None:
+            for trial_index in range(first_trial_index, TRIAL_COUNT, volume_count):
                 self._run_trial(kind, image, volume_index, trial_index)
 
         with concurrent.futures.ThreadPoolExecutor(TRIAL_COUNT) as executor:
-            list(executor.map(run_volume_trials, range(volume_count)))
+            list(executor.map(run_volume_trials, range(volume_count), random.sample(range(volume_count), volume_count)))
 
     def _run_trial(self, kind: str, image: Json, volume_index: int, trial_index: int) -> None:
         offset = trial_index * BLOCK_BYTES
-        has_backlog = kind == "production" and trial_index // len(image["volumes"]) % 2 == 0
+        has_backlog = kind == "production" and random.random() < 0.5
         content = self._read_block(image, volume_index, offset)
         with abandon_writes(draw_uri(image, volume_index), offset, BACKLOG_WRITE_COUNT if has_backlog else 0):
             self._write_block(image, volume_index, offset, content)
