@@ -239,13 +239,16 @@ def test_volume_that_has_moved_to_another_group_is_removed_before_the_failback(s
     cluster.create_bookmark(group="other")
     production_hashes = cluster.hash_production()
     restore_site_without_link(cluster, saved_directories)
-    served_hashes = write_last_blocks(cluster.fail_over())
+    failover = cluster.fail_over()
+    served_hashes = write_last_blocks(failover)
     cluster.create_bookmark()
     cluster.set_link(up=True)
 
     def remove_volume(name):
         return cluster.run_admin_command("volume", "remove", "group0", name, yes=True)
 
+    with connect_nbd(failover["volumes"][1]["nbd_uri"]):
+        wait_until(lambda: "disconnect them" in expect_failure(1, remove_volume, "host0-vol1"), "the client's refusal")
     removal = wait_until(lambda: remove_volume("host0-vol1"), "the removal")
     assert "is failed over" in expect_failure(1, remove_volume, "host0-vol0")
     fail_back(cluster)

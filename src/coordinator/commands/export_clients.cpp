@@ -1,5 +1,6 @@
 #include "coordinator/commands/export_clients.h"
 
+#include "coordinator/commands/exports.h"
 namespace tidemark::coordinator {
 namespace {
 
@@ -32,6 +33,18 @@ Task<Result<uint32_t>> count_export_clients(GroupContext& group) {
     client_count += *count;
   }
   co_return client_count;
+}
+
+Task<Result<uint32_t>> count_remaining_clients(GroupContext& group) {
+  // An appliance needs a moment to notice that a client has disconnected.
+  constexpr int kClientCheckCount = 10;
+  constexpr Duration kClientCheckInterval = 200ms;
+  for (int check_count = 1;; ++check_count) {
+    CO_RETURN_IF_ERROR(co_await group.copies.refresh_summaries(list_served_streams(*group.store.get_spec())));
+    CO_ASSIGN_OR_RETURN(const uint32_t client_count, co_await count_export_clients(group));
+    if (client_count == 0 || check_count == kClientCheckCount) co_return client_count;
+    co_await sleep_for(group.runtime, kClientCheckInterval);
+  }
 }
 
 }  // namespace tidemark::coordinator

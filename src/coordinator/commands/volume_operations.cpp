@@ -5,6 +5,7 @@
 #include "control/image_record.h"
 #include "coordinator/commands/admin_limits.h"
 #include "coordinator/commands/arguments.h"
+#include "coordinator/commands/export_clients.h"
 #include "coordinator/commands/volume_selection.h"
 #include "coordinator/points/point_resolver.h"
 #include "coordinator/workflows/holds.h"
@@ -320,6 +321,16 @@ Task<Result<Json>> remove_volume(GroupContext& group, AdminRequest request) {
   GroupDraft discarded_draft = group.store.create_draft();
   const bool is_failed_over = discarded_draft.spec->serving_site() != pb::SERVING_SITE_SOURCE;
   needs_hold = !change(discarded_draft) || is_failed_over;
+  if (is_failed_over && stream.id() != 0) {
+    // The exports would acknowledge writes after the hold.
+    CO_ASSIGN_OR_RETURN(const uint32_t client_count, co_await count_remaining_clients(group));
+    if (client_count > 0) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "clients (client_count={}) are connected to the volumes of group={} at the recovery site; "
+                           "disconnect them before removing volume={}",
+                           client_count, group.get_name(), name);
+    }
+  }
   if (!needs_hold && !stream.is_joining()) needs_hold = !co_await capture_host_point(group, stream);
   if (needs_hold && stream.id() != 0 && !stream.is_joining()) {
     const std::vector<StreamId> stream_ids{stream.id()};

@@ -23,9 +23,6 @@ constexpr Duration kSourceReportTimeout = 2s;
 // The copy rounds end when one leaves less than this to the cutover, or after kMaximumCopyRounds.
 constexpr uint64_t kCutoverBytes = 64 * kMebibyte;
 constexpr int kMaximumCopyRounds = 8;
-// An appliance needs a moment to notice that a client has disconnected.
-constexpr int kClientCheckCount = 10;
-constexpr Duration kClientCheckInterval = 200ms;
 
 // Returns the newest point of the served volumes.
 Result<Point> get_served_point(GroupContext& group) {
@@ -181,15 +178,6 @@ Task<Status> run_copy_rounds(GroupContext& group) {
     TIDEMARK_PROBE("coordinator_failback_round_repeated");
   }
   co_return Status{};
-}
-
-Task<Result<uint32_t>> count_remaining_clients(GroupContext& group) {
-  for (int check_count = 1;; ++check_count) {
-    CO_RETURN_IF_ERROR(co_await group.copies.refresh_summaries(list_served_streams(*group.store.get_spec())));
-    CO_ASSIGN_OR_RETURN(const uint32_t client_count, co_await count_export_clients(group));
-    if (client_count == 0 || check_count == kClientCheckCount) co_return client_count;
-    co_await sleep_for(group.runtime, kClientCheckInterval);
-  }
 }
 
 Task<Status> stop_serving(GroupContext& group) {
