@@ -99,6 +99,8 @@ Task<Status> Stream::apply_spec(const pb::StreamSpec& spec, const pb::GroupRecor
     if (volume == nullptr || volume->membership == nullptr || &volume->membership->writer != &writer_) {
       missing_volumes_[volume_spec.name()] = describe_missing_volume(host_, volume_spec.name());
       status = make_error(ErrorCode::kUnavailable, "{}", missing_volumes_[volume_spec.name()]);
+      // It may have writes of an earlier run that no point has.
+      if (!writer_.is_recording()) writer_.note_unprotected_write(kUnknownWriteTime);
       continue;
     }
     if (!volume->get_trust().check_restore_generation(spec.restore_generation())) volume->log_refusal();

@@ -78,6 +78,8 @@ Task<> KnownStateChecker::accept_refused_volumes(Json status) {
   for (auto& [volume, suspect] : suspects_) {
     if (!is_volume_refused(status, volume)) continue;
     if (!choices_.contains(volume)) {
+      // Otherwise a power loss before the acceptance could change the chosen content.
+      deployment.write_back_production(deployment.get_layout(volume));
       // The acceptance discards the deferred writes, which belong to the replaced file.
       const VolumeImage production = deployment.read_production_file(deployment.get_layout(volume));
       choices_[volume] = simulation_.random.draw_boolean()

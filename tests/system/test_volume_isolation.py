@@ -16,6 +16,7 @@ from harness.production_storage import (
     protect_volume,
     wait_for_export,
     wait_for_reason,
+    write_export,
 )
 
 
@@ -149,3 +150,18 @@ def test_stop_with_a_hung_volume_stops_the_other_volume_of_its_group(storage, sm
         wait_until(lambda: "volume_stopped volume=host0-vol0" in small_cluster.read_log("host0"), "the clean stop", 30)
         # A start that found only the hung volume would acknowledge writes while an appliance covered for the host.
         assert "group_not_detached" in small_cluster.read_log("host0")
+
+
+def test_lag_is_unknown_while_a_volume_with_unreplicated_writes_is_not_mounted(storage, small_cluster):
+    storage.mount_ext4("data")
+    uri = protect_volume(small_cluster, "late", storage.create_file("data/disk"), group="other")
+    small_cluster.run_admin_command("group", "pause", "other")
+    wait_until(lambda: "GAP_REASON_PAUSED" in small_cluster.read_log("host0"), "the pause")
+    write_export(uri, b"1" * 4096)
+    small_cluster.kill_nodes("host0")
+    storage.unmount("data")
+    small_cluster.start_nodes("host0")
+    small_cluster.run_admin_command("group", "resume", "other")
+    wait_for_reason(small_cluster, "no file system is mounted", "other")
+    time.sleep(2)  # The first report of any attachment has an unknown lag.
+    assert small_cluster.get_group_status("other")["lagging"]
