@@ -16,4 +16,7 @@ write is acknowledged before the resync has ended.
 
 **Test.** `test_repair_scope.py::test_synchronous_volume_has_its_new_size_only_when_a_failover_has_the_added_part`.
 
+An independent model tester (`test_growth_returns_before_new_size.py`) then found that the command returned silently before the new size was served, if
+the stream lacked another volume. It now lists that host as unconfirmed, with a warning.
+
 **Cost.** The added part of a synchronous block device is usable only after it has been read once. `group set-mode async` ends the wait.

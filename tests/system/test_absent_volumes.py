@@ -213,3 +213,17 @@ def test_rollback_continues_when_its_volumes_appear_one_after_the_other(start_cl
         rollback.result()
     cluster.wait_for_group_status(health="ok")
     assert cluster.hash_production() == hashes
+
+
+def test_synchronous_growth_beside_an_absent_volume_is_unconfirmed(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=2, appliances=1, volume_size="1MiB", mode="sync", rtt="4ms")
+    volume, other = cluster.get_volumes()
+    write_volumes([volume, other], 1)
+    cluster.stop_nodes("host0")
+    move_files(other, "", ".away")
+    cluster.start_nodes("host0")
+    write_volumes([volume], 2)
+    with open(volume["path"], "ab") as file:
+        file.write(b"x" * (1 << 20))
+    result = cluster.run_admin_command("volume", "grow", "group0", volume["name"], "2MiB")
+    assert result["unconfirmed_hosts"] == ["host0"] and "may serve the old size" in result["warnings"][0]

@@ -140,7 +140,13 @@ Task<bool> wait_for_added_part(GroupContext& group, StreamId stream_id, std::str
       co_return false;
     co_await wait_for_signal(group.runtime, group.changed, kHostTimeout);
   }
-  co_return true;
+  // The state of a stream that lacks a volume hides its resync, which may never end.
+  const auto is_refused = [&](const pb::SourceReport::Host& entry) {
+    const auto report = std::ranges::find(entry.report().streams(), stream_id, &pb::HostReport::Stream::id);
+    return report != entry.report().streams().end() && report->state() == pb::STREAM_STATE_REFUSED;
+  };
+  co_return !group.source_report || group.source_report->mode() == pb::MODE_ASYNC ||
+      std::ranges::none_of(group.source_report->hosts(), is_refused);
 }
 
 Status retire_volume(GroupContext& group, pb::GroupSpec& spec, VolumeLocation location) {
