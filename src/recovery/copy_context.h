@@ -13,6 +13,7 @@
 #include "protocol/credit_pool.h"
 #include "protocol/group.pb.h"
 #include "recovery/copy.pb.h"
+#include "recovery/etcd_guard.h"
 #include "recovery/replication/admission_delay.h"
 #include "recovery/replication/checkpoint_writer.h"
 #include "recovery/replication/commit_marker.h"
@@ -75,6 +76,7 @@ struct CopyResources {
   bool was_slow() const { return appliance.runtime.get_monotonic_time() < slow_expiry_time; }
 
   ApplianceContext& appliance;
+  EtcdGuard etcd_guard{appliance};
   std::shared_ptr<JournalCache> journal_cache;
   DiskSpace disk_space;
   std::map<StreamId, SpaceNeeds> copy_space_needs;

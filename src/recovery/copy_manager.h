@@ -7,7 +7,6 @@
 #include <string>
 #include <unordered_map>
 
-#include "recovery/etcd_guard.h"
 #include "recovery/spec_archive.h"
 #include "recovery/storage/disk_monitor.h"
 #include "recovery/stream_copy.h"
@@ -64,8 +63,7 @@ class CopyManager {
   bool has_assigned_copy_ = false;          // etcd names this appliance for a stream of which it has data.
   bool has_started_copies_ = false;
   bool is_owner_recorded_ = false;
-  EtcdGuard etcd_guard_{context_};
-  SpecArchive spec_archive_{context_, etcd_guard_};
+  SpecArchive spec_archive_{context_, resources_.etcd_guard};
   Copies copies_;
   std::unordered_map<std::string, std::vector<StreamCopy*>> copies_by_group_;
   DiskMonitor disk_monitor_{resources_, copies_directory_, [this] { notify_copies(); },

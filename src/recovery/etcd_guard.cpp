@@ -53,6 +53,13 @@ EtcdGuard::EtcdGuard(ApplianceContext& context)
 EtcdGuard::~EtcdGuard() { context_.mirror.set_store_check(nullptr); }
 
 Task<Status> EtcdGuard::load_progress() {
+  const Result<bool> was_deleted = co_await run_job(
+      context_.runtime,
+      [&file_system = context_.runtime.get_file_system(), path = path_,
+       archive_path = context_.config.data_directory + kSpecArchiveName]() -> Result<bool> {
+        return has_error_code(file_system.open_file(path, OpenMode::kExisting), ErrorCode::kNotFound) &&
+               !has_error_code(file_system.open_file(archive_path, OpenMode::kExisting), ErrorCode::kNotFound);
+      });
   const Result<pb::EtcdProgress> stored =
       co_await run_job(context_.runtime,
                        [&file_system = context_.runtime.get_file_system(), path = path_]() -> Result<pb::EtcdProgress> {
@@ -62,7 +69,9 @@ Task<Status> EtcdGuard::load_progress() {
                        });
   // A missing or corrupt file records nothing.
   if (!stored && stored.error().code != ErrorCode::kCorruption) co_return std::unexpected(stored.error());
-  if (std::exchange(is_loaded_, true) || !stored) co_return Status();
+  if (std::exchange(is_loaded_, true)) co_return Status();
+  is_accepting_ = was_deleted.value_or(false);
+  if (!stored) co_return Status();
   for (const pb::EtcdProgress::Group& group : stored->groups()) groups_.try_emplace(group.id(), group);
   co_return Status();
 }
@@ -74,6 +83,7 @@ void EtcdGuard::update_progress() {
     const int64_t retention_revision = mirror.get_key_revision(kRetentionPrefix + spec->name());
     has_unsaved_progress_ |=
         spec->revision() > group.spec_revision() || retention_revision > group.retention_revision();
+    if (is_accepting_) group.set_acceptance_revision(mirror.get_revision());
     group.set_name(spec->name());
     group.set_id(spec->id());
     group.set_spec_revision(std::max<uint64_t>(group.spec_revision(), spec->revision()));
@@ -85,9 +95,15 @@ void EtcdGuard::update_progress() {
     }
     group.mutable_copy_set_revisions()->swap(revisions);
   }
+  if (mirror.is_loaded()) is_accepting_ = false;
   std::erase_if(groups_, [&](const auto& entry) {
     return mirror.get_key_revision(kDeletedGroupPrefix + format_id(entry.first)) != 0;
   });
+}
+
+bool EtcdGuard::precedes_acceptance(uint64_t group_id, int64_t revision) const {
+  const auto group = groups_.find(group_id);
+  return is_accepting_ || (group != groups_.end() && revision <= group->second.acceptance_revision());
 }
 
 Task<> EtcdGuard::run() {

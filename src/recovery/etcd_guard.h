@@ -9,6 +9,9 @@
 
 namespace tidemark {
 
+// In the data directory. SpecArchive's file tells a deleted progress file from one that an earlier version never wrote.
+inline const std::string kSpecArchiveName = "/specifications";
+
 // Records in the data directory how far each group's keys have advanced, and is the mirror's StoreCheck. It compares
 // keys and not etcd's revision, which a restored etcd soon reaches again. An etcd that lacks a group passes, because
 // the copies of an unknown group stay untouched.
@@ -20,6 +23,8 @@ class EtcdGuard {
 
   // False if the operator has deleted the file since etcd last had the group.
   bool may_have_record(uint64_t group_id) const { return !is_loaded_ || groups_.contains(group_id); }
+  // Whether a key of the group with `revision` may be from a snapshot that the operator has accepted.
+  bool precedes_acceptance(uint64_t group_id, int64_t revision) const;
 
  private:
   Task<> run();
@@ -30,6 +35,7 @@ class EtcdGuard {
   ApplianceContext& context_;
   const std::string path_;
   bool is_loaded_ = false;
+  bool is_accepting_ = false;  // The file was deleted, and the groups of the first mirror have no records yet.
   std::map<uint64_t, pb::EtcdProgress::Group> groups_;  // By group id.
   bool has_unsaved_progress_ = false;
   TaskScope tasks_;

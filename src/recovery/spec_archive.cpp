@@ -26,7 +26,7 @@ pb::GroupSpec make_initial_spec(const pb::GroupSpec& stored) {
 }  // namespace
 
 SpecArchive::SpecArchive(ApplianceContext& context, const EtcdGuard& etcd_guard)
-    : context_(context), etcd_guard_(etcd_guard), path_(context.config.data_directory + "/specifications") {}
+    : context_(context), etcd_guard_(etcd_guard), path_(context.config.data_directory + kSpecArchiveName) {}
 
 Task<> SpecArchive::start() {
   const Result<pb::ArchivedSpecs> stored = co_await run_job(

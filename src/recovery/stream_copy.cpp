@@ -166,6 +166,10 @@ Task<Result<std::optional<ViewProposal>>> StreamCopy::propose_view(Versioned<pb:
     const pb::CopyProgress progress = store_.get_progress();
     CO_RETURN_IF_ERROR(store_.check_generation_is_known());
     if (progress.view() > copy_set->view()) co_return co_await propose_later_view(context_, *copy_set, progress);
+    if (copy_set.exists() &&
+        context_.resources.etcd_guard.precedes_acceptance(context_.identity.group_id, copy_set.revision)) {
+      CO_RETURN_IF_ERROR(co_await check_view_is_latest(context_, copy_set->view()));
+    }
   }
   if (!copy_set.exists()) co_return co_await propose_creation(context_);
   if (!is_member || !is_reconciled())

@@ -170,6 +170,19 @@ Task<Result<std::optional<ViewProposal>>> propose_later_view(CopyContext& contex
   co_return proposal;
 }
 
+Task<Status> check_view_is_latest(CopyContext& context, uint64_t view) {
+  for (const pb::ApplianceRecord& appliance : context.appliance.membership.list_appliances()) {
+    if (appliance.name() == context.get_appliance_name()) continue;
+    const auto answer = co_await poll_member(context, appliance.name(), 0);
+    if (answer ? answer->progress().view() <= view : answer.error().code == ErrorCode::kWrongNode) continue;
+    co_return make_error(ErrorCode::kUnavailable,
+                         "etcd was restored, and appliance={0} may have a newer copy; start it, or run "
+                         "`tidemark appliance remove {0}`",
+                         appliance.name());
+  }
+  co_return Status();
+}
+
 Task<bool> has_reconciled_member(CopyContext& context, pb::CopySet copy_set) {
   ReconciliationPoll poll(copy_set);
   poll.record_answer(context.get_appliance_name(), {});

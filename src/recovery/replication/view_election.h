@@ -38,6 +38,8 @@ Task<Result<std::optional<ViewProposal>>> propose_reconciliation(CopyContext& co
 // appliance, and proposes that the most recent copy continue alone.
 Task<Result<std::optional<ViewProposal>>> propose_later_view(CopyContext& context, pb::CopySet copy_set,
                                                              pb::CopyProgress own_progress);
+// For a copy set from an accepted etcd snapshot, whose members may have left it since. Polls every appliance.
+Task<Status> check_view_is_latest(CopyContext& context, uint64_t view);
 // Whether another member answers a poll as reconciled.
 Task<bool> has_reconciled_member(CopyContext& context, pb::CopySet copy_set);
 

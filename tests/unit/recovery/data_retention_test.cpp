@@ -142,6 +142,28 @@ TEST_F(DataRetentionTest, AcceptedOldEtcdContinuesFromTheCopyWithTheLatestView) 
   expect_copies(2, get_last_gsn());
 }
 
+TEST_F(DataRetentionTest, SoleMemberOfAnAcceptedOldEtcdWaitsForTheCopyThatHasReplacedIt) {
+  crash_node("b");
+  write_blocks(10);
+  const StoreSnapshot old_data = etcd_.read_prefix("");
+  start_node("b");
+  wait_for_members("a", {"a", "b"});
+  crash_node("a");
+  write_blocks(10);
+  for (const char* name : {"b", "c"}) crash_node(name);
+  for (const char* name : {"a", "b", "c"}) ASSERT_TRUE(get_node(name).disk.remove_path("/data/etcd-progress"));
+  etcd_.restore_data(old_data);
+  for (const char* name : {"a", "c"}) start_node(name);
+  world_.scheduler.run_for(10s);
+  crash_node("a");
+  start_node("a");
+  wait_for_problem("a", "appliance=b may have a newer copy");
+  start_node("b");
+  world_.scheduler.run_for(1min);
+  wait_for_members("a", {"a", "b"});
+  expect_copies(2, get_last_gsn());
+}
+
 TEST_F(DataRetentionTest, OldEtcdWithoutAProgressFileDeletesNoLaterStream) {
   write_blocks(20);
   for (const char* name : {"a", "b", "c"}) {
