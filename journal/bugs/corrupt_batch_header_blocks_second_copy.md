@@ -16,7 +16,7 @@ was never taken for damage, so that a passing fault could not turn blocks into l
 
 - Once the catch-up of every other holder has stopped at such a batch, the primary reports the end of its segment, and the coordinator trims
   to there as it does for `journal_size`. No block is lost, because the index still locates the records.
-- A sole member that three I/O errors have closed reads a sector as corrupt if it fails nine times while the disk returns another sector of
+- After three I/O errors, a sole member reads a sector as corrupt if it fails nine times while the disk returns another sector of
   the file. Its records then become loss markers under the existing rules, and its batch headers are trimmed.
 
 ## Rejected
@@ -30,8 +30,10 @@ and the ends of synchronous sessions, so the new copy could offer wrong points.
 
 ## Cost
 
-Before the damaged segment, the group keeps only its kept points and pins. An I/O error in a transfer now closes and reopens the primary's copy.
+Before the damaged segment, the group keeps only its kept points and pins.
 
 ## Not fixed
 
 A damaged batch header in a segment that is not indexed yet still makes the copy unusable at its next start, since nothing else locates its records.
+Its files stay, but even the earlier points are not served (`test_only_copy_with_a_corrupt_header_in_its_last_segment_serves_earlier_points`, expected to
+fail). A fix could open the log up to that batch as an old disk, once the operator has declared the rest lost. It was not attempted.

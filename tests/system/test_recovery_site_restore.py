@@ -292,3 +292,21 @@ def test_corrupt_batch_header_of_the_only_copy_does_not_prevent_a_second_copy(cl
     cluster.kill_nodes("recovery0")
     assert wait_until(lambda: cluster.hash_point(held_point), "the held point") == held_hashes
     assert wait_until(cluster.hash_new_point, "a new point") == cluster.hash_production()
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a copy with such a header counts as empty when it starts")
+def test_only_copy_with_a_corrupt_header_in_its_last_segment_serves_earlier_points(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="4MiB", journal_copies=1)
+    point, hashes = cluster.write_and_bookmark(50)
+    (name,) = [copy["appliance"] for copy in cluster.get_group_status(site="recovery")["copies"]]
+    path = max(Path(cluster.get_node(name)["data_directory"]).glob("copies/*/journal/segment-*"))
+    cluster.write_and_bookmark(50)
+    header_offset = path.read_bytes().rindex(b"TMB1")
+    cluster.write_and_bookmark(50)
+    cluster.stop_nodes(name)
+    with open(path, "r+b") as segment:
+        segment.seek(header_offset)
+        segment.write(b"U")
+    cluster.start_nodes(name)
+    cluster.wait_for_group_status(site="recovery", failover_ready=True, timeout_seconds=5)
+    assert cluster.hash_point(point) == hashes

@@ -33,6 +33,20 @@ Status CopyStore::check_ready() const {
                     context_.get_appliance_name(), failure_ ? failure_->message : "it has no data");
 }
 
+void CopyStore::update_sector_masking() {
+  // Any other copy is rebuilt instead.
+  context_.resources.journal_cache->set_masks_unreadable_sectors(
+      directory_, has_unreadable_sectors() && std::ranges::equal(context_.get_copy_set()->in_sync(),
+                                                                 std::array{context_.get_appliance_name()}));
+}
+
+void CopyStore::record_io_error() {
+  if (context_.get_time() - std::exchange(io_error_time_, context_.get_time()) > kRecurringErrorInterval)
+    io_error_count_ = 0;
+  ++io_error_count_;
+  update_sector_masking();
+}
+
 void CopyStore::close(Error error) {
   TIDEMARK_PROBE("copy_closed_by_disk_error");
   if (context_.get_time() >= next_error_event_time_) {
@@ -40,11 +54,7 @@ void CopyStore::close(Error error) {
     context_.record_event("copy_disk_error", error.message);
   }
   if (error.code == ErrorCode::kNoSpace) context_.resources.has_write_lacked_space = true;
-  if (error.code == ErrorCode::kIoError) {
-    if (context_.get_time() - std::exchange(io_error_time_, context_.get_time()) > kRecurringErrorInterval)
-      io_error_count_ = 0;
-    ++io_error_count_;
-  }
+  if (error.code == ErrorCode::kIoError) record_io_error();
   failure_ = std::move(error);
   queued_batches_.clear();
   context_.control_changed.notify_all();
@@ -77,10 +87,7 @@ Task<Status> CopyStore::run_replacement(std::function<Result<Contents>(FileSyste
   state_.Clear();
   context_.resources.copy_space_needs.erase(context_.identity.stream_id);
   unfinished_snapshot_.Clear();
-  // Any other copy is rebuilt instead.
-  context_.resources.journal_cache->set_masks_unreadable_sectors(
-      directory_, has_unreadable_sectors() && std::ranges::equal(context_.get_copy_set()->in_sync(),
-                                                                 std::array{context_.get_appliance_name()}));
+  update_sector_masking();
   Result<Contents> contents = co_await run_job(
       context_.runtime, [&file_system = context_.runtime.get_file_system(), load = std::move(load),
                          files = std::move(files_), receiver = std::move(snapshot_receiver_)]() mutable {

@@ -100,7 +100,7 @@ class CopyStore {
   // Damage that the other copies cannot repair; cleared by `erase`.
   const std::optional<Error>& get_damage() const { return damage_; }
   void mark_damaged(Error error);
-  // Whether I/O errors have kept closing the store although it could be reopened. A rebuild ends that.
+  // Whether I/O errors have kept closing the store, or failing its transfers. A rebuild ends that.
   bool has_unreadable_sectors() const;
   // For a read of the batches after `after` that has found corruption. Returns the GSN to which the log must be trimmed
   // to pass it, or zero if the damage is of a kind that a repair or a loss marker ends.
@@ -108,6 +108,8 @@ class CopyStore {
   // Whether a batch has reverted to an image that this copy had trimmed. It cannot catch up past that batch.
   bool lacks_revert_target() const { return lacks_revert_target_; }
   void close(Error error);
+  // Counts an error towards has_unreadable_sectors, as `close` does.
+  void record_io_error();
 
   // Runs `function(CopyFiles&)` in a job, concurrently with appends and other such functions. It returns a Result and
   // must own what it uses.
@@ -161,6 +163,7 @@ class CopyStore {
   // A snapshot is not compacted before its end, so one with a base or several rounds may fit only if it restarts.
   bool must_restart_snapshot() const;
   void load_tail();
+  void update_sector_masking();
   Status close_on_error(Status status);
 
   CopyContext& context_;
@@ -169,7 +172,7 @@ class CopyStore {
   MonotonicTime next_error_event_time_;
   std::optional<Error> damage_;
   std::string open_error_;
-  int io_error_count_ = 0;  // Of the errors that closed the store in close succession.
+  int io_error_count_ = 0;  // Of the errors in close succession.
   MonotonicTime io_error_time_;
   bool lacks_revert_target_ = false;
   pb::StoredCopyState state_;

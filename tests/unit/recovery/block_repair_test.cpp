@@ -130,8 +130,8 @@ TEST_P(OnlyCopySectorTest, SecondCopyIsBuiltWithoutTheUnreadableBlocks) {
   if (GetParam()) {
     write_blocks(200);
     trim_log({{kTerm, kWriteCount}});
-    world_.scheduler.run_for(2s);
   }
+  world_.scheduler.run_for(2s);  // The sealed segments are indexed.
   create_image("image0", {kTerm, kWriteCount});
   for (const std::string& path : disk.list_files(get_copy_directory())) {
     const Buffer content = Buffer::allocate(disk.get_content(path).get_size());

@@ -143,6 +143,7 @@ TEST_F(DataRetentionTest, AcceptedOldEtcdContinuesFromTheCopyWithTheLatestView) 
 }
 
 TEST_F(DataRetentionTest, SoleMemberOfAnAcceptedOldEtcdWaitsForTheCopyThatHasReplacedIt) {
+  move_copies({"a", "b"});  // The fixture's first specification has revision 0, which is not archived.
   crash_node("b");
   write_blocks(10);
   const StoreSnapshot old_data = etcd_.read_prefix("");
