@@ -76,8 +76,13 @@ class Deployment {
   // That etcd runs with `other_data`, or without any, until the guard is destroyed.
   [[nodiscard]] UndoGuard unmount_recovery_etcd(const std::optional<StoreSnapshot>& other_data = {});
   StoreSnapshot read_recovery_data(const std::string& prefix) const;
-  // Keeps get_trim_point from going back when that etcd is restored.
-  void retain_trim_point() { lost_trim_point_ = get_trim_point(); }
+  // Precedes the acceptance of a snapshot of that etcd. It keeps get_trim_point from going back.
+  void record_etcd_loss() {
+    lost_trim_point_ = get_trim_point();
+    has_lost_recovery_etcd_ = true;
+  }
+  // Whether a fault may have ended an open test image.
+  bool may_have_lost_images() const { return has_lost_recovery_etcd_ || settings_.faults.contains("disk_full"); }
   // These look into the recovery site's etcd. They keep faults within the fault model, and tell trimming from loss.
   pb::GroupSpec get_spec() const;
   pb::CoordinatorState get_coordinator_state() const;
@@ -110,6 +115,7 @@ class Deployment {
   std::shared_ptr<Sites> sites_;
   std::map<std::string, std::string> last_results_;
   Gsn lost_trim_point_;
+  bool has_lost_recovery_etcd_ = false;
 };
 
 // Whether a `group status` result reports a replicating group with all of its copies and without lag.

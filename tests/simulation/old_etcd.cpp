@@ -77,7 +77,7 @@ Task<> accept_old_etcd(Simulation& simulation, StoreSnapshot snapshot) {
   spdlog::info("simulation_etcd_accepted revision={}", snapshot.revision);
   const SpecVersion version = get_spec_version(deployment.get_spec());
   std::vector<UndoGuard> outages = crash_nodes(nodes, CrashKind::kKill);
-  deployment.retain_trim_point();
+  deployment.record_etcd_loss();
   deployment.get_etcd(Site::kRecovery).restore_data(snapshot);
   for (Node* node : nodes) {
     MemoryFileSystem& disk = node->get_disk();

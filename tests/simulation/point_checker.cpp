@@ -228,7 +228,7 @@ Task<Result<Json>> PointChecker::find_image_volumes(std::string image_id) {
   for (const Json& image : result.at("images")) {
     if (image.at("image") == image_id && !image.value("revoked", false)) co_return image.at("volumes");
   }
-  co_return make_error(may_lose_images(settings_) ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
+  co_return make_error(deployment_.may_have_lost_images() ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
                        "image={} is not listed", image_id);
 }
 

@@ -96,10 +96,6 @@ Settings draw_second_group_settings(const Settings& first, SeededRandom& random)
   return second;
 }
 
-bool may_lose_images(const Settings& settings) {
-  return settings.faults.contains("disk_full") || settings.faults.contains("old_etcd");
-}
-
 NameSet draw_subset(SeededRandom& random, const NameSet& names) {
   const double probability = random.draw_choice({0.15, 0.3, 0.6});
   NameSet subset;

@@ -80,9 +80,6 @@ Settings draw_second_group_settings(const Settings& first, SeededRandom& random)
 // Returns a subset of `names`. Its density varies, so that some seeds concentrate on a few.
 NameSet draw_subset(SeededRandom& random, const NameSet& names);
 
-// Whether a fault can end an open test image.
-bool may_lose_images(const Settings& settings);
-
 std::string format_settings(const Settings& settings);
 
 }  // namespace tidemark::simulation

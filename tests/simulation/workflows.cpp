@@ -39,7 +39,8 @@ Task<> write_to_test_image(Simulation& simulation) {
   if (co_await wait_for_first(exercise_image(simulation, *workload),
                               wait_for_revocation(simulation, image->id, image->content.begin()->first))) {
     const bool is_offered = (co_await checker.check_point(format_gsn(image->point))).has_value();
-    TIDEMARK_CHECK(is_offered || may_lose_images(simulation.settings), "pinned point={} is not offered", image->point);
+    TIDEMARK_CHECK(is_offered || simulation.deployment.may_have_lost_images(), "pinned point={} is not offered",
+                   image->point);
   }
   co_await checker.close_image(image->id);
 }
