@@ -83,7 +83,9 @@ std::optional<std::string> BackupLink::find_removal_reason() const {
 
 void BackupLink::update_exclusion_duration(bool is_member) {
   const Duration elapsed_time = context_.get_time() - std::exchange(exclusion_update_time_, context_.get_time());
-  if (is_member || (get_admission_delay() == 0us && context_.appliance.membership.is_alive(backup_))) {
+  if (is_member) has_session_timed_out_ = false;
+  if (is_member ||
+      (get_admission_delay() == 0us && !has_session_timed_out_ && context_.appliance.membership.is_alive(backup_))) {
     exclusion_duration_ = {};
   } else if (!transfer_ || !(transfer_->is_waiting() || share_.is_catching_up())) {
     exclusion_duration_ += elapsed_time;
@@ -204,6 +206,7 @@ void BackupLink::end_session(const Error& error) {
                  error.message);
   }
   progress_.end_session(context_.get_time(), error.message);
+  has_session_timed_out_ = error.code == ErrorCode::kTimeout;
   snapshot_progress_ = SnapshotReader::Progress::kFinished;
   catch_up_start_time_.reset();
   transfer_.reset();

@@ -93,6 +93,7 @@ class BackupLink {
   BackupProgress progress_;
   TransferShare share_;
   Duration retry_delay_{};
+  bool has_session_timed_out_ = false;  // The backup may be too slow to get as far as an admission delay.
   Gsn unreadable_log_gsn_;
   Duration exclusion_duration_{};  // Without the times in which a transfer waited or gained.
   MonotonicTime exclusion_update_time_ = context_.get_time();
