@@ -108,6 +108,12 @@ bool has_active_volume(const pb::GroupSpec& spec, const std::string& name) {
   });
 }
 
+// Returns a revision by which `spec` had the stream. One without added_revision precedes every recorded writer.
+uint64_t get_latest_added_revision(const pb::GroupSpec& spec, const pb::StreamSpec& stream) {
+  if (stream.added_revision() != 0) return stream.added_revision();
+  return spec.history().writers_size() > 1 ? spec.history().writers(0).revision() : spec.revision();
+}
+
 // Unless `follows_lost`, the group has points since the loss, which the stream does not cover.
 void add_lost_stream(pb::GroupSpec& spec, pb::StreamSpec stream, bool follows_lost) {
   erase_elements(*stream.mutable_volumes(), [&](const pb::VolumeSpec& volume) {
@@ -177,7 +183,9 @@ SpecMerge merge_specs(const pb::GroupSpec& own, const pb::GroupSpec& lost) {
     if (const pb::StreamSpec* lost_stream = find_stream(lost, stream.id())) merge_sizes(stream, *lost_stream);
   }
   for (const pb::StreamSpec& stream : lost.streams()) {
-    if (find_stream(spec, stream.id()) == nullptr) add_lost_stream(spec, stream, follows_lost);
+    // One that both once had was removed since, and its copies are deleted.
+    if (find_stream(spec, stream.id()) == nullptr && get_latest_added_revision(lost, stream) > common_revision)
+      add_lost_stream(spec, stream, follows_lost);
   }
   if (merge.origin == ServiceOrigin::kOwnInLostGeneration) spec.set_generation(lost.generation());
   if (merge.origin == ServiceOrigin::kLostWorkflow || merge.origin == ServiceOrigin::kLost) adopt_workflow(spec, lost);

@@ -268,6 +268,30 @@ def test_site_that_is_restored_to_a_failover_adopts_the_failback(cluster):
     wait_until(lambda: cluster.hash_new_point() == expected_hashes, "a point of production", 60)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the merge adopts a failover that production never saw")
+def test_late_appliance_with_an_abandoned_failover_does_not_fence_production(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB", appliances=3)
+    saved_directories = save_directories(cluster, APPLIANCES + MEMBERS)
+    cluster.set_link(down=True)
+    cluster.fail_over()
+    archive_path = Path(cluster.get_node("recovery2")["data_directory"]) / "specifications"
+    archive = archive_path.read_bytes()
+    cluster.run_admin_command("group", "update", "group0", lag_limit="20s")
+    wait_until(lambda: archive_path.read_bytes() != archive, "a later archive")
+    cluster.kill_site("recovery")
+    for path in [*cluster.directory.glob("run/**/witnesses/*"), archive_path.with_name("etcd-progress")]:
+        path.unlink()
+    for name, directory in saved_directories.items():
+        cluster.replace_data_directory(name, directory)
+    cluster.start_nodes(*MEMBERS, *APPLIANCES)
+    cluster.set_link(up=True)
+    wait_until(lambda: cluster.run_admin_command("group", "update", "group0", lag_limit="25s"), "the restored site")
+    wait_until(cluster.create_bookmark, "a point of the restored site")
+    cluster.start_nodes("recovery2")
+    wait_for_recovered_specification(cluster)
+    assert cluster.get_group_status(site="recovery")["state"] != "failed_over"
+
+
 def test_restored_site_reports_that_its_group_was_deleted(cluster):
     saved_directories = save_directories(cluster, APPLIANCES + MEMBERS)
     cluster.run_admin_command("group", "delete", "group0", yes=True)

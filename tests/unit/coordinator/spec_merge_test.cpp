@@ -100,6 +100,17 @@ TEST_F(SpecMergeTest, RemovalsOfBothApply) {
   EXPECT_FALSE(is_active(merge_specs(own, commit_edit(base, kBackupWriter)).spec.streams(0)));
 }
 
+TEST_F(SpecMergeTest, StreamThatWasDroppedSinceTheLossDoesNotReturn) {
+  pb::GroupSpec created;
+  created.set_revision(1);
+  add_stream(1, "first")(created);
+  const pb::GroupSpec base = commit_edit(created, kBackupWriter, add_stream(2, "second"));
+  const pb::GroupSpec own = commit_edit(base, kRestoredWriter, [](pb::GroupSpec& spec) { spec.clear_streams(); });
+  const pb::GroupSpec merged = merge_specs(own, commit_edit(base, kBackupWriter, add_stream(3, "third"))).spec;
+  ASSERT_EQ(merged.streams_size(), 1);
+  EXPECT_EQ(merged.streams(0).id(), 3);
+}
+
 TEST_F(SpecMergeTest, StreamThatWasAddedSinceTheLossIsKept) {
   const pb::GroupSpec own = commit_edit(backup_, kRestoredWriter, add_stream(2, "second"));
   EXPECT_EQ(merge_specs(own, commit_edit(backup_, kBackupWriter)).spec.streams_size(), 2);
