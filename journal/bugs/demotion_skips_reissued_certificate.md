@@ -20,3 +20,4 @@ certificate of a file, so the record that the warning names revokes them all.
 |---|---|---|
 | `generation_revokes_splitter_on_attacher_machine` | A hand-issued splitter with a client's name counted as that client. | A daemon and a client are never one holder. `test_generation_keeps_a_splitter_that_has_a_clients_name` |
 | `demotion_keeps_certificate_of_old_authority` | Only the old authority's key can revoke its certificates, and `generate` does not have it. | The output no longer claims that. Ending the replacement invalidates them, and the manual says so. |
+| `remedy_revokes_new_certificate_of_repurposed_machine` | The warning named a generated file, which the same run then overwrote. | The certificate is recorded first, and the warning names the record. `test_remedy_for_a_repurposed_machine_revokes_its_unrecorded_splitter` |

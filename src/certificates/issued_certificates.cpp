@@ -37,13 +37,14 @@ Result<Record> read_record(const std::string& authority_directory, X509& certifi
 
 }  // namespace
 
-Status record_issued_certificate(const std::string& authority_directory, X509& certificate) {
+Result<std::string> record_issued_certificate(const std::string& authority_directory, X509& certificate) {
   ASSIGN_OR_RETURN(const FileDescriptor lock,
                    lock_file(get_certificate_paths(authority_directory, kAuthorityName).key_path));
   ASSIGN_OR_RETURN(const Record record, read_record(authority_directory, certificate));
-  if (record.text.contains(record.entry)) return {};
+  if (record.text.contains(record.entry)) return record.path.native();
   RETURN_IF_ERROR(create_private_directory(record.path.parent_path()));
-  return write_text_file(record.path, record.text + record.entry);
+  RETURN_IF_ERROR(write_text_file(record.path, record.text + record.entry));
+  return record.path.native();
 }
 
 Result<std::vector<Certificate>> list_earlier_certificates(const std::string& authority_directory, X509& certificate) {

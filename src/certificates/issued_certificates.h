@@ -10,8 +10,8 @@ namespace tidemark {
 
 inline constexpr const char* kIssuedDirectoryName = "issued";
 
-// Does nothing if the record has `certificate` already.
-Status record_issued_certificate(const std::string& authority_directory, X509& certificate);
+// Returns the record's path. Does not change one that has `certificate` already.
+Result<std::string> record_issued_certificate(const std::string& authority_directory, X509& certificate);
 
 // Returns the holder's certificates that were recorded before `certificate`, or none if that one was not recorded.
 Result<std::vector<Certificate>> list_earlier_certificates(const std::string& authority_directory, X509& certificate);

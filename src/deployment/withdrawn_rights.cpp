@@ -72,7 +72,7 @@ Result<std::vector<std::string>> revoke_withdrawn_rights(const Inventory& invent
   ASSIGN_OR_RETURN(const std::string authority,
                    read_text_file(get_certificate_paths(authority_directory, kAuthorityName).certificate_path));
   ASSIGN_OR_RETURN(const std::vector<Path> paths, list_certificate_files(output_directory, authority_directory));
-  std::map<std::string, std::string> warnings;  // By holder.
+  std::map<std::pair<std::string, Role>, std::string> warnings;  // By holder.
   std::vector<Certificate> withdrawn;
   for (const Path& path : paths) {
     ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
@@ -81,14 +81,16 @@ Result<std::vector<std::string>> revoke_withdrawn_rights(const Inventory& invent
       if (!issued || issued->role == Role::kAppliance || !is_valid(*certificate, authority)) continue;
       const auto current = identities.find(issued->name);
       if (current == identities.end() || !is_same_holder(current->second, *issued)) {
+        // The generated file may be about to get another certificate.
+        ASSIGN_OR_RETURN(const std::string record_path, record_issued_certificate(authority_directory, *certificate));
         warnings.emplace(
-            issued->name,
+            std::pair(issued->name, issued->role),
             fmt::format("{} {} is not in the inventory, and has a valid certificate; unless it should keep "
                         "that, run `tidemark certificate revoke {} --authority-dir {}`, and generate again",
-                        get_role_name(issued->role), issued->name, path.native(), authority_directory.native()));
+                        get_role_name(issued->role), issued->name, record_path, authority_directory.native()));
       } else if (!has_every_right(current->second, *issued)) {
         withdrawn.push_back(std::move(certificate));
-        warnings.emplace(issued->name,
+        warnings.emplace(std::pair(issued->name, issued->role),
                          fmt::format("the previous {} certificate of {} is revoked on each machine that is installed "
                                      "again; one of a previous authority stays valid until that is no longer trusted",
                                      get_role_name(issued->role), issued->name));

@@ -6,7 +6,7 @@ from datetime import datetime, timezone
 
 import pytest
 
-from harness import CommandError, connect_nbd, parse_point, parse_time, wait_until
+from harness import CommandError, connect_nbd, hash_volumes, parse_point, parse_time, wait_until
 
 MEBIBYTE = 1 << 20
 
@@ -139,6 +139,29 @@ def test_point_before_a_bulk_overwrite_stays_when_a_busy_backlog_drains(start_cl
     offsets = [parse_time(entry["first_time"]) - start_seconds for entry in list_kept_points(cluster)]
     assert cluster.get_group_status()["thinned_history"]["last_reduction_time"]
     assert any(-1.5 < offset <= 0.1 for offset in offsets), offsets
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the detector counts one host's bytes before a point covers them")
+def test_point_before_a_bulk_overwrite_stays_beside_a_paused_host(start_cluster):
+    cluster = start_cluster(hosts=2, volumes_per_host=1, volume_size="4MiB", journal_size="1MiB", rtt="2ms")
+    cluster.run_admin_command("group", "update", "group0", thinned_size="14MiB", yes=True)
+    overwrite_volume(cluster)
+    wait_for_labels(cluster, 10)
+    cluster.suspend_nodes("host1")
+    time.sleep(1)
+    write_small_blocks(cluster, [0])
+    time.sleep(2)
+    intact_hash = hash_volumes({"volumes": cluster.get_volumes()[:1]})["host0-vol0"]
+    overwrite_volume(cluster)
+    time.sleep(4)
+    cluster.resume_nodes("host1")
+    for _ in range(6):
+        overwrite_volume(cluster)
+        wait_for_labels(cluster, 0.5)
+    wait_for_labels(cluster, 6)
+    ranges = cluster.run_admin_command("point", "list", "group0", exclude_host="host1")["ranges"]
+    points = [entry["first"] for entry in ranges if entry.get("kept")]
+    assert intact_hash in [cluster.hash_point(point, exclude_host="host1")["host0-vol0"] for point in points]
 
 
 def test_point_before_a_bulk_overwrite_expires_by_the_time_of_the_overwrite(small_cluster):
