@@ -31,3 +31,9 @@ nothing: the appliances are ranked by the power of two by which they fall short.
 ## Cost
 
 A group stays degraded while no appliance has room. `group create` and `volume add` wait up to 2 s for an appliance that has just started.
+
+## Open
+
+An earlier copy counts as room whatever its size (`small_earlier_copy_counts_as_room`), so a stream that has grown since can fill that
+disk. The coordinator would need reports from former holders to subtract what they store; that was not tried.
+`test_small_earlier_copy_does_not_count_as_room` is an expected failure.

@@ -16,6 +16,9 @@ The primary reports a backup that has been slow and outside the set for 60 s, no
 or waited for its turn. The coordinator replaces it if another appliance is available. For 30 minutes the balancer
 then gives that appliance no work; at first, it moved the copy back a second after its replacement was in sync.
 
+Seeds of `unfit_appliance` showed two more paths. A backup that only another primary had found slow was never replaced, so a losing
+transfer now confirms that verdict. And a disk so slow that it counted as failed got a copy back, so it gets the same 30 minutes.
+
 ## Test
 
 The scenario `unfit_appliance`.

@@ -40,3 +40,5 @@ them once, as designed, but after the scenario's 140 s. The host's lag can reach
 Ending that exclusion after 45 s did not help: 3 of about 200 seeds failed, because the wait then began at 100 s and lasted a minute. It
 was removed again. Ending the wait early would keep a stream under a closed-loop load on one copy for ever. No fixed seed
 shows this for long, since every change of the code shifts the draws.
+
+`slow_appliance_link` failed 1 of 600 fresh seeds, at a lag of 3.001 s: the verdicts on a link with fair queues came after about 3 s.

@@ -117,3 +117,21 @@ def test_earlier_copy_counts_as_room_for_a_replacement(mount_small_disk, start_c
     cluster.run_admin_command("appliance", "drain", "recovery1", undo=True)
     wait_until(lambda: list_copy_holders(cluster) == ["recovery0", "recovery1"], "the return of the copy", 60)
     cluster.wait_for_group_status(degraded=False)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="an earlier copy counts as room, whatever its size")
+def test_small_earlier_copy_does_not_count_as_room(mount_small_disk, start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="48MiB", appliances=3, rtt="2ms")
+    restart_on_short_disk(cluster, mount_small_disk, "recovery1", 24 * MEBIBYTE)
+    cluster.wait_for_group_status(degraded=False)
+    cluster.kill_nodes("recovery1")
+    cluster.run_admin_command("appliance", "drain", "recovery1")
+    wait_until(lambda: list_copy_holders(cluster) == ["recovery0", "recovery2"], "the replacement")
+    write_random_data(cluster.get_volumes()[0])
+    cluster.create_bookmark()
+    cluster.kill_nodes("recovery2")
+    cluster.start_nodes("recovery1")
+    cluster.run_admin_command("appliance", "drain", "recovery2")
+    cluster.run_admin_command("appliance", "drain", "recovery1", undo=True)
+    time.sleep(5)  # The coordinator repairs the placement once a second.
+    assert "recovery1" not in list_copy_holders(cluster)

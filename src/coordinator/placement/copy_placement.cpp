@@ -135,10 +135,15 @@ pb::StreamSpec repair_stream(const GroupContext& group, pb::StreamSpec stream, s
 void limit_excluded_appliances(const GroupContext& group, GroupDraft& draft) {
   const auto published = group.appliance.mirror.get_value<pb::GroupLoad>(get_load_key(draft.spec->id()));
   std::optional<pb::GroupLoad> load;
-  for (const pb::StreamSpec& stream : draft.spec->streams()) {
+  const Membership& membership = group.appliance.membership;
+  const auto previous_spec = group.store.get_spec();
+  for (const pb::StreamSpec& stream : previous_spec->streams()) {
     const CopyReport* primary = find_primary_report(group, stream.id());
-    if (primary == nullptr) continue;
-    for (const std::string& name : primary->excluded_backups()) {
+    for (const std::string& name : stream.appliances()) {
+      // A very slow disk counts as failed until it has no copies.
+      const bool has_failed_disk =
+          membership.is_alive(name) && !membership.is_disconnected_from_etcd(name) && !membership.is_fit(name);
+      if (!has_failed_disk && (primary == nullptr || !contains_name(primary->excluded_backups(), name))) continue;
       if (!load) load = *published;
       limit_appliance(group, *load, name, 0);
     }

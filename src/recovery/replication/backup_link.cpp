@@ -159,7 +159,9 @@ void BackupLink::update_transfer() {
   const MonotonicTime now = context_.get_time();
   share_.update_state(now, may_enforce);
   if (share_.get_state() == TransferShare::State::kLosing) {
-    if (was_enforced && may_enforce) peer_.admission_delay.record_slow_copy(now);
+    // Only this appliance's own verdict leads to the backup's replacement.
+    const bool confirms_verdict = sender_->get_last_reply().was_slow() && get_admission_delay() == 0us;
+    if ((was_enforced && may_enforce) || confirms_verdict) peer_.admission_delay.record_slow_copy(now);
     peer_.admission_delay.extend_lifetime(now);
   }
   transfer_->update_limits();
