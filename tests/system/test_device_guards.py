@@ -83,7 +83,9 @@ def test_backing_devices_stay_hidden_at_boot_with_an_invalid_configuration(scrat
             mdadm --assemble --run /dev/md/inner /dev/disk/by-id/virtio-member; udevadm settle
             systemctl unmask tidemark-free-devices; systemctl restart tidemark-splitter"""
         )
-        wait_until(lambda: host.run_script("tidemark attach --all"), "the splitter's access to all devices", 300)
+        owner_query = f"stat --dereference --format=%U {paths['table']}"
+        wait_until(lambda: host.run_script(owner_query) == "tidemark\n", "the splitter's access to the disk", 300)
+        host.run_script("tidemark attach --all")
         for label in ["lv", "late", "outer"]:
             assert host.run_script(f"udevadm settle; findfs LABEL={label}").strip() == get_device(host, label)["device"]
 
