@@ -24,4 +24,5 @@ backing device also removes LVM's record of its activation, which otherwise prev
 
 ## Cost
 
-Clones of a partitioned backing disk are hidden too.
+If a backing disk has no serial number, every disk with its partition table UUID is hidden too, unless it is mounted whenever the
+records are updated. At first that applied to all backing disks, and hid an unrelated one (`test_shutdown_hides_unrelated_disk.py`).

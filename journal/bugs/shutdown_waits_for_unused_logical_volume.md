@@ -12,7 +12,9 @@ The shutdown waits until `detach` succeeds. An active array or logical volume ho
 
 ## Fix
 
-After a failed `detach`, the shutdown stops the unused holders, as the boot does for backing devices.
+After a failed `detach`, the shutdown stops the unused holders, as the boot does for backing devices. At first that also removed
+the snapshot of an origin that was still being written, which corrupted the snapshot (`test_shutdown_corrupts_lvm_snapshot.py`, by an
+independent model tester). A snapshot now stays until its origin is gone.
 
 A detach could also fail because udev had the device open for more than 5 s on a loaded machine. It now takes udev's lock first.
 

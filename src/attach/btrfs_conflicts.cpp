@@ -2,13 +2,18 @@
 
 #include <systemd/sd-device.h>
 
+#include <filesystem>
 #include <map>
 #include <memory>
+#include <thread>
 
 #include "attach/nbd_driver.h"
 
 namespace tidemark::attach {
 namespace {
+
+constexpr Duration kProbeTimeout = 60s;
+constexpr Duration kProbePollInterval = 100ms;
 
 struct FileSystemMembers {
   std::set<std::string> device_names;
@@ -29,9 +34,29 @@ std::optional<DeviceIdentity> find_identity(sd_device* device) {
   return read_device_identity(std::stoul(index));
 }
 
+// udev probes a partition after it has created the links of its disk.
+bool awaits_partition_probe() {
+  bool has_image = false;
+  bool has_unprobed_partition = false;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator("/sys/class/block", error)) {
+    sd_device* device = nullptr;
+    if (!entry.path().filename().native().starts_with("nbd") ||
+        sd_device_new_from_syspath(&device, entry.path().c_str()) < 0)
+      continue;
+    const std::unique_ptr<sd_device, decltype(&sd_device_unref)> owner(device, sd_device_unref);
+    const std::optional<DeviceIdentity> identity = find_identity(device);
+    has_image |= identity && identity->is_test_image;
+    has_unprobed_partition |= identity && sd_device_get_is_initialized(device) == 0;
+  }
+  return has_image && has_unprobed_partition;
+}
+
 }  // namespace
 
 std::set<std::string> list_btrfs_conflicts() {
+  for (Duration elapsed{}; elapsed < kProbeTimeout && awaits_partition_probe(); elapsed += kProbePollInterval)
+    std::this_thread::sleep_for(kProbePollInterval);
   sd_device_enumerator* devices = nullptr;
   if (sd_device_enumerator_new(&devices) < 0) return {};
   const std::unique_ptr<sd_device_enumerator, decltype(&sd_device_enumerator_unref)> owner(devices,

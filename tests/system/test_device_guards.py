@@ -92,7 +92,7 @@ def test_backing_devices_stay_hidden_at_boot_with_an_invalid_configuration(scrat
         host.run_script(
             """ln -s /bin/true /usr/local/sbin/update-initramfs
             printf 'label: dos\\nlabel-id: 0x12345678\\n' | sfdisk --quiet --wipe always /dev/tidemark/late
-            until [ -e /etc/tidemark/backing-devices/content-12345678 ]; do sleep 1; done"""
+            until [ -e /etc/tidemark/backing-devices/table-12345678 ]; do sleep 1; done"""
         )
 
         # The attached devices hold an array and a volume group, which a shutdown must stop before it detaches them.
