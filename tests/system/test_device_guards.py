@@ -156,6 +156,15 @@ def test_images_stay_hidden_and_devices_leave_only_when_ordered(scratch_director
         deployment.run_admin_command("tidemark bookmark create db restarted --timeout 240s")
         wait_until(lambda: deployment.run_admin_command("tidemark rollback db --at good --yes"), "the rollback")
 
+        # A shutdown repeats this deactivation while a program still writes to the origin of a snapshot.
+        deactivate = "tidemark-guard-devices --deactivate /dev/tidemark/second"
+        host.run_script(
+            f"""tidemark attach second; wipefs --all --quiet /dev/tidemark/second; vgcreate vg /dev/tidemark/second
+            lvcreate --yes --name origin --size 8M vg; lvcreate --yes --snapshot --name backup --size 8M vg/origin
+            udevadm settle; {deactivate} </dev/vg/origin; dmsetup info vg-backup; {deactivate}
+            tidemark detach second"""
+        )
+
         host.run_script(
             """cat >/run/container; tidemark attach data; udevadm wait --timeout 120 /dev/disk/by-label/data
             mount LABEL=data /mnt; systemd-run --property TimeoutStopSec=4min unshare --mount bash /run/container
