@@ -135,3 +135,13 @@ The first six were expected failures, whose short timeouts also made them fail q
 | The oracles under "Looser, for a valid reason" for 0.4.0 | Unchanged, and not reviewed again | The per-cell check of a disk that is replaced in a failback is still looser than the product. The oracle still shares the parser of deferred writes. |
 | The run on separate machines | Unchanged: 4 MiB per repeated check, and `--volatile-cache` excuses unflushed writes after any disconnection | Not undone. The excuse should require a power loss, which should also clear `runtime_directory`. The run in network namespaces excuses nothing, but has no power loss. |
 | Reconnecting clients | The delay of 0.5 s is gone, and `cut_off_clients` drops their packets | Undone. Disks are still replaced only while no copy is missing, as the fault model requires. |
+
+### Changed after that review
+
+No independent reviewer has checked these yet.
+
+| Test | Change and reason |
+|---|---|
+| `test_many_volumes_grow_and_move_between_recovery_appliances` | It required a read of a closed image to fail with EIO, which lost a race against the invalidation of the idle device. It now requires that reads return no data and that a write fails. |
+| `test_point_before_a_bulk_overwrite_during_a_link_cut_stays` | Its journal now holds the backlog. The former size is a case that is expected to fail. |
+| `placement_test`, the backlogged appliance | Its last assertion pinned a balancing rule that was deleted, and now expects no change. |
