@@ -145,3 +145,5 @@ No independent reviewer has checked these yet.
 | `test_many_volumes_grow_and_move_between_recovery_appliances` | It required a read of a closed image to fail with EIO, which lost a race against the invalidation of the idle device. It now requires that reads return no data and that a write fails. |
 | `test_point_before_a_bulk_overwrite_during_a_link_cut_stays` | Its journal now holds the backlog. The former size is a case that is expected to fail. |
 | `placement_test`, the backlogged appliance | Its last assertion pinned a balancing rule that was deleted, and now expects no change. |
+| `test_new_stream_is_refused_without_a_fit_appliance` | The reason in the status precedes the published fitness by up to 500 ms, so the test waits for that. |
+| `test_group_that_a_rebuilt_site_lacks_is_deleted_as_its_reason_says` | It waits for a point before the deletion. The former order is a case that is expected to fail. |

@@ -92,6 +92,16 @@ The range's 256 seeds of that scenario therefore ran again unchanged on `17af15e
 Two changes for that fault are untried. One ends a transfer's exclusion by its deficit against 1.5 times the load instead of 1.25,
 so that a transfer near 1.25 cannot keep the others waiting for a minute. The other hands no primary role to an appliance that still receives a transfer.
 
+## Open seeds of 0.5.0
+
+A change of the product redraws the seeds, so each replays only near the commit that ran it. No cause is confirmed.
+
+| Scenario and seed | Near | Failure |
+|---|---|---|
+| `random` 32221 | `ca67d38` | After `old_etcd`, both recovery appliances refuse etcd, and never recover. |
+| `random` 30642 | `ca67d38` | After `restored_source_etcd`, a drain is refused for good. The restore may have brought back another appliance's drained mark. |
+| `slow_catch_up`, `slow_appliance_link` | `1fdb04b` | About 1 seed in 300, and 1 in 600; see [the slow copies](bugs/slow_copy_delays_appends.md). |
+
 ## The cost of a seed
 
 A seed takes about 0.35 CPU seconds for 50,000 events. The profile is flat: the largest symbol has 4.5%, the allocator 10% and the kernel 6%.

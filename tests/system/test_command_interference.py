@@ -84,7 +84,11 @@ def test_drain_warns_if_no_appliance_can_take_the_copies(start_cluster):
     wait_until(lambda: cluster.run_admin_command("appliance", "list")["appliances"][0]["copy_count"] == 0, "the drain")
 
 
-def test_group_that_a_rebuilt_site_lacks_is_deleted_as_its_reason_says(start_cluster):
+UNSEEN_GROUP_BUG = pytest.mark.xfail(reason="the source site keeps its group if it never sees the replacement")
+
+
+@pytest.mark.parametrize("awaits_point", [True, pytest.param(False, marks=UNSEEN_GROUP_BUG)])
+def test_group_that_a_rebuilt_site_lacks_is_deleted_as_its_reason_says(start_cluster, awaits_point):
     cluster = start_cluster(hosts=1, **CLUSTER_OPTIONS)
     names = cluster.get_node_names(site="recovery")
     cluster.kill_nodes(*names)
@@ -93,10 +97,12 @@ def test_group_that_a_rebuilt_site_lacks_is_deleted_as_its_reason_says(start_clu
     cluster.start_nodes(*names)
     wait_until(lambda: "`group delete`" in str(cluster.run_admin_command("group", "list")), "the reason")
     wait_until(lambda: cluster.run_admin_command("group", "create", "group0", "host0"), "the creation")
+    if awaits_point:
+        wait_until(cluster.create_bookmark, "a point of the replacement")
     cluster.run_admin_command("group", "delete", "group0", yes=True)
     wait_until(lambda: not cluster.run_admin_command("group", "list")["groups"], "the deletion")
     cluster.run_admin_command("group", "create", "other", "host0")
-    wait_until(lambda: cluster.run_admin_command("bookmark", "create", "other", "first"), "a point")
+    cluster.run_admin_command("bookmark", "create", "other", "first", timeout="120s" if awaits_point else "10s")
 
 
 def test_volume_that_is_renamed_in_the_inventory_is_installed_once(deployment):

@@ -76,6 +76,7 @@ def test_new_stream_is_refused_without_a_fit_appliance(start_cluster):
     cluster.start_nodes("recovery0")
     cluster.wait_for_group_status(degraded=True)
     wait_until(lambda: "completed no write" in " ".join(cluster.get_group_status()["reasons"]), "an unfit appliance")
+    time.sleep(2)  # The appliance publishes its fitness at the next tick of 500 ms.
     with pytest.raises(CommandError, match="unable to write to its data_directory"):
         cluster.run_admin_command("group", "create", "other", f"host1:{volume['name']}")
     os.rmdir(probe_path)
